@@ -163,7 +163,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R2: rollbacks that equal a restart](bug-R2.md) | Current |
 | [R3: unnamed nodes served writes whose loss was accepted](bug-R3.md) | Current |
 | [Unreachable voters outlive a recovery](bug-R4.md) | Current |
-| [A move gave a damaged replica a second vote](bug-R5.md) | Current |
 | [A blocked read missed an entry that was added and deleted between two renewals](bug-R7.md) | Current |
 | [R12: two intact voters wait for a silent node](bug-R12.md) | Current |
 | [R18: a split during a voter swap stops the shard](bug-R18.md) | Current |
@@ -192,6 +191,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | Entry | Status |
 | --- | --- |
 | [R1: a write that only a learner had was lost](bug-R1.md) | Current |
+| [A move gave a damaged replica a second vote](bug-R5.md) | Current |
 | [A wrong clock behind a delayed link started up to 1 s off](bug-R6.md) | Current |
 | [R8: accept-loss was advised for running nodes](bug-R8.md) | Current |
 | [R9: writes resumed late after all links failed](bug-R9.md) | Current |

@@ -1,6 +1,6 @@
 # A move gave a damaged replica a second vote
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the developer of [replica checksums](replica-checksums.md) (a model), who recorded it as a limit.
 
@@ -19,13 +19,30 @@ That check quarantines the outvoted members and rebuilds an outvoted learner fro
 **Limits.** A learner serves reads before the comparison, as its source does. If a shard has only two voters and they differ, its repair now finds that, and the shard refuses requests
 until `shard check --keep`. Damage that an earlier release has copied to a second voter still has a majority.
 
-**Still open.** A voter that the log no longer reaches copies the changed records from one member, and nothing compares them. If one of them is damaged there, the next check quarantines the intact voter.
-`TestCatchUpGivesDamageNoSecondVote` shows that in virtual time, and is expected to fail. No fix has been attempted. The catch-up cannot wait for a comparison, because the third voter may be down.
-The voter would need a stored mark that keeps it out of a check's majority until it has been compared.
-
 **Cost** (reasoned). Each swap reads the whole shard on every member, and waits one round trip to the farthest member per 32 MiB, plus the reading. That is about 6 minutes for 30 GB.
 One leader compares at most 256 MiB/s. A leadership move or a repair that needs a new voter takes that much longer. Local reads start as early as before.
 
 **Sweep.** The seeds 517300000 to 517319999 ran at c244a22, which has this fix and those for disk space. None showed a loss or a wrong answer. Six missed the 5 s bound:
 517303255, 517304316, 517315199 and 517319323 with a delayed node, 517309215 with repeated pauses, and 517306440 while a restarted voter waited for a witness.
 Only the last one was traced.
+
+## Catch-up and recovery
+
+**Symptom.** A voter that the log no longer reached copied a damaged record from one member. The next check quarantined the intact voter, and `shard check` overwrote it.
+A recovery loaded its successor from a damaged replica, and deleted an intact one of the same index. Both were shown on real processes.
+
+**Fix.** The batch that installs any copy also stores a mark, so the replica is *unverified*. It then counts in no majority against another member, unless that member's size
+proves its damage or an earlier check has quarantined it. Without a majority, the shard refuses requests until `shard check --keep`.
+The mark ends when the replica has equaled all voters, or in a promotion a majority of verified ones. An unverified voter queues a check within a minute of all voters being up.
+The mark names no source, because a copy can have several, which can be copies too.
+
+Before its fence, a recovery compares its source with each replica that ends at the same entry. If they differ, the operator chooses one with `--archive`.
+
+**Tests.** `TestCatchUpGivesDamageNoSecondVote`, `TestComparisonWithItsSourceVerifiesNoVoter`, `TestUnverifiedVoterVerifiesNoLearner`, `TestVoterIsVerifiedSoonAfterItsCatchUp`
+and `TestRecoveryDoesNotChooseBetweenReplicasThatDiffer`.
+
+**Limits.** A comparison needs a second replica at the same index. Damage stays undetected if the only intact voter is replaced while it is silent or lags, or if a recovery's source
+is newer than all other replicas. A recovery of the catalog compares nothing.
+
+**Cost** (reasoned). Each catch-up by copy is followed by one background check, at 8 MiB/s and a few shards per second. Until then, damage on either other voter can stop the shard
+instead of one replica. A recovery first reads the whole shard on each equally new replica, one after another, and transfers only hashes.

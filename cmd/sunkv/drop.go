@@ -90,7 +90,7 @@ Acknowledged writes can be lost: the command first says which, and asks. Run it 
 	}
 	confirm := addConfirmation(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "only show the plan")
-	archiveID := command.Flags().String("archive", "", "start from the archive or the quarantined replica with this `id`, from sunkv shard copies")
+	archiveID := command.Flags().String("archive", "", "start from the archive or the replica with this `id`, from sunkv shard copies or a refused recovery")
 	regions := command.Flags().StringSlice("regions", nil, "allowed `regions` that replace the shard's own")
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
 		var plan adminapi.RecoveryPlan
