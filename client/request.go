@@ -60,6 +60,9 @@ type request struct {
 	dependsOnStart bool
 	// tailArguments are those of XTAIL, or nil for any other command.
 	tailArguments []string
+	// tailCount is the COUNT of the last attempt, which precedes them.
+	tailCount   int
+	isTailRetry bool
 }
 
 func formatArgument(argument any) string {

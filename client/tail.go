@@ -19,6 +19,10 @@ const (
 	tailBatchCount   = 256
 	// tailSafeBatchCount entries of the largest size fit into one reply.
 	tailSafeBatchCount = 4
+	// A reply may be too large for a link, so each retry divides the count by tailCountDivisor. It doubles again after a
+	// full batch within fastBatchDuration.
+	tailCountDivisor  = 8
+	fastBatchDuration = 600 * time.Millisecond
 )
 
 // TailStream yields every entry of the stream key after afterID, once and in order, and waits for new ones. afterID is
@@ -29,9 +33,9 @@ const (
 func (c *Client) TailStream(ctx context.Context, key, afterID string) iter.Seq2[redis.XMessage, error] {
 	return func(yield func(redis.XMessage, error) bool) {
 		lastID, err := c.resolveTailStart(ctx, key, afterID)
-		for err == nil {
+		for count := tailBatchCount; err == nil; {
 			var entries []redis.XMessage
-			entries, err = c.readEntriesAfter(ctx, key, lastID, tailBatchCount)
+			entries, count, err = c.readEntriesAfter(ctx, key, lastID, count)
 			for _, entry := range entries {
 				if lastID = entry.ID; !yield(entry, nil) {
 					return
@@ -47,13 +51,13 @@ func (c *Client) resolveTailStart(ctx context.Context, key, afterID string) (str
 		return afterID, nil
 	}
 	if afterID == "$" {
-		if newest, err := c.readStream(ctx, key, "+", 1, 0); len(newest) > 0 {
+		if newest, err := c.readStream(ctx, newTailRequest(ctx, key, "+", 1, 0)); len(newest) > 0 {
 			return newest[0].ID, nil
 		} else if err != nil && findTrimmedID(err) == "" {
 			return "", err
 		}
 	}
-	oldest, err := c.readStream(ctx, key, "0", 1, 0)
+	oldest, err := c.readStream(ctx, newTailRequest(ctx, key, "0", 1, 0))
 	switch trimmedID := findTrimmedID(err); {
 	case afterID == "$" && (len(oldest) > 0 || trimmedID != ""):
 		return c.findEndAfterDeletion(ctx, key)
@@ -89,37 +93,46 @@ func findTrimmedID(err error) string {
 	return strings.Split(err.Error(), " ")[1]
 }
 
-func (c *Client) readEntriesAfter(ctx context.Context, key, lastID string, count int) ([]redis.XMessage, error) {
-	switch entries, err := c.readStream(ctx, key, lastID, count, tailBlockTimeout-rand.N(tailBlockTimeout/2)); {
+func (c *Client) readEntriesAfter(ctx context.Context, key, lastID string, count int) (entries []redis.XMessage, nextCount int, err error) {
+	start, read := time.Now(), newTailRequest(ctx, key, lastID, count, tailBlockTimeout-rand.N(tailBlockTimeout/2))
+	switch entries, err = c.readStream(ctx, read); {
+	case err == nil && len(entries) == read.tailCount && time.Since(start) < fastBatchDuration:
+		return entries, min(2*read.tailCount, tailBatchCount), nil
 	case err == nil:
-		return entries, nil
+		return entries, read.tailCount, nil
 	case redis.HasErrorPrefix(err, "reply exceeds the limit") && count > tailSafeBatchCount:
 		return c.readEntriesAfter(ctx, key, lastID, tailSafeBatchCount)
 	case findTrimmedID(err) != "":
-		return nil, fmt.Errorf("%w: key %q, after id %s up to %s", ErrTrimmed, key, lastID, findTrimmedID(err))
+		return nil, 0, fmt.Errorf("%w: key %q, after id %s up to %s", ErrTrimmed, key, lastID, findTrimmedID(err))
 	default:
-		return nil, err
+		return nil, 0, err
 	}
 }
 
-// readStream uses no connection of the pool.
-func (c *Client) readStream(ctx context.Context, key, afterID string, count int, blockTimeout time.Duration) ([]redis.XMessage, error) {
-	read := redis.NewXMessageSliceCmd(ctx, "xtail")
-	c.runWithRetries(ctx, &request{
-		commands: []redis.Cmder{read}, key: key, hasKey: true, blockTimeout: blockTimeout,
-		tailArguments: []string{"count", strconv.Itoa(count), "trimmed", "error", "streams", key, afterID},
-	})
-	return read.Result()
+func newTailRequest(ctx context.Context, key, afterID string, count int, blockTimeout time.Duration) *request {
+	return &request{
+		commands: []redis.Cmder{redis.NewXMessageSliceCmd(ctx, "xtail")}, key: key, hasKey: true, blockTimeout: blockTimeout,
+		tailArguments: []string{"trimmed", "error", "streams", key, afterID}, tailCount: count,
+	}
+}
+
+// readStream runs a request of newTailRequest. It uses no connection of the pool.
+func (c *Client) readStream(ctx context.Context, read *request) ([]redis.XMessage, error) {
+	c.runWithRetries(ctx, read)
+	return read.commands[0].(*redis.XMessageSliceCmd).Result()
 }
 
 // sendTail makes one attempt of a request of readStream. A retry, or the trial of a suspect node, does not block,
 // because its success must be known at once.
 func (r *request) sendTail(ctx context.Context, target *node) {
-	arguments := r.tailArguments
+	if r.isTailRetry {
+		r.tailCount = max(r.tailCount/tailCountDivisor, 1)
+	}
+	arguments := append([]string{"count", strconv.Itoa(r.tailCount)}, r.tailArguments...)
 	if r.blockTimeout > 0 && target.nextTrial.Load() == nil {
 		arguments = append([]string{"block", strconv.FormatInt(r.blockTimeout.Milliseconds(), 10)}, arguments...)
 	}
-	r.blockTimeout = 0
+	r.blockTimeout, r.isTailRetry = 0, true
 	connection := target.pool.openTails()
 	if connection == nil {
 		r.setError(redis.ErrClosed)

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Before a `WATCH` of node-redis or an ioredis `Cluster`, a node stores a mark in the shard, which lasts 10 minutes. For a minute after a connection's
 first command for a gained slot, its first block without `WATCH` in each shard gets `UNAVAILABLE` if that shard has a mark. So does that of a connection that
-starts within a minute after a change. A client that reconnects without such a change still loses its `WATCH`, as with Valkey.
+starts [soon after a change](bug-new_standalone_connections_cannot_run_blocks.md). A client that reconnects without such a change still loses its `WATCH`, as with Valkey.
 
 **Test.** `TestBlockThatMayHaveLostItsWatchIsRefused`.
 

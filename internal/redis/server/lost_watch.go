@@ -88,6 +88,17 @@ func (c *connection) redirectWatch(firstKey []byte) error {
 	return newMovedError(slot, findSlotOwner(c.listServingRanges(), slot))
 }
 
+// mayResultFromChange reports whether a cluster client may use this connection because of a change stableDuration ago.
+// An ioredis Cluster connects when it needs a node, and node-redis when it learns of one.
+func (c *connection) mayResultFromChange(current *observedSlotMap, stableDuration time.Duration) bool {
+	s, maxDelay := c.server, announcementDelay+slotMapFetchDuration
+	if !servesSlots(current.previousRanges, s.config.Topology.Self().ID) || s.pauses.findRecentPause(lostWatchWindow) > 0 {
+		// The other nodes can learn of this one's return later.
+		maxDelay = slotChangeWindow
+	}
+	return c.library.name == libraryIoredis || stableDuration-s.config.Clock.Now().Sub(c.library.randomRouting.acceptTime) < maxDelay
+}
+
 // suspectLostWatches starts a lostWatchWindow.
 func (c *connection) suspectLostWatches() {
 	state := &c.library.slotChange

@@ -78,7 +78,7 @@ func (c *connection) waitForPreviousOwner(shard string) {
 			return
 		}
 		stableDuration := s.measureStableDuration(current)
-		if stableDuration < lostWatchWindow {
+		if stableDuration < lostWatchWindow && c.mayResultFromChange(current, stableDuration) {
 			c.suspectLostWatches()
 		}
 		if stableDuration < slotChangeWindow {

@@ -145,3 +145,18 @@ func TestPipelinedTopicCommandsMatchSequentialOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestResetFollowsAnEarlierPublish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startPubSubServer(t, servertest.NewTopology(""))
+		client := s.dial("")
+		time.AfterFunc(100*time.Millisecond, s.SuspendPubSub())
+		client.Send("SUBSCRIBE c", "PUBLISH c payload", "RESET")
+		client.ExpectReplies(`>["subscribe" "c" :1]`)
+		replies := []string{client.Receive().String(), client.Receive().String()}
+		if slices.Sort(replies); !slices.Equal(replies, []string{":1", `>["message" "c" "payload"]`}) {
+			t.Fatalf("received %q, expected a count of 1 and the message", replies)
+		}
+		client.ExpectReplies("+RESET")
+	})
+}
