@@ -181,6 +181,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
+| [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
@@ -351,6 +352,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [One block for a missing shard stopped a node for 30 s](bug-missing_shard_write_blocks_event_loop.md) | Current |
 | [A new learner's backlog flooded its link](bug-new_learner_backlog_floods_link.md) | Current |
 | [A new learner reverses `--keep`](bug-new_learner_reverses_keep.md) | Current |
+| [New standalone connections could run no block for a minute](bug-new_standalone_connections_cannot_run_blocks.md) | Current |
 | [A node without a replica was never a relay](bug-no_relay_through_non_member.md) | Current |
 | [A region that was two relays from the leader could not write](bug-no_relay_through_two_voters.md) | Current |
 | [Adding a node failed the blocked reads of node-redis](bug-node_redis_blocked_read_fails_when_node_is_added.md) | Current |
@@ -418,6 +420,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A repeated init formed a second cluster](bug-repeated_init_forms_second_cluster.md) | Current |
 | [A leader that was paused again and again kept its role](bug-repeatedly_paused_leader_keeps_role.md) | Current |
 | [Replaced witnesses blocked a returning node](bug-replaced_witnesses_block_returning_node.md) | Current |
+| [RESET overtook a PUBLISH](bug-reset_overtakes_publish.md) | Current |
 | [A restart before joining blocked repair](bug-restart_before_join_blocks_repair.md) | Current |
 | [A restart lost the hints that a new node had taken over](bug-restart_loses_transferred_hints.md) | Current |
 | [A restart took the records of a failed sync for durable](bug-restart_trusts_failed_sync.md) | Current |
@@ -492,6 +495,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A suspended application applied a write twice](bug-suspended_go_client_applies_write_twice.md) | Current |
 | [Swapped data directories raised no warning](bug-swapped_disks_raise_no_warning.md) | Current |
 | [A tail failed at its second interruption](bug-tail_fails_at_second_interruption.md) | Current |
+| [TailStream never caught up on a slow link](bug-tail_stream_never_catches_up_on_slow_link.md) | Current |
 | [TailStream reported a false trim](bug-tail_stream_reports_false_trim.md) | Current |
 | [A blocked read stayed at a reader without a lease](bug-tail_waits_at_reader_without_lease.md) | Current |
 | [Tombstones kept deleted members on the disk](bug-tombstones_keep_deleted_members.md) | Current |
