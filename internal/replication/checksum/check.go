@@ -209,7 +209,9 @@ func (c *check) quarantineAndRepair() {
 // without contrary evidence suffices, because its promotion would otherwise wait for an operator.
 func (c *check) selectRepair(isRequested bool) (target, reference *memberSum, err error) {
 	if reference, err = c.selectReference(isRequested); err == nil {
-		return c.tally.listDifferent(reference)[0], reference, nil
+		// A learner goes first, because a voter's rebuild may wait for its promotion.
+		different := c.tally.listDifferent(reference)
+		return different[max(slices.IndexFunc(different, func(member *memberSum) bool { return !member.isVoter }), 0)], reference, nil
 	}
 	if majority, majorityErr := c.selectReference(true); majorityErr == nil {
 		for _, member := range c.tally.listDifferent(majority) {

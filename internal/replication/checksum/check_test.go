@@ -327,3 +327,22 @@ func TestRepeatedRequestFollowsTheRunningCheck(t *testing.T) {
 		t.Error("a check with another node to keep was accepted, expected a refusal")
 	}
 }
+
+func TestBlockedRebuildOfVoterDelaysNoLearner(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.AddLearner(f.id, f.outsider.Self)
+	})
+	f.RunFor(3 * time.Second)
+	f.replaceValue(f.voters[1], "modified", 0)
+	f.replaceValue(f.outsider, "modified", 0)
+	f.voters[2].Crash()
+	f.RunFor(5 * time.Second)
+	if report := f.runCheck(f.voters[0].Self.Name, adminapi.CheckDifferent); !slices.Contains(report.RebuiltNodes, f.outsider.Self.Name) {
+		t.Fatalf("report is %+v, expected a rebuild of the learner on %s", report, f.outsider.Self.Name)
+	}
+	f.voters = []*virtualcluster.Node{f.voters[0], f.outsider}
+	if checksums := f.listChecksums(); checksums[0] != checksums[1] {
+		t.Errorf("the kept voter and the learner have the checksums %x", checksums)
+	}
+}
