@@ -181,6 +181,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
+| [`sunkv recover` deleted a newer archive without `--force`](bug-recover_without_force_deletes_newer_archive.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |

@@ -69,7 +69,7 @@ func (o *Operator) RecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Resto
 	case plan.source.mayBeDamaged():
 		return adminapi.Restored{}, newError(ErrConflict, "only an archive or a quarantined replica is left, which may be damaged: pass --force to use it")
 	case plan.inventory.hasNewerQuarantined(plan.source):
-		return adminapi.Restored{}, newError(ErrConflict, "a quarantined replica is newer than every intact copy: choose with sunkv shard recover, or pass --force to delete it")
+		return adminapi.Restored{}, newError(ErrConflict, "an archive or a quarantined replica is newer than every intact copy: choose with sunkv shard recover, or pass --force to delete it")
 	}
 	return o.runRecovery(plan, nil)
 }

@@ -99,3 +99,17 @@ func TestArchiveCanBeSavedDuringUnfinishedRecovery(t *testing.T) {
 	f.requireSuccess(err)
 	f.expectReply("tokyo", formatBulk("original"), "GET", "{s}key")
 }
+
+func TestRecoverIfLostDeletesNoNewerArchive(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, archiving := f.createOutlyingShard("s"), f.Node("virginia")
+	f.createRetainedCopy(id, f.Node("tokyo"))
+	f.MustRun(f.Node("frankfurt"), "SET", "{s}key", lastValue)
+	f.quarantineReplica(id, archiving)
+	f.ReplaceVoter(id, archiving, f.Node("oregon"))
+	f.waitForArchive()
+	f.crashRegions("frankfurt", "mumbai", "oregon")
+	f.replaceDisks("frankfurt", "mumbai", "oregon")
+	_, err := f.newOperator("tokyo").RecoverIfLost(adminapi.RecoverIfLost{Name: "s"})
+	f.requireError(err, lifecycle.ErrConflict, "is newer than every intact copy")
+}

@@ -113,9 +113,9 @@ func (v inventory) hasFinishedLoading() bool {
 	return slices.ContainsFunc(v.replicaInfos, func(held nodeReplicaInfo) bool { return held.Index > 0 || len(held.Archives) > 0 || held.isDropped() })
 }
 
-// hasNewerQuarantined reports whether a quarantined replica has entries that source lacks.
+// hasNewerQuarantined reports whether a quarantined replica, or the archive of one, has entries that source lacks.
 func (v inventory) hasNewerQuarantined(source nodeReplicaInfo) bool {
 	return slices.ContainsFunc(v.replicaInfos, func(held nodeReplicaInfo) bool {
 		return held.isQuarantined && held.Index > 0 && compareHistories(held.ReplicaInfo, source.ReplicaInfo) > 0
-	})
+	}) || slices.ContainsFunc(v.listArchives(), func(archive nodeReplicaInfo) bool { return archive.Index > source.Index })
 }
