@@ -187,7 +187,7 @@ func waitForResidency(ctx context.Context, output io.Writer, client *adminapi.Cl
 	return err
 }
 
-// describeResidencyWait names the nodes with data outside regions. It fails if only archives remain there, which no wait deletes.
+// describeResidencyWait names the nodes with data outside regions. It fails if only archives and superseded shards remain there, which no wait deletes.
 func describeResidencyWait(copies adminapi.Copies, regions []string) (progress string, err error) {
 	var nodes []string
 	for _, held := range copies.Copies {
@@ -196,6 +196,9 @@ func describeResidencyWait(copies adminapi.Copies, regions []string) (progress s
 		case held.Kind == adminapi.CopyKindArchive:
 			err = fmt.Errorf("shard %q has moved, but its archive %s stays on node %s, because it may be the only intact copy: "+
 				"save it with sunkv backup --archive, and run sunkv shard delete-archive", copies.Name, held.ArchiveID, held.Node)
+		case held.PredecessorID != "":
+			err = fmt.Errorf("shard %q has moved, but its predecessor %s stays on node %s: finish any recovery, "+
+				"or pass that id to sunkv backup --archive and sunkv shard delete-archive", copies.Name, held.PredecessorID, held.Node)
 		default:
 			nodes = append(nodes, held.Node)
 		}

@@ -19,3 +19,10 @@ func TestResidencyWaitFailsOnceOnlyAnArchiveRemains(t *testing.T) {
 		t.Errorf("with only an archive outside the regions: %v, expected an error with its id", err)
 	}
 }
+
+func TestResidencyWaitFailsOnceOnlyASupersededShardRemains(t *testing.T) {
+	copies := adminapi.Copies{Name: "s", Copies: []adminapi.Copy{{Node: "tokyo-1", Region: "tokyo", Kind: adminapi.CopyKindReplica, PredecessorID: "00cd"}}}
+	if progress, err := describeResidencyWait(copies, []string{"oregon"}); err == nil || !strings.Contains(err.Error(), "00cd") {
+		t.Errorf("the wait gave %q and %v, expected an error with the predecessor's id", progress, err)
+	}
+}
