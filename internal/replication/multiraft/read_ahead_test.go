@@ -2,6 +2,7 @@ package multiraft_test
 
 import (
 	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
@@ -13,7 +14,10 @@ import (
 	"sunkv/internal/testing/virtualcluster"
 )
 
-// slowDiskLoop advances its clock for each first read of a record, and counts those reads and the jobs by queue.
+// taggedKeyPattern matches the tests' records, and not those that the catalog reads some time after a shard's creation.
+var taggedKeyPattern = regexp.MustCompile(`\{\d+\}`)
+
+// slowDiskLoop advances its clock for each first read of a record. It counts the jobs, and the reads of taggedKeyPattern, by queue.
 type slowDiskLoop struct {
 	eventloop.Loop
 	// cachedKeys is nil while reads take no time.
@@ -60,7 +64,9 @@ type slowDiskBatch struct {
 func (b slowDiskBatch) Get(key, buffer []byte) ([]byte, bool, error) {
 	if l := b.loop; l.cachedKeys != nil && !l.cachedKeys[string(key)] {
 		l.cachedKeys[string(key)], l.waitTime = true, l.waitTime+100*time.Microsecond
-		l.readCounts[l.currentQueue]++
+		if taggedKeyPattern.Match(key) {
+			l.readCounts[l.currentQueue]++
+		}
 	}
 	return b.IndexedBatch.Get(key, buffer)
 }
