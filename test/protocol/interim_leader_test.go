@@ -9,8 +9,8 @@ import (
 	"sunkv/internal/topology"
 )
 
-func TestInstallingVoterWithTheLongestLogHandsOff(t *testing.T) {
-	f := startFixture(t, limitLog(longLinks))
+// killLeaderDuringInstall kills a while c installs a state, and has a longer log than b.
+func (f *fixture) killLeaderDuringInstall() {
 	f.Kill(f.c)
 	f.commitMany(f.a, 4*shortLogEntryCount)
 	f.Boot(f.c)
@@ -19,6 +19,23 @@ func TestInstallingVoterWithTheLongestLogHandsOff(t *testing.T) {
 	f.drop(f.a, f.b)
 	f.commit(f.a)
 	f.Kill(f.a)
+}
+
+func TestInterimLeaderSkipsAQuarantinedVoter(t *testing.T) {
+	f := startFixture(t, limitLog(longLinks))
+	f.quarantineVoter(f.b)
+	f.killLeaderDuringInstall()
+	f.WaitUntil("the installing voter leads", 2*recoveryTimeout, func() bool { return f.readStatus(f.c).IsLeader })
+	hasHandedOff := f.RunUntil(3*time.Second, func() bool { return f.readStatus(f.b).IsLeader })
+	f.require(!hasHandedOff, "the quarantined voter leads, expected the interim leader to wait for another")
+	f.Boot(f.a)
+	f.expectRecovery(f.b)
+	f.require(f.readStatus(f.a).IsLeader && f.c.Staging.IsInstalling(f.id), "expected a handoff to the intact voter during the installation")
+}
+
+func TestInstallingVoterWithTheLongestLogHandsOff(t *testing.T) {
+	f := startFixture(t, limitLog(longLinks))
+	f.killLeaderDuringInstall()
 	f.expectRecovery(f.b)
 	f.require(f.c.Staging.IsInstalling(f.id), "the installation has ended before the failover")
 }
