@@ -1,0 +1,56 @@
+package liveness
+
+import (
+	"slices"
+
+	"sunkv/internal/platform/mono"
+)
+
+// A region in which half of the nodes are silent has no clock. If that leaves too few regions after a cold start, the
+// remaining clocks establish cluster time, provided that they are a majority of all nodes, in a majority of all regions.
+
+// clockGroup is a range that contains nodeCount wall clocks of one region, which are at least half of all. It can be zero.
+type clockGroup struct {
+	offsetRange
+	nodeCount int
+}
+
+func (r offsetRange) includeRange(other offsetRange) offsetRange {
+	return offsetRange{low: min(r.low, other.low), high: max(r.high, other.high)}
+}
+
+// newClockGroup combines the ranges of distinct nodes in a region of regionNodeCount nodes.
+func newClockGroup(ranges []offsetRange, regionNodeCount int) clockGroup {
+	if 2*len(ranges) < regionNodeCount {
+		return clockGroup{}
+	}
+	group := clockGroup{ranges[0], len(ranges)}
+	for _, other := range ranges {
+		group.offsetRange = group.includeRange(other)
+	}
+	return group
+}
+
+// computeNodeMajorityRange is computeMajorityRange for both majorities, from the largest clockGroup of each region.
+func (m *Monitor) computeNodeMajorityRange(now mono.Time) (supported offsetRange, hasMajority bool) {
+	if m.config.CountNodes == nil {
+		return offsetRange{}, false
+	}
+	groups := map[string]clockGroup{m.config.Self.Region: m.clock.region.group}
+	for _, state := range m.peerOrder {
+		if clocks := &state.clocks; clocks.region != "" && now < clocks.expiresAt && clocks.group.nodeCount > groups[clocks.region].nodeCount {
+			groups[clocks.region] = clocks.group
+		}
+	}
+	var regionRanges, nodeRanges []offsetRange
+	nodeCount := m.config.CountNodes()
+	for _, group := range groups {
+		if group.nodeCount > 0 {
+			regionRanges = append(regionRanges, group.offsetRange)
+			nodeRanges = append(nodeRanges, slices.Repeat([]offsetRange{group.offsetRange}, min(group.nodeCount, nodeCount))...)
+		}
+	}
+	byRegions, hasRegionMajority := computeMajorityRange(regionRanges, m.config.CountRegions())
+	byNodes, hasNodeMajority := computeMajorityRange(nodeRanges, nodeCount)
+	return byRegions.includeRange(byNodes), hasRegionMajority && hasNodeMajority
+}
