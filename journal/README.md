@@ -181,10 +181,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
-| [`sunkv recover` deleted a newer archive without `--force`](bug-recover_without_force_deletes_newer_archive.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
-| [`shard restrict --wait` waited for a superseded shard](bug-restrict_waits_for_superseded_shard.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
@@ -403,6 +401,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The refusal of `shard recover --archive` gave wrong advice](bug-recover_from_archive_gives_wrong_advice.md) | Current |
 | [`sunkv recover` left replaced witnesses in force](bug-recover_leaves_replaced_witnesses.md) | Current |
 | [Recovery missed nodes that had asked another member to join](bug-recover_misses_joining_nodes.md) | Current |
+| [`sunkv recover` deleted a newer archive without `--force`](bug-recover_without_force_deletes_newer_archive.md) | Current |
 | [`sunkv recover` gave up a silent voter without `--force`](bug-recover_without_force_skips_silent_voter.md) | Current |
 | [A repeated recovery denied that a copy exists](bug-recovery_forgets_predecessor.md) | Current |
 | [After an accepted loss, a recovery ignored the newest copy](bug-recovery_ignores_copy_after_accepted_loss.md) | Current |
@@ -433,6 +432,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [On a slow link, a restore of large values timed out, and live writes failed](bug-restore_of_large_values_times_out.md) | Current |
 | [A restored shard kept a future time](bug-restored_shard_keeps_future_time.md) | Current |
 | [A restriction deleted the last copy of a write](bug-restrict_deletes_last_copy.md) | Current |
+| [`shard restrict --wait` waited for a superseded shard](bug-restrict_waits_for_superseded_shard.md) | Current |
 | [A returning node kept its replica of a restricted shard](bug-restriction_misses_returning_replica.md) | Current |
 | [A resumed load mixed a quarantined and an intact replica](bug-resumed_load_mixes_quarantined_replica.md) | Current |
 | [A resumed node applied writes that their clients had repeated elsewhere](bug-resumed_node_replays_acknowledged_write.md) | Current |
@@ -502,6 +502,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A blocked read stayed at a reader without a lease](bug-tail_waits_at_reader_without_lease.md) | Current |
 | [Tombstones kept deleted members on the disk](bug-tombstones_keep_deleted_members.md) | Current |
 | [A false TRIMMED error after XDEL and a trim](bug-trimmed_error_names_deleted_entry.md) | Current |
+| [Two silent nodes kept a restarted cluster without cluster time](bug-two_silent_nodes_block_cluster_time.md) | Current |
 | [Two silent witnesses stopped shards with a quorum](bug-two_silent_witnesses_stop_quorum.md) | Current |
 | [An unanswered drop check revived a dropped shard](bug-unanswered_drop_check_revives_shard.md) | Current |
 | [The tails of an unavailable shard delayed those of healthy ones](bug-unavailable_shard_delays_other_tails.md) | Current |
