@@ -177,7 +177,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
 | [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_silent_node.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
-| [Maintenance falls behind a hot shard](bug-maintenance_falls_behind_hot_shard.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
@@ -341,6 +340,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A lost notice stopped replicas, and its sequence was used again](bug-lost_fence_notice_stops_replicas.md) | Current |
 | [Long-lost members blocked the catalog after an accepted loss](bug-lost_members_block_catalog_after_accept_loss.md) | Current |
 | [Two failed witnesses blocked repair](bug-lost_witnesses_block_repair.md) | Current |
+| [Maintenance fell behind a hot shard](bug-maintenance_falls_behind_hot_shard.md) | Current |
 | [A node with many subscriptions stopped when another node restarted](bug-many_subscriptions_block_event_loop.md) | Current |
 | [A short failover ended tens of thousands of waits](bug-many_tails_fail_in_failover.md) | Current |
 | [`max_copies` ignored existing learners](bug-max_copies_ignores_existing_learners.md) | Current |

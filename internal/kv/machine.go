@@ -64,10 +64,19 @@ type StateMachine interface {
 	// Read executes a read and appends the result to buffer. now is the later of the node's cluster time and the
 	// shard's last timestamp, in Unix milliseconds. It is the former if that would cause a reset: see TimeResetter.
 	Read(reader Reader, now int64, payload, buffer []byte) (result []byte, status ReadStatus)
-	// PlanMaintenance returns a write of bounded cost that does work due at now, such as expiry. Applying it must
-	// update the maintenance timestamp, and returns an empty result unless it reached its bound.
-	PlanMaintenance(reader Reader, now int64) (payload []byte, keys Keys)
+	// PlanMaintenance returns writeCount consecutive writes that do work due at now, such as expiry.
+	PlanMaintenance(reader Reader, now int64, writeCount int) []MaintenanceWrite
 }
+
+// MaintenanceWrite has a bounded cost. Applying it must update the maintenance timestamp, and returns an empty result
+// unless it reached its bound.
+type MaintenanceWrite struct {
+	Payload []byte
+	Keys    Keys
+}
+
+// MaintenanceTimerCount is the number of expired keys and tokens that one MaintenanceWrite deletes.
+const MaintenanceTimerCount = 512
 
 // TimeResetter is implemented by a StateMachine whose shards follow a correction of cluster time into the past.
 type TimeResetter interface {

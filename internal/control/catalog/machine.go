@@ -124,7 +124,7 @@ func readKey(reader kv.Reader, request *Request) []byte {
 }
 
 // PlanMaintenance is never called, because Apply sets no maintenance timestamp.
-func (*Machine) PlanMaintenance(kv.Reader, int64) ([]byte, kv.Keys) { return nil, kv.Keys{} }
+func (*Machine) PlanMaintenance(kv.Reader, int64, int) []kv.MaintenanceWrite { return nil }
 
 func readRecord(reader kv.Reader, key []byte) *Record {
 	value, _ := reader.Get(key)

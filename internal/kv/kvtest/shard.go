@@ -81,8 +81,7 @@ func (s *Shard) Maintain(machine kv.StateMachine, now int64) bool {
 	if s.maintenanceDue == 0 || s.maintenanceDue > now {
 		return false
 	}
-	payload, _ := machine.PlanMaintenance(s, now)
-	s.Apply(machine, now, payload)
+	s.Apply(machine, now, machine.PlanMaintenance(s, now, 1)[0].Payload)
 	return true
 }
 

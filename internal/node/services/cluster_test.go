@@ -43,7 +43,7 @@ func (registerMachine) Read(reader kv.Reader, _ int64, _, buffer []byte) ([]byte
 	return append(buffer, value...), kv.ReadDone
 }
 
-func (registerMachine) PlanMaintenance(kv.Reader, int64) ([]byte, kv.Keys) { return nil, kv.Keys{} }
+func (registerMachine) PlanMaintenance(kv.Reader, int64, int) []kv.MaintenanceWrite { return nil }
 
 // appendMachine appends each payload to the value, so that no write hides the loss of another.
 type appendMachine struct{ registerMachine }

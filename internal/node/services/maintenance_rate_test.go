@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -27,10 +26,7 @@ func TestMaintenanceKeepsUpWithExpiringWrites(t *testing.T) {
 		}
 	}
 	cluster.RunFor(time.Second)
-	knownbug.ExpectFailure(t, "journal/bug-maintenance_falls_behind_hot_shard.md", func() error {
-		if after, _ := leader.Host.Status(id); after.UserBytes > before.UserBytes+1000 {
-			return fmt.Errorf("the shard has %d bytes 1s after its last expiry, expected about %d", after.UserBytes, before.UserBytes)
-		}
-		return nil
-	})
+	if after, _ := leader.Host.Status(id); after.UserBytes > before.UserBytes+1000 {
+		t.Fatalf("the shard has %d bytes 1s after its last expiry, expected about %d", after.UserBytes, before.UserBytes)
+	}
 }

@@ -83,7 +83,7 @@ func generatePendingWrites(h *harness, random *rand.Rand) (texts []string, pendi
 		switch random.IntN(12) {
 		case 0:
 			text = "maintenance"
-			request.Payload, _ = Machine{}.PlanMaintenance(h.shard, timestampMs)
+			request.Payload = Machine{}.PlanMaintenance(h.shard, timestampMs, 1)[0].Payload
 		case 1:
 			text = "ONCE x token;" + text
 			request = h.encode(text)

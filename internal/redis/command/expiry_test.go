@@ -34,7 +34,8 @@ func TestOnlyALogEntryExpiresAKey(t *testing.T) {
 func TestMaintenanceExpiresOnlyDeclaredKeys(t *testing.T) {
 	h := newHarness(t)
 	h.expect("SET early v PX 1000; SET late v PX 2000", "[+OK +OK]")
-	payload, keys := Machine{}.PlanMaintenance(h.shard, h.now+1000)
+	write := Machine{}.PlanMaintenance(h.shard, h.now+1000, 1)[0]
+	payload, keys := write.Payload, write.Keys
 	if expected := []uint64{kv.HashKey([]byte("early"))}; keys.All || !slices.Equal(keys.Hashes, expected) {
 		t.Fatalf("the plan declares %v, expected only %v", keys, expected)
 	}

@@ -22,7 +22,7 @@ const (
 
 const (
 	// maintenanceTimerCount and maintenanceGarbageCount bound the work of one log entry.
-	maintenanceTimerCount   = 512
+	maintenanceTimerCount   = kv.MaintenanceTimerCount
 	maintenanceGarbageCount = 1024
 	// maintenanceBytes bounds the record bytes that one log entry reads.
 	maintenanceBytes = 4 << 20
@@ -76,8 +76,8 @@ func (e *execution) scheduleGarbage(lower, upper []byte) {
 	e.addTimer(e.now+1, timerGarbage, lower, upper)
 }
 
-// loadTimers returns up to maintenanceTimerCount timers that are due at now, and the timer after them if there is one.
-func loadTimers(reader kv.Reader, now int64) []timer {
+// loadTimers returns up to limit timers that are due at now, and the timer after them if there is one.
+func loadTimers(reader kv.Reader, now int64, limit int) []timer {
 	cursor, found := reader.Get([]byte{prefixTimerCursor})
 	if !found {
 		cursor = []byte{prefixTimer}
@@ -89,23 +89,35 @@ func loadTimers(reader kv.Reader, now int64) []timer {
 		}
 		next := timer{key: bytes.Clone(key), value: bytes.Clone(value)}
 		timers = append(timers, next)
-		return next.due() <= now && len(timers) <= maintenanceTimerCount
+		return next.due() <= now && len(timers) <= limit
 	})
 	return timers
 }
 
-// PlanMaintenance implements kv.StateMachine. The payload names the keys that the entry may expire.
-func (Machine) PlanMaintenance(reader kv.Reader, now int64) ([]byte, kv.Keys) {
-	payload := []byte{payloadMaintenance | payloadRevised | payloadFormat4}
-	var keys kv.Keys
-	for _, next := range loadTimers(reader, now) {
-		if next.kind() == timerExpiry && next.due() <= now {
-			hash := kv.HashKey(next.name())
-			keys.Hashes = append(keys.Hashes, hash)
-			payload = binary.BigEndian.AppendUint64(payload, hash)
+// PlanMaintenance implements kv.StateMachine. Writes beyond the last timers repeat their plan, because one timer can have
+// more garbage or expired fields than one entry deletes.
+func (Machine) PlanMaintenance(reader kv.Reader, now int64, writeCount int) []kv.MaintenanceWrite {
+	timers, writes := loadTimers(reader, now, writeCount*maintenanceTimerCount), make([]kv.MaintenanceWrite, writeCount)
+	for index := range writes {
+		writes[index] = encodeMaintenance(timers[:min(len(timers), maintenanceTimerCount+1)], now)
+		if len(timers) > maintenanceTimerCount {
+			timers = timers[maintenanceTimerCount:]
 		}
 	}
-	return payload, keys
+	return writes
+}
+
+// encodeMaintenance returns a write whose payload names the keys that it may expire.
+func encodeMaintenance(timers []timer, now int64) kv.MaintenanceWrite {
+	write := kv.MaintenanceWrite{Payload: []byte{payloadMaintenance | payloadRevised | payloadFormat4}}
+	for _, next := range timers {
+		if next.kind() == timerExpiry && next.due() <= now {
+			hash := kv.HashKey(next.name())
+			write.Keys.Hashes = append(write.Keys.Hashes, hash)
+			write.Payload = binary.BigEndian.AppendUint64(write.Payload, hash)
+		}
+	}
+	return write
 }
 
 // runMaintenance runs due timers in order. It stops at an expiry that the plan did not declare.
@@ -115,7 +127,7 @@ func (e *execution) runMaintenance(body []byte) (isExhausted bool) {
 	for ; len(body) >= 8; body = body[8:] {
 		declared[binary.BigEndian.Uint64(body)] = true
 	}
-	timers := loadTimers(e.reader, e.now)
+	timers := loadTimers(e.reader, e.now, maintenanceTimerCount)
 	e.txn.SetMaintenanceDue(0)
 	garbageAllowance := maintenanceGarbageCount
 	for index, next := range timers {

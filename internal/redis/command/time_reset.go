@@ -25,7 +25,7 @@ func (Machine) EncodeTimeReset(timestampMs int64) []byte {
 func (e *execution) runTimeReset(body []byte) {
 	input := decoder{data: body}
 	firstDue := int64(input.readUvarint()) + 1
-	for _, next := range loadTimers(e.reader, e.now+1) {
+	for _, next := range loadTimers(e.reader, e.now+1, maintenanceTimerCount) {
 		if next.kind() == timerGarbage && next.due() > firstDue && next.name()[0] != prefixIDFloor {
 			e.deleteRecord(next.key)
 			e.addTimer(firstDue, timerGarbage, next.name(), next.value)

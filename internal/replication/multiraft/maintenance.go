@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
@@ -12,6 +13,9 @@ import (
 
 // maintenanceSpacing separates the starts of two shards' maintenance on one node.
 const maintenanceSpacing = 5 * time.Millisecond
+
+// maxMaintenanceWriteCount bounds one shard's maintenance entries in flight.
+const maxMaintenanceWriteCount = 64
 
 // The removal of a record writes its key up to four times, and frees space only after a sweep and a compaction. Below a
 // member's disk reserve, a node's maintenance therefore removes in reclaimDuration only as many bytes of keys as that member
@@ -84,21 +88,26 @@ func (h *Host) paceRemovals(g *group, previous shard.Status) {
 	}
 }
 
+// planMaintenance proposes one entry, and with a backlog as many more as the writes since the last plan will need. A shard thus
+// keeps up with its clients, and a mass expiry in an idle one takes no larger share of the apply worker.
 func (h *Host) planMaintenance(g *group) {
-	timestampMs, write := g.State().TimestampMs, &shard.Write{}
+	timestampMs, writeCount := g.State().TimestampMs, 1
+	if timerCount := g.TakeTimerEstimate(); g.hasMaintenanceBacklog {
+		writeCount = min(1+(timerCount+kv.MaintenanceTimerCount/2)/kv.MaintenanceTimerCount, maxMaintenanceWriteCount)
+	}
+	var writes []kv.MaintenanceWrite
 	h.config.Loop.Submit(eventloop.QueueRead, func() error {
 		snapshot := h.config.Engine.NewSnapshot()
 		defer snapshot.Close()
 		reader := storage.NewShardReader(snapshot, uint64(g.id))
 		defer reader.Release()
-		payload, keys := g.machine.PlanMaintenance(reader, h.computeTimestamp(h.config.Loop.Now(), timestampMs))
-		write.Payload, write.KeyHashes, write.AllKeys = append([]byte(nil), payload...), keys.Hashes, keys.All
+		writes = g.machine.PlanMaintenance(reader, h.computeTimestamp(h.config.Loop.Now(), timestampMs), writeCount)
 		return reader.Err()
 	}, func() {
 		h.readClock()
 		previous := g.Status()
-		g.ProposeMaintenance(write, func(result []byte) {
-			if g.hasMaintenanceBacklog = len(result) > 0; g.hasMaintenanceBacklog {
+		g.ProposeMaintenance(writes, func(hasBacklog bool) {
+			if g.hasMaintenanceBacklog = hasBacklog; hasBacklog {
 				h.paceRemovals(g, previous)
 			}
 			h.markDirty(g)

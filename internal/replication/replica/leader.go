@@ -74,6 +74,8 @@ type leadership struct {
 	isSuspended     bool
 	isMaintaining   bool
 	lastMaintenance mono.Time
+	// addedTimerCount is the result of the next TakeTimerEstimate.
+	addedTimerCount int
 	// countedUntil is the time up to which this term's entries have counted Command.ElapsedMs.
 	countedUntil mono.Time
 	// lastTimestampMs is the shard's timestamp after the last entry of the log.

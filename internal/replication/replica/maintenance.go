@@ -27,19 +27,34 @@ func (l *leadership) scheduleMaintenance() {
 	}
 }
 
-// ProposeMaintenance answers Output.PlanMaintenance. After done, Process must run again.
-func (r *Replica) ProposeMaintenance(write *shard.Write, done func(result []byte)) {
+// TakeTimerEstimate estimates the timers that proposed writes have added since its last call: one per key, and one per token.
+func (r *Replica) TakeTimerEstimate() (timerCount int) {
+	if l := r.leadership; l != nil {
+		timerCount, l.addedTimerCount = l.addedTimerCount, 0
+	}
+	return timerCount
+}
+
+// ProposeMaintenance answers Output.PlanMaintenance. done follows the last of writes, and Process must then run again.
+// hasBacklog reports that one of them reached its bound.
+func (r *Replica) ProposeMaintenance(writes []kv.MaintenanceWrite, done func(hasBacklog bool)) {
 	l := r.leadership
 	if l == nil {
 		return
 	}
-	r.Propose(write, kv.Growth{}, func(outcome shard.Outcome, result []byte) {
-		l.isMaintaining, l.lastMaintenance = false, r.env.Now
-		if outcome != shard.OutcomeDone {
-			l.lastMaintenance = r.env.Now.Add(time.Second)
-		}
-		done(result)
-	})
+	pendingCount, hasBacklog, delay, addedTimerCount := len(writes), false, time.Second, l.addedTimerCount
+	for _, write := range writes {
+		r.Propose(&shard.Write{Payload: write.Payload, KeyHashes: write.Keys.Hashes, AllKeys: write.Keys.All}, kv.Growth{}, func(outcome shard.Outcome, result []byte) {
+			if outcome == shard.OutcomeDone {
+				hasBacklog, delay = hasBacklog || len(result) > 0, 0
+			}
+			if pendingCount--; pendingCount == 0 {
+				l.isMaintaining, l.lastMaintenance = false, r.env.Now.Add(delay)
+				done(hasBacklog)
+			}
+		})
+	}
+	l.addedTimerCount = addedTimerCount // Maintenance itself must not count.
 }
 
 // DelayMaintenance keeps a leader from planning maintenance before resumeTime.

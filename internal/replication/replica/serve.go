@@ -43,6 +43,9 @@ func (r *Replica) Propose(write *shard.Write, growth kv.Growth, done func(shard.
 		r.reply(done, outcome, nil)
 		return
 	}
+	if l := r.leadership; l != nil {
+		l.addedTimerCount += len(write.KeyHashes) + 1
+	}
 	r.ensureRequests().queueWrite(write, growth, done)
 }
 
