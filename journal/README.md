@@ -243,6 +243,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The chat example skips trimmed events after a start in an empty workspace](bug-chat_resumption_from_zero_omits_reset.md) | Current |
 | [A check repairs nothing across a cut link](bug-check_cannot_quarantine_across_cut_link.md) | Current |
 | [A repeated check forgot which replica was confirmed](bug-check_quarantines_confirmed_voter.md) | Current |
+| [Cluster clients lost their WATCH when a node returned](bug-cluster_clients_lose_watch_when_node_returns.md) | Current |
 | [A cold start adopted the time of half of the regions](bug-cold_start_adopts_time_of_half_the_regions.md) | Current |
 | [Commands overtook an earlier SUBSCRIBE](bug-commands_overtake_subscribe.md) | Current |
 | [Concurrent recoveries left fenced replicas of the cluster shard](bug-concurrent_recoveries_leave_fenced_replicas.md) | Current |

@@ -92,7 +92,7 @@ func (c *connection) redirectWatch(firstKey []byte) error {
 // An ioredis Cluster connects when it needs a node, and node-redis when it learns of one.
 func (c *connection) mayResultFromChange(current *observedSlotMap, stableDuration time.Duration) bool {
 	s, maxDelay := c.server, announcementDelay+slotMapFetchDuration
-	if !servesSlots(current.previousRanges, s.config.Topology.Self().ID) || s.pauses.findRecentPause(lostWatchWindow) > 0 {
+	if !servesSlots(current.previousRanges, s.config.Topology.Self().ID) || c.receiptTime.Sub(s.startTime) < lostWatchWindow || s.pauses.findRecentPause(lostWatchWindow) > 0 {
 		// The other nodes can learn of this one's return later.
 		maxDelay = slotChangeWindow
 	}

@@ -32,6 +32,8 @@ var errFenced = fmt.Errorf("%w: the client may have replaced this connection whi
 type slotChangeState struct {
 	// settledMap is the map whose slots need no delay, or nil before the first request.
 	settledMap *observedSlotMap
+	// foreignSlotMap is that of the first request, or the last in which a foreign slot has started a lostWatchWindow.
+	foreignSlotMap *observedSlotMap
 	// hasDelayedForeignSlot is set from the delay of a slot that is another node's until the next change of settledMap.
 	hasDelayedForeignSlot bool
 	// checkedShards holds the hashes of the shards with a WATCH or a block in the lostWatchWindow that ends at lostWatchEnd.
@@ -74,7 +76,9 @@ func (c *connection) waitForPreviousOwner(shard string) {
 	}
 	switch {
 	case state.settledMap == nil:
-		if state.settledMap = current; current.previousRanges == nil && !hasSeveralNodes(current.ranges) {
+		state.settledMap, state.foreignSlotMap = current, current
+		// The first map of a node that has just started can lack the others.
+		if current.previousRanges == nil && !hasSeveralNodes(current.ranges) && s.isOnlyNodeOfRegion() {
 			return
 		}
 		stableDuration := s.measureStableDuration(current)
@@ -94,7 +98,17 @@ func (c *connection) waitForPreviousOwner(shard string) {
 		state.hasDelayedForeignSlot = true
 		c.suspectLostWatches()
 		c.delayInput(slotChangeDelay)
+	case hasSlot && !isOwn && !state.isStandalone && state.foreignSlotMap != current && s.measureStableDuration(current) < slotChangeWindow:
+		// The client's map lags, so it may have just moved to this node, which has already returned the slot.
+		state.foreignSlotMap = current
+		c.suspectLostWatches()
 	}
+}
+
+// isOnlyNodeOfRegion is false until this node knows the members.
+func (s *Server) isOnlyNodeOfRegion() bool {
+	self, nodes := s.config.Topology.Self(), s.config.Topology.Nodes()
+	return len(nodes) > 0 && !slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.Region == self.Region && node.ID != self.ID })
 }
 
 // delayInput submits the queued requests, and returns once duration has passed since the receipt of the current command.

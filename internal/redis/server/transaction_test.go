@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/topology"
 )
 
 func TestFailedWatchAbortsOnlyABlockInItsShards(t *testing.T) {
@@ -30,5 +32,33 @@ func TestLateConnectionOfNodeRedisIsNotChecked(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		expectBlockReply(early, "{foo}k", "-UNAVAILABLE...")
 		expectBlockReply(s.dialIoredis("READONLY"), "{foo}k", "-UNAVAILABLE...")
+	})
+}
+
+func TestFormerSubstituteChecksTheBlockOfALaggingClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		client := s.dial("node-redis")
+		client.Expect("GET {foo}k", "_nil")
+		s.dialIoredis("READONLY").Call("WATCH", "{bar}k")
+		for range 2 {
+			for _, owner := range []topology.Node{s.Self(), secondNode} {
+				s.assignOwners(owner, s.Self())
+				time.Sleep(time.Second)
+				client.ExpectReplies(`>["SMIGRATED"...`)
+			}
+			expectBlockReply(client, "{bar}k", "-UNAVAILABLE...")
+			expectBlockReply(client, "{bar}k", "[+OK]")
+		}
+	})
+}
+
+func TestRestartedNodeChecksBlocksBeforeItHearsItsRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := servertest.NewTopology("")
+		node.OtherMembers = []topology.Node{{ID: secondNode.ID, Region: node.Self().Region}}
+		s := startPubSubServer(t, node)
+		s.dial("node-redis").Expect("WATCH {foo}k", "+OK")
+		expectBlockReply(s.dial("node-redis"), "{foo}k", "-UNAVAILABLE...")
 	})
 }

@@ -22,6 +22,8 @@ type Server struct {
 	Address string
 	// IsIsolated makes all regions appear silent.
 	IsIsolated atomic.Bool
+	// OtherMembers must not change while the server runs.
+	OtherMembers []topology.Node
 
 	self   topology.Node
 	ranges atomic.Pointer[[]topology.SlotRange]
@@ -84,6 +86,9 @@ func (s *Server) ServingRanges() []topology.SlotRange { return *s.ranges.Load() 
 
 // Regions implements topology.Topology.
 func (s *Server) Regions() []string { return []string{"singapore", "tokyo"} }
+
+// Nodes implements topology.Topology.
+func (s *Server) Nodes() []topology.Node { return append([]topology.Node{s.self}, s.OtherMembers...) }
 
 // RegionHealth implements topology.Topology.
 func (s *Server) RegionHealth(string) topology.Health {
