@@ -161,3 +161,40 @@ func TestLaterWritesFailNoForwardedPipeline(t *testing.T) {
 		t.Errorf("%d writes of the pipeline succeeded, expected %d", successCount, writeCount)
 	}
 }
+
+func TestBacklogThatAQuorumNeedsFollowsTheRealCapacity(t *testing.T) {
+	for _, test := range []struct {
+		mbitS       float64
+		maxDuration time.Duration
+	}{{1000, 5500 * time.Millisecond}, {10, 11 * time.Second}} {
+		c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seedOffset, LinkMbitS: test.mbitS, Settings: `{"link_mbit_s": 10}`})
+		leader := c.Node("tokyo")
+		status, _ := leader.Host.Status(c.CreateShard(leader, "acme"))
+		successor, lagging := c.Node(status.Config.Members[1].Region), c.Node(status.Config.Members[2].Region)
+		c.RunFor(2 * time.Second)
+		c.Kill(lagging)
+		for index := range 70 {
+			c.MustRun(leader, "SET", fmt.Sprint("{acme}", index), generateValue(c, 100_000))
+		}
+		c.Kill(leader)
+		c.Restart(lagging)
+		startTime, isWritten := c.Now(), false
+		var submitWrite func()
+		submitWrite = func() {
+			successor.Executor.Submit(c.NewRequest(successor, "SET", "{acme}key", "1"), func(response kv.Response) {
+				if isWritten = response.Err == nil; !isWritten {
+					c.After(50*time.Millisecond, submitWrite)
+				}
+			})
+		}
+		submitWrite()
+		var maxBacklog time.Duration
+		c.WaitUntil("a write succeeds", time.Minute, func() bool {
+			maxBacklog = max(maxBacklog, c.LinkBacklog(successor.Self.Region, lagging.Self.Region))
+			return isWritten
+		})
+		if duration := c.Now() - startTime; duration > test.maxDuration || maxBacklog > 700*time.Millisecond {
+			t.Errorf("at %v Mbit/s, the failover took %v and the link's backlog reached %v, expected at most %v and 700ms", test.mbitS, duration, maxBacklog, test.maxDuration)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -17,6 +18,8 @@ const (
 	// The share shrinks if the echo of an append takes maxBacklogDelay more than a round trip, and grows otherwise.
 	backlogShareIncrease, backlogShareDecrease = 1.125, 0.75
 	maxBacklogDelay                            = 100 * time.Millisecond
+	// While commits wait for a backlog, the share starts at 1 and doubles, until the first echo is maxSlowStartDelay late.
+	maxSlowStartDelay = maxBacklogDelay / 2
 	// backlogAppendBytes bounds the time for which one append delays other messages.
 	backlogAppendBytes = 32 << 10
 	// backlogPacerLifetime is how long an unused pacer keeps its share.
@@ -27,8 +30,11 @@ const (
 type backlogPacer struct {
 	share        float64
 	nextSendTime mono.Time
-	// The append sent at sampleTime should be echoed by sampleDeadline.
+	// The append sent at sampleTime should be echoed by sampleDeadline, which is 0 between samples.
 	sampleTime, sampleDeadline mono.Time
+	// doublingTime is when a doubling of share took effect, or 0 once a sample has tested it.
+	doublingTime mono.Time
+	hasLateEcho  bool
 }
 
 // isBacklog reports whether message starts more than a write window of committed entries.
@@ -40,8 +46,16 @@ func (l *leadership) isBacklog(peer *peerState, message *Message) bool {
 	return windowBytes < maxInflightBytes && l.log.SizeBytesAfter(message.Index)-l.log.SizeBytesAfter(l.commit) > windowBytes
 }
 
+// isBacklogAwaited reports whether the shard commits nothing before peer has its backlog.
+func (l *leadership) isBacklogAwaited(peer *peerState) bool {
+	return l.state.Config.FindReplica(peer.Replica).IsVoter() && !l.state.Config.HasQuorum(func(member *shard.Member) bool {
+		other := l.findPeer(member.ReplicaId)
+		return member.ReplicaId == l.id || other != nil && other.follower.ack.Index >= l.commit && l.env.Liveness.IsResponsive(other.Node)
+	})
+}
+
 // reserveBacklogTime returns when byteCount bytes of a backlog may be sent to node.
-func (e *Environment) reserveBacklogTime(node topology.NodeID, byteCount int) mono.Time {
+func (e *Environment) reserveBacklogTime(node topology.NodeID, byteCount int, isAwaited bool) mono.Time {
 	bytesPerNanosecond := e.ReadLinkMbitS() / 8e3
 	if bytesPerNanosecond <= 0 {
 		return e.Now
@@ -54,17 +68,43 @@ func (e *Environment) reserveBacklogTime(node topology.NodeID, byteCount int) mo
 		pacer = &backlogPacer{share: initialBacklogShare}
 		e.backlogPacers[node] = pacer
 	}
+	if isAwaited && !pacer.hasLateEcho {
+		pacer.share = max(pacer.share, 1)
+	}
 	sendTime, isBusy := max(e.Now, pacer.nextSendTime), pacer.nextSendTime > e.Now
 	pacer.nextSendTime = sendTime.Add(time.Duration(float64(byteCount) / (pacer.share * bytesPerNanosecond)))
-	if e.Now >= pacer.sampleDeadline {
-		if !e.Host.IsDelivered(node, pacer.sampleTime) {
-			pacer.share = max(pacer.share*backlogShareDecrease, minBacklogShare)
-		} else if isBusy {
-			pacer.share *= backlogShareIncrease
-		}
-		pacer.sampleTime, pacer.sampleDeadline = sendTime, pacer.nextSendTime.Add(e.Liveness.BaseRoundTrip(node)+maxBacklogDelay)
+	if pacer.sampleDeadline != 0 && e.Now >= pacer.sampleDeadline {
+		pacer.adjustShare(e.Host.IsDelivered(node, pacer.sampleTime), isBusy, isAwaited)
+	}
+	if pacer.sampleDeadline == 0 {
+		pacer.startSample(sendTime, e.Liveness.BaseRoundTrip(node))
 	}
 	return sendTime
+}
+
+// adjustShare ends the current sample.
+func (p *backlogPacer) adjustShare(isDelivered, isBusy, isAwaited bool) {
+	wasDoubled := p.doublingTime != 0
+	p.sampleDeadline, p.doublingTime, p.hasLateEcho = 0, 0, p.hasLateEcho || !isDelivered
+	switch {
+	case !isDelivered && wasDoubled:
+		p.share /= 2
+	case !isDelivered:
+		p.share = max(p.share*backlogShareDecrease, minBacklogShare)
+	case isBusy && isAwaited && !p.hasLateEcho:
+		p.share, p.doublingTime = 2*p.share, p.nextSendTime
+	case isBusy:
+		p.share *= backlogShareIncrease
+	}
+}
+
+// startSample samples the append sent at sendTime, unless that follows a doubling too closely to show its effect.
+func (p *backlogPacer) startSample(sendTime mono.Time, roundTrip time.Duration) {
+	if p.doublingTime == 0 {
+		p.sampleTime, p.sampleDeadline = sendTime, p.nextSendTime.Add(roundTrip+maxBacklogDelay)
+	} else if sendTime.Sub(p.doublingTime) >= maxBacklogDelay {
+		p.sampleTime, p.sampleDeadline = sendTime, p.nextSendTime.Add(roundTrip+maxSlowStartDelay)
+	}
 }
 
 // queueBacklog queues the entries of message as paced appends of about backlogAppendBytes.
