@@ -184,7 +184,7 @@ func (b *boot) createServices() (err error) {
 	b.transport = transport.New(transportConfig)
 	b.services, err = services.New(services.Config{
 		Loop: b.loop, Network: b.transport, Engine: b.engine, BootID: b.bootID, Self: b.self, Volatile: b.openVolatileStore(),
-		JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, MeasureDisk: config.measureDisk, Logger: config.Logger,
+		JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, MeasureDisk: b.measureDisk, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

@@ -70,13 +70,15 @@ func (c *Config) computeConnectionLimits() (connectionLimits, error) {
 	return limits, nil
 }
 
-func (c *Config) measureDisk() (diskspace.Usage, error) {
-	return diskspace.MeasureDirectory(c.DataDirectory)
+func (b *boot) measureDisk() (diskspace.Usage, error) {
+	usage, err := diskspace.MeasureDirectory(b.config.DataDirectory)
+	usage.FlushBytes = pebblestore.EstimateFlushBytes(b.engine)
+	return usage, err
 }
 
 // isBelowMinReserve measures the disk now, and compares it with the reserve of a node without data.
 func (c *Config) isBelowMinReserve() bool {
-	usage, err := c.measureDisk()
+	usage, err := diskspace.MeasureDirectory(c.DataDirectory)
 	return err == nil && usage.AvailableBytes < usage.ComputeReserveBytes(0)
 }
 

@@ -67,3 +67,40 @@ func TestSmallBacklogsOfManyShardsShareTheFreeSpace(t *testing.T) {
 	}
 	f.require(userBytes > 60_000 && userBytes <= availableBytes/2, "the follower took %d bytes, with %d available", userBytes, availableBytes)
 }
+
+func TestFollowerLeavesSpaceForTheFlushUnlessAQuorumNeedsIt(t *testing.T) {
+	t.Parallel()
+	fullNodeName, options := "", shortLinks
+	options.Configure = func(config *services.Config) {
+		config.MeasureDisk = func() (diskspace.Usage, error) {
+			if config.Self.Name == fullNodeName {
+				return diskspace.Usage{AvailableBytes: 10 << 20, FlushBytes: 11 << 20, SizeBytes: diskBytes}, nil
+			}
+			return diskspace.Usage{AvailableBytes: diskBytes, SizeBytes: diskBytes}, nil
+		}
+	}
+	c := virtualcluster.Start(t, options)
+	leader := c.Nodes[0]
+	id := c.CreateShard(leader, "acme")
+	c.MustRun(leader, "MSET", "{acme}1", "x", "{acme}2", "x")
+	status, _ := leader.Host.Status(id)
+	other, follower := c.Node(status.Config.Members[1].Region), c.Node(status.Config.Members[2].Region)
+	isCaughtUp := func(member *node) bool {
+		expected, _ := leader.Host.Status(id)
+		actual, _ := member.Host.Status(id)
+		return actual.AppliedIndex == expected.AppliedIndex
+	}
+	fullNodeName = follower.Self.Name
+	c.Kill(other)
+	c.RunFor(3 * time.Second)
+	c.MustRun(leader, "DEL", "{acme}1")
+	c.Restart(other)
+	c.WaitUntil("the other follower has caught up", 2*recoveryTimeout, func() bool { return isCaughtUp(other) })
+	c.RunFor(3 * time.Second)
+	c.MustRun(leader, "DEL", "{acme}2")
+	if c.RunFor(20 * time.Second); isCaughtUp(follower) {
+		t.Error("the follower wrote to the space that its flush needs")
+	}
+	fullNodeName = ""
+	c.WaitUntil("the follower has caught up", 4*recoveryTimeout, func() bool { return isCaughtUp(follower) })
+}

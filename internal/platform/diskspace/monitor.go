@@ -28,7 +28,11 @@ const (
 )
 
 // Usage describes a file system.
-type Usage struct{ AvailableBytes, SizeBytes int64 }
+type Usage struct {
+	AvailableBytes, SizeBytes int64
+	// FlushBytes is the part of AvailableBytes that the store may need to flush the writes that it has accepted.
+	FlushBytes int64
+}
 
 // ComputeReserveBytes returns the reserve of a node that stores dataBytes on this file system.
 func (u Usage) ComputeReserveBytes(dataBytes uint64) int64 {
@@ -73,6 +77,8 @@ type Monitor struct {
 	usage        Usage
 	reserveBytes int64
 	isLow        bool
+	// chargedBytes holds the charges since the last measurement, and those of the interval before it.
+	chargedBytes [2]int64
 }
 
 // Start measures once, so that a node that restarts on a full disk takes no growth, and then periodically.
@@ -99,7 +105,7 @@ func (m *Monitor) recordMeasurement(usage Usage, err error) {
 		m.config.Logger.Warn("cannot measure the free space of the data directory", "error", err)
 		return
 	}
-	m.usage = usage
+	m.usage, m.chargedBytes = usage, [2]int64{0, m.chargedBytes[0]}
 	m.reserveBytes = usage.ComputeReserveBytes(m.config.CountDataBytes())
 	headroomBytes := m.ComputeHeadroom(1)
 	for interval > minInterval && interval.Seconds()*maxFillBytesPerSecond > float64(headroomBytes) {
@@ -125,10 +131,15 @@ func (m *Monitor) Usage() Usage { return m.usage }
 // ReserveBytes returns the available space below which IsLow holds.
 func (m *Monitor) ReserveBytes() int64 { return m.reserveBytes }
 
-// ComputeHeadroom returns the available bytes beyond reserveFactor times the reserve. It can be negative. m may be nil.
+// ChargeBytes subtracts a write of byteCount from the headroom until a measurement has begun and ended after this call.
+func (m *Monitor) ChargeBytes(byteCount int64) { m.chargedBytes[0] += byteCount }
+
+// ComputeHeadroom returns the available bytes beyond reserveFactor times the reserve, and beyond the part of the reserve
+// that Usage.FlushBytes takes. It can be negative. m may be nil.
 func (m *Monitor) ComputeHeadroom(reserveFactor float64) int64 {
 	if m == nil || m.usage.SizeBytes == 0 {
 		return math.MaxInt64
 	}
-	return m.usage.AvailableBytes - int64(reserveFactor*float64(m.reserveBytes))
+	keptBytes := max(int64(reserveFactor*float64(m.reserveBytes)), min(m.usage.FlushBytes, m.reserveBytes))
+	return m.usage.AvailableBytes - keptBytes - m.chargedBytes[0] - m.chargedBytes[1]
 }

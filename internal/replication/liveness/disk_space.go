@@ -22,6 +22,9 @@ func (m *Monitor) findDiskReport(node topology.NodeID) diskReport {
 // ComputeDiskHeadroom returns the available bytes of node, which may be this one, beyond reserveFactor times its
 // reserve. It can be negative, and is math.MaxInt64 for a node that is not responsive.
 func (m *Monitor) ComputeDiskHeadroom(node topology.NodeID, reserveFactor float64) int64 {
+	if node == m.config.Self.ID {
+		return m.config.DiskSpace.ComputeHeadroom(reserveFactor)
+	}
 	disk := m.findDiskReport(node)
 	if disk.reserveBytes == 0 {
 		return math.MaxInt64

@@ -86,7 +86,8 @@ func (e *Environment) computeFollowerBudget() uint64 {
 	}
 	budgetBytes := e.computeDiskBudget(e.Node, 0)
 	all.floorBudget = cmp.Or(all.floorBudget, budgetBytes/2)
-	return budgetBytes - min(all.floorBudget, budgetBytes)
+	// An entry and its records are stored separately.
+	return (budgetBytes - min(all.floorBudget, budgetBytes)) / 2
 }
 
 // boundAmplifiedBytes returns what a write with growth can add, if it is queued next.
@@ -259,7 +260,7 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 		budgetBytes = max(budgetBytes, (totalBudget-min(all.floorBudget/2, totalBudget))/4)
 	}
 	switch {
-	case committedBytes > 0 && !all.chargeBacklog(committedBytes, budgetBytes, c.env.Now):
+	case len(received) > 0 && c.mustKeepFlushSpace(), committedBytes > 0 && !all.chargeBacklog(committedBytes, budgetBytes, c.env.Now):
 		count = 0
 	case count < 0:
 		return len(received)
@@ -268,6 +269,15 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 		c.io.unfitting, c.io.unfittingSince = refused, c.env.Now
 	}
 	return count
+}
+
+// mustKeepFlushSpace reports whether the node's store needs all the free space, and voters with enough space can commit
+// without this follower. Otherwise it takes uncommitted entries, since deletions could not be committed.
+func (c *core) mustKeepFlushSpace() bool {
+	monitor := c.env.Liveness
+	return monitor.ComputeDiskHeadroom(c.env.Node, 0) < 0 && c.state.Config.HasQuorum(func(member *shard.Member) bool {
+		return !monitor.IsDiskLow(member.Node()) && monitor.IsResponsive(member.Node())
+	})
 }
 
 // chargeBacklog reports whether byteCount fits into budgetBytes beside the recent backlog of all followers, and if so adds it.

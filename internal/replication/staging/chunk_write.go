@@ -1,11 +1,18 @@
 package staging
 
 import (
+	"errors"
+
 	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
+
+var errChunkExceedsDisk = errors.New("the chunk does not fit on the nearly full disk")
+
+// chunkLimit bounds the records of a chunk, and the size of the shard at its source.
+type chunkLimit struct{ recordBytes, shardBytes uint64 }
 
 // chunkWrite is the job that checks one chunk and stores it with the new cursor.
 type chunkWrite struct {
@@ -18,6 +25,8 @@ type chunkWrite struct {
 	// bulk, if set, takes the chunk in place of a new batch. minBulkBytes is Config.MinBulkBytes.
 	bulk         storage.BulkBatch
 	minBulkBytes int
+	// limit is nil unless the disk is nearly full.
+	limit *chunkLimit
 
 	// rejection says why the chunk was not stored. Otherwise the remaining fields are set.
 	rejection error
@@ -54,6 +63,9 @@ func (w *chunkWrite) accept(chunk *Chunk) (err error) {
 		return err
 	}
 	w.next, w.shardBytes = w.cursor.advance(chunk, w.userBytes), chunk.UserBytes
+	if w.limit != nil && (uint64(len(chunk.Records)) > w.limit.recordBytes || w.shardBytes > w.limit.shardBytes) {
+		return errChunkExceedsDisk
+	}
 	if w.next.UpdateTime = w.updateTime; w.next.isExact() {
 		w.state, err = chunk.decodeState()
 	}

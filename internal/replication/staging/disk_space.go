@@ -2,6 +2,7 @@ package staging
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 	minOverflowBytes = 32 << 20
 	// A spool is small if it takes at most the inverse of smallSpoolDivisor of the available space.
 	smallSpoolDivisor = 8
+	// storedCopyCount counts a record in the write-ahead log and in a table. batchOverheadBytes covers a cursor and a state.
+	storedCopyCount, batchOverheadBytes = 2, 1 << 10
 )
 
 // spaceState is what a transfer knows of its need for disk space.
@@ -40,7 +43,9 @@ type spaceState struct {
 	stallTime mono.Time
 	// overflowBytes is the most user data with which a pass has stalled. overflowCount counts those beyond minOverflowBytes.
 	overflowBytes, overflowCount uint64
-	// isRefusedBelowReserve is set for maxStallDuration once a pass has ceased to satisfy fitsBelowReserve.
+	// overflowShardBytes is the size that the shard had when a pass was last discarded.
+	overflowShardBytes uint64
+	// isRefusedBelowReserve is set for maxStallDuration once a chunk has exceeded its chunkLimit.
 	isRefusedBelowReserve bool
 }
 
@@ -52,7 +57,7 @@ func (s *Service) hasDiskSpace(t *transfer) bool {
 	}
 	if s.fitsBelowReserve(t) {
 		// One pass at a time uses that space.
-		return t.stream != nil || len(s.receiver.streams) == 0
+		return t.stream != nil || len(s.receiver.streams) == 0 && s.receiver.unwrittenBytes == 0
 	}
 	// Compression may make a catch-up fit, so it may try in the space that nothing else needs.
 	return t.catchUp != nil && int64(t.estimateOverflowBytes()+t.space.precedingBytes) < disk.ComputeHeadroom(optionalReserveFactor)
@@ -61,21 +66,57 @@ func (s *Service) hasDiskSpace(t *transfer) bool {
 // fitsBelowReserve reports whether the disk is below catchUpReserveFactor, and t is a small catch-up of a replica whose shard
 // has not grown. Such a replica may have no other way to get deletions.
 func (s *Service) fitsBelowReserve(t *transfer) bool {
-	if t.currentArea() != &t.spool || t.space.isRefusedBelowReserve || s.config.DiskSpace.ComputeHeadroom(catchUpReserveFactor) >= minPassBytes {
+	if t.currentArea() != &t.spool || t.space.isRefusedBelowReserve || !s.isDiskNearlyFull() {
 		return false
 	}
-	status, _ := s.host.Status(t.id)
-	return t.shardBytes <= status.UserBytes && s.isSmallSpool(t.spool.cursor)
+	return t.shardBytes <= s.computeMaxShardBytes(t) && t.spool.cursor.GetWrittenBytes()+batchOverheadBytes <= s.computeMaxSpoolBytes()
 }
 
-func (s *Service) isSmallSpool(cursor *Cursor) bool {
-	return int64(cursor.GetWrittenBytes()) <= s.config.DiskSpace.ComputeHeadroom(0)/smallSpoolDivisor
+func (s *Service) isDiskNearlyFull() bool {
+	return s.config.DiskSpace.ComputeHeadroom(catchUpReserveFactor) < minPassBytes
+}
+
+func (s *Service) computeMaxSpoolBytes() uint64 {
+	return uint64(max(s.config.DiskSpace.ComputeHeadroom(0), 0)) / smallSpoolDivisor
+}
+
+// computeMaxShardBytes returns the largest shard that t may copy onto a nearly full disk. There, compactions may be unable
+// to free a discarded pass, so it is repeated only once the shard has shrunk or the disk has more space.
+func (s *Service) computeMaxShardBytes(t *transfer) uint64 {
+	status, _ := s.host.Status(t.id)
+	if 2*t.space.overflowBytes > s.computeMaxSpoolBytes() {
+		return min(status.UserBytes, subtractSaturating(t.space.overflowShardBytes, 1))
+	}
+	return status.UserBytes
+}
+
+// computeChunkLimit returns the limit of the next chunk of t, or nil.
+func (s *Service) computeChunkLimit(t *transfer) *chunkLimit {
+	switch {
+	case !s.isDiskNearlyFull():
+		return nil
+	case s.fitsBelowReserve(t):
+		return &chunkLimit{recordBytes: s.computeMaxSpoolBytes() - t.spool.cursor.GetWrittenBytes(), shardBytes: s.computeMaxShardBytes(t)}
+	}
+	// The chunk was in flight when its pass ran out of space.
+	return &chunkLimit{recordBytes: s.computeMaxSpoolBytes(), shardBytes: math.MaxUint64}
+}
+
+// refusePass follows a chunk that exceeded its limit. discardIfStalled discards the earlier chunks.
+func (s *Service) refusePass(t *transfer, shardBytes uint64) {
+	t.shardBytes, t.space.isRefusedBelowReserve = shardBytes, true
+	s.receiver.abandonPass(t)
+}
+
+// chargeRecords counts a batch with recordBytes against the free space, until the measurements include it.
+func (s *Service) chargeRecords(recordBytes uint64) {
+	s.config.DiskSpace.ChargeBytes(storedCopyCount * int64(recordBytes+batchOverheadBytes))
 }
 
 // canWriteLocalCopy reports whether the disk has room for the next batch of a merge or an archive.
 func (s *Service) canWriteLocalCopy(t *transfer) bool {
-	return s.config.DiskSpace.ComputeHeadroom(mergeReserveFactor) >= 0 ||
-		t.openArchive == nil && t.spool.cursor.GetWrittenBytes() > 0 && s.isSmallSpool(t.spool.cursor)
+	disk, spoolBytes := s.config.DiskSpace, int64(t.spool.cursor.GetWrittenBytes())
+	return disk.ComputeHeadroom(mergeReserveFactor) >= 0 || t.openArchive == nil && spoolBytes > 0 && storedCopyCount*spoolBytes <= disk.ComputeHeadroom(0)
 }
 
 func (s *Service) findReserveFactor(t *transfer) float64 {
@@ -148,10 +189,12 @@ func (s *Service) discardIfStalled(t *transfer) {
 	if space.stallTime = cmp.Or(space.stallTime, now); now.Sub(space.stallTime) < maxStallDuration {
 		return
 	}
+	shardBytes := t.shardBytes
 	if space.stallTime = 0; t.catchUp != nil {
 		t.shardBytes, space.isRefusedBelowReserve = 0, false
 	}
 	if cursor != nil && (!cursor.isExact() || t.currentArea() == &t.spool && cursor.BaseIndex > cursor.OriginIndex) {
+		space.overflowShardBytes = shardBytes
 		if space.overflowBytes = max(space.overflowBytes, t.passBytes); t.passBytes > minOverflowBytes {
 			space.overflowCount++
 		}
@@ -188,6 +231,7 @@ func (s *Service) paceLocalCopy(t *transfer, writeNextBatch func(*transfer)) {
 	t.isBusy = true
 	s.config.Loop.NewTimer(func() {
 		if t.isBusy = false; s.canWriteLocalCopy(t) && !t.isRetaining {
+			s.chargeRecords(min(t.spool.cursor.GetWrittenBytes(), mergeBatchBytes))
 			writeNextBatch(t)
 		} else {
 			s.advance(t)

@@ -196,3 +196,54 @@ func TestOneOfTwoCatchUpsFinishesIfOnlyOneFits(t *testing.T) {
 		return (*isFirstDone || *isSecondDone) && !d.node.service.config.DiskSpace.IsLow()
 	})
 }
+
+// appendOnlyEngine counts the bytes of all batches, like a store that has no space for compactions.
+type appendOnlyEngine struct {
+	storage.Engine
+	writtenBytes int64
+}
+
+type countedBatch struct {
+	storage.Batch
+	engine *appendOnlyEngine
+}
+
+func (e *appendOnlyEngine) NewBatch() storage.Batch { return countedBatch{e.Engine.NewBatch(), e} }
+
+func (b countedBatch) Commit(sync bool) error {
+	b.engine.writtenBytes += int64(b.SizeBytes())
+	return b.Batch.Commit(sync)
+}
+
+func TestRepeatedCatchUpsLeaveSpaceForTheFlush(t *testing.T) {
+	const availableBytes = 1 << 20
+	for name, test := range map[string]struct {
+		shardCount, oldRecordCount, newRecordCount int
+		maxWrittenBytes                            int64
+	}{
+		"grown shards":    {40, 1, 3, 0},
+		"large overwrite": {1, 100, 100, availableBytes / smallSpoolDivisor},
+		"many overwrites": {100, 2, 2, availableBytes / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, engine := startSmallDisk(t, Config{}), &appendOnlyEngine{}
+			d.node.measureDisk = func() (diskspace.Usage, error) {
+				return diskspace.Usage{SizeBytes: 1 << 30, AvailableBytes: availableBytes - engine.writtenBytes, FlushBytes: engine.writtenBytes}, nil
+			}
+			d.node.restart(0)
+			engine.Engine, d.node.service.config.Engine = d.node.engine, engine
+			var s *testShard
+			var isDone *bool
+			for index := range test.shardCount {
+				s = d.createShard(shard.ID(index+1), test.oldRecordCount)
+				d.writeRecords(s, test.newRecordCount, d.cluster.generateValue)
+				isDone = d.node.startCatchUp(s, s.lastIndex())
+			}
+			if d.cluster.world.RunFor(2 * time.Minute); engine.writtenBytes > test.maxWrittenBytes {
+				t.Fatalf("the catch-ups wrote %d bytes, expected at most %d", engine.writtenBytes, test.maxWrittenBytes)
+			}
+			d.deleteRecords(s, test.newRecordCount)
+			d.cluster.waitUntil(time.Minute, "finished catch-up", func() bool { return *isDone })
+		})
+	}
+}

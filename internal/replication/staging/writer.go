@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"errors"
 	"time"
 
 	"sunkv/internal/platform/bufferpool"
@@ -100,6 +101,7 @@ func (s *Service) startChunkWrite(t *transfer) {
 	area := t.currentArea()
 	write := &chunkWrite{id: t.id, prefix: area.prefix, encoded: t.chunks[0], cursor: area.cursor, updateTime: s.config.Liveness.ClusterTime().UnixMilli()}
 	t.chunks[0], t.chunks = nil, t.chunks[1:]
+	write.limit = s.computeChunkLimit(t)
 	queue := eventloop.QueueBulk
 	if write.bulk = s.ensureBulk(t, area); write.bulk != nil {
 		// The tables of different shards are built in parallel.
@@ -121,6 +123,10 @@ func (s *Service) startChunkWrite(t *transfer) {
 }
 
 func (s *Service) finishChunkWrite(t *transfer, area *area, write *chunkWrite) {
+	if errors.Is(write.rejection, errChunkExceedsDisk) {
+		s.refusePass(t, write.shardBytes)
+		return
+	}
 	if write.rejection != nil {
 		s.config.Logger.Warn("rejected a chunk, and will fetch it again", "shard", string(area.cursor.Name), "error", write.rejection)
 		s.receiver.failStream(t)
@@ -130,13 +136,10 @@ func (s *Service) finishChunkWrite(t *transfer, area *area, write *chunkWrite) {
 		}
 		return
 	}
-	wasBelowReserve := s.fitsBelowReserve(t)
-	area.cursor, t.shardBytes, t.failures = write.next, write.shardBytes, sourceFailures{}
-	if wasBelowReserve && !s.fitsBelowReserve(t) {
-		t.space.isRefusedBelowReserve = true
-		s.restartArea(t, "it does not fit on the nearly full disk")
-		return
+	if write.limit != nil {
+		s.chargeRecords(write.next.WrittenBytes - write.cursor.WrittenBytes)
 	}
+	area.cursor, t.shardBytes, t.failures = write.next, write.shardBytes, sourceFailures{}
 	t.passBytes += write.userBytes
 	s.receiver.recordCompression(len(write.encoded), write.userBytes)
 	if t.request != nil {

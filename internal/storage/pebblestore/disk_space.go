@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sunkv/internal/storage"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 	reservedSegmentCount = 4
 	spaceCheckBytes      = 2 << 20
 	compactionPause      = 3 * time.Second
+
+	// The inverse of flushMarginDivisor of a segment covers the preallocation of the next segment, and the manifest.
+	flushMarginDivisor = 4
 )
 
 var errCompactionSpace = errors.New("a compaction needs more free disk space, and will be repeated")
@@ -39,6 +44,12 @@ func (e *pebbleEngine) ReclaimSpace() {
 	e.trimmer.scheduleRound()
 	e.hold.needsSpace.Store(true)
 	e.reclaimer.endDelay()
+}
+
+// EstimateFlushBytes returns the free disk space that a store may need to move its write-ahead log to its tables.
+func EstimateFlushBytes(engine storage.Engine) int64 {
+	e := engine.(*pebbleEngine)
+	return e.log.SizeBytes() + e.trimmer.segmentBytes/flushMarginDivisor
 }
 
 // FreeRange implements storage.Engine.

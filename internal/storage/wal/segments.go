@@ -161,6 +161,9 @@ func (l *Log) FirstSegment() uint32 {
 // SealedBytes returns the size of the files of all sealed segments.
 func (l *Log) SealedBytes() int64 { return l.segments.sealedBytes.Load() }
 
+// SizeBytes returns SealedBytes plus the size of the records in the open segment.
+func (l *Log) SizeBytes() int64 { return l.End().offset() + l.SealedBytes() }
+
 // EstimateBytesBefore returns the size of the log before position.
 func (l *Log) EstimateBytesBefore(position Position) uint64 {
 	return uint64(int64(position.Segment()-l.FirstSegment())*l.segments.SegmentBytes + position.offset())
