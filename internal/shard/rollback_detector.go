@@ -18,7 +18,7 @@ type RollbackDetector interface {
 	PrepareSync() (write func(RecordWriter), onDurable func())
 	// DurableSequence returns the write sequence that outgoing batches of shard messages carry.
 	DurableSequence() uint64
-	// ObserveSequence records the sequence of an incoming batch. If it returns false, the batch is dropped.
+	// ObserveSequence records the sequence of an incoming batch. If it returns false, the batch is dropped, except for releases of grants.
 	ObserveSequence(from topology.NodeID, boot topology.BootID, sequence uint64) bool
 	// HasStoredSequence reports whether the last sequence observed from node is durable. If not, it is once the batch of
 	// the next PrepareSync is. Until then, no acknowledgment from node may commit an entry.

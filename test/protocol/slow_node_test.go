@@ -260,3 +260,18 @@ func TestFailoverAcrossADelayedLinkIsTimely(t *testing.T) {
 		return nil
 	})
 }
+
+// The sudden delay closes the followers' contacts with the leader, but does not end its node leases.
+func TestSuddenlyDelayedLeaderIsReplacedWhileAnotherNodeIsDown(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{RoundTrip: 60 * time.Millisecond})
+	f.Kill(f.e)
+	f.RunFor(3 * time.Second)
+	f.SetExtraDelay(func(from, to topology.NodeID) time.Duration {
+		if (from == f.a.ID()) != (to == f.a.ID()) {
+			return 650 * time.Millisecond
+		}
+		return 0
+	})
+	defer f.SetExtraDelay(nil)
+	f.runWriter(f.b, 3*recoveryTimeout, recoveryTimeout)
+}

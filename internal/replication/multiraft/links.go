@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/replica"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -137,6 +138,7 @@ func (h *Host) receiveBatch(message peer.Message) {
 		return
 	}
 	if !h.config.Detector.ObserveSequence(message.From, message.FromBoot, batch.DurableSequence) {
+		h.dispatchReleases(message.From, message.FromBoot, messages)
 		return
 	}
 	h.readClock()
@@ -157,6 +159,27 @@ func (h *Host) receiveBatch(message peer.Message) {
 		}
 	}
 	h.observeResyncEcho(l)
+}
+
+// dispatchReleases handles the releases in a batch that the rollback detector refuses, if boot holds their node lease.
+// They depend on no disk, and only end a grant sooner than that node lease would.
+func (h *Host) dispatchReleases(from topology.NodeID, boot topology.BootID, encoded [][]byte) {
+	issuedLease := h.config.Liveness.FindIssuedNodeLease(from)
+	if issuedLease == nil || issuedLease.Boot != boot {
+		return
+	}
+	h.readClock()
+	for _, data := range encoded {
+		message, err := h.env.DecodeMessage(data)
+		if err != nil {
+			return
+		}
+		g := h.groups[shard.ID(message.ShardId)]
+		if message.Kind == replica.Kind_KIND_RELEASE && message.Epoch == issuedLease.Epoch && g != nil && g.ID() == message.To {
+			h.dispatch(from, message)
+		}
+		h.env.RecycleMessage(message)
+	}
 }
 
 func (h *Host) dispatchChunk(from topology.NodeID, encoded [][]byte) error {
