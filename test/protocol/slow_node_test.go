@@ -275,3 +275,23 @@ func TestSuddenlyDelayedLeaderIsReplacedWhileAnotherNodeIsDown(t *testing.T) {
 	defer f.SetExtraDelay(nil)
 	f.runWriter(f.b, 3*recoveryTimeout, recoveryTimeout)
 }
+
+func TestFormerLeaderBehindACutAndADelayedLinkWritesInTime(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{RoundTrip: 60 * time.Millisecond})
+	f.RunFor(3 * time.Second)
+	f.SetBlocked(f.b.ID(), f.a.ID(), true)
+	f.SetExtraDelay(func(from, to topology.NodeID) time.Duration {
+		if from == f.a.ID() && to == f.c.ID() || from == f.c.ID() && to == f.a.ID() {
+			return 1350 * time.Millisecond
+		}
+		return 0
+	})
+	defer f.SetExtraDelay(nil)
+	gap := f.runWriter(f.a, 4*recoveryTimeout, 2*recoveryTimeout)
+	knownbug.ExpectFailure(t, "journal/bug-delayed_former_leader_resumes_late.md", func() error {
+		if gap > recoveryTimeout {
+			return fmt.Errorf("the former leader acknowledged no write for %v, expected at most %v", gap, recoveryTimeout)
+		}
+		return nil
+	})
+}
