@@ -172,6 +172,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R27: records that are never collected, and two small delays](bug-R27.md) | Current |
 | [R29: CI does not assert the 5 s bound on real processes](bug-R29.md) | Current |
 | [R30: tests were made lighter after they failed](bug-R30.md) | Current |
+| [A delayed former leader serves its clients late](bug-delayed_former_leader_resumes_late.md) | Current |
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
@@ -213,6 +214,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An accepted loss hid an intact shard](bug-accept_loss_hides_intact_shard.md) | Current |
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [A background check reverses `--keep` of a learner](bug-background_check_reverses_kept_learner.md) | Current |
+| [The pacing of a backlog delayed a failover](bug-backlog_pacing_delays_failover.md) | Current |
 | [A backup during a move omitted the shard's regions](bug-backup_during_move_loses_allowed_regions.md) | Current |
 | [A backup of large values delayed live writes](bug-backup_of_large_values_delays_writes.md) | Current |
 | [On a slow link, a backup missed shards with large values](bug-backup_of_large_values_times_out.md) | Current |
@@ -243,6 +245,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The chat example skips trimmed events after a start in an empty workspace](bug-chat_resumption_from_zero_omits_reset.md) | Current |
 | [A check repairs nothing across a cut link](bug-check_cannot_quarantine_across_cut_link.md) | Current |
 | [A repeated check forgot which replica was confirmed](bug-check_quarantines_confirmed_voter.md) | Current |
+| [A closed contact dropped a delayed leader's release](bug-closed_contact_drops_release.md) | Current |
 | [Cluster clients lost their WATCH when a node returned](bug-cluster_clients_lose_watch_when_node_returns.md) | Current |
 | [A cold start adopted the time of half of the regions](bug-cold_start_adopts_time_of_half_the_regions.md) | Current |
 | [Commands overtook an earlier SUBSCRIBE](bug-commands_overtake_subscribe.md) | Current |
@@ -418,6 +421,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A renewal restored a replaced admin password](bug-renewal_restores_old_admin_password.md) | Current |
 | [A repair waited for a full disk](bug-repair_waits_for_full_disk.md) | Current |
 | [A repeated write reported "not applied" although it was](bug-repeat_with_token_reports_not_applied.md) | Current |
+| [Repeated catch-ups filled a follower's disk](bug-repeated_catch_ups_fill_follower_disk.md) | Current |
 | [A repeated `shard create` failed for a name with inherited regions](bug-repeated_create_refuses_inherited_regions.md) | Current |
 | [A repeated init formed a second cluster](bug-repeated_init_forms_second_cluster.md) | Current |
 | [A leader that was paused again and again kept its role](bug-repeatedly_paused_leader_keeps_role.md) | Current |
