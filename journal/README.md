@@ -387,6 +387,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A pipelined PUBLISH made later writes fail](bug-pipelined_publish_fails_later_writes.md) | Current |
 | [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
 | [A small pipeline filled the disks of all replicas](bug-pipelined_stores_fill_all_disks.md) | Current |
+| [A stopping leader made no handoff to followers with slow disks](bug-planned_stop_skips_handoff_to_slow_disks.md) | Current |
 | [A polling loop over several shards missed entries](bug-poll_across_shards_misses_entries.md) | Current |
 | [The probes allowed the stop of the last serving voter](bug-probes_allow_stop_of_last_serving_voter.md) | Current |
 | [A connection that publishes and unsubscribes gets ever later replies](bug-publish_and_unsubscribe_delay_connection_without_bound.md) | Current |

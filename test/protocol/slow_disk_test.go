@@ -62,3 +62,19 @@ func TestVotersWithSlowDisksElectALeader(t *testing.T) {
 		})
 	}
 }
+
+func TestStoppingLeaderHandsOffToTheFastestDisk(t *testing.T) {
+	for _, slowIndexes := range [][]int{{0}, {1}, {0, 1}} {
+		t.Run(fmt.Sprint(slowIndexes), func(t *testing.T) {
+			f := startFixture(t, virtualcluster.Options{EnablePlanner: true, Settings: `{"policy": "static"}`})
+			followers := []*node{f.b, f.c}
+			for _, index := range slowIndexes {
+				f.delaySyncs(150*time.Millisecond, followers[index])
+			}
+			f.runWriter(f.a, recoveryTimeout, recoveryTimeout)
+			f.a.Placement.Drain(func() {})
+			f.WaitUntil("a follower leads", recoveryTimeout, func() bool { return f.FindLeader(f.id) == f.b || f.FindLeader(f.id) == f.c })
+			f.require(len(slowIndexes) == len(followers) || f.FindLeader(f.id) != followers[slowIndexes[0]], "the follower with the slow disk leads")
+		})
+	}
+}

@@ -214,6 +214,9 @@ func (s *Services) createHost() (err error) {
 			CountRegionNodes:   func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
 			HasMissedFence:     func(config *shard.Config) bool { return s.Lifecycle.HasMissedFence(config) },
 			MayHaveLostDrop:    func(id shard.ID, voters []topology.NodeID) bool { return s.Lifecycle.MayHaveLostDrop(id, voters) },
+			IsLeaving: func() bool {
+				return s.Placement != nil && s.Placement.IsShuttingDown(config.Self.ID) || s.Topology.Health(config.Self.ID) == topology.Draining
+			},
 			MayJoinElection: func(id shard.ID, candidate topology.NodeID, namedVoters []topology.NodeID) bool {
 				return s.Lifecycle.MayJoinElection(id, candidate, namedVoters)
 			},

@@ -45,6 +45,8 @@ type Config struct {
 	// CountRegionNodes returns the number of nodes that share the links of this node's region.
 	CountRegionNodes func() int
 	Logger           *slog.Logger
+	// IsLeaving, if set, reports that this node is shutting down or being removed.
+	IsLeaving func() bool
 	// HasMissedFence, if set, reports that a shard may have been replaced while this node was down. Its replica stays out
 	// of service meanwhile. Call RecheckDiskVerification when it has become false.
 	HasMissedFence func(*shard.Config) bool
@@ -137,6 +139,7 @@ func New(config Config) (*Host, error) {
 		MinBulkBytes:       config.MinBulkBytes,
 		MaxWorkWindowBytes: config.MaxWorkWindowBytes,
 		SelectMachine:      config.SelectMachine,
+		IsLeaving:          config.IsLeaving,
 	}
 	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)

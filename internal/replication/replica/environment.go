@@ -54,6 +54,8 @@ type Environment struct {
 	SelectMachine func(shardName string) kv.StateMachine
 	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
 	ReadLinkMbitS func() float64
+	// IsLeaving, if set, reports that this node is shutting down or being removed.
+	IsLeaving func() bool
 	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that are not finished.
 	QueuedApplyBytes int
 	// BusyUntil is in the future while the node has so many writes that followers batch their application.

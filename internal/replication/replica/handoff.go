@@ -52,7 +52,7 @@ func (r *Replica) TransferLeader(node topology.NodeID) error {
 // isViableSuccessor reports whether the voter on node can win within transferTimeout, and would keep the leadership.
 func (c *core) isViableSuccessor(node topology.NodeID) bool {
 	monitor := c.env.Liveness
-	if c.hasLessPreciseTime(node) || monitor.IsImpaired(node) || monitor.HasSlowerSyncs(node, c.env.Node, c.env.Now) && !c.isQuarantined() || c.isQuarantinedSuccessor(node) {
+	if c.hasLessPreciseTime(node) || monitor.IsImpaired(node) || c.isDiskTooSlowForHandoff(node) || c.isQuarantinedSuccessor(node) {
 		return false
 	}
 	// A slow node steps down if this one and another voter can do without it.

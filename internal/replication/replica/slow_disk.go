@@ -22,3 +22,15 @@ func (c *core) hasQuorumWithFasterDisks(isEligible func(*peerState) bool) bool {
 			!slices.ContainsFunc(config.ListVoterNodes(c.env.Node), func(partner topology.NodeID) bool { return monitor.IsUnhealthyFor(node, partner) })
 	})
 }
+
+// isDiskTooSlowForHandoff reports whether the voter on node syncs much slower than this leader. A leader that must leave
+// accepts that unless another voter is faster, because node would win the election after it anyway.
+func (c *core) isDiskTooSlowForHandoff(node topology.NodeID) bool {
+	isSlower := func(other topology.NodeID) bool { return c.env.Liveness.HasSlowerSyncs(other, c.env.Node, c.env.Now) }
+	if !isSlower(node) || c.isQuarantined() {
+		return false
+	}
+	return c.env.IsLeaving == nil || !c.env.IsLeaving() || c.hasResponsiveVoter(func(other topology.NodeID) bool {
+		return !isSlower(other) && !c.isQuarantinedSuccessor(other) && !c.env.Liveness.IsImpaired(other)
+	})
+}
