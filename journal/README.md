@@ -415,6 +415,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Recovery built on a quarantined replica](bug-recovery_reads_quarantined_replica.md) | Current |
 | [A recreated stream repeated its ids after a small correction](bug-recreated_stream_repeats_ids_after_small_correction.md) | Current |
 | [A rejected replica returned as a reader](bug-rejected_replica_returns_as_reader.md) | Current |
+| [Leaders ignored a region that most regions could not hear](bug-relay_rule_ignores_mostly_cut_region.md) | Current |
 | [Removing a lost node left two regions](bug-remove_lost_node_leaves_two_regions.md) | Current |
 | [A removed hint stayed in force](bug-removed_hint_stays_in_force.md) | Current |
 | [A removed node archived every shard](bug-removed_node_archives_every_shard.md) | Current |

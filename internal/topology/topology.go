@@ -42,7 +42,7 @@ type SlotRange struct {
 	Node        Node
 }
 
-// BrokenPath states that a node of FromRegion does not hear the node To of another region, although most regions do.
+// BrokenPath states that a node of FromRegion does not hear the node To of another region, although a third region does.
 type BrokenPath struct {
 	FromRegion string
 	To         NodeID

@@ -116,20 +116,29 @@ func TestNoSwapStartsInAnUndetectedSplit(t *testing.T) {
 	f.MustRun(tokyo, "SET", "{acme}key", "value")
 }
 
-// The links form the chain frankfurt, mumbai, singapore, tokyo, and a request can pass only one relay.
+// Only neighbors in a chain reach each other, and a request can pass only one relay. The ends of the long chain are silent for most regions.
 func TestLeaderMovesWithinOneRelayOfItsUsers(t *testing.T) {
-	for name, hasEarlierUsers := range map[string]bool{"earlier users": true, "new users": false} {
+	shortChain := []string{"tokyo", "singapore", "mumbai", "frankfurt"}
+	for name, test := range map[string]struct {
+		chain           []string
+		hasEarlierUsers bool
+	}{
+		"earlier users": {shortChain, true},
+		"new users":     {shortChain, false},
+		"long chain":    {append([]string{"virginia"}, shortChain...), true},
+	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, virtualcluster.Options{Seed: 1, Regions: []string{"tokyo", "singapore", "mumbai", "frankfurt"}})
-			tokyo, frankfurt := f.Node("tokyo"), f.Node("frankfurt")
+			f := startFixture(t, virtualcluster.Options{Seed: 1, Regions: test.chain})
+			frankfurt := f.Node("frankfurt")
 			f.pin("tokyo", "singapore", "mumbai")
-			if hasEarlierUsers {
+			if test.hasEarlierUsers {
 				f.MustRun(frankfurt, "SET", "{acme}key", "value")
 			}
 			f.RunFor(2 * time.Second)
-			for _, link := range [][2]*virtualcluster.Node{{tokyo, f.Node("mumbai")}, {tokyo, frankfurt}, {f.Node("singapore"), frankfurt}} {
-				f.SetBlocked(link[0].ID(), link[1].ID(), true)
-				f.SetBlocked(link[1].ID(), link[0].ID(), true)
+			for fromIndex, from := range test.chain {
+				for toIndex, to := range test.chain {
+					f.SetBlocked(f.Node(from).ID(), f.Node(to).ID(), max(fromIndex-toIndex, toIndex-fromIndex) > 1)
+				}
 			}
 			for endTime := f.Now() + 5*time.Second; f.Now() < endTime; {
 				_, _ = f.Run(frankfurt, "SET", "{acme}key", "value") // It fails until the leader has moved.

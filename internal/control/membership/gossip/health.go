@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
@@ -135,9 +136,10 @@ func (s *Service) findSuspects() map[topology.NodeID]bool {
 	monitor, self := s.config.Liveness, s.config.Self
 	majority := s.countWorkingRegions()/2 + 1
 	unfiltered := s.collectFailureReports(func(topology.NodeID) bool { return true })
-	reportsByNode := s.collectFailureReports(func(reporter topology.NodeID) bool {
+	isCredible := func(reporter topology.NodeID) bool {
 		return monitor.IsResponsive(reporter) || len(unfiltered[reporter].regions) < majority
-	})
+	}
+	reportsByNode := s.collectFailureReports(isCredible)
 	suspects, silentSince := make(map[topology.NodeID]bool), make(map[topology.NodeID]mono.Time)
 	s.health.silentNodes, s.health.brokenPaths = nil, nil
 	for _, member := range s.layout.State.Members {
@@ -151,8 +153,9 @@ func (s *Service) findSuspects() map[topology.NodeID]bool {
 				silentSince[id] = s.config.Loop.Now()
 			}
 		}
+		isHeard := !isAgreed || s.isHeardInOtherRegion(member, a.regions, isCredible)
 		for _, region := range a.regions {
-			if !isAgreed && region != member.Region {
+			if isHeard && region != member.Region {
 				s.health.brokenPaths = append(s.health.brokenPaths, topology.BrokenPath{FromRegion: region, To: id})
 			}
 		}
@@ -166,6 +169,14 @@ func (s *Service) findSuspects() map[topology.NodeID]bool {
 	}
 	s.health.silentSince = silentSince
 	return suspects
+}
+
+// isHeardInOtherRegion reports whether member has a credible witness outside its own region and reportingRegions.
+func (s *Service) isHeardInOtherRegion(member *clusterstate.Member, reportingRegions []string, isCredible func(topology.NodeID) bool) bool {
+	return member.IsWorking() && slices.ContainsFunc(s.layout.ListWitnesses(member), func(id topology.NodeID) bool {
+		witness := s.layout.State.FindMember(id)
+		return witness.IsWorking() && witness.Region != member.Region && !slices.Contains(reportingRegions, witness.Region) && isCredible(id)
+	})
 }
 
 func (s *Service) countWorkingRegions() int {
