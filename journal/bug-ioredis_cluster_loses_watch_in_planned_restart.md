@@ -10,13 +10,13 @@ Status: partly fixed
 lost `WATCH`](bug-ioredis_cluster_loses_watch_when_node_is_added.md) covered only the first block.
 
 **Fix.** With [one master in its map](bug-ioredis_cluster_reorders_writes_after_node_stops.md), the client sends both to one node. That map also identifies its connections, in either protocol:
-they send `READONLY` to a replica, `READWRITE` to one that becomes the master, and `CLUSTER INFO` to the first master. On such a connection, a `WATCH` for a foreign slot gets `MOVED`, and each
+they send `READONLY` to a replica, `READWRITE` to one that becomes the master, and `CLUSTER INFO` to the first master. On such a connection, a `WATCH` for a foreign slot [usually](bug-standalone_ioredis_is_classified_as_cluster.md) gets `MOVED`, and each
 shard's first block for a foreign slot is checked, since its `WATCH` may have been on the lost connection. A fetch of the map renews that check.
 
 A connection that a `MOVED` opens starts as a master's, and sends none of these. It gets the check of first blocks if it has RESP3 without notifications, or if its host fetches the map within 3 s.
 
 **Tests.** `TestIoredisClusterKeepsWatchAndOrderAfterALostConnection`, `TestMasterRefusesBlockWhoseWatchWasOnALostConnection`, `TestEachFetchOfTheMapRenewsTheCheckAtTheMaster`, `TestRandomNodeAcceptsNeitherWatchNorItsBlock`.
-On real processes, 108 clients with six sets of options lost no increment and reordered no command in four runs of nine restarts. Before, they lost 602 and reordered 5,754 (one run).
+On real processes, 108 clients with six sets of options lost no increment and reordered no command in four runs of nine restarts. Before, they lost 602 and reordered 5,754 (one run). In two later runs, only clients with resending on reordered commands, twice.
 
 **Failed attempts.** Inferring a `Cluster` from 24 commands and from the times of stops [missed fast restarts](bug-ioredis_cluster_loses_watch_after_fast_restart.md) and RESP2, and
 [refused standalone clients](bug-standalone_ioredis_cannot_watch.md). With a renewal at every fetch from the host, which can be another client's, one client's blocks failed for 36 s. Such a fetch now counts once a minute.

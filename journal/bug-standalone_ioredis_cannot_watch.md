@@ -15,4 +15,4 @@ Status: fixed
 **Failed attempt.** Accepting only the `WATCH` unless a node had stopped still refused all of the client's blocks without one.
 
 **Cost.** Where `Cluster` clients use the same node, one block per connection and shard can get `UNAVAILABLE`, if another connection uses `WATCH` in that shard and the standalone client either has `maintNotifications` disabled,
-or has RESP2 and connects just before a `Cluster` of its host fetches the map. A client without notifications that sets `readOnly` is taken for a `Cluster`.
+or has RESP2 and connects just before a `Cluster` of its host fetches the map. A client with RESP3 and without notifications that sets `readOnly` is taken for a `Cluster`.

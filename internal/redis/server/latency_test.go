@@ -110,3 +110,15 @@ func TestMergedReadsGrowOnlyOnAFastLink(t *testing.T) {
 		})
 	}
 }
+
+func TestReadsAndMessagesAlternateBetweenRemoteShards(t *testing.T) {
+	const roundCount = 30
+	for _, nearLatency := range []time.Duration{70 * time.Millisecond, 230 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			latencies := map[string]time.Duration{"near": nearLatency, "far": 230 * time.Millisecond}
+			client := startDelayedServer(t, func(request *kv.Request, _ kv.Response) time.Duration { return latencies[request.Shard] }).dial("")
+			client.Send(slices.Repeat([]string{"GET {far}k", "PUBLISH {far}c m", "GET {near}k", "PUBLISH {near}c m"}, roundCount)...)
+			client.ExpectReplies(slices.Repeat([]string{"_nil", ":0"}, 2*roundCount)...)
+		})
+	}
+}

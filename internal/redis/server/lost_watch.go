@@ -80,7 +80,7 @@ func (c *connection) markWatch(shard string) error {
 // which checks only a connection's first one.
 func (c *connection) redirectWatch(firstKey []byte) error {
 	slot := computeClientSlot(firstKey)
-	if !c.detectRandomRouting(slot) {
+	if !c.acceptsForeignRedirect() || !c.detectRandomRouting(slot) {
 		return nil
 	}
 	c.suspectLostWatches()

@@ -34,6 +34,8 @@ type connectionRole uint8
 
 const (
 	roleUnknown connectionRole = iota
+	// roleFirstMaster is inferred from CLUSTER INFO.
+	roleFirstMaster
 	roleMaster
 	roleReplica
 )
@@ -55,6 +57,8 @@ type randomRoutingState struct {
 	supportsRoles         bool
 	role                  connectionRole
 	acceptTime, checkTime mono.Time
+	// mayFollowRedirect is set if the first request came at once, and was not for a foreign slot.
+	mayFollowRedirect bool
 	// lastFetch is the host's element of mapFetchLog.lastByHost. acceptFetch was its value at acceptTime, and checkedFetch
 	// at checkTime, when foreignShards was last emptied.
 	lastFetch                 *atomic.Pointer[mapFetch]
@@ -94,7 +98,7 @@ func (c *connection) recordClusterInfo() {
 	l, fetchTime := &c.library, mono.Time(c.server.mapFetches.lastTime.Load())
 	l.hasSentClusterInfo = true
 	if l.randomRouting.role == roleUnknown && l.lastShard == "" && fetchTime != 0 && c.receiptTime.Sub(fetchTime) < slotMapFetchDuration {
-		c.setRole(roleMaster)
+		c.setRole(roleFirstMaster)
 	}
 }
 
@@ -124,6 +128,12 @@ func (c *connection) isRouted() bool {
 	return c.library.hasManyOwnSlots || c.library.randomRouting.role != roleUnknown && c.mayHaveRole()
 }
 
+// acceptsForeignRedirect reports whether a request for a foreign slot may get MOVED. With RESP2, a standalone client can start
+// with READONLY or CLUSTER INFO too.
+func (c *connection) acceptsForeignRedirect() bool {
+	return c.isRouted() && (c.library.hasManyOwnSlots || c.protocol == resp.RESP3 || c.library.randomRouting.role == roleMaster)
+}
+
 // mayBeUnannouncedMaster reports whether a connection without a role can be that of a Cluster to its master.
 func (c *connection) mayBeUnannouncedMaster() bool {
 	if !c.mayHaveRole() {
@@ -135,7 +145,7 @@ func (c *connection) mayBeUnannouncedMaster() bool {
 	}
 	state := &c.library.randomRouting
 	fetchTime := mono.Time(state.acceptFetch.nextTime.Load())
-	return fetchTime != 0 && fetchTime.Sub(state.acceptTime) < slotMapFetchDuration
+	return state.mayFollowRedirect && fetchTime != 0 && fetchTime.Sub(state.acceptTime) < slotMapFetchDuration
 }
 
 // detectRandomRouting reports whether an ioredis Cluster has sent a request with slot to this node instead of the one in its map.

@@ -42,14 +42,15 @@ func TestOnlyIoredisClusterGetsAMapWithOneMaster(t *testing.T) {
 
 func TestMasterRefusesBlockWhoseWatchWasOnALostConnection(t *testing.T) {
 	for _, key := range []string{"{bar}k", "bar"} {
-		for announcement, watchReply := range map[string]string{"CLUSTER INFO": "-MOVED 5061...", "READWRITE": "-MOVED 5061...", "HELLO 3": "+OK", "HELLO 2": "+OK"} {
+		for announcement, watchReply := range map[string]string{"CLUSTER INFO": "+OK", "READWRITE": "-MOVED 5061...", "HELLO 3": "+OK", "HELLO 2": "+OK"} {
 			for _, hasSubstitute := range []bool{false, true} {
 				synctest.Test(t, func(t *testing.T) {
 					s := startVirtualServer(t, server.Config{})
 					s.dialRefresher().Call("CLUSTER", "SLOTS")
 					client := s.dialIoredis(announcement)
 					if announcement == "HELLO 2" {
-						// The client opens this connection after a MOVED, and then fetches the map.
+						// The client opens this connection after a MOVED, repeats the command, and fetches the map.
+						client.Call("GET", "{foo}k")
 						s.dialRefresher().Call("CLUSTER", "SLOTS")
 					}
 					if hasSubstitute {
@@ -152,5 +153,19 @@ func TestLeftoverWatchDoesNotHideALostOne(t *testing.T) {
 		time.Sleep(time.Second)
 		s.assignOwners(secondNode, s.Self())
 		expectBlockReply(client, "{foo}k", "-UNAVAILABLE...")
+	})
+}
+
+func TestStandaloneIoredisWithRESP2WorksBesideAFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		earlier := s.dialIoredis()
+		s.dialRefresher().Call("CLUSTER", "SLOTS")
+		for _, handshake := range []string{"CLUSTER INFO", "READONLY"} {
+			client := s.dialIoredis(handshake)
+			client.Expect("WATCH {bar}k", "+OK")
+			expectBlockReply(client, "{bar}k", "[+OK]")
+		}
+		expectBlockReply(earlier, "{bar}k", "[+OK]")
 	})
 }

@@ -194,7 +194,7 @@ func (c *connection) needsRedirect(slot uint16) bool {
 	l, self := &c.library, c.server.config.Topology.Self().ID
 	if !c.isOwnSlot(l.assumedMap.ranges, slot) {
 		// The client sends the slots of a node whose connection has closed to random nodes.
-		return c.isRouted()
+		return c.acceptsForeignRedirect()
 	}
 	return !servesSlots(l.currentMap.ranges, self) || !l.pipelinesWithinShard
 }

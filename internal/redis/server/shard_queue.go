@@ -31,6 +31,8 @@ type shardQueue struct {
 	// readTime is when the last read was submitted. resultBytes is the argument of command.MergeReads for the next.
 	readTime    mono.Time
 	resultBytes int
+	// readLatency is that of the last read, or 0.
+	readLatency time.Duration
 	// unfinished holds the requests and subscriptions from the first that is not done, and subscriptions only the latter.
 	unfinished, subscriptions []*operation
 }
@@ -56,10 +58,10 @@ func (q *shardQueue) takeOperations(count int) []*operation {
 }
 
 // countMergeableReads returns how many of the waiting operations, which are all reads, fit into one request.
-func (q *shardQueue) countMergeableReads() int {
+func (q *shardQueue) countMergeableReads(ignoresDelays bool) int {
 	byteCount := 0
 	for index, read := range q.waiting {
-		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes || q.followsSubscription(read) || read.followsDelayedCommand() {
+		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes || q.followsSubscription(read) || !ignoresDelays && read.followsDelayedCommand() {
 			return max(index, 1)
 		}
 	}
@@ -77,8 +79,7 @@ func (p *pipeline) submitReady(queue *shardQueue) {
 	now := p.server.config.Clock.Now()
 	for len(queue.waiting) > 0 && !queue.isReadInFlight && !queue.followsSubscription(queue.waiting[0]) {
 		switch {
-		// So late, a write would end with an unknown outcome.
-		case queue.waiting[0].request.Deadline <= now, queue.waiting[0].delayedCommand != nil && p.isAtDeadline(queue.waiting[0]):
+		case queue.waiting[0].request.Deadline <= now, p.isHeldTooLong(queue.waiting[0], now):
 			expired := queue.takeOperations(1)[0]
 			p.server.admission.release(expired.reservation, kv.Response{Err: errQueuedTooLong})
 			p.fail(expired, errQueuedTooLong)
@@ -92,7 +93,7 @@ func (p *pipeline) submitReady(queue *shardQueue) {
 			return
 		default:
 			queue.isReadInFlight, queue.readTime = true, now
-			p.submit(queue, queue.takeOperations(queue.countMergeableReads()), false)
+			p.submit(queue, queue.takeOperations(queue.countMergeableReads(p.mayMergeHeldReads(queue, now))), false)
 		}
 	}
 }
@@ -155,7 +156,10 @@ func (p *pipeline) applyCompletion(completed *completion) {
 		p.recordWriteLatency(operations[0], response.Err)
 		p.server.admission.release(operations[0].reservation, response.Response)
 	} else {
-		queue.isReadInFlight, queue.resultBytes = false, 0
+		queue.isReadInFlight, queue.resultBytes, queue.readLatency = false, 0, 0
+		if response.Err == nil {
+			queue.readLatency = p.server.config.Clock.Now().Sub(queue.readTime)
+		}
 	}
 	p.markChanged(queue)
 	switch {

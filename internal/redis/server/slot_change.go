@@ -77,6 +77,8 @@ func (c *connection) waitForPreviousOwner(shard string) {
 	switch {
 	case state.settledMap == nil:
 		state.settledMap, state.foreignSlotMap = current, current
+		routing := &c.library.randomRouting
+		routing.mayFollowRedirect = (isOwn || !hasSlot) && c.receiptTime.Sub(routing.acceptTime) < slotMapFetchDuration
 		// The first map of a node that has just started can lack the others.
 		if current.previousRanges == nil && !hasSeveralNodes(current.ranges) && s.isOnlyNodeOfRegion() {
 			return

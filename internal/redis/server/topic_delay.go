@@ -65,7 +65,7 @@ func (p *pipeline) mayPassDelayedCommand(queue *shardQueue, now mono.Time) bool 
 	if isPredicted {
 		ownDelay, isKnown = p.findWriteLatency(queue.shard, now)
 	}
-	if !isKnown || ownDelay <= 0 || delayed.lastWithReleases != nil && !delayed.lastWithReleases.isStarted {
+	if !isKnown || ownDelay <= 0 || delayed.followsRelease() {
 		return false
 	}
 	var otherDelay time.Duration
@@ -84,6 +84,45 @@ func (p *pipeline) mayPassDelayedCommand(queue *shardQueue, now mono.Time) bool 
 	}
 	p.predictedSequence = max(p.predictedSequence, delayed.operation.sequence)
 	return true
+}
+
+// isHeldTooLong reports whether a request behind a delayed topic command would time out, and a write end with an unknown outcome.
+func (p *pipeline) isHeldTooLong(checked *operation, now mono.Time) bool {
+	if checked.delayedCommand == nil {
+		return false
+	}
+	latency, isKnown := p.findWriteLatency(checked.request.Shard, now)
+	// A longer latency is that of a fault.
+	return p.isAtDeadline(checked) || isKnown && checked.request.Write && checked.request.Deadline.Sub(now) < min(latency+latencyTolerance, p.server.config.Deadline/3)
+}
+
+// mayMergeHeldReads reports whether all waiting reads of queue may share a request, because the other shards are expected to
+// delay none of the topic commands between them beyond its answer.
+func (p *pipeline) mayMergeHeldReads(queue *shardQueue, now mono.Time) bool {
+	last := queue.waiting[len(queue.waiting)-1]
+	if !last.followsDelayedCommand() || queue.readLatency == 0 || last.delayedCommand.followsRelease() {
+		return false
+	}
+	for _, other := range p.queues {
+		delay, isKnown := p.estimateDelay(other, last.delayedCommand, now)
+		if !isKnown && other.waitingWriteCount+other.writesInFlight+len(other.subscriptions) == 0 {
+			delay, isKnown = other.readLatency, other.readLatency > 0
+			if remaining := other.readLatency - now.Sub(other.readTime); other.isReadInFlight {
+				delay, isKnown = max(remaining, 0), isKnown && remaining >= -latencyTolerance
+				if len(other.waiting) > 0 {
+					delay += other.readLatency
+				}
+			}
+		}
+		if other != queue && (!isKnown || delay > queue.readLatency+latencyTolerance) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *topicCommand) followsRelease() bool {
+	return t.lastWithReleases != nil && !t.lastWithReleases.isStarted
 }
 
 // estimateDelay returns the time until the operations of queue that precede delayed are done. A held request counts as
