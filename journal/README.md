@@ -177,12 +177,15 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
 | [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_silent_node.md) | Current |
+| [An idle ioredis Cluster fails its next commands after its master has restarted](bug-idle_ioredis_cluster_fails_after_planned_restart.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
+| [A connection that subscribes again after publishing to the channel falls behind](bug-resubscriptions_delay_connection_without_bound.md) | Current |
+| [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](bug-scale_reads_overtake_writes_after_node_stops.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
@@ -246,6 +249,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A check repairs nothing across a cut link](bug-check_cannot_quarantine_across_cut_link.md) | Current |
 | [A repeated check forgot which replica was confirmed](bug-check_quarantines_confirmed_voter.md) | Current |
 | [A closed contact dropped a delayed leader's release](bug-closed_contact_drops_release.md) | Current |
+| [An ioredis Cluster's fetches failed the blocks of standalone clients on its host](bug-cluster_client_fails_standalone_blocks_on_its_host.md) | Current |
 | [Cluster clients lost their WATCH when a node returned](bug-cluster_clients_lose_watch_when_node_returns.md) | Current |
 | [A cold start adopted the time of half of the regions](bug-cold_start_adopts_time_of_half_the_regions.md) | Current |
 | [Commands overtook an earlier SUBSCRIBE](bug-commands_overtake_subscribe.md) | Current |
@@ -397,6 +401,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A quarantined replica became the leader, or the source of a running copy](bug-quarantined_replica_leads_or_is_copied.md) | Current |
 | [Reading ahead executed entries that the work limit skips](bug-read_ahead_executes_skipped_entries.md) | Current |
 | [Reads added a learner on a full disk](bug-reads_add_learner_on_full_disk.md) | Current |
+| [Reads between messages of two remote shards timed out](bug-reads_between_publishes_time_out.md) | Current |
 | [`/readyz` ignored a voter that still merged its spool](bug-readyz_ignores_spool_merge.md) | Current |
 | [`/readyz` missed shards in creation](bug-readyz_misses_shards_in_creation.md) | Current |
 | [/readyz released the last copy of a shard](bug-readyz_releases_last_copy.md) | Current |
@@ -489,6 +494,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A spool that did not fit kept its node below the reserve](bug-stalled_spool_blocks_writes.md) | Current |
 | [A standalone ioredis client got MOVED for WATCH](bug-standalone_ioredis_cannot_watch.md) | Current |
 | [A standalone ioredis client got MOVED after another node's restart](bug-standalone_ioredis_gets_moved_after_peer_restart.md) | Current |
+| [A standalone ioredis client with RESP2 got MOVED for WATCH](bug-standalone_ioredis_is_classified_as_cluster.md) | Current |
 | [The policy static-readers ignored the daily move limits](bug-static_readers_exceeds_move_limits.md) | Current |
 | [`status` omitted a removed node that stayed for its archive](bug-status_omits_removed_node.md) | Current |
 | [An ioredis `Cluster` gets shard messages twice if a node stops just after a join](bug-stop_after_join_repeats_shard_messages.md) | Current |
