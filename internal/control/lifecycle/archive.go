@@ -50,7 +50,7 @@ func (v inventory) findSource(name, archiveID string) (nodeReplicaInfo, error) {
 		if source.describe().ArchiveID == archiveID {
 			return source, nil
 		}
-		if source.isSelected = source.Index > 0 && formatArchiveID(source.ReplicaId) == archiveID; source.isSelected {
+		if source.isSelected = source.Index > 0 && source.formatSelectionID() == archiveID; source.isSelected {
 			return source, nil
 		}
 	}

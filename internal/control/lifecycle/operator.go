@@ -220,7 +220,7 @@ func (h nodeReplicaInfo) describe() adminapi.Copy {
 		described.Kind = adminapi.CopyKindRetained
 	}
 	if h.isSelected {
-		described.ArchiveID = formatArchiveID(h.ReplicaId)
+		described.ArchiveID = h.formatSelectionID()
 	}
 	if h.TimestampMs != 0 {
 		described.ChangedAt = time.UnixMilli(h.TimestampMs).UTC()

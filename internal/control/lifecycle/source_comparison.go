@@ -45,10 +45,15 @@ func (o *Operator) requireEqualSources(plan recovery) error {
 		case actual.sum != expected.sum:
 			return newError(ErrConflict, "two replicas of shard %q differ at index %d, so one is damaged: choose with sunkv shard recover --archive %s for node %s, "+
 				"or --archive %s for node %s. sunkv backup --archive saves either", plan.first.Name, held.Index,
-				formatArchiveID(plan.source.ReplicaId), plan.source.node.Name, formatArchiveID(held.ReplicaId), held.node.Name)
+				plan.source.formatSelectionID(), plan.source.node.Name, held.formatSelectionID(), held.node.Name)
 		}
 	}
 	return nil
+}
+
+// formatSelectionID returns an id that selects the replica only in its present state, and so not after a rebuild.
+func (h nodeReplicaInfo) formatSelectionID() string {
+	return formatArchiveID(xxhash.Sum64String(fmt.Sprint(h.ShardId, uint64(h.node.ID), h.Term, h.Index)))
 }
 
 // exportChecksum is the sum of the hashes of all live records at index.

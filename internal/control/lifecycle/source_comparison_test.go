@@ -70,3 +70,18 @@ func TestRecoveryDoesNotChooseBetweenReplicasThatDiffer(t *testing.T) {
 		})
 	}
 }
+
+func TestIDOfAQuarantinedReplicaSelectsNothingAfterItsRepair(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.createOutlyingShard("s")
+	f.quarantineReplica(id, f.Node("virginia"))
+	var status shard.Status
+	f.WaitUntil("a check has ended the quarantine", 2*time.Minute, func() bool {
+		status, _ = f.Node("frankfurt").Host.Status(id)
+		return len(status.Config.Settings.QuarantinedReplicas) == 0
+	})
+	f.RunFor(time.Second)
+	f.crashOutlyingVoters()
+	_, err := f.newOperator("oregon").PlanRecovery("s", fmt.Sprintf("%016x", status.Config.FindNode(f.Node("virginia").ID()).ReplicaId))
+	f.requireError(err, lifecycle.ErrInvalid, "holds archive")
+}
