@@ -181,6 +181,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
+| [One region and half of another set a wrong cluster time](bug-one_wrong_region_sets_cluster_time.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
@@ -218,6 +219,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [A background check reverses `--keep` of a learner](bug-background_check_reverses_kept_learner.md) | Current |
 | [The pacing of a backlog delayed a failover](bug-backlog_pacing_delays_failover.md) | Current |
+| [The id of a quarantined replica saved its rebuilt records](bug-backup_archive_saves_rebuilt_replica.md) | Current |
 | [A backup during a move omitted the shard's regions](bug-backup_during_move_loses_allowed_regions.md) | Current |
 | [A backup of large values delayed live writes](bug-backup_of_large_values_delays_writes.md) | Current |
 | [On a slow link, a backup missed shards with large values](bug-backup_of_large_values_times_out.md) | Current |

@@ -196,7 +196,7 @@ func (m *Monitor) observeClocks(state *peerState, response *HeartbeatResponse, n
 	wall := newOffsetRange(response.WallTimeMs*int64(time.Millisecond)-readAt, uncertainty)
 	state.clocks = peerClocks{
 		region: m.config.FindRegion(state.id), regionWall: decodeReading(response.RegionClock, wall), expiresAt: expiresAt, isDrifting: response.IsDrifting,
-		group: clockGroup{decodeReading(response.GroupClock, wall), int(response.GroupNodeCount)},
+		group: clockGroup{decodeReading(response.GroupClock, wall), int(response.GroupNodeCount), response.RegionClock != nil},
 	}
 	if state.clocks.region == m.config.Self.Region {
 		m.observeRegionClocks(state.id, wall, response)

@@ -3,6 +3,8 @@ package liveness
 import (
 	"testing"
 	"time"
+
+	"sunkv/internal/testing/knownbug"
 )
 
 func TestMajorityOfNodesEstablishesClusterTime(t *testing.T) {
@@ -12,8 +14,11 @@ func TestMajorityOfNodesEstablishesClusterTime(t *testing.T) {
 			half := c.listNodes(regionCount, nodesPerRegion/2)
 			c.startNodes(half...)
 			c.expectAgreement(0, 0)
-			c.startNodes(len(half))
-			if c.expectAgreement(len(half)+1, 0); !c.monitors[0].IsClusterTimePrecise(1) {
+			fullRegionCount := 2 - regionCount%2
+			for offset := range fullRegionCount {
+				c.startNodes(len(half) + offset)
+			}
+			if c.expectAgreement(len(half)+fullRegionCount, 0); !c.monitors[0].IsClusterTimePrecise(1) {
 				t.Errorf("cluster time is not precise in %d regions of %d nodes", regionCount, nodesPerRegion)
 			}
 		}
@@ -44,4 +49,25 @@ func TestMajorityOfNodesInTooFewRegionsEstablishesNoClusterTime(t *testing.T) {
 		c.monitors[index].config.CountNodes = func() int { return len(indexes) + 2 } // The other regions have one node each.
 	}
 	c.expectAgreement(0, 0)
+}
+
+func TestHalfOfARegionCompletesNoMajorityOfRegions(t *testing.T) {
+	c := newClockCluster(t, 1, 4, 2)
+	wrongIndexes := append(c.listNodes(2, 2), 2)
+	c.setWallError(time.Hour, wrongIndexes...)
+	c.startNodes(wrongIndexes...)
+	c.expectAgreement(0, 0)
+}
+
+func TestWrongMajorityOfNodesStartsFirst(t *testing.T) {
+	c := newClockCluster(t, 1, 3, 2)
+	c.setWallError(time.Hour, 0, 1, 2, 3)
+	c.startNodes(0, 1, 2, 3)
+	c.world.RunFor(3 * time.Second)
+	knownbug.ExpectFailure(t, "journal/bug-one_wrong_region_sets_cluster_time.md", func() error {
+		if !c.monitors[0].IsClusterTimeAgreed() {
+			return nil
+		}
+		return c.checkTrueTime(0)
+	})
 }
