@@ -350,6 +350,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A lost notice stopped replicas, and its sequence was used again](bug-lost_fence_notice_stops_replicas.md) | Current |
 | [Long-lost members blocked the catalog after an accepted loss](bug-lost_members_block_catalog_after_accept_loss.md) | Current |
 | [Two failed witnesses blocked repair](bug-lost_witnesses_block_repair.md) | Current |
+| [Bursts of maintenance filled the disks](bug-maintenance_bursts_fill_disk.md) | Current |
 | [Maintenance fell behind a hot shard](bug-maintenance_falls_behind_hot_shard.md) | Current |
 | [A node with many subscriptions stopped when another node restarted](bug-many_subscriptions_block_event_loop.md) | Current |
 | [A short failover ended tens of thousands of waits](bug-many_tails_fail_in_failover.md) | Current |

@@ -9,7 +9,7 @@ Answers stayed right, but the shard grew for as long as such a load lasted.
 
 **Cause.** A maintenance entry runs 512 timers, and the next was planned after its commit, here 69 ms later.
 
-**Fix.** A shard with a backlog proposes one further entry for every 512 writes and written keys since its last plan, up to 64 at once. The effect of an entry is unchanged.
+**Fix.** A shard with a backlog proposes one further entry for every 512 writes and written keys since its last plan, within a [limit for the node](bug-maintenance_bursts_fill_disk.md). The effect of an entry is unchanged.
 
 **Rejected attempt.** With 8,192 timers per entry, the test passed. But any mass expiry would then hold the apply worker 16 times as long, which has
 [caused stalls](maintenance-stall.md).

@@ -94,7 +94,7 @@ func loadTimers(reader kv.Reader, now int64, limit int) []timer {
 	return timers
 }
 
-// PlanMaintenance implements kv.StateMachine. Writes beyond the last timers repeat their plan, because one timer can have
+// PlanMaintenance implements kv.StateMachine. Writes beyond the last timers repeat their plan, because those can have
 // more garbage or expired fields than one entry deletes.
 func (Machine) PlanMaintenance(reader kv.Reader, now int64, writeCount int) []kv.MaintenanceWrite {
 	timers, writes := loadTimers(reader, now, writeCount*maintenanceTimerCount), make([]kv.MaintenanceWrite, writeCount)

@@ -14,8 +14,12 @@ import (
 // maintenanceSpacing separates the starts of two shards' maintenance on one node.
 const maintenanceSpacing = 5 * time.Millisecond
 
-// maxMaintenanceWriteCount bounds one shard's maintenance entries in flight.
-const maxMaintenanceWriteCount = 64
+// Beyond one per shard, a node has at most maxExtraMaintenanceCount entries in flight. Each needs maintenanceDiskBytes above
+// the disk reserve of every member.
+const (
+	maxExtraMaintenanceCount = 64
+	maintenanceDiskBytes     = 64 << 20
+)
 
 // The removal of a record writes its key up to four times, and frees space only after a sweep and a compaction. Below a
 // member's disk reserve, a node's maintenance therefore removes in reclaimDuration only as many bytes of keys as that member
@@ -35,6 +39,7 @@ type maintenanceQueue struct {
 	timer     eventloop.Timer
 	// nextRemovalTime is when the removals on nearly full disks are back within their rate.
 	nextRemovalTime mono.Time
+	extraWriteCount int
 }
 
 // queueMaintenance lets a shard with a backlog skip the queue, or it could fall behind its clients without bound.
@@ -88,12 +93,23 @@ func (h *Host) paceRemovals(g *group, previous shard.Status) {
 	}
 }
 
+// reserveExtraMaintenance returns the number of further entries that g may propose for timerCount new timers.
+func (h *Host) reserveExtraMaintenance(g *group, timerCount int) int {
+	limit := int64(maxExtraMaintenanceCount)
+	for _, member := range g.counted.config.GetMembers() {
+		limit = min(limit, h.config.Liveness.ComputeDiskHeadroom(member.Node(), 1)/maintenanceDiskBytes)
+	}
+	extraCount := min((timerCount+kv.MaintenanceTimerCount/2)/kv.MaintenanceTimerCount, max(int(limit)-h.maintenance.extraWriteCount, 0))
+	h.maintenance.extraWriteCount += extraCount
+	return extraCount
+}
+
 // planMaintenance proposes one entry, and with a backlog as many more as the writes since the last plan will need. A shard thus
 // keeps up with its clients, and a mass expiry in an idle one takes no larger share of the apply worker.
 func (h *Host) planMaintenance(g *group) {
-	timestampMs, writeCount := g.State().TimestampMs, 1
+	timestampMs, extraCount := g.State().TimestampMs, 0
 	if timerCount := g.TakeTimerEstimate(); g.hasMaintenanceBacklog {
-		writeCount = min(1+(timerCount+kv.MaintenanceTimerCount/2)/kv.MaintenanceTimerCount, maxMaintenanceWriteCount)
+		extraCount = h.reserveExtraMaintenance(g, timerCount)
 	}
 	var writes []kv.MaintenanceWrite
 	h.config.Loop.Submit(eventloop.QueueRead, func() error {
@@ -101,12 +117,13 @@ func (h *Host) planMaintenance(g *group) {
 		defer snapshot.Close()
 		reader := storage.NewShardReader(snapshot, uint64(g.id))
 		defer reader.Release()
-		writes = g.machine.PlanMaintenance(reader, h.computeTimestamp(h.config.Loop.Now(), timestampMs), writeCount)
+		writes = g.machine.PlanMaintenance(reader, h.computeTimestamp(h.config.Loop.Now(), timestampMs), 1+extraCount)
 		return reader.Err()
 	}, func() {
 		h.readClock()
 		previous := g.Status()
 		g.ProposeMaintenance(writes, func(hasBacklog bool) {
+			h.maintenance.extraWriteCount -= extraCount
 			if g.hasMaintenanceBacklog = hasBacklog; hasBacklog {
 				h.paceRemovals(g, previous)
 			}

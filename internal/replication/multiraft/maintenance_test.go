@@ -57,6 +57,12 @@ func TestSimultaneousExpiryIsPacedUnlessAShardHasABacklog(t *testing.T) {
 }
 
 func TestRemovalOfDeletedMembersIsPacedOnANearlyFullDisk(t *testing.T) {
+	t.Run("one set", func(t *testing.T) { checkPacedRemoval(t, "{a}set") })
+	t.Run("several sets", func(t *testing.T) { checkPacedRemoval(t, "{a}set1", "{a}set2", "{a}set3", "{a}set4") })
+}
+
+func checkPacedRemoval(t *testing.T, keys ...string) {
+	t.Helper()
 	const memberCount, memberBytes = 8000, 1000
 	usage := diskspace.Usage{AvailableBytes: 1 << 30, SizeBytes: 1 << 30}
 	c := virtualcluster.Start(t, virtualcluster.Options{Configure: func(config *services.Config) {
@@ -65,7 +71,7 @@ func TestRemovalOfDeletedMembersIsPacedOnANearlyFullDisk(t *testing.T) {
 	tokyo := c.Node("tokyo")
 	id := c.CreateShard(tokyo, "a")
 	for first := 0; first < memberCount; first += 500 {
-		command := []string{"SADD", "{a}set"}
+		command := []string{"SADD", keys[first/500%len(keys)]}
 		for offset := range 500 {
 			command = append(command, fmt.Sprintf("%0*d", memberBytes, first+offset))
 		}
@@ -77,10 +83,20 @@ func TestRemovalOfDeletedMembersIsPacedOnANearlyFullDisk(t *testing.T) {
 	}
 	usage.AvailableBytes = 200 << 20
 	c.RunFor(3 * time.Second)
-	c.MustRun(tokyo, "DEL", "{a}set")
+	c.MustRun(tokyo, append([]string{"DEL"}, keys...)...)
 	c.RunFor(10 * time.Second)
 	if userBytes := countUserBytes(); userBytes < memberCount*memberBytes/2 {
 		t.Errorf("the shard has %d bytes after 10s, expected over half of %d", userBytes, memberCount*memberBytes)
+	}
+	deletion := []string{"DEL"}
+	for index := range 1000 {
+		deletion = append(deletion, fmt.Sprint("{a}missing", index))
+	}
+	for endTime := c.Now() + 20*time.Second; c.Now() < endTime; {
+		c.MustRun(tokyo, deletion...)
+	}
+	if userBytes := countUserBytes(); userBytes < memberCount*memberBytes/4 {
+		t.Errorf("the shard has %d bytes after 20s of further writes, expected over a quarter of %d", userBytes, memberCount*memberBytes)
 	}
 	c.WaitUntil("all members are removed", 2*time.Minute, func() bool { return countUserBytes() < memberBytes })
 }

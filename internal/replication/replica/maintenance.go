@@ -40,6 +40,7 @@ func (r *Replica) TakeTimerEstimate() (timerCount int) {
 func (r *Replica) ProposeMaintenance(writes []kv.MaintenanceWrite, done func(hasBacklog bool)) {
 	l := r.leadership
 	if l == nil {
+		done(false)
 		return
 	}
 	pendingCount, hasBacklog, delay, addedTimerCount := len(writes), false, time.Second, l.addedTimerCount
