@@ -292,6 +292,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A forwarded pipeline was refused on an idle slow link](bug-forwarded_pipeline_is_refused_on_idle_link.md) | Current |
 | [Four cut links lost the messages on the fifth](bug-four_cut_links_lose_messages_on_intact_link.md) | Current |
 | [A follower on a full disk never got deletions](bug-full_follower_never_gets_deletions.md) | Current |
+| [One full node stalled the recovery of other shards](bug-full_node_stalls_other_recoveries.md) | Current |
 | [A blocked `XRead` stayed at a paused node](bug-go_client_blocked_xread_never_fails_over.md) | Current |
 | [After `Do("subscribe")`, commands got the replies of others](bug-go_client_do_subscribe_shifts_replies.md) | Current |
 | [The Go client did not try its region's other nodes](bug-go_client_ignores_discovered_nodes.md) | Current |

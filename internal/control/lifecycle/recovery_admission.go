@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
 
@@ -18,23 +17,50 @@ const (
 // recoveryAdmission limits the concurrent recoveries of this node to the free disk space. A successor takes space beside
 // its source until it is complete, so partial ones could otherwise take all of it.
 type recoveryAdmission struct {
-	running    []*recovery
-	lastFinish mono.Time
+	running []admittedRecovery
+	// finished holds the successful recoveries of the last reclaimTimeout, oldest first.
+	finished []admittedRecovery
 }
 
-// tryAdmitRecovery adds plan to the running recoveries if it fits on voters, or if no other one can free any space.
-func (s *Service) tryAdmitRecovery(plan *recovery, voters []topology.Node) bool {
-	a, sizeBytes := &s.recoveries, plan.source.SizeBytes
-	for _, other := range a.running {
-		sizeBytes += other.source.SizeBytes
+type admittedRecovery struct {
+	plan   *recovery
+	voters []topology.Node
+}
+
+// estimateLoadBytes returns the disk space that the successor can take on node.
+func (r admittedRecovery) estimateLoadBytes(node topology.NodeID) int64 {
+	if !slices.ContainsFunc(r.voters, func(voter topology.Node) bool { return voter.ID == node }) {
+		return 0
 	}
-	mayGainSpace := len(a.running) > 0 || a.lastFinish != 0 && s.config.Loop.Now().Sub(a.lastFinish) < reclaimTimeout
-	if mayGainSpace && slices.ContainsFunc(voters, func(voter topology.Node) bool {
-		return s.config.Liveness.ComputeDiskHeadroom(voter.ID, 1) < loadSpaceFactor*int64(sizeBytes)
+	return loadSpaceFactor * int64(r.plan.source.SizeBytes)
+}
+
+// shouldWaitForSpace reports whether candidate may not fit in the headroomBytes of node now, but can once the other
+// recoveries have freed their space there.
+func (a *recoveryAdmission) shouldWaitForSpace(candidate admittedRecovery, node topology.NodeID, headroomBytes int64) bool {
+	requiredBytes := candidate.estimateLoadBytes(node)
+	for _, other := range a.running {
+		requiredBytes += other.estimateLoadBytes(node)
+	}
+	if headroomBytes >= requiredBytes {
+		return false
+	}
+	var reclaimableBytes int64
+	for _, other := range slices.Concat(a.running, a.finished) {
+		reclaimableBytes += max(other.estimateLoadBytes(node), int64(other.plan.inventory.findReplicaInfo(node).GetSizeBytes()))
+	}
+	return reclaimableBytes > 0 && headroomBytes+reclaimableBytes >= int64(candidate.plan.source.SizeBytes)
+}
+
+// tryAdmitRecovery adds plan to the running recoveries, unless it should wait for disk space on one of voters.
+func (s *Service) tryAdmitRecovery(plan *recovery, voters []topology.Node) bool {
+	a, candidate := &s.recoveries, admittedRecovery{plan: plan, voters: voters}
+	if slices.ContainsFunc(voters, func(voter topology.Node) bool {
+		return a.shouldWaitForSpace(candidate, voter.ID, s.config.Liveness.ComputeDiskHeadroom(voter.ID, 1))
 	}) {
 		return false
 	}
-	a.running = append(a.running, plan)
+	a.running = append(a.running, candidate)
 	return true
 }
 
@@ -57,8 +83,14 @@ func (o *Operator) admitRecovery(plan *recovery, voters []topology.Node) error {
 func (o *Operator) releaseRecovery(plan *recovery, isComplete bool) {
 	o.runner.Post(func() {
 		a := &o.service.recoveries
-		if a.running = slices.DeleteFunc(a.running, func(other *recovery) bool { return other == plan }); isComplete {
-			a.lastFinish = o.service.config.Loop.Now()
+		index := slices.IndexFunc(a.running, func(other admittedRecovery) bool { return other.plan == plan })
+		if index < 0 {
+			return
 		}
+		if isComplete {
+			a.finished = append(a.finished, a.running[index])
+			o.service.runAfter(reclaimTimeout, func() { a.finished = slices.Delete(a.finished, 0, 1) })
+		}
+		a.running = slices.Delete(a.running, index, index+1)
 	})
 }

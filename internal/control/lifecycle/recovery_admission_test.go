@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,5 +45,29 @@ func TestParallelRecoveriesShareTheFreeDiskSpace(t *testing.T) {
 	})
 	for index := range shardCount {
 		f.expectReply("virginia", ":1000\r\n", "STRLEN", fmt.Sprintf("{%d}filler:1999", index))
+	}
+}
+
+func TestRecoveryDoesNotWaitForSpaceThatNoOtherCanFree(t *testing.T) {
+	usage := diskspace.Usage{AvailableBytes: 100_000_000, SizeBytes: 100_000_000}
+	f := newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) {
+		if config.Self.Region == "virginia" {
+			config.MeasureDisk = func() (diskspace.Usage, error) { return usage, nil }
+		}
+	}})
+	for _, name := range []string{"first", "second"} {
+		f.createOutlyingShard(name)
+		f.fillShard("frankfurt", name, 10_000)
+	}
+	f.RunFor(5 * time.Second)
+	f.crashOutlyingVoters()
+	_, err := recoverShard(f.newOperator("virginia"), "first")
+	f.requireSuccess(err)
+	usage.AvailableBytes = 40_000_000
+	f.RunFor(3 * time.Second)
+	startedAt := f.Now()
+	_, err = recoverShard(f.newOperator("virginia"), "second")
+	if elapsed := f.Now() - startedAt; err == nil || !strings.Contains(err.Error(), "nearly full") || elapsed > 15*time.Second {
+		t.Fatalf("the recovery returned %v after %v, expected a full disk within 15 s", err, elapsed)
 	}
 }
