@@ -93,10 +93,11 @@ func checkPacedRemoval(t *testing.T, keys ...string) {
 		deletion = append(deletion, fmt.Sprint("{a}missing", index))
 	}
 	for endTime := c.Now() + 20*time.Second; c.Now() < endTime; {
+		previousBytes := countUserBytes()
 		c.MustRun(tokyo, deletion...)
-	}
-	if userBytes := countUserBytes(); userBytes < memberCount*memberBytes/4 {
-		t.Errorf("the shard has %d bytes after 20s of further writes, expected over a quarter of %d", userBytes, memberCount*memberBytes)
+		if removedBytes := previousBytes - countUserBytes(); removedBytes > 1<<20 {
+			t.Fatalf("%d bytes were removed at once beside further writes, expected at most one entry's 1 MiB", removedBytes)
+		}
 	}
 	c.WaitUntil("all members are removed", 2*time.Minute, func() bool { return countUserBytes() < memberBytes })
 }
