@@ -159,7 +159,7 @@ type LifecycleReport struct {
 	FencedShards AffectedShards `json:"fenced_shards,omitzero"`
 	// AwaitedNodes are silent, and keep a catalog shard that the node leads from being reconciled after an accepted loss.
 	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
-	// ForkCheckNodes are silent, and keep replicas on the node from starting after an accepted loss.
+	// ForkCheckNodes are silent or commit no entry, and keep replicas on the node from starting after an accepted loss.
 	ForkCheckNodes []string `json:"fork_check_nodes,omitempty"`
 	// ExcludedShards do not allow the node's region, and have a copy or an archive here that may be the last one.
 	ExcludedShards AffectedShards `json:"excluded_shards,omitzero"`

@@ -1,12 +1,15 @@
 package lifecycle
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
@@ -19,6 +22,16 @@ const checkedWaiverKey = localKeyPrefix + "checked-waiver"
 
 var errForkNotExcluded = errors.New("the shard may have a second group")
 
+// forkReportDelay is how long a held replica waits for responsive voters before they are reported. It exceeds a failover.
+const forkReportDelay = 5 * time.Second
+
+// forkWait holds the nodes of the forkEvidence that a replica has waited for since startTime.
+type forkWait struct {
+	silentQuorum []topology.Node
+	laterVoters  []topology.NodeID
+	startTime    mono.Time
+}
+
 // forkChecker finds the replicas that only entries whose loss was accepted have added, and that may form a second group.
 // It scans all moved replicas after each waiver. A boot that has missed a waiver, or follows an incomplete scan, also holds them back.
 type forkChecker struct {
@@ -29,8 +42,9 @@ type forkChecker struct {
 	// isBusy is set while a page is being checked, or waiverID stored.
 	isBusy             bool
 	hasInterruptedScan bool
-	// silentOwners holds the nodes that each held replica waits for.
-	silentOwners map[shard.ID][]topology.Node
+	waits              map[shard.ID]forkWait
+	// purgedIDs holds the purged replicas, until the scan has seen their deletion. A crash before that would load them again.
+	purgedIDs map[shard.ID]bool
 }
 
 // loadCheckedWaiver counts the waivers of a store without checkedWaiverKey as checked.
@@ -66,15 +80,17 @@ func (c *forkChecker) holdsReplica(config *shard.Config) bool {
 func (c *forkChecker) checkHeldReplica(config *shard.Config, done func(error)) {
 	id, host := config.ShardID(), c.service.config.Host
 	c.service.collectForkEvidence(id, func(evidence forkEvidence) {
-		delete(c.silentOwners, id)
+		startTime := cmp.Or(c.waits[id].startTime, c.service.config.Loop.Now())
+		delete(c.waits, id)
 		switch {
 		case evidence.hasRemovedReplica():
+			c.purgedIDs[id] = true
 			host.Purge(id)
 		case evidence.laterReplica != nil:
-			c.service.config.Detector.Abandon(fmt.Errorf("shard %q at node %s %w", config.Name, evidence.laterReplica.node.Name, rollback.ErrVoidedWrites))
+			c.purgeForkedReplica(id, evidence.laterReplica.ConfigTermEpoch)
 		case evidence.isListedByLeaseHolder:
-		case evidence.mayHaveLaterLeader || len(evidence.silentQuorum) > 0:
-			c.silentOwners[id] = evidence.silentQuorum
+		case len(evidence.laterVoters) > 0 || len(evidence.silentQuorum) > 0:
+			c.waits[id] = forkWait{silentQuorum: evidence.silentQuorum, laterVoters: evidence.laterVoters, startTime: startTime}
 			for _, node := range evidence.silentQuorum {
 				// AcceptLoss applies only to a node with which the Detector has a contact.
 				c.service.config.Detector.RequestWaivers(node.ID)
@@ -86,16 +102,29 @@ func (c *forkChecker) checkHeldReplica(config *shard.Config, done func(error)) {
 	})
 }
 
+// purgeForkedReplica keeps the node id, since a new one would also take this node's votes from its other shards.
+func (c *forkChecker) purgeForkedReplica(id shard.ID, termEpoch uint32) {
+	c.purgedIDs[id] = true
+	c.service.config.Host.PurgeOrphan(id, termEpoch)
+}
+
 // listAwaitedNames returns the value of adminapi.LifecycleReport.ForkCheckNodes.
 func (c *forkChecker) listAwaitedNames() []string {
-	nodes := make(map[topology.NodeID]string)
-	for _, owners := range c.silentOwners {
-		for _, node := range owners {
-			nodes[node.ID] = node.Name
+	config, names := c.service.config, make(map[topology.NodeID]string)
+	for _, wait := range c.waits {
+		for _, node := range wait.silentQuorum {
+			if config.Detector.IsSilenceEstablished(node.ID) {
+				names[node.ID] = node.Name
+			}
+		}
+		reportsAll := config.Loop.Now().Sub(wait.startTime) >= forkReportDelay && !slices.ContainsFunc(wait.laterVoters, config.Detector.IsSilenceEstablished)
+		for _, id := range wait.laterVoters {
+			if node, _ := config.Topology.Node(id); reportsAll || config.Detector.IsSilenceEstablished(id) {
+				names[id] = cmp.Or(node.Name, fmt.Sprintf("%x", id))
+			}
 		}
 	}
-	maps.DeleteFunc(nodes, func(id topology.NodeID, _ string) bool { return !c.service.config.Detector.IsSilenceEstablished(id) })
-	return slices.Sorted(maps.Values(nodes))
+	return slices.Sorted(maps.Values(names))
 }
 
 // continueScan checks pages of uncheckedIDs until one yields no result. gossipPosition repeats it.
@@ -132,10 +161,12 @@ func (c *forkChecker) checkRunningReplica(id shard.ID, done func(error)) {
 		if evidence.hasRemovedReplica() {
 			c.service.config.Host.QueryMembership(id, later.node.ID, later.ReplicaId)
 		} else if later != nil {
-			// A new node id would also take this node's votes from its other shards.
-			c.service.config.Host.PurgeOrphan(id, later.ConfigTermEpoch)
+			c.purgeForkedReplica(id, later.ConfigTermEpoch)
 		}
-		if later != nil || evidence.mayHaveOtherQuorum || len(evidence.silentQuorum) > 0 {
+		if replica, _ := c.service.config.Host.Inspect(id); !replica.IsFenced {
+			delete(c.purgedIDs, id)
+		}
+		if later != nil || c.purgedIDs[id] || evidence.mayHaveOtherQuorum || len(evidence.silentQuorum) > 0 {
 			c.uncheckedIDs = append(c.uncheckedIDs, id)
 		}
 		done(nil)

@@ -16,8 +16,9 @@ type forkEvidence struct {
 	laterReplica          *nodeReplicaInfo
 	isListedByLeaseHolder bool
 	// mayHaveOtherQuorum reports a configuration without the replica, of which a quorum exists or is silent.
-	// mayHaveLaterLeader adds that it has had a leader in a term epoch in which the replica has not taken part.
-	mayHaveOtherQuorum, mayHaveLaterLeader bool
+	mayHaveOtherQuorum bool
+	// laterVoters holds its remaining voters, if it may have had a leader in a term epoch in which the replica has not taken part.
+	laterVoters []topology.NodeID
 	// silentQuorum is the result of findSilentQuorum.
 	silentQuorum []topology.Node
 }
@@ -57,7 +58,10 @@ func (s *Service) buildForkEvidence(own shard.Inspection, member *shard.Member, 
 			evidence.laterReplica = &other
 		case other.Config.HasQuorum(func(voter *shard.Member) bool { return voter.NodeId != member.NodeId && mayHaveReplica(voter.Node()) }):
 			evidence.mayHaveOtherQuorum = true
-			evidence.mayHaveLaterLeader = evidence.mayHaveLaterLeader || shard.ComputeTermEpoch(other.Term) > shard.ComputeTermEpoch(own.Term)
+			if shard.ComputeTermEpoch(other.Term) > shard.ComputeTermEpoch(own.Term) {
+				voters := slices.DeleteFunc(other.Config.ListVoterNodes(member.Node()), func(node topology.NodeID) bool { return !mayHaveReplica(node) })
+				evidence.laterVoters = append(evidence.laterVoters, voters...)
+			}
 		}
 	}
 	return evidence

@@ -144,7 +144,7 @@ func New(config Config) (*Service, error) {
 		exports: make(map[uint64]*export), pacers: make(map[string]*pacer), loadQueues: make(map[shard.ID]*loadQueue),
 		reconciliations: make(map[shard.ID]*reconciliation), erasures: make(map[shard.ID]bool), lostAtStart: config.Membership.ListLostNodes(),
 	}
-	s.forks = &forkChecker{service: s, silentOwners: make(map[shard.ID][]topology.Node)}
+	s.forks = &forkChecker{service: s, waits: make(map[shard.ID]forkWait), purgedIDs: make(map[shard.ID]bool)}
 	if err := s.forks.loadCheckedWaiver(); err != nil {
 		return nil, err
 	}

@@ -1,11 +1,14 @@
 package services_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/replica"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -121,4 +124,93 @@ func TestForkCheckReportsSilentOwnersUntilTheirLossIsAccepted(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.expectValue(recoveryTimeout, moved[0], testShard, "old")
+}
+
+func TestHeldForkedReplicaCostsNoNodeID(t *testing.T) {
+	c := startCluster(t, 6, 2)
+	unnamed := c.acceptLossOfMoves(false, crashNodes)
+	expectedIDs := c.listIDs(unnamed...)
+	c.bootNodes(unnamed...)
+	c.expectNoLostValue(2*recoveryTimeout, unnamed)
+	if ids := c.listIDs(unnamed...); !slices.Equal(ids, expectedIDs) {
+		t.Fatalf("the intact nodes have the ids %x, expected %x", ids, expectedIDs)
+	}
+	for _, node := range unnamed {
+		if archives := node.Stats(false).Archives; archives.Count != 1 || archives.ShardName != testShard {
+			t.Errorf("%s has the archives %+v, expected one of shard %q", node.Self.Name, archives, testShard)
+		}
+	}
+}
+
+// The surviving history assigns the replica ids of the purged replicas again.
+func TestShardMovesToTheNodeOfAForkedReplica(t *testing.T) {
+	for index := range 2 {
+		t.Run(fmt.Sprint("node ", index), func(t *testing.T) {
+			c := startCluster(t, 6, 2)
+			unnamed := c.acceptLossOfMoves(false, crashNodes)
+			c.bootNodes(unnamed...)
+			c.RunFor(2 * recoveryTimeout)
+			id, target := c.findConfig(testShard).ShardID(), unnamed[index]
+			c.WaitUntil("the learner has the leader's state", recoveryTimeout, func() bool {
+				// The leader removes a learner whose replica id has a tombstone. AddLearner fails while target is a member.
+				_ = c.FindLeader(id).Host.AddLearner(id, target.Self)
+				status, _ := target.Host.Status(id)
+				return status.AppliedIndex > 0
+			})
+			c.expectValue(recoveryTimeout, target, testShard, "later")
+		})
+	}
+}
+
+func TestCrashDuringPurgeStartsNoSecondGroup(t *testing.T) {
+	c := startCluster(t, 6, 2)
+	unnamed := c.acceptLossOfMoves(false, crashNodes)
+	c.SetFilter(isNoReplicaQuery)
+	c.bootNodes(unnamed...)
+	c.RunFor(recoveryTimeout)
+	for _, node := range unnamed {
+		node.StallQueue(eventloop.QueueLog, 4*recoveryTimeout)
+	}
+	c.SetFilter(nil)
+	c.RunFor(2 * recoveryTimeout)
+	crashNodes(unnamed...)
+	c.SetFilter(isNoReplicaQuery)
+	c.bootNodes(unnamed...)
+	c.expectNoLostValue(3*recoveryTimeout, unnamed)
+	c.SetFilter(nil)
+	c.expectValue(2*recoveryTimeout, unnamed[0], testShard, "later")
+}
+
+func TestForkCheckReportsVotersOfALaterTermEpoch(t *testing.T) {
+	c := startCluster(t, 6, 2)
+	unnamed, voters, lostName := c.loseMoves(false, crashNodes)
+	id, _ := voters[0].Host.FindShard(testShard)
+	// The voters elect a leader, which commits nothing.
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		if batch := (&replica.Batch{}); packet.Kind == peer.KindBaseMultiraft && batch.UnmarshalVT(packet.Payload) == nil {
+			batch.Messages = slices.DeleteFunc(batch.Messages, func(message *replica.Message) bool {
+				return message.ShardId == uint64(id) && message.Kind == replica.Kind_KIND_APPEND_RESPONSE && !message.Reject
+			})
+			packet.Payload = peer.Marshal(batch)
+		}
+		return true
+	})
+	if err := c.acceptLoss(voters[1], lostName); err != nil {
+		t.Fatal(err)
+	}
+	c.RunFor(2 * recoveryTimeout)
+	c.bootNodes(unnamed...)
+	expectNames := func(expected ...string) {
+		t.Helper()
+		c.RunFor(3 * recoveryTimeout)
+		if names := unnamed[0].Lifecycle.BuildReport().ForkCheckNodes; !slices.Equal(names, expected) {
+			t.Errorf("the check waits for %q, expected %q", names, expected)
+		}
+	}
+	expectNames(voters[0].Self.Name, voters[1].Self.Name)
+	crashNodes(voters[1])
+	expectNames(voters[1].Self.Name)
+	c.SetFilter(nil)
+	c.Boot(voters[1])
+	expectNames()
 }

@@ -17,6 +17,16 @@ import (
 // acceptLossOfMoves loses the entries that have moved two voters to the nodes unnamed, which silenceNodes makes silent.
 // It accepts the loss of the leader only, and writes the value "later". hearsIssuer lets the unnamed nodes see the lost writes.
 func (c *testCluster) acceptLossOfMoves(hearsIssuer bool, silenceNodes func(...*virtualcluster.Node)) (unnamed []*virtualcluster.Node) {
+	unnamed, voters, leaderName := c.loseMoves(hearsIssuer, silenceNodes)
+	if err := c.acceptLoss(voters[1], leaderName); err != nil {
+		c.t.Fatal(err)
+	}
+	c.executeWithin(2*recoveryTimeout, voters[1], testShard, "later")
+	return unnamed
+}
+
+// loseMoves is acceptLossOfMoves up to the acceptance. voters holds the rolled-back voter, and then the intact one.
+func (c *testCluster) loseMoves(hearsIssuer bool, silenceNodes func(...*virtualcluster.Node)) (unnamed, voters []*virtualcluster.Node, leaderName string) {
 	t := c.t
 	if err := c.updateSettings(c.Nodes[0], `{"repair_after_seconds": 600, "region_repair_after_seconds": 600}`); err != nil {
 		t.Fatal(err)
@@ -51,11 +61,7 @@ func (c *testCluster) acceptLossOfMoves(hearsIssuer bool, silenceNodes func(...*
 	restoreDisks()
 	c.Boot(follower)
 	c.RunFor(recoveryTimeout)
-	if err := c.acceptLoss(third, leader.Self.Name); err != nil {
-		t.Fatal(err)
-	}
-	c.executeWithin(2*recoveryTimeout, third, testShard, "later")
-	return unnamed
+	return unnamed, []*virtualcluster.Node{follower, third}, leader.Self.Name
 }
 
 func TestPartitionedNodesFormNoSecondGroup(t *testing.T) {

@@ -76,8 +76,8 @@ var nodeChecks = []nodeCheck{
 	}},
 	{"fork_check_waiting", func(r *adminapi.NodeReport) string {
 		names := r.Lifecycle.ForkCheckNodes
-		return formatIf(len(names) > 0, "holds back replicas after an accepted loss, because their shards may have continued on the silent nodes %s: "+
-			"start them, or give up their disks with sunkv node accept-loss or sunkv node remove", strings.Join(names, ", "))
+		return formatIf(len(names) > 0, "holds back replicas after an accepted loss, because their shards may have continued on the nodes %s, which are silent or commit nothing: "+
+			"start or reconnect them, or give up the disks of silent ones with sunkv node accept-loss or sunkv node remove", strings.Join(names, ", "))
 	}},
 	{"removal_blocked", func(r *adminapi.NodeReport) string {
 		return formatIf(r.Lifecycle.RemovalWait != "", "cannot leave the cluster, because %s", r.Lifecycle.RemovalWait)
