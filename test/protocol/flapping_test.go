@@ -2,9 +2,11 @@ package protocol
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/testing/virtualcluster"
@@ -76,4 +78,26 @@ func TestPausingLeaderServesWhileAVoterIsDown(t *testing.T) {
 	f.RunFor(recoveryTimeout)
 	f.startPauseCycle(1100*time.Millisecond, 550*time.Millisecond, f.a)
 	f.runWriter(f.b, 6*recoveryTimeout, recoveryTimeout)
+}
+
+func TestPausingLeaderKeepsItsLeaseWithoutAThirdRegion(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			c := virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "mumbai"}})
+			leader, client, random := c.Node("tokyo"), c.Node("singapore"), rand.New(rand.NewPCG(seed, 0))
+			c.CreateShard(leader, "paused")
+			c.Kill(c.Node("mumbai"))
+			c.RunFor(recoveryTimeout)
+			for index := range 40 {
+				leader.Pause()
+				c.RunFor(time.Duration(700+random.IntN(800)) * time.Millisecond)
+				leader.Resume()
+				isAcknowledged, runDuration := false, time.Duration(550+random.IntN(550))*time.Millisecond
+				client.Executor.Submit(c.NewRequest(client, "SET", "{paused}key", "value"), func(response kv.Response) { isAcknowledged = response.Err == nil })
+				if c.RunFor(runDuration); !isAcknowledged {
+					t.Errorf("no write was acknowledged in the %v after pause %d", runDuration, index)
+				}
+			}
+		})
+	}
 }

@@ -104,7 +104,18 @@ func (m *Monitor) recordPause(pause time.Duration, now mono.Time) {
 // it for a quorum, the lease lapses only once in a series of pauses. A leader's release cannot replace that: after a long
 // silence, the peer drops the first shard messages of each resumption.
 func (m *Monitor) withholdsRenewal(state *peerState, now mono.Time) bool {
-	return m.isSlowerThan(state, now) && (!state.needsThisNode || m.pauseCount == 2 && m.wasJustPaused(now))
+	return m.isSlowerThan(state, now) && (!state.needsThisNode || m.pauseCount == 2 && m.wasJustPaused(now) && m.mayReachThirdRegion(state))
+}
+
+// mayReachThirdRegion reports whether the peer of state may have a quorum without this node, which watches all members of its shards.
+func (m *Monitor) mayReachThirdRegion(state *peerState) bool {
+	regions := m.listPeerRegions(func(other *peerState) bool { return other.watchCount > 0 && !m.IsUnhealthyFor(state.id, other.id) })
+	return m.hasThirdRegion(regions, state.id)
+}
+
+// hasThirdRegion reports whether regions has a region other than those of node and of this node.
+func (m *Monitor) hasThirdRegion(regions []string, node topology.NodeID) bool {
+	return slices.ContainsFunc(regions, func(region string) bool { return region != m.config.Self.Region && region != m.config.FindRegion(node) })
 }
 
 // classifyRegions does not wait for slowDuration, so that nodes which become slow together learn that of each other first.
@@ -171,7 +182,7 @@ func (m *Monitor) listPeerRegions(matches func(*peerState) bool) (regions []stri
 // mayNeedForQuorum reports whether node and this one may be the last two voters of a shard. If node has the longer log,
 // no other leader can be elected.
 func (m *Monitor) mayNeedForQuorum(node topology.NodeID) bool {
-	return slices.ContainsFunc(m.silentRegions, func(region string) bool { return region != m.config.Self.Region && region != m.config.FindRegion(node) })
+	return m.hasThirdRegion(m.silentRegions, node)
 }
 
 func (m *Monitor) countRegions(now mono.Time) regionCounts {
