@@ -97,13 +97,14 @@ func TestFirstElectionDuringAnAcceptedLossNeedsNoTimeout(t *testing.T) {
 	f.require(!first.Host.HasStarted(id), "the first voter has started before the loss was accepted")
 	startLoad(f.Cluster, first, writeInterval, "SET", "{created}key", "value")
 	f.RunFor(time.Second)
-	second.StallQueue(eventloop.QueueLog, 300*time.Millisecond)
+	second.StallQueue(eventloop.QueueLog, 200*time.Millisecond)
 	first.Detector.AcceptLoss([]string{lost.Self.Name}, first.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.mustStart(err) })
 	f.WaitUntil("the first voter starts again", recoveryTimeout, func() bool {
 		first.Host.CreateShard(initial.Config) // A router's retry can come at any instant.
 		return first.Host.HasStarted(id)
 	})
-	f.WaitUntil("the new shard serves", time.Second, func() bool {
+	f.require(!first.Detector.MaySend(second.ID()), "the waiver was shared before the first voter started")
+	f.WaitUntil("the new shard serves", 600*time.Millisecond, func() bool {
 		status, _ := first.Host.Status(id)
 		return status.HasLease
 	})

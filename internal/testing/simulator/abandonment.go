@@ -17,7 +17,7 @@ func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
 	switch {
 	case errors.Is(cause, rollback.ErrVoidedWrites):
 		return s.damage.hasRollback && s.coverage["accepted_loss"] > 0 && slices.ContainsFunc(s.damage.hosts, func(issuer *host) bool {
-			return strings.Contains(cause.Error(), fmt.Sprintf("node %s %v", issuer, rollback.ErrVoidedWrites))
+			return strings.Contains(cause.Error(), fmt.Sprintf(": node %s %v", issuer, rollback.ErrVoidedWrites))
 		})
 	case !errors.Is(cause, lifecycle.ErrUnverifiableID):
 		return false

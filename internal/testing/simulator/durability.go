@@ -38,29 +38,6 @@ type damage struct {
 	orphanedHosts []*host
 }
 
-// mayLackQuorum reports whether several hosts are damaged, or an orphaned host has cost some shard its quorum.
-func (s *simulation) mayLackQuorum() bool {
-	return len(s.damage.hosts) > 1 || len(s.damage.orphanedHosts) > 0 && len(s.damage.hosts) > 0 && !s.hasQuorumsWithout(s.damage.hosts)
-}
-
-// hasQuorumsWithout reports whether the newest configuration of each shard has a quorum of current node ids outside hosts.
-func (s *simulation) hasQuorumsWithout(hosts []*host) bool {
-	newest := make(map[shard.ID]*shard.Config)
-	for point, config := range s.oracle.configs {
-		if config.Generation >= newest[point.id].GetGeneration() {
-			newest[point.id] = config
-		}
-	}
-	for _, config := range newest {
-		if !config.HasQuorum(func(member *shard.Member) bool {
-			return !s.isLostMember(member) && !slices.Contains(hosts, s.hostsByNode[member.Node()])
-		}) {
-			return false
-		}
-	}
-	return true
-}
-
 func (s *simulation) observeAppliedIndex(id shard.ID, index uint64) {
 	s.highestIndexes[id], s.durableIndexes[id] = max(s.highestIndexes[id], index), max(s.durableIndexes[id], index)
 }

@@ -110,12 +110,12 @@ func (s *simulation) startPersistentFault() (persistent *fault, healthy []*host)
 			name = ""
 		}
 	}
-	if name == "" || len(s.damage.orphanedHosts) > 0 && (name == faultLinkCut || !s.hasQuorumsWithout(s.listRegionHosts(regionIndex))) {
+	if name == "" {
 		return nil, s.hosts
 	}
 	if s.checkCatalogReconciled() != nil {
 		s.coverage["fault_during_reconciliation"]++
-		s.uncheckedNodes = append(s.uncheckedNodes, s.listLearnersOfHeldReplicas()...)
+		s.uncheckedLearners = s.listLearnersOfHeldReplicas()
 	}
 	persistent = s.startFault(findFaultKind(name), s.listRegionHosts(regionIndex))
 	if name == faultDelay {
@@ -147,7 +147,7 @@ func (s *simulation) checkRecovery() {
 func (s *simulation) checkNoJointLeader(hosts []*host) error {
 	for _, h := range hosts {
 		for _, status := range h.process.listStatuses() {
-			if !status.IsLeader || !status.Config.IsJoint() {
+			if !status.IsLeader || !status.Config.IsJoint() || s.needsOrphanedVoter(status.Config, hosts) {
 				continue
 			}
 			if !s.allowsRollbackWaits || !s.waitsForRollbackCheck(string(status.Config.Name), h, hosts) {

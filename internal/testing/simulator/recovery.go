@@ -36,10 +36,15 @@ func (s *simulation) chooseOverlap() {
 	}
 	s.injectsFaults = false
 	s.endFaults(nil)
-	if s.runFor(3 * time.Second); s.mayLackQuorum() {
+	if s.runFor(3 * time.Second); len(s.damage.hosts) > 1 || s.hasCatalogLostQuorum() {
 		return
 	}
-	s.waitUntil(convergenceTimeout, func() error { return errors.Join(s.checkNodesVerified(), s.checkDisksConfirmed()) })
+	s.waitUntil(convergenceTimeout, func() error {
+		if s.mayLackQuorum() {
+			return s.checkDisksConfirmed() // The voters of a shard without a quorum keep waiting for the abandoned node id.
+		}
+		return errors.Join(s.checkNodesVerified(), s.checkDisksConfirmed())
+	})
 	s.isRecovering = true
 	if !hasThreeRegions && s.damage.count == 0 && s.drawChance(0.5) {
 		s.coverage["restart_during_persistent_fault"]++
@@ -57,12 +62,12 @@ type recovery struct {
 	hasSucceeded bool
 	// isAbandoned is set when awaitWrites has given up, so that a later success is not timed.
 	isAbandoned bool
-	// startedAt is when the faults ended, or when the shard last waited for the rollback detector or a reconciliation.
+	// startedAt is when the faults ended, or when the shard last waited for the rollback detector, a reconciliation or a quorum.
 	startedAt time.Duration
 }
 
 // awaitWrites requires each shard to accept a write from one of healthy within maxRecoveryTime. It returns false if it
-// gave up on a shard that waits for the rollback detector or a reconciliation.
+// gave up on a shard that waits for the rollback detector, a reconciliation or a quorum.
 func (s *simulation) awaitWrites(healthy []*host) bool {
 	const pollInterval = 20 * time.Millisecond
 	// A delayed heartbeat renews a node lease, so the fault that delayed it lasts until it has arrived.
@@ -81,7 +86,7 @@ func (s *simulation) awaitWrites(healthy []*host) bool {
 			if r.hasSucceeded {
 				continue
 			}
-			if pendingCount++; s.waitsForRollbackCheck(name, r.writer, healthy) || s.waitsForReconciliation(name, healthy) {
+			if pendingCount++; s.waitsForRollbackCheck(name, r.writer, healthy) || s.waitsForReconciliation(name, healthy) || s.waitsForQuorum(name, healthy) {
 				r.startedAt = max(r.startedAt, now)
 				waitingCount++
 			}
@@ -126,11 +131,11 @@ func (s *simulation) checkRecoveryTime(r *recovery, shardName string) {
 
 // waitsForRollbackCheck reports whether a write to the shard depends on a rollback detector that waits for a node with the persistent fault.
 func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []*host) bool {
-	if !s.allowsRollbackWaits && len(s.uncheckedNodes) == 0 {
+	if !s.allowsRollbackWaits && len(s.uncheckedNodes) == 0 && len(s.uncheckedLearners) == 0 {
 		return false
 	}
 	if !writer.process.isServing() {
-		return s.hasRollbackWait(writer, nil, healthy)
+		return s.hasRollbackWait(writer, 0, nil, healthy)
 	}
 	var needsCatalog, waitsForCatalog, hasReplica, waitsForCreation = true, false, false, false
 	for _, h := range healthy {
@@ -139,14 +144,15 @@ func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []
 			voters := append(status.Config.ListVoterNodes(0), h.process.services.Host.ListVoterNodes(status.Config.ShardID())...)
 			learners := h.process.services.Host.ListLearnerNodes(status.Config.ShardID())
 			if string(status.Config.Name) == name {
-				if s.hasWaitingVoter(voters, learners, healthy) {
+				if s.hasWaitingVoter(status.Config.ShardID(), voters, learners, healthy) {
 					return true
 				}
 				// Only a shard that has had a leader is certain to be found without the catalog.
 				needsCatalog, hasReplica = needsCatalog && status.AppliedIndex <= 1, true
 			} else if isSystemShard(status.Config) {
-				waitsForCatalog = waitsForCatalog || s.hasWaitingVoter(voters, learners, healthy)
-				waitsForCreation = waitsForCreation || s.hasWaitingVoter(s.readFirstConfig(h, status.Config.ShardID(), name).ListVoterNodes(0), nil, healthy)
+				waitsForCatalog = waitsForCatalog || s.hasWaitingVoter(status.Config.ShardID(), voters, learners, healthy)
+				first := s.readFirstConfig(h, status.Config.ShardID(), name)
+				waitsForCreation = waitsForCreation || s.hasWaitingVoter(first.ShardID(), first.ListVoterNodes(0), nil, healthy)
 			}
 		}
 	}
@@ -164,11 +170,13 @@ func (s *simulation) waitsForReconciliation(name string, healthy []*host) bool {
 }
 
 // listLearnersOfHeldReplicas returns the learners of the leaderless replicas on nodes that are checking an accepted loss.
-func (s *simulation) listLearnersOfHeldReplicas() (learners []topology.NodeID) {
+func (s *simulation) listLearnersOfHeldReplicas() map[shard.ID][]topology.NodeID {
+	learners := make(map[shard.ID][]topology.NodeID)
 	for _, h := range s.hosts {
 		for _, status := range h.process.listStatuses() {
 			if node := h.process.services; status.Leader == 0 && node.Lifecycle.IsReconciling() {
-				learners = append(learners, node.Host.ListLearnerNodes(status.Config.ShardID())...)
+				id := status.Config.ShardID()
+				learners[id] = append(learners[id], node.Host.ListLearnerNodes(id)...)
 			}
 		}
 	}
@@ -191,14 +199,15 @@ func (s *simulation) readFirstConfig(h *host, systemShard shard.ID, name string)
 	return config
 }
 
-func (s *simulation) hasWaitingVoter(voters, learners []topology.NodeID, healthy []*host) bool {
+func (s *simulation) hasWaitingVoter(id shard.ID, voters, learners []topology.NodeID, healthy []*host) bool {
 	members := slices.Concat(voters, learners)
-	return slices.ContainsFunc(voters, func(voter topology.NodeID) bool { return s.hasRollbackWait(s.hostsByNode[voter], members, healthy) })
+	return slices.ContainsFunc(voters, func(voter topology.NodeID) bool { return s.hasRollbackWait(s.hostsByNode[voter], id, members, healthy) })
 }
 
-func (s *simulation) hasRollbackWait(h *host, members []topology.NodeID, healthy []*host) bool {
+func (s *simulation) hasRollbackWait(h *host, id shard.ID, members []topology.NodeID, healthy []*host) bool {
 	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.services.Detector.FindWait(members).SilentNodes, func(node topology.NodeID) bool {
 		hasFault := s.plan.PersistentFault == faultLinkCut || !slices.Contains(healthy, s.hostsByNode[node])
-		return hasFault && (s.allowsRollbackWaits || slices.Contains(s.uncheckedNodes, node))
+		isUnchecked := slices.Contains(s.uncheckedNodes, node) || slices.Contains(s.uncheckedLearners[id], node)
+		return hasFault && (s.allowsRollbackWaits || isUnchecked && slices.Contains(members, node))
 	})
 }

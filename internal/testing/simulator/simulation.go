@@ -67,9 +67,10 @@ type simulation struct {
 	isRecovering bool
 	// allowsRollbackWaits stops the recovery clock of a shard while the rollback detector reports a wait for the persistent fault.
 	allowsRollbackWaits bool
-	// uncheckedNodes may be awaited even without allowsRollbackWaits, because checkDisksConfirmed could not cover them: the
-	// ids that began after it, and the learners of replicas that an accepted loss held back until the persistent fault.
-	uncheckedNodes []topology.NodeID
+	// A shard may await these members even without allowsRollbackWaits, because checkDisksConfirmed could not cover them.
+	// uncheckedNodes began after it. uncheckedLearners belong to replicas that an accepted loss held back until the persistent fault.
+	uncheckedNodes    []topology.NodeID
+	uncheckedLearners map[shard.ID][]topology.NodeID
 	// isActive keeps the random requests, changes and faults going.
 	isActive bool
 	// isSalvaging hides applied writes from the oracle, because a salvage also applies entries that never committed.
@@ -127,7 +128,7 @@ func (s *simulation) runPhases() {
 	}()
 	s.tracef("plan %+v", s.plan)
 	s.runInOrder(s.formCluster, s.injectFaults)
-	if !s.mayLackQuorum() {
+	if len(s.damage.hosts) <= 1 {
 		s.runInOrder(s.chooseOverlap)
 	}
 	if s.mayLackQuorum() {
