@@ -289,6 +289,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The first write after a drop timed out in a distant region](bug-first_write_after_drop_times_out.md) | Current |
 | [Five witnesses blocked a reboot in four regions](bug-five_witnesses_block_reboot_in_four_regions.md) | Current |
 | [A flood hid the leader of a quiet shard](bug-flood_hides_leader_of_quiet_shard.md) | Current |
+| [One forked replica made an intact node take a new id](bug-forked_replica_costs_node_id.md) | Current |
 | [A forwarded pipeline was refused on an idle slow link](bug-forwarded_pipeline_is_refused_on_idle_link.md) | Current |
 | [Four cut links lost the messages on the fifth](bug-four_cut_links_lose_messages_on_intact_link.md) | Current |
 | [A follower on a full disk never got deletions](bug-full_follower_never_gets_deletions.md) | Current |
@@ -387,6 +388,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A paused learner never learned of its removal](bug-paused_learner_misses_removal.md) | Current |
 | [A merge that had paused for disk space never resumed](bug-paused_merge_never_resumes.md) | Current |
 | [A paused node published an outdated message](bug-paused_node_publishes_outdated_message.md) | Current |
+| [A pausing leader gave up its lease although no other leader could be elected](bug-pausing_leader_loses_needed_lease.md) | Current |
 | [A leader with long repeated pauses stopped writes, and a pin gave it the shard again](bug-pausing_leader_stops_writes_repeatedly.md) | Current |
 | [A peer's failure put a node with many subscriptions into a livelock](bug-peer_restart_stalls_subscriber_node.md) | Current |
 | [A pin revoked the read lease of the region that was to lead](bug-pin_revokes_lease_of_next_leader.md) | Current |

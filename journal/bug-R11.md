@@ -50,6 +50,9 @@ After the sweep at `84698d8`, the persistent fault waited for the reconciliation
 
 - The fault overlaps the reconciliation again, with all safety checks, and the reconciliation must complete once the fault ends. The 5 s bound applies except to the documented waits:
   a name that the unreconciled catalog lacks, a failed learner whose log a held replica has not compared, and a failed node id that began after the disks were confirmed.
+  The last two excuse only the shards with that member, and those that need such a catalog.
+- The persistent fault also runs after an intact node has taken a new id. It excuses only a shard that then lacks a quorum, or needs such a catalog. The wait for confirmed disks
+  is skipped only after damage to several hosts, or without the catalog's quorum. 200 patched seeds, with 155 mostly forced new ids, passed.
 - An intact node may take a new id only if the issuer of the waiver was really rolled back, if half of its stored witnesses were damaged, or if it
   [restarted before it had stored any](bug-restart_before_join_blocks_repair.md). The node of 2014205163 had stopped just after its admission.
 - In 2014212135, a suspended leader ignored a suspect follower. The seed passes at `84698d8` with only the later fix for that applied (`TestSuspendedLeaderMatchesASuspectFollower`).
@@ -63,3 +66,6 @@ Under 1% of the ordinary seeds have the overlap. Two patched plans therefore foc
 | `eb26c2e` | Rollbacks | 4900000001 | 1,000 | All passed, with 1,294 rollbacks. |
 | `17e3004` | Wipes | 5100000001 | 6,000 | All passed, with 1,897 overlaps. The slowest took 4.9 s. |
 | `17e3004` | Rollbacks | 5200000001 | 500 | All passed, with 661 rollbacks. |
+
+Of 2,000 later seeds with wipes, 6200000688 missed the bound, at `59592cb` too. It has no persistent fault, so the simulator counts the 3.5 s for which the reconciliation refused
+its 24 unknown names, although the guarantees exclude that wait.

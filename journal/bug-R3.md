@@ -14,7 +14,7 @@ And nothing made a waiver arrive before the node's boot was verified.
 - Every node that has seen a write which the issuer lacks takes a new id, named or not, unless the issuer still waits for it.
 - The reply to a check carries the waivers that the booting node lacks, as it does the fence sequence.
 - Nodes that never heard the issuer also formed a second group. A boot that learns of a waiver now holds back each replica that a move has added, and asks the slot owners for a leader in a later
-  term epoch. If that does not list the replica, the replica is deleted, or the node takes a new id if the two histories are certain to differ.
+  term epoch. If that does not list the replica, the replica is deleted, or [archived](bug-forked_replica_costs_node_id.md) if the two histories are certain to differ.
 - That check [needs a conclusive answer](bug-inconclusive_fork_check_starts_second_group.md), survives a restart, and also ends a second group after its partition.
 - An orphan of an earlier term epoch than its shard's is archived when it is released. `sunkv backup --archive` reads it.
 

@@ -15,4 +15,5 @@ The longest gap in 312 virtual runs is now 3.8 s. In six runs on real processes,
 
 **Limit** (reasoned). The leases lapse once per series of pauses. A node that wins an election later in the series, with the longest log, depends on its release again.
 
-**Cost.** If the pausing node is one of a shard's last two voters, its longest gap rose from 1.7 to 2.4 s (`TestPausingLeaderServesWhileAVoterIsDown` has one such schedule).
+**Cost.** If the pausing node is one of a shard's last two voters, its longest gap rose from 1.7 to 2.4 s with regular pauses (`TestPausingLeaderServesWhileAVoterIsDown`),
+and from 2.1 to 3.8 s with irregular ones. That applies only [while a third region is reachable](bug-pausing_leader_loses_needed_lease.md).
