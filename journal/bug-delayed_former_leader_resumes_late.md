@@ -1,14 +1,26 @@
 # A delayed former leader serves its clients late
 
-Status: open
+Status: partly fixed
 
 **Found by** 600 runs with three to six random link faults, in virtual time (a model).
 
-**Symptom.** A leader's link to one voter is cut, and its link to the other is delayed by over 0.5 s each way. Those two voters serve within 5 s. Clients of the former
-leader, and some whose own link to a voter is faulty, wait for 5.2 to 6.8 s.
+**Symptom.** A leader's link to one voter is cut, and its link to the other is delayed by over 0.5 s each way. Clients of the former
+leader, and some whose own link to a voter is faulty, waited for 5.2 to 6.8 s.
 
-**Cause** (reasoned). The election ends after 1.5 to 3.5 s. The former leader learns of it only over the delayed link. Its next write needs another round trip on that link, or a search for a relay.
+**Cause.** In one trace, the former leader kept its role without a lease until 4.9 s after the fault, and its router did not search meanwhile. The first round of the
+search then waited 1.6 s for the delayed voter before it used a relay.
 
-**Test.** `TestFormerLeaderBehindACutAndADelayedLinkWritesInTime` is expected to fail.
+**Fix.** A node whose replica has no lease, and for which all other voters are silent or slow, probes them through third regions while it knows no other leader.
+Of 126 combinations of delay, round trip and heartbeat phase in virtual time, 46 exceeded 5 s before, by up to 2.2 s. Now 12 do, by up to 1 s.
 
-**Not tried.** A leader without a lease could probe for a successor through third regions.
+**Remaining.** In those 12, the delay is 0.9 to 1.35 s. In the traced ones, the election itself is late: the delay starts between a heartbeat and its response. That response makes the leader
+renew its node lease once more, which binds the other voter until about 5 s after the fault.
+A node with such links, and with neither a replica nor a route, exceeded 5 s after a crash of the leader in 4 of 36 combinations, by up to 0.9 s. It needed over 2 s for
+its first route, and then used the delayed voter as its relay. The runs with random faults were not repeated.
+
+**Test.** `TestFormerLeaderBehindACutAndADelayedLinkWritesInTime` failed before the fix. `TestLeaderWithDelayedRenewalIsReplacedInTime` is expected to fail.
+
+**Failed attempt.** A leader without a lease stepped down as soon as the voter counted as slow, 1.4 s sooner. The same 12 cases failed, because its release reached
+the voter only after the node lease had ended. Reasoned: withholding that last renewal would instead cause elections in all shards whenever all links are congested at once.
+
+**Cost.** Reasoned: in that state, a shard with waiting requests sends a probe per voter and relay region every 500 ms.

@@ -57,6 +57,9 @@ func (r *Router) advance(state *shardState) {
 	if needsProbe || expectsSuccessor || leader.target == 0 && len(state.writes) > 0 {
 		r.continueSearch(state)
 	}
+	if hasReplica && !local.HasLease && state.usage.count > 0 && (leader.target == 0 || leader.target == r.self) {
+		r.probeUnreachableVoters(state, local.Config)
+	}
 }
 
 func (r *Router) sendWrites(state *shardState, leader path) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -13,6 +14,9 @@ import (
 
 // bypassSearchInterval separates the searches for a relay to a slow node, which may be in vain if all links are congested.
 const bypassSearchInterval = time.Second
+
+// voterProbeInterval separates the probes of probeUnreachableVoters for one shard.
+const voterProbeInterval = 500 * time.Millisecond
 
 func (r *Router) isPathBroken(region string, node topology.NodeID) bool {
 	return slices.Contains(r.config.Topology.BrokenPaths(), topology.BrokenPath{FromRegion: region, To: node})
@@ -26,6 +30,30 @@ func (r *Router) probeCutMembers(state *shardState) {
 			r.sendRelayedProbes(state, node)
 		}
 	}
+}
+
+// probeUnreachableVoters looks for a new leader through relays if all other voters of config are silent or slow for this
+// node. The local replica, which may still lead without a lease, and the rounds would learn of it only over a slow link.
+func (r *Router) probeUnreachableVoters(state *shardState, config *shard.Config) {
+	monitor, search := r.config.Liveness, &state.search
+	var targets []topology.NodeID
+	for _, member := range config.Members {
+		switch node := member.Node(); {
+		case node == r.self || !member.IsVoter():
+		case !monitor.IsUnhealthyFor(r.self, node):
+			return
+		case monitor.IsImpaired(node):
+		case monitor.IsResponsive(node) || r.isPathBroken(r.config.Topology.Self().Region, node):
+			targets = append(targets, node)
+		}
+	}
+	if now := r.loop.Now(); now >= search.nextVoterProbeAt {
+		search.nextVoterProbeAt = now.Add(voterProbeInterval)
+		for _, target := range targets {
+			r.sendRelayedProbes(state, target)
+		}
+	}
+	r.scheduleCheck(state, search.nextVoterProbeAt)
 }
 
 // searchBypass looks for a relay to leader if that is slow. Attempts use the direct link meanwhile.

@@ -36,6 +36,8 @@ var errReplicaWaits = errors.New("the shard has no quorum")
 type search struct {
 	activeRound *round
 	nextRoundAt mono.Time
+	// nextVoterProbeAt limits the rate of probeUnreachableVoters.
+	nextVoterProbeAt mono.Time
 	// confirmedAt is the start of the last round that confirmed the leader.
 	confirmedAt      mono.Time
 	failedRoundCount int

@@ -276,17 +276,34 @@ func TestSuddenlyDelayedLeaderIsReplacedWhileAnotherNodeIsDown(t *testing.T) {
 	f.runWriter(f.b, 3*recoveryTimeout, recoveryTimeout)
 }
 
-func TestFormerLeaderBehindACutAndADelayedLinkWritesInTime(t *testing.T) {
-	f := startFixture(t, virtualcluster.Options{RoundTrip: 60 * time.Millisecond})
-	f.RunFor(3 * time.Second)
+// cutAndDelayVoterLinks cuts the link from b to a, and delays that between a and c by delay each way.
+func (f *fixture) cutAndDelayVoterLinks(delay time.Duration) {
 	f.SetBlocked(f.b.ID(), f.a.ID(), true)
 	f.SetExtraDelay(func(from, to topology.NodeID) time.Duration {
 		if from == f.a.ID() && to == f.c.ID() || from == f.c.ID() && to == f.a.ID() {
-			return 1350 * time.Millisecond
+			return delay
 		}
 		return 0
 	})
-	defer f.SetExtraDelay(nil)
+	f.t.Cleanup(func() { f.SetExtraDelay(nil) })
+}
+
+func TestFormerLeaderBehindACutAndADelayedLinkWritesInTime(t *testing.T) {
+	for _, delay := range []time.Duration{700 * time.Millisecond, 900 * time.Millisecond, 1350 * time.Millisecond, 1700 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			f := startFixture(t, virtualcluster.Options{RoundTrip: 60 * time.Millisecond})
+			f.RunFor(3 * time.Second)
+			f.cutAndDelayVoterLinks(delay)
+			f.runWriter(f.a, 4*recoveryTimeout, recoveryTimeout)
+		})
+	}
+}
+
+// The delay starts between a heartbeat of a and its response, so a renews its node lease at c once more.
+func TestLeaderWithDelayedRenewalIsReplacedInTime(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{RoundTrip: 150 * time.Millisecond})
+	f.RunFor(3 * time.Second)
+	f.cutAndDelayVoterLinks(1350 * time.Millisecond)
 	gap := f.runWriter(f.a, 4*recoveryTimeout, 2*recoveryTimeout)
 	knownbug.ExpectFailure(t, "journal/bug-delayed_former_leader_resumes_late.md", func() error {
 		if gap > recoveryTimeout {
