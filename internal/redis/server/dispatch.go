@@ -49,10 +49,6 @@ func (c *connection) dispatch(words [][]byte) error {
 	if timeout := spec.BlockTimeout(words); timeout > 0 {
 		return c.readBlocking(timeout)
 	}
-	if c.isAdapterSessionWrite(spec, words) {
-		c.executeSessionWrite()
-		return nil
-	}
 	if c.library.assumedMap != nil {
 		return c.executeWithAssumedMap()
 	}

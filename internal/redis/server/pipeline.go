@@ -28,8 +28,6 @@ type operation struct {
 	request          kv.Request
 	// isAlone is set if the connection had no other unanswered command at the receipt of this one. allowsTryAgain implies it.
 	isAlone, allowsTryAgain bool
-	// hasSimpleFailure selects encodeSimpleFailure.
-	hasSimpleFailure bool
 	// redirect, unless it is nil or has been cancelled, replaces reply.
 	redirect *redirect
 	// isFirst is set if the pipeline was empty when the operation was added.
@@ -406,11 +404,7 @@ func (p *pipeline) fail(failed *operation, cause error) {
 	if code == codeUnavailable && failed.allowsTryAgain && !p.hasLaterInput.Load() && p.isAtDeadline(failed) {
 		code = codeTryAgain
 	}
-	if err := p.server.newFailure(code, cause); failed.hasSimpleFailure {
-		p.finish(failed, encodeSimpleFailure(err))
-	} else {
-		p.finish(failed, resp.AppendError(nil, err.Error()))
-	}
+	p.finish(failed, resp.AppendError(nil, p.server.newFailure(code, cause).Error()))
 	p.charge(failed, len(failed.reply))
 }
 

@@ -10,7 +10,6 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
-	"sunkv/internal/redis/resp"
 )
 
 // Socket.IO's adapters, which use ioredis or node-redis, assume a server that is near and never fails a command.
@@ -19,8 +18,6 @@ const (
 	// its process. sessionWriteDeadline therefore outlasts a failover.
 	sessionKeyPrefix     = "sio:session:"
 	sessionWriteDeadline = 8 * time.Second
-	// sessionValuePrefix starts the adapter's encoding of a session: Base64 of a MessagePack map whose first of four keys is "sid".
-	sessionValuePrefix = "hKNzaWS0"
 	// maxPollGap is the time after an empty XREAD BLOCK within which the same command continues it. It is shorter than a commit
 	// between regions, so the client cannot have completed a write meanwhile.
 	maxPollGap = 50 * time.Millisecond
@@ -28,33 +25,10 @@ const (
 
 // chooseDeadline returns the time limit of a valid single command.
 func (c *connection) chooseDeadline(spec *command.Spec, words [][]byte) time.Duration {
-	if c.library.name != "" && spec.Name == "set" && bytes.Contains(words[1], []byte(sessionKeyPrefix)) || c.isAdapterSessionWrite(spec, words) {
+	if c.library.name != "" && spec.Name == "set" && bytes.Contains(words[1], []byte(sessionKeyPrefix)) {
 		return max(c.server.config.Deadline, sessionWriteDeadline)
 	}
 	return c.server.config.Deadline
-}
-
-// isAdapterSessionWrite reports whether a valid command is the SET of the adapter's persistSession, whose reply nobody reads.
-func (c *connection) isAdapterSessionWrite(spec *command.Spec, words [][]byte) bool {
-	return c.library.name != "" && spec.Name == "set" && len(words) == 5 && command.IsKeyword(words[3], "px") &&
-		bytes.HasPrefix(words[2], []byte(sessionValuePrefix))
-}
-
-// executeSessionWrite is execute for such a command. It reports a failure as a simple string, which is neither OK nor an error.
-func (c *connection) executeSessionWrite() {
-	err := c.checkWrite(&c.request)
-	if err == nil {
-		err = c.queueRequest(&operation{request: c.request, isAlone: c.isAlone(), hasSimpleFailure: true})
-	}
-	if err != nil {
-		c.replies = append(c.replies, encodeSimpleFailure(err)...)
-	}
-}
-
-func encodeSimpleFailure(err error) []byte {
-	reply := resp.AppendError(nil, err.Error())
-	reply[0] = '+'
-	return reply
 }
 
 // streamPoll is an XREAD BLOCK that has returned no entry. The Streams adapter repeats it from "$" until its first entry, and

@@ -72,12 +72,10 @@ func TestRepeatedPollOfSeveralShardsMissesNoEntry(t *testing.T) {
 	}
 }
 
-func TestOnlyTheAdaptersSessionWriteFailsWithoutAnError(t *testing.T) {
+func TestFailedSessionWriteIsAnError(t *testing.T) {
 	f := newFixture(t)
 	f.client.Expect("CLIENT SETINFO LIB-NAME ioredis", "+OK")
-	for arguments, expected := range map[string]string{"prefix:1 hKNzaWS0YWJj": "+UNKNOWN...", "sio:session:1 other": "-UNKNOWN..."} {
-		f.client.Send("SET " + arguments + " PX 120000")
-		f.takeSubmission(true).done(kv.Response{Err: kv.ErrOutcomeUnknown})
-		f.client.ExpectReplies(expected)
-	}
+	f.client.Send("SET sio:session:1 hKNzaWS0YWJj PX 120000")
+	f.takeSubmission(true).done(kv.Response{Err: kv.ErrOutcomeUnknown})
+	f.client.ExpectReplies("-UNKNOWN...")
 }

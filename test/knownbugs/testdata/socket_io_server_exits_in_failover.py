@@ -1,13 +1,12 @@
-"""A Socket.IO server with the Redis Streams adapter and connection state recovery exits if its node crashes during a command.
+"""A Socket.IO server with the Redis Streams adapter and connection state recovery exits during an outage of over 8 s.
 
-Trigger: two of three regions are killed, and a user then disconnects from a server in the third, whose node is killed 2 s later.
-Cause: the adapter's persistSession ignores the promise of its SET, which ioredis rejects, and Node.js exits at an unhandled rejection.
+Trigger: two of three regions are killed, and a user then disconnects from a server in the third.
+Cause: the adapter's persistSession ignores the promise of its SET, which fails after 8 s, and Node.js exits at an unhandled rejection.
 --control kills no node. Needs node and NODE_PATH with ioredis, socket.io, socket.io-client and the adapter.
 """
 
 import subprocess
 import sys
-import time
 
 import harness
 
@@ -44,12 +43,7 @@ def run_case(is_control: bool) -> tuple[bool, str]:
             assert program.stdout.readline() == "ready\n"
             if not is_control:
                 cluster.stop_nodes("tokyo-1", "singapore-1")
-            print(file=program.stdin, flush=True)
-            if not is_control:
-                time.sleep(2)
-                cluster.stop_nodes("mumbai-1")
-                cluster.start_node("mumbai-1")
-            errors = [line for line in program.communicate(timeout=30)[1].splitlines() if line.startswith(("AbortError", "MaxRetries"))]
+            errors = [line for line in program.communicate("\n", timeout=30)[1].splitlines() if "ReplyError" in line]
         finally:
             program.kill()
     assert program.returncode == 0 or errors
