@@ -249,6 +249,7 @@ func (c *connection) close() {
 	c.flush()
 	c.pipeline.waitUntilIdle()
 	c.reader.Close()
+	c.recordClosedWatch()
 	c.resetTransaction()
 	c.socket.waitUntilSent()
 	if halfCloser, ok := c.socket.Conn.(interface{ CloseWrite() error }); ok && halfCloser.CloseWrite() == nil {

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/knownbug"
 )
 
 // delayedExecutor runs each request at once, and delays its response.
@@ -119,6 +121,77 @@ func TestReadsAndMessagesAlternateBetweenRemoteShards(t *testing.T) {
 			client := startDelayedServer(t, func(request *kv.Request, _ kv.Response) time.Duration { return latencies[request.Shard] }).dial("")
 			client.Send(slices.Repeat([]string{"GET {far}k", "PUBLISH {far}c m", "GET {near}k", "PUBLISH {near}c m"}, roundCount)...)
 			client.ExpectReplies(slices.Repeat([]string{"_nil", ":0"}, 2*roundCount)...)
+		})
+	}
+}
+
+func TestPipelinedWriteFollowsAnEarlierMessageOfItsShard(t *testing.T) {
+	const latency = 200 * time.Millisecond
+	for name, test := range map[string]struct {
+		pairs []string
+		// slowdown is added to the latency of the shard far after its first write.
+		slowdown time.Duration
+	}{"one shard": {alternatingPairs[2:], 0}, "another shard slows down": {alternatingPairs, time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			const roundCount = 5
+			start, commitTimes := time.Now(), make(chan time.Time, roundCount)
+			s := startDelayedServer(t, func(request *kv.Request, _ kv.Response) time.Duration {
+				if request.Shard == "near" {
+					// The response takes half of latency from the leader.
+					commitTimes <- time.Now().Add(latency / 2)
+				} else if time.Since(start) >= latency {
+					return latency + test.slowdown
+				}
+				return latency
+			})
+			client, subscriber := s.dial(""), s.dial("")
+			subscriber.Call("SUBSCRIBE", "{near}c")
+			start = time.Now()
+			client.Send(slices.Repeat(test.pairs, roundCount)...)
+			<-commitTimes
+			var maxLead time.Duration
+			for range roundCount - 1 {
+				subscriber.ExpectReplies(`>["message" "{near}c" "m"]`)
+				messageTime := time.Now()
+				maxLead = max(maxLead, messageTime.Sub(<-commitTimes))
+			}
+			client.ExpectReplies(slices.Repeat([]string{":..."}, roundCount*len(test.pairs)-1)...)
+			knownbug.ExpectFailure(t, "journal/bug-alternating_publishes_delay_writes_without_bound.md", func() error {
+				if maxLead > 0 {
+					return fmt.Errorf("%s: a write committed %v before the earlier message of its shard", name, maxLead)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestMessagesBehindSlowResubscriptionsAreRefused(t *testing.T) {
+	const roundCount = 30
+	for text, successReply := range map[string]string{"PUBLISH c m": ":1", "PUBSUB NUMSUB c": `["c" :1]`} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return 200 * time.Millisecond })
+			client, subscriber := s.dial(""), s.dial("")
+			subscriber.Call("SUBSCRIBE", "c")
+			start, successCount := time.Now(), 0
+			client.Send(slices.Repeat([]string{"GET k", text, "SUBSCRIBE c", "UNSUBSCRIBE c"}, roundCount)...)
+			for range roundCount {
+				client.ExpectReplies("_nil")
+				if reply := client.Receive(); reply.Matches(successReply) {
+					successCount++
+				} else if !reply.Matches("-UNAVAILABLE...") {
+					t.Errorf("%s got %s, expected %s or UNAVAILABLE", text, reply, successReply)
+				}
+				client.ExpectReplies(`>["subscribe" "c" :1]`, `>["unsubscribe" "c" :0]`)
+			}
+			if elapsed := time.Since(start); elapsed > server.DefaultDeadline || successCount < 4 {
+				t.Errorf("%d of %d %s succeeded in %v, expected at least 4 within the deadline", successCount, roundCount, text, elapsed)
+			}
+			client.Expect("PUBLISH c last", ":1")
+			if successReply == ":1" {
+				subscriber.ExpectReplies(slices.Repeat([]string{`>["message" "c" "m"]`}, successCount)...)
+			}
+			subscriber.ExpectReplies(`>["message" "c" "last"]`)
 		})
 	}
 }

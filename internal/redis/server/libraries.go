@@ -55,6 +55,8 @@ type clientLibrary struct {
 	followsForeignSlot bool
 	// hasManyOwnSlots is set for good once ownSlotBits has reached minRoutedSlotCount.
 	hasManyOwnSlots bool
+	// countedMap is the map in which a Cluster that cannot announce a role has reached minOwnRequestCount, or nil.
+	countedMap *observedSlotMap
 	// pipelinesWithinShard is also set for good. lastShard and lastReceiptTime are of the previous request.
 	pipelinesWithinShard bool
 	lastShard            string
@@ -87,6 +89,10 @@ func (c *connection) noteSlot(slot uint16) {
 	switch l := &c.library; {
 	case c.isRouted() || l.hasForeignSlot || l.hasRequestedNotifications:
 	case !c.isOwnSlot(l.assumedMap.ranges, slot) && !c.isOwnSlot(c.server.config.Topology.ServingRanges(), slot):
+		if l.countedMap != nil {
+			l.ownSlotBits = 0
+			return
+		}
 		// After a change of the map, this connection can be the target of another node's MOVED.
 		l.hasForeignSlot = c.receiptTime.Sub(l.fetchTime) >= slotMapFetchDuration && c.server.observeSlotMap() == l.assumedMap
 		l.ownSlotBits, l.ownRequestCount, l.followsForeignSlot = 0, 0, true
@@ -94,6 +100,9 @@ func (c *connection) noteSlot(slot uint16) {
 		l.ownSlotBits |= 1 << (slot % 64)
 		l.ownRequestCount++
 		l.hasManyOwnSlots = bits.OnesCount64(l.ownSlotBits) >= minRoutedSlotCount
+		if l.countedMap == nil && !l.randomRouting.supportsRoles && l.ownRequestCount >= minOwnRequestCount && c.isIoredisCluster() {
+			l.countedMap = l.assumedMap
+		}
 	}
 }
 

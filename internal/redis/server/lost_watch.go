@@ -84,7 +84,11 @@ func (c *connection) redirectWatch(firstKey []byte) error {
 		return nil
 	}
 	c.suspectLostWatches()
-	c.library.randomRouting.foreignShards = nil
+	l := &c.library
+	l.randomRouting.foreignShards = nil
+	if current := c.server.observeSlotMap(); l.countedMap != nil && !l.hasManyOwnSlots && l.assumedMap != current {
+		l.assumedMap, l.fetchTime = current, c.receiptTime
+	}
 	return newMovedError(slot, findSlotOwner(c.listServingRanges(), slot))
 }
 

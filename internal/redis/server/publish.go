@@ -18,6 +18,9 @@ func (c *connection) runPublish(kind pubsub.Kind, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
+	if err := c.admitTopicCommand(); err != nil {
+		return err
+	}
 	payload, publisher := bytes.Clone(arguments[1]), c.publisher
 	c.queueTopicCommand(topics, len(arguments[0])+len(payload), func(complete func([]byte)) {
 		deadline := c.server.config.Clock.Now().Add(c.server.config.Deadline)
@@ -80,6 +83,9 @@ func (c *connection) replySubscriberCounts(kind pubsub.Kind, names [][]byte) err
 	if len(topics) == 0 {
 		c.replies = resp.AppendArray(c.replies, 0)
 		return nil
+	}
+	if err := c.admitTopicCommand(); err != nil {
+		return err
 	}
 	c.queueTopicCommand(topics, measureTopics(topics), func(complete func([]byte)) { c.server.countSubscribers(topics, complete) })
 	return nil

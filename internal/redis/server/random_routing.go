@@ -59,6 +59,8 @@ type randomRoutingState struct {
 	acceptTime, checkTime mono.Time
 	// mayFollowRedirect is set if the first request came at once, and was not for a foreign slot.
 	mayFollowRedirect bool
+	// mayReplaceWatcher is the result of openWatchTracker.mayHaveLostConnection at acceptTime.
+	mayReplaceWatcher bool
 	// lastFetch is the host's element of mapFetchLog.lastByHost. acceptFetch was its value at acceptTime, and checkedFetch
 	// at checkTime, when foreignShards was last emptied.
 	lastFetch                 *atomic.Pointer[mapFetch]
@@ -70,7 +72,8 @@ func (s *Server) newRandomRoutingState(clientAddress net.Addr) randomRoutingStat
 	host, _, _ := net.SplitHostPort(clientAddress.String())
 	lastFetch := &s.mapFetches.lastByHost[maphash.String(nameSeed, host)%hostBucketCount]
 	lastFetch.CompareAndSwap(nil, new(mapFetch))
-	return randomRoutingState{acceptTime: s.config.Clock.Now(), lastFetch: lastFetch, acceptFetch: lastFetch.Load()}
+	now := s.config.Clock.Now()
+	return randomRoutingState{acceptTime: now, mayReplaceWatcher: s.openWatches.mayHaveLostConnection(now), lastFetch: lastFetch, acceptFetch: lastFetch.Load()}
 }
 
 func (c *connection) recordLibraryVersion(version []byte) {
@@ -125,13 +128,24 @@ func (c *connection) mayHaveRole() bool {
 
 // isRouted reports whether the connection is known to belong to an ioredis Cluster.
 func (c *connection) isRouted() bool {
-	return c.library.hasManyOwnSlots || c.library.randomRouting.role != roleUnknown && c.mayHaveRole()
+	return c.library.hasManyOwnSlots || c.library.randomRouting.role != roleUnknown && c.mayHaveRole() || c.hasStaleCountedMap()
+}
+
+// hasStaleCountedMap reports whether a client with a countedMap may have missed a change. The count can mistake a standalone
+// client, so this ends slotMapFetchDuration after a MOVED.
+func (c *connection) hasStaleCountedMap() bool {
+	l := &c.library
+	if l.countedMap == nil {
+		return false
+	}
+	current := c.server.observeSlotMap()
+	return current != l.countedMap && (current != l.assumedMap || c.receiptTime.Sub(l.fetchTime) < slotMapFetchDuration)
 }
 
 // acceptsForeignRedirect reports whether a request for a foreign slot may get MOVED. With RESP2, a standalone client can start
 // with READONLY or CLUSTER INFO too.
 func (c *connection) acceptsForeignRedirect() bool {
-	return c.isRouted() && (c.library.hasManyOwnSlots || c.protocol == resp.RESP3 || c.library.randomRouting.role == roleMaster)
+	return c.isRouted() && (c.library.hasManyOwnSlots || c.library.countedMap != nil || c.protocol == resp.RESP3 || c.library.randomRouting.role == roleMaster)
 }
 
 // mayBeUnannouncedMaster reports whether a connection without a role can be that of a Cluster to its master.

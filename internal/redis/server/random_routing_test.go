@@ -1,12 +1,14 @@
 package server_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/resptest"
 )
 
@@ -167,5 +169,127 @@ func TestStandaloneIoredisWithRESP2WorksBesideAFetch(t *testing.T) {
 			expectBlockReply(client, "{bar}k", "[+OK]")
 		}
 		expectBlockReply(earlier, "{bar}k", "[+OK]")
+	})
+}
+
+// callBlock returns the reply to the EXEC of a block that sets key.
+func callBlock(client *resptest.Client, key string) string {
+	client.Send("MULTI", "SET "+key+" v", "EXEC")
+	client.ExpectReplies("+OK", "+QUEUED")
+	return client.Receive().String()
+}
+
+// expectUncheckedBlock is knownbug.ExpectFailure for a block of client whose WATCH of key is on another connection.
+func expectUncheckedBlock(t *testing.T, journalPath string, client *resptest.Client, key string) {
+	knownbug.ExpectFailure(t, journalPath, func() error {
+		if reply := callBlock(client, key); reply == "[+OK]" {
+			return fmt.Errorf("the block for %s got %s without its WATCH", key, reply)
+		}
+		return nil
+	})
+}
+
+func TestReconnectedClusterDoesNotRunABlockWithoutItsWatch(t *testing.T) {
+	for _, key := range []string{"{foo}k", "foo"} {
+		for _, handshake := range []string{"READONLY", "HELLO 3"} {
+			// The node may not notice that the old connection has ended.
+			for _, isClosed := range []bool{false, true} {
+				synctest.Test(t, func(t *testing.T) {
+					s := startVirtualServer(t, server.Config{})
+					s.dialRefresher().Call("CLUSTER", "SLOTS")
+					time.Sleep(2 * time.Minute)
+					previous := s.dialIoredis(handshake)
+					if previous.Expect("WATCH "+key, "+OK"); isClosed {
+						previous.Conn.Close()
+					}
+					time.Sleep(100 * time.Millisecond)
+					client := s.dialIoredis(handshake)
+					expectBlockReply(client, key, "-UNAVAILABLE...")
+					client.Expect("WATCH "+key, "+OK")
+					expectBlockReply(client, key, "[+OK]")
+				})
+			}
+		}
+	}
+}
+
+func TestNewClusterConnectionRunsBlocksAfterEachWatchHasEnded(t *testing.T) {
+	for _, ending := range [][]string{{"UNWATCH"}, {"MULTI", "EXEC"}, {"MULTI", "DISCARD"}, {"RESET"}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startVirtualServer(t, server.Config{})
+			previous := s.dialIoredis("READONLY")
+			time.Sleep(2 * time.Minute)
+			previous.Expect("WATCH {foo}k", "+OK")
+			previous.Expect("WATCH {foo}other", "+OK")
+			for _, name := range ending {
+				previous.Call(name)
+			}
+			previous.Conn.Close()
+			time.Sleep(100 * time.Millisecond)
+			expectBlockReply(s.dialIoredis("READONLY"), "{foo}k", "[+OK]")
+		})
+	}
+}
+
+func TestReconnectedMasterWithRESP2DoesNotRunABlockWithoutItsWatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		s.dialRefresher().Call("CLUSTER", "SLOTS")
+		previous := s.dialIoredis("CLUSTER INFO")
+		time.Sleep(2 * time.Minute)
+		previous.Expect("WATCH {foo}k", "+OK")
+		previous.Conn.Close()
+		expectUncheckedBlock(t, "journal/bug-reconnecting_ioredis_cluster_loses_watch.md", s.dialIoredis(), "{foo}k")
+	})
+}
+
+func TestClusterWithFewCommandsKeepsItsWatchAfterAStop(t *testing.T) {
+	for _, key := range []string{"{bar}k", "bar"} {
+		for _, isNewConnection := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				s := startVirtualServer(t, server.Config{})
+				s.dialRefresher().Call("CLUSTER", "SLOTS")
+				client := s.dialIoredis("HELLO 3")
+				s.assignOwners(thirdNode, s.Self())
+				s.dial("node-redis").Expect("WATCH "+key, "+OK")
+				if time.Sleep(2 * time.Minute); isNewConnection {
+					client = s.dialIoredis("HELLO 3")
+				}
+				expectBlockReply(client, key, "-UNAVAILABLE...")
+				// The sole master gets both the next WATCH and its block.
+				client.Expect("WATCH "+key, "+OK")
+				expectBlockReply(client, key, "[+OK]")
+			})
+		}
+	}
+}
+
+func TestClientWithFewSlotsMayWatchAfterItIgnoresAMoved(t *testing.T) {
+	for _, key := range []string{"{bar}k", "bar"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startVirtualServer(t, server.Config{})
+			client := s.dialWithFewSlots("CLUSTER INFO")
+			client.Expect("WATCH "+key, "+OK")
+			expectBlockReply(client, key, "[+OK]")
+			expectBlockReply(client, key, "[+OK]")
+			s.assignOwners(thirdNode, s.Self())
+			client.Expect("WATCH "+key, "-MOVED 5061 127.0.0.1:3")
+			time.Sleep(4 * time.Second)
+			client.Expect("WATCH "+key, "+OK")
+			expectBlockReply(client, key, "[+OK]")
+		})
+	}
+}
+
+func TestIoredis5WithFewCommandsKeepsItsWatchAfterAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		client := s.dialVersion5("PING")
+		time.Sleep(2 * time.Minute)
+		client.Expect("EXISTS {foo}k", ":0")
+		s.assignOwners(thirdNode, s.Self())
+		s.dial("node-redis").Expect("WATCH {bar}k", "+OK")
+		time.Sleep(2 * time.Minute)
+		expectUncheckedBlock(t, "journal/bug-ioredis_cluster_loses_watch_in_planned_restart.md", client, "{bar}k")
 	})
 }

@@ -84,16 +84,20 @@ func TestCommandsThatCrossAMovedAreRefused(t *testing.T) {
 
 func TestIoredisGetsMovedForSlotOfStoppedNode(t *testing.T) {
 	for hasReturned, expected := range map[bool]string{false: "-MOVED 5061 127.0.0.1:3", true: "-MOVED 5061 127.0.0.1:2"} {
-		f := newIoredisFixture(t, 0)
-		f.client.Call("CLIENT", "SETINFO", "LIB-VER", "6.2.0")
-		f.client.Call("READWRITE")
-		f.executeLaterSubmissions()
-		// The client notices the stop before the slot map changes.
-		f.client.Expect("GET {bar}k", "_nil")
-		if f.assignOwners(thirdNode, f.server.Self()); hasReturned {
-			f.assignOwners(secondNode, f.server.Self())
+		for _, readCount := range []int{0, 30} {
+			f := newIoredisFixture(t, readCount)
+			if readCount == 0 {
+				f.client.Call("CLIENT", "SETINFO", "LIB-VER", "6.2.0")
+				f.client.Call("READWRITE")
+			}
+			f.executeLaterSubmissions()
+			// The client notices the stop before the slot map changes.
+			f.client.Expect("GET {bar}k", "_nil")
+			if f.assignOwners(thirdNode, f.server.Self()); hasReturned {
+				f.assignOwners(secondNode, f.server.Self())
+			}
+			f.client.Expect("GET {bar}k", expected)
 		}
-		f.client.Expect("GET {bar}k", expected)
 	}
 }
 

@@ -82,6 +82,7 @@ type Server struct {
 	migrationEnd atomic.Int64
 	watchMarks   watchMarks
 	mapFetches   mapFetchLog
+	openWatches  openWatchTracker
 
 	// draining is closed, and isDraining set, when Shutdown begins. drained is closed once all connections have ended.
 	draining, drained chan struct{}

@@ -76,6 +76,38 @@ func (s *virtualServer) dialWithoutRole() *resptest.Client {
 	return client
 }
 
+// dialVersion5 sends handshake, and then the name of an ioredis that gets no roles.
+func (s *virtualServer) dialVersion5(handshake string) *resptest.Client {
+	client := s.dialIoredis(handshake)
+	client.Expect("CLIENT SETINFO LIB-VER 5.11.1", "+OK")
+	return client
+}
+
+// dialWithFewSlots returns a connection without a role that has sent many requests for one slot of this node.
+func (s *virtualServer) dialWithFewSlots(handshake string) *resptest.Client {
+	client := s.dialVersion5(handshake)
+	for range 30 {
+		client.Expect("EXISTS {foo}k", ":0")
+	}
+	return client
+}
+
+// testWithoutRole runs test with a new server for each kind of connection of an ioredis Cluster that announces no role.
+func testWithoutRole(t *testing.T, test func(s *virtualServer, client *resptest.Client)) {
+	for name, dial := range map[string]func(*virtualServer) *resptest.Client{
+		"many slots":                (*virtualServer).dialWithoutRole,
+		"few slots and RESP3":       func(s *virtualServer) *resptest.Client { return s.dialWithFewSlots("HELLO 3") },
+		"few slots and ready check": func(s *virtualServer) *resptest.Client { return s.dialWithFewSlots("CLUSTER INFO") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startVirtualServer(t, server.Config{})
+				test(s, dial(s))
+			})
+		})
+	}
+}
+
 func TestNewOwnerWaitsForCommandsAtThePreviousOwner(t *testing.T) {
 	for _, isNewConnection := range []bool{false, true} {
 		for _, commands := range [][]string{{"SET {bar}k second"}, {"MULTI", "SET {bar}k second", "EXEC"}} {
@@ -151,9 +183,7 @@ func TestIoredisThatOnlyWritesGetsMovedForSlotOfStoppedNode(t *testing.T) {
 		{1, []string{"MULTI", "ONCE {bar}k token", "SET {bar}k v", "EXEC"}, []string{"+OK", moved, moved, "-EXECABORT..."}},
 		{2, []string{"SET {bar}k v", "SET {bar}k w"}, slices.Repeat([]string{"-MOVED 5061 127.0.0.1:2"}, 2)},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			s := startVirtualServer(t, server.Config{})
-			client := s.dialWithoutRole()
+		testWithoutRole(t, func(s *virtualServer, client *resptest.Client) {
 			for range 30 {
 				client.Send(slices.Repeat([]string{"SET {foo}k v"}, test.pipelineLength)...)
 				client.ExpectReplies(slices.Repeat([]string{"+OK"}, test.pipelineLength)...)
@@ -255,14 +285,12 @@ func TestSubstituteDoesNotMistakeStandaloneIoredisForACluster(t *testing.T) {
 }
 
 func TestAwaitedCommandMayReturnAfterAMovedToAStoppedNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startVirtualServer(t, server.Config{})
-		client := s.dialWithoutRole()
+	testWithoutRole(t, func(s *virtualServer, client *resptest.Client) {
 		s.assignOwners(thirdNode, s.Self())
 		time.Sleep(2 * time.Second)
 		client.Expect("GET {bar}k", "-MOVED...")
 		time.Sleep(time.Millisecond)
-		client.Expect("GET {bar}k", "_nil")
+		client.Expect("EXISTS {bar}k", ":0")
 	})
 }
 
@@ -272,19 +300,21 @@ func expectBlockReply(client *resptest.Client, key, expected string) {
 }
 
 func TestRandomNodeAcceptsNeitherWatchNorItsBlock(t *testing.T) {
-	// With secondNode, the client has lost only its connection.
-	for _, owner := range []topology.Node{secondNode, thirdNode} {
-		synctest.Test(t, func(t *testing.T) {
-			s := startVirtualServer(t, server.Config{})
-			client := s.dialWithoutRole()
-			s.assignOwners(owner, s.Self())
-			client.Expect("WATCH {bar}k", "-MOVED 5061 "+owner.ClientAddress)
-			for range 2 {
-				expectBlockReply(client, "{foo}k", "[+OK]")
-				expectBlockReply(client, "{bar}k", "-UNAVAILABLE...")
-			}
-		})
+	expectRefusals := func(client *resptest.Client, owner topology.Node) {
+		client.Expect("WATCH {bar}k", "-MOVED 5061 "+owner.ClientAddress)
+		for range 2 {
+			expectBlockReply(client, "{foo}k", "[+OK]")
+			expectBlockReply(client, "{bar}k", "-UNAVAILABLE...")
+		}
 	}
+	testWithoutRole(t, func(s *virtualServer, client *resptest.Client) {
+		s.assignOwners(thirdNode, s.Self())
+		expectRefusals(client, thirdNode)
+	})
+	// This client has lost only its connection.
+	synctest.Test(t, func(t *testing.T) {
+		expectRefusals(startVirtualServer(t, server.Config{}).dialWithoutRole(), secondNode)
+	})
 }
 
 func TestWatchWithoutAHashTagDoesNotEndTheCheck(t *testing.T) {

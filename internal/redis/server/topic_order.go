@@ -179,8 +179,20 @@ func (c *connection) waitForTopicCommands(topics []pubsub.Topic) {
 		c.subscriptions.usedTopics, c.subscriptions.followsListing = nil, false
 	}
 	c.flush()
+	startTime := c.server.config.Clock.Now()
 	c.waitForDelivery(sequence)
+	c.backlog.delayedAt = c.server.config.Clock.Now()
+	c.backlog.subscriptionDelay += c.backlog.delayedAt.Sub(startTime)
 	c.renewDeadline()
+}
+
+// admitTopicCommand refuses the rest of a backlog's topic commands, each of which could delay a subscription by a round trip.
+// The limit is half the deadline, because input can wait as long in the socket behind the previous backlog.
+func (c *connection) admitTopicCommand() error {
+	if c.backlog.subscriptionDelay >= c.server.config.Deadline/2 {
+		return c.server.newFailure(codeUnavailable, errSubscriptionBacklog)
+	}
+	return nil
 }
 
 // deferRelease runs release on another goroutine once the topic commands before sequence are done. A later subscription to

@@ -35,6 +35,8 @@ type transactionState struct {
 	// watchMap is the slot map at the last WATCH of a possible cluster client, or nil. watchSlot is that of its first key.
 	watchMap  *observedSlotMap
 	watchSlot uint16
+	// isWatchTracked is set while Server.openWatches counts this connection.
+	isWatchTracked bool
 }
 
 // recordSlot takes a valid command of the block. ioredis does not route by the keys of ONCE and REQUIRE.
@@ -50,6 +52,7 @@ func (t *transactionState) recordSlot(spec *command.Spec, words [][]byte) {
 func (t *transactionState) followsWatch() bool { return t.block.HasWatches() || t.watchErr != nil }
 
 func (c *connection) resetTransaction() {
+	c.untrackOpenWatch()
 	c.server.memory.add(-c.transaction.reservedBytes)
 	c.transaction = transactionState{}
 }
@@ -134,12 +137,14 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 	if c.mayFollowSlotMap() {
 		c.transaction.watchMap, c.transaction.watchSlot = c.server.slotMapObserver.current.Load(), computeClientSlot(words[1])
 	}
+	c.trackOpenWatch()
 	return c.reserveBlockMemory()
 }
 
 func (c *connection) runUnwatch([][]byte) error {
 	if !c.transaction.isOpen {
 		c.discardWatches(nil)
+		c.untrackOpenWatch()
 	}
 	return c.replyOK()
 }

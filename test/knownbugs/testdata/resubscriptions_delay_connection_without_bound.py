@@ -1,7 +1,7 @@
-"""A connection that subscribes again to a channel to which it has published falls behind without bound.
+"""A connection that subscribes again to a channel to which it has published has messages refused.
 
 Trigger: no fault. Ten times a second, one RESP3 connection sends SUBSCRIBE, PUBLISH and UNSUBSCRIBE for the same channel.
-Cause: waitForTopicCommands (internal/redis/server/topic_order.go) still stops the connection, and renewDeadline hides the delay.
+Cause: each round takes two round trips, and admitTopicCommand (internal/redis/server/topic_order.go) refuses the excess.
 The control uses a new channel each time.
 """
 
@@ -24,9 +24,13 @@ def run_case(is_control: bool) -> tuple[bool, str]:
                 time.sleep(0.1)
             start_time = time.monotonic()
             connection.sendall(b"PING\r\n")
-            assert b"+PONG\r\n" in connection.makefile("rb"), "the connection closed before PONG"
+            error_count = 0
+            replies = connection.makefile("rb")
+            while (line := replies.readline()) != b"+PONG\r\n":
+                assert line, "the connection closed before PONG"
+                error_count += line.startswith(b"-UNAVAILABLE")
             delay = time.monotonic() - start_time
-    return delay < 5, f"expected the last reply within 5 s after 10 s of input; it took {delay:.1f} s"
+    return delay < 5 and error_count == 0, f"expected no error, and the last reply within 5 s; {error_count} of 100 PUBLISH failed, and it took {delay:.1f} s"
 
 
 if __name__ == "__main__":
