@@ -172,6 +172,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R27: records that are never collected, and two small delays](bug-R27.md) | Current |
 | [R29: CI does not assert the 5 s bound on real processes](bug-R29.md) | Current |
 | [R30: tests were made lighter after they failed](bug-R30.md) | Current |
+| [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [A delayed former leader serves its clients late](bug-delayed_former_leader_resumes_late.md) | Current |
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
@@ -183,6 +184,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [One region and half of another set a wrong cluster time](bug-one_wrong_region_sets_cluster_time.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
+| [An ioredis Cluster that reconnects loses its WATCH](bug-reconnecting_ioredis_cluster_loses_watch.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
 | [A connection that subscribes again after publishing to the channel falls behind](bug-resubscriptions_delay_connection_without_bound.md) | Current |
@@ -216,7 +218,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R31: flaky and missing tests](bug-R31.md) | Current |
 | [`accept-loss` at a replacement node denied the silent peer](bug-accept_loss_at_replacement_denies_silent_peer.md) | Current |
 | [An accepted loss hid an intact shard](bug-accept_loss_hides_intact_shard.md) | Current |
-| [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [A background check reverses `--keep` of a learner](bug-background_check_reverses_kept_learner.md) | Current |
 | [The pacing of a backlog delayed a failover](bug-backlog_pacing_delays_failover.md) | Current |
 | [The id of a quarantined replica saved its rebuilt records](bug-backup_archive_saves_rebuilt_replica.md) | Current |

@@ -1,6 +1,6 @@
 # Writes and messages that alternate between shards are delayed without bound
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** An independent check of the fixes in the Redis server (a model).
 
@@ -15,7 +15,16 @@ so that all shards finish together. With leaders in tokyo and frankfurt, the las
 
 **Tests.** `TestWritesAndMessagesAlternateBetweenShardsOfEqualLatency`, `TestWritesAndMessagesAlternateBetweenShardsOfUnequalLatency`, `TestHeldWriteIsRefusedByItsDeadline`.
 
-**Cost.** If one shard suddenly slows during such a load, the writes of one round trip can become visible before an earlier message of their shard. If it fails, the requests that wait behind its messages get `UNAVAILABLE`.
+**Cost.** If a shard fails, the requests that wait behind its messages get `UNAVAILABLE`.
+
+**What remains.** The delay is bounded, but "pipelined commands take effect in order within each shard" does not hold for a command after a `PUBLISH`. If one shard suddenly slows, the requests of one round trip take
+effect before an earlier message of their shard, by as long as the slowdown. Even with one shard, [a write can commit before the message is sent](bug-later_write_overtakes_publish.md), by the delay from the leader.
+50749f6 kept this order, and refused the load. A message still follows its shard's earlier writes and its publisher's earlier messages.
+`TestPipelinedWriteFollowsAnEarlierMessageOfItsShard` is expected to fail in both cases.
+
+No exact design serves this load while messages are outside the log. A submitted write can commit at any time, so it may be submitted only after the earlier message is sent. That message needs the replies to all writes before it
+that have messages, in any shard. The connection thus spends a commit round trip whenever it returns to a shard with an unanswered pair, which limits a busy chat room to a few posts a second.
+The only alternative is to commit the write and hide it until the message is sent. That is a lock which a client's node holds across shards: reads of a healthy shard would wait for a failed one, or for that node.
 
 **Failed and rejected attempts.**
 
@@ -23,3 +32,4 @@ so that all shards finish together. With leaders in tokyo and frankfurt, the las
 - Without the third rule, or with a timeout on it, the write overtakes the message again.
 - Skipping the wait while the message also waits for its own shard does the same in `SET {far}k; PUBLISH {far}c; SET {near}k; PUBLISH {near}c; SET {near}done`.
 - Ordering messages only within a shard breaks the publisher's order.
+- A message in its shard's log is ordered exactly with the writes, but needs a quorum, and has no order with the messages of other shards.

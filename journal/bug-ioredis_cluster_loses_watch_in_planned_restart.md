@@ -15,6 +15,9 @@ shard's first block for a foreign slot is checked, since its `WATCH` may have be
 
 A connection that a `MOVED` opens starts as a master's, and sends none of these. It gets the check of first blocks if it has RESP3 without notifications, or if its host fetches the map within 3 s.
 
+ioredis 5 announces no role. Its connection is recognized by 24 distinct slots of the node. The one with the ready check is also recognized by 24 requests, but only from a change of the map until 3 s after a `MOVED`,
+so that a standalone client recovers (`TestClientWithFewSlotsMayWatchAfterItIgnoresAMoved`).
+
 **Tests.** `TestIoredisClusterKeepsWatchAndOrderAfterALostConnection`, `TestMasterRefusesBlockWhoseWatchWasOnALostConnection`, `TestEachFetchOfTheMapRenewsTheCheckAtTheMaster`, `TestRandomNodeAcceptsNeitherWatchNorItsBlock`.
 On real processes, 108 clients with six sets of options lost no increment and reordered no command in four runs of nine restarts. Before, they lost 602 and reordered 5,754 (one run). In two later runs, only clients with resending on reordered commands, twice.
 
@@ -27,6 +30,7 @@ On real processes, 108 clients with six sets of options lost no increment and re
 
 - With `protocol: 2` and `enableReadyCheck: false`, the first master gets the same bytes as from a standalone client: `createRedisFromOptions` makes an ordinary `Redis`, and `getHandshakeCommands` adds
   nothing for a master. Only a refusal of every standalone client's first block would cover it. `test/knownbugs/testdata/ioredis_cluster_loses_watch_in_planned_restart.py` shows this case.
+- A connection of ioredis 5 that is not recognized is checked only in the first seconds after a change of the map. `TestIoredis5WithFewCommandsKeepsItsWatchAfterAStop` is expected to fail.
 - Reasoned: with RESP2 after a `MOVED`, if a proxy gives the client's connections different addresses; and at a second loss of the same node, if the client has kept its master
   and that has not renewed the check.
 

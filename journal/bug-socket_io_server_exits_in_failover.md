@@ -11,13 +11,15 @@ was killed.
 command's deadline.
 
 **Fix.** A `SET` of ioredis or node-redis whose key contains `sio:session:` has a deadline of 8 s. Neither library has a reply timeout by default.
-The adapter's own `SET` is also recognized with any key, by its `PX` and the first bytes of its encoded session. Its failure is a simple string with the error's text: that acknowledges nothing,
-and rejects no promise. The user then gets a new session. With two of three regions killed, the server now keeps running.
 
-**Tests.** `TestSessionWriteOutlastsAFailover`, `TestOnlyTheAdaptersSessionWriteFailsWithoutAnError`.
+**Tests.** `TestSessionWriteOutlastsAFailover`, `TestFailedSessionWriteIsAnError`.
 
-**Cost.** During a failover, the later replies of that connection wait too. A program of those libraries that copies such a value with `PX` must compare the reply with `OK`.
+**Cost.** During a failover, the later replies of that connection wait too.
 
-**What remains.** If the connection closes during that `SET`, the library itself rejects it, and no node has a part in that. `test/knownbugs/testdata/socket_io_server_exits_in_failover.py` shows this with the
+**Rejected attempt.** The adapter's `SET` was recognized by the first bytes of its value, and its failure was answered with a simple string. The server then survived any outage,
+but both libraries report a simple string as success, so a write that was not stored looked acknowledged. A failed write must be an error.
+
+**What remains.** The `SET` fails in an outage of over 8 s, and with another `sessionKeyPrefix` after 1.8 s. If the connection closes, the library itself rejects it.
+`test/knownbugs/testdata/socket_io_server_exits_in_failover.py` shows the first case with the
 Streams adapter 0.3.1 and ioredis 6.2.0. `broadcast` in `dist/index.js` of the Redis adapter 8.3.0 also discards the promise of `publish`, which a node refuses on a full link.
 That error remains, because it is the only sign of a lost message. Both need a handler for `unhandledRejection`.

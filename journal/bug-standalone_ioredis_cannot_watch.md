@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The node took the connection for that of a `Cluster` that [had chosen it at random](bug-ioredis_cluster_loses_watch_in_planned_restart.md).
 
-**Fix.** The number of commands no longer counts. A connection is a `Cluster`'s if it has announced its role, or has used 24 distinct slots of this node and none of another.
+**Fix.** The number of commands counts only [before version 6, after a change of the map](bug-ioredis_cluster_loses_watch_in_planned_restart.md). A connection is a `Cluster`'s if it has announced its role, or has used 24 distinct slots of this node and none of another.
 
 **Test.** `TestStandaloneIoredisMayWatchAtAnyNode`.
 
