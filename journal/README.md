@@ -182,7 +182,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
-| [One region and half of another set a wrong cluster time](bug-one_wrong_region_sets_cluster_time.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [An ioredis Cluster that reconnects loses its WATCH](bug-reconnecting_ioredis_cluster_loses_watch.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
@@ -191,6 +190,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](bug-scale_reads_overtake_writes_after_node_stops.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
+| [Two silent nodes keep a restarted cluster without cluster time](bug-two_silent_nodes_block_cluster_time.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
 
 ## Closed bugs
@@ -379,6 +379,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An old drop deleted a later shard's hints](bug-old_drop_deletes_successor_hints.md) | Current |
 | [`ONCE` blocks with a collection read are refused](bug-once_blocks_with_reads_are_refused.md) | Current |
 | [Stored replies and other metadata passed the disk reserve](bug-once_replies_bypass_disk_reserve.md) | Current |
+| [One region and half of another set a wrong cluster time](bug-one_wrong_region_sets_cluster_time.md) | Current |
 | [The store's budget of open files left some out](bug-open_file_budget.md) | Current |
 | [A node that took a new id never erased dropped data](bug-open_snapshot_stops_purges.md) | Current |
 | [With one cut link, backup and drop failed for shards that the same node served](bug-operator_commands_fail_on_one_cut_link.md) | Current |
@@ -522,7 +523,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A blocked read stayed at a reader without a lease](bug-tail_waits_at_reader_without_lease.md) | Current |
 | [Tombstones kept deleted members on the disk](bug-tombstones_keep_deleted_members.md) | Current |
 | [A false TRIMMED error after XDEL and a trim](bug-trimmed_error_names_deleted_entry.md) | Current |
-| [Two silent nodes kept a restarted cluster without cluster time](bug-two_silent_nodes_block_cluster_time.md) | Current |
 | [Two silent witnesses stopped shards with a quorum](bug-two_silent_witnesses_stop_quorum.md) | Current |
 | [An unanswered drop check revived a dropped shard](bug-unanswered_drop_check_revives_shard.md) | Current |
 | [The tails of an unavailable shard delayed those of healthy ones](bug-unavailable_shard_delays_other_tails.md) | Current |

@@ -167,12 +167,6 @@ func (s *Services) createMembership() (err error) {
 		},
 		CountRegions:     func() int { return len(s.Topology.Regions()) },
 		CountRegionNodes: func() int { return s.Membership.CountWorkingNodes(config.Self.Region) },
-		CountNodes: func() (nodeCount int) {
-			for _, region := range s.Topology.Regions() {
-				nodeCount += s.Membership.CountWorkingNodes(region)
-			}
-			return nodeCount
-		},
 	})
 	s.Membership, err = membership.New(membership.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Store: s.store,

@@ -55,7 +55,6 @@ func computeMajorityRange(ranges []offsetRange, clockCount int) (supported offse
 type peerClocks struct {
 	region                  string
 	regionWall, clusterTime offsetRange
-	group                   clockGroup
 	expiresAt               mono.Time
 	isDrifting              bool
 }
@@ -68,7 +67,6 @@ type regionSample struct {
 
 // clusterClock advances with monotonic time. Wall clocks move it only as far as a majority of all regions requires, in
 // each of which a majority of all nodes must agree. A minority therefore cannot move it, whichever nodes this one hears.
-// Until isPrecise is set, computeNodeMajorityRange also suffices.
 type clusterClock struct {
 	// offset follows this node's wall clock until isAgreed is set.
 	offset    atomic.Int64
@@ -127,9 +125,6 @@ func (m *Monitor) updateClock() {
 		m.updateRegionClock(wallOffset, now)
 		ranges := m.collectRegionRanges(now, c.region.wall, func(clocks *peerClocks) offsetRange { return clocks.regionWall })
 		wall, hasMajority = computeMajorityRange(ranges, m.config.CountRegions())
-		if !hasMajority && !c.isPrecise {
-			wall, hasMajority = m.computeNodeMajorityRange(now)
-		}
 	}
 	spread, elapsed := time.Duration(wall.high-wall.low), now.Sub(c.updatedAt)
 	isPrecise := hasMajority && spread <= 2*clockTolerance
@@ -175,9 +170,6 @@ func (m *Monitor) reportClocks(state *peerState, response *HeartbeatResponse, no
 	if wall := m.clock.region.wall; wall != (offsetRange{}) {
 		response.RegionClock = encodeReading(wall, wallOffset)
 	}
-	if group := m.clock.region.group; group.nodeCount > 0 && !m.clock.isPrecise {
-		response.GroupClock, response.GroupNodeCount = encodeReading(group.offsetRange, wallOffset), uint32(group.nodeCount)
-	}
 	if m.config.FindRegion(state.id) == m.config.Self.Region {
 		response.RelayedClocks = m.listRelayedClocks(wallOffset, now)
 	}
@@ -196,7 +188,6 @@ func (m *Monitor) observeClocks(state *peerState, response *HeartbeatResponse, n
 	wall := newOffsetRange(response.WallTimeMs*int64(time.Millisecond)-readAt, uncertainty)
 	state.clocks = peerClocks{
 		region: m.config.FindRegion(state.id), regionWall: decodeReading(response.RegionClock, wall), expiresAt: expiresAt, isDrifting: response.IsDrifting,
-		group: clockGroup{decodeReading(response.GroupClock, wall), int(response.GroupNodeCount), response.RegionClock != nil},
 	}
 	if state.clocks.region == m.config.Self.Region {
 		m.observeRegionClocks(state.id, wall, response)

@@ -45,7 +45,7 @@ func (c *clockCluster) startNodes(indexes ...int) {
 		node.StepWallClock(c.wallErrors[index])
 		c.nodes[index], c.monitors[index] = node, NewMonitor(Config{
 			Loop: node, Network: node, Self: node.Self, BootID: node.Boot, FindRegion: c.findRegion, CountRegions: func() int { return c.regionCount },
-			CountRegionNodes: func() int { return len(c.nodes) / c.regionCount }, CountNodes: func() int { return len(c.nodes) },
+			CountRegionNodes: func() int { return len(c.nodes) / c.regionCount },
 		})
 		for other := range c.nodes {
 			if !c.isSparse || other/c.regionCount == index/c.regionCount || other == (index+c.regionCount)%len(c.nodes) {

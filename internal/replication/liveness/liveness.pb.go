@@ -260,12 +260,9 @@ type HeartbeatResponse struct {
 	// The sender's Monitor.IsClusterTimePrecise.
 	IsClusterTimePrecise bool `protobuf:"varint,9,opt,name=is_cluster_time_precise,json=isClusterTimePrecise,proto3" json:"is_cluster_time_precise,omitempty"`
 	// Reports that the sender's monotonic clock has recently run at a wrong rate.
-	IsDrifting bool `protobuf:"varint,10,opt,name=is_drifting,json=isDrifting,proto3" json:"is_drifting,omitempty"`
-	// Unless is_cluster_time_precise: a range with group_node_count wall clocks of the sender's region, if those are at least half.
-	GroupClock     *ClockReading `protobuf:"bytes,11,opt,name=group_clock,json=groupClock,proto3" json:"group_clock,omitempty"`
-	GroupNodeCount uint32        `protobuf:"varint,12,opt,name=group_node_count,json=groupNodeCount,proto3" json:"group_node_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsDrifting    bool `protobuf:"varint,10,opt,name=is_drifting,json=isDrifting,proto3" json:"is_drifting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -368,20 +365,6 @@ func (x *HeartbeatResponse) GetIsDrifting() bool {
 	return false
 }
 
-func (x *HeartbeatResponse) GetGroupClock() *ClockReading {
-	if x != nil {
-		return x.GroupClock
-	}
-	return nil
-}
-
-func (x *HeartbeatResponse) GetGroupNodeCount() uint32 {
-	if x != nil {
-		return x.GroupNodeCount
-	}
-	return 0
-}
-
 // ClockReading is a range of times, in microseconds after HeartbeatResponse.wall_time_ms.
 type ClockReading struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -475,7 +458,7 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\x120\n" +
 	"\x14disk_available_bytes\x18\r \x01(\x03R\x12diskAvailableBytes\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\x12&\n" +
-	"\x0fsync_latency_ms\x18\x0f \x01(\rR\rsyncLatencyMs\"\x9b\x04\n" +
+	"\x0fsync_latency_ms\x18\x0f \x01(\rR\rsyncLatencyMs\"\xb2\x03\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +
@@ -489,10 +472,7 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\x17is_cluster_time_precise\x18\t \x01(\bR\x14isClusterTimePrecise\x12\x1f\n" +
 	"\vis_drifting\x18\n" +
 	" \x01(\bR\n" +
-	"isDrifting\x12=\n" +
-	"\vgroup_clock\x18\v \x01(\v2\x1c.sunkv.liveness.ClockReadingR\n" +
-	"groupClock\x12(\n" +
-	"\x10group_node_count\x18\f \x01(\rR\x0egroupNodeCount\"x\n" +
+	"isDrifting\"x\n" +
 	"\fClockReading\x12\x15\n" +
 	"\x06low_us\x18\x01 \x01(\x12R\x05lowUs\x12\x17\n" +
 	"\ahigh_us\x18\x02 \x01(\x12R\x06highUs\x12\x17\n" +
@@ -529,12 +509,11 @@ var file_internal_replication_liveness_liveness_proto_depIdxs = []int32{
 	0, // 0: sunkv.liveness.Heartbeat.role:type_name -> sunkv.liveness.Role
 	3, // 1: sunkv.liveness.HeartbeatResponse.region_clock:type_name -> sunkv.liveness.ClockReading
 	3, // 2: sunkv.liveness.HeartbeatResponse.relayed_clocks:type_name -> sunkv.liveness.ClockReading
-	3, // 3: sunkv.liveness.HeartbeatResponse.group_clock:type_name -> sunkv.liveness.ClockReading
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_liveness_liveness_proto_init() }

@@ -69,8 +69,6 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.RegionClock = m.RegionClock.CloneVT()
 	r.IsClusterTimePrecise = m.IsClusterTimePrecise
 	r.IsDrifting = m.IsDrifting
-	r.GroupClock = m.GroupClock.CloneVT()
-	r.GroupNodeCount = m.GroupNodeCount
 	if rhs := m.RelayedClocks; rhs != nil {
 		tmpContainer := make([]*ClockReading, len(rhs))
 		for k, v := range rhs {
@@ -285,21 +283,6 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.GroupNodeCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupNodeCount))
-		i--
-		dAtA[i] = 0x60
-	}
-	if m.GroupClock != nil {
-		size, err := m.GroupClock.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5a
 	}
 	if m.IsDrifting {
 		i--
@@ -526,13 +509,6 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.IsDrifting {
 		n += 2
-	}
-	if m.GroupClock != nil {
-		l = m.GroupClock.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.GroupNodeCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupNodeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1171,61 +1147,6 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDrifting = bool(v != 0)
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GroupClock", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.GroupClock == nil {
-				m.GroupClock = &ClockReading{}
-			}
-			if err := m.GroupClock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GroupNodeCount", wireType)
-			}
-			m.GroupNodeCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GroupNodeCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -55,8 +55,6 @@ type Config struct {
 	CountRegions func() int
 	// CountRegionNodes returns the number of nodes in the region of Self, including unreachable ones. nil stands for 1.
 	CountRegionNodes func() int
-	// CountNodes returns that number for all regions. If it is nil, only the regions' clocks establish cluster time.
-	CountNodes func() int
 	// DiskSpace and Logger may be nil.
 	DiskSpace *diskspace.Monitor
 	Logger    *slog.Logger

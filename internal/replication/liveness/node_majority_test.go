@@ -1,29 +1,12 @@
 package liveness
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"sunkv/internal/testing/knownbug"
 )
-
-func TestMajorityOfNodesEstablishesClusterTime(t *testing.T) {
-	for _, regionCount := range []int{3, 4, 6} {
-		for _, nodesPerRegion := range []int{2, 4} {
-			c := newClockCluster(t, 1, regionCount, nodesPerRegion)
-			half := c.listNodes(regionCount, nodesPerRegion/2)
-			c.startNodes(half...)
-			c.expectAgreement(0, 0)
-			fullRegionCount := 2 - regionCount%2
-			for offset := range fullRegionCount {
-				c.startNodes(len(half) + offset)
-			}
-			if c.expectAgreement(len(half)+fullRegionCount, 0); !c.monitors[0].IsClusterTimePrecise(1) {
-				t.Errorf("cluster time is not precise in %d regions of %d nodes", regionCount, nodesPerRegion)
-			}
-		}
-	}
-}
 
 func TestHalfOfTheNodesCannotEstablishAWrongClusterTime(t *testing.T) {
 	for seed := range 100 {
@@ -41,16 +24,6 @@ func TestHalfOfTheNodesCannotEstablishAWrongClusterTime(t *testing.T) {
 	}
 }
 
-func TestMajorityOfNodesInTooFewRegionsEstablishesNoClusterTime(t *testing.T) {
-	c := newClockCluster(t, 1, 4, 4)
-	indexes := c.listNodes(2, 4)
-	c.startNodes(indexes...)
-	for _, index := range indexes {
-		c.monitors[index].config.CountNodes = func() int { return len(indexes) + 2 } // The other regions have one node each.
-	}
-	c.expectAgreement(0, 0)
-}
-
 func TestHalfOfARegionCompletesNoMajorityOfRegions(t *testing.T) {
 	c := newClockCluster(t, 1, 4, 2)
 	wrongIndexes := append(c.listNodes(2, 2), 2)
@@ -63,11 +36,17 @@ func TestWrongMajorityOfNodesStartsFirst(t *testing.T) {
 	c := newClockCluster(t, 1, 3, 2)
 	c.setWallError(time.Hour, 0, 1, 2, 3)
 	c.startNodes(0, 1, 2, 3)
-	c.world.RunFor(3 * time.Second)
-	knownbug.ExpectFailure(t, "journal/bug-one_wrong_region_sets_cluster_time.md", func() error {
+	c.expectAgreement(0, 0)
+}
+
+func TestCorrectMajorityOfNodesStartsFirst(t *testing.T) {
+	c := newClockCluster(t, 1, 3, 2)
+	c.startNodes(0, 1, 2, 3)
+	c.world.RunFor(5 * time.Second)
+	knownbug.ExpectFailure(t, "journal/bug-two_silent_nodes_block_cluster_time.md", func() error {
 		if !c.monitors[0].IsClusterTimeAgreed() {
-			return nil
+			return errors.New("four of six nodes have no cluster time after 5s")
 		}
-		return c.checkTrueTime(0)
+		return nil
 	})
 }

@@ -32,8 +32,7 @@ type regionClock struct {
 	// samples is sorted by node.
 	samples []wallSample
 	// wall is the range that a majority of all nodes of the region supports, or zero.
-	wall  offsetRange
-	group clockGroup
+	wall offsetRange
 	// Scratch space of updateRegionClock.
 	ranges []offsetRange
 }
@@ -72,7 +71,6 @@ func (m *Monitor) updateRegionClock(wallOffset int64, now mono.Time) {
 		nodeCount = m.config.CountRegionNodes()
 	}
 	c.wall, _ = computeMajorityRange(c.ranges, nodeCount)
-	c.group = newClockGroup(c.ranges, nodeCount)
 }
 
 // listRelayedClocks returns the samples that contradict cluster time, or all of them unless IsClusterTimeAgreed.
