@@ -167,11 +167,11 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R12: two intact voters wait for a silent node](bug-R12.md) | Current |
 | [R18: a split during a voter swap stops the shard](bug-R18.md) | Current |
 | [R19: a new shard that loses two disks blocks its name](bug-R19.md) | Current |
+| [R13: copies stalled and reads took seconds beyond the cache](bug-R13.md) | Current |
 | [R21: copies raise the latency of live writes](bug-R21.md) | Current |
 | [R23: overload spreads to other shards](bug-R23.md) | Current |
 | [R27: records that are never collected, and two small delays](bug-R27.md) | Current |
-| [R29: CI does not assert the 5 s bound on real processes](bug-R29.md) | Current |
-| [R30: tests were made lighter after they failed](bug-R30.md) | Current |
+| [A cut link moves all pinned shards at once, and writes time out](bug-cut_link_moves_all_pinned_shards_at_once.md) | Current |
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [A delayed former leader serves its clients late](bug-delayed_former_leader_resumes_late.md) | Current |
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
@@ -204,7 +204,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R9: writes resumed late after all links failed](bug-R9.md) | Current |
 | [A destroyed replica repeated a lease release forever](bug-R10.md) | Current |
 | [R11: a first write took over 5 s](bug-R11.md) | Current |
-| [R13: copies stalled and reads took seconds beyond the cache](bug-R13.md) | Current |
 | [R14: a flood of writes starved the creation of shards](bug-R14.md) | Current |
 | [R15: mass failover collapsed on slow links](bug-R15.md) | Current |
 | [R16: a new node with the default cache stalled replies](bug-R16.md) | Current |
@@ -215,6 +214,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Publishers reached no remote subscriber after a region's only node restarted](bug-R25.md) | Current |
 | [An ioredis Cluster could keep a stale slot map](bug-R26.md) | Current |
 | [R28: all nodes share one key](bug-R28.md) | Current |
+| [R29: CI did not assert the 5 s bound on real processes](bug-R29.md) | Current |
+| [R30: tests were made lighter after they failed](bug-R30.md) | Current |
 | [R31: flaky and missing tests](bug-R31.md) | Current |
 | [`accept-loss` at a replacement node denied the silent peer](bug-accept_loss_at_replacement_denies_silent_peer.md) | Current |
 | [An accepted loss hid an intact shard](bug-accept_loss_hides_intact_shard.md) | Current |

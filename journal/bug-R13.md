@@ -1,6 +1,6 @@
 # R13: copies stalled and reads took seconds beyond the cache
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the project's own benchmarks (a model), recorded in [scheduling.md](scheduling.md).
 
@@ -27,9 +27,11 @@ Afterwards the limit doubles every 2 s, and ends after 12 s. Links take turns, a
 | --- | --- | --- | --- | --- |
 | `0cdcc34` | 22 | 133, with 421 failed requests | At least 27 | 4.5 |
 | `96809ea` | 28, 25, 26 | 7,336, 1,221, 2,064 | 11, 20, 15 | 3.0, 7.0, 5.3 |
-| Fixed | 25, 27, 23, 24 | 116, 269, 234, 23 | At least 27 | 2.4, 1.9, 1.7, 2.1 |
+| With the limit | 25, 27, 23, 24, 20, 26, 28 | 116, 269, 234, 23, 28, 43, 972 | At least 27 | 1.6 to 2.6 |
+| An eighth run, in `scripts/test-bounds.sh` | Not printed | **2,990** | At least 27 | Not printed |
 
-At 90% of its peak, one run of a draft still queued reads for 3.7 s, although its copies advanced. The target of 10 ms at 70% is still missed.
+**Still open.** Copies no longer stall, but reads missed their deadline in one of eight runs. That run was not instrumented. The machine's speed varied by 40% between runs,
+so its load may have been far above 70%; only runs on an idle machine can tell. At 90% of its peak, one run of a draft still queued reads for 3.7 s, although its copies advanced. The target of 10 ms at 70% is still missed.
 
 **Failed attempts.** A first limit ended as soon as level 0 was shallow, and did not count the slack of a stream. Copies ran at 3.4 and 7.6 MB/s, and p99 was 594 and 659 ms.
 Charging the slack on arrival stopped all copies for 19 s in virtual time, so it is now charged with the credit.
