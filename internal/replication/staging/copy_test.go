@@ -38,10 +38,16 @@ func TestStagedCopyCatchesUpInOneRoundTrip(t *testing.T) {
 	if elapsed := target.catchUp(s); elapsed > 115*time.Millisecond {
 		t.Errorf("the final pass took %v, expected one round trip of 100 ms", elapsed)
 	}
+	if len(readyIDs) == 0 || readyIDs[0] != 1 || target.service.HasCopy(1) {
+		t.Errorf("ready shards are %v and HasCopy is %v, expected shard 1 to be reported and handed over", readyIDs, target.service.HasCopy(1))
+	}
+	if keyCount := target.countKeys(storage.PrefixCopy, 1); keyCount != 1 {
+		t.Errorf("shard 1 has %d progress keys after its installation, expected only the unverified mark", keyCount)
+	}
 	target.service.MarkVerified(1, target.replicas[1].Index)
 	c.world.RunFor(100 * time.Millisecond)
-	if len(readyIDs) == 0 || readyIDs[0] != 1 || target.service.HasCopy(1) || target.countKeys(storage.PrefixCopy, 1) != 0 {
-		t.Errorf("ready shards are %v and HasCopy is %v, expected shard 1 to be reported and handed over", readyIDs, target.service.HasCopy(1))
+	if keyCount := target.countKeys(storage.PrefixCopy, 1); keyCount != 0 {
+		t.Errorf("shard 1 has %d progress keys after MarkVerified, expected 0", keyCount)
 	}
 }
 
