@@ -11,6 +11,16 @@ func (c *Config) IsQuarantined(replicaID uint64) bool {
 	return slices.Contains(c.GetSettings().GetQuarantinedReplicas(), replicaID)
 }
 
+// IsUncompared reports whether Settings.UncomparedReplicas contains replicaID. c may be nil.
+func (c *Config) IsUncompared(replicaID uint64) bool {
+	return slices.Contains(c.GetSettings().GetUncomparedReplicas(), replicaID)
+}
+
+// HasUncomparedFormerVoter reports whether an uncompared replica was replaced, so that all voters may have one source.
+func (c *Config) HasUncomparedFormerVoter() bool {
+	return slices.ContainsFunc(c.GetSettings().GetUncomparedReplicas(), func(replicaID uint64) bool { return !c.FindReplica(replicaID).IsVoter() })
+}
+
 // IsNodeQuarantined is IsQuarantined for the member on node, if there is one.
 func (c *Config) IsNodeQuarantined(node topology.NodeID) bool {
 	return c.IsQuarantined(c.FindNode(node).GetReplicaId())

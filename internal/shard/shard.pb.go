@@ -352,8 +352,11 @@ type Settings struct {
 	KeptReplica uint64 `protobuf:"varint,42,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
 	// Increases with every change of quarantined_replicas or kept_replica. Checksums and copies of an earlier one are outdated.
 	QuarantineVersion uint64 `protobuf:"varint,43,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The ids of the voters that missed a comparison before a swap, in which all answers may have had one source.
+	// They may hold the only intact records, and archive them when they are removed.
+	UncomparedReplicas []uint64 `protobuf:"varint,44,rep,packed,name=uncompared_replicas,json=uncomparedReplicas,proto3" json:"uncompared_replicas,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -496,6 +499,13 @@ func (x *Settings) GetQuarantineVersion() uint64 {
 		return x.QuarantineVersion
 	}
 	return 0
+}
+
+func (x *Settings) GetUncomparedReplicas() []uint64 {
+	if x != nil {
+		return x.UncomparedReplicas
+	}
+	return nil
 }
 
 // Origin identifies the state of another shard from which a shard's first records came.
@@ -946,7 +956,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"term_epoch\x18\n" +
-	" \x01(\rR\ttermEpoch\"\xba\x05\n" +
+	" \x01(\rR\ttermEpoch\"\xeb\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -963,7 +973,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x14has_restored_regions\x18( \x01(\bR\x12hasRestoredRegions\x12+\n" +
 	"\x11inherited_regions\x18) \x03(\tR\x10inheritedRegions\x12!\n" +
 	"\fkept_replica\x18* \x01(\x04R\vkeptReplica\x12-\n" +
-	"\x12quarantine_version\x18+ \x01(\x04R\x11quarantineVersion\"\x8f\x01\n" +
+	"\x12quarantine_version\x18+ \x01(\x04R\x11quarantineVersion\x12/\n" +
+	"\x13uncompared_replicas\x18, \x03(\x04R\x12uncomparedReplicas\"\x8f\x01\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -240,8 +240,10 @@ type Comparison struct {
 	// Those of shard.Settings.
 	KeptReplica       uint64 `protobuf:"varint,3,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
 	QuarantineVersion uint64 `protobuf:"varint,4,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The result of shard.Config.HasUncomparedFormerVoter.
+	HasUncomparedFormerVoter bool `protobuf:"varint,5,opt,name=has_uncompared_former_voter,json=hasUncomparedFormerVoter,proto3" json:"has_uncompared_former_voter,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Comparison) Reset() {
@@ -300,6 +302,13 @@ func (x *Comparison) GetQuarantineVersion() uint64 {
 		return x.QuarantineVersion
 	}
 	return 0
+}
+
+func (x *Comparison) GetHasUncomparedFormerVoter() bool {
+	if x != nil {
+		return x.HasUncomparedFormerVoter
+	}
+	return false
 }
 
 // Verified tells a member that all its records have equaled those of independent ones, in ranges from first_index on.
@@ -646,13 +655,14 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\bnext_key\x18\b \x01(\fR\anextKey\x12\x1d\n" +
 	"\n" +
 	"user_bytes\x18\t \x01(\x04R\tuserBytes\x12#\n" +
-	"\ris_unverified\x18\v \x01(\bR\fisUnverified\"\xa6\x01\n" +
+	"\ris_unverified\x18\v \x01(\bR\fisUnverified\"\xe5\x01\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\adigests\x18\x02 \x03(\v2\x16.sunkv.checksum.DigestR\adigests\x12!\n" +
 	"\fkept_replica\x18\x03 \x01(\x04R\vkeptReplica\x12-\n" +
-	"\x12quarantine_version\x18\x04 \x01(\x04R\x11quarantineVersion\"F\n" +
+	"\x12quarantine_version\x18\x04 \x01(\x04R\x11quarantineVersion\x12=\n" +
+	"\x1bhas_uncompared_former_voter\x18\x05 \x01(\bR\x18hasUncomparedFormerVoter\"F\n" +
 	"\bVerified\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +

@@ -88,6 +88,7 @@ func (m *Comparison) CloneVT() *Comparison {
 	r.Index = m.Index
 	r.KeptReplica = m.KeptReplica
 	r.QuarantineVersion = m.QuarantineVersion
+	r.HasUncomparedFormerVoter = m.HasUncomparedFormerVoter
 	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]*Digest, len(rhs))
 		for k, v := range rhs {
@@ -418,6 +419,16 @@ func (m *Comparison) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUncomparedFormerVoter {
+		i--
+		if m.HasUncomparedFormerVoter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.QuarantineVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantineVersion))
@@ -843,6 +854,9 @@ func (m *Comparison) SizeVT() (n int) {
 	}
 	if m.QuarantineVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuarantineVersion))
+	}
+	if m.HasUncomparedFormerVoter {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1502,6 +1516,26 @@ func (m *Comparison) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncomparedFormerVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncomparedFormerVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package checksum
 
 import (
+	"cmp"
 	"slices"
 
 	"sunkv/internal/platform/peer"
@@ -9,7 +10,8 @@ import (
 )
 
 // An unverified replica has copied records, with any damage of their sources, so its agreement with another proves
-// nothing. It is verified once it equals all voters, or a majority of verified ones.
+// nothing. It is verified once it equals a majority of verified voters, or all voters. After an uncompared voter was
+// replaced, all voters may have one source, and suffice only with CheckRequest.KeepNode.
 
 // isOutvotedIndependently reports whether the case against member needs no unverified voter. reference has a majority.
 func (t *tally) isOutvotedIndependently(member, reference *memberSum) bool {
@@ -33,6 +35,11 @@ func (c *check) verifyEqualMembers() {
 	if slices.ContainsFunc(c.tally.members, func(member *memberSum) bool { return member.isVoter && !member.isComplete }) {
 		return
 	}
+	voters := c.tally.listMembers(func(member *memberSum) bool { return member.isVoter })
+	verified := c.tally.listMembers(func(member *memberSum) bool { return member.isVoter && !member.isUnverified })
+	if c.tally.hasUncomparedFormerVoter && 2*len(verified) <= len(voters) && c.findRequestedMember() == nil {
+		return
+	}
 	for _, member := range c.tally.members {
 		if member.isComplete && member.isUnverified {
 			c.service.sendVerified(topology.NodeID(member.node), c.id, c.tally.firstIndex)
@@ -40,12 +47,39 @@ func (c *check) verifyEqualMembers() {
 	}
 }
 
-// hasIndependentVoters reports whether all voters of config have answered, or a quorum of verified ones.
+// hasIndependentVoters reports whether the voters of config that have answered can verify a replica.
 func (c *Comparison) hasIndependentVoters(config *shard.Config, hasAnswered func(*shard.Member) bool) bool {
-	return !slices.ContainsFunc(config.Members, func(member *shard.Member) bool { return member.IsVoter() && !hasAnswered(member) }) ||
+	return len(listMissingVoters(config, hasAnswered)) == 0 && !config.HasUncomparedFormerVoter() ||
 		config.HasQuorum(func(member *shard.Member) bool {
 			return hasAnswered(member) && !c.findDigest(&memberSum{replicaID: member.ReplicaId}).IsUnverified
 		})
+}
+
+func listMissingVoters(config *shard.Config, hasAnswered func(*shard.Member) bool) (replicaIDs []uint64) {
+	for _, member := range config.Members {
+		if member.IsVoter() && !hasAnswered(member) {
+			replicaIDs = append(replicaIDs, member.ReplicaId)
+		}
+	}
+	return replicaIDs
+}
+
+// storeUncomparedVoters reports whether config marks exactly current.uncomparedIDs among its voters as uncompared.
+// Otherwise it proposes those settings. Former voters keep their marks, because they can return at any time.
+func (s *Service) storeUncomparedVoters(config *shard.Config, current *verification) bool {
+	stored := config.GetSettings().GetUncomparedReplicas()
+	replicaIDs := slices.DeleteFunc(slices.Clone(stored), func(replicaID uint64) bool { return config.FindReplica(replicaID).IsVoter() })
+	replicaIDs = append(replicaIDs, current.uncomparedIDs...)
+	slices.Sort(replicaIDs)
+	if replicaIDs = slices.Compact(replicaIDs); slices.Equal(replicaIDs, stored) {
+		return true
+	}
+	settings := cmp.Or(config.Settings.CloneVT(), &shard.Settings{})
+	settings.UncomparedReplicas = replicaIDs
+	// If the leader is busy, the call that follows onComplete tries again.
+	_ = s.config.Host.UpdateSettings(current.id, settings)
+	s.runAfter(retryInterval, current.onComplete)
+	return false
 }
 
 // sendVerified does not retry, because a voter that stays unverified starts another check.
@@ -61,13 +95,14 @@ func (s *Service) serveVerified(message peer.Message, reply func([]byte)) {
 }
 
 // needsVerification reports whether the local replica of id is an unverified voter, and the nodes of the others are up.
+// With an uncompared former voter, checks could repeat forever without verifying it.
 func (s *Service) needsVerification(id shard.ID) bool {
 	if !s.config.Copier.IsUnverified(id) {
 		return false
 	}
 	status, _ := s.config.Host.Status(id)
 	self := s.config.Topology.Self().ID
-	return status.Config.FindNode(self).IsVoter() && !slices.ContainsFunc(status.Config.ListVoterNodes(self), s.isNodeDown)
+	return status.Config.FindNode(self).IsVoter() && !status.Config.HasUncomparedFormerVoter() && !slices.ContainsFunc(status.Config.ListVoterNodes(self), s.isNodeDown)
 }
 
 func (s *Service) isNodeDown(node topology.NodeID) bool {

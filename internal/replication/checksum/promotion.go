@@ -31,6 +31,8 @@ type verification struct {
 	lacksIndependence bool
 	isComplete        bool
 	onComplete        func()
+	// uncomparedIDs holds the voters that missed such a range, except for quarantined ones.
+	uncomparedIDs []uint64
 }
 
 // verifier runs the verifications of a node at a common rate.
@@ -51,7 +53,7 @@ func (s *Service) VerifyLearner(id shard.ID, node topology.NodeID, onComplete fu
 	v.dropObsolete(id)
 	for _, existing := range v.byShard[id] {
 		if existing.replicaID == replicaID {
-			return existing.isComplete
+			return existing.isComplete && s.storeUncomparedVoters(status.Config, existing)
 		}
 	}
 	added := &verification{id: id, term: status.Term, replicaID: replicaID, next: &Range{ShardId: uint64(id), LimitBytes: verificationRangeBytes}, onComplete: onComplete}
@@ -133,7 +135,10 @@ func (v *verifier) finishRange(current *verification, config *shard.Config, comp
 		s.startCheck(adminapi.CheckRequest{Name: string(config.Name)}, requestedBytesPerSecond, func() { v.repeatRange(current, retryInterval) })
 	default:
 		current.firstIndex = cmp.Or(current.firstIndex, comparison.Index)
-		current.lacksIndependence = current.lacksIndependence || !comparison.hasIndependentVoters(config, hasAnswered)
+		if !comparison.hasIndependentVoters(config, hasAnswered) {
+			current.lacksIndependence = true
+			current.uncomparedIDs = append(current.uncomparedIDs, slices.DeleteFunc(listMissingVoters(config, hasAnswered), config.IsQuarantined)...)
+		}
 		v.acceptRange(current, learner)
 	}
 }

@@ -210,6 +210,10 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 		h.stepGroup(g, from, message)
 	case g != nil && g.ID() >= message.To:
 		h.answerAsRemoved(from, message, g.BuildTombstone())
+	case g != nil && g.isVisible() && g.State().Config.FindReplica(g.ID()).IsVoter():
+		// This voter has missed its replacement. The sender's configuration removes it, and decides whether it is archived.
+		h.QueryMembership(id, from, message.From)
+		h.refuseGrants(from, message)
 	case g != nil:
 		// A node holds one member of a shard, so a later member here proves that this one was removed.
 		g.Remove()
@@ -275,7 +279,7 @@ func (h *Host) finishInstall(g *group) {
 func (h *Host) destroyGroup(g *group) {
 	g.isDestroying = true
 	job := logJob{group: g, extraWrites: []func(storage.Batch){g.PrepareDestroy()}}
-	if g.IsInitialized() && (g.State().Config.IsQuarantined(g.ID()) || g.isOrphanArchived) {
+	if g.IsInitialized() && (g.State().Config.IsQuarantined(g.ID()) || g.isOrphanArchived || g.BuildTombstone().Config.IsUncompared(g.ID())) {
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(g.State()))
 	}
 	if g.IsInitialized() {

@@ -60,9 +60,13 @@ func (c *core) sendMembers(to lease.Peer) {
 	c.send(to, &Message{Kind: Kind_KIND_MEMBERS, Config: stripConfig(c.state.Config, c.appliedTermEpoch())})
 }
 
-// stripConfig returns only the membership of config.
+// stripConfig returns only the membership of config, and Settings.UncomparedReplicas.
 func stripConfig(config *shard.Config, termEpoch uint32) *shard.Config {
-	return &shard.Config{Generation: config.GetGeneration(), NextReplicaId: config.GetNextReplicaId(), Members: config.GetMembers(), TermEpoch: termEpoch}
+	stripped := &shard.Config{Generation: config.GetGeneration(), NextReplicaId: config.GetNextReplicaId(), Members: config.GetMembers(), TermEpoch: termEpoch}
+	if replicaIDs := config.GetSettings().GetUncomparedReplicas(); len(replicaIDs) > 0 {
+		stripped.Settings = &shard.Settings{UncomparedReplicas: replicaIDs}
+	}
+	return stripped
 }
 
 // isNewerConfig orders by term epoch first, because a lost history can have any generation.
