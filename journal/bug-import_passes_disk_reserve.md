@@ -12,4 +12,5 @@ Status: fixed
 
 **Test.** `TestImportStopsReceivingAtDiskReserve`.
 
-**Cost.** Such a node refuses every import of 1 MiB or more, even if the temporary directory is elsewhere.
+**Cost.** Such a node refuses every import of 1 MiB or more, unless the temporary directory has more free space than that reserve, and so is on another disk.
+The first fix lacked that exception, which `TestTemporaryFileOnAnotherDiskConsumesNoReserve` covers.

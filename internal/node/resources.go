@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"math"
+	"os"
 	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -76,10 +77,17 @@ func (b *boot) measureDisk() (diskspace.Usage, error) {
 	return usage, err
 }
 
-// isBelowMinReserve measures the disk now, and compares it with the reserve of a node without data.
+// isBelowMinReserve measures the data directory and the temporary directory now, and returns mayConsumeReserve.
 func (c *Config) isBelowMinReserve() bool {
-	usage, err := diskspace.MeasureDirectory(c.DataDirectory)
-	return err == nil && usage.AvailableBytes < usage.ComputeReserveBytes(0)
+	data, err := diskspace.MeasureDirectory(c.DataDirectory)
+	temporary, _ := diskspace.MeasureDirectory(os.TempDir()) // After an error, AvailableBytes is 0.
+	return err == nil && mayConsumeReserve(data, temporary)
+}
+
+// mayConsumeReserve reports whether a temporary file may take space from the reserve of a node without data.
+// Device ids cannot decide that, because overlays and subvolumes share space.
+func mayConsumeReserve(data, temporary diskspace.Usage) bool {
+	return max(data.AvailableBytes, temporary.AvailableBytes) < data.ComputeReserveBytes(0)
 }
 
 // addProcessResources adds the resources of the process to those of its services.
