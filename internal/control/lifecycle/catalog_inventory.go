@@ -29,6 +29,8 @@ type lostSystemShard struct {
 	first *shard.Config
 	// source is the newest copy of first or of its predecessor. It has no ReplicaInfo if none is left.
 	source nodeReplicaInfo
+	// replicaInfos holds the copies from which source was chosen.
+	replicaInfos []nodeReplicaInfo
 }
 
 func (v *catalogInventory) isResponding(id topology.NodeID) bool {
@@ -174,6 +176,7 @@ func (s *Service) inspectSystemShard(collected *catalogInventory, candidate lost
 	first := candidate.first
 	addCandidate := func(result inventory, err error) {
 		candidate.source, _ = result.findNewest(string(first.Name)) // A rebuild needs no copy.
+		candidate.replicaInfos = result.replicaInfos
 		collected.lostShards = append(collected.lostShards, candidate)
 		done(err)
 	}

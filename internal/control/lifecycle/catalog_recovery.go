@@ -38,6 +38,9 @@ func (o *Operator) RecoverCatalog(request adminapi.RecoverCatalog) (adminapi.Cat
 	if err := collected.requireEvidence(); err != nil && !request.IsForced {
 		return adminapi.CatalogPlan{}, err
 	}
+	if err := o.requireEqualCatalogSources(lostShards); err != nil {
+		return adminapi.CatalogPlan{}, err
+	}
 	if len(lostShards) > 0 && len(collected.silent) > 0 {
 		if _, err := o.collectBeforeFence(lostShards[0].first); err != nil {
 			return adminapi.CatalogPlan{}, err

@@ -38,6 +38,11 @@ func (f *fixture) createEquallyNewSources(lastCommand ...string) (archiveID stri
 	f.quarantineReplica(id, damaged)
 	f.RunFor(500 * time.Millisecond)
 	f.crashOutlyingVoters()
+	return f.findQuarantinedID()
+}
+
+// findQuarantinedID returns the archive id of a quarantined replica of "s".
+func (f *fixture) findQuarantinedID() string {
 	copies, err := f.newOperator("tokyo").ListCopies("s")
 	for _, held := range copies.Copies {
 		if held.Kind == adminapi.CopyKindQuarantined {

@@ -211,7 +211,7 @@ func (h nodeReplicaInfo) describe() adminapi.Copy {
 	if h.ArchiveId != 0 {
 		described.Kind, described.ArchiveID = adminapi.CopyKindArchive, formatArchiveID(h.ArchiveId)
 	} else if h.isQuarantined {
-		described.Kind, described.ArchiveID = adminapi.CopyKindQuarantined, formatArchiveID(h.ReplicaId)
+		described.Kind, described.ArchiveID = adminapi.CopyKindQuarantined, h.formatQuarantineID()
 	} else if h.IsOrphan {
 		described.Kind = adminapi.CopyKindOrphan
 	} else if h.Config != nil {

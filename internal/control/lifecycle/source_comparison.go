@@ -17,43 +17,70 @@ import (
 // checksumRangeBytes is the size of the records that one Chunk covers with Pull.NeedsChecksums.
 const checksumRangeBytes = 1 << 20
 
-// requireEqualSources compares the source of plan with the other replicas that end at the same entry. A recovery gives
-// any damage of its source to all new voters, and deletes those replicas.
+// requireEqualSources returns an error if findDifferentReplica finds one for the source of plan.
 func (o *Operator) requireEqualSources(plan recovery) error {
-	if plan.source.mayBeDamaged() {
-		return nil
+	held, err := o.findDifferentReplica(plan.first.Name, plan.source, plan.inventory.replicaInfos)
+	if held == nil {
+		return err
 	}
-	candidates := []nodeReplicaInfo{plan.source}
-	for _, held := range plan.inventory.replicaInfos {
-		if held.node.ID != plan.source.node.ID && held.ReplicaId != 0 && !held.mayBeDamaged() && !held.IsInstalling &&
-			held.Term == plan.source.Term && held.Index == plan.source.Index {
-			candidates = append(candidates, held)
-		}
-	}
-	if len(candidates) == 1 {
-		return nil
-	}
-	var expected exportChecksum
-	for index, held := range candidates {
-		switch actual, err := o.fetchChecksum(held); {
-		case err != nil:
-			return fmt.Errorf("compare the newest replicas of shard %q: %w", plan.first.Name, err)
-		case index == 0:
-			expected = actual
-		case actual.index != expected.index:
-			return newError(ErrConflict, "a replica of shard %q has advanced during the comparison: run the recovery again", plan.first.Name)
-		case actual.sum != expected.sum:
-			return newError(ErrConflict, "two replicas of shard %q differ at index %d, so one is damaged: choose with sunkv shard recover --archive %s for node %s, "+
-				"or --archive %s for node %s. sunkv backup --archive saves either", plan.first.Name, held.Index,
-				plan.source.formatSelectionID(), plan.source.node.Name, held.formatSelectionID(), held.node.Name)
+	return newError(ErrConflict, "two replicas of shard %q differ at index %d, so one is damaged: choose with sunkv shard recover --archive %s for node %s, "+
+		"or --archive %s for node %s. sunkv backup --archive saves either", plan.first.Name, held.Index,
+		plan.source.formatSelectionID(), plan.source.node.Name, held.formatSelectionID(), held.node.Name)
+}
+
+// requireEqualCatalogSources is requireEqualSources for each of lostShards.
+func (o *Operator) requireEqualCatalogSources(lostShards []lostSystemShard) error {
+	for _, lost := range lostShards {
+		if held, err := o.findDifferentReplica(lost.first.Name, lost.source, lost.replicaInfos); err != nil {
+			return err
+		} else if held != nil {
+			return newError(ErrConflict, "the replicas of the catalog shard %q on the nodes %s and %s differ at index %d, so one is damaged: "+
+				"stop the node whose replica must not be used, and run the recovery again", lost.first.Name, lost.source.node.Name, held.node.Name, held.Index)
 		}
 	}
 	return nil
 }
 
+// findDifferentReplica returns one of replicaInfos that ends at the same entry as source and has other records, or nil.
+// A recovery gives any damage of its source to all new voters, and deletes those replicas.
+func (o *Operator) findDifferentReplica(name []byte, source nodeReplicaInfo, replicaInfos []nodeReplicaInfo) (*nodeReplicaInfo, error) {
+	if source.ReplicaInfo == nil || source.mayBeDamaged() {
+		return nil, nil
+	}
+	candidates := []nodeReplicaInfo{source}
+	for _, held := range replicaInfos {
+		if held.node.ID != source.node.ID && held.ReplicaId != 0 && !held.mayBeDamaged() && !held.IsInstalling &&
+			held.Term == source.Term && held.Index == source.Index {
+			candidates = append(candidates, held)
+		}
+	}
+	if len(candidates) == 1 {
+		return nil, nil
+	}
+	var expected exportChecksum
+	for index, held := range candidates {
+		switch actual, err := o.fetchChecksum(held); {
+		case err != nil:
+			return nil, fmt.Errorf("compare the newest replicas of shard %q: %w", name, err)
+		case index == 0:
+			expected = actual
+		case actual.index != expected.index:
+			return nil, newError(ErrConflict, "a replica of shard %q has advanced during the comparison: run the recovery again", name)
+		case actual.sum != expected.sum:
+			return &held, nil
+		}
+	}
+	return nil, nil
+}
+
 // formatSelectionID returns an id that selects the replica only in its present state, and so not after a rebuild.
 func (h nodeReplicaInfo) formatSelectionID() string {
 	return formatArchiveID(xxhash.Sum64String(fmt.Sprint(h.ShardId, uint64(h.node.ID), h.Term, h.Index)))
+}
+
+// formatQuarantineID returns the id of a quarantined replica. ReplicaId alone repeats in each incarnation of a name.
+func (h nodeReplicaInfo) formatQuarantineID() string {
+	return formatArchiveID(xxhash.Sum64String(fmt.Sprint(h.ShardId, h.ReplicaId)))
 }
 
 // exportChecksum is the sum of the hashes of all live records at index.

@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -75,13 +76,72 @@ func TestIDOfAQuarantinedReplicaSelectsNothingAfterItsRepair(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	id := f.createOutlyingShard("s")
 	f.quarantineReplica(id, f.Node("virginia"))
-	var status shard.Status
+	archiveID := f.findQuarantinedID()
 	f.WaitUntil("a check has ended the quarantine", 2*time.Minute, func() bool {
-		status, _ = f.Node("frankfurt").Host.Status(id)
+		status, _ := f.Node("frankfurt").Host.Status(id)
 		return len(status.Config.Settings.QuarantinedReplicas) == 0
 	})
 	f.RunFor(time.Second)
 	f.crashOutlyingVoters()
-	_, err := f.newOperator("oregon").PlanRecovery("s", fmt.Sprintf("%016x", status.Config.FindNode(f.Node("virginia").ID()).ReplicaId))
+	_, err := f.newOperator("oregon").PlanRecovery("s", archiveID)
 	f.requireError(err, lifecycle.ErrInvalid, "holds archive")
+}
+
+func TestIDOfAQuarantinedReplicaSelectsNothingInALaterIncarnation(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.quarantineReplica(f.createOutlyingShard("s"), f.Node("virginia"))
+	archiveID := f.findQuarantinedID()
+	_, err := f.newOperator("oregon").Drop(adminapi.Drop{Name: "s", ID: f.findShard("virginia", "s").FormatHex()})
+	f.requireSuccess(err)
+	f.quarantineReplica(f.createOutlyingShard("s"), f.Node("virginia"))
+	f.RunFor(500 * time.Millisecond)
+	f.crashOutlyingVoters()
+	_, err = f.newOperator("oregon").PlanRecovery("s", archiveID)
+	f.requireError(err, lifecycle.ErrInvalid, "holds archive")
+}
+
+func TestCatalogRecoveryDoesNotChooseBetweenReplicasThatDiffer(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDamaged=", isDamaged), func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			id, learner := f.Node("tokyo").Membership.SystemShards()[1].ShardID(), f.Node("virginia")
+			f.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+				return leader.Host.AddLearner(id, learner.Self)
+			})
+			f.RunFor(10 * time.Second)
+			f.crashRegions(catalogRegions[:2]...)
+			if isDamaged {
+				batch := learner.Engine.NewIndexedBatch()
+				writer := storage.NewShardWriter(batch, uint64(id))
+				writer.SetIndex(1)
+				writer.Put([]byte("extra"), nil)
+				f.requireSuccess(errors.Join(writer.Err(), batch.Commit(true)))
+			}
+			if _, err := confirmRecovery(f.newOperator("oregon"), adminapi.RecoverCatalog{IsForced: true}); isDamaged {
+				f.requireError(err, lifecycle.ErrConflict, "so one is damaged")
+			} else {
+				f.requireSuccess(err)
+			}
+		})
+	}
+}
+
+func TestRecoveryFindsDamageOfTheNewestReplica(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.createOutlyingShard("s")
+	f.runUntilServed("frankfurt", "SET", "{s}value", "original")
+	f.createRetainedCopy(id, f.Node("tokyo"))
+	f.runUntilServed("frankfurt", "SET", "{s}later", "1")
+	f.RunFor(time.Second)
+	f.crashOutlyingVoters()
+	f.damageValue(id, f.Node("virginia"))
+	knownbug.ExpectFailure(t, "journal/bug-R5.md", func() error {
+		if _, err := recoverShard(f.newOperator("oregon"), "s"); errors.Is(err, lifecycle.ErrConflict) {
+			return nil
+		}
+		if reply, _ := f.Run(f.Node("oregon"), "GET", "{s}value"); reply != formatBulk("original") {
+			return fmt.Errorf("GET returned %q after the recovery, expected the value that the older copy in tokyo held", reply)
+		}
+		return nil
+	})
 }
