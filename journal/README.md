@@ -199,6 +199,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | --- | --- |
 | [R1: a write that only a learner had was lost](bug-R1.md) | Current |
 | [A move gave a damaged replica a second vote](bug-R5.md) | Current |
+| [A quarantined replica's id selected a replica of a later shard](bug-quarantine_id_selects_later_incarnation.md) | Current |
 | [A wrong clock behind a delayed link started up to 1 s off](bug-R6.md) | Current |
 | [R8: accept-loss was advised for running nodes](bug-R8.md) | Current |
 | [R9: writes resumed late after all links failed](bug-R9.md) | Current |

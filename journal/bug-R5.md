@@ -1,6 +1,6 @@
 # A move gave a damaged replica a second vote
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the developer of [replica checksums](replica-checksums.md) (a model), who recorded it as a limit.
 
@@ -41,8 +41,36 @@ Before its fence, a recovery compares its source with each replica that ends at 
 **Tests.** `TestCatchUpGivesDamageNoSecondVote`, `TestComparisonWithItsSourceVerifiesNoVoter`, `TestUnverifiedVoterVerifiesNoLearner`, `TestVoterIsVerifiedSoonAfterItsCatchUp`
 and `TestRecoveryDoesNotChooseBetweenReplicasThatDiffer`.
 
-**Limits.** A comparison needs a second replica at the same index. Damage stays undetected if the only intact voter is replaced while it is silent or lags, or if a recovery's source
-is newer than all other replicas. A recovery of the catalog compares nothing.
-
 **Cost** (reasoned). Each catch-up by copy is followed by one background check, at 8 MiB/s and a few shards per second. Until then, damage on either other voter can stop the shard
 instead of one replica. A recovery first reads the whole shard on each equally new replica, one after another, and transfers only hashes.
+
+## Repair and catalog recovery
+
+**Found by** an independent check of the fix above (a model), on real processes.
+
+**Symptom.** A voter copied damage while the intact one was down, and a repair replaced the intact one. The three voters then verified each other, and the returning node deleted the intact records.
+A recovery of the catalog also compared no replicas.
+
+**Cause.** Agreement of all voters counted as verification, even if the only independent voter had been replaced without a comparison.
+
+**Fix.** If a promotion's comparison lacks a verified majority, the leader commits the voters that missed it to the shard's settings as *uncompared*, before the swap.
+The message that removes a replica carries that list, and an uncompared replica archives its records. A voter whose node was added again asks for that message first.
+After such a swap, only a majority of verified voters or `shard check --keep` verifies a replica. Refusing the swap instead would leave two voters for good after a real loss.
+
+A recovery of the catalog compares its sources like that of a shard, and changes nothing if two differ.
+
+**Tests.** `TestVoterReplacedWithoutIndependentComparisonIsArchived`, `TestUncomparedVoterIsArchivedWhenItsNodeIsAddedAgain`, `TestVotersWithOneSourceAreVerifiedOnlyWithKeepNode`
+and `TestCatalogRecoveryDoesNotChooseBetweenReplicasThatDiffer`.
+
+**Cost** (reasoned). Such a repair takes one more log entry. It leaves an archive and its warning even if nothing was damaged, and that blocks the node's removal until it is deleted.
+Until `--keep`, later damage on one voter can stop that shard instead of one replica.
+
+## Still open
+
+A comparison needs two replicas at the same index. Comparing only the records that have not changed since the older one's index could find both cases. That was not tried.
+
+- Nothing compares the archive with the voters. They serve the damaged value, and `shard check` reports them as equal. The operator must restore it from the archive.
+  `TestVoterReplacedWithoutIndependentComparisonIsArchived` shows this as an expected failure.
+- A recovery whose source is newer than all other copies spreads its damage, and deletes those copies. `TestRecoveryFindsDamageOfTheNewestReplica` shows this as an expected failure.
+
+By reasoning, an intact replica that is still a member also leaves no archive when a catch-up overwrites its records with damaged ones.
