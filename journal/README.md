@@ -163,16 +163,17 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R2: rollbacks that equal a restart](bug-R2.md) | Current |
 | [R3: unnamed nodes served writes whose loss was accepted](bug-R3.md) | Current |
 | [Unreachable voters outlive a recovery](bug-R4.md) | Current |
+| [A move gave a damaged replica a second vote](bug-R5.md) | Current |
 | [A blocked read missed an entry that was added and deleted between two renewals](bug-R7.md) | Current |
 | [R12: two intact voters wait for a silent node](bug-R12.md) | Current |
+| [R13: copies stalled and reads took seconds beyond the cache](bug-R13.md) | Current |
 | [R18: a split during a voter swap stops the shard](bug-R18.md) | Current |
 | [R19: a new shard that loses two disks blocks its name](bug-R19.md) | Current |
-| [R13: copies stalled and reads took seconds beyond the cache](bug-R13.md) | Current |
 | [R21: copies raise the latency of live writes](bug-R21.md) | Current |
 | [R23: overload spreads to other shards](bug-R23.md) | Current |
 | [R27: records that are never collected, and two small delays](bug-R27.md) | Current |
-| [A cut link moves all pinned shards at once, and writes time out](bug-cut_link_moves_all_pinned_shards_at_once.md) | Current |
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
+| [A cut link moves all pinned shards at once, and writes time out](bug-cut_link_moves_all_pinned_shards_at_once.md) | Current |
 | [A delayed former leader serves its clients late](bug-delayed_former_leader_resumes_late.md) | Current |
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
@@ -198,8 +199,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | Entry | Status |
 | --- | --- |
 | [R1: a write that only a learner had was lost](bug-R1.md) | Current |
-| [A move gave a damaged replica a second vote](bug-R5.md) | Current |
-| [A quarantined replica's id selected a replica of a later shard](bug-quarantine_id_selects_later_incarnation.md) | Current |
 | [A wrong clock behind a delayed link started up to 1 s off](bug-R6.md) | Current |
 | [R8: accept-loss was advised for running nodes](bug-R8.md) | Current |
 | [R9: writes resumed late after all links failed](bug-R9.md) | Current |
@@ -408,6 +407,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [PUBLISH discarded accepted messages on a slow link](bug-publish_drops_accepted_messages_on_slow_link.md) | Current |
 | [PUBLISH counted a subscriber that had just left](bug-publish_overtakes_unsubscribe.md) | Current |
 | [Messages were lost for as long as one link was cut](bug-published_messages_lost_while_one_link_is_cut.md) | Current |
+| [A quarantined replica's id selected a replica of a later shard](bug-quarantine_id_selects_later_incarnation.md) | Current |
 | [A quarantined replica became the leader, or the source of a running copy](bug-quarantined_replica_leads_or_is_copied.md) | Current |
 | [Reading ahead executed entries that the work limit skips](bug-read_ahead_executes_skipped_entries.md) | Current |
 | [Reads added a learner on a full disk](bug-reads_add_learner_on_full_disk.md) | Current |

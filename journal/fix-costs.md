@@ -1,18 +1,19 @@
 # What the fixes after `50749f6` cost together
 
-`50749f6` and `6172743` ran alternately, three times each, on an idle machine with 32 cores (AMD EPYC):
+`50749f6` and `627649b` ran alternately, three times each, on an idle machine with 32 cores (AMD EPYC):
 
 ```sh
 sunkv dev --no-latency &
 go run ./benchmarks/throughput -address 127.0.0.1:7000 -write-share 0 -duration 8s    # and then -write-share 1
 ```
 
-| Operations per second | `50749f6` | `6172743` |
+| Operations per second | `50749f6` | `627649b` |
 | --- | --- | --- |
-| `GET` | 426,569; 409,621; 410,887 | 391,107; 419,692; 425,880 |
-| `SET` | 13,343; 16,338; 17,428 | 15,804; 17,212; 18,898 |
+| `GET` | 350,704; 397,912; 354,656 | 388,230; 390,990; 414,914 |
+| `SET` | 12,022; 16,686; 16,968 | 15,649; 14,208; 14,803 |
 
-No request failed, and both medians lie within the earlier range. These runs do not cover moves, costly commands or publish and subscribe, where most of the fixes' costs are.
+No request failed, and both medians lie within the earlier range. That of `SET` is 11% lower, which these runs cannot tell from noise: at `6172743` it was 5% higher.
+The host delayed the first and third run of `50749f6`. These runs do not cover moves, costly commands or publish and subscribe, where most of the fixes' costs are.
 
 `50749f6` and `222c6be` then replayed `small-irregular` (seed 731904) in the same way, with `GOMAXPROCS=3 sunkv bench SCENARIO`. Other tenants of the host delayed the second run of each.
 
