@@ -56,6 +56,7 @@ A recovery of the catalog also compared no replicas.
 **Fix.** If a promotion's comparison lacks a verified majority, the leader commits the voters that missed it to the shard's settings as *uncompared*, before the swap.
 The message that removes a replica carries that list, and an uncompared replica archives its records. A voter whose node was added again asks for that message first.
 After such a swap, only a majority of verified voters or `shard check --keep` verifies a replica. Refusing the swap instead would leave two voters for good after a real loss.
+`--keep` with the replaced node is reported as incomplete, because that node has no replica.
 
 A recovery of the catalog compares its sources like that of a shard, and changes nothing if two differ.
 

@@ -161,7 +161,11 @@ func (c *check) finishPass() {
 		c.updateQuarantine(nil, complete, func() { c.finish(adminapi.CheckRepaired, "") })
 	default:
 		delete(s.divergent, c.request.Name)
-		c.updateQuarantine(nil, complete, func() { c.finish(adminapi.CheckEqual, "") })
+		result, reason := adminapi.CheckEqual, ""
+		if c.request.KeepNode != "" && c.findRequestedMember() == nil {
+			result, reason = adminapi.CheckIncomplete, fmt.Sprintf("the replicas are equal, and the node to keep, %q, has none: see sunkv shard copies for its archives", c.request.KeepNode)
+		}
+		c.updateQuarantine(nil, complete, func() { c.finish(result, reason) })
 	}
 }
 

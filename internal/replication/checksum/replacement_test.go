@@ -57,6 +57,7 @@ func TestVoterReplacedWithoutIndependentComparisonIsArchived(t *testing.T) {
 	f.Boot(f.voters[1])
 	f.RunFor(2 * time.Minute)
 	f.expectOriginalArchive(f.voters[1])
+	f.runCheck(f.voters[1].Self.Name, adminapi.CheckIncomplete)
 	knownbug.ExpectFailure(t, "journal/bug-R5.md", func() error {
 		if reply, _ := f.Run(f.voters[1], "GET", "{a}key"); strings.Contains(reply, "modified") {
 			return fmt.Errorf("GET returned %q after the intact voter's return, expected %q or an error", reply, originalValue)
