@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"sunkv/internal/placement/planner"
 	"sunkv/internal/topology"
 )
 
@@ -12,9 +11,12 @@ const (
 	// Steps with slack start only while fewer than maxSlackChangeCount changes run, which spreads a wave over the time
 	// that it has.
 	maxSlackChangeCount = 32
-	// Priority slackPriority is that of a step with slack. Any other is higher by 1 for each doubling of the reads that
-	// wait for the step.
-	slackPriority = 0
+	// Priority slackPriority is that of a step with slack, and idlePriority that of another for which no reads wait.
+	slackPriority, idlePriority = 0, 1
+	// Priority brokenPathPriority replaces idlePriority if the plan avoids a cut link. One cut affects all such shards at
+	// once, so their limit is at most maxBrokenPathChangeCount. Each doubling of the waiting reads adds 1 to this priority.
+	brokenPathPriority       = 2
+	maxBrokenPathChangeCount = 256
 	// Priority shutdownPriority is that of a step that takes a lease from a node that is shutting down. DrainTimeout bounds
 	// their time, so their limit is at least minShutdownChangeCount.
 	shutdownPriority       = 32
@@ -35,26 +37,34 @@ func (l *changeLimiter) findLimit(priority int) int {
 	if priority == slackPriority {
 		return min(l.maxChangeCount, maxSlackChangeCount)
 	}
+	if priority == brokenPathPriority {
+		return min(l.maxChangeCount, maxBrokenPathChangeCount)
+	}
 	if priority == shutdownPriority {
 		return max(l.maxChangeCount, minShutdownChangeCount)
 	}
 	return l.maxChangeCount
 }
 
-func computePriority(input *planner.Input, next step) int {
+func computePriority(current *reconcileState, next step) int {
 	if next.hasSlack {
 		return slackPriority
 	}
+	input := &current.input
 	var remoteReadsPerHour float64
 	for region := range (input.Eligible &^ input.Readers).Without(input.Leader).All() {
 		remoteReadsPerHour += estimatePresentReads(input, region)
 	}
-	return int(min(math.Log2(2+remoteReadsPerHour), shutdownPriority-1))
+	priority := int(min(brokenPathPriority+math.Log2(1+remoteReadsPerHour/2), shutdownPriority-1))
+	if priority == brokenPathPriority && !current.avoidsBrokenPath {
+		return idlePriority
+	}
+	return priority
 }
 
 // admitChange reports whether the node has room for another change. If not, the shard is checked again once it has.
 func (s *Service) admitChange(current *reconcileState, next step) bool {
-	led, priority := current.led, computePriority(&current.input, next)
+	led, priority := current.led, computePriority(current, next)
 	if s.drain.isShuttingDown || slices.ContainsFunc(current.status.Config.GetSettings().GetReaderNodes(), func(node uint64) bool { return s.IsShuttingDown(topology.NodeID(node)) }) {
 		priority = shutdownPriority
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/placement/controller"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 )
@@ -71,5 +72,33 @@ func TestMaxCopiesRemovesExistingLearners(t *testing.T) {
 		if f.RunFor(5 * time.Second); measureCopies() > maxCopies || measureCopies() < 3.2 {
 			t.Fatalf("at %v, the cluster holds %.2f copies, expected 3.2 to %v", f.Now(), measureCopies(), maxCopies)
 		}
+	}
+}
+
+func TestCutLinkMovesFewIdleShardsAtOnce(t *testing.T) {
+	const shardCount, maxHandoffCount = 1500, 300
+	f := startFixture(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "mumbai"}, Settings: `{"policy": "static", "max_concurrent_changes": 20000}`})
+	tokyo, mumbai, pinnedCount := f.Node("tokyo"), f.Node("mumbai"), 0
+	for index := range shardCount {
+		tokyo.Executor.Submit(f.NewRequest(tokyo, "SET", fmt.Sprintf("{%d}key", index), "value"), func(kv.Response) {
+			tokyo.Placement.SetPin(fmt.Sprint(index), &controller.Pin{LeaderRegion: "tokyo", ReaderRegions: []string{"mumbai"}}, func(err error) {
+				if pinnedCount++; err != nil {
+					t.Error(err)
+				}
+			})
+		})
+		f.RunFor(2 * time.Millisecond)
+	}
+	f.WaitUntil("all shards are pinned", time.Minute, func() bool { return pinnedCount == shardCount })
+	f.RunFor(15 * time.Second)
+	f.SetBlocked(tokyo.ID(), mumbai.ID(), true)
+	peakCount := 0
+	f.WaitUntil("singapore leads all pinned shards", 30*time.Second, func() bool {
+		f.RunFor(20 * time.Millisecond)
+		peakCount = max(peakCount, tokyo.Stats(false).HandoffCount)
+		return f.Node("singapore").Stats(false).LeaderCount >= shardCount
+	})
+	if peakCount > maxHandoffCount {
+		t.Errorf("tokyo ran %d handoffs at once, expected at most %d", peakCount, maxHandoffCount)
 	}
 }

@@ -81,6 +81,7 @@ func (s *Service) avoidBrokenPaths(current *reconcileState) {
 			leader = slices.MinFunc(slices.Collect(candidates.All()), func(a, b int) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
 		}
 		current.overrideLeader(leader)
+		current.avoidsBrokenPath = true
 	}
 }
 

@@ -45,6 +45,8 @@ type reconcileState struct {
 	replacements, learners []replacement
 	// isFailback reports that plan.Leader is State.FailbackRegion, and listsLeader that its region has a substitute learner.
 	isFailback, listsLeader bool
+	// avoidsBrokenPath reports that avoidBrokenPaths has replaced plan.Leader.
+	avoidsBrokenPath bool
 }
 
 // isLeaving reports that the learner that replaces the region's voter exists.
