@@ -20,6 +20,8 @@ type Growth struct {
 	MetadataBytes int
 	// RewrittenBytes bounds the data that it can write again. Only a compaction frees the old version.
 	RewrittenBytes int
+	// RecordCount estimates the records that its payload adds, such as the elements of a collection.
+	RecordCount int
 }
 
 // WorkCounter is implemented by a Txn whose shard limits the work of its unapplied entries.

@@ -22,7 +22,9 @@ const (
 func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
 	storesReply, repeatsMembers, replyBytes, storeCount, readCount := false, false, 0, 0, 0
 	containsCommand(payload, func(spec *Spec, arguments [][]byte) bool {
-		growth.AddsData = growth.AddsData || spec.Write && !spec.isNonGrowing
+		if spec.Write && !spec.isNonGrowing {
+			growth.AddsData, growth.RecordCount = true, growth.RecordCount+len(arguments)
+		}
 		amplifiedBytes := spec.estimateAmplifiedBytes(arguments)
 		if growth.AmplifiedBytes += amplifiedBytes; amplifiedBytes == maxWorkBytes {
 			storeCount++

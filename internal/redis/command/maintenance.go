@@ -94,17 +94,34 @@ func loadTimers(reader kv.Reader, now int64, limit int) []timer {
 	return timers
 }
 
-// PlanMaintenance implements kv.StateMachine. Writes beyond the last timers repeat their plan, because those can have
-// more garbage or expired fields than one entry deletes.
+// PlanMaintenance implements kv.StateMachine. Each write starts at the timer where the previous one is expected to stop.
 func (Machine) PlanMaintenance(reader kv.Reader, now int64, writeCount int) []kv.MaintenanceWrite {
 	timers, writes := loadTimers(reader, now, writeCount*maintenanceTimerCount), make([]kv.MaintenanceWrite, writeCount)
 	for index := range writes {
 		writes[index] = encodeMaintenance(timers[:min(len(timers), maintenanceTimerCount+1)], now)
-		if len(timers) > maintenanceTimerCount {
-			timers = timers[maintenanceTimerCount:]
+		if index+1 < writeCount {
+			timers = timers[estimateRunTimerCount(reader, timers, now):]
 		}
 	}
 	return writes
+}
+
+// estimateRunTimerCount returns how many of timers one call of runMaintenance is expected to run at now.
+func estimateRunTimerCount(reader kv.Reader, timers []timer, now int64) int {
+	recordCount, recordBytes := 0, 0
+	hasAllowance := func() bool { return recordCount < maintenanceGarbageCount && recordBytes <= maintenanceBytes }
+	for index, next := range timers {
+		if index == maintenanceTimerCount || next.due() > now || !hasAllowance() {
+			return index
+		}
+		if next.kind() == timerGarbage {
+			reader.Scan(next.name(), next.value, false, func(key, value []byte) bool {
+				recordCount, recordBytes = recordCount+1, recordBytes+len(key)+len(value)
+				return hasAllowance()
+			})
+		}
+	}
+	return len(timers)
 }
 
 // encodeMaintenance returns a write whose payload names the keys that it may expire.

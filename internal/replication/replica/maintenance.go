@@ -28,6 +28,7 @@ func (l *leadership) scheduleMaintenance() {
 }
 
 // TakeTimerEstimate estimates the timers that proposed writes have added since its last call: one per key, and one per token.
+// A write with many records counts one timer per two of them, which cost a maintenance entry as much.
 func (r *Replica) TakeTimerEstimate() (timerCount int) {
 	if l := r.leadership; l != nil {
 		timerCount, l.addedTimerCount = l.addedTimerCount, 0

@@ -44,7 +44,7 @@ func (r *Replica) Propose(write *shard.Write, growth kv.Growth, done func(shard.
 		return
 	}
 	if l := r.leadership; l != nil {
-		l.addedTimerCount += len(write.KeyHashes) + 1
+		l.addedTimerCount += max(len(write.KeyHashes)+1, growth.RecordCount/2)
 	}
 	r.ensureRequests().queueWrite(write, growth, done)
 }
