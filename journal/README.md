@@ -173,7 +173,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R23: overload spreads to other shards](bug-R23.md) | Current |
 | [R27: records that are never collected, and two small delays](bug-R27.md) | Current |
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
-| [A cut link moves all pinned shards at once, and writes time out](bug-cut_link_moves_all_pinned_shards_at_once.md) | Current |
 | [A delayed former leader serves its clients late](bug-delayed_former_leader_resumes_late.md) | Current |
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
@@ -264,6 +263,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A crash loop hid a rollback](bug-crash_loop_hides_rollback.md) | Current |
 | [A leader stayed behind a cut link to its users](bug-cut_link_keeps_unreachable_leader.md) | Current |
 | [A cut link lost the messages of a third region](bug-cut_link_loses_messages_of_third_region.md) | Current |
+| [A cut link moved all pinned shards at once, and writes timed out](bug-cut_link_moves_all_pinned_shards_at_once.md) | Current |
 | [Other local users could read the data files](bug-data_files_readable_by_other_users.md) | Current |
 | [A slow leader lost its leases although no other could be elected](bug-degraded_voter_stops_last_quorum.md) | Current |
 | [A delayed leader kept its role](bug-delayed_leader_never_steps_down.md) | Current |
@@ -355,6 +355,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Long-lost members blocked the catalog after an accepted loss](bug-lost_members_block_catalog_after_accept_loss.md) | Current |
 | [Two failed witnesses blocked repair](bug-lost_witnesses_block_repair.md) | Current |
 | [Bursts of maintenance filled the disks](bug-maintenance_bursts_fill_disk.md) | Current |
+| [Maintenance fell behind expiring collections](bug-maintenance_falls_behind_collections.md) | Current |
 | [Maintenance fell behind a hot shard](bug-maintenance_falls_behind_hot_shard.md) | Current |
 | [A node with many subscriptions stopped when another node restarted](bug-many_subscriptions_block_event_loop.md) | Current |
 | [A short failover ended tens of thousands of waits](bug-many_tails_fail_in_failover.md) | Current |

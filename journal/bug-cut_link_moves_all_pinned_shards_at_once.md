@@ -1,6 +1,6 @@
-# A cut link moves all pinned shards at once, and writes time out
+# A cut link moved all pinned shards at once, and writes timed out
 
-Status: open
+Status: fixed
 
 **Found by** the first whole run of `scripts/test-bounds.sh` (a model).
 
@@ -10,9 +10,9 @@ About 10 s later, writes are slow for 2 s, and some get `UNKNOWN`: 28, 10, 43 an
 **Cause.** tokyo hands thousands of shards to singapore. In a trace of the routers, tokyo took up to 1.3 s to redirect a write, and singapore up to 1 s more to commit it.
 Probably the handoffs are new since [pins count across a cut link](bug-cut_link_keeps_unreachable_leader.md), and saturate both nodes. That was neither bisected nor profiled.
 
-**Test.** `go test ./test/faults -bounds -shard-count 20000 -run InsideSteps/link` fails, and so does the script. It is too large for CI, and is not marked as expected to fail.
-With 8,000 shards it failed in one of two runs.
+**Fix.** A step that avoids a cut link, and for which no reads wait, starts only while fewer than 256 changes run, however high the setting is.
 
-**Fix.** None was attempted, for lack of time. A limit of their own on these handoffs is the first thing to try.
+**Test.** `TestCutLinkMovesFewIdleShardsAtOnce` saw 1,500 simultaneous handoffs before the fix. `go test ./test/faults -bounds -shard-count 20000 -run InsideSteps/link`,
+with `GOMAXPROCS=2` on a busy machine, had 50 failed writes in one run before the fix, and none in three runs after it.
 
-**Workaround.** Keep the default of `max_concurrent_changes`, with which the same fault passes in `TestFaultDuringWave`.
+**Cost.** Reasoned: a higher `max_concurrent_changes` no longer speeds up these moves. They also go ahead of other steps for which no reads wait.
