@@ -270,6 +270,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [First writes waited for a delayed node](bug-delayed_node_fails_first_writes.md) | Current |
 | [First writes waited for a delayed node while another was down](bug-delayed_node_fails_first_writes_while_another_is_down.md) | Current |
 | [A delayed reader made every write fail](bug-delayed_reader_blocks_writes.md) | Current |
+| [One delayed region kept all restarted nodes from being ready](bug-delayed_region_delays_readiness.md) | Current |
 | [A delayed voter never resumed contact](bug-delayed_voter_never_resumes_contact.md) | Current |
 | [Deleting large sets filled a nearly full disk](bug-deleted_members_fill_disk.md) | Current |
 | [A drop missed superseded replicas on nodes that were down](bug-drop_misses_superseded_replica.md) | Current |

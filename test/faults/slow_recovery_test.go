@@ -80,3 +80,32 @@ func TestFirstWriteAfterRestartWithStalledCatalogLeader(t *testing.T) {
 	writers := slices.Delete(slices.Clone(c.Nodes), leaderIndex, leaderIndex+1)
 	expectWritesResume(t, c, writers, shardNames)
 }
+
+// Nodes serve only once they know the round trips between regions, and those of a delayed region take seconds to measure.
+func TestWritesResumeAfterRestartWithADelayedRegion(t *testing.T) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, 800 * time.Millisecond, 1400 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) { checkRestartWithDelayedRegion(t, delay) })
+	}
+}
+
+func checkRestartWithDelayedRegion(t *testing.T, delay time.Duration) {
+	t.Helper()
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, Regions: []string{"oregon", "virginia", "frankfurt", "tokyo"}})
+	writers, delayed := c.Nodes[1:], c.Nodes[0].ID()
+	c.CreateShard(writers[0], "old")
+	c.SetExtraDelay(func(from, to topology.NodeID) time.Duration {
+		if from != to && (from == delayed || to == delayed) {
+			return delay
+		}
+		return 0
+	})
+	c.Restart(c.Nodes...)
+	startTime := c.Now()
+	c.WaitUntil("the other nodes are ready", maxOutage, func() bool {
+		return !slices.ContainsFunc(writers, func(writer *virtualcluster.Node) bool { return !writer.IsReady() })
+	})
+	t.Logf("the nodes were ready after %v", c.Now()-startTime)
+	if expectWritesResume(t, c, writers, []string{"old", "new1", "new2", "new3", "new4"}); c.Now()-startTime > maxOutage {
+		t.Errorf("writes resumed %v after the restart, expected at most %v", c.Now()-startTime, maxOutage)
+	}
+}

@@ -16,6 +16,8 @@ const (
 	minSampleCount = 2
 	// A round trip is reported again once it has changed by a tenth and by minRoundTripChange.
 	minRoundTripChange = 2 * time.Millisecond
+	// delayedRoundTrip is beyond that of any healthy link.
+	delayedRoundTrip = 750 * time.Millisecond
 )
 
 // roundTrips holds this node's measurements, and the matrix that one reporter in each region contributes a row to.
@@ -101,10 +103,13 @@ func (s *Service) recordRoundTrips(report *Report) {
 	}
 }
 
-// isMatrixComplete reports whether the row of every live region has arrived.
+// isMatrixComplete reports whether the row of every live region has arrived. A delayed region's row can take seconds, in
+// which this node would not be ready, so it is not awaited.
 func (s *Service) isMatrixComplete(regionHealth map[string]topology.Health) bool {
 	for _, name := range s.layout.RegionNames {
-		if _, hasRow := s.roundTrips.matrix[regionPair{name, name}]; !hasRow && regionHealth[name] == topology.Live {
+		window := s.roundTrips.samples[name]
+		isDelayed := window != nil && window.count >= minSampleCount && min(window.current, window.previous) >= delayedRoundTrip
+		if _, hasRow := s.roundTrips.matrix[regionPair{name, name}]; !hasRow && !isDelayed && regionHealth[name] == topology.Live {
 			return false
 		}
 	}
