@@ -441,6 +441,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A repair waited for a full disk](bug-repair_waits_for_full_disk.md) | Current |
 | [A repeated write reported "not applied" although it was](bug-repeat_with_token_reports_not_applied.md) | Current |
 | [Repeated catch-ups filled a follower's disk](bug-repeated_catch_ups_fill_follower_disk.md) | Current |
+| [A follower with a full disk never rejoined its quorum](bug-full_follower_never_rejoins_quorum.md) | Current |
+| [The limit on copies delayed a catch-up that a quorum needed](bug-copy_limit_delays_quorum_catch_up.md) | Current |
 | [A repeated `shard create` failed for a name with inherited regions](bug-repeated_create_refuses_inherited_regions.md) | Current |
 | [A repeated init formed a second cluster](bug-repeated_init_forms_second_cluster.md) | Current |
 | [A leader that was paused again and again kept its role](bug-repeatedly_paused_leader_keeps_role.md) | Current |

@@ -19,7 +19,7 @@ The deeper level 0 took the node's spare time, so compactions got only their min
 `0cdcc34` was run once: its peak was lower, so 70% of it left more time. The commits between were not bisected.
 
 **Fix.** The store limits copies to 0.5 MB/s per processor while three things hold: level 0 has 4 sublevels, many reads miss the record cache, and compactions pause for requests.
-Afterwards the limit doubles every 2 s, and ends after 12 s. Links take turns, and final passes are exempt.
+Afterwards the limit doubles every 2 s, and ends after 12 s. Links take turns. Final passes, [catch-ups and node repairs](bug-copy_limit_delays_quorum_catch_up.md) are exempt.
 
 `go test ./test/scale -run '^$' -benchtime 1x -bench ReadLatency/disk`, on 8 cores of a busy machine with a shared disk:
 
@@ -39,4 +39,4 @@ Charging the slack on arrival stopped all copies for 19 s in virtual time, so it
 **Test.** `TestCopiesAdvanceSteadilyAtTheEnginesRateLimit` fails if staging ignores the limit, and `TestUncachedReadsLimitCopiesBeforeLevel0StopsThem` covers the store's side.
 The benchmark failed in 4 of 4 runs before. It now also fails if read p99 exceeds the command deadline, and `scripts/test-bounds.sh` runs it.
 
-**Cost.** On such a node, copies and repairs run at about 2 MB/s instead of 3 to 7. Forecast copies are planned without the limit, and can be late.
+**Cost.** On such a node, the other copies run at about 2 MB/s instead of 3 to 7. Forecast copies are planned without the limit, and can be late.

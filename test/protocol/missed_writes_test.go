@@ -68,18 +68,24 @@ func TestSmallBacklogsOfManyShardsShareTheFreeSpace(t *testing.T) {
 	f.require(userBytes > 60_000 && userBytes <= availableBytes/2, "the follower took %d bytes, with %d available", userBytes, availableBytes)
 }
 
-func TestFollowerLeavesSpaceForTheFlushUnlessAQuorumNeedsIt(t *testing.T) {
-	t.Parallel()
-	fullNodeName, options := "", shortLinks
+// startClusterWithoutFlushSpace gives the node that *fullNodeName names less free space than its flush needs.
+func startClusterWithoutFlushSpace(t *testing.T, fullNodeName *string) *virtualcluster.Cluster {
+	options := shortLinks
 	options.Configure = func(config *services.Config) {
 		config.MeasureDisk = func() (diskspace.Usage, error) {
-			if config.Self.Name == fullNodeName {
+			if config.Self.Name == *fullNodeName {
 				return diskspace.Usage{AvailableBytes: 10 << 20, FlushBytes: 11 << 20, SizeBytes: diskBytes}, nil
 			}
 			return diskspace.Usage{AvailableBytes: diskBytes, SizeBytes: diskBytes}, nil
 		}
 	}
-	c := virtualcluster.Start(t, options)
+	return virtualcluster.Start(t, options)
+}
+
+func TestFollowerLeavesSpaceForTheFlushUnlessAQuorumNeedsIt(t *testing.T) {
+	t.Parallel()
+	var fullNodeName string
+	c := startClusterWithoutFlushSpace(t, &fullNodeName)
 	leader := c.Nodes[0]
 	id := c.CreateShard(leader, "acme")
 	c.MustRun(leader, "MSET", "{acme}1", "x", "{acme}2", "x")
@@ -103,4 +109,40 @@ func TestFollowerLeavesSpaceForTheFlushUnlessAQuorumNeedsIt(t *testing.T) {
 	}
 	fullNodeName = ""
 	c.WaitUntil("the follower has caught up", 4*recoveryTimeout, func() bool { return isCaughtUp(follower) })
+}
+
+func TestLaggingFollowerWithoutFlushSpaceRejoinsTheQuorum(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"leader killed", "follower killed", "link cut"} {
+		// After the longer lags, the follower has requested a copy of the state.
+		for _, lag := range []time.Duration{time.Second, 8 * time.Second, 5 * time.Minute} {
+			t.Run(fault+"/"+lag.String(), func(t *testing.T) {
+				var fullNodeName string
+				c := startClusterWithoutFlushSpace(t, &fullNodeName)
+				leader := c.Nodes[0]
+				id := c.CreateShard(leader, "acme")
+				c.MustRun(leader, "MSET", "{acme}1", "x", "{acme}2", "x", "{acme}3", "x")
+				status, _ := leader.Host.Status(id)
+				other, follower := c.Node(status.Config.Members[1].Region), c.Node(status.Config.Members[2].Region)
+				c.RunFor(time.Second)
+				fullNodeName = follower.Self.Name
+				c.RunFor(3 * time.Second)
+				c.MustRun(leader, "DEL", "{acme}1")
+				c.RunFor(lag)
+				survivor := leader
+				switch fault {
+				case "leader killed":
+					c.Kill(leader)
+					survivor = other
+				case "follower killed":
+					c.Kill(other)
+				default:
+					c.SetBlocked(leader.Self.ID, other.Self.ID, true)
+					c.SetBlocked(other.Self.ID, leader.Self.ID, true)
+				}
+				c.RunFor(5 * time.Second)
+				c.MustRun(survivor, "DEL", "{acme}2")
+			})
+		}
+	}
 }

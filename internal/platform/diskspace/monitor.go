@@ -21,6 +21,8 @@ const (
 	maxReserveShare = 0.5
 	// bytesPerInode is the typical size of a store's files. The full reserve thus includes 128 inodes.
 	bytesPerInode = 16 << 20
+	// Replicas that a quorum needs may take the inverse of quorumSpaceDivisor of the available space from Usage.FlushBytes.
+	quorumSpaceDivisor = 4
 
 	// The next measurement is due before writes at maxFillBytesPerSecond can reach the reserve. Below it, catch-ups still write.
 	maxFillBytesPerSecond    = 1 << 30
@@ -79,6 +81,8 @@ type Monitor struct {
 	isLow        bool
 	// chargedBytes holds the charges since the last measurement, and those of the interval before it.
 	chargedBytes [2]int64
+	// overcommittedBytes sums the charges beyond the headroom, until a measurement finds enough headroom again.
+	overcommittedBytes int64
 }
 
 // Start measures once, so that a node that restarts on a full disk takes no growth, and then periodically.
@@ -107,6 +111,9 @@ func (m *Monitor) recordMeasurement(usage Usage, err error) {
 	}
 	m.usage, m.chargedBytes = usage, [2]int64{0, m.chargedBytes[0]}
 	m.reserveBytes = usage.ComputeReserveBytes(m.config.CountDataBytes())
+	if m.ComputeHeadroom(0) > usage.AvailableBytes/quorumSpaceDivisor {
+		m.overcommittedBytes = 0
+	}
 	headroomBytes := m.ComputeHeadroom(1)
 	for interval > minInterval && interval.Seconds()*maxFillBytesPerSecond > float64(headroomBytes) {
 		interval /= 2
@@ -132,7 +139,19 @@ func (m *Monitor) Usage() Usage { return m.usage }
 func (m *Monitor) ReserveBytes() int64 { return m.reserveBytes }
 
 // ChargeBytes subtracts a write of byteCount from the headroom until a measurement has begun and ended after this call.
-func (m *Monitor) ChargeBytes(byteCount int64) { m.chargedBytes[0] += byteCount }
+func (m *Monitor) ChargeBytes(byteCount int64) {
+	m.overcommittedBytes += byteCount - min(max(m.ComputeHeadroom(0), 0), byteCount)
+	m.chargedBytes[0] += byteCount
+}
+
+// ComputeQuorumHeadroom is ComputeHeadroom(0) for a replica that a quorum needs. It includes a bounded part of
+// Usage.FlushBytes, since the shard commits no deletion until that replica has caught up. m may be nil.
+func (m *Monitor) ComputeQuorumHeadroom() int64 {
+	if m == nil {
+		return math.MaxInt64
+	}
+	return max(m.ComputeHeadroom(0), m.usage.AvailableBytes/quorumSpaceDivisor-m.overcommittedBytes)
+}
 
 // ComputeHeadroom returns the available bytes beyond reserveFactor times the reserve, and beyond the part of the reserve
 // that Usage.FlushBytes takes. It can be negative. m may be nil.

@@ -48,3 +48,18 @@ func (m *Monitor) IsDiskLow(node topology.NodeID) bool {
 	state := m.peers[node]
 	return state != nil && state.isDiskLow && state.isResponsive
 }
+
+// CanAcknowledge reports whether node is responsive, is not silent or slow for leader, and is above its disk reserve.
+func (m *Monitor) CanAcknowledge(leader, node topology.NodeID) bool {
+	return m.IsResponsive(node) && !m.IsUnhealthyFor(leader, node) && !m.IsDiskLow(node)
+}
+
+// ChargeQuorumBytes reports whether byteCount fits into this node's ComputeQuorumHeadroom, and if so charges it.
+func (m *Monitor) ChargeQuorumBytes(byteCount int64) bool {
+	disk := m.config.DiskSpace
+	if disk == nil || byteCount > disk.ComputeQuorumHeadroom() {
+		return disk == nil
+	}
+	disk.ChargeBytes(byteCount)
+	return true
+}

@@ -254,13 +254,19 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 		return amplifiedBytes > 0 && !admission.admitEntry(amplifiedBytes, next.command.WorkLimit)
 	})
 	budgetBytes := admission.budgetBytes
-	if committedBytes > 0 && committedBytes <= maxUncountedAppendBytes && received[len(received)-1].index >= commitIndex {
+	endsBacklog := committedBytes > 0 && committedBytes <= maxUncountedAppendBytes && received[len(received)-1].index >= commitIndex
+	if endsBacklog {
 		// All such appends together leave half of floorBudget.
 		totalBudget := c.env.computeDiskBudget(c.env.Node, 0)
 		budgetBytes = max(budgetBytes, (totalBudget-min(all.floorBudget/2, totalBudget))/4)
 	}
+	admitBacklog := func() bool {
+		// An entry and its records are stored separately.
+		return all.chargeBacklog(committedBytes, budgetBytes, c.env.Now) ||
+			endsBacklog && c.isNeededForQuorum() && c.env.Liveness.ChargeQuorumBytes(2*storedCopyCount*int64(committedBytes))
+	}
 	switch {
-	case len(received) > 0 && c.mustKeepFlushSpace(), committedBytes > 0 && !all.chargeBacklog(committedBytes, budgetBytes, c.env.Now):
+	case len(received) > 0 && c.mustKeepFlushSpace(), committedBytes > 0 && !admitBacklog():
 		count = 0
 	case count < 0:
 		return len(received)
@@ -274,10 +280,13 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 // mustKeepFlushSpace reports whether the node's store needs all the free space, and voters with enough space can commit
 // without this follower. Otherwise it takes uncommitted entries, since deletions could not be committed.
 func (c *core) mustKeepFlushSpace() bool {
-	monitor := c.env.Liveness
-	return monitor.ComputeDiskHeadroom(c.env.Node, 0) < 0 && c.state.Config.HasQuorum(func(member *shard.Member) bool {
-		return !monitor.IsDiskLow(member.Node()) && monitor.IsResponsive(member.Node())
-	})
+	return c.env.Liveness.ComputeDiskHeadroom(c.env.Node, 0) < 0 && !c.isNeededForQuorum()
+}
+
+// isNeededForQuorum reports whether the voters that have enough space and reach the leader are no quorum.
+func (c *core) isNeededForQuorum() bool {
+	leader := c.state.Config.FindReplica(c.leader).Node()
+	return !c.state.Config.HasQuorum(func(member *shard.Member) bool { return c.env.Liveness.CanAcknowledge(leader, member.Node()) })
 }
 
 // chargeBacklog reports whether byteCount fits into budgetBytes beside the recent backlog of all followers, and if so adds it.

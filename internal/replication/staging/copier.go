@@ -26,7 +26,7 @@ func (c *catchUp) findMinIndex() uint64 {
 func (s *Service) CatchUp(request shard.CatchUpRequest, ready func(*shard.State)) {
 	t := s.ensureTransfer(request.Config.ShardID())
 	previous, previousArea := t.catchUp, t.currentArea()
-	t.catchUp = &catchUp{CatchUpRequest: request, ready: ready}
+	t.catchUp = &catchUp{CatchUpRequest: request, isVoter: request.Config.FindNode(s.config.Topology.Self().ID).IsVoter(), ready: ready}
 	isSpoolValid := request.IsInitialized && t.spool.cursor.GetOriginIndex() <= request.BaseIndex
 	if request.DiscardsCopy {
 		s.restartArea(t, "its leader has committed no entry since an operator accepted a loss")

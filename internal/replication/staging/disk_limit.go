@@ -10,7 +10,7 @@ import (
 	"sunkv/internal/replication/bandwidth"
 )
 
-// diskLimit keeps all transfers but final passes within Engine.ComputeCopyRateLimit.
+// diskLimit keeps transfers within Engine.ComputeCopyRateLimit. Final passes and classRepair are exempt, since commits may wait for them.
 type diskLimit struct {
 	// rate is the engine's last answer.
 	rate float64
@@ -30,7 +30,7 @@ func (l *diskLimit) pollBytes(now mono.Time) (byteCount int, retryAfter time.Dur
 }
 
 func (l *diskLimit) appliesTo(t *transfer) bool {
-	return l.rate > 0 && t.position.class != classFinalPass
+	return l.rate > 0 && t.position.class > classRepair
 }
 
 // recordGrant charges byteCount, which includes the slack: that can be most of a copy whose size is unknown.
@@ -46,7 +46,7 @@ func (l *diskLimit) chargeBytes(t *transfer, byteCount int) {
 	}
 }
 
-// orderLinks gives the tokens to the links in turn, so that one link's queue cannot starve a repair on another.
+// orderLinks gives the tokens to the links in turn, so that one link's queue cannot starve a copy on another.
 func (l *diskLimit) orderLinks(links []*bandwidth.Link) []*bandwidth.Link {
 	if l.rate == 0 {
 		return links

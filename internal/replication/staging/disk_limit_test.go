@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -52,13 +53,13 @@ func TestCopiesAdvanceSteadilyAtTheEnginesRateLimit(t *testing.T) {
 	}
 }
 
-func TestRateLimitStarvesNoRepairOnAnotherLink(t *testing.T) {
+func TestRateLimitStarvesNoCopyOnAnotherLink(t *testing.T) {
 	c, target, _ := startLimitedCopies(t, 1e6)
 	for index, source := range c.nodes[1:3] {
 		s := c.createShard(shard.ID(1000+index), 100, 3000, source)
-		target.stage(s.buildRequest(PriorityRepair))
+		target.stage(s.buildRequest(PriorityDemand))
 		if elapsed := target.waitUntilReady(s); elapsed > 2*time.Second {
-			t.Errorf("a repair of 300 kB took %v, expected at most 2s", elapsed)
+			t.Errorf("a copy of 300 kB took %v, expected at most 2s", elapsed)
 		}
 	}
 }
@@ -66,7 +67,7 @@ func TestRateLimitStarvesNoRepairOnAnotherLink(t *testing.T) {
 func TestRateLimitDelaysNoFinalPass(t *testing.T) {
 	c, target, engine := startLimitedCopies(t, 1e6)
 	s := c.createShard(1000, 100, 300, c.nodes[1])
-	target.stage(s.buildRequest(PriorityRepair))
+	target.stage(s.buildRequest(PriorityDemand))
 	target.waitUntilReady(s)
 	engine.copyRateLimit = 1
 	c.world.RunFor(time.Second)
@@ -84,7 +85,35 @@ func TestRateLimitReturnsTheSlackOfSmallCopies(t *testing.T) {
 	target.service.config.Engine, target.service.scheduler.diskLimit.rate = &limitedEngine{target.engine, copyRateLimit}, copyRateLimit
 	target.service.OnReady(func(shard.ID) { readyCount++ })
 	for id := range shard.ID(shardCount) {
-		target.stage(c.createShard(id+1, 3, 300, c.nodes[0]).buildRequest(PriorityRepair))
+		target.stage(c.createShard(id+1, 3, 300, c.nodes[0]).buildRequest(PriorityDemand))
 	}
 	c.waitUntil(8*time.Second, "copies of 2 MB in all", func() bool { return readyCount == shardCount })
+}
+
+func TestRateLimitDelaysNoRepairOrVoterCatchUp(t *testing.T) {
+	for _, name := range []string{"repair", "initialized voter", "uninitialized voter"} {
+		t.Run(name, func(t *testing.T) {
+			c, target, _ := startLimitedCopies(t, 1e6)
+			source := c.nodes[1]
+			s := c.createShard(1000, 1, 300, source)
+			if name != "repair" {
+				s = c.createShard(1001, 1, 300, source, target)
+			}
+			if name == "uninitialized voter" {
+				target.retain(s)
+			}
+			for index := range 100 {
+				s.appendEntry(strconv.Itoa(index), c.generateValue(100_000))
+			}
+			s.applyAll(source)
+			waitForTransfer := target.catchUp
+			if name == "repair" {
+				target.stage(s.buildRequest(PriorityRepair))
+				waitForTransfer = target.waitUntilReady
+			}
+			if elapsed := waitForTransfer(s); elapsed > 5*time.Second {
+				t.Errorf("the transfer of 10 MB took %v, expected at most 5s", elapsed)
+			}
+		})
+	}
 }

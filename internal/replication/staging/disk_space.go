@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/shard"
 )
 
 // These multiples of the disk's reserve must remain after a transfer. Optional copies stop well before clients' writes
@@ -69,22 +70,33 @@ func (s *Service) fitsBelowReserve(t *transfer) bool {
 	if t.currentArea() != &t.spool || t.space.isRefusedBelowReserve || !s.isDiskNearlyFull() {
 		return false
 	}
-	return t.shardBytes <= s.computeMaxShardBytes(t) && t.spool.cursor.GetWrittenBytes()+batchOverheadBytes <= s.computeMaxSpoolBytes()
+	return t.shardBytes <= s.computeMaxShardBytes(t) && t.spool.cursor.GetWrittenBytes()+batchOverheadBytes <= s.computeMaxSpoolBytes(t)
 }
 
 func (s *Service) isDiskNearlyFull() bool {
 	return s.config.DiskSpace.ComputeHeadroom(catchUpReserveFactor) < minPassBytes
 }
 
-func (s *Service) computeMaxSpoolBytes() uint64 {
-	return uint64(max(s.config.DiskSpace.ComputeHeadroom(0), 0)) / smallSpoolDivisor
+func (s *Service) computeMaxSpoolBytes(t *transfer) uint64 {
+	headroomBytes := s.config.DiskSpace.ComputeHeadroom(0)
+	if s.isNeededForQuorum(t) {
+		headroomBytes = s.config.DiskSpace.ComputeQuorumHeadroom()
+	}
+	return uint64(max(headroomBytes, 0)) / smallSpoolDivisor
+}
+
+// isNeededForQuorum reports whether t is a voter's catch-up, and the voters that have enough space and reach the leader are no quorum.
+func (s *Service) isNeededForQuorum(t *transfer) bool {
+	return t.catchUp != nil && t.catchUp.isVoter && !t.catchUp.Config.HasQuorum(func(member *shard.Member) bool {
+		return s.config.Liveness.CanAcknowledge(t.catchUp.Leader, member.Node())
+	})
 }
 
 // computeMaxShardBytes returns the largest shard that t may copy onto a nearly full disk. There, compactions may be unable
 // to free a discarded pass, so it is repeated only once the shard has shrunk or the disk has more space.
 func (s *Service) computeMaxShardBytes(t *transfer) uint64 {
 	status, _ := s.host.Status(t.id)
-	if 2*t.space.overflowBytes > s.computeMaxSpoolBytes() {
+	if 2*t.space.overflowBytes > s.computeMaxSpoolBytes(t) {
 		return min(status.UserBytes, subtractSaturating(t.space.overflowShardBytes, 1))
 	}
 	return status.UserBytes
@@ -96,10 +108,10 @@ func (s *Service) computeChunkLimit(t *transfer) *chunkLimit {
 	case !s.isDiskNearlyFull():
 		return nil
 	case s.fitsBelowReserve(t):
-		return &chunkLimit{recordBytes: s.computeMaxSpoolBytes() - t.spool.cursor.GetWrittenBytes(), shardBytes: s.computeMaxShardBytes(t)}
+		return &chunkLimit{recordBytes: s.computeMaxSpoolBytes(t) - t.spool.cursor.GetWrittenBytes(), shardBytes: s.computeMaxShardBytes(t)}
 	}
 	// The chunk was in flight when its pass ran out of space.
-	return &chunkLimit{recordBytes: s.computeMaxSpoolBytes(), shardBytes: math.MaxUint64}
+	return &chunkLimit{recordBytes: s.computeMaxSpoolBytes(t), shardBytes: math.MaxUint64}
 }
 
 // refusePass follows a chunk that exceeded its limit. discardIfStalled discards the earlier chunks.
@@ -113,15 +125,16 @@ func (s *Service) chargeRecords(recordBytes uint64) {
 	s.config.DiskSpace.ChargeBytes(storedCopyCount * int64(recordBytes+batchOverheadBytes))
 }
 
-// canWriteLocalCopy reports whether the disk has room for the next batch of a merge or an archive.
+// canWriteLocalCopy reports whether the disk has room for the next batch of a merge or an archive. A merge may use
+// the quorum headroom, since its replica applies no entry until it ends.
 func (s *Service) canWriteLocalCopy(t *transfer) bool {
 	disk, spoolBytes := s.config.DiskSpace, int64(t.spool.cursor.GetWrittenBytes())
-	return disk.ComputeHeadroom(mergeReserveFactor) >= 0 || t.openArchive == nil && spoolBytes > 0 && storedCopyCount*spoolBytes <= disk.ComputeHeadroom(0)
+	return disk.ComputeHeadroom(mergeReserveFactor) >= 0 || t.openArchive == nil && spoolBytes > 0 && storedCopyCount*spoolBytes <= disk.ComputeQuorumHeadroom()
 }
 
 func (s *Service) findReserveFactor(t *transfer) float64 {
 	switch {
-	case t.catchUp != nil && (t.catchUp.IsInitialized || t.catchUp.Config.FindNode(s.config.Topology.Self().ID).IsVoter()):
+	case t.catchUp != nil && (t.catchUp.IsInitialized || t.catchUp.isVoter):
 		return catchUpReserveFactor
 	case t.catchUp != nil || t.isExemptFromQuota():
 		return requiredReserveFactor

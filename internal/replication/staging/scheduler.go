@@ -117,7 +117,7 @@ func (t *transfer) findClass() class {
 		return result
 	case t.currentArea().cursor.BaseIndex > 0 && t.passBytes+t.estimateRemainingBytes() <= finalPassBytes:
 		return classFinalPass
-	case t.catchUp.IsInitialized:
+	case t.catchUp.IsInitialized || t.catchUp.isVoter:
 		return classRepair
 	case result == classRegionRepair:
 		return result

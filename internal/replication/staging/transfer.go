@@ -66,6 +66,8 @@ func (r *stageRequest) isBrief(now mono.Time) bool {
 
 type catchUp struct {
 	shard.CatchUpRequest
+	// isVoter reports that this node is a voter in Config.
+	isVoter bool
 	// ready is nil once it has been scheduled.
 	ready func(*shard.State)
 	// state is set while the records are exactly that state. They are then held still.
