@@ -258,6 +258,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Commands overtook an earlier SUBSCRIBE](bug-commands_overtake_subscribe.md) | Current |
 | [Concurrent recoveries left fenced replicas of the cluster shard](bug-concurrent_recoveries_leave_fenced_replicas.md) | Current |
 | [A restarted node confirmed a subscription that got no messages](bug-confirmed_subscription_misses_messages_after_restart.md) | Current |
+| [The limit on copies delayed a catch-up that a quorum needed](bug-copy_limit_delays_quorum_catch_up.md) | Current |
 | [One pipeline of costly commands stopped its shard's writes for minutes](bug-costly_entries_outlast_their_load.md) | Current |
 | [Pipelined SUNIONSTORE commands blocked a shard for minutes](bug-costly_writes_block_shard_for_minutes.md) | Current |
 | [A crash loop hid a rollback](bug-crash_loop_hides_rollback.md) | Current |
@@ -296,6 +297,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A forwarded pipeline was refused on an idle slow link](bug-forwarded_pipeline_is_refused_on_idle_link.md) | Current |
 | [Four cut links lost the messages on the fifth](bug-four_cut_links_lose_messages_on_intact_link.md) | Current |
 | [A follower on a full disk never got deletions](bug-full_follower_never_gets_deletions.md) | Current |
+| [A follower with a full disk never rejoined its quorum](bug-full_follower_never_rejoins_quorum.md) | Current |
 | [One full node stalled the recovery of other shards](bug-full_node_stalls_other_recoveries.md) | Current |
 | [A blocked `XRead` stayed at a paused node](bug-go_client_blocked_xread_never_fails_over.md) | Current |
 | [After `Do("subscribe")`, commands got the replies of others](bug-go_client_do_subscribe_shifts_replies.md) | Current |
@@ -356,6 +358,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Long-lost members blocked the catalog after an accepted loss](bug-lost_members_block_catalog_after_accept_loss.md) | Current |
 | [Two failed witnesses blocked repair](bug-lost_witnesses_block_repair.md) | Current |
 | [Bursts of maintenance filled the disks](bug-maintenance_bursts_fill_disk.md) | Current |
+| [Bursts of maintenance made writes time out](bug-maintenance_bursts_time_out_writes.md) | Current |
 | [Maintenance fell behind expiring collections](bug-maintenance_falls_behind_collections.md) | Current |
 | [Maintenance fell behind a hot shard](bug-maintenance_falls_behind_hot_shard.md) | Current |
 | [A node with many subscriptions stopped when another node restarted](bug-many_subscriptions_block_event_loop.md) | Current |
@@ -441,8 +444,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A repair waited for a full disk](bug-repair_waits_for_full_disk.md) | Current |
 | [A repeated write reported "not applied" although it was](bug-repeat_with_token_reports_not_applied.md) | Current |
 | [Repeated catch-ups filled a follower's disk](bug-repeated_catch_ups_fill_follower_disk.md) | Current |
-| [A follower with a full disk never rejoined its quorum](bug-full_follower_never_rejoins_quorum.md) | Current |
-| [The limit on copies delayed a catch-up that a quorum needed](bug-copy_limit_delays_quorum_catch_up.md) | Current |
 | [A repeated `shard create` failed for a name with inherited regions](bug-repeated_create_refuses_inherited_regions.md) | Current |
 | [A repeated init formed a second cluster](bug-repeated_init_forms_second_cluster.md) | Current |
 | [A leader that was paused again and again kept its role](bug-repeatedly_paused_leader_keeps_role.md) | Current |

@@ -14,10 +14,12 @@ import (
 // maintenanceSpacing separates the starts of two shards' maintenance on one node.
 const maintenanceSpacing = 5 * time.Millisecond
 
-// Beyond one per shard, a node has at most maxExtraMaintenanceCount entries in flight. Each needs maintenanceDiskBytes above
-// the disk reserve of every member.
+// Beyond one per shard, a node has a limited number of entries in flight. Writes wait behind them, so that limit grows only while
+// they take less than maxMaintenanceDuration. Each needs maintenanceDiskBytes above the disk reserve of every member.
 const (
+	minExtraMaintenanceCount = 8
 	maxExtraMaintenanceCount = 64
+	maxMaintenanceDuration   = 400 * time.Millisecond
 	maintenanceDiskBytes     = 64 << 20
 )
 
@@ -39,7 +41,19 @@ type maintenanceQueue struct {
 	timer     eventloop.Timer
 	// nextRemovalTime is when the removals on nearly full disks are back within their rate.
 	nextRemovalTime mono.Time
-	extraWriteCount int
+	// extraWriteLimit is 0 until finishExtraWrites sets it.
+	extraWriteCount, extraWriteLimit int
+}
+
+// finishExtraWrites adjusts the limit to the duration of a plan with writeCount further entries.
+func (q *maintenanceQueue) finishExtraWrites(writeCount int, duration time.Duration) {
+	limit := max(q.extraWriteLimit, minExtraMaintenanceCount)
+	if writeCount > 0 && duration > maxMaintenanceDuration {
+		q.extraWriteLimit = limit / 2
+	} else if writeCount > 0 && q.extraWriteCount >= limit {
+		q.extraWriteLimit = min(limit+1, maxExtraMaintenanceCount)
+	}
+	q.extraWriteCount -= writeCount
 }
 
 // queueMaintenance lets a shard with a backlog skip the queue, or it could fall behind its clients without bound.
@@ -95,7 +109,7 @@ func (h *Host) paceRemovals(g *group, previous shard.Status) {
 
 // reserveExtraMaintenance returns the number of further entries that g may propose for timerCount new timers.
 func (h *Host) reserveExtraMaintenance(g *group, timerCount int) int {
-	limit := int64(maxExtraMaintenanceCount)
+	limit := int64(max(h.maintenance.extraWriteLimit, minExtraMaintenanceCount))
 	for _, member := range g.counted.config.GetMembers() {
 		limit = min(limit, h.config.Liveness.ComputeDiskHeadroom(member.Node(), 1)/maintenanceDiskBytes)
 	}
@@ -107,7 +121,7 @@ func (h *Host) reserveExtraMaintenance(g *group, timerCount int) int {
 // planMaintenance proposes one entry, and with a backlog as many more as the writes since the last plan will need. A shard thus
 // keeps up with its clients, and a mass expiry in an idle one takes no larger share of the apply worker.
 func (h *Host) planMaintenance(g *group) {
-	timestampMs, extraCount := g.State().TimestampMs, 0
+	timestampMs, startTime, extraCount := g.State().TimestampMs, h.env.Now, 0
 	if timerCount := g.TakeTimerEstimate(); g.hasMaintenanceBacklog {
 		extraCount = h.reserveExtraMaintenance(g, timerCount)
 	}
@@ -123,7 +137,7 @@ func (h *Host) planMaintenance(g *group) {
 		h.readClock()
 		previous := g.Status()
 		g.ProposeMaintenance(writes, func(hasBacklog bool) {
-			h.maintenance.extraWriteCount -= extraCount
+			h.maintenance.finishExtraWrites(extraCount, h.env.Now.Sub(startTime))
 			if g.hasMaintenanceBacklog = hasBacklog; hasBacklog {
 				h.paceRemovals(g, previous)
 			}

@@ -99,5 +99,42 @@ func checkPacedRemoval(t *testing.T, keys ...string) {
 			t.Fatalf("%d bytes were removed at once beside further writes, expected at most one entry's 1 MiB", removedBytes)
 		}
 	}
+	if userBytes := countUserBytes(); userBytes < memberCount*memberBytes/4 {
+		t.Errorf("the shard has %d bytes after 20s of further writes, expected over a quarter of %d", userBytes, memberCount*memberBytes)
+	}
 	c.WaitUntil("all members are removed", 2*time.Minute, func() bool { return countUserBytes() < memberBytes })
+}
+
+func TestSlowMaintenanceGetsFewEntriesAtOnce(t *testing.T) {
+	const keyCount, expiryDelay = 30_000, 20 * time.Second
+	// Entries cost no virtual time, so the links make each plan slow.
+	c := virtualcluster.Start(t, virtualcluster.Options{RoundTrip: 420 * time.Millisecond})
+	tokyo := c.Node("tokyo")
+	id := c.CreateShard(tokyo, "a")
+	expiry := tokyo.Liveness.ClusterTime().Add(expiryDelay)
+	for index := range keyCount {
+		tokyo.Executor.Submit(c.NewRequest(tokyo, "SET", fmt.Sprint("{a}", index), "v", "PXAT", strconv.FormatInt(expiry.UnixMilli(), 10)), func(response kv.Response) {
+			if response.Err != nil {
+				t.Fatal(response.Err)
+			}
+		})
+		c.RunFor(500 * time.Microsecond)
+	}
+	write := []string{"MSET"}
+	for index := range 1000 {
+		write = append(write, fmt.Sprint("{a}other", index), "v")
+	}
+	countDeletedKeys := func() uint64 {
+		status, _ := tokyo.Host.Status(id)
+		return status.DeletionCount / 2 // Each key also has a timer.
+	}
+	c.RunFor(expiry.Sub(tokyo.Liveness.ClusterTime()))
+	for endTime := c.Now() + 20*time.Second; countDeletedKeys() < keyCount; {
+		previousCount := countDeletedKeys()
+		tokyo.Executor.Submit(c.NewRequest(tokyo, write...), func(kv.Response) {})
+		c.RunFor(50 * time.Millisecond)
+		if deletedCount := countDeletedKeys() - previousCount; deletedCount > 5000 || c.Now() > endTime {
+			t.Fatalf("%d keys were deleted at once after %d, expected at most 5000 at once and all within 20s", deletedCount, previousCount)
+		}
+	}
 }

@@ -1,8 +1,9 @@
 package multiraft_test
 
 import (
+	"bytes"
 	"fmt"
-	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,10 +15,7 @@ import (
 	"sunkv/internal/testing/virtualcluster"
 )
 
-// taggedKeyPattern matches the tests' records, and not those that the catalog reads some time after a shard's creation.
-var taggedKeyPattern = regexp.MustCompile(`\{\d+\}`)
-
-// slowDiskLoop advances its clock for each first read of a record. It counts the jobs, and the reads of taggedKeyPattern, by queue.
+// slowDiskLoop advances its clock for each first read of a record, and counts those reads and the jobs by queue.
 type slowDiskLoop struct {
 	eventloop.Loop
 	// cachedKeys is nil while reads take no time.
@@ -27,6 +25,8 @@ type slowDiskLoop struct {
 	readCounts, jobCounts, peakJobCounts [eventloop.QueueCount]int
 	// completionDelay delays the completions of read-ahead jobs, as a long iteration does.
 	completionDelay time.Duration
+	// The reads of systemShardIDs are not counted, because the catalog reads its records some time after a shard's creation.
+	systemShardIDs []uint64
 }
 
 func (l *slowDiskLoop) Now() mono.Time { return l.Loop.Now().Add(l.waitTime) }
@@ -64,7 +64,7 @@ type slowDiskBatch struct {
 func (b slowDiskBatch) Get(key, buffer []byte) ([]byte, bool, error) {
 	if l := b.loop; l.cachedKeys != nil && !l.cachedKeys[string(key)] {
 		l.cachedKeys[string(key)], l.waitTime = true, l.waitTime+100*time.Microsecond
-		if taggedKeyPattern.Match(key) {
+		if !slices.ContainsFunc(l.systemShardIDs, func(id uint64) bool { return bytes.HasPrefix(key, storage.AppendShardKey(nil, key[0], id, nil)) }) {
 			l.readCounts[l.currentQueue]++
 		}
 	}
@@ -78,6 +78,9 @@ func startSlowDiskCluster(t *testing.T) (*virtualcluster.Cluster, *virtualcluste
 			loop.Loop, config.Loop, config.Engine = config.Loop, loop, slowDiskEngine{config.Engine, loop}
 		}
 	}})
+	for _, config := range c.Node("tokyo").Membership.SystemShards() {
+		loop.systemShardIDs = append(loop.systemShardIDs, config.Id)
+	}
 	return c, c.Node("tokyo"), loop
 }
 
