@@ -139,6 +139,9 @@ func TestHeldForkedReplicaCostsNoNodeID(t *testing.T) {
 		if archives := node.Stats(false).Archives; archives.Count != 1 || archives.ShardName != testShard {
 			t.Errorf("%s has the archives %+v, expected one of shard %q", node.Self.Name, archives, testShard)
 		}
+		if retained, found := node.Staging.FindCopy(c.findConfig(testShard).ShardID()); found && !retained.IsRequested {
+			t.Errorf("%s retains %+v, expected no copy of the lost history", node.Self.Name, retained)
+		}
 	}
 }
 

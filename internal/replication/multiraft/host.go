@@ -90,6 +90,8 @@ type group struct {
 	isCostly bool
 
 	isDiskVerified, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue, isOrphanRetained, isOrphanArchived bool
+	// mayHaveLostWrites reports that the purged replica may hold writes whose loss an operator has accepted.
+	mayHaveLostWrites bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.
 	isFenced bool
 	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.

@@ -39,18 +39,19 @@ func (h *Host) RetainOrphan(id shard.ID) {
 	h.Purge(id)
 }
 
-// PurgeOrphan is Purge for an orphan of a shard that is now in termEpoch. It archives the records of an earlier term
-// epoch, which may be the last copy of writes whose loss an operator has accepted.
+// PurgeOrphan is Purge for an orphan or a forked replica of a shard that is now in termEpoch. It archives the records of an
+// earlier term epoch, which may be the last copy of writes whose loss an operator has accepted.
 func (h *Host) PurgeOrphan(id shard.ID, termEpoch uint32) {
 	g := h.groups[id]
-	g.isOrphanArchived = g.IsSuspect(termEpoch) && !topology.IsSystemShard(g.name)
+	g.mayHaveLostWrites = g.IsSuspect(termEpoch)
+	g.isOrphanArchived = g.mayHaveLostWrites && !topology.IsSystemShard(g.name)
 	h.Purge(id)
 }
 
 // findRetainedState returns the argument of shard.Copier.PrepareRetain. Any other orphan is no base for a later copy:
 // if an operator has accepted a loss, its indexes may denote other entries than the shard's.
 func (h *Host) findRetainedState(g *group) *shard.State {
-	if g.State().Config.IsQuarantined(g.ID()) || h.orphans[g.id] != 0 && !g.isOrphanRetained {
+	if g.State().Config.IsQuarantined(g.ID()) || g.mayHaveLostWrites || h.orphans[g.id] != 0 && !g.isOrphanRetained {
 		return &shard.State{Config: g.State().Config}
 	}
 	return g.State()

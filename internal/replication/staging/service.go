@@ -109,6 +109,11 @@ func (s *Service) Start(host shard.Host) {
 	config.Network.Handle(kindFragment, s.receiver.receiveFragment)
 	s.maintenanceTimer = config.Loop.NewTimer(s.runMaintenance)
 	s.maintenanceTimer.Reset(eventloop.AlignDelay(s.config.Loop, maintenanceInterval))
+	for _, t := range s.listTransfers() {
+		if t.openArchive != nil {
+			s.advance(t)
+		}
+	}
 	s.scheduler.wake()
 }
 
