@@ -164,6 +164,8 @@ func (s *Service) FindUnreadyCause() string {
 		return "the cluster refuses this node: " + s.bootstrap.Refusal()
 	case s.self != nil && s.self.Name != s.config.Self.Name && s.bootstrap.Refusal() != "":
 		return fmt.Sprintf("this process has the name %q, but runs on the data directory of node %q: %s", s.config.Self.Name, s.self.Name, s.bootstrap.Refusal())
+	case (s.self == nil || s.self.IsUnlisted()) && s.bootstrap.IsUndialable():
+		return fmt.Sprintf("no node replies to this one: check that the others can dial its peer address %s (firewall, --advertise-host)", s.config.Self.PeerAddress)
 	case s.layout.State.Version == 0:
 		return cmp.Or(s.bootstrap.CheckExistingCluster(), errNotJoined).Error()
 	case s.self == nil || s.self.IsUnlisted():

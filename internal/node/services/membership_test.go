@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
 )
 
@@ -49,6 +50,30 @@ func TestJoinMovesSlotsOnlyToNewNode(t *testing.T) {
 	c.waitForAll("forgets the earlier owners, which hold no replica", 10*time.Second, func(node *virtualcluster.Node) bool {
 		return len(node.Topology.EarlierOwners("d", movedSlots[0])) == 0
 	})
+}
+
+func TestNodeIsAdmittedOnlyOnceAMemberCanDialIt(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	added := c.addNode("a2", "a0", "b0")
+	// SetBlocked would also fail the handshakes that added starts.
+	c.SetFilter(func(packet *virtualtime.Packet) bool { return packet.To != added.Self.ID })
+	if c.RunUntil(20*time.Second, func() bool { return isServing(c.Node("a0"), added) }) {
+		t.Fatal("a0 directs clients to a2, which no member can dial")
+	}
+	if cause, expected := added.UnreadyCause(), "can dial its peer address a2"; !strings.Contains(cause, expected) {
+		t.Errorf("a2 waits for %q, expected %q", cause, expected)
+	}
+	c.SetFilter(nil)
+	c.waitForAll("is ready", 10*time.Second, (*virtualcluster.Node).IsReady)
+}
+
+func TestNodeJoinsAlthoughTheNearestMembersCannotDialIt(t *testing.T) {
+	c := startCluster(t, 4, 2)
+	added := c.addNode("a2", "a0", "a1", "d0")
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.To != added.Self.ID || packet.From != c.Node("a0").ID() && packet.From != c.Node("a1").ID()
+	})
+	c.WaitUntil("a2 is ready", 10*time.Second, added.IsReady)
 }
 
 func TestManyNodesJoinAtOnce(t *testing.T) {

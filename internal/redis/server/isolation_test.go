@@ -29,6 +29,18 @@ func TestIsolatedNodeDoesNotAnnounceAllSlots(t *testing.T) {
 	}
 }
 
+func TestUnjoinedNodeAnnouncesNoSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		s.IsUnjoined.Store(true)
+		client := s.dial("")
+		client.Expect("CLUSTER SLOTS", "-UNAVAILABLE ...")
+		client.Expect("CLUSTER NODES", "-UNAVAILABLE ...")
+		s.IsUnjoined.Store(false)
+		client.Expect("CLUSTER SLOTS", "[[:0 ...")
+	})
+}
+
 func TestResumedNodeOmitsMessagesThatNodeRedisMayGetElsewhere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startPubSubServer(t, servertest.NewTopology(""))

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -17,6 +18,8 @@ import (
 
 // slotMapCheckInterval is how often a connection compares the map that it fetched with the current one.
 const slotMapCheckInterval = time.Second
+
+var errNoSlotMap = errors.New("this node has no slot map, because it has not joined an initialized cluster")
 
 // fetchedSlotMap is the slot map that a connection's client last received.
 type fetchedSlotMap struct {
@@ -111,6 +114,9 @@ func listServingNodes(ranges []topology.SlotRange) (nodes []topology.Node) {
 
 func (c *connection) runCluster(arguments [][]byte) error {
 	switch {
+	case (isSubcommand(arguments, "slots", 0) || isSubcommand(arguments, "nodes", 0)) && len(c.server.config.Topology.Regions()) == 0:
+		// With all slots, this node would become the client's only one, although it may never be admitted.
+		return c.server.newFailure(codeUnavailable, errNoSlotMap)
 	case isSubcommand(arguments, "slots", 0):
 		c.replySlots(c.listAnnouncedRanges())
 	case isSubcommand(arguments, "nodes", 0):

@@ -3,6 +3,7 @@ package bootstrap
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type join struct {
 	nextAttempt  mono.Time
 	// askedAddresses holds the addresses with a request outstanding.
 	askedAddresses map[string]bool
+	// hasReplied holds whether the last request to an address got a reply. It lacks the addresses that are down.
+	hasReplied map[string]bool
 	// isAdmissionPending keeps several members from admitting this node at once, which would make them conflict.
 	isAdmissionPending bool
 	// isProbingOriginal delays joining until CheckForOriginal has finished.
@@ -70,7 +73,8 @@ func (s *Service) ListJoiningNodes() (nodes []adminapi.JoiningNode) {
 		if s.config.Loop.Now() >= c.expiresAt || known != nil && !known.IsUnlisted() || known.IsRetired() && c.orphanCount == 0 && c.remainingCopyCount == 0 {
 			continue
 		}
-		node := adminapi.JoiningNode{Node: c.member.ToNode(), OrphanCount: c.orphanCount, Cause: "the catalog has not committed its admission"}
+		node := adminapi.JoiningNode{Node: c.member.ToNode(), OrphanCount: c.orphanCount}
+		node.Cause = "the catalog has not committed its admission, or no member can dial its peer address " + c.member.PeerAddress
 		if known.IsRetired() {
 			node.Cause = c.describeRemoval()
 		} else if err := clusterstate.NewEditor(s.layout()).AdmitNode(node.Node, s.config.Gossip.IsAlive); err != nil {
@@ -107,31 +111,51 @@ func (s *Service) TryJoin() {
 }
 
 func (s *Service) askToJoin(address string, done func()) {
-	j := &s.join
 	s.config.Network.Discover(address, func(node topology.Node, clusterID uint64, err error) {
-		ownClusterID, isAdmission := s.layout().State.ClusterId, clusterID != 0 && !j.isAdmissionPending
-		if err != nil || node.ID == s.config.Self.ID || ownClusterID != 0 && clusterID != ownClusterID {
+		if ownClusterID := s.layout().State.ClusterId; err != nil || node.ID == s.config.Self.ID || ownClusterID != 0 && clusterID != ownClusterID {
 			s.config.Logger.Debug("not joining through an address", "address", address, "cluster_id", clusterID, "error", err)
+			delete(s.join.hasReplied, address)
 			done()
 			return
 		}
 		s.recordAddress(node)
 		s.sendMovedNodes(node.ID)
-		j.isAdmissionPending = j.isAdmissionPending || isAdmission
-		request, sent := &JoinRequest{Node: s.describeSelf(), Version: s.layout().State.Version}, s.config.Loop.Now()
-		request.OrphanCount, request.IsAnnouncement = uint32(s.config.CountOrphans()), clusterID != 0 && !isAdmission
-		request.RemainingCopyCount = uint32(s.config.CountRemainingCopies())
-		request.ExistingMember, _ = s.findOwnDialer()
-		j.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), joinTimeout, func(payload []byte, err error) {
-			j.isAdmissionPending = j.isAdmissionPending && !isAdmission
-			done()
-			var reply JoinReply
-			if err == nil && !request.IsAnnouncement && reply.UnmarshalVT(payload) == nil {
-				s.recordJoinRoundTrip(node.Region, sent)
-				s.receiveJoinReply(&reply)
-			}
-		})
+		s.sendJoinRequest(address, node, clusterID != 0, done)
 	})
+}
+
+// sendJoinRequest asks a member for admission only after a reply from it, for which it has dialed this node's PeerAddress.
+// A node that no member can dial would get slots, and fail all their requests.
+func (s *Service) sendJoinRequest(address string, node topology.Node, isMember bool, done func()) {
+	j := &s.join
+	hadReplied := j.hasReplied[address]
+	isAdmission := isMember && !j.isAdmissionPending && hadReplied
+	j.isAdmissionPending = j.isAdmissionPending || isAdmission
+	request, sent := &JoinRequest{Node: s.describeSelf(), Version: s.layout().State.Version}, s.config.Loop.Now()
+	request.OrphanCount, request.IsAnnouncement = uint32(s.config.CountOrphans()), isMember && !isAdmission
+	request.RemainingCopyCount = uint32(s.config.CountRemainingCopies())
+	request.ExistingMember, _ = s.findOwnDialer()
+	j.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), joinTimeout, func(payload []byte, err error) {
+		j.isAdmissionPending = j.isAdmissionPending && !isAdmission
+		if j.hasReplied[address] = err == nil; err != nil && hadReplied {
+			delete(j.hasReplied, address) // An admission also times out while the catalog is unavailable.
+		}
+		if err == nil && isMember && !hadReplied && !j.isAdmissionPending {
+			s.sendJoinRequest(address, node, isMember, done)
+			return
+		}
+		done()
+		var reply JoinReply
+		if err == nil && !request.IsAnnouncement && reply.UnmarshalVT(payload) == nil {
+			s.recordJoinRoundTrip(node.Region, sent)
+			s.receiveJoinReply(&reply)
+		}
+	})
+}
+
+// IsUndialable reports whether other nodes accept this node's connections, but none replies to its requests to join.
+func (s *Service) IsUndialable() bool {
+	return len(s.join.hasReplied) > 0 && !slices.Contains(slices.Collect(maps.Values(s.join.hasReplied)), true)
 }
 
 func (s *Service) recordJoinRoundTrip(region string, sent mono.Time) {

@@ -64,6 +64,7 @@ func New(config Config) (*Service, error) {
 	s.join = join{
 		method:         peer.NewMethod(config.Loop, config.Network, kindJoin, s.serveJoin),
 		askedAddresses: make(map[string]bool),
+		hasReplied:     make(map[string]bool),
 		roundTrips:     make(map[string]time.Duration),
 	}
 	config.Network.Handle(kindMovedNodes, s.receiveMovedNodes)

@@ -22,6 +22,8 @@ type Server struct {
 	Address string
 	// IsIsolated makes all regions appear silent.
 	IsIsolated atomic.Bool
+	// IsUnjoined empties Regions, as on a node that has not joined a cluster.
+	IsUnjoined atomic.Bool
 	// OtherMembers must not change while the server runs.
 	OtherMembers []topology.Node
 
@@ -85,7 +87,12 @@ func (s *Server) Self() topology.Node { return s.self }
 func (s *Server) ServingRanges() []topology.SlotRange { return *s.ranges.Load() }
 
 // Regions implements topology.Topology.
-func (s *Server) Regions() []string { return []string{"singapore", "tokyo"} }
+func (s *Server) Regions() []string {
+	if s.IsUnjoined.Load() {
+		return nil
+	}
+	return []string{"singapore", "tokyo"}
+}
 
 // Nodes implements topology.Topology.
 func (s *Server) Nodes() []topology.Node { return append([]topology.Node{s.self}, s.OtherMembers...) }
