@@ -336,6 +336,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An ioredis `Cluster` loses its `WATCH` if a crashed node restarts at once](bug-ioredis_cluster_loses_watch_after_fast_restart.md) | Current |
 | [A cluster client lost the WATCH of a key without a hash tag](bug-ioredis_cluster_loses_watch_of_untagged_key.md) | Current |
 | [A cluster client lost its WATCH when a node was added](bug-ioredis_cluster_loses_watch_when_node_is_added.md) | Current |
+| [An ioredis Cluster lost its WATCH when its region's only node restarted](bug-ioredis_cluster_loses_watch_when_only_node_restarts.md) | Current |
 | [An ioredis Cluster missed shard messages when a node was added](bug-ioredis_cluster_misses_shard_messages_when_node_is_added.md) | Current |
 | [An ioredis Cluster reordered writes after a node stopped](bug-ioredis_cluster_reorders_writes_after_node_stops.md) | Current |
 | [ioredis repeated a write after a later one](bug-ioredis_cluster_reorders_writes_after_tryagain.md) | Current |

@@ -18,7 +18,9 @@ type openWatchTracker struct {
 
 // hasClusterHandshake is false for the connections that only their timing distinguishes from a standalone client's.
 func (c *connection) hasClusterHandshake() bool {
-	return c.isRouted() || c.protocol == resp.RESP3 && c.mayBeUnannouncedMaster()
+	// A Cluster can reconnect to a restarted node before any client has fetched the map there.
+	followsStart := c.library.randomRouting.acceptTime.Sub(c.server.startTime) < lostWatchWindow
+	return c.isRouted() || c.protocol == resp.RESP3 && (c.mayBeUnannouncedMaster() || followsStart && c.mayHaveRole())
 }
 
 func (c *connection) trackOpenWatch() {
@@ -43,11 +45,7 @@ func (c *connection) recordClosedWatch() {
 }
 
 // mayHaveLostConnection reports whether a connection that starts at now can replace one with a WATCH. That one still counts as
-// open if only its client has seen it end.
-func (t *openWatchTracker) mayHaveLostConnection(now mono.Time) bool {
-	if t.connectionCount.Load() > 0 {
-		return true
-	}
-	closeTime := mono.Time(t.lastCloseTime.Load())
-	return closeTime != 0 && now.Sub(closeTime) < lostWatchWindow
+// open if only its client has seen it end. Those of the node's previous process count as closed at startTime.
+func (t *openWatchTracker) mayHaveLostConnection(now, startTime mono.Time) bool {
+	return t.connectionCount.Load() > 0 || now.Sub(max(mono.Time(t.lastCloseTime.Load()), startTime)) < lostWatchWindow
 }

@@ -73,7 +73,7 @@ func (s *Server) newRandomRoutingState(clientAddress net.Addr) randomRoutingStat
 	lastFetch := &s.mapFetches.lastByHost[maphash.String(nameSeed, host)%hostBucketCount]
 	lastFetch.CompareAndSwap(nil, new(mapFetch))
 	now := s.config.Clock.Now()
-	return randomRoutingState{acceptTime: now, mayReplaceWatcher: s.openWatches.mayHaveLostConnection(now), lastFetch: lastFetch, acceptFetch: lastFetch.Load()}
+	return randomRoutingState{acceptTime: now, mayReplaceWatcher: s.openWatches.mayHaveLostConnection(now, s.startTime), lastFetch: lastFetch, acceptFetch: lastFetch.Load()}
 }
 
 func (c *connection) recordLibraryVersion(version []byte) {

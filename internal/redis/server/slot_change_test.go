@@ -34,8 +34,14 @@ type virtualServer struct {
 
 // startVirtualServer starts a server that owns the slot of the shard foo, and not that of bar.
 func startVirtualServer(t *testing.T, config server.Config) *virtualServer {
+	s := startServerWithSlots(t, config, func(s *virtualServer) { s.assignOwners(secondNode, s.Self()) })
+	time.Sleep(time.Minute)
+	return s
+}
+
+func startServerWithSlots(t *testing.T, config server.Config, assignSlots func(*virtualServer)) *virtualServer {
 	s := &virtualServer{Server: &servertest.Server{}, t: t, listener: pipelistener.New()}
-	s.assignOwners(secondNode, s.Self())
+	assignSlots(s)
 	node := virtualtime.NewWorld(virtualtime.Config{}).StartNode(topology.Node{ID: 1})
 	config.Clock, config.Topology = mono.NewSystemClock(), s
 	config.PubSub = pubsub.New(pubsub.Config{Loop: node, Network: node, Topology: s})
@@ -45,7 +51,6 @@ func startVirtualServer(t *testing.T, config server.Config) *virtualServer {
 	s.Server.Server = server.NewServer(config)
 	go func() { _ = s.Serve(s.listener) }()
 	t.Cleanup(func() { _ = s.Shutdown(context.Background()) })
-	time.Sleep(time.Minute)
 	return s
 }
 
@@ -340,5 +345,20 @@ func TestRefusedBlockSucceedsAfterBlocksInManyShards(t *testing.T) {
 		}
 		expectBlockReply(client, "{foo}k", "-UNAVAILABLE...")
 		expectBlockReply(client, "{foo}k", "[+OK]")
+	})
+}
+
+func TestRestartedOnlyNodeRunsNoBlockWithoutItsWatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := server.Config{Executor: kvtest.NewExecutor(command.Machine{})}
+		assignAllSlots := func(s *virtualServer) { s.AssignAllSlots(s.Self()) }
+		startServerWithSlots(t, config, assignAllSlots).dialIoredis("HELLO 3").Expect("WATCH {foo}k", "+OK")
+		restarted := startServerWithSlots(t, config, assignAllSlots)
+		client := restarted.dialIoredis("HELLO 3")
+		expectBlockReply(client, "{foo}k", "-UNAVAILABLE...")
+		expectBlockReply(client, "{foo}k", "[+OK]")
+		expectBlockReply(client, "{bar}k", "[+OK]")
+		time.Sleep(time.Minute)
+		expectBlockReply(restarted.dialIoredis("HELLO 3"), "{foo}k", "[+OK]")
 	})
 }
