@@ -50,3 +50,9 @@ func TestCorrectMajorityOfNodesStartsFirst(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAllNodesOfHalfTheRegionsEstablishNoClusterTime(t *testing.T) {
+	c := newClockCluster(t, 1, 4, 4)
+	c.startNodes(c.listNodes(2, 4)...)
+	c.expectAgreement(0, 0)
+}
