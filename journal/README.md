@@ -442,6 +442,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A removed node archived every shard](bug-removed_node_archives_every_shard.md) | Current |
 | [A renewal by root changed the owner of the files](bug-renewal_changes_owner_of_certificate_files.md) | Current |
 | [A renewal restored a replaced admin password](bug-renewal_restores_old_admin_password.md) | Current |
+| [A repair made copied damage the trusted state](bug-repair_verifies_copied_damage.md) | Current |
 | [A repair waited for a full disk](bug-repair_waits_for_full_disk.md) | Current |
 | [A repeated write reported "not applied" although it was](bug-repeat_with_token_reports_not_applied.md) | Current |
 | [Repeated catch-ups filled a follower's disk](bug-repeated_catch_ups_fill_follower_disk.md) | Current |

@@ -66,12 +66,30 @@ and `TestCatalogRecoveryDoesNotChooseBetweenReplicasThatDiffer`.
 **Cost** (reasoned). Such a repair takes one more log entry. It leaves an archive and its warning even if nothing was damaged, and that blocks the node's removal until it is deleted.
 Until `--keep`, later damage on one voter can stop that shard instead of one replica.
 
+## States at different indexes
+
+**Symptom.** Nothing compared the archive of an uncompared voter with the voters: see [its own entry](bug-repair_verifies_copied_damage.md).
+A recovery whose source was newer than all other copies spread its damage, and deleted those copies.
+
+**Cause.** A comparison needed two replicas at the same index.
+
+**Fix.** Each record stores the index of its last write. Before its fence, a recovery merges the keys, indexes and value hashes of its source and of all other replicas and complete copies.
+Two states have a common index: the lower last index if their last terms are equal, and otherwise the lower commit index. A record that neither has written after it must have one value.
+Such a record may be absent only from a state with later entries, and the source must then have its tombstone, unless it has swept tombstones since or is a copy.
+After a difference, the operator chooses the source with `--archive`.
+Extra keys in a copy from before data format 4 are ignored, because it may hold deleted ones.
+
+**Tests.** `TestRecoveryFindsDamageOfTheNewestReplica`, `TestRecoveryFindsARecordThatTheNewestReplicaHasLost` and `TestNewestReplicaCanBeSelectedOverADamagedOlderCopy` fail if older copies are not compared.
+`TestRecoveryAcceptsConsistentOlderCopies` covers writes, deletions, expiry, restored shards and an uncommitted log. `TestComparisonContinuesAfterAnExportFails` covers a lost export.
+
+**Cost** (reasoned). A recovery first reads all copies, in parallel, and transfers each key and about 12 bytes per record from each. With small values, that takes about as long as the load from the slowest of them.
+A damaged older copy now needs the operator's choice too.
+
 ## Still open
 
-A comparison needs two replicas at the same index. Comparing only the records that have not changed since the older one's index could find both cases. That was not tried.
-
-- Nothing compares the archive with the voters. They serve the damaged value, and `shard check` reports them as equal. The operator must restore it from the archive.
-  `TestVoterReplacedWithoutIndependentComparisonIsArchived` shows this as an expected failure.
-- A recovery whose source is newer than all other copies spreads its damage, and deletes those copies. `TestRecoveryFindsDamageOfTheNewestReplica` shows this as an expected failure.
+- Neither comparison finds damage in a record that a later entry has written, as `APPEND` does. The older state has no value to compare it with, and the entries between them may be truncated.
+  A recovery then spreads the damage, and deletes the older copy. `TestRecoveryFindsDamageInARecordThatWasWrittenSince` shows this as an expected failure.
+- Neither finds a lost record after a later sweep of tombstones, or compares states from before and after an accepted loss.
+- Voters serve copied damage until the replaced intact voter returns. No node that answers has evidence of it until then.
 
 By reasoning, an intact replica that is still a member also leaves no archive when a catch-up overwrites its records with damaged ones.

@@ -75,6 +75,9 @@ func printCheckReport(output io.Writer, report adminapi.CheckReport) {
 	if report.Result == adminapi.CheckRepaired {
 		fmt.Fprintf(output, "Rebuilt: %s.\n", strings.Join(report.RebuiltNodes, ", "))
 	}
+	if report.Result == adminapi.CheckUnverified {
+		fmt.Fprintf(output, "Reason: %s.\n", report.Reason)
+	}
 	table := newTable(output)
 	defer table.Flush()
 	fmt.Fprintln(table, "NODE\tVOTER\tCHECKSUM\tBYTES")

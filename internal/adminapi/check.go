@@ -11,19 +11,21 @@ type CheckRequest struct {
 type CheckResult string
 
 // The values of CheckResult. CheckIncomplete means that no difference was found, but not every voter was compared.
+// CheckUnverified means that all voters agree, but may have copied their records from one replica.
 const (
 	CheckRunning    CheckResult = "running"
 	CheckEqual      CheckResult = "equal"
 	CheckRepaired   CheckResult = "repaired"
 	CheckDifferent  CheckResult = "different"
 	CheckIncomplete CheckResult = "incomplete"
+	CheckUnverified CheckResult = "unverified"
 )
 
 // CheckReport is the reply to GET /v1/shard/check?name=NAME, at the node that started the check.
 type CheckReport struct {
 	Name   string      `json:"name"`
 	Result CheckResult `json:"result"`
-	// Reason explains CheckDifferent and CheckIncomplete.
+	// Reason explains CheckDifferent, CheckIncomplete and CheckUnverified.
 	Reason string `json:"reason,omitempty"`
 	// CheckedBytes is the progress of the current pass over the shard's SizeBytes.
 	CheckedBytes uint64 `json:"checked_bytes"`

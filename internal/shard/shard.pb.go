@@ -355,8 +355,13 @@ type Settings struct {
 	// The ids of the voters that missed a comparison before a swap, in which all answers may have had one source.
 	// They may hold the only intact records, and archive them when they are removed.
 	UncomparedReplicas []uint64 `protobuf:"varint,44,rep,packed,name=uncompared_replicas,json=uncomparedReplicas,proto3" json:"uncompared_replicas,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The id of the archive of such a voter that contradicts the members, until an operator chooses a replica.
+	// No quarantine ends meanwhile.
+	ConflictingArchive uint64 `protobuf:"fixed64,45,opt,name=conflicting_archive,json=conflictingArchive,proto3" json:"conflicting_archive,omitempty"`
+	// All values that conflicting_archive has had. Those archives are not compared again.
+	ReportedArchives []uint64 `protobuf:"fixed64,46,rep,packed,name=reported_archives,json=reportedArchives,proto3" json:"reported_archives,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -504,6 +509,20 @@ func (x *Settings) GetQuarantineVersion() uint64 {
 func (x *Settings) GetUncomparedReplicas() []uint64 {
 	if x != nil {
 		return x.UncomparedReplicas
+	}
+	return nil
+}
+
+func (x *Settings) GetConflictingArchive() uint64 {
+	if x != nil {
+		return x.ConflictingArchive
+	}
+	return 0
+}
+
+func (x *Settings) GetReportedArchives() []uint64 {
+	if x != nil {
+		return x.ReportedArchives
 	}
 	return nil
 }
@@ -956,7 +975,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"term_epoch\x18\n" +
-	" \x01(\rR\ttermEpoch\"\xeb\x05\n" +
+	" \x01(\rR\ttermEpoch\"\xc9\x06\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -974,7 +993,9 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x11inherited_regions\x18) \x03(\tR\x10inheritedRegions\x12!\n" +
 	"\fkept_replica\x18* \x01(\x04R\vkeptReplica\x12-\n" +
 	"\x12quarantine_version\x18+ \x01(\x04R\x11quarantineVersion\x12/\n" +
-	"\x13uncompared_replicas\x18, \x03(\x04R\x12uncomparedReplicas\"\x8f\x01\n" +
+	"\x13uncompared_replicas\x18, \x03(\x04R\x12uncomparedReplicas\x12/\n" +
+	"\x13conflicting_archive\x18- \x01(\x06R\x12conflictingArchive\x12+\n" +
+	"\x11reported_archives\x18. \x03(\x06R\x10reportedArchives\"\x8f\x01\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -91,6 +91,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.HasRestoredRegions = m.HasRestoredRegions
 	r.KeptReplica = m.KeptReplica
 	r.QuarantineVersion = m.QuarantineVersion
+	r.ConflictingArchive = m.ConflictingArchive
 	if rhs := m.ReaderNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -125,6 +126,11 @@ func (m *Settings) CloneVT() *Settings {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.UncomparedReplicas = tmpContainer
+	}
+	if rhs := m.ReportedArchives; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReportedArchives = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -430,6 +436,25 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReportedArchives) > 0 {
+		for iNdEx := len(m.ReportedArchives) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReportedArchives[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReportedArchives)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
+	}
+	if m.ConflictingArchive != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConflictingArchive))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe9
 	}
 	if len(m.UncomparedReplicas) > 0 {
 		var pksize2 int
@@ -1067,6 +1092,12 @@ func (m *Settings) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ConflictingArchive != 0 {
+		n += 10
+	}
+	if len(m.ReportedArchives) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ReportedArchives)*8)) + len(m.ReportedArchives)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2205,6 +2236,68 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UncomparedReplicas", wireType)
+			}
+		case 45:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictingArchive", wireType)
+			}
+			m.ConflictingArchive = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConflictingArchive = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 46:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ReportedArchives = append(m.ReportedArchives, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ReportedArchives) == 0 {
+					m.ReportedArchives = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ReportedArchives = append(m.ReportedArchives, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedArchives", wireType)
 			}
 		default:
 			iNdEx = preIndex

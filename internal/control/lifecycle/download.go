@@ -28,7 +28,7 @@ type Download struct {
 
 // openDownload starts an export at node with first, which names the shard.
 func (o *Operator) openDownload(node topology.Node, first *Pull) (*Download, error) {
-	p := &puller{service: o.service, node: node}
+	p := &puller{service: o.service, node: node, nextKey: first.SeekKey}
 	download := &Download{operator: o, puller: p}
 	header, err := await(o, func(done func(*backupfile.Header, error)) { p.open(first, done) })
 	if err != nil {
@@ -65,6 +65,8 @@ type puller struct {
 	service  *Service
 	node     topology.Node
 	exportID uint64
+	// tombstoneHorizon is that of the first Chunk. It is constant once open has finished.
+	tombstoneHorizon uint64
 
 	// blocks holds the received records before nextOffset in the record of nextKey.
 	blocks     []*Chunk
@@ -96,6 +98,7 @@ func (p *puller) open(first *Pull, done func(*backupfile.Header, error)) {
 		case chunk.Header.GetOrigin() == nil:
 			done(nil, p.describeFailure(cmp.Or(err, errors.New("its first chunk has no header"))))
 		default:
+			p.tombstoneHorizon = chunk.TombstoneHorizon
 			p.receiveChunk(chunk, nil)
 			done(chunk.Header, nil)
 		}

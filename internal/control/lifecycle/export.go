@@ -21,8 +21,9 @@ const (
 	// exportTimeout ends an export without pulls, whose snapshot keeps deleted data on disk.
 	exportTimeout  = 2 * time.Minute
 	maxExportCount = 256
-	// maxScanCount bounds the records and tombstones that one chunk visits.
+	// maxScanCount bounds the records and tombstones that one chunk visits, and maxScanBytes their values.
 	maxScanCount = 64 << 10
+	maxScanBytes = 4 << 20
 )
 
 // export serves one state of a shard to another node, a chunk at a time.
@@ -93,7 +94,8 @@ type exportReader struct {
 
 	snapshot storage.Snapshot
 	// header is nil unless snapshot can be exported.
-	header *backupfile.Header
+	header           *backupfile.Header
+	tombstoneHorizon uint64
 	// replayed, if set, holds the effects of the log on top of snapshot.
 	replayed *storage.Overlay
 
@@ -126,7 +128,7 @@ func (r *exportReader) readChunk(pull *Pull) (*Chunk, error) {
 	}
 	chunk, err := r.scanChunk(int(min(pull.TargetBytes, maxChunkBytes)))
 	if pull.ShardId != 0 {
-		chunk.Header = r.header
+		chunk.Header, chunk.TombstoneHorizon = r.header, r.tombstoneHorizon
 	}
 	return chunk, err
 }
@@ -139,19 +141,26 @@ func (r *exportReader) loadState() (*shard.State, error) {
 }
 
 func (r *exportReader) scanRecords(visit storage.RecordVisitor) error {
+	var reader storage.Reader = r.snapshot
+	if r.replayed != nil {
+		reader = r.replayed
+	}
 	switch {
 	case r.archiveID != 0:
 		return staging.ScanArchive(r.snapshot, r.id, r.archiveID, r.nextKey, visit)
-	case r.replayed != nil:
-		return storage.ScanRecords(r.replayed, uint64(r.id), r.nextKey, visit)
+	case r.needsChecksums:
+		return storage.NewChangeScanner(reader, uint64(r.id)).Scan(r.nextKey, visit)
 	}
-	return storage.ScanRecords(r.snapshot, uint64(r.id), r.nextKey, visit)
+	return storage.ScanRecords(reader, uint64(r.id), r.nextKey, visit)
 }
 
 func (r *exportReader) open(pull *Pull) error {
 	r.snapshot = r.engine.NewSnapshot()
 	state, err := r.loadState()
 	if state == nil || state.Index < pull.MinIndex {
+		return err
+	}
+	if r.tombstoneHorizon, err = staging.LoadTombstoneHorizon(r.snapshot, state); err != nil {
 		return err
 	}
 	if pull.IsSalvage && len(state.Config.Members) > 0 {
@@ -171,15 +180,15 @@ func (r *exportReader) open(pull *Pull) error {
 			HomeRegion: r.findHomeRegion(state.Config),
 			Origin:     &shard.Origin{ShardId: uint64(r.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
 		}
+		if r.needsChecksums {
+			r.header.Origin.Index = state.Index
+		}
 	}
 	return nil
 }
 
 // scanChunk returns at most twice targetBytes, because the receiver has reserved the link for no more.
 func (r *exportReader) scanChunk(targetBytes int) (chunk *Chunk, err error) {
-	if r.needsChecksums {
-		return r.hashChunk()
-	}
 	chunk = &Chunk{StartKey: r.nextKey, StartOffset: r.nextOffset}
 	var records []byte
 	if len(r.unsent) > targetBytes {
@@ -194,14 +203,19 @@ func (r *exportReader) scanChunk(targetBytes int) (chunk *Chunk, err error) {
 
 // collectRecords reads from the start of chunk, and sets its end. A chunk that starts within a record has no other one.
 func (r *exportReader) collectRecords(chunk *Chunk, targetBytes int) (records, unsent []byte, err error) {
-	scanCount := 0
+	scanCount, scannedBytes := 0, 0
+	var digest []byte
 	err = r.scanRecords(func(key []byte, record storage.Record) bool {
-		if scanCount++; len(records) >= targetBytes || scanCount > maxScanCount || chunk.StartOffset > 0 && scanCount > 1 {
+		if scanCount++; len(records) >= targetBytes || scanCount > maxScanCount || scannedBytes >= maxScanBytes || chunk.StartOffset > 0 && scanCount > 1 {
 			chunk.NextKey = bytes.Clone(key)
 			return false
 		}
-		if record.IsTombstone {
+		if record.IsTombstone && !r.needsChecksums {
 			return true
+		}
+		if scannedBytes += len(record.Value); r.needsChecksums {
+			digest = record.ComputeDigest().Append(digest[:0])
+			record.Value = digest
 		}
 		start := len(records)
 		records = shard.AppendRecord(records, key, record.Value)

@@ -830,7 +830,7 @@ type Pull struct {
 	TargetBytes uint32 `protobuf:"varint,6,opt,name=target_bytes,json=targetBytes,proto3" json:"target_bytes,omitempty"`
 	// If not 0, the archive to export.
 	ArchiveId uint64 `protobuf:"fixed64,7,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
-	// In place of its records, each Chunk holds the sum of their hashes as a varint.
+	// Exports the storage.RecordDigest of each record and tombstone as its value. The index in the header is then the Raft index.
 	NeedsChecksums bool `protobuf:"varint,9,opt,name=needs_checksums,json=needsChecksums,proto3" json:"needs_checksums,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -935,8 +935,10 @@ type Chunk struct {
 	// Why the export cannot continue.
 	Error string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// Set in the first chunk. For a copy it lacks the allowed regions.
-	Header   *backupfile.Header `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
-	StartKey []byte             `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	Header *backupfile.Header `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	// Set with header: the result of staging.LoadTombstoneHorizon.
+	TombstoneHorizon uint64 `protobuf:"varint,10,opt,name=tombstone_horizon,json=tombstoneHorizon,proto3" json:"tombstone_horizon,omitempty"`
+	StartKey         []byte `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// Empty in the last chunk.
 	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// An S2 block of records in the format of shard.AppendRecord. It is empty if the last chunk was sent already.
@@ -990,6 +992,13 @@ func (x *Chunk) GetHeader() *backupfile.Header {
 		return x.Header
 	}
 	return nil
+}
+
+func (x *Chunk) GetTombstoneHorizon() uint64 {
+	if x != nil {
+		return x.TombstoneHorizon
+	}
+	return 0
 }
 
 func (x *Chunk) GetStartKey() []byte {
@@ -1183,10 +1192,12 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"archive_id\x18\a \x01(\x06R\tarchiveId\x12'\n" +
 	"\x0fneeds_checksums\x18\t \x01(\bR\x0eneedsChecksumsB\v\n" +
-	"\t_seek_key\"\xe1\x01\n" +
+	"\t_seek_key\"\x8e\x02\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12,\n" +
-	"\x06header\x18\x02 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12\x1b\n" +
+	"\x06header\x18\x02 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12+\n" +
+	"\x11tombstone_horizon\x18\n" +
+	" \x01(\x04R\x10tombstoneHorizon\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x19\n" +
 	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12\x18\n" +
 	"\arecords\x18\x05 \x01(\fR\arecords\x12!\n" +

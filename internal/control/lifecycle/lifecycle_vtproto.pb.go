@@ -319,6 +319,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	}
 	r := new(Chunk)
 	r.Error = m.Error
+	r.TombstoneHorizon = m.TombstoneHorizon
 	r.StartOffset = m.StartOffset
 	r.NextOffset = m.NextOffset
 	if rhs := m.Header; rhs != nil {
@@ -1219,6 +1220,11 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TombstoneHorizon != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneHorizon))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.NextOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextOffset))
 		i--
@@ -1706,6 +1712,9 @@ func (m *Chunk) SizeVT() (n int) {
 	}
 	if m.NextOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextOffset))
+	}
+	if m.TombstoneHorizon != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TombstoneHorizon))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3915,6 +3924,25 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneHorizon", wireType)
+			}
+			m.TombstoneHorizon = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneHorizon |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2,20 +2,12 @@ package lifecycle
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/klauspost/compress/s2"
 
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
 )
-
-// checksumRangeBytes is the size of the records that one Chunk covers with Pull.NeedsChecksums.
-const checksumRangeBytes = 1 << 20
 
 // requireEqualSources returns an error if findDifferentReplica finds one for the source of plan.
 func (o *Operator) requireEqualSources(plan recovery) error {
@@ -23,7 +15,7 @@ func (o *Operator) requireEqualSources(plan recovery) error {
 	if held == nil {
 		return err
 	}
-	return newError(ErrConflict, "two replicas of shard %q differ at index %d, so one is damaged: choose with sunkv shard recover --archive %s for node %s, "+
+	return newError(ErrConflict, "two copies of shard %q differ at index %d, so one is damaged: choose with sunkv shard recover --archive %s for node %s, "+
 		"or --archive %s for node %s. sunkv backup --archive saves either", plan.first.Name, held.Index,
 		plan.source.formatSelectionID(), plan.source.node.Name, held.formatSelectionID(), held.node.Name)
 }
@@ -34,43 +26,100 @@ func (o *Operator) requireEqualCatalogSources(lostShards []lostSystemShard) erro
 		if held, err := o.findDifferentReplica(lost.first.Name, lost.source, lost.replicaInfos); err != nil {
 			return err
 		} else if held != nil {
-			return newError(ErrConflict, "the replicas of the catalog shard %q on the nodes %s and %s differ at index %d, so one is damaged: "+
-				"stop the node whose replica must not be used, and run the recovery again", lost.first.Name, lost.source.node.Name, held.node.Name, held.Index)
+			return newError(ErrConflict, "the copies of the catalog shard %q on the nodes %s and %s differ at index %d, so one is damaged: "+
+				"stop the node whose copy must not be used, and run the recovery again", lost.first.Name, lost.source.node.Name, held.node.Name, held.Index)
 		}
 	}
 	return nil
 }
 
-// findDifferentReplica returns one of replicaInfos that ends at the same entry as source and has other records, or nil.
-// A recovery gives any damage of its source to all new voters, and deletes those replicas.
+// findDifferentReplica returns one of replicaInfos whose records contradict those of source, or nil.
+// A recovery gives any damage of its source to all new voters, and deletes those replicas and copies.
 func (o *Operator) findDifferentReplica(name []byte, source nodeReplicaInfo, replicaInfos []nodeReplicaInfo) (*nodeReplicaInfo, error) {
 	if source.ReplicaInfo == nil || source.mayBeDamaged() {
 		return nil, nil
 	}
-	candidates := []nodeReplicaInfo{source}
+	iterators := []*digestIterator{{operator: o, source: source}}
 	for _, held := range replicaInfos {
-		if held.node.ID != source.node.ID && held.ReplicaId != 0 && !held.mayBeDamaged() && !held.IsInstalling &&
-			held.Term == source.Term && held.Index == source.Index {
-			candidates = append(candidates, held)
+		if held.node.ID != source.node.ID && !held.mayBeDamaged() && !held.IsInstalling && computeCommonIndex(source.ReplicaInfo, held.ReplicaInfo) > 0 {
+			iterators = append(iterators, &digestIterator{operator: o, source: held})
 		}
 	}
-	if len(candidates) == 1 {
+	if len(iterators) == 1 {
 		return nil, nil
 	}
-	var expected exportChecksum
-	for index, held := range candidates {
-		switch actual, err := o.fetchChecksum(held); {
-		case err != nil:
-			return nil, fmt.Errorf("compare the newest replicas of shard %q: %w", name, err)
-		case index == 0:
-			expected = actual
-		case actual.index != expected.index:
-			return nil, newError(ErrConflict, "a replica of shard %q has advanced during the comparison: run the recovery again", name)
-		case actual.sum != expected.sum:
-			return &held, nil
+	held, err := findContradiction(iterators)
+	for _, iterator := range iterators {
+		iterator.closeDownload()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("compare the copies of shard %q: %w", name, err)
+	}
+	return held, nil
+}
+
+// computeCommonIndex returns an index up to which the exports of a and b are known to include the same entries, or 0.
+func computeCommonIndex(a, b *ReplicaInfo) uint64 {
+	switch {
+	case a.ShardId != b.ShardId, shard.ComputeTermEpoch(a.Term) != shard.ComputeTermEpoch(b.Term):
+		return 0
+	case a.Term == b.Term:
+		return min(a.Index, b.Index)
+	}
+	return min(a.findCommittedIndex(), b.findCommittedIndex())
+}
+
+// findCommittedIndex returns the last entry of the export that is known to be committed. A copy has no others.
+func (r *ReplicaInfo) findCommittedIndex() uint64 {
+	if r.Config == nil {
+		return r.Index
+	}
+	return min(r.Index, r.CommitIndex)
+}
+
+// findContradiction merges iterators by key. It returns the source of one that contradicts iterators[0], or nil.
+func findContradiction(iterators []*digestIterator) (_ *nodeReplicaInfo, err error) {
+	digests := make([]*shard.KeyDigest, len(iterators))
+	for {
+		var lowest *shard.KeyDigest
+		for index, iterator := range iterators {
+			if digests[index], err = iterator.peekDigest(); err != nil {
+				return nil, err
+			} else if digest := digests[index]; digest != nil && (lowest == nil || bytes.Compare(digest.Key, lowest.Key) < 0) {
+				lowest = digest
+			}
+		}
+		if lowest == nil {
+			return nil, nil
+		}
+		for index, iterator := range iterators {
+			if digests[index] != nil && bytes.Equal(digests[index].Key, lowest.Key) {
+				iterator.consumeDigest()
+			} else {
+				digests[index] = nil
+			}
+			if index > 0 && isContradiction(iterators[0], iterator, digests[0], digests[index]) {
+				return &iterator.source, nil
+			}
 		}
 	}
-	return nil, nil
+}
+
+// isContradiction reports whether the digests of one key in newest and in other differ in a way that no entry after
+// their common index explains. A nil digest is an absent key.
+func isContradiction(newest, other *digestIterator, newestDigest, otherDigest *shard.KeyDigest) bool {
+	commonIndex := min(computeCommonIndex(newest.source.ReplicaInfo, other.source.ReplicaInfo), newest.stateIndex, other.stateIndex)
+	switch {
+	case newestDigest != nil && newestDigest.Index > commonIndex, otherDigest != nil && otherDigest.Index > commonIndex:
+		return false
+	case otherDigest == nil || otherDigest.IsTombstone:
+		return newestDigest != nil && !newestDigest.IsTombstone && other.stateIndex == commonIndex
+	case newestDigest == nil || newestDigest.IsTombstone:
+		// A copy from before data format 4 has no term, and may hold deleted keys.
+		hasTerm := other.source.Term%(1<<shard.TermEpochShift) != 0
+		return hasTerm && (newest.stateIndex == commonIndex || newestDigest == nil && newest.tombstoneHorizon <= commonIndex)
+	}
+	return newestDigest.ValueHash != otherDigest.ValueHash
 }
 
 // formatSelectionID returns an id that selects the replica only in its present state, and so not after a rebuild.
@@ -81,48 +130,4 @@ func (h nodeReplicaInfo) formatSelectionID() string {
 // formatQuarantineID returns the id of a quarantined replica. ReplicaId alone repeats in each incarnation of a name.
 func (h nodeReplicaInfo) formatQuarantineID() string {
 	return formatArchiveID(xxhash.Sum64String(fmt.Sprint(h.ShardId, h.ReplicaId)))
-}
-
-// exportChecksum is the sum of the hashes of all live records at index.
-type exportChecksum struct{ index, sum uint64 }
-
-func (o *Operator) fetchChecksum(source nodeReplicaInfo) (exportChecksum, error) {
-	download, err := o.openDownload(source.node, &Pull{ShardId: source.ShardId, IsSalvage: true, NeedsChecksums: true})
-	if err != nil {
-		return exportChecksum{}, err
-	}
-	defer download.Close()
-	result := exportChecksum{index: download.Header().Origin.Index}
-	for {
-		switch encoded, err := download.ReadRecords(); {
-		case errors.Is(err, io.EOF):
-			return result, nil
-		case err != nil:
-			return result, err
-		default:
-			sum, _ := binary.Uvarint(encoded)
-			result.sum += sum
-		}
-	}
-}
-
-// hashChunk adds up the hashes of the next records. A total does not depend on the ends of chunks, which tombstones move.
-func (r *exportReader) hashChunk() (*Chunk, error) {
-	chunk := &Chunk{StartKey: r.nextKey}
-	var sum uint64
-	var encoded []byte
-	scanCount, sizeBytes := 0, 0
-	err := r.scanRecords(func(key []byte, record storage.Record) bool {
-		if scanCount++; sizeBytes >= checksumRangeBytes || scanCount > maxScanCount {
-			chunk.NextKey = bytes.Clone(key)
-			return false
-		}
-		if !record.IsTombstone {
-			encoded = shard.AppendRecord(encoded[:0], key, record.Value)
-			sum, sizeBytes = sum+xxhash.Sum64(encoded), sizeBytes+len(encoded)
-		}
-		return true
-	})
-	chunk.Records, r.nextKey, r.hasReadAll = s2.Encode(nil, binary.AppendUvarint(nil, sum)), chunk.NextKey, len(chunk.NextKey) == 0
-	return chunk, err
 }

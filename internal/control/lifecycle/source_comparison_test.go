@@ -12,7 +12,6 @@ import (
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -32,16 +31,41 @@ func (f *fixture) createTwoSurvivors() shard.ID {
 }
 
 func (f *fixture) damageValue(id shard.ID, node *virtualcluster.Node) {
+	f.damageRecord(id, node, modifyValue)
+}
+
+func modifyValue(writer *storage.ShardWriter, key, value []byte) {
+	writer.Put(key, bytes.ReplaceAll(value, []byte("original"), []byte("modified")))
+}
+
+// damageRecord calls change with each record whose value contains "original", as a write at that record's index.
+func (f *fixture) damageRecord(id shard.ID, node *virtualcluster.Node, change func(writer *storage.ShardWriter, key, value []byte)) {
 	batch := node.Engine.NewIndexedBatch()
 	writer := storage.NewShardWriter(batch, uint64(id))
 	err := storage.ScanRecords(node.Engine, uint64(id), nil, func(key []byte, record storage.Record) bool {
 		if bytes.Contains(record.Value, []byte("original")) {
 			writer.SetIndex(record.Index)
-			writer.Put(key, bytes.ReplaceAll(record.Value, []byte("original"), []byte("modified")))
+			change(writer, key, record.Value)
 		}
 		return true
 	})
 	f.requireSuccess(errors.Join(err, writer.Err(), batch.Commit(true)))
+}
+
+// expectSourceSelection requires that the recovery is refused, and then succeeds from the node named intact.
+func (f *fixture) expectSourceSelection(intact string) {
+	f.t.Helper()
+	operator := f.newOperator("oregon")
+	_, err := recoverShard(operator, "s")
+	f.requireError(err, lifecycle.ErrConflict, "for node "+intact)
+	intactID := regexp.MustCompile(`--archive (\w+) for node ` + intact).FindStringSubmatch(err.Error())[1]
+	_, err = operator.DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: intactID})
+	f.requireError(err, lifecycle.ErrInvalid, "expected an archive")
+	plan, err := operator.PlanRecovery("s", intactID)
+	f.requireSuccess(err)
+	_, err = operator.Recover(adminapi.Recover{Name: "s", ID: plan.ID, SourceNode: plan.Source.Node, ArchiveID: plan.Source.ArchiveID})
+	f.requireSuccess(err)
+	f.expectReply("oregon", formatBulk("original"), "GET", "{s}value")
 }
 
 func TestRecoveryAcceptsEqualReplicas(t *testing.T) {
@@ -57,17 +81,7 @@ func TestRecoveryDoesNotChooseBetweenReplicasThatDiffer(t *testing.T) {
 		t.Run(damaged, func(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{})
 			f.damageValue(f.createTwoSurvivors(), f.Node(damaged))
-			operator := f.newOperator("oregon")
-			_, err := recoverShard(operator, "s")
-			f.requireError(err, lifecycle.ErrConflict, "for node "+intact)
-			intactID := regexp.MustCompile(`--archive (\w+) for node ` + intact).FindStringSubmatch(err.Error())[1]
-			_, err = operator.DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: intactID})
-			f.requireError(err, lifecycle.ErrInvalid, "expected an archive")
-			plan, err := operator.PlanRecovery("s", intactID)
-			f.requireSuccess(err)
-			_, err = operator.Recover(adminapi.Recover{Name: "s", ID: plan.ID, SourceNode: plan.Source.Node, ArchiveID: plan.Source.ArchiveID})
-			f.requireSuccess(err)
-			f.expectReply("oregon", formatBulk("original"), "GET", "{s}value")
+			f.expectSourceSelection(intact)
 		})
 	}
 }
@@ -124,24 +138,4 @@ func TestCatalogRecoveryDoesNotChooseBetweenReplicasThatDiffer(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRecoveryFindsDamageOfTheNewestReplica(t *testing.T) {
-	f := newFixture(t, virtualcluster.Options{})
-	id := f.createOutlyingShard("s")
-	f.runUntilServed("frankfurt", "SET", "{s}value", "original")
-	f.createRetainedCopy(id, f.Node("tokyo"))
-	f.runUntilServed("frankfurt", "SET", "{s}later", "1")
-	f.RunFor(time.Second)
-	f.crashOutlyingVoters()
-	f.damageValue(id, f.Node("virginia"))
-	knownbug.ExpectFailure(t, "journal/bug-R5.md", func() error {
-		if _, err := recoverShard(f.newOperator("oregon"), "s"); errors.Is(err, lifecycle.ErrConflict) {
-			return nil
-		}
-		if reply, _ := f.Run(f.Node("oregon"), "GET", "{s}value"); reply != formatBulk("original") {
-			return fmt.Errorf("GET returned %q after the recovery, expected the value that the older copy in tokyo held", reply)
-		}
-		return nil
-	})
 }

@@ -137,14 +137,14 @@ func (c *check) finishPass() {
 		c.verifyEqualMembers()
 	}
 	switch {
+	case t.conflictingArchiveID != 0 && c.findRequestedMember() == nil:
+		c.recordDifference()
+		c.finish(adminapi.CheckDifferent, fmt.Sprintf("archive %016x of a replaced voter contradicts the voters, which may have copied damage. "+
+			"sunkv backup --archive saves it, and only a current replica can be kept", t.conflictingArchiveID))
 	case t.keptReplicaID != 0 && len(t.listKeptMembers()) == 0 && c.findRequestedMember() == nil:
 		c.finish(adminapi.CheckIncomplete, "the replica that --keep has chosen is unreachable, lags or has moved: start its node, or choose another")
 	case t.hasDifference():
-		if !s.divergent[c.request.Name] {
-			s.divergent[c.request.Name] = true
-			s.stats.DifferenceCount++
-			s.config.Logger.Error("replicas of a shard differ", "shard", c.request.Name, "index", t.lastIndex, "replicas", fmt.Sprintf("%+v", c.report.Replicas))
-		}
+		c.recordDifference()
 		c.quarantineAndRepair()
 	case len(missing) > 0:
 		reportMissing := func() {
@@ -164,8 +164,18 @@ func (c *check) finishPass() {
 		result, reason := adminapi.CheckEqual, ""
 		if c.request.KeepNode != "" && c.findRequestedMember() == nil {
 			result, reason = adminapi.CheckIncomplete, fmt.Sprintf("the replicas are equal, and the node to keep, %q, has none: see sunkv shard copies for its archives", c.request.KeepNode)
+		} else if c.lacksIndependentVoters() {
+			result, reason = adminapi.CheckUnverified, "the replicas agree, but may all be copies of one, because a silent voter was replaced without a comparison: --keep NODE confirms them"
 		}
 		c.updateQuarantine(nil, complete, func() { c.finish(result, reason) })
+	}
+}
+
+func (c *check) recordDifference() {
+	if s := c.service; !s.divergent[c.request.Name] {
+		s.divergent[c.request.Name] = true
+		s.stats.DifferenceCount++
+		s.config.Logger.Error("replicas of a shard differ", "shard", c.request.Name, "index", c.tally.lastIndex, "replicas", fmt.Sprintf("%+v", c.report.Replicas))
 	}
 }
 

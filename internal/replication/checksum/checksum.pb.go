@@ -238,8 +238,9 @@ type Comparison struct {
 	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Digests []*Digest              `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
 	// Those of shard.Settings.
-	KeptReplica       uint64 `protobuf:"varint,3,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
-	QuarantineVersion uint64 `protobuf:"varint,4,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
+	KeptReplica        uint64 `protobuf:"varint,3,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
+	QuarantineVersion  uint64 `protobuf:"varint,4,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
+	ConflictingArchive uint64 `protobuf:"fixed64,6,opt,name=conflicting_archive,json=conflictingArchive,proto3" json:"conflicting_archive,omitempty"`
 	// The result of shard.Config.HasUncomparedFormerVoter.
 	HasUncomparedFormerVoter bool `protobuf:"varint,5,opt,name=has_uncompared_former_voter,json=hasUncomparedFormerVoter,proto3" json:"has_uncompared_former_voter,omitempty"`
 	unknownFields            protoimpl.UnknownFields
@@ -300,6 +301,13 @@ func (x *Comparison) GetKeptReplica() uint64 {
 func (x *Comparison) GetQuarantineVersion() uint64 {
 	if x != nil {
 		return x.QuarantineVersion
+	}
+	return 0
+}
+
+func (x *Comparison) GetConflictingArchive() uint64 {
+	if x != nil {
+		return x.ConflictingArchive
 	}
 	return 0
 }
@@ -505,9 +513,11 @@ type Quarantine struct {
 	// Replaces that of shard.Settings, unless it is 0.
 	KeptReplica uint64 `protobuf:"varint,4,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
 	// The change applies only on top of this shard.Settings.quarantine_version.
-	BaseVersion   uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BaseVersion uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// Unless it is 0, replaces that of shard.Settings, and quarantines all members.
+	ConflictingArchive uint64 `protobuf:"fixed64,6,opt,name=conflicting_archive,json=conflictingArchive,proto3" json:"conflicting_archive,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Quarantine) Reset() {
@@ -575,6 +585,13 @@ func (x *Quarantine) GetBaseVersion() uint64 {
 	return 0
 }
 
+func (x *Quarantine) GetConflictingArchive() uint64 {
+	if x != nil {
+		return x.ConflictingArchive
+	}
+	return 0
+}
+
 // QuarantineReply is empty if the request must be repeated.
 type QuarantineReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -628,6 +645,192 @@ func (x *QuarantineReply) GetIsOutdated() bool {
 	return false
 }
 
+// ArchiveRange asks the leader for its records from start_key on that no entry after index has written.
+type ArchiveRange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// Those of the staging.Archive.
+	ArchiveId uint64 `protobuf:"fixed64,2,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	Index     uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	TermEpoch uint32 `protobuf:"varint,4,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	StartKey  []byte `protobuf:"bytes,5,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// Keys of the archive for the leader to look up, from any range. If there are some, no digests are returned.
+	ArchivedKeys  [][]byte `protobuf:"bytes,6,rep,name=archived_keys,json=archivedKeys,proto3" json:"archived_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveRange) Reset() {
+	*x = ArchiveRange{}
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveRange) ProtoMessage() {}
+
+func (x *ArchiveRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveRange.ProtoReflect.Descriptor instead.
+func (*ArchiveRange) Descriptor() ([]byte, []int) {
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ArchiveRange) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ArchiveRange) GetArchiveId() uint64 {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return 0
+}
+
+func (x *ArchiveRange) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ArchiveRange) GetTermEpoch() uint32 {
+	if x != nil {
+		return x.TermEpoch
+	}
+	return 0
+}
+
+func (x *ArchiveRange) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *ArchiveRange) GetArchivedKeys() [][]byte {
+	if x != nil {
+		return x.ArchivedKeys
+	}
+	return nil
+}
+
+// UnchangedRecords answers an ArchiveRange. It is empty if the request must be repeated.
+type UnchangedRecords struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The archive is in shard.Settings.reported_archives, or may hold entries whose loss an operator has accepted.
+	IsObsolete bool `protobuf:"varint,1,opt,name=is_obsolete,json=isObsolete,proto3" json:"is_obsolete,omitempty"`
+	// Set with the remaining fields.
+	IsValid bool `protobuf:"varint,2,opt,name=is_valid,json=isValid,proto3" json:"is_valid,omitempty"`
+	// For shard.DecodeKeyDigests.
+	Digests []byte `protobuf:"bytes,3,opt,name=digests,proto3" json:"digests,omitempty"`
+	// Where the next range starts, or empty after the last one.
+	NextKey      []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	ScannedBytes uint64 `protobuf:"varint,5,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
+	// That of shard.Settings.
+	QuarantineVersion uint64 `protobuf:"varint,6,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
+	// One of archived_keys is absent, although no entry after index has deleted it.
+	LacksArchivedKey bool `protobuf:"varint,7,opt,name=lacks_archived_key,json=lacksArchivedKey,proto3" json:"lacks_archived_key,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *UnchangedRecords) Reset() {
+	*x = UnchangedRecords{}
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnchangedRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnchangedRecords) ProtoMessage() {}
+
+func (x *UnchangedRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnchangedRecords.ProtoReflect.Descriptor instead.
+func (*UnchangedRecords) Descriptor() ([]byte, []int) {
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UnchangedRecords) GetIsObsolete() bool {
+	if x != nil {
+		return x.IsObsolete
+	}
+	return false
+}
+
+func (x *UnchangedRecords) GetIsValid() bool {
+	if x != nil {
+		return x.IsValid
+	}
+	return false
+}
+
+func (x *UnchangedRecords) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *UnchangedRecords) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+func (x *UnchangedRecords) GetScannedBytes() uint64 {
+	if x != nil {
+		return x.ScannedBytes
+	}
+	return 0
+}
+
+func (x *UnchangedRecords) GetQuarantineVersion() uint64 {
+	if x != nil {
+		return x.QuarantineVersion
+	}
+	return 0
+}
+
+func (x *UnchangedRecords) GetLacksArchivedKey() bool {
+	if x != nil {
+		return x.LacksArchivedKey
+	}
+	return false
+}
+
 var File_internal_replication_checksum_checksum_proto protoreflect.FileDescriptor
 
 const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
@@ -655,13 +858,14 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\bnext_key\x18\b \x01(\fR\anextKey\x12\x1d\n" +
 	"\n" +
 	"user_bytes\x18\t \x01(\x04R\tuserBytes\x12#\n" +
-	"\ris_unverified\x18\v \x01(\bR\fisUnverified\"\xe5\x01\n" +
+	"\ris_unverified\x18\v \x01(\bR\fisUnverified\"\x96\x02\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\adigests\x18\x02 \x03(\v2\x16.sunkv.checksum.DigestR\adigests\x12!\n" +
 	"\fkept_replica\x18\x03 \x01(\x04R\vkeptReplica\x12-\n" +
-	"\x12quarantine_version\x18\x04 \x01(\x04R\x11quarantineVersion\x12=\n" +
+	"\x12quarantine_version\x18\x04 \x01(\x04R\x11quarantineVersion\x12/\n" +
+	"\x13conflicting_archive\x18\x06 \x01(\x06R\x12conflictingArchive\x12=\n" +
 	"\x1bhas_uncompared_former_voter\x18\x05 \x01(\bR\x18hasUncomparedFormerVoter\"F\n" +
 	"\bVerified\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1f\n" +
@@ -676,19 +880,38 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\fis_requested\x18\x05 \x01(\bR\visRequested\"@\n" +
 	"\x06Permit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1b\n" +
-	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xc1\x01\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xf2\x01\n" +
 	"\n" +
 	"Quarantine\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12%\n" +
 	"\x0eadded_replicas\x18\x02 \x03(\x04R\raddedReplicas\x12+\n" +
 	"\x11released_replicas\x18\x03 \x03(\x04R\x10releasedReplicas\x12!\n" +
 	"\fkept_replica\x18\x04 \x01(\x04R\vkeptReplica\x12!\n" +
-	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\"Q\n" +
+	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12/\n" +
+	"\x13conflicting_archive\x18\x06 \x01(\x06R\x12conflictingArchive\"Q\n" +
 	"\x0fQuarantineReply\x12\x1d\n" +
 	"\n" +
 	"is_applied\x18\x01 \x01(\bR\tisApplied\x12\x1f\n" +
 	"\vis_outdated\x18\x02 \x01(\bR\n" +
-	"isOutdatedB%Z#sunkv/internal/replication/checksumb\x06proto3"
+	"isOutdated\"\xbf\x01\n" +
+	"\fArchiveRange\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x02 \x01(\x06R\tarchiveId\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"term_epoch\x18\x04 \x01(\rR\ttermEpoch\x12\x1b\n" +
+	"\tstart_key\x18\x05 \x01(\fR\bstartKey\x12#\n" +
+	"\rarchived_keys\x18\x06 \x03(\fR\farchivedKeys\"\x85\x02\n" +
+	"\x10UnchangedRecords\x12\x1f\n" +
+	"\vis_obsolete\x18\x01 \x01(\bR\n" +
+	"isObsolete\x12\x19\n" +
+	"\bis_valid\x18\x02 \x01(\bR\aisValid\x12\x18\n" +
+	"\adigests\x18\x03 \x01(\fR\adigests\x12\x19\n" +
+	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12#\n" +
+	"\rscanned_bytes\x18\x05 \x01(\x04R\fscannedBytes\x12-\n" +
+	"\x12quarantine_version\x18\x06 \x01(\x04R\x11quarantineVersion\x12,\n" +
+	"\x12lacks_archived_key\x18\a \x01(\bR\x10lacksArchivedKeyB%Z#sunkv/internal/replication/checksumb\x06proto3"
 
 var (
 	file_internal_replication_checksum_checksum_proto_rawDescOnce sync.Once
@@ -702,16 +925,18 @@ func file_internal_replication_checksum_checksum_proto_rawDescGZIP() []byte {
 	return file_internal_replication_checksum_checksum_proto_rawDescData
 }
 
-var file_internal_replication_checksum_checksum_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_replication_checksum_checksum_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_replication_checksum_checksum_proto_goTypes = []any{
-	(*Range)(nil),           // 0: sunkv.checksum.Range
-	(*Digest)(nil),          // 1: sunkv.checksum.Digest
-	(*Comparison)(nil),      // 2: sunkv.checksum.Comparison
-	(*Verified)(nil),        // 3: sunkv.checksum.Verified
-	(*Rebuild)(nil),         // 4: sunkv.checksum.Rebuild
-	(*Permit)(nil),          // 5: sunkv.checksum.Permit
-	(*Quarantine)(nil),      // 6: sunkv.checksum.Quarantine
-	(*QuarantineReply)(nil), // 7: sunkv.checksum.QuarantineReply
+	(*Range)(nil),            // 0: sunkv.checksum.Range
+	(*Digest)(nil),           // 1: sunkv.checksum.Digest
+	(*Comparison)(nil),       // 2: sunkv.checksum.Comparison
+	(*Verified)(nil),         // 3: sunkv.checksum.Verified
+	(*Rebuild)(nil),          // 4: sunkv.checksum.Rebuild
+	(*Permit)(nil),           // 5: sunkv.checksum.Permit
+	(*Quarantine)(nil),       // 6: sunkv.checksum.Quarantine
+	(*QuarantineReply)(nil),  // 7: sunkv.checksum.QuarantineReply
+	(*ArchiveRange)(nil),     // 8: sunkv.checksum.ArchiveRange
+	(*UnchangedRecords)(nil), // 9: sunkv.checksum.UnchangedRecords
 }
 var file_internal_replication_checksum_checksum_proto_depIdxs = []int32{
 	1, // 0: sunkv.checksum.Comparison.digests:type_name -> sunkv.checksum.Digest
@@ -733,7 +958,7 @@ func file_internal_replication_checksum_checksum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_checksum_checksum_proto_rawDesc), len(file_internal_replication_checksum_checksum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,7 +42,7 @@ func (s *Service) collectDigests(leader shard.Inspection, request *Range, done f
 	id, members := shard.ID(request.ShardId), leader.Config.Members
 	comparison, pendingCount := &Comparison{Index: request.Index, Digests: make([]*Digest, len(members))}, len(members)
 	comparison.KeptReplica, comparison.QuarantineVersion = leader.Config.GetSettings().GetKeptReplica(), leader.Config.GetSettings().GetQuarantineVersion()
-	comparison.HasUncomparedFormerVoter = leader.Config.HasUncomparedFormerVoter()
+	comparison.HasUncomparedFormerVoter, comparison.ConflictingArchive = leader.Config.HasUncomparedFormerVoter(), leader.Config.GetSettings().GetConflictingArchive()
 	for position, member := range members {
 		addDigest := func(encoded []byte) {
 			digest := &Digest{}

@@ -30,14 +30,16 @@ func (t *tally) isOutvotedIndependently(member, reference *memberSum) bool {
 	return 2*verifiedCount > len(t.listMembers(func(other *memberSum) bool { return other.isVoter }))
 }
 
-// verifyEqualMembers follows a pass without a difference.
-func (c *check) verifyEqualMembers() {
-	if slices.ContainsFunc(c.tally.members, func(member *memberSum) bool { return member.isVoter && !member.isComplete }) {
-		return
-	}
+// lacksIndependentVoters reports whether all voters may have one source, and the request confirms none of them.
+func (c *check) lacksIndependentVoters() bool {
 	voters := c.tally.listMembers(func(member *memberSum) bool { return member.isVoter })
 	verified := c.tally.listMembers(func(member *memberSum) bool { return member.isVoter && !member.isUnverified })
-	if c.tally.hasUncomparedFormerVoter && 2*len(verified) <= len(voters) && c.findRequestedMember() == nil {
+	return c.tally.hasUncomparedFormerVoter && 2*len(verified) <= len(voters) && c.findRequestedMember() == nil
+}
+
+// verifyEqualMembers follows a pass without a difference.
+func (c *check) verifyEqualMembers() {
+	if slices.ContainsFunc(c.tally.members, func(member *memberSum) bool { return member.isVoter && !member.isComplete }) || c.lacksIndependentVoters() {
 		return
 	}
 	for _, member := range c.tally.members {

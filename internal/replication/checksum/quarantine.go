@@ -62,6 +62,15 @@ func (s *Service) serveQuarantine(message peer.Message, reply func([]byte)) {
 		return
 	}
 	settings := cmp.Or(status.Config.Settings.CloneVT(), &shard.Settings{})
+	archiveID := cmp.Or(request.ConflictingArchive, settings.ConflictingArchive)
+	if request.KeptReplica != 0 {
+		archiveID = 0
+	} else if archiveID != 0 {
+		request.ReleasedReplicas, settings.KeptReplica = nil, 0
+		for _, member := range status.Config.Members {
+			request.AddedReplicas = append(request.AddedReplicas, member.ReplicaId)
+		}
+	}
 	ids := slices.DeleteFunc(slices.Concat(settings.QuarantinedReplicas, request.AddedReplicas), func(id uint64) bool {
 		return slices.Contains(request.ReleasedReplicas, id) || status.Config.FindReplica(id) == nil
 	})
@@ -71,10 +80,13 @@ func (s *Service) serveQuarantine(message peer.Message, reply func([]byte)) {
 	if len(ids) == 0 {
 		keptID = 0
 	}
-	isApplied := slices.Equal(ids, settings.QuarantinedReplicas) && keptID == settings.KeptReplica
+	isApplied := slices.Equal(ids, settings.QuarantinedReplicas) && keptID == settings.KeptReplica && archiveID == settings.ConflictingArchive
 	isOutdated := !isApplied && settings.QuarantineVersion > request.BaseVersion
 	if !isApplied && settings.QuarantineVersion == request.BaseVersion {
 		settings.QuarantinedReplicas, settings.KeptReplica, settings.QuarantineVersion = ids, keptID, request.BaseVersion+1
+		if settings.ConflictingArchive = archiveID; request.ConflictingArchive != 0 {
+			settings.ReportedArchives = append(settings.ReportedArchives, archiveID)
+		}
 		// If the leader is busy, the next request tries again.
 		_ = s.config.Host.UpdateSettings(status.Config.ShardID(), settings)
 	}

@@ -2,8 +2,6 @@ package checksum_test
 
 import (
 	"bytes"
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -54,16 +51,12 @@ func TestVoterReplacedWithoutIndependentComparisonIsArchived(t *testing.T) {
 	f.copyDamage()
 	f.replaceSecondVoter()
 	f.RunFor(2 * time.Minute)
+	f.runCheck(f.voters[1].Self.Name, adminapi.CheckIncomplete)
 	f.Boot(f.voters[1])
 	f.RunFor(2 * time.Minute)
 	f.expectOriginalArchive(f.voters[1])
-	f.runCheck(f.voters[1].Self.Name, adminapi.CheckIncomplete)
-	knownbug.ExpectFailure(t, "journal/bug-R5.md", func() error {
-		if reply, _ := f.Run(f.voters[1], "GET", "{a}key"); strings.Contains(reply, "modified") {
-			return fmt.Errorf("GET returned %q after the intact voter's return, expected %q or an error", reply, originalValue)
-		}
-		return nil
-	})
+	f.runCheck(f.voters[1].Self.Name, adminapi.CheckDifferent)
+	f.expectRefusedReads()
 }
 
 func TestUncomparedVoterIsArchivedWhenItsNodeIsAddedAgain(t *testing.T) {
@@ -85,7 +78,11 @@ func TestVotersWithOneSourceAreVerifiedOnlyWithKeepNode(t *testing.T) {
 	f.copyDamage()
 	f.replaceSecondVoter()
 	for _, keepNode := range []string{"", f.voters[0].Self.Name} {
-		f.runCheck(keepNode, adminapi.CheckEqual)
+		expectedResult := adminapi.CheckEqual
+		if keepNode == "" {
+			expectedResult = adminapi.CheckUnverified
+		}
+		f.runCheck(keepNode, expectedResult)
 		f.RunFor(2 * time.Minute)
 		for _, node := range []*virtualcluster.Node{f.voters[2], f.outsider} {
 			if actual, expected := node.Staging.IsUnverified(f.id), keepNode == ""; actual != expected {

@@ -77,6 +77,7 @@ func (s *schedule) queueDueShards() {
 		s.enqueue(name)
 	}
 	s.queueUnverifiedShards(slices.DeleteFunc(ids, func(id shard.ID) bool { return !s.service.needsVerification(id) }))
+	s.service.startArchiveComparisons()
 	s.startNextCheck()
 }
 

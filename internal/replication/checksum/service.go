@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
@@ -28,6 +29,7 @@ const (
 	kindQuarantine
 	kindRelay
 	kindVerified
+	kindUnchangedRecords
 )
 
 // maxRequestedCount bounds the operators' checks that run, and maxReportCount those whose reports are kept.
@@ -51,6 +53,7 @@ type Copier interface {
 	IsInstalling(id shard.ID) bool
 	IsUnverified(id shard.ID) bool
 	MarkVerified(id shard.ID, firstIndex uint64)
+	ListArchives() []*staging.Archive
 }
 
 // Config holds a Service's dependencies.
@@ -73,7 +76,7 @@ type Config struct {
 type Service struct {
 	config                                       Config
 	compare, digest, rebuild, permit, quarantine *peer.Method
-	verified                                     *peer.Method
+	verified, unchangedRecords                   *peer.Method
 	schedule                                     schedule
 	verifier                                     verifier
 	// digestBytes is the estimated size of the ranges that this node is hashing.
@@ -83,6 +86,8 @@ type Service struct {
 	quarantinedShards map[shard.ID]bool
 	// pendingHandoffs holds the shards for which handOffIfQuarantined is scheduled.
 	pendingHandoffs map[shard.ID]bool
+	// archiveComparisons holds the progress since this node started, by archive id.
+	archiveComparisons map[uint64]*archiveComparison
 	// requested holds the last check that an operator started here, by shard name.
 	requested map[string]*check
 	// divergent holds the shards in which a check of this node found a difference, until a later one finds none.
@@ -103,6 +108,7 @@ func New(config Config) *Service {
 	s.permit = peer.NewMethod(config.Loop, config.Network, kindPermit, s.servePermit)
 	s.quarantine = peer.NewMethod(config.Loop, relayNetwork, kindQuarantine, s.serveQuarantine)
 	s.verified = peer.NewMethod(config.Loop, relayNetwork, kindVerified, s.serveVerified)
+	s.unchangedRecords = peer.NewMethod(config.Loop, relayNetwork, kindUnchangedRecords, s.serveUnchangedRecords)
 	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
 	config.Host.Observe(s)
 	s.schedule.start(s)

@@ -30,14 +30,17 @@ type tally struct {
 	members []*memberSum
 	// firstIndex and lastIndex are the indexes of the first and the last range.
 	firstIndex, lastIndex uint64
-	// keptReplicaID and quarantineVersion are those of shard.Settings, and the same in all ranges.
-	keptReplicaID, quarantineVersion uint64
+	// keptReplicaID, conflictingArchiveID and quarantineVersion are those of shard.Settings, and the same in all ranges.
+	keptReplicaID, conflictingArchiveID, quarantineVersion uint64
 	// hasUncomparedFormerVoter is that of the first Comparison.
 	hasUncomparedFormerVoter bool
 }
 
 func newTally(first *Comparison, findNodeName func(uint64) string) *tally {
-	t := &tally{firstIndex: first.Index, keptReplicaID: first.KeptReplica, quarantineVersion: first.QuarantineVersion, hasUncomparedFormerVoter: first.HasUncomparedFormerVoter}
+	t := &tally{
+		firstIndex: first.Index, keptReplicaID: first.KeptReplica, conflictingArchiveID: first.ConflictingArchive,
+		quarantineVersion: first.QuarantineVersion, hasUncomparedFormerVoter: first.HasUncomparedFormerVoter,
+	}
 	for _, digest := range first.Digests {
 		t.members = append(t.members, &memberSum{
 			name: findNodeName(digest.NodeId), node: digest.NodeId, replicaID: digest.ReplicaId, isVoter: digest.IsVoter,

@@ -279,10 +279,11 @@ func (h *Host) finishInstall(g *group) {
 func (h *Host) destroyGroup(g *group) {
 	g.isDestroying = true
 	job := logJob{group: g, extraWrites: []func(storage.Batch){g.PrepareDestroy()}}
-	if g.IsInitialized() && (g.State().Config.IsQuarantined(g.ID()) || g.isOrphanArchived || g.BuildTombstone().Config.IsUncompared(g.ID())) {
-		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(g.State()))
-	}
 	if g.IsInitialized() {
+		isQuarantined, isUncompared := g.State().Config.IsQuarantined(g.ID()), g.BuildTombstone().Config.IsUncompared(g.ID())
+		if isQuarantined || g.isOrphanArchived || isUncompared {
+			job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(g.State(), isUncompared && !isQuarantined))
+		}
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(h.findRetainedState(g)))
 	}
 	h.logWriter.queued = append(h.logWriter.queued, job)

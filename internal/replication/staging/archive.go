@@ -54,14 +54,14 @@ func (s *Service) setArchive(archive *Archive) {
 }
 
 // PrepareArchive implements shard.Copier.
-func (s *Service) PrepareArchive(state *shard.State) func(storage.Batch) {
+func (s *Service) PrepareArchive(state *shard.State, isUncompared bool) func(storage.Batch) {
 	config := state.Config
 	if config.Phase() != shard.Phase_PHASE_SERVING {
 		return func(storage.Batch) {}
 	}
 	archive := &Archive{
 		Id: s.config.Loop.Rand().Uint64()>>1 + 1, ShardId: config.Id, Name: config.Name, Index: state.Index, IndexOffset: state.TxnIndex() - state.Index,
-		TimestampMs: state.TimestampMs, AllowedRegions: config.GetSettings().GetAllowedRegions(),
+		TimestampMs: state.TimestampMs, AllowedRegions: config.GetSettings().GetAllowedRegions(), IsUncompared: isUncompared, TermEpoch: shard.ComputeTermEpoch(state.Term),
 	}
 	s.config.Logger.Warn("archiving the records of a replica that differs", "shard", string(config.Name), "archive", fmt.Sprintf("%016x", archive.Id))
 	s.setArchive(archive)
@@ -159,6 +159,16 @@ func ScanArchive(reader storage.Reader, id shard.ID, archiveID uint64, startKey 
 	return storage.ScanPrefix(reader, storage.PrefixArchive, uint64(id), slices.Concat(prefix, startKey), limit, func(key []byte, record storage.Record) bool {
 		return visit(key[len(prefix):], record)
 	})
+}
+
+// LoadRecord returns the archived record with key.
+func (a *Archive) LoadRecord(reader storage.Reader, key []byte) (record storage.Record, found bool, err error) {
+	prefix, _ := a.encodeRecordBounds()
+	value, found, err := reader.Get(storage.AppendShardKey(nil, storage.PrefixArchive, a.ShardId, append(prefix, key...)), nil)
+	if found && err == nil {
+		record, err = storage.DecodeRecord(value)
+	}
+	return record, found, err
 }
 
 // MayRebuild reports whether the disk has space for the spool and the archive of the replica of id. Without isRequested,

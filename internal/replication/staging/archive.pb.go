@@ -38,8 +38,12 @@ type Archive struct {
 	// The size of the keys and values that are archived so far.
 	SizeBytes uint64 `protobuf:"varint,8,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Until is_complete, the records from next_key on are only under storage.PrefixData.
-	IsComplete    bool   `protobuf:"varint,9,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	NextKey       []byte `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	IsComplete bool   `protobuf:"varint,9,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	NextKey    []byte `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// The replica was in shard.Settings.uncompared_replicas, and not quarantined.
+	IsUncompared bool `protobuf:"varint,11,opt,name=is_uncompared,json=isUncompared,proto3" json:"is_uncompared,omitempty"`
+	// That of the entry at index.
+	TermEpoch     uint32 `protobuf:"varint,12,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,11 +148,25 @@ func (x *Archive) GetNextKey() []byte {
 	return nil
 }
 
+func (x *Archive) GetIsUncompared() bool {
+	if x != nil {
+		return x.IsUncompared
+	}
+	return false
+}
+
+func (x *Archive) GetTermEpoch() uint32 {
+	if x != nil {
+		return x.TermEpoch
+	}
+	return 0
+}
+
 var File_internal_replication_staging_archive_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_archive_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/archive.proto\x12\rsunkv.staging\"\xa8\x02\n" +
+	"*internal/replication/staging/archive.proto\x12\rsunkv.staging\"\xec\x02\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12\x12\n" +
@@ -162,7 +180,10 @@ const file_internal_replication_staging_archive_proto_rawDesc = "" +
 	"\vis_complete\x18\t \x01(\bR\n" +
 	"isComplete\x12\x19\n" +
 	"\bnext_key\x18\n" +
-	" \x01(\fR\anextKeyB$Z\"sunkv/internal/replication/stagingb\x06proto3"
+	" \x01(\fR\anextKey\x12#\n" +
+	"\ris_uncompared\x18\v \x01(\bR\fisUncompared\x12\x1d\n" +
+	"\n" +
+	"term_epoch\x18\f \x01(\rR\ttermEpochB$Z\"sunkv/internal/replication/stagingb\x06proto3"
 
 var (
 	file_internal_replication_staging_archive_proto_rawDescOnce sync.Once

@@ -1,0 +1,112 @@
+package checksum_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+func (f *fixture) expectRefusedReads() {
+	f.t.Helper()
+	for _, node := range f.Nodes {
+		if reply, err := f.Run(node, "GET", "{a}key"); err == nil {
+			f.t.Fatalf("GET at %s returned %q, expected an error", node.Self.Name, reply)
+		}
+	}
+}
+
+// catchUpWithoutSecondVoter is copyDamage without damage.
+func (f *fixture) catchUpWithoutSecondVoter() {
+	f.Kill(f.voters[1])
+	f.Boot(f.voters[2])
+	f.WaitUntil("the last voter has installed a copy", time.Minute, func() bool { return f.voters[2].Staging.IsUnverified(f.id) })
+	f.RunFor(10 * time.Second)
+}
+
+func TestConflictingArchiveStopsTheShardUntilKeepNode(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.addLargeValues()
+	f.copyDamage()
+	f.replaceSecondVoter()
+	f.RunMixedWrites(f.voters[0], "a", rand.New(rand.NewPCG(1, 0)), 100)
+	f.Boot(f.voters[1])
+	f.RunFor(3 * time.Minute)
+	archiveID := fmt.Sprintf("%016x", f.voters[1].Staging.ListArchives()[0].Id)
+	if report := f.runCheck("", adminapi.CheckDifferent); !strings.Contains(report.Reason, archiveID) {
+		t.Errorf("the reason is %q, expected the archive id %s", report.Reason, archiveID)
+	}
+	if stats := f.FindLeader(f.id).Checksum.Stats(); stats.DivergentName != "a" {
+		t.Errorf("the leader reports %+v, expected shard a as divergent", stats)
+	}
+	for _, node := range f.Nodes {
+		f.Restart(node)
+	}
+	f.RunFor(2 * time.Minute)
+	f.expectRefusedReads()
+
+	f.runCheck(f.voters[0].Self.Name, adminapi.CheckEqual)
+	f.Restart(f.voters[1])
+	f.RunFor(3 * time.Minute)
+	f.expectOriginalArchive(f.voters[1])
+	f.MustRun(f.voters[0], "SET", "{a}key", originalValue)
+	f.runCheck("", adminapi.CheckEqual)
+}
+
+func TestArchiveConflictsWithAnExtraRecordInTheLastRange(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.addLargeValues()
+	f.damageRecord(f.voters[0], 0, func(writer *storage.ShardWriter, _, value []byte) { writer.Put([]byte("\xff\xff"), value) })
+	f.catchUpWithoutSecondVoter()
+	f.replaceSecondVoter()
+	f.Boot(f.voters[1])
+	f.RunFor(2 * time.Minute)
+	f.expectRefusedReads()
+}
+
+func TestArchiveConflictsWithALostRecordInTheLastRange(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.addLargeValues()
+	f.damageRecord(f.voters[1], 0, func(writer *storage.ShardWriter, _, value []byte) { writer.Put([]byte("\xff\xff"), value) })
+	f.catchUpWithoutSecondVoter()
+	f.replaceSecondVoter()
+	f.Boot(f.voters[1])
+	f.RunFor(2 * time.Minute)
+	f.expectRefusedReads()
+}
+
+func TestConsistentArchiveInterruptsNoWrite(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			f, random := newCatchUpFixture(t), rand.New(rand.NewPCG(seed, 0))
+			f.RunMixedWrites(f.voters[0], "a", random, 150)
+			f.catchUpWithoutSecondVoter()
+			f.replaceSecondVoter()
+			f.RunMixedWrites(f.voters[0], "a", random, 30*int(seed))
+			if seed >= 4 {
+				f.ForceTombstoneSweep(f.FindLeader(f.id), "a")
+			}
+			if seed%2 == 1 {
+				f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+					return leader.Host.AddLearner(f.id, f.voters[1].Self)
+				})
+			}
+			f.Boot(f.voters[1])
+			f.RunFor(55 * time.Second)
+			checkedBytes, stopWrites := f.voters[1].Checksum.Stats().CheckedBytes, f.startWrites()
+			f.RunFor(15 * time.Second)
+			stopWrites()
+			if f.voters[1].Checksum.Stats().CheckedBytes == checkedBytes {
+				t.Errorf("CheckedBytes is still %d, expected a comparison of the archive", checkedBytes)
+			}
+			f.expectOriginalArchive(f.voters[1])
+			f.runCheck("", adminapi.CheckUnverified)
+		})
+	}
+}
