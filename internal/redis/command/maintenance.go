@@ -114,7 +114,11 @@ func estimateRunTimerCount(reader kv.Reader, timers []timer, now int64) int {
 		if index == maintenanceTimerCount || next.due() > now || !hasAllowance() {
 			return index
 		}
-		if next.kind() == timerGarbage {
+		switch next.kind() {
+		case timerExpiry:
+			purgedCount, accessedBytes := estimateExpiry(reader, next.name(), now)
+			recordCount, recordBytes = recordCount+purgedCount, recordBytes+accessedBytes
+		case timerGarbage:
 			reader.Scan(next.name(), next.value, false, func(key, value []byte) bool {
 				recordCount, recordBytes = recordCount+1, recordBytes+len(key)+len(value)
 				return hasAllowance()
@@ -122,6 +126,27 @@ func estimateRunTimerCount(reader kv.Reader, timers []timer, now int64) int {
 		}
 	}
 	return len(timers)
+}
+
+// estimateExpiry returns the result of expireKey without a limit, and a lower bound of the bytes that it reads.
+func estimateExpiry(reader kv.Reader, key []byte, now int64) (purgedCount, accessedBytes int) {
+	var hashRecord []byte
+	objectKey := appendObjectKey(nil, key)
+	// Get would keep each expiring string in memory until the plan ends.
+	reader.Scan(objectKey, append(bytes.Clone(objectKey), 0), false, func(_, record []byte) bool {
+		if accessedBytes = len(record); decodeObject(key, record).kind == typeExpiringHash {
+			hashRecord = bytes.Clone(record)
+		}
+		return false
+	})
+	current := decodeObject(key, hashRecord)
+	if !current.exists() || current.isExpired(now) {
+		return 0, accessedBytes
+	}
+	e := acquireExecution(reader, now, nil)
+	defer e.release()
+	expiredCount := e.decodeTable(current, typeHash).expiries.countWithin(newScoreBound(uint64(now), true))
+	return max(expiredCount-directPurgeCount, 0), accessedBytes + e.accessedBytes
 }
 
 // encodeMaintenance returns a write whose payload names the keys that it may expire.
