@@ -66,6 +66,9 @@ and `TestCatalogRecoveryDoesNotChooseBetweenReplicasThatDiffer`.
 **Cost** (reasoned). Such a repair takes one more log entry. It leaves an archive and its warning even if nothing was damaged, and that blocks the node's removal until it is deleted.
 Until `--keep`, later damage on one voter can stop that shard instead of one replica.
 
+**Regression.** A later check of this fix (a model) read that the list of uncompared voters survives `--keep`, and disabled the check after every later catch-up.
+A node now skips that check only after one has ended as `unverified`, until its replica is verified. `TestCatchUpIsVerifiedAfterKeepNodeHasConfirmedTheVoters` fails without that.
+
 ## States at different indexes
 
 **Symptom.** Nothing compared the archive of an uncompared voter with the voters: see [its own entry](bug-repair_verifies_copied_damage.md).

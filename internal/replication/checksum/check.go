@@ -165,6 +165,7 @@ func (c *check) finishPass() {
 		if c.request.KeepNode != "" && c.findRequestedMember() == nil {
 			result, reason = adminapi.CheckIncomplete, fmt.Sprintf("the replicas are equal, and the node to keep, %q, has none: see sunkv shard copies for its archives", c.request.KeepNode)
 		} else if c.lacksIndependentVoters() {
+			s.unverifiableShards[c.id] = true
 			result, reason = adminapi.CheckUnverified, "the replicas agree, but may all be copies of one, because a silent voter was replaced without a comparison: --keep NODE confirms them"
 		}
 		c.updateQuarantine(nil, complete, func() { c.finish(result, reason) })

@@ -97,14 +97,14 @@ func (s *Service) serveVerified(message peer.Message, reply func([]byte)) {
 }
 
 // needsVerification reports whether the local replica of id is an unverified voter, and the nodes of the others are up.
-// With an uncompared former voter, checks could repeat forever without verifying it.
 func (s *Service) needsVerification(id shard.ID) bool {
 	if !s.config.Copier.IsUnverified(id) {
+		delete(s.unverifiableShards, id)
 		return false
 	}
 	status, _ := s.config.Host.Status(id)
 	self := s.config.Topology.Self().ID
-	return status.Config.FindNode(self).IsVoter() && !status.Config.HasUncomparedFormerVoter() && !slices.ContainsFunc(status.Config.ListVoterNodes(self), s.isNodeDown)
+	return status.Config.FindNode(self).IsVoter() && !s.unverifiableShards[id] && !slices.ContainsFunc(status.Config.ListVoterNodes(self), s.isNodeDown)
 }
 
 func (s *Service) isNodeDown(node topology.NodeID) bool {

@@ -92,6 +92,39 @@ func TestVotersWithOneSourceAreVerifiedOnlyWithKeepNode(t *testing.T) {
 	}
 }
 
+func TestChecksOfVotersWithOneSourceDoNotRepeat(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.catchUpWithoutSecondVoter()
+	f.replaceSecondVoter()
+	f.RunFor(2 * time.Minute)
+	expected := f.outsider.Checksum.Stats().CheckedBytes
+	f.RunFor(5 * time.Minute)
+	if actual := f.outsider.Checksum.Stats().CheckedBytes; actual != expected {
+		t.Errorf("CheckedBytes is %d, expected it to stay %d", actual, expected)
+	}
+}
+
+func TestCatchUpIsVerifiedAfterKeepNodeHasConfirmedTheVoters(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.catchUpWithoutSecondVoter()
+	f.replaceSecondVoter()
+	f.runCheck(f.voters[0].Self.Name, adminapi.CheckEqual)
+	f.RunFor(3 * time.Second)
+	f.Kill(f.voters[2])
+	for range 64 {
+		f.MustRun(f.voters[0], "SET", "{a}key", originalValue)
+	}
+	f.RunFor(3 * time.Second)
+	f.outsider.Pause()
+	f.Boot(f.voters[2])
+	// The check of the started node's sample ends without the paused voter.
+	if f.RunFor(3 * time.Minute); !f.voters[2].Staging.IsUnverified(f.id) {
+		t.Fatal("the voter is verified while another is paused, expected it to be unverified")
+	}
+	f.outsider.Resume()
+	f.WaitUntil("the voter is verified", 90*time.Second, func() bool { return !f.voters[2].Staging.IsUnverified(f.id) })
+}
+
 func TestVoterReplacedAfterIndependentComparisonLeavesNoArchive(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	f.Kill(f.voters[1])

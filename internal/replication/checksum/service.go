@@ -86,6 +86,9 @@ type Service struct {
 	quarantinedShards map[shard.ID]bool
 	// pendingHandoffs holds the shards for which handOffIfQuarantined is scheduled.
 	pendingHandoffs map[shard.ID]bool
+	// unverifiableShards holds the shards whose check has ended as adminapi.CheckUnverified, which a repetition cannot change,
+	// until the local replica is verified.
+	unverifiableShards map[shard.ID]bool
 	// archiveComparisons holds the progress since this node started, by archive id.
 	archiveComparisons map[uint64]*archiveComparison
 	// requested holds the last check that an operator started here, by shard name.
@@ -99,7 +102,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, rebuilds: map[shard.ID]*rebuild{}, requested: map[string]*check{}, divergent: map[string]bool{},
-		quarantinedShards: map[shard.ID]bool{}, pendingHandoffs: map[shard.ID]bool{},
+		quarantinedShards: map[shard.ID]bool{}, pendingHandoffs: map[shard.ID]bool{}, unverifiableShards: map[shard.ID]bool{},
 	}
 	relayNetwork := peer.NewRelayNetwork(config.Network, config.Topology, kindRelay)
 	s.compare = peer.NewMethod(config.Loop, relayNetwork, kindCompare, s.serveComparison)
