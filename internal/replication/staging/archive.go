@@ -101,6 +101,10 @@ func (a *Archive) addRecords(reader storage.Reader, batch storage.Batch, deletes
 		}
 		return true
 	})
+	if deletesSource {
+		// The stored cursor of a retained copy would describe the remaining records as complete. An empty one makes a restart delete them.
+		batch.Put(encodeProgressKey(shard.ID(a.ShardId), suffixCopy), nil)
+	}
 	a.NextKey, a.IsComplete = nextKey, nextKey == nil
 	batch.Put(encodeArchiveKey(a.Id), peer.Marshal(a))
 	return err
