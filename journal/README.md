@@ -186,6 +186,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An ioredis Cluster that reconnects loses its WATCH](bug-reconnecting_ioredis_cluster_loses_watch.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
+| [A repair made copied damage the trusted state](bug-repair_verifies_copied_damage.md) | Current |
 | [A connection that subscribes again after publishing to the channel falls behind](bug-resubscriptions_delay_connection_without_bound.md) | Current |
 | [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](bug-scale_reads_overtake_writes_after_node_stops.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
@@ -218,6 +219,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R31: flaky and missing tests](bug-R31.md) | Current |
 | [`accept-loss` at a replacement node denied the silent peer](bug-accept_loss_at_replacement_denies_silent_peer.md) | Current |
 | [An accepted loss hid an intact shard](bug-accept_loss_hides_intact_shard.md) | Current |
+| [An archive deleted records of a copy that a restart took for complete](bug-archive_deletes_records_of_retained_copy.md) | Current |
 | [A background check reverses `--keep` of a learner](bug-background_check_reverses_kept_learner.md) | Current |
 | [The pacing of a backlog delayed a failover](bug-backlog_pacing_delays_failover.md) | Current |
 | [The id of a quarantined replica saved its rebuilt records](bug-backup_archive_saves_rebuilt_replica.md) | Current |
@@ -328,6 +330,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An inconclusive fork check started a second group](bug-inconclusive_fork_check_starts_second_group.md) | Current |
 | [Init hung after a restart](bug-init_hangs_after_restart.md) | Current |
 | [With `--insecure`, the admin API allowed DNS rebinding](bug-insecure_admin_allows_dns_rebinding.md) | Current |
+| [An interrupted archive never completed](bug-interrupted_archive_never_completes.md) | Current |
 | [An interrupted check could not be repeated](bug-interrupted_check_cannot_be_repeated.md) | Current |
 | [An interrupted forced drop blocked its name](bug-interrupted_forced_drop_blocks_name.md) | Current |
 | [An invalid cursor got status 503](bug-invalid_cursor_is_retryable.md) | Current |
@@ -442,7 +445,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A removed node archived every shard](bug-removed_node_archives_every_shard.md) | Current |
 | [A renewal by root changed the owner of the files](bug-renewal_changes_owner_of_certificate_files.md) | Current |
 | [A renewal restored a replaced admin password](bug-renewal_restores_old_admin_password.md) | Current |
-| [A repair made copied damage the trusted state](bug-repair_verifies_copied_damage.md) | Current |
 | [A repair waited for a full disk](bug-repair_waits_for_full_disk.md) | Current |
 | [A repeated write reported "not applied" although it was](bug-repeat_with_token_reports_not_applied.md) | Current |
 | [Repeated catch-ups filled a follower's disk](bug-repeated_catch_ups_fill_follower_disk.md) | Current |
@@ -537,6 +539,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The tails of an unavailable shard delayed those of healthy ones](bug-unavailable_shard_delays_other_tails.md) | Current |
 | [An unavailable shard sent the Go client back to an isolated region](bug-unavailable_shard_returns_go_client_to_isolated_region.md) | Current |
 | [A voter that had never been checked counted as rebooted](bug-unchecked_voter_counts_as_rebooted.md) | Current |
+| [Cluster clients stayed at a node that no member could dial](bug-undialable_node_is_admitted.md) | Current |
 | [Four regions of unequal size blocked a reboot](bug-uneven_regions_still_block_reboot.md) | Current |
 | [An unfinished recovery hid an archive](bug-unfinished_recovery_hides_archive.md) | Current |
 | [A restart left the seal of a segment unsynced](bug-unsynced_seal_prevents_restart.md) | Current |

@@ -12,7 +12,10 @@ Status: fixed
 **Fix.** The estimate also counts the arguments of commands that add data. A plan counts the garbage of its timers, so each entry starts where the previous one stops.
 The effect of an entry is unchanged. The same load now stays at 2 to 3 MB.
 
-**Test.** `TestMaintenanceKeepsUpWithExpiringCollections` failed before the fix.
+A second check found that expiring hash fields and results of `SUNIONSTORE` still grew by 0.5 MB/s. A plan now also counts the fields that its timers purge, and a `STORE` command
+counts as the most records that the work limit allows. Both loads stayed at 1 to 4 MB in three runs each.
 
-**Cost.** Reasoned: a plan with several entries reads their garbage once more, on a read worker. The elements that a command such as `SUNIONSTORE` copies are not in the estimate,
-and a sustained load of those was not tested.
+**Test.** Each case of `TestMaintenanceKeepsUpWithExpiringCollections` failed before its fix.
+
+**Cost.** Reasoned: a plan with several entries reads their garbage and their expiring keys once more, on a read worker.
+After even a small `STORE` command, a shard with a backlog proposes as many entries as the node allows.
