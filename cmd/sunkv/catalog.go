@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
@@ -62,7 +64,10 @@ func recoverCatalog(command *cobra.Command, client *adminapi.Client, plan *admin
 	}
 	ctx, stop := startProgress(command, func(context.Context) string { return "Recovering the catalog" })
 	err := client.Post(ctx, "/v1/catalog/recover", request, plan)
-	if stop(); err != nil {
+	stop()
+	if refusal := (*adminapi.Error)(nil); errors.As(err, &refusal) && refusal.StatusCode == http.StatusConflict {
+		return fmt.Errorf("the catalog is not recovered: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("the recovery is incomplete, and running it again continues it: %w", err)
 	}
 	return nil

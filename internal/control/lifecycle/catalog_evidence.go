@@ -77,7 +77,8 @@ func (s *Service) serveCatalogQuery(message peer.Message, send func([]byte)) {
 	membership := s.config.Membership
 	membership.AdoptState(query.State)
 	reply := &CatalogReply{StoredVersion: membership.StoredVersion(), State: membership.EncodeState(query.StateVersion), StoredSequence: s.notices.stored.Sequence}
-	reply.HasOrphans, reply.LacksWitnesses = s.config.Host.OrphanCount() > 0, s.config.Detector.LacksWitnesses()
+	reply.HasOrphans = s.config.Host.OrphanCount() > 0
+	s.reportRollbackWait(reply, query.VoterNodes)
 	reply.UnreconciledIndexes, reply.WaivedNodes = s.notices.stored.UnreconciledIndexes, s.config.Detector.ListWaivedNodes()
 	if query.RecordShardIndex != 0 && membership.Version() != 0 {
 		reply.Evidence = s.listEvidence(query.RecordShardIndex)

@@ -46,21 +46,24 @@ func (o *Operator) RecoverCatalog(request adminapi.RecoverCatalog) (adminapi.Cat
 			return adminapi.CatalogPlan{}, err
 		}
 	}
+	if err := o.requireSuccessorQuorums(collected); err != nil {
+		return adminapi.CatalogPlan{}, err
+	}
 	if len(lostShards) > 0 && lostShards[0].index == 0 {
 		err, lostShards = o.recoverClusterShard(collected, lostShards[0]), lostShards[1:]
 	}
 	if len(lostShards) > 0 && err == nil {
 		err = o.recoverRecordShards(collected, lostShards)
 	}
-	return collected.describe(), err
+	return collected.describe(), o.appendRollbackWait(err, collected)
 }
 
 // buildSuccessor returns the first configuration of the shard that replaces lost.
 func (o *Operator) buildSuccessor(collected *catalogInventory, lost lostSystemShard) (*shard.Config, error) {
 	config, name := o.service.config, string(lost.first.Name)
-	voters, err := catalog.ChooseRecoveryVoters(config.Topology, name, collected.preferWitnessed(o.listVoterCandidates(collected)))
+	voters, err := o.chooseCatalogVoters(collected, name)
 	if err != nil {
-		return nil, newError(ErrConflict, "%v", err)
+		return nil, err
 	}
 	return await(o, func(done func(*shard.Config, error)) {
 		successor := shard.NewConfig(shard.ID(config.Loop.Rand().Uint64()|1), name, voters)

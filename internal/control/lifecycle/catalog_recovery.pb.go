@@ -34,8 +34,10 @@ type CatalogQuery struct {
 	FirstSequence uint64 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	// If not 0, asks for the evidence of the shards whose records are in the system shard with this index.
 	RecordShardIndex uint32 `protobuf:"varint,4,opt,name=record_shard_index,json=recordShardIndex,proto3" json:"record_shard_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not empty, limits the reported rollback wait to that of a shard with voters on these nodes.
+	VoterNodes    []uint64 `protobuf:"fixed64,5,rep,packed,name=voter_nodes,json=voterNodes,proto3" json:"voter_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogQuery) Reset() {
@@ -96,6 +98,13 @@ func (x *CatalogQuery) GetRecordShardIndex() uint32 {
 	return 0
 }
 
+func (x *CatalogQuery) GetVoterNodes() []uint64 {
+	if x != nil {
+		return x.VoterNodes
+	}
+	return nil
+}
+
 type CatalogReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the node's durable cluster state, and what the sender lacks of the current one.
@@ -111,10 +120,13 @@ type CatalogReply struct {
 	UnreconciledIndexes []uint32 `protobuf:"varint,7,rep,packed,name=unreconciled_indexes,json=unreconciledIndexes,proto3" json:"unreconciled_indexes,omitempty"`
 	// The nodes whose loss this one knows an operator to have accepted.
 	WaivedNodes []uint64 `protobuf:"fixed64,8,rep,packed,name=waived_nodes,json=waivedNodes,proto3" json:"waived_nodes,omitempty"`
-	// Too few of the node's witnesses respond for it to open contact with another node.
+	// Too few of the node's witnesses respond for it to verify its boot, or to open contact with another node.
 	LacksWitnesses bool `protobuf:"varint,9,opt,name=lacks_witnesses,json=lacksWitnesses,proto3" json:"lacks_witnesses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The description of the node's rollback wait, if any, and the names of the silent nodes that it needs.
+	RollbackWait     string   `protobuf:"bytes,10,opt,name=rollback_wait,json=rollbackWait,proto3" json:"rollback_wait,omitempty"`
+	AwaitedNodeNames []string `protobuf:"bytes,11,rep,name=awaited_node_names,json=awaitedNodeNames,proto3" json:"awaited_node_names,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CatalogReply) Reset() {
@@ -210,16 +222,32 @@ func (x *CatalogReply) GetLacksWitnesses() bool {
 	return false
 }
 
+func (x *CatalogReply) GetRollbackWait() string {
+	if x != nil {
+		return x.RollbackWait
+	}
+	return ""
+}
+
+func (x *CatalogReply) GetAwaitedNodeNames() []string {
+	if x != nil {
+		return x.AwaitedNodeNames
+	}
+	return nil
+}
+
 var File_internal_control_lifecycle_catalog_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_control_lifecycle_catalog_recovery_proto_rawDesc = "" +
 	"\n" +
-	"1internal/control/lifecycle/catalog_recovery.proto\x12\x0fsunkv.lifecycle\x1a*internal/control/lifecycle/lifecycle.proto\x1a\x1ainternal/shard/shard.proto\"\x9e\x01\n" +
+	"1internal/control/lifecycle/catalog_recovery.proto\x12\x0fsunkv.lifecycle\x1a*internal/control/lifecycle/lifecycle.proto\x1a\x1ainternal/shard/shard.proto\"\xbf\x01\n" +
 	"\fCatalogQuery\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12,\n" +
-	"\x12record_shard_index\x18\x04 \x01(\rR\x10recordShardIndex\"\xf8\x02\n" +
+	"\x12record_shard_index\x18\x04 \x01(\rR\x10recordShardIndex\x12\x1f\n" +
+	"\vvoter_nodes\x18\x05 \x03(\x06R\n" +
+	"voterNodes\"\xcb\x03\n" +
 	"\fCatalogReply\x12%\n" +
 	"\x0estored_version\x18\x01 \x01(\x04R\rstoredVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12'\n" +
@@ -230,7 +258,10 @@ const file_internal_control_lifecycle_catalog_recovery_proto_rawDesc = "" +
 	"hasOrphans\x121\n" +
 	"\x14unreconciled_indexes\x18\a \x03(\rR\x13unreconciledIndexes\x12!\n" +
 	"\fwaived_nodes\x18\b \x03(\x06R\vwaivedNodes\x12'\n" +
-	"\x0flacks_witnesses\x18\t \x01(\bR\x0elacksWitnessesB\"Z sunkv/internal/control/lifecycleb\x06proto3"
+	"\x0flacks_witnesses\x18\t \x01(\bR\x0elacksWitnesses\x12#\n" +
+	"\rrollback_wait\x18\n" +
+	" \x01(\tR\frollbackWait\x12,\n" +
+	"\x12awaited_node_names\x18\v \x03(\tR\x10awaitedNodeNamesB\"Z sunkv/internal/control/lifecycleb\x06proto3"
 
 var (
 	file_internal_control_lifecycle_catalog_recovery_proto_rawDescOnce sync.Once

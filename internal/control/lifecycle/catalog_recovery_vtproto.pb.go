@@ -34,6 +34,11 @@ func (m *CatalogQuery) CloneVT() *CatalogQuery {
 		copy(tmpBytes, rhs)
 		r.State = tmpBytes
 	}
+	if rhs := m.VoterNodes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VoterNodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -54,6 +59,7 @@ func (m *CatalogReply) CloneVT() *CatalogReply {
 	r.StoredSequence = m.StoredSequence
 	r.HasOrphans = m.HasOrphans
 	r.LacksWitnesses = m.LacksWitnesses
+	r.RollbackWait = m.RollbackWait
 	if rhs := m.State; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -86,6 +92,11 @@ func (m *CatalogReply) CloneVT() *CatalogReply {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.WaivedNodes = tmpContainer
+	}
+	if rhs := m.AwaitedNodeNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AwaitedNodeNames = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -127,6 +138,15 @@ func (m *CatalogQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.VoterNodes) > 0 {
+		for iNdEx := len(m.VoterNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VoterNodes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VoterNodes)*8))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.RecordShardIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordShardIndex))
@@ -182,6 +202,22 @@ func (m *CatalogReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AwaitedNodeNames) > 0 {
+		for iNdEx := len(m.AwaitedNodeNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AwaitedNodeNames[iNdEx])
+			copy(dAtA[i:], m.AwaitedNodeNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitedNodeNames[iNdEx])))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
+	if len(m.RollbackWait) > 0 {
+		i -= len(m.RollbackWait)
+		copy(dAtA[i:], m.RollbackWait)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RollbackWait)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.LacksWitnesses {
 		i--
@@ -307,6 +343,9 @@ func (m *CatalogQuery) SizeVT() (n int) {
 	if m.RecordShardIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordShardIndex))
 	}
+	if len(m.VoterNodes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.VoterNodes)*8)) + len(m.VoterNodes)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -360,6 +399,16 @@ func (m *CatalogReply) SizeVT() (n int) {
 	}
 	if m.LacksWitnesses {
 		n += 2
+	}
+	l = len(m.RollbackWait)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.AwaitedNodeNames) > 0 {
+		for _, s := range m.AwaitedNodeNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -484,6 +533,58 @@ func (m *CatalogQuery) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.VoterNodes = append(m.VoterNodes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.VoterNodes) == 0 {
+					m.VoterNodes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.VoterNodes = append(m.VoterNodes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterNodes", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -852,6 +953,70 @@ func (m *CatalogReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksWitnesses = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RollbackWait", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RollbackWait = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedNodeNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedNodeNames = append(m.AwaitedNodeNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

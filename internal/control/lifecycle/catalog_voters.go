@@ -1,0 +1,87 @@
+package lifecycle
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/topology"
+)
+
+// chooseCatalogVoters returns the voters of the successor of the system shard with this name.
+func (o *Operator) chooseCatalogVoters(collected *catalogInventory, name string) ([]topology.Node, error) {
+	voters, err := catalog.ChooseRecoveryVoters(o.service.config.Topology, name, collected.preferWitnessed(o.listVoterCandidates(collected)))
+	if err != nil {
+		return nil, newError(ErrConflict, "%v", err)
+	}
+	return voters, nil
+}
+
+// requireSuccessorQuorums returns an error if rollback waits would leave the successor of a lost shard without a quorum.
+func (o *Operator) requireSuccessorQuorums(collected *catalogInventory) error {
+	var checkedVoterSets [][]topology.Node
+	for _, lost := range collected.lostShards {
+		voters, err := o.chooseCatalogVoters(collected, string(lost.first.Name))
+		if err == nil && !slices.ContainsFunc(checkedVoterSets, func(checked []topology.Node) bool { return slices.Equal(checked, voters) }) {
+			checkedVoterSets, err = append(checkedVoterSets, voters), o.requireVerifiedQuorum(collected, voters)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requireVerifiedQuorum ignores the waits of voters for nodes that joining ones replace, because the recovery ends those.
+func (o *Operator) requireVerifiedQuorum(collected *catalogInventory, voters []topology.Node) error {
+	query, joiningNames := &CatalogQuery{}, listNodeNames(collected.joining)
+	for _, voter := range voters {
+		query.VoterNodes = append(query.VoterNodes, uint64(voter.ID))
+	}
+	responding := slices.DeleteFunc(slices.Clone(voters), func(voter topology.Node) bool { return !collected.isResponding(voter.ID) })
+	replies, err := o.queryCatalog(responding, nil, query)
+	if err != nil {
+		return err
+	}
+	verifiedCount := len(responding)
+	for index, reply := range replies {
+		if !slices.ContainsFunc(reply.AwaitedNodeNames, func(name string) bool { return !slices.Contains(joiningNames, name) }) {
+			continue
+		}
+		if verifiedCount--; 2*verifiedCount <= len(voters) {
+			return newError(ErrConflict, "the recovery has not started, because a rebuilt catalog shard would have no quorum: node %s %s. Then run the recovery again",
+				responding[index].Name, reply.RollbackWait)
+		}
+	}
+	return nil
+}
+
+// appendRollbackWait adds the wait of a responding node to cause, because repeating the recovery does not end that wait.
+func (o *Operator) appendRollbackWait(cause error, collected *catalogInventory) error {
+	if cause == nil || errors.Is(cause, ErrConflict) {
+		return cause
+	}
+	replies, _ := o.queryCatalog(collected.nodes, nil, &CatalogQuery{}) // A node that has failed reports no wait.
+	for index, reply := range replies {
+		if reply.GetRollbackWait() != "" {
+			return fmt.Errorf("%w. A retry may fail while node %s %s", cause, collected.nodes[index].Name, reply.RollbackWait)
+		}
+	}
+	return cause
+}
+
+// reportRollbackWait sets the fields of reply that describe the wait of a replica with voterNodes, or of any replica if that is empty.
+func (s *Service) reportRollbackWait(reply *CatalogReply, voterNodes []uint64) {
+	detector := s.config.Detector
+	var members []topology.NodeID
+	for _, id := range voterNodes {
+		members = append(members, topology.NodeID(id))
+	}
+	bootWait := detector.FindWait([]topology.NodeID{})
+	reply.LacksWitnesses, reply.RollbackWait = detector.LacksWitnesses() || len(bootWait.SilentNodes) > 0, detector.DescribeWait(members)
+	for _, id := range detector.FindWait(members).SilentNodes {
+		node, _ := s.config.Topology.Node(id)
+		reply.AwaitedNodeNames = append(reply.AwaitedNodeNames, node.Name)
+	}
+}
