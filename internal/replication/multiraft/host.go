@@ -96,6 +96,7 @@ type group struct {
 	isFenced bool
 	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.
 	hasMaintenanceBacklog bool
+	backlogGrowth         backlogGrowth
 }
 
 // Host implements shard.Host.

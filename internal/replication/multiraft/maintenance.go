@@ -118,11 +118,30 @@ func (h *Host) reserveExtraMaintenance(g *group, timerCount int) int {
 	return extraCount
 }
 
-// planMaintenance proposes one entry, and with a backlog as many more as the writes since the last plan will need. A shard thus
-// keeps up with its clients, and a mass expiry in an idle one takes no larger share of the apply worker.
+// backlogGrowth detects from a shard's stored size that maintenance falls behind, whichever writes cause that.
+type backlogGrowth struct {
+	// minUserBytes is the smallest size since the backlog began, and planCount the number of consecutive plans above it.
+	minUserBytes uint64
+	planCount    int
+}
+
+// recordSize returns the further timers that a plan should run at a size of userBytes: one more entry's than in the last plan,
+// until the size is back at minUserBytes.
+func (b *backlogGrowth) recordSize(userBytes uint64, hasBacklog bool) (timerCount int) {
+	if !hasBacklog || userBytes <= b.minUserBytes {
+		*b = backlogGrowth{minUserBytes: userBytes}
+	} else {
+		b.planCount = min(b.planCount+1, maxExtraMaintenanceCount)
+	}
+	return b.planCount * kv.MaintenanceTimerCount
+}
+
+// planMaintenance proposes one entry, and with a backlog as many more as the writes since the last plan, or the shard's growth,
+// require. A shard thus keeps up with its clients, and a mass expiry in an idle one takes no larger share of the apply worker.
 func (h *Host) planMaintenance(g *group) {
 	timestampMs, startTime, extraCount := g.State().TimestampMs, h.env.Now, 0
-	if timerCount := g.TakeTimerEstimate(); g.hasMaintenanceBacklog {
+	timerCount := max(g.TakeTimerEstimate(), g.backlogGrowth.recordSize(g.Status().UserBytes, g.hasMaintenanceBacklog))
+	if g.hasMaintenanceBacklog {
 		extraCount = h.reserveExtraMaintenance(g, timerCount)
 	}
 	var writes []kv.MaintenanceWrite
