@@ -244,6 +244,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A catalog recovery ignored an old copy of a name that was once dropped](bug-catalog_recovery_ignores_copy_of_format_3.md) | Current |
 | [A catalog recovery replayed a drop that an accepted loss had discarded](bug-catalog_recovery_replays_discarded_drop.md) | Current |
 | [A catalog recovery selected a voter that could not take part](bug-catalog_recovery_selects_waiting_voter.md) | Current |
+| [A catalog recovery stalled after its survivors had restarted](bug-catalog_recovery_stalls_after_survivors_restart.md) | Current |
 | [`sunkv certs` failed in a user namespace that does not map its group](bug-certs_fails_with_unmapped_group.md) | Current |
 | [A low change limit cut the handoffs of a shutdown](bug-change_limit_cuts_shutdown_handoffs.md) | Current |
 | [Changed addresses never spread](bug-changed_addresses_never_spread.md) | Current |
@@ -365,6 +366,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Bursts of maintenance made writes time out](bug-maintenance_bursts_time_out_writes.md) | Current |
 | [Maintenance fell behind expiring collections](bug-maintenance_falls_behind_collections.md) | Current |
 | [Maintenance fell behind a hot shard](bug-maintenance_falls_behind_hot_shard.md) | Current |
+| [Maintenance fell behind periodic bursts of writes](bug-maintenance_falls_behind_periodic_bursts.md) | Current |
 | [A node with many subscriptions stopped when another node restarted](bug-many_subscriptions_block_event_loop.md) | Current |
 | [A short failover ended tens of thousands of waits](bug-many_tails_fail_in_failover.md) | Current |
 | [`max_copies` ignored existing learners](bug-max_copies_ignores_existing_learners.md) | Current |
