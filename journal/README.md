@@ -183,12 +183,14 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
+| [An open WATCH fails the first block of new cluster clients](bug-open_watch_fails_new_cluster_clients.md) | Current |
 | [An ioredis Cluster that reconnects loses its WATCH](bug-reconnecting_ioredis_cluster_loses_watch.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
 | [A repair made copied damage the trusted state](bug-repair_verifies_copied_damage.md) | Current |
 | [A connection that subscribes again after publishing to the channel falls behind](bug-resubscriptions_delay_connection_without_bound.md) | Current |
 | [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](bug-scale_reads_overtake_writes_after_node_stops.md) | Current |
+| [A second WATCH hides a lost one](bug-second_watch_hides_lost_watch.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [Two silent nodes keep a restarted cluster without cluster time](bug-two_silent_nodes_block_cluster_time.md) | Current |

@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Cause.** The client reconnects to the slot's own node, which [checked for a lost `WATCH`](bug-ioredis_cluster_loses_watch_in_planned_restart.md) only for foreign slots, or after a change of the map.
 
-**Fix.** A node counts the connections of `Cluster` clients that have a `WATCH` without its block. If one is open when another such client connects, or has closed within a minute, the new connection's first block in each shard
+**Fix.** A node tracks the connections of `Cluster` clients that have a `WATCH` without its block. If one is open when another such client connects, or has closed within a minute, the new connection's first block in that shard
 is checked, for a minute. An open one counts because the node may not have seen it end. No block overwrote a write in three runs.
 
 **Tests.** `TestReconnectedClusterDoesNotRunABlockWithoutItsWatch`, `TestNewClusterConnectionRunsBlocksAfterEachWatchHasEnded`.

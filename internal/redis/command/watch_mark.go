@@ -26,6 +26,16 @@ func RequireNoWatchMark(block *kv.Request) {
 	block.Payload = appendChunk(block.Payload, []byte{opcodeCheckWatchMark})
 }
 
+// NewWatchMarkProbe returns an empty block, whose result is UnmarkedProbeResult unless shard has a recent mark.
+func NewWatchMarkProbe(shard string) kv.Request {
+	block := kv.Request{Shard: shard, Write: true, Payload: []byte{encodeHeader(payloadBlock, resp.RESP2)}}
+	RequireNoWatchMark(&block)
+	return block
+}
+
+// UnmarkedProbeResult is the reply to an empty block.
+const UnmarkedProbeResult = "*0\r\n"
+
 func runMarkWatch(e *execution, _ [][]byte) error {
 	e.putRecord([]byte{prefixWatchMark}, binary.AppendUvarint(nil, uint64(e.now+WatchMarkLifetime.Milliseconds())))
 	return e.replyOK()

@@ -120,6 +120,7 @@ func (c *connection) runSelect(arguments [][]byte) error {
 }
 
 func (c *connection) runQuit([][]byte) error {
+	c.untrackOpenWatch()
 	c.isClosing = true
 	return c.replyOK()
 }

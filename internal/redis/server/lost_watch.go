@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"hash/maphash"
 	"strings"
@@ -65,15 +66,29 @@ func (c *connection) markWatch(shard string) error {
 	if c.server.watchMarks.contains(shard, c.receiptTime) {
 		return nil
 	}
-	request, responses := command.NewWatchMark(shard), make(chan kv.Response, 1)
-	request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
-	c.server.config.Executor.Submit(&request, func(response kv.Response) { responses <- response })
-	if response := <-responses; response.Err != nil {
-		return c.server.newFailure(codeUnavailable, response.Err)
+	if err := c.probeEarlierMark(shard); err != nil {
+		return err
+	}
+	if _, err := c.submitMarkRequest(command.NewWatchMark(shard)); err != nil {
+		return err
 	}
 	c.server.watchMarks.add(shard)
-	c.renewDeadline()
 	return nil
+}
+
+func (c *connection) submitMarkRequest(request kv.Request) (result []byte, err error) {
+	responses := make(chan kv.Response, 1)
+	request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
+	c.server.config.Executor.Submit(&request, func(response kv.Response) {
+		response.Result = bytes.Clone(response.Result)
+		responses <- response
+	})
+	response := <-responses
+	if response.Err != nil {
+		return nil, c.server.newFailure(codeUnavailable, response.Err)
+	}
+	c.renewDeadline()
+	return response.Result, nil
 }
 
 // redirectWatch returns MOVED for a WATCH that an ioredis Cluster has sent to a random node. Its block may reach the slot's owner,
@@ -133,7 +148,8 @@ func (s shardSet) add(hash uint64) (isNew bool) {
 func (c *connection) needsWatchMarkCheck(shard string, state *transactionState) bool {
 	// Without roles, nothing shows that the client has fetched the map and lost another connection.
 	isRerouted := state.hasSlot && (c.recordForeignShard(shard, state.slot) || c.library.randomRouting.role == roleUnknown && c.detectRandomRouting(state.slot))
-	return (!state.block.HasWatches() || c.hasMapChangedSinceWatch(state)) && c.mayHaveLostWatch(shard) || isRerouted
+	mayBeReconnected := c.mayReplaceWatcher(shard)
+	return (!state.block.HasWatches() || c.hasMapChangedSinceWatch(state)) && c.mayHaveLostWatch(shard) || isRerouted || mayBeReconnected
 }
 
 func (c *connection) hasMapChangedSinceWatch(state *transactionState) bool {

@@ -59,8 +59,11 @@ type randomRoutingState struct {
 	acceptTime, checkTime mono.Time
 	// mayFollowRedirect is set if the first request came at once, and was not for a foreign slot.
 	mayFollowRedirect bool
-	// mayReplaceWatcher is the result of openWatchTracker.mayHaveLostConnection at acceptTime.
-	mayReplaceWatcher bool
+	// acceptWatchSequence is openWatchTracker.lastSequence at acceptTime.
+	acceptWatchSequence uint64
+	// blockShards holds the shards with a block in the lostWatchWindow from the first request to reconnectCheckEnd.
+	blockShards       shardSet
+	reconnectCheckEnd mono.Time
 	// lastFetch is the host's element of mapFetchLog.lastByHost. acceptFetch was its value at acceptTime, and checkedFetch
 	// at checkTime, when foreignShards was last emptied.
 	lastFetch                 *atomic.Pointer[mapFetch]
@@ -73,7 +76,7 @@ func (s *Server) newRandomRoutingState(clientAddress net.Addr) randomRoutingStat
 	lastFetch := &s.mapFetches.lastByHost[maphash.String(nameSeed, host)%hostBucketCount]
 	lastFetch.CompareAndSwap(nil, new(mapFetch))
 	now := s.config.Clock.Now()
-	return randomRoutingState{acceptTime: now, mayReplaceWatcher: s.openWatches.mayHaveLostConnection(now, s.startTime), lastFetch: lastFetch, acceptFetch: lastFetch.Load()}
+	return randomRoutingState{acceptTime: now, acceptWatchSequence: s.openWatches.lastSequence.Load(), lastFetch: lastFetch, acceptFetch: lastFetch.Load()}
 }
 
 func (c *connection) recordLibraryVersion(version []byte) {

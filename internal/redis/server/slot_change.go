@@ -79,9 +79,7 @@ func (c *connection) waitForPreviousOwner(shard string) {
 		state.settledMap, state.foreignSlotMap = current, current
 		routing := &c.library.randomRouting
 		routing.mayFollowRedirect = (isOwn || !hasSlot) && c.receiptTime.Sub(routing.acceptTime) < slotMapFetchDuration
-		if routing.mayReplaceWatcher && c.hasClusterHandshake() {
-			c.suspectLostWatches()
-		}
+		c.startReconnectChecks()
 		// The first map of a node that has just started can lack the others.
 		if current.previousRanges == nil && !hasSeveralNodes(current.ranges) && s.isOnlyNodeOfRegion() {
 			return

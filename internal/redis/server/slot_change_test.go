@@ -167,6 +167,8 @@ func TestResumedNodeRefusesWritesThatIoredisHasAbandoned(t *testing.T) {
 	f.servesReads.Store(false)
 	f.server.FenceConnections()
 	f.client.Send("WATCH {foo}k", "SET {foo}k stale")
+	// The probe and the mark precede the read of WATCH.
+	f.execute(f.takeSubmission(true))
 	f.execute(f.takeSubmission(true))
 	watch := f.takeSubmission(false)
 	if err := f.client.Conn.(*net.TCPConn).CloseWrite(); err != nil {

@@ -35,8 +35,8 @@ type transactionState struct {
 	// watchMap is the slot map at the last WATCH of a possible cluster client, or nil. watchSlot is that of its first key.
 	watchMap  *observedSlotMap
 	watchSlot uint16
-	// isWatchTracked is set while Server.openWatches counts this connection.
-	isWatchTracked bool
+	// trackedWatch is this connection's element of Server.openWatches, or zero.
+	trackedWatch openWatch
 }
 
 // recordSlot takes a valid command of the block. ioredis does not route by the keys of ONCE and REQUIRE.
@@ -137,7 +137,7 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 	if c.mayFollowSlotMap() {
 		c.transaction.watchMap, c.transaction.watchSlot = c.server.slotMapObserver.current.Load(), computeClientSlot(words[1])
 	}
-	c.trackOpenWatch()
+	c.trackOpenWatch(command.FindShardName(words[1]))
 	return c.reserveBlockMemory()
 }
 

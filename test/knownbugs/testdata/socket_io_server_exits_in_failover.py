@@ -1,12 +1,13 @@
-"""A Socket.IO server with the Redis Streams adapter and connection state recovery exits during an outage of over 8 s.
+"""A Socket.IO server with the Redis Streams adapter and connection state recovery exits during an outage of over 8 s, or if its node crashes.
 
-Trigger: two of three regions are killed, and a user then disconnects from a server in the third.
-Cause: the adapter's persistSession ignores the promise of its SET, which fails after 8 s, and Node.js exits at an unhandled rejection.
+Trigger: two of three regions are killed, and a user then disconnects from a server in the third. In the second case, its node is killed 2 s later.
+Cause: the adapter's persistSession ignores the promise of its SET, which fails after 8 s or with its connection, and Node.js exits at an unhandled rejection.
 --control kills no node. Needs node and NODE_PATH with ioredis, socket.io, socket.io-client and the adapter.
 """
 
 import subprocess
 import sys
+import time
 
 import harness
 
@@ -34,7 +35,8 @@ const [httpPort, nodePort] = process.argv.slice(1).map(Number);
 """
 
 
-def run_case(is_control: bool) -> tuple[bool, str]:
+def run_case(is_control: bool, is_node_crash: bool) -> tuple[bool, str]:
+    case_name, error_names = ("node crash", ("AbortError", "MaxRetries")) if is_node_crash else ("outage", ("ReplyError", "SimpleError [ReplyError]"))
     with harness.start_process_cluster(3) as cluster:
         assert cluster.create_client("tokyo").retry_command("SET", "key", 0) == "OK"
         command = ["node", "-e", NODE_PROGRAM, str(harness.BASE_PORT + 50), str(cluster.get_port("mumbai"))]
@@ -43,18 +45,23 @@ def run_case(is_control: bool) -> tuple[bool, str]:
             assert program.stdout.readline() == "ready\n"
             if not is_control:
                 cluster.stop_nodes("tokyo-1", "singapore-1")
-            errors = [line for line in program.communicate("\n", timeout=30)[1].splitlines() if "ReplyError" in line]
+            print(file=program.stdin, flush=True)
+            if is_node_crash and not is_control:
+                time.sleep(2)
+                cluster.stop_nodes("mumbai-1")
+                cluster.start_node("mumbai-1")
+            errors = [line for line in program.communicate(timeout=30)[1].splitlines() if line.startswith(error_names)]
         finally:
             program.kill()
     assert program.returncode == 0 or errors
-    return program.returncode == 0, f"expected the server to keep running; its exit status is {program.returncode}: {errors[:1]}"
+    return program.returncode == 0, f"{case_name}: exit status {program.returncode} {errors[:1]}"
 
 
 if __name__ == "__main__":
     try:
-        is_correct, summary = run_case("--control" in sys.argv)
+        results = [run_case("--control" in sys.argv, is_node_crash) for is_node_crash in (False, True)]
     except Exception as error:
         print(f"setup failed: {error!r}")
         sys.exit(2)
-    print(summary)
-    sys.exit(0 if is_correct else 1)
+    print("expected the server to keep running", *(summary for _, summary in results), sep="; ")
+    sys.exit(0 if all(is_correct for is_correct, _ in results) else 1)
