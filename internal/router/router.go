@@ -112,6 +112,8 @@ type Router struct {
 	windows      map[string]*readWindow
 	// writeBytes holds the unanswered forwarded writes, by their next hop.
 	writeBytes map[topology.NodeID]writeBytes
+	// writeQueueLimits holds the nodes whose link was congested recently: see adjustWriteQueueLimit.
+	writeQueueLimits map[topology.NodeID]writeQueueLimit
 	// relays maps a node that is silent or slow for this one to a node that it answers.
 	relays map[topology.NodeID]topology.NodeID
 	// bypassSearchTimes holds when searchBypass may next run for a node.
@@ -130,8 +132,8 @@ func New(config Config) *Router {
 		// A random origin keeps a reply to an earlier boot from matching an attempt of this one.
 		lastAttemptID: config.Loop.Rand().Uint64() >> 1,
 		attempts:      make(map[uint64]*attempt), shards: make(map[string]*shardState), windows: make(map[string]*readWindow),
-		writeBytes: make(map[topology.NodeID]writeBytes),
-		relays:     make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
+		writeBytes: make(map[topology.NodeID]writeBytes), writeQueueLimits: make(map[topology.NodeID]writeQueueLimit),
+		relays: make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
 		bypassSearchTimes: make(map[topology.NodeID]mono.Time),
 	}
 	r.server, r.blockCheckTimer = newServer(r), config.Loop.NewTimer(r.checkLongBlocks)

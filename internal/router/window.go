@@ -163,6 +163,7 @@ func (r *Router) observeRoundTrip(node topology.NodeID, roundTrip time.Duration)
 	if window == nil {
 		return
 	}
+	r.adjustWriteQueueLimit(node, roundTrip)
 	clusterView := r.config.Topology
 	member, _ := clusterView.Node(node)
 	limitBytes := window.limitBytes * 5 / 4

@@ -77,6 +77,8 @@ type peerState struct {
 	roundTrip       time.Duration
 	// baseRoundTrip follows the smallest round trip, and rises slowly if the path changes.
 	baseRoundTrip time.Duration
+	// minRoundTrip and maxRoundTrip are the extremes since responsiveSince.
+	minRoundTrip, maxRoundTrip time.Duration
 	// node leases holds this node's unexpired node leases, one per boot of the peer.
 	issuedLeases []*IssuedNodeLease
 	// lastIssuedLease is the newest of them, also once it has ended.
@@ -107,6 +109,10 @@ func (s *peerState) recordRoundTrip(roundTrip, heldDuration time.Duration) {
 		s.baseRoundTrip = min(s.roundTrip, SilenceTimeout)
 	}
 	s.baseRoundTrip = min(s.roundTrip, s.baseRoundTrip+time.Millisecond)
+	if !s.isResponsive {
+		s.minRoundTrip, s.maxRoundTrip = s.roundTrip, s.roundTrip
+	}
+	s.minRoundTrip, s.maxRoundTrip = min(s.roundTrip, s.minRoundTrip), max(s.roundTrip, s.maxRoundTrip)
 }
 
 // Monitor tracks a node's peers. Except for ClusterTime and NoteApplyProgress, its methods must be called on the event loop.
@@ -242,6 +248,17 @@ func (m *Monitor) BaseRoundTrip(node topology.NodeID) time.Duration {
 		return state.baseRoundTrip
 	}
 	return 0
+}
+
+// EstimatePathRoundTrip is BaseRoundTrip, but follows within a second a longer path that began with a silence. The round
+// trip must have been nearly constant since, which that of a flooded link rarely is.
+func (m *Monitor) EstimatePathRoundTrip(node topology.NodeID) time.Duration {
+	state := m.peers[node]
+	if state == nil || !state.isResponsive || state.lastResponse.Sub(state.responsiveSince) < SilenceTimeout ||
+		state.maxRoundTrip > state.minRoundTrip+state.minRoundTrip/8 {
+		return m.BaseRoundTrip(node)
+	}
+	return max(state.baseRoundTrip, min(state.minRoundTrip, SilenceTimeout))
 }
 
 // SetLogPendingSince records when the oldest unfinished log write was submitted, or 0 if there is none.

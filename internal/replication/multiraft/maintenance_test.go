@@ -3,6 +3,7 @@ package multiraft_test
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -136,5 +137,26 @@ func TestSlowMaintenanceGetsFewEntriesAtOnce(t *testing.T) {
 		if deletedCount := countDeletedKeys() - previousCount; deletedCount > 5000 || c.Now() > endTime {
 			t.Fatalf("%d keys were deleted at once after %d, expected at most 5000 at once and all within 20s", deletedCount, previousCount)
 		}
+	}
+}
+
+func TestWriteFloodDoesNotStarveMaintenance(t *testing.T) {
+	const valueBytes, writesPerSecond, maxKeyCount = 1000, 3000, 1000
+	c := virtualcluster.Start(t, virtualcluster.Options{LinkMbitS: 5, Settings: `{"link_mbit_s": 5}`})
+	tokyo, value := c.Node("tokyo"), strings.Repeat("x", valueBytes)
+	id, successCount := c.CreateShard(tokyo, "a"), 0
+	// For 20 s, the flood is five times what a link carries.
+	for index := range 20 * writesPerSecond {
+		tokyo.Executor.Submit(c.NewRequest(tokyo, "SET", fmt.Sprint("{a}", index), value, "PX", "100"), func(response kv.Response) {
+			if response.Err == nil {
+				successCount++
+			}
+		})
+		if index%10 == 0 {
+			c.RunFor(10 * time.Second / writesPerSecond)
+		}
+	}
+	if status, _ := tokyo.Host.Status(id); status.UserBytes > maxKeyCount*valueBytes || successCount < 10*maxKeyCount {
+		t.Errorf("about %d of %d written keys remain, expected at most %d of at least %d", status.UserBytes/valueBytes, successCount, maxKeyCount, 10*maxKeyCount)
 	}
 }

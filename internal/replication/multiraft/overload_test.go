@@ -136,3 +136,17 @@ func TestShardsTakeTurnsAtAFullWriteWindow(t *testing.T) {
 		})
 	}
 }
+
+func TestForwardedFloodMakesProgressOnALinkOfUnknownCapacity(t *testing.T) {
+	// The flood at the leader is forwarded once its congested links have caused a failover.
+	for _, region := range []string{"singapore", "tokyo"} {
+		t.Run(region, func(t *testing.T) {
+			t.Parallel()
+			c := virtualcluster.Start(t, virtualcluster.Options{LinkMbitS: 20})
+			c.CreateShard(c.Node("tokyo"), "a")
+			if gap := measureWriteGap(c, c.Node(region), 250<<10, 30*time.Second); gap > 5*time.Second {
+				t.Errorf("at twice the link's capacity, no write succeeded for %v, expected at most 5s", gap)
+			}
+		})
+	}
+}

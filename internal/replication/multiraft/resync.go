@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
@@ -29,6 +30,9 @@ type resyncQueue struct {
 	// The current round has sent sentBytes of limitBytes, from startedAt to sentAt.
 	sentBytes, limitBytes int
 	startedAt, sentAt     mono.Time
+	// minRoundTrip is the shortest round trip of a heartbeat at the end of a round. Liveness.BaseRoundTrip follows a longer path
+	// only over minutes, during which every round would seem to have caused a queue.
+	minRoundTrip time.Duration
 	// Followers of replica.ResyncBackground wait until yieldEnd, which never exceeds maxYieldEnd.
 	yieldEnd, maxYieldEnd mono.Time
 }
@@ -51,9 +55,10 @@ func (q *resyncQueue) findNext(now mono.Time) *[]shard.ID {
 
 // finishRound sizes the next round from what this one sent, since an unused budget says nothing about the capacity.
 // The next round may leave at once, so of a round that was spread over time only the bytes in flight together count.
-func (q *resyncQueue) finishRound(now mono.Time, baseRoundTrip time.Duration) {
+func (q *resyncQueue) finishRound(now mono.Time, heartbeatRoundTrip time.Duration) {
+	q.minRoundTrip = min(cmp.Or(q.minRoundTrip, heartbeatRoundTrip), heartbeatRoundTrip)
 	roundTrip := now.Sub(q.sentAt)
-	factor := min(max(float64(targetResyncDelay)/float64(max(roundTrip-baseRoundTrip, 1)), 0.5), 1.5)
+	factor := min(max(float64(targetResyncDelay)/float64(max(roundTrip-q.minRoundTrip, 1)), 0.5), 1.5)
 	inFlightShare := min(float64(roundTrip+targetResyncDelay)/float64(max(now.Sub(q.startedAt), 1)), 1)
 	limitBytes := int(factor * inFlightShare * float64(q.sentBytes))
 	q.sentBytes, q.limitBytes = 0, min(max(limitBytes, minResyncRoundBytes), maxResyncRoundBytes)
@@ -81,7 +86,7 @@ func (h *Host) continueResync(l *link) {
 	h.readClock()
 	q := l.resync
 	if q.sentBytes > 0 && h.IsDelivered(l.node, q.sentAt) {
-		q.finishRound(h.env.Now, h.config.Liveness.BaseRoundTrip(l.node))
+		q.finishRound(h.env.Now, h.config.Liveness.RoundTrip(l.node))
 	}
 	if q.sentBytes == 0 {
 		q.startedAt = h.env.Now

@@ -49,6 +49,7 @@ func (r *Replica) repeatAck() {
 func (l *leadership) recordAck(peer *peerState, response *Message) {
 	f := peer.follower
 	f.ack.Update(lease.Ack{Index: response.Index, Holders: response.Holders})
+	f.resync.isPaused = f.resync.isPaused && f.ack.Index < l.lastIndex
 	if f.awaitedIndex != 0 && f.ack.Index >= f.awaitedIndex {
 		f.wasTimely, f.awaitedIndex = l.env.Now < l.computeAckDeadline(peer), 0
 	}

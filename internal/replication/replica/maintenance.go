@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/kv"
@@ -44,19 +45,40 @@ func (r *Replica) ProposeMaintenance(writes []kv.MaintenanceWrite, done func(has
 		done(false)
 		return
 	}
-	pendingCount, hasBacklog, delay, addedTimerCount := len(writes), false, time.Second, l.addedTimerCount
-	for _, write := range writes {
-		r.Propose(&shard.Write{Payload: write.Payload, KeyHashes: write.Keys.Hashes, AllKeys: write.Keys.All}, kv.Growth{}, func(outcome shard.Outcome, result []byte) {
-			if outcome == shard.OutcomeDone {
-				hasBacklog, delay = hasBacklog || len(result) > 0, 0
-			}
-			if pendingCount--; pendingCount == 0 {
-				l.isMaintaining, l.lastMaintenance = false, r.env.Now.Add(delay)
-				done(hasBacklog)
-			}
-		})
+	pendingCount, hasBacklog, delay := len(writes), false, time.Second
+	finishWrite := func(outcome shard.Outcome, result []byte) {
+		if outcome == shard.OutcomeDone {
+			hasBacklog, delay = hasBacklog || len(result) > 0, 0
+		}
+		if pendingCount--; pendingCount == 0 {
+			l.isMaintaining, l.lastMaintenance = false, r.env.Now.Add(delay)
+			done(hasBacklog)
+		}
 	}
-	l.addedTimerCount = addedTimerCount // Maintenance itself must not count.
+	for _, write := range writes {
+		if outcome := r.checkWrite(false); outcome != shard.OutcomeDone {
+			r.reply(finishWrite, outcome, nil)
+		} else {
+			r.ensureRequests().queueMaintenance(&shard.Write{Payload: write.Payload, KeyHashes: write.Keys.Hashes, AllKeys: write.Keys.All}, finishWrite)
+		}
+	}
+}
+
+// queueMaintenance queues write ahead of clients' writes and beyond their limits, so that an overload cannot starve it.
+func (q *requests) queueMaintenance(write *shard.Write, done func(shard.Outcome, []byte)) {
+	position, deadline := q.countQueuedMaintenance(), q.env.Now.Add(proposalTimeout)
+	if position < len(q.queued) {
+		deadline = q.queued[position].deadline // expireProposals needs ascending deadlines.
+	}
+	q.writeBytes += len(write.Payload)
+	q.queued = slices.Insert(q.queued, position, proposal{write: write, done: done, deadline: deadline, isMaintenance: true})
+}
+
+func (q *requests) countQueuedMaintenance() (count int) {
+	for count < len(q.queued) && q.queued[count].isMaintenance {
+		count++
+	}
+	return count
 }
 
 // DelayMaintenance keeps a leader from planning maintenance before resumeTime.

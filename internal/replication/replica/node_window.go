@@ -86,6 +86,10 @@ func (c *core) releaseGrantedTurn() (byteCount int) {
 	return turn.byteCount
 }
 
+func isSlowLinkWindow(windowBytes int) bool {
+	return nodeWriteWindowCount*windowBytes < minNodeLimitBytes
+}
+
 // adjustLimit grows the limit by a quarter per round trip without delay, and shrinks it by a third with one. At its minimum,
 // both classes together still have windowBytes, which fills a link.
 func (w *nodeWindow) adjustLimit(byteCount, windowBytes int, proposedAt, now mono.Time, roundTrip time.Duration) {
@@ -94,7 +98,7 @@ func (w *nodeWindow) adjustLimit(byteCount, windowBytes int, proposedAt, now mon
 		return
 	}
 	maxDelay := maxWriteDelay
-	if nodeWriteWindowCount*windowBytes < minNodeLimitBytes {
+	if isSlowLinkWindow(windowBytes) {
 		maxDelay = maxLinkDelay
 	}
 	if now.Sub(proposedAt) < roundTrip+maxDelay {

@@ -31,6 +31,9 @@ type proposal struct {
 	deadline       mono.Time
 	amplifiedBytes uint64
 	mayRewrite     bool
+	isMaintenance  bool
+	// timerCount is the write's term of TakeTimerEstimate.
+	timerCount int
 	// index is 0, and class nil, until the write is in the log.
 	index uint64
 	class *windowClass
@@ -75,6 +78,7 @@ func (q *requests) queueWrite(write *shard.Write, growth kv.Growth, done func(sh
 	growth.AmplifiedBytes = q.boundAmplifiedBytes(growth)
 	q.queued = append(q.queued, proposal{
 		write: write, done: done, deadline: q.env.Now.Add(proposalTimeout), amplifiedBytes: uint64(growth.AmplifiedBytes), mayRewrite: growth.RewrittenBytes > 0,
+		timerCount: max(len(write.KeyHashes)+1, growth.RecordCount/2),
 	})
 }
 
@@ -91,6 +95,7 @@ func (q *requests) proposeQueued(l *leadership) (hasProposed bool) {
 		q.queued[position].index = q.lastIndex + 1 + uint64(position)
 		// The entry counts against the window for a full timeout, however long it has waited.
 		q.queued[position].deadline = q.env.Now.Add(proposalTimeout)
+		l.addedTimerCount += q.queued[position].timerCount
 	}
 	if err != nil || q.stepProposals(l, q.queued[:count], timestampMs) != nil {
 		q.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)

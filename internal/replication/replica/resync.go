@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -54,9 +55,7 @@ func (l *leadership) pauseIfSilent(peer *peerState) {
 	if f.resync.sentIndex != 0 && f.ack.Index >= f.resync.sentIndex {
 		f.resync.hasAnswered, f.resync.sentIndex = true, 0
 	}
-	if f.ack.Index == l.lastIndex {
-		f.resync.isPaused = false
-	} else if l.env.Liveness.SilentFor(peer.Node) > 0 {
+	if f.ack.Index < l.lastIndex && l.env.Liveness.SilentFor(peer.Node) > 0 {
 		f.resync.isPaused, f.resync.hasAnswered = true, false
 	}
 }
@@ -102,7 +101,9 @@ func (l *leadership) resyncFollower(peer *peerState, budgetBytes int) (byteCount
 	missedBytes, budgetBytes := l.log.SizeBytesAfter(previous), max(budgetBytes, minTurnBytes)
 	// If a first attempt was in vain, Raft must search for the entry at which the logs agree.
 	if isGuessWrong := peer.follower.ack.Index == 0 && state.sentIndex != 0; missedBytes > budgetBytes && !isGuessWrong {
-		return heartbeatBytes + l.sendMissedEntries(peer, previous, min(budgetBytes, maxTurnBytes))
+		// A budget grows by at most half of what was sent. If it were rounded down to whole entries, it would never pass one.
+		meanEntryBytes := missedBytes / int(l.lastIndex-previous)
+		return heartbeatBytes + l.sendMissedEntries(peer, previous, min(budgetBytes+meanEntryBytes*2/3, maxTurnBytes))
 	}
 	state.isPaused, state.sentIndex = false, 0
 	// Raft takes the dropped appends for sent. This makes it continue after the last acknowledged entry.
@@ -137,6 +138,13 @@ func (l *leadership) buildAppend(peer *peerState, previous uint64, maxBytes int)
 		Type: raftpb.MsgApp.Enum(), To: new(peer.Replica), Term: new(l.term), Commit: new(l.commit),
 		Index: new(previous), LogTerm: new(previousTerm), Entries: entries,
 	}
+}
+
+// isQuorumPaused reports whether every quorum includes a paused follower.
+func (l *leadership) isQuorumPaused() bool {
+	isPaused := func(peer *peerState) bool { return peer != nil && peer.follower.resync.isPaused }
+	return slices.ContainsFunc(l.peers, isPaused) &&
+		!l.state.Config.HasQuorum(func(member *shard.Member) bool { return !isPaused(l.findPeer(member.ReplicaId)) })
 }
 
 // hasQuorumWithout reports whether the shard can commit, and its leader hold a lease, without excluded.

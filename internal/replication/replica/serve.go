@@ -31,20 +31,21 @@ func (r *Replica) canQueueWrites() bool {
 // hasQueuedWrites reports whether a proposed write is not in the log yet.
 func (r *Replica) hasQueuedWrites() bool { return r.requests != nil && len(r.requests.queued) > 0 }
 
-// Propose implements shard.Host.Propose.
-func (r *Replica) Propose(write *shard.Write, growth kv.Growth, done func(shard.Outcome, []byte)) {
+// checkWrite returns OutcomeDone if the replica may queue a write.
+func (r *Replica) checkWrite(isLoad bool) shard.Outcome {
 	// A leader that is cut off refuses, because the outcome of an entry in its log would be unknown.
 	if !r.canQueueWrites() || r.leadership != nil && !r.leases.hasLease() && !r.hasResponsiveQuorum() {
 		r.RecordDemand()
-		r.reply(done, shard.OutcomeRedirect, nil)
-		return
+		return shard.OutcomeRedirect
 	}
-	if outcome := r.checkRequest(write.IsLoad); outcome != shard.OutcomeDone {
+	return r.checkRequest(isLoad)
+}
+
+// Propose implements shard.Host.Propose.
+func (r *Replica) Propose(write *shard.Write, growth kv.Growth, done func(shard.Outcome, []byte)) {
+	if outcome := r.checkWrite(write.IsLoad); outcome != shard.OutcomeDone {
 		r.reply(done, outcome, nil)
 		return
-	}
-	if l := r.leadership; l != nil {
-		l.addedTimerCount += max(len(write.KeyHashes)+1, growth.RecordCount/2)
 	}
 	r.ensureRequests().queueWrite(write, growth, done)
 }

@@ -42,6 +42,9 @@ func (c *core) limitWindow(windowBytes int) int {
 
 // reserveWriteWindow returns how many queued writes fit the shard's window and the node's, and counts them as proposed.
 func (q *requests) reserveWriteWindow(l *leadership) (count int) {
+	if l.isQuorumPaused() {
+		return 0 // A new entry would only lengthen the resync that all commits wait for.
+	}
 	w := &q.env.window
 	class := &w.busy
 	// A leader without a lease may be unable to commit, and would then hold the share of quiet shards for proposalTimeout.
@@ -87,11 +90,13 @@ func (q *requests) requestTurn(class *windowClass, linkLimitBytes int, held []pr
 	q.windowTurn, class.waiting = turn, append(class.waiting, turn)
 }
 
-// refuseHeldWrites empties the queue once its oldest write has waited too long for the window. Each write depends on
+// refuseHeldWrites ends all clients' queued writes once the oldest has waited too long for the window. Each write depends on
 // its predecessor, and only their senders know which of them still have time.
 func (q *requests) refuseHeldWrites() {
-	if len(q.queued) > 0 && q.pollDeadline(q.queued[0].deadline.Add(maxWindowWait-proposalTimeout)) {
-		q.finishProposals(&q.queued, len(q.queued), shard.OutcomeOverloaded)
+	maintenanceCount := q.countQueuedMaintenance()
+	if held := q.queued[maintenanceCount:]; len(held) > 0 && q.pollDeadline(held[0].deadline.Add(maxWindowWait-proposalTimeout)) {
+		q.finishProposals(&held, len(held), shard.OutcomeOverloaded)
+		q.queued = q.queued[:maintenanceCount]
 	}
 }
 
@@ -104,8 +109,14 @@ func (q *requests) addProposedBytes(class *windowClass, byteCount int) {
 // releaseWriteWindow ends the reservation of p, whose entry was applied or has timed out.
 func (q *requests) releaseWriteWindow(p *proposal) {
 	if w := &q.env.window; w.sumUsedBytes() >= min(w.readLimit()/2, minWriteWindowBytes) {
-		proposedAt := p.deadline.Add(-proposalTimeout)
-		w.adjustLimit(p.estimateLinkBytes(), q.computeWriteWindow(), proposedAt, q.env.Now, q.findLongestRoundTrip())
+		proposedAt, roundTrip, windowBytes := p.deadline.Add(-proposalTimeout), q.findLongestRoundTrip(), q.computeWriteWindow()
+		// On a slow link, the smallest window can keep a queue that looks like a longer path.
+		if !isSlowLinkWindow(windowBytes) {
+			for _, peer := range q.peers {
+				roundTrip = max(roundTrip, q.env.Liveness.EstimatePathRoundTrip(peer.Node))
+			}
+		}
+		w.adjustLimit(p.estimateLinkBytes(), windowBytes, proposedAt, q.env.Now, roundTrip)
 	}
 	q.addProposedBytes(p.class, -p.estimateLinkBytes())
 	q.env.window.grantTurns()
