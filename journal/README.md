@@ -175,6 +175,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [A delayed former leader serves its clients late](bug-delayed_former_leader_resumes_late.md) | Current |
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
+| [No write of a forwarded flood succeeded](bug-forwarded_flood_fails_all_writes.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
 | [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_silent_node.md) | Current |
@@ -272,6 +273,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A cut link moved all pinned shards at once, and writes timed out](bug-cut_link_moves_all_pinned_shards_at_once.md) | Current |
 | [Other local users could read the data files](bug-data_files_readable_by_other_users.md) | Current |
 | [A slow leader lost its leases although no other could be elected](bug-degraded_voter_stops_last_quorum.md) | Current |
+| [A sudden delay stopped a busy shard](bug-delay_step_stops_busy_shard.md) | Current |
 | [A delayed leader kept its role](bug-delayed_leader_never_steps_down.md) | Current |
 | [First writes waited for a delayed node](bug-delayed_node_fails_first_writes.md) | Current |
 | [First writes waited for a delayed node while another was down](bug-delayed_node_fails_first_writes_while_another_is_down.md) | Current |
@@ -556,6 +558,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A waiver after a crash loop made an intact node take a new id](bug-waiver_after_crash_loop_abandons_intact_node.md) | Current |
 | [A shard refused every retry of a block for a minute](bug-watch_mark_refuses_blocks_for_a_minute.md) | Current |
 | [WATCH missed a key that was deleted and created again](bug-watch_misses_recreated_key.md) | Current |
+| [A write flood starved maintenance](bug-write_flood_starves_maintenance.md) | Current |
 | [Writes of many keys stalled beside idle tails](bug-write_of_many_keys_stalls_beside_idle_tails.md) | Current |
 | [A write overtook a PUBLISH that waited for an unsubscription](bug-write_overtakes_publish_after_unsubscribe.md) | Current |
 | [XTAIL took effect after its reply and after later commands](bug-xtail_takes_effect_after_later_write.md) | Current |

@@ -11,6 +11,7 @@ A flood at the leader ended the same way, after it had caused a failover.
 
 **Fix.** While a heartbeat's round trip is at least 600 ms and twice its base, and still rises, the router halves the queue that forwarded writes may join. Otherwise the limit grows by a sixteenth
 per heartbeat. In 40 s, 362 writes succeed instead of 35. The link carries about 390.
+On real processes, the longest time without a success was 20 s with `50749f6`, and 0.8 s, 1.5 s and 10.2 s in three runs with the fix.
 
 **Test.** `TestForwardedFloodMakesProgressOnALinkOfUnknownCapacity` failed before the fix.
 
