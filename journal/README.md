@@ -175,26 +175,28 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [A delayed former leader serves its clients late](bug-delayed_former_leader_resumes_late.md) | Current |
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
-| [No write of a forwarded flood succeeded](bug-forwarded_flood_fails_all_writes.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
+| [No write of a forwarded flood succeeded](bug-forwarded_flood_fails_all_writes.md) | Current |
 | [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_silent_node.md) | Current |
 | [An idle ioredis Cluster fails its next commands after its master has restarted](bug-idle_ioredis_cluster_fails_after_planned_restart.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
-| [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [An open WATCH fails the first block of new cluster clients](bug-open_watch_fails_new_cluster_clients.md) | Current |
+| [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [An ioredis Cluster that reconnects loses its WATCH](bug-reconnecting_ioredis_cluster_loses_watch.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
 | [A repair made copied damage the trusted state](bug-repair_verifies_copied_damage.md) | Current |
 | [A connection that subscribes again after publishing to the channel falls behind](bug-resubscriptions_delay_connection_without_bound.md) | Current |
+| [A retained copy keeps damage that a check has repaired](bug-retained_copy_keeps_repaired_damage.md) | Current |
 | [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](bug-scale_reads_overtake_writes_after_node_stops.md) | Current |
 | [A second WATCH hides a lost one](bug-second_watch_hides_lost_watch.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [Two silent nodes keep a restarted cluster without cluster time](bug-two_silent_nodes_block_cluster_time.md) | Current |
+| [An unverified voter blocks the repair of another](bug-unverified_voter_blocks_repair.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
 
 ## Closed bugs

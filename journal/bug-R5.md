@@ -33,7 +33,7 @@ A recovery loaded its successor from a damaged replica, and deleted an intact on
 
 **Fix.** The batch that installs any copy also stores a mark, so the replica is *unverified*. It then counts in no majority against another member, unless that member's size
 proves its damage or an earlier check has quarantined it. Without a majority, the shard refuses requests until `shard check --keep`.
-The mark ends when the replica has equaled all voters, or in a promotion a majority of verified ones. An unverified voter queues a check within a minute of all voters being up.
+The mark ends when the replica has equaled all voters, or in a promotion a majority of verified ones. An unverified voter queues a check [soon after its copy](bug-unverified_voter_blocks_repair.md), or within a minute of all voters being up.
 The mark names no source, because a copy can have several, which can be copies too.
 
 Before its fence, a recovery compares its source with each replica that ends at the same entry. If they differ, the operator chooses one with `--archive`.

@@ -45,7 +45,7 @@ func (o *Operator) findDifferentReplica(name []byte, source nodeReplicaInfo, rep
 			iterators = append(iterators, &digestIterator{operator: o, source: held})
 		}
 	}
-	if len(iterators) == 1 {
+	if iterators = removeSupersededCopies(iterators); len(iterators) == 1 {
 		return nil, nil
 	}
 	held, err := findContradiction(iterators)
@@ -56,6 +56,24 @@ func (o *Operator) findDifferentReplica(name []byte, source nodeReplicaInfo, rep
 		return nil, fmt.Errorf("compare the copies of shard %q: %w", name, err)
 	}
 	return held, nil
+}
+
+// removeSupersededCopies removes the copies from before the last quarantine, because a check rebuilds only members.
+// It removes none unless two verified replicas remain to reveal damage in iterators[0].
+func removeSupersededCopies(iterators []*digestIterator) []*digestIterator {
+	remaining := []*digestIterator{iterators[0]}
+	for _, iterator := range iterators[1:] {
+		verifiedCount := 0
+		for _, other := range iterators {
+			if !other.source.IsUnverified && other.source.Config.GetSettings().GetQuarantineVersion() > iterator.source.CopyQuarantineVersion {
+				verifiedCount++
+			}
+		}
+		if iterator.source.Config != nil || verifiedCount < 2 {
+			remaining = append(remaining, iterator)
+		}
+	}
+	return remaining
 }
 
 // computeCommonIndex returns an index up to which the exports of a and b are known to include the same entries, or 0.

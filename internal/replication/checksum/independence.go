@@ -84,9 +84,17 @@ func (s *Service) storeUncomparedVoters(config *shard.Config, current *verificat
 	return false
 }
 
-// sendVerified does not retry, because a voter that stays unverified starts another check.
+// sendVerified makes up to maxAttemptCount attempts. A voter that stays unverified starts another check.
 func (s *Service) sendVerified(node topology.NodeID, id shard.ID, firstIndex uint64) {
-	s.verified.Call(node, peer.ClassReplication, peer.Marshal(&Verified{ShardId: uint64(id), FirstIndex: firstIndex}), callTimeout, func([]byte, error) {})
+	var sendRequest func(attempt int)
+	sendRequest = func(attempt int) {
+		s.verified.Call(node, peer.ClassReplication, peer.Marshal(&Verified{ShardId: uint64(id), FirstIndex: firstIndex}), retryInterval, func(_ []byte, err error) {
+			if err != nil && attempt < maxAttemptCount {
+				s.runAfter(retryInterval, func() { sendRequest(attempt + 1) })
+			}
+		})
+	}
+	sendRequest(1)
 }
 
 func (s *Service) serveVerified(message peer.Message, reply func([]byte)) {

@@ -1,14 +1,18 @@
 package checksum_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/node/services"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
 
 // newCatchUpFixture leaves the last voter stopped. It lacks a write of {a}key that no log holds.
@@ -106,4 +110,45 @@ func TestVoterIsVerifiedSoonAfterItsCatchUp(t *testing.T) {
 	f.replaceValue(f.voters[1], "modified", 0)
 	f.runCheck("", adminapi.CheckRepaired)
 	f.expectRepaired()
+}
+
+func TestDamageSoonAfterACatchUpIsRepaired(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.Boot(f.voters[2])
+	f.WaitUntil("the last voter has installed a copy", time.Minute, func() bool { return f.voters[2].Staging.IsUnverified(f.id) })
+	f.RunFor(5 * time.Second)
+	f.replaceValue(f.voters[1], "modified", 0)
+	f.runCheck("", adminapi.CheckRepaired)
+	f.expectRepaired()
+}
+
+func TestRebuiltVoterIsVerifiedAfterALostMessage(t *testing.T) {
+	const kindVerified = peer.KindBaseChecksum + 6
+	f := newFixture(t, virtualcluster.Options{})
+	f.replaceValue(f.voters[2], "modified", 0)
+	f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Kind != kindVerified })
+	if f.runCheck("", adminapi.CheckRepaired); !f.voters[2].Staging.IsUnverified(f.id) {
+		t.Fatal("the rebuilt voter is verified, expected the filter to drop that message")
+	}
+	f.SetFilter(nil)
+	f.RunFor(5 * time.Second)
+	f.replaceValue(f.voters[1], "modified", 0)
+	f.runCheck("", adminapi.CheckRepaired)
+	f.expectRepaired()
+}
+
+func TestUnverifiedVoterOutvotesItsDamagedSource(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.catchUpWithoutSecondVoter()
+	f.replaceValue(f.voters[0], "modified", 0)
+	f.Boot(f.voters[1])
+	f.RunFor(2 * time.Minute)
+	knownbug.ExpectFailure(t, "journal/bug-unverified_voter_blocks_repair.md", func() error {
+		if reply, err := f.Run(f.voters[1], "GET", "{a}key"); !strings.Contains(reply, originalValue) {
+			return fmt.Errorf("GET returned %q, expected %q from two independent voters", fmt.Sprint(reply, err), originalValue)
+		}
+		return nil
+	})
+	f.runCheck(f.voters[1].Self.Name, adminapi.CheckRepaired)
+	f.expectOriginalValue()
 }

@@ -103,6 +103,7 @@ func (r *rebuild) acceptPermit() {
 func (s *Service) OnShardChange(id shard.ID) {
 	s.trackQuarantine(id)
 	s.verifier.dropObsolete(id)
+	s.schedule.trackUnverifiedShard(id)
 	if r := s.rebuilds[id]; r != nil && r.minIndex == 0 {
 		r.acceptPermit()
 	}

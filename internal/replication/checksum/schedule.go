@@ -15,6 +15,8 @@ const (
 	// period is the time between two background checks of a shard. At 1.9 TB, a node then reads 3 MB/s on average.
 	period       = 7 * 24 * time.Hour
 	scanInterval = time.Minute
+	// verificationDelay lets the members settle between a change of an unverified replica and its check.
+	verificationDelay = 2 * time.Second
 	// maxScanAdvance bounds the shards that become due at once if cluster time steps.
 	maxScanAdvance = time.Hour
 	maxQueueLength = 4096
@@ -35,6 +37,8 @@ type schedule struct {
 	// queue holds shard names. The first one is being checked if isChecking.
 	queue      []string
 	isChecking bool
+	// changedShards holds the unverified replicas that wait for verificationDelay.
+	changedShards map[shard.ID]bool
 }
 
 func (s *schedule) start(service *Service) {
@@ -78,6 +82,27 @@ func (s *schedule) queueDueShards() {
 	}
 	s.queueUnverifiedShards(slices.DeleteFunc(ids, func(id shard.ID) bool { return !s.service.needsVerification(id) }))
 	s.service.startArchiveComparisons()
+	s.startNextCheck()
+}
+
+// trackUnverifiedShard follows a change of a local replica, such as an installation. It does not wait for scanInterval,
+// because damage on another voter stops the shard for as long as this one is unverified.
+func (s *schedule) trackUnverifiedShard(id shard.ID) {
+	if !s.service.config.Copier.IsUnverified(id) {
+		return
+	}
+	if s.changedShards == nil {
+		s.changedShards = map[shard.ID]bool{}
+		s.service.runAfter(verificationDelay, s.queueChangedShards)
+	}
+	s.changedShards[id] = true
+}
+
+// queueChangedShards skips shards with a quarantine, whose repair may be running. Its end is another change.
+func (s *schedule) queueChangedShards() {
+	ids := slices.Sorted(maps.Keys(s.changedShards))
+	s.changedShards = nil
+	s.queueUnverifiedShards(slices.DeleteFunc(ids, func(id shard.ID) bool { return s.service.quarantinedShards[id] || !s.service.needsVerification(id) }))
 	s.startNextCheck()
 }
 

@@ -32,6 +32,15 @@ func (s *Service) MarkVerified(id shard.ID, firstIndex uint64) {
 	}, func() {})
 }
 
+// FindCopyQuarantineVersion returns the shard.Settings.QuarantineVersion of the local copy of id, or 0 if there is none.
+// A check that has raised that version since may have rejected the copy's source.
+func (s *Service) FindCopyQuarantineVersion(id shard.ID) uint64 {
+	if t := s.transfers[id]; t != nil {
+		return t.copy.cursor.GetQuarantineVersion()
+	}
+	return 0
+}
+
 func putUnverifiedIndex(batch storage.Batch, id shard.ID, index uint64) {
 	batch.Put(encodeProgressKey(id, suffixUnverified), binary.BigEndian.AppendUint64(nil, index))
 }
