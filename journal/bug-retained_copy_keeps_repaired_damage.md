@@ -12,4 +12,6 @@ Status: partly fixed
 - **Still open.** The damage stays in the copy. If all members are lost, a recovery loads it, and serves the damaged value.
   `TestRecoveryLoadsNoDamageThatACheckHasRepaired` shows this as an expected failure. No node that answers then holds the quarantine version.
   Deleting all copies at a quarantine would delete intact ones too, while the members are in doubt. Comparing them as part of a check was not attempted, and would miss a node that is down.
+  With one surviving replica, the copy still makes the recovery ask for `--archive`: the digests do not show whether the copy or the replica is damaged.
+  `TestRecoveryFromOneReplicaIgnoresADamagedCopyFromBeforeARepair` shows this as an expected failure. Of the seeds 5000 to 5399 of `TestRandomOperations`, 5372 fails that way.
 - **Cost** (reasoned). Two more fields in each answer to an inventory query. Equal damage on two verified replicas is not revealed by a copy from before a quarantine.

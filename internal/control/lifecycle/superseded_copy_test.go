@@ -60,6 +60,24 @@ func TestRecoveryComparesACopyFromBeforeARepairWithOneVerifiedReplica(t *testing
 	f.expectSourceSelection("tokyo-1")
 }
 
+func TestRecoveryFromOneReplicaIgnoresADamagedCopyFromBeforeARepair(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.createCopyBeforeRepair(true)
+	f.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.RemoveLearner(id, f.Node("singapore").ID())
+	})
+	f.RunFor(3 * time.Second)
+	f.crashOutlyingVoters()
+	knownbug.ExpectFailure(t, "journal/bug-retained_copy_keeps_repaired_damage.md", func() error {
+		_, err := recoverShard(f.newOperator("oregon"), "s")
+		if err != nil {
+			f.expectSourceSelection("virginia-1")
+		}
+		return err
+	})
+	f.expectReply("oregon", formatBulk("original"), "GET", "{s}value")
+}
+
 func TestRecoveryLoadsNoDamageThatACheckHasRepaired(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2})
 	id := f.createCopyBeforeRepair(true)
