@@ -193,6 +193,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A retained copy keeps damage that a check has repaired](bug-retained_copy_keeps_repaired_damage.md) | Current |
 | [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](bug-scale_reads_overtake_writes_after_node_stops.md) | Current |
 | [A second WATCH hides a lost one](bug-second_watch_hides_lost_watch.md) | Current |
+| [A small `STORE` command delayed writes in a mass expiry](bug-small_store_command_stalls_writes_in_mass_expiry.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [Two silent nodes keep a restarted cluster without cluster time](bug-two_silent_nodes_block_cluster_time.md) | Current |
@@ -357,6 +358,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A voter's catch-up blocked amplified writes](bug-lagging_voter_blocks_amplified_writes.md) | Current |
 | [The results of one pipeline blocked a link](bug-large_write_replies_block_link.md) | Current |
 | [A large write starved other shards](bug-large_write_starves_other_shards.md) | Current |
+| [Large writes delay small ones in a mass expiry](bug-large_writes_stall_writes_in_mass_expiry.md) | Current |
 | [A late reply of the catalog skipped writes inside a pipeline](bug-late_catalog_reply_skips_pipelined_writes.md) | Current |
 | [A late fence announcement had no effect](bug-late_fence_announcement_is_ignored.md) | Current |
 | [One later write fails part of a forwarded pipeline on a slow link](bug-later_write_fails_forwarded_pipeline.md) | Current |

@@ -13,9 +13,9 @@ Status: fixed
 The effect of an entry is unchanged. The same load now stays at 2 to 3 MB.
 
 A second check found that expiring hash fields and results of `SUNIONSTORE` still grew by 0.5 MB/s. A plan now also counts the fields that its timers purge, and a `STORE` command
-counts as the most records that the work limit allows. Both loads stayed at 1 to 4 MB in three runs each.
+counted as the most records that the work limit allows. Both loads stayed at 1 to 4 MB in three runs each.
 
 **Test.** Each case of `TestMaintenanceKeepsUpWithExpiringCollections` failed before its fix.
 
 **Cost.** Reasoned: a plan with several entries reads their garbage and their expiring keys once more, on a read worker.
-After even a small `STORE` command, a shard with a backlog proposes as many entries as the node allows.
+The estimate for `STORE` commands [delayed writes, and was removed](bug-small_store_command_stalls_writes_in_mass_expiry.md).

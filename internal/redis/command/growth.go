@@ -28,7 +28,6 @@ func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
 		amplifiedBytes := spec.estimateAmplifiedBytes(arguments)
 		if growth.AmplifiedBytes += amplifiedBytes; amplifiedBytes == maxWorkBytes {
 			storeCount++
-			growth.RecordCount += maxWorkBytes / pointChargeBytes // Only the work limit bounds the result.
 		}
 		if storesReply = storesReply || spec.opcode == opcodeOnce; storesReply {
 			if copiedBytes := spec.estimateCopiedBytes(arguments); copiedBytes > 0 {

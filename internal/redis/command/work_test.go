@@ -224,6 +224,17 @@ func TestMayGrow(t *testing.T) {
 	}
 }
 
+// RecordCount determines the number of further maintenance entries, which delay the shard's writes.
+func TestStoreCommandRecordEstimateIsBoundedByArgumentCount(t *testing.T) {
+	const maxArgumentCount = 3
+	h := newHarness(t)
+	for _, text := range []string{"SUNIONSTORE d s", "SINTERSTORE d s", "SDIFFSTORE d s", "ZUNIONSTORE d 1 s", "ZINTERSTORE d 1 s", "ZDIFFSTORE d 1 s"} {
+		if recordCount := (Machine{}).EstimateGrowth(h.encode(text).Payload).RecordCount; recordCount > maxArgumentCount {
+			t.Errorf("RecordCount of %s is %d, expected at most %d", text, recordCount, maxArgumentCount)
+		}
+	}
+}
+
 func TestSlowScoresCountAgainstTheWorkLimit(t *testing.T) {
 	h := newHarness(t)
 	h.expect("ZADD z XX"+strings.Repeat(" 5e-300 m", 5000), ":0")
