@@ -181,6 +181,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_silent_node.md) | Current |
 | [An idle ioredis Cluster fails its next commands after its master has restarted](bug-idle_ioredis_cluster_fails_after_planned_restart.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
+| [Large writes delay small ones in a mass expiry](bug-large_writes_stall_writes_in_mass_expiry.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [An open WATCH fails the first block of new cluster clients](bug-open_watch_fails_new_cluster_clients.md) | Current |
@@ -193,7 +194,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A retained copy keeps damage that a check has repaired](bug-retained_copy_keeps_repaired_damage.md) | Current |
 | [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](bug-scale_reads_overtake_writes_after_node_stops.md) | Current |
 | [A second WATCH hides a lost one](bug-second_watch_hides_lost_watch.md) | Current |
-| [A small `STORE` command delayed writes in a mass expiry](bug-small_store_command_stalls_writes_in_mass_expiry.md) | Current |
+| [A retained copy behind a slow link delays a recovery](bug-slow_retained_copy_delays_recovery.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [Two silent nodes keep a restarted cluster without cluster time](bug-two_silent_nodes_block_cluster_time.md) | Current |
@@ -358,7 +359,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A voter's catch-up blocked amplified writes](bug-lagging_voter_blocks_amplified_writes.md) | Current |
 | [The results of one pipeline blocked a link](bug-large_write_replies_block_link.md) | Current |
 | [A large write starved other shards](bug-large_write_starves_other_shards.md) | Current |
-| [Large writes delay small ones in a mass expiry](bug-large_writes_stall_writes_in_mass_expiry.md) | Current |
 | [A late reply of the catalog skipped writes inside a pipeline](bug-late_catalog_reply_skips_pipelined_writes.md) | Current |
 | [A late fence announcement had no effect](bug-late_fence_announcement_is_ignored.md) | Current |
 | [One later write fails part of a forwarded pipeline on a slow link](bug-later_write_fails_forwarded_pipeline.md) | Current |
@@ -442,6 +442,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Recovery missed nodes that had asked another member to join](bug-recover_misses_joining_nodes.md) | Current |
 | [`sunkv recover` deleted a newer archive without `--force`](bug-recover_without_force_deletes_newer_archive.md) | Current |
 | [`sunkv recover` gave up a silent voter without `--force`](bug-recover_without_force_skips_silent_voter.md) | Current |
+| [A recovery fenced a shard that had regained its quorum](bug-recovery_fences_shard_with_regained_quorum.md) | Current |
 | [A repeated recovery denied that a copy exists](bug-recovery_forgets_predecessor.md) | Current |
 | [After an accepted loss, a recovery ignored the newest copy](bug-recovery_ignores_copy_after_accepted_loss.md) | Current |
 | [A recovery plan misdated a retained copy](bug-recovery_plan_misdates_retained_copy.md) | Current |
@@ -507,6 +508,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Small backlogs of many shards filled a follower's disk](bug-small_backlogs_fill_follower_disk.md) | Current |
 | [A small disk starves shards that have no replica on it](bug-small_disk_starves_unrelated_shard.md) | Current |
 | [Small `ONCE` blocks with a read are refused on empty disks](bug-small_once_blocks_with_read_are_refused.md) | Current |
+| [A small `STORE` command delayed writes in a mass expiry](bug-small_store_command_stalls_writes_in_mass_expiry.md) | Current |
 | [Socket.IO lost the broadcasts to rooms with braces](bug-socket_io_loses_rooms_with_braces.md) | Current |
 | [Socket.IO's Streams adapter missed its first broadcast](bug-socket_io_streams_adapter_loses_first_broadcast.md) | Current |
 | [A stream consumer that fell 8 MiB behind never continued](bug-socket_io_streams_adapter_stops_at_reply_limit.md) | Current |

@@ -154,6 +154,7 @@ func (o *Operator) runRecovery(plan recovery, requestedRegions []string) (admina
 	if plan.isUnfinishedRestore() {
 		return o.resetRestore(plan)
 	}
+	planTime := o.service.config.Loop.Now()
 	creation, err := o.planSuccessor(plan, requestedRegions)
 	if err == nil {
 		err = o.requireEqualSources(plan)
@@ -162,7 +163,11 @@ func (o *Operator) runRecovery(plan recovery, requestedRegions []string) (admina
 		return adminapi.Restored{}, err
 	}
 	var result adminapi.Restored
-	if err = o.admitRecovery(&plan, creation.Voters); err == nil {
+	// The comparison and the admission can take minutes, in which voters can return.
+	if err = o.admitRecovery(&plan, creation.Voters); err == nil && o.service.config.Loop.Now().Sub(planTime) > queryTimeout {
+		_, err = o.planRecovery(string(plan.first.Name), plan.archiveID)
+	}
+	if err == nil {
 		result, err = o.loadSuccessor(plan, creation)
 	}
 	o.releaseRecovery(&plan, err == nil)

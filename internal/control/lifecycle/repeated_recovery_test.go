@@ -154,3 +154,26 @@ func TestRecoveryUsesReplicaWithUnappliedEndOfLoad(t *testing.T) {
 	f.requireSuccess(err)
 	f.expectReply("tokyo", formatBulk("seed"), "GET", "{s}seed")
 }
+
+func TestRecoveryFencesNoShardThatRegainsItsQuorumAfterThePlan(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.createOutlyingShard("s")
+	f.createRetainedCopy(id, f.Node("tokyo"))
+	f.runUntilServed("frankfurt", "SET", "{s}key", lastValue)
+	f.crashOutlyingVoters()
+	_, err := f.newOperator("oregon").PlanRecovery("s", "") // The first plan takes longer, because it finds the catalog.
+	f.requireSuccess(err)
+	startTime := f.Now()
+	plan, err := f.newOperator("oregon").PlanRecovery("s", "")
+	f.requireSuccess(err)
+	planEndTime := f.Now() + (f.Now() - startTime) + 50*time.Millisecond
+	_, err = f.newInterruptedOperator("oregon", func() bool {
+		if f.Now() > planEndTime && !f.Node("mumbai").IsRunning() {
+			f.Restart(f.Node("frankfurt"), f.Node("mumbai"))
+			f.RunFor(10 * time.Second) // The operation is slow, as in a long comparison.
+		}
+		return false
+	}).Recover(adminapi.Recover{Name: "s", ID: plan.ID, SourceNode: plan.Source.Node})
+	f.requireError(err, lifecycle.ErrConflict, "needs no recovery")
+	f.expectReply("tokyo", formatBulk(lastValue), "GET", "{s}key")
+}
