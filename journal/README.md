@@ -185,6 +185,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [An open WATCH fails the first block of new cluster clients](bug-open_watch_fails_new_cluster_clients.md) | Current |
+| [A first write takes over 5 s if the catalog's leader keeps pausing](bug-pausing_catalog_leader_delays_first_write.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [An ioredis Cluster that reconnects loses its WATCH](bug-reconnecting_ioredis_cluster_loses_watch.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |

@@ -40,6 +40,8 @@ The single waits have schedules in `test/protocol`: `TestRouterFindsTheSuccessor
 | `7b3cc16` | 2014300001 | None missed the bound. 2 failed on regressions of [R6](bug-R6.md) and [R9](bug-R9.md), which are fixed. |
 | `bdfe3be` before its rebase | 2014400001 | 1 missed the bound, and no other failed. |
 | `3660818` | 3100000001 | All passed. |
+| `627649b` | 8100000001 | 1 missed the bound, which is [fixed](bug-delayed_region_delays_readiness.md). |
+| `cdf937e` | 8200000001 | 1 missed the bound, which is [open](bug-pausing_catalog_leader_delays_first_write.md). |
 
 The failed seed of `bdfe3be`, 2014419041, showed the last two waits above, and recovers after 4.9 s with both fixes applied to that commit.
 Starting with a pre-vote instead was tried, and still missed the bound. Longer round trips or a later `accept-loss` leave the steps less time.

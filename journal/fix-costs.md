@@ -27,4 +27,4 @@ The host delayed the first and third run of `50749f6`. These runs do not cover m
 No request failed, and no answer was wrong. Only the traffic lies above the earlier range, by about 1%.
 
 At `3660818`, returning a 300 MB shard to a retained copy after 3 MB of changes made all nodes read 1,253 MB from files and sockets, against a target of 30 MB.
-The [comparison before a promotion](bug-R5.md), which reads the shard on four members, accounts for that amount (reasoned).
+The [comparison before a promotion](bug-R5.md), which reads the shard on four members, accounts for that amount, and is [an open bug](bug-promotion_reads_whole_shard.md).
