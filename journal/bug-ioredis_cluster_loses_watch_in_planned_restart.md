@@ -31,6 +31,7 @@ On real processes, 108 clients with six sets of options lost no increment and re
 - With `protocol: 2` and `enableReadyCheck: false`, the first master gets the same bytes as from a standalone client: `createRedisFromOptions` makes an ordinary `Redis`, and `getHandshakeCommands` adds
   nothing for a master. Only a refusal of every standalone client's first block would cover it. `test/knownbugs/testdata/ioredis_cluster_loses_watch_in_planned_restart.py` shows this case.
 - A connection of ioredis 5 that is not recognized is checked only in the first seconds after a change of the map. `TestIoredis5WithFewCommandsKeepsItsWatchAfterAStop` is expected to fail.
+- On a RESP2 connection that is not recognized, [a second `WATCH`](bug-second_watch_hides_lost_watch.md) also ends the check that follows a change of the map (reasoned).
 - Reasoned: with RESP2 after a `MOVED`, if a proxy gives the client's connections different addresses; and at a second loss of the same node, if the client has kept its master
   and that has not renewed the check.
 

@@ -23,11 +23,13 @@ func (e *execution) runBlock(body []byte) {
 		return
 	}
 	checks, commands := chunks[:checkCount], chunks[checkCount:]
-	checksWatchMark := len(commands) > 0 && commands[len(commands)-1][0] == opcodeCheckWatchMark
-	if checksWatchMark {
-		commands = commands[:len(commands)-1]
+	var markCheck []byte
+	if last := len(commands) - 1; last >= 0 && commands[last][0] == opcodeCheckWatchMark {
+		commands, markCheck = commands[:last], commands[last]
 	}
-	canRun := func() bool { return e.requireClusterTime(commands...) && (!checksWatchMark || e.requireNoWatchMark()) }
+	canRun := func() bool {
+		return e.requireClusterTime(commands...) && (markCheck == nil || e.requireNoWatchMark(markCheck))
+	}
 	if len(commands) == 0 || commands[0][0] != opcodeOnce {
 		if canRun() {
 			e.runConditionally(checks, commands)

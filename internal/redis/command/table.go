@@ -246,8 +246,8 @@ var publicSpecs = []*Spec{
 var internalSpecs = []*Spec{
 	newReadSpec(opcodeCheckVersion, "check version", 3, oneKey, runCondition).withScope(scopeVersion),
 	newReadSpec(opcodeLiteral, "literal", 2, noFixedKey, runLiteral),
-	newWriteSpec(opcodeMarkWatch, "mark watch", 1, noFixedKey, runMarkWatch).markNonGrowing(),
-	newReadSpec(opcodeCheckWatchMark, "check watch mark", 1, noFixedKey, runCondition),
+	newWriteSpec(opcodeMarkWatch, "mark watch", -1, noFixedKey, runMarkWatch).markNonGrowing(),
+	newReadSpec(opcodeCheckWatchMark, "check watch mark", -1, noFixedKey, runCondition),
 }
 
 var specsByOpcode, specsByName = indexSpecs()

@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -52,16 +53,17 @@ func (m *watchMarks) add(shard string) {
 	m.shards[shard] = struct{}{}
 }
 
-// markWatch precedes a WATCH in shard, while the pipeline is idle.
-func (c *connection) markWatch(shard string) error {
+// markWatch precedes a WATCH in shard whose first key has slot, while the pipeline is idle.
+func (c *connection) markWatch(shard string, slot uint16) error {
 	if c.waitForPreviousOwner(shard); !c.mayFollowSlotMap() {
 		return nil
 	}
 	if state := &c.library.slotChange; shard == command.DefaultShard {
 		// Its keys have many slots, so this WATCH does not show that the client has changed its map.
 		delete(state.checkedShards, maphash.String(nameSeed, shard))
+		c.suspectEarlierWatch(c.recordPreviousOwner(slot))
 	} else {
-		state.noteCheckedShard(shard)
+		c.suspectEarlierWatch(c.mayHaveLostWatch(shard))
 	}
 	if c.server.watchMarks.contains(shard, c.receiptTime) {
 		return nil
@@ -69,11 +71,44 @@ func (c *connection) markWatch(shard string) error {
 	if err := c.probeEarlierMark(shard); err != nil {
 		return err
 	}
-	if _, err := c.submitMarkRequest(command.NewWatchMark(shard)); err != nil {
+	if _, err := c.submitMarkRequest(command.NewWatchMark(shard, uint64(c.server.config.Topology.Self().ID))); err != nil {
 		return err
 	}
 	c.server.watchMarks.add(shard)
 	return nil
+}
+
+// suspectEarlierWatch precedes a WATCH. isFirst is set if no WATCH or block has come since the client may have used another node for it.
+func (c *connection) suspectEarlierWatch(isFirst bool) {
+	if isFirst && c.hasClusterHandshake() {
+		c.transaction.mayHaveForeignWatch = true
+	}
+}
+
+// recordPreviousOwner reports whether a WATCH or block in the shard default is the first in a lostWatchWindow among the slots that had the
+// same node as slot in the previous map.
+func (c *connection) recordPreviousOwner(slot uint16) (isFirst bool) {
+	state := &c.library.slotChange
+	if c.receiptTime >= state.lostWatchEnd {
+		return false
+	}
+	var ownerID topology.NodeID
+	if ranges := c.server.observeSlotMap().previousRanges; len(ranges) > 0 {
+		ownerID = findSlotOwner(ranges, slot).ID
+	}
+	return state.checkedShards.add(maphash.Comparable(nameSeed, ownerID))
+}
+
+// addWatchMarkCheck makes block, which writes, fail if one of its WATCH commands may be on another connection.
+func (c *connection) addWatchMarkCheck(block *kv.Request, state *transactionState) {
+	if block.Shard == command.DefaultShard && state.hasSlot {
+		c.recordPreviousOwner(state.slot)
+	}
+	if c.needsWatchMarkCheck(block.Shard, state) {
+		command.RequireNoWatchMark(block)
+	} else if state.mayHaveForeignWatch {
+		command.RequireNoForeignWatchMark(block, uint64(c.server.config.Topology.Self().ID))
+	}
 }
 
 func (c *connection) submitMarkRequest(request kv.Request) (result []byte, err error) {

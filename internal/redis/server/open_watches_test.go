@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
@@ -60,17 +61,38 @@ func TestRestartAffectsOnlyShardsWithAnEarlierWatch(t *testing.T) {
 }
 
 func TestSecondWatchDoesNotHideAWatchAtThePreviousOwner(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startVirtualServer(t, server.Config{})
-		time.Sleep(2 * time.Minute)
-		client := s.dialIoredis("READONLY")
-		client.Expect("EXISTS {foo}k", ":0")
-		// Like a WATCH at another node, this one leaves only the shard's mark.
-		s.dial("node-redis").Expect("WATCH bar", "+OK")
-		s.assignOwners(s.Self(), s.Self())
-		client.Expect("WATCH bar:second", "+OK")
-		expectUncheckedBlock(t, "journal/bug-second_watch_hides_lost_watch.md", client, "bar")
-	})
+	for _, key := range []string{"{bar}k", "bar"} {
+		for _, change := range []string{"moved slot", "new connection", "lost owner"} {
+			for hasForeignWatch, firstReply := range map[bool]string{true: "-UNAVAILABLE...", false: "[+OK]"} {
+				t.Run(fmt.Sprint(key, ",", change, ",", hasForeignWatch), func(t *testing.T) {
+					synctest.Test(t, func(t *testing.T) {
+						executor := kvtest.NewExecutor(command.Machine{})
+						s := startVirtualServer(t, server.Config{Executor: executor})
+						s.dialRefresher().Call("CLUSTER", "SLOTS")
+						time.Sleep(2 * time.Minute)
+						client := s.dialIoredis("HELLO 3")
+						if client.Expect("EXISTS {foo}k", ":0"); hasForeignWatch {
+							executor.Submit(new(command.NewWatchMark(command.FindShardName([]byte(key)), uint64(secondNode.ID))), func(kv.Response) {})
+						}
+						if synctest.Wait(); change != "lost owner" {
+							s.assignOwners(s.Self(), s.Self())
+						}
+						if change == "new connection" {
+							client = s.dialIoredis("READONLY")
+						}
+						// A transaction for a slot that has not moved does not show that the client has the new map.
+						client.Expect("WATCH foo", "+OK")
+						callBlock(client, "foo")
+						for _, expected := range []string{firstReply, "[+OK]", "[+OK]"} {
+							client.Expect("WATCH "+key, "+OK")
+							client.Expect("WATCH "+key, "+OK")
+							expectBlockReply(client, key, expected)
+						}
+					})
+				})
+			}
+		}
+	}
 }
 
 func TestOpenWatchAffectsOnlyItsShard(t *testing.T) {

@@ -35,6 +35,8 @@ type transactionState struct {
 	// watchMap is the slot map at the last WATCH of a possible cluster client, or nil. watchSlot is that of its first key.
 	watchMap  *observedSlotMap
 	watchSlot uint16
+	// mayHaveForeignWatch is set if the client may have sent an earlier WATCH of this transaction to another node.
+	mayHaveForeignWatch bool
 	// trackedWatch is this connection's element of Server.openWatches, or zero.
 	trackedWatch openWatch
 }
@@ -119,13 +121,14 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 	if err := spec.Encode(&c.request, c.protocol, words); err != nil {
 		return err
 	}
-	if err := c.markWatch(c.request.Shard); err != nil {
+	slot := computeClientSlot(words[1])
+	if err := c.markWatch(c.request.Shard, slot); err != nil {
 		return err
 	}
 	if err := c.redirectWatch(words[1]); err != nil {
 		return err
 	}
-	c.recordForeignShard(c.request.Shard, computeClientSlot(words[1]))
+	c.suspectEarlierWatch(c.recordForeignShard(c.request.Shard, slot))
 	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 	response := c.readNow(c.detachRequest(&c.request))
 	if response.Err != nil {
@@ -135,7 +138,7 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 		return c.translateCrossSlotError(err)
 	}
 	if c.mayFollowSlotMap() {
-		c.transaction.watchMap, c.transaction.watchSlot = c.server.slotMapObserver.current.Load(), computeClientSlot(words[1])
+		c.transaction.watchMap, c.transaction.watchSlot = c.server.slotMapObserver.current.Load(), slot
 	}
 	c.trackOpenWatch(command.FindShardName(words[1]))
 	return c.reserveBlockMemory()
@@ -190,8 +193,8 @@ func (c *connection) runExec([][]byte) error {
 		if c.waitForPreviousOwner(request.Shard); c.library.assumedMap != nil && request.Shard != command.DefaultShard {
 			c.noteSlot(topology.ComputeSlot(request.Shard))
 		}
-		if request.Write && c.needsWatchMarkCheck(request.Shard, &state) {
-			command.RequireNoWatchMark(&request)
+		if request.Write {
+			c.addWatchMarkCheck(&request, &state)
 		}
 		request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 		return c.execute(&request, false)
