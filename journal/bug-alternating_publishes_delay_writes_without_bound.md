@@ -9,18 +9,16 @@ Status: partly fixed
 **Cause.** Three ordering rules form a chain: a message follows the commit of its shard's earlier writes, it follows its publisher's earlier messages, and
 [a write follows a message of its shard that another shard delays](bug-later_write_overtakes_publish.md). The connection therefore completes about two pairs per commit, and each wait restarts the deadline.
 
-**Fix.** The write waits in its shard's queue under its original deadline, and the connection continues. The connection measures each shard's write latency. A write does not wait if the
-message's own shard is expected to delay it as long as all others do, within 50 ms, and none of their writes is overdue. The held writes of faster shards before it then start early by their own latency,
-so that all shards finish together. With leaders in tokyo and frankfurt, the last of 160 writes took 0.3 s instead of over 5 s.
+**Fix.** A request waits in its shard's queue until the earlier `PUBLISH` and `PUBSUB` commands of that shard are done, and the connection continues. The order is thus exact, as with 50749f6.
+A request that cannot start in time gets `UNAVAILABLE`; a write needs 600 ms. The held requests of a burst get up to 4.5 s from its start while responses keep arriving. Under a lasting overload, each has its own deadline.
 
-**Tests.** `TestWritesAndMessagesAlternateBetweenShardsOfEqualLatency`, `TestWritesAndMessagesAlternateBetweenShardsOfUnequalLatency`, `TestHeldWriteIsRefusedByItsDeadline`.
+**Tests.** `TestPipelinedWriteFollowsAnEarlierMessageOfItsShard`, `TestRequestWaitsUntilAnEarlierTopicCommandIsDone`, `TestExcessWritesBetweenMessagesAreRefusedInTime`, `TestBurstOfWritesAndMessagesOutlastsItsDeadline`, `TestHeldWriteIsRefusedByItsDeadline`.
 
-**Cost.** If a shard fails, the requests that wait behind its messages get `UNAVAILABLE`.
+**Cost.** If a shard fails, the requests that wait behind its messages get `UNAVAILABLE`. A burst's last reply can exceed the deadline of 1.8 s: [10 pairs from another region](bug-pipelined_publish_fails_later_writes.md) take 3.3 s.
+Exact order, success and that deadline cannot all hold for them.
 
-**What remains.** The delay is bounded, but "pipelined commands take effect in order within each shard" does not hold for a command after a `PUBLISH`. If one shard suddenly slows, the requests of one round trip take
-effect before an earlier message of their shard, by as long as the slowdown. Even with one shard, [a write can commit before the message is sent](bug-later_write_overtakes_publish.md), by the delay from the leader.
-50749f6 kept this order, and refused the load. A message still follows its shard's earlier writes and its publisher's earlier messages.
-`TestPipelinedWriteFollowsAnEarlierMessageOfItsShard` is expected to fail in both cases.
+**What remains.** A connection completes one pair of a request and a message per round trip, even with one shard, and the excess requests are refused on a healthy cluster. The message after a refused write is still published.
+`TestManyRequestsAndMessagesAlternate` is expected to fail. A pipeline with all writes before all messages, or a second connection for messages, has no such limit.
 
 No exact design serves this load while messages are outside the log. A submitted write can commit at any time, so it may be submitted only after the earlier message is sent. That message needs the replies to all writes before it
 that have messages, in any shard. The connection thus spends a commit round trip whenever it returns to a shard with an unanswered pair, which limits a busy chat room to a few posts a second.
@@ -28,7 +26,8 @@ The only alternative is to commit the write and hide it until the message is sen
 
 **Failed and rejected attempts.**
 
-- The prediction alone, with a wait that stopped the connection, helped only shards of equal latency.
+- A request passed a message that waited only for its own shard, or if measured latencies predicted that the other shards would finish as soon. That served the load, but broke the order without a fault:
+  a write committed before the earlier message was sent, by the delay from the leader or by as long as another shard slowed down. No release had this.
 - Without the third rule, or with a timeout on it, the write overtakes the message again.
 - Skipping the wait while the message also waits for its own shard does the same in `SET {far}k; PUBLISH {far}c; SET {near}k; PUBLISH {near}c; SET {near}done`.
 - Ordering messages only within a shard breaks the publisher's order.

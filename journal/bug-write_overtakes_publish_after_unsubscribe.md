@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A request [waited only for a message behind one of another shard](bug-later_write_overtakes_publish.md). That missed a message that waits for the end of a subscription, or behind a `PUBSUB NUMSUB` of several shards.
 
-**Fix.** Both now hold the later requests of the shard, and no prediction of latencies passes an unsubscription.
+**Fix.** Both now hold the later requests of the shard.
 
 **Tests.** `TestWriteWaitsForPublishThatAnUnsubscriptionDelays`, `TestHeldWriteIsRefusedByItsDeadline`.
 

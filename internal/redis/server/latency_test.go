@@ -36,40 +36,50 @@ func startDelayedServer(t *testing.T, computeLatency func(*kv.Request, kv.Respon
 
 var alternatingPairs = []string{"INCR {far}k", "PUBLISH {far}c m", "INCR {near}k", "PUBLISH {near}c m"}
 
-func TestWritesAndMessagesAlternateBetweenShardsOfUnequalLatency(t *testing.T) {
-	const roundCount = 40
-	for _, interval := range []time.Duration{0, 5 * time.Millisecond, 50 * time.Millisecond, 150 * time.Millisecond} {
-		for _, nearLatency := range []time.Duration{5 * time.Millisecond, 70 * time.Millisecond, 200 * time.Millisecond} {
+func TestBurstOfWritesAndMessagesOutlastsItsDeadline(t *testing.T) {
+	const pairCount = 10
+	synctest.Test(t, func(t *testing.T) {
+		client := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return 330 * time.Millisecond }).dial("")
+		for range 2 {
+			client.Send(slices.Repeat(alternatingPairs[:2], pairCount)...)
+			client.ExpectReplies(slices.Repeat([]string{":..."}, 2*pairCount)...)
+		}
+	})
+}
+
+func TestExcessWritesBetweenMessagesAreRefusedInTime(t *testing.T) {
+	const roundCount, maxHoldDuration = 200, server.DefaultDeadline * 5 / 2
+	for _, interval := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond, 150 * time.Millisecond} {
+		for _, nearLatency := range []time.Duration{5 * time.Millisecond, 70 * time.Millisecond, 330 * time.Millisecond} {
 			synctest.Test(t, func(t *testing.T) {
 				latencies := map[string]time.Duration{"near": nearLatency, "far": 330 * time.Millisecond}
-				commitTimes := map[string]chan time.Time{"near": make(chan time.Time, roundCount), "far": make(chan time.Time, roundCount)}
-				s := startDelayedServer(t, func(request *kv.Request, _ kv.Response) time.Duration {
-					commitTimes[request.Shard] <- time.Now().Add(latencies[request.Shard])
-					return latencies[request.Shard]
-				})
+				s := startDelayedServer(t, func(request *kv.Request, _ kv.Response) time.Duration { return latencies[request.Shard] })
 				client, subscriber := s.dial(""), s.dial("")
 				subscriber.Call("SUBSCRIBE", "{far}c")
 				subscriber.Call("SUBSCRIBE", "{near}c")
-				start := time.Now()
+				start, counts := time.Now(), map[string]int{}
 				go func() {
 					for range roundCount {
 						client.Send(alternatingPairs...)
 						time.Sleep(interval)
 					}
 				}()
-				var messageTimes []time.Time
-				shards := slices.Repeat([]string{"far", "near"}, roundCount)
-				for index, shard := range shards {
+				for index, shard := range slices.Repeat([]string{"far", "near"}, roundCount) {
+					if reply := client.Receive(); reply.Matches(fmt.Sprint(":", counts[shard]+1)) {
+						counts[shard]++
+					} else if !reply.Matches("-UNAVAILABLE...") {
+						t.Errorf("write %d got %s, expected %d or UNAVAILABLE", index, reply, counts[shard]+1)
+					}
+					client.ExpectReplies(":1")
 					subscriber.ExpectReplies(`>["message" "{` + shard + `}c" "m"]`)
-					messageTimes = append(messageTimes, time.Now())
-					if latency := time.Since(start) - time.Duration(index/2)*interval; latency > server.DefaultDeadline && !t.Failed() {
-						t.Errorf("interval %v, near latency %v: message %d took %v", interval, nearLatency, index, latency)
+					if limit := max(time.Duration(index/2)*interval+server.DefaultDeadline, maxHoldDuration+interval); time.Since(start) > limit+10*time.Millisecond && !t.Failed() {
+						t.Errorf("interval %v, near latency %v: pair %d ended after %v, expected at most %v", interval, nearLatency, index, time.Since(start), limit)
 					}
 				}
-				for index, shard := range shards {
-					client.ExpectReplies(":...", ":1")
-					if commitTime := <-commitTimes[shard]; index >= 2 && messageTimes[index-2].Sub(commitTime) > 55*time.Millisecond {
-						t.Fatalf("interval %v, near latency %v: write %d overtook its shard's message by %v", interval, nearLatency, index, messageTimes[index-2].Sub(commitTime))
+				time.Sleep(interval)
+				for shard, count := range counts {
+					if client.Expect("GET {"+shard+"}k", fmt.Sprintf(`"%d"`, count)); count < 10 {
+						t.Errorf("%d writes of %s succeeded, expected at least 10", count, shard)
 					}
 				}
 			})
@@ -113,15 +123,38 @@ func TestMergedReadsGrowOnlyOnAFastLink(t *testing.T) {
 	}
 }
 
-func TestReadsAndMessagesAlternateBetweenRemoteShards(t *testing.T) {
+func TestManyRequestsAndMessagesAlternate(t *testing.T) {
 	const roundCount = 30
-	for _, nearLatency := range []time.Duration{70 * time.Millisecond, 230 * time.Millisecond} {
+	for _, name := range []string{"GET", "INCR"} {
 		synctest.Test(t, func(t *testing.T) {
-			latencies := map[string]time.Duration{"near": nearLatency, "far": 230 * time.Millisecond}
-			client := startDelayedServer(t, func(request *kv.Request, _ kv.Response) time.Duration { return latencies[request.Shard] }).dial("")
-			client.Send(slices.Repeat([]string{"GET {far}k", "PUBLISH {far}c m", "GET {near}k", "PUBLISH {near}c m"}, roundCount)...)
-			client.ExpectReplies(slices.Repeat([]string{"_nil", ":0"}, 2*roundCount)...)
+			client := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return 230 * time.Millisecond }).dial("")
+			commands := slices.Repeat([]string{name + " {far}k", "PUBLISH {far}c m", name + " {near}k", "PUBLISH {near}c m"}, roundCount)
+			client.Send(commands...)
+			knownbug.ExpectFailure(t, "journal/bug-alternating_publishes_delay_writes_without_bound.md", func() (err error) {
+				for _, text := range commands {
+					if reply := client.Receive(); reply.Matches("-UNAVAILABLE...") {
+						err = fmt.Errorf("%s got %s", text, reply)
+					}
+				}
+				return err
+			})
 		})
+	}
+}
+
+func TestRequestWaitsUntilAnEarlierTopicCommandIsDone(t *testing.T) {
+	for _, text := range []string{"PUBLISH {a}c m", "SPUBLISH {a}c m", "PUBSUB NUMSUB {b}c {a}c"} {
+		f := newFixture(t)
+		f.servesReads.Store(true)
+		resume := f.server.SuspendPubSub()
+		defer resume()
+		f.client.Send(text, "GET {a}k", "GET {other}k")
+		f.waitUntilReceived()
+		f.applyCommand("SET {a}k new")
+		f.applyCommand("SET {other}k new")
+		resume()
+		f.executeLaterSubmissions()
+		f.client.ExpectReplies("...", `"new"`, "$nil")
 	}
 }
 
@@ -156,12 +189,9 @@ func TestPipelinedWriteFollowsAnEarlierMessageOfItsShard(t *testing.T) {
 				maxLead = max(maxLead, messageTime.Sub(<-commitTimes))
 			}
 			client.ExpectReplies(slices.Repeat([]string{":..."}, roundCount*len(test.pairs)-1)...)
-			knownbug.ExpectFailure(t, "journal/bug-alternating_publishes_delay_writes_without_bound.md", func() error {
-				if maxLead > 0 {
-					return fmt.Errorf("%s: a write committed %v before the earlier message of its shard", name, maxLead)
-				}
-				return nil
-			})
+			if maxLead > 0 {
+				t.Errorf("%s: a write committed %v before the earlier message of its shard", name, maxLead)
+			}
 		})
 	}
 }

@@ -54,16 +54,17 @@ func TestPublishWaitsWithoutStoppingItsConnection(t *testing.T) {
 	subscriber, other := resptest.Dial(t, f.server.Address), resptest.Dial(t, f.server.Address)
 	subscriber.Call("SUBSCRIBE", "{a}news")
 	subscriber.Call("SUBSCRIBE", "{b}news")
-	f.client.Send("SET {a}k 1", "SET {a}k 2", "PUBLISH {a}news first", "PUBLISH {b}news second", "SET {a}k 3", "PUBLISH {a}news third")
-	first, second, third := f.takeSubmission(true), f.takeSubmission(true), f.takeSubmission(true)
+	f.client.Send("SET {a}k 1", "SET {a}k 2", "PUBLISH {a}news first", "PUBLISH {b}news second", "SET {a}k 3", "PUBLISH {a}news third", "SET {c}k 1")
+	first, second, unrelated := f.takeSubmission(true), f.takeSubmission(true), f.takeSubmission(true)
 	second.done(kv.Response{Err: kv.ErrUnavailable})
 	other.Expect("PUBLISH {a}news marker", ":1")
 	f.execute(first)
 	subscriber.ExpectReplies(`["message" "{a}news" "marker"]`, `["message" "{a}news" "first"]`, `["message" "{b}news" "second"]`)
+	third := f.takeSubmission(true)
 	other.Expect("PUBLISH {a}news marker", ":1")
-	f.execute(third)
+	f.execute(third, unrelated)
 	subscriber.ExpectReplies(`["message" "{a}news" "marker"]`, `["message" "{a}news" "third"]`)
-	f.client.ExpectReplies("+OK", "-UNAVAILABLE...", ":1", ":1", "+OK", ":1")
+	f.client.ExpectReplies("+OK", "-UNAVAILABLE...", ":1", ":1", "+OK", ":1", "+OK")
 }
 
 func TestPipelinedWatchBlocksGetTheirOwnDeadlines(t *testing.T) {
@@ -102,19 +103,6 @@ func TestRequestWaitsForPublishThatAnotherShardDelays(t *testing.T) {
 		f.executeLaterSubmissions()
 		f.client.ExpectReplies("+OK", ":0", ":0", "+OK", "+OK")
 		testwait.Until(t, "the last reply arrives", func() bool { return f.client.Receive().Matches("+PONG") })
-	}
-}
-
-func TestWritesAndMessagesAlternateBetweenShardsOfEqualLatency(t *testing.T) {
-	f := newFixture(t)
-	pairs := []string{"SET {a}k v", "PUBLISH {a}c m", "SET {b}k v", "PUBLISH {b}c m"}
-	f.client.Send(slices.Repeat(pairs, 10)...)
-	initial := []submission{f.takeSubmission(true), f.takeSubmission(true), f.takeSubmission(true)}
-	f.clock.advance(300 * time.Millisecond)
-	f.execute(initial...)
-	// Each shard's latency is now known, so the remaining writes need no further reply.
-	for range 17 {
-		defer f.execute(f.takeSubmission(true))
 	}
 }
 

@@ -33,21 +33,19 @@ type operation struct {
 	// isFirst is set if the pipeline was empty when the operation was added.
 	isFirst     bool
 	reservation reservation
-	// submitTime is 0 until the request is submitted as a write.
-	submitTime mono.Time
 	// sequence increases with each operation of the pipeline.
 	sequence uint64
 	// onResult, unless it is nil, receives the request's result or error reply, and the client's reply is OK.
 	onResult func(result []byte)
 	// onWritten, unless it is nil, runs once reply has been written.
 	onWritten func()
-	// subscribedQueues holds the queues whose later operations wait for this subscribe command.
+	// subscribedQueues holds the queues whose later operations wait for this subscribe command or topic command.
 	subscribedQueues []*shardQueue
 	// releaseSequence is that of an unsubscription whose reply this confirmation waits for until holdEnd, or 0.
 	releaseSequence uint64
 	holdEnd         mono.Time
-	// delayedCommand is the shard's element of pipeline.delayedTopicCommands when the request was added.
-	delayedCommand *topicCommand
+	// wasHeld is set if the request was added behind an unfinished topic command of its shard.
+	wasHeld bool
 
 	isDone, isRepliesOnly bool
 	reply                 []byte
@@ -84,16 +82,12 @@ type pipeline struct {
 	// waitingTopicCommands have not started, and unfinishedTopicCommands begins with the first that has no reply.
 	waitingTopicCommands    []*topicCommand
 	unfinishedTopicCommands []*operation
-	// delayedTopicCommands holds each shard's last waiting topic command that has releases, or follows one of another shard.
-	delayedTopicCommands map[string]*topicCommand
 	// releases holds the last unsubscription by hashTopic among pendingReleases.
 	releases        map[uint64]*operation
 	pendingReleases []pendingRelease
-	// writeLatencies holds each shard's last write that completed while topic commands waited.
-	writeLatencies map[string]latencySample
-	// heldQueues wait for a topic command. predictedSequence is that of the last one that a request has passed.
-	heldQueues        []*shardQueue
-	predictedSequence uint64
+	// heldQueues wait for a topic command.
+	heldQueues []*shardQueue
+	hold       holdPeriod
 	// wakeTime is when wakeTimer fires, or 0.
 	wakeTime  mono.Time
 	wakeTimer *time.Timer
@@ -130,14 +124,14 @@ func (p *pipeline) noteInput() {
 	}
 }
 
-// hasRequestFor reports whether an earlier request, subscription or delayed topic command for shard has no result yet.
+// hasRequestFor reports whether an earlier request, subscription or topic command for shard has no result yet.
 func (p *pipeline) hasRequestFor(shard string) bool {
 	if p.isIdle() {
 		return false
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queues[shard] != nil || p.delayedTopicCommands[shard] != nil
+	return p.queues[shard] != nil
 }
 
 // hasUnwrittenReplies is the inverse of isIdle, except that it is never true once the client has all replies.
@@ -156,11 +150,12 @@ func (p *pipeline) enqueue(precedingReplies []byte, added *operation) error {
 		return errNoMemory
 	}
 	added.precedingReplies, added.isFirst = bytes.Clone(precedingReplies), len(p.pending) == 0
-	added.delayedCommand = p.delayedTopicCommands[added.request.Shard]
 	p.hasLaterInput.Store(!added.allowsTryAgain)
 	p.addOperation(added)
 	queue := p.ensureQueue(added.request.Shard)
-	queue.addOperation(added)
+	if queue.addOperation(added); queue.followsTopicCommand(added) {
+		p.addHeldRequest(added)
+	}
 	p.markChanged(queue)
 	return nil
 }
@@ -293,29 +288,25 @@ func (p *pipeline) handleCompletions() {
 	}
 }
 
-// startReadyCommands submits requests and starts topic commands. It reports whether that may have released a held request.
-func (p *pipeline) startReadyCommands() bool {
-	waitingCount, predictedSequence := len(p.waitingTopicCommands), p.predictedSequence
+// startReadyCommands submits requests and starts topic commands.
+func (p *pipeline) startReadyCommands() {
 	p.markHeldQueues()
 	for _, queue := range p.changedQueues {
 		queue.isChanged = false
-		queue.subscriptions = dropDone(queue.subscriptions)
+		queue.subscriptions, queue.topicCommands = dropDone(queue.subscriptions), dropDone(queue.topicCommands)
 		p.submitReady(queue)
-		if queue.unfinished = dropDone(queue.unfinished); len(queue.unfinished) == 0 {
+		if queue.unfinished = dropDone(queue.unfinished); len(queue.unfinished)+len(queue.topicCommands) == 0 {
 			delete(p.queues, queue.shard)
 		}
 	}
 	clear(p.changedQueues)
 	p.changedQueues = p.changedQueues[:0]
 	p.startTopicCommands()
-	return len(p.heldQueues) > 0 && (len(p.waitingTopicCommands) < waitingCount || p.predictedSequence > predictedSequence)
 }
 
 // advance submits every request that may run, and writes the replies that are next in order.
 func (p *pipeline) advance() {
-	for hasProgress := true; hasProgress; {
-		hasProgress = p.startReadyCommands()
-	}
+	p.startReadyCommands()
 	doneCount := 0
 	for doneCount < len(p.pending) && p.pending[doneCount].isDone {
 		doneCount++

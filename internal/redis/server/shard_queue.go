@@ -19,7 +19,7 @@ const (
 // shardQueue orders a connection's requests for one shard. The executor orders writes, so any number of them can be in
 // flight. It does not order reads, so a read is in flight alone. Two rules keep that from costing a round trip per
 // command: consecutive reads share one request, and a read that a write already follows is submitted as a write.
-// A request also waits for the confirmation of the earlier subscriptions in its shard.
+// A request also waits for the confirmation of the earlier subscriptions in its shard, and for its earlier topic commands.
 type shardQueue struct {
 	shard string
 	// waiting holds the operations that are not submitted yet.
@@ -31,10 +31,14 @@ type shardQueue struct {
 	// readTime is when the last read was submitted. resultBytes is the argument of command.MergeReads for the next.
 	readTime    mono.Time
 	resultBytes int
-	// readLatency is that of the last read, or 0.
-	readLatency time.Duration
 	// unfinished holds the requests and subscriptions from the first that is not done, and subscriptions only the latter.
 	unfinished, subscriptions []*operation
+	// topicCommands holds the shard's topic commands from the first that is not done.
+	topicCommands []*operation
+}
+
+func (q *shardQueue) followsTopicCommand(checked *operation) bool {
+	return len(q.topicCommands) > 0 && q.topicCommands[0].sequence < checked.sequence
 }
 
 func (q *shardQueue) followsSubscription(checked *operation) bool {
@@ -58,10 +62,10 @@ func (q *shardQueue) takeOperations(count int) []*operation {
 }
 
 // countMergeableReads returns how many of the waiting operations, which are all reads, fit into one request.
-func (q *shardQueue) countMergeableReads(ignoresDelays bool) int {
+func (q *shardQueue) countMergeableReads() int {
 	byteCount := 0
 	for index, read := range q.waiting {
-		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes || q.followsSubscription(read) || !ignoresDelays && read.followsDelayedCommand() {
+		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes || q.followsSubscription(read) || q.followsTopicCommand(read) {
 			return max(index, 1)
 		}
 	}
@@ -78,22 +82,24 @@ func (p *pipeline) markChanged(queue *shardQueue) {
 func (p *pipeline) submitReady(queue *shardQueue) {
 	now := p.server.config.Clock.Now()
 	for len(queue.waiting) > 0 && !queue.isReadInFlight && !queue.followsSubscription(queue.waiting[0]) {
+		if next := queue.waiting[0]; next.wasHeld {
+			next.request.Deadline = max(next.request.Deadline, p.hold.deadline)
+		}
 		switch {
 		case queue.waiting[0].request.Deadline <= now, p.isHeldTooLong(queue.waiting[0], now):
 			expired := queue.takeOperations(1)[0]
 			p.server.admission.release(expired.reservation, kv.Response{Err: errQueuedTooLong})
 			p.fail(expired, errQueuedTooLong)
-		case p.updateHold(queue, now):
+		case p.updateHold(queue):
 			return
 		case queue.waitingWriteCount > 0:
 			queue.writesInFlight++
-			queue.waiting[0].submitTime = now
 			p.submit(queue, queue.takeOperations(1), true)
 		case queue.writesInFlight > 0:
 			return
 		default:
 			queue.isReadInFlight, queue.readTime = true, now
-			p.submit(queue, queue.takeOperations(queue.countMergeableReads(p.mayMergeHeldReads(queue, now))), false)
+			p.submit(queue, queue.takeOperations(queue.countMergeableReads()), false)
 		}
 	}
 }
@@ -153,13 +159,12 @@ func (p *pipeline) applyCompletion(completed *completion) {
 	}
 	if completed.asWrite {
 		queue.writesInFlight--
-		p.recordWriteLatency(operations[0], response.Err)
 		p.server.admission.release(operations[0].reservation, response.Response)
 	} else {
-		queue.isReadInFlight, queue.resultBytes, queue.readLatency = false, 0, 0
-		if response.Err == nil {
-			queue.readLatency = p.server.config.Clock.Now().Sub(queue.readTime)
-		}
+		queue.isReadInFlight, queue.resultBytes = false, 0
+	}
+	if response.Err == nil {
+		p.renewHoldDeadline()
 	}
 	p.markChanged(queue)
 	switch {

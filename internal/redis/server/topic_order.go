@@ -3,7 +3,6 @@ package server
 import (
 	"hash/maphash"
 	"math"
-	"slices"
 
 	"sunkv/internal/pubsub"
 )
@@ -18,41 +17,26 @@ type topicCommand struct {
 	// topics omits those whose shards are known to be ready.
 	topics []pubsub.Topic
 	start  func(complete func(reply []byte))
-	// shard is that of all topics, or "" if they have several.
-	shard string
 	// releases holds the earlier unsubscriptions that can change its result.
 	releases []*operation
-	// lastWithReleases is the last command up to this one that had releases, or nil.
-	lastWithReleases *topicCommand
-	isStarted        bool
 }
 
 // queueTopicCommand adds the current command as a topicCommand, and counts byteCount as pending. start must not block.
 func (c *connection) queueTopicCommand(topics []pubsub.Topic, byteCount int, start func(complete func(reply []byte))) {
-	p, shard := c.pipeline, topics[0].Shard
-	if slices.ContainsFunc(topics, func(topic pubsub.Topic) bool { return topic.Shard != shard }) {
-		shard = ""
-	}
+	p := c.pipeline
 	c.deferReply(byteCount, func(added *operation) {
 		c.subscriptions.noteUsedTopics(topics, added.sequence)
-		p.addTopicCommand(&topicCommand{operation: added, topics: topics, start: start, shard: shard, releases: p.listReleases(topics)})
+		p.addTopicCommand(&topicCommand{operation: added, topics: topics, start: start, releases: p.listReleases(topics)})
 	})
 }
 
 func (p *pipeline) addTopicCommand(added *topicCommand) {
-	isDelayed := false
-	if count := len(p.waitingTopicCommands); count > 0 {
-		previous := p.waitingTopicCommands[count-1]
-		added.lastWithReleases, isDelayed = previous.lastWithReleases, previous.shard != added.shard
-	}
-	if len(added.releases) > 0 {
-		added.lastWithReleases, isDelayed = added, true
-	}
-	if isDelayed {
-		if p.delayedTopicCommands == nil {
-			p.delayedTopicCommands = make(map[string]*topicCommand)
+	for _, topic := range added.topics {
+		queue := p.ensureQueue(topic.Shard)
+		if count := len(queue.topicCommands); count == 0 || queue.topicCommands[count-1] != added.operation {
+			queue.topicCommands = append(queue.topicCommands, added.operation)
+			added.operation.subscribedQueues = append(added.operation.subscribedQueues, queue)
 		}
-		p.delayedTopicCommands[added.shard] = added
 	}
 	p.waitingTopicCommands = append(p.waitingTopicCommands, added)
 	p.unfinishedTopicCommands = append(p.unfinishedTopicCommands, added.operation)
@@ -65,9 +49,6 @@ func (p *pipeline) startTopicCommands() {
 		next := p.waitingTopicCommands[0]
 		p.waitingTopicCommands[0], p.waitingTopicCommands = nil, p.waitingTopicCommands[1:]
 		next.start(func(reply []byte) { p.completeReply(next.operation, reply) })
-		if next.isStarted = true; p.delayedTopicCommands[next.shard] == next {
-			delete(p.delayedTopicCommands, next.shard)
-		}
 	}
 	if len(p.unfinishedTopicCommands) > 0 && p.unfinishedTopicCommands[0].isDone {
 		p.unfinishedTopicCommands = dropDone(p.unfinishedTopicCommands)
@@ -77,7 +58,7 @@ func (p *pipeline) startTopicCommands() {
 
 func (p *pipeline) canStart(next *topicCommand) bool {
 	for ; len(next.topics) > 0; next.topics = next.topics[1:] {
-		if queue := p.queues[next.topics[0].Shard]; queue != nil && queue.unfinished[0].sequence < next.operation.sequence {
+		if queue := p.queues[next.topics[0].Shard]; queue != nil && len(queue.unfinished) > 0 && queue.unfinished[0].sequence < next.operation.sequence {
 			return false
 		}
 	}
