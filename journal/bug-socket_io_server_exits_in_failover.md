@@ -20,6 +20,6 @@ command's deadline.
 but both libraries report a simple string as success, so a write that was not stored looked acknowledged. A failed write must be an error.
 
 **What remains.** The `SET` fails in an outage of over 8 s, and with another `sessionKeyPrefix` after 1.8 s. If the connection closes, the library itself rejects it.
-`test/knownbugs/testdata/socket_io_server_exits_in_failover.py` shows the first case with the
+`test/knownbugs/testdata/socket_io_server_exits_in_failover.py` shows the first case, and `socket_io_server_exits_in_failover.node_crash.py` the closed connection, with the
 Streams adapter 0.3.1 and ioredis 6.2.0. `broadcast` in `dist/index.js` of the Redis adapter 8.3.0 also discards the promise of `publish`, which a node refuses on a full link.
 That error remains, because it is the only sign of a lost message. Both need a handler for `unhandledRejection`.

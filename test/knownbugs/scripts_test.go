@@ -3,6 +3,7 @@
 // Package knownbugs runs the scripts that show open bugs on real processes. Each is expected to fail.
 //
 // A script exits with 1 if its bug shows, 0 if not, and 2 if its setup failed. Its flag --control leaves the trigger out.
+// NAME.py shows the bug NAME of the journal, and NAME.CASE.py a further case of it.
 // Some need root on Linux, and the client libraries that .ci/run installs.
 package knownbugs
 
@@ -87,7 +88,8 @@ func TestKnownBugs(t *testing.T) {
 				t.Logf("SETUP FAILED with exit status %d: %.500s", exitStatus, summary)
 				return
 			}
-			knownbug.ExpectFailure(t, "journal/bug-"+name+".md", func() error {
+			bugName, _, _ := strings.Cut(name, ".")
+			knownbug.ExpectFailure(t, "journal/bug-"+bugName+".md", func() error {
 				if exitStatus == 1 {
 					return fmt.Errorf("%.500s", summary)
 				}

@@ -1,7 +1,7 @@
-"""A Socket.IO server with the Redis Streams adapter and connection state recovery exits during an outage of over 8 s, or if its node crashes.
+"""A Socket.IO server with the Redis Streams adapter and connection state recovery exits during an outage of over 8 s.
 
-Trigger: two of three regions are killed, and a user then disconnects from a server in the third. In the second case, its node is killed 2 s later.
-Cause: the adapter's persistSession ignores the promise of its SET, which fails after 8 s or with its connection, and Node.js exits at an unhandled rejection.
+Trigger: two of three regions are killed, and a user then disconnects from a server in the third.
+Cause: the adapter's persistSession ignores the promise of its SET, which fails after 8 s, and Node.js exits at an unhandled rejection.
 --control kills no node. Needs node and NODE_PATH with ioredis, socket.io, socket.io-client and the adapter.
 """
 
@@ -57,11 +57,16 @@ def run_case(is_control: bool, is_node_crash: bool) -> tuple[bool, str]:
     return program.returncode == 0, f"{case_name}: exit status {program.returncode} {errors[:1]}"
 
 
-if __name__ == "__main__":
+def report_case(is_node_crash: bool) -> int:
+    """Runs one case, prints its summary and returns the script's exit status."""
     try:
-        results = [run_case("--control" in sys.argv, is_node_crash) for is_node_crash in (False, True)]
+        is_correct, summary = run_case("--control" in sys.argv, is_node_crash)
     except Exception as error:
         print(f"setup failed: {error!r}")
-        sys.exit(2)
-    print("expected the server to keep running", *(summary for _, summary in results), sep="; ")
-    sys.exit(0 if all(is_correct for is_correct, _ in results) else 1)
+        return 2
+    print(f"expected the server to keep running; {summary}")
+    return 0 if is_correct else 1
+
+
+if __name__ == "__main__":
+    sys.exit(report_case(is_node_crash=False))
