@@ -186,7 +186,9 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [An open WATCH fails the first block of new cluster clients](bug-open_watch_fails_new_cluster_clients.md) | Current |
 | [A first write takes over 5 s if the catalog's leader keeps pausing](bug-pausing_catalog_leader_delays_first_write.md) | Current |
+| [A pipelined PUBLISH made later writes fail](bug-pipelined_publish_fails_later_writes.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
+| [Reads between messages of two remote shards timed out](bug-reads_between_publishes_time_out.md) | Current |
 | [An ioredis Cluster that reconnects loses its WATCH](bug-reconnecting_ioredis_cluster_loses_watch.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
@@ -194,7 +196,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A connection that subscribes again after publishing to the channel falls behind](bug-resubscriptions_delay_connection_without_bound.md) | Current |
 | [A retained copy keeps damage that a check has repaired](bug-retained_copy_keeps_repaired_damage.md) | Current |
 | [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](bug-scale_reads_overtake_writes_after_node_stops.md) | Current |
-| [A second WATCH hides a lost one](bug-second_watch_hides_lost_watch.md) | Current |
 | [A retained copy behind a slow link delays a recovery](bug-slow_retained_copy_delays_recovery.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
@@ -417,7 +418,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A pin revoked the read lease of the region that was to lead](bug-pin_revokes_lease_of_next_leader.md) | Current |
 | [Two voters handed a pinned shard to each other for ever](bug-pin_transfers_leadership_forever.md) | Current |
 | [shard pin --wait returned before a reader had the shard](bug-pin_wait_returns_before_copy.md) | Current |
-| [A pipelined PUBLISH made later writes fail](bug-pipelined_publish_fails_later_writes.md) | Current |
 | [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
 | [A small pipeline filled the disks of all replicas](bug-pipelined_stores_fill_all_disks.md) | Current |
 | [A stopping leader made no handoff to followers with slow disks](bug-planned_stop_skips_handoff_to_slow_disks.md) | Current |
@@ -431,7 +431,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A quarantined replica became the leader, or the source of a running copy](bug-quarantined_replica_leads_or_is_copied.md) | Current |
 | [Reading ahead executed entries that the work limit skips](bug-read_ahead_executes_skipped_entries.md) | Current |
 | [Reads added a learner on a full disk](bug-reads_add_learner_on_full_disk.md) | Current |
-| [Reads between messages of two remote shards timed out](bug-reads_between_publishes_time_out.md) | Current |
 | [`/readyz` ignored a voter that still merged its spool](bug-readyz_ignores_spool_merge.md) | Current |
 | [`/readyz` missed shards in creation](bug-readyz_misses_shards_in_creation.md) | Current |
 | [/readyz released the last copy of a shard](bug-readyz_releases_last_copy.md) | Current |
@@ -495,6 +494,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A scenario clock without origins broke the overview](bug-scenario_clock_without_origins_breaks_overview.md) | Current |
 | [An unrelated delayed node kept a slow leader in its role](bug-second_delayed_node_keeps_slow_leader.md) | Current |
 | [A second pause hid the first from connections in the listener's queue](bug-second_pause_hides_first_from_queued_connections.md) | Current |
+| [A second WATCH hides a lost one](bug-second_watch_hides_lost_watch.md) | Current |
 | [A shard kept a future time after all clocks were corrected](bug-shard_time_stays_ahead.md) | Current |
 | [A shared tail returned an entry that its client had seen deleted](bug-shared_tail_returns_deleted_entry.md) | Current |
 | [A shutdown can take longer than 20 s](bug-shutdown_exceeds_20_seconds.md) | Current |
