@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -82,6 +83,20 @@ func (p *connectionPool) sendRequest(ctx context.Context, r *request, token stri
 		r.setError(ctx.Err())
 	}
 	p.releaseConnection(connection, isOpen && kind != connectionFailed)
+	if isOpen && kind == connectionFailed && !os.IsTimeout(cause) {
+		// The node has probably closed them too, which go-redis does not detect with TLS.
+		p.closeIdleConnections()
+	}
+}
+
+func (p *connectionPool) closeIdleConnections() {
+	p.mutex.Lock()
+	idle := p.idle
+	p.idle = nil
+	p.mutex.Unlock()
+	for _, connection := range idle {
+		p.releaseConnection(connection, false)
+	}
 }
 
 // takeConnection returns nil if the pool is closed.
