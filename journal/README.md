@@ -180,7 +180,10 @@ Figures, package names and test names are those of the entry's time, and older e
 | [No write of a forwarded flood succeeded](bug-forwarded_flood_fails_all_writes.md) | Current |
 | [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_silent_node.md) | Current |
 | [An idle ioredis Cluster fails its next commands after its master has restarted](bug-idle_ioredis_cluster_fails_after_planned_restart.md) | Current |
+| [Commands of ioredis 5 hang after a restart](bug-ioredis_5_commands_hang_after_planned_restart.md) | Current |
+| [An ioredis 5 Cluster misses shard messages when a node returns](bug-ioredis_5_misses_shard_messages_when_node_returns.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
+| [The UNWATCH of an ioredis Cluster misses its node](bug-ioredis_cluster_unwatch_misses_its_node.md) | Current |
 | [Large writes delay small ones in a mass expiry](bug-large_writes_stall_writes_in_mass_expiry.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
@@ -199,6 +202,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A retained copy behind a slow link delays a recovery](bug-slow_retained_copy_delays_recovery.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
+| [Standalone clients are delayed and refused when another node restarts](bug-standalone_clients_fail_when_peer_restarts.md) | Current |
 | [Two silent nodes keep a restarted cluster without cluster time](bug-two_silent_nodes_block_cluster_time.md) | Current |
 | [An unverified voter blocks the repair of another](bug-unverified_voter_blocks_repair.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
@@ -315,6 +319,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A blocked `XRead` stayed at a paused node](bug-go_client_blocked_xread_never_fails_over.md) | Current |
 | [After `Do("subscribe")`, commands got the replies of others](bug-go_client_do_subscribe_shifts_replies.md) | Current |
 | [The Go client did not try its region's other nodes](bug-go_client_ignores_discovered_nodes.md) | Current |
+| [The Go client kept closed TLS connections](bug-go_client_keeps_closed_tls_connections.md) | Current |
 | [One node's timeout moved publishers away from a working node](bug-go_client_leaves_healthy_node_after_other_timeout.md) | Current |
 | [The Go client left a healthy region after a canceled call](bug-go_client_leaves_healthy_region_after_cancel.md) | Current |
 | [The Go client never left a silent region](bug-go_client_never_leaves_silent_region.md) | Current |

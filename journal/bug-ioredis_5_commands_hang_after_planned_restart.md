@@ -1,0 +1,16 @@
+# Commands of ioredis 5 hang after a restart
+
+Status: open
+
+**Found by** an independent check of the client libraries (a model), on real processes.
+
+**Symptom.** With ioredis 5.11.1 and the guide's options, 3 to 8 of 10 `Cluster` clients awaited a `GET` for over 15 s after a planned restart. Standalone clients hang too. The server's version does not matter.
+
+**Cause.** With `autoResendUnfulfilledCommands: false`, `event_handler.js` discards `prevCommandQueue` without rejecting its commands. Version 6.2 rejects them.
+Inferred for the `Cluster`: its periodic refresh disconnects a reconnecting node without flushing its offline queue.
+
+**Fix.** None exists in the server, which has no connection on which to answer. With `commandTimeout: 5000`, which the guide names, no client hung in two runs.
+
+**Test.** `test/knownbugs/testdata/ioredis_5_commands_hang_after_planned_restart.py`, which is expected to fail.
+
+**Cost.** None.
