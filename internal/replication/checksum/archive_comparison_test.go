@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -28,6 +29,20 @@ func (f *fixture) catchUpWithoutSecondVoter() {
 	f.Boot(f.voters[2])
 	f.WaitUntil("the last voter has installed a copy", time.Minute, func() bool { return f.voters[2].Staging.IsUnverified(f.id) })
 	f.RunFor(10 * time.Second)
+}
+
+func TestCopiedDamageIsNotServedWhileTheIntactVoterIsDown(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.copyDamage()
+	f.replaceSecondVoter()
+	f.Kill(f.voters[0]) // Only the two copies of its records remain.
+	f.RunFor(2 * time.Minute)
+	knownbug.ExpectFailure(t, "journal/bug-repair_verifies_copied_damage.md", func() error {
+		if reply, err := f.Run(f.outsider, "GET", "{a}key"); err == nil && !strings.Contains(reply, originalValue) {
+			return fmt.Errorf("GET returned %q, expected %q or an error", reply, originalValue)
+		}
+		return nil
+	})
 }
 
 func TestConflictingArchiveStopsTheShardUntilKeepNode(t *testing.T) {
