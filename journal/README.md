@@ -178,7 +178,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
 | [No write of a forwarded flood succeeded](bug-forwarded_flood_fails_all_writes.md) | Current |
-| [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_silent_node.md) | Current |
+| [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_dead_node.md) | Current |
 | [An idle ioredis Cluster fails its next commands after its master has restarted](bug-idle_ioredis_cluster_fails_after_planned_restart.md) | Current |
 | [Commands of ioredis 5 hang after a restart](bug-ioredis_5_commands_hang_after_planned_restart.md) | Current |
 | [An ioredis 5 Cluster misses shard messages when a node returns](bug-ioredis_5_misses_shard_messages_when_node_returns.md) | Current |
@@ -248,7 +248,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A blocked read outlasted the refusal of paused input](bug-blocked_read_outlasts_pause_window.md) | Current |
 | [A blocked read kept the memory of its watched keys](bug-blocked_read_with_watch_keeps_buffer_budget.md) | Current |
 | [Blocked reads took gigabytes outside the buffer budget](bug-blocked_reads_bypass_buffer_budget.md) | Current |
-| [A blocked rebuild was blamed on disk space](bug-blocked_rebuild_blames_disk_space.md) | Current |
 | [A blocking read of many streams failed at every attempt](bug-blocking_read_of_many_streams_never_advances.md) | Current |
 | [A busy connection refused writes without end after a pause](bug-busy_connection_refuses_writes_after_pause.md) | Current |
 | [STORE commands of busy shards starved other shards](bug-busy_stores_starve_other_shards.md) | Current |
@@ -258,6 +257,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A catalog recovery replayed a drop that an accepted loss had discarded](bug-catalog_recovery_replays_discarded_drop.md) | Current |
 | [A catalog recovery selected a voter that could not take part](bug-catalog_recovery_selects_waiting_voter.md) | Current |
 | [A catalog recovery stalled after its survivors had restarted](bug-catalog_recovery_stalls_after_survivors_restart.md) | Current |
+| [A catch-up gave a damaged replica a second vote](bug-catch_up_copies_damage.md) | Current |
 | [`sunkv certs` failed in a user namespace that does not map its group](bug-certs_fails_with_unmapped_group.md) | Current |
 | [A low change limit cut the handoffs of a shutdown](bug-change_limit_cuts_shutdown_handoffs.md) | Current |
 | [Changed addresses never spread](bug-changed_addresses_never_spread.md) | Current |
@@ -315,6 +315,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Four cut links lost the messages on the fifth](bug-four_cut_links_lose_messages_on_intact_link.md) | Current |
 | [A follower on a full disk never got deletions](bug-full_follower_never_gets_deletions.md) | Current |
 | [A follower with a full disk never rejoined its quorum](bug-full_follower_never_rejoins_quorum.md) | Current |
+| [A follower with a full disk refused its quorum beside a cut link](bug-full_follower_refuses_quorum_across_cut_link.md) | Current |
 | [One full node stalled the recovery of other shards](bug-full_node_stalls_other_recoveries.md) | Current |
 | [A blocked `XRead` stayed at a paused node](bug-go_client_blocked_xread_never_fails_over.md) | Current |
 | [After `Do("subscribe")`, commands got the replies of others](bug-go_client_do_subscribe_shifts_replies.md) | Current |
@@ -362,6 +363,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A quiet ioredis client's write survived a pause](bug-ioredis_quiet_cluster_write_survives_pause.md) | Current |
 | [An isolated node became the only node of cluster clients](bug-isolated_node_captures_cluster_clients.md) | Current |
 | [An isolated node reported that it served](bug-isolated_node_reports_serving.md) | Current |
+| [A blocked rebuild was blamed on disk space](bug-keep_blames_disk_for_silent_voter.md) | Current |
 | [`--keep` cannot replace a kept replica that is lost](bug-keep_cannot_replace_lost_kept_replica.md) | Current |
 | [A voter's catch-up blocked amplified writes](bug-lagging_voter_blocks_amplified_writes.md) | Current |
 | [The results of one pipeline blocked a link](bug-large_write_replies_block_link.md) | Current |
@@ -380,6 +382,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Bursts of maintenance filled the disks](bug-maintenance_bursts_fill_disk.md) | Current |
 | [Bursts of maintenance made writes time out](bug-maintenance_bursts_time_out_writes.md) | Current |
 | [Maintenance fell behind expiring collections](bug-maintenance_falls_behind_collections.md) | Current |
+| [Maintenance fell behind expiring fields and stored sets](bug-maintenance_falls_behind_fields_and_stores.md) | Current |
 | [Maintenance fell behind a hot shard](bug-maintenance_falls_behind_hot_shard.md) | Current |
 | [Maintenance fell behind periodic bursts of writes](bug-maintenance_falls_behind_periodic_bursts.md) | Current |
 | [A node with many subscriptions stopped when another node restarted](bug-many_subscriptions_block_event_loop.md) | Current |
@@ -447,6 +450,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Recovery missed nodes that had asked another member to join](bug-recover_misses_joining_nodes.md) | Current |
 | [`sunkv recover` deleted a newer archive without `--force`](bug-recover_without_force_deletes_newer_archive.md) | Current |
 | [`sunkv recover` gave up a silent voter without `--force`](bug-recover_without_force_skips_silent_voter.md) | Current |
+| [A recovery preferred a damaged voter to an intact learner](bug-recovery_copies_damage.md) | Current |
 | [A recovery fenced a shard that had regained its quorum](bug-recovery_fences_shard_with_regained_quorum.md) | Current |
 | [A repeated recovery denied that a copy exists](bug-recovery_forgets_predecessor.md) | Current |
 | [After an accepted loss, a recovery ignored the newest copy](bug-recovery_ignores_copy_after_accepted_loss.md) | Current |
@@ -481,8 +485,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A restriction deleted the last copy of a write](bug-restrict_deletes_last_copy.md) | Current |
 | [`shard restrict --wait` waited for a superseded shard](bug-restrict_waits_for_superseded_shard.md) | Current |
 | [A returning node kept its replica of a restricted shard](bug-restriction_misses_returning_replica.md) | Current |
-| [A resumed load mixed a quarantined and an intact replica](bug-resumed_load_mixes_quarantined_replica.md) | Current |
 | [A resumed node applied writes that their clients had repeated elsewhere](bug-resumed_node_replays_acknowledged_write.md) | Current |
+| [A resumed load mixed a quarantined and an intact replica](bug-resumed_recovery_mixes_sources.md) | Current |
 | [An interrupted recovery could not use a newer copy](bug-resumed_recovery_refuses_newer_copy.md) | Current |
 | [A retained copy revived a dropped name](bug-retained_copy_revives_dropped_name.md) | Current |
 | [A returning voter reverses `shard check --keep`](bug-returning_voter_reverses_keep.md) | Current |

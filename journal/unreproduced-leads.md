@@ -16,7 +16,7 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | The open-file budget, block size and inodes | Fixed: [1](bug-open_file_budget.md) [2](bug-spool_merge_fills_disk.md) |
 | Missing names keep memory, and a settings change stops a node | Fixed: [1](bug-missing_names_keep_memory.md) [2](bug-hint_list_blocks_event_loop.md) |
 | `/readyz/stop` shows a name, and stalled backups hold all slots | [Fixed](bug-stalled_requests_block_admin_port.md) |
-| A go-redis `ClusterClient` stays at a paused node | [Reproduced](bug-go_redis_cluster_stays_at_silent_node.md) |
+| A go-redis `ClusterClient` stays at a paused node | [Reproduced](bug-go_redis_cluster_stays_at_dead_node.md) |
 | A repeated `shard create` fails | [Fixed](bug-repeated_create_refuses_inherited_regions.md) |
 | A salvage fails whole just after two kills | Not reproduced: eight runs each of `50749f6` and `3e53ec6` saved all shards, with the second kill before or up to 4 s into the command. |
 | An open snapshot stops purges after a new node id | [Fixed](bug-open_snapshot_stops_purges.md) |
