@@ -70,6 +70,7 @@ starts again after 200 ms, and that seed recovers in 0.63 s.
   recovery check and the client's error both looked only at the applied voters, so neither saw the wait. Both now include logged configurations.
   The check applies one replica's list to the guards of all its voters, which is slightly wider than the rule. A mutant that ignores attestations still fails 3 of 400 seeds.
 - **A poll that hid 20 ms.** The recovery check passed a write that was accepted between its last poll and 5.02 s. It now times the reply.
+- **Exemptions wider than the guarantees.** A cut link excused a rollback wait for any node, and now does so only for a node behind that link. A delayed region no longer excuses a wait for the reconciliation.
 
 ## Limits of the disk guard
 

@@ -161,8 +161,9 @@ func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []
 }
 
 // waitsForReconciliation reports whether name is unknown to the catalog, whose reconciliation needs the nodes with the persistent fault.
+// Delayed nodes still answer, so they exempt no shard.
 func (s *simulation) waitsForReconciliation(name string, healthy []*host) bool {
-	return len(s.faults) > 0 && slices.ContainsFunc(healthy, func(h *host) bool {
+	return len(s.faults) > 0 && s.plan.PersistentFault != faultDelay && slices.ContainsFunc(healthy, func(h *host) bool {
 		return slices.ContainsFunc(h.process.services.Lifecycle.ListUnreconciledShards(), func(first *shard.Config) bool {
 			return string(first.Name) != topology.ClusterShardName && len(s.readFirstConfig(h, first.ShardID(), name).Members) == 0
 		})
@@ -206,7 +207,7 @@ func (s *simulation) hasWaitingVoter(id shard.ID, voters, learners []topology.No
 
 func (s *simulation) hasRollbackWait(h *host, id shard.ID, members []topology.NodeID, healthy []*host) bool {
 	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.services.Detector.FindWait(members).SilentNodes, func(node topology.NodeID) bool {
-		hasFault := s.plan.PersistentFault == faultLinkCut || !slices.Contains(healthy, s.hostsByNode[node])
+		hasFault := !slices.Contains(healthy, s.hostsByNode[node]) || s.isLinkBlocked(h, s.hostsByNode[node])
 		isUnchecked := slices.Contains(s.uncheckedNodes, node) || slices.Contains(s.uncheckedLearners[id], node)
 		return hasFault && (s.allowsRollbackWaits || isUnchecked && slices.Contains(members, node))
 	})
