@@ -189,6 +189,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [An open WATCH fails the first block of new cluster clients](bug-open_watch_fails_new_cluster_clients.md) | Current |
 | [A first write takes over 5 s if the catalog's leader keeps pausing](bug-pausing_catalog_leader_delays_first_write.md) | Current |
+| [A first write takes over 5 s after an isolation, while another region keeps pausing](bug-first_write_after_isolation_is_late.md) | Current |
 | [A pipelined PUBLISH made later writes fail](bug-pipelined_publish_fails_later_writes.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [Reads between messages of two remote shards timed out](bug-reads_between_publishes_time_out.md) | Current |
@@ -315,6 +316,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Four cut links lost the messages on the fifth](bug-four_cut_links_lose_messages_on_intact_link.md) | Current |
 | [A follower on a full disk never got deletions](bug-full_follower_never_gets_deletions.md) | Current |
 | [A follower with a full disk never rejoined its quorum](bug-full_follower_never_rejoins_quorum.md) | Current |
+| [A shard stops if its quorum needs a full follower that lacks large writes](bug-full_follower_cannot_catch_up.md) | Current |
 | [A follower with a full disk refused its quorum beside a cut link](bug-full_follower_refuses_quorum_across_cut_link.md) | Current |
 | [One full node stalled the recovery of other shards](bug-full_node_stalls_other_recoveries.md) | Current |
 | [A blocked `XRead` stayed at a paused node](bug-go_client_blocked_xread_never_fails_over.md) | Current |

@@ -9,6 +9,14 @@ Status: open
 **Cause.** The leader's node leases ended 2.6 s after the first pause began, against 1.5 s after a crash. The catalog's election and write then took 1.8 s, and the new shard's election and write 0.8 s.
 As in [R11](bug-R11.md), those steps leave no room for a late start.
 
-**Fix.** None has been attempted.
+The first pause of 1.1 s looks like a single one, so the node renews its leases when it resumes, and withholds renewal only after the second. No peer needed it for a quorum, so the third-region rule
+had no part. The election also lost 0.25 s to a pre-vote that arrived just before the voter's node lease ended, and 0.2 s to a rejected first append.
 
-**Test.** `TestFirstWriteWithPausingCatalogLeader` runs that seed, and is expected to fail. Any change of timing can alter what a seed does, so a fix needs a scripted schedule.
+**Failed attempts.** Neither was kept.
+
+- The leader stepped down after its second pause instead of its third. Scripted schedules with pauses of 0.9 to 1.3 s were no faster.
+- A voter kept an early pre-vote, and answered it when the node lease ended. That saved the retry in a scripted election, but the seed still missed the bound, and the schedule below was no faster.
+
+Withholding renewal after the first pause was not tried: it would turn every single pause of about 1 s into a failover.
+
+**Tests.** Both are expected to fail. `TestFirstWriteWithPausingCatalogLeader` runs that seed. `TestFirstWriteWithLongPausesOfCatalogLeader` in `test/protocol` takes 5.4 s, with pauses of 1.3 s and round trips of 320 ms.
