@@ -177,7 +177,9 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
+| [A first write takes over 5 s after an isolation, while another region keeps pausing](bug-first_write_after_isolation_is_late.md) | Current |
 | [No write of a forwarded flood succeeded](bug-forwarded_flood_fails_all_writes.md) | Current |
+| [A shard stops if its quorum needs a full follower that lacks large writes](bug-full_follower_cannot_catch_up.md) | Current |
 | [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_dead_node.md) | Current |
 | [An idle ioredis Cluster fails its next commands after its master has restarted](bug-idle_ioredis_cluster_fails_after_planned_restart.md) | Current |
 | [Commands of ioredis 5 hang after a restart](bug-ioredis_5_commands_hang_after_planned_restart.md) | Current |
@@ -189,7 +191,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [An open WATCH fails the first block of new cluster clients](bug-open_watch_fails_new_cluster_clients.md) | Current |
 | [A first write takes over 5 s if the catalog's leader keeps pausing](bug-pausing_catalog_leader_delays_first_write.md) | Current |
-| [A first write takes over 5 s after an isolation, while another region keeps pausing](bug-first_write_after_isolation_is_late.md) | Current |
 | [A pipelined PUBLISH made later writes fail](bug-pipelined_publish_fails_later_writes.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [Reads between messages of two remote shards timed out](bug-reads_between_publishes_time_out.md) | Current |
@@ -292,6 +293,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [One delayed region kept all restarted nodes from being ready](bug-delayed_region_delays_readiness.md) | Current |
 | [A delayed voter never resumed contact](bug-delayed_voter_never_resumes_contact.md) | Current |
 | [Deleting large sets filled a nearly full disk](bug-deleted_members_fill_disk.md) | Current |
+| [A draining region was reported as down](bug-draining_region_reported_down.md) | Current |
 | [A drop missed superseded replicas on nodes that were down](bug-drop_misses_superseded_replica.md) | Current |
 | [A drop deleted nothing for minutes while other notices were pending](bug-drop_starves_behind_restrictions.md) | Current |
 | [A dropped name kept a removed region without saying so](bug-dropped_name_keeps_removed_region.md) | Current |
@@ -316,7 +318,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Four cut links lost the messages on the fifth](bug-four_cut_links_lose_messages_on_intact_link.md) | Current |
 | [A follower on a full disk never got deletions](bug-full_follower_never_gets_deletions.md) | Current |
 | [A follower with a full disk never rejoined its quorum](bug-full_follower_never_rejoins_quorum.md) | Current |
-| [A shard stops if its quorum needs a full follower that lacks large writes](bug-full_follower_cannot_catch_up.md) | Current |
 | [A follower with a full disk refused its quorum beside a cut link](bug-full_follower_refuses_quorum_across_cut_link.md) | Current |
 | [One full node stalled the recovery of other shards](bug-full_node_stalls_other_recoveries.md) | Current |
 | [A blocked `XRead` stayed at a paused node](bug-go_client_blocked_xread_never_fails_over.md) | Current |

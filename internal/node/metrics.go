@@ -143,7 +143,8 @@ func (c nodeCollector) sampleCluster(s *samples) {
 	for _, region := range clusterView.Regions() {
 		// Prometheus renames the label region if the scrape target has one too, so rules use peer_region.
 		labels := []string{"region", region, "peer_region", region}
-		s.add(gauge, "region_live", "Whether most nodes of a region answer.", convertBool(clusterView.RegionHealth(region) == topology.Live), labels...)
+		health := clusterView.RegionHealth(region)
+		s.add(gauge, "region_live", "Whether most nodes of a region answer.", convertBool(health == topology.Live || health == topology.Draining), labels...)
 		s.add(gauge, "round_trip_seconds", "Smallest recent round trip to a region.", clusterView.RoundTrip(c.self.Region, region).Seconds(), labels...)
 		for class := range peer.MeteredClassCount {
 			sentBytes, receivedBytes := c.transport.Traffic(region, class)
