@@ -451,6 +451,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The refusal of `shard recover --archive` gave wrong advice](bug-recover_from_archive_gives_wrong_advice.md) | Current |
 | [`sunkv recover` left replaced witnesses in force](bug-recover_leaves_replaced_witnesses.md) | Current |
 | [Recovery missed nodes that had asked another member to join](bug-recover_misses_joining_nodes.md) | Current |
+| [`sunkv recover` reported success during a rollback wait](bug-recover_reports_success_during_rollback_wait.md) | Current |
 | [`sunkv recover` deleted a newer archive without `--force`](bug-recover_without_force_deletes_newer_archive.md) | Current |
 | [`sunkv recover` gave up a silent voter without `--force`](bug-recover_without_force_skips_silent_voter.md) | Current |
 | [A recovery preferred a damaged voter to an intact learner](bug-recovery_copies_damage.md) | Current |

@@ -53,13 +53,17 @@ func (s *Service) listAwaitedNodeNames() (names []string) {
 	return names
 }
 
-// RecoverIfLost is Recover from the newest copy, for a shard that has no quorum. Any other yields WasComplete.
+// RecoverIfLost is Recover from the newest copy, for a shard that has no quorum. Any other yields WasComplete,
+// or ErrConflict if a rollback wait blocks its quorum.
 // Unless it is forced, it does not decide between copies that differ, and needs an answer from every member: the lost
 // quorum may have moved a voter to any node, without the source's knowledge.
 func (o *Operator) RecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Restored, error) {
 	plan, err := o.planRecovery(request.Name, "")
 	switch silentNames := listNodeNames(plan.inventory.silentNodes); {
-	case errors.Is(err, errHasQuorum), errors.Is(err, ErrNotFound), errors.Is(err, shard.ErrReserved):
+	case errors.Is(err, errHasQuorum):
+		err = o.requireQuorumWithoutRollbackWait(plan)
+		return adminapi.Restored{Name: request.Name, WasComplete: err == nil}, err
+	case errors.Is(err, ErrNotFound), errors.Is(err, shard.ErrReserved):
 		return adminapi.Restored{Name: request.Name, WasComplete: true}, nil
 	case err != nil:
 		return adminapi.Restored{}, err
@@ -72,4 +76,34 @@ func (o *Operator) RecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Resto
 		return adminapi.Restored{}, newError(ErrConflict, "an archive or a quarantined replica is newer than every intact copy: choose with sunkv shard recover, or pass --force to delete it")
 	}
 	return o.runRecovery(plan, nil)
+}
+
+// requireQuorumWithoutRollbackWait returns ErrConflict if the quorum of plan.first needs a voter that waits for a silent node.
+func (o *Operator) requireQuorumWithoutRollbackWait(plan recovery) error {
+	remaining := plan.inventory
+	remaining.replicaInfos = slices.Clone(remaining.replicaInfos)
+	for _, held := range plan.inventory.replicaInfos {
+		if held.Config == nil {
+			continue
+		}
+		query := &CatalogQuery{}
+		for _, voter := range held.Config.ListVoterNodes(0) {
+			query.VoterNodes = append(query.VoterNodes, uint64(voter))
+		}
+		if !slices.Contains(query.VoterNodes, uint64(held.node.ID)) {
+			continue
+		}
+		replies, err := o.queryCatalog([]topology.Node{held.node}, nil, query)
+		if err != nil {
+			return err
+		}
+		if replies[0].RollbackWait == "" {
+			continue
+		}
+		remaining.replicaInfos = slices.DeleteFunc(remaining.replicaInfos, func(other nodeReplicaInfo) bool { return other.node.ID == held.node.ID })
+		if !remaining.hasQuorum(plan.first) {
+			return newError(ErrConflict, "a quorum of shard %q answers, but node %s %s", plan.first.Name, held.node.Name, replies[0].RollbackWait)
+		}
+	}
+	return nil
 }
