@@ -458,6 +458,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A recovery fenced a shard that had regained its quorum](bug-recovery_fences_shard_with_regained_quorum.md) | Current |
 | [A repeated recovery denied that a copy exists](bug-recovery_forgets_predecessor.md) | Current |
 | [After an accepted loss, a recovery ignored the newest copy](bug-recovery_ignores_copy_after_accepted_loss.md) | Current |
+| [A recovery loaded a voter that returned during its fence without comparing it](bug-recovery_loads_uncompared_late_source.md) | Current |
 | [A recovery plan misdated a retained copy](bug-recovery_plan_misdates_retained_copy.md) | Current |
 | [Recovery preferred an uncommitted log to a committed copy](bug-recovery_prefers_uncommitted_log.md) | Current |
 | [Recovery built on a quarantined replica](bug-recovery_reads_quarantined_replica.md) | Current |

@@ -194,7 +194,7 @@ func (o *Operator) loadSuccessor(plan recovery, creation catalog.Creation) (admi
 	}
 	download, err := o.openSalvage(source)
 	if err != nil {
-		return adminapi.Restored{}, fmt.Errorf("shard %q refuses requests until its recovery is run again: %w", creation.Name, err)
+		return adminapi.Restored{}, explainFailureAfterFence(plan, err)
 	}
 	defer download.Close()
 	return o.loadShard(download, creation)
@@ -231,7 +231,16 @@ func (o *Operator) fenceAndSelectSource(plan recovery) (nodeReplicaInfo, error) 
 		final.source.mayBeDamaged() != plan.source.mayBeDamaged() || compareHistories(final.source.ReplicaInfo, plan.source.ReplicaInfo) < 0) {
 		err = newError(ErrConflict, "the copies of shard %q have changed during its recovery: run the recovery again", plan.first.Name)
 	}
+	if err == nil && final.hasUncomparedSources(plan) {
+		if err = o.requireEqualSources(final); err != nil {
+			err = explainFailureAfterFence(plan, err)
+		}
+	}
 	return final.source, err
+}
+
+func explainFailureAfterFence(plan recovery, err error) error {
+	return fmt.Errorf("shard %q refuses requests until its recovery is run again: %w", plan.first.Name, err)
 }
 
 // chooseRecoveryRegions returns the allowed regions of the new shard, of which enough must answer for a quorum.

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,6 +19,14 @@ func (o *Operator) requireEqualSources(plan recovery) error {
 	return newError(ErrConflict, "two copies of shard %q differ at index %d, so one is damaged: choose with sunkv shard recover --archive %s for node %s, "+
 		"or --archive %s for node %s. sunkv backup --archive saves either", plan.first.Name, held.Index,
 		plan.source.formatSelectionID(), plan.source.node.Name, held.formatSelectionID(), held.node.Name)
+}
+
+// hasUncomparedSources reports whether r has another source than compared, or a copy in a state that compared lacks.
+func (r recovery) hasUncomparedSources(compared recovery) bool {
+	return r.source.node.ID != compared.source.node.ID || slices.ContainsFunc(r.inventory.replicaInfos, func(held nodeReplicaInfo) bool {
+		previous := compared.inventory.findReplicaInfo(held.node.ID)
+		return held.Index > 0 && (held.Index != previous.GetIndex() || held.Term != previous.GetTerm() || held.IsInstalling != previous.GetIsInstalling())
+	})
 }
 
 // requireEqualCatalogSources is requireEqualSources for each of lostShards.
