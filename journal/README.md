@@ -380,6 +380,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The write-ahead log alone used up the disk reserve](bug-log_alone_exhausts_disk_reserve.md) | Current |
 | [The write-ahead log reached twice its limit](bug-log_exceeds_size_limit.md) | Current |
 | [A lost notice stopped replicas, and its sequence was used again](bug-lost_fence_notice_stops_replicas.md) | Current |
+| [One lost message failed a recovery](bug-lost_first_pull_fails_recovery.md) | Current |
 | [Long-lost members blocked the catalog after an accepted loss](bug-lost_members_block_catalog_after_accept_loss.md) | Current |
 | [Two failed witnesses blocked repair](bug-lost_witnesses_block_repair.md) | Current |
 | [Bursts of maintenance filled the disks](bug-maintenance_bursts_fill_disk.md) | Current |

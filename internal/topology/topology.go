@@ -36,6 +36,9 @@ const (
 	Lost
 )
 
+// IsSilent reports whether h is Suspect or Lost.
+func (h Health) IsSilent() bool { return h == Suspect || h == Lost }
+
 // SlotRange assigns the slots First to Last, inclusive, to a node.
 type SlotRange struct {
 	First, Last uint16

@@ -31,9 +31,9 @@ func (o *Operator) Backup(name string) (*Download, error) {
 	if leader.Config.Phase() != shard.Phase_PHASE_SERVING {
 		return nil, newError(ErrConflict, "shard %q is incomplete: finish its restore or recovery, or drop it", name)
 	}
-	open := func(id topology.NodeID) (*Download, error) {
+	open := func(id topology.NodeID, attemptCount int) (*Download, error) {
 		node, _ := o.service.config.Topology.Node(id)
-		download, err := o.openDownload(node, &Pull{ShardId: leader.Config.Id, MinIndex: leader.AppliedIndex})
+		download, err := o.tryOpenDownload(node, &Pull{ShardId: leader.Config.Id, MinIndex: leader.AppliedIndex}, attemptCount)
 		if err == nil {
 			// A move since the barrier may have turned the source into a copy.
 			o.addMissingSettings(download.header, leader.Config)
@@ -44,7 +44,7 @@ func (o *Operator) Backup(name string) (*Download, error) {
 	if nearest := o.findNearestVoter(leader.Config); nearest != 0 && uint64(nearest) != leader.Leader {
 		// The leader is the fallback, so neither error matters.
 		_ = o.poll(followerWait, func() (string, error) {
-			if download, _ = open(nearest); download == nil {
+			if download, _ = open(nearest, 1); download == nil {
 				return "the nearest voter is behind or silent", nil
 			}
 			return "", nil
@@ -53,7 +53,7 @@ func (o *Operator) Backup(name string) (*Download, error) {
 	if download != nil {
 		return download, nil
 	}
-	return open(topology.NodeID(leader.Leader))
+	return open(topology.NodeID(leader.Leader), maxAttemptCount)
 }
 
 // addMissingSettings completes header from config, because a copy does not record its shard's settings.

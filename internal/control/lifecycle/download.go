@@ -15,6 +15,8 @@ import (
 
 const (
 	pullTimeout = 5 * time.Second
+	// maxAttemptCount bounds the attempts to start an export or to list a node's shards.
+	maxAttemptCount = 3
 	// maxSeekCount is how often in a row a download may lose chunks without progress.
 	maxSeekCount = 5
 )
@@ -28,9 +30,16 @@ type Download struct {
 
 // openDownload starts an export at node with first, which names the shard.
 func (o *Operator) openDownload(node topology.Node, first *Pull) (*Download, error) {
+	return o.tryOpenDownload(node, first, maxAttemptCount)
+}
+
+// tryOpenDownload is openDownload with at most attemptCount attempts.
+func (o *Operator) tryOpenDownload(node topology.Node, first *Pull, attemptCount int) (*Download, error) {
 	p := &puller{service: o.service, node: node, nextKey: first.SeekKey}
 	download := &Download{operator: o, puller: p}
-	header, err := await(o, func(done func(*backupfile.Header, error)) { p.open(first, done) })
+	header, err := await(o, func(done func(*backupfile.Header, error)) {
+		peer.RetryOnTimeout(o.service.config.Topology, node.ID, attemptCount, func(done func(*backupfile.Header, error)) { p.open(first, done) }, done)
+	})
 	if err != nil {
 		download.Close()
 		return nil, err
@@ -85,16 +94,24 @@ func (p *puller) call(pull *Pull, done func(*Chunk, error)) {
 	p.service.pulls.Call(p.node.ID, peer.ClassBulk, peer.Marshal(pull), pullTimeout, decodeReply(done))
 }
 
-func (p *puller) describeFailure(cause any) error {
-	return fmt.Errorf("read the shard from node %s: %v", p.node.Name, cause)
+func (p *puller) describeFailure(cause error) error {
+	return fmt.Errorf("read the shard from node %s: %w", p.node.Name, cause)
 }
 
+// open may be repeated after a failure. Each attempt has its own export id, so that all chunks are from one snapshot.
 func (p *puller) open(first *Pull, done func(*backupfile.Header, error)) {
+	if p.err != nil {
+		done(nil, p.err)
+		return
+	}
+	if p.exportID != 0 {
+		p.endExport()
+	}
 	p.exportID = p.service.config.Loop.Rand().Uint64()
 	p.sendPull(first, func(chunk *Chunk, err error) {
 		switch {
 		case chunk.Error != "":
-			done(nil, p.describeFailure(chunk.Error))
+			done(nil, p.describeFailure(errors.New(chunk.Error)))
 		case chunk.Header.GetOrigin() == nil:
 			done(nil, p.describeFailure(cmp.Or(err, errors.New("its first chunk has no header"))))
 		default:
@@ -124,7 +141,7 @@ func (p *puller) receiveChunk(chunk *Chunk, err error) {
 	switch {
 	case p.err != nil:
 	case chunk.Error != "":
-		p.err = p.describeFailure(chunk.Error)
+		p.err = p.describeFailure(errors.New(chunk.Error))
 	case err != nil || len(chunk.Records) == 0 || !bytes.Equal(chunk.StartKey, p.nextKey) || chunk.StartOffset != p.nextOffset:
 		p.needsSeek = true
 	default:
@@ -167,5 +184,7 @@ func (p *puller) advance() {
 func (p *puller) close() {
 	p.err, p.blocks = io.ErrClosedPipe, nil
 	// The pull that started the export may still wait for the pacer.
-	p.service.findPacer(p.node.Region).acquire(0, func() { p.call(&Pull{}, func(*Chunk, error) {}) })
+	p.service.findPacer(p.node.Region).acquire(0, p.endExport)
 }
+
+func (p *puller) endExport() { p.call(&Pull{}, func(*Chunk, error) {}) }

@@ -40,8 +40,7 @@ func (s *Service) serveShardList(_ peer.Message, reply func([]byte)) {
 
 // isSilent is safe for concurrent use.
 func (s *Service) isSilent(node topology.NodeID) bool {
-	health := s.config.Topology.Health(node)
-	return health == topology.Suspect || health == topology.Lost
+	return s.config.Topology.Health(node).IsSilent()
 }
 
 // ListHeldNames returns the names of the shards of which some node that answers holds data. It needs no catalog.
@@ -80,7 +79,9 @@ func (o *Operator) visitShardListsOf(sources *inventory, visit func(*ShardList))
 	for _, answer := range sources.replicaInfos {
 		node := answer.node
 		list, err := await(o, func(done func(*ShardList, error)) {
-			s.shardLists.Call(node.ID, peer.ClassBulk, nil, pullTimeout, decodeReply(done))
+			peer.RetryOnTimeout(s.config.Topology, node.ID, maxAttemptCount, func(done func([]byte, error)) {
+				s.shardLists.Call(node.ID, peer.ClassBulk, nil, pullTimeout, done)
+			}, decodeReply(done))
 		})
 		if err == nil {
 			visit(list)

@@ -83,7 +83,7 @@ func keepEarliestHints(hints []adminapi.Hint, count uint32) []adminapi.Hint {
 }
 
 // QueryHints runs query at the nodes that store the hints of region, or of all regions if that is empty. done runs once
-// all have replied, or after timeout.
+// all have replied, or timed out. A listing is sent a second time after timeout.
 func (s *Service) QueryHints(query *HintQuery, region string, timeout time.Duration, done func(adminapi.Hints)) {
 	result, pendingCount := adminapi.Hints{Hints: []adminapi.Hint{}, UnreachableNodes: []string{}}, 1
 	finish := func() {
@@ -95,13 +95,19 @@ func (s *Service) QueryHints(query *HintQuery, region string, timeout time.Durat
 			done(result)
 		}
 	}
+	attemptCount := 2
+	if query.IsRemoval {
+		attemptCount = 1 // A second attempt would not count the hints that the first has removed.
+	}
 	for _, node := range s.listHintOwners(string(query.Shard), region) {
-		if health := s.config.Topology.Health(node.ID); health == topology.Suspect || health == topology.Lost {
+		if s.config.Topology.Health(node.ID).IsSilent() {
 			result.UnreachableNodes = append(result.UnreachableNodes, node.Name)
 			continue
 		}
 		pendingCount++
-		s.hintMethod.Call(node.ID, peer.ClassBulk, peer.Marshal(query), timeout, func(payload []byte, err error) {
+		peer.RetryOnTimeout(s.config.Topology, node.ID, attemptCount, func(done func([]byte, error)) {
+			s.hintMethod.Call(node.ID, peer.ClassBulk, peer.Marshal(query), timeout, done)
+		}, func(payload []byte, err error) {
 			var reply HintReply
 			if err != nil || reply.UnmarshalVT(payload) != nil {
 				result.UnreachableNodes = append(result.UnreachableNodes, node.Name)

@@ -22,6 +22,8 @@ const (
 	MaxImportNameBytes = 256
 
 	importTimeout = 25 * time.Second
+	// importRetryTimeout is that of the second attempt. Both must end within the 30 s that an admin request waits.
+	importRetryTimeout = 4 * time.Second
 	// rowsPerTurn keeps an import from delaying the loop's other events.
 	rowsPerTurn = 256
 	// historyPredictionDelay lets the following batches of an import arrive before its models predict.
@@ -96,7 +98,11 @@ func (s *Service) Distribute(rows *Import, done func(error)) {
 	}
 	for _, owner := range slices.Sorted(maps.Keys(rows.batches)) {
 		rows.batches[owner].IsDryRun = rows.IsDryRun
-		s.importMethod.Call(owner, peer.ClassBulk, peer.Marshal(rows.batches[owner]), importTimeout, func(payload []byte, err error) {
+		timeout := importTimeout
+		peer.RetryOnTimeout(s.config.Topology, owner, 2, func(done func([]byte, error)) {
+			s.importMethod.Call(owner, peer.ClassBulk, peer.Marshal(rows.batches[owner]), timeout, done)
+			timeout = importRetryTimeout
+		}, func(payload []byte, err error) {
 			var reply ImportReply
 			if err == nil {
 				err = reply.UnmarshalVT(payload)

@@ -70,6 +70,18 @@ func (m *Method) Call(to topology.NodeID, class Class, request []byte, timeout t
 	m.pending[id] = pendingCall{to: to, timer: timer, done: done}
 }
 
+// RetryOnTimeout runs attempt up to attemptCount times, while it fails with ErrTimeout and clusterView does not list
+// node as silent. A connection that has broken unnoticed loses its next message. attempt must be idempotent.
+func RetryOnTimeout[T any](clusterView topology.Topology, node topology.NodeID, attemptCount int, attempt func(done func(T, error)), done func(T, error)) {
+	attempt(func(result T, err error) {
+		if attemptCount > 1 && errors.Is(err, ErrTimeout) && !clusterView.Health(node).IsSilent() {
+			RetryOnTimeout(clusterView, node, attemptCount-1, attempt, done)
+		} else {
+			done(result, err)
+		}
+	})
+}
+
 func (m *Method) send(to topology.NodeID, class Class, direction byte, id uint64, body []byte) bool {
 	payload := append(make([]byte, 0, callHeaderBytes+len(body)), direction)
 	payload = append(binary.LittleEndian.AppendUint64(payload, id), body...)
