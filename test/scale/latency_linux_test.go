@@ -220,7 +220,9 @@ func (r *latencyRun) measurePeak(suffix string) float64 {
 func (r *latencyRun) measureControl(rate float64, phase string) {
 	control, err := r.served.Measure(r.Context(), time.Now().Add(loadgen.WarmUp), peakWindow, rate)
 	r.check(err)
-	r.ReportMetric(control.ComputeReadMillis(99), "p99-ms-"+phase+"-staging")
+	millis, unit := control.ComputeReadMillis(99), "p99-ms-"+phase+"-staging"
+	r.ReportMetric(millis, unit)
+	r.Logf("%.3f %s", millis, unit) // A failed benchmark prints no metrics.
 	r.ReportMetric(control.ComputeWriteMillis(99), "write-p99-ms-"+phase+"-staging")
 }
 

@@ -1,6 +1,7 @@
 package checksum_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/knownbug"
@@ -37,9 +39,14 @@ func TestCopiedDamageIsNotServedWhileTheIntactVoterIsDown(t *testing.T) {
 	f.replaceSecondVoter()
 	f.Kill(f.voters[0]) // Only the two copies of its records remain.
 	f.RunFor(2 * time.Minute)
+	const originalReply, damagedReply = "$8\r\n" + originalValue + "\r\n", "$8\r\nmodified\r\n"
+	reply, err := f.Run(f.outsider, "GET", "{a}key")
+	if err != nil && !errors.Is(err, kv.ErrUnavailable) || err == nil && reply != originalReply && reply != damagedReply {
+		t.Fatalf("GET returned %q and the error %v, expected a stored value or kv.ErrUnavailable", reply, err)
+	}
 	knownbug.ExpectFailure(t, "journal/bug-repair_verifies_copied_damage.md", func() error {
-		if reply, err := f.Run(f.outsider, "GET", "{a}key"); err == nil && !strings.Contains(reply, originalValue) {
-			return fmt.Errorf("GET returned %q, expected %q or an error", reply, originalValue)
+		if reply == damagedReply {
+			return fmt.Errorf("GET returned %q, expected %q or a refusal", reply, originalValue)
 		}
 		return nil
 	})
