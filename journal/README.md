@@ -248,6 +248,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [XREAD BLOCK failed in an ordinary failover](bug-blocked_read_fails_in_short_failover.md) | Current |
 | [A closed connection with a blocked read was never released](bug-blocked_read_leaks_connection.md) | Current |
 | [A blocked read outlasted the refusal of paused input](bug-blocked_read_outlasts_pause_window.md) | Current |
+| [A blocked read returned null although entries were acknowledged within its timeout](bug-blocked_read_returns_stale_null.md) | Current |
 | [A blocked read kept the memory of its watched keys](bug-blocked_read_with_watch_keeps_buffer_budget.md) | Current |
 | [Blocked reads took gigabytes outside the buffer budget](bug-blocked_reads_bypass_buffer_budget.md) | Current |
 | [A blocking read of many streams failed at every attempt](bug-blocking_read_of_many_streams_never_advances.md) | Current |
@@ -379,6 +380,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Local reads waited for writes to other fields](bug-local_reads_wait_for_other_fields.md) | Current |
 | [The write-ahead log alone used up the disk reserve](bug-log_alone_exhausts_disk_reserve.md) | Current |
 | [The write-ahead log reached twice its limit](bug-log_exceeds_size_limit.md) | Current |
+| [A long burst of writes and messages was held for over 4.5 s](bug-long_publish_burst_exceeds_hold_limit.md) | Current |
 | [A lost notice stopped replicas, and its sequence was used again](bug-lost_fence_notice_stops_replicas.md) | Current |
 | [One lost message failed a recovery](bug-lost_first_pull_fails_recovery.md) | Current |
 | [Long-lost members blocked the catalog after an accepted loss](bug-lost_members_block_catalog_after_accept_loss.md) | Current |

@@ -51,32 +51,32 @@ func (c *connection) readNow(request kv.Request) kv.Response {
 	if c.lacksReplyMemory() {
 		return kv.Response{Err: errNoMemory}
 	}
-	response := c.awaitRead(request)
+	response := c.server.awaitRead(request, c.choosePolicy())
 	c.noteReservation(response)
 	return response.Response
 }
 
-func (c *connection) awaitRead(request kv.Request) reservedResponse {
+func (s *Server) awaitRead(request kv.Request, policy replyPolicy) reservedResponse {
 	var abandon <-chan struct{}
-	policy := c.choosePolicy()
 	if request.BlockFor > 0 {
-		abandon = c.server.draining
-	} else if response, ok := c.server.tryReadWithTimeout(request, policy); ok {
+		abandon = s.draining
+	} else if response, ok := s.tryReadWithTimeout(request, policy); ok {
 		return response
 	}
 	responses := make(chan reservedResponse, 1)
-	c.server.submitRead(&request, policy, func(response reservedResponse) { responses <- response })
+	s.submitRead(&request, policy, func(response reservedResponse) { responses <- response })
 	select {
 	case response := <-responses:
 		return response
 	case <-abandon:
-		go func() { c.server.memory.add(-(<-responses).reservedBytes) }()
+		go func() { s.memory.add(-(<-responses).reservedBytes) }()
 		return reservedResponse{}
 	}
 }
 
 // readBlocking repeats c.request, an XREAD BLOCK, until it finds an entry or timeout passes. The first request never
-// blocks: it resolves "$" to an id, from which every later request continues.
+// blocks: it resolves "$" to an id, from which every later request continues. The empty result of a wait can be arbitrarily
+// old, so a null reply after timeout needs a final read that starts after it and continues no wait.
 func (c *connection) readBlocking(timeout time.Duration) error {
 	request := c.detachRequest(&c.request)
 	digest := sha256.Sum256(request.Payload)
@@ -93,6 +93,10 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 	end := lastSuccess.Add(timeout)
 	for isFirst := true; ; isFirst = false {
 		start := clock.Now()
+		isFinal := start >= end
+		if isFinal {
+			request.BlockFor, request.WaitID = 0, 0
+		}
 		request.Deadline = start.Add(request.BlockFor + deadline)
 		response := c.readSincePoll(request, polledPayload)
 		now := clock.Now()
@@ -105,14 +109,15 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 				request.WaitID, polledPayload = rand.Uint64(), nil
 			}
 		}
-		if response.Err != nil && (isFirst || now.Sub(lastSuccess) > min(blockInterval, timeout)+blockedFailureDeadlines*deadline) {
+		retryEnd := lastSuccess.Add(min(blockInterval, timeout) + blockedFailureDeadlines*deadline)
+		if response.Err != nil && (isFirst || now > retryEnd || isFinal && c.isWaitInterrupted()) {
 			if !isFirst {
 				polledPayload = request.Payload
 			}
 			c.recordPoll(digest, polledPayload)
 			return c.server.newFailure(codeUnavailable, response.Err)
 		}
-		if now >= end && response.Err == nil || c.server.isDraining.Load() || !isFirst && (c.isAwaitedByMigration() || c.isDisconnected()) {
+		if isFinal && response.Err == nil || now < end && (c.server.isDraining.Load() || !isFirst && c.isWaitInterrupted()) {
 			c.recordPoll(digest, request.Payload)
 			c.replies = c.protocol.AppendNullArray(c.replies)
 			return nil
@@ -130,6 +135,11 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 			request.BlockFor = min(request.BlockFor, migrationBlockInterval)
 		}
 	}
+}
+
+// isWaitInterrupted reports whether a blocked read must end early. It has the side effects of isDisconnected.
+func (c *connection) isWaitInterrupted() bool {
+	return c.server.isDraining.Load() || c.isAwaitedByMigration() || c.isDisconnected()
 }
 
 // replyWithResult does not copy a result that recycleBuffer will drop. Other connections may share its memory.

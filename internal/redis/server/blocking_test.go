@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sunkv/internal/kv"
@@ -74,6 +76,77 @@ func TestBlockedReadRetriesFailureAtItsTimeout(t *testing.T) {
 	interrupted := f.takeSubmission(false)
 	f.clock.advance(2*time.Second + server.DefaultDeadline)
 	interrupted.done(kv.Response{Err: kv.ErrUnavailable})
+	f.client.ExpectReplies("*nil")
+}
+
+// staleExecutor answers each wait after waitDuration with the result from its start, as a paused or lagging replica does.
+type staleExecutor struct {
+	delayedExecutor
+	waitDuration  time.Duration
+	isUnavailable atomic.Bool
+}
+
+func (e *staleExecutor) Submit(request *kv.Request, done func(kv.Response)) {
+	switch {
+	case e.isUnavailable.Load():
+		done(kv.Response{Err: kv.ErrUnavailable})
+	case request.BlockFor > 0:
+		immediate := *request
+		immediate.BlockFor = 0
+		e.Executor.Submit(&immediate, func(response kv.Response) { time.AfterFunc(e.waitDuration, func() { done(response) }) })
+	default:
+		e.Executor.Submit(request, done)
+	}
+}
+
+func TestNullReplyNeedsAReadAfterTheTimeout(t *testing.T) {
+	const entryReply, nullReply, errorReply = `"1-0"`, "_nil", "-UNAVAILABLE"
+	for _, text := range []string{"XREAD BLOCK 1500 STREAMS {a}s $", "XREAD BLOCK 1500 STREAMS {b}s {a}s $ $", "XTAIL tag BLOCK 1500 STREAMS {a}s $"} {
+		for name, test := range map[string]struct {
+			writtenKey     string
+			outageDuration time.Duration
+			expectedReply  string
+		}{
+			"entry":                    {"{a}s", 0, entryReply},
+			"no entry":                 {"{a}other", 0, nullReply},
+			"entry after an outage":    {"{a}s", 2 * time.Second, entryReply},
+			"no entry after an outage": {"{a}other", 2 * time.Second, nullReply},
+			"long outage":              {"{a}s", 15 * time.Second, errorReply},
+		} {
+			t.Run(text+"/"+name, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					executor := &staleExecutor{delayedExecutor: delayedExecutor{Executor: kvtest.NewExecutor(command.Machine{})}, waitDuration: 2 * time.Second}
+					s := startServerWithExecutor(t, servertest.NewTopology(""), executor)
+					reader, writer := s.dial(""), s.dial("")
+					if reader.Send(text); strings.HasPrefix(text, "XTAIL") {
+						reader.ExpectReplies("+OK")
+					}
+					time.Sleep(500 * time.Millisecond)
+					writer.Expect("XADD "+test.writtenKey+" 1-0 f v", `"1-0"`)
+					executor.isUnavailable.Store(true)
+					time.Sleep(test.outageDuration)
+					executor.isUnavailable.Store(false)
+					if reply := reader.Receive().String(); !strings.Contains(reply, test.expectedReply) {
+						t.Errorf("the read returned %s, expected %s", reply, test.expectedReply)
+					}
+					time.Sleep(time.Second) // The other shard's retry delay must end within the bubble.
+				})
+			})
+		}
+	}
+}
+
+func TestFinalReadContinuesNoWait(t *testing.T) {
+	f := newFixture(t)
+	f.client.Send("XREAD BLOCK 1000 STREAMS s $")
+	firstRead := f.takeSubmission(false)
+	f.clock.advance(time.Second)
+	f.execute(firstRead)
+	finalRead := f.takeSubmission(false)
+	if request := finalRead.request; request.BlockFor != 0 || request.WaitID != 0 {
+		t.Errorf("the final read has BlockFor %v and WaitID %d, expected 0 for both", request.BlockFor, request.WaitID)
+	}
+	f.execute(finalRead)
 	f.client.ExpectReplies("*nil")
 }
 

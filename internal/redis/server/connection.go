@@ -181,6 +181,7 @@ func (c *connection) classifyReadError(err error) error {
 // whole pipeline.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.flush()
+	c.updateOverflow()
 	if c.reader.IsEnlarged() || c.transaction.reservedBytes > smallItemBytes {
 		c.hasReadDeadline = true
 		c.limitReadTime(stallTimeout)

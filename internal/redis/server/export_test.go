@@ -86,3 +86,9 @@ func (s *Server) CountWaitingTopicCommands() (count int) {
 	})
 	return count
 }
+
+// HasFullPipeline reports whether a connection has maxPendingOperations.
+func (s *Server) HasFullPipeline() (isFull bool) {
+	s.visitConnections(func(c *connection) { isFull = isFull || c.pipeline.pendingCount.Load() >= maxPendingOperations })
+	return isFull
+}

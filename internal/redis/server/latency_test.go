@@ -14,6 +14,7 @@ import (
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/testwait"
 )
 
 // delayedExecutor runs each request at once, and delays its response.
@@ -123,23 +124,55 @@ func TestMergedReadsGrowOnlyOnAFastLink(t *testing.T) {
 	}
 }
 
+const queuedTooLongReply = "-UNAVAILABLE request was not applied: the deadline passed behind earlier commands of this connection"
+
 func TestManyRequestsAndMessagesAlternate(t *testing.T) {
-	const roundCount = 30
-	for _, name := range []string{"GET", "INCR"} {
+	// 17 rounds of two requests start at least 600 ms before the burst's deadline.
+	const roundCount, minSuccessCount = 30, 34
+	for name, journalPath := range map[string]string{
+		"GET": "journal/bug-reads_between_publishes_time_out.md", "INCR": "journal/bug-alternating_publishes_delay_writes_without_bound.md",
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			client := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return 230 * time.Millisecond }).dial("")
-			commands := slices.Repeat([]string{name + " {far}k", "PUBLISH {far}c m", name + " {near}k", "PUBLISH {near}c m"}, roundCount)
-			client.Send(commands...)
-			knownbug.ExpectFailure(t, "journal/bug-alternating_publishes_delay_writes_without_bound.md", func() (err error) {
-				for _, text := range commands {
-					if reply := client.Receive(); reply.Matches("-UNAVAILABLE...") {
-						err = fmt.Errorf("%s got %s", text, reply)
-					}
+			client.Send(slices.Repeat([]string{name + " {far}k", "PUBLISH {far}c m", name + " {near}k", "PUBLISH {near}c m"}, roundCount)...)
+			var refusal error
+			values := map[string]int{"far": 0, "near": 0}
+			for index, shard := range slices.Repeat([]string{"far", "near"}, roundCount) {
+				switch reply := client.Receive(); {
+				case name == "GET" && reply.Matches("_nil"):
+				case name == "INCR" && reply.Matches(fmt.Sprint(":", values[shard]+1)):
+					values[shard]++
+				case index >= minSuccessCount && reply.Matches(queuedTooLongReply):
+					refusal = fmt.Errorf("%s %d got %s", name, index, reply)
+				default:
+					t.Errorf("%s %d got the unexpected reply %s at the value %d", name, index, reply, values[shard])
 				}
-				return err
-			})
+				client.ExpectReplies(":0")
+			}
+			for shard, value := range values {
+				client.Expect("INCR {"+shard+"}k", fmt.Sprint(":", value+1))
+			}
+			knownbug.ExpectFailure(t, journalPath, func() error { return refusal })
 		})
 	}
+}
+
+func TestBurstBeyondThePipelineLimitGetsNoFurtherDeadline(t *testing.T) {
+	// firstPairCount pairs and the marker are one operation less than a full pipeline.
+	const firstPairCount, laterPairCount = 2047, 500
+	f := newFixture(t)
+	f.client.Send(slices.Concat(slices.Repeat(alternatingPairs[:2], firstPairCount), []string{"SET {marker} 1"},
+		slices.Repeat(alternatingPairs[:2], laterPairCount), []string{"SET {other} 1"})...)
+	first, marker := f.takeSubmission(true), f.takeSubmission(true)
+	testwait.Until(t, "the pipeline is full", f.server.HasFullPipeline)
+	f.clock.advance(server.DefaultDeadline)
+	f.execute(first, marker)
+	f.executeLaterSubmissions()
+	refusedPair := []string{queuedTooLongReply, ":0"}
+	f.client.ExpectReplies(slices.Concat([]string{":1", ":0"}, slices.Repeat(refusedPair, firstPairCount-1), []string{"+OK"},
+		slices.Repeat(refusedPair, laterPairCount), []string{"+OK"})...)
+	f.client.Send(slices.Repeat(alternatingPairs[:2], 2)...)
+	f.client.ExpectReplies(":2", ":0", ":3", ":0")
 }
 
 func TestRequestWaitsUntilAnEarlierTopicCommandIsDone(t *testing.T) {

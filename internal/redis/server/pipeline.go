@@ -44,7 +44,7 @@ type operation struct {
 	// releaseSequence is that of an unsubscription whose reply this confirmation waits for until holdEnd, or 0.
 	releaseSequence uint64
 	holdEnd         mono.Time
-	// wasHeld is set if the request was added behind an unfinished topic command of its shard.
+	// wasHeld is set if the request was added behind an unfinished topic command of its shard, or in a refused inputOverflow.
 	wasHeld bool
 
 	isDone, isRepliesOnly bool
@@ -88,6 +88,7 @@ type pipeline struct {
 	// heldQueues wait for a topic command.
 	heldQueues []*shardQueue
 	hold       holdPeriod
+	overflow   inputOverflow
 	// wakeTime is when wakeTimer fires, or 0.
 	wakeTime  mono.Time
 	wakeTimer *time.Timer
@@ -153,7 +154,7 @@ func (p *pipeline) enqueue(precedingReplies []byte, added *operation) error {
 	p.hasLaterInput.Store(!added.allowsTryAgain)
 	p.addOperation(added)
 	queue := p.ensureQueue(added.request.Shard)
-	if queue.addOperation(added); queue.followsTopicCommand(added) {
+	if queue.addOperation(added); queue.followsTopicCommand(added) || p.isRefusingOverflow() && p.overflow.refusedShards[queue.shard] {
 		p.addHeldRequest(added)
 	}
 	p.markChanged(queue)
@@ -228,8 +229,9 @@ func (p *pipeline) waitForCapacity() {
 	p.waitWhile(func() bool {
 		// The first reads of tails have their own limit, since all tails of a client can share one connection.
 		tailCount := min(p.pendingTailCount, maxTailCount)
-		return len(p.pending)-tailCount >= maxPendingOperations || p.pendingBytes-tailCount*(operationOverheadBytes+smallTailBytes) >= maxPendingBytes ||
-			p.server.memory.isExhausted()
+		isFull := len(p.pending)-tailCount >= maxPendingOperations || p.pendingBytes-tailCount*(operationOverheadBytes+smallTailBytes) >= maxPendingBytes
+		p.overflow.isActive = p.overflow.isActive || isFull
+		return isFull || p.server.memory.isExhausted()
 	})
 }
 

@@ -90,6 +90,7 @@ func (p *pipeline) submitReady(queue *shardQueue) {
 			expired := queue.takeOperations(1)[0]
 			p.server.admission.release(expired.reservation, kv.Response{Err: errQueuedTooLong})
 			p.fail(expired, errQueuedTooLong)
+			p.refuseOverflow(expired, now)
 		case p.updateHold(queue):
 			return
 		case queue.waitingWriteCount > 0:

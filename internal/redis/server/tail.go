@@ -130,15 +130,42 @@ func (t *tail) answerMembers(response reservedResponse, members ...*tail) {
 }
 
 func (t *tail) handleFailure(err error) {
-	now := t.server.config.Clock.Now()
-	t.failingSince = cmp.Or(t.failingSince, now)
-	if t.interval == 0 || now.Sub(t.failingSince) > (blockedFailureDeadlines-1)*t.server.config.Deadline {
+	t.failingSince = cmp.Or(t.failingSince, t.server.config.Clock.Now())
+	if t.interval == 0 || t.hasFailedTooLong(t.failingSince) {
 		t.finish(t.server.chooseReply(nil, err))
 		return
 	}
 	t.updatePause()
 	t.interval, t.request.BlockFor = blockInterval/2, 0
-	time.AfterFunc(minBlockInterval+rand.N(4*minBlockInterval), t.submit)
+	time.AfterFunc(chooseRetryDelay(), t.submit)
+}
+
+func (t *tail) hasFailedTooLong(failingSince mono.Time) bool {
+	return t.server.config.Clock.Now().Sub(failingSince) > (blockedFailureDeadlines-1)*t.server.config.Deadline
+}
+
+func chooseRetryDelay() time.Duration { return minBlockInterval + rand.N(4*minBlockInterval) }
+
+// finishAtTimeout finishes a blocked tail with the result of a final read, or with emptyReply if that finds no entry. An
+// unanswered wait proves nothing, since either node can be paused or partitioned. The wait continues concurrently.
+func (t *tail) finishAtTimeout(emptyReply []byte) {
+	config := &t.server.config
+	for failingSince := mono.Time(0); !t.isEnded.Load(); {
+		request := kv.Request{Shard: t.request.Shard, Keys: t.request.Keys, Payload: t.resolvedPayload, Deadline: config.Clock.Now().Add(config.Deadline)}
+		response := t.server.awaitRead(request, soleReplyPolicy)
+		if response.Err == nil {
+			_, reply := command.SplitBlockedResult(response.Result)
+			if reply == nil {
+				reply = emptyReply
+			}
+			t.finish(reply)
+		} else if failingSince = cmp.Or(failingSince, config.Clock.Now()); t.hasFailedTooLong(failingSince) || t.server.isDraining.Load() {
+			t.finish(t.server.chooseReply(nil, response.Err))
+		} else {
+			time.Sleep(chooseRetryDelay())
+		}
+		t.server.memory.add(-response.reservedBytes)
+	}
 }
 
 // updatePause doubles the pause after a wait that has ended early, and clears it after any other wait.

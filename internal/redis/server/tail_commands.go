@@ -68,7 +68,7 @@ func (c *connection) runXTail(arguments [][]byte) error {
 		tails.mutex.Lock()
 		defer tails.mutex.Unlock()
 		if tails.byTag[tag] == added {
-			added.timer = time.AfterFunc(timeout, func() { added.finish(protocol.AppendNullArray(nil)) })
+			added.timer = time.AfterFunc(timeout, func() { added.finishAtTimeout(protocol.AppendNullArray(nil)) })
 		}
 	}
 	added.onReply = func(reply []byte) {
@@ -159,14 +159,22 @@ type mergedRead struct {
 	replies                  [][]byte
 	byteCount, reservedBytes int
 	isClosed                 bool
-	// hasReply is closed at the first reply.
+	// emptyCount counts the shards whose final read has found no entry.
+	emptyCount int
+	// hasReply is closed at the first reply, or once emptyCount covers all shards.
 	hasReply chan struct{}
 }
 
-// addReply leaves out a reply that does not fit, which the client's next XREAD gets.
+// addReply leaves out a reply that does not fit, which the client's next XREAD gets. reply is nil for an empty final read.
 func (m *mergedRead) addReply(index int, reply []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if reply == nil {
+		if m.emptyCount++; m.emptyCount == len(m.replies) {
+			close(m.hasReply)
+		}
+		return
+	}
 	if m.isClosed || m.byteCount > 0 && m.byteCount+len(reply) > command.MaxReplyBytes {
 		return
 	}
@@ -178,6 +186,18 @@ func (m *mergedRead) addReply(index int, reply []byte) {
 		close(m.hasReply)
 	}
 	m.replies[index], m.byteCount, m.reservedBytes = reply, m.byteCount+len(reply), m.reservedBytes+reservedBytes
+}
+
+// awaitFinalReads returns once one of tails has a reply, or the final reads of all have found no entry.
+func (m *mergedRead) awaitFinalReads(tails []*tail) {
+	select {
+	case <-m.hasReply:
+	default:
+		for _, expired := range tails {
+			go expired.finishAtTimeout(nil)
+		}
+		<-m.hasReply
+	}
 }
 
 // writeReply ends the collection, and writes its result.
@@ -230,7 +250,7 @@ func (c *connection) readAcrossShards(words [][]byte, timeout time.Duration) err
 	defer release()
 	defer c.restartDeadline()
 	merged := &mergedRead{server: c.server, replies: make([][]byte, len(tails)), hasReply: make(chan struct{})}
-	end := time.After(timeout)
+	end := time.Now().Add(timeout)
 	var firstReads sync.WaitGroup
 	for index, started := range tails {
 		firstReads.Add(1)
@@ -250,8 +270,11 @@ func (c *connection) readAcrossShards(words [][]byte, timeout time.Duration) err
 				continue
 			}
 		case <-merged.hasReply:
-		case <-end:
+		case <-time.After(time.Until(end)):
 		case <-c.server.draining:
+		}
+		if time.Until(end) <= 0 {
+			merged.awaitFinalReads(tails)
 		}
 		if merged.writeReply(c.stream, c.protocol); !slices.ContainsFunc(merged.replies, func(reply []byte) bool { return len(reply) > 0 && reply[0] != '-' }) {
 			for index, ended := range tails {
