@@ -9,7 +9,11 @@ Status: open
 **Cause.** With `autoResendUnfulfilledCommands: false`, `event_handler.js` discards `prevCommandQueue` without rejecting its commands. Version 6.2 rejects them.
 Inferred for the `Cluster`: its periodic refresh disconnects a reconnecting node without flushing its offline queue.
 
-**Fix.** None exists in the server, which has no connection on which to answer. With `commandTimeout: 5000`, which the guide names, no client hung in two runs.
+**Fix.** None. For a standalone client, the server has no connection on which to answer. With `commandTimeout: 5000`, which the guide names, no client hung in two runs.
+
+**Rejected attempt.** The map for version 5 listed a node that had lost all its slots as a replica. The `Cluster` then keeps reconnecting, which flushes the offline queue: none of 10 clients hung in two runs, against 3 without it.
+But it would trade a hang for wrong answers (reasoned from both sources). The client would no longer half-close its connection to a paused node, which `checkFence` needs to refuse abandoned writes.
+It would also send `READONLY` and `READWRITE`, and a role turns off `redirectBatch` and one check for a lost `WATCH`.
 
 **Test.** `test/knownbugs/testdata/ioredis_5_commands_hang_after_planned_restart.py`, which is expected to fail.
 

@@ -8,7 +8,11 @@ Status: open
 
 **Cause.** A node recognizes a standalone client by a request for another node's slot, but not in the shard `default`. The connection thus gets a cluster client's delay and [check for a lost `WATCH`](bug-ioredis_cluster_loses_watch_of_untagged_key.md).
 
-**Fix.** None was attempted. The slot of the first key could serve in that shard. But a cluster client can send keys of several slots to one node, and one that is then taken for a standalone client loses updates.
+**Fix.** None. The cluster and standalone clients of node-redis send the same handshake.
+
+**Failed attempt.** In the shard `default`, the first key's slot set `isStandalone`, and only for a single awaited command without an open `WATCH`. The slowest `GET` then took 32 ms, but the clients that send only blocks were still refused.
+It also lost updates. 16 node-redis clusters read one key through each `nodeClient`, sent `WATCH`, and ran `cluster.multi()` after a node had stopped: 3 overwrote a newer value, against none without the change.
+Counting blocks and pipelines too would misclassify more clients.
 
 **Test.** `test/knownbugs/testdata/standalone_clients_fail_when_peer_restarts.py`, which is expected to fail.
 

@@ -152,7 +152,7 @@ func (p *partition) addMessage(topic pubsub.Topic, message *pubsub.Message) {
 			p.server.droppedMessageCount.Add(1)
 			continue
 		}
-		if !message.FollowsSubscription(start.updateSequence) || target.usesNodeFilter && p.server.isDeliveredByOtherNode(message, start.time) {
+		if !message.FollowsSubscription(start.updateSequence) || target.usesNodeFilter && p.server.isDeliveredByOtherNode(message, start.time) && !target.connection.isSoleSubscription(start.time) {
 			continue
 		}
 		if encoded[target.protocol] == nil {

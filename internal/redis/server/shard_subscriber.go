@@ -40,7 +40,8 @@ type shardSubscriberState struct {
 	// checkTime is that of the last search for foreign subscriptions.
 	checkTime mono.Time
 	// closeAt is 0 unless the client must repeat its subscriptions.
-	closeAt mono.Time
+	closeAt   mono.Time
+	retention shardRetentionState
 }
 
 func (c *connection) isShardSubscriber() bool { return strings.HasPrefix(c.name, shardSubscriberName) }
@@ -71,6 +72,10 @@ func (c *connection) endMovedSubscriptions() {
 			moved = append(moved, topic)
 		}
 	}
+	if c.updateRetention(current, len(moved) > 0) {
+		state.checkedMap = current
+		return
+	}
 	if len(moved) > 0 && now.Sub(current.changedAt) < subscriptionEndDelay {
 		if state.repeatedMap != current {
 			// Without a channel, the push only makes the client fetch the map.
@@ -85,6 +90,7 @@ func (c *connection) endMovedSubscriptions() {
 	}
 	if c.releaseTopics(moved); len(moved) > 0 && state.repeatedMap != current {
 		state.closeAt = now.Add(resubscribeTimeout)
+		c.isClosing = c.isClosing || c.ignoresUnsubscribePush()
 	}
 }
 
@@ -95,11 +101,15 @@ func (c *connection) prepareShardSubscription(topic pubsub.Topic) (time.Duration
 	}
 	state, current := &c.subscriptions.shardSubscriber, c.server.observeSlotMap()
 	if _, isRepeated := c.subscriptions.topicsByKind[topic.Kind][topic]; isRepeated {
-		state.repeatedMap, state.closeAt = current, 0
+		state.repeatedMap, state.closeAt, state.retention.repeatTime = current, 0, c.receiptTime
+		c.endRetention()
 		return 0, nil
 	}
 	slot := computeClientSlot([]byte(topic.Name))
 	if !c.isOwnSlot(current.ranges, slot) {
+		if state.retention.isActive() {
+			return 0, nil
+		}
 		c.delayInput(subscriptionRedirectDelay)
 		if current = c.server.observeSlotMap(); !c.isOwnSlot(current.ranges, slot) {
 			return 0, newMovedError(slot, findSlotOwner(current.ranges, slot))

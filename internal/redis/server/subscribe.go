@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
@@ -29,7 +30,8 @@ var topicKinds = [...]struct {
 
 // subscriptionState holds a connection's subscriptions. Except for subscriber, it belongs to the connection's goroutine.
 type subscriptionState struct {
-	topicsByKind    [len(topicKinds)]map[pubsub.Topic]struct{}
+	// topicsByKind holds the time of each topic's last subscribe command.
+	topicsByKind    [len(topicKinds)]map[pubsub.Topic]mono.Time
 	commandCount    int
 	subscriber      subscriber
 	shardSubscriber shardSubscriberState
@@ -107,14 +109,15 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 	confirmationTime := time.Now().Add(minDelay)
 	state, owner := &c.subscriptions, c.findPartition()
 	if state.topicsByKind[kind] == nil {
-		state.topicsByKind[kind] = make(map[pubsub.Topic]struct{})
+		state.topicsByKind[kind] = make(map[pubsub.Topic]mono.Time)
 	}
 	var added []pubsub.Topic
 	var reply []byte
 	for _, topic := range topics {
 		if _, exists := state.topicsByKind[kind][topic]; !exists {
-			state.topicsByKind[kind][topic], added = struct{}{}, append(added, topic)
+			added = append(added, topic)
 		}
+		state.topicsByKind[kind][topic] = c.receiptTime
 		reply = c.appendConfirmation(reply, "subscribe", topic)
 	}
 	c.server.subscriptionMemory.add(measureTopics(added) - measureTopics(topics))
@@ -163,6 +166,7 @@ func (c *connection) runUnsubscribe(kind pubsub.Kind, names [][]byte) error {
 		}
 		reply = c.appendConfirmation(reply, "unsubscribe", topic)
 	}
+	c.subscriptions.shardSubscriber.scheduleRetentionCheck()
 	c.replyAfterRelease(removed, reply)
 	return nil
 }

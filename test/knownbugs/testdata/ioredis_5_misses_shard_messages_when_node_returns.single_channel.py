@@ -1,6 +1,6 @@
-"""An ioredis 5 Cluster misses shard messages when a node returns.
+"""An ioredis 5 Cluster with one channel misses shard messages when a node returns.
 
-Trigger: a subscriber with shardedSubscribers and the options of the guide's table. tokyo-2 gets SIGTERM, and starts again after 5 s.
+Trigger: 12 such clients with shardedSubscribers and the options of the guide's table. tokyo-2 gets SIGTERM, and starts again after 5 s.
 Only messages that tokyo-1 accepted from 4 s after the stop on count. The control restarts no node.
 """
 
@@ -18,10 +18,12 @@ const sleep = require("node:timers/promises").setTimeout, url = `redis://127.0.0
 const printAtEnd = (getResult) => process.stdin.resume().on("end", () => { console.log(JSON.stringify(getResult())); process.exit(); });
 const Redis = require("ioredis"), redisOptions = { autoResendUnfulfilledCommands: false, socketTimeout: 5000 };
 (async () => {
-  const subscriber = new Redis.Cluster([url], { shardedSubscribers: true, retryDelayOnFailover: 0, redisOptions }).on("error", () => {});
   const publisher = new Redis(url, redisOptions), received = new Set(), accepted = [];
-  await subscriber.on("smessage", (_, message) => received.add(Number(message))).ping();
-  for (let index = 0; index < 12; index++) await subscriber.ssubscribe(`{w${index}}room`);
+  for (let index = 0; index < 12; index++) {
+    const subscriber = new Redis.Cluster([url], { shardedSubscribers: true, retryDelayOnFailover: 0, redisOptions }).on("error", () => {});
+    await subscriber.on("smessage", (_, message) => received.add(Number(message))).ping();
+    await subscriber.ssubscribe(`{w${index}}room`);
+  }
   const start = Date.now();
   console.log("ready");
   printAtEnd(() => accepted.filter(([index, time]) => time > start + 9000 && time < Date.now() - 3000 && !received.has(index)).map(([, time]) => time - start));
