@@ -512,6 +512,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An unrelated delayed node kept a slow leader in its role](bug-second_delayed_node_keeps_slow_leader.md) | Current |
 | [A second pause hid the first from connections in the listener's queue](bug-second_pause_hides_first_from_queued_connections.md) | Current |
 | [A second WATCH hides a lost one](bug-second_watch_hides_lost_watch.md) | Current |
+| [A shard recovery fenced its shard and then stalled in a rollback wait](bug-shard_recovery_stalls_during_rollback_wait.md) | Current |
 | [A shard kept a future time after all clocks were corrected](bug-shard_time_stays_ahead.md) | Current |
 | [A shared tail returned an entry that its client had seen deleted](bug-shared_tail_returns_deleted_entry.md) | Current |
 | [A shutdown can take longer than 20 s](bug-shutdown_exceeds_20_seconds.md) | Current |

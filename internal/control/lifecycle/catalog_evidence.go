@@ -78,7 +78,7 @@ func (s *Service) serveCatalogQuery(message peer.Message, send func([]byte)) {
 	membership.AdoptState(query.State)
 	reply := &CatalogReply{StoredVersion: membership.StoredVersion(), State: membership.EncodeState(query.StateVersion), StoredSequence: s.notices.stored.Sequence}
 	reply.HasOrphans = s.config.Host.OrphanCount() > 0
-	s.reportRollbackWait(reply, query.VoterNodes)
+	s.reportRollbackWait(reply, &query)
 	reply.UnreconciledIndexes, reply.WaivedNodes = s.notices.stored.UnreconciledIndexes, s.config.Detector.ListWaivedNodes()
 	if query.RecordShardIndex != 0 && membership.Version() != 0 {
 		reply.Evidence = s.listEvidence(query.RecordShardIndex)

@@ -35,9 +35,11 @@ type CatalogQuery struct {
 	// If not 0, asks for the evidence of the shards whose records are in the system shard with this index.
 	RecordShardIndex uint32 `protobuf:"varint,4,opt,name=record_shard_index,json=recordShardIndex,proto3" json:"record_shard_index,omitempty"`
 	// If not empty, limits the reported rollback wait to that of a shard with voters on these nodes.
-	VoterNodes    []uint64 `protobuf:"fixed64,5,rep,packed,name=voter_nodes,json=voterNodes,proto3" json:"voter_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VoterNodes []uint64 `protobuf:"fixed64,5,rep,packed,name=voter_nodes,json=voterNodes,proto3" json:"voter_nodes,omitempty"`
+	// With voter_nodes: that shard does not exist yet, so the reply includes the wait that its replica would start.
+	IsPlannedShard bool `protobuf:"varint,6,opt,name=is_planned_shard,json=isPlannedShard,proto3" json:"is_planned_shard,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CatalogQuery) Reset() {
@@ -103,6 +105,13 @@ func (x *CatalogQuery) GetVoterNodes() []uint64 {
 		return x.VoterNodes
 	}
 	return nil
+}
+
+func (x *CatalogQuery) GetIsPlannedShard() bool {
+	if x != nil {
+		return x.IsPlannedShard
+	}
+	return false
 }
 
 type CatalogReply struct {
@@ -240,14 +249,15 @@ var File_internal_control_lifecycle_catalog_recovery_proto protoreflect.FileDesc
 
 const file_internal_control_lifecycle_catalog_recovery_proto_rawDesc = "" +
 	"\n" +
-	"1internal/control/lifecycle/catalog_recovery.proto\x12\x0fsunkv.lifecycle\x1a*internal/control/lifecycle/lifecycle.proto\x1a\x1ainternal/shard/shard.proto\"\xbf\x01\n" +
+	"1internal/control/lifecycle/catalog_recovery.proto\x12\x0fsunkv.lifecycle\x1a*internal/control/lifecycle/lifecycle.proto\x1a\x1ainternal/shard/shard.proto\"\xe9\x01\n" +
 	"\fCatalogQuery\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12,\n" +
 	"\x12record_shard_index\x18\x04 \x01(\rR\x10recordShardIndex\x12\x1f\n" +
 	"\vvoter_nodes\x18\x05 \x03(\x06R\n" +
-	"voterNodes\"\xcb\x03\n" +
+	"voterNodes\x12(\n" +
+	"\x10is_planned_shard\x18\x06 \x01(\bR\x0eisPlannedShard\"\xcb\x03\n" +
 	"\fCatalogReply\x12%\n" +
 	"\x0estored_version\x18\x01 \x01(\x04R\rstoredVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12'\n" +

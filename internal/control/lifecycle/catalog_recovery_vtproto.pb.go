@@ -29,6 +29,7 @@ func (m *CatalogQuery) CloneVT() *CatalogQuery {
 	r.StateVersion = m.StateVersion
 	r.FirstSequence = m.FirstSequence
 	r.RecordShardIndex = m.RecordShardIndex
+	r.IsPlannedShard = m.IsPlannedShard
 	if rhs := m.State; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -138,6 +139,16 @@ func (m *CatalogQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPlannedShard {
+		i--
+		if m.IsPlannedShard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.VoterNodes) > 0 {
 		for iNdEx := len(m.VoterNodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -345,6 +356,9 @@ func (m *CatalogQuery) SizeVT() (n int) {
 	}
 	if len(m.VoterNodes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.VoterNodes)*8)) + len(m.VoterNodes)*8
+	}
+	if m.IsPlannedShard {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -586,6 +600,26 @@ func (m *CatalogQuery) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VoterNodes", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPlannedShard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPlannedShard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

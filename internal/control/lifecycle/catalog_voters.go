@@ -35,14 +35,23 @@ func (o *Operator) requireSuccessorQuorums(collected *catalogInventory) error {
 
 // requireVerifiedQuorum ignores the waits of voters for nodes that joining ones replace, because the recovery ends those.
 func (o *Operator) requireVerifiedQuorum(collected *catalogInventory, voters []topology.Node) error {
-	query, joiningNames := &CatalogQuery{}, listNodeNames(collected.joining)
+	wait, err := o.describeBlockingWait(&CatalogQuery{}, voters, collected.isResponding, listNodeNames(collected.joining))
+	if wait != "" {
+		return newError(ErrConflict, "the recovery has not started, because a rebuilt catalog shard would have no quorum: %s. Then run the recovery again", wait)
+	}
+	return err
+}
+
+// describeBlockingWait sends query to the responding voters. If their rollback waits for nodes other than those with
+// joiningNames leave no quorum, it describes one of those waits. Otherwise it returns "".
+func (o *Operator) describeBlockingWait(query *CatalogQuery, voters []topology.Node, isResponding func(topology.NodeID) bool, joiningNames []string) (string, error) {
 	for _, voter := range voters {
 		query.VoterNodes = append(query.VoterNodes, uint64(voter.ID))
 	}
-	responding := slices.DeleteFunc(slices.Clone(voters), func(voter topology.Node) bool { return !collected.isResponding(voter.ID) })
+	responding := slices.DeleteFunc(slices.Clone(voters), func(voter topology.Node) bool { return !isResponding(voter.ID) })
 	replies, err := o.queryCatalog(responding, nil, query)
 	if err != nil {
-		return err
+		return "", err
 	}
 	verifiedCount := len(responding)
 	for index, reply := range replies {
@@ -50,11 +59,10 @@ func (o *Operator) requireVerifiedQuorum(collected *catalogInventory, voters []t
 			continue
 		}
 		if verifiedCount--; 2*verifiedCount <= len(voters) {
-			return newError(ErrConflict, "the recovery has not started, because a rebuilt catalog shard would have no quorum: node %s %s. Then run the recovery again",
-				responding[index].Name, reply.RollbackWait)
+			return fmt.Sprintf("node %s %s", responding[index].Name, reply.RollbackWait), nil
 		}
 	}
-	return nil
+	return "", nil
 }
 
 // appendRollbackWait adds the wait of a responding node to cause, because repeating the recovery does not end that wait.
@@ -71,16 +79,20 @@ func (o *Operator) appendRollbackWait(cause error, collected *catalogInventory) 
 	return cause
 }
 
-// reportRollbackWait sets the fields of reply that describe the wait of a replica with voterNodes, or of any replica if that is empty.
-func (s *Service) reportRollbackWait(reply *CatalogReply, voterNodes []uint64) {
+// reportRollbackWait sets the fields of reply that describe the wait of a replica with query.VoterNodes, or of any replica if that is empty.
+func (s *Service) reportRollbackWait(reply *CatalogReply, query *CatalogQuery) {
 	detector := s.config.Detector
 	var members []topology.NodeID
-	for _, id := range voterNodes {
+	for _, id := range query.VoterNodes {
 		members = append(members, topology.NodeID(id))
 	}
+	wait := detector.FindWait(members)
+	if query.IsPlannedShard {
+		wait = detector.PredictWait(members)
+	}
 	bootWait := detector.FindWait([]topology.NodeID{})
-	reply.LacksWitnesses, reply.RollbackWait = detector.LacksWitnesses() || len(bootWait.SilentNodes) > 0, detector.DescribeWait(members)
-	for _, id := range detector.FindWait(members).SilentNodes {
+	reply.LacksWitnesses, reply.RollbackWait = detector.LacksWitnesses() || len(bootWait.SilentNodes) > 0, detector.FormatWait(wait)
+	for _, id := range wait.SilentNodes {
 		node, _ := s.config.Topology.Node(id)
 		reply.AwaitedNodeNames = append(reply.AwaitedNodeNames, node.Name)
 	}

@@ -58,6 +58,15 @@ func (s *Service) listAwaitedNodeNames() (names []string) {
 // Unless it is forced, it does not decide between copies that differ, and needs an answer from every member: the lost
 // quorum may have moved a voter to any node, without the source's knowledge.
 func (o *Operator) RecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Restored, error) {
+	result, err := o.tryRecoverIfLost(request)
+	if errors.Is(err, errSuccessorAppeared) {
+		// The creation of an interrupted recovery can commit after this one has read the catalog.
+		return o.tryRecoverIfLost(request)
+	}
+	return result, err
+}
+
+func (o *Operator) tryRecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Restored, error) {
 	plan, err := o.planRecovery(request.Name, "")
 	switch silentNames := listNodeNames(plan.inventory.silentNodes); {
 	case errors.Is(err, errHasQuorum):

@@ -16,6 +16,9 @@ import (
 
 var errHasQuorum = fmt.Errorf("%w: a quorum", ErrConflict)
 
+// errSuccessorAppeared reports that another recovery has created a successor since this one was planned.
+var errSuccessorAppeared = fmt.Errorf("%w: another recovery has created a successor", ErrConflict)
+
 // hasQuorum reports whether the shard with this first configuration serves, or could elect a leader.
 func (v inventory) hasQuorum(first *shard.Config) bool {
 	newest := first
@@ -156,6 +159,9 @@ func (o *Operator) runRecovery(plan recovery, requestedRegions []string) (admina
 	}
 	planTime := o.service.config.Loop.Now()
 	creation, err := o.planSuccessor(plan, requestedRegions)
+	if err == nil && !plan.mayResume(creation) {
+		err = o.waitForVerifiedQuorum(plan, creation.Voters)
+	}
 	if err == nil {
 		err = o.requireEqualSources(plan)
 	}
@@ -174,9 +180,28 @@ func (o *Operator) runRecovery(plan recovery, requestedRegions []string) (admina
 	return result, err
 }
 
+// mayResume reports whether the successor of an unfinished recovery has a quorum, and the allowed regions of creation.
+func (r recovery) mayResume(creation catalog.Creation) bool {
+	return r.isResumable && slices.Equal(r.first.Settings.AllowedRegions, creation.Settings.AllowedRegions)
+}
+
+// waitForVerifiedQuorum returns ErrConflict if rollback waits leave a successor with these voters without a quorum for commandTimeout.
+func (o *Operator) waitForVerifiedQuorum(plan recovery, voters []topology.Node) error {
+	isResponding := func(node topology.NodeID) bool { return plan.inventory.findReplicaInfo(node) != nil }
+	var wait string
+	err := o.poll(commandTimeout, func() (_ string, err error) {
+		wait, err = o.describeBlockingWait(&CatalogQuery{IsPlannedShard: true}, voters, isResponding, nil)
+		return wait, err
+	})
+	if wait != "" {
+		return newError(ErrConflict, "shard %q is unchanged, because its new voters would have no quorum: %s. Then run the recovery again, or choose other --regions", plan.first.Name, wait)
+	}
+	return err
+}
+
 // loadSuccessor continues the successor of an unfinished recovery, or fences the shard of plan and creates one.
 func (o *Operator) loadSuccessor(plan recovery, creation catalog.Creation) (adminapi.Restored, error) {
-	if settings := plan.first.Settings; plan.isResumable && slices.Equal(settings.AllowedRegions, creation.Settings.AllowedRegions) {
+	if settings := plan.first.Settings; plan.mayResume(creation) {
 		download, err := o.openSalvage(plan.source)
 		if err != nil {
 			return adminapi.Restored{}, err
@@ -227,7 +252,10 @@ func (o *Operator) fenceAndSelectSource(plan recovery) (nodeReplicaInfo, error) 
 		return nodeReplicaInfo{}, err
 	}
 	final, err := o.planRecovery(string(plan.first.Name), plan.archiveID)
-	if err == nil && (final.first.Id != plan.first.Id || final.lostID != plan.lostID || final.isUnfinishedRestore() != plan.isUnfinishedRestore() ||
+	if err == nil && final.first.Id != plan.first.Id {
+		err = fmt.Errorf("%w of shard %q: run the recovery again", errSuccessorAppeared, plan.first.Name)
+	}
+	if err == nil && (final.lostID != plan.lostID || final.isUnfinishedRestore() != plan.isUnfinishedRestore() ||
 		final.source.mayBeDamaged() != plan.source.mayBeDamaged() || compareHistories(final.source.ReplicaInfo, plan.source.ReplicaInfo) < 0) {
 		err = newError(ErrConflict, "the copies of shard %q have changed during its recovery: run the recovery again", plan.first.Name)
 	}

@@ -91,10 +91,12 @@ func (c *contact) hasSeenBeyond(boots []*Position) bool {
 	return c.seenBoot != 0 && !containsPosition(boots, c.seenPosition())
 }
 
+func newContact(node topology.NodeID) *contact { return &contact{node: node, isVerified: true} }
+
 func (d *Detector) ensureContact(node topology.NodeID) *contact {
 	c := d.contacts[node]
 	if c == nil {
-		c = &contact{node: node, isVerified: true}
+		c = newContact(node)
 		d.contacts[node] = c
 		d.contactOrder = append(d.contactOrder, c)
 	}

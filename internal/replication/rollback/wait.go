@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,6 +57,18 @@ func (d *Detector) FindWait(members []topology.NodeID) Wait {
 	return unresumed
 }
 
+// PredictWait is FindWait for a replica with these voters that does not exist yet. It starts no wait.
+func (d *Detector) PredictWait(voters []topology.NodeID) Wait {
+	wait := d.FindWait(voters)
+	if len(wait.SilentNodes) > 0 || d.bootKind == bootFirst {
+		return wait
+	}
+	return Wait{SilentNodes: slices.DeleteFunc(slices.Clone(voters), func(node topology.NodeID) bool {
+		c := cmp.Or(d.contacts[node], newContact(node))
+		return uint64(node) == d.identity.NodeId || d.isCleared(c) || !d.isUnresponsive(c)
+	})}
+}
+
 // isWitnessChangeBlocked reports whether the first stored set cannot be dropped without a replaced node, although a successor on its disk has had time to answer.
 func (d *Detector) isWitnessChangeBlocked() bool {
 	w := &d.witnesses
@@ -84,7 +97,11 @@ func (d *Detector) resetWaitsForAbandonedIDs() {
 
 // DescribeWait explains the result of FindWait to an operator. It returns "" if there is no wait.
 func (d *Detector) DescribeWait(members []topology.NodeID) string {
-	wait := d.FindWait(members)
+	return d.FormatWait(d.FindWait(members))
+}
+
+// FormatWait is DescribeWait for a given wait.
+func (d *Detector) FormatWait(wait Wait) string {
 	if len(wait.SilentNodes) == 0 {
 		return ""
 	}
