@@ -72,3 +72,17 @@ func (i *digestIterator) closeDownload() {
 		i.download = nil
 	}
 }
+
+// readRange consumes up to maxCount digests. endKey is the key of the next one, or nil after the last.
+func (i *digestIterator) readRange(maxCount int) (digests []shard.KeyDigest, endKey []byte, err error) {
+	for {
+		digest, err := i.peekDigest()
+		if digest == nil {
+			return digests, nil, err
+		} else if len(digests) == maxCount {
+			return digests, digest.Key, nil
+		}
+		digests = append(digests, *digest)
+		i.consumeDigest()
+	}
+}

@@ -120,6 +120,9 @@ func (r *exportReader) readChunk(pull *Pull) (*Chunk, error) {
 	if r.header == nil {
 		return &Chunk{Error: fmt.Sprintf("it holds no complete state of the shard from index %d on", pull.MinIndex)}, nil
 	}
+	if pull.HashedRange != nil {
+		return r.hashRange(pull.HashedRange)
+	}
 	if pull.SeekKey != nil {
 		r.nextKey, r.nextOffset, r.unsent, r.hasReadAll = pull.SeekKey, pull.SeekOffset, nil, false
 	}

@@ -849,8 +849,10 @@ type Pull struct {
 	ArchiveId uint64 `protobuf:"fixed64,7,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	// Exports the storage.RecordDigest of each record and tombstone as its value. The index in the header is then the Raft index.
 	NeedsChecksums bool `protobuf:"varint,9,opt,name=needs_checksums,json=needsChecksums,proto3" json:"needs_checksums,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If present, the reply has only range_hash or error.
+	HashedRange   *HashedRange `protobuf:"bytes,10,opt,name=hashed_range,json=hashedRange,proto3" json:"hashed_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pull) Reset() {
@@ -946,6 +948,75 @@ func (x *Pull) GetNeedsChecksums() bool {
 	return false
 }
 
+func (x *Pull) GetHashedRange() *HashedRange {
+	if x != nil {
+		return x.HashedRange
+	}
+	return nil
+}
+
+// HashedRange selects the records in [start_key, end_key) whose key hash is not excluded. An empty end_key is unbounded.
+type HashedRange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey   []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// Sorted.
+	ExcludedKeyHashes []uint64 `protobuf:"fixed64,3,rep,packed,name=excluded_key_hashes,json=excludedKeyHashes,proto3" json:"excluded_key_hashes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *HashedRange) Reset() {
+	*x = HashedRange{}
+	mi := &file_internal_control_lifecycle_lifecycle_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashedRange) ProtoMessage() {}
+
+func (x *HashedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_lifecycle_lifecycle_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashedRange.ProtoReflect.Descriptor instead.
+func (*HashedRange) Descriptor() ([]byte, []int) {
+	return file_internal_control_lifecycle_lifecycle_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HashedRange) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *HashedRange) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *HashedRange) GetExcludedKeyHashes() []uint64 {
+	if x != nil {
+		return x.ExcludedKeyHashes
+	}
+	return nil
+}
+
 // Chunk answers a Pull with the records in [start_key, next_key).
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -961,15 +1032,17 @@ type Chunk struct {
 	// An S2 block of records in the format of shard.AppendRecord. It is empty if the last chunk was sent already.
 	Records []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
 	// A large record spans several chunks. These count its encoded bytes before this chunk, and before the next.
-	StartOffset   uint32 `protobuf:"varint,6,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
-	NextOffset    uint32 `protobuf:"varint,7,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	StartOffset uint32 `protobuf:"varint,6,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	NextOffset  uint32 `protobuf:"varint,7,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	// The hash of the records of Pull.hashed_range.
+	RangeHash     *uint64 `protobuf:"fixed64,11,opt,name=range_hash,json=rangeHash,proto3,oneof" json:"range_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_control_lifecycle_lifecycle_proto_msgTypes[8]
+	mi := &file_internal_control_lifecycle_lifecycle_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1054,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_lifecycle_lifecycle_proto_msgTypes[8]
+	mi := &file_internal_control_lifecycle_lifecycle_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1067,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_control_lifecycle_lifecycle_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_lifecycle_lifecycle_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chunk) GetError() string {
@@ -1053,6 +1126,13 @@ func (x *Chunk) GetNextOffset() uint32 {
 	return 0
 }
 
+func (x *Chunk) GetRangeHash() uint64 {
+	if x != nil && x.RangeHash != nil {
+		return *x.RangeHash
+	}
+	return 0
+}
+
 // Permit asks a node for bulk budget on the link from a region. In the reply, byte_count is the chunk size that suits
 // that link.
 type Permit struct {
@@ -1067,7 +1147,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_control_lifecycle_lifecycle_proto_msgTypes[9]
+	mi := &file_internal_control_lifecycle_lifecycle_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1159,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_lifecycle_lifecycle_proto_msgTypes[9]
+	mi := &file_internal_control_lifecycle_lifecycle_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1172,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_control_lifecycle_lifecycle_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_lifecycle_lifecycle_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Permit) GetRegion() string {
@@ -1197,7 +1277,7 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +
 	"\ffenced_names\x18\x03 \x03(\fR\vfencedNames\x12,\n" +
-	"\x12awaited_node_names\x18\x04 \x03(\tR\x10awaitedNodeNames\"\xb3\x02\n" +
+	"\x12awaited_node_names\x18\x04 \x03(\tR\x10awaitedNodeNames\"\xf4\x02\n" +
 	"\x04Pull\x12\x1b\n" +
 	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12\x1b\n" +
@@ -1210,8 +1290,14 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\ftarget_bytes\x18\x06 \x01(\rR\vtargetBytes\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\a \x01(\x06R\tarchiveId\x12'\n" +
-	"\x0fneeds_checksums\x18\t \x01(\bR\x0eneedsChecksumsB\v\n" +
-	"\t_seek_key\"\x8e\x02\n" +
+	"\x0fneeds_checksums\x18\t \x01(\bR\x0eneedsChecksums\x12?\n" +
+	"\fhashed_range\x18\n" +
+	" \x01(\v2\x1c.sunkv.lifecycle.HashedRangeR\vhashedRangeB\v\n" +
+	"\t_seek_key\"s\n" +
+	"\vHashedRange\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12.\n" +
+	"\x13excluded_key_hashes\x18\x03 \x03(\x06R\x11excludedKeyHashes\"\xc1\x02\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12,\n" +
 	"\x06header\x18\x02 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12+\n" +
@@ -1222,7 +1308,10 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x01(\fR\arecords\x12!\n" +
 	"\fstart_offset\x18\x06 \x01(\rR\vstartOffset\x12\x1f\n" +
 	"\vnext_offset\x18\a \x01(\rR\n" +
-	"nextOffset\"d\n" +
+	"nextOffset\x12\"\n" +
+	"\n" +
+	"range_hash\x18\v \x01(\x06H\x00R\trangeHash\x88\x01\x01B\r\n" +
+	"\v_range_hash\"d\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +
@@ -1242,7 +1331,7 @@ func file_internal_control_lifecycle_lifecycle_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_lifecycle_lifecycle_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_lifecycle_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_control_lifecycle_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_control_lifecycle_lifecycle_proto_goTypes = []any{
 	(Command_Action)(0),         // 0: sunkv.lifecycle.Command.Action
 	(*Notice)(nil),              // 1: sunkv.lifecycle.Notice
@@ -1253,28 +1342,30 @@ var file_internal_control_lifecycle_lifecycle_proto_goTypes = []any{
 	(*ReplicaInfo)(nil),         // 6: sunkv.lifecycle.ReplicaInfo
 	(*ShardList)(nil),           // 7: sunkv.lifecycle.ShardList
 	(*Pull)(nil),                // 8: sunkv.lifecycle.Pull
-	(*Chunk)(nil),               // 9: sunkv.lifecycle.Chunk
-	(*Permit)(nil),              // 10: sunkv.lifecycle.Permit
-	(shard.Phase)(0),            // 11: sunkv.shard.Phase
-	(*shard.Config)(nil),        // 12: sunkv.shard.Config
-	(*shard.Settings)(nil),      // 13: sunkv.shard.Settings
-	(*clusterstate.Member)(nil), // 14: sunkv.clusterstate.Member
-	(*backupfile.Header)(nil),   // 15: sunkv.backup.Header
+	(*HashedRange)(nil),         // 9: sunkv.lifecycle.HashedRange
+	(*Chunk)(nil),               // 10: sunkv.lifecycle.Chunk
+	(*Permit)(nil),              // 11: sunkv.lifecycle.Permit
+	(shard.Phase)(0),            // 12: sunkv.shard.Phase
+	(*shard.Config)(nil),        // 13: sunkv.shard.Config
+	(*shard.Settings)(nil),      // 14: sunkv.shard.Settings
+	(*clusterstate.Member)(nil), // 15: sunkv.clusterstate.Member
+	(*backupfile.Header)(nil),   // 16: sunkv.backup.Header
 }
 var file_internal_control_lifecycle_lifecycle_proto_depIdxs = []int32{
 	0,  // 0: sunkv.lifecycle.Command.action:type_name -> sunkv.lifecycle.Command.Action
-	11, // 1: sunkv.lifecycle.Command.phase:type_name -> sunkv.shard.Phase
-	12, // 2: sunkv.lifecycle.CommandReply.config:type_name -> sunkv.shard.Config
-	12, // 3: sunkv.lifecycle.ReplicaInfo.config:type_name -> sunkv.shard.Config
+	12, // 1: sunkv.lifecycle.Command.phase:type_name -> sunkv.shard.Phase
+	13, // 2: sunkv.lifecycle.CommandReply.config:type_name -> sunkv.shard.Config
+	13, // 3: sunkv.lifecycle.ReplicaInfo.config:type_name -> sunkv.shard.Config
 	6,  // 4: sunkv.lifecycle.ReplicaInfo.archives:type_name -> sunkv.lifecycle.ReplicaInfo
-	13, // 5: sunkv.lifecycle.ReplicaInfo.logged_settings:type_name -> sunkv.shard.Settings
-	14, // 6: sunkv.lifecycle.ReplicaInfo.unlisted_nodes:type_name -> sunkv.clusterstate.Member
-	15, // 7: sunkv.lifecycle.Chunk.header:type_name -> sunkv.backup.Header
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 5: sunkv.lifecycle.ReplicaInfo.logged_settings:type_name -> sunkv.shard.Settings
+	15, // 6: sunkv.lifecycle.ReplicaInfo.unlisted_nodes:type_name -> sunkv.clusterstate.Member
+	9,  // 7: sunkv.lifecycle.Pull.hashed_range:type_name -> sunkv.lifecycle.HashedRange
+	16, // 8: sunkv.lifecycle.Chunk.header:type_name -> sunkv.backup.Header
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_lifecycle_lifecycle_proto_init() }
@@ -1283,13 +1374,14 @@ func file_internal_control_lifecycle_lifecycle_proto_init() {
 		return
 	}
 	file_internal_control_lifecycle_lifecycle_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_control_lifecycle_lifecycle_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_lifecycle_lifecycle_proto_rawDesc), len(file_internal_control_lifecycle_lifecycle_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

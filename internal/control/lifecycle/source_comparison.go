@@ -54,7 +54,7 @@ func (o *Operator) findDifferentReplica(name []byte, source nodeReplicaInfo, rep
 			iterators = append(iterators, &digestIterator{operator: o, source: held})
 		}
 	}
-	if iterators = removeSupersededCopies(iterators); len(iterators) == 1 {
+	if iterators = o.removeEqualCopies(removeSupersededCopies(iterators)); len(iterators) == 1 {
 		return nil, nil
 	}
 	held, err := findContradiction(iterators)

@@ -1,7 +1,7 @@
 """O24: a slow link to an older retained copy blocks the recovery of a shard whose source and new voters have fast links.
 
-Trigger: the link between the operator's node and a node that holds only a retained copy is capped.
-Cause: findDifferentReplica (internal/control/lifecycle/source_comparison.go) must read every copy to its end.
+Trigger: the link between the operator's node and a node that holds only a retained copy is capped, and a quarter of the keys are newer than that copy.
+Cause: findDifferentReplica (internal/control/lifecycle/source_comparison.go) must then read every key of the copy.
 The control has no cap.
 """
 
@@ -20,6 +20,11 @@ KEY_COUNT = int(os.environ.get("KEY_COUNT", "200000"))
 RECOVERY_TIMEOUT = 120
 
 
+def write_keys(client, key_count):
+    for _ in range(key_count // 1000):
+        assert client.retry_command("MSET", *[word for _ in range(1000) for word in ("{s}" + random.randbytes(16).hex(), 1)]) == "OK"
+
+
 def check_promise():
     with start_dev_cluster("--no-latency", "--policy", "static") as cluster:
         nodes = json.loads(cluster.run_admin("tokyo", "status", "--json"))["nodes"]
@@ -28,8 +33,7 @@ def check_promise():
         cluster.run_admin(leader, "shard", "create", "s", "--regions", ",".join(voters))
         cluster.run_admin(leader, "shard", "restrict", "s", "--any")
         client = cluster.create_client(leader)
-        for _ in range(KEY_COUNT // 1000):
-            assert client.retry_command("MSET", *[word for _ in range(1000) for word in ("{s}" + random.randbytes(16).hex(), 1)]) == "OK"
+        write_keys(client, KEY_COUNT)
         time.sleep(3)
 
         def list_voters():
@@ -41,6 +45,7 @@ def check_promise():
         cluster.run_admin(leader, "settings", "--repair-after", "5m", "--region-repair-after", "1h")
         assert client.retry_command("SET", "{s}last", "value") == "OK"
         assert wait_until(lambda: "retained" in cluster.run_admin(leader, "shard", "copies", "s"), 60)
+        write_keys(client, KEY_COUNT // 3)
         survivor = next(region for region in list_voters() if region in catalog_regions)
         cluster.start_fault("kill", leader)
         cluster.start_fault("kill", follower)
