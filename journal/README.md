@@ -177,7 +177,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
-| [A first write takes over 5 s after an isolation, while another region keeps pausing](bug-first_write_after_isolation_is_late.md) | Current |
 | [No write of a forwarded flood succeeded](bug-forwarded_flood_fails_all_writes.md) | Current |
 | [A shard stops if its quorum needs a full follower that lacks large writes](bug-full_follower_cannot_catch_up.md) | Current |
 | [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_dead_node.md) | Current |
@@ -200,6 +199,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A repair made copied damage the trusted state](bug-repair_verifies_copied_damage.md) | Current |
 | [A connection that subscribes again after publishing to the channel falls behind](bug-resubscriptions_delay_connection_without_bound.md) | Current |
 | [A retained copy keeps damage that a check has repaired](bug-retained_copy_keeps_repaired_damage.md) | Current |
+| [Writes wait over 5 s for the resync of a returned voter](bug-returned_voter_resync_blocks_writes.md) | Current |
 | [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](bug-scale_reads_overtake_writes_after_node_stops.md) | Current |
 | [A retained copy behind a slow link delays a recovery](bug-slow_retained_copy_delays_recovery.md) | Current |
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
@@ -312,6 +312,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [No command showed or deleted a superseded shard](bug-fenced_replica_becomes_permanent_orphan.md) | Current |
 | [Wrong clocks on a few nodes moved cluster time](bug-few_wrong_nodes_move_cluster_time.md) | Current |
 | [The first write after a drop timed out in a distant region](bug-first_write_after_drop_times_out.md) | Current |
+| [A first write took over 5 s after an isolation, while another region kept pausing](bug-first_write_after_isolation_is_late.md) | Current |
 | [Five witnesses blocked a reboot in four regions](bug-five_witnesses_block_reboot_in_four_regions.md) | Current |
 | [A flood hid the leader of a quiet shard](bug-flood_hides_leader_of_quiet_shard.md) | Current |
 | [One forked replica made an intact node take a new id](bug-forked_replica_costs_node_id.md) | Current |

@@ -1,14 +1,17 @@
-# A first write takes over 5 s after an isolation, while another region keeps pausing
+# A first write took over 5 s after an isolation, while another region kept pausing
 
-Status: open
+Status: fixed
 
 **Found by** a simulator sweep (a model): seed 8300008985 at `1078411`.
 
 **Symptom.** One of three regions returned from a long isolation while a second paused repeatedly. A write from the first that created a shard had not succeeded 5 s later.
 
-**Cause.** Not established. The catalog's leader, in the third region, had a lease 0.4 s after the isolation ended. The shard's first replica started only after 4.7 s, and won its election 0.4 s later.
+**Cause.** The catalog's commit had to wait 1.8 s for the read lease of a pausing node. The router's call timed out just before, and was repeated after a round of probes.
+When the catalog answered, another round was waiting for a pausing node. Only probes that carry the shard's first configuration start its replicas, and those waited 0.4 s for that round.
 
-**Fix.** None has been attempted.
+**Fix.** The catalog's answer ends a round that began without a route.
 
-**Test.** `TestFirstWriteAfterIsolationWithPausingRegion` runs that seed, and is expected to fail. Any change of timing can alter what a seed does: it passed with the
-[kept pre-votes](bug-pausing_catalog_leader_delays_first_write.md), although neither election above was slow. A fix therefore needs a scripted schedule.
+**Tests.** `TestCreatedShardStartsWithoutWaitingForEarlierProbes` is a scripted schedule, and failed before the fix. `TestFirstWriteAfterIsolationWithPausingRegion` runs the seed,
+which passes at `3cad167` with this fix alone.
+
+**Cost.** None is known. The round before the repeated call remains, and took 0.7 s in that seed.

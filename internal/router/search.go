@@ -298,6 +298,9 @@ func (r *Router) handleCatalogReply(state *shardState, lastSequence uint64, conf
 		if !errors.Is(state.lastError, errReplicaWaits) {
 			state.lastError = nil
 		}
+		if state.route == nil {
+			search.activeRound = nil // Its probes lack config, so they start no replica. Their replies still count.
+		}
 		r.adoptFirstConfig(state, config)
 	default:
 		search.isAbsent, search.failedRoundCount = true, 0

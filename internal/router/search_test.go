@@ -80,3 +80,33 @@ func TestLateAbsenceReplyDoesNotSkipWrites(t *testing.T) {
 		})
 	}
 }
+
+// slowCatalog delays each creation.
+type slowCatalog struct {
+	Catalog
+	node  *virtualtime.Node
+	delay time.Duration
+}
+
+func (c slowCatalog) Create(name string, deadline mono.Time, done func(*shard.Config, error)) {
+	c.node.NewTimer(func() { c.Catalog.Create(name, deadline, done) }).Reset(c.delay)
+}
+
+func TestCreatedShardStartsWithoutWaitingForEarlierProbes(t *testing.T) {
+	measureFirstWrite := func(resumesNode bool) time.Duration {
+		f := newFixture(t, 0)
+		f.routers[1].SetCatalog(slowCatalog{Catalog: f.routers[1].catalog, node: f.nodes[1], delay: time.Second})
+		f.nodes[5].Pause()
+		f.world.RunFor(time.Second)
+		calls := f.submitWrites(1, "s", "first")
+		f.world.RunFor(1100 * time.Millisecond)
+		if resumesNode {
+			f.nodes[5].Resume()
+		}
+		f.requireSuccess(calls...)
+		return calls[0].latency
+	}
+	if latency, expected := measureFirstWrite(true), measureFirstWrite(false); latency > expected {
+		t.Errorf("the first write took %v with a node that resumed just before the catalog's reply, expected at most %v", latency, expected)
+	}
+}

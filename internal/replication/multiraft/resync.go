@@ -81,6 +81,14 @@ func (h *Host) QueueResync(id shard.ID, node topology.NodeID, priority replica.R
 	q.waiting[priority] = append(q.waiting[priority], id)
 }
 
+// RaiseResyncBudget implements replica.Host.
+func (h *Host) RaiseResyncBudget(node topology.NodeID, budgetBytes int) {
+	if q := h.ensureLink(node).resync; q != nil && budgetBytes > q.limitBytes {
+		q.limitBytes = budgetBytes
+		q.timer.Reset(0)
+	}
+}
+
 // continueResync gives waiting followers their turn, within the budget of the current round.
 func (h *Host) continueResync(l *link) {
 	h.readClock()

@@ -20,6 +20,8 @@ type Host interface {
 	MaySend(node topology.NodeID) bool
 	// QueueResync calls Resync once the link to node has room, unless NotifyPeerChange comes first.
 	QueueResync(id shard.ID, node topology.NodeID, priority ResyncPriority)
+	// RaiseResyncBudget lets the current round of Resync calls for node send at least budgetBytes.
+	RaiseResyncBudget(node topology.NodeID, budgetBytes int)
 	// MeasureApplyStall returns how long the application of the shard's entries has been unable to make progress.
 	MeasureApplyStall(id shard.ID) time.Duration
 	// ScheduleProcess calls Process of the shard's replica after the current event.

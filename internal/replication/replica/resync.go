@@ -3,16 +3,22 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
 const (
-	// A turn may send minTurnBytes of missed entries whatever the budget of its round, and one append at most maxTurnBytes.
+	// A turn may send minTurnBytes of missed entries whatever the budget of its round, and one append at most maxTurnBytes,
+	// or maxInflightBytes if the follower blocks commits.
 	minTurnBytes, maxTurnBytes = 64 << 10, 4 << 20
+	// The acknowledgement of such a follower raises the budget to at most maxBudgetGrowth times its turn, and to no more
+	// than the bytes that take maxRaisedBudgetDelay at the turn's rate.
+	maxBudgetGrowth, maxRaisedBudgetDelay = 4, 60 * time.Millisecond
 	// heartbeatBytes is about the size of a message without entries.
 	heartbeatBytes = 24
 )
@@ -47,17 +53,37 @@ type resync struct {
 	priority ResyncPriority
 	// sentIndex is the last entry that a turn has sent and the follower has not acknowledged, or 0.
 	sentIndex uint64
+	// That turn sent sentBytes at sentAt. sentBytes is 0 after a repeat, whose acknowledgement could be the original's.
+	sentBytes int
+	sentAt    mono.Time
 }
 
 // pauseIfSilent stops the appends to a follower that is missing them, and notes when it is ready for a turn.
 func (l *leadership) pauseIfSilent(peer *peerState) {
 	f := peer.follower
 	if f.resync.sentIndex != 0 && f.ack.Index >= f.resync.sentIndex {
+		l.raiseResyncBudget(peer)
 		f.resync.hasAnswered, f.resync.sentIndex = true, 0
 	}
 	if f.ack.Index < l.lastIndex && l.env.Liveness.SilentFor(peer.Node) > 0 {
 		f.resync.isPaused, f.resync.hasAnswered = true, false
 	}
+}
+
+// raiseResyncBudget measures the acknowledged turn of peer. The echo that sizes a round cannot justify as fast a growth,
+// because it can be that of an earlier batch of the same millisecond.
+func (l *leadership) raiseResyncBudget(peer *peerState) {
+	state := &peer.follower.resync
+	if peer.follower.ack.Index == state.sentIndex && l.isBlockingCommits(peer) {
+		delay := max(l.env.Now.Sub(state.sentAt)-l.env.Liveness.BaseRoundTrip(peer.Node), 1)
+		growth := min(float64(maxRaisedBudgetDelay)/float64(delay), maxBudgetGrowth)
+		l.env.Host.RaiseResyncBudget(peer.Node, min(int(growth*float64(state.sentBytes)), maxInflightBytes))
+	}
+}
+
+// isBlockingCommits reports whether peer is a paused voter without which the shard cannot commit.
+func (l *leadership) isBlockingCommits(peer *peerState) bool {
+	return peer.follower.resync.isPaused && l.state.Config.FindReplica(peer.Replica).IsVoter() && !l.hasQuorumWithout(peer)
 }
 
 // requestResync queues a follower for its next step, or moves it ahead.
@@ -103,7 +129,11 @@ func (l *leadership) resyncFollower(peer *peerState, budgetBytes int) (byteCount
 	if isGuessWrong := peer.follower.ack.Index == 0 && state.sentIndex != 0; missedBytes > budgetBytes && !isGuessWrong {
 		// A budget grows by at most half of what was sent. If it were rounded down to whole entries, it would never pass one.
 		meanEntryBytes := missedBytes / int(l.lastIndex-previous)
-		return heartbeatBytes + l.sendMissedEntries(peer, previous, min(budgetBytes+meanEntryBytes*2/3, maxTurnBytes))
+		maxBytes := maxTurnBytes
+		if l.isBlockingCommits(peer) {
+			maxBytes = maxInflightBytes
+		}
+		return heartbeatBytes + l.sendMissedEntries(peer, previous, min(budgetBytes+meanEntryBytes*2/3, maxBytes))
 	}
 	state.isPaused, state.sentIndex = false, 0
 	// Raft takes the dropped appends for sent. This makes it continue after the last acknowledged entry.
@@ -121,8 +151,13 @@ func (l *leadership) sendMissedEntries(peer *peerState, previous uint64, maxByte
 	}
 	l.driver.sendRaft(message)
 	state := &peer.follower.resync
+	isRepeat := state.sentIndex != 0
 	state.hasAnswered, state.sentIndex = false, previous+uint64(len(message.Entries))
-	return l.log.SizeBytesAfter(previous) - l.log.SizeBytesAfter(state.sentIndex)
+	byteCount = l.log.SizeBytesAfter(previous) - l.log.SizeBytesAfter(state.sentIndex)
+	if state.sentBytes, state.sentAt = byteCount, l.env.Now; isRepeat {
+		state.sentBytes = 0
+	}
+	return byteCount
 }
 
 // buildAppend returns an append of up to maxBytes of the durable entries after previous, or nil if the log is unreadable.

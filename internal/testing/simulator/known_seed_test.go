@@ -13,7 +13,7 @@ func TestFirstWriteWithPausingCatalogLeader(t *testing.T) {
 }
 
 func TestFirstWriteAfterIsolationWithPausingRegion(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bug-first_write_after_isolation_is_late.md", func() error {
-		return Run(Options{Seed: 8300008985}).Err
-	})
+	if err := Run(Options{Seed: 8300008985}).Err; err != nil {
+		t.Fatal(err)
+	}
 }
