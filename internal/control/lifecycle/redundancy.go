@@ -47,10 +47,10 @@ func startRedundancyChecker(config Config, network peer.Network) *redundancyChec
 }
 
 // isCopyRedundant needs no message while every shard has a quorum, because a copy holds only committed entries.
-// An excluded copy always needs one: it is also deleted just after a start, when this node knows of no failure yet.
+// An excluded or superseded copy always needs one: it is also deleted just after a start, when this node knows of no failure yet.
 func (c *redundancyChecker) isCopyRedundant(copied staging.Copy) bool {
 	isConfirmed, isKnown := c.copies[copied.ID]
-	if isConfirmed || !copied.IsExcluded && !c.config.MayLackQuorum() {
+	if isConfirmed || !copied.IsExcluded && !copied.IsSuperseded && !c.config.MayLackQuorum() {
 		return true
 	}
 	if !isKnown && len(c.copies) < maxCopyCount {

@@ -1,7 +1,6 @@
 package lifecycle_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -14,6 +13,7 @@ import (
 )
 
 // createCopyBeforeRepair leaves a retained copy in tokyo, a verified learner in singapore, and a rebuilt voter in mumbai.
+// The node in tokyo is stopped before the repair.
 func (f *fixture) createCopyBeforeRepair(isCopyDamaged bool) shard.ID {
 	id := f.createOutlyingShard("s")
 	f.runUntilServed("frankfurt", "SET", "{s}value", "original")
@@ -21,6 +21,12 @@ func (f *fixture) createCopyBeforeRepair(isCopyDamaged bool) shard.ID {
 	if f.createRetainedCopy(id, f.Node("tokyo")); isCopyDamaged {
 		f.damageValue(id, f.Node("tokyo"))
 	}
+	f.Kill(f.Node("tokyo"))
+	f.damageAndRepairVoter(id)
+	return id
+}
+
+func (f *fixture) damageAndRepairVoter(id shard.ID) {
 	f.damageValue(id, f.Node("mumbai"))
 	service := f.Node("oregon").Checksum
 	service.StartCheck(adminapi.CheckRequest{Name: "s"}, func(err error) { f.requireSuccess(err) })
@@ -29,7 +35,13 @@ func (f *fixture) createCopyBeforeRepair(isCopyDamaged bool) shard.ID {
 		return report.Result == adminapi.CheckRepaired
 	})
 	f.RunFor(5 * time.Second)
-	return id
+}
+
+// bootCopyWithoutQuorum starts the node in tokyo once no leader can tell it of the repair.
+func (f *fixture) bootCopyWithoutQuorum() {
+	f.crashOutlyingVoters()
+	f.Boot(f.Node("tokyo"))
+	f.RunFor(15 * time.Second)
 }
 
 func (f *fixture) addLearnerAndWait(id shard.ID, node *virtualcluster.Node) {
@@ -40,7 +52,7 @@ func (f *fixture) addLearnerAndWait(id shard.ID, node *virtualcluster.Node) {
 func TestRecoveryIgnoresADamagedCopyFromBeforeARepair(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	f.createCopyBeforeRepair(true)
-	f.crashOutlyingVoters()
+	f.bootCopyWithoutQuorum()
 	_, err := recoverShard(f.newOperator("oregon"), "s")
 	f.requireSuccess(err)
 	f.expectReply("oregon", formatBulk("original"), "GET", "{s}value")
@@ -53,54 +65,99 @@ func TestRecoveryComparesACopyFromBeforeARepairWithOneVerifiedReplica(t *testing
 		return leader.Host.RemoveLearner(id, f.Node("singapore").ID())
 	})
 	f.addLearnerAndWait(id, f.Node("oregon"))
-	f.crashOutlyingVoters()
+	f.bootCopyWithoutQuorum()
 	for _, region := range []string{"virginia", "oregon", "singapore"} {
 		f.damageValue(id, f.Node(region))
 	}
 	f.expectSourceSelection("tokyo-1")
 }
 
+// createDamagedCopy leaves a damaged retained copy in tokyo.
+func (f *fixture) createDamagedCopy() shard.ID {
+	id := f.createOutlyingShard("s")
+	f.runUntilServed("frankfurt", "SET", "{s}value", "original")
+	f.createRetainedCopy(id, f.Node("tokyo"))
+	f.damageValue(id, f.Node("tokyo"))
+	return id
+}
+
 func TestRecoveryFromOneReplicaIgnoresADamagedCopyFromBeforeARepair(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	id := f.createCopyBeforeRepair(true)
-	f.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
-		return leader.Host.RemoveLearner(id, f.Node("singapore").ID())
-	})
-	f.RunFor(3 * time.Second)
+	f.damageAndRepairVoter(f.createDamagedCopy())
 	f.crashOutlyingVoters()
-	knownbug.ExpectFailure(t, "journal/bug-retained_copy_keeps_repaired_damage.md", func() error {
-		_, err := recoverShard(f.newOperator("oregon"), "s")
-		if err != nil {
-			f.expectSourceSelection("virginia-1")
-		}
-		return err
-	})
+	_, err := recoverShard(f.newOperator("oregon"), "s")
+	f.requireSuccess(err)
 	f.expectReply("oregon", formatBulk("original"), "GET", "{s}value")
 }
 
-func TestRecoveryLoadsNoDamageThatACheckHasRepaired(t *testing.T) {
-	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2})
-	id := f.createCopyBeforeRepair(true)
+func (f *fixture) killMembers(id shard.ID) {
 	for _, node := range f.Nodes {
 		if _, hasReplica := node.Host.Status(id); hasReplica {
 			f.Kill(node)
 		}
 	}
+}
+
+// checkRecoveryWithoutMembers returns an error if a recovery succeeds with the damaged value.
+func (f *fixture) checkRecoveryWithoutMembers() error {
 	f.RunFor(15 * time.Second)
 	operator := f.newOperator("tokyo")
 	if plan, err := operator.PlanCatalogRecovery(); err == nil && len(plan.Shards) > 0 {
 		_, err = confirmRecovery(operator, adminapi.RecoverCatalog{IsForced: true})
 		f.requireSuccess(err)
 	}
-	knownbug.ExpectFailure(t, "journal/bug-retained_copy_keeps_repaired_damage.md", func() error {
-		_, err := recoverShard(operator, "s")
-		if errors.Is(err, lifecycle.ErrConflict) {
-			return nil
-		}
-		f.requireSuccess(err)
-		if reply, _ := f.Run(f.Node("tokyo"), "GET", "{s}value"); reply != formatBulk("original") {
-			return fmt.Errorf("GET returned %q after the recovery, expected %q", reply, "original")
-		}
+	if _, err := recoverShard(operator, "s"); err != nil {
+		f.requireError(err, lifecycle.ErrConflict, "no node that answers holds a complete copy")
 		return nil
-	})
+	}
+	if reply, _ := f.Run(f.Node("tokyo"), "GET", "{s}value"); reply != formatBulk("original") {
+		return fmt.Errorf("GET returned %q after the recovery, expected %q", reply, "original")
+	}
+	return nil
+}
+
+func TestRecoveryLoadsNoDamageThatACheckHasRepaired(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2})
+	id := f.createDamagedCopy()
+	f.damageAndRepairVoter(id)
+	f.killMembers(id)
+	f.requireSuccess(f.checkRecoveryWithoutMembers())
+}
+
+func TestRecoveryLoadsNoDamageFromANodeThatMissedTheRepair(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2})
+	id := f.createDamagedCopy()
+	f.Node("tokyo").Pause()
+	f.damageAndRepairVoter(id)
+	f.killMembers(id)
+	f.Node("tokyo").Resume()
+	knownbug.ExpectFailure(t, "journal/bug-retained_copy_keeps_repaired_damage.md", f.checkRecoveryWithoutMembers)
+}
+
+func TestReturningNodeDeletesItsCopyFromBeforeARepair(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, holder := f.createCopyBeforeRepair(true), f.Node("tokyo")
+	for _, region := range []string{"frankfurt", "mumbai", "virginia"} {
+		f.Restart(f.Node(region))
+		f.RunFor(10 * time.Second)
+	}
+	f.Boot(holder)
+	f.WaitUntil("the copy is deleted", 70*time.Second, func() bool { return !holder.Staging.HasCopy(id) })
+	f.createRetainedCopy(id, holder)
+	f.Restart(f.FindLeader(id))
+	if f.RunFor(70 * time.Second); !holder.Staging.HasCopy(id) {
+		t.Error("a copy from after the repair is deleted, expected it to stay")
+	}
+}
+
+func TestSupersededCopyStaysWithoutAQuorum(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, holder := f.createOutlyingShard("s"), f.Node("tokyo")
+	f.createRetainedCopy(id, holder)
+	if !holder.Staging.SupersedeCopy(id, 2) {
+		t.Fatal("SupersedeCopy returned false for a copy of quarantine version 0")
+	}
+	if f.crashOutlyingVoters(); !holder.Staging.HasCopy(id) {
+		t.Error("the copy is deleted, expected it to stay while no quorum confirms its data")
+	}
 }

@@ -97,6 +97,7 @@ func (s *Service) serveQuarantine(message peer.Message, reply func([]byte)) {
 // has coordinated the repair.
 func (s *Service) trackQuarantine(id shard.ID) {
 	status, exists := s.config.Host.Status(id)
+	s.announceRepair(id, status)
 	if len(status.Config.GetSettings().GetQuarantinedReplicas()) > 0 {
 		s.quarantinedShards[id] = true
 		s.handOffIfQuarantined(id)

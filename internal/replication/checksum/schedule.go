@@ -73,6 +73,7 @@ func (s *schedule) queueDueShards() {
 	ids := config.Host.ListShards()
 	for _, id := range ids {
 		status, _ := config.Host.Status(id)
+		s.service.announceRepair(id, status)
 		if status.IsLeader && (isDue(id, previous, s.cursor) || len(status.Config.Settings.GetQuarantinedReplicas()) > 0) {
 			s.enqueue(string(status.Config.Name))
 		}

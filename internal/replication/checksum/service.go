@@ -30,6 +30,7 @@ const (
 	kindRelay
 	kindVerified
 	kindUnchangedRecords
+	kindRepaired
 )
 
 // maxRequestedCount bounds the operators' checks that run, and maxReportCount those whose reports are kept.
@@ -53,6 +54,7 @@ type Copier interface {
 	IsInstalling(id shard.ID) bool
 	IsUnverified(id shard.ID) bool
 	MarkVerified(id shard.ID, firstIndex uint64)
+	SupersedeCopy(id shard.ID, quarantineVersion uint64) bool
 	ListArchives() []*staging.Archive
 }
 
@@ -76,7 +78,7 @@ type Config struct {
 type Service struct {
 	config                                       Config
 	compare, digest, rebuild, permit, quarantine *peer.Method
-	verified, unchangedRecords                   *peer.Method
+	verified, unchangedRecords, repaired         *peer.Method
 	schedule                                     schedule
 	verifier                                     verifier
 	// digestBytes is the estimated size of the ranges that this node is hashing.
@@ -91,6 +93,8 @@ type Service struct {
 	unverifiableShards map[shard.ID]bool
 	// archiveComparisons holds the progress since this node started, by archive id.
 	archiveComparisons map[uint64]*archiveComparison
+	// announcements holds the shards that this node leads, and whose quarantine has ended.
+	announcements map[shard.ID]*repairAnnouncement
 	// requested holds the last check that an operator started here, by shard name.
 	requested map[string]*check
 	// divergent holds the shards in which a check of this node found a difference, until a later one finds none.
@@ -103,6 +107,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, rebuilds: map[shard.ID]*rebuild{}, requested: map[string]*check{}, divergent: map[string]bool{},
 		quarantinedShards: map[shard.ID]bool{}, pendingHandoffs: map[shard.ID]bool{}, unverifiableShards: map[shard.ID]bool{},
+		announcements: map[shard.ID]*repairAnnouncement{},
 	}
 	relayNetwork := peer.NewRelayNetwork(config.Network, config.Topology, kindRelay)
 	s.compare = peer.NewMethod(config.Loop, relayNetwork, kindCompare, s.serveComparison)
@@ -112,6 +117,7 @@ func New(config Config) *Service {
 	s.quarantine = peer.NewMethod(config.Loop, relayNetwork, kindQuarantine, s.serveQuarantine)
 	s.verified = peer.NewMethod(config.Loop, relayNetwork, kindVerified, s.serveVerified)
 	s.unchangedRecords = peer.NewMethod(config.Loop, relayNetwork, kindUnchangedRecords, s.serveUnchangedRecords)
+	s.repaired = peer.NewMethod(config.Loop, relayNetwork, kindRepaired, s.serveRepaired)
 	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
 	config.Host.Observe(s)
 	s.schedule.start(s)

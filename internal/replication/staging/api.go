@@ -85,6 +85,8 @@ type Copy struct {
 	IsRequested bool
 	// IsExcluded reports that the shard does not allow this region, so that the copy stays only while it may be the last one.
 	IsExcluded bool
+	// IsSuperseded reports that the copy may have damage that a check has repaired. It too stays only while it may be the last one.
+	IsSuperseded bool
 }
 
 // Backlog summarizes this node's unfinished copies.

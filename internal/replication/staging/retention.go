@@ -78,11 +78,12 @@ func (t *transfer) describeCopy() Copy {
 	return Copy{
 		ID: t.id, Name: string(cursor.Name), SizeBytes: cursor.SizeBytes, BaseIndex: cursor.BaseIndex, Incarnation: cursor.Incarnation,
 		IsRecoverable: cursor.BaseIndex > 0 && cursor.isExact() && !cursor.IsLoading, IsRequested: t.isRequested(), IsExcluded: t.isExcluded || cursor.IsExcluded,
+		IsSuperseded: t.isSuperseded(),
 	}
 }
 
 // expireTransfers drops requests that were not repeated, spools that no catch-up resumed after a restart, and copies
-// that are excluded or older than any tombstone.
+// that are excluded, superseded or older than any tombstone.
 func (s *Service) expireTransfers(transfers []*transfer) {
 	now := s.config.Loop.Now()
 	oldestTime := s.config.Liveness.ClusterTime().Add(-2 * s.config.TombstoneLifetime).UnixMilli()
@@ -93,6 +94,9 @@ func (s *Service) expireTransfers(transfers []*transfer) {
 		case t.isRequested() || t.isInstalling:
 		case t.copy.cursor != nil && (t.isExcluded || t.copy.cursor.IsExcluded):
 			s.ExcludeCopy(t.id)
+		case t.isSuperseded() && s.mayEvict(t):
+			s.config.Logger.Info("deleting a copy from before the repair of its shard", "shard", string(t.copy.cursor.Name))
+			s.DeleteCopy(t.id)
 		case t.spool.cursor != nil && now.Sub(s.startTime) > RequestLifetime:
 			s.CancelCatchUp(t.id)
 		case t.copy.cursor != nil && t.copy.cursor.UpdateTime < oldestTime && s.config.Liveness.IsClusterTimeAgreed() && s.mayEvict(t):

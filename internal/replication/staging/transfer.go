@@ -84,6 +84,8 @@ type transfer struct {
 	graceEndTime mono.Time
 	// isExcluded is set by ExcludeCopy.
 	isExcluded bool
+	// repairedVersion is the highest quarantineVersion of SupersedeCopy.
+	repairedVersion uint64
 	// isRetaining and isInstalling are set from the Prepare call until the operation has finished.
 	isRetaining, isInstalling bool
 	onInstalled               func()

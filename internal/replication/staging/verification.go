@@ -41,6 +41,21 @@ func (s *Service) FindCopyQuarantineVersion(id shard.ID) uint64 {
 	return 0
 }
 
+// SupersedeCopy reports whether the copy of id precedes quarantineVersion, at which a quarantine has ended, or is being
+// deleted. Such a copy is deleted once it is not requested, and the redundancy check passes. A restart forgets the call.
+func (s *Service) SupersedeCopy(id shard.ID, quarantineVersion uint64) bool {
+	t := s.transfers[id]
+	if t == nil {
+		return false
+	}
+	t.repairedVersion = max(t.repairedVersion, quarantineVersion)
+	return t.isSuperseded() || t.copy.needsDeletion
+}
+
+func (t *transfer) isSuperseded() bool {
+	return t.copy.cursor != nil && t.copy.cursor.QuarantineVersion < t.repairedVersion
+}
+
 func putUnverifiedIndex(batch storage.Batch, id shard.ID, index uint64) {
 	batch.Put(encodeProgressKey(id, suffixUnverified), binary.BigEndian.AppendUint64(nil, index))
 }

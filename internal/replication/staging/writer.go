@@ -93,8 +93,9 @@ func (s *Service) submitJob(t *transfer, queue eventloop.Queue, work func() erro
 }
 
 func (s *Service) startDeletion(t *transfer, area *area) {
-	prefix := area.prefix
-	s.submitJob(t, eventloop.QueueBulk, func() error { return deleteArea(s.config.Engine, prefix, t.id) }, func() { area.needsDeletion = false })
+	// A power loss must not bring back a copy whose absence SupersedeCopy has reported.
+	prefix, needsSync := area.prefix, t.repairedVersion > 0
+	s.submitJob(t, eventloop.QueueBulk, func() error { return deleteArea(s.config.Engine, prefix, t.id, needsSync) }, func() { area.needsDeletion = false })
 }
 
 func (s *Service) startChunkWrite(t *transfer) {
