@@ -66,6 +66,7 @@ func (s *Service) PrepareInstall(id shard.ID) func(storage.Batch) {
 	}
 	area, index := t.currentArea(), t.catchUp.state.Index
 	s.unverifiedIndexes[id] = index
+	putArchive := s.archiveIfDifferent(t)
 	var tombstones, spool []byte
 	if area.cursor.Horizon > s.tombstones[id].GetHorizon() {
 		s.tombstones[id] = &Tombstones{Horizon: area.cursor.Horizon}
@@ -78,6 +79,7 @@ func (s *Service) PrepareInstall(id shard.ID) func(storage.Batch) {
 	t.copy.cursor, t.catchUp, t.request, t.needsFullSpool, t.isInstalling = nil, nil, nil, false, true
 	s.advance(t)
 	return func(batch storage.Batch) {
+		putArchive(batch)
 		batch.Delete(encodeProgressKey(id, suffixCopy))
 		putUnverifiedIndex(batch, id, index)
 		if tombstones != nil {

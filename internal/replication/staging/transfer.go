@@ -113,6 +113,7 @@ type transfer struct {
 	position       queuePosition
 	space          spaceState
 	merge          mergeState
+	comparison     spoolComparison
 	// sourceRegions lists every region that has had a member. It never shrinks, since a stream can outlast its member.
 	sourceRegions []string
 }

@@ -79,6 +79,8 @@ func (s *Service) startJob(t *transfer) {
 		s.startBulkCommit(t)
 	case len(t.chunks) > 0:
 		s.startChunkWrite(t)
+	case t.needsSpoolComparison():
+		s.continueSpoolComparison(t)
 	}
 }
 
@@ -163,7 +165,7 @@ func (s *Service) reportReadiness(t *transfer) {
 		request.isReady = true
 		s.announceReadiness(t)
 	}
-	if current := t.catchUp; current != nil && current.state != nil && current.ready != nil && !t.isBusy {
+	if current := t.catchUp; current != nil && current.state != nil && current.ready != nil && !t.isBusy && !t.needsSpoolComparison() {
 		ready := current.ready
 		current.ready = nil
 		s.config.Loop.Defer(func() {
