@@ -88,6 +88,17 @@ Extra keys in a copy from before data format 4 are ignored, because it may hold 
 **Cost** (reasoned). A recovery first reads all copies, in parallel, and transfers each key and about 12 bytes per record from each. With small values, that takes about as long as the load from the slowest of them.
 A damaged older copy now needs the operator's choice too.
 
+## A catch-up over an intact member
+
+**Symptom.** A voter that lacked swept tombstones replaced all its records with those of a damaged one, and left no archive. This was found by reasoning, and shown on virtual time.
+
+**Fix.** A full spool is compared with the replica before its installation. If a record has the same index and another value, the replica is archived.
+If a voter is silent then, that archive is compared with the shard like that of an uncompared voter.
+
+**Tests.** `TestCatchUpArchivesAnIntactReplicaBeforeOverwritingIt` fails without the fix. `TestCatchUpOfADamagedReplicaDoesNotStopIntactVoters` and `TestCatchUpWithoutDamageLeavesNoArchive` cover the other cases.
+
+**Cost** (reasoned). Such a catch-up reads the spool and the replica once more. If the lagging replica is the damaged one and a voter is silent, the shard stops until `shard check --keep`.
+
 ## Still open
 
 - Neither comparison finds damage in a record that a later entry has written, as `APPEND` does. The older state has no value to compare it with, and the entries between them may be truncated.
@@ -95,4 +106,4 @@ A damaged older copy now needs the operator's choice too.
 - Neither finds a lost record after a later sweep of tombstones, or compares states from before and after an accepted loss.
 - Voters serve copied damage until the replaced intact voter returns. No node that answers has evidence of it until then.
 
-By reasoning, an intact replica that is still a member also leaves no archive when a catch-up overwrites its records with damaged ones.
+The first two limits also apply to the comparison of a spool.

@@ -9,9 +9,14 @@ Status: partly fixed
 - **Fix.** A recovery does not compare such a copy if it compares two verified replicas that have applied a later quarantine version.
   With fewer, the copy may be the only evidence of new damage in the source, so a difference still needs the operator's choice.
 - **Tests.** `TestRecoveryIgnoresADamagedCopyFromBeforeARepair` fails without the fix. `TestRecoveryComparesACopyFromBeforeARepairWithOneVerifiedReplica` fails if one verified replica suffices.
-- **Still open.** The damage stays in the copy. If all members are lost, a recovery loads it, and serves the damaged value.
-  `TestRecoveryLoadsNoDamageThatACheckHasRepaired` shows this as an expected failure. No node that answers then holds the quarantine version.
-  Deleting all copies at a quarantine would delete intact ones too, while the members are in doubt. Comparing them as part of a check was not attempted, and would miss a node that is down.
-  With one surviving replica, the copy still makes the recovery ask for `--archive`: the digests do not show whether the copy or the replica is damaged.
-  `TestRecoveryFromOneReplicaIgnoresADamagedCopyFromBeforeARepair` shows this as an expected failure. Of the seeds 5000 to 5399 of `TestRandomOperations`, 5372 fails that way.
-- **Cost** (reasoned). Two more fields in each answer to an inventory query. Equal damage on two verified replicas is not revealed by a copy from before a quarantine.
+- **Second fix.** The damage stayed in the copy, so a recovery without members served it, and one with a single replica was refused. After a quarantine has ended, each leader now sends its version
+  to every node until that has no earlier records. The node deletes an earlier copy, with a sync, once a leader with a lease confirms that a quorum without a quarantined member has its data.
+  A comparison instead would miss damage in a record that was written since.
+- **Its tests.** `TestRecoveryLoadsNoDamageThatACheckHasRepaired`, `TestRecoveryFromOneReplicaIgnoresADamagedCopyFromBeforeARepair` and `TestReturningNodeDeletesItsCopyFromBeforeARepair` fail without it.
+  `TestSupersededCopyStaysWithoutAQuorum` covers a possibly last copy. The new peer method draws a random number, which changes each seed's schedule.
+  Seed 5372 of `TestRandomOperations` had shown the refusal, and also passes in a build without that draw, on its original operations.
+- **Still open.** A node keeps the copy if it meets no quorum after the repair, or for less than a minute after an outage. If all members are then lost, a recovery serves the damaged value.
+  `TestRecoveryLoadsNoDamageFromANodeThatMissedTheRepair` shows this as an expected failure. No node that answers then holds the quarantine version. Storing it in the catalog was not attempted.
+  With one surviving replica, such a copy makes the recovery ask for `--archive`: the digests do not show which of the two is damaged.
+- **Cost** (reasoned). Two more fields in each answer to an inventory query. A repair also deletes the shard's intact retained copies, which no transfer would have used, but a recovery could.
+  Each new leader of a shard that has had a quarantine sends one message to every node.

@@ -126,11 +126,9 @@ func TestRecoveryLoadsNoDamageThatACheckHasRepaired(t *testing.T) {
 
 func TestRecoveryLoadsNoDamageFromANodeThatMissedTheRepair(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2})
-	id := f.createDamagedCopy()
-	f.Node("tokyo").Pause()
-	f.damageAndRepairVoter(id)
+	id := f.createCopyBeforeRepair(true)
+	f.bootCopyWithoutQuorum()
 	f.killMembers(id)
-	f.Node("tokyo").Resume()
 	knownbug.ExpectFailure(t, "journal/bug-retained_copy_keeps_repaired_damage.md", f.checkRecoveryWithoutMembers)
 }
 
