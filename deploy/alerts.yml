@@ -69,7 +69,7 @@ groups:
       - alert: SunkvReplicasArchived
         expr: sunkv_warning{code="replicas_archived"} == 1
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} keeps the records of a replica that differed. See replicas_archived in sunkv status."}
+        annotations: {summary: "{{ $labels.instance }} keeps the records of a replica that differed or was replaced without a comparison. See replicas_archived in sunkv status."}
       - alert: SunkvStagingLate
         expr: sum(sunkv_staging_late_shards) > 0
         for: 30m

@@ -98,6 +98,15 @@ If a voter is silent then, that archive is compared with the shard like that of 
 **Tests.** `TestCatchUpArchivesAnIntactReplicaBeforeOverwritingIt` fails without the fix. `TestCatchUpOfADamagedReplicaDoesNotStopIntactVoters` and `TestCatchUpWithoutDamageLeavesNoArchive` cover the other cases.
 
 **Cost** (reasoned). Such a catch-up reads the spool and the replica once more. If the lagging replica is the damaged one and a voter is silent, the shard stops until `shard check --keep`.
+No space is reserved for this archive. If it does not fit, it uses most of the disk's reserve, and the installation waits for space or for `shard delete-archive`.
+
+## Archives without damage
+
+**Symptom.** Under moves, kills and power losses, three nodes reported archives "of replicas that differed". An independent check of storage (a model) found this on real processes.
+
+**Cause.** No check and no comparison of an archive found a difference. The archives were those of uncompared voters, in one shard that checks reported as `unverified`. The messages named only the other cause.
+
+**Fix.** The log message, the warning and the alert name both causes. The archives stay until the operator deletes them.
 
 ## Still open
 

@@ -13,9 +13,11 @@ Status: partly fixed
   to every node until that has no earlier records. The node deletes an earlier copy, with a sync, once a leader with a lease confirms that a quorum without a quarantined member has its data.
   A comparison instead would miss damage in a record that was written since.
 - **Its tests.** `TestRecoveryLoadsNoDamageThatACheckHasRepaired`, `TestRecoveryFromOneReplicaIgnoresADamagedCopyFromBeforeARepair` and `TestReturningNodeDeletesItsCopyFromBeforeARepair` fail without it.
-  `TestSupersededCopyStaysWithoutAQuorum` covers a possibly last copy. The new peer method draws a random number, which changes each seed's schedule.
-  Seed 5372 of `TestRandomOperations` had shown the refusal, and also passes in a build without that draw, on its original operations.
-- **Still open.** A node keeps the copy if it meets no quorum after the repair, or for less than a minute after an outage. If all members are then lost, a recovery serves the damaged value.
+  `TestSupersededCopyStaysWithoutAQuorum` covers a possibly last copy.
+- **Review.** A second reader (a model) found that the first version deleted a returning node's intact copy while the live voters shared new damage. The leader now announces only while all voters are up and caught up,
+  and none was replaced without a comparison. `TestIntactCopyStaysWhileTheLiveVotersShareDamage` fails without either condition.
+- **Still open.** A node keeps the copy if it is never up together with all voters after the repair, or for less than a minute after an outage, or if the shard has an uncompared former voter.
+  If all members are then lost, a recovery serves the damaged value.
   `TestRecoveryLoadsNoDamageFromANodeThatMissedTheRepair` shows this as an expected failure. No node that answers then holds the quarantine version. Storing it in the catalog was not attempted.
   With one surviving replica, such a copy makes the recovery ask for `--archive`: the digests do not show which of the two is damaged.
 - **Cost** (reasoned). Two more fields in each answer to an inventory query. A repair also deletes the shard's intact retained copies, which no transfer would have used, but a recovery could.

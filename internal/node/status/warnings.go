@@ -101,7 +101,7 @@ var nodeChecks = []nodeCheck{
 	}},
 	{"replicas_archived", func(r *adminapi.NodeReport) string {
 		stats := r.Stats.Archives
-		return formatIf(stats.Count > 0, "holds %s with %s of replicas that differed, such as %s of shard %q: see sunkv backup --archive, and sunkv shard delete-archive",
+		return formatIf(stats.Count > 0, "holds %s with %s of replicas that differed or were replaced without a comparison, such as %s of shard %q: see sunkv backup --archive, and sunkv shard delete-archive",
 			english.Plural(stats.Count, "archive", ""), humanize.Bytes(stats.SizeBytes), stats.ID, stats.ShardName)
 	}},
 	newBlockedCheck("repair_blocked", adminapi.OperationRepair),

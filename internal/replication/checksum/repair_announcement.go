@@ -2,7 +2,9 @@ package checksum
 
 import (
 	"encoding/binary"
+	"slices"
 
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -35,17 +37,15 @@ func (s *Service) announceRepair(id shard.ID, status shard.Status) {
 	} else if announcement.isRetryScheduled {
 		return
 	}
-	payload := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(id)), version)
+	hasAllVoters := s.hasAllVoters(id, status)
 	for _, node := range s.config.Topology.Nodes() {
 		if node.ID == status.Leader || announcement.confirmedVersions[node.ID] >= version || s.isNodeDown(node.ID) {
 			continue
 		}
 		announcement.isRetryScheduled = true
-		s.repaired.Call(node.ID, peer.ClassReplication, payload, callTimeout, func(reply []byte, _ error) {
-			if decodeBool(reply) {
-				announcement.confirmedVersions[node.ID] = version
-			}
-		})
+		if hasAllVoters {
+			s.relayNetwork.Send(node.ID, peer.ClassReplication, kindRepairAnnouncement, encodeAnnouncement(id, version))
+		}
 	}
 	if announcement.isRetryScheduled {
 		s.runAfter(retryInterval, func() {
@@ -56,15 +56,46 @@ func (s *Service) announceRepair(id shard.ID, status shard.Status) {
 	}
 }
 
-// serveRepaired replies whether this node has no records from before the announced version. A replica that has not
-// applied that version can still become such a copy.
-func (s *Service) serveRepaired(message peer.Message, reply func([]byte)) {
-	if len(message.Payload) != announcementBytes {
+// hasAllVoters reports whether every voter is up and caught up, and none was replaced without a comparison. Otherwise the
+// others may share copied damage, so that a copy from before the repair has the only intact records.
+func (s *Service) hasAllVoters(id shard.ID, leader shard.Status) bool {
+	return !leader.Config.HasUncomparedFormerVoter() && !slices.ContainsFunc(leader.Config.ListVoterNodes(leader.Leader), func(node topology.NodeID) bool {
+		return s.isNodeDown(node) || !s.config.Host.Progress(id, node).IsCaughtUp
+	})
+}
+
+func encodeAnnouncement(id shard.ID, version uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(id)), version)
+}
+
+func decodeAnnouncement(payload []byte) (id shard.ID, version uint64, isValid bool) {
+	if len(payload) != announcementBytes {
+		return 0, 0, false
+	}
+	return shard.ID(binary.BigEndian.Uint64(payload)), binary.BigEndian.Uint64(payload[8:]), true
+}
+
+// receiveRepairAnnouncement confirms the announced version if this node has no records from before it.
+func (s *Service) receiveRepairAnnouncement(message peer.Message) {
+	id, version, isValid := decodeAnnouncement(message.Payload)
+	if !isValid {
 		return
 	}
-	id, version := shard.ID(binary.BigEndian.Uint64(message.Payload)), binary.BigEndian.Uint64(message.Payload[8:])
-	hasSupersededCopy := s.config.Copier.SupersedeCopy(id, version)
-	// The stored state includes an orphan, and a removed replica whose records the Copier has not received yet.
-	state, err := shard.LoadState(s.config.Engine, id)
-	reply(encodeBool(err == nil && !hasSupersededCopy && (state == nil || state.Config.GetSettings().GetQuarantineVersion() >= version)))
+	// The stored state covers all that can still become such a copy: a lagging replica, an orphan and a removed replica.
+	var state *shard.State
+	s.config.Loop.Submit(eventloop.QueueScan, func() (err error) {
+		state, err = shard.LoadState(s.config.Engine, id)
+		return err
+	}, func() {
+		if !s.config.Copier.SupersedeCopy(id, version) && (state == nil || state.Config.GetSettings().GetQuarantineVersion() >= version) {
+			s.relayNetwork.Send(message.From, peer.ClassReplication, kindRepairConfirmation, encodeAnnouncement(id, version))
+		}
+	})
+}
+
+func (s *Service) receiveRepairConfirmation(message peer.Message) {
+	id, version, isValid := decodeAnnouncement(message.Payload)
+	if announcement := s.announcements[id]; isValid && announcement != nil {
+		announcement.confirmedVersions[message.From] = max(announcement.confirmedVersions[message.From], version)
+	}
 }

@@ -30,7 +30,8 @@ const (
 	kindRelay
 	kindVerified
 	kindUnchangedRecords
-	kindRepaired
+	kindRepairAnnouncement
+	kindRepairConfirmation
 )
 
 // maxRequestedCount bounds the operators' checks that run, and maxReportCount those whose reports are kept.
@@ -78,7 +79,8 @@ type Config struct {
 type Service struct {
 	config                                       Config
 	compare, digest, rebuild, permit, quarantine *peer.Method
-	verified, unchangedRecords, repaired         *peer.Method
+	verified, unchangedRecords                   *peer.Method
+	relayNetwork                                 peer.Network
 	schedule                                     schedule
 	verifier                                     verifier
 	// digestBytes is the estimated size of the ranges that this node is hashing.
@@ -117,7 +119,9 @@ func New(config Config) *Service {
 	s.quarantine = peer.NewMethod(config.Loop, relayNetwork, kindQuarantine, s.serveQuarantine)
 	s.verified = peer.NewMethod(config.Loop, relayNetwork, kindVerified, s.serveVerified)
 	s.unchangedRecords = peer.NewMethod(config.Loop, relayNetwork, kindUnchangedRecords, s.serveUnchangedRecords)
-	s.repaired = peer.NewMethod(config.Loop, relayNetwork, kindRepaired, s.serveRepaired)
+	s.relayNetwork = relayNetwork
+	relayNetwork.Handle(kindRepairAnnouncement, s.receiveRepairAnnouncement)
+	relayNetwork.Handle(kindRepairConfirmation, s.receiveRepairConfirmation)
 	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
 	config.Host.Observe(s)
 	s.schedule.start(s)

@@ -63,7 +63,8 @@ func (s *Service) PrepareArchive(state *shard.State, isUncompared bool) func(sto
 		Id: s.config.Loop.Rand().Uint64()>>1 + 1, ShardId: config.Id, Name: config.Name, Index: state.Index, IndexOffset: state.TxnIndex() - state.Index,
 		TimestampMs: state.TimestampMs, AllowedRegions: config.GetSettings().GetAllowedRegions(), IsUncompared: isUncompared, TermEpoch: shard.ComputeTermEpoch(state.Term),
 	}
-	s.config.Logger.Warn("archiving the records of a replica that differs", "shard", string(config.Name), "archive", fmt.Sprintf("%016x", archive.Id))
+	s.config.Logger.Warn("archiving the records of a replica that differs or was not compared",
+		"shard", string(config.Name), "archive", fmt.Sprintf("%016x", archive.Id), "needs_comparison", isUncompared)
 	s.setArchive(archive)
 	return func(batch storage.Batch) { batch.Put(encodeArchiveKey(archive.Id), peer.Marshal(archive)) }
 }
