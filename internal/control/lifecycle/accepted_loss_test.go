@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -189,5 +190,29 @@ func TestAcceptedLossReusesNoVersionOfClusterState(t *testing.T) {
 	f.Boot(mumbai)
 	if f.RunFor(15 * time.Second); mumbai.Topology.Settings().MaxConcurrentChanges != 22 {
 		t.Fatalf("max_concurrent_changes = %d at the returning node, expected 22", mumbai.Topology.Settings().MaxConcurrentChanges)
+	}
+}
+
+func TestBackupDoesNotReadADiscardedHistory(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.RunFor(time.Second)
+	f.rollBackCatalog(func() {
+		for range 20 {
+			f.runUntilServed("tokyo", "SET", "{s}key", "discarded")
+		}
+		f.RunFor(10 * time.Second)
+	})
+	f.acceptLoss("tokyo-1")
+	f.expectFirstReply("oregon", "+OK\r\n", "SET", "{s}key", "acknowledged")
+	// The waived voter keeps its id until the waiver arrives.
+	waived := f.Node("tokyo")
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.To != waived.ID() || packet.Kind < peer.KindBaseRollback || packet.Kind >= peer.KindBaseRollback+16
+	})
+	f.Boot(waived)
+	f.RunFor(time.Second)
+	if file := f.writeBackup(f.newOperator("tokyo").Backup("s")); !bytes.Contains(file, []byte("acknowledged")) {
+		t.Fatalf("backup = %q, expected the acknowledged value in it", file)
 	}
 }

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -34,11 +35,17 @@ func (o *Operator) Backup(name string) (*Download, error) {
 	open := func(id topology.NodeID, attemptCount int) (*Download, error) {
 		node, _ := o.service.config.Topology.Node(id)
 		download, err := o.tryOpenDownload(node, &Pull{ShardId: leader.Config.Id, MinIndex: leader.AppliedIndex}, attemptCount)
-		if err == nil {
-			// A move since the barrier may have turned the source into a copy.
-			o.addMissingSettings(download.header, leader.Config)
+		if err != nil {
+			return nil, err
 		}
-		return download, err
+		// Indexes are comparable only within one history.
+		if shard.ComputeTermEpoch(download.header.Origin.Term) < leader.Config.TermEpoch {
+			download.Close()
+			return nil, fmt.Errorf("node %s holds a state of shard %q from before an accepted loss", node.Name, name)
+		}
+		// A move since the barrier may have turned the source into a copy.
+		o.addMissingSettings(download.header, leader.Config)
+		return download, nil
 	}
 	var download *Download
 	if nearest := o.findNearestVoter(leader.Config); nearest != 0 && uint64(nearest) != leader.Leader {

@@ -131,7 +131,8 @@ func (s *Service) buildReply(id shard.ID, err error) *CommandReply {
 	case err != nil:
 		return &CommandReply{Error: err.Error()}
 	}
-	return &CommandReply{Config: status.Config, AppliedIndex: status.AppliedIndex, Leader: uint64(s.config.Topology.Self().ID)}
+	config := status.Config.WithTermEpoch(shard.ComputeTermEpoch(status.Term))
+	return &CommandReply{Config: config, AppliedIndex: status.AppliedIndex, Leader: uint64(s.config.Topology.Self().ID)}
 }
 
 // convertOutcome returns nil if a request was served, or refused only because the shard is loading.
