@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -14,8 +16,27 @@ import (
 
 // newConnection returns a go-redis client with a single connection, which it dials on demand.
 func newConnection(options *Options, address string) *redis.Client {
-	return redis.NewClient(convertOptions(options, address))
+	converted := convertOptions(options, address)
+	dial := redis.NewDialer(converted)
+	converted.Dialer = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+			if socket, isSocket := encrypted.NetConn().(syscall.Conn); isSocket {
+				return tlsSocket{encrypted, socket}, nil
+			}
+		}
+		return connection, err
+	}
+	return redis.NewClient(converted)
 }
+
+// tlsSocket implements syscall.Conn, without which go-redis does not check whether the node has closed an idle connection.
+type tlsSocket struct {
+	*tls.Conn
+	socket syscall.Conn
+}
+
+func (s tlsSocket) SyscallConn() (syscall.RawConn, error) { return s.socket.SyscallConn() }
 
 func convertOptions(options *Options, address string) *redis.Options {
 	return &redis.Options{
@@ -84,7 +105,7 @@ func (p *connectionPool) sendRequest(ctx context.Context, r *request, token stri
 	}
 	p.releaseConnection(connection, isOpen && kind != connectionFailed)
 	if isOpen && kind == connectionFailed && !os.IsTimeout(cause) {
-		// The node has probably closed them too, which go-redis does not detect with TLS.
+		// They have probably failed too, which go-redis detects only if a FIN or a reset has arrived.
 		p.closeIdleConnections()
 	}
 }

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestConnectionFailureClosesIdleConnections`.
 
-**Cost.** Healthy idle connections can be closed too. With TLS, the first attempt after a restart can still take a closed one.
+**Cost.** Healthy idle connections can be closed too. A [later fix](bug-go_client_with_tls_loses_message_after_restart.md) covers the first attempt after a restart.
