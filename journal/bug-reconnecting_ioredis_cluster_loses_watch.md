@@ -16,7 +16,7 @@ is checked, for a minute. An open one counts because the node may not have seen 
 **Cost.** In a shard where cluster clients use `WATCH`, such a block is refused once even if it never had one. The error, whose text is part of the log's format, names a change of the slot map.
 
 **What remains.** With RESP2, the new connection to a master has the handshake of a standalone client, and is not checked. That includes every connection of ioredis 5.
-`TestReconnectedMasterWithRESP2DoesNotRunABlockWithoutItsWatch` is expected to fail. A client that reconnects after over a minute is not checked either (reasoned).
+`TestReconnectedMasterWithRESP2DoesNotRunABlockWithoutItsWatch` is expected to fail. The minute has since become [10 minutes](bug-ioredis_cluster_loses_watch_after_late_map_refresh.md).
 
 **Rejected.** Checking every new connection [refuses the blocks of standalone clients](bug-new_standalone_connections_cannot_run_blocks.md). Without `clusterNodeRetryStrategy`,
 [commands fail after a restart](bug-idle_ioredis_cluster_fails_after_planned_restart.md).

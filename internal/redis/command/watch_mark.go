@@ -22,6 +22,20 @@ func NewWatchMark(shard string, nodeID uint64) kv.Request {
 	return kv.Request{Shard: shard, Write: true, Payload: appendNodeID([]byte{encodeHeader(payloadSingle, resp.RESP2), opcodeMarkWatch}, nodeID)}
 }
 
+// NewBackdatedWatchMark is NewWatchMark for a mark that starts with initialAge: see WatchMarkFilter.
+func NewBackdatedWatchMark(shard string, nodeID uint64, initialAge time.Duration) kv.Request {
+	mark := NewWatchMark(shard, nodeID)
+	mark.Payload = appendChunk(mark.Payload, binary.AppendUvarint(nil, uint64(initialAge.Milliseconds())))
+	return mark
+}
+
+// NewMisroutedWatchMark is NewWatchMark for a WATCH whose slot belongs to another node than nodeID.
+func NewMisroutedWatchMark(shard string, nodeID uint64) kv.Request {
+	mark := NewBackdatedWatchMark(shard, nodeID, 0)
+	mark.Payload = appendChunk(mark.Payload, []byte{1})
+	return mark
+}
+
 func appendNodeID(encoded []byte, nodeID uint64) []byte {
 	return appendChunk(encoded, binary.AppendUvarint(nil, nodeID))
 }
@@ -34,6 +48,24 @@ func RequireNoWatchMark(block *kv.Request) {
 // RequireNoForeignWatchMark is RequireNoWatchMark, but ignores the marks of the node nodeID.
 func RequireNoForeignWatchMark(block *kv.Request, nodeID uint64) {
 	block.Payload = appendChunk(block.Payload, appendNodeID([]byte{opcodeCheckWatchMark}, nodeID))
+}
+
+// WatchMarkFilter selects the marks of a WATCH that can be on another connection. Its zero value selects none.
+type WatchMarkFilter struct {
+	// MinAge, if positive, selects all marks once the shard has had one without interruption for that long.
+	// MinForeignAge does the same for the marks of other nodes.
+	MinAge, MinForeignAge time.Duration
+	// IncludesMisrouted selects the marks of NewMisroutedWatchMark.
+	IncludesMisrouted bool
+}
+
+// RequireNoSelectedWatchMark is RequireNoWatchMark for the marks that filter selects at the node nodeID.
+func RequireNoSelectedWatchMark(block *kv.Request, nodeID uint64, filter WatchMarkFilter) {
+	encoded := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(filter.MinAge)), uint64(filter.MinForeignAge))
+	if filter.IncludesMisrouted {
+		encoded = append(encoded, 1)
+	}
+	block.Payload = appendChunk(block.Payload, appendChunk(appendNodeID([]byte{opcodeCheckWatchMark}, nodeID), encoded))
 }
 
 // NewWatchMarkProbe returns an empty block, whose result is UnmarkedProbeResult unless shard has a recent mark.
@@ -50,12 +82,17 @@ const UnmarkedProbeResult = "*0\r\n"
 type watchMarkRecord struct {
 	expiry, foreignExpiry uint64
 	node                  []byte
+	// startTime is that of the first mark since the last expiry. misroutedExpiry is the expiry of the last NewMisroutedWatchMark.
+	startTime, misroutedExpiry uint64
 }
 
 func (e *execution) readWatchMark() watchMarkRecord {
 	record, _ := e.getRecord([]byte{prefixWatchMark})
 	input := decoder{data: record}
-	return watchMarkRecord{expiry: input.readUvarint(), foreignExpiry: input.readUvarint(), node: input.readChunk()}
+	return watchMarkRecord{
+		expiry: input.readUvarint(), foreignExpiry: input.readUvarint(), node: input.readChunk(),
+		startTime: input.readUvarint(), misroutedExpiry: input.readUvarint(),
+	}
 }
 
 // findExpiry returns the expiry of the last mark that is not from ignoredNode. An empty ignoredNode matches no mark.
@@ -66,18 +103,47 @@ func (r watchMarkRecord) findExpiry(ignoredNode []byte) uint64 {
 	return r.expiry
 }
 
+// findSelectedExpiry returns the expiry of the last mark that an encoded WatchMarkFilter of node selects, or 0.
+func (r watchMarkRecord) findSelectedExpiry(node, filter []byte, now int64) (expiry uint64) {
+	input, age := decoder{data: filter}, now-int64(r.startTime)
+	for _, candidate := range [...]uint64{r.expiry, r.findExpiry(node)} {
+		// A negative age follows a reset of the shard's time, and is unknown.
+		if minAge := time.Duration(input.readUvarint()); minAge > 0 && (age >= minAge.Milliseconds() || age < 0) {
+			expiry = max(expiry, candidate)
+		}
+	}
+	if input.readUvarint() != 0 {
+		expiry = max(expiry, r.misroutedExpiry)
+	}
+	return expiry
+}
+
 func runMarkWatch(e *execution, arguments [][]byte) error {
-	node := bytes.Join(arguments, nil)
-	record := binary.AppendUvarint(nil, uint64(e.now+WatchMarkLifetime.Milliseconds()))
-	record = binary.AppendUvarint(record, e.readWatchMark().findExpiry(node))
-	e.putRecord([]byte{prefixWatchMark}, appendChunk(record, node))
+	node, mark := bytes.Join(arguments[:min(len(arguments), 1)], nil), e.readWatchMark()
+	expiry := uint64(e.now + WatchMarkLifetime.Milliseconds())
+	if int64(mark.expiry) <= e.now {
+		mark.startTime = uint64(e.now)
+	}
+	if len(arguments) > 1 {
+		initialAgeMs, _ := binary.Uvarint(arguments[1])
+		mark.startTime = min(mark.startTime, uint64(max(e.now-int64(initialAgeMs), 0)))
+	}
+	if len(arguments) > 2 {
+		mark.misroutedExpiry = expiry
+	}
+	record := appendChunk(binary.AppendUvarint(binary.AppendUvarint(nil, expiry), mark.findExpiry(node)), node)
+	e.putRecord([]byte{prefixWatchMark}, binary.AppendUvarint(binary.AppendUvarint(record, mark.startTime), mark.misroutedExpiry))
 	return e.replyOK()
 }
 
 // requireNoWatchMark replies with an error and returns false if the shard has a recent mark that the encoded command check does not ignore.
 func (e *execution) requireNoWatchMark(check []byte) bool {
 	arguments := decoder{data: check[1:]}
-	expiry := e.readWatchMark().findExpiry(arguments.readChunk())
+	mark, node := e.readWatchMark(), arguments.readChunk()
+	expiry := mark.findExpiry(node)
+	if filter := arguments.readChunk(); len(filter) > 0 {
+		expiry = mark.findSelectedExpiry(node, filter, e.now)
+	}
 	if int64(expiry) > e.now {
 		e.replyError(errLostWatch)
 		return false

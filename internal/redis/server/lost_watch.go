@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// lostWatchWindow is how long after a connection's first command for a gained slot its blocks may have lost a WATCH.
+	// lostWatchWindow is how long after a connection's first command for a gained slot any mark refuses its blocks. See selectWatchMarks for later ones.
 	lostWatchWindow = time.Minute
 	// watchMarkInterval is how often a node renews a shard's mark: see command.NewWatchMark.
 	watchMarkInterval = command.WatchMarkLifetime / 2
@@ -71,7 +71,7 @@ func (c *connection) markWatch(shard string, slot uint16) error {
 	if err := c.probeEarlierMark(shard); err != nil {
 		return err
 	}
-	if _, err := c.submitMarkRequest(command.NewWatchMark(shard, uint64(c.server.config.Topology.Self().ID))); err != nil {
+	if _, err := c.submitMarkRequest(c.newWatchMark(shard)); err != nil {
 		return err
 	}
 	c.server.watchMarks.add(shard)
@@ -104,10 +104,17 @@ func (c *connection) addWatchMarkCheck(block *kv.Request, state *transactionStat
 	if block.Shard == command.DefaultShard && state.hasSlot {
 		c.recordPreviousOwner(state.slot)
 	}
-	if c.needsWatchMarkCheck(block.Shard, state) {
+	filter, nodeID := c.selectWatchMarks(block.Shard, state), uint64(c.server.config.Topology.Self().ID)
+	switch {
+	case c.needsWatchMarkCheck(block.Shard, state):
 		command.RequireNoWatchMark(block)
-	} else if state.mayHaveForeignWatch {
-		command.RequireNoForeignWatchMark(block, uint64(c.server.config.Topology.Self().ID))
+	case filter != command.WatchMarkFilter{}:
+		if state.mayHaveForeignWatch {
+			filter.MinForeignAge = minWatchMarkAge
+		}
+		command.RequireNoSelectedWatchMark(block, nodeID, filter)
+	case state.mayHaveForeignWatch:
+		command.RequireNoForeignWatchMark(block, nodeID)
 	}
 }
 

@@ -31,7 +31,7 @@ type openWatchTracker struct {
 type openWatchBucket struct {
 	mutex   sync.Mutex
 	watches map[openWatch]struct{}
-	// reconnectEnd is lostWatchWindow after the last close of a connection with one of watches, or 0.
+	// reconnectEnd is command.WatchMarkLifetime after the last close of a connection with one of watches, or 0.
 	reconnectEnd mono.Time
 	// unmarkedShards holds the hashes of shards that had no mark after the node's start, and so no WATCH at its previous process.
 	unmarkedShards []uint64
@@ -83,7 +83,7 @@ func (c *connection) recordClosedWatch() {
 	if watch := c.transaction.trackedWatch; watch.sequence != 0 {
 		bucket := c.server.openWatches.lockBucket(watch.shardHash)
 		defer bucket.mutex.Unlock()
-		bucket.reconnectEnd = c.server.config.Clock.Now().Add(lostWatchWindow)
+		bucket.reconnectEnd = c.server.config.Clock.Now().Add(command.WatchMarkLifetime)
 	}
 }
 
@@ -119,7 +119,7 @@ func (c *connection) probeEarlierMark(shard string) error {
 // That WATCH is still open if only the client has seen its connection end.
 func (c *connection) mayReplaceWatcher(shard string) bool {
 	state, shardHash := &c.library.randomRouting, maphash.String(nameSeed, shard)
-	if c.receiptTime >= state.reconnectCheckEnd {
+	if c.receiptTime >= state.reconnectCheckEnd.Add(command.WatchMarkLifetime) {
 		state.blockShards = nil
 	}
 	if state.blockShards == nil || !state.blockShards.add(shardHash) {
@@ -132,5 +132,5 @@ func (c *connection) mayReplaceWatcher(shard string) bool {
 			return true
 		}
 	}
-	return state.acceptTime < bucket.reconnectEnd || c.followsServerStart() && !slices.Contains(bucket.unmarkedShards, shardHash)
+	return state.acceptTime < bucket.reconnectEnd || c.followsServerStart() && c.receiptTime < state.reconnectCheckEnd && !slices.Contains(bucket.unmarkedShards, shardHash)
 }

@@ -61,7 +61,7 @@ type randomRoutingState struct {
 	mayFollowRedirect bool
 	// acceptWatchSequence is openWatchTracker.lastSequence at acceptTime.
 	acceptWatchSequence uint64
-	// blockShards holds the shards with a block in the lostWatchWindow from the first request to reconnectCheckEnd.
+	// blockShards holds the shards with a block. reconnectCheckEnd is lostWatchWindow after the first request.
 	blockShards       shardSet
 	reconnectCheckEnd mono.Time
 	// lastFetch is the host's element of mapFetchLog.lastByHost. acceptFetch was its value at acceptTime, and checkedFetch

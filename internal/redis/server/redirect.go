@@ -41,6 +41,10 @@ type redirect struct {
 type observedSlotMap struct {
 	ranges, previousRanges []topology.SlotRange
 	changedAt              mono.Time
+	// firstMapTime is the changedAt of the first map with ranges.
+	firstMapTime mono.Time
+	// boundaries holds the sorted first slots of the ranges of this map and all earlier ones.
+	boundaries []uint16
 	// overlapEnd is the time until which a client can have one shard subscription at both this node and another, or 0.
 	overlapEnd mono.Time
 }
@@ -62,8 +66,16 @@ func (s *Server) observeSlotMap() *observedSlotMap {
 	}
 	changed := &observedSlotMap{ranges: ranges, changedAt: s.config.Clock.Now()}
 	if previous != nil {
-		changed.previousRanges = previous.ranges
+		changed.previousRanges, changed.boundaries = previous.ranges, slices.Clone(previous.boundaries)
 	}
+	if changed.firstMapTime = changed.changedAt; len(changed.boundaries) > 0 {
+		changed.firstMapTime = previous.firstMapTime
+	}
+	for _, served := range ranges {
+		changed.boundaries = append(changed.boundaries, served.First)
+	}
+	slices.Sort(changed.boundaries)
+	changed.boundaries = slices.Compact(changed.boundaries)
 	changed.overlapEnd = s.computeOverlapEnd(previous, changed)
 	observer.current.Store(changed)
 	time.AfterFunc(cutoverDelay, func() {

@@ -79,10 +79,11 @@ type Server struct {
 	pauses              *pauseDetector
 	slotMapObserver     slotMapObserver
 	// migrationEnd is the mono.Time until which node-redis may be handling a push that names this node as a source.
-	migrationEnd atomic.Int64
-	watchMarks   watchMarks
-	mapFetches   mapFetchLog
-	openWatches  openWatchTracker
+	migrationEnd   atomic.Int64
+	watchMarks     watchMarks
+	misroutedMarks watchMarks
+	mapFetches     mapFetchLog
+	openWatches    openWatchTracker
 
 	// draining is closed, and isDraining set, when Shutdown begins. drained is closed once all connections have ended.
 	draining, drained chan struct{}

@@ -39,6 +39,9 @@ type slotChangeState struct {
 	// checkedShards holds the hashes of the shards with a WATCH or a block in the lostWatchWindow that ends at lostWatchEnd.
 	checkedShards shardSet
 	lostWatchEnd  mono.Time
+	// filteredShards holds the shards that selectWatchMarks has seen while filteredMap was current.
+	filteredShards shardSet
+	filteredMap    *observedSlotMap
 	// isStandalone is set by a request for another node's slot while the map is stable.
 	isStandalone bool
 	// mayRouteBySlot is set from a request for an own slot, while the map names several nodes, until isStandalone.
@@ -80,8 +83,7 @@ func (c *connection) waitForPreviousOwner(shard string) {
 		routing := &c.library.randomRouting
 		routing.mayFollowRedirect = (isOwn || !hasSlot) && c.receiptTime.Sub(routing.acceptTime) < slotMapFetchDuration
 		c.startReconnectChecks()
-		// The first map of a node that has just started can lack the others.
-		if current.previousRanges == nil && !hasSeveralNodes(current.ranges) && s.isOnlyNodeOfRegion() {
+		if s.hasAlwaysServedAlone(current) {
 			return
 		}
 		stableDuration := s.measureStableDuration(current)
@@ -106,6 +108,11 @@ func (c *connection) waitForPreviousOwner(shard string) {
 		state.foreignSlotMap = current
 		c.suspectLostWatches()
 	}
+}
+
+func (s *Server) hasAlwaysServedAlone(current *observedSlotMap) bool {
+	// The first map of a node that has just started can lack the others.
+	return current.previousRanges == nil && !hasSeveralNodes(current.ranges) && s.isOnlyNodeOfRegion()
 }
 
 // isOnlyNodeOfRegion is false until this node knows the members.

@@ -361,6 +361,8 @@ func TestRestartedOnlyNodeRunsNoBlockWithoutItsWatch(t *testing.T) {
 		expectBlockReply(client, "{foo}k", "[+OK]")
 		expectBlockReply(client, "{bar}k", "[+OK]")
 		time.Sleep(time.Minute)
+		expectBlockReply(restarted.dialIoredis("HELLO 3"), "{foo}k", "-UNAVAILABLE...")
+		time.Sleep(command.WatchMarkLifetime)
 		expectBlockReply(restarted.dialIoredis("HELLO 3"), "{foo}k", "[+OK]")
 	})
 }

@@ -128,6 +128,9 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 	if err := c.redirectWatch(words[1]); err != nil {
 		return err
 	}
+	if err := c.markMisroutedWatch(c.request.Shard, slot); err != nil {
+		return err
+	}
 	c.suspectEarlierWatch(c.recordForeignShard(c.request.Shard, slot))
 	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 	response := c.readNow(c.detachRequest(&c.request))
