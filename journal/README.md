@@ -327,6 +327,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [After `Do("subscribe")`, commands got the replies of others](bug-go_client_do_subscribe_shifts_replies.md) | Current |
 | [The Go client did not try its region's other nodes](bug-go_client_ignores_discovered_nodes.md) | Current |
 | [The Go client kept closed TLS connections](bug-go_client_keeps_closed_tls_connections.md) | Current |
+| [With TLS, the Go client lost a message after a node's restart](bug-go_client_with_tls_loses_message_after_restart.md) | Current |
 | [One node's timeout moved publishers away from a working node](bug-go_client_leaves_healthy_node_after_other_timeout.md) | Current |
 | [The Go client left a healthy region after a canceled call](bug-go_client_leaves_healthy_region_after_cancel.md) | Current |
 | [The Go client never left a silent region](bug-go_client_never_leaves_silent_region.md) | Current |
@@ -514,6 +515,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An unrelated delayed node kept a slow leader in its role](bug-second_delayed_node_keeps_slow_leader.md) | Current |
 | [A second pause hid the first from connections in the listener's queue](bug-second_pause_hides_first_from_queued_connections.md) | Current |
 | [A second WATCH hides a lost one](bug-second_watch_hides_lost_watch.md) | Current |
+| [An ioredis Cluster loses its WATCH after a late fetch of the map](bug-ioredis_cluster_loses_watch_after_late_map_refresh.md) | Current |
+| [A second WATCH of node-redis hides a lost one](bug-node_redis_second_watch_hides_lost_watch.md) | Current |
 | [A shard recovery fenced its shard and then stalled in a rollback wait](bug-shard_recovery_stalls_during_rollback_wait.md) | Current |
 | [A shard kept a future time after all clocks were corrected](bug-shard_time_stays_ahead.md) | Current |
 | [A shared tail returned an entry that its client had seen deleted](bug-shared_tail_returns_deleted_entry.md) | Current |
