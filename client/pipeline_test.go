@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,6 +78,31 @@ func TestPipelineIsUnavailableOnlyIfNoWriteWasApplied(t *testing.T) {
 		_, err := pipeline.Exec(t.Context())
 		if !errors.Is(refused.Err(), client.ErrUnavailable) || errors.Is(err, client.ErrUnavailable) == isApplied || errors.Is(err, client.ErrOutcomeUnknown) != isApplied {
 			t.Errorf("with %s in another shard, Exec returned %v and the refused command %v", name, err, refused.Err())
+		}
+	}
+}
+
+func TestMissingKeyHidesNoFailedWriteOfPipeline(t *testing.T) {
+	node := startFaultyNode(t, refusingExecutor{kvtest.NewExecutor(command.Machine{}), "a"}, server.Config{Deadline: time.Minute})
+	c, err := client.New(client.Options{Regions: [][]string{{node.address}}, RetryTimeout: time.Millisecond, AttemptTimeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for _, test := range []struct {
+		write         []any
+		expectedError string
+	}{
+		{[]any{"incr", "{a}k"}, client.ErrUnavailable.Error()},
+		{[]any{"sadd", "{c}set"}, "wrong number of arguments"},
+		{[]any{"incrby", "{b}k", "text"}, "not an integer"},
+		{[]any{"incr", "{c}k"}, redis.Nil.Error()},
+	} {
+		pipeline := c.Pipeline()
+		read := pipeline.Get(t.Context(), "{b}missing")
+		pipeline.Do(t.Context(), test.write...)
+		if _, err := pipeline.Exec(t.Context()); err == nil || !strings.Contains(err.Error(), test.expectedError) || !errors.Is(read.Err(), redis.Nil) {
+			t.Errorf("with %q, Exec returned %v and GET %v, expected %q and redis.Nil", test.write, err, read.Err(), test.expectedError)
 		}
 	}
 }

@@ -178,15 +178,21 @@ func (r *request) findFailure() (kind failureKind, isAmbiguous bool, cause error
 }
 
 // findFirstError prefers the error that made EXEC abort to the EXECABORT of the block's other commands.
-func findFirstError(commands []redis.Cmder) (first error) {
+// It returns redis.Nil only if no command has failed, because callers treat that as success.
+func findFirstError(commands []redis.Cmder) error {
+	var abortErr, nullReplyErr error
 	for _, finished := range commands {
-		if err := finished.Err(); err != nil && !redis.IsExecAbortError(err) {
+		switch err := finished.Err(); {
+		case err == nil:
+		case errors.Is(err, redis.Nil):
+			nullReplyErr = err
+		case redis.IsExecAbortError(err):
+			abortErr = cmp.Or(abortErr, err)
+		default:
 			return err
-		} else if first == nil {
-			first = err
 		}
 	}
-	return first
+	return cmp.Or(abortErr, nullReplyErr)
 }
 
 func (c *Client) runCommand(ctx context.Context, single redis.Cmder) error {

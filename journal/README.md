@@ -331,6 +331,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [One node's timeout moved publishers away from a working node](bug-go_client_leaves_healthy_node_after_other_timeout.md) | Current |
 | [The Go client left a healthy region after a canceled call](bug-go_client_leaves_healthy_region_after_cancel.md) | Current |
 | [The Go client never left a silent region](bug-go_client_never_leaves_silent_region.md) | Current |
+| [A missing key hid a failed write of its pipeline](bug-go_client_null_reply_hides_failed_write.md) | Current |
 | [The Go client opened twice `PoolSize` connections](bug-go_client_opens_twice_pool_size.md) | Current |
 | [`Scan` in a pipeline missed that pipeline's writes](bug-go_client_pipeline_runs_scan_out_of_order.md) | Current |
 | [One publisher's messages arrived out of order](bug-go_client_reorders_published_messages.md) | Current |
