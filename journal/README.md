@@ -456,6 +456,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A rebooted voter waited for a stopped learner](bug-rebooted_voter_waits_for_stopped_learner.md) | Current |
 | [`sunkv recover` discarded the orphan of an unnamed voter](bug-recover_discards_orphan_of_unnamed_voter.md) | Current |
 | [The refusal of `shard recover --archive` gave wrong advice](bug-recover_from_archive_gives_wrong_advice.md) | Current |
+| [`sunkv recover` ignored a rollback wait of the catalog](bug-recover_ignores_catalog_rollback_wait.md) | Current |
 | [`sunkv recover` left replaced witnesses in force](bug-recover_leaves_replaced_witnesses.md) | Current |
 | [Recovery missed nodes that had asked another member to join](bug-recover_misses_joining_nodes.md) | Current |
 | [`sunkv recover` reported success during a rollback wait](bug-recover_reports_success_during_rollback_wait.md) | Current |
@@ -488,6 +489,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A restart before joining blocked repair](bug-restart_before_join_blocks_repair.md) | Current |
 | [A restart lost the hints that a new node had taken over](bug-restart_loses_transferred_hints.md) | Current |
 | [A restart took the records of a failed sync for durable](bug-restart_trusts_failed_sync.md) | Current |
+| [A restarted removed node did not exit after a recovery](bug-restarted_removed_node_never_exits.md) | Current |
 | [Restarted voters served a recovered shard](bug-restarted_voters_serve_recovered_shard.md) | Current |
 | [`restore --cancel` left most names unavailable](bug-restore_cancel_leaves_names_unavailable.md) | Current |
 | [A half-restored shard without a quorum could not be restored](bug-restore_cannot_continue_after_lost_quorum.md) | Current |

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -69,9 +70,21 @@ It first shows the plan, and asks. Run it again if it is interrupted.`,
 		if err = output.printResult(command, summary, summary.print); len(summary.FailedShards) > 0 {
 			err = fmt.Errorf("%s not recovered", english.Plural(len(summary.FailedShards), "shard is", "shards are"))
 		}
+		if plan.CatalogWait != "" {
+			err = errors.Join(err, requireNoCatalogWait(command.Context(), client))
+		}
 		return cmp.Or(command.Context().Err(), err)
 	})
 	return command
+}
+
+// requireNoCatalogWait reads the plan again, because the recovery ends the rollback waits for replaced data directories.
+func requireNoCatalogWait(ctx context.Context, client *adminapi.Client) error {
+	var plan adminapi.ClusterPlan
+	if err := retryTemporary(ctx, func() error { return client.Get(ctx, "/v1/recovery", &plan) }); err != nil || plan.CatalogWait == "" {
+		return err
+	}
+	return fmt.Errorf("the catalog is in a rollback wait, which no recovery ends: %s", plan.CatalogWait)
 }
 
 func recoverShards(command *cobra.Command, client *adminapi.Client, group *errgroup.Group, names []string, isForced bool) recoverySummary {
@@ -129,6 +142,9 @@ func printClusterPlan(output io.Writer, plan adminapi.ClusterPlan) {
 	}
 	fmt.Fprintf(output, "Former data directories to give up: %s\n", cmp.Or(strings.Join(plan.ReplacedNodes, ", "), "none"))
 	fmt.Fprintf(output, "Catalog shards to rebuild: %d\n", len(plan.Catalog.Shards))
+	if plan.CatalogWait != "" {
+		fmt.Fprintf(output, "Rollback wait of the catalog: %s\n", plan.CatalogWait)
+	}
 	fmt.Fprintf(output, "Shards without a leader, to recover if they have no quorum: %d %q\n", len(plan.ShardNames), plan.ShardNames[:min(len(plan.ShardNames), maxPrintedNameCount)])
 	printAbsentNodes(output, plan.Catalog)
 	fmt.Fprint(output, `

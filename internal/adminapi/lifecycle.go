@@ -128,11 +128,13 @@ type ClusterPlan struct {
 	Catalog       CatalogPlan `json:"catalog"`
 	// ShardNames lists the shards that some node holds and none leads.
 	ShardNames []string `json:"shard_names"`
+	// CatalogWait describes a rollback wait that blocks the responding quorum of a catalog shard, if there is one.
+	CatalogWait string `json:"catalog_wait,omitempty"`
 }
 
 // IsEmpty reports whether the cluster needs no recovery.
 func (p ClusterPlan) IsEmpty() bool {
-	return len(p.ReplacedNodes)+len(p.Catalog.Shards)+len(p.ShardNames) == 0
+	return len(p.ReplacedNodes)+len(p.Catalog.Shards)+len(p.ShardNames) == 0 && p.CatalogWait == ""
 }
 
 // RecoverIfLost is the body of POST /v1/shard/recover-if-lost.

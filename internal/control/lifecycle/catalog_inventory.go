@@ -20,6 +20,13 @@ type catalogInventory struct {
 	nodes, joining, silent []topology.Node
 	replies                []*CatalogReply
 	lostShards             []lostSystemShard
+	// leaderlessShards have a responding quorum, but no lease holder.
+	leaderlessShards []leaderlessSystemShard
+}
+
+type leaderlessSystemShard struct {
+	first     *shard.Config
+	inventory inventory
 }
 
 // lostSystemShard has no quorum, or is still loading after an interrupted recovery.
@@ -187,6 +194,9 @@ func (s *Service) inspectSystemShard(collected *catalogInventory, candidate lost
 		case !hasServed:
 			s.queryNodes(collected.nodes, &Query{ShardId: first.Settings.PredecessorId}, addCandidate)
 		case result.hasQuorum(first):
+			if !slices.ContainsFunc(result.replicaInfos, nodeReplicaInfo.GetHasLease) {
+				collected.leaderlessShards = append(collected.leaderlessShards, leaderlessSystemShard{first: first, inventory: result})
+			}
 			done(err)
 		default:
 			addCandidate(result, err)

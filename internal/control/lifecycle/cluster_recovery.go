@@ -1,7 +1,9 @@
 package lifecycle
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -14,7 +16,12 @@ import (
 // PlanClusterRecovery returns what keeps data out of service after data directories were replaced. It changes nothing,
 // and needs no catalog.
 func (o *Operator) PlanClusterRecovery() (plan adminapi.ClusterPlan, err error) {
-	if plan.Catalog, err = o.PlanCatalogRecovery(); err != nil {
+	collected, err := o.collectCatalogInventory()
+	if err != nil {
+		return plan, err
+	}
+	plan.Catalog = collected.describe()
+	if plan.CatalogWait, err = o.describeCatalogWait(collected); err != nil {
 		return plan, err
 	}
 	isServing, awaitedNames := make(map[string]bool), make(map[string]bool)
@@ -35,6 +42,16 @@ func (o *Operator) PlanClusterRecovery() (plan adminapi.ClusterPlan, err error) 
 	plan.ShardNames = append([]string{}, slices.Sorted(maps.Keys(isServing))...)
 	plan.ReplacedNodes = append([]string{}, slices.Sorted(maps.Keys(awaitedNames))...)
 	return plan, err
+}
+
+// describeCatalogWait is describeQuorumWait for the first system shard that has such a wait.
+func (o *Operator) describeCatalogWait(collected *catalogInventory) (string, error) {
+	for _, leaderless := range collected.leaderlessShards {
+		if wait, err := o.describeQuorumWait(leaderless.first, leaderless.inventory); wait != "" || err != nil {
+			return wait, err
+		}
+	}
+	return "", nil
 }
 
 // listAwaitedNodeNames returns the nodes for whose former data directory this one waits. It omits a directory that
@@ -74,6 +91,9 @@ func (o *Operator) tryRecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Re
 		return adminapi.Restored{Name: request.Name, WasComplete: err == nil}, err
 	case errors.Is(err, ErrNotFound), errors.Is(err, shard.ErrReserved):
 		return adminapi.Restored{Name: request.Name, WasComplete: true}, nil
+	case err != nil && !isPermanent(err) && plan.isResumable && plan.lostID == plan.first.ShardID():
+		// The barrier of requireUnfinishedRecovery has found no leader.
+		return adminapi.Restored{}, cmp.Or(o.requireQuorumWithoutRollbackWait(plan), err)
 	case err != nil:
 		return adminapi.Restored{}, err
 	case request.IsForced:
@@ -89,9 +109,18 @@ func (o *Operator) tryRecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Re
 
 // requireQuorumWithoutRollbackWait returns ErrConflict if the quorum of plan.first needs a voter that waits for a silent node.
 func (o *Operator) requireQuorumWithoutRollbackWait(plan recovery) error {
-	remaining := plan.inventory
+	wait, err := o.describeQuorumWait(plan.first, plan.inventory)
+	if wait != "" {
+		return newError(ErrConflict, "%s", wait)
+	}
+	return err
+}
+
+// describeQuorumWait describes the rollback wait of a voter without which answers has no quorum of first. It returns "" if there is none.
+func (o *Operator) describeQuorumWait(first *shard.Config, answers inventory) (string, error) {
+	remaining := answers
 	remaining.replicaInfos = slices.Clone(remaining.replicaInfos)
-	for _, held := range plan.inventory.replicaInfos {
+	for _, held := range answers.replicaInfos {
 		if held.Config == nil {
 			continue
 		}
@@ -104,15 +133,15 @@ func (o *Operator) requireQuorumWithoutRollbackWait(plan recovery) error {
 		}
 		replies, err := o.queryCatalog([]topology.Node{held.node}, nil, query)
 		if err != nil {
-			return err
+			return "", err
 		}
 		if replies[0].RollbackWait == "" {
 			continue
 		}
 		remaining.replicaInfos = slices.DeleteFunc(remaining.replicaInfos, func(other nodeReplicaInfo) bool { return other.node.ID == held.node.ID })
-		if !remaining.hasQuorum(plan.first) {
-			return newError(ErrConflict, "a quorum of shard %q answers, but node %s %s", plan.first.Name, held.node.Name, replies[0].RollbackWait)
+		if !remaining.hasQuorum(first) {
+			return fmt.Sprintf("a quorum of shard %q answers, but node %s %s", first.Name, held.node.Name, replies[0].RollbackWait), nil
 		}
 	}
-	return nil
+	return "", nil
 }

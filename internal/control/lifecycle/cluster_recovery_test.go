@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -31,4 +32,32 @@ func TestRecoverIfLostReportsRollbackWaitOfQuorum(t *testing.T) {
 	}
 	f.runUntilServed("tokyo", "GET", "{s}key")
 	f.expectReply("tokyo", formatBulk(lastValue), "GET", "{s}key")
+}
+
+func TestClusterPlanReportsRollbackWaitOfCatalog(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.crashRegions("singapore")
+	f.Restart(f.Node("tokyo"), f.Node("oregon"), f.Node("virginia"), f.Node("frankfurt"), f.Node("mumbai"))
+	f.RunFor(15 * time.Second)
+	plan, err := f.newOperator("tokyo").PlanClusterRecovery()
+	if err != nil || plan.IsEmpty() || len(plan.Catalog.Shards) > 0 || !strings.Contains(plan.CatalogWait, "`sunkv node accept-loss singapore-1`") {
+		t.Fatalf("PlanClusterRecovery = %+v, %v, expected only a CatalogWait for singapore-1", plan, err)
+	}
+	f.acceptLoss("singapore-1")
+	f.RunFor(200 * time.Millisecond)
+	if plan, err = f.newOperator("tokyo").PlanClusterRecovery(); err != nil || plan.CatalogWait != "" {
+		t.Fatalf("PlanClusterRecovery after AcceptLoss = %+v, %v, expected no CatalogWait", plan, err)
+	}
+	f.runUntilServed("tokyo", "SET", "{new}key", lastValue)
+}
+
+func TestRecoverIfLostReportsRollbackWaitOfRecoveredShard(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.createOutlyingShard("s")
+	f.crashOutlyingVoters()
+	f.requireSuccess(f.recoverIntoRegions(id, "mumbai", "tokyo", "virginia"))
+	f.Restart(f.Node("tokyo"), f.Node("oregon"), f.Node("virginia"), f.Node("frankfurt"), f.Node("singapore"))
+	f.RunFor(15 * time.Second)
+	_, err := f.newOperator("tokyo").RecoverIfLost(adminapi.RecoverIfLost{Name: "s", IsForced: true})
+	f.requireError(err, lifecycle.ErrConflict, "`sunkv node accept-loss mumbai-1`")
 }

@@ -113,7 +113,7 @@ func (s *Service) HasMissedFence(config *shard.Config) bool {
 func (s *Service) gossipPosition() {
 	log := &s.notices
 	log.gossipTimer.Reset(eventloop.AlignDelay(s.config.Loop, gossipInterval))
-	if peers := s.config.Liveness.Peers(); len(peers) > 0 {
+	if peers := s.listGossipTargets(); len(peers) > 0 {
 		log.gossipCount++
 		s.sendPosition(peers[log.gossipCount%len(peers)])
 	}
@@ -122,6 +122,17 @@ func (s *Service) gossipPosition() {
 	s.abandonUnverifiableID()
 	s.enforceLateFence()
 	s.forks.continueScan()
+}
+
+// listGossipTargets returns the peers. A retired node may have none and needs the notices that delete its data, so it uses all members.
+func (s *Service) listGossipTargets() (targets []topology.NodeID) {
+	if !s.config.Membership.IsRetired(s.config.Topology.Self().ID) {
+		return s.config.Liveness.Peers()
+	}
+	for _, node := range s.config.Topology.Nodes() {
+		targets = append(targets, node.ID)
+	}
+	return targets
 }
 
 func (s *Service) sendPosition(to topology.NodeID) {

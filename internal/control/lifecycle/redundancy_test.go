@@ -187,3 +187,39 @@ func TestRepairStartsFromAnOrphan(t *testing.T) {
 		t.Errorf("expected at most 1%% of the shard's %v bytes", shardBytes)
 	}
 }
+
+func TestRemovedNodeWithoutPeersExitsAfterRecovery(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{
+		Settings: `{"repair_after_seconds": 5, "region_repair_after_seconds": 5}`, ExpectedFailure: membership.ErrRemoved,
+		RoundTrip: time.Millisecond, // A message that times out starts heartbeats.
+	})
+	var voters []*virtualcluster.Node
+	var admin *virtualcluster.Node
+	var voterRegions, otherRegions []string
+	for _, node := range f.Nodes {
+		if node.Membership.SystemShards()[0].FindNode(node.ID()) == nil {
+			voters, voterRegions = append(voters, node), append(voterRegions, node.Self.Region)
+		} else {
+			admin, otherRegions = node, append(otherRegions, node.Self.Region)
+		}
+	}
+	operator, removed := f.newOperator(admin.Self.Region), voters[0]
+	f.requireSuccess(operator.Create(adminapi.Residency{Name: "s", Regions: voterRegions}))
+	f.runUntilServed(admin.Self.Region, "SET", "{s}key", lastValue)
+	f.RunFor(time.Second)
+	id := f.findShard(removed.Self.Region, "s")
+	removed.Crash()
+	f.WaitUntil("the node is lost", waitTimeout, func() bool { return admin.Topology.Health(removed.ID()) == topology.Lost })
+	admin.RemoveNode(removed.Self.Name, f.requireSuccess)
+	f.WaitUntil("the node is removed", waitTimeout, func() bool { return admin.Membership.IsRetired(removed.ID()) })
+	f.replaceDisks(voterRegions[1:]...)
+	// The first boot learns of the removal, so the second one has no neighbors.
+	for range 2 {
+		f.Restart(removed)
+		f.RunFor(time.Minute)
+	}
+	_, err := operator.Recover(adminapi.Recover{Name: "s", ID: id.FormatHex(), SourceNode: removed.Self.Name, Regions: otherRegions})
+	f.requireSuccess(err)
+	f.WaitUntil("the removed node stops", waitTimeout, func() bool { return errors.Is(removed.Failure, membership.ErrRemoved) })
+	f.expectReply(admin.Self.Region, formatBulk(lastValue), "GET", "{s}key")
+}
