@@ -243,6 +243,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [On a slow link, a backup missed shards with large values](bug-backup_of_large_values_times_out.md) | Current |
 | [A backup at a new leader omitted acknowledged writes](bug-backup_omits_acknowledged_write.md) | Current |
 | [A backup read the history that an accepted loss had discarded](bug-backup_reads_discarded_history.md) | Current |
+| [Blocked reads missed an entry once their results exceeded 4 MiB](bug-blocked_reads_miss_entry_beyond_task_output.md) | Current |
 | [A backup without a listing replaced the last good file](bug-backup_without_listing_replaces_file.md) | Current |
 | [A block continued after a refusal at the work limit](bug-block_continues_after_work_limit.md) | Current |
 | [A blocked read let a write run that had waited in a pause](bug-blocked_read_clears_pause_mark.md) | Current |

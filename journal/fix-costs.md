@@ -15,16 +15,16 @@ go run ./benchmarks/throughput -address 127.0.0.1:7000 -write-share 0 -duration 
 No request failed, and both medians lie within the earlier range. That of `SET` is 11% lower, which these runs cannot tell from noise: at `6172743` it was 5% higher.
 The host delayed the first and third run of `50749f6`. These runs do not cover moves, costly commands or publish and subscribe, where most of the fixes' costs are.
 
-`50749f6` and `222c6be` then replayed `small-irregular` (seed 731904) in the same way, with `GOMAXPROCS=3 sunkv bench SCENARIO`. Other tenants of the host delayed the second run of each.
+`50749f6` and `91d9b58` replayed `small-irregular` (seed 731904) in the same way, with `GOMAXPROCS=3 sunkv bench SCENARIO`.
 
-| Metric | `50749f6` | `222c6be` |
+| Metric | `50749f6` | `91d9b58` |
 | --- | --- | --- |
-| Slow arrival reads, % | 0.63; 2.28; 0.75 | 0.59; 0.95; 0.62 |
-| All slow reads, % | 0.15; 1.79; 0.18 | 0.20; 0.30; 0.17 |
-| Write ratio | 1.24; 1.34; 1.27 | 1.26; 1.28; 1.24 |
-| Traffic between regions, MB | 482; 475; 483 | 484; 489; 490 |
+| Slow arrival reads, % | 0.69; 0.69; 0.69 | 0.65; 0.65; 0.65 |
+| All slow reads, % | 0.152; 0.160; 0.162 | 0.173; 0.154; 0.165 |
+| Write ratio | 1.27; 1.26; 1.27 | 1.24; 1.25; 1.25 |
+| Traffic between regions, MB | 483; 482; 482 | 484; 490; 483 |
 
-No request failed, and no answer was wrong. Only the traffic lies above the earlier range, by about 1%.
+No request failed, and no answer was wrong. The medians of all slow reads and of the traffic lie just above the earlier range.
 
 At `3660818`, returning a 300 MB shard to a retained copy after 3 MB of changes made all nodes read 1,253 MB from files and sockets, against a target of 30 MB.
 The [comparison before a promotion](bug-R5.md), which reads the shard on four members, accounts for that amount, and is [an open bug](bug-promotion_reads_whole_shard.md).

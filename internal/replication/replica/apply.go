@@ -245,7 +245,7 @@ func (r *Replica) countApplicable() int {
 
 func (r *Replica) startApply() {
 	applicableCount := r.limitApplyCount(r.countApplicable())
-	if r.io.isApplying || applicableCount == 0 {
+	if r.io.isApplying || applicableCount == 0 || r.requests.hasDeferredReads() {
 		return
 	}
 	loadCount, isDeferred := r.planLoadTask(applicableCount)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/shard"
 )
 
 // A blocked read is repeated within the ApplyTask, after each entry that overlaps it, so that it sees an entry even if
@@ -20,7 +21,9 @@ type watch struct {
 	reads []*Read
 	// isEnded reports that the task no longer repeats the read. If result is nil, it must run again by itself.
 	isEnded bool
-	result  []byte
+	// isDeferred reports that the task's output was too large to repeat the read after its last entry.
+	isDeferred bool
+	result     []byte
 }
 
 // addWatches gives task the blocked reads that overlap its entries. q may be nil.
@@ -54,6 +57,7 @@ func (t *ApplyTask) runWatches(update *txn, machine kv.StateMachine, applied *en
 			continue
 		}
 		if w.isEnded = applied.command.Write == nil || resultBytes >= limitBytes; w.isEnded {
+			w.isDeferred = applied.command.Write != nil
 			continue
 		}
 		result, status := machine.Read(update, update.TimestampMs(), w.payload, nil)
@@ -73,7 +77,20 @@ func (r *Replica) finishWatches(watches []*watch) {
 			read.isWatched, read.isStale = false, read.isStale || w.isEnded
 			if read.phase == blocked && w.result != nil {
 				r.requests.completeBlockedRead(read, w.result)
+			} else if read.phase == blocked && w.isDeferred && !read.awaitsRenewal && r.checkRequest(false) == shard.OutcomeDone {
+				r.startDeferredRead(read)
 			}
 		}
 	}
 }
+
+// startDeferredRead runs read on a worker, within the host's memory limit. The next task waits for it.
+func (r *Replica) startDeferredRead(read *Read) {
+	read.phase, read.View, read.isStale, read.isDeferred = running, r.buildView(), false, true
+	r.requests.deferredReadCount++
+	output := r.ensureOutput()
+	output.Reads = append(output.Reads, read)
+}
+
+// hasDeferredReads reports whether a read needs the applied state to stay unchanged. q may be nil.
+func (q *requests) hasDeferredReads() bool { return q != nil && q.deferredReadCount > 0 }

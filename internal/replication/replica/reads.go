@@ -57,6 +57,8 @@ type Read struct {
 	isStale bool
 	// isWatched reports that the running ApplyTask repeats the read.
 	isWatched bool
+	// isDeferred reports that the read counts in requests.deferredReadCount.
+	isDeferred bool
 	// awaitsRenewal reports that done has been called.
 	awaitsRenewal bool
 	// isPlain reports that the request has no BlockFor.
