@@ -173,6 +173,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R23: overload spreads to other shards](bug-R23.md) | Current |
 | [R27: records that are never collected, and two small delays](bug-R27.md) | Current |
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
+| [A cut link within a region loses published messages](bug-cut_link_within_region_loses_messages.md) | Current |
 | [A delayed former leader serves its clients late](bug-delayed_former_leader_resumes_late.md) | Current |
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
@@ -370,6 +371,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An ioredis Cluster reordered writes after a node stopped](bug-ioredis_cluster_reorders_writes_after_node_stops.md) | Current |
 | [ioredis repeated a write after a later one](bug-ioredis_cluster_reorders_writes_after_tryagain.md) | Current |
 | [A quiet ioredis client's write survived a pause](bug-ioredis_quiet_cluster_write_survives_pause.md) | Current |
+| [An isolated leader stopped the healthy nodes of its region](bug-isolated_leader_captures_its_region.md) | Current |
 | [An isolated node became the only node of cluster clients](bug-isolated_node_captures_cluster_clients.md) | Current |
 | [An isolated node reported that it served](bug-isolated_node_reports_serving.md) | Current |
 | [A blocked rebuild was blamed on disk space](bug-keep_blames_disk_for_silent_voter.md) | Current |
@@ -574,6 +576,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A blocked read stayed at a reader without a lease](bug-tail_waits_at_reader_without_lease.md) | Current |
 | [Tombstones kept deleted members on the disk](bug-tombstones_keep_deleted_members.md) | Current |
 | [A false TRIMMED error after XDEL and a trim](bug-trimmed_error_names_deleted_entry.md) | Current |
+| [A node that was cut from two slot owners created no shard](bug-two_cut_links_block_shard_creation.md) | Current |
 | [Two silent witnesses stopped shards with a quorum](bug-two_silent_witnesses_stop_quorum.md) | Current |
 | [An unanswered drop check revived a dropped shard](bug-unanswered_drop_check_revives_shard.md) | Current |
 | [The tails of an unavailable shard delayed those of healthy ones](bug-unavailable_shard_delays_other_tails.md) | Current |

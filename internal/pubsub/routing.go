@@ -14,7 +14,11 @@ import (
 // routeLifetime bounds the age of cached routes, since a report can change without changing the view.
 const routeLifetime = 100 * time.Millisecond
 
-// routedNetwork is a peer.Network that bypasses a cut link through a forwarder: a node of a third region.
+// localBypassDelay is how long a node of this region must be silent to get a forwarder. A change of the path can reorder
+// messages, and so lose some, which a short pause of that node must not cause.
+const localBypassDelay = 2 * time.Second
+
+// routedNetwork is a peer.Network that bypasses a cut link through a forwarder: a node outside the regions of both ends.
 type routedNetwork struct {
 	peer.Network
 	config       *Config
@@ -109,7 +113,8 @@ func (n *routedNetwork) listForwarders(destination topology.NodeID) (forwarders 
 	view := n.config.Topology
 	isBroken := func(region string) bool { return slices.Contains(n.cutRegions[destination], region) }
 	target, _ := view.Node(destination)
-	if !isBroken(view.Self().Region) || target.Region == view.Self().Region || view.Health(destination) == topology.Lost {
+	if !isBroken(view.Self().Region) || view.Health(destination) == topology.Lost ||
+		target.Region == view.Self().Region && n.config.MeasureSilence(destination) < localBypassDelay {
 		return nil
 	}
 	slot := topology.ComputeSlot(view.Self().Name)

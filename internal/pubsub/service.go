@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
@@ -62,6 +63,8 @@ type Config struct {
 	ReadViewSequence func() uint64
 	// FindCutRegions maps each node that is silent for some nodes, but reachable through others, to the regions of the former.
 	FindCutRegions func() map[topology.NodeID][]string
+	// MeasureSilence returns how long a node has not answered this node's heartbeats, or 0 if it answers or gets none.
+	MeasureSilence func(topology.NodeID) time.Duration
 	// IsInitialBoot reports whether this boot has been a member since the cluster was initialized, and so has missed no
 	// registration.
 	IsInitialBoot func() bool

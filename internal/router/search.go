@@ -150,6 +150,10 @@ func (r *Router) sendProbes(state *shardState, current *round, nodes []topology.
 	for _, node := range nodes {
 		if r.isKnownSilent(node) {
 			search.silentNodes = append(search.silentNodes, node)
+			// The broken path may be that of another node of this region. Only heartbeats overrule its report.
+			if slices.Contains(state.route.GetMembers(), uint64(node)) && r.isPathBroken(r.config.Topology.Self().Region, node) {
+				r.startHeartbeats(node)
+			}
 			continue
 		}
 		current.pendingNodes = append(current.pendingNodes, node)

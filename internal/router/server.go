@@ -133,8 +133,9 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 		if outcome == shard.OutcomeRedirect || computeStatusVersion(status) > address.routeVersion {
 			reply.Route = buildRoute(status)
 		}
-		if outcome == shard.OutcomeOverloaded && status.IsLeader && !status.HasLease {
-			// Its queue may be full because it was deposed. A route without a leader makes the sender search.
+		if status.IsLeader && !status.HasLease && (outcome == shard.OutcomeOverloaded || outcome == shard.OutcomeRedirect && s.router.config.Liveness.IsIsolated()) {
+			// It may have been deposed, which fills its queue and which an isolated node cannot learn. A route without a
+			// leader makes the sender search.
 			status.Leader = 0
 			reply.Route = buildRoute(status)
 		}

@@ -29,6 +29,8 @@ type Cluster interface {
 	SystemShards() []*shard.Config
 	// HasRoundTrips reports whether the round trips between the responsive regions have been measured.
 	HasRoundTrips() bool
+	// IsHeardByPeer reports whether a node that answers this one's heartbeats also gets answers from node.
+	IsHeardByPeer(node topology.NodeID) bool
 	// ListLostNodes returns the nodes that are lost, removed or superseded, sorted by id.
 	ListLostNodes() []topology.Node
 }

@@ -104,7 +104,7 @@ func (c *Catalog) buildFirstConfig(creation Creation, replaced *Record) (*shard.
 	}
 	voters := slices.Clone(creation.Voters)
 	if voters == nil {
-		voters, err = chooseVoters(c.cluster, topology.ComputeSlot(creation.Name), creation.HomeRegion, settings.AllowedRegions, nil)
+		voters, err = chooseFirstVoters(c.cluster, topology.ComputeSlot(creation.Name), creation.HomeRegion, settings.AllowedRegions)
 	}
 	if index := slices.IndexFunc(voters, c.canLead); index > 0 {
 		voters[0], voters[index] = voters[index], voters[0]

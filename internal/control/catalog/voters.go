@@ -20,6 +20,31 @@ func ChooseSuccessorVoters(clusterView topology.Topology, name string, allowedRe
 	return chooseVoters(clusterView, slot, homeRegion, allowedRegions, responding)
 }
 
+// chooseFirstVoters is chooseVoters for a new shard. If too few owners of slot are live for this node, it also counts
+// those that only its peers hear. One voter must be live, because this node reaches the others through it.
+func chooseFirstVoters(cluster Cluster, slot uint16, homeRegion string, allowedRegions []string) ([]topology.Node, error) {
+	voters, err := chooseVoters(cluster, slot, homeRegion, allowedRegions, nil)
+	if err == nil {
+		return voters, nil
+	}
+	voters, peerErr := chooseVoters(peerHealthView{cluster}, slot, homeRegion, allowedRegions, nil)
+	if peerErr != nil || !slices.ContainsFunc(voters, func(node topology.Node) bool { return cluster.Health(node.ID) == topology.Live }) {
+		return nil, err
+	}
+	return voters, nil
+}
+
+// peerHealthView is a Cluster that reports a Suspect node as Live while a responsive peer hears it.
+type peerHealthView struct{ Cluster }
+
+func (v peerHealthView) Health(node topology.NodeID) topology.Health {
+	health := v.Cluster.Health(node)
+	if health == topology.Suspect && v.IsHeardByPeer(node) {
+		return topology.Live
+	}
+	return health
+}
+
 // chooseVoters returns one node in each of the three live regions nearest to homeRegion, nearest first. If only two
 // regions are live, the third voter is a failed node. A live node from substitutes replaces a failed owner of slot.
 func chooseVoters(clusterView topology.Topology, slot uint16, homeRegion string, allowedRegions []string, substitutes []topology.Node) ([]topology.Node, error) {
