@@ -195,6 +195,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [Reads between messages of two remote shards timed out](bug-reads_between_publishes_time_out.md) | Current |
 | [An ioredis Cluster that reconnects loses its WATCH](bug-reconnecting_ioredis_cluster_loses_watch.md) | Current |
+| [An ioredis Cluster loses its WATCH after a late fetch of the map](bug-ioredis_cluster_loses_watch_after_late_map_refresh.md) | Current |
+| [A second WATCH of node-redis hides a lost one](bug-node_redis_second_watch_hides_lost_watch.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
 | [A repair made copied damage the trusted state](bug-repair_verifies_copied_damage.md) | Current |
@@ -521,8 +523,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An unrelated delayed node kept a slow leader in its role](bug-second_delayed_node_keeps_slow_leader.md) | Current |
 | [A second pause hid the first from connections in the listener's queue](bug-second_pause_hides_first_from_queued_connections.md) | Current |
 | [A second WATCH hides a lost one](bug-second_watch_hides_lost_watch.md) | Current |
-| [An ioredis Cluster loses its WATCH after a late fetch of the map](bug-ioredis_cluster_loses_watch_after_late_map_refresh.md) | Current |
-| [A second WATCH of node-redis hides a lost one](bug-node_redis_second_watch_hides_lost_watch.md) | Current |
 | [A shard recovery fenced its shard and then stalled in a rollback wait](bug-shard_recovery_stalls_during_rollback_wait.md) | Current |
 | [A shard kept a future time after all clocks were corrected](bug-shard_time_stays_ahead.md) | Current |
 | [A shared tail returned an entry that its client had seen deleted](bug-shared_tail_returns_deleted_entry.md) | Current |
