@@ -184,6 +184,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An idle ioredis Cluster fails its next commands after its master has restarted](bug-idle_ioredis_cluster_fails_after_planned_restart.md) | Current |
 | [Commands of ioredis 5 hang after a restart](bug-ioredis_5_commands_hang_after_planned_restart.md) | Current |
 | [An ioredis 5 Cluster misses shard messages when a node returns](bug-ioredis_5_misses_shard_messages_when_node_returns.md) | Current |
+| [An SSUBSCRIBE of ioredis 5 hangs long after a node has returned](bug-ioredis_5_subscribe_hangs_after_retention.md) | Current |
+| [An ioredis 5 Cluster gets retained shard messages twice](bug-ioredis_5_gets_retained_shard_messages_twice.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
 | [The UNWATCH of an ioredis Cluster misses its node](bug-ioredis_cluster_unwatch_misses_its_node.md) | Current |
 | [Large writes delay small ones in a mass expiry](bug-large_writes_stall_writes_in_mass_expiry.md) | Current |
@@ -246,6 +248,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [On a slow link, a backup missed shards with large values](bug-backup_of_large_values_times_out.md) | Current |
 | [A backup at a new leader omitted acknowledged writes](bug-backup_omits_acknowledged_write.md) | Current |
 | [A backup read the history that an accepted loss had discarded](bug-backup_reads_discarded_history.md) | Current |
+| [A recovery accepted a tombstone that no entry explains](bug-recovery_accepts_false_tombstone.md) | Current |
 | [Blocked reads missed an entry once their results exceeded 4 MiB](bug-blocked_reads_miss_entry_beyond_task_output.md) | Current |
 | [A backup without a listing replaced the last good file](bug-backup_without_listing_replaces_file.md) | Current |
 | [A block continued after a refusal at the work limit](bug-block_continues_after_work_limit.md) | Current |

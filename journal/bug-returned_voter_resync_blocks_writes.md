@@ -12,7 +12,7 @@ Status: partly fixed
 - A round occupies the link for 120 ms, and the next waits for its echo. At a round trip of 250 ms, that uses a third of the link. This part is open.
 
 **Fix.** While commits wait for a voter, each of its acknowledgements raises the round's budget to what the link has just carried in 60 ms, but at most fourfold.
-Its shard may send 8 MiB in a round, as Raft does. A slow link gets the same rounds as before.
+Its shard may send 32 MiB in a round, as Raft does. A slow link gets the same rounds as before.
 
 These are the seconds without a write on real processes, with a round trip of 250 ms, from one run each. If the voter had caught up first, the write took 0.3 s.
 
@@ -35,4 +35,4 @@ The bound is still missed once the missed writes need about 1 s of such a link. 
 - Once the rounds had confirmed `link_mbit_s`, the [backlog pacer](bug-backlog_pacing_delays_failover.md) took over. 20 MB on 100 Mbit/s took 3.5 s instead of 6.5 s, but queues reached 410 to 500 ms,
   and from 350 ms the only other voter counts as silent. It gained nothing with 40 shards, or without the setting.
 
-**Cost.** Reasoned: the leader's event loop reads up to 8 MiB of log at once instead of 4 MiB. Measured with 10 to 200 shards on 3 to 300 Mbit/s: the longest queue changed by -32 to +44 ms.
+**Cost.** Reasoned: the leader's event loop reads up to 32 MiB of log at once instead of 4 MiB. Measured with 10 to 200 shards on 3 to 300 Mbit/s: the longest queue changed by -32 to +44 ms.

@@ -41,6 +41,7 @@ func TestRecoveryFindsDamageOfTheNewestReplica(t *testing.T) {
 	for name, change := range map[string]func(writer *storage.ShardWriter, key, value []byte){
 		"modified value": modifyValue,
 		"extra record":   func(writer *storage.ShardWriter, _, value []byte) { writer.Put([]byte("\xff\xff"), value) },
+		"tombstone":      func(writer *storage.ShardWriter, key, _ []byte) { writer.Delete(key) },
 		"earlier value": func(writer *storage.ShardWriter, key, value []byte) {
 			writer.SetIndex(1)
 			modifyValue(writer, key, value)

@@ -144,7 +144,7 @@ func isContradiction(newest, other *digestIterator, newestDigest, otherDigest *s
 	case newestDigest == nil || newestDigest.IsTombstone:
 		// A copy from before data format 4 has no term, and may hold deleted keys.
 		hasTerm := other.source.Term%(1<<shard.TermEpochShift) != 0
-		return hasTerm && (newest.stateIndex == commonIndex || newestDigest == nil && newest.tombstoneHorizon <= commonIndex)
+		return hasTerm && (newest.stateIndex == commonIndex || newestDigest != nil || newest.tombstoneHorizon <= commonIndex)
 	}
 	return newestDigest.ValueHash != otherDigest.ValueHash
 }
