@@ -93,7 +93,7 @@ A damaged older copy now needs the operator's choice too.
 **Symptom.** A voter that lacked swept tombstones replaced all its records with those of a damaged one, and left no archive. This was found by reasoning, and shown on virtual time.
 
 **Fix.** A full spool is compared with the replica before its installation. If a record has the same index and another value, the replica is archived.
-If a voter is silent then, that archive is compared with the shard like that of an uncompared voter.
+If a voter is silent then, that archive is compared with the shard like that of an uncompared voter. For a learner, [a responsive majority usually suffices](bug-damaged_learner_stops_intact_voters.md).
 
 **Tests.** `TestCatchUpArchivesAnIntactReplicaBeforeOverwritingIt` fails without the fix. `TestCatchUpOfADamagedReplicaDoesNotStopIntactVoters` and `TestCatchUpWithoutDamageLeavesNoArchive` cover the other cases.
 

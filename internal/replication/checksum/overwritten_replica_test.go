@@ -9,17 +9,32 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/node/services"
 	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
 )
 
+const shortLogEntryCount = 8
+
+func newShortLogFixture(t *testing.T) *fixture {
+	return newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) {
+		config.MaxLogEntryCount, config.TombstoneLifetime = shortLogEntryCount, time.Second
+	}})
+}
+
+// deleteKeyAndTruncateLog deletes {a}0, and returns when the running members have neither that entry nor its tombstone.
+func (f *fixture) deleteKeyAndTruncateLog() {
+	f.MustRun(f.voters[0], "DEL", "{a}0")
+	for index := range 8 * shortLogEntryCount {
+		f.MustRun(f.voters[0], "SET", "{a}1", fmt.Sprint(index))
+	}
+	f.RunFor(40 * time.Second)
+}
+
 // newFullCatchUpFixture leaves the last voter stopped. The others have swept tombstones that it lacks, so its catch-up
 // replaces all records. {a}key follows several ranges of the comparison.
 func newFullCatchUpFixture(t *testing.T, isLastVoterDamaged bool) *fixture {
-	const logEntryCount = 8
-	f := newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) {
-		config.MaxLogEntryCount, config.TombstoneLifetime = logEntryCount, time.Second
-	}})
+	f := newShortLogFixture(t)
 	for index := range 12 {
 		f.MustRun(f.voters[0], "SET", fmt.Sprint("{a}", index), strings.Repeat("x", 256<<10))
 	}
@@ -27,11 +42,7 @@ func newFullCatchUpFixture(t *testing.T, isLastVoterDamaged bool) *fixture {
 		f.replaceValue(f.voters[2], "modified", 0)
 	}
 	f.Kill(f.voters[2])
-	f.MustRun(f.voters[0], "DEL", "{a}0")
-	for index := range 8 * logEntryCount {
-		f.MustRun(f.voters[0], "SET", "{a}1", fmt.Sprint(index))
-	}
-	f.RunFor(40 * time.Second)
+	f.deleteKeyAndTruncateLog()
 	return f
 }
 
@@ -75,4 +86,24 @@ func TestCatchUpWithoutDamageLeavesNoArchive(t *testing.T) {
 	if archives := f.voters[2].Staging.ListArchives(); len(archives) > 0 {
 		t.Errorf("archives = %v, expected none", archives)
 	}
+}
+
+func TestCatchUpOfADamagedLearnerDuringAVoterRestartDoesNotStopIntactVoters(t *testing.T) {
+	f := newShortLogFixture(t)
+	learner := f.outsider
+	f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.AddLearner(f.id, learner.Self)
+	})
+	f.MustRun(f.voters[0], "SET", "{a}0", "value")
+	f.RunFor(10 * time.Second)
+	f.replaceValue(learner, "modified", 0)
+	f.Kill(learner)
+	f.deleteKeyAndTruncateLog()
+	f.Kill(f.voters[2])
+	f.Boot(learner)
+	f.WaitUntil("the learner has an archive", time.Minute, func() bool { return len(learner.Staging.ListArchives()) > 0 })
+	f.Boot(f.voters[2])
+	f.RunFor(130 * time.Second)
+	f.expectOriginalValue()
+	f.runCheck("", adminapi.CheckEqual)
 }

@@ -66,8 +66,7 @@ func (c *spoolComparison) compareRange(reader storage.Reader, id shard.ID) error
 	return cmp.Or(replicaErr, spoolErr)
 }
 
-// archiveIfDifferent is PrepareArchive for a replica that differs from its ready spool. While all voters are up, the
-// check that follows the installation compares independent replicas. Otherwise the archive is compared with the shard.
+// archiveIfDifferent is PrepareArchive for a replica that differs from its ready spool.
 func (s *Service) archiveIfDifferent(t *transfer) func(storage.Batch) {
 	if t.comparison.state != t.catchUp.state || !t.comparison.isDifferent || t.openArchive != nil {
 		return func(storage.Batch) {}
@@ -79,7 +78,16 @@ func (s *Service) archiveIfDifferent(t *transfer) func(storage.Batch) {
 	if state == nil {
 		return func(storage.Batch) {}
 	}
-	return s.PrepareArchive(state, slices.ContainsFunc(t.catchUp.state.Config.ListVoterNodes(s.config.Topology.Self().ID), func(node topology.NodeID) bool {
-		return !s.config.Liveness.IsResponsive(node)
-	}))
+	return s.PrepareArchive(state, s.needsArchiveComparison(t.catchUp.state.Config))
+}
+
+// needsArchiveComparison reports whether the archive of the local member of config must be compared with the shard.
+// While all voters are up, the check that follows the installation compares independent replicas. A learner's
+// installation overwrites no voter, so a responsive majority suffices, unless all voters may have one source.
+func (s *Service) needsArchiveComparison(config *shard.Config) bool {
+	self, isResponsive := s.config.Topology.Self().ID, s.config.Liveness.IsResponsive
+	if !config.FindNode(self).IsVoter() && !config.HasUncomparedFormerVoter() {
+		return !config.HasQuorum(func(member *shard.Member) bool { return isResponsive(member.Node()) })
+	}
+	return slices.ContainsFunc(config.ListVoterNodes(self), func(node topology.NodeID) bool { return !isResponsive(node) })
 }
