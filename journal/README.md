@@ -173,6 +173,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R21: copies raise the latency of live writes](bug-R21.md) | Current |
 | [R23: overload spreads to other shards](bug-R23.md) | Current |
 | [R27: records that are never collected, and two small delays](bug-R27.md) | Current |
+| [Socket.IO's Redis Streams adapter loses broadcasts](bug-socket_io_streams_adapter_loses_broadcasts.md) | Current |
+| [UNSUBSCRIBE overtakes an earlier write](bug-unsubscribe_overtakes_earlier_write.md) | Current |
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [A cut link within a region loses published messages](bug-cut_link_within_region_loses_messages.md) | Current |
 | [A delayed former leader serves its clients late](bug-delayed_former_leader_resumes_late.md) | Current |
@@ -283,6 +285,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An ioredis Cluster's fetches failed the blocks of standalone clients on its host](bug-cluster_client_fails_standalone_blocks_on_its_host.md) | Current |
 | [Cluster clients lost their WATCH when a node returned](bug-cluster_clients_lose_watch_when_node_returns.md) | Current |
 | [A cold start adopted the time of half of the regions](bug-cold_start_adopts_time_of_half_the_regions.md) | Current |
+| [Held writes were reordered across a slot change](bug-held_writes_reorder_across_slot_change.md) | Current |
 | [Commands overtook an earlier SUBSCRIBE](bug-commands_overtake_subscribe.md) | Current |
 | [Concurrent recoveries left fenced replicas of the cluster shard](bug-concurrent_recoveries_leave_fenced_replicas.md) | Current |
 | [A restarted node confirmed a subscription that got no messages](bug-confirmed_subscription_misses_messages_after_restart.md) | Current |

@@ -170,6 +170,9 @@ func (c *connection) queueRequest(added *operation) (err error) {
 		return err
 	}
 	added.request = c.detachRequest(&added.request)
+	if c.mayFollowSlotMap() {
+		added.slotChangeDeadline = c.server.config.Clock.Now().Add(slotChangeDelay / 2)
+	}
 	if err := c.pipeline.enqueue(c.replies, added); err != nil {
 		c.server.admission.release(added.reservation, kv.Response{Err: err})
 		return c.server.newFailure(codeUnavailable, err)

@@ -100,6 +100,87 @@ func TestHeldWriteIsRefusedByItsDeadline(t *testing.T) {
 	}
 }
 
+func TestHeldWriteDoesNotFollowAWriteAtTheNewOwner(t *testing.T) {
+	const pairCount = 8
+	for _, library := range []string{"ioredis", "node-redis"} {
+		for _, key := range []string{"{foo}k", "foo"} {
+			synctest.Test(t, func(t *testing.T) {
+				s := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return 230 * time.Millisecond })
+				s.assignOwners(secondNode, s.Self())
+				time.Sleep(time.Minute)
+				client, newOwner := s.dial(library), s.dial("")
+				burst := slices.Repeat([]string{"SET " + key + " earlier", "SPUBLISH " + key + " m"}, pairCount)
+				client.Send(burst...)
+				client.ExpectReplies(slices.Repeat([]string{"+OK", ":0"}, pairCount)...)
+				client.Send(burst...)
+				time.Sleep(100 * time.Millisecond)
+				s.assignOwners(s.Self(), secondNode)
+				time.Sleep(700 * time.Millisecond)
+				newOwner.Expect("SET "+key+" later", "+OK")
+				client.ExpectReplies(slices.Repeat([]string{"...", ":0"}, pairCount)...)
+				newOwner.Expect("GET "+key, `"later"`)
+			})
+		}
+	}
+}
+
+func TestWritesBetweenSubscriberCountsSucceed(t *testing.T) {
+	const pairCount = 50
+	for _, text := range []string{"PUBSUB NUMSUB c", "PUBSUB SHARDNUMSUB c"} {
+		synctest.Test(t, func(t *testing.T) {
+			client := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return 230 * time.Millisecond }).dial("")
+			client.Send(slices.Repeat([]string{"INCR k", text}, pairCount)...)
+			for index := range pairCount {
+				client.ExpectReplies(fmt.Sprint(":", index+1), `["c" :0]`)
+			}
+		})
+	}
+}
+
+func TestSustainedWritesBetweenMessagesSucceed(t *testing.T) {
+	const pairCount, interval = 100, 50 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		client := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return 230 * time.Millisecond }).dial("")
+		go func() {
+			for range pairCount {
+				time.Sleep(interval)
+				client.Send("INCR k", "PUBLISH c m")
+			}
+		}()
+		var refusal error
+		for index := range pairCount {
+			if reply := client.Receive(); reply.Matches(queuedTooLongReply) {
+				refusal = fmt.Errorf("write %d got %s", index, reply)
+			} else if !reply.Matches(":...") {
+				t.Errorf("write %d got the unexpected reply %s", index, reply)
+			}
+			client.ExpectReplies(":0")
+		}
+		knownbug.ExpectFailure(t, "journal/bug-socket_io_streams_adapter_loses_broadcasts.md", func() error { return refusal })
+	})
+}
+
+func TestUnsubscribeFollowsAnEarlierWriteOfItsShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return 230 * time.Millisecond })
+		client, publisher := s.dial(""), s.dial("")
+		client.Call("SUBSCRIBE", "c")
+		client.Expect("SET k v", "+OK")
+		client.Send("GET k") // DEL is not submitted while this read is in flight.
+		time.Sleep(10 * time.Millisecond)
+		client.Send("DEL k", "UNSUBSCRIBE c")
+		time.Sleep(10 * time.Millisecond)
+		receiverCount, keyCount := publisher.Call("PUBLISH", "c", "m"), publisher.Call("EXISTS", "k")
+		time.Sleep(time.Second)
+		knownbug.ExpectFailure(t, "journal/bug-unsubscribe_overtakes_earlier_write.md", func() error {
+			if receiverCount.Matches(":0") && keyCount.Matches(":1") {
+				return fmt.Errorf("EXISTS got %s after PUBLISH got %s, so UNSUBSCRIBE preceded DEL", keyCount, receiverCount)
+			}
+			return nil
+		})
+	})
+}
+
 func TestMergedReadsGrowOnlyOnAFastLink(t *testing.T) {
 	const readCount, valueBytes = 100, 200_000
 	for mbitS, isFast := range map[int]bool{10: false, 20: false, 1000: true} {

@@ -46,6 +46,10 @@ type operation struct {
 	holdEnd         mono.Time
 	// wasHeld is set if the request was added behind an unfinished topic command of its shard, or in a refused inputOverflow.
 	wasHeld bool
+	// allowsLaterWrites is set for a count of subscribers that waits only for its own shard. It sends no message that a write could overtake.
+	allowsLaterWrites bool
+	// slotChangeDeadline, unless it is 0, limits the hold of a request whose client may send later ones to a new slot owner.
+	slotChangeDeadline mono.Time
 
 	isDone, isRepliesOnly bool
 	reply                 []byte

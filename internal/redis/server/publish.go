@@ -22,7 +22,7 @@ func (c *connection) runPublish(kind pubsub.Kind, arguments [][]byte) error {
 		return err
 	}
 	payload, publisher := bytes.Clone(arguments[1]), c.publisher
-	c.queueTopicCommand(topics, len(arguments[0])+len(payload), func(complete func([]byte)) {
+	c.queueTopicCommand(topics, len(arguments[0])+len(payload), false, func(complete func([]byte)) {
 		deadline := c.server.config.Clock.Now().Add(c.server.config.Deadline)
 		c.server.publish(publisher, topics[0], payload, deadline, func(subscriberCount int, err error) {
 			complete(c.server.chooseReply(resp.AppendInteger(nil, int64(subscriberCount)), err))
@@ -87,7 +87,7 @@ func (c *connection) replySubscriberCounts(kind pubsub.Kind, names [][]byte) err
 	if err := c.admitTopicCommand(); err != nil {
 		return err
 	}
-	c.queueTopicCommand(topics, measureTopics(topics), func(complete func([]byte)) { c.server.countSubscribers(topics, complete) })
+	c.queueTopicCommand(topics, measureTopics(topics), true, func(complete func([]byte)) { c.server.countSubscribers(topics, complete) })
 	return nil
 }
 
@@ -121,7 +121,7 @@ func (c *connection) replyChannels(kind pubsub.Kind, patterns [][]byte) error {
 	// Only one listing of a connection is pending at a time, because the size of its reply is not known.
 	c.waitForEarlierCommands()
 	c.subscriptions.followsListing = true
-	c.queueTopicCommand(filters, 0, func(complete func([]byte)) {
+	c.queueTopicCommand(filters, 0, false, func(complete func([]byte)) {
 		c.server.config.PubSub.ListChannels(filters[0], func(names []string, err error) {
 			complete(c.server.chooseReply(resp.AppendStrings(nil, names...), err))
 		})

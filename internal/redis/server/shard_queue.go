@@ -38,7 +38,15 @@ type shardQueue struct {
 }
 
 func (q *shardQueue) followsTopicCommand(checked *operation) bool {
-	return len(q.topicCommands) > 0 && q.topicCommands[0].sequence < checked.sequence
+	for _, earlier := range q.topicCommands {
+		if earlier.sequence > checked.sequence {
+			break
+		}
+		if !checked.request.Write || !earlier.allowsLaterWrites && !earlier.isDone {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *shardQueue) followsSubscription(checked *operation) bool {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/topology"
 )
 
 // A submitted request can take effect at any time, so it is held in its queue until the earlier topic commands of its shard are
@@ -96,7 +98,20 @@ func (p *pipeline) updateHold(queue *shardQueue) bool {
 func (p *pipeline) isHeldTooLong(checked *operation, now mono.Time) bool {
 	timeLeft, timeout := checked.request.Deadline.Sub(now), p.server.config.Deadline
 	isRefused := checked.sequence <= p.hold.lastRefusedSequence && timeLeft <= timeout
-	return checked.wasHeld && (isRefused || p.isAtDeadline(checked) || checked.request.Write && timeLeft < timeout/3)
+	return checked.wasHeld && (isRefused || p.isAtDeadline(checked) || checked.request.Write && timeLeft < timeout/3 || p.mayBeOvertaken(checked, now))
+}
+
+// mayBeOvertaken reports whether a later request of the same client could precede checked, after the slotChangeDelay of another node.
+func (p *pipeline) mayBeOvertaken(checked *operation, now mono.Time) bool {
+	if checked.slotChangeDeadline == 0 || now < checked.slotChangeDeadline {
+		return false
+	}
+	s, current := p.server, p.server.observeSlotMap()
+	if checked.request.Shard == command.DefaultShard {
+		// A client routes a key without a hash tag by its whole name, so any change can affect it.
+		return len(current.previousRanges) > 0 && now.Sub(current.changedAt) < slotChangeWindow
+	}
+	return len(current.ranges) > 0 && findSlotOwner(current.ranges, topology.ComputeSlot(checked.request.Shard)).ID != s.config.Topology.Self().ID
 }
 
 // markHeldQueues makes advance check the held requests again.

@@ -22,11 +22,12 @@ type topicCommand struct {
 }
 
 // queueTopicCommand adds the current command as a topicCommand, and counts byteCount as pending. start must not block.
-func (c *connection) queueTopicCommand(topics []pubsub.Topic, byteCount int, start func(complete func(reply []byte))) {
+func (c *connection) queueTopicCommand(topics []pubsub.Topic, byteCount int, isCount bool, start func(complete func(reply []byte))) {
 	p := c.pipeline
 	c.deferReply(byteCount, func(added *operation) {
 		c.subscriptions.noteUsedTopics(topics, added.sequence)
 		p.addTopicCommand(&topicCommand{operation: added, topics: topics, start: start, releases: p.listReleases(topics)})
+		added.allowsLaterWrites = isCount && len(p.queues) == 1 && len(p.pendingReleases) == 0
 	})
 }
 
