@@ -168,6 +168,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A blocked read missed an entry that was added and deleted between two renewals](bug-R7.md) | Current |
 | [R12: two intact voters wait for a silent node](bug-R12.md) | Current |
 | [R13: copies stalled and reads took seconds beyond the cache](bug-R13.md) | Current |
+| [Gigabytes of woken reads stall their shard's writes](bug-woken_reads_stall_shard_writes.md) | Current |
 | [R18: a split during a voter swap stops the shard](bug-R18.md) | Current |
 | [R19: a new shard that loses two disks blocks its name](bug-R19.md) | Current |
 | [R21: copies raise the latency of live writes](bug-R21.md) | Current |

@@ -1,19 +1,19 @@
 # What the fixes after `50749f6` cost together
 
-`50749f6` and `627649b` ran alternately, three times each, on an idle machine with 32 cores (AMD EPYC):
+`50749f6` and `3a7e3e2` ran alternately, three times each, on an idle machine with 32 cores (AMD EPYC):
 
 ```sh
 sunkv dev --no-latency &
 go run ./benchmarks/throughput -address 127.0.0.1:7000 -write-share 0 -duration 8s    # and then -write-share 1
 ```
 
-| Operations per second | `50749f6` | `627649b` |
+| Operations per second | `50749f6` | `3a7e3e2` |
 | --- | --- | --- |
-| `GET` | 350,704; 397,912; 354,656 | 388,230; 390,990; 414,914 |
-| `SET` | 12,022; 16,686; 16,968 | 15,649; 14,208; 14,803 |
+| `GET` | 390,521; 399,019; 383,776 | 411,162; 296,506; 413,289 |
+| `SET` | 11,751; 11,623; 16,246 | 13,000; 10,600; 16,502 |
 
-No request failed, and both medians lie within the earlier range. That of `SET` is 11% lower, which these runs cannot tell from noise: at `6172743` it was 5% higher.
-The host delayed the first and third run of `50749f6`. These runs do not cover moves, costly commands or publish and subscribe, where most of the fixes' costs are.
+No request failed, and neither median is lower. That of `SET` is 11% higher, which these runs cannot tell from noise: at `627649b` it was 11% lower.
+The host delayed the second run of `3a7e3e2`. These runs do not cover moves, costly commands or publish and subscribe, where most of the fixes' costs are.
 
 `50749f6` and `91d9b58` replayed `small-irregular` (seed 731904) in the same way, with `GOMAXPROCS=3 sunkv bench SCENARIO`.
 

@@ -244,8 +244,8 @@ func (r *Replica) countApplicable() int {
 }
 
 func (r *Replica) startApply() {
-	applicableCount := r.limitApplyCount(r.countApplicable())
-	if r.io.isApplying || applicableCount == 0 || r.requests.hasDeferredReads() {
+	applicableCount := r.requests.countUnblockedEntries(r.unapplied[:r.limitApplyCount(r.countApplicable())])
+	if r.io.isApplying || applicableCount == 0 {
 		return
 	}
 	loadCount, isDeferred := r.planLoadTask(applicableCount)

@@ -21,8 +21,8 @@ type watch struct {
 	reads []*Read
 	// isEnded reports that the task no longer repeats the read. If result is nil, it must run again by itself.
 	isEnded bool
-	// isDeferred reports that the task's output was too large to repeat the read after its last entry.
-	isDeferred bool
+	// deferredBy is the write after which the task's output was too large to repeat the read, or nil.
+	deferredBy *shard.Write
 	result     []byte
 }
 
@@ -57,7 +57,7 @@ func (t *ApplyTask) runWatches(update *txn, machine kv.StateMachine, applied *en
 			continue
 		}
 		if w.isEnded = applied.command.Write == nil || resultBytes >= limitBytes; w.isEnded {
-			w.isDeferred = applied.command.Write != nil
+			w.deferredBy = applied.command.Write
 			continue
 		}
 		result, status := machine.Read(update, update.TimestampMs(), w.payload, nil)
@@ -77,20 +77,41 @@ func (r *Replica) finishWatches(watches []*watch) {
 			read.isWatched, read.isStale = false, read.isStale || w.isEnded
 			if read.phase == blocked && w.result != nil {
 				r.requests.completeBlockedRead(read, w.result)
-			} else if read.phase == blocked && w.isDeferred && !read.awaitsRenewal && r.checkRequest(false) == shard.OutcomeDone {
-				r.startDeferredRead(read)
+			} else if read.phase == blocked && w.deferredBy != nil && !read.awaitsRenewal && r.checkRequest(false) == shard.OutcomeDone {
+				r.startDeferredRead(read, w.deferredBy)
 			}
 		}
 	}
 }
 
-// startDeferredRead runs read on a worker, within the host's memory limit. The next task waits for it.
-func (r *Replica) startDeferredRead(read *Read) {
-	read.phase, read.View, read.isStale, read.isDeferred = running, r.buildView(), false, true
-	r.requests.deferredReadCount++
+// startDeferredRead runs read on a worker, within the host's memory limit. Later changes to the keys of write wait for it.
+func (r *Replica) startDeferredRead(read *Read, write *shard.Write) {
+	read.phase, read.View, read.isStale, read.deferredBy = running, r.buildView(), false, write
+	if r.requests.deferredReadCounts == nil {
+		r.requests.deferredReadCounts = make(map[*shard.Write]int)
+	}
+	r.requests.deferredReadCounts[write]++
 	output := r.ensureOutput()
 	output.Reads = append(output.Reads, read)
 }
 
-// hasDeferredReads reports whether a read needs the applied state to stay unchanged. q may be nil.
-func (q *requests) hasDeferredReads() bool { return q != nil && q.deferredReadCount > 0 }
+func (q *requests) finishDeferredRead(read *Read) {
+	if q.deferredReadCounts[read.deferredBy]--; q.deferredReadCounts[read.deferredBy] == 0 {
+		delete(q.deferredReadCounts, read.deferredBy)
+	}
+	read.deferredBy = nil
+}
+
+// countUnblockedEntries returns the length of the prefix of entries that no deferred read must precede. q may be nil.
+func (q *requests) countUnblockedEntries(entries []*entry) int {
+	if q == nil {
+		return len(entries)
+	}
+	for write := range q.deferredReadCounts {
+		keys := kv.Keys{Hashes: write.KeyHashes, All: write.AllKeys}
+		if index := slices.IndexFunc(entries, func(e *entry) bool { return e.overlaps(keys) }); index >= 0 {
+			entries = entries[:index]
+		}
+	}
+	return len(entries)
+}

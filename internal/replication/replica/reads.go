@@ -57,8 +57,8 @@ type Read struct {
 	isStale bool
 	// isWatched reports that the running ApplyTask repeats the read.
 	isWatched bool
-	// isDeferred reports that the read counts in requests.deferredReadCount.
-	isDeferred bool
+	// deferredBy is the read's key in requests.deferredReadCounts, or nil.
+	deferredBy *shard.Write
 	// awaitsRenewal reports that done has been called.
 	awaitsRenewal bool
 	// isPlain reports that the request has no BlockFor.

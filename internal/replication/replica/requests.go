@@ -50,8 +50,8 @@ type requests struct {
 	// idle holds further blocked reads, or is nil. plainReadCount counts the reads without a BlockFor.
 	idle           *idleReads
 	plainReadCount int
-	// deferredReadCount counts the running reads that must finish before the next ApplyTask starts.
-	deferredReadCount int
+	// deferredReadCounts counts, by applied write, the running reads that must finish before its keys change again.
+	deferredReadCounts map[*shard.Write]int
 	// renewableReads holds the reads that await their renewal, by WaitID. It is nil if there is none.
 	renewableReads map[uint64][]*Read
 	// retainedBytes is the size of the results of the retained reads.

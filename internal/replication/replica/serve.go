@@ -69,9 +69,8 @@ func (r *Replica) Read(request *kv.Request, tester kv.ConflictTester, done func(
 // FinishRead reports that the host has run read on a consistent snapshot.
 func (r *Replica) FinishRead(read *Read) {
 	read.Pending = nil
-	if read.isDeferred {
-		read.isDeferred = false
-		r.requests.deferredReadCount--
+	if read.deferredBy != nil {
+		r.requests.finishDeferredRead(read)
 	}
 	switch {
 	case read.IsExpired:
