@@ -165,6 +165,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Unreachable voters outlive a recovery](bug-R4.md) | Current |
 | [A move gave a damaged replica a second vote](bug-R5.md) | Current |
 | [A damaged learner stopped three intact voters](bug-damaged_learner_stops_intact_voters.md) | Current |
+| [`shard check --keep` failed its second rebuild](bug-keep_fails_second_rebuild.md) | Current |
 | [A blocked read missed an entry that was added and deleted between two renewals](bug-R7.md) | Current |
 | [R12: two intact voters wait for a silent node](bug-R12.md) | Current |
 | [R13: copies stalled and reads took seconds beyond the cache](bug-R13.md) | Current |

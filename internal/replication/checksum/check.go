@@ -34,6 +34,8 @@ type check struct {
 	id             shard.ID
 	// tally is nil until the first range of the pass has arrived.
 	tally *tally
+	// retriedNodes names the nodes whose rebuild was requested a second time.
+	retriedNodes []string
 }
 
 func (s *Service) startCheck(request adminapi.CheckRequest, bytesPerSecond uint64, done func()) *check {
@@ -246,11 +248,16 @@ func (c *check) startRepair() {
 		c.finish(adminapi.CheckDifferent, err.Error())
 		return
 	}
-	if slices.Contains(c.report.RebuiltNodes, target.name) {
+	switch {
+	case !slices.Contains(c.report.RebuiltNodes, target.name):
+		c.report.RebuiltNodes = append(c.report.RebuiltNodes, target.name)
+	case isRequested && !slices.Contains(c.retriedNodes, target.name):
+		// A leader change can cancel a rebuild, because the former leader grants no permit.
+		c.retriedNodes = append(c.retriedNodes, target.name)
+	default:
 		c.finish(adminapi.CheckDifferent, fmt.Sprintf("the replica on %s still differs after an attempt to rebuild it, which needs %s", target.name, c.describeRebuildRequirement(target, isRequested)))
 		return
 	}
-	c.report.RebuiltNodes = append(c.report.RebuiltNodes, target.name)
 	request := &Rebuild{ShardId: uint64(c.id), ReplicaId: target.replicaID, IsRequested: isRequested}
 	for _, source := range c.tally.listEqual(reference) {
 		request.SourceNodes = append(request.SourceNodes, source.node)

@@ -346,3 +346,14 @@ func TestBlockedRebuildOfVoterDelaysNoLearner(t *testing.T) {
 		t.Errorf("the kept voter and the learner have the checksums %x", checksums)
 	}
 }
+
+func TestRequestedCheckRetriesACanceledRebuild(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.replaceValue(f.voters[2], "modified", 0)
+	keepNode := f.voters[0].Self.Name
+	f.startCheck(keepNode)
+	f.WaitUntil("the rebuild has begun", time.Minute, func() bool { return f.voters[2].Host.IsRebuilding(f.id) })
+	f.voters[2].Host.CancelRebuild(f.id)
+	f.runCheck(keepNode, adminapi.CheckRepaired)
+	f.expectRepaired()
+}
