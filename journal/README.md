@@ -204,6 +204,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An ioredis Cluster that reconnects loses its WATCH](bug-reconnecting_ioredis_cluster_loses_watch.md) | Current |
 | [An ioredis Cluster loses its WATCH after a late fetch of the map](bug-ioredis_cluster_loses_watch_after_late_map_refresh.md) | Current |
 | [A second WATCH of node-redis hides a lost one](bug-node_redis_second_watch_hides_lost_watch.md) | Current |
+| [A misrouted WATCH refuses the blocks of standalone clients](bug-misrouted_watch_refuses_standalone_blocks.md) | Current |
+| [A standalone ioredis client is refused because of its own WATCH](bug-standalone_ioredis_refused_by_own_watch.md) | Current |
 | [A redis-py cluster's blocks stay at a dead node](bug-redis_py_cluster_blocks_stay_at_dead_node.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
 | [A repair made copied damage the trusted state](bug-repair_verifies_copied_damage.md) | Current |

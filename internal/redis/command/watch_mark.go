@@ -29,11 +29,24 @@ func NewBackdatedWatchMark(shard string, nodeID uint64, initialAge time.Duration
 	return mark
 }
 
-// NewMisroutedWatchMark is NewWatchMark for a WATCH whose slot belongs to another node than nodeID.
-func NewMisroutedWatchMark(shard string, nodeID uint64) kv.Request {
+// NewMisroutedWatchMark is NewWatchMark for a WATCH whose slot belongs to another node than nodeID. protocol is that of its connection.
+func NewMisroutedWatchMark(shard string, nodeID uint64, protocol resp.Protocol) kv.Request {
 	mark := NewBackdatedWatchMark(shard, nodeID, 0)
-	mark.Payload = appendChunk(mark.Payload, []byte{1})
+	mark.Payload = appendChunk(mark.Payload, []byte{encodeMarkProtocol(protocol)})
 	return mark
+}
+
+// These encode the protocol of a misrouted WATCH in a mark and in a filter.
+const (
+	markProtocolRESP2 = 1
+	markProtocolRESP3 = 2
+)
+
+func encodeMarkProtocol(protocol resp.Protocol) byte {
+	if protocol == resp.RESP3 {
+		return markProtocolRESP3
+	}
+	return markProtocolRESP2
 }
 
 func appendNodeID(encoded []byte, nodeID uint64) []byte {
@@ -55,15 +68,16 @@ type WatchMarkFilter struct {
 	// MinAge, if positive, selects all marks once the shard has had one without interruption for that long.
 	// MinForeignAge does the same for the marks of other nodes.
 	MinAge, MinForeignAge time.Duration
-	// IncludesMisrouted selects the marks of NewMisroutedWatchMark.
+	// IncludesMisrouted selects the marks of NewMisroutedWatchMark with Protocol, which all connections of a client share.
 	IncludesMisrouted bool
+	Protocol          resp.Protocol
 }
 
 // RequireNoSelectedWatchMark is RequireNoWatchMark for the marks that filter selects at the node nodeID.
 func RequireNoSelectedWatchMark(block *kv.Request, nodeID uint64, filter WatchMarkFilter) {
 	encoded := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(filter.MinAge)), uint64(filter.MinForeignAge))
 	if filter.IncludesMisrouted {
-		encoded = append(encoded, 1)
+		encoded = append(encoded, encodeMarkProtocol(filter.Protocol))
 	}
 	block.Payload = appendChunk(block.Payload, appendChunk(appendNodeID([]byte{opcodeCheckWatchMark}, nodeID), encoded))
 }
@@ -82,8 +96,9 @@ const UnmarkedProbeResult = "*0\r\n"
 type watchMarkRecord struct {
 	expiry, foreignExpiry uint64
 	node                  []byte
-	// startTime is that of the first mark since the last expiry. misroutedExpiry is the expiry of the last NewMisroutedWatchMark.
-	startTime, misroutedExpiry uint64
+	// startTime is that of the first mark since the last expiry. misroutedExpiry is the expiry of the last NewMisroutedWatchMark
+	// with RESP2, and misroutedRESP3Expiry of the last with RESP3.
+	startTime, misroutedExpiry, misroutedRESP3Expiry uint64
 }
 
 func (e *execution) readWatchMark() watchMarkRecord {
@@ -91,7 +106,7 @@ func (e *execution) readWatchMark() watchMarkRecord {
 	input := decoder{data: record}
 	return watchMarkRecord{
 		expiry: input.readUvarint(), foreignExpiry: input.readUvarint(), node: input.readChunk(),
-		startTime: input.readUvarint(), misroutedExpiry: input.readUvarint(),
+		startTime: input.readUvarint(), misroutedExpiry: input.readUvarint(), misroutedRESP3Expiry: input.readUvarint(),
 	}
 }
 
@@ -112,8 +127,11 @@ func (r watchMarkRecord) findSelectedExpiry(node, filter []byte, now int64) (exp
 			expiry = max(expiry, candidate)
 		}
 	}
-	if input.readUvarint() != 0 {
+	switch input.readUvarint() {
+	case markProtocolRESP2:
 		expiry = max(expiry, r.misroutedExpiry)
+	case markProtocolRESP3:
+		expiry = max(expiry, r.misroutedRESP3Expiry)
 	}
 	return expiry
 }
@@ -128,11 +146,14 @@ func runMarkWatch(e *execution, arguments [][]byte) error {
 		initialAgeMs, _ := binary.Uvarint(arguments[1])
 		mark.startTime = min(mark.startTime, uint64(max(e.now-int64(initialAgeMs), 0)))
 	}
-	if len(arguments) > 2 {
+	if len(arguments) > 2 && bytes.Equal(arguments[2], []byte{markProtocolRESP3}) {
+		mark.misroutedRESP3Expiry = expiry
+	} else if len(arguments) > 2 {
 		mark.misroutedExpiry = expiry
 	}
 	record := appendChunk(binary.AppendUvarint(binary.AppendUvarint(nil, expiry), mark.findExpiry(node)), node)
-	e.putRecord([]byte{prefixWatchMark}, binary.AppendUvarint(binary.AppendUvarint(record, mark.startTime), mark.misroutedExpiry))
+	record = binary.AppendUvarint(binary.AppendUvarint(record, mark.startTime), mark.misroutedExpiry)
+	e.putRecord([]byte{prefixWatchMark}, binary.AppendUvarint(record, mark.misroutedRESP3Expiry))
 	return e.replyOK()
 }
 

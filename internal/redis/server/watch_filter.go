@@ -3,6 +3,7 @@ package server
 import (
 	"hash/maphash"
 	"slices"
+	"strconv"
 	"time"
 
 	"sunkv/internal/kv"
@@ -30,13 +31,17 @@ func (c *connection) newWatchMark(shard string) kv.Request {
 // markMisroutedWatch precedes a WATCH that gets no MOVED. If slot is another node's, a fetch of the map sends the block there.
 func (c *connection) markMisroutedWatch(shard string, slot uint16) error {
 	s := c.server
-	if !c.hasClusterHandshake() || c.isOwnSlot(s.config.Topology.ServingRanges(), slot) || s.misroutedMarks.contains(shard, c.receiptTime) {
+	if !c.hasClusterHandshake() || c.isOwnSlot(s.config.Topology.ServingRanges(), slot) {
 		return nil
 	}
-	if _, err := c.submitMarkRequest(command.NewMisroutedWatchMark(shard, uint64(s.config.Topology.Self().ID))); err != nil {
+	markKey := strconv.Itoa(int(c.protocol)) + shard
+	if s.misroutedMarks.contains(markKey, c.receiptTime) {
+		return nil
+	}
+	if _, err := c.submitMarkRequest(command.NewMisroutedWatchMark(shard, uint64(s.config.Topology.Self().ID), c.protocol)); err != nil {
 		return err
 	}
-	s.misroutedMarks.add(shard)
+	s.misroutedMarks.add(markKey)
 	return nil
 }
 
@@ -55,7 +60,9 @@ func (c *connection) selectWatchMarks(shard string, block *transactionState) (fi
 	if !c.library.slotChange.recordFilteredShard(current, shard, slot) {
 		return filter
 	}
-	filter.IncludesMisrouted = c.library.name == libraryIoredis && c.isOwnSlot(s.config.Topology.ServingRanges(), slot)
+	if c.library.name == libraryIoredis && c.isOwnSlot(s.config.Topology.ServingRanges(), slot) {
+		filter.IncludesMisrouted, filter.Protocol = true, c.protocol
+	}
 	uptime := c.receiptTime.Sub(s.startTime)
 	if uptime >= lostWatchWindow && uptime < command.WatchMarkLifetime && (c.isRouted() || c.protocol == resp.RESP3 && c.mayHaveRole()) {
 		// mayReplaceWatcher covers the first lostWatchWindow.

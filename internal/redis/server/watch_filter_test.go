@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
+	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/resptest"
 )
 
 // testWithStableMap runs test for a tagged and an untagged key of another node. addForeignMark stands for a WATCH there.
@@ -135,5 +138,55 @@ func TestLateConnectionOfNodeRedisDoesNotLoseAWatch(t *testing.T) {
 		s.assignOwners(s.Self(), secondNode)
 		time.Sleep(5 * time.Second)
 		expectUncheckedBlock(t, "journal/bug-node_redis_second_watch_hides_lost_watch.md", s.dial("node-redis"), key)
+	})
+}
+
+// testWithMisroutedWatch runs test with the owner of {foo}k, after ioredis with handshake has watched that key at another node.
+func testWithMisroutedWatch(t *testing.T, handshake []string, test func(t *testing.T, owner *virtualServer)) {
+	synctest.Test(t, func(t *testing.T) {
+		config := server.Config{Executor: kvtest.NewExecutor(command.Machine{})}
+		watchNode, owner := startVirtualServer(t, config), startVirtualServer(t, config)
+		watchNode.dialRefresher().Call("CLUSTER", "SLOTS")
+		owner.dialRefresher().Call("CLUSTER", "SLOTS")
+		watcher := watchNode.dialIoredis(handshake...)
+		watchNode.assignOwners(watchNode.Self(), secondNode)
+		time.Sleep(2 * command.WatchMarkLifetime)
+		watcher.Expect("WATCH {foo}k", "+OK")
+		test(t, owner)
+	})
+}
+
+func TestMisroutedWatchRefusesOnlyBlocksWithItsProtocol(t *testing.T) {
+	testWithMisroutedWatch(t, []string{"HELLO 3"}, func(_ *testing.T, owner *virtualServer) {
+		expectBlockReply(owner.dialIoredis(), "{foo}k", "[+OK]")
+		expectBlockReply(owner.dialIoredis("HELLO 3"), "{foo}k", "-UNAVAILABLE...")
+	})
+	testWithMisroutedWatch(t, []string{"READONLY"}, func(_ *testing.T, owner *virtualServer) {
+		expectBlockReply(owner.dialIoredis("HELLO 3"), "{foo}k", "[+OK]")
+		expectBlockReply(owner.dialIoredis("READONLY"), "{foo}k", "-UNAVAILABLE...")
+	})
+}
+
+// expectRefusedBlock is knownbug.ExpectFailure for a block of client for {foo}k that has lost no WATCH.
+func expectRefusedBlock(t *testing.T, journalPath string, client *resptest.Client) {
+	knownbug.ExpectFailure(t, journalPath, func() error {
+		if reply := callBlock(client, "{foo}k"); reply != "[+OK]" {
+			return fmt.Errorf("the block for {foo}k got %s, expected [+OK]", reply)
+		}
+		return nil
+	})
+}
+
+func TestMisroutedRESP2WatchDoesNotRefuseStandaloneBlock(t *testing.T) {
+	testWithMisroutedWatch(t, []string{"READONLY"}, func(t *testing.T, owner *virtualServer) {
+		expectRefusedBlock(t, "journal/bug-misrouted_watch_refuses_standalone_blocks.md", owner.dialIoredis())
+	})
+}
+
+func TestStandaloneIoredisIsNotRefusedByOwnWatch(t *testing.T) {
+	testWithMisroutedWatch(t, []string{"HELLO 3"}, func(t *testing.T, owner *virtualServer) {
+		client := owner.dialIoredis("HELLO 3")
+		client.Expect("WATCH {foo}k", "+OK")
+		expectRefusedBlock(t, "journal/bug-standalone_ioredis_refused_by_own_watch.md", client)
 	})
 }
