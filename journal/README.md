@@ -217,6 +217,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [Standalone clients are delayed and refused when another node restarts](bug-standalone_clients_fail_when_peer_restarts.md) | Current |
+| [A peer's restart refuses a standalone client's held writes](bug-peer_restart_refuses_held_standalone_writes.md) | Current |
 | [Two silent nodes keep a restarted cluster without cluster time](bug-two_silent_nodes_block_cluster_time.md) | Current |
 | [An unverified voter blocks the repair of another](bug-unverified_voter_blocks_repair.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
@@ -256,6 +257,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A backup at a new leader omitted acknowledged writes](bug-backup_omits_acknowledged_write.md) | Current |
 | [A backup read the history that an accepted loss had discarded](bug-backup_reads_discarded_history.md) | Current |
 | [A recovery accepted a tombstone that no entry explains](bug-recovery_accepts_false_tombstone.md) | Current |
+| [The bypass of a cut link within a region flooded the links between regions](bug-local_bypass_floods_links_between_regions.md) | Current |
 | [Blocked reads missed an entry once their results exceeded 4 MiB](bug-blocked_reads_miss_entry_beyond_task_output.md) | Current |
 | [A backup without a listing replaced the last good file](bug-backup_without_listing_replaces_file.md) | Current |
 | [A block continued after a refusal at the work limit](bug-block_continues_after_work_limit.md) | Current |

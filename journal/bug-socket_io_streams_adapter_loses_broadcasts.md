@@ -14,6 +14,7 @@ The excess over one write per round trip was refused. 50749f6 did not order `NUM
 **Test.** `TestWritesBetweenSubscriberCountsSucceed`.
 
 **Cost.** The count is taken when the reply to the earlier write arrives. If that is late, it can include a subscription that another client started after it saw the later write.
+`TestSubscriberCountPrecedesALaterWriteOfItsShard` is expected to fail.
 
 **What remains.** Writes that alternate with `PUBLISH` itself are still refused. With `serverSideEmit` instead of `fetchSockets`, 85 of 400 broadcasts arrive, against 385 to 393 with 50749f6.
 With `fetchSockets` at the other server, 282 arrive, against 396. Why 50749f6 loses fewer is not established: it too waited for each write's reply before the next message. `TestSustainedWritesBetweenMessagesSucceed` is expected to fail.

@@ -3,6 +3,7 @@ package pubsub_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,4 +98,27 @@ func TestCutLinkWithoutHeartbeatsLosesNoMessage(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestFloodAroundCutLinkWithinRegionDoesNotFillOtherLinks(t *testing.T) {
+	f := newFixture(t, 20)
+	f.publisher, f.padding = f.Node("tokyo-1"), strings.Repeat(" ", 10_000)
+	f.subscribe("tokyo-2")
+	f.SetBlocked(f.publisher.ID(), f.Node("tokyo-2").ID(), true)
+	f.SetBlocked(f.Node("tokyo-2").ID(), f.publisher.ID(), true)
+	f.RunFor(4 * time.Second)
+	var maxBacklog time.Duration
+	for range 2000 {
+		f.publishNext()
+		f.RunFor(time.Millisecond)
+		for _, node := range f.Nodes {
+			if region := node.Description.Region; region != "tokyo" {
+				maxBacklog = max(maxBacklog, f.LinkBacklog("tokyo", region))
+			}
+		}
+	}
+	f.RunFor(10 * time.Second)
+	if count := len(f.accepted); count < 100 || !slices.Equal(f.received["tokyo-2"], f.accepted) || maxBacklog > roundTrip {
+		t.Errorf("%d of 2000 messages were accepted and %d received, with a link backlog of %v", count, len(f.received["tokyo-2"]), maxBacklog)
+	}
 }

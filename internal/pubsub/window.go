@@ -53,6 +53,10 @@ func (s *sender) mustWait(next hop) bool {
 		w = &window{regionBytes: burstBytes}
 		s.windows[nextHop] = w
 	}
+	// The bypass of a cut link within this region uses the link to its forwarder.
+	if forwarder, isKnown := s.Topology.Node(nextHop); isKnown && next.region == s.Topology.Self().Region {
+		next.region = forwarder.Region
+	}
 	limitBytes := maxWindowBytes
 	if home := s.Topology.Self().Region; next.region != home {
 		userCount := s.linkUsers.countUsers(next.region, queuedBytes)

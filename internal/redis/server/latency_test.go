@@ -339,3 +339,29 @@ func TestMessagesBehindSlowResubscriptionsAreRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestSubscriberCountPrecedesALaterWriteOfItsShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startDelayedServer(t, func(request *kv.Request, _ kv.Response) time.Duration {
+			if request.Write {
+				return 230 * time.Millisecond
+			}
+			return time.Millisecond
+		})
+		client, subscriber := s.dial(""), s.dial("")
+		client.Expect("SET k first", "+OK")
+		client.Send("SET k earlier", "PUBSUB NUMSUB c", "SET k later")
+		time.Sleep(10 * time.Millisecond)
+		value := subscriber.Call("GET", "k")
+		subscriber.Call("SUBSCRIBE", "c")
+		client.ExpectReplies("+OK")
+		count := client.Receive()
+		client.ExpectReplies("+OK")
+		knownbug.ExpectFailure(t, "journal/bug-socket_io_streams_adapter_loses_broadcasts.md", func() error {
+			if value.Matches(`"later"`) && count.Matches(`["c" :1]`) {
+				return fmt.Errorf("NUMSUB got %s, which includes a subscription from after the later SET", count)
+			}
+			return nil
+		})
+	})
+}
