@@ -198,6 +198,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [An open WATCH fails the first block of new cluster clients](bug-open_watch_fails_new_cluster_clients.md) | Current |
 | [A first write takes over 5 s if the catalog's leader keeps pausing](bug-pausing_catalog_leader_delays_first_write.md) | Current |
+| [Concurrent creations miss the bound after the catalog's failover](bug-creations_queue_after_catalog_failover.md) | Current |
+| [A delayed node prolongs the reconciliation after an accepted loss](bug-delayed_node_prolongs_reconciliation.md) | Current |
 | [A pipelined PUBLISH made later writes fail](bug-pipelined_publish_fails_later_writes.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [Reads between messages of two remote shards timed out](bug-reads_between_publishes_time_out.md) | Current |
@@ -257,6 +259,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A backup at a new leader omitted acknowledged writes](bug-backup_omits_acknowledged_write.md) | Current |
 | [A backup read the history that an accepted loss had discarded](bug-backup_reads_discarded_history.md) | Current |
 | [A recovery accepted a tombstone that no entry explains](bug-recovery_accepts_false_tombstone.md) | Current |
+| [A deferred read missed an entry of its second stream](bug-deferred_read_misses_entry_of_second_stream.md) | Current |
 | [The bypass of a cut link within a region flooded the links between regions](bug-local_bypass_floods_links_between_regions.md) | Current |
 | [Blocked reads missed an entry once their results exceeded 4 MiB](bug-blocked_reads_miss_entry_beyond_task_output.md) | Current |
 | [A backup without a listing replaced the last good file](bug-backup_without_listing_replaces_file.md) | Current |

@@ -8,9 +8,9 @@ Status: partly fixed
 
 **Cause.** It is a regression of [the wait for woken reads](bug-blocked_reads_miss_entry_beyond_task_output.md), which held back every later entry.
 
-**Fix.** The replica continues up to the next entry that changes the waking write's keys. In the original case, no `SET` failed, and the slowest took 0.13 s (one run).
+**Fix.** The replica continues up to the next entry that changes a key of those reads. In the original case, no `SET` failed.
 
-**What remains** (reasoned). Entries are applied in order, so a second write to that stream still holds back the others until the reads have run.
+**What remains** (reasoned). Entries are applied in order, so a further write to one of their streams still holds back the others until the reads have run.
 
 **Rejected.** A timeout on the wait lets the reads miss a deleted entry again. A snapshot that the reads share would end the wait, but was not tried.
 

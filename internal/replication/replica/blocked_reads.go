@@ -21,8 +21,8 @@ type watch struct {
 	reads []*Read
 	// isEnded reports that the task no longer repeats the read. If result is nil, it must run again by itself.
 	isEnded bool
-	// deferredBy is the write after which the task's output was too large to repeat the read, or nil.
-	deferredBy *shard.Write
+	// isDeferred reports that the task's output was too large to repeat the read after its last entry.
+	isDeferred bool
 	result     []byte
 }
 
@@ -57,7 +57,7 @@ func (t *ApplyTask) runWatches(update *txn, machine kv.StateMachine, applied *en
 			continue
 		}
 		if w.isEnded = applied.command.Write == nil || resultBytes >= limitBytes; w.isEnded {
-			w.deferredBy = applied.command.Write
+			w.isDeferred = applied.command.Write != nil
 			continue
 		}
 		result, status := machine.Read(update, update.TimestampMs(), w.payload, nil)
@@ -77,40 +77,52 @@ func (r *Replica) finishWatches(watches []*watch) {
 			read.isWatched, read.isStale = false, read.isStale || w.isEnded
 			if read.phase == blocked && w.result != nil {
 				r.requests.completeBlockedRead(read, w.result)
-			} else if read.phase == blocked && w.deferredBy != nil && !read.awaitsRenewal && r.checkRequest(false) == shard.OutcomeDone {
-				r.startDeferredRead(read, w.deferredBy)
+			} else if read.phase == blocked && w.isDeferred && !read.awaitsRenewal && r.checkRequest(false) == shard.OutcomeDone {
+				r.startDeferredRead(read)
 			}
 		}
 	}
 }
 
-// startDeferredRead runs read on a worker, within the host's memory limit. Later changes to the keys of write wait for it.
-func (r *Replica) startDeferredRead(read *Read, write *shard.Write) {
-	read.phase, read.View, read.isStale, read.deferredBy = running, r.buildView(), false, write
-	if r.requests.deferredReadCounts == nil {
-		r.requests.deferredReadCounts = make(map[*shard.Write]int)
+// deferredReads describes the running reads that must finish before their keys change again.
+type deferredReads struct {
+	count int
+	// keyHashes and hasAllKeys cover the reads that have started since count was 0.
+	keyHashes  map[uint64]bool
+	hasAllKeys bool
+}
+
+// startDeferredRead runs read on a worker, within the host's memory limit.
+func (r *Replica) startDeferredRead(read *Read) {
+	read.phase, read.View, read.isStale, read.isDeferred = running, r.buildView(), false, true
+	deferred := &r.requests.deferred
+	if deferred.count++; deferred.count == 1 {
+		deferred.keyHashes = make(map[uint64]bool)
 	}
-	r.requests.deferredReadCounts[write]++
+	deferred.hasAllKeys = deferred.hasAllKeys || read.Request.Keys.All
+	for _, hash := range read.Request.Keys.Hashes {
+		deferred.keyHashes[hash] = true
+	}
 	output := r.ensureOutput()
 	output.Reads = append(output.Reads, read)
 }
 
 func (q *requests) finishDeferredRead(read *Read) {
-	if q.deferredReadCounts[read.deferredBy]--; q.deferredReadCounts[read.deferredBy] == 0 {
-		delete(q.deferredReadCounts, read.deferredBy)
+	read.isDeferred = false
+	if q.deferred.count--; q.deferred.count == 0 {
+		q.deferred = deferredReads{}
 	}
-	read.deferredBy = nil
 }
 
 // countUnblockedEntries returns the length of the prefix of entries that no deferred read must precede. q may be nil.
 func (q *requests) countUnblockedEntries(entries []*entry) int {
-	if q == nil {
+	if q == nil || q.deferred.count == 0 {
 		return len(entries)
 	}
-	for write := range q.deferredReadCounts {
-		keys := kv.Keys{Hashes: write.KeyHashes, All: write.AllKeys}
-		if index := slices.IndexFunc(entries, func(e *entry) bool { return e.overlaps(keys) }); index >= 0 {
-			entries = entries[:index]
+	isDeferredKey := func(hash uint64) bool { return q.deferred.keyHashes[hash] }
+	for index, e := range entries {
+		if e.overlaps(kv.Keys{All: q.deferred.hasAllKeys}) || slices.ContainsFunc(e.command.Write.GetKeyHashes(), isDeferredKey) {
+			return index
 		}
 	}
 	return len(entries)

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"testing"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/raftlog"
@@ -14,9 +15,9 @@ import (
 	"sunkv/internal/topology"
 )
 
-const streamKeyHash, otherKeyHash = 1, 2
+const streamKeyHash, secondStreamKeyHash, otherKeyHash = 1, 2, 3
 
-// countAppliedBesideDeferredRead commits a write to each of keyHashes while a deferred read of streamKeyHash runs.
+// countAppliedBesideDeferredRead commits a write to each of keyHashes while a deferred read of both streams runs.
 func countAppliedBesideDeferredRead(t *testing.T, keyHashes ...uint64) int {
 	node := virtualtime.NewWorld(virtualtime.Config{}).StartNode(topology.Node{ID: 1})
 	monitor := liveness.NewMonitor(liveness.Config{Loop: node, Network: node, Logger: slog.New(slog.DiscardHandler)})
@@ -25,7 +26,7 @@ func countAppliedBesideDeferredRead(t *testing.T, keyHashes ...uint64) int {
 		t.Fatal(err)
 	}
 	r.ensureRequests()
-	r.startDeferredRead(&Read{}, &shard.Write{KeyHashes: []uint64{streamKeyHash}})
+	r.startDeferredRead(&Read{Request: &kv.Request{Keys: kv.Keys{Hashes: []uint64{streamKeyHash, secondStreamKeyHash}}}})
 	message := &Message{Kind: Kind_KIND_APPEND, From: 2, To: 1, Term: 2, Commit: uint64(len(keyHashes))}
 	for _, hash := range keyHashes {
 		message.Entries = append(message.Entries, &raftlog.Entry{Term: 2, Data: peer.Marshal(&Command{Write: &shard.Write{KeyHashes: []uint64{hash}}})})
@@ -52,4 +53,10 @@ func TestDeferredReadDelaysNoLaterWriteToAnotherKey(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestDeferredReadPrecedesAWriteToItsSecondStream(t *testing.T) {
+	if count := countAppliedBesideDeferredRead(t, otherKeyHash, secondStreamKeyHash); count != 1 {
+		t.Fatalf("%d entries are applied, expected the 1 before the write to the second stream", count)
+	}
 }

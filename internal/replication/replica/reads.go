@@ -57,8 +57,8 @@ type Read struct {
 	isStale bool
 	// isWatched reports that the running ApplyTask repeats the read.
 	isWatched bool
-	// deferredBy is the read's key in requests.deferredReadCounts, or nil.
-	deferredBy *shard.Write
+	// isDeferred reports that the read counts in requests.deferred.
+	isDeferred bool
 	// awaitsRenewal reports that done has been called.
 	awaitsRenewal bool
 	// isPlain reports that the request has no BlockFor.

@@ -50,8 +50,7 @@ type requests struct {
 	// idle holds further blocked reads, or is nil. plainReadCount counts the reads without a BlockFor.
 	idle           *idleReads
 	plainReadCount int
-	// deferredReadCounts counts, by applied write, the running reads that must finish before its keys change again.
-	deferredReadCounts map[*shard.Write]int
+	deferred       deferredReads
 	// renewableReads holds the reads that await their renewal, by WaitID. It is nil if there is none.
 	renewableReads map[uint64][]*Read
 	// retainedBytes is the size of the results of the retained reads.

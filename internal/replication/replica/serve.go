@@ -69,7 +69,7 @@ func (r *Replica) Read(request *kv.Request, tester kv.ConflictTester, done func(
 // FinishRead reports that the host has run read on a consistent snapshot.
 func (r *Replica) FinishRead(read *Read) {
 	read.Pending = nil
-	if read.deferredBy != nil {
+	if read.isDeferred {
 		r.requests.finishDeferredRead(read)
 	}
 	switch {

@@ -17,3 +17,13 @@ func TestFirstWriteAfterIsolationWithPausingRegion(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestFirstWriteAfterAcceptedLossWithDelayedNode(t *testing.T) {
+	for _, seed := range []uint64{8500007331, 9400001626} {
+		knownbug.ExpectFailure(t, "journal/bug-delayed_node_prolongs_reconciliation.md", func() error { return Run(Options{Seed: seed}).Err })
+	}
+}
+
+func TestManyFirstWritesAfterCatalogFailover(t *testing.T) {
+	knownbug.ExpectFailure(t, "journal/bug-creations_queue_after_catalog_failover.md", func() error { return Run(Options{Seed: 8500002469}).Err })
+}
