@@ -200,6 +200,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A first write takes over 5 s if the catalog's leader keeps pausing](bug-pausing_catalog_leader_delays_first_write.md) | Current |
 | [Concurrent creations miss the bound after the catalog's failover](bug-creations_queue_after_catalog_failover.md) | Current |
 | [A delayed node prolongs the reconciliation after an accepted loss](bug-delayed_node_prolongs_reconciliation.md) | Current |
+| [One node's writes are refused beside a voter with a stalled log](bug-write_is_refused_beside_stalled_log.md) | Current |
 | [A pipelined PUBLISH made later writes fail](bug-pipelined_publish_fails_later_writes.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [Reads between messages of two remote shards timed out](bug-reads_between_publishes_time_out.md) | Current |
@@ -220,6 +221,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [Standalone clients are delayed and refused when another node restarts](bug-standalone_clients_fail_when_peer_restarts.md) | Current |
 | [A peer's restart refuses a standalone client's held writes](bug-peer_restart_refuses_held_standalone_writes.md) | Current |
+| [A stable cluster refuses a standalone client's held writes](bug-stable_cluster_refuses_held_standalone_writes.md) | Current |
 | [Two silent nodes keep a restarted cluster without cluster time](bug-two_silent_nodes_block_cluster_time.md) | Current |
 | [An unverified voter blocks the repair of another](bug-unverified_voter_blocks_repair.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |

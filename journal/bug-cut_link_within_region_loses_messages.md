@@ -12,7 +12,7 @@ Four of those publishers were in other regions. `50749f6` has the bug too.
 **Fix.** A node of the same region gets a forwarder in another region once it has been silent for 2 s while a witness still hears it. All 36 pairs now deliver on real processes.
 The return to the direct path reorders messages, and receivers discard overtaken ones. Without the delay, a pause of 0.6 s therefore lost 19 of 300.
 
-**Cost.** Such messages take a round trip to the nearest region. They have the window of a local link, 8 MiB, so a flood of them can fill the link to that region.
+**Cost.** Such messages take a round trip to the nearest region. They have [the window of that link](bug-local_bypass_floods_links_between_regions.md).
 The first 2 s of a cut still lose messages, and its end can lose one round trip of them.
 
 **Open.** A cut is noticed only between nodes that exchange heartbeats. In a region of up to five nodes all do. In a larger one, two that are not ring neighbors and share no shard lose

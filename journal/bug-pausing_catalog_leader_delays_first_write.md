@@ -19,5 +19,6 @@ had no part. The election also lost 0.25 s to a pre-vote that arrived just befor
 
 Withholding renewal after the first pause was not tried: it would turn every single pause of about 1 s into a failover.
 
-**Tests.** Both are expected to fail. `TestFirstWriteWithPausingCatalogLeader` runs that seed. `TestFirstWriteWithLongPausesOfCatalogLeader` in `test/protocol` takes 5.15 s, with pauses of 1.3 s and round trips of 320 ms.
-It took 5.4 s while a new shard [waited for earlier probes](bug-first_write_after_isolation_is_late.md). That fix does not help the seed.
+**Tests.** `TestFirstWriteWithPausingCatalogLeader` runs that seed, which now takes 4.7 s; the change that did this was not traced. It keeps its mark, because the seed uses Pebble and is not deterministic.
+`TestFirstWriteWithLongPausesOfCatalogLeader` in `test/protocol` is expected to fail, and takes 5.15 s, with pauses of 1.3 s and round trips of 320 ms.
+It took 5.4 s while a new shard [waited for earlier probes](bug-first_write_after_isolation_is_late.md).

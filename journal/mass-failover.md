@@ -48,6 +48,7 @@ leader with a lease after 3.2 s with the source killed, 2.1 s with the target ki
 
 On processes, `max_concurrent_changes` lifts the limit of 256. That does not put all shards into a step: a node starts only as many as its loop can, a joint configuration lasts two round trips, and the
 most seen at once was 8,384. `TestFaultInsideSteps` injects the fault at 2,000, which were all handoffs in every run. It found no new failure.
+On 8 cores of a busy machine at `a0f3118`, two of its three cases reached only 1,997 and 1,998, and so failed before their fault. Both passed in a second run.
 
 ## A pause of all nodes had a long tail
 

@@ -27,3 +27,7 @@ func TestFirstWriteAfterAcceptedLossWithDelayedNode(t *testing.T) {
 func TestManyFirstWritesAfterCatalogFailover(t *testing.T) {
 	knownbug.ExpectFailure(t, "journal/bug-creations_queue_after_catalog_failover.md", func() error { return Run(Options{Seed: 8500002469}).Err })
 }
+
+func TestWriteAfterFailoverFromStalledLog(t *testing.T) {
+	knownbug.ExpectFailure(t, "journal/bug-write_is_refused_beside_stalled_log.md", func() error { return Run(Options{Seed: 8500054839}).Err })
+}
