@@ -89,11 +89,9 @@ type group struct {
 	// isCostly reports that its last long task took costlyTaskTime.
 	isCostly bool
 
-	isDiskVerified, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue, isOrphanRetained, isOrphanArchived bool
-	// mayHaveLostWrites reports that the purged replica may hold writes whose loss an operator has accepted.
-	mayHaveLostWrites bool
-	// isFenced reports that the replica neither sends nor receives messages, for good.
-	isFenced bool
+	// These report which of the host's queues hold the group.
+	isDirty, isInBackground, isChanged, isInCampaignQueue bool
+	disposal                                              disposal
 	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.
 	hasMaintenanceBacklog bool
 	backlogGrowth         backlogGrowth
@@ -244,7 +242,7 @@ func (h *Host) Read(id shard.ID, request *kv.Request, done func(shard.Outcome, [
 // admitRequest returns the group that takes a request, or redirects the request and returns nil.
 func (h *Host) admitRequest(id shard.ID, done func(shard.Outcome, []byte)) *group {
 	g := h.findGroup(id)
-	if g == nil || !g.isDiskVerified || g.IsRemoved() {
+	if g == nil || !g.IsInService() {
 		h.config.Loop.Defer(func() { done(shard.OutcomeRedirect, nil) })
 		return nil
 	}

@@ -10,7 +10,7 @@ import (
 // its replica of the same shard has replicaID. The reply removes this replica only if it proves that it is no member.
 func (h *Host) QueryMembership(id shard.ID, node topology.NodeID, replicaID uint64) {
 	h.readClock()
-	if g := h.groups[id]; g != nil && g.isVisible() && g.isDiskVerified {
+	if g := h.groups[id]; g != nil && g.isVisible() && !g.IsHeld() {
 		h.queueMessage(node, &replica.Message{Kind: replica.Kind_KIND_INQUIRY, ShardId: uint64(id), From: g.ID(), To: replicaID})
 		h.scheduleFlush()
 	}

@@ -23,7 +23,7 @@ func (h *Host) ComputeLoggedSettings(id shard.ID) *shard.Settings {
 // ListFencedConfigs returns the configurations of the fenced replicas that are not orphans.
 func (h *Host) ListFencedConfigs() (configs []*shard.Config) {
 	for _, g := range h.groupOrder {
-		if g.isFenced && g.IsInitialized() && !g.IsRemoved() && h.orphans[g.id] == 0 {
+		if g.IsFenced() && g.IsInitialized() && !g.IsRemoved() && h.orphans[g.id] == 0 {
 			configs = append(configs, g.State().Config)
 		}
 	}

@@ -88,7 +88,7 @@ func (h *Host) updateLearnerLogs() {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.lastEntries)) {
-		if g := h.groups[id]; g == nil || g.isDiskVerified {
+		if g := h.groups[id]; g == nil || !g.IsHeld() {
 			h.pruneLastEntries(id, g)
 			for learner := range l.lastEntries[id] {
 				isAwaited[learner] = h.config.Liveness.SilentFor(learner) > 0
@@ -111,7 +111,7 @@ func (h *Host) updateLearnerLogs() {
 func (h *Host) pruneLastEntries(id shard.ID, g *group) {
 	lastEntries := h.learnerLogs.lastEntries[id]
 	maps.DeleteFunc(lastEntries, func(_ topology.NodeID, last replica.EntryID) bool {
-		return g == nil || g.isFenced || !g.LastDurableEntry().Precedes(last)
+		return g == nil || g.IsFenced() || !g.LastDurableEntry().Precedes(last)
 	})
 	aheadCount := len(lastEntries)
 	maps.DeleteFunc(lastEntries, func(learner topology.NodeID, _ replica.EntryID) bool {
@@ -138,7 +138,7 @@ func describeLog(g *group) *replica.Message {
 
 // findNewerLog returns the group that query names if its log is more up to date than the one that query describes, or nil.
 func (h *Host) findNewerLog(query *replica.Message) *group {
-	if g := h.groups[shard.ID(query.ShardId)]; g != nil && !g.isDestroying && query.EntryID().Precedes(g.LastDurableEntry()) {
+	if g := h.groups[shard.ID(query.ShardId)]; g != nil && !g.IsDestroying() && query.EntryID().Precedes(g.LastDurableEntry()) {
 		return g
 	}
 	return nil
@@ -156,7 +156,7 @@ func (h *Host) sendLogQuery(learner topology.NodeID, groups []*group) {
 			return
 		}
 		for index, g := range groups {
-			if g.isDiskVerified {
+			if !g.IsHeld() {
 				continue
 			}
 			if l.lastEntries[g.id] == nil {
@@ -221,7 +221,7 @@ func (h *Host) receiveLogHint(message peer.Message) {
 	if hint.UnmarshalVT(message.Payload) != nil || len(hint.VoterNodes) != 1 {
 		return
 	}
-	if g := h.findGroup(shard.ID(hint.ShardId)); g != nil && g.isDiskVerified {
+	if g := h.findGroup(shard.ID(hint.ShardId)); g != nil && !g.IsHeld() {
 		h.fetchLogSuffix(g, topology.NodeID(hint.VoterNodes[0]))
 	}
 }

@@ -97,18 +97,19 @@ func (h *Host) registerName(g *group) {
 func (h *Host) RecheckDiskVerification() {
 	h.readClock()
 	h.unverified = slices.DeleteFunc(h.unverified, func(g *group) bool {
-		if g.isFenced {
+		if g.IsFenced() {
 			return true
 		}
 		if g.IsInitialized() && h.config.HasMissedFence != nil && h.config.HasMissedFence(g.State().Config) {
 			return false
 		}
-		g.isDiskVerified = h.config.Detector.IsDiskVerified(g.ListVoterNodes(), g.State().Config.ListLearnerNodes()...) && h.requestLearnerLogs(g)
-		if g.isDiskVerified {
+		isVerified := h.config.Detector.IsDiskVerified(g.ListVoterNodes(), g.State().Config.ListLearnerNodes()...) && h.requestLearnerLogs(g)
+		if isVerified {
+			g.Release()
 			h.raiseLoadedTermEpoch(g)
 			h.markBackground(g)
 		}
-		return g.isDiskVerified
+		return isVerified
 	})
 	h.updateLearnerLogs()
 }
@@ -144,7 +145,8 @@ func (h *Host) CreateShard(config *shard.Config) {
 	if h.config.Detector.IsDiskVerified(config.ListVoterNodes(h.config.Self.ID)) && !h.mayHaveLostDrop(id, config, nil) {
 		created, err := replica.Create(&h.env, config)
 		if g := h.startGroup(id, created, err); g != nil && !h.mayJoinElection(id, h.config.Self.ID, nil) {
-			g.isDiskVerified, h.unverified = false, append(h.unverified, g)
+			g.Hold()
+			h.unverified = append(h.unverified, g)
 		}
 	}
 }
@@ -180,7 +182,7 @@ func (h *Host) startGroup(id shard.ID, created *replica.Replica, err error) *gro
 		return nil
 	}
 	g := h.addGroup(id, created)
-	g.isDiskVerified = true
+	g.Release()
 	h.raiseLoadedTermEpoch(g)
 	h.markDirty(g)
 	return g
@@ -204,7 +206,7 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 		h.CreateShard(message.Config)
 	case message.Kind == replica.Kind_KIND_PREFETCH:
 		h.prefetchState(from, message)
-	case g != nil && (!g.isDiskVerified || g.isFenced), g != nil && message.Kind.IsVoteRequest() && !h.mayJoinElection(id, from, message.VoterNodes):
+	case g != nil && (g.IsHeld() || g.IsFenced()), g != nil && message.Kind.IsVoteRequest() && !h.mayJoinElection(id, from, message.VoterNodes):
 		h.refuseGrants(from, message)
 	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
 		h.stepGroup(g, from, message)
@@ -277,11 +279,10 @@ func (h *Host) finishInstall(g *group) {
 
 // destroyGroup deletes a removed replica, and hands its records to the Copier.
 func (h *Host) destroyGroup(g *group) {
-	g.isDestroying = true
 	job := logJob{group: g, extraWrites: []func(storage.Batch){g.PrepareDestroy()}}
 	if g.IsInitialized() {
 		isQuarantined, isUncompared := g.State().Config.IsQuarantined(g.ID()), g.BuildTombstone().Config.IsUncompared(g.ID())
-		if isQuarantined || g.isOrphanArchived || isUncompared {
+		if isQuarantined || g.disposal == archiveRecords || isUncompared {
 			job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(g.State(), isUncompared && !isQuarantined))
 		}
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(h.findRetainedState(g)))

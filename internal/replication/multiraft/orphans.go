@@ -11,6 +11,19 @@ import (
 // An orphan is a replica of a node id that this node has given up. It is fenced, and keeps its records and its log as
 // a source for recovery and salvage until Purge deletes it.
 
+// disposal is what a purge has requested for a replica's records. Of several requests, the highest value applies.
+type disposal uint8
+
+const (
+	// retainUnlessOrphan is the default.
+	retainUnlessOrphan disposal = iota
+	// retainRecords keeps them as the base of a later copy, unless they are quarantined.
+	retainRecords
+	// discardRecords and archiveRecords are for records that may hold writes whose loss an operator has accepted.
+	discardRecords
+	archiveRecords
+)
+
 // markOrphan ignores a group that has no records yet, or has applied its own removal.
 func (h *Host) markOrphan(g *group) {
 	if node := g.FindMemberNode(); node != 0 {
@@ -35,23 +48,28 @@ func (h *Host) OrphanCount() int { return len(h.orphans) }
 
 // RetainOrphan is Purge for an orphan whose applied state is a past state of its shard.
 func (h *Host) RetainOrphan(id shard.ID) {
-	h.groups[id].isOrphanRetained = true
+	g := h.groups[id]
+	g.disposal = max(g.disposal, retainRecords)
 	h.Purge(id)
 }
 
 // PurgeOrphan is Purge for an orphan or a forked replica of a shard that is now in termEpoch. It archives the records of an
 // earlier term epoch, which may be the last copy of writes whose loss an operator has accepted.
 func (h *Host) PurgeOrphan(id shard.ID, termEpoch uint32) {
-	g := h.groups[id]
-	g.mayHaveLostWrites = g.IsSuspect(termEpoch)
-	g.isOrphanArchived = g.mayHaveLostWrites && !topology.IsSystemShard(g.name)
+	switch g := h.groups[id]; {
+	case !g.IsSuspect(termEpoch):
+	case topology.IsSystemShard(g.name):
+		g.disposal = discardRecords
+	default:
+		g.disposal = archiveRecords
+	}
 	h.Purge(id)
 }
 
 // findRetainedState returns the argument of shard.Copier.PrepareRetain. Any other orphan is no base for a later copy:
 // if an operator has accepted a loss, its indexes may denote other entries than the shard's.
 func (h *Host) findRetainedState(g *group) *shard.State {
-	if g.State().Config.IsQuarantined(g.ID()) || g.mayHaveLostWrites || h.orphans[g.id] != 0 && !g.isOrphanRetained {
+	if g.State().Config.IsQuarantined(g.ID()) || g.disposal >= discardRecords || h.orphans[g.id] != 0 && g.disposal == retainUnlessOrphan {
 		return &shard.State{Config: g.State().Config}
 	}
 	return g.State()

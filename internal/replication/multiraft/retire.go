@@ -4,7 +4,7 @@ import "sunkv/internal/shard"
 
 // isVisible reports whether the methods of shard.Host know the group.
 func (g *group) isVisible() bool {
-	return g.IsInitialized() && !g.isFenced && g.Phase() != shard.Phase_PHASE_DROPPED
+	return g.IsInitialized() && !g.IsFenced() && g.Phase() != shard.Phase_PHASE_DROPPED
 }
 
 // Inspect is Status, but includes replicas that are uninitialized, dropped or fenced.
@@ -14,7 +14,7 @@ func (h *Host) Inspect(id shard.ID) (shard.Inspection, bool) {
 	if g == nil {
 		return shard.Inspection{}, false
 	}
-	inspection := shard.Inspection{Status: g.Status(), TimestampMs: g.State().TimestampMs, IsFenced: g.isFenced, OrphanOf: h.orphans[id]}
+	inspection := shard.Inspection{Status: g.Status(), TimestampMs: g.State().TimestampMs, IsFenced: g.IsFenced(), OrphanOf: h.orphans[id]}
 	inspection.LastIndex, inspection.LastTerm = g.LastEntry()
 	return inspection, true
 }
@@ -22,9 +22,8 @@ func (h *Host) Inspect(id shard.ID) (shard.Inspection, bool) {
 // Fence takes the replica of id, if there is one, out of service and keeps its data. To its peers it looks like a
 // crashed one. The caller has stored shard.SuffixRetired, which has the same effect after a restart.
 func (h *Host) Fence(id shard.ID) {
-	if g := h.groups[id]; g != nil && !g.isFenced {
-		// A replica that sends nothing needs no verification.
-		g.isFenced, g.isDiskVerified = true, true
+	if g := h.groups[id]; g != nil && !g.IsFenced() {
+		g.Fence()
 		h.registerName(g)
 		h.markChanged(g)
 		h.markDirty(g)

@@ -32,7 +32,7 @@ type scheduler struct {
 
 // markDirty processes g at the end of the current loop iteration.
 func (h *Host) markDirty(g *group) {
-	if !g.isDirty && g.isDiskVerified {
+	if !g.isDirty && !g.IsHeld() {
 		g.isDirty = true
 		h.scheduler.dirty = append(h.scheduler.dirty, g)
 		h.scheduleFlush()
@@ -101,7 +101,7 @@ func (h *Host) processDirty() {
 		if g.wakeAt == 0 {
 			g.timer = nil // An idle group keeps no timer.
 		}
-		if g.CanDestroy(g.isFenced) && !g.isDestroying {
+		if g.CanDestroy() {
 			h.destroyGroup(g)
 		}
 		if g.NeedsCampaignPermit() {
@@ -146,7 +146,7 @@ func emptyList[T any](list []T) []T {
 
 func (h *Host) perform(g *group, output *replica.Output) {
 	h.registerName(g)
-	if g.isFenced {
+	if g.IsFenced() {
 		output.Messages = nil
 	}
 	for _, envelope := range output.Messages {

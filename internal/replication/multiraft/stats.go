@@ -38,7 +38,7 @@ type totals struct {
 }
 
 func (g *group) summarize() summary {
-	if !g.isVisible() || g.isDestroying {
+	if !g.isVisible() || g.IsDestroying() {
 		return summary{}
 	}
 	status := g.Status()

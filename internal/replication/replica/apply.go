@@ -212,7 +212,7 @@ func advanceSession(state *shard.State, write *shard.Write) shard.Outcome {
 // hasApplyBacklog reports whether a follower must apply committed entries before it takes more. Unapplied entries stay
 // in memory, and the leader's limits do not bound those of a follower that applies more slowly.
 func (r *Replica) hasApplyBacklog() bool {
-	if r.io.isInstalling && r.log.SizeBytes() > maxInstallBacklogBytes {
+	if r.isInstalling() && r.log.SizeBytes() > maxInstallBacklogBytes {
 		return true
 	}
 	backlogBytes := 0
@@ -236,7 +236,7 @@ func (r *Replica) admitAppend(message *Message) bool {
 // countApplicable returns the number of unapplied entries that are both committed and durable.
 func (r *Replica) countApplicable() int {
 	durableIndex, _ := r.log.LastIndex()
-	if r.io.isInstalling || r.io.replacingWriteCount > 0 {
+	if r.isInstalling() || r.io.replacingWriteCount > 0 {
 		// The durable entries may be others than the committed ones.
 		return 0
 	}
@@ -284,7 +284,7 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 	r.finishWatches(task.watches)
 	*task = ApplyTask{results: recycleList(task.results)}
 	r.env.spareTasks.put(task)
-	if r.isRemoved {
+	if r.IsRemoved() {
 		return
 	}
 	if r.state.Config != oldConfig && r.state.Config.Generation != oldConfig.Generation {

@@ -36,7 +36,7 @@ func (r *Replica) stepSnapshotRequest(from lease.Peer, message *Message) {
 		r.stepRaft(decodeMessage(substitute))
 		return
 	}
-	if message.Term >= r.term && !r.io.isInstalling && !r.IsRebuilding() && (r.catchUp == nil || r.catchUp.term < message.Term) {
+	if message.Term >= r.term && !r.isInstalling() && !r.IsRebuilding() && (r.catchUp == nil || r.catchUp.term < message.Term) {
 		r.catchUp = &catchUp{term: message.Term, minIndex: message.Index}
 		if len(message.Entries) > 0 && !r.IsInitialized() {
 			r.catchUp.request = message.CloneVT()
@@ -85,7 +85,7 @@ func (r *Replica) processCatchUp() {
 		r.cancelCatchUp()
 		return
 	}
-	if r.learnConfig(offer.Config.WithTermEpoch(shard.ComputeTermEpoch(offer.Term))); r.isRemoved {
+	if r.learnConfig(offer.Config.WithTermEpoch(shard.ComputeTermEpoch(offer.Term))); r.IsRemoved() {
 		return
 	}
 	isBusy := r.io.pendingWriteCount > 0 || r.io.isApplying || r.countApplicable() > 0
@@ -97,7 +97,7 @@ func (r *Replica) processCatchUp() {
 	})
 	// If Raft took the snapshot, beginInstall has ended the catch-up. Otherwise the log holds that entry already.
 	r.cancelCatchUp()
-	if request != nil && r.io.isInstalling {
+	if request != nil && r.isInstalling() {
 		r.stepLogTail(request)
 	}
 }
@@ -112,7 +112,7 @@ func (r *Replica) beginInstall(write *LogWrite) {
 	write.Start, write.State, write.IsInstall = &raftlog.Position{Index: state.Index, Term: state.Term}, state, true
 	r.catchUp, r.newestConfig, r.state, r.unapplied = nil, nil, state, nil
 	r.lastIndex, r.lastTerm = state.Index, state.Term
-	r.io.isInstalling = true
+	r.applyEvent(eventBeginInstall)
 	r.io.installCount++
 	r.abandonRequests(0)
 	r.summarizeConfig()
@@ -123,12 +123,13 @@ func (r *Replica) beginInstall(write *LogWrite) {
 
 // FinishInstall reports that the records of the installed state are in place.
 func (r *Replica) FinishInstall() {
-	r.io.isInstalling, r.leases.needsEvaluation = false, true
+	r.applyEvent(eventFinishInstall)
+	r.leases.needsEvaluation = true
 }
 
 // findReadableIndex returns the index whose records are in place.
 func (c *core) findReadableIndex() uint64 {
-	if c.io.isInstalling {
+	if c.isInstalling() {
 		return 0
 	}
 	return c.state.Index

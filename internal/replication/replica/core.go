@@ -36,7 +36,7 @@ type core struct {
 	// replicatedIndex is stored by all members, as far as this replica knows.
 	replicatedIndex uint64
 	lastActive      mono.Time
-	isRemoved       bool
+	ReplicaState
 
 	// windowTurn is nil unless the replica waits for the node's write window.
 	windowTurn *windowTurn
@@ -47,15 +47,18 @@ type core struct {
 
 // configSummary holds what every event needs of the applied configuration, whose memory is rarely in the CPU's cache.
 type configSummary struct {
-	phase                              shard.Phase
-	isJoint, hasReaders, isQuarantined bool
+	phase               shard.Phase
+	isJoint, hasReaders bool
 }
 
-// summarizeConfig must follow every change of the applied configuration.
+// summarizeConfig derives summary, the ReplicaState and the peers' membership from the applied configuration.
 func (c *core) summarizeConfig() {
 	config := c.state.Config
-	c.summary = configSummary{
-		phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0, isQuarantined: config.IsQuarantined(c.id),
+	c.summary = configSummary{phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0}
+	if config.IsQuarantined(c.id) {
+		c.applyEvent(eventQuarantine)
+	} else if config != nil {
+		c.applyEvent(eventTrust)
 	}
 	for _, peer := range c.peers {
 		peer.isMember = config.FindReplica(peer.Replica) != nil
@@ -64,9 +67,6 @@ func (c *core) summarizeConfig() {
 
 // ID returns the replica id.
 func (c *core) ID() uint64 { return c.id }
-
-// IsInitialized reports whether the replica has a state.
-func (c *core) IsInitialized() bool { return c.state.Config != nil }
 
 // State returns the applied state, which must not be modified.
 func (c *core) State() *shard.State { return c.state }

@@ -47,7 +47,7 @@ func (q *diskQueue) removeWaiter(leader *core) bool {
 func (q *diskQueue) findEarlierWaiter(leader *core) *diskWaiter {
 	for index := 0; index < len(q.waiters) && q.waiters[index].leader != leader; {
 		switch waiter := q.waiters[index]; {
-		case waiter.leader.isRemoved || leader.env.Now.Sub(waiter.polledAt) >= 4*diskPollInterval:
+		case waiter.leader.IsRemoved() || leader.env.Now.Sub(waiter.polledAt) >= 4*diskPollInterval:
 			q.removeWaiter(waiter.leader)
 		case leader.state.Config.FindNode(waiter.node) != nil:
 			return waiter

@@ -128,7 +128,7 @@ func (c *core) updateDiskReservation() {
 	if own == nil {
 		return
 	}
-	for len(own.entries) > 0 && (c.isRemoved || !c.isUnapplied(own.entries[0])) {
+	for len(own.entries) > 0 && (c.IsRemoved() || !c.isUnapplied(own.entries[0])) {
 		own.bound.sumBytes -= own.entries[0].command.AmplifiedBytes
 		own.entries[0], own.entries = nil, own.entries[1:]
 	}

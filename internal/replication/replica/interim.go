@@ -16,7 +16,7 @@ import (
 const interimCampaignDelay = time.Second
 
 // isUnableToServe reports whether requests must go to another voter.
-func (c *core) isUnableToServe() bool { return c.io.isInstalling || c.lacksPreciseTime() }
+func (c *core) isUnableToServe() bool { return c.isInstalling() || c.lacksPreciseTime() }
 
 // lacksPreciseTime reports whether keys could expire early or late at this replica, and not at another voter.
 func (c *core) lacksPreciseTime() bool {
@@ -39,7 +39,7 @@ func (l *leadership) handOffIfUnableToServe() {
 	}
 	for _, peer := range l.peers {
 		isEligible := l.state.Config.FindReplica(peer.Replica).IsVoter() && l.isCaughtUp(peer) && !l.hasLessPreciseTime(peer.Node) &&
-			!l.isQuarantinedSuccessor(peer.Node) && (l.io.isInstalling || l.env.Liveness.IsClusterTimePrecise(peer.Node))
+			!l.isQuarantinedSuccessor(peer.Node) && (l.isInstalling() || l.env.Liveness.IsClusterTimePrecise(peer.Node))
 		switch {
 		case !isEligible:
 		case peer.follower.applied < l.findLastMemberIndex():

@@ -172,10 +172,10 @@ func (s *leases) evaluate() {
 
 // findLease returns the lease as of the last evaluation.
 func (s *leases) findLease() lease.Lease {
-	if s.isRemoved || s.lacksPreciseTime() {
+	if s.IsRemoved() || s.lacksPreciseTime() {
 		return nil
 	}
-	return s.evaluation.FindLease(s.io.isInstalling)
+	return s.evaluation.FindLease(s.isInstalling())
 }
 
 func (s *leases) hasLease() bool { return s.findLease().IsValid(s.env.Now) }

@@ -66,7 +66,7 @@ func (r *Replica) ReadLogSuffix(query *Message) *Message {
 // index comes with the entries, because a candidate must know all membership entries but the last to be committed.
 func (r *Replica) AppendLogSuffix(suffix *Message, sourceLast EntryID) {
 	last := EntryID{Term: r.lastTerm, Index: r.lastIndex}
-	if r.leader != raft.None || r.isRemoved || r.io.isInstalling || r.catchUp != nil || !r.IsInitialized() || !last.Precedes(sourceLast) {
+	if r.leader != raft.None || r.IsRemoved() || r.isInstalling() || r.catchUp != nil || !r.IsInitialized() || !last.Precedes(sourceLast) {
 		return
 	}
 	// The leader of a later term than the source's may count on the entries that this append replaces.

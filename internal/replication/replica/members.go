@@ -240,7 +240,7 @@ func (r *Replica) isChanging() bool {
 	return l != nil && (l.handoff != nil || l.changeIndex > r.state.Index || r.summary.isJoint || l.newVoter != nil)
 }
 
-func (r *Replica) canChange() bool { return r.leadership != nil && !r.isRemoved && !r.isChanging() }
+func (r *Replica) canChange() bool { return r.leadership != nil && !r.IsRemoved() && !r.isChanging() }
 
 // Progress implements shard.Host.Progress.
 func (r *Replica) Progress(node topology.NodeID) shard.Progress {

@@ -67,7 +67,7 @@ func (w *nodeWindow) grantTurns() {
 		for len(class.waiting) > 0 && w.hasCapacity(class, class.waiting[0].linkLimitBytes) {
 			turn := class.waiting[0]
 			class.waiting[0], class.waiting = nil, class.waiting[1:]
-			if c := turn.replica; !c.isRemoved {
+			if c := turn.replica; !c.IsRemoved() {
 				turn.isGranted, class.usedBytes = true, class.usedBytes+turn.byteCount
 				c.env.Host.ScheduleProcess(c.shardID)
 			}

@@ -28,8 +28,6 @@ func (c *core) checkRequest(isLoad bool) shard.Outcome {
 	return checkPhase(c.state.Config, isLoad)
 }
 
-func (c *core) isQuarantined() bool { return c.summary.isQuarantined }
-
 // enterPhase reports whether the phase of settings may follow that of state, and prepares state for it.
 func enterPhase(state *shard.State, settings *shard.Settings) bool {
 	current := state.Config.Phase()

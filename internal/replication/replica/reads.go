@@ -83,7 +83,7 @@ type readInput struct {
 }
 
 func (q *requests) processReads(input *readInput) {
-	if q.isRemoved || !input.hasLease {
+	if q.IsRemoved() || !input.hasLease {
 		q.resumeAllReads()
 	}
 	q.resumeDueReads()
@@ -104,7 +104,7 @@ func (q *requests) advanceRead(read *Read, input *readInput) {
 		q.pollRenewal(read)
 	} else if read.phase == blocked {
 		// Without a lease, entries can commit that never arrive here.
-		if q.isRemoved || !input.hasLease || q.pollDeadline(read.blockUntil) {
+		if q.IsRemoved() || !input.hasLease || q.pollDeadline(read.blockUntil) {
 			q.expireBlockedRead(read)
 		} else if read.isStale {
 			read.phase, read.since = awaitingLease, q.env.Now

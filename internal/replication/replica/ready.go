@@ -30,8 +30,6 @@ type storageProgress struct {
 	// replacingWriteCount is the number of pending writes that replace entries.
 	replacingWriteCount int32
 	isApplying          bool
-	// isInstalling is set from when Raft accepts a snapshot until its records are in place.
-	isInstalling bool
 	// hasDroppedAppend reports that admitAppend refused the last append.
 	hasDroppedAppend bool
 	// unfitting holds the index of the last committed entry that the disk had no room for, first at unfittingSince, and
@@ -208,7 +206,7 @@ func (r *Replica) FinishLogWrite(write *LogWrite) {
 		r.log = raftlog.NewLog(r.env.Reader, r.shardID, write.State.Index, write.State.Term)
 	}
 	r.log.Append(write.Entries)
-	if !r.isRemoved {
+	if !r.IsRemoved() {
 		r.deliverResponses(write.responses)
 		r.drainReady()
 	}
@@ -229,7 +227,7 @@ func (r *Replica) deliverResponses(responses []*raftpb.Message) {
 // truncateLog discards the applied entries that every member has, and others if the log exceeds its limits.
 func (r *Replica) truncateLog() {
 	start, applied := r.log.StartIndex(), r.state.Index
-	if r.io.isInstalling || applied <= start {
+	if r.isInstalling() || applied <= start {
 		return
 	}
 	index := min(r.replicatedIndex, applied)

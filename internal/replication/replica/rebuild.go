@@ -22,7 +22,7 @@ func (r *Replica) limitApplyCount(entryCount int) int {
 // The old records and the log stay until the whole copy is installed.
 func (r *Replica) StartRebuild(sources []topology.NodeID) (minIndex uint64, err error) {
 	status := r.Status()
-	if status.Leader == 0 || status.IsLeader || r.catchUp != nil || r.io.isInstalling {
+	if status.Leader == 0 || status.IsLeader || r.catchUp != nil || r.isInstalling() {
 		return 0, shard.ErrBusy
 	}
 	config := status.Config.CloneVT()

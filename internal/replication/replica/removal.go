@@ -93,23 +93,20 @@ func (r *Replica) learnConfig(config *shard.Config) {
 
 // Remove takes the replica out of service for good. The caller has proof that it is no longer a member.
 func (r *Replica) Remove() {
-	if r.isRemoved {
+	if r.IsRemoved() {
 		return
 	}
-	r.isRemoved = true
+	r.applyEvent(eventRemove)
 	r.io.installCount++
 	r.cancelCatchUp()
 	r.abandonRequests(0)
 	r.removePeers(func(*peerState) bool { return true })
 }
 
-// IsRemoved reports whether Remove was called.
-func (r *Replica) IsRemoved() bool { return r.isRemoved }
-
 // CanDestroy reports whether the replica is removed and has no work outstanding. A fenced replica cannot release
 // its grants, and its shard never commits again.
-func (r *Replica) CanDestroy(isFenced bool) bool {
-	return r.isRemoved && r.io.pendingWriteCount == 0 && !r.io.isApplying && !r.io.isInstalling && (isFenced || !r.leases.mayBindGrantor())
+func (r *Replica) CanDestroy() bool {
+	return r.IsRemoved() && !r.IsDestroying() && r.io.pendingWriteCount == 0 && !r.io.isApplying && !r.isInstalling() && (r.IsFenced() || !r.leases.mayBindGrantor())
 }
 
 // BuildTombstone returns what remains of a removed replica.
@@ -123,6 +120,7 @@ func (c *core) BuildTombstone() *Tombstone {
 
 // PrepareDestroy returns the writes that replace the replica's Raft state with a tombstone. Its records stay.
 func (r *Replica) PrepareDestroy() func(storage.Batch) {
+	r.applyEvent(eventDestroy)
 	// A read that finishes later still causes a Process, but no answer to a Release would reach this replica.
 	r.leases.holder = lease.Holder{}
 	id, tombstone := r.shardID, peer.Marshal(r.BuildTombstone())

@@ -32,7 +32,7 @@ func (q *requests) expireBlockedRead(read *Read) {
 }
 
 func (q *requests) pollRenewal(read *Read) {
-	if q.isRemoved || q.pollDeadline(read.blockUntil) || read.phase == blocked && read.isStale {
+	if q.IsRemoved() || q.pollDeadline(read.blockUntil) || read.phase == blocked && read.isStale {
 		q.discardUnrenewed(read)
 	}
 }

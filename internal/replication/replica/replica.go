@@ -63,7 +63,7 @@ type Stored struct {
 	IsInstalling bool
 }
 
-// Load returns the replica that stored describes.
+// Load returns the replica that stored describes. It is held until Release.
 func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 	r := &Replica{core: core{
 		env: env, shardID: id, id: stored.HardState.ReplicaId, log: stored.Log, state: stored.State,
@@ -76,7 +76,9 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 	r.commit = max(stored.HardState.Commit, r.state.Index)
 	r.lastIndex, _ = r.log.LastIndex()
 	r.lastTerm, _ = r.log.Term(r.lastIndex)
-	r.io.isInstalling = stored.IsInstalling
+	if stored.IsInstalling {
+		r.applyEvent(eventBeginInstall)
+	}
 	r.io.storedTerm, r.io.storedVote = r.term, r.vote
 	if err := r.appendUnapplied(r.log.Cached()); err != nil {
 		return nil, err
@@ -134,7 +136,7 @@ func (r *Replica) Status() shard.Status {
 	return shard.Status{
 		Config: r.state.Config, Term: r.term, CommitIndex: r.commit, AppliedIndex: r.state.Index, UserBytes: r.state.UserBytes,
 		DeletionCount: r.state.DeletionCount, DeletedKeyBytes: r.state.DeletedKeyBytes,
-		Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.isRemoved && !r.IsSuspendedLeader(),
+		Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.IsRemoved() && !r.IsSuspendedLeader(),
 		HasLease: r.leases.hasLease(), IsChanging: r.isChanging(), IsFailover: r.election.isFailover, Predecessor: r.election.findPredecessorNode(),
 	}
 }
@@ -143,7 +145,7 @@ func (r *Replica) Status() shard.Status {
 // to do, or nil. Nothing leaves the replica in any other way, so the ReadState is never behind a message.
 func (r *Replica) Process() *Output {
 	r.wakeAt = never
-	if !r.isRemoved {
+	if !r.IsRemoved() {
 		r.processCatchUp()
 		if r.leadership != nil {
 			r.finishCommittedLoads()
@@ -158,7 +160,7 @@ func (r *Replica) Process() *Output {
 		r.truncateLog()
 		r.startApply()
 	}
-	if r.isRemoved {
+	if r.IsRemoved() {
 		r.leases.processRemoval()
 	}
 	r.updateDiskReservation()
@@ -181,7 +183,7 @@ func (r *Replica) findLeaderNode() topology.NodeID {
 	if leader == raft.None && r.env.Now < r.election.successorUntil {
 		leader = r.vote
 	}
-	if r.isRemoved || r.IsSuspendedLeader() {
+	if r.IsRemoved() || r.IsSuspendedLeader() {
 		return 0
 	}
 	if leader == r.id {

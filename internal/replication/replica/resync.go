@@ -111,7 +111,7 @@ func (l *leadership) rankResync(peer *peerState) ResyncPriority {
 // Resync gives the follower on node its turn, which may send about budgetBytes. It returns an estimate of what it sent.
 func (r *Replica) Resync(node topology.NodeID, budgetBytes int) (byteCount int) {
 	peer := r.findPeer(r.state.Config.FindNode(node).GetReplicaId())
-	if r.leadership == nil || r.isRemoved || peer == nil || !peer.follower.resync.isQueued {
+	if r.leadership == nil || r.IsRemoved() || peer == nil || !peer.follower.resync.isQueued {
 		return 0
 	}
 	return r.leadership.resyncFollower(peer, budgetBytes)

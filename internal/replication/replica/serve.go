@@ -25,7 +25,7 @@ func (r *Replica) RecordDemand() {
 
 // canQueueWrites reports whether the replica leads, or is about to.
 func (r *Replica) canQueueWrites() bool {
-	return !r.isRemoved && (r.leadership != nil || r.role == raft.StateCandidate || r.election.isFirst)
+	return !r.IsRemoved() && (r.leadership != nil || r.role == raft.StateCandidate || r.election.isFirst)
 }
 
 // hasQueuedWrites reports whether a proposed write is not in the log yet.

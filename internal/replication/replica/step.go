@@ -27,14 +27,14 @@ func (k Kind) isLease() bool { return k >= Kind_KIND_GRANT && k <= Kind_KIND_REL
 func (r *Replica) Step(node topology.NodeID, message *Message) {
 	from := lease.Peer{Replica: message.From, Node: node}
 	switch {
-	case r.isRemoved && message.Kind != Kind_KIND_RELEASE_ACK:
+	case r.IsRemoved() && message.Kind != Kind_KIND_RELEASE_ACK:
 	case message.From == r.id || message.From == raft.None || raft.IsLocalMsgTarget(message.From):
 	case message.Kind == Kind_KIND_GRANT && r.hasRemoved(message.From):
 		// A removed replica sends no inquiry while a grant binds it to its leader, so the grant is released.
 		message.Kind = Kind_KIND_REVOKE
 		r.stepLease(from, message)
 	case message.Kind.isLease():
-		if !r.IsInitialized() && !r.isRemoved {
+		if !r.IsInitialized() && !r.IsRemoved() {
 			r.ensurePeer(from) // A replica that a grant has created knows nobody else to ask about its membership.
 		}
 		r.stepLease(from, message)
@@ -52,7 +52,7 @@ func (r *Replica) Step(node topology.NodeID, message *Message) {
 	case message.Term == 0:
 	case message.Kind.IsFromLeader():
 		r.stepFromLeader(from, message)
-	case message.Kind.IsVoteRequest():
+	case message.Kind.IsVoteRequest() && r.CanVote():
 		r.stepVoteRequest(from, message)
 	case message.Kind == Kind_KIND_APPEND_RESPONSE || message.Kind == Kind_KIND_HEARTBEAT_RESPONSE:
 		r.stepFromFollower(message)

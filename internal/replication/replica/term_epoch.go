@@ -16,7 +16,7 @@ func (r *Replica) RaiseTermEpoch(termEpoch uint32) {
 }
 
 func (r *Replica) raiseTerm(term uint64) {
-	if term > r.term && !r.isRemoved {
+	if term > r.term && !r.IsRemoved() {
 		r.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)})
 	}
 }
