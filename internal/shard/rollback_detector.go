@@ -25,18 +25,12 @@ type RollbackDetector interface {
 	HasStoredSequence(node topology.NodeID) bool
 	// MaySend reports whether a batch of shard messages may be sent to node. If it returns false, the batch is dropped.
 	MaySend(node topology.NodeID) bool
-	// IsDiskVerified reports whether a replica that was loaded from disk may take part in its shard, whose other voters are
-	// on these nodes. Before it creates a replica, the Host asks with the nodes that it knows of that shard. A true
-	// answer is final for a boot. learners are awaited only if a voter or the witnesses may have been restored with this node.
-	IsDiskVerified(voters []topology.NodeID, learners ...topology.NodeID) bool
 	// NeedsLearnerLog reports whether a replica with these other voters must not elect a leader whose log is behind that of
 	// learner, because this node and one of voters have rebooted together.
 	NeedsLearnerLog(voters []topology.NodeID, learner topology.NodeID) bool
 	// SetUncomparedLearners lists the nodes whose learners may still be ahead of a local replica, and whether a replica waits
 	// for an answer of each. For all other nodes, NeedsLearnerLog is false until the next cold boot.
 	SetUncomparedLearners(isAwaited map[topology.NodeID]bool)
-	// OnVerification sets a callback that runs whenever IsDiskVerified may have become true for more replicas.
-	OnVerification(callback func())
 	// FindTermEpochs returns zeros unless this node serves without the check of one of nodes. Otherwise own is above the
 	// term epoch of any entry that it has lost, and first is the term epoch of the earliest such waiver of any node.
 	FindTermEpochs(nodes ...topology.NodeID) (first, own uint32)

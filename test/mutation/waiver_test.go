@@ -6,7 +6,7 @@ func init() {
 		copyTest, promotedTest                = services + "TestNoLearnerOrCopyServesAWriteWhoseLossWasAccepted", services + "TestLearnerPromotedByLostEntriesServesNone"
 		divergenceFile, confirmationFile      = "replication/multiraft/divergence.go", "replication/rollback/confirmation.go"
 	)
-	ignoreLearnerLogs := patch{"replication/multiraft/lifecycle.go", " && h.requestLearnerLogs(g)", ""}
+	ignoreLearnerLogs := patch{"replication/multiraft/learner_logs.go", "!h.requestLearnerLogs(h.groups[request.ID])", "false"}
 	// journal/rollback-confirmation.md and journal/term-epochs.md explain these rules.
 	mutations = append(mutations, []mutation{
 		{"substituted_witness", services + "TestReplacedWitnessClearsNoSuccessor", "skips the silent successor", []patch{{confirmationFile, " || d.maySucceedRequiredWitness(c)", ""}}},
@@ -18,7 +18,7 @@ func init() {
 			{"replication/rollback/attestation.go", "d.markVerified(c)", "d.markChecked(c)"},
 		}},
 		{"witness_memory_learner", services + "TestRebootedWitnessesClearNoSilentLearner", oldValue, []patch{
-			{"replication/multiraft/lifecycle.go", ", g.State().Config.ListLearnerNodes()...", ""}, ignoreLearnerLogs,
+			{"replication/multiraft/holds.go", ", Learners: config.ListLearnerNodes()", ""}, ignoreLearnerLogs,
 		}},
 		{"voter_memory", services + "TestRebootedVoterClearsNoSilentLearner", oldValue, []patch{{"replication/rollback/detector.go", " || hasRebootedVoter)", ")"}, ignoreLearnerLogs}},
 		{"relayed_position", services + "TestRollbackOfPartitionedFollowerIsDetected", "the count is", []patch{relayNoPosition}},

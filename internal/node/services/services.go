@@ -91,6 +91,7 @@ type Services struct {
 	Liveness   *liveness.Monitor
 	Membership *membership.Service
 	Detector   *rollback.Detector
+	Gate       shard.Gate
 	Catalog    *catalog.Catalog
 	Host       *multiraft.Host
 	Router     *router.Router
@@ -185,13 +186,14 @@ func (s *Services) createMembership() (err error) {
 	s.Topology, s.Catalog = s.Membership, catalog.New(s.store, s.Membership)
 	s.Detector, err = rollback.New(rollback.Config{
 		Loop: config.Loop, Network: config.Network, Store: rollback.EngineStore{Engine: config.Engine}, Liveness: s.Liveness, Cluster: s.Membership, Logger: config.Logger,
-		Volatile: config.Volatile,
+		Volatile: config.Volatile, Gate: &s.Gate,
 	})
 	return err
 }
 
 func (s *Services) createHost() (err error) {
 	config := s.config
+	s.placeLifecycleHolds()
 	s.Staging, err = staging.New(staging.Config{
 		Loop: config.Loop, Network: config.Network, Engine: s.Snapshots, Topology: s.Topology, Liveness: s.Liveness,
 		Logger: config.Logger, DisablePacing: config.DisablePacing, TombstoneLifetime: config.TombstoneLifetime, MinBulkBytes: config.MinBulkBytes,
@@ -201,18 +203,13 @@ func (s *Services) createHost() (err error) {
 		s.Host, err = multiraft.New(multiraft.Config{
 			ReadLinkMbitS: func() float64 { return s.Topology.Settings().LinkMbitS },
 			Loop:          config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Self: config.Self,
-			Copier: s.Staging, Detector: s.Detector, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
+			Copier: s.Staging, Detector: s.Detector, Gate: &s.Gate, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 			MaxWorkWindowBytes: config.MaxWorkWindowBytes,
 			MinBulkBytes:       cmp.Or(config.MinBulkBytes, staging.DefaultMinBulkBytes),
 			CountRegionNodes:   func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
-			HasMissedFence:     func(config *shard.Config) bool { return s.Lifecycle.HasMissedFence(config) },
-			MayHaveLostDrop:    func(id shard.ID, voters []topology.NodeID) bool { return s.Lifecycle.MayHaveLostDrop(id, voters) },
 			IsLeaving: func() bool {
 				return s.Placement != nil && s.Placement.IsShuttingDown(config.Self.ID) || s.Topology.Health(config.Self.ID) == topology.Draining
-			},
-			MayJoinElection: func(id shard.ID, candidate topology.NodeID, namedVoters []topology.NodeID) bool {
-				return s.Lifecycle.MayJoinElection(id, candidate, namedVoters)
 			},
 		})
 	}

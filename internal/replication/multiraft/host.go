@@ -36,6 +36,7 @@ type Config struct {
 	Self     topology.Node
 	Copier   shard.Copier
 	Detector shard.RollbackDetector
+	Gate     *shard.Gate
 	// IsFirstBoot reports that no earlier process has had the id of Self.
 	IsFirstBoot bool
 	// SelectMachine returns the state machine of a shard.
@@ -47,13 +48,6 @@ type Config struct {
 	Logger           *slog.Logger
 	// IsLeaving, if set, reports that this node is shutting down or being removed.
 	IsLeaving func() bool
-	// HasMissedFence, if set, reports that a shard may have been replaced while this node was down. Its replica stays out
-	// of service meanwhile. Call RecheckDiskVerification when it has become false.
-	HasMissedFence func(*shard.Config) bool
-	// MayHaveLostDrop, if set, reports that no replica of a shard with these voters may be created yet.
-	MayHaveLostDrop func(id shard.ID, voters []topology.NodeID) bool
-	// MayJoinElection, if set, is false while this node may neither vote for candidate nor campaign, because the shard may have been dropped.
-	MayJoinElection func(id shard.ID, candidate topology.NodeID, namedVoters []topology.NodeID) bool
 	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int
@@ -106,9 +100,10 @@ type Host struct {
 	// groupOrder lets the host visit the groups in a reproducible order.
 	groupOrder []*group
 	// names maps a shard's name to its initialized group. Other goroutines read it.
-	names      nameTable
-	unverified []*group
-	observers  []shard.Observer
+	names nameTable
+	// held has the groups that wait at the Gate, and those that were fenced while they waited.
+	held      []*group
+	observers []shard.Observer
 	// orphans holds shard.Inspection.OrphanOf for the groups that have one.
 	orphans map[shard.ID]topology.NodeID
 
@@ -155,10 +150,13 @@ func New(config Config) (*Host, error) {
 	config.Network.Handle(kindBatch, h.receiveBatch)
 	h.startLearnerLogs()
 	config.Liveness.Observe(h)
-	config.Detector.OnVerification(h.RecheckDiskVerification)
-	config.Loop.Defer(h.RecheckDiskVerification)
+	config.Gate.OnRelease(h.startReleasedGroups)
+	config.Loop.Defer(h.startReleasedGroups)
 	return h, nil
 }
+
+// RecheckDiskVerification is shard.Gate.Release.
+func (h *Host) RecheckDiskVerification() { h.config.Gate.Release() }
 
 // Fail implements replica.Host.
 func (h *Host) Fail(err error) { h.config.Loop.Fail(err) }

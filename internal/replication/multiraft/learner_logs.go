@@ -29,7 +29,7 @@ const (
 	// An unanswered query or fetch is repeated after logRetryInterval, and a late reply counts until logCallTimeout.
 	logRetryInterval = 500 * time.Millisecond
 	logCallTimeout   = 30 * time.Second
-	// logRecheckInterval separates the calls of RecheckDiskVerification while a learner's log is awaited or ahead.
+	// logRecheckInterval separates the calls of Gate.Release while a learner's log is awaited or ahead.
 	logRecheckInterval = 250 * time.Millisecond
 )
 
@@ -37,9 +37,9 @@ const (
 type learnerLogs struct {
 	queryMethod, fetchMethod *peer.Method
 	timer                    eventloop.Timer
-	// lastEntries holds the learners' answers for a group, until it is verified and its own log is as up to date.
+	// lastEntries holds the learners' answers for a group, until it is released and its own log is as up to date.
 	lastEntries map[shard.ID]map[topology.NodeID]replica.EntryID
-	// queries holds the groups that await each learner, during RecheckDiskVerification.
+	// queries holds the groups that await each learner, during startReleasedGroups.
 	queries   map[topology.NodeID][]*group
 	nextQuery map[topology.NodeID]mono.Time
 	// hasFetched holds the groups with an unanswered fetch within logRetryInterval.
@@ -51,13 +51,14 @@ func (h *Host) startLearnerLogs() {
 	h.learnerLogs = learnerLogs{
 		queryMethod: peer.NewMethod(loop, network, kindLogQuery, h.serveLogQuery),
 		fetchMethod: peer.NewMethod(loop, network, kindLogFetch, h.serveLogFetch),
-		timer:       loop.NewTimer(h.RecheckDiskVerification),
+		timer:       loop.NewTimer(h.config.Gate.Release),
 		lastEntries: make(map[shard.ID]map[topology.NodeID]replica.EntryID),
 		queries:     make(map[topology.NodeID][]*group),
 		nextQuery:   make(map[topology.NodeID]mono.Time),
 		hasFetched:  make(map[shard.ID]bool),
 	}
 	network.Handle(kindLogHint, h.receiveLogHint)
+	h.config.Gate.Hold(shard.HoldLearnerLogs, func(request shard.GateRequest) bool { return !h.requestLearnerLogs(h.groups[request.ID]) })
 }
 
 // ListLearnerNodes is ListVoterNodes for the learners, whose logs the replica may wait for.
@@ -82,7 +83,7 @@ func (h *Host) requestLearnerLogs(g *group) (isComplete bool) {
 // updateLearnerLogs sends the queued queries, discards obsolete answers, and reports the rest to the Detector.
 func (h *Host) updateLearnerLogs() {
 	l, isAwaited := &h.learnerLogs, make(map[topology.NodeID]bool)
-	for _, g := range h.unverified {
+	for _, g := range h.held {
 		for _, learner := range g.ListLearnerNodes() {
 			isAwaited[learner] = false
 		}
@@ -177,7 +178,7 @@ func (h *Host) recordLastEntry(g *group, learner topology.NodeID, last replica.E
 	h.learnerLogs.lastEntries[g.id][learner] = last
 }
 
-// serveLogQuery answers even for an unverified replica. The answer for a log that is not ahead is empty.
+// serveLogQuery answers even for a held replica. The answer for a log that is not ahead is empty.
 func (h *Host) serveLogQuery(message peer.Message, reply func([]byte)) {
 	var batch replica.Batch
 	if batch.UnmarshalVT(message.Payload) != nil {

@@ -51,7 +51,7 @@ func (h *Host) loadGroup(id shard.ID) error {
 		return err
 	}
 	g := h.addGroup(id, loaded)
-	h.unverified = append(h.unverified, g)
+	h.held = append(h.held, g)
 	if isRetired, err := shard.IsRetired(h.config.Engine, id); err != nil {
 		return err
 	} else if isRetired {
@@ -93,27 +93,6 @@ func (h *Host) registerName(g *group) {
 	}
 }
 
-// RecheckDiskVerification starts the loaded groups whose disk the rollback detector has verified.
-func (h *Host) RecheckDiskVerification() {
-	h.readClock()
-	h.unverified = slices.DeleteFunc(h.unverified, func(g *group) bool {
-		if g.IsFenced() {
-			return true
-		}
-		if g.IsInitialized() && h.config.HasMissedFence != nil && h.config.HasMissedFence(g.State().Config) {
-			return false
-		}
-		isVerified := h.config.Detector.IsDiskVerified(g.ListVoterNodes(), g.State().Config.ListLearnerNodes()...) && h.requestLearnerLogs(g)
-		if isVerified {
-			g.Release()
-			h.raiseLoadedTermEpoch(g)
-			h.markBackground(g)
-		}
-		return isVerified
-	})
-	h.updateLearnerLogs()
-}
-
 // findTombstone returns the tombstone of id, which is empty if there is none. If ok is false, no replica of id may
 // start or answer.
 func (h *Host) findTombstone(id shard.ID) (tombstone *replica.Tombstone, ok bool) {
@@ -142,29 +121,13 @@ func (h *Host) CreateShard(config *shard.Config) {
 	if tombstone, ok := h.findTombstone(id); !ok || tombstone.ReplicaId >= member.ReplicaId {
 		return
 	}
-	if h.config.Detector.IsDiskVerified(config.ListVoterNodes(h.config.Self.ID)) && !h.mayHaveLostDrop(id, config, nil) {
+	if !h.isCreationHeld(id, config, nil) {
 		created, err := replica.Create(&h.env, config)
-		if g := h.startGroup(id, created, err); g != nil && !h.mayJoinElection(id, h.config.Self.ID, nil) {
+		if g := h.startGroup(id, created, err); g != nil && h.isVoteHeld(id, h.config.Self.ID, nil) {
 			g.Hold()
-			h.unverified = append(h.unverified, g)
+			h.held = append(h.held, g)
 		}
 	}
-}
-
-// mayHaveLostDrop is Config.MayHaveLostDrop for namedVoters and the voters of config, which may be nil.
-func (h *Host) mayHaveLostDrop(id shard.ID, config *shard.Config, namedVoters []uint64) bool {
-	return h.config.MayHaveLostDrop != nil && h.config.MayHaveLostDrop(id, appendNodeIDs(config.ListVoterNodes(0), namedVoters))
-}
-
-func (h *Host) mayJoinElection(id shard.ID, candidate topology.NodeID, namedVoters []uint64) bool {
-	return h.config.MayJoinElection == nil || h.config.MayJoinElection(id, candidate, appendNodeIDs(nil, namedVoters))
-}
-
-func appendNodeIDs(nodes []topology.NodeID, ids []uint64) []topology.NodeID {
-	for _, id := range ids {
-		nodes = append(nodes, topology.NodeID(id))
-	}
-	return nodes
 }
 
 // HasStarted reports whether this node has, or has had, a replica of id.
@@ -201,12 +164,12 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	g := h.groups[id]
 	h.revokeIfRefused(from, message)
 	switch {
-	case message.To == 0, !h.isVerifiedByVoters(message):
+	case message.To == 0, h.isMessageHeld(message):
 	case message.Kind == replica.Kind_KIND_CREATE:
 		h.CreateShard(message.Config)
 	case message.Kind == replica.Kind_KIND_PREFETCH:
 		h.prefetchState(from, message)
-	case g != nil && (g.IsHeld() || g.IsFenced()), g != nil && message.Kind.IsVoteRequest() && !h.mayJoinElection(id, from, message.VoterNodes):
+	case g != nil && (g.IsHeld() || g.IsFenced()), g != nil && h.isVoteRequestHeld(from, message):
 		h.refuseGrants(from, message)
 	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
 		h.stepGroup(g, from, message)
@@ -226,13 +189,6 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	}
 }
 
-// isVerifiedByVoters reports whether the voters that message names have checked this node's disk.
-func (h *Host) isVerifiedByVoters(message *replica.Message) bool {
-	return !slices.ContainsFunc(message.VoterNodes, func(node uint64) bool {
-		return !h.config.Detector.IsDiskVerified([]topology.NodeID{topology.NodeID(node)})
-	})
-}
-
 func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) {
 	id := shard.ID(message.ShardId)
 	tombstone, ok := h.findTombstone(id)
@@ -247,12 +203,8 @@ func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) 
 	}
 	// A follower's read grant can overtake the leader's first message.
 	isExpected := message.Kind.IsFromLeader() || message.Kind.IsVoteRequest() || message.Kind == replica.Kind_KIND_GRANT && message.IsReadGrant
-	voters := append(message.Config.ListVoterNodes(h.config.Self.ID), from)
-	if !isExpected || h.config.Liveness.FindIssuedNodeLease(from) == nil || !h.config.Detector.IsDiskVerified(voters) {
-		h.refuseGrants(from, message)
-		return
-	}
-	if h.mayHaveLostDrop(id, message.Config, message.VoterNodes) || message.Kind.IsVoteRequest() && !h.mayJoinElection(id, from, message.VoterNodes) {
+	if !isExpected || h.config.Liveness.FindIssuedNodeLease(from) == nil ||
+		h.isCreationHeld(id, message.Config, message.VoterNodes, from) || h.isVoteRequestHeld(from, message) {
 		h.refuseGrants(from, message)
 		return
 	}

@@ -78,6 +78,8 @@ type Config struct {
 	Store    Store
 	Liveness *liveness.Monitor
 	Cluster  Cluster
+	// Gate receives shard.HoldUnverifiedDisk.
+	Gate *shard.Gate
 	// Volatile belongs to this node id on this machine. If it is nil, every restart is a cold boot.
 	Volatile VolatileStore
 	Logger   *slog.Logger
@@ -88,21 +90,20 @@ type Detector struct {
 	fenceSequence, peerFenceSequence uint64
 	noticeSequence                   uint64
 
-	config         Config
-	identity       *Identity
-	startTime      mono.Time
-	bootKind       bootKind
-	continuity     *Continuity
-	waivers        *Waivers
-	contacts       map[topology.NodeID]*contact
-	contactOrder   []*contact
-	writer         writer
-	witnesses      witnesses
-	checkMethod    *peer.Method
-	acceptMethod   *peer.Method
-	tickTimer      eventloop.Timer
-	tickCount      int
-	onVerification func()
+	config       Config
+	identity     *Identity
+	startTime    mono.Time
+	bootKind     bootKind
+	continuity   *Continuity
+	waivers      *Waivers
+	contacts     map[topology.NodeID]*contact
+	contactOrder []*contact
+	writer       writer
+	witnesses    witnesses
+	checkMethod  *peer.Method
+	acceptMethod *peer.Method
+	tickTimer    eventloop.Timer
+	tickCount    int
 	// hasWitnessVerification is set once a quorum of the stored witnesses has verified this boot.
 	hasWitnessVerification bool
 	// durableWaiverCount is the length of the synced prefix of waivers, which is all that checks carry. A peer must get a
@@ -157,6 +158,7 @@ func New(config Config) (*Detector, error) {
 	config.Network.Handle(kindPredecessor, d.receivePredecessor)
 	config.Network.Handle(kindRelayedPosition, d.receiveRelayedPosition)
 	config.Network.Handle(kindFenceAnnouncement, d.receiveFenceAnnouncement)
+	config.Gate.Hold(shard.HoldUnverifiedDisk, func(request shard.GateRequest) bool { return !d.IsDiskVerified(request.Voters, request.Learners...) })
 	config.Liveness.Observe(d)
 	config.Liveness.OnReply(func(node topology.NodeID) { d.sendBeacons(node) })
 	d.tickTimer = config.Loop.NewTimer(d.handleTick)
@@ -211,7 +213,8 @@ func (d *Detector) MaySend(node topology.NodeID) bool {
 	return d.ensureExchange(c)
 }
 
-// IsDiskVerified implements shard.RollbackDetector.
+// IsDiskVerified reports whether a replica may take part in its shard, whose other voters are on these nodes. A true answer is
+// final for a boot. learners are awaited only if a voter or the witnesses may have been restored with this node.
 func (d *Detector) IsDiskVerified(voters []topology.NodeID, learners ...topology.NodeID) bool {
 	if d.bootKind == bootFirst {
 		return true
@@ -238,9 +241,6 @@ func (d *Detector) IsDiskVerified(voters []topology.NodeID, learners ...topology
 	}
 	return isVerified
 }
-
-// OnVerification implements shard.RollbackDetector.
-func (d *Detector) OnVerification(callback func()) { d.onVerification = callback }
 
 // HasStarted reports whether the witnesses, and every awaited peer that is not unresponsive, have verified this boot.
 func (d *Detector) HasStarted() bool {
@@ -334,8 +334,8 @@ func (d *Detector) advanceState() {
 		d.issueWaiver(waiver)
 	}
 	d.finishWitnessChange()
-	if mayVerifyMore && d.onVerification != nil {
-		d.config.Loop.Defer(d.onVerification)
+	if mayVerifyMore {
+		d.config.Loop.Defer(d.config.Gate.Release)
 	}
 }
 

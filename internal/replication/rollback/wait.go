@@ -84,13 +84,13 @@ func (d *Detector) needsReplacedWitness(set *WitnessSet, sequence uint64, countQ
 // resetWaitsForAbandonedIDs forgets which abandoned ids are awaited, because a fence may have retired the shards that waited.
 // It clears no peer: a loaded replica renews its wait at once, and any other shard with its next message.
 func (d *Detector) resetWaitsForAbandonedIDs() {
-	if d.tickCount != d.waitResetTick || d.onVerification == nil {
+	if d.tickCount != d.waitResetTick {
 		return
 	}
 	for _, c := range slices.Clone(d.contactOrder) {
 		if c.hasSuccessor && c.isAwaited() {
 			c.needsClearance, c.needsConfirmation = false, false
-			d.onVerification()
+			d.config.Gate.Release()
 		}
 	}
 }
