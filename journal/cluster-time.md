@@ -14,7 +14,7 @@ Reading the code showed four more faults of this kind:
 ## The rule
 
 Cluster time advances with the monotonic clock. It moves forward to t only if a majority of all regions reads t or more, and backward
-likewise. A region reads t or more if [most of all its nodes](bug-few_wrong_nodes_move_cluster_time.md) do. Samples come in responses, and expire 2 s after the heartbeat was sent.
+likewise. A region reads t or more if [most of all its nodes](bugs/clocks/few_wrong_nodes_move_cluster_time.md) do. Samples come in responses, and expire 2 s after the heartbeat was sent.
 
 | Option | Verdict |
 | --- | --- |
@@ -23,7 +23,7 @@ likewise. A region reads t or more if [most of all its nodes](bug-few_wrong_node
 | Clamp the running clock to what a majority supports | Chosen. Half of an even number of regions does not move it either. |
 
 A starting node has no running clock to clamp. It takes cluster time from any peer that has it. If none has, it needs a majority within 2 s of
-each other ([the median of 5 of 6 was wrong](bug-cold_start_adopts_time_of_half_the_regions.md)). Until then it stamps entries with 0.
+each other ([the median of 5 of 6 was wrong](bugs/clocks/cold_start_adopts_time_of_half_the_regions.md)). Until then it stamps entries with 0.
 
 | Without cluster time | Verdict |
 | --- | --- |

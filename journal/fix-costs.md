@@ -27,4 +27,4 @@ The host delayed the second run of `3a7e3e2`. These runs do not cover moves, cos
 No request failed, and no answer was wrong. The medians of all slow reads and of the traffic lie just above the earlier range.
 
 At `3660818`, returning a 300 MB shard to a retained copy after 3 MB of changes made all nodes read 1,253 MB from files and sockets, against a target of 30 MB.
-The [comparison before a promotion](bug-R5.md), which reads the shard on four members, accounts for that amount, and is [an open bug](bug-promotion_reads_whole_shard.md).
+The [comparison before a promotion](bugs/checksums/move_gives_damaged_replica_second_vote.md), which reads the shard on four members, accounts for that amount, and is [an open bug](bugs/checksums/promotion_reads_whole_shard.md).

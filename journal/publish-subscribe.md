@@ -83,7 +83,7 @@ In virtual time, at 1,000 messages a second, a relay's stop lost 707 messages. W
 - A sender keeps its relay while that works, so an added or restarted node changes no path. When it must change, it pauses for one round trip after its last message, because a receiver discards a message that another has passed.
 - A slot's earlier owners keep its directory, since the owner and the substitute can both be new.
 
-Not fixed: a subscriber whose own node stops misses messages until it has subscribed again. The empty directory after the restart of a region's only node was [fixed later](bug-R25.md).
+Not fixed: a subscriber whose own node stops misses messages until it has subscribed again. The empty directory after the restart of a region's only node was [fixed later](bugs/pubsub/publishers_miss_subscribers_after_restart.md).
 
 ## The Go client
 

@@ -92,7 +92,7 @@ func TestCutLinkWithoutHeartbeatsLosesNoMessage(t *testing.T) {
 	f.publish(10, time.Second)
 	f.accepted, f.received["tokyo-5"] = nil, nil
 	f.publish(24, time.Millisecond)
-	knownbug.ExpectFailure(t, "journal/bug-cut_link_within_region_loses_messages.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/pubsub/cut_link_within_region_loses_messages.md", func() error {
 		if received := f.received["tokyo-5"]; len(received) != 24 {
 			return fmt.Errorf("tokyo-5 received %d of 24 messages, of which %d were accepted", len(received), len(f.accepted))
 		}

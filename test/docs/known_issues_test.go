@@ -1,27 +1,15 @@
 package docs
 
 import (
-	"bytes"
-	"errors"
-	"io/fs"
-	"regexp"
+	"strings"
 	"testing"
 )
 
-func TestReadmeListsExactlyTheOpenBugs(t *testing.T) {
-	readme, readmeErr := fs.ReadFile(repository, "README.md")
-	entryPaths, globErr := fs.Glob(repository, "journal/bug-*.md")
-	if err := errors.Join(readmeErr, globErr); err != nil {
-		t.Fatal(err)
-	}
-	openPattern := regexp.MustCompile(`(?m)^Status: (open|partly fixed)`)
-	for _, entryPath := range entryPaths {
-		entry, err := fs.ReadFile(repository, entryPath)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if isOpen, isListed := openPattern.Match(entry), bytes.Contains(readme, []byte(entryPath)); isOpen != isListed {
-			t.Errorf("%s is open: %v, and README.md lists it: %v", entryPath, isOpen, isListed)
+func TestKnownIssuesListExactlyTheOpenBugs(t *testing.T) {
+	knownIssues := readFile(t, "docs/known-issues.md")
+	for _, entry := range readBugEntries(t) {
+		if isListed := strings.Contains(knownIssues, entry.path); entry.isOpen() != isListed {
+			t.Errorf("%s has the status %q, and docs/known-issues.md lists it: %v", entry.path, entry.status, isListed)
 		}
 	}
 }

@@ -12,8 +12,10 @@ import (
 	"testing/fstest"
 )
 
+const repositoryRoot = "../.."
+
 var (
-	repository = os.DirFS("../..")
+	repository = os.DirFS(repositoryRoot)
 
 	codeBlockPattern   = regexp.MustCompile("(?s)```.*?```")
 	codeSpanPattern    = regexp.MustCompile("`[^`\n]*`")

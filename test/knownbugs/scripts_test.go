@@ -2,8 +2,8 @@
 
 // Package knownbugs runs the scripts that show open bugs on real processes. Each is expected to fail.
 //
-// A script exits with 1 if its bug shows, 0 if not, and 2 if its setup failed. Its flag --control leaves the trigger out.
-// NAME.py shows the bug NAME of the journal, and NAME.CASE.py a further case of it.
+// A script exits with 1 if its bug shows, 0 if not, and 2 if its setup failed, which fails the test.
+// Its flag --control leaves the trigger out. NAME.py shows the bug NAME of the journal, and NAME.CASE.py a further case of it.
 // Some need root on Linux, and the client libraries that .ci/run installs.
 package knownbugs
 
@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -65,6 +66,15 @@ func runScript(t *testing.T, path string, port int) (exitStatus int, summary str
 	return exitStatus, text[strings.LastIndexByte(text, '\n')+1:]
 }
 
+// findJournalEntry returns the path of the entry for bugName, relative to the repository.
+func findJournalEntry(t *testing.T, bugName string) string {
+	paths, err := fs.Glob(os.DirFS("../.."), "journal/bugs/*/"+bugName+".md")
+	if err != nil || len(paths) != 1 {
+		t.Fatalf("the bug %s has the journal entries %q, expected one: %v", bugName, paths, err)
+	}
+	return paths[0]
+}
+
 func TestKnownBugs(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.py")
 	if err != nil {
@@ -85,11 +95,10 @@ func TestKnownBugs(t *testing.T) {
 			defer func() { freePorts <- port }()
 			exitStatus, summary := runScript(t, path, port)
 			if exitStatus != 0 && exitStatus != 1 {
-				t.Logf("SETUP FAILED with exit status %d: %.500s", exitStatus, summary)
-				return
+				t.Fatalf("the setup failed with exit status %d: %.500s", exitStatus, summary)
 			}
 			bugName, _, _ := strings.Cut(name, ".")
-			knownbug.ExpectFailure(t, "journal/bug-"+bugName+".md", func() error {
+			knownbug.ExpectFailure(t, findJournalEntry(t, bugName), func() error {
 				if exitStatus == 1 {
 					return fmt.Errorf("%.500s", summary)
 				}

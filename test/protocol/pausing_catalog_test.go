@@ -32,7 +32,7 @@ func TestFirstWriteWithLongPausesOfCatalogLeader(t *testing.T) {
 		})
 	}
 	f.WaitUntil("the first write is acknowledged", 2*recoveryTimeout, func() bool { return isAcknowledged })
-	knownbug.ExpectFailure(t, "journal/bug-pausing_catalog_leader_delays_first_write.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/routing/pausing_catalog_leader_delays_first_write.md", func() error {
 		if elapsed := f.Now() - startedAt; elapsed > recoveryTimeout {
 			return fmt.Errorf("the first write took %v", elapsed)
 		}

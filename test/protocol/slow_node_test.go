@@ -253,7 +253,7 @@ func TestVotersElectALeaderAcrossADelayedLink(t *testing.T) {
 func TestFailoverAcrossADelayedLinkIsTimely(t *testing.T) {
 	f := startFailoverAcrossDelayedLink(t, 620*time.Millisecond)
 	gap := f.runWriter(f.b, 4*recoveryTimeout, 2*recoveryTimeout)
-	knownbug.ExpectFailure(t, "journal/bug-delayed_voter_elects_no_leader.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/replication/delayed_voter_elects_no_leader.md", func() error {
 		if gap > recoveryTimeout {
 			return fmt.Errorf("no write was acknowledged for %v, expected at most %v", gap, recoveryTimeout)
 		}
@@ -305,7 +305,7 @@ func TestLeaderWithDelayedRenewalIsReplacedInTime(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	f.cutAndDelayVoterLinks(1350 * time.Millisecond)
 	gap := f.runWriter(f.a, 4*recoveryTimeout, 2*recoveryTimeout)
-	knownbug.ExpectFailure(t, "journal/bug-delayed_former_leader_resumes_late.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/replication/delayed_former_leader_resumes_late.md", func() error {
 		if gap > recoveryTimeout {
 			return fmt.Errorf("the former leader acknowledged no write for %v, expected at most %v", gap, recoveryTimeout)
 		}

@@ -82,7 +82,7 @@ func TestRecoveryFindsDamageInARecordThatWasWrittenSince(t *testing.T) {
 	f.RunFor(time.Second)
 	f.crashOutlyingVoters()
 	f.damageValue(id, f.Node("virginia"))
-	knownbug.ExpectFailure(t, "journal/bug-R5.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/move_gives_damaged_replica_second_vote.md", func() error {
 		if _, err := recoverShard(f.newOperator("oregon"), "s"); errors.Is(err, lifecycle.ErrConflict) {
 			return nil
 		}

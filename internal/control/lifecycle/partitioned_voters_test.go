@@ -15,7 +15,7 @@ import (
 	"sunkv/internal/topology"
 )
 
-const unreachableVotersJournalPath = "journal/bug-R4.md"
+const unreachableVotersJournalPath = "journal/bugs/recovery/unreachable_voters_outlive_recovery.md"
 
 // writeAcrossRecovery recovers "s" while two of its voters run behind a partition. It returns the old id, and the error of
 // a write that those voters receive afterwards. The partition has ended by then.

@@ -129,7 +129,7 @@ func TestRecoveryLoadsNoDamageFromANodeThatMissedTheRepair(t *testing.T) {
 	id := f.createCopyBeforeRepair(true)
 	f.bootCopyWithoutQuorum()
 	f.killMembers(id)
-	knownbug.ExpectFailure(t, "journal/bug-retained_copy_keeps_repaired_damage.md", f.checkRecoveryWithoutMembers)
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/retained_copy_keeps_repaired_damage.md", f.checkRecoveryWithoutMembers)
 }
 
 func TestReturningNodeDeletesItsCopyFromBeforeARepair(t *testing.T) {

@@ -156,7 +156,7 @@ func TestSustainedWritesBetweenMessagesSucceed(t *testing.T) {
 			}
 			client.ExpectReplies(":0")
 		}
-		knownbug.ExpectFailure(t, "journal/bug-socket_io_streams_adapter_loses_broadcasts.md", func() error { return refusal })
+		knownbug.ExpectFailure(t, "journal/bugs/clients/socket_io_streams_adapter_loses_broadcasts.md", func() error { return refusal })
 	})
 }
 
@@ -172,7 +172,7 @@ func TestUnsubscribeFollowsAnEarlierWriteOfItsShard(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		receiverCount, keyCount := publisher.Call("PUBLISH", "c", "m"), publisher.Call("EXISTS", "k")
 		time.Sleep(time.Second)
-		knownbug.ExpectFailure(t, "journal/bug-unsubscribe_overtakes_earlier_write.md", func() error {
+		knownbug.ExpectFailure(t, "journal/bugs/pubsub/unsubscribe_overtakes_earlier_write.md", func() error {
 			if receiverCount.Matches(":0") && keyCount.Matches(":1") {
 				return fmt.Errorf("EXISTS got %s after PUBLISH got %s, so UNSUBSCRIBE preceded DEL", keyCount, receiverCount)
 			}
@@ -211,7 +211,7 @@ func TestManyRequestsAndMessagesAlternate(t *testing.T) {
 	// 17 rounds of two requests start at least 600 ms before the burst's deadline.
 	const roundCount, minSuccessCount = 30, 34
 	for name, journalPath := range map[string]string{
-		"GET": "journal/bug-reads_between_publishes_time_out.md", "INCR": "journal/bug-alternating_publishes_delay_writes_without_bound.md",
+		"GET": "journal/bugs/pubsub/reads_between_publishes_time_out.md", "INCR": "journal/bugs/pubsub/alternating_publishes_delay_writes_without_bound.md",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			client := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return 230 * time.Millisecond }).dial("")
@@ -357,7 +357,7 @@ func TestSubscriberCountPrecedesALaterWriteOfItsShard(t *testing.T) {
 		client.ExpectReplies("+OK")
 		count := client.Receive()
 		client.ExpectReplies("+OK")
-		knownbug.ExpectFailure(t, "journal/bug-socket_io_streams_adapter_loses_broadcasts.md", func() error {
+		knownbug.ExpectFailure(t, "journal/bugs/clients/socket_io_streams_adapter_loses_broadcasts.md", func() error {
 			if value.Matches(`"later"`) && count.Matches(`["c" :1]`) {
 				return fmt.Errorf("NUMSUB got %s, which includes a subscription from after the later SET", count)
 			}

@@ -119,7 +119,7 @@ func TestWatchThatEndsAfterAConnectionStartsIsNotLost(t *testing.T) {
 
 func TestNewClusterRunsABlockInTheShardOfAnotherClientsWatch(t *testing.T) {
 	testWithOpenWatch(t, "{foo}k", func(t *testing.T, s *virtualServer, _ *resptest.Client) {
-		knownbug.ExpectFailure(t, "journal/bug-open_watch_fails_new_cluster_clients.md", func() error {
+		knownbug.ExpectFailure(t, "journal/bugs/clients/open_watch_fails_new_cluster_clients.md", func() error {
 			if reply := callBlock(s.dialIoredis("HELLO 3"), "{foo}other"); reply != "[+OK]" {
 				return fmt.Errorf("the block got %s, expected [+OK]", reply)
 			}

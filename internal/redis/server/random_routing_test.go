@@ -239,7 +239,7 @@ func TestReconnectedMasterWithRESP2DoesNotRunABlockWithoutItsWatch(t *testing.T)
 		time.Sleep(2 * time.Minute)
 		previous.Expect("WATCH {foo}k", "+OK")
 		previous.Conn.Close()
-		expectUncheckedBlock(t, "journal/bug-reconnecting_ioredis_cluster_loses_watch.md", s.dialIoredis(), "{foo}k")
+		expectUncheckedBlock(t, "journal/bugs/clients/reconnecting_ioredis_cluster_loses_watch.md", s.dialIoredis(), "{foo}k")
 	})
 }
 
@@ -290,6 +290,6 @@ func TestIoredis5WithFewCommandsKeepsItsWatchAfterAStop(t *testing.T) {
 		s.assignOwners(thirdNode, s.Self())
 		s.dial("node-redis").Expect("WATCH {bar}k", "+OK")
 		time.Sleep(2 * time.Minute)
-		expectUncheckedBlock(t, "journal/bug-ioredis_cluster_loses_watch_in_planned_restart.md", client, "{bar}k")
+		expectUncheckedBlock(t, "journal/bugs/clients/ioredis_cluster_loses_watch_in_planned_restart.md", client, "{bar}k")
 	})
 }

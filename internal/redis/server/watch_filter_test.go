@@ -128,7 +128,7 @@ func TestWatchThatOutlastsItsMarkIsNotLost(t *testing.T) {
 		addForeignMark()
 		time.Sleep(command.WatchMarkLifetime)
 		s.assignOwners(s.Self(), secondNode)
-		expectUncheckedBlock(t, "journal/bug-ioredis_cluster_loses_watch_after_late_map_refresh.md", s.dialIoredis("HELLO 3"), key)
+		expectUncheckedBlock(t, "journal/bugs/clients/ioredis_cluster_loses_watch_after_late_map_refresh.md", s.dialIoredis("HELLO 3"), key)
 	})
 }
 
@@ -137,7 +137,7 @@ func TestLateConnectionOfNodeRedisDoesNotLoseAWatch(t *testing.T) {
 		addForeignMark()
 		s.assignOwners(s.Self(), secondNode)
 		time.Sleep(5 * time.Second)
-		expectUncheckedBlock(t, "journal/bug-node_redis_second_watch_hides_lost_watch.md", s.dial("node-redis"), key)
+		expectUncheckedBlock(t, "journal/bugs/clients/node_redis_second_watch_hides_lost_watch.md", s.dial("node-redis"), key)
 	})
 }
 
@@ -179,7 +179,7 @@ func expectRefusedBlock(t *testing.T, journalPath string, client *resptest.Clien
 
 func TestMisroutedRESP2WatchDoesNotRefuseStandaloneBlock(t *testing.T) {
 	testWithMisroutedWatch(t, []string{"READONLY"}, func(t *testing.T, owner *virtualServer) {
-		expectRefusedBlock(t, "journal/bug-misrouted_watch_refuses_standalone_blocks.md", owner.dialIoredis())
+		expectRefusedBlock(t, "journal/bugs/clients/misrouted_watch_refuses_standalone_blocks.md", owner.dialIoredis())
 	})
 }
 
@@ -187,6 +187,6 @@ func TestStandaloneIoredisIsNotRefusedByOwnWatch(t *testing.T) {
 	testWithMisroutedWatch(t, []string{"HELLO 3"}, func(t *testing.T, owner *virtualServer) {
 		client := owner.dialIoredis("HELLO 3")
 		client.Expect("WATCH {foo}k", "+OK")
-		expectRefusedBlock(t, "journal/bug-standalone_ioredis_refused_by_own_watch.md", client)
+		expectRefusedBlock(t, "journal/bugs/clients/standalone_ioredis_refused_by_own_watch.md", client)
 	})
 }

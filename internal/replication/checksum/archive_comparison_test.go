@@ -44,7 +44,7 @@ func TestCopiedDamageIsNotServedWhileTheIntactVoterIsDown(t *testing.T) {
 	if err != nil && !errors.Is(err, kv.ErrUnavailable) || err == nil && reply != originalReply && reply != damagedReply {
 		t.Fatalf("GET returned %q and the error %v, expected a stored value or kv.ErrUnavailable", reply, err)
 	}
-	knownbug.ExpectFailure(t, "journal/bug-repair_verifies_copied_damage.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/repair_verifies_copied_damage.md", func() error {
 		if reply == damagedReply {
 			return fmt.Errorf("GET returned %q, expected %q or a refusal", reply, originalValue)
 		}

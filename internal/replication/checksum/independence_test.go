@@ -143,7 +143,7 @@ func TestUnverifiedVoterOutvotesItsDamagedSource(t *testing.T) {
 	f.replaceValue(f.voters[0], "modified", 0)
 	f.Boot(f.voters[1])
 	f.RunFor(2 * time.Minute)
-	knownbug.ExpectFailure(t, "journal/bug-unverified_voter_blocks_repair.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/unverified_voter_blocks_repair.md", func() error {
 		if reply, err := f.Run(f.voters[1], "GET", "{a}key"); !strings.Contains(reply, originalValue) {
 			return fmt.Errorf("GET returned %q, expected %q from two independent voters", fmt.Sprint(reply, err), originalValue)
 		}

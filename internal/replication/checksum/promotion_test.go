@@ -88,7 +88,7 @@ func TestReturnOfAVoterReadsOnlyTheChanges(t *testing.T) {
 		return status.Config.FindNode(former.ID()).IsVoter()
 	})
 	const maxBytes = 1 << 20
-	knownbug.ExpectFailure(t, "journal/bug-promotion_reads_whole_shard.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/promotion_reads_whole_shard.md", func() error {
 		if checkedBytes := f.outsider.Checksum.Stats().CheckedBytes; checkedBytes > maxBytes {
 			return fmt.Errorf("each member read %d bytes after one small write, expected at most %d", checkedBytes, maxBytes)
 		}

@@ -333,7 +333,7 @@ func TestDriftOfOnlyTheMonotonicClockIsCorrectedBetweenTwoRegions(t *testing.T) 
 
 // Both clocks of a node change their rate during the outage. The other node could just as well have become slow.
 func TestDriftBetweenTwoRegions(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bug-fast_clock_expires_keys_early.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/clocks/fast_clock_expires_keys_early.md", func() error {
 		c := newClockCluster(t, 1, 3, 1)
 		c.startNodes(0, 1)
 		c.expectAgreement(2, 0)

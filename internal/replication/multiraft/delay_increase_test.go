@@ -70,7 +70,7 @@ func TestNodeWindowDoesNotTakeALongerPathForAQueue(t *testing.T) {
 }
 
 func TestDelayIncreaseOnAnOverloadedLinkOfUnknownCapacity(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bug-forwarded_flood_fails_all_writes.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/routing/forwarded_flood_fails_all_writes.md", func() error {
 		if gap := measureGapAfterDelayIncrease(t, "tokyo", 20); gap > 5*time.Second {
 			return fmt.Errorf("no write succeeded for %v, expected at most 5s", gap)
 		}

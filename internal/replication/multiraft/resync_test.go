@@ -57,7 +57,7 @@ func TestResyncThatBlocksCommitsKeepsLinkQueueShort(t *testing.T) {
 func TestQuorumWithReturnedVoterResumesWritesOnSlowLink(t *testing.T) {
 	t.Parallel()
 	gap, _ := measureResyncOutage(t, 10, 2.5e6)
-	knownbug.ExpectFailure(t, "journal/bug-returned_voter_resync_blocks_writes.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/replication/returned_voter_resync_blocks_writes.md", func() error {
 		if gap > 5*time.Second {
 			return fmt.Errorf("no write succeeded for %v, expected at most 5s", gap)
 		}

@@ -23,7 +23,7 @@ const (
 )
 
 // readPressure detects that uncached reads and compactions compete for the processors. A deeper level 0 then slows the
-// reads, which leave even less time for the compactions: see journal/bug-R13.md.
+// reads, which leave even less time for the compactions: see journal/bugs/storage/copies_stall_reads_beyond_cache.md.
 type readPressure struct {
 	// lookupCount counts the reads that reach Pebble, and pauseNanos the pauses of compactions, since sampleStart.
 	lookupCount, pauseNanos atomic.Int64

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests that show an open bug as expected to fail. README.md lists those bugs.
+// Package knownbug marks the tests that show an open bug as expected to fail. docs/known-issues.md lists those bugs.
 package knownbug
 
 import "testing"

@@ -1,30 +1,0 @@
-# R27: records that are never collected, and two small delays
-
-Status: partly fixed
-
-**Found by** the project's own reviews (a model), recorded in [drop-and-recover.md](drop-and-recover.md) and [real-sizes.md](real-sizes.md).
-
-## Fixed
-
-- **A throttled wave of copies rose from 250 to 420 MB/s.** Copies with distant target times took the throttle's tokens, by overtaking on a link, or because their link was
-  filled first. They no longer overtake while a target time sets the rate, and links are filled in order of target time. `TestDistantCopiesDoNotRaiseTheRateOfAThrottledWave`
-  rose from 7 to 33 MB/s before, and stays below 13. The wave of real size was not run again. Forbidding the overtaking at every rate failed `TestOnlySimilarCopiesShareALink`.
-- **`readSemaphore.acquire` missed a release** between its check and its wait. If no other followed, the read waited 250 ms. The semaphore now counts its waiters.
-  `TestWaitingReadMissesNoRelease` failed before that.
-- **A dropped or recovered shard left a tombstone for each replica.** The purge now deletes it, because the retired mark refuses the same messages.
-  `TestTombstoneOfDroppedShardIsCollected` failed before that.
-
-## Open
-
-Notices, retired marks, waivers, and the tombstones of existing shards (at most one per node and shard) are never deleted. A drop leaves about 100 bytes on each node.
-`TestTombstoneOfDroppedShardIsCollected/notice` in `internal/control/lifecycle` is expected to fail.
-
-**Failed attempt.** A prototype withheld each drop notice 10 minutes after all nodes had stored it. `TestRestoredDiskLearnsOfDropThatAllNodesHadStored` then failed: a disk
-that was restored from an earlier snapshot kept the dropped data for good. A missing catalog record cannot replace the notice, because a lost record looks the same, and its
-shard must be kept. A snapshot can have any age, so no acknowledgement or timeout is sufficient.
-
-**Failed attempt for waivers.** A prototype emptied each waiver once all members had stored it. `TestFormerDirectoryGetsWaiverThatAllMembersHadStored` then failed: the given-up directory returned,
-found no waiver, and made the issuer abandon its id. Such a directory can return at any time. A waiver's position is also its term epoch, so the list cannot shrink. Each accepted loss adds at most one waiver per node.
-
-A tombstone of an existing shard cannot expire either. Three former voters that never heard of each other's removal are a quorum of an old configuration. If one of them returns with its replica,
-its vote request recreates the others without a state, and they elect it. Only the tombstones refuse that, and such a node can return at any time.

@@ -1,5 +1,0 @@
-# First writes waited for a delayed node while another was down
-
-Status: fixed
-
-See [first writes beside a delayed node](bug-delayed_node_fails_first_writes.md), whose fix covers this trigger.

@@ -1,14 +1,0 @@
-# A delayed node prolongs the reconciliation after an accepted loss
-
-Status: open
-
-**Found by** simulator sweeps (models): seed 9400001626, and six of the 100,000 from 8500000001 at `a0f3118`: 8500007331, 8500046995, 8500052217, 8500080981, 8500083943 and 8500084977.
-That sweep had two other failures, [a late creation](bug-creations_queue_after_catalog_failover.md) and [a refused write](bug-write_is_refused_beside_stalled_log.md), and no loss or wrong answer.
-
-**Symptom.** After an accepted loss, one node's messages were delayed, in the two traced seeds by up to 0.5 and 0.7 s. A write that would create a shard was still refused after 5 s. Nothing was lost.
-
-**Cause.** The catalog refuses unknown names until every member has checked its shards, which takes that node several round trips.
-
-**Fix.** None was attempted. That node cannot be skipped, since it may have the only replica of the name.
-
-**Test.** `TestFirstWriteAfterAcceptedLossWithDelayedNode` is expected to fail.

@@ -1,5 +1,0 @@
-# A returning node kept its replica of a restricted shard
-
-Status: fixed
-
-This has the cause and the fix of [stale_replica_blocks_readyz](bug-stale_replica_blocks_readyz.md).

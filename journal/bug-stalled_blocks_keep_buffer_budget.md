@@ -1,5 +1,0 @@
-# Stalled blocks kept the client buffers
-
-Status: fixed
-
-The same bug as [connections that stalled inside MULTI](bug-stalled_blocks_hold_buffer_budget.md), with other sizes.

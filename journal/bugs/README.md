@@ -1,0 +1,522 @@
+# Bugs
+
+`go test ./test/docs -update` generates this index from each entry's title and status.
+
+## Open
+
+| Area | Entry | Status |
+| --- | --- | --- |
+| blocking-reads | [A blocked read missed an entry that was added and deleted between two renewals](blocking-reads/blocked_read_misses_deleted_entry.md) | partly fixed |
+| blocking-reads | [Gigabytes of woken reads stall their shard's writes](blocking-reads/woken_reads_stall_shard_writes.md) | partly fixed |
+| checksums | [A move gave a damaged replica a second vote](checksums/move_gives_damaged_replica_second_vote.md) | partly fixed |
+| checksums | [The return of a voter reads the whole shard on every member](checksums/promotion_reads_whole_shard.md) | open |
+| checksums | [A repair made copied damage the trusted state](checksums/repair_verifies_copied_damage.md) | partly fixed |
+| checksums | [A retained copy keeps damage that a check has repaired](checksums/retained_copy_keeps_repaired_damage.md) | partly fixed |
+| checksums | [An unverified voter blocks the repair of another](checksums/unverified_voter_blocks_repair.md) | partly fixed |
+| clients | [A go-redis ClusterClient stays at a silent node for a minute](clients/go_redis_cluster_stays_at_dead_node.md) | open |
+| clients | [An idle ioredis Cluster fails its next commands after its master has restarted](clients/idle_ioredis_cluster_fails_after_planned_restart.md) | open |
+| clients | [Commands of ioredis 5 hang after a restart](clients/ioredis_5_commands_hang_after_planned_restart.md) | open |
+| clients | [An ioredis 5 Cluster gets retained shard messages twice](clients/ioredis_5_gets_retained_shard_messages_twice.md) | open |
+| clients | [An ioredis 5 Cluster misses shard messages when a node returns](clients/ioredis_5_misses_shard_messages_when_node_returns.md) | partly fixed |
+| clients | [An SSUBSCRIBE of ioredis 5 hangs long after a node has returned](clients/ioredis_5_subscribe_hangs_after_retention.md) | open |
+| clients | [An ioredis Cluster loses its WATCH after a late fetch of the map](clients/ioredis_cluster_loses_watch_after_late_map_refresh.md) | partly fixed |
+| clients | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](clients/ioredis_cluster_loses_watch_in_planned_restart.md) | partly fixed |
+| clients | [The UNWATCH of an ioredis Cluster misses its node](clients/ioredis_cluster_unwatch_misses_its_node.md) | open |
+| clients | [A misrouted WATCH refuses the blocks of standalone clients](clients/misrouted_watch_refuses_standalone_blocks.md) | partly fixed |
+| clients | [A redirected read ran after a later write](clients/moved_read_runs_after_later_write.md) | partly fixed |
+| clients | [A node-redis cluster misses shard messages when their slot moves](clients/node_redis_cluster_misses_shard_messages_when_node_returns.md) | open |
+| clients | [A second WATCH of node-redis hides a lost one](clients/node_redis_second_watch_hides_lost_watch.md) | partly fixed |
+| clients | [An open WATCH fails the first block of new cluster clients](clients/open_watch_fails_new_cluster_clients.md) | partly fixed |
+| clients | [A peer's restart refuses a standalone client's held writes](clients/peer_restart_refuses_held_standalone_writes.md) | open |
+| clients | [An ioredis Cluster that reconnects loses its WATCH](clients/reconnecting_ioredis_cluster_loses_watch.md) | partly fixed |
+| clients | [A redis-py cluster's blocks stay at a dead node](clients/redis_py_cluster_blocks_stay_at_dead_node.md) | open |
+| clients | [redis-py's cluster pipeline applies a write twice](clients/redis_py_cluster_pipeline_applies_write_twice.md) | partly fixed |
+| clients | [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](clients/scale_reads_overtake_writes_after_node_stops.md) | open |
+| clients | [Socket.IO lost a room that a user left and joined again at once](clients/socket_io_loses_room_after_quick_rejoin.md) | partly fixed |
+| clients | [A Socket.IO server exited during a failover](clients/socket_io_server_exits_in_failover.md) | partly fixed |
+| clients | [Socket.IO's Redis Streams adapter loses broadcasts](clients/socket_io_streams_adapter_loses_broadcasts.md) | partly fixed |
+| clients | [A stable cluster refuses a standalone client's held writes](clients/stable_cluster_refuses_held_standalone_writes.md) | open |
+| clients | [Standalone clients are delayed and refused when another node restarts](clients/standalone_clients_fail_when_peer_restarts.md) | open |
+| clients | [A standalone ioredis client is refused because of its own WATCH](clients/standalone_ioredis_refused_by_own_watch.md) | open |
+| clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
+| clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | open |
+| disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
+| drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
+| overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
+| placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
+| pubsub | [Writes and messages that alternate between shards are delayed without bound](pubsub/alternating_publishes_delay_writes_without_bound.md) | partly fixed |
+| pubsub | [A cut link within a region loses published messages](pubsub/cut_link_within_region_loses_messages.md) | partly fixed |
+| pubsub | [A pipelined PUBLISH made later writes fail](pubsub/pipelined_publish_fails_later_writes.md) | partly fixed |
+| pubsub | [Reads between messages of two remote shards timed out](pubsub/reads_between_publishes_time_out.md) | open |
+| pubsub | [A connection that subscribes again after publishing to the channel falls behind](pubsub/resubscriptions_delay_connection_without_bound.md) | partly fixed |
+| pubsub | [UNSUBSCRIBE overtakes an earlier write](pubsub/unsubscribe_overtakes_earlier_write.md) | open |
+| recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | open |
+| recovery | [A new shard that loses two disks blocks its name](recovery/new_shard_loses_two_disks.md) | partly fixed |
+| recovery | [A retained copy behind a slow link delays a recovery](recovery/slow_retained_copy_delays_recovery.md) | partly fixed |
+| recovery | [Unreachable voters outlive a recovery](recovery/unreachable_voters_outlive_recovery.md) | partly fixed |
+| replication | [A delayed former leader serves its clients late](replication/delayed_former_leader_resumes_late.md) | partly fixed |
+| replication | [Voters with a slow link or slow disks elected no leader](replication/delayed_voter_elects_no_leader.md) | partly fixed |
+| replication | [Without each region's second node, no first node can restart](replication/failed_second_nodes_block_restart_of_first_nodes.md) | partly fixed |
+| replication | [Writes wait over 5 s for the resync of a returned voter](replication/returned_voter_resync_blocks_writes.md) | partly fixed |
+| replication | [A split during a voter swap stops the shard](replication/split_during_voter_swap_stops_shard.md) | partly fixed |
+| replication | [One node's writes are refused beside a voter with a stalled log](replication/write_is_refused_beside_stalled_log.md) | open |
+| rollback | [Two intact voters wait for a silent node](rollback/intact_voters_wait_for_silent_node.md) | open |
+| rollback | [Rollbacks that equal a restart](rollback/rollback_equals_restart.md) | open |
+| rollback | [Unnamed nodes served writes whose loss was accepted](rollback/unnamed_nodes_serve_after_accepted_loss.md) | partly fixed |
+| rollback | [In four regions, a restart waits without one region and one counterpart](rollback/weighted_witnesses_block_restart.md) | open |
+| routing | [Concurrent creations miss the bound after the catalog's failover](routing/creations_queue_after_catalog_failover.md) | open |
+| routing | [No write of a forwarded flood succeeded](routing/forwarded_flood_fails_all_writes.md) | partly fixed |
+| routing | [A first write takes over 5 s if the catalog's leader keeps pausing](routing/pausing_catalog_leader_delays_first_write.md) | open |
+| storage | [Copies stalled and reads took seconds beyond the cache](storage/copies_stall_reads_beyond_cache.md) | partly fixed |
+| storage | [Large writes delay small ones in a mass expiry](storage/large_writes_stall_writes_in_mass_expiry.md) | open |
+
+## Closed
+
+### backup
+
+- [The id of a quarantined replica saved its rebuilt records](backup/backup_archive_saves_rebuilt_replica.md)
+- [A backup during a move omitted the shard's regions](backup/backup_during_move_loses_allowed_regions.md)
+- [A backup of large values delayed live writes](backup/backup_of_large_values_delays_writes.md)
+- [On a slow link, a backup missed shards with large values](backup/backup_of_large_values_times_out.md)
+- [A backup at a new leader omitted acknowledged writes](backup/backup_omits_acknowledged_write.md)
+- [A backup read the history that an accepted loss had discarded](backup/backup_reads_discarded_history.md)
+- [A backup without a listing replaced the last good file](backup/backup_without_listing_replaces_file.md)
+- [A canceled restore decides the regions of the next one](backup/cancelled_restore_keeps_its_regions.md)
+- [An oversized reply of ONCE broke the backups of its shard](backup/oversized_once_reply_breaks_backup.md)
+- [A renewal restored a replaced admin password](backup/renewal_restores_old_admin_password.md)
+- [`restore --cancel` left most names unavailable](backup/restore_cancel_leaves_names_unavailable.md)
+- [A half-restored shard without a quorum could not be restored](backup/restore_cannot_continue_after_lost_quorum.md)
+- [A continued restore ignored `--regions`](backup/restore_ignores_regions_when_continued.md)
+- [On a slow link, a restore of large values timed out, and live writes failed](backup/restore_of_large_values_times_out.md)
+- [A restored shard kept a future time](backup/restored_shard_keeps_future_time.md)
+- [A salvage under writes overflowed a node's stack](backup/salvage_crashes_node.md)
+- [A salvage from a lagging voter omitted a restriction](backup/salvage_ignores_restriction.md)
+- [A salvage omitted the source of an unfinished recovery](backup/salvage_omits_fenced_shard.md)
+- [A salvage could not save a shard that was being written](backup/salvage_omits_written_shard.md)
+- [A salvage replaced a backup by a dropped shard](backup/salvage_replaces_backup_with_dropped_shard.md)
+- [A salvage replaced a complete backup by a subset](backup/salvage_replaces_complete_backup.md)
+
+### blocking-reads
+
+- [A blocked read let a write run that had waited in a pause](blocking-reads/blocked_read_clears_pause_mark.md)
+- [XREAD BLOCK failed in an ordinary failover](blocking-reads/blocked_read_fails_in_short_failover.md)
+- [A closed connection with a blocked read was never released](blocking-reads/blocked_read_leaks_connection.md)
+- [A blocked read outlasted the refusal of paused input](blocking-reads/blocked_read_outlasts_pause_window.md)
+- [A blocked read returned null although entries were acknowledged within its timeout](blocking-reads/blocked_read_returns_stale_null.md)
+- [Blocked reads took gigabytes outside the buffer budget](blocking-reads/blocked_reads_bypass_buffer_budget.md)
+- [Blocked reads missed an entry once their results exceeded 4 MiB](blocking-reads/blocked_reads_miss_entry_beyond_task_output.md)
+- [A blocking read of many streams failed at every attempt](blocking-reads/blocking_read_of_many_streams_never_advances.md)
+- [A deferred read missed an entry of its second stream](blocking-reads/deferred_read_misses_entry_of_second_stream.md)
+- [Ended tails counted against the node's limit](blocking-reads/ended_tails_hold_wait_limit.md)
+- [Expired blocked reads filled their replica's limit](blocking-reads/expired_blocked_reads_fill_read_limit.md)
+- [Idle stream waits blocked their shard](blocking-reads/idle_stream_waits_block_shard.md)
+- [A lost reply delayed a tail by 30 s](blocking-reads/lost_reply_delays_tail.md)
+- [A short failover ended tens of thousands of waits](blocking-reads/many_tails_fail_in_failover.md)
+- [A polling loop over several shards missed entries](blocking-reads/poll_across_shards_misses_entries.md)
+- [A shared tail returned an entry that its client had seen deleted](blocking-reads/shared_tail_returns_deleted_entry.md)
+- [A tail failed at its second interruption](blocking-reads/tail_fails_at_second_interruption.md)
+- [TailStream never caught up on a slow link](blocking-reads/tail_stream_never_catches_up_on_slow_link.md)
+- [TailStream reported a false trim](blocking-reads/tail_stream_reports_false_trim.md)
+- [A blocked read stayed at a reader without a lease](blocking-reads/tail_waits_at_reader_without_lease.md)
+- [A false TRIMMED error after XDEL and a trim](blocking-reads/trimmed_error_names_deleted_entry.md)
+- [The tails of an unavailable shard delayed those of healthy ones](blocking-reads/unavailable_shard_delays_other_tails.md)
+- [Writes of many keys stalled beside idle tails](blocking-reads/write_of_many_keys_stalls_beside_idle_tails.md)
+- [XTAIL took effect after its reply and after later commands](blocking-reads/xtail_takes_effect_after_later_write.md)
+
+### checksums
+
+- [A background check reverses `--keep` of a learner](checksums/background_check_reverses_kept_learner.md)
+- [A catch-up gave a damaged replica a second vote](checksums/catch_up_copies_damage.md)
+- [A check repairs nothing across a cut link](checksums/check_cannot_quarantine_across_cut_link.md)
+- [A repeated check forgot which replica was confirmed](checksums/check_quarantines_confirmed_voter.md)
+- [A damaged learner stopped three intact voters](checksums/damaged_learner_stops_intact_voters.md)
+- [An interrupted check could not be repeated](checksums/interrupted_check_cannot_be_repeated.md)
+- [A blocked rebuild was blamed on disk space](checksums/keep_blames_disk_for_silent_voter.md)
+- [`--keep` cannot replace a kept replica that is lost](checksums/keep_cannot_replace_lost_kept_replica.md)
+- [`shard check --keep` failed its second rebuild](checksums/keep_fails_second_rebuild.md)
+- [A new learner reverses `--keep`](checksums/new_learner_reverses_keep.md)
+- [A quarantined replica's id selected a replica of a later shard](checksums/quarantine_id_selects_later_incarnation.md)
+- [A quarantined replica became the leader, or the source of a running copy](checksums/quarantined_replica_leads_or_is_copied.md)
+- [A recovery accepted a tombstone that no entry explains](checksums/recovery_accepts_false_tombstone.md)
+- [A recovery preferred a damaged voter to an intact learner](checksums/recovery_copies_damage.md)
+- [Recovery built on a quarantined replica](checksums/recovery_reads_quarantined_replica.md)
+- [A returning voter reverses `shard check --keep`](checksums/returning_voter_reverses_keep.md)
+- [An outdated check quarantined a repaired shard](checksums/stale_check_quarantines_repaired_shard.md)
+
+### clients
+
+- [A blocked read kept the memory of its watched keys](clients/blocked_read_with_watch_keeps_buffer_budget.md)
+- [The chat event stream missed a post that followed its 200](clients/chat_event_stream_misses_later_post.md)
+- [Accepted posts made the chat history fail](clients/chat_history_exceeds_reply_limit.md)
+- [The chat event stream sent `reset` at every reconnection](clients/chat_reset_event_repeats_forever.md)
+- [The chat example skips trimmed events after a start in an empty workspace](clients/chat_resumption_from_zero_omits_reset.md)
+- [An ioredis Cluster's fetches failed the blocks of standalone clients on its host](clients/cluster_client_fails_standalone_blocks_on_its_host.md)
+- [Cluster clients lost their WATCH when a node returned](clients/cluster_clients_lose_watch_when_node_returns.md)
+- [A failed WATCH aborted an unrelated block on a pooled connection](clients/failed_watch_aborts_unrelated_pooled_block.md)
+- [A failed WATCH hid the stored reply of ONCE](clients/failed_watch_hides_once_reply.md)
+- [A blocked `XRead` stayed at a paused node](clients/go_client_blocked_xread_never_fails_over.md)
+- [After `Do("subscribe")`, commands got the replies of others](clients/go_client_do_subscribe_shifts_replies.md)
+- [The Go client did not try its region's other nodes](clients/go_client_ignores_discovered_nodes.md)
+- [The Go client kept closed TLS connections](clients/go_client_keeps_closed_tls_connections.md)
+- [One node's timeout moved publishers away from a working node](clients/go_client_leaves_healthy_node_after_other_timeout.md)
+- [The Go client left a healthy region after a canceled call](clients/go_client_leaves_healthy_region_after_cancel.md)
+- [The Go client never left a silent region](clients/go_client_never_leaves_silent_region.md)
+- [A missing key hid a failed write of its pipeline](clients/go_client_null_reply_hides_failed_write.md)
+- [The Go client opened twice `PoolSize` connections](clients/go_client_opens_twice_pool_size.md)
+- [`Scan` in a pipeline missed that pipeline's writes](clients/go_client_pipeline_runs_scan_out_of_order.md)
+- [One publisher's messages arrived out of order](clients/go_client_reorders_published_messages.md)
+- [An applied block returned a plain error](clients/go_client_reports_applied_block_as_failed.md)
+- [The Go client retried a local error for 20 s](clients/go_client_retries_small_buffer.md)
+- [With short contexts, the Go client never left a silent node](clients/go_client_short_deadline_never_fails_over.md)
+- [With short contexts, the Go client stayed in an isolated region](clients/go_client_short_deadline_stays_in_isolated_region.md)
+- [The Go client takes a timeout for a closed connection](clients/go_client_takes_timeout_for_disconnect.md)
+- [With TLS, the Go client lost a message after a node's restart](clients/go_client_with_tls_loses_message_after_restart.md)
+- [A publishing Go client stayed in an isolated region](clients/go_publish_keeps_client_in_isolated_region.md)
+- [A subscription alternated between two paused nodes](clients/go_subscription_cycles_between_silent_nodes.md)
+- [A subscription lost messages without an error](clients/go_subscription_fails_over_without_error.md)
+- [A subscription lost all its channels at a failover](clients/go_subscription_loses_all_channels_at_failover.md)
+- [A subscription got messages twice after a failover](clients/go_subscription_repeats_messages_after_failover.md)
+- [A Go subscription stayed in an isolated region](clients/go_subscription_stays_in_isolated_region.md)
+- [Held writes were reordered across a slot change](clients/held_writes_reorder_across_slot_change.md)
+- [ioredis overwrote a write after its idle connection was closed](clients/idle_watch_is_closed_and_ioredis_overwrites.md)
+- [Nodes refused an ioredis Cluster's awaited commands during a rolling restart](clients/ioredis_cluster_awaited_commands_refused_after_moved.md)
+- [An ioredis Cluster got shard messages twice](clients/ioredis_cluster_gets_shard_messages_twice.md)
+- [An ioredis Cluster could keep a stale slot map](clients/ioredis_cluster_keeps_stale_slot_map.md)
+- [An ioredis `Cluster` loses its `WATCH` if a crashed node restarts at once](clients/ioredis_cluster_loses_watch_after_fast_restart.md)
+- [A cluster client lost the WATCH of a key without a hash tag](clients/ioredis_cluster_loses_watch_of_untagged_key.md)
+- [A cluster client lost its WATCH when a node was added](clients/ioredis_cluster_loses_watch_when_node_is_added.md)
+- [An ioredis Cluster lost its WATCH when its region's only node restarted](clients/ioredis_cluster_loses_watch_when_only_node_restarts.md)
+- [An ioredis Cluster missed shard messages when a node was added](clients/ioredis_cluster_misses_shard_messages_when_node_is_added.md)
+- [An ioredis Cluster reordered writes after a node stopped](clients/ioredis_cluster_reorders_writes_after_node_stops.md)
+- [ioredis repeated a write after a later one](clients/ioredis_cluster_reorders_writes_after_tryagain.md)
+- [A quiet ioredis client's write survived a pause](clients/ioredis_quiet_cluster_write_survives_pause.md)
+- [An isolated node became the only node of cluster clients](clients/isolated_node_captures_cluster_clients.md)
+- [A leftover WATCH caused CROSSSLOT after a slot change](clients/leftover_watch_causes_crossslot.md)
+- [New standalone connections could run no block for a minute](clients/new_standalone_connections_cannot_run_blocks.md)
+- [Adding a node failed the blocked reads of node-redis](clients/node_redis_blocked_read_fails_when_node_is_added.md)
+- [A node-redis cluster got messages twice after a pause of its node](clients/node_redis_cluster_gets_messages_twice_after_pause.md)
+- [node-redis ignored a node's second failure](clients/node_redis_ignores_repeated_slot_change.md)
+- [A resumed node overwrote later writes of node-redis](clients/node_redis_reorders_writes_after_short_pause.md)
+- [A second WATCH hides a lost one](clients/second_watch_hides_lost_watch.md)
+- [A pause of 0.8 s reordered the writes of an ioredis Cluster](clients/slot_map_names_substitute_before_pause_limit.md)
+- [Socket.IO lost the broadcasts to rooms with braces](clients/socket_io_loses_rooms_with_braces.md)
+- [Socket.IO's Streams adapter missed its first broadcast](clients/socket_io_streams_adapter_loses_first_broadcast.md)
+- [A stream consumer that fell 8 MiB behind never continued](clients/socket_io_streams_adapter_stops_at_reply_limit.md)
+- [A standalone ioredis client got MOVED for WATCH](clients/standalone_ioredis_cannot_watch.md)
+- [A standalone ioredis client got MOVED after another node's restart](clients/standalone_ioredis_gets_moved_after_peer_restart.md)
+- [A standalone ioredis client with RESP2 got MOVED for WATCH](clients/standalone_ioredis_is_classified_as_cluster.md)
+- [A suspended application applied a write twice](clients/suspended_go_client_applies_write_twice.md)
+- [An unavailable shard sent the Go client back to an isolated region](clients/unavailable_shard_returns_go_client_to_isolated_region.md)
+- [A shard refused every retry of a block for a minute](clients/watch_mark_refuses_blocks_for_a_minute.md)
+- [WATCH missed a key that was deleted and created again](clients/watch_misses_recreated_key.md)
+
+### clocks
+
+- [A cold start adopted the time of half of the regions](clocks/cold_start_adopts_time_of_half_the_regions.md)
+- [Wrong clocks on a few nodes moved cluster time](clocks/few_wrong_nodes_move_cluster_time.md)
+- [One region and half of another set a wrong cluster time](clocks/one_wrong_region_sets_cluster_time.md)
+- [A recreated stream repeated its ids after a small correction](clocks/recreated_stream_repeats_ids_after_small_correction.md)
+- [A shard kept a future time after all clocks were corrected](clocks/shard_time_stays_ahead.md)
+- [A wrong clock behind a delayed link started up to 1 s off](clocks/wrong_clock_behind_delayed_link.md)
+
+### commands
+
+- [A block continued after a refusal at the work limit](commands/block_continues_after_work_limit.md)
+- [A busy connection refused writes without end after a pause](commands/busy_connection_refuses_writes_after_pause.md)
+- [Local reads waited for writes to other fields](commands/local_reads_wait_for_other_fields.md)
+- [`ONCE` blocks with a collection read are refused](commands/once_blocks_with_reads_are_refused.md)
+- [A repeated write reported "not applied" although it was](commands/repeat_with_token_reports_not_applied.md)
+- [A resumed node applied writes that their clients had repeated elsewhere](commands/resumed_node_replays_acknowledged_write.md)
+- [A second pause hid the first from connections in the listener's queue](commands/second_pause_hides_first_from_queued_connections.md)
+- [Small `ONCE` blocks with a read are refused on empty disks](commands/small_once_blocks_with_read_are_refused.md)
+- [SRANDMEMBER repeated its reply within a millisecond](commands/srandmember_repeats_within_millisecond.md)
+
+### disk-space
+
+- [Deleting large sets filled a nearly full disk](disk-space/deleted_members_fill_disk.md)
+- [EXPIRE filled a disk below its reserve](disk-space/expire_fills_disk_below_reserve.md)
+- [A follower on a full disk never got deletions](disk-space/full_follower_never_gets_deletions.md)
+- [A follower with a full disk never rejoined its quorum](disk-space/full_follower_never_rejoins_quorum.md)
+- [A follower with a full disk refused its quorum beside a cut link](disk-space/full_follower_refuses_quorum_across_cut_link.md)
+- [A large import filled the disk](disk-space/import_passes_disk_reserve.md)
+- [The write-ahead log alone used up the disk reserve](disk-space/log_alone_exhausts_disk_reserve.md)
+- [Bursts of maintenance filled the disks](disk-space/maintenance_bursts_fill_disk.md)
+- [A follower's missed writes filled its disk](disk-space/missed_writes_fill_follower_disk.md)
+- [Stored replies and other metadata passed the disk reserve](disk-space/once_replies_bypass_disk_reserve.md)
+- [A small pipeline filled the disks of all replicas](disk-space/pipelined_stores_fill_all_disks.md)
+- [Reads added a learner on a full disk](disk-space/reads_add_learner_on_full_disk.md)
+- [A repair waited for a full disk](disk-space/repair_waits_for_full_disk.md)
+- [Repeated catch-ups filled a follower's disk](disk-space/repeated_catch_ups_fill_follower_disk.md)
+- [Small backlogs of many shards filled a follower's disk](disk-space/small_backlogs_fill_follower_disk.md)
+- [A small disk starves shards that have no replica on it](disk-space/small_disk_starves_unrelated_shard.md)
+- [The merge of a spool filled the disk](disk-space/spool_merge_fills_disk.md)
+- [Stored replies of SET with GET filled all disks](disk-space/stored_set_replies_fill_all_disks.md)
+
+### drops
+
+- [A drop missed superseded replicas on nodes that were down](drops/drop_misses_superseded_replica.md)
+- [A drop deleted nothing for minutes while other notices were pending](drops/drop_starves_behind_restrictions.md)
+- [A dropped name kept a removed region without saying so](drops/dropped_name_keeps_removed_region.md)
+- [A dropped shard served with a recreated voter](drops/dropped_shard_serves_with_recreated_voter.md)
+- [A dropped shard served because its drop had no notice](drops/dropped_shard_serves_without_notice.md)
+- [The first write after a drop timed out in a distant region](drops/first_write_after_drop_times_out.md)
+- [An interrupted forced drop blocked its name](drops/interrupted_forced_drop_blocks_name.md)
+- [An old drop deleted a later shard's hints](drops/old_drop_deletes_successor_hints.md)
+- [A restriction deleted the last copy of a write](drops/restrict_deletes_last_copy.md)
+- [`shard restrict --wait` waited for a superseded shard](drops/restrict_waits_for_superseded_shard.md)
+- [A returning node kept its replica of a restricted shard](drops/restriction_misses_returning_replica.md)
+- [A retained copy revived a dropped name](drops/retained_copy_revives_dropped_name.md)
+- [A reused notice sequence hid a drop](drops/reused_notice_sequence_hides_drop.md)
+- [An unanswered drop check revived a dropped shard](drops/unanswered_drop_check_revives_shard.md)
+
+### operations
+
+- [A low change limit cut the handoffs of a shutdown](operations/change_limit_cuts_shutdown_handoffs.md)
+- [Changed addresses never spread](operations/changed_addresses_never_spread.md)
+- [One delayed region kept all restarted nodes from being ready](operations/delayed_region_delays_readiness.md)
+- [A draining region was reported as down](operations/draining_region_reported_down.md)
+- [A graceful stop failed a request that created a shard](operations/graceful_stop_fails_creation.md)
+- [Init hung after a restart](operations/init_hangs_after_restart.md)
+- [An invalid cursor got status 503](operations/invalid_cursor_is_retryable.md)
+- [An isolated node reported that it served](operations/isolated_node_reports_serving.md)
+- [A removed node exited with the last copy of a write](operations/node_remove_discards_last_copy.md)
+- [`node remove` kept waiting after its removal was cancelled](operations/node_remove_hangs_after_new_id.md)
+- [The store's budget of open files left some out](operations/open_file_budget.md)
+- [With one cut link, backup and drop failed for shards that the same node served](operations/operator_commands_fail_on_one_cut_link.md)
+- [A stopping leader made no handoff to followers with slow disks](operations/planned_stop_skips_handoff_to_slow_disks.md)
+- [The probes allowed the stop of the last serving voter](operations/probes_allow_stop_of_last_serving_voter.md)
+- [`/readyz` ignored a voter that still merged its spool](operations/readyz_ignores_spool_merge.md)
+- [`/readyz` missed shards in creation](operations/readyz_misses_shards_in_creation.md)
+- [/readyz released the last copy of a shard](operations/readyz_releases_last_copy.md)
+- [Removing a lost node left two regions](operations/remove_lost_node_leaves_two_regions.md)
+- [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md)
+- [A restarted removed node did not exit after a recovery](operations/restarted_removed_node_never_exits.md)
+- [A shutdown can take longer than 20 s](operations/shutdown_exceeds_20_seconds.md)
+- [One slow link turned a graceful stop into a failover](operations/slow_link_fails_graceful_stop.md)
+- [A returning replica never learned of its removal](operations/stale_replica_blocks_readyz.md)
+- [Stalled requests without a password blocked the admin port](operations/stalled_requests_block_admin_port.md)
+- [`status` omitted a removed node that stayed for its archive](operations/status_omits_removed_node.md)
+- [Cluster clients stayed at a node that no member could dial](operations/undialable_node_is_admitted.md)
+
+### overload
+
+- [The pacing of a backlog delayed a failover](overload/backlog_pacing_delays_failover.md)
+- [STORE commands of busy shards starved other shards](overload/busy_stores_starve_other_shards.md)
+- [One pipeline of costly commands stopped its shard's writes for minutes](overload/costly_entries_outlast_their_load.md)
+- [Pipelined SUNIONSTORE commands blocked a shard for minutes](overload/costly_writes_block_shard_for_minutes.md)
+- [A flood hid the leader of a quiet shard](overload/flood_hides_leader_of_quiet_shard.md)
+- [The results of one pipeline blocked a link](overload/large_write_replies_block_link.md)
+- [A large write starved other shards](overload/large_write_starves_other_shards.md)
+- [A new learner's backlog flooded its link](overload/new_learner_backlog_floods_link.md)
+- [One pipeline of slow reads blocked a node's large writes](overload/slow_reads_hold_input_permit.md)
+- [Connections that stalled inside MULTI kept the buffer budget](overload/stalled_blocks_hold_buffer_budget.md)
+- [Stalled blocks kept the client buffers](overload/stalled_blocks_keep_buffer_budget.md)
+- [Writes with large unread replies exceeded the memory bound](overload/unread_replies_exceed_memory_bound.md)
+
+### placement
+
+- [The limit on copies delayed a catch-up that a quorum needed](placement/copy_limit_delays_quorum_catch_up.md)
+- [A cut link moved all pinned shards at once, and writes timed out](placement/cut_link_moves_all_pinned_shards_at_once.md)
+- [Counterparts that failed together were never declared lost](placement/failed_counterparts_are_never_lost.md)
+- [A handoff discarded partial copies](placement/handoff_discards_partial_copies.md)
+- [A hint that was added during a partition had no effect](placement/hint_added_in_partition_is_ignored.md)
+- [Listing hints blocked the event loop](placement/hint_list_blocks_event_loop.md)
+- [`max_copies` ignored existing learners](placement/max_copies_ignores_existing_learners.md)
+- [The member limit blocked the repair of the catalog](placement/member_limit_blocks_catalog_repair.md)
+- [A pin revoked the read lease of the region that was to lead](placement/pin_revokes_lease_of_next_leader.md)
+- [Two voters handed a pinned shard to each other for ever](placement/pin_transfers_leadership_forever.md)
+- [shard pin --wait returned before a reader had the shard](placement/pin_wait_returns_before_copy.md)
+- [A removed hint stayed in force](placement/removed_hint_stays_in_force.md)
+- [A restart before joining blocked repair](placement/restart_before_join_blocks_repair.md)
+- [A restart lost the hints that a new node had taken over](placement/restart_loses_transferred_hints.md)
+- [The policy static-readers ignored the daily move limits](placement/static_readers_exceeds_move_limits.md)
+- [A slight overload of a link was found late](placement/storm_queue_at_one_sender.md)
+
+### pubsub
+
+- [Commands overtook an earlier SUBSCRIBE](pubsub/commands_overtake_subscribe.md)
+- [A restarted node confirmed a subscription that got no messages](pubsub/confirmed_subscription_misses_messages_after_restart.md)
+- [A cut link lost the messages of a third region](pubsub/cut_link_loses_messages_of_third_region.md)
+- [Four cut links lost the messages on the fifth](pubsub/four_cut_links_lose_messages_on_intact_link.md)
+- [A write overtook a PUBLISH that another shard delayed](pubsub/later_write_overtakes_publish.md)
+- [The bypass of a cut link within a region flooded the links between regions](pubsub/local_bypass_floods_links_between_regions.md)
+- [A long burst of writes and messages was held for over 4.5 s](pubsub/long_publish_burst_exceeds_hold_limit.md)
+- [A node with many subscriptions stopped when another node restarted](pubsub/many_subscriptions_block_event_loop.md)
+- [A paused node published an outdated message](pubsub/paused_node_publishes_outdated_message.md)
+- [A peer's failure put a node with many subscriptions into a livelock](pubsub/peer_restart_stalls_subscriber_node.md)
+- [A connection that publishes and unsubscribes gets ever later replies](pubsub/publish_and_unsubscribe_delay_connection_without_bound.md)
+- [PUBLISH discarded accepted messages on a slow link](pubsub/publish_drops_accepted_messages_on_slow_link.md)
+- [PUBLISH counted a subscriber that had just left](pubsub/publish_overtakes_unsubscribe.md)
+- [Messages were lost for as long as one link was cut](pubsub/published_messages_lost_while_one_link_is_cut.md)
+- [Publishers reached no remote subscriber after a region's only node restarted](pubsub/publishers_miss_subscribers_after_restart.md)
+- [RESET overtook a PUBLISH](pubsub/reset_overtakes_publish.md)
+- [A connection that published to its rooms before leaving them got ever later replies](pubsub/room_changes_delay_connection_without_bound.md)
+- [An ioredis `Cluster` gets shard messages twice if a node stops just after a join](pubsub/stop_after_join_repeats_shard_messages.md)
+- [A connection that subscribed and published got ever later replies](pubsub/subscribe_and_publish_delay_connection_without_bound.md)
+- [A subscription waited behind a published message](pubsub/subscribe_waits_behind_published_message.md)
+- [A burst of subscriptions stalled its node](pubsub/subscription_burst_stalls_node.md)
+- [An ioredis `Cluster` misses shard messages while several nodes join](pubsub/successive_joins_lose_shard_messages.md)
+- [A write overtook a PUBLISH that waited for an unsubscription](pubsub/write_overtakes_publish_after_unsubscribe.md)
+
+### recovery
+
+- [An archive deleted records of a copy that a restart took for complete](recovery/archive_deletes_records_of_retained_copy.md)
+- [A catalog recovery lost the count of reserved names](recovery/catalog_recovery_hides_reserved_names.md)
+- [A catalog recovery ignored an old copy of a name that was once dropped](recovery/catalog_recovery_ignores_copy_of_format_3.md)
+- [A catalog recovery replayed a drop that an accepted loss had discarded](recovery/catalog_recovery_replays_discarded_drop.md)
+- [A catalog recovery selected a voter that could not take part](recovery/catalog_recovery_selects_waiting_voter.md)
+- [A catalog recovery stalled after its survivors had restarted](recovery/catalog_recovery_stalls_after_survivors_restart.md)
+- [Concurrent recoveries left fenced replicas of the cluster shard](recovery/concurrent_recoveries_leave_fenced_replicas.md)
+- [A failed recovery left an intact shard fenced](recovery/failed_recovery_leaves_shard_fenced.md)
+- [No command showed or deleted a superseded shard](recovery/fenced_replica_becomes_permanent_orphan.md)
+- [One full node stalled the recovery of other shards](recovery/full_node_stalls_other_recoveries.md)
+- [An interrupted archive never completed](recovery/interrupted_archive_never_completes.md)
+- [A late fence announcement had no effect](recovery/late_fence_announcement_is_ignored.md)
+- [A lost notice stopped replicas, and its sequence was used again](recovery/lost_fence_notice_stops_replicas.md)
+- [One lost message failed a recovery](recovery/lost_first_pull_fails_recovery.md)
+- [A removed node exited with the only intact archive](recovery/node_remove_discards_archive.md)
+- [Parallel recoveries exhausted a disk](recovery/parallel_recovery_exhausts_disk.md)
+- [`/readyz` released the source of an unfinished recovery](recovery/readyz_releases_recovery_source.md)
+- [`sunkv recover` discarded the orphan of an unnamed voter](recovery/recover_discards_orphan_of_unnamed_voter.md)
+- [The refusal of `shard recover --archive` gave wrong advice](recovery/recover_from_archive_gives_wrong_advice.md)
+- [Recovery missed nodes that had asked another member to join](recovery/recover_misses_joining_nodes.md)
+- [`sunkv recover` deleted a newer archive without `--force`](recovery/recover_without_force_deletes_newer_archive.md)
+- [`sunkv recover` gave up a silent voter without `--force`](recovery/recover_without_force_skips_silent_voter.md)
+- [A recovery fenced a shard that had regained its quorum](recovery/recovery_fences_shard_with_regained_quorum.md)
+- [A repeated recovery denied that a copy exists](recovery/recovery_forgets_predecessor.md)
+- [A recovery loaded a voter that returned during its fence without comparing it](recovery/recovery_loads_uncompared_late_source.md)
+- [A recovery plan misdated a retained copy](recovery/recovery_plan_misdates_retained_copy.md)
+- [Recovery preferred an uncommitted log to a committed copy](recovery/recovery_prefers_uncommitted_log.md)
+- [A removed node archived every shard](recovery/removed_node_archives_every_shard.md)
+- [Restarted voters served a recovered shard](recovery/restarted_voters_serve_recovered_shard.md)
+- [A resumed load mixed a quarantined and an intact replica](recovery/resumed_recovery_mixes_sources.md)
+- [An interrupted recovery could not use a newer copy](recovery/resumed_recovery_refuses_newer_copy.md)
+- [An unfinished recovery hid an archive](recovery/unfinished_recovery_hides_archive.md)
+
+### replication
+
+- [A leader stayed behind a cut link to its users](replication/cut_link_keeps_unreachable_leader.md)
+- [A slow leader lost its leases although no other could be elected](replication/degraded_voter_stops_last_quorum.md)
+- [A sudden delay stopped a busy shard](replication/delay_step_stops_busy_shard.md)
+- [A delayed leader kept its role](replication/delayed_leader_never_steps_down.md)
+- [A delayed reader made every write fail](replication/delayed_reader_blocks_writes.md)
+- [A destroyed replica repeated a lease release forever](replication/destroyed_replica_repeats_lease_release.md)
+- [An isolated leader stopped the healthy nodes of its region](replication/isolated_leader_captures_its_region.md)
+- [A voter's catch-up blocked amplified writes](replication/lagging_voter_blocks_amplified_writes.md)
+- [Mass failover collapsed on slow links](replication/mass_failover_collapses_on_slow_links.md)
+- [A voter that merged a large catch-up blocked the election](replication/merging_voter_blocks_election.md)
+- [Pattern matching blocked the event loop](replication/pattern_matching_blocks_event_loop.md)
+- [A paused learner never learned of its removal](replication/paused_learner_misses_removal.md)
+- [A pausing leader gave up its lease although no other leader could be elected](replication/pausing_leader_loses_needed_lease.md)
+- [A leader with long repeated pauses stopped writes, and a pin gave it the shard again](replication/pausing_leader_stops_writes_repeatedly.md)
+- [A rejected replica returned as a reader](replication/rejected_replica_returns_as_reader.md)
+- [A leader that was paused again and again kept its role](replication/repeatedly_paused_leader_keeps_role.md)
+- [An unrelated delayed node kept a slow leader in its role](replication/second_delayed_node_keeps_slow_leader.md)
+- [A leader with a slow disk kept its role](replication/slow_disk_leader_keeps_role.md)
+- [A slow leader with one cut link kept its role](replication/slow_leader_with_cut_link_keeps_role.md)
+- [No handoff crossed a slow link](replication/slow_link_blocks_handoff.md)
+- [Reads of a busy key failed behind a slow leader](replication/slow_reader_cannot_read_written_key.md)
+- [Writes resumed late after all links failed](replication/writes_resume_late_after_all_links_fail.md)
+
+### rollback
+
+- [Accept-loss was advised for running nodes](rollback/accept_loss_advised_for_running_nodes.md)
+- [`accept-loss` at a replacement node denied the silent peer](rollback/accept_loss_at_replacement_denies_silent_peer.md)
+- [An accepted loss hid an intact shard](rollback/accept_loss_hides_intact_shard.md)
+- [A closed contact dropped a delayed leader's release](rollback/closed_contact_drops_release.md)
+- [A crash loop hid a rollback](rollback/crash_loop_hides_rollback.md)
+- [A delayed voter never resumed contact](rollback/delayed_voter_never_resumes_contact.md)
+- [A dropped shard served after an accepted loss](rollback/dropped_shard_serves_after_accepted_loss.md)
+- [Five witnesses blocked a reboot in four regions](rollback/five_witnesses_block_reboot_in_four_regions.md)
+- [One forked replica made an intact node take a new id](rollback/forked_replica_costs_node_id.md)
+- [An inconclusive fork check started a second group](rollback/inconclusive_fork_check_starts_second_group.md)
+- [Long-lost members blocked the catalog after an accepted loss](rollback/lost_members_block_catalog_after_accept_loss.md)
+- [Two failed witnesses blocked repair](rollback/lost_witnesses_block_repair.md)
+- [A partition hid a follower's rollback](rollback/partitioned_follower_hides_rollback.md)
+- [A rebooted voter waited for a stopped learner](rollback/rebooted_voter_waits_for_stopped_learner.md)
+- [`sunkv recover` ignored a rollback wait of the catalog](rollback/recover_ignores_catalog_rollback_wait.md)
+- [`sunkv recover` left replaced witnesses in force](rollback/recover_leaves_replaced_witnesses.md)
+- [`sunkv recover` reported success during a rollback wait](rollback/recover_reports_success_during_rollback_wait.md)
+- [After an accepted loss, a recovery ignored the newest copy](rollback/recovery_ignores_copy_after_accepted_loss.md)
+- [Replaced witnesses blocked a returning node](rollback/replaced_witnesses_block_returning_node.md)
+- [Two restored voters ignored an intact learner](rollback/rollback_of_two_voters_ignores_learner.md)
+- [A rollback wait outlives the recovery of its shard](rollback/rollback_wait_outlives_recovered_shard.md)
+- [A shard recovery fenced its shard and then stalled in a rollback wait](rollback/shard_recovery_stalls_during_rollback_wait.md)
+- [A stalled disk kept its contacts open](rollback/stalled_disk_keeps_contact_open.md)
+- [A successor had only one vote of a weighted witness](rollback/successor_has_one_vote_of_weighted_witness.md)
+- [A former voter clears a restored disk, and a write is lost](rollback/successor_without_orphans_clears_rolled_back_disk.md)
+- [Swapped data directories raised no warning](rollback/swapped_disks_raise_no_warning.md)
+- [Two silent witnesses stopped shards with a quorum](rollback/two_silent_witnesses_stop_quorum.md)
+- [A voter that had never been checked counted as rebooted](rollback/unchecked_voter_counts_as_rebooted.md)
+- [Four regions of unequal size blocked a reboot](rollback/uneven_regions_still_block_reboot.md)
+- [A waiver after a crash loop made an intact node take a new id](rollback/waiver_after_crash_loop_abandons_intact_node.md)
+- [A write that only a learner had was lost](rollback/write_only_on_learner_is_lost.md)
+
+### routing
+
+- [First writes waited for a delayed node](routing/delayed_node_fails_first_writes.md)
+- [First writes waited for a delayed node while another was down](routing/delayed_node_fails_first_writes_while_another_is_down.md)
+- [A first write took over 5 s after an isolation, while another region kept pausing](routing/first_write_after_isolation_is_late.md)
+- [A first write took over 5 s](routing/first_write_exceeds_bound.md)
+- [A forwarded pipeline was refused on an idle slow link](routing/forwarded_pipeline_is_refused_on_idle_link.md)
+- [A late reply of the catalog skipped writes inside a pipeline](routing/late_catalog_reply_skips_pipelined_writes.md)
+- [One later write fails part of a forwarded pipeline on a slow link](routing/later_write_fails_forwarded_pipeline.md)
+- [One pipeline of remote reads failed the reads of other shards](routing/merged_remote_reads_fail_other_shards.md)
+- [Reads of missing shards kept memory](routing/missing_names_keep_memory.md)
+- [One block for a missing shard stopped a node for 30 s](routing/missing_shard_write_blocks_event_loop.md)
+- [A node without a replica was never a relay](routing/no_relay_through_non_member.md)
+- [A region that was two relays from the leader could not write](routing/no_relay_through_two_voters.md)
+- [Pipelined remote reads timed out](routing/pipelined_remote_reads_time_out.md)
+- [Leaders ignored a region that most regions could not hear](routing/relay_rule_ignores_mostly_cut_region.md)
+- [A repeated `shard create` failed for a name with inherited regions](routing/repeated_create_refuses_inherited_regions.md)
+- [Writes used a slow link although a relay was faster](routing/slow_link_gets_no_write_relay.md)
+- [A suspected leader behind a slow link got no relay](routing/suspected_slow_leader_gets_no_relay.md)
+- [A node that was cut from two slot owners created no shard](routing/two_cut_links_block_shard_creation.md)
+- [A flood of writes starved the creation of shards](routing/write_flood_starves_creation.md)
+
+### security
+
+- [All nodes share one key](security/all_nodes_share_one_key.md)
+- [`sunkv certs` failed in a user namespace that does not map its group](security/certs_fails_with_unmapped_group.md)
+- [Other local users could read the data files](security/data_files_readable_by_other_users.md)
+- [A failed renewal erased the client password](security/failed_renewal_erases_client_password.md)
+- [With `--insecure`, the admin API allowed DNS rebinding](security/insecure_admin_allows_dns_rebinding.md)
+- [A renewal by root changed the owner of the files](security/renewal_changes_owner_of_certificate_files.md)
+
+### storage
+
+- [A new node with the default cache stalled replies](storage/default_cache_stalls_new_node.md)
+- [HGETALL failed after many fields expired together](storage/hgetall_fails_after_mass_field_expiry.md)
+- [The write-ahead log reached twice its limit](storage/log_exceeds_size_limit.md)
+- [Bursts of maintenance made writes time out](storage/maintenance_bursts_time_out_writes.md)
+- [Maintenance fell behind expiring collections](storage/maintenance_falls_behind_collections.md)
+- [Maintenance fell behind expiring fields and stored sets](storage/maintenance_falls_behind_fields_and_stores.md)
+- [Maintenance fell behind a hot shard](storage/maintenance_falls_behind_hot_shard.md)
+- [Maintenance fell behind periodic bursts of writes](storage/maintenance_falls_behind_periodic_bursts.md)
+- [A node that took a new id never erased dropped data](storage/open_snapshot_stops_purges.md)
+- [A merge that had paused for disk space never resumed](storage/paused_merge_never_resumes.md)
+- [Reading ahead executed entries that the work limit skips](storage/read_ahead_executes_skipped_entries.md)
+- [A restart took the records of a failed sync for durable](storage/restart_trusts_failed_sync.md)
+- [A small `STORE` command delayed writes in a mass expiry](storage/small_store_command_stalls_writes_in_mass_expiry.md)
+- [A stalled disk blocked the watchdog](storage/stalled_disk_blocks_watchdog.md)
+- [A read from a stalled disk ignored its deadline](storage/stalled_disk_read_ignores_deadline.md)
+- [A spool that did not fit kept its node below the reserve](storage/stalled_spool_blocks_writes.md)
+- [Tombstones kept deleted members on the disk](storage/tombstones_keep_deleted_members.md)
+- [A restart left the seal of a segment unsynced](storage/unsynced_seal_prevents_restart.md)
+- [A write flood starved maintenance](storage/write_flood_starves_maintenance.md)
+
+### testing
+
+- [CI did not assert the 5 s bound on real processes](testing/ci_omits_failover_bound.md)
+- [Flaky and missing tests](testing/flaky_and_missing_tests.md)
+- [A scenario clock without origins broke the overview](testing/scenario_clock_without_origins_breaks_overview.md)
+- [Tests were made lighter after they failed](testing/tests_weakened_after_failures.md)
+
+### upgrades
+
+- [The upgrade applied an old drop to a live shard](upgrades/upgrade_applies_old_drop_to_live_shard.md)
+- [An upgrade changed an error reply that ONCE stores](upgrades/upgrade_changes_stored_once_reply.md)
+- [Deleted keys return from a retained copy after the upgrade](upgrades/upgrade_check_misses_retained_copy.md)
+- [The upgrade replayed a drop that an accepted loss had discarded](upgrades/upgrade_replays_discarded_drop.md)
+- [Keys that were deleted during the migration from format 2 returned](upgrades/upgrade_resurrects_deleted_keys.md)
+- [Successors that a release had admitted announced no fence](upgrades/upgraded_successors_announce_no_fence.md)

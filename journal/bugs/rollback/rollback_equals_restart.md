@@ -1,0 +1,39 @@
+# Rollbacks that equal a restart
+Status: open
+
+**Found by** the project's own analysis ([rollback-confirmation.md](../../rollback-confirmation.md)).
+
+**Symptom.** A shard serves without a write that a silent node has, if snapshots restore every node that they list, or if a node's memory goes back with its disk.
+
+**Why no fix exists.** In each case, take a second history in which the nodes simply stop at the moment of the snapshots. The responding nodes have the same disks and memory in both, and get the same messages, so they act alike.
+
+| Case | The second history | Waiting would mean |
+| --- | --- | --- |
+| All listed nodes are restored, and a node that joined later has the write | A power loss from which all nodes return | No cluster ever restarts, because there is no known node to wait for |
+| A listed node got its replica later, and is silent | A power loss with one machine missing | That machine stops all shards, also those that it never held |
+| Memory goes back too, and the only peer that saw the write is silent | A crash or pause of one process during another's failure | No failover, since a resumed process cannot tell that it was reverted |
+
+A second review (a model) confirmed the first and third cases. In the second, waiting is possible, but breaks the promise that a shard with a quorum serves within 5 s.
+
+**Attempts at the second case.** Three rules for an unconfirmed boot were implemented, and run against all tests of `internal/node/services`. The cluster had six regions of two nodes,
+and the silent node had become a learner after the snapshots.
+
+| Rule | The old value is read | Test that then fails |
+| --- | --- | --- |
+| Wait for every member | Never | `TestNodeMissingAfterPowerLossBlocksOnlyItsShards`: after a plain power loss with one machine missing, all 20 shards without a replica on it have no leader, although their three voters run. Two tests of `internal/control/lifecycle` also fail, because the catalog stays down. |
+| Wait only for the owners of the shard's slot | If the learner is no owner, as after a repair | The same, for 8 of the 20. With one node per region, every node owns every slot. |
+| Send beacons to all members in turn, and wait for all that respond | Unless some responding node was not restored | `TestLoadPerNodeInRegionsOfUnequalSize`: an idle node exchanges messages with all 95 others, where the limit is 56. |
+
+No smaller set of waiting shards is sound. A snapshot can have any age, and since then any shard may have moved to any node of its allowed regions. A record of that move, or a permit
+for it, is restored with the disks. The third rule leaves the restore of all responding nodes as it is, and makes connections grow with the square of the cluster's size. None was kept.
+
+Clocks do not help: a long outage looks like an old snapshot.
+
+**What was fixed.** A process that resumes from a snapshot of its running machine keeps its boot id, so no check ever ran, even when peers that knew better answered.
+A peer now returns the highest sequence that it has seen when a beacon carries a lower one. A node that has never made that write takes a new id.
+That takes one round trip, in which the node can still vote, and misses a snapshot whose sequence catches up before it reaches a peer.
+
+**Tests.** `TestResumedSnapshotTakesANewNodeID` injects the later beacon; no real virtual machine was reverted. `TestRestoreOfAllListedNodesLosesNothing`,
+`TestRestoreWithoutSilentNewLearnerLosesNothing` and `TestRollbackOfDiskAndMemoryLosesNothing` are expected to fail. `TestRestoreWithoutRunningNewLearnerLosesNothing` checks the workaround.
+
+**Workaround.** Restore disks only, never memory, and have every node running when the restored ones start.
