@@ -41,6 +41,7 @@ func TestRandomOperations(t *testing.T) {
 				s.RunFor(s.chooseDuration(10 * time.Second))
 			}
 			s.expectFinalState()
+			t.Logf("fingerprint of operations seed %d: %x", seed, s.Fingerprint())
 		})
 	}
 }

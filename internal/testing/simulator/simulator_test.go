@@ -21,6 +21,7 @@ var (
 	seedCount       = flag.Uint64("seed-count", 200, "the number of seeds that TestSeeds runs")
 	maxFailureCount = flag.Int("max-failures", 20, "the number of failed seeds after which TestSeeds stops")
 	failurePattern  = flag.String("failure-pattern", "", "a regular expression that selects the failures that TestSeeds reports")
+	logFingerprints = flag.Bool("fingerprints", false, "make TestSeeds log the fingerprint of each deterministic run")
 	traceSeed       = flag.Uint64("trace-seed", 0, "the seed that TestTrace prints to standard output")
 	traceShard      = flag.String("trace-shard", "", "the name of a shard whose messages TestTrace also prints")
 )
@@ -58,6 +59,9 @@ func TestSeeds(t *testing.T) {
 			if result.Err != nil && pattern.MatchString(result.Err.Error()) {
 				failureCount++
 				t.Errorf("seed %d: %v", seed, result.Err)
+			}
+			if *logFingerprints && !result.Plan.UsesPebble {
+				t.Logf("fingerprint of seed %d: %x", seed, result.Fingerprint)
 			}
 			if result.RecoveryTime > reportedRecoveryTime {
 				t.Logf("seed %d recovered after %v", seed, result.RecoveryTime)
