@@ -58,7 +58,7 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Form a cluster from running nodes in at least three regions",
 		Long: `Form a cluster from the nodes that are connected through their --join addresses, and wait until the asked node serves.
-On an initialized cluster it changes nothing. Nodes that start later join by themselves.`,
+On an initialized cluster it changes nothing. Nodes that start later join by themselves, in a new region after sunkv region add.`,
 		Example: "  sunkv init --admin db1:7001 --certs-dir certs/admin --link-mbit-s 10000",
 		Args:    cobra.NoArgs,
 	}

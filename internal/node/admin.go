@@ -43,6 +43,9 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.Handle("GET /v1/settings", e.getSettings)
 	server.Handle("PATCH /v1/settings", e.patchSettings)
 	server.Handle("POST /v1/init", e.initializeCluster)
+	server.Handle("GET /v1/regions", e.listRegions)
+	server.Handle("POST /v1/region/add", e.newRegionHandler(b.services.Membership.AddRegion))
+	server.Handle("POST /v1/region/remove", e.newRegionHandler(b.services.Membership.RemoveRegion))
 	server.Handle("POST /v1/node/remove", e.removeNode)
 	server.Handle("POST /v1/node/accept-loss", e.acceptLoss)
 	server.HandleHTTP("GET /metrics", e.newMetricsHandler())
@@ -186,6 +189,24 @@ func (e endpoints) removeNode(request *http.Request) (any, error) {
 		return nil, err
 	}
 	return nil, e.changeMembership(request.Context(), func(done func(error)) { e.services.RemoveNode(body.Name, done) })
+}
+
+func (e endpoints) listRegions(*http.Request) (any, error) {
+	return e.services.Membership.ListRegions(), e.requireMembership()
+}
+
+// newRegionHandler returns a handler that applies change to the region in the request's body.
+func (e endpoints) newRegionHandler(change func(name string, done func(error))) func(*http.Request) (any, error) {
+	return func(request *http.Request) (any, error) {
+		var body adminapi.RegionChange
+		if err := admin.DecodeJSON(request, &body); err != nil {
+			return nil, err
+		}
+		if err := e.changeMembership(request.Context(), func(done func(error)) { change(body.Name, done) }); err != nil {
+			return nil, err
+		}
+		return e.listRegions(request)
+	}
 }
 
 func (e endpoints) changeMembership(ctx context.Context, start func(done func(error))) error {

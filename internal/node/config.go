@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
-	"regexp"
 	"strconv"
 	"time"
 
@@ -46,12 +45,10 @@ type Config struct {
 
 const minCacheMiB, maxCacheMiB = 64, 1 << 24
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-
 // validate reports every invalid flag.
 func (c *Config) validate() error {
 	problems := []error{
-		checkName("--region", c.Region), checkName("--name", c.Name),
+		topology.ValidateName("--region", c.Region), topology.ValidateName("--name", c.Name),
 		c.checkListenAddress("--client-address", c.ClientAddress),
 		c.checkListenAddress("--admin-address", c.AdminAddress),
 		c.checkListenAddress("--peer-address", c.PeerAddress),
@@ -86,13 +83,6 @@ func (c *Config) validate() error {
 		reject("--peer-proxy", c.PeerProxy, "http://HOST:PORT")
 	}
 	return errors.Join(problems...)
-}
-
-func checkName(flag, name string) error {
-	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%s is %q: expected 1 to 63 letters, digits, dots, hyphens and underscores", flag, name)
-	}
-	return nil
 }
 
 func splitAddress(address string) (host string, port uint64, err error) {

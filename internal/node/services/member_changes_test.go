@@ -28,6 +28,7 @@ func TestLastNodeOfThirdRegionStaysListed(t *testing.T) {
 	}
 	c.Kill(misplaced)
 	c.executeWithin(recoveryTimeout, c.Nodes[0], testShard, "new")
+	c.AddRegion("d")
 	c.WaitUntil("a node of a fourth region is ready", 4*recoveryTimeout, c.addNode("d0", "a0").IsReady)
 	c.expectSuccess(func(done func(error)) { c.Nodes[0].RemoveNode("c0", done) })
 }

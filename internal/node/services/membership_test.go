@@ -78,6 +78,9 @@ func TestNodeJoinsAlthoughTheNearestMembersCannotDialIt(t *testing.T) {
 
 func TestManyNodesJoinAtOnce(t *testing.T) {
 	c := startCluster(t, 3, 1)
+	for _, region := range regionNames[3:] {
+		c.AddRegion(region)
+	}
 	for index := 1; index <= 10; index++ {
 		for _, region := range regionNames {
 			c.addNode(fmt.Sprint(region, index), "a0", "b0", "c0")

@@ -51,6 +51,7 @@ func TestRollbackOfDiskAndMemoryLosesNothing(t *testing.T) {
 func TestRestoreOfAllListedNodesLosesNothing(t *testing.T) {
 	c := startRollbackCluster(t, 3)
 	restoreDisks := snapshotDisks(c.Nodes...)
+	c.AddRegion("d")
 	added := c.addNode("d0", "a0")
 	c.WaitUntil("the new node is ready", 20*time.Second, added.IsReady)
 	c.changeShard(func(id shard.ID) error { return c.leader.Host.AddLearner(id, added.Self) })

@@ -14,6 +14,7 @@ func TestWritesDoNotWaitForANewReaderWithoutContact(t *testing.T) {
 	c := virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "oregon"}, RoundTrip: 100 * time.Millisecond})
 	leader := c.Node("tokyo")
 	id := c.CreateShard(leader, "s")
+	c.AddRegion("mumbai")
 	dropWitnessReplies(c, leader)
 	reader := c.AddNode("mumbai-1", "mumbai", "oregon-1")
 	c.Boot(reader)

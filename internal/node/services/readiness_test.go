@@ -31,6 +31,7 @@ func (c *testCluster) expectRefusedStop(name, expected string) {
 func TestRestartGateIgnoresASilentNodeWithoutVoters(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.initialize(3, 1)
+	c.AddRegion("d")
 	node, empty := c.Nodes[0], c.AddNode("d0", "d", "a0")
 	c.Boot(empty)
 	c.WaitUntil("the new node is ready", time.Minute, empty.IsReady)

@@ -29,6 +29,7 @@ func TestShutdownIsExemptFromLowChangeLimit(t *testing.T) {
 func TestCatalogIsRepairedInMoreRegionsThanItHasMembers(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "mumbai"}, RoundTrip: 20 * time.Millisecond})
 	for index := range 10 {
+		f.AddRegion(fmt.Sprint("region", index))
 		node := f.AddNode(fmt.Sprintf("region%d-1", index), fmt.Sprint("region", index), "tokyo-1")
 		f.Boot(node)
 		f.WaitUntil("the new node is ready", time.Minute, node.IsReady)

@@ -92,6 +92,20 @@ func (c *Cluster) AddNode(name, region string, joinAddresses ...string) *Node {
 	return node
 }
 
+// AddRegion lets nodes join region, and waits until every ready node knows that.
+func (c *Cluster) AddRegion(region string) {
+	c.t.Helper()
+	isServing := func(node *Node) bool { return node.Services != nil && node.IsRunning() && node.IsReady() }
+	c.Nodes[slices.IndexFunc(c.Nodes, isServing)].Membership.AddRegion(region, func(err error) {
+		if err != nil {
+			c.t.Fatalf("add region %s: %v", region, err)
+		}
+	})
+	c.WaitUntil("all nodes know region "+region, time.Minute, func() bool {
+		return !slices.ContainsFunc(c.Nodes, func(node *Node) bool { return isServing(node) && !node.Membership.AcceptsRegion(region) })
+	})
+}
+
 // Start returns an initialized cluster whose nodes are all ready.
 func Start(t Reporter, options Options) *Cluster {
 	t.Helper()

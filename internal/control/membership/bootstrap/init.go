@@ -217,6 +217,9 @@ func (s *Service) buildInitRecord(candidates []*clusterstate.Member, settings []
 	})
 	e := clusterstate.NewEditor(s.layout())
 	for _, member := range slices.CompactFunc(candidates, func(a, b *clusterstate.Member) bool { return a.Id == b.Id }) {
+		if err := e.AddRegion(member.Region); err != nil {
+			return nil, fmt.Errorf("--region of node %q: %w", member.Name, err)
+		}
 		if err := e.AdmitBoot(member.ToNode(), member.AdmittedBootId, s.config.Gossip.IsAlive); err != nil {
 			return nil, err
 		}

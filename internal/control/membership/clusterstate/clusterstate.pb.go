@@ -291,8 +291,12 @@ type State struct {
 	InitialRegions []*InitialRegion `protobuf:"bytes,7,rep,name=initial_regions,json=initialRegions,proto3" json:"initial_regions,omitempty"`
 	// The version in which a recovery last replaced a system shard. No difference spans it.
 	RecoveryVersion uint64 `protobuf:"varint,20,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sorted regions that nodes may join. It is empty in a State from before data format 5.
+	Regions []string `protobuf:"bytes,30,rep,name=regions,proto3" json:"regions,omitempty"`
+	// The groups of regions that the leader of the cluster shard has found to be close together.
+	MeasuredLocations []*Location `protobuf:"bytes,31,rep,name=measured_locations,json=measuredLocations,proto3" json:"measured_locations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -381,6 +385,65 @@ func (x *State) GetRecoveryVersion() uint64 {
 	return 0
 }
 
+func (x *State) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *State) GetMeasuredLocations() []*Location {
+	if x != nil {
+		return x.MeasuredLocations
+	}
+	return nil
+}
+
+// Location is a group of regions that can fail together.
+type Location struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Regions       []string               `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Location) Reset() {
+	*x = Location{}
+	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Location) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Location) ProtoMessage() {}
+
+func (x *Location) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Location.ProtoReflect.Descriptor instead.
+func (*Location) Descriptor() ([]byte, []int) {
+	return file_internal_control_membership_clusterstate_clusterstate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Location) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
 // InitialRegion is a region of the init record.
 type InitialRegion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -392,7 +455,7 @@ type InitialRegion struct {
 
 func (x *InitialRegion) Reset() {
 	*x = InitialRegion{}
-	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[3]
+	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +467,7 @@ func (x *InitialRegion) String() string {
 func (*InitialRegion) ProtoMessage() {}
 
 func (x *InitialRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[3]
+	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +480,7 @@ func (x *InitialRegion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialRegion.ProtoReflect.Descriptor instead.
 func (*InitialRegion) Descriptor() ([]byte, []int) {
-	return file_internal_control_membership_clusterstate_clusterstate_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_membership_clusterstate_clusterstate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InitialRegion) GetName() string {
@@ -455,7 +518,7 @@ const file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc =
 	"\aversion\x18\n" +
 	" \x01(\x04R\aversion\x12(\n" +
 	"\x10admitted_boot_id\x18\v \x01(\x06R\x0eadmittedBootId\x12%\n" +
-	"\x0epredecessor_id\x18\f \x01(\x06R\rpredecessorId\"\xd1\x02\n" +
+	"\x0epredecessor_id\x18\f \x01(\x06R\rpredecessorId\"\xb8\x03\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -465,7 +528,11 @@ const file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc =
 	"\rsystem_shards\x18\x05 \x03(\fR\fsystemShards\x12!\n" +
 	"\fbase_version\x18\x06 \x01(\x04R\vbaseVersion\x12J\n" +
 	"\x0finitial_regions\x18\a \x03(\v2!.sunkv.clusterstate.InitialRegionR\x0einitialRegions\x12)\n" +
-	"\x10recovery_version\x18\x14 \x01(\x04R\x0frecoveryVersion\"B\n" +
+	"\x10recovery_version\x18\x14 \x01(\x04R\x0frecoveryVersion\x12\x18\n" +
+	"\aregions\x18\x1e \x03(\tR\aregions\x12K\n" +
+	"\x12measured_locations\x18\x1f \x03(\v2\x1c.sunkv.clusterstate.LocationR\x11measuredLocations\"$\n" +
+	"\bLocation\x12\x18\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\"B\n" +
 	"\rInitialRegion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -491,24 +558,26 @@ func file_internal_control_membership_clusterstate_clusterstate_proto_rawDescGZI
 }
 
 var file_internal_control_membership_clusterstate_clusterstate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_control_membership_clusterstate_clusterstate_proto_goTypes = []any{
 	(Status)(0),           // 0: sunkv.clusterstate.Status
 	(*SlotSpan)(nil),      // 1: sunkv.clusterstate.SlotSpan
 	(*Member)(nil),        // 2: sunkv.clusterstate.Member
 	(*State)(nil),         // 3: sunkv.clusterstate.State
-	(*InitialRegion)(nil), // 4: sunkv.clusterstate.InitialRegion
+	(*Location)(nil),      // 4: sunkv.clusterstate.Location
+	(*InitialRegion)(nil), // 5: sunkv.clusterstate.InitialRegion
 }
 var file_internal_control_membership_clusterstate_clusterstate_proto_depIdxs = []int32{
 	0, // 0: sunkv.clusterstate.Member.status:type_name -> sunkv.clusterstate.Status
 	1, // 1: sunkv.clusterstate.Member.earlier_slots:type_name -> sunkv.clusterstate.SlotSpan
 	2, // 2: sunkv.clusterstate.State.members:type_name -> sunkv.clusterstate.Member
-	4, // 3: sunkv.clusterstate.State.initial_regions:type_name -> sunkv.clusterstate.InitialRegion
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 3: sunkv.clusterstate.State.initial_regions:type_name -> sunkv.clusterstate.InitialRegion
+	4, // 4: sunkv.clusterstate.State.measured_locations:type_name -> sunkv.clusterstate.Location
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_membership_clusterstate_clusterstate_proto_init() }
@@ -522,7 +591,7 @@ func file_internal_control_membership_clusterstate_clusterstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc), len(file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,7 @@ type Editor struct {
 func NewEditor(base *Layout) *Editor {
 	next := base.State.copyShallow()
 	next.Version++
+	next.Regions = base.DeclaredRegions
 	return &Editor{base: base, Next: next}
 }
 
@@ -70,6 +71,9 @@ func (e *Editor) AdmitNode(node topology.Node, isAlive func(topology.NodeID) boo
 	}
 	if existing != nil && existing.Region != node.Region {
 		return fmt.Errorf("%w: node %q joined in region %q, and cannot move to %q", ErrInvalid, node.Name, existing.Region, node.Region)
+	}
+	if err := e.Next.ValidateNodeRegion(node.Region); err != nil {
+		return err
 	}
 	isListed := existing != nil && !existing.IsUnlisted()
 	predecessor := e.findNameHolder(node)
@@ -177,7 +181,7 @@ func (e *Editor) requireRemainingRegions(leaving *Member, addedRegions ...string
 	if len(regions) >= shard.VoterCount || slices.Contains(regions, leaving.Region) {
 		return nil
 	}
-	return fmt.Errorf("%w: giving up node %q would leave %d regions, and a shard needs %d: first start a node in region %q or in a new one",
+	return fmt.Errorf("%w: giving up node %q would leave %d regions, and a shard needs %d: first start a node in region %q or in one that sunkv region add has created",
 		ErrInvalid, leaving.Name, len(regions), shard.VoterCount, leaving.Region)
 }
 

@@ -20,8 +20,12 @@ type Layout struct {
 	Settings     topology.Settings
 	SystemShards []*shard.Config
 	Nodes        []topology.Node
-	RegionNames  []string
-	Regions      map[string]*Region
+	// RegionNames and Regions hold the regions with listed members. DeclaredRegions also has the others that nodes may join.
+	RegionNames     []string
+	Regions         map[string]*Region
+	DeclaredRegions []string
+	// Locations extends MeasuredLocations by the regions whose names differ only in case or spacing.
+	MeasuredLocations, Locations topology.Locations
 }
 
 // Region is the members of one region that are listed.
@@ -48,6 +52,7 @@ func NewLayout(state *State, previous *Layout) (*Layout, error) {
 		}
 	}
 	slices.Sort(l.RegionNames)
+	l.indexRegions()
 	slices.SortFunc(l.Nodes, func(a, b topology.Node) int {
 		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Name, b.Name))
 	})

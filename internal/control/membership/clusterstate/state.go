@@ -76,6 +76,7 @@ func (s *State) copyShallow() *State {
 	return &State{
 		ClusterId: s.ClusterId, Version: s.Version, Members: slices.Clone(s.Members), Settings: s.Settings,
 		SystemShards: s.SystemShards, InitialRegions: s.InitialRegions, RecoveryVersion: s.RecoveryVersion,
+		Regions: s.Regions, MeasuredLocations: s.MeasuredLocations,
 	}
 }
 
@@ -101,6 +102,7 @@ func (s *State) Subtract(baseVersion uint64) *State {
 		return s
 	}
 	difference := &State{ClusterId: s.ClusterId, Version: s.Version, Settings: s.Settings, BaseVersion: baseVersion}
+	difference.Regions, difference.MeasuredLocations = s.Regions, s.MeasuredLocations
 	for _, member := range s.Members {
 		if member.Version > baseVersion {
 			difference.Members = append(difference.Members, member)
@@ -119,6 +121,7 @@ func (s *State) Merge(update *State) *State {
 	}
 	merged := s.copyShallow()
 	merged.Version, merged.Settings = update.Version, update.Settings
+	merged.Regions, merged.MeasuredLocations = update.Regions, update.MeasuredLocations
 	for _, member := range update.Members {
 		merged.putMember(member)
 	}
