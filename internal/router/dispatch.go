@@ -100,7 +100,7 @@ func (r *Router) sendReads(state *shardState, leader, reader path) (needsProbe b
 	now := r.loop.Now()
 	state.unsentReads = slices.DeleteFunc(state.unsentReads, func(op *operation) bool {
 		chosen := reader
-		if op.prefersLeader || op.isResolve {
+		if op.isResolve || op.prefersLeader && (reader.target == op.failedTarget || !r.isInOwnRegion(reader.target)) {
 			chosen = leader
 		}
 		if chosen.nextHop != chosen.target && r.config.Liveness.IsResponsive(chosen.target) && r.config.Liveness.IsDegraded(chosen.target) {
@@ -108,6 +108,8 @@ func (r *Router) sendReads(state *shardState, leader, reader path) (needsProbe b
 		}
 		switch {
 		case op.isFinished || op.isWrite || op.emptyResponse != nil:
+		case !op.isResolve && !r.isInOwnRegion(chosen.target) && r.pollRegionalProbe(state):
+			return false
 		case chosen.target == 0, chosen.target != r.self && state.search.confirmedAt < op.confirmAfter:
 			needsProbe = true
 			return false
@@ -132,7 +134,7 @@ func (r *Router) retryRead(op *operation) {
 		return
 	}
 	state := op.state
-	op.prefersLeader = op.current.target != state.route.leaderNode()
+	op.failedTarget, op.prefersLeader = op.current.target, op.current.target != state.route.leaderNode()
 	op.current = nil
 	if !op.prefersLeader {
 		r.backOff(state, &state.readRetryAt)

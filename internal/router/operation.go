@@ -7,6 +7,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
 )
 
 // usage measures a set of operations.
@@ -101,6 +102,8 @@ type operation struct {
 	readIndex int
 	// prefersLeader records that the read's last attempt, at a node other than the leader, failed.
 	prefersLeader bool
+	// failedTarget is the node of the read's last failed attempt, or 0.
+	failedTarget topology.NodeID
 	// confirmAfter makes a call of Resolve wait for a round of probes that began then or later.
 	confirmAfter mono.Time
 	// emptyResponse is the answer of a blocking read of a missing shard, which it returns at its deadline.

@@ -45,8 +45,9 @@ type shardState struct {
 	writeRetryAt, readRetryAt mono.Time
 	backoff                   time.Duration
 	// lastError explains an expiry better than errNoLeader, if it is set.
-	lastError error
-	search    search
+	lastError     error
+	search        search
+	regionalProbe regionalProbe
 
 	timer       eventloop.Timer
 	checkAt     mono.Time

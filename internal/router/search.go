@@ -75,6 +75,7 @@ func (r *Router) continueSearch(state *shardState) {
 	case search.activeRound != nil && hasReturnedNode:
 		r.sendProbes(state, search.activeRound, search.silentNodes)
 	case search.activeRound != nil, search.isCatalogPending && state.route == nil && !hasReturnedNode:
+	case state.route == nil && r.pollRegionalProbe(state):
 	case now < search.nextRoundAt:
 		r.scheduleCheck(state, search.nextRoundAt)
 	default:

@@ -149,6 +149,10 @@ func (r *Router) findWindow(node topology.NodeID) *readWindow {
 
 // estimateReadTime returns how long a read at node would take, including its wait for the window.
 func (r *Router) estimateReadTime(node topology.NodeID) time.Duration {
+	// Most nodes of a large region exchange no heartbeats, so their round trip is unknown.
+	if r.isInOwnRegion(node) && r.config.Liveness.RoundTrip(node) <= 0 {
+		return 0
+	}
 	roundTrip := r.estimateRoundTrip(node)
 	if window := r.findWindow(node); window != nil {
 		return roundTrip + roundTrip*time.Duration(window.countWaiting()*window.replyBytes)/time.Duration(window.limitBytes)
