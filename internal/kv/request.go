@@ -46,7 +46,13 @@ type Request struct {
 	WaitID uint64
 	// Limiter, unless it is nil, makes TryRead fail for a large read that it does not admit.
 	Limiter LargeReadLimiter
+	// MergedReadCount is the number of a client's reads that share this request, or 0 if it is not merged.
+	// RepeatedReadCount is the number of its reads that an earlier request has included.
+	MergedReadCount, RepeatedReadCount uint32
 }
+
+// CountNewCommands returns what the request adds to its shard's demand.
+func (r *Request) CountNewCommands() uint32 { return max(r.MergedReadCount, 1) - r.RepeatedReadCount }
 
 // Response is the outcome of a Request.
 type Response struct {

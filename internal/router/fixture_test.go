@@ -86,9 +86,9 @@ func newFixture(t testing.TB, linkMbitS float64) *fixture {
 	return f
 }
 
-func (*fixture) ObserveWait(string) {}
+func (*fixture) ObserveWait(string, uint32) {}
 
-func (f *fixture) ObserveRequest(name string, isWrite, isLocal bool) {
+func (f *fixture) ObserveRequest(name string, _ uint32, isWrite, isLocal bool) {
 	f.demand = append(f.demand, demandRecord{name, isWrite, isLocal})
 }
 

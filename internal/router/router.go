@@ -43,11 +43,11 @@ type Catalog interface {
 
 // DemandObserver counts the requests of this node's clients. It is not told of system shards.
 type DemandObserver interface {
-	// ObserveRequest is called once per request, on any goroutine. isLocal
+	// ObserveRequest is called once per request, on any goroutine, with the number of commands in it. isLocal
 	// reports that this node could serve the request without forwarding it.
-	ObserveRequest(shardName string, isWrite, isLocal bool)
+	ObserveRequest(shardName string, commandCount uint32, isWrite, isLocal bool)
 	// ObserveWait follows ObserveRequest for a read that a lease holder other than the leader could not serve at once.
-	ObserveWait(shardName string)
+	ObserveWait(shardName string, commandCount uint32)
 }
 
 // Config holds a Router's dependencies.
@@ -161,7 +161,7 @@ func (r *Router) Stats() Stats {
 func (r *Router) TryRead(request *kv.Request, buffer []byte) (result []byte, ok bool) {
 	result, ok = r.config.Host.TryRead(request, buffer)
 	if ok && r.config.Demand != nil && !topology.IsSystemShard(request.Shard) {
-		r.config.Demand.ObserveRequest(request.Shard, false, true)
+		r.config.Demand.ObserveRequest(request.Shard, 1, false, true)
 	}
 	return result, ok
 }
@@ -196,16 +196,17 @@ func (r *Router) drainInbox() {
 
 // observeDemand counts op once its shard is known to exist. Each counted name takes kilobytes of memory.
 func (r *Router) observeDemand(state *shardState, op *operation) {
-	if r.config.Demand == nil || state.isSystem {
+	commandCount := op.request.CountNewCommands()
+	if r.config.Demand == nil || state.isSystem || commandCount == 0 {
 		return
 	}
 	status, hasReplica := r.findLocalStatus(state)
 	if op.isUncounted = state.route == nil && !hasReplica; op.isUncounted {
 		return
 	}
-	r.config.Demand.ObserveRequest(state.name, op.isWrite, status.IsLeader || !op.isWrite && status.HasLease)
+	r.config.Demand.ObserveRequest(state.name, commandCount, op.isWrite, status.IsLeader || !op.isWrite && status.HasLease)
 	if !op.isWrite && status.HasLease && !status.IsLeader && op.request.BlockFor == 0 {
-		r.config.Demand.ObserveWait(state.name)
+		r.config.Demand.ObserveWait(state.name, commandCount)
 	}
 }
 

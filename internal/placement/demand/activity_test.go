@@ -34,7 +34,7 @@ func TestSeriesEqualsTheSumOfAllPredictions(t *testing.T) {
 	service := f.services[ownerB]
 	f.importWorkdays()
 	for range 72 {
-		service.ObserveRequest("acme", false, true)
+		service.ObserveRequest("acme", 1, false, true)
 		if f.world.RunFor(time.Hour); f.checkForecastSum(service) == 0 {
 			t.Fatal("no reads are forecast")
 		}
@@ -57,9 +57,9 @@ func TestPastForecastsAndRequestsAreKept(t *testing.T) {
 	f.importWorkdays()
 	f.world.RunFor(9 * time.Hour)
 	before := service.BuildSeries()
-	service.ObserveRequest("acme", false, true)
-	service.ObserveRequest("acme", false, false)
-	service.ObserveRequest("acme", true, false)
+	service.ObserveRequest("acme", 1, false, true)
+	service.ObserveRequest("acme", 1, false, false)
+	service.ObserveRequest("acme", 1, true, false)
 	f.world.RunFor(time.Second)
 	if shards := service.ListBusiestShards(); len(shards) != 1 || shards[0].Shard != "acme" {
 		t.Errorf("busiest shards are %v, expected acme", shards)

@@ -42,14 +42,14 @@ type counter struct {
 	hasLocal, hasForwarded atomic.Bool
 }
 
-// ObserveRequest counts one client request at this node. isLocal is false if it had to be forwarded. It is
+// ObserveRequest counts commandCount client commands at this node. isLocal is false if they had to be forwarded. It is
 // safe for concurrent use.
-func (s *Service) ObserveRequest(shardName string, isWrite, isLocal bool) {
+func (s *Service) ObserveRequest(shardName string, commandCount uint32, isWrite, isLocal bool) {
 	if topology.IsSystemShard(shardName) {
 		return
 	}
 	hash := xxhash.Sum64String(shardName)
-	s.counter.stripes[hash%stripeCount].add(hash/stripeCount, shardName, isWrite, isLocal)
+	s.counter.stripes[hash%stripeCount].add(hash/stripeCount, shardName, commandCount, isWrite, isLocal)
 	if !isLocal && !isWrite {
 		if !s.counter.hasForwarded.Load() && s.counter.hasForwarded.CompareAndSwap(false, true) {
 			s.config.Loop.Post(func() { s.forwardedTimer.Reset(forwardedCollectDelay) })
@@ -59,14 +59,14 @@ func (s *Service) ObserveRequest(shardName string, isWrite, isLocal bool) {
 	}
 }
 
-// ObserveWait counts a read that this node has a lease for, but could not serve at once. It is safe for concurrent use.
-func (s *Service) ObserveWait(shardName string) {
+// ObserveWait counts reads that this node has a lease for, but could not serve at once. It is safe for concurrent use.
+func (s *Service) ObserveWait(shardName string, commandCount uint32) {
 	hash := xxhash.Sum64String(shardName)
 	stripe := &s.counter.stripes[hash%stripeCount]
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	if counts := stripe.counts.ensureCounts(hash/stripeCount, shardName); counts != nil {
-		counts.waitingReads++
+		counts.waitingReads += commandCount
 	}
 }
 
@@ -84,7 +84,7 @@ func (s *Service) collectPeriodically() {
 	}
 }
 
-func (c *counterStripe) add(hash uint64, shardName string, isWrite, isLocal bool) {
+func (c *counterStripe) add(hash uint64, shardName string, commandCount uint32, isWrite, isLocal bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	counts := c.counts.ensureCounts(hash, shardName)
@@ -92,9 +92,9 @@ func (c *counterStripe) add(hash uint64, shardName string, isWrite, isLocal bool
 		return
 	}
 	if isWrite {
-		counts.writes++
-	} else if counts.reads++; !isLocal {
-		counts.forwardedReads++
+		counts.writes += commandCount
+	} else if counts.reads += commandCount; !isLocal {
+		counts.forwardedReads += commandCount
 	}
 }
 

@@ -127,11 +127,11 @@ func expectsUsersAtNoon(subscription *Subscription, region string) bool {
 func TestRequestsAtAnyNodeReachEachLeaderPromptly(t *testing.T) {
 	f := newFixture(t)
 	first := f.subscribe(nodeA)
-	f.services[otherB].ObserveRequest("acme", false, false)
+	f.services[otherB].ObserveRequest("acme", 1, false, false)
 	f.waitUntil("the first leader knows", 100*time.Millisecond, func() bool { return first.FindRegion("b").Live.RequestCount == 1 })
 	f.services[nodeA].Unsubscribe(first)
 	second := f.subscribe(nodeC)
-	f.services[ownerB].ObserveRequest("acme", false, false)
+	f.services[ownerB].ObserveRequest("acme", 1, false, false)
 	f.waitUntil("the second leader knows", 100*time.Millisecond, func() bool { return second.FindRegion("b").Live.RequestCount == 2 })
 }
 
@@ -145,7 +145,7 @@ func TestSteadyDemandIsReportedRarely(t *testing.T) {
 		return true
 	})
 	for range 7200 {
-		f.services[ownerB].ObserveRequest("acme", false, true)
+		f.services[ownerB].ObserveRequest("acme", 1, false, true)
 		f.world.RunFor(time.Second)
 	}
 	if rate := subscription.FindRegion("b").Live.ReadsPerHour; rate < 3000 || rate > 4000 || reportCount > 50 {
@@ -188,11 +188,11 @@ func TestPredictionAndHintReachTheLeaderDespiteLoss(t *testing.T) {
 func TestRequestsThatAreNotDemandLeaveNoRecord(t *testing.T) {
 	f := newFixture(t)
 	service := f.services[ownerB]
-	service.ObserveRequest("missing", false, false)
-	service.ObserveRequest(topology.SystemShardPrefix+"catalog", true, true)
+	service.ObserveRequest("missing", 1, false, false)
+	service.ObserveRequest(topology.SystemShardPrefix+"catalog", 1, true, true)
 	f.world.RunFor(time.Second)
 	f.settings.ScenarioClock = topology.ScenarioClock{RealOrigin: virtualtime.WallOrigin.Add(time.Hour), ScenarioOrigin: virtualtime.WallOrigin, DaySeconds: 60}
-	service.ObserveRequest("acme", true, true)
+	service.ObserveRequest("acme", 1, true, true)
 	if f.world.RunFor(time.Second); len(service.records) > 0 {
 		t.Fatalf("records exist: %v", service.records)
 	}
@@ -202,7 +202,7 @@ func TestStaticPolicySendsNothing(t *testing.T) {
 	f := newFixture(t)
 	f.settings.Policy = "static"
 	fingerprint := f.world.Fingerprint()
-	f.services[ownerB].ObserveRequest("acme", false, false)
+	f.services[ownerB].ObserveRequest("acme", 1, false, false)
 	if f.world.RunFor(48 * time.Hour); f.world.Fingerprint() != fingerprint || len(f.services[ownerB].records) != 1 {
 		t.Fatal("expected a record of the request, and no message")
 	}
@@ -212,7 +212,7 @@ func TestLoadArrivesWithAReportAndItsBacklogExpires(t *testing.T) {
 	f := newFixture(t)
 	f.subscribe(nodeA)
 	f.load = staging.Load{BytesPerSecond: 1e6, Backlog: time.Minute, DiskUsedShare: 0.5}
-	f.services[ownerB].ObserveRequest("acme", false, false)
+	f.services[ownerB].ObserveRequest("acme", 1, false, false)
 	f.waitUntil("the leader knows the backlog", time.Second, func() bool { return f.services[nodeA].EstimateLoad("b").Backlog > 0 })
 	f.world.RunFor(time.Minute)
 	if load := f.services[nodeA].EstimateLoad("b"); load != (planner.CopyLoad{BytesPerSecond: 1e6, DiskUsedShare: 0.5}) {

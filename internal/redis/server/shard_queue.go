@@ -31,6 +31,8 @@ type shardQueue struct {
 	// readTime is when the last read was submitted. resultBytes is the argument of command.MergeReads for the next.
 	readTime    mono.Time
 	resultBytes int
+	// firstUnsubmittedSequence exceeds the sequence of every operation that was submitted.
+	firstUnsubmittedSequence uint64
 	// unfinished holds the requests and subscriptions from the first that is not done, and subscriptions only the latter.
 	unfinished, subscriptions []*operation
 	// topicCommands holds the shard's topic commands from the first that is not done.
@@ -123,6 +125,14 @@ func (p *pipeline) submit(queue *shardQueue, operations []*operation, asWrite bo
 			reads[index] = &read.request
 		}
 		request = command.MergeReads(reads, queue.resultBytes)
+		request.MergedReadCount = uint32(len(reads))
+	}
+	for _, submitted := range operations {
+		if submitted.sequence < queue.firstUnsubmittedSequence {
+			request.RepeatedReadCount++
+		} else {
+			queue.firstUnsubmittedSequence = submitted.sequence + 1
+		}
 	}
 	request.Write = asWrite
 	p.server.config.Executor.Submit(request, func(response kv.Response) {
