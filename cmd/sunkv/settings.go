@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,6 +32,7 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 		"repair-after":        flags.Duration("repair-after", 0, "how long a node is silent before its replicas are rebuilt"),
 		"region-repair-after": flags.Duration("region-repair-after", 0, "how long a region is silent before its replicas are rebuilt"),
 	}
+	allowSharedWatch := flags.Bool("allow-shared-watch", false, "let ioredis and node-redis use WATCH, which they lose at each reconnect")
 	return func() map[string]any {
 		patch := map[string]any{}
 		addIfChanged := func(flagName, fieldSuffix string, value any) {
@@ -39,6 +42,7 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 		}
 		addIfChanged("policy", "", *policy)
 		addIfChanged("max-concurrent-changes", "", *maxChanges)
+		addIfChanged("allow-shared-watch", "", *allowSharedWatch)
 		for name, number := range numbers {
 			addIfChanged(name, "", *number)
 		}
@@ -52,16 +56,22 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 func newSettingsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "settings", Short: "Show or change the cluster's settings", Args: cobra.NoArgs,
-		Example: "  sunkv settings\n  sunkv settings --link-mbit-s 10000 --repair-after 10m",
+		Example: "  sunkv settings\n  sunkv settings --link-mbit-s 10000 --repair-after 10m\n  sunkv settings --regional-address tokyo=kv.tokyo.example:6379",
 	}
 	admin, output, buildPatch := addAdminFlags(command), addOutputFlags(command), addSettingsFlags(command)
+	addresses := command.Flags().StringToString("regional-address", nil,
+		"`REGION=HOST:PORT` of the TCP load balancer for the cluster clients of ioredis and node-redis; REGION= removes it")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := admin.newClient()
 		if err != nil {
 			return err
 		}
 		var settings topology.Settings
-		if patch := buildPatch(); len(patch) > 0 {
+		patch := buildPatch()
+		if len(*addresses) > 0 {
+			patch["regional_addresses"] = *addresses
+		}
+		if len(patch) > 0 {
 			err = client.Patch(command.Context(), "/v1/settings", patch, &settings)
 		} else {
 			err = client.Get(command.Context(), "/v1/settings", &settings)
@@ -74,6 +84,10 @@ func newSettingsCommand() *cobra.Command {
 			fmt.Fprintf(table, "policy\t%s\nlink-mbit-s\t%v\nretained-share\t%v\nmax-copies\t%v\nrepair-after\t%vs\nregion-repair-after\t%vs\n",
 				settings.Policy, settings.LinkMbitS, settings.RetainedShare, settings.MaxCopies, settings.RepairAfterSeconds, settings.RegionRepairAfterSeconds)
 			fmt.Fprintf(table, "second-holder-share\t%v\nmax-concurrent-changes\t%d\n", settings.SecondHolderShare, settings.MaxConcurrentChanges)
+			fmt.Fprintf(table, "allow-shared-watch\t%t\n", settings.AllowSharedWatch)
+			for _, region := range slices.Sorted(maps.Keys(settings.RegionalAddresses)) {
+				fmt.Fprintf(table, "regional-address\t%s=%s\n", region, settings.RegionalAddresses[region])
+			}
 			table.Flush()
 		})
 	}

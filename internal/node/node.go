@@ -198,7 +198,7 @@ func (b *boot) createServices() (err error) {
 		BuildActivity: b.services.BuildActivity, ReadRequestTotals: b.services.Demand.RequestTotals,
 	})
 	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = b.services.Executor, b.services.Topology, b.services.PubSub
-	serverConfig.ReadSilenceDigest, serverConfig.HasNoResponsivePeer = b.services.Membership.SilenceDigest, b.services.Membership.HasNoResponsivePeer
+	serverConfig.HasNoResponsivePeer = b.services.Membership.HasNoResponsivePeer
 	b.redisServer = server.NewServer(serverConfig)
 	clientServer.Store(b.redisServer)
 	return nil

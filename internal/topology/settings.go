@@ -23,6 +23,12 @@ type Settings struct {
 	RepairAfterSeconds float64 `json:"repair_after_seconds"`
 	// RegionRepairAfterSeconds is the same for a whole region.
 	RegionRepairAfterSeconds float64 `json:"region_repair_after_seconds"`
+	// RegionalAddresses holds, by region, the HOST:PORT of a TCP load balancer for the client ports of its nodes. It is the
+	// only node in the slot map of ioredis and node-redis. The map is shared, and must not be modified.
+	RegionalAddresses map[string]string `json:"regional_addresses,omitempty"`
+	// AllowSharedWatch lets ioredis and node-redis use WATCH, so that existing programs run unchanged. It is off because they
+	// lose a WATCH at each reconnect. Turn it on only if a lost update is acceptable: see journal/client-contract.md.
+	AllowSharedWatch bool `json:"allow_shared_watch"`
 	// ScenarioClock compresses time for forecast and placement. Its zero value is real time.
 	ScenarioClock ScenarioClock `json:"scenario_clock"`
 }

@@ -39,7 +39,7 @@ type update struct {
 
 // UpdateSettings sets the fields that the JSON object patch contains, and yields the resulting settings.
 func (s *Service) UpdateSettings(patch []byte, done func(topology.Settings, error)) {
-	if _, err := clusterstate.PatchSettings(s.layout.Settings, patch); err != nil {
+	if err := s.layout.CheckSettings(patch); err != nil {
 		s.config.Loop.Defer(func() { done(topology.Settings{}, err) })
 		return
 	}

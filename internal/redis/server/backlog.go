@@ -40,10 +40,6 @@ func (c *connection) noteRead(byteCount, capacity int) {
 		*b = inputBacklog{}
 	}
 	b.isDrained = byteCount < capacity
-	if c.library.batch.isComplete && !c.transaction.isOpen {
-		c.library.batch = inputBatch{}
-	}
-	c.library.batch.isComplete = b.isDrained
 	c.receiptTime, c.startsBatch = now.Add(-b.delay), true
 	c.socket.notePause(c.server.pauses.findRecentPause(resumedReadWindow))
 }

@@ -131,15 +131,13 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 		if request.BlockFor > 0 {
 			time.Sleep(min(minBlockInterval-now.Sub(start), end.Sub(now)))
 		}
-		if request.BlockFor = min(blockInterval, max(end.Sub(clock.Now()), 0)); c.isAwaitedByMigration() {
-			request.BlockFor = min(request.BlockFor, migrationBlockInterval)
-		}
+		request.BlockFor = min(blockInterval, max(end.Sub(clock.Now()), 0))
 	}
 }
 
 // isWaitInterrupted reports whether a blocked read must end early. It has the side effects of isDisconnected.
 func (c *connection) isWaitInterrupted() bool {
-	return c.server.isDraining.Load() || c.isAwaitedByMigration() || c.isDisconnected()
+	return c.server.isDraining.Load() || c.isDisconnected()
 }
 
 // replyWithResult does not copy a result that recycleBuffer will drop. Other connections may share its memory.

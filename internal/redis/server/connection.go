@@ -69,10 +69,12 @@ type connection struct {
 	name            string
 	transaction     transactionState
 	slotMap         fetchedSlotMap
-	library         clientLibrary
+	lastPoll        streamPoll
 	subscriptions   subscriptionState
 	publisher       pubsub.Publisher
 	tails           taggedTails
+	// sharingLibrary is the declared element of sharedConnectionLibraries, or "".
+	sharingLibrary string
 	// authenticationTimer closes the connection. It is nil while isAuthenticated is set.
 	authenticationTimer *time.Timer
 }
@@ -86,7 +88,6 @@ func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 	c.reader = resp.NewReader(c, commandLimits, c)
 	c.pipeline = newPipeline(server, c.stream)
 	c.directRead.Store(new(directRead))
-	c.library.randomRouting = server.newRandomRoutingState(accepted.RemoteAddr())
 	c.resetSession()
 	return c
 }
@@ -117,7 +118,6 @@ func (c *connection) stopAuthenticationTimer() {
 func (c *connection) stopPushes() {
 	c.unsubscribeAll()
 	c.tails.removeAll()
-	c.library.acceptsMigrations.Store(false)
 }
 
 // run defers nothing, because its goroutine can exit in readDirectly while the connection continues.
@@ -132,8 +132,6 @@ func (c *connection) serve() {
 		c.updateAuthenticationTimer()
 		if c.transaction.reservedBytes > smallItemBytes && c.transaction.block.HasWatches() && c.reader.Buffered() == 0 {
 			c.expireIdleWatches()
-		} else if c.isShardSubscriber() && !c.transaction.isOpen {
-			c.followSlotMap()
 		}
 		if c.isClosing || c.reader.Buffered() == 0 && c.server.isDraining.Load() && !c.transaction.isOpen {
 			return
@@ -250,7 +248,6 @@ func (c *connection) close() {
 	c.flush()
 	c.pipeline.waitUntilIdle()
 	c.reader.Close()
-	c.recordClosedWatch()
 	c.resetTransaction()
 	c.socket.waitUntilSent()
 	if halfCloser, ok := c.socket.Conn.(interface{ CloseWrite() error }); ok && halfCloser.CloseWrite() == nil {

@@ -23,12 +23,7 @@ func (c *connection) dispatch(words [][]byte) error {
 	case c.isInSubscribedMode():
 		return newSubscribedModeError(spec.Name)
 	case c.transaction.isOpen:
-		err := c.transaction.block.AddCommand(spec, words)
-		if err == nil && c.library.name == libraryIoredis {
-			c.transaction.recordSlot(spec, words)
-			err = c.redirectBatch(c.transaction.block.Shard(), true)
-		}
-		return c.queueInBlock(c.translateCrossSlotError(err))
+		return c.queueInBlock(c.transaction.block.AddCommand(spec, words))
 	case spec.IsWatch():
 		return c.watchKeys(spec, words)
 	}
@@ -38,19 +33,9 @@ func (c *connection) dispatch(words [][]byte) error {
 		}
 		return err
 	}
-	c.waitForPreviousOwner(c.request.Shard)
-	if err := c.redirectBatch(c.request.Shard, spec.Write); err != nil {
-		return err
-	}
-	if err := c.checkRedirect(c.request.Shard); err != nil {
-		return err
-	}
-	c.request.Deadline = c.receiptTime.Add(c.chooseDeadline(spec, words))
+	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 	if timeout := spec.BlockTimeout(words); timeout > 0 {
 		return c.readBlocking(timeout)
-	}
-	if c.library.assumedMap != nil {
-		return c.executeWithAssumedMap()
 	}
 	if c.slotMap.ranges != nil && !spec.Write {
 		if err := c.findRedirect(); err != nil {
@@ -111,7 +96,7 @@ func (c *connection) refuseUnknown(words [][]byte) error {
 // execute serves a read on this goroutine if it can, and otherwise queues a copy of request.
 func (c *connection) execute(request *kv.Request, isAlone bool) error {
 	if request.Write {
-		if err := c.checkWrite(request); err != nil {
+		if err := c.checkPause(request); err != nil {
 			return err
 		}
 	} else if !c.pipeline.hasRequestFor(request.Shard) {
@@ -127,16 +112,8 @@ func (c *connection) execute(request *kv.Request, isAlone bool) error {
 			return nil
 		}
 	}
-	// ioredis sends later commands while it delays the retry after TRYAGAIN.
-	return c.queueRequest(&operation{request: *request, isAlone: isAlone, allowsTryAgain: isAlone && c.library.name != libraryIoredis})
-}
-
-// checkWrite returns the reply to a write that its client may have abandoned.
-func (c *connection) checkWrite(request *kv.Request) error {
-	if err := c.checkFence(); err != nil {
-		return err
-	}
-	return c.checkPause(request)
+	// A shared connection carries later commands while its library delays the retry after TRYAGAIN.
+	return c.queueRequest(&operation{request: *request, isAlone: isAlone, allowsTryAgain: isAlone && !c.isShared()})
 }
 
 // choosePolicy returns the policy for the reply of a read that this goroutine runs or waits for.
@@ -170,9 +147,6 @@ func (c *connection) queueRequest(added *operation) (err error) {
 		return err
 	}
 	added.request = c.detachRequest(&added.request)
-	if c.mayFollowSlotMap() {
-		added.slotChangeDeadline = c.server.config.Clock.Now().Add(slotChangeDelay / 2)
-	}
 	if err := c.pipeline.enqueue(c.replies, added); err != nil {
 		c.server.admission.release(added.reservation, kv.Response{Err: err})
 		return c.server.newFailure(codeUnavailable, err)

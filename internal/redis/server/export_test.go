@@ -1,12 +1,9 @@
 package server
 
 import (
-	"math"
 	"net"
 	"sync"
 	"time"
-
-	"sunkv/internal/pubsub"
 )
 
 // CountAdmissionWaiters returns the number of connections that wait for admission.
@@ -54,27 +51,10 @@ func (s *Server) SimulatePause(duration time.Duration, during func()) {
 
 // WaitForPipelines returns once each connection's pipeline has finished its current step.
 func (s *Server) WaitForPipelines() {
-	s.visitConnections(func(c *connection) { c.pipeline.hasUnwrittenReplies() })
-}
-
-// FenceConnections does what follows a pause, without marking any input as paused.
-func (s *Server) FenceConnections() { s.visitConnections((*connection).fence) }
-
-// HasHalfClosedConnection reports whether a client's FIN has arrived.
-func (s *Server) HasHalfClosedConnection() (found bool) {
-	s.visitConnections(func(c *connection) { found = found || c.socket.IsClosed() })
-	return found
-}
-
-// RelayShardMessage delivers a message to the subscribers of targets, with the filter that s chooses.
-func (s *Server) RelayShardMessage(shard, channel, payload string, targets ...*Server) {
-	message := &pubsub.Message{
-		Shard: shard, Kind: pubsub.Kind_KIND_SHARD_CHANNEL, Channel: []byte(channel), Payload: []byte(payload),
-		UpdateSequences: []uint64{math.MaxUint64}, NodeFilter: s.chooseNodeFilter([]byte(channel)),
-	}
-	for _, target := range targets {
-		target.deliverMessage(message)
-	}
+	s.visitConnections(func(c *connection) {
+		c.pipeline.mutex.Lock()
+		defer c.pipeline.mutex.Unlock()
+	})
 }
 
 // CountWaitingTopicCommands returns the number of topic commands that have not started.

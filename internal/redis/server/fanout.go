@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/yield"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/resp"
@@ -34,15 +33,12 @@ type subscriber struct {
 	confirmedNumber int
 	isDirty         bool
 	isDisconnected  bool
-	// usesNodeFilter is set for a shard subscriber of an ioredis Cluster.
-	usesNodeFilter bool
 }
 
 // subscriptionStart holds the number of the command that made a subscription, and pubsub.Service.ReadUpdateSequence at that time.
 type subscriptionStart struct {
 	commandNumber  int
 	updateSequence uint64
-	time           mono.Time
 }
 
 type unsentMessage struct {
@@ -61,8 +57,6 @@ type partition struct {
 	subscriptions map[pubsub.Topic]map[*subscriber]subscriptionStart
 	dirty         []*subscriber
 	writeBuffer   []byte
-	// resumeTime is the result of findRecentResumeTime for the current batch.
-	resumeTime mono.Time
 
 	// queueMutex is separate from mutex because the event loop takes it.
 	queueMutex sync.Mutex
@@ -127,7 +121,6 @@ func (p *partition) deliverBatch() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	messages := p.takeQueue()
-	p.resumeTime = p.server.findRecentResumeTime()
 	for _, message := range messages {
 		p.addMessage(pubsub.Topic{Shard: message.Shard, Kind: message.Kind, Name: string(message.Channel)}, message)
 		for _, pattern := range message.Patterns {
@@ -148,11 +141,7 @@ func (p *partition) deliverBatch() {
 func (p *partition) addMessage(topic pubsub.Topic, message *pubsub.Message) {
 	var encoded [resp.RESP3 + 1][]byte
 	for target, start := range p.subscriptions[topic] {
-		if start.time < p.resumeTime && topic.Kind != pubsub.Kind_KIND_SHARD_CHANNEL && target.connection.library.acceptsMigrations.Load() {
-			p.server.droppedMessageCount.Add(1)
-			continue
-		}
-		if !message.FollowsSubscription(start.updateSequence) || target.usesNodeFilter && p.server.isDeliveredByOtherNode(message, start.time) && !target.connection.isSoleSubscription(start.time) {
+		if !message.FollowsSubscription(start.updateSequence) {
 			continue
 		}
 		if encoded[target.protocol] == nil {
@@ -211,15 +200,13 @@ func (p *partition) writeMessages(c *connection) bool {
 func (p *partition) addSubscriptions(target *subscriber, topics []pubsub.Topic, protocol resp.Protocol, commandNumber int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	target.protocol, target.usesNodeFilter = protocol, target.connection.isShardSubscriber()
+	target.protocol = protocol
 	for _, topic := range topics {
 		if p.subscriptions[topic] == nil {
 			p.subscriptions[topic] = make(map[*subscriber]subscriptionStart)
 			p.changeShardCount(topic.Shard, 1)
 		}
-		p.subscriptions[topic][target] = subscriptionStart{
-			commandNumber: commandNumber, updateSequence: p.server.config.PubSub.ReadUpdateSequence(), time: p.server.config.Clock.Now(),
-		}
+		p.subscriptions[topic][target] = subscriptionStart{commandNumber: commandNumber, updateSequence: p.server.config.PubSub.ReadUpdateSequence()}
 	}
 }
 

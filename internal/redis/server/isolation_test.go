@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"sunkv/internal/redis/server"
-	"sunkv/internal/redis/server/servertest"
 )
 
 func TestIsolatedNodeDoesNotAnnounceAllSlots(t *testing.T) {
@@ -15,7 +14,7 @@ func TestIsolatedNodeDoesNotAnnounceAllSlots(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var hasNoPeer atomic.Bool
 			s := startVirtualServer(t, server.Config{HasNoResponsivePeer: hasNoPeer.Load})
-			client := s.dial("node-redis")
+			client := s.dial("")
 			hasNoPeer.Store(hasLargeRegions)
 			s.IsIsolated.Store(!hasLargeRegions)
 			s.AssignAllSlots(s.Self())
@@ -38,24 +37,5 @@ func TestUnjoinedNodeAnnouncesNoSlots(t *testing.T) {
 		client.Expect("CLUSTER NODES", "-UNAVAILABLE ...")
 		s.IsUnjoined.Store(false)
 		client.Expect("CLUSTER SLOTS", "[[:0 ...")
-	})
-}
-
-func TestResumedNodeOmitsMessagesThatNodeRedisMayGetElsewhere(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startPubSubServer(t, servertest.NewTopology(""))
-		s.assignOwners(secondNode, s.Self())
-		nodeRedis, other := s.dial("node-redis"), s.dial("")
-		nodeRedis.Call("SUBSCRIBE", "{foo}c")
-		other.Call("SUBSCRIBE", "{foo}c")
-		time.Sleep(time.Second)
-		synctest.Wait()
-		s.SimulatePause(1400*time.Millisecond, func() {})
-		for _, payload := range []string{"early", "late"} {
-			s.dial("").Call("PUBLISH", "{foo}c", payload)
-			other.ExpectReplies(`>["message" "{foo}c" "` + payload + `"]`)
-			time.Sleep(time.Second)
-		}
-		nodeRedis.ExpectReplies(`>["message" "{foo}c" "late"]`)
 	})
 }

@@ -100,30 +100,6 @@ func TestHeldWriteIsRefusedByItsDeadline(t *testing.T) {
 	}
 }
 
-func TestHeldWriteDoesNotFollowAWriteAtTheNewOwner(t *testing.T) {
-	const pairCount = 8
-	for _, library := range []string{"ioredis", "node-redis"} {
-		for _, key := range []string{"{foo}k", "foo"} {
-			synctest.Test(t, func(t *testing.T) {
-				s := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return 230 * time.Millisecond })
-				s.assignOwners(secondNode, s.Self())
-				time.Sleep(time.Minute)
-				client, newOwner := s.dial(library), s.dial("")
-				burst := slices.Repeat([]string{"SET " + key + " earlier", "SPUBLISH " + key + " m"}, pairCount)
-				client.Send(burst...)
-				client.ExpectReplies(slices.Repeat([]string{"+OK", ":0"}, pairCount)...)
-				client.Send(burst...)
-				time.Sleep(100 * time.Millisecond)
-				s.assignOwners(s.Self(), secondNode)
-				time.Sleep(700 * time.Millisecond)
-				newOwner.Expect("SET "+key+" later", "+OK")
-				client.ExpectReplies(slices.Repeat([]string{"...", ":0"}, pairCount)...)
-				newOwner.Expect("GET "+key, `"later"`)
-			})
-		}
-	}
-}
-
 func TestWritesBetweenSubscriberCountsSucceed(t *testing.T) {
 	const pairCount = 50
 	for _, text := range []string{"PUBSUB NUMSUB c", "PUBSUB SHARDNUMSUB c"} {

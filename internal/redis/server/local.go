@@ -57,8 +57,8 @@ func init() {
 	add("command", -1, refusedInBlock, (*connection).runCommand)
 	add("info", -1, refusedInBlock, (*connection).runInfo)
 	// Every read is linearizable, which satisfies clients that ask for either mode.
-	add("readonly", 1, queuedInBlock, (*connection).runReadOnly)
-	add("readwrite", 1, queuedInBlock, (*connection).runReadWrite)
+	add("readonly", 1, queuedInBlock, (*connection).runReadMode)
+	add("readwrite", 1, queuedInBlock, (*connection).runReadMode)
 	add("multi", 1, refusedInBlock, (*connection).runMulti)
 	add("exec", 1, runsInBlock, (*connection).runExec)
 	add("discard", 1, runsInBlock, (*connection).runDiscard)
@@ -119,8 +119,9 @@ func (c *connection) runSelect(arguments [][]byte) error {
 	return c.replyOK()
 }
 
+func (c *connection) runReadMode([][]byte) error { return c.replyOK() }
+
 func (c *connection) runQuit([][]byte) error {
-	c.untrackOpenWatch()
 	c.isClosing = true
 	return c.replyOK()
 }
@@ -240,15 +241,11 @@ func (c *connection) runClient(arguments [][]byte) error {
 		return c.replyOK()
 	case isSubcommand(arguments, "setinfo", 2):
 		if command.IsKeyword(arguments[1], "lib-name") {
-			c.noteLibraryName(arguments[2])
-		} else if command.IsKeyword(arguments[1], "lib-ver") {
-			c.recordLibraryVersion(arguments[2])
+			c.sharingLibrary = findSharedConnectionLibrary(arguments[2])
 		}
 		return c.replyOK()
 	case isSubcommand(arguments, "publisher", 2):
 		return c.setPublisher(arguments[1], arguments[2])
-	case command.IsKeyword(subcommand, "maint_notifications"):
-		return c.runMaintNotifications(arguments)
 	case command.IsKeyword(subcommand, "tracking"):
 		return c.runClientTracking(arguments)
 	case command.IsKeyword(subcommand, "caching"):

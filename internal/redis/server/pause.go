@@ -15,7 +15,7 @@ import (
 const (
 	// monitorInterval is how often an idle server observes the time and the slot map.
 	monitorInterval = 200 * time.Millisecond
-	// minPause is the least time between two observations that counts as a pause. No MOVED or push names a substitute sooner.
+	// minPause is the least time between two observations that counts as a pause.
 	minPause = time.Second
 	// maxTokenPause is the pause from which a block with a ONCE token is refused too. A token outlives its documented retention by
 	// more than that.
@@ -145,14 +145,13 @@ func (s *Server) markPausedInput(duration time.Duration) {
 		if duration >= longPause || c.socket.HasInput() || !c.socket.isReading.Load() {
 			c.socket.notePause(duration)
 		}
-		if c.fence(); duration >= longPause {
+		if duration >= longPause {
 			c.socket.Close()
 		}
 	})
 }
 
-// checkPause returns the reply to a write that may have waited for longer than its client does. A token makes a repeat
-// harmless, but does not order the write before the later ones that a cluster client has sent to a substitute.
+// checkPause returns the reply to a write that may have waited for longer than its client does.
 func (c *connection) checkPause(request *kv.Request) error {
 	input := c.socket.pausedInput.Load()
 	if input == nil {
@@ -161,9 +160,6 @@ func (c *connection) checkPause(request *kv.Request) error {
 	limit := min(c.server.config.Deadline, longPause)
 	if command.HasToken(request.Payload) {
 		limit = max(limit, maxTokenPause)
-	}
-	if c.library.name == libraryIoredis && c.isIoredisCluster() || c.library.acceptsMigrations.Load() {
-		limit = minPause
 	}
 	if input.duration < limit {
 		return nil

@@ -31,21 +31,6 @@ func TestWritesThatWaitedDuringAPauseAreRefused(t *testing.T) {
 	}
 }
 
-func TestShortPauseAffectsOnlyClientsThatFollowSubstitutes(t *testing.T) {
-	running := servertest.StartServer(t, server.Config{Deadline: time.Hour})
-	nodeRedis, other := resptest.Dial(t, running.Address), resptest.Dial(t, running.Address)
-	nodeRedis.Call("HELLO", "3")
-	nodeRedis.Expect("CLIENT SETINFO LIB-NAME node-redis", "+OK")
-	nodeRedis.Expect("CLIENT MAINT_NOTIFICATIONS ON", "+OK")
-	other.Expect("PING", "+PONG")
-	running.SimulatePause(time.Second, func() {
-		nodeRedis.Send("SET k v")
-		other.Send("SET k v")
-	})
-	nodeRedis.ExpectReplies("-UNAVAILABLE...")
-	other.ExpectReplies("+OK")
-}
-
 func TestLongPauseClosesAllConnections(t *testing.T) {
 	f := newFixture(t)
 	f.servesReads.Store(true)
@@ -106,13 +91,6 @@ func TestInputBehindAFullReceiveBufferIsRefusedAfterAPause(t *testing.T) {
 	f.execute(watch)
 	f.client.ExpectReplies("+OK")
 	f.client.ExpectReplies(slices.Repeat([]string{"-UNAVAILABLE..."}, 60)...)
-}
-
-func TestShortPauseAffectsAnIoredisClusterWithFewRequests(t *testing.T) {
-	f := newIoredisFixture(t, 1)
-	f.executeLaterSubmissions()
-	f.server.SimulatePause(time.Second, func() { f.client.Send("SET {foo}k v") })
-	f.client.ExpectReplies("-UNAVAILABLE...")
 }
 
 func TestShortPauseRefusesOnlyWritesWithoutAToken(t *testing.T) {

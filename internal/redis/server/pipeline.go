@@ -28,8 +28,6 @@ type operation struct {
 	request          kv.Request
 	// isAlone is set if the connection had no other unanswered command at the receipt of this one. allowsTryAgain implies it.
 	isAlone, allowsTryAgain bool
-	// redirect, unless it is nil or has been cancelled, replaces reply.
-	redirect *redirect
 	// isFirst is set if the pipeline was empty when the operation was added.
 	isFirst     bool
 	reservation reservation
@@ -48,8 +46,6 @@ type operation struct {
 	wasHeld bool
 	// allowsLaterWrites is set for a count of subscribers that waits only for its own shard. It sends no message that a write could overtake.
 	allowsLaterWrites bool
-	// slotChangeDeadline, unless it is 0, limits the hold of a request whose client may send later ones to a new slot owner.
-	slotChangeDeadline mono.Time
 
 	isDone, isRepliesOnly bool
 	reply                 []byte
@@ -137,13 +133,6 @@ func (p *pipeline) hasRequestFor(shard string) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.queues[shard] != nil
-}
-
-// hasUnwrittenReplies is the inverse of isIdle, except that it is never true once the client has all replies.
-func (p *pipeline) hasUnwrittenReplies() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.pending) > 0
 }
 
 // enqueue adds a copy of precedingReplies and a request, which the next flush submits. On an error it adds neither.
@@ -338,9 +327,6 @@ func (p *pipeline) advance() {
 
 // takeReplies moves the replies of done to replyBuffer, or to the socket if they are large, and ends its charge.
 func (p *pipeline) takeReplies(done *operation) {
-	if done.redirect != nil && done.redirect.sentAt.CompareAndSwap(0, int64(p.server.config.Clock.Now())) {
-		done.reply = done.redirect.reply
-	}
 	p.replyBuffer = append(p.replyBuffer, done.precedingReplies...)
 	if p.pendingBytes -= done.chargedBytes; done.onResult != nil {
 		p.pendingTailCount--

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
@@ -12,7 +11,6 @@ import (
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
-	"sunkv/internal/topology"
 )
 
 func dialTwice(t *testing.T, config server.Config) (first, second *resptest.Client) {
@@ -102,49 +100,4 @@ func TestBlockedReadSpansShards(t *testing.T) {
 	reader.Expect("XREAD STREAMS {a}t {b}s 0 0", "-CROSSSLOT...")
 	reader.Call("HELLO", "3")
 	reader.Expect("XREAD BLOCK 0 STREAMS {a}s {b}s {a}t 0 0 0", `{"{a}t" [["2-0" ["f" "v"]]] "{b}s" [["1-0" ["f" "v"]]]}`)
-}
-
-func TestIoredisGetsMovedOnlyInClusterMode(t *testing.T) {
-	for handshake, expected := range map[string]string{
-		"PING":                                  "$nil",
-		"CLUSTER INFO":                          "-MOVED...",
-		"HELLO 3":                               "-MOVED...",
-		"HELLO 3,CLIENT MAINT_NOTIFICATIONS ON": "_nil",
-	} {
-		f := newFixture(t)
-		f.servesReads.Store(true)
-		f.executeLaterSubmissions()
-		f.client.Call("CLIENT", "SETINFO", "LIB-NAME", "ioredis")
-		for text := range strings.SplitSeq(handshake, ",") {
-			f.client.Call(strings.Fields(text)...)
-		}
-		f.changeSlotMap(topology.SlotRange{Last: topology.SlotCount - 1, Node: topology.Node{ID: 1 << 40, ClientAddress: "127.0.0.1:1"}})
-		f.client.Expect("GET {foo}k", expected)
-		f.client.Expect("EXISTS {bar}k", ":0")
-		f.clock.advance(3 * time.Second)
-		f.client.Expect("EXISTS {foo}k", ":0")
-	}
-}
-
-func TestIoredisGetsMovedAfterAForeignSlotOnlyIfThatWasEarly(t *testing.T) {
-	for _, test := range []struct {
-		foreignSlotDelay time.Duration
-		ownRequestCount  int
-		expected         string
-	}{{0, 30, "-MOVED..."}, {0, 10, "_nil"}, {3 * time.Second, 30, "_nil"}} {
-		f, other := newFixture(t), topology.Node{ID: 1 << 40, ClientAddress: "127.0.0.1:1"}
-		f.servesReads.Store(true)
-		slot := topology.ComputeSlot("foo")
-		f.server.AssignRanges(topology.SlotRange{Last: slot - 1, Node: other}, topology.SlotRange{First: slot, Last: topology.SlotCount - 1, Node: f.server.Self()})
-		f.client.Call("HELLO", "3")
-		f.executeLaterSubmissions()
-		f.client.Call("CLIENT", "SETINFO", "LIB-NAME", "ioredis")
-		f.clock.advance(test.foreignSlotDelay)
-		f.client.Expect("GET {bar}k", "_nil")
-		for range test.ownRequestCount {
-			f.client.Expect("GET {foo}k", "_nil")
-		}
-		f.changeSlotMap(topology.SlotRange{Last: topology.SlotCount - 1, Node: other})
-		f.client.Expect("GET {foo}k", test.expected)
-	}
 }

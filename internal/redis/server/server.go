@@ -49,8 +49,6 @@ type Config struct {
 	MaxConnections int
 	// MaxBufferBytes limits the large commands, pending requests and unsent replies of all connections together.
 	MaxBufferBytes int64
-	// ReadSilenceDigest, unless it is nil, returns a number that is equal at the region's nodes, and new for each failure of one.
-	ReadSilenceDigest func() uint64
 	// HasNoResponsivePeer, unless it is nil, reports that this node is cut from all others. It is called concurrently.
 	HasNoResponsivePeer func() bool
 	// Version is the product's version, reported by HELLO and INFO.
@@ -74,16 +72,9 @@ type Server struct {
 	subscriptionMemory  memoryBudget
 	droppedMessageCount atomic.Uint64
 	tails               *tailSet
-	startAnnouncer      sync.Once
 	startMonitor        sync.Once
 	pauses              *pauseDetector
 	slotMapObserver     slotMapObserver
-	// migrationEnd is the mono.Time until which node-redis may be handling a push that names this node as a source.
-	migrationEnd   atomic.Int64
-	watchMarks     watchMarks
-	misroutedMarks watchMarks
-	mapFetches     mapFetchLog
-	openWatches    openWatchTracker
 
 	// draining is closed, and isDraining set, when Shutdown begins. drained is closed once all connections have ended.
 	draining, drained chan struct{}
@@ -102,9 +93,6 @@ func NewServer(config Config) *Server {
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.MaxBufferBytes = cmp.Or(config.MaxBufferBytes, DefaultMaxBufferBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if config.ReadSilenceDigest == nil {
-		config.ReadSilenceDigest = func() uint64 { return 0 }
-	}
 	s := &Server{
 		config:       config,
 		memory:       memoryBudget{limit: config.MaxBufferBytes},
@@ -120,7 +108,6 @@ func NewServer(config Config) *Server {
 	s.metrics, s.partitions, s.pauses = newMetrics(s), newPartitions(s), newPauseDetector(s.markPausedInput)
 	s.subscriptionMemory.limit, s.tails = maxSubscriptionBytes, newTailSet(config.Executor)
 	config.PubSub.SetHandler(s.deliverMessage)
-	config.PubSub.SetNodeFilterSource(s.chooseNodeFilter)
 	return s
 }
 
@@ -149,14 +136,10 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // runMonitor observes the time, the slot map and the direct reads until all connections of a draining server have ended.
 func (s *Server) runMonitor() {
-	wasIsolated := false
 	for ticks := time.Tick(monitorInterval); ; {
 		s.pauses.recordObservation()
-		isIsolated := s.isIsolated(s.observeSlotMap())
-		if isIsolated && !wasIsolated {
-			s.visitConnections((*connection).fence)
-		}
-		if wasIsolated = isIsolated; s.replyPermits.directReads.heldCount.Load() > 0 {
+		s.observeSlotMap()
+		if s.replyPermits.directReads.heldCount.Load() > 0 {
 			s.visitConnections((*connection).checkDirectRead)
 		}
 		select {

@@ -85,23 +85,6 @@ func (c *connection) listServingRanges() []topology.SlotRange {
 	return []topology.SlotRange{{Last: topology.SlotCount - 1, Node: clusterView.Self()}}
 }
 
-// listAnnouncedRanges is listServingRanges for a client. An isolated node has all slots in its own map, and would become
-// the client's only node. It names the nodes that it has heard last instead.
-func (c *connection) listAnnouncedRanges() []topology.SlotRange {
-	current, self := c.server.observeSlotMap(), c.server.config.Topology.Self().ID
-	if !c.server.isIsolated(current) {
-		return c.listServingRanges()
-	}
-	ranges := slices.Clone(current.previousRanges)
-	others := slices.DeleteFunc(listServingNodes(ranges), func(node topology.Node) bool { return node.ID == self })
-	for index := range ranges {
-		if ranges[index].Node.ID == self {
-			ranges[index].Node = others[index%len(others)]
-		}
-	}
-	return ranges
-}
-
 // listServingNodes returns the distinct nodes of ranges, in order.
 func listServingNodes(ranges []topology.SlotRange) (nodes []topology.Node) {
 	for _, slotRange := range ranges {
@@ -112,22 +95,54 @@ func listServingNodes(ranges []topology.SlotRange) (nodes []topology.Node) {
 	return nodes
 }
 
-func (c *connection) runCluster(arguments [][]byte) error {
-	switch {
-	case (isSubcommand(arguments, "slots", 0) || isSubcommand(arguments, "nodes", 0)) && len(c.server.config.Topology.Regions()) == 0:
+// announcedSlotMap is the cluster as a client sees it. selfID is the node to which it is connected.
+type announcedSlotMap struct {
+	ranges []topology.SlotRange
+	selfID topology.NodeID
+}
+
+// chooseSlotMap returns the constant map for a shared connection, and otherwise the exact one.
+func (c *connection) chooseSlotMap() (announcedSlotMap, error) {
+	if !c.isShared() {
+		return announcedSlotMap{ranges: c.listExactRanges(), selfID: c.server.config.Topology.Self().ID}, nil
+	}
+	node, err := c.findRegionalNode()
+	return announcedSlotMap{ranges: []topology.SlotRange{{Last: topology.SlotCount - 1, Node: node}}, selfID: node.ID}, err
+}
+
+// replySlotMap passes the connection's slot map to reply, and records an exact one for findRedirect.
+func (c *connection) replySlotMap(reply func(announcedSlotMap)) error {
+	if len(c.server.config.Topology.Regions()) == 0 {
 		// With all slots, this node would become the client's only one, although it may never be admitted.
 		return c.server.newFailure(codeUnavailable, errNoSlotMap)
+	}
+	announced, err := c.chooseSlotMap()
+	if err != nil {
+		return err
+	}
+	if !c.isShared() {
+		c.slotMap = fetchedSlotMap{ranges: announced.ranges, checkTime: c.receiptTime}
+	}
+	reply(announced)
+	return nil
+}
+
+func (c *connection) runCluster(arguments [][]byte) error {
+	switch {
 	case isSubcommand(arguments, "slots", 0):
-		c.replySlots(c.listAnnouncedRanges())
+		return c.replySlotMap(c.replySlots)
 	case isSubcommand(arguments, "nodes", 0):
-		c.replyNodes(c.listAnnouncedRanges())
+		return c.replySlotMap(c.replyNodes)
 	case isSubcommand(arguments, "info", 0):
-		c.recordClusterInfo()
 		return c.replyLines(fmt.Sprintf("cluster_state:ok\ncluster_slots_assigned:%[1]d\ncluster_slots_ok:%[1]d\n"+
 			"cluster_slots_pfail:0\ncluster_slots_fail:0\ncluster_known_nodes:%[2]d\ncluster_size:%[2]d\n",
 			topology.SlotCount, len(listServingNodes(c.listServingRanges()))))
 	case isSubcommand(arguments, "myid", 0):
-		c.replies = resp.AppendBulk(c.replies, formatNodeID(c.server.config.Topology.Self().ID))
+		announced, err := c.chooseSlotMap()
+		if err != nil {
+			return err
+		}
+		c.replies = resp.AppendBulk(c.replies, formatNodeID(announced.selfID))
 	case isSubcommand(arguments, "keyslot", 1):
 		c.replies = resp.AppendInteger(c.replies, int64(computeClientSlot(arguments[1])))
 	default:
@@ -136,34 +151,27 @@ func (c *connection) runCluster(arguments [][]byte) error {
 	return nil
 }
 
-func (c *connection) replySlots(ranges []topology.SlotRange) {
-	c.slotMap = fetchedSlotMap{ranges: ranges, checkTime: c.receiptTime}
-	reply, master := resp.AppendArray(c.replies, len(ranges)), c.chooseSoleMaster(ranges)
-	for _, slotRange := range ranges {
-		nodes := []topology.Node{{}, slotRange.Node}
-		if master == 0 || master == slotRange.Node.ID {
-			nodes = nodes[1:]
-		}
-		reply = resp.AppendInteger(resp.AppendInteger(resp.AppendArray(reply, 2+len(nodes)), int64(slotRange.First)), int64(slotRange.Last))
-		for _, node := range nodes {
-			host, port := splitClientAddress(node)
-			reply = resp.AppendInteger(resp.AppendBulk(resp.AppendArray(reply, 3), host), int64(port))
-			reply = resp.AppendBulk(reply, formatNodeID(node.ID))
-		}
+func (c *connection) replySlots(announced announcedSlotMap) {
+	reply := resp.AppendArray(c.replies, len(announced.ranges))
+	for _, slotRange := range announced.ranges {
+		host, port := splitClientAddress(slotRange.Node)
+		reply = resp.AppendInteger(resp.AppendInteger(resp.AppendArray(reply, 3), int64(slotRange.First)), int64(slotRange.Last))
+		reply = resp.AppendInteger(resp.AppendBulk(resp.AppendArray(reply, 3), host), int64(port))
+		reply = resp.AppendBulk(reply, formatNodeID(slotRange.Node.ID))
 	}
 	c.replies = reply
 }
 
-func (c *connection) replyNodes(ranges []topology.SlotRange) {
+func (c *connection) replyNodes(announced announcedSlotMap) {
 	var text strings.Builder
-	for _, node := range listServingNodes(ranges) {
+	for _, node := range listServingNodes(announced.ranges) {
 		flags := "master"
-		if node.ID == c.server.config.Topology.Self().ID {
+		if node.ID == announced.selfID {
 			flags = "myself,master"
 		}
 		host, port := splitClientAddress(node)
 		fmt.Fprintf(&text, "%s %s:%d@0 %s - 0 0 0 connected", formatNodeID(node.ID), host, port, flags)
-		for _, slotRange := range ranges {
+		for _, slotRange := range announced.ranges {
 			if slotRange.Node == node {
 				fmt.Fprintf(&text, " %d-%d", slotRange.First, slotRange.Last)
 			}
@@ -171,4 +179,9 @@ func (c *connection) replyNodes(ranges []topology.SlotRange) {
 		text.WriteByte('\n')
 	}
 	c.replies = resp.AppendBulk(c.replies, text.String())
+}
+
+// computeClientSlot returns the slot by which a cluster client routes a key or a channel, also one without a hash tag.
+func computeClientSlot(name []byte) uint16 {
+	return topology.ComputeSlot(string(command.FindSlotName(name)))
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"io"
 	"net"
 	"sync/atomic"
 
@@ -24,8 +23,6 @@ type clientSocket struct {
 	pausedInput atomic.Pointer[pausedInput]
 	readBytes   atomic.Int64
 	isReading   atomic.Bool
-	// isFenced refuses all writes, and ends the connection once it has no input.
-	isFenced atomic.Bool
 	// hasBufferedCommands keeps pausedInput during a read that precedes the commands of earlier input.
 	hasBufferedCommands bool
 }
@@ -37,9 +34,6 @@ func newSocket(accepted net.Conn, memory *memoryBudget) *clientSocket {
 // Read lets the commands that it returns be preempted.
 func (s *clientSocket) Read(buffer []byte) (int, error) {
 	defer socket.WakeMonitor()
-	if s.isFenced.Load() && !s.HasInput() {
-		return 0, io.EOF
-	}
 	if !s.hasBufferedCommands {
 		s.updatePausedInput()
 	}

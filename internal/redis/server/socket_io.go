@@ -12,24 +12,9 @@ import (
 	"sunkv/internal/redis/command"
 )
 
-// Socket.IO's adapters, which use ioredis or node-redis, assume a server that is near and never fails a command.
-const (
-	// sessionKeyPrefix is the default of the Streams adapter. It ignores the result of a session's SET, so that an error ends
-	// its process. sessionWriteDeadline therefore outlasts a failover.
-	sessionKeyPrefix     = "sio:session:"
-	sessionWriteDeadline = 8 * time.Second
-	// maxPollGap is the time after an empty XREAD BLOCK within which the same command continues it. It is shorter than a commit
-	// between regions, so the client cannot have completed a write meanwhile.
-	maxPollGap = 50 * time.Millisecond
-)
-
-// chooseDeadline returns the time limit of a valid single command.
-func (c *connection) chooseDeadline(spec *command.Spec, words [][]byte) time.Duration {
-	if c.library.name != "" && spec.Name == "set" && bytes.Contains(words[1], []byte(sessionKeyPrefix)) {
-		return max(c.server.config.Deadline, sessionWriteDeadline)
-	}
-	return c.server.config.Deadline
-}
+// maxPollGap is the time after an empty XREAD BLOCK within which the same command of a shared connection continues it. It is
+// shorter than a commit between regions, so the client cannot have completed a write meanwhile.
+const maxPollGap = 50 * time.Millisecond
 
 // streamPoll is an XREAD BLOCK that has returned no entry. The Streams adapter repeats it from "$" until its first entry, and
 // would miss those of one round trip to the lease holder each time.
@@ -46,15 +31,15 @@ func (c *connection) recordPoll(digest payloadDigest, resumedPayloads ...[]byte)
 	for _, payload := range resumedPayloads {
 		byteCount += len(payload)
 	}
-	if c.library.name != "" && byteCount <= smallItemBytes {
-		c.library.lastPoll = streamPoll{digest: digest, resumedPayloads: resumedPayloads, endedAt: c.server.config.Clock.Now()}
+	if c.isShared() && byteCount <= smallItemBytes {
+		c.lastPoll = streamPoll{digest: digest, resumedPayloads: resumedPayloads, endedAt: c.server.config.Clock.Now()}
 	}
 }
 
 // takePoll returns the resumed payloads of the read that the current XREAD BLOCK repeats at once, or shardCount nils.
 func (c *connection) takePoll(digest payloadDigest, shardCount int) [][]byte {
-	last := c.library.lastPoll
-	c.library.lastPoll = streamPoll{}
+	last := c.lastPoll
+	c.lastPoll = streamPoll{}
 	if last.digest == digest && c.receiptTime.Sub(last.endedAt) < maxPollGap && c.isAlone() {
 		return last.resumedPayloads
 	}

@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"sunkv/internal/kv"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/testing/resptest"
 )
@@ -33,20 +32,6 @@ func TestRepeatedPollMissesNoEntry(t *testing.T) {
 	}
 }
 
-func TestSessionWriteOutlastsAFailover(t *testing.T) {
-	f := newFixture(t)
-	f.client.Expect("CLIENT SETINFO LIB-NAME ioredis", "+OK")
-	for key, expected := range map[string]time.Duration{"sio:session:1": 8 * time.Second, "session:1": server.DefaultDeadline} {
-		f.client.Send("SET " + key + " v PX 120000")
-		write := f.takeSubmission(true)
-		if timeout := write.request.Deadline.Sub(f.clock.Now()); timeout != expected {
-			t.Errorf("SET %s has a timeout of %v, expected %v", key, timeout, expected)
-		}
-		f.execute(write)
-		f.client.ExpectReplies("+OK")
-	}
-}
-
 func TestRoomWithBracesReachesThePatternOfItsNamespace(t *testing.T) {
 	f := newFixture(t)
 	adapter, exact := resptest.Dial(t, f.server.Address), resptest.Dial(t, f.server.Address)
@@ -70,12 +55,4 @@ func TestRepeatedPollOfSeveralShardsMissesNoEntry(t *testing.T) {
 			client.Expect(poll, expected)
 		})
 	}
-}
-
-func TestFailedSessionWriteIsAnError(t *testing.T) {
-	f := newFixture(t)
-	f.client.Expect("CLIENT SETINFO LIB-NAME ioredis", "+OK")
-	f.client.Send("SET sio:session:1 hKNzaWS0YWJj PX 120000")
-	f.takeSubmission(true).done(kv.Response{Err: kv.ErrOutcomeUnknown})
-	f.client.ExpectReplies("-UNKNOWN...")
 }

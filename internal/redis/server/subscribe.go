@@ -3,7 +3,6 @@ package server
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
@@ -31,10 +30,9 @@ var topicKinds = [...]struct {
 // subscriptionState holds a connection's subscriptions. Except for subscriber, it belongs to the connection's goroutine.
 type subscriptionState struct {
 	// topicsByKind holds the time of each topic's last subscribe command.
-	topicsByKind    [len(topicKinds)]map[pubsub.Topic]mono.Time
-	commandCount    int
-	subscriber      subscriber
-	shardSubscriber shardSubscriberState
+	topicsByKind [len(topicKinds)]map[pubsub.Topic]mono.Time
+	commandCount int
+	subscriber   subscriber
 	// usedTopics holds the sequence of the last topic command or deferred release, by the hashes of its topics and of their shards.
 	usedTopics map[uint64]uint64
 	// followsListing is set if one of those commands lists channels.
@@ -98,15 +96,10 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 	if err != nil {
 		return err
 	}
-	minDelay, err := c.prepareShardSubscription(topics[0])
-	if err != nil {
-		return err
-	}
 	if !c.server.subscriptionMemory.reserve(measureTopics(topics)) {
 		return command.Errorf("ERR the node's subscriptions exceed the limit of %d bytes, at %d bytes each plus their names", maxSubscriptionBytes, subscriptionOverheadBytes)
 	}
 	c.waitForTopicCommands(topics)
-	confirmationTime := time.Now().Add(minDelay)
 	state, owner := &c.subscriptions, c.findPartition()
 	if state.topicsByKind[kind] == nil {
 		state.topicsByKind[kind] = make(map[pubsub.Topic]mono.Time)
@@ -132,14 +125,7 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 			owner.confirmSubscriptions(&state.subscriber, commandNumber)
 		}
 		c.pipeline.addSubscription(subscription, topics)
-		c.server.config.PubSub.Subscribe(added, topics, func() {
-			confirm := func() { c.pipeline.completeReply(subscription, reply) }
-			if delay := time.Until(confirmationTime); delay > 0 {
-				time.AfterFunc(delay, confirm)
-			} else {
-				confirm()
-			}
-		})
+		c.server.config.PubSub.Subscribe(added, topics, func() { c.pipeline.completeReply(subscription, reply) })
 	})
 	return nil
 }
@@ -166,7 +152,6 @@ func (c *connection) runUnsubscribe(kind pubsub.Kind, names [][]byte) error {
 		}
 		reply = c.appendConfirmation(reply, "unsubscribe", topic)
 	}
-	c.subscriptions.shardSubscriber.scheduleRetentionCheck()
 	c.replyAfterRelease(removed, reply)
 	return nil
 }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/redis/command"
-	"sunkv/internal/topology"
 )
 
 // A submitted request can take effect at any time, so it is held in its queue until the earlier topic commands of its shard are
@@ -94,24 +92,11 @@ func (p *pipeline) updateHold(queue *shardQueue) bool {
 }
 
 // isHeldTooLong reports whether a request behind a topic command would time out, and a write end with an unknown outcome.
-// That includes a request that an inputOverflow refuses, unless it has an extended deadline such as sessionWriteDeadline.
+// That includes a request that an inputOverflow refuses.
 func (p *pipeline) isHeldTooLong(checked *operation, now mono.Time) bool {
 	timeLeft, timeout := checked.request.Deadline.Sub(now), p.server.config.Deadline
 	isRefused := checked.sequence <= p.hold.lastRefusedSequence && timeLeft <= timeout
-	return checked.wasHeld && (isRefused || p.isAtDeadline(checked) || checked.request.Write && timeLeft < timeout/3 || p.mayBeOvertaken(checked, now))
-}
-
-// mayBeOvertaken reports whether a later request of the same client could precede checked, after the slotChangeDelay of another node.
-func (p *pipeline) mayBeOvertaken(checked *operation, now mono.Time) bool {
-	if checked.slotChangeDeadline == 0 || now < checked.slotChangeDeadline {
-		return false
-	}
-	s, current := p.server, p.server.observeSlotMap()
-	if checked.request.Shard == command.DefaultShard {
-		// A client routes a key without a hash tag by its whole name, so any change can affect it.
-		return len(current.previousRanges) > 0 && now.Sub(current.changedAt) < slotChangeWindow
-	}
-	return len(current.ranges) > 0 && findSlotOwner(current.ranges, topology.ComputeSlot(checked.request.Shard)).ID != s.config.Topology.Self().ID
+	return checked.wasHeld && (isRefused || p.isAtDeadline(checked) || checked.request.Write && timeLeft < timeout/3)
 }
 
 // markHeldQueues makes advance check the held requests again.

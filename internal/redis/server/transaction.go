@@ -7,11 +7,12 @@ import (
 
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
-	"sunkv/internal/topology"
 )
 
 // maxFailedShardCount limits transactionState.failedShards.
 const maxFailedShardCount = 128
+
+var nameSeed = maphash.MakeSeed()
 
 // transactionState is a connection's state from WATCH or MULTI to EXEC.
 type transactionState struct {
@@ -29,32 +30,11 @@ type transactionState struct {
 	// expectsCaching makes the next EXEC fail, so that a client that ignores the refusal of CLIENT CACHING caches nothing.
 	expectsCaching bool
 	reservedBytes  int
-	// slot is that of the first written key in a block of ioredis, if hasSlot is set.
-	slot    uint16
-	hasSlot bool
-	// watchMap is the slot map at the last WATCH of a possible cluster client, or nil. watchSlot is that of its first key.
-	watchMap  *observedSlotMap
-	watchSlot uint16
-	// mayHaveForeignWatch is set if the client may have sent an earlier WATCH of this transaction to another node.
-	mayHaveForeignWatch bool
-	// trackedWatch is this connection's element of Server.openWatches, or zero.
-	trackedWatch openWatch
-}
-
-// recordSlot takes a valid command of the block. ioredis does not route by the keys of ONCE and REQUIRE.
-func (t *transactionState) recordSlot(spec *command.Spec, words [][]byte) {
-	if t.hasSlot || !spec.Write || spec.Name == "once" {
-		return
-	}
-	if keys, _, _ := spec.FindKeys(words); len(keys) > 0 {
-		t.slot, t.hasSlot = computeClientSlot(keys[0]), true
-	}
 }
 
 func (t *transactionState) followsWatch() bool { return t.block.HasWatches() || t.watchErr != nil }
 
 func (c *connection) resetTransaction() {
-	c.untrackOpenWatch()
 	c.server.memory.add(-c.transaction.reservedBytes)
 	c.transaction = transactionState{}
 }
@@ -95,14 +75,16 @@ func (c *connection) watchKeys(spec *command.Spec, words [][]byte) error {
 	if !spec.AcceptsCount(len(words)) {
 		return command.NewArityError(spec.Name)
 	}
+	if err := c.checkWatchAllowed(); err != nil {
+		c.discardWatches(err)
+		return err
+	}
 	state, isFirst := &c.transaction, !c.transaction.followsWatch()
 	if err := c.addWatches(spec, words); err != nil {
-		// After MOVED, this connection's next block is not that of this WATCH.
-		if !strings.HasPrefix(err.Error(), "MOVED") {
-			if c.discardWatches(err); isFirst && len(words) <= maxFailedShardCount {
-				for _, key := range words[1:] {
-					state.failedShards = append(state.failedShards, maphash.String(nameSeed, command.FindShardName(key)))
-				}
+		c.discardWatches(err)
+		if isFirst && len(words) <= maxFailedShardCount {
+			for _, key := range words[1:] {
+				state.failedShards = append(state.failedShards, maphash.String(nameSeed, command.FindShardName(key)))
 			}
 		}
 		return err
@@ -121,36 +103,20 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 	if err := spec.Encode(&c.request, c.protocol, words); err != nil {
 		return err
 	}
-	slot := computeClientSlot(words[1])
-	if err := c.markWatch(c.request.Shard, slot); err != nil {
-		return err
-	}
-	if err := c.redirectWatch(words[1]); err != nil {
-		return err
-	}
-	if err := c.markMisroutedWatch(c.request.Shard, slot); err != nil {
-		return err
-	}
-	c.suspectEarlierWatch(c.recordForeignShard(c.request.Shard, slot))
 	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 	response := c.readNow(c.detachRequest(&c.request))
 	if response.Err != nil {
 		return c.server.newFailure(codeUnavailable, response.Err)
 	}
 	if err := c.transaction.block.AddWatches(words[1:], response.Result); err != nil {
-		return c.translateCrossSlotError(err)
+		return err
 	}
-	if c.mayFollowSlotMap() {
-		c.transaction.watchMap, c.transaction.watchSlot = c.server.slotMapObserver.current.Load(), slot
-	}
-	c.trackOpenWatch(command.FindShardName(words[1]))
 	return c.reserveBlockMemory()
 }
 
 func (c *connection) runUnwatch([][]byte) error {
 	if !c.transaction.isOpen {
 		c.discardWatches(nil)
-		c.untrackOpenWatch()
 	}
 	return c.replyOK()
 }
@@ -190,17 +156,16 @@ func (c *connection) runExec([][]byte) error {
 	case request.Shard == "":
 		c.replies, _ = command.Machine{}.Read(nil, 0, request.Payload, c.replies)
 	default:
-		if err := c.checkRedirect(request.Shard); err != nil {
-			return err
-		}
-		if c.waitForPreviousOwner(request.Shard); c.library.assumedMap != nil && request.Shard != command.DefaultShard {
-			c.noteSlot(topology.ComputeSlot(request.Shard))
-		}
-		if request.Write {
-			c.addWatchMarkCheck(&request, &state)
-		}
 		request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 		return c.execute(&request, false)
 	}
 	return nil
+}
+
+// expireIdleWatches frees many watched keys after stallTimeout without input. Closing the connection would let ioredis send
+// the block on a new one.
+func (c *connection) expireIdleWatches() {
+	if c.awaitInput(stallTimeout); c.reader.Buffered() == 0 {
+		c.discardWatches(command.Errorf("ERR the connection sent nothing for %v with over %d bytes of watched keys", stallTimeout, smallItemBytes))
+	}
 }

@@ -1,13 +1,13 @@
 package server_test
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"sunkv/internal/redis/server"
-	"sunkv/internal/redis/server/servertest"
-	"sunkv/internal/topology"
+	"sunkv/internal/testing/resptest"
 )
 
 func TestFailedWatchAbortsOnlyABlockInItsShards(t *testing.T) {
@@ -20,45 +20,20 @@ func TestFailedWatchAbortsOnlyABlockInItsShards(t *testing.T) {
 	}
 }
 
-func TestLateConnectionOfNodeRedisIsNotChecked(t *testing.T) {
+func TestIdleConnectionWithManyWatchesFailsItsBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startVirtualServer(t, server.Config{})
-		s.dial("node-redis").Expect("WATCH {foo}k", "+OK")
-		s.AssignAllSlots(s.Self())
-		time.Sleep(2 * time.Second)
-		early := s.dial("node-redis")
-		time.Sleep(2 * time.Second)
-		expectBlockReply(s.dial("node-redis"), "{foo}k", "[+OK]")
-		time.Sleep(30 * time.Second)
-		expectBlockReply(early, "{foo}k", "-UNAVAILABLE...")
-		expectBlockReply(s.dialIoredis("READONLY"), "{foo}k", "-UNAVAILABLE...")
-	})
-}
-
-func TestFormerSubstituteChecksTheBlockOfALaggingClient(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startVirtualServer(t, server.Config{})
-		client := s.dial("node-redis")
-		client.Expect("GET {foo}k", "_nil")
-		s.dialIoredis("READONLY").Call("WATCH", "{bar}k")
-		for range 2 {
-			for _, owner := range []topology.Node{s.Self(), secondNode} {
-				s.assignOwners(owner, s.Self())
-				time.Sleep(time.Second)
-				client.ExpectReplies(`>["SMIGRATED"...`)
-			}
-			expectBlockReply(client, "{bar}k", "-UNAVAILABLE...")
-			expectBlockReply(client, "{bar}k", "[+OK]")
+		client := s.dial("")
+		client.Expect("WATCH"+strings.Repeat(" "+strings.Repeat("k", 1000), 20), "+OK")
+		if time.Sleep(31 * time.Second); s.BufferedBytes() != 0 {
+			t.Errorf("the connection still holds %d bytes", s.BufferedBytes())
 		}
+		client.Send("MULTI", "SET k v", "EXEC")
+		client.ExpectReplies("+OK", "+QUEUED", "-EXECABORT...")
 	})
 }
 
-func TestRestartedNodeChecksBlocksBeforeItHearsItsRegion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := servertest.NewTopology("")
-		node.OtherMembers = []topology.Node{{ID: secondNode.ID, Region: node.Self().Region}}
-		s := startPubSubServer(t, node)
-		s.dial("node-redis").Expect("WATCH {foo}k", "+OK")
-		expectBlockReply(s.dial("node-redis"), "{foo}k", "-UNAVAILABLE...")
-	})
+func expectBlockReply(client *resptest.Client, key, expected string) {
+	client.Send("MULTI", "SET "+key+" v", "EXEC")
+	client.ExpectReplies("+OK", "+QUEUED", expected)
 }

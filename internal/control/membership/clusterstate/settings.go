@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"sunkv/internal/shard"
@@ -20,8 +21,10 @@ func DefaultSettings() topology.Settings {
 	return topology.Settings{Policy: "predictive", RetainedShare: 0.5, MaxConcurrentChanges: 256, RepairAfterSeconds: 300, RegionRepairAfterSeconds: 3600}
 }
 
-// PatchSettings returns the JSON of settings after it has taken the fields that the JSON object patch contains.
+// PatchSettings returns the JSON of settings after it has taken the fields that the JSON object patch contains. Its
+// regional_addresses are merged with the others, and an empty one is removed.
 func PatchSettings(settings topology.Settings, patch []byte) ([]byte, error) {
+	settings.RegionalAddresses = maps.Clone(settings.RegionalAddresses)
 	if len(bytes.TrimSpace(patch)) > 0 {
 		decoder := json.NewDecoder(bytes.NewReader(patch))
 		decoder.DisallowUnknownFields()
@@ -53,6 +56,10 @@ func PatchSettings(settings topology.Settings, patch []byte) ([]byte, error) {
 		}
 	}
 	if err := validateScenarioClock(settings.ScenarioClock); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(settings.RegionalAddresses, func(_, address string) bool { return address == "" })
+	if err := validateRegionalAddresses(settings.RegionalAddresses); err != nil {
 		return nil, err
 	}
 	return json.Marshal(settings)

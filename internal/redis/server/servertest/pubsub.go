@@ -40,7 +40,6 @@ func (s singleNode) SlotOwner(string, uint16) topology.NodeID     { return s.sel
 func (singleNode) SlotSubstitute(string, uint16) topology.NodeID  { return 0 }
 func (singleNode) EarlierOwners(string, uint16) []topology.NodeID { return nil }
 func (singleNode) Health(topology.NodeID) topology.Health         { return topology.Live }
-func (singleNode) Settings() topology.Settings                    { return topology.Settings{} }
 
 // StartPubSub returns the service of a cluster whose only node is s.
 func (s *Server) StartPubSub(t testing.TB) *pubsub.Service {

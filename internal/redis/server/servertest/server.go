@@ -2,6 +2,7 @@
 package servertest
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
@@ -24,11 +25,11 @@ type Server struct {
 	IsIsolated atomic.Bool
 	// IsUnjoined empties Regions, as on a node that has not joined a cluster.
 	IsUnjoined atomic.Bool
-	// OtherMembers must not change while the server runs.
-	OtherMembers []topology.Node
 
-	self   topology.Node
-	ranges atomic.Pointer[[]topology.SlotRange]
+	self         topology.Node
+	ranges       atomic.Pointer[[]topology.SlotRange]
+	otherMembers atomic.Pointer[[]topology.Node]
+	settings     atomic.Pointer[topology.Settings]
 }
 
 var lastNodeID atomic.Uint64
@@ -95,7 +96,20 @@ func (s *Server) Regions() []string {
 }
 
 // Nodes implements topology.Topology.
-func (s *Server) Nodes() []topology.Node { return append([]topology.Node{s.self}, s.OtherMembers...) }
+func (s *Server) Nodes() []topology.Node {
+	return append([]topology.Node{s.self}, *cmp.Or(s.otherMembers.Load(), new([]topology.Node))...)
+}
+
+// SetOtherMembers replaces the nodes that follow this one in Nodes.
+func (s *Server) SetOtherMembers(nodes ...topology.Node) { s.otherMembers.Store(&nodes) }
+
+// Settings implements topology.Topology.
+func (s *Server) Settings() topology.Settings {
+	return *cmp.Or(s.settings.Load(), new(topology.Settings))
+}
+
+// SetSettings replaces the cluster's settings.
+func (s *Server) SetSettings(settings topology.Settings) { s.settings.Store(&settings) }
 
 // RegionHealth implements topology.Topology.
 func (s *Server) RegionHealth(string) topology.Health {

@@ -1,0 +1,121 @@
+package server_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/testing/resptest"
+	"sunkv/internal/topology"
+)
+
+var (
+	sharingLibraries = []string{"ioredis", "node-redis", "ioredis(bullmq_v5)", "node-redis(keyv)"}
+	otherLibraries   = []string{"go-redis(,go1.26)", "redis-py", "ioredis-fork", "wrapper(ioredis)"}
+)
+
+// testLibraries runs test with a connection of each library, in a region whose second node has the slot of the shard bar.
+func testLibraries(t *testing.T, libraries []string, test func(t *testing.T, f *fixture)) {
+	for _, library := range libraries {
+		t.Run(library, func(t *testing.T) {
+			f := newFixture(t)
+			f.servesReads.Store(true)
+			f.server.SetOtherMembers(topology.Node{ID: secondNode.ID, Region: "tokyo"})
+			f.server.AssignRanges(splitSlots(secondNode, f.server.Self())...)
+			f.client.Expect("CLIENT SETINFO LIB-NAME "+library, "+OK")
+			test(t, f)
+		})
+	}
+}
+
+func expectErrorWith(t *testing.T, reply resptest.Reply, expectedTexts ...string) {
+	t.Helper()
+	for _, expected := range expectedTexts {
+		if !reply.Matches("-ERR ...") || !strings.Contains(reply.String(), expected) {
+			t.Errorf("the reply is %v, expected an error with %q", reply, expected)
+		}
+	}
+}
+
+func TestWatchOfASharedConnectionIsRefused(t *testing.T) {
+	testLibraries(t, sharingLibraries, func(t *testing.T, f *fixture) {
+		f.executeLaterSubmissions()
+		for _, key := range []string{"{foo}k", "{bar}k"} {
+			expectErrorWith(t, f.client.Call("WATCH", "{foo}k"), "REQUIRE", "--allow-shared-watch")
+			expectBlockReply(f.client, key, "-EXECABORT...")
+			f.client.Expect("EXISTS "+key, ":0")
+			expectBlockReply(f.client, key, "[+OK]")
+			f.client.Expect("RESET", "+RESET")
+		}
+	})
+}
+
+func expectWatchWorks(_ *testing.T, f *fixture) {
+	f.executeLaterSubmissions()
+	f.client.Expect("WATCH {bar}k", "+OK")
+	f.applyCommand("SET {bar}k other")
+	expectBlockReply(f.client, "{bar}k", "*nil")
+	f.client.Expect("WATCH {bar}k", "+OK")
+	expectBlockReply(f.client, "{bar}k", "[+OK]")
+}
+
+func TestOtherLibrariesMayWatch(t *testing.T) { testLibraries(t, otherLibraries, expectWatchWorks) }
+
+func TestSettingAllowsWatchOfASharedConnection(t *testing.T) {
+	testLibraries(t, sharingLibraries, func(t *testing.T, f *fixture) {
+		f.server.SetSettings(topology.Settings{AllowSharedWatch: true})
+		expectWatchWorks(t, f)
+	})
+}
+
+var balancedSettings = topology.Settings{RegionalAddresses: map[string]string{"singapore": "other:1", "tokyo": "balancer:6379"}}
+
+func TestSharedConnectionGetsAConstantSlotMap(t *testing.T) {
+	const nodeID = "0000000000000000000000000000000034982408"
+	testLibraries(t, sharingLibraries, func(_ *testing.T, f *fixture) {
+		f.server.SetSettings(balancedSettings)
+		for _, owner := range []topology.Node{secondNode, f.server.Self()} {
+			f.client.Expect("CLUSTER SLOTS", `[[:0 :16383 ["balancer" :6379 "`+nodeID+`"]]]`)
+			f.client.Expect("CLUSTER NODES", `"`+nodeID+` balancer:6379@0 myself,master - 0 0 0 connected 0-16383\n"`)
+			f.client.Expect("CLUSTER MYID", `"`+nodeID+`"`)
+			f.server.AssignAllSlots(owner)
+			f.clock.advance(time.Second)
+			f.client.Expect("GET {foo}k", "$nil")
+		}
+	})
+}
+
+func TestOtherLibrariesGetTheExactSlotMap(t *testing.T) {
+	testLibraries(t, otherLibraries, func(_ *testing.T, f *fixture) {
+		f.server.SetSettings(balancedSettings)
+		f.client.Expect("CLUSTER SLOTS", `[[:0 :12181 ["127.0.0.1" :2 ...`)
+		f.server.AssignAllSlots(secondNode)
+		f.clock.advance(time.Second)
+		f.client.Expect("GET {foo}k", "-MOVED 12182 127.0.0.1:2")
+	})
+}
+
+func TestSeveralNodesNeedARegionalAddress(t *testing.T) {
+	testLibraries(t, sharingLibraries, func(t *testing.T, f *fixture) {
+		// The second node is silent, and would change the map when it returns.
+		f.server.AssignAllSlots(f.server.Self())
+		for _, subcommand := range []string{"SLOTS", "NODES"} {
+			expectErrorWith(t, f.client.Call("CLUSTER", subcommand), "--regional-address", "standalone client")
+		}
+		f.client.Expect("GET {bar}k", "$nil")
+		f.server.SetOtherMembers(topology.Node{ID: secondNode.ID, Region: "virginia"})
+		f.client.Expect("CLUSTER SLOTS", `[[:0 :16383 ["127.0.0.1" `+strings.TrimPrefix(f.server.Address, "127.0.0.1")+" ...")
+	})
+}
+
+func TestSharedConnectionGetsNoTryAgain(t *testing.T) {
+	testLibraries(t, sharingLibraries, func(_ *testing.T, f *fixture) {
+		f.client.Send("SET {foo}k v")
+		failed := f.takeSubmission(true)
+		f.clock.advance(server.DefaultDeadline)
+		failed.done(kv.Response{Err: kv.ErrUnavailable})
+		f.client.ExpectReplies("-UNAVAILABLE...")
+	})
+}
