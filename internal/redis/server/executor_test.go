@@ -18,11 +18,21 @@ import (
 )
 
 // manualClock advances only when a test says so.
-type manualClock struct{ elapsed atomic.Int64 }
+type manualClock struct {
+	elapsed atomic.Int64
+	// server sees no pause in advance.
+	server *server.Server
+}
 
-func (c *manualClock) Now() mono.Time               { return mono.Time(1 + c.elapsed.Load()) }
-func (c *manualClock) WallTime() time.Time          { return time.Unix(0, c.elapsed.Load()) }
-func (c *manualClock) advance(amount time.Duration) { c.elapsed.Add(int64(amount)) }
+func (c *manualClock) Now() mono.Time      { return mono.Time(1 + c.elapsed.Load()) }
+func (c *manualClock) WallTime() time.Time { return time.Unix(0, c.elapsed.Load()) }
+
+// Suspend moves the clock as a suspension of the machine does.
+func (c *manualClock) Suspend(amount time.Duration) { c.elapsed.Add(int64(amount)) }
+
+func (c *manualClock) advance(amount time.Duration) {
+	c.server.RunWithoutPause(func() { c.Suspend(amount) })
+}
 
 type submission struct {
 	request *kv.Request
@@ -88,7 +98,7 @@ func newFixtureWithDeadline(t *testing.T, deadline time.Duration) *fixture {
 	f := &fixture{clock: new(manualClock)}
 	f.manualExecutor = &manualExecutor{t: t, store: kvtest.NewExecutor(command.Machine{}), submissions: make(chan submission, 100_000)}
 	f.server = servertest.StartServer(t, server.Config{Executor: f.manualExecutor, Clock: f.clock, Deadline: deadline})
-	f.client = resptest.Dial(t, f.server.Address)
+	f.client, f.clock.server = resptest.Dial(t, f.server.Address), f.server.Server
 	return f
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -35,18 +36,27 @@ func (s *Server) SuspendPubSub() (resume func()) {
 	return sync.OnceFunc(func() { close(resumed) })
 }
 
-// ObserveSlotMap does at once what the server does periodically.
-func (s *Server) ObserveSlotMap() { s.observeSlotMap() }
-
 // SimulatePause runs during while no connection can finish a read, and makes that appear to have lasted for duration.
 func (s *Server) SimulatePause(duration time.Duration, during func()) {
 	s.pauses.mutex.Lock()
-	s.pauses.observedAt.Store(new(time.Now().Add(-duration)))
+	s.pauses.observedAt.Store(int64(s.config.Clock.Now().Add(-duration)))
 	during()
 	s.pauses.mutex.Unlock()
 	for s.pauses.findRecentPause(resumedReadWindow) > 0 {
 		time.Sleep(resumedReadWindow)
+		if manual, ok := s.config.Clock.(interface{ Suspend(time.Duration) }); ok {
+			manual.Suspend(resumedReadWindow)
+		}
 	}
+}
+
+// RunWithoutPause runs advanceClock, whose time then appears to have passed while the process ran.
+func (s *Server) RunWithoutPause(advanceClock func()) {
+	s.pauses.mutex.Lock()
+	defer s.pauses.mutex.Unlock()
+	s.pauses.observedAt.Store(math.MaxInt64)
+	advanceClock()
+	s.pauses.observedAt.Store(int64(s.config.Clock.Now()))
 }
 
 // WaitForPipelines returns once each connection's pipeline has finished its current step.

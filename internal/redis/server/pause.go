@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
 )
 
@@ -33,50 +34,52 @@ const (
 var errWaitedInPause = fmt.Errorf("%w: it may have waited in its socket while the node was paused", kv.ErrUnavailable)
 
 type pause struct {
-	endedAt  time.Time
+	endedAt  mono.Time
 	duration time.Duration
 	// runDuration is how long the process has run between an earlier pause that had duration, and this one.
 	runDuration time.Duration
 }
 
-// mergePause returns the pause of gap that ended at now. It keeps the longer duration of p while connections from that
+// mergePause returns the pause of gap that ended at now, without its endedAt. It keeps the longer duration of p while connections from that
 // pause may still be in the listener's queue.
-func (p *pause) mergePause(gap time.Duration, now time.Time) *pause {
+func (p *pause) mergePause(gap time.Duration, now mono.Time) *pause {
 	if p.duration > gap {
 		if runDuration := p.runDuration + now.Sub(p.endedAt) - gap; runDuration < resumedQueueWindow {
-			return &pause{endedAt: time.Now(), duration: p.duration, runDuration: runDuration}
+			return &pause{duration: p.duration, runDuration: runDuration}
 		}
 	}
-	return &pause{endedAt: time.Now(), duration: gap}
+	return &pause{duration: gap}
 }
 
 // pauseDetector finds gaps in the execution of the process. It is safe for concurrent use.
 type pauseDetector struct {
+	// clock advances while the machine is suspended, and does not follow steps of the wall clock.
+	clock mono.Clock
 	// onPause runs before any call of findRecentPause returns the pause.
-	onPause    func(duration time.Duration)
-	mutex      sync.Mutex
-	observedAt atomic.Pointer[time.Time]
+	onPause func(duration time.Duration)
+	mutex   sync.Mutex
+	// observedAt is a mono.Time, or 0 before the first observation.
+	observedAt atomic.Int64
 	last       atomic.Pointer[pause]
 }
 
-func newPauseDetector(onPause func(duration time.Duration)) *pauseDetector {
-	d := &pauseDetector{onPause: onPause}
+func newPauseDetector(clock mono.Clock, onPause func(duration time.Duration)) *pauseDetector {
+	d := &pauseDetector{clock: clock, onPause: onPause}
 	d.last.Store(new(pause))
 	return d
 }
 
-// measureGap also uses the wall clock, because the monotonic one can stand still while a machine is suspended.
-func (d *pauseDetector) measureGap(now time.Time) time.Duration {
-	observedAt := d.observedAt.Load()
-	if observedAt == nil {
+func (d *pauseDetector) measureGap(now mono.Time) time.Duration {
+	observedAt := mono.Time(d.observedAt.Load())
+	if observedAt == 0 {
 		return monitorInterval
 	}
-	return max(now.Sub(*observedAt), now.Round(0).Sub(*observedAt))
+	return now.Sub(observedAt)
 }
 
 // findRecentPause observes the time. It returns the duration of a pause that has ended within window, or 0.
 func (d *pauseDetector) findRecentPause(window time.Duration) time.Duration {
-	now := time.Now()
+	now := d.clock.Now()
 	if d.measureGap(now) >= monitorInterval/2 {
 		d.recordObservation()
 	}
@@ -89,12 +92,14 @@ func (d *pauseDetector) findRecentPause(window time.Duration) time.Duration {
 func (d *pauseDetector) recordObservation() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	now := time.Now()
+	now := d.clock.Now()
 	if gap := d.measureGap(now); gap >= minPause {
 		d.onPause(gap)
-		d.last.Store(d.last.Load().mergePause(gap, now))
+		merged := d.last.Load().mergePause(gap, now)
+		merged.endedAt = d.clock.Now()
+		d.last.Store(merged)
 	}
-	d.observedAt.Store(&now)
+	d.observedAt.Store(int64(now))
 }
 
 // pausedInput describes the input of one connection that may have waited during a pause.

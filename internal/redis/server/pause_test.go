@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/resptest"
@@ -102,4 +103,20 @@ func TestShortPauseRefusesOnlyWritesWithoutAToken(t *testing.T) {
 		s.SimulatePause(server.DefaultDeadline, func() {})
 		client.ExpectReplies("_nil", "-UNAVAILABLE...", "+OK", "+QUEUED", "+QUEUED", "[+OK :1]")
 	})
+}
+
+func TestStepOfTheWallClockIsNoPause(t *testing.T) {
+	clock := mono.NewFaultyClock(new(manualClock))
+	client := resptest.Dial(t, servertest.StartServer(t, server.Config{Clock: clock}).Address)
+	for _, offset := range []time.Duration{0, server.DefaultDeadline, time.Hour, -time.Hour} {
+		clock.SetFault(mono.ClockFault{WallOffset: offset})
+		client.Expect("SET k v", "+OK")
+	}
+}
+
+func TestSuspensionOfTheMachineIsAPause(t *testing.T) {
+	f := newFixture(t)
+	f.client.Expect("PING", "+PONG")
+	f.clock.Suspend(time.Minute)
+	expectClosed(t, f.client)
 }

@@ -105,7 +105,7 @@ func NewServer(config Config) *Server {
 		drained:      make(chan struct{}),
 		connections:  make(map[*connection]struct{}),
 	}
-	s.metrics, s.partitions, s.pauses = newMetrics(s), newPartitions(s), newPauseDetector(s.markPausedInput)
+	s.metrics, s.partitions, s.pauses = newMetrics(s), newPartitions(s), newPauseDetector(config.Clock, s.markPausedInput)
 	s.subscriptionMemory.limit, s.tails = maxSubscriptionBytes, newTailSet(config.Executor)
 	config.PubSub.SetHandler(s.deliverMessage)
 	return s
