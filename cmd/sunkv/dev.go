@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -78,6 +80,13 @@ func runDevCluster(ctx context.Context, options devcluster.Options, output io.Wr
 		fmt.Fprintf(table, "%s\t%s\t%s\n", node.Name, node.ClientAddress, node.AdminAddress)
 	}
 	table.Flush()
+	if addresses := cluster.RegionalAddresses(); len(addresses) > 0 {
+		fmt.Fprintln(table, "REGION\tLOAD BALANCER")
+		for _, region := range slices.Sorted(maps.Keys(addresses)) {
+			fmt.Fprintf(table, "%s\t%s\n", region, addresses[region])
+		}
+		table.Flush()
+	}
 	scheme := "http"
 	if options.CertsDirectory != "" {
 		scheme = "https"

@@ -64,7 +64,12 @@ func (e endpoints) checkHealth(request *http.Request) (any, error) {
 	return nil, e.runProbe(request, func() string { return "" })
 }
 
+// checkServing answers 404 for a draining node if the query has drain=404. A load balancer that closes the sessions of a
+// failed node then leaves these open, so that the node can answer their last commands.
 func (e endpoints) checkServing(request *http.Request) (any, error) {
+	if request.URL.Query().Get("drain") == "404" && (e.isDraining.Load() || e.services.Membership.IsRetired(e.self.ID)) {
+		return nil, adminapi.Errorf(http.StatusNotFound, "the node is draining its client connections")
+	}
 	return nil, e.runProbe(request, e.findServingBlocker)
 }
 

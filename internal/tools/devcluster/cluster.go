@@ -36,6 +36,8 @@ type Node struct {
 // Manifest is the content of cluster.json.
 type Manifest struct {
 	Nodes []Node `json:"nodes"`
+	// RegionalAddresses is Cluster.RegionalAddresses.
+	RegionalAddresses map[string]string `json:"regional_addresses,omitempty"`
 	// ControlAddress is where the cluster accepts faults from other processes.
 	ControlAddress string `json:"control_address"`
 }
@@ -87,6 +89,9 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	if err := errors.Join(c.startNetwork(), c.startControlServer()); err != nil {
+		return err
+	}
+	if err := c.startBalancers(); err != nil {
 		return err
 	}
 	c.SetLinkMbitS(c.options.LinkMbitS)
@@ -271,7 +276,7 @@ func (c *Cluster) updateManifest() {
 }
 
 func (c *Cluster) writeManifest() error {
-	return writeJSONFile(filepath.Join(c.options.Directory, manifestFileName), Manifest{Nodes: c.Nodes(), ControlAddress: c.controlAddress})
+	return writeJSONFile(filepath.Join(c.options.Directory, manifestFileName), Manifest{Nodes: c.Nodes(), RegionalAddresses: c.RegionalAddresses(), ControlAddress: c.controlAddress})
 }
 
 // ReadManifest reads cluster.json of the cluster that runs in directory.

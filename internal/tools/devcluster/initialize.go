@@ -3,11 +3,13 @@ package devcluster
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 
 // initialize forms the cluster unless it exists, stores the settings and waits until every node serves.
 func (c *Cluster) initialize(ctx context.Context) error {
-	if err := c.waitForAllNodes(ctx, "/healthz"); err != nil {
+	if err := c.waitForAllNodes(ctx, newProbe("/healthz")); err != nil {
 		return err
 	}
 	settings := map[string]any{
@@ -38,9 +40,44 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	return c.retryUntilSuccess(ctx, "store the settings", func(ctx context.Context) error {
+	err = c.retryUntilSuccess(ctx, "store the settings", func(ctx context.Context) error {
+		settings["regional_addresses"] = c.listActiveRegionalAddresses()
 		return c.newAnyAdminClient().Patch(ctx, "/v1/settings", settings, nil)
 	})
+	if err != nil {
+		return err
+	}
+	return c.waitForAllNodes(ctx, c.checkRegionalAddresses)
+}
+
+// listActiveRegionalAddresses omits the regions whose nodes were all removed, since those may no longer exist.
+func (c *Cluster) listActiveRegionalAddresses() map[string]string {
+	addresses := c.RegionalAddresses()
+	maps.DeleteFunc(addresses, func(region, _ string) bool {
+		return !slices.ContainsFunc(c.supervisors, func(s *supervisor) bool { return s.node.Region == region && !s.hasExitedCleanly() })
+	})
+	return addresses
+}
+
+// checkRegionalAddresses fails until the node of client has learned the addresses of the load balancers.
+func (c *Cluster) checkRegionalAddresses(ctx context.Context, client *adminapi.Client) error {
+	var settings topology.Settings
+	if err := client.Get(ctx, "/v1/settings", &settings); err != nil {
+		return err
+	}
+	for region, expected := range c.listActiveRegionalAddresses() {
+		if address := settings.RegionalAddresses[region]; address != expected {
+			return fmt.Errorf("the regional address of %s is %q: expected %s", region, address, expected)
+		}
+	}
+	return nil
+}
+
+// nodeCheck returns nil if the node of client is in the expected state.
+type nodeCheck func(ctx context.Context, client *adminapi.Client) error
+
+func newProbe(path string) nodeCheck {
+	return func(ctx context.Context, client *adminapi.Client) error { return client.Get(ctx, path, nil) }
 }
 
 // newAnyAdminClient returns a client of the first node that has not been removed.
@@ -50,16 +87,18 @@ func (c *Cluster) newAnyAdminClient() *adminapi.Client {
 }
 
 // WaitUntilReady waits until every node serves, except those that exited cleanly. It fails if a node crashes meanwhile, or after 2 minutes.
-func (c *Cluster) WaitUntilReady(ctx context.Context) error { return c.waitForAllNodes(ctx, "/readyz") }
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	return c.waitForAllNodes(ctx, newProbe("/readyz"))
+}
 
-func (c *Cluster) waitForAllNodes(ctx context.Context, path string) error {
+func (c *Cluster) waitForAllNodes(ctx context.Context, check nodeCheck) error {
 	for _, supervisor := range c.supervisors {
 		client := c.NewAdminClient(supervisor.node)
 		err := c.retryUntilSuccess(ctx, "wait for node "+supervisor.node.Name, func(ctx context.Context) error {
 			if supervisor.hasExitedCleanly() {
 				return nil
 			}
-			return client.Get(ctx, path, nil)
+			return check(ctx, client)
 		})
 		if err != nil {
 			return err

@@ -20,6 +20,8 @@ const (
 	peerPortOffset
 	// proxyPortOffset is the emulator's port. It stays bound while the node is down, which reserves the block.
 	proxyPortOffset
+	// balancerPortOffset is the regional address, in the block of a region's first node.
+	balancerPortOffset
 	portsPerNode = 10
 )
 

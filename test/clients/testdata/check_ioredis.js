@@ -27,9 +27,9 @@ async function checkBlocks(writer, reader) {
   const [[, entries]] = await reader.xread("BLOCK", 1000, "STREAMS", eventsKey, 0);
   assert.deepEqual(entries.map(([, fields]) => fields), [["type", "created"]]);
 
-  await writer.watch(documentKey);
+  await assert.rejects(writer.watch(documentKey), /REQUIRE/);
   await reader.hincrby(documentKey, "version", 1);
-  assert.equal(await writer.multi().del(documentKey).exec(), null);
+  await assert.rejects(writer.multi().del(documentKey).exec(), /EXECABORT/);
   assert.deepEqual(await reader.hgetall(documentKey), { version: "2" });
 }
 

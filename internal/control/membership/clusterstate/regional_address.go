@@ -47,8 +47,8 @@ func (l *Layout) CheckSettings(patch []byte) error {
 		return err
 	}
 	for _, region := range slices.Sorted(maps.Keys(patched.RegionalAddresses)) {
-		if l.Regions[region] == nil && patched.RegionalAddresses[region] != l.Settings.RegionalAddresses[region] {
-			return fmt.Errorf("%w: the regional address is for %q, but the regions with nodes are %q", ErrInvalid, region, slices.Sorted(maps.Keys(l.Regions)))
+		if !slices.Contains(l.DeclaredRegions, region) && patched.RegionalAddresses[region] != l.Settings.RegionalAddresses[region] {
+			return fmt.Errorf("%w: the regional address is for %q, but the regions are %q", ErrInvalid, region, l.DeclaredRegions)
 		}
 	}
 	return nil

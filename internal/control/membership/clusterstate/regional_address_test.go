@@ -8,7 +8,7 @@ import (
 )
 
 func TestRegionalAddressNeedsAHostAPortAndARegion(t *testing.T) {
-	layout := &Layout{Settings: DefaultSettings(), Regions: map[string]*Region{"tokyo": {}}}
+	layout := &Layout{Settings: DefaultSettings(), DeclaredRegions: []string{"tokyo"}}
 	for assignment, expected := range map[string]error{
 		"tokyo=kv.example:6379": nil, "tokyo=10.0.0.1:1": nil, "tokyo=[::1]:65535": nil, "tokyo=": nil,
 		"Tokyo=kv:6379": ErrInvalid, "tokyo=kv": ErrInvalid, "tokyo=:6379": ErrInvalid, "tokyo=kv:0": ErrInvalid, "tokyo=kv:65536": ErrInvalid,
