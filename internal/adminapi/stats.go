@@ -30,6 +30,8 @@ type Stats struct {
 	Archives ArchiveStats `json:"archives"`
 	// OverdueLeaderCount is the number of voters that have known no leader for longer than a handoff takes.
 	OverdueLeaderCount int `json:"overdue_leader_count"`
+	// StoppedReplicaCount is the number of replicas that have stopped at a log entry that the binary does not know.
+	StoppedReplicaCount int `json:"stopped_replica_count"`
 	// MaxLeaderlessMs is the longest time that a voter here knew no leader, while a quorum of its shard was
 	// responsive, before it won the election.
 	MaxLeaderlessMs int64 `json:"max_leaderless_ms"`

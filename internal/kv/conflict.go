@@ -1,10 +1,14 @@
 package kv
 
+import "sunkv/internal/version"
+
 // PendingWrite is a logged write that another replica may have applied.
 type PendingWrite struct {
 	Payload []byte
 	// TimestampMs is what Txn.TimestampMs will return for it.
 	TimestampMs int64
+	// Version is what Txn.Version will return for it.
+	Version version.Number
 }
 
 // ConflictTester is implemented by a StateMachine that can answer a read while writes to its keys are pending.

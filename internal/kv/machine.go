@@ -2,6 +2,8 @@
 // changed by a deterministic state machine. Nothing below this contract knows the Redis protocol.
 package kv
 
+import "sunkv/internal/version"
+
 // Reader is a consistent view of one shard's records. A storage error is recorded by the implementation and makes
 // the caller discard the result, so the methods return none.
 type Reader interface {
@@ -24,6 +26,8 @@ type Txn interface {
 	Delete(key []byte)
 	// Index returns the log index of the entry. It increases with every entry of the shard.
 	Index() uint64
+	// Version returns the version whose effects the entry has. It never falls within a shard, and is 0 before version 5.
+	Version() version.Number
 	// TimestampMs returns the entry's cluster time in Unix milliseconds. Within a shard, only a TimeResetter lowers it.
 	TimestampMs() int64
 	// HasClusterTime reports whether the entry's leader knew cluster time. If not, TimestampMs is that of an earlier entry.
@@ -82,4 +86,11 @@ const MaintenanceTimerCount = 512
 type TimeResetter interface {
 	// EncodeTimeReset returns a write to all keys. It is applied at the shard's last timestamp, which then becomes timestampMs.
 	EncodeTimeReset(timestampMs int64) (payload []byte)
+}
+
+// VersionChecker is implemented by a StateMachine whose payloads can differ between versions.
+type VersionChecker interface {
+	// FindMinVersion returns the version that introduced the newest operation of payload, 0 if all predate version 6, or
+	// version.Unknown if this binary lacks one.
+	FindMinVersion(payload []byte) version.Number
 }

@@ -111,7 +111,7 @@ func (f *fixture) expectSubscriberCount(expected int) {
 func (f *fixture) countPackets(minBytes int) *int {
 	count := new(int)
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
-		if packet.Kind&^15 == peer.KindBasePubSub && len(packet.Payload) >= minBytes && f.FindNode(packet.From).Self.Region != f.FindNode(packet.To).Self.Region {
+		if packet.Kind&^(peer.KindsPerService-1) == peer.KindBasePubSub && len(packet.Payload) >= minBytes && f.FindNode(packet.From).Self.Region != f.FindNode(packet.To).Self.Region {
 			*count++
 		}
 		return true

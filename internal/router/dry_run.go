@@ -6,6 +6,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/version"
 )
 
 // maxInlineDryRunBytes is the total size of the payloads up to which dry runs use the event loop. Without records, their
@@ -26,6 +27,7 @@ func (emptyShard) Insert(_, _ []byte)                                   { panic(
 func (emptyShard) Delete([]byte)                                        {}
 func (emptyShard) Index() uint64                                        { return 1 }
 func (s emptyShard) TimestampMs() int64                                 { return s.timestampMs }
+func (emptyShard) Version() version.Number                              { return version.Max }
 func (emptyShard) ElapsedMs() int64                                     { return 0 }
 func (s emptyShard) HasClusterTime() bool                               { return s.timestampMs != 0 }
 func (emptyShard) MaintenanceDue() int64                                { return 0 }

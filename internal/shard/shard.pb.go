@@ -215,7 +215,9 @@ type Config struct {
 	// The version of the catalog record that created the shard. Of two shards with one name, the higher one is newer.
 	Incarnation uint64 `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Not part of the replicated state. In a message or a tombstone, the term epoch of the history that this belongs to.
-	TermEpoch     uint32 `protobuf:"varint,10,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	TermEpoch uint32 `protobuf:"varint,10,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	// Not part of the replicated state. In a membership entry, the version of that entry.
+	EntryVersion  uint32 `protobuf:"varint,11,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *Config) GetIncarnation() uint64 {
 func (x *Config) GetTermEpoch() uint32 {
 	if x != nil {
 		return x.TermEpoch
+	}
+	return 0
+}
+
+func (x *Config) GetEntryVersion() uint32 {
+	if x != nil {
+		return x.EntryVersion
 	}
 	return 0
 }
@@ -697,6 +706,8 @@ type State struct {
 	ElapsedMs int64 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// The sum of the work of the entries with a work_limit.
 	WorkBytes uint64 `protobuf:"varint,15,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
+	// The highest version of any applied entry. The records may use the formats up to that version.
+	Version uint32 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
 	// The storage.ChangeIndex of this replica. Unlike the other fields, it differs between replicas.
 	ChangeIndexStart uint64 `protobuf:"varint,10,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
 	ChangeIndexBytes uint64 `protobuf:"varint,11,opt,name=change_index_bytes,json=changeIndexBytes,proto3" json:"change_index_bytes,omitempty"`
@@ -814,6 +825,13 @@ func (x *State) GetElapsedMs() int64 {
 func (x *State) GetWorkBytes() uint64 {
 	if x != nil {
 		return x.WorkBytes
+	}
+	return 0
+}
+
+func (x *State) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -959,7 +977,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12%\n" +
-	"\x04role\x18\x04 \x01(\x0e2\x11.sunkv.shard.RoleR\x04role\"\xdb\x02\n" +
+	"\x04role\x18\x04 \x01(\x0e2\x11.sunkv.shard.RoleR\x04role\"\x80\x03\n" +
 	"\x06Config\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1e\n" +
@@ -975,7 +993,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"term_epoch\x18\n" +
-	" \x01(\rR\ttermEpoch\"\xc9\x06\n" +
+	" \x01(\rR\ttermEpoch\x12#\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xc9\x06\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -1007,7 +1026,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
-	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\x8d\x04\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xa7\x04\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -1023,7 +1042,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\x12\x1d\n" +
 	"\n" +
-	"work_bytes\x18\x0f \x01(\x04R\tworkBytes\x12,\n" +
+	"work_bytes\x18\x0f \x01(\x04R\tworkBytes\x12\x18\n" +
+	"\aversion\x18\r \x01(\rR\aversion\x12,\n" +
 	"\x12change_index_start\x18\n" +
 	" \x01(\x04R\x10changeIndexStart\x12,\n" +
 	"\x12change_index_bytes\x18\v \x01(\x04R\x10changeIndexBytes\"\x99\x02\n" +

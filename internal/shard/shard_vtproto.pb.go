@@ -53,6 +53,7 @@ func (m *Config) CloneVT() *Config {
 	r.MemberTerm = m.MemberTerm
 	r.Incarnation = m.Incarnation
 	r.TermEpoch = m.TermEpoch
+	r.EntryVersion = m.EntryVersion
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -200,6 +201,7 @@ func (m *State) CloneVT() *State {
 	r.Config = m.Config.CloneVT()
 	r.ElapsedMs = m.ElapsedMs
 	r.WorkBytes = m.WorkBytes
+	r.Version = m.Version
 	r.ChangeIndexStart = m.ChangeIndexStart
 	r.ChangeIndexBytes = m.ChangeIndexBytes
 	if rhs := m.Sessions; rhs != nil {
@@ -338,6 +340,11 @@ func (m *Config) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EntryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryVersion))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.TermEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
@@ -785,6 +792,11 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.ChangeIndexBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndexBytes))
 		i--
@@ -1016,6 +1028,9 @@ func (m *Config) SizeVT() (n int) {
 	if m.TermEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
 	}
+	if m.EntryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EntryVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1192,6 +1207,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.ChangeIndexBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndexBytes))
+	}
+	if m.Version != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
 	if m.ElapsedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
@@ -1628,6 +1646,25 @@ func (m *Config) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TermEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryVersion", wireType)
+			}
+			m.EntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2833,6 +2870,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangeIndexBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

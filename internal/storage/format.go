@@ -8,7 +8,7 @@ import (
 
 const (
 	// FormatVersion is the version of the stored format that this program writes.
-	FormatVersion = 4
+	FormatVersion = 5
 	// MinFormatVersion is the oldest version that this program opens.
 	MinFormatVersion = 2
 )
@@ -47,7 +47,7 @@ func MigrateFormat(reader Reader, batch Writer) error {
 	return err
 }
 
-// WriteFormatVersion stores FormatVersion. Format 4 only adds log entries that a program for format 3 would misapply.
+// WriteFormatVersion stores FormatVersion. Formats 4 and 5 add data that an earlier program would misread, and need no rewrite.
 func WriteFormatVersion(batch Writer) {
 	batch.Put([]byte(FormatVersionKey), []byte(strconv.Itoa(FormatVersion)))
 }

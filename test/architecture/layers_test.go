@@ -8,7 +8,7 @@ import (
 
 // layers lists the directories of internal. Each may import only itself and those before it.
 var layers = []string{
-	"topology", "platform", "adminapi", "kv", "storage", "shard", "pubsub", "redis", "replication", "router", "placement", "control",
+	"version", "topology", "platform", "adminapi", "kv", "storage", "shard", "pubsub", "redis", "replication", "router", "placement", "control",
 	"node", "tools", "testing",
 }
 

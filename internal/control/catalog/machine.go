@@ -7,6 +7,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/version"
 )
 
 // Machine is the state machine of the system shards: a map of versioned records. A malformed payload changes nothing
@@ -53,6 +54,15 @@ func (m *Machine) Apply(txn kv.Txn, payload []byte) []byte {
 		}
 	}
 	return peer.Marshal(&Result{Records: []*Record{record}})
+}
+
+// FindMinVersion implements kv.VersionChecker.
+func (*Machine) FindMinVersion(payload []byte) version.Number {
+	var request Request
+	if request.UnmarshalVT(payload) == nil && len(request.unknownFields) > 0 {
+		return version.Unknown
+	}
+	return 0
 }
 
 // applyAppend assigns the sequence, so that concurrent appends do not compete for one.

@@ -8,6 +8,7 @@ import (
 	"github.com/google/btree"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/version"
 )
 
 type record struct {
@@ -164,3 +165,6 @@ func (s *Shard) MaintenanceDue() int64 { return s.maintenanceDue }
 
 // SetMaintenanceDue implements kv.Txn.
 func (s *Shard) SetMaintenanceDue(timestampMs int64) { s.maintenanceDue = timestampMs }
+
+// Version implements kv.Txn.
+func (s *Shard) Version() version.Number { return version.Max }

@@ -38,7 +38,7 @@ func startTrafficCounter(c *testCluster) *trafficCounter {
 			counter.messageCounts[packet.From]++
 			counter.messageCounts[packet.To]++
 			counter.contacts[[2]topology.NodeID{min(packet.From, packet.To), max(packet.From, packet.To)}] = true
-			counter.serviceCounts[packet.Kind&^15] += 2
+			counter.serviceCounts[packet.Kind&^(peer.KindsPerService-1)] += 2
 			counter.byteCount += len(packet.Payload)
 		}
 		return true

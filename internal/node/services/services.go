@@ -339,7 +339,8 @@ func (s *Services) Stats(includeMoves bool) adminapi.Stats {
 		StagedBytes: copies.StagedBytes, RetainedBytes: copies.RetainedBytes,
 		ReplicaBytes: replicas.ReplicaBytes, LeaderBytes: replicas.LeaderBytes,
 		ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount, ReadLeaseCount: replicas.ReadLeaseCount, JointCount: replicas.JointCount,
-		LeaderlessCount: replicas.LeaderlessCount, OverdueLeaderCount: replicas.OverdueLeaderCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
+		StoppedReplicaCount: replicas.StoppedCount,
+		LeaderlessCount:     replicas.LeaderlessCount, OverdueLeaderCount: replicas.OverdueLeaderCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
 		DegradedCount: s.Host.CountLedVoters(s.isLost), OrphanCount: s.Host.OrphanCount(), HandoffCount: replicas.HandoffCount,
 		ExpiredPromiseCount: s.Liveness.ExpiredPromiseCount(), ElectionCounts: s.Host.CountElections(),
 	}

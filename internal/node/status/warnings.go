@@ -63,6 +63,10 @@ var nodeChecks = []nodeCheck{
 	{"requests_timing_out", func(r *adminapi.NodeReport) string {
 		return formatIf(r.Timeouts.RequestCount > 0, "has just had %d requests time out, the last for shard %q: %s", r.Timeouts.RequestCount, r.Timeouts.Shard, r.Timeouts.Cause)
 	}},
+	{"replicas_stopped", func(r *adminapi.NodeReport) string {
+		return formatIf(r.Stats.StoppedReplicaCount > 0, "has stopped %s at a log entry that its binary does not know: restart it with the newest binary of the cluster",
+			english.Plural(r.Stats.StoppedReplicaCount, "replica", ""))
+	}},
 	{"replicas_orphaned", func(r *adminapi.NodeReport) string { return describeOrphans(r.Stats.OrphanCount) }},
 	{"replicas_fenced", func(r *adminapi.NodeReport) string {
 		shards := r.Lifecycle.FencedShards

@@ -42,11 +42,14 @@ func (c Class) GetMeteredClass() Class {
 }
 
 // Kind selects the handler of a message. Kinds are part of the peer format: never renumber one.
-type Kind uint8
+type Kind uint16
 
-// Each service numbers its kinds upward from its base, and has 16 of them.
+// KindsPerService is the distance between two bases.
+const KindsPerService = 256
+
+// Each service numbers its kinds upward from its base.
 const (
-	KindBaseLiveness Kind = 16 * iota
+	KindBaseLiveness Kind = KindsPerService * iota
 	KindBaseMultiraft
 	KindBaseRouter
 	KindBaseMembership
@@ -60,6 +63,7 @@ const (
 	KindBaseChecksum
 	KindBaseReadiness
 	KindBasePubSub
+	KindBaseUpgrade
 )
 
 // MaxPayloadBytes limits one message. A restore sends a record whole, and one of data format 3 can have 28 MiB.

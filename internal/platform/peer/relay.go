@@ -9,7 +9,7 @@ import (
 )
 
 // relayHeaderBytes holds the ids of the sender and the receiver, and the message's own kind.
-const relayHeaderBytes = 17
+const relayHeaderBytes = 18
 
 // relayNetwork implements NewRelayNetwork.
 type relayNetwork struct {
@@ -38,7 +38,7 @@ func (n *relayNetwork) Send(to topology.NodeID, class Class, kind Kind, payload 
 		return n.Network.Send(to, class, kind, payload)
 	}
 	header := binary.LittleEndian.AppendUint64(make([]byte, 0, relayHeaderBytes+len(payload)), uint64(n.clusterView.Self().ID))
-	header = append(binary.LittleEndian.AppendUint64(header, uint64(to)), byte(kind))
+	header = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(header, uint64(to)), uint16(kind))
 	return n.Network.Send(relay, class, n.relayKind, append(header, payload...))
 }
 
@@ -49,7 +49,7 @@ func (n *relayNetwork) receiveRelayed(message Message) {
 	from, to := topology.NodeID(binary.LittleEndian.Uint64(message.Payload)), topology.NodeID(binary.LittleEndian.Uint64(message.Payload[8:]))
 	if to != n.clusterView.Self().ID {
 		n.Network.Send(to, message.Class, n.relayKind, message.Payload)
-	} else if handler := n.handlers[Kind(message.Payload[relayHeaderBytes-1])]; handler != nil {
+	} else if handler := n.handlers[Kind(binary.LittleEndian.Uint16(message.Payload[16:]))]; handler != nil {
 		handler(Message{From: from, Class: message.Class, Payload: message.Payload[relayHeaderBytes:]})
 	}
 }

@@ -10,8 +10,9 @@ import (
 	"sunkv/internal/platform/peer"
 )
 
-// A frame is uvarint(payload length), kind, payload, and the CRC-32C of kind and payload.
+// A frame is uvarint(payload length), a little-endian kind, payload, and the CRC-32C of kind and payload.
 const (
+	kindBytes      = 2
 	checksumBytes  = 4
 	maxLengthBytes = 4 // of the uvarint of peer.MaxPayloadBytes
 	// maxPreallocatedBytes limits the memory that a frame's header alone can claim.
@@ -31,9 +32,9 @@ type frame struct {
 }
 
 func appendFrame(buffer []byte, kind peer.Kind, payload []byte) []byte {
-	buffer = binary.AppendUvarint(bufferpool.Grow(buffer, maxLengthBytes+1+len(payload)+checksumBytes), uint64(len(payload)))
+	buffer = binary.AppendUvarint(bufferpool.Grow(buffer, maxLengthBytes+kindBytes+len(payload)+checksumBytes), uint64(len(payload)))
 	start := len(buffer)
-	buffer = append(append(buffer, byte(kind)), payload...)
+	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(kind)), payload...)
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
 }
 
@@ -57,7 +58,7 @@ func (d *frameDecoder) decode(frames []frame, data []byte) ([]frame, error) {
 			data = data[1:]
 			continue
 		}
-		payloadEnd := 1 + d.payloadLength
+		payloadEnd := kindBytes + d.payloadLength
 		byteCount := min(len(data), payloadEnd+checksumBytes-len(d.body))
 		d.body, data = append(d.body, data[:byteCount]...), data[byteCount:]
 		if len(d.body) < payloadEnd+checksumBytes {
@@ -66,7 +67,7 @@ func (d *frameDecoder) decode(frames []frame, data []byte) ([]frame, error) {
 		if crc32.Checksum(d.body[:payloadEnd], castagnoli) != binary.LittleEndian.Uint32(d.body[payloadEnd:]) {
 			return frames, fmt.Errorf("%w: checksum mismatch in a payload of %d bytes", errCorruptFrame, d.payloadLength)
 		}
-		frames = append(frames, frame{kind: peer.Kind(d.body[0]), payload: d.body[1:payloadEnd:payloadEnd], buffer: d.body})
+		frames = append(frames, frame{kind: peer.Kind(binary.LittleEndian.Uint16(d.body)), payload: d.body[kindBytes:payloadEnd:payloadEnd], buffer: d.body})
 		*d = frameDecoder{usesPool: d.usesPool}
 	}
 	return frames, nil
@@ -79,7 +80,7 @@ func (d *frameDecoder) addLengthByte(next byte) error {
 	if d.payloadLength > peer.MaxPayloadBytes || !isLast && d.lengthByteCount == maxLengthBytes {
 		return fmt.Errorf("%w: payload length exceeds %d bytes", errCorruptFrame, peer.MaxPayloadBytes)
 	}
-	if byteCount := min(1+d.payloadLength+checksumBytes, maxPreallocatedBytes); isLast && d.usesPool {
+	if byteCount := min(kindBytes+d.payloadLength+checksumBytes, maxPreallocatedBytes); isLast && d.usesPool {
 		d.body = bufferpool.Take(byteCount)
 	} else if isLast {
 		d.body = make([]byte, 0, byteCount)

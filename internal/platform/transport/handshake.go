@@ -9,11 +9,12 @@ import (
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
 	// ProtocolVersion is the version of the peer format. Nodes with different versions do not connect.
-	ProtocolVersion = 4
+	ProtocolVersion = version.Max
 	helloMagic      = "sunkv"
 	// A hello is helloMagic, one byte of version, two bytes of length, and that many bytes of JSON.
 	helloHeaderBytes = len(helloMagic) + 3
@@ -62,8 +63,8 @@ func readHello(reader io.Reader) (received hello, byteCount int, err error) {
 	if string(header[:len(helloMagic)]) != helloMagic {
 		return hello{}, 0, fmt.Errorf("%w: received %q: expected a sunkv peer with the same TLS setting", errRejected, header[:])
 	}
-	if version := header[len(helloMagic)]; version != ProtocolVersion {
-		return hello{}, 0, fmt.Errorf("%w: peer protocol version is %d: expected %d", errRejected, version, ProtocolVersion)
+	if remote := header[len(helloMagic)]; remote != ProtocolVersion {
+		return hello{}, 0, fmt.Errorf("%w: peer protocol version is %d: expected %d", errRejected, remote, ProtocolVersion)
 	}
 	body := make([]byte, binary.LittleEndian.Uint16(header[len(helloMagic)+1:]))
 	if _, err := io.ReadFull(reader, body); err != nil {

@@ -19,7 +19,7 @@ const (
 	refreshInterval = 250 * time.Millisecond
 	// kindAck acknowledges the liveness connection in the other direction. Its payload is that connection's id as a
 	// uint32, and the total of its received bytes as a uvarint. It saves a packet, and a wake-up at the peer.
-	kindAck peer.Kind = 255
+	kindAck peer.Kind = 0xffff
 	// A connection carries such frames only if the peer has acknowledged some of its bytes within maxCarrierSilence.
 	// Otherwise its failure would make the other connection time out too.
 	maxCarrierSilence = 400 * time.Millisecond

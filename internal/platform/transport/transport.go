@@ -66,7 +66,7 @@ type Transport struct {
 	listenTime     time.Time
 
 	// The remaining fields belong to the loop.
-	handlers        [256]func(peer.Message)
+	handlers        map[peer.Kind]func(peer.Message)
 	remotes         map[topology.NodeID]*remote
 	unflushed       []*sender
 	flush           func() // flushSenders, bound once so that Send does not allocate
@@ -105,7 +105,7 @@ func New(config Config) *Transport {
 	}
 	t := &Transport{config: config, remotes: map[topology.NodeID]*remote{}, warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second}}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
-	t.flush = t.flushSenders
+	t.flush, t.handlers = t.flushSenders, make(map[peer.Kind]func(peer.Message))
 	t.activeBoots.receivers = make(map[topology.NodeID]*receiver)
 	return t
 }

@@ -45,7 +45,7 @@ func (e *execution) runOnce(checks, commands [][]byte, canRun func() bool) {
 	arguments, _ := e.decodeCommand(commands[0])
 	token := arguments[1]
 	tokenKey := encodeTokenKey(token)
-	record := e.computeFingerprint(commands, e.isLegacy)
+	record := e.computeFingerprint(commands, e.version < 3)
 	if stored, found := e.getRecord(tokenKey); found {
 		if bytes.HasPrefix(stored, record) || bytes.HasPrefix(stored, e.computeFingerprint(commands, true)) {
 			e.reply = append(e.reply, stored[fingerprintBytes:]...)

@@ -6,7 +6,7 @@ const errNoClusterTime = Error("UNAVAILABLE the request was not applied: a relat
 // requireClusterTime reports whether the encoded commands can run. If one of them would store a value that is derived
 // from an outdated timestamp, it replies with an error.
 func (e *execution) requireClusterTime(commands ...[]byte) bool {
-	if e.txn == nil || e.isLegacy || e.txn.HasClusterTime() {
+	if e.txn == nil || e.version < 3 || e.txn.HasClusterTime() {
 		return true
 	}
 	for _, encoded := range commands {

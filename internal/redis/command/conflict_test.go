@@ -88,9 +88,9 @@ func generatePendingWrites(h *harness, random *rand.Rand) (texts []string, pendi
 			text = "ONCE x token;" + text
 			request = h.encode(text)
 		case 2, 3:
-			request.Payload[0] &^= payloadRevised | payloadFormat4
+			request.Payload[0] &^= payloadVersionBits
 		case 4:
-			request.Payload[0] &^= payloadFormat4
+			request.Payload[0] &^= payloadSinceVersion4
 		}
 		texts = append(texts, fmt.Sprintf("%.80s at %+d ms", text, timestampMs-h.now))
 		pending = append(pending, kv.PendingWrite{Payload: request.Payload, TimestampMs: timestampMs})

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/version"
 )
 
 // maxPendingArgumentCount bounds the arguments that a read decodes to avoid a wait.
@@ -61,11 +62,12 @@ func summarizeWrites(writes []kv.PendingWrite, now int64) *pendingEffects {
 	defer e.release()
 	argumentCount := 0
 	for _, write := range writes {
-		if containsCommand(write.Payload, func(spec *Spec, arguments [][]byte) bool {
+		if (Machine{}).FindMinVersion(write.Payload) > version.Max || containsCommand(write.Payload, func(spec *Spec, arguments [][]byte) bool {
 			if argumentCount += len(arguments); argumentCount > maxPendingArgumentCount {
 				return true
 			}
 			e.spec, e.now, e.pending = spec, write.TimestampMs, pending
+			e.version = decodeVersion(write.Payload[0], write.Version)
 			e.describeCommand(arguments)
 			return false
 		}) {

@@ -6,7 +6,7 @@ import "encoding/binary"
 //
 //	single       a command: its opcode, then each argument as a chunk
 //	block        one chunk per command of a MULTI block, version checks of WATCH first
-//	batch        with payloadFormat4 a varint limit of the result, then one chunk per payload; the result has each payload's result after a 4-byte length
+//	batch        with payloadSinceVersion4 a varint limit of the result, then one chunk per payload; the result has each payload's result after a 4-byte length
 //	maintenance  the 8-byte hash of each key that may be expired
 //	time reset   the shard's new timestamp as a varint
 //
@@ -19,14 +19,12 @@ const (
 	payloadTimeReset   = 5
 	payloadKindMask    = 0x0f
 
-	// payloadFormat4 is absent from the payloads that peer protocols 2 and 3 logged, which keep their effects and
-	// replies for the same reason as with payloadRevised. It implies payloadRevised.
-	payloadFormat4 = 0x10
+	// payloadVersionBits tell apart the payloads that were logged before entries had a version. See decodeVersion.
+	payloadVersionBits   = payloadSinceVersion3 | payloadSinceVersion4
+	payloadSinceVersion3 = 0x40
+	payloadSinceVersion4 = 0x10
 	// payloadResumed marks an XREAD that has blocked.
 	payloadResumed = 0x20
-	// payloadRevised is absent from the payloads that peer protocol 2 logged. Another replica may have applied those
-	// before the upgrade, so they keep the exact effects and replies of that version.
-	payloadRevised = 0x40
 	// payloadRESP3 selects the encoding of the reply.
 	payloadRESP3 = 0x80
 )

@@ -36,7 +36,7 @@ var (
 	errTrimTooLarge  = Errorf("ERR exact trim scans more than the limit of %d bytes; use ~, or trim in smaller steps", maxWorkBytes)
 )
 
-// legacyErrors holds the texts that payloads without payloadRevised keep, since ONCE stores error replies.
+// legacyErrors holds the texts that entries of version 2 keep, since ONCE stores error replies.
 var legacyErrors = map[error]error{
 	errTooMuchWork: Errorf("ERR request reads and writes more than the limit of %d bytes; split it", maxWorkBytes),
 	errNoScores:    ErrSyntax,
@@ -44,7 +44,7 @@ var legacyErrors = map[error]error{
 
 // convertError returns err as the payload's format words it.
 func (e *execution) convertError(err error) error {
-	if e.isLegacy {
+	if e.version < 3 {
 		return cmp.Or(legacyErrors[err], err)
 	}
 	return err

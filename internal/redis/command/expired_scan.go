@@ -17,7 +17,7 @@ const (
 
 // needsSkippingScan reports whether visitFields must call visitLiveFields.
 func (h *hash) needsSkippingScan() bool {
-	return h.e.isFormat4 && h.expiries != nil && h.e.skippingScanCount < maxSkippingScanCount && h.countExpired() > directPurgeCount
+	return h.e.version >= 4 && h.expiries != nil && h.e.skippingScanCount < maxSkippingScanCount && h.countExpired() > directPurgeCount
 }
 
 // visitLiveFields merges the records of the fields with those of their expiries, which have the same order.

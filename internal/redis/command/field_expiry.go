@@ -63,7 +63,7 @@ func (e *execution) requireUnexpired(expiry int64) {
 // expireFields returns current, of typeExpiringHash, without the fields that are due. At least one field remains.
 func (e *execution) expireFields(current object) object {
 	switch body := decodeExpiringHash(current.body); {
-	case e.txn != nil && (body.timerDue <= e.now || e.isFormat4 && body.expiredUpTo > e.now):
+	case e.txn != nil && (body.timerDue <= e.now || e.version >= 4 && body.expiredUpTo > e.now):
 		current, _ = e.purgeFields(current, directPurgeCount)
 	case e.txn != nil:
 	case e.spec.scope == scopeValue || e.spec.scope == scopeVersion || e.spec.scope == scopeNames:
@@ -79,7 +79,7 @@ func (e *execution) purgeFields(current object, limit int) (next object, purgedC
 	h := e.decodeTable(current, typeHash)
 	earlierCount := h.countExpired()
 	// After a reset of the shard's time, expiredUpTo stays ahead for as long as it hides a field.
-	if e.now > h.expiredUpTo || !e.isFormat4 {
+	if e.now > h.expiredUpTo || e.version < 4 {
 		h.expiredUpTo = e.now
 	}
 	expiredCount := h.countExpired()

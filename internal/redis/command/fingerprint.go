@@ -9,7 +9,7 @@ import (
 const fingerprintBytes = 8
 
 // computeFingerprint identifies the valid commands of a block with ONCE. It leaves out the checks of WATCH, because
-// clients lose them when they resend a block. isLegacy selects the fingerprint that a payload without payloadRevised stored.
+// clients lose them when they resend a block. isLegacy selects the fingerprint that version 2 stored.
 func (e *execution) computeFingerprint(commands [][]byte, isLegacy bool) []byte {
 	fingerprint := uint64(e.protocol)
 	if !isLegacy {

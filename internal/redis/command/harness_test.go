@@ -20,9 +20,9 @@ type harness struct {
 	t     testing.TB
 	shard *kvtest.Shard
 	now   int64
-	// isLegacy makes execute clear payloadRevised and payloadFormat4.
+	// isLegacy makes execute clear payloadSinceVersion3 and payloadSinceVersion4.
 	isLegacy bool
-	// isFormat3 makes execute clear payloadFormat4.
+	// isFormat3 makes execute clear payloadSinceVersion4.
 	isFormat3 bool
 }
 
@@ -62,9 +62,9 @@ func (h *harness) encode(text string) kv.Request {
 
 func (h *harness) execute(request kv.Request) []byte {
 	if h.isLegacy {
-		request.Payload[0] &^= payloadRevised | payloadFormat4
+		request.Payload[0] &^= payloadVersionBits
 	} else if h.isFormat3 {
-		request.Payload[0] &^= payloadFormat4
+		request.Payload[0] &^= payloadSinceVersion4
 	}
 	if !request.Write {
 		if result, status := (Machine{}).Read(h.shard, max(h.now, h.shard.TimestampMs()), request.Payload, nil); status != kv.ReadNeedsWrite {

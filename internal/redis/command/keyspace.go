@@ -86,7 +86,7 @@ const versionOffset = 1 << 48
 // computeNextVersion returns a version that the key has not had after any earlier entry, even if it was deleted since.
 // The changes of one entry share it, because WATCH cannot run between them.
 func (e *execution) computeNextVersion(previous *object) uint64 {
-	if !e.isFormat4 {
+	if e.version < 4 {
 		return max(e.txn.Index(), previous.version+1)
 	}
 	return versionOffset + e.txn.Index()

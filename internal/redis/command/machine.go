@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/heaplimit"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/version"
 )
 
 const (
@@ -39,7 +40,7 @@ func (Machine) Apply(txn kv.Txn, payload []byte) []byte { return runWrite(txn, p
 func runWrite(txn kv.Txn, payload []byte, omitsValues bool) []byte {
 	e := acquireExecution(txn, txn.TimestampMs(), nil)
 	defer e.release()
-	e.txn, e.omitsValues = txn, omitsValues
+	e.txn, e.omitsValues, e.entryVersion = txn, omitsValues, txn.Version()
 	e.runPayload(payload)
 	if counter, countsWork := txn.(kv.WorkCounter); countsWork {
 		counter.AddWork(e.accessedBytes + e.skippedBytes + backlogChargeFactor*e.chargedBytes)
@@ -68,10 +69,9 @@ type execution struct {
 	status   kv.ReadStatus
 	protocol resp.Protocol
 	inBlock  bool
-	// isLegacy reports that the payload lacks payloadRevised.
-	isLegacy bool
-	// isFormat4 reports that the payload has payloadFormat4.
-	isFormat4 bool
+	// entryVersion is kv.Txn.Version, or version.Max in a read. version is that of the running payload. A change of an
+	// effect or a reply must depend on it, because other replicas apply the same entry with other binaries.
+	entryVersion, version version.Number
 	// isResumed reports that the payload has payloadResumed.
 	isResumed bool
 	// hasRefusedWork reports that a command of the payload was refused at the work limit, perhaps by a prediction.
@@ -108,7 +108,7 @@ func acquireExecution(reader kv.Reader, now int64, buffer []byte) *execution {
 	e := executionPool.Get().(*execution)
 	e.reader, e.now, e.reply, e.omitsValues = reader, now, buffer, false
 	e.status, e.accessedBytes, e.chargedBytes, e.scanCount, e.isLarge = kv.ReadDone, 0, 0, 0, false
-	e.skippedBytes, e.skippingScanCount = 0, 0
+	e.skippedBytes, e.skippingScanCount, e.entryVersion = 0, 0, version.Max
 	return e
 }
 
@@ -127,7 +127,7 @@ func (e *execution) runPayload(payload []byte) {
 		return
 	}
 	header, body := payload[0], payload[1:]
-	e.protocol, e.isLegacy, e.isFormat4 = decodeProtocol(header), header&payloadRevised == 0, header&payloadFormat4 != 0
+	e.protocol, e.version = decodeProtocol(header), decodeVersion(header, e.entryVersion)
 	e.replyLimit, e.hasRefusedWork = len(e.reply)+MaxReplyBytes, false
 	e.inBlock, e.isResumed = header&payloadKindMask == payloadBlock, header&payloadResumed != 0
 	switch header & payloadKindMask {
@@ -161,9 +161,9 @@ func decodeProtocol(header byte) resp.Protocol {
 
 func encodeHeader(kind byte, protocol resp.Protocol) byte {
 	if protocol == resp.RESP3 {
-		return kind | payloadRevised | payloadFormat4 | payloadRESP3
+		return kind | payloadVersionBits | payloadRESP3
 	}
-	return kind | payloadRevised | payloadFormat4
+	return kind | payloadVersionBits
 }
 
 // runBatch answers at least the first payload of a batch.
@@ -173,10 +173,7 @@ func (e *execution) runBatch(resultBytes int, body []byte) {
 	}
 	limit, earlierWorkBytes := len(e.reply)+resultBytes, 0
 	for input := (decoder{data: body}); input.hasMore() && len(e.reply) < limit; {
-		payload := input.readChunk()
-		if len(payload) > 0 && payload[0]&payloadKindMask == payloadBatch {
-			payload = nil
-		}
+		payload := dropNestedBatch(input.readChunk())
 		e.reply = append(e.reply, 0, 0, 0, 0)
 		start := len(e.reply)
 		e.runPayload(payload)
@@ -193,6 +190,14 @@ func (e *execution) runBatch(resultBytes int, body []byte) {
 		// Each read has the whole work limit.
 		e.accessedBytes, e.chargedBytes = 0, 0
 	}
+}
+
+// dropNestedBatch returns an element of a batch, or nil if that is a batch itself.
+func dropNestedBatch(payload []byte) []byte {
+	if len(payload) > 0 && payload[0]&payloadKindMask == payloadBatch {
+		return nil
+	}
+	return payload
 }
 
 // decodeCommand sets e.spec and returns the arguments, without the command's name.
@@ -230,7 +235,7 @@ func (e *execution) runCommand(encoded []byte) {
 // failCommand appends the error reply of the running command.
 func (e *execution) failCommand(err error) {
 	switch errorBytes := len(err.Error()); {
-	case !e.isFormat4:
+	case e.version < 4:
 	case errors.Is(err, errTooMuchWork) || errors.Is(err, errTrimTooLarge):
 		e.hasRefusedWork = true
 	case errorBytes > maxExemptErrorBytes && len(e.reply)+errorBytes > e.replyLimit:
@@ -322,7 +327,7 @@ func (e *execution) replyOptional(value []byte, found bool) error {
 
 // checkTrailingNulls returns an error if the nulls at the end of an array have made the reply exceed replyLimit.
 func (e *execution) checkTrailingNulls() error {
-	if e.isFormat4 && len(e.reply) > e.replyLimit {
+	if e.version >= 4 && len(e.reply) > e.replyLimit {
 		return errReplyTooLarge
 	}
 	return nil

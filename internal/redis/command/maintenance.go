@@ -151,7 +151,7 @@ func estimateExpiry(reader kv.Reader, key []byte, now int64) (purgedCount, acces
 
 // encodeMaintenance returns a write whose payload names the keys that it may expire.
 func encodeMaintenance(timers []timer, now int64) kv.MaintenanceWrite {
-	write := kv.MaintenanceWrite{Payload: []byte{payloadMaintenance | payloadRevised | payloadFormat4}}
+	write := kv.MaintenanceWrite{Payload: []byte{payloadMaintenance | payloadVersionBits}}
 	for _, next := range timers {
 		if next.kind() == timerExpiry && next.due() <= now {
 			hash := kv.HashKey(next.name())

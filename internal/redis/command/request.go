@@ -113,7 +113,7 @@ func declareShard(request *kv.Request, tag []byte) error {
 func MergeReads(reads []*kv.Request, resultBytes int) *kv.Request {
 	merged := &kv.Request{Shard: reads[0].Shard, Deadline: reads[0].Deadline, Payload: []byte{payloadBatch}}
 	if resultBytes > batchResultBytes {
-		merged.Payload = binary.AppendUvarint([]byte{payloadBatch | payloadRevised | payloadFormat4}, uint64(resultBytes))
+		merged.Payload = binary.AppendUvarint([]byte{payloadBatch | payloadVersionBits}, uint64(resultBytes))
 	}
 	for _, read := range reads {
 		merged.Payload = appendChunk(merged.Payload, read.Payload)
@@ -129,7 +129,7 @@ func MergeReads(reads []*kv.Request, resultBytes int) *kv.Request {
 
 // splitBatch returns the limit of a batch's result outside the log, and its chunks.
 func splitBatch(payload []byte) (resultBytes int, chunks []byte) {
-	if payload[0]&payloadFormat4 == 0 {
+	if payload[0]&payloadSinceVersion4 == 0 {
 		return batchResultBytes, payload[1:]
 	}
 	input := decoder{data: payload[1:]}

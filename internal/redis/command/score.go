@@ -40,7 +40,7 @@ func parseScore(text []byte) (value float64, ok bool) {
 func (e *execution) parseChargedScore(text []byte) (value float64, ok bool) {
 	const maxShortScoreBytes, minNormalExponent = len("-1.2345678901234567e-308"), -1021
 	value, ok = parseScore(text)
-	if _, exponent := math.Frexp(value); e.isFormat4 && (len(text) > maxShortScoreBytes || exponent <= minNormalExponent) {
+	if _, exponent := math.Frexp(value); e.version >= 4 && (len(text) > maxShortScoreBytes || exponent <= minNormalExponent) {
 		e.charge(max(exponent, -exponent) * (scoreExponentChargeBytes + len(text)/maxShortScoreBytes))
 	}
 	return value, ok

@@ -77,7 +77,7 @@ func (e *execution) newRandom(set *hash) *rand.PCG {
 	seed := set.object.version
 	if e.txn == nil {
 		seed = rand.Uint64()
-	} else if e.isFormat4 {
+	} else if e.version >= 4 {
 		seed = e.txn.Index()
 	}
 	return rand.NewPCG(e.qualifyVersion(seed), uint64(e.now)<<20+uint64(len(e.reply)))

@@ -177,7 +177,7 @@ func (e *execution) deleteEntry(s *stream, id streamID) bool {
 		return false
 	}
 	e.deleteRecord(e.keyScratch)
-	if !e.isLegacy {
+	if e.version >= 3 {
 		if s.removedCount++; s.maxDeleted.isBefore(id) {
 			s.maxDeleted = id
 		}
@@ -207,7 +207,7 @@ func (e *execution) findLastTrimmed(s *stream, count int64, firstKept streamID) 
 		return s.first
 	case count < s.entryCount:
 		found = firstKept.decrement()
-	case !e.isFormat4:
+	case e.version < 4:
 		return s.last // XDEL may have deleted this entry.
 	}
 	e.scanEntries(s, s.first, found, true, func(id streamID, _ []byte) bool {
@@ -219,7 +219,7 @@ func (e *execution) findLastTrimmed(s *stream, count int64, firstKept streamID) 
 
 // deleteOldestEntries deletes count entries. firstKept is the entry after them, unless they are all.
 func (e *execution) deleteOldestEntries(s *stream, count int64, firstKept streamID) {
-	if !e.isLegacy {
+	if e.version >= 3 {
 		s.lastTrimmed, s.removedCount = e.findLastTrimmed(s, count, firstKept), s.removedCount+count
 	}
 	lower, upper := appendEntryKey(nil, s.id, s.first), appendEntryKey(nil, s.id, firstKept)

@@ -91,7 +91,7 @@ func (e *execution) trimStream(s *stream, options *trimOptions) (count int64, er
 		count = min(max(s.entryCount-options.maxLength, 0), limit)
 		if options.approximate && count < s.entryCount {
 			step := min(approximateTrimStep, limit)
-			if e.isLegacy {
+			if e.version < 3 {
 				step = approximateTrimStep
 			}
 			count -= count % step
@@ -198,7 +198,7 @@ func runXAdd(e *execution, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if e.isFormat4 && !request.hasMilliseconds && !s.object.exists() {
+	if e.version >= 4 && !request.hasMilliseconds && !s.object.exists() {
 		id = e.raiseFirstID(id)
 	}
 	e.addEntry(&s, id, fields)

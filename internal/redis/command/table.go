@@ -1,6 +1,10 @@
 package command
 
-import "slices"
+import (
+	"slices"
+
+	"sunkv/internal/version"
+)
 
 // handler executes a command whose arity is valid. arguments excludes the command's name.
 type handler func(e *execution, arguments [][]byte) error
@@ -15,6 +19,8 @@ type Spec struct {
 	// FirstKey, LastKey and KeyStep locate the keys as in the reply to COMMAND: the name has index 0, and a negative
 	// LastKey counts from the end. They are 0 if the options determine the keys.
 	FirstKey, LastKey, KeyStep int
+	// MinVersion is the cluster version from which clients may send the command, or 0 if it predates version 6.
+	MinVersion version.Number
 
 	opcode byte
 	run    handler

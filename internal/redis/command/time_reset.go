@@ -18,7 +18,7 @@ const errPurgeIncomplete = Error("ERR cluster time was corrected, and the hash t
 
 // EncodeTimeReset implements kv.TimeResetter.
 func (Machine) EncodeTimeReset(timestampMs int64) []byte {
-	return binary.AppendUvarint([]byte{payloadTimeReset | payloadRevised | payloadFormat4}, uint64(timestampMs))
+	return binary.AppendUvarint([]byte{payloadTimeReset | payloadVersionBits}, uint64(timestampMs))
 }
 
 // runTimeReset prepares the records for timestamps from the one in body on, which is before e.now.
@@ -53,7 +53,7 @@ func (e *execution) raiseIDFloor(milliseconds uint64) {
 
 // retireStreamIDs precedes the removal of current from its key. The timestamp may not advance before a stream takes its place.
 func (e *execution) retireStreamIDs(current *object) {
-	if e.isFormat4 && current.kind == typeStream && decodeStream(*current).last.milliseconds == uint64(e.now) {
+	if e.version >= 4 && current.kind == typeStream && decodeStream(*current).last.milliseconds == uint64(e.now) {
 		e.raiseIDFloor(uint64(e.now))
 	}
 }
@@ -76,7 +76,7 @@ func (e *execution) raiseFirstID(id streamID) streamID {
 
 // checkExpiryVisible returns an error if expiry has not passed, and would hide a field like those that expired before a reset.
 func (h *hash) checkExpiryVisible(expiry int64) error {
-	if h.e.isFormat4 && h.e.now < expiry && expiry <= h.expiredUpTo {
+	if h.e.version >= 4 && h.e.now < expiry && expiry <= h.expiredUpTo {
 		return errPurgeIncomplete
 	}
 	return nil

@@ -16,7 +16,7 @@ func encodeTokenKey(token []byte) []byte { return append([]byte{prefixToken}, to
 
 // retainToken schedules the deletion of a new token.
 func (e *execution) retainToken(token []byte) {
-	if e.isLegacy {
+	if e.version < 3 {
 		e.addTimer(e.computeTokenDue(TokenRetention.Milliseconds()), timerToken, token, nil)
 		return
 	}

@@ -30,7 +30,7 @@ const (
 
 // charge adds to the request's work. Legacy entries paid only for record bytes.
 func (e *execution) charge(chargeBytes int) {
-	if !e.isLegacy {
+	if e.version >= 3 {
 		e.chargedBytes += chargeBytes
 	}
 }
@@ -63,7 +63,7 @@ func (e *execution) exceedsWorkLimit() bool { return e.workBytes() > maxWorkByte
 
 // isWithinWork reports whether a loop may continue. Legacy entries stopped only where exceedsWorkLimit is called.
 func (e *execution) isWithinWork(limitBytes int) bool {
-	return e.workBytes() <= limitBytes || e.isLegacy
+	return e.workBytes() <= limitBytes || e.version < 3
 }
 
 // computeHalfwayWork returns a limit for a first scan that leaves half of the remaining work to a second one.
@@ -80,7 +80,7 @@ func (e *execution) checkWork() error {
 // checkLookups returns an error if reading recordCount records would exceed the work limit. encodeKey returns the key
 // of each. It reads them only if their number does not settle that.
 func (e *execution) checkLookups(recordCount int, encodeKey func(index int) []byte) error {
-	if e.isLegacy || recordCount <= 1+(maxWorkBytes-e.workBytes())/MaxValueBytes {
+	if e.version < 3 || recordCount <= 1+(maxWorkBytes-e.workBytes())/MaxValueBytes {
 		return nil
 	}
 	accessedBytes, chargedBytes := e.accessedBytes, e.chargedBytes

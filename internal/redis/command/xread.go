@@ -99,7 +99,7 @@ func runXRead(e *execution, arguments [][]byte) error {
 
 // readStreams shortens a reply that is too large only for a blocking read, whose client continues from the last id.
 func (e *execution) readStreams(options xreadOptions) error {
-	mayShorten, isTooLarge := e.isFormat4 && options.blockTimeout != 0 && !e.inBlock && options.quotaBytes == 0, false
+	mayShorten, isTooLarge := e.version >= 4 && options.blockTimeout != 0 && !e.inBlock && options.quotaBytes == 0, false
 	start, streamCount := len(e.reply), 0
 	positions, keyVersions := make([]streamID, len(options.keys)), make([]uint64, len(options.keys))
 	var typeErr error

@@ -23,8 +23,8 @@ func FuzzPeerMessages(f *testing.F) {
 		c := virtualcluster.Start(t, virtualcluster.Options{EnablePlanner: true})
 		tokyo := c.Node("tokyo")
 		c.CreateShard(tokyo, "s")
-		for kind := range 256 {
-			c.Node("mumbai").Send(tokyo.ID(), peer.ClassReplication, peer.Kind(kind), append([]byte(nil), payload...))
+		for kind := range peer.KindBaseUpgrade + peer.KindsPerService {
+			c.Node("mumbai").Send(tokyo.ID(), peer.ClassReplication, kind, append([]byte(nil), payload...))
 		}
 		c.RunFor(3 * time.Second)
 		if reply := c.MustRun(tokyo, "GET", "{s}seed"); reply != encodeBulk("seed") {

@@ -16,6 +16,8 @@ type Stats struct {
 	ReadLeaseCount, OverdueLeaderCount, HandoffCount       int
 	ReplicaCount, LeaderCount, JointCount, LeaderlessCount int
 	ReplicaBytes, LeaderBytes                              uint64
+	// StoppedCount is the number of replicas, of system shards too, that have stopped at an entry that this binary does not know.
+	StoppedCount int
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum of its shard was responsive.
 	MaxLeaderless time.Duration
 }
@@ -25,7 +27,7 @@ type summary struct {
 	config    *shard.Config
 	userBytes uint64
 
-	isLeader, hasLease, isHandingOff, isLeaderless, isOverdue, hasDeletions bool
+	isLeader, hasLease, isHandingOff, isLeaderless, isOverdue, hasDeletions, isStopped bool
 }
 
 // totals is kept up to date as groups are processed. Visiting them all would occupy the loop for 1 µs each.
@@ -46,7 +48,7 @@ func (g *group) summarize() summary {
 	return summary{
 		config: status.Config, userBytes: status.UserBytes, isLeader: status.IsLeader, hasLease: status.HasLease,
 		isHandingOff: status.IsLeader && g.IsHandingOff(), isLeaderless: isLeaderless, isOverdue: isLeaderless && g.IsLeaderOverdue(),
-		hasDeletions: status.DeletionCount > 0,
+		hasDeletions: status.DeletionCount > 0, isStopped: g.IsStopped(),
 	}
 }
 
@@ -64,6 +66,11 @@ func (t *totals) update(g *group) {
 		t.withDeletions[next.config.ShardID()] = struct{}{}
 	} else if previous.hasDeletions && !next.hasDeletions {
 		delete(t.withDeletions, previous.config.ShardID())
+	}
+	if next.isStopped && !previous.isStopped {
+		t.stats.StoppedCount++
+	} else if previous.isStopped && !next.isStopped {
+		t.stats.StoppedCount--
 	}
 	if !topology.IsSystemShard(g.name) {
 		t.addCounts(previous, -1)

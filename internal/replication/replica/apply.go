@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/version"
 )
 
 const (
@@ -59,6 +60,8 @@ type ApplyTask struct {
 	// minBulkBytes is that of the Environment if the entries are loads that may be ingested, and otherwise 0.
 	minBulkBytes int
 	isIngestion  bool
+	// isStopped reports that Run has ended before an entry that this binary does not know.
+	isStopped bool
 	// readAheadWorkBytes is the work of the calls of ReadAhead.
 	readAheadWorkBytes atomic.Uint64
 }
@@ -87,6 +90,7 @@ type txn struct {
 
 func (t *txn) Index() uint64                       { return t.state.TxnIndex() }
 func (t *txn) TimestampMs() int64                  { return t.state.TimestampMs }
+func (t *txn) Version() version.Number             { return version.Number(t.state.Version) }
 func (t *txn) HasClusterTime() bool                { return t.hasClusterTime }
 func (t *txn) ElapsedMs() int64                    { return t.state.ElapsedMs }
 func (t *txn) MaintenanceDue() int64               { return t.state.MaintenanceDue }
@@ -95,6 +99,7 @@ func (t *txn) SetMaintenanceDue(timestampMs int64) { t.state.MaintenanceDue = ti
 func (t *txn) beginEntry(entry *entry) {
 	t.state.Index, t.state.Term, t.state.TimestampMs = entry.index, entry.term, max(t.state.TimestampMs, entry.command.TimestampMs)
 	t.state.ElapsedMs += entry.command.ElapsedMs
+	t.state.Version = max(t.state.Version, entry.command.Version)
 	t.hasClusterTime, t.workLimit = entry.command.TimestampMs != 0, entry.command.WorkLimit
 }
 
@@ -112,6 +117,10 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 	t.results = append(t.results, make([]entryResult, len(t.entries))...)
 	initialBatchBytes := batch.SizeBytes()
 	for position, entry := range t.entries {
+		if t.isStopped = entry.findMinVersion(machine) > version.Max; t.isStopped {
+			t.Truncate(position)
+			break
+		}
 		update.beginEntry(entry)
 		result := &t.results[position]
 		switch {
@@ -236,6 +245,9 @@ func (r *Replica) admitAppend(message *Message) bool {
 // countApplicable returns the number of unapplied entries that are both committed and durable.
 func (r *Replica) countApplicable() int {
 	durableIndex, _ := r.log.LastIndex()
+	if r.io.isStopped {
+		return 0
+	}
 	if r.isInstalling() || r.io.replacingWriteCount > 0 {
 		// The durable entries may be others than the committed ones.
 		return 0
@@ -267,7 +279,7 @@ func (r *Replica) startApply() {
 // FinishApply reports that the batch of task is committed, and takes the memory of task back.
 func (r *Replica) FinishApply(task *ApplyTask) {
 	oldConfig := r.state.Config
-	r.io.isApplying, r.state = false, task.state
+	r.io.isApplying, r.io.isStopped, r.state = false, task.isStopped, task.state
 	_ = r.raw.Step(&raftpb.Message{
 		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*raftpb.Entry{{Index: &task.state.Index}},
 	})

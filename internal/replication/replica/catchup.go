@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/raftlog"
 	"sunkv/internal/shard"
+	"sunkv/internal/version"
 )
 
 // catchUp is the copying of a state that the leader's log no longer reaches.
@@ -77,7 +78,7 @@ func (r *Replica) processCatchUp() {
 		r.cancelCatchUp()
 		return
 	}
-	if offer == nil {
+	if offer == nil || offer.Version > version.Max {
 		return
 	}
 	if r.catchUp.term < r.term && shard.ComputeTermEpoch(offer.Term) < shard.ComputeTermEpoch(r.term) {
@@ -111,6 +112,7 @@ func (r *Replica) beginInstall(write *LogWrite) {
 	write.DeleteFrom, write.DeleteTo = r.log.StartIndex()+1, r.lastIndex+1
 	write.Start, write.State, write.IsInstall = &raftlog.Position{Index: state.Index, Term: state.Term}, state, true
 	r.catchUp, r.newestConfig, r.state, r.unapplied = nil, nil, state, nil
+	r.io.isStopped = false
 	r.lastIndex, r.lastTerm = state.Index, state.Term
 	r.applyEvent(eventBeginInstall)
 	r.io.installCount++

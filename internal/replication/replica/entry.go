@@ -9,6 +9,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
+	"sunkv/internal/version"
 )
 
 // entry is a decoded log entry. It is never modified.
@@ -48,12 +49,15 @@ func decodeEntry(raftEntry *raftpb.Entry) (*entry, error) {
 		return nil, err
 	}
 	err := decoded.members.UnmarshalVT(decoded.change.Context)
-	decoded.command.Settings = decoded.members.Settings
+	decoded.command.Settings, decoded.command.Version = decoded.members.Settings, decoded.members.EntryVersion
 	return decoded, err
 }
 
 // overlaps reports whether the entry can change what a read of keys returns.
 func (e *entry) overlaps(keys kv.Keys) bool {
+	if e.command.Version > version.Max {
+		return true
+	}
 	write := e.command.Write
 	if write == nil {
 		return e.command.Settings.GetPhase() == shard.Phase_PHASE_DROPPED

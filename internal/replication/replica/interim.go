@@ -16,7 +16,9 @@ import (
 const interimCampaignDelay = time.Second
 
 // isUnableToServe reports whether requests must go to another voter.
-func (c *core) isUnableToServe() bool { return c.isInstalling() || c.lacksPreciseTime() }
+func (c *core) isUnableToServe() bool {
+	return c.isInstalling() || c.io.isStopped || c.lacksPreciseTime()
+}
 
 // lacksPreciseTime reports whether keys could expire early or late at this replica, and not at another voter.
 func (c *core) lacksPreciseTime() bool {

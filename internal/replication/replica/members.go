@@ -91,7 +91,7 @@ func (r *Replica) Reconfigure(change shard.Change) error {
 	case len(changes) > 0:
 		err = r.leadership.proposeMembers(next, changes...)
 	default:
-		err = r.leadership.recordChange(r.raw.Propose(peer.Marshal(&Command{Settings: next.Settings})))
+		err = r.leadership.recordChange(r.raw.Propose(peer.Marshal(&Command{Settings: next.Settings, Version: r.computeEntryVersion()})))
 	}
 	if err == nil {
 		r.leadership.proposedSettings, r.leadership.removedNodes = next.Settings, change.RemovedLearners
@@ -183,7 +183,7 @@ func (l *leadership) proposeMembers(next *shard.Config, changes ...*raftpb.ConfC
 	if err := validateMembers(l.state.Config, next); err != nil {
 		return err
 	}
-	change := &raftpb.ConfChangeV2{Changes: changes, Context: peer.Marshal(next)}
+	change := &raftpb.ConfChangeV2{Changes: changes, Context: peer.AppendMarshal(peer.Marshal(next), &shard.Config{EntryVersion: l.computeEntryVersion()})}
 	if next.IsJoint() {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}

@@ -22,7 +22,7 @@ func checkPhase(config *shard.Config, isLoad bool) shard.Outcome {
 
 // checkRequest is checkPhase for a request that this replica would answer from its own records.
 func (c *core) checkRequest(isLoad bool) shard.Outcome {
-	if c.isQuarantined() {
+	if c.isQuarantined() || c.io.isStopped {
 		return shard.OutcomeRedirect
 	}
 	return checkPhase(c.state.Config, isLoad)
@@ -56,6 +56,9 @@ func ReplayLog(reader storage.EntryReader, state *shard.State, batch storage.Rec
 		task := &ApplyTask{entries: entries, state: state}
 		err = task.Run(batch, machine, func() bool { return true })
 		entries, state = entries[len(task.entries):], task.state
+		if task.isStopped {
+			return nil, fmt.Errorf("log of shard %x: entry %d needs a newer sunkv binary", id, state.Index+1)
+		}
 	}
 	return state.CopyShallow(), err
 }

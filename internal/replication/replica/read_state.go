@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
+	"sunkv/internal/version"
 )
 
 // View is what a read needs to know of a replica, as of its last Process.
@@ -23,7 +24,9 @@ type View struct {
 	appliedIndex  uint64
 	// visibleLimit is the highest index that any replica may have applied.
 	visibleLimit uint64
-	installCount uint64
+	installCount uint32
+	// version is that of the applied state.
+	version version.Number
 }
 
 // ReadState lets any goroutine decide whether it may read a replica's records.
@@ -54,17 +57,17 @@ func (s *ReadState) Admit(clock mono.Clock, keys kv.Keys, tester kv.ConflictTest
 
 // listPendingWrites returns the unapplied writes up to waitIndex that overlap keys, unless a read must wait for one.
 func (v *View) listPendingWrites(keys kv.Keys, waitIndex uint64, tester kv.ConflictTester) (pending []kv.PendingWrite, isTestable bool) {
-	timestampMs := v.TimestampMs
+	timestampMs, entryVersion := v.TimestampMs, v.version
 	for _, entry := range v.unapplied[:waitIndex-v.appliedIndex] {
-		timestampMs = max(timestampMs, entry.command.TimestampMs)
+		timestampMs, entryVersion = max(timestampMs, entry.command.TimestampMs), max(entryVersion, version.Number(entry.command.Version))
 		if !entry.overlaps(keys) {
 			continue
 		}
 		write := entry.command.Write
-		if tester == nil || write == nil || write.IsLoad || tester.AlwaysConflicts(write.Payload) {
+		if tester == nil || write == nil || write.IsLoad || entryVersion > version.Max || tester.AlwaysConflicts(write.Payload) {
 			return nil, false
 		}
-		pending = append(pending, kv.PendingWrite{Payload: write.Payload, TimestampMs: timestampMs})
+		pending = append(pending, kv.PendingWrite{Payload: write.Payload, TimestampMs: timestampMs, Version: entryVersion})
 	}
 	return pending, true
 }
@@ -102,9 +105,9 @@ func (v *View) HasSameValues(earlier *View, keys kv.Keys) bool {
 func (r *Replica) buildView() View {
 	view := View{
 		TimestampMs: r.state.TimestampMs, lease: r.leases.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
-		visibleLimit: math.MaxUint64, installCount: r.io.installCount,
+		visibleLimit: math.MaxUint64, installCount: r.io.installCount, version: version.Number(r.state.Version),
 	}
-	if r.summary.phase != shard.Phase_PHASE_SERVING || !r.CanRead() {
+	if r.summary.phase != shard.Phase_PHASE_SERVING || !r.CanRead() || r.io.isStopped {
 		view.lease = nil
 	}
 	if len(view.lease) > 0 && len(view.lease[0]) == 1 {

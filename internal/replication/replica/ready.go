@@ -32,6 +32,8 @@ type storageProgress struct {
 	isApplying          bool
 	// hasDroppedAppend reports that admitAppend refused the last append.
 	hasDroppedAppend bool
+	// isStopped is the result of IsStopped.
+	isStopped bool
 	// unfitting holds the index of the last committed entry that the disk had no room for, first at unfittingSince, and
 	// the term of the leader that sent it.
 	unfitting      EntryID
@@ -42,7 +44,7 @@ type storageProgress struct {
 	unbatchedIndex uint64
 	applyDeadline  mono.Time
 	// installCount increases whenever the records change other than by applying entries.
-	installCount uint64
+	installCount uint32
 }
 
 // LogWrite is a synced write of one replica.

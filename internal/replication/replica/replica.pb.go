@@ -161,7 +161,9 @@ type Command struct {
 	// kv.Growth.AmplifiedBytes of the write.
 	AmplifiedBytes uint64 `protobuf:"varint,5,opt,name=amplified_bytes,json=amplifiedBytes,proto3" json:"amplified_bytes,omitempty"`
 	// The write is that of kv.TimeResetter. After it, the shard's timestamp is timestamp_ms.
-	ResetsTime    bool `protobuf:"varint,6,opt,name=resets_time,json=resetsTime,proto3" json:"resets_time,omitempty"`
+	ResetsTime bool `protobuf:"varint,6,opt,name=resets_time,json=resetsTime,proto3" json:"resets_time,omitempty"`
+	// The version that a binary must support to apply the entry. It is 0 before version 5.
+	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *Command) GetResetsTime() bool {
 		return x.ResetsTime
 	}
 	return false
+}
+
+func (x *Command) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Message goes from one replica of a shard to another.
@@ -649,7 +658,7 @@ var File_internal_replication_replica_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/shard.proto\"\x91\x02\n" +
+	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/shard.proto\"\xab\x02\n" +
 	"\aCommand\x12!\n" +
 	"\ftimestamp_ms\x18\x01 \x01(\x03R\vtimestampMs\x12(\n" +
 	"\x05write\x18\x02 \x01(\v2\x12.sunkv.shard.WriteR\x05write\x121\n" +
@@ -660,7 +669,8 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"work_limit\x18\x04 \x01(\x04R\tworkLimit\x12'\n" +
 	"\x0famplified_bytes\x18\x05 \x01(\x04R\x0eamplifiedBytes\x12\x1f\n" +
 	"\vresets_time\x18\x06 \x01(\bR\n" +
-	"resetsTime\"\xc8\x06\n" +
+	"resetsTime\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xc8\x06\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +

@@ -46,12 +46,15 @@ func (e *pebbleEngine) ensureLog(options wal.Options, version int) (uint32, erro
 	return binary.BigEndian.Uint32(salt), err
 }
 
-// migrateFormat3 bypasses the log, because every release checks the version in the tables before it replays the log.
-func (e *pebbleEngine) migrateFormat3() error {
+// raiseFormatVersion bypasses the log, because every release checks the version in the tables before it replays the log.
+func (e *pebbleEngine) raiseFormatVersion(oldVersion int) (err error) {
 	batch := e.newBatch(false)
 	defer batch.Discard()
 	storage.WriteFormatVersion(batch)
-	if err := markUnreliableTombstones(e, batch); err != nil || batch.err != nil {
+	if oldVersion == 3 {
+		err = markUnreliableTombstones(e, batch)
+	}
+	if err != nil || batch.err != nil {
 		return cmp.Or(err, batch.err)
 	}
 	if err := batch.batch.Commit(pebble.NoSync); err != nil {

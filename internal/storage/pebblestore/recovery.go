@@ -28,11 +28,10 @@ func (e *pebbleEngine) recoverWrites(options wal.Options) (err error) {
 		return err
 	}
 	// A program for format 3 took the records of a failed sync for durable after a restart.
-	isFormat3 := version == 3
-	options.RewritesAllRecords = isFormat3
+	options.RewritesAllRecords = version == 3
 	flushed, err := e.openLog(options)
-	if err == nil && isFormat3 {
-		err = e.migrateFormat3()
+	if err == nil && (version == 3 || version == 4) {
+		err = e.raiseFormatVersion(version)
 	}
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	redis "sunkv/internal/redis/command"
 	"sunkv/internal/shard"
 	"sunkv/internal/tools/history"
+	"sunkv/internal/version"
 )
 
 // The first byte of a record's key.
@@ -188,4 +189,12 @@ func verifyDigest(reader kv.Reader) error {
 		return fmt.Errorf("records have digest %x, but their writes produced %x", computed, stored)
 	}
 	return nil
+}
+
+// FindMinVersion implements kv.VersionChecker.
+func (m machine) FindMinVersion(payload []byte) version.Number {
+	if _, isCommand := decodeCommand(payload); isCommand {
+		return 0
+	}
+	return m.Machine.FindMinVersion(payload)
 }

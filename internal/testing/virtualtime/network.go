@@ -79,7 +79,12 @@ func (n *Node) findConnection(id topology.NodeID) *connection {
 }
 
 // Handle implements peer.Network.
-func (n *Node) Handle(kind peer.Kind, handler func(peer.Message)) { n.handlers[kind] = handler }
+func (n *Node) Handle(kind peer.Kind, handler func(peer.Message)) {
+	if n.handlers == nil {
+		n.handlers = make(map[peer.Kind]func(peer.Message))
+	}
+	n.handlers[kind] = handler
+}
 
 // Send implements peer.Network.
 func (n *Node) Send(to topology.NodeID, class peer.Class, kind peer.Kind, payload []byte) bool {

@@ -34,7 +34,7 @@ type Node struct {
 	runDeferred func()
 	workers     [eventloop.QueueCount]worker
 
-	handlers  [256]func(peer.Message)
+	handlers  map[peer.Kind]func(peer.Message)
 	peers     map[topology.NodeID]*connection
 	traffic   map[string]*regionTraffic
 	clusterID uint64

@@ -1,0 +1,4 @@
+package version
+
+// Max is the highest version that this binary supports.
+const Max = 5
