@@ -54,6 +54,8 @@ const (
 	OperationDrain       Operation = "drain"
 	OperationRepair      Operation = "repair"
 	OperationRestore     Operation = "restore"
+	// OperationSeparation moves the voters into different locations. It is reported while it runs, too.
+	OperationSeparation Operation = "separation"
 )
 
 // BlockedOperation says why an operation cannot finish.

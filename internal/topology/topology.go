@@ -74,6 +74,9 @@ type Topology interface {
 	BrokenPaths() []BrokenPath
 	// RoundTrip returns the smallest recently measured round trip between two regions.
 	RoundTrip(from, to string) time.Duration
+	// Locations returns the groups of colocated regions that the cluster has agreed on. provisional adds those that
+	// the latest round trips suggest, which may be noise.
+	Locations() (confirmed, provisional Locations)
 	Settings() Settings
 }
 

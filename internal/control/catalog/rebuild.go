@@ -51,7 +51,7 @@ func ChooseRecoveryVoters(clusterView topology.Topology, name string, responding
 		return cost
 	}
 	nodes := slices.SortedStableFunc(slices.Values(responding), func(a, b topology.Node) int { return cmp.Compare(computeCost(a), computeCost(b)) })
-	var voters []topology.Node
+	voters := selectSeparatedVoters(clusterView, nodes, clusterView.Nodes())
 	for _, node := range append(nodes, clusterView.Nodes()...) {
 		if len(voters) < shard.VoterCount && !slices.ContainsFunc(voters, func(voter topology.Node) bool { return voter.Region == node.Region }) {
 			voters = append(voters, node)

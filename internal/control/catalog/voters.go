@@ -45,8 +45,8 @@ func (v peerHealthView) Health(node topology.NodeID) topology.Health {
 	return health
 }
 
-// chooseVoters returns one node in each of the three live regions nearest to homeRegion, nearest first. If only two
-// regions are live, the third voter is a failed node. A live node from substitutes replaces a failed owner of slot.
+// chooseVoters returns one node in each of the three live locations nearest to homeRegion, nearest first. If only two
+// are live, the third voter is a failed node. A live node from substitutes replaces a failed owner of slot.
 func chooseVoters(clusterView topology.Topology, slot uint16, homeRegion string, allowedRegions []string, substitutes []topology.Node) ([]topology.Node, error) {
 	regions := slices.DeleteFunc(slices.Clone(clusterView.Regions()), func(region string) bool {
 		return len(allowedRegions) > 0 && !slices.Contains(allowedRegions, region)
@@ -68,14 +68,33 @@ func chooseVoters(clusterView topology.Topology, slot uint16, homeRegion string,
 		} else if nodes[0].ID != 0 {
 			failed = append(failed, nodes[0])
 		}
-		if len(live) == shard.VoterCount {
-			break
-		}
+	}
+	if voters := selectSeparatedVoters(clusterView, live, failed); voters != nil {
+		return voters, nil
 	}
 	if voters := append(live, failed...); 2*len(live) > shard.VoterCount && len(voters) >= shard.VoterCount {
 		return voters[:shard.VoterCount], nil
 	}
 	return nil, fmt.Errorf("%w: a new shard needs two live regions out of three, but %d of %d are live", kv.ErrUnavailable, len(live), len(regions))
+}
+
+// selectSeparatedVoters returns voters in different locations, a quorum of them from live and the rest from those of
+// fallbacks that are not lost. It returns nil if there are none, or if no regions are colocated.
+func selectSeparatedVoters(clusterView topology.Topology, live, fallbacks []topology.Node) []topology.Node {
+	confirmed, provisional := clusterView.Locations()
+	fallbacks = slices.DeleteFunc(slices.Clone(fallbacks), func(node topology.Node) bool { return clusterView.Health(node.ID) == topology.Lost })
+	for _, locations := range []topology.Locations{provisional, confirmed} {
+		if len(locations) == 0 {
+			continue
+		}
+		voters, isSeparated := topology.SelectVoters(slices.Concat(live, fallbacks), shard.VoterCount, func(a, b topology.Node) bool {
+			return locations.AreColocated(a.Region, b.Region)
+		})
+		if isSeparated && slices.Contains(live, voters[shard.VoterCount/2]) {
+			return voters
+		}
+	}
+	return nil
 }
 
 // chooseNode returns the owner of slot in region, even if it has failed, because other nodes look for replicas there.

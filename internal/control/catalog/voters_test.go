@@ -14,8 +14,9 @@ type healthCluster struct {
 	suspects, heardByPeer []topology.NodeID
 }
 
-func (healthCluster) Regions() []string                   { return []string{"a", "b", "c"} }
-func (healthCluster) RoundTrip(_, _ string) time.Duration { return 0 }
+func (healthCluster) Regions() []string                    { return []string{"a", "b", "c"} }
+func (healthCluster) Locations() (_, _ topology.Locations) { return nil, nil }
+func (healthCluster) RoundTrip(_, _ string) time.Duration  { return 0 }
 
 func (c healthCluster) SlotOwner(region string, _ uint16) topology.NodeID {
 	return topology.NodeID(slices.Index(c.Regions(), region) + 1)

@@ -39,6 +39,9 @@ func (s *Service) maintainState() {
 	if isLeader {
 		edit = s.planRepair()
 	}
+	if edit == nil && isLeader {
+		edit = s.planLocations()
+	}
 	if edit == nil {
 		edit = s.planOwnChange()
 	}

@@ -26,6 +26,19 @@ func (s *Service) RemoveRegion(name string, done func(error)) {
 	}, done)
 }
 
+// planLocations returns an edit that stores the measured locations, or nil if they are up to date.
+func (s *Service) planLocations() func(*clusterstate.Editor) error {
+	if s.gossip.MeasureLocations().Equal(s.layout.MeasuredLocations) {
+		return nil
+	}
+	return func(e *clusterstate.Editor) error {
+		locations := s.gossip.MeasureLocations()
+		s.config.Logger.Warn("recording the groups of colocated regions", "groups", locations)
+		e.SetMeasuredLocations(locations)
+		return nil
+	}
+}
+
 // AcceptsRegion reports whether a node may join region. It is safe for concurrent use.
 func (s *Service) AcceptsRegion(region string) bool {
 	return s.gossip.View().State.ValidateNodeRegion(region) == nil

@@ -91,6 +91,12 @@ func (s *Service) RoundTrip(from, to string) time.Duration {
 	return s.gossip.View().RoundTrip(from, to)
 }
 
+// Locations implements topology.Topology.
+func (s *Service) Locations() (confirmed, provisional topology.Locations) {
+	view := s.gossip.View()
+	return view.Locations, view.ProvisionalLocations
+}
+
 // Settings implements topology.Topology.
 func (s *Service) Settings() topology.Settings { return s.gossip.View().Settings }
 

@@ -3,9 +3,11 @@ package status
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // clusterTotals sums the parts of reports from which only the whole cluster's warnings follow.
@@ -38,8 +40,19 @@ func (t *clusterTotals) add(other clusterTotals) {
 	}
 }
 
+func findLocationWarnings(clusterView topology.Topology) (warnings []adminapi.Warning) {
+	locations, _ := clusterView.Locations()
+	for _, regions := range locations {
+		warnings = append(warnings, adminapi.Warning{Code: "regions_colocated", Message: fmt.Sprintf(
+			"the regions %s count as one location, because they are at most %v apart or differ only in spelling, so a shard has only one voter there "+
+				"if it has two other locations: move their nodes into one region", strings.Join(regions, ", "), topology.MaxLocalRoundTrip)})
+	}
+	return warnings
+}
+
 // findWarnings counts the catalog's voters and not its leaders, so that an election or a handoff raises no warning.
-func (t *clusterTotals) findWarnings() (warnings []adminapi.Warning) {
+func (t *clusterTotals) findWarnings(clusterView topology.Topology) []adminapi.Warning {
+	warnings := findLocationWarnings(clusterView)
 	failedCount := 0
 	for _, voterCount := range t.CatalogVoterCounts {
 		if voterCount <= shard.VoterCount/2 {

@@ -40,6 +40,8 @@ func (c *testCluster) Settings() topology.Settings               { return topolo
 func (c *testCluster) RoundTrip(_, _ string) time.Duration       { return 0 }
 func (c *testCluster) Health(id topology.NodeID) topology.Health { return c.healthByNode[id] }
 
+func (c *testCluster) Locations() (confirmed, provisional topology.Locations) { return nil, nil }
+
 func startTestCluster(t *testing.T, nodesPerRegion int) *testCluster {
 	c := &testCluster{t: t, world: virtualtime.NewWorld(virtualtime.Config{Seed: 1}), healthByNode: map[topology.NodeID]topology.Health{}}
 	for index := range len(testRegions) * nodesPerRegion {

@@ -30,7 +30,7 @@ func createOverview(clusterView topology.Topology, clusterTime time.Time, cacheT
 		addBacklog(&backlog, region.Staging)
 		overview.Warnings, overview.WarningCount = append(overview.Warnings, region.Warnings...), overview.WarningCount+region.WarningCount
 	}
-	clusterWarnings := append(totals.findWarnings(), findBacklogWarnings(backlog, overview.Speed)...)
+	clusterWarnings := append(totals.findWarnings(clusterView), findBacklogWarnings(backlog, overview.Speed)...)
 	overview.Warnings = keepFirst(append(clusterWarnings, overview.Warnings...), maxListedWarningCount)
 	overview.WarningCount += len(clusterWarnings)
 	return overview

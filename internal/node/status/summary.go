@@ -20,7 +20,7 @@ func summarize(clusterView topology.Topology, clusterTime time.Time, nodes []adm
 		}
 	}
 	totals := sumClusterTotals(nodes)
-	status.Warnings = append(status.Warnings, totals.findWarnings()...)
+	status.Warnings = append(status.Warnings, totals.findWarnings(clusterView)...)
 	status.Warnings = append(status.Warnings, findBacklogWarnings(status.Staging, status.Settings.ScenarioClock.Speed())...)
 	status.IsHealthy = len(status.Warnings) == 0
 	return status

@@ -16,10 +16,11 @@ import (
 
 type twoRegionTopology struct{ topology.Topology }
 
-func (twoRegionTopology) Self() topology.Node                 { return topology.Node{Name: "a-1"} }
-func (twoRegionTopology) Settings() topology.Settings         { return topology.Settings{} }
-func (twoRegionTopology) Regions() []string                   { return []string{"a", "b"} }
-func (twoRegionTopology) RoundTrip(_, _ string) time.Duration { return 70 * time.Millisecond }
+func (twoRegionTopology) Self() topology.Node                  { return topology.Node{Name: "a-1"} }
+func (twoRegionTopology) Settings() topology.Settings          { return topology.Settings{} }
+func (twoRegionTopology) Regions() []string                    { return []string{"a", "b"} }
+func (twoRegionTopology) Locations() (_, _ topology.Locations) { return nil, nil }
+func (twoRegionTopology) RoundTrip(_, _ string) time.Duration  { return 70 * time.Millisecond }
 
 func TestSummarize(t *testing.T) {
 	newNode := func(name, health string, report *adminapi.NodeReport) adminapi.NodeStatus {

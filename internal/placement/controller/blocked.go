@@ -66,6 +66,7 @@ func (s *Service) findBlocked(current *reconcileState) blockedShard {
 			addOperation(adminapi.OperationDrain, s.findVoterChangeBlocker(current))
 		}
 	}
+	addOperation(adminapi.OperationSeparation, s.describeColocatedVoters(current))
 	return blocked
 }
 

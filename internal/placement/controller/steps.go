@@ -175,7 +175,7 @@ func (s *Service) chooseSwap(current *reconcileState) step {
 		}
 		candidates := []topology.NodeID{added.outgoing}
 		if added.outgoing == 0 {
-			candidates = s.listRemovableVoters(current)
+			candidates = s.listRemovableVoters(current, s.view.findRegion(config.FindNode(added.node).Region))
 		}
 		for _, outgoing := range candidates {
 			if outgoing != s.self.ID {
@@ -186,14 +186,14 @@ func (s *Service) chooseSwap(current *reconcileState) step {
 	return step{}
 }
 
-// listRemovableVoters returns the voters in regions that have left the cluster, and then the plan's removals.
-func (s *Service) listRemovableVoters(current *reconcileState) (voters []topology.NodeID) {
+// listRemovableVoters returns the voters in regions that have left the cluster, and then the plan's removals for addedRegion.
+func (s *Service) listRemovableVoters(current *reconcileState, addedRegion int) (voters []topology.NodeID) {
 	for _, member := range current.status.Config.Members {
 		if member.IsVoter() && s.view.findRegion(member.Region) == planner.NoRegion {
 			voters = append(voters, member.Node())
 		}
 	}
-	for _, region := range current.plan.Removals {
+	for _, region := range current.input.ListRemovals(&current.plan, addedRegion) {
 		voters = append(voters, current.regions[region].voter.Node())
 	}
 	return voters

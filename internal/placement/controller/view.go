@@ -36,6 +36,8 @@ type clusterView struct {
 	regionHealth []topology.Health
 	nodes        []nodeHealth
 	roundTripMs  [][]float64
+	// These are the results of topology.Topology.Locations.
+	confirmedLocations, provisionalLocations topology.Locations
 	// clusterTime was read at readAt.
 	clusterTime      time.Time
 	readAt           mono.Time
@@ -69,7 +71,7 @@ func (s *Service) pollCluster() {
 	version := s.config.ReadTopologyVersion()
 	hasNewOwners := version != s.view.version
 	s.view.version = version
-	hasNewRoundTrips, hasNewPaths := s.pollRoundTrips(), s.pollBrokenPaths()
+	hasNewRoundTrips, hasNewPaths, hasNewLocations := s.pollRoundTrips(), s.pollBrokenPaths(), s.pollLocations()
 	hasNewDrains := s.expireDrainNotices()
 	if hasNewHealth {
 		s.expediteStageRequests()
@@ -79,7 +81,7 @@ func (s *Service) pollCluster() {
 	}
 	if hasNewPolicy || hasNewClock || hasNewOwners || hasNewDrains {
 		s.replanAll(hasNewPolicy || hasNewClock)
-	} else if hasNewHealth || hasNewRoundTrips || hasNewPaths {
+	} else if hasNewHealth || hasNewRoundTrips || hasNewPaths || hasNewLocations {
 		s.requestReview()
 	}
 	s.expireStageRequesters(hasNewMembers)

@@ -59,7 +59,7 @@ func (p *Planner) planHolders(leader int, readers RegionSet) Plan {
 // requireNearestVoter gives a pinned leader its nearest region as a voter, unless a reader completes the quorum.
 func (p *Planner) requireNearestVoter(leader int) {
 	if len(p.requirements) == 1 && p.input.Available.Has(leader) {
-		p.requireVoter(p.findNearest(leader, p.input.Available), time.Hour, 0)
+		p.requireVoter(p.findNearestPartner(leader, p.input.Available), time.Hour, 0)
 	}
 }
 

@@ -55,7 +55,8 @@ func (p *Planner) planFromDemand() Plan {
 	p.selectKeptLearners()
 	leaders := p.candidates
 	if input.Available.Has(input.Leader) {
-		leaders = leaders.With(input.Leader)
+		// A region in the location of the leader could vote only by replacing it, and a read lease serves it as well.
+		leaders = leaders.With(input.Leader) &^ p.findExcluded(input.Leader)
 	} else if leaders&input.Voters == 0 {
 		leaders = leaders.With(p.findNearest(input.Leader, input.Voters&input.Available))
 	}
@@ -79,7 +80,7 @@ func (p *Planner) planFromDemand() Plan {
 // hasBestVotersForLeader reports whether no demand in the leader's region alone could justify a swap.
 func (p *Planner) hasBestVotersForLeader() bool {
 	input := p.input
-	return input.Voters&^(input.Available&input.Eligible) == 0 && input.Voters.Has(p.findNearest(input.Leader, input.Eligible))
+	return input.Voters&^(input.Available&input.Eligible) == 0 && input.Voters.Has(p.findNearestPartner(input.Leader, input.Eligible))
 }
 
 // computeWakeTime polls while silence could end a lease, and otherwise sleeps until shortly before the next move.
@@ -100,7 +101,7 @@ func (p *Planner) computeWakeTime(plan *Plan, demandRegions RegionSet) time.Time
 // searchPath fills p.path by dynamic programming over the leader of each step, from the last step to the first.
 func (p *Planner) searchPath(leaders RegionSet) {
 	input := p.input
-	if p.options = p.options[:0]; leaders == RegionSet(0).With(input.Leader) {
+	if p.options = p.options[:0]; leaders|p.candidates == RegionSet(0).With(input.Leader) {
 		for step := range p.path {
 			p.path[step] = leaseChoice{leader: input.Leader}
 		}
@@ -123,7 +124,7 @@ func (p *Planner) addOption(leader int) {
 	input, roundTrips := p.input, p.input.RoundTripMs[leader]
 	p.options = append(p.options, leaderOption{region: leader})
 	option := &p.options[len(p.options)-1]
-	if partner := p.findNearest(leader, input.Available); partner != NoRegion {
+	if partner := p.findNearestPartner(leader, input.Available); partner != NoRegion {
 		option.quorumMs = roundTrips[partner]
 	}
 	for region := range p.candidates.Without(leader).All() {

@@ -10,6 +10,7 @@ import (
 
 	"sunkv/internal/placement/forecast"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // Policy selects what drives placement.
@@ -38,7 +39,7 @@ func (p Policy) UsesLiveDemand() bool { return p != Static && p != StaticReaders
 
 const (
 	// MaxRegionCount is the capacity of a RegionSet.
-	MaxRegionCount = 64
+	MaxRegionCount = topology.MaxRegionCount
 	// MaxReaderCount limits the regions besides the leader's that hold a lease.
 	MaxReaderCount = 5
 	// MinWaitShare distinguishes a measured Live.WaitShare from none.
@@ -149,6 +150,8 @@ type Input struct {
 	Regions []Region
 	// RoundTripMs holds the round trip of each pair of regions.
 	RoundTripMs [][]float64
+	// Locations holds the groups of regions of which at most one should have a voter.
+	Locations topology.Locations
 	// Eligible regions may keep a voter. Available ones can also take a lease or a new voter at the moment.
 	Eligible, Available RegionSet
 
@@ -248,6 +251,8 @@ type Planner struct {
 	requirements []requirement
 	// keptLearners are the regions that keep or get a learner without a planned lease.
 	keptLearners RegionSet
+	// separatesVoters reports that some regions are colocated, and that the shard can avoid a quorum within them.
+	separatesVoters bool
 }
 
 // New returns a Planner.
@@ -259,6 +264,7 @@ func (p *Planner) SetTuning(tuning Tuning) { p.tuning = tuning }
 // ComputePlan returns the desired placement for input.
 func (p *Planner) ComputePlan(input *Input) Plan {
 	p.input, p.holders, p.requirements, p.keptLearners = input, p.holders[:0], p.requirements[:0], 0
+	p.separatesVoters = len(input.Locations) > 0 && input.CanSeparateVoters()
 	var plan Plan
 	allowance := moveAllowance{swapCount: shard.VoterCount, learnerCount: MaxRegionCount}
 	switch {

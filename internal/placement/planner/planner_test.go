@@ -285,14 +285,23 @@ func applyStep(input *Input, plan Plan) bool {
 		input.Readers, input.Learners, input.Copies = plan.Readers.With(plan.Leader).Without(input.Leader), learners, input.Copies|input.Learners
 	case plan.Leader != input.Leader:
 		input.Leader, input.Readers, input.HandoffCount = plan.Leader, plan.Readers, input.HandoffCount+1
-	case len(plan.Additions) > 0 && plan.Removals[0] != input.Leader:
-		incoming, outgoing := plan.Additions[0].Region, plan.Removals[0]
-		input.Voters, input.Learners = input.Voters.Without(outgoing).With(incoming), input.Learners.Without(incoming).With(outgoing)
-		input.SwapCount++
 	default:
-		return false
+		return applySwap(input, plan)
 	}
 	return true
+}
+
+func applySwap(input *Input, plan Plan) bool {
+	for _, added := range plan.Additions {
+		for _, outgoing := range input.ListRemovals(&plan, added.Region) {
+			if outgoing != input.Leader {
+				input.Voters, input.Learners = input.Voters.Without(outgoing).With(added.Region), input.Learners.Without(added.Region).With(outgoing)
+				input.SwapCount++
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func listRegions(lists ...[]Requirement) (regions RegionSet) {

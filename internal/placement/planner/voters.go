@@ -101,7 +101,7 @@ func (p *Planner) requireQuorumPartner(first, end int, holders RegionSet) {
 	neighbors := RegionSet(0).With(p.path[max(first-1, 0)].leader).With(p.path[min(end, stepCount-1)].leader)
 	best, bestCost := NoRegion, math.Inf(1)
 	// A suspect region counts, because a short failure does not justify a copy elsewhere.
-	for region := range input.Eligible.Without(leader).All() {
+	for region := range (input.Eligible.Without(leader) &^ p.findExcluded(leader)).All() {
 		cost, _ := sumDelay(region, math.Inf(1))
 		if !neighbors.Has(region) {
 			cost += p.computeSwapCost(region)
@@ -157,17 +157,26 @@ func (p *Planner) chooseVoters(plan *Plan, allowance *moveAllowance) {
 	}
 	for _, source := range []RegionSet{keptVoters & RegionSet(0).With(input.Leader), keptVoters, input.Learners & input.Available, input.Available} {
 		for plan.Voters.Len() < shard.VoterCount && source&^plan.Voters != 0 {
-			region := p.findNearest(plan.Leader, source&^plan.Voters)
-			if (source &^ plan.Voters).Has(plan.Leader) {
-				region = plan.Leader
-			}
-			p.addVoter(plan, Requirement{Region: region, Deadline: input.Now, Urgency: UrgencyRepair})
+			p.addVoter(plan, p.requireRepair(plan, source&^plan.Voters))
 		}
 	}
+	p.separateVoters(plan)
 	p.orderRemovals(plan)
-	if keptVoters.Len() < input.Voters.Len() && len(plan.Additions) > 0 {
-		plan.Additions[0].Urgency, plan.Additions[0].Deadline = UrgencyRepair, input.Now
+	needsRepair := keptVoters.Len() < input.Voters.Len() || p.separatesVoters && input.FindColocatedVoters(keptVoters) != 0
+	if needsRepair && len(plan.Additions) > 0 {
+		addsLocation := func(added Requirement) bool { return input.findColocated(added.Region, keptVoters) == 0 }
+		repair := &plan.Additions[max(slices.IndexFunc(plan.Additions, addsLocation), 0)]
+		repair.Urgency, repair.Deadline = UrgencyRepair, input.Now
 	}
+}
+
+// requireRepair returns an immediate requirement for plan.Leader if it is in regions, and else for the member nearest to it.
+func (p *Planner) requireRepair(plan *Plan, regions RegionSet) Requirement {
+	region := plan.Leader
+	if !regions.Has(region) {
+		region = p.findNearest(plan.Leader, regions)
+	}
+	return Requirement{Region: region, Deadline: p.input.Now, Urgency: UrgencyRepair}
 }
 
 func (p *Planner) addVoter(plan *Plan, required Requirement) {
@@ -177,7 +186,7 @@ func (p *Planner) addVoter(plan *Plan, required Requirement) {
 	plan.Voters = plan.Voters.With(required.Region)
 }
 
-// orderRemovals puts ineligible voters first, and then those that are needed last. The leader comes last.
+// orderRemovals puts ineligible voters first, then colocated ones, and then those that are needed last. The leader comes last.
 func (p *Planner) orderRemovals(plan *Plan) {
 	computeRank := func(region int) float64 {
 		index := findRequirement(p.requirements, region)
@@ -186,6 +195,8 @@ func (p *Planner) orderRemovals(plan *Plan) {
 			return 0
 		case !p.input.Eligible.Has(region):
 			return -1e9
+		case p.input.findColocated(region, p.input.Voters) != 0:
+			return -1e8
 		case index >= 0:
 			return -1 - float64(index)
 		case findRequirement(p.holders, region) >= 0:

@@ -40,6 +40,8 @@ type Options struct {
 	LinkMbitS      float64
 	// RoundTrip, if set, replaces the round trip between any two regions.
 	RoundTrip time.Duration
+	// FindRoundTrip, if set, replaces FindDefaultRoundTrip, and allows any Regions.
+	FindRoundTrip func(from, to string) time.Duration
 	// Settings is the JSON patch of the cluster's settings.
 	Settings      string
 	EnablePlanner bool
@@ -138,6 +140,9 @@ func Start(t Reporter, options Options) *Cluster {
 func (o Options) findRoundTrip(from, to string) time.Duration {
 	if o.RoundTrip != 0 {
 		return o.RoundTrip
+	}
+	if o.FindRoundTrip != nil {
+		return o.FindRoundTrip(from, to)
 	}
 	return FindDefaultRoundTrip(from, to)
 }

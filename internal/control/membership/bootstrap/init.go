@@ -210,7 +210,7 @@ func (s *Service) serveInit(message peer.Message, reply func([]byte)) {
 	})
 }
 
-// buildInitRecord puts the system shards in this node's region and the two nearest ones.
+// buildInitRecord puts the system shards in this node's region and the two nearest locations.
 func (s *Service) buildInitRecord(candidates []*clusterstate.Member, settings []byte) (*clusterstate.State, error) {
 	slices.SortStableFunc(candidates, func(a, b *clusterstate.Member) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
@@ -234,9 +234,7 @@ func (s *Service) buildInitRecord(candidates []*clusterstate.Member, settings []
 	if len(regions) < shard.VoterCount {
 		return nil, fmt.Errorf("a cluster needs %d regions, but only nodes of %q have asked to join", shard.VoterCount, regions)
 	}
-	slices.SortStableFunc(regions, func(a, b string) int {
-		return cmp.Compare(cmp.Or(s.join.roundTrips[a], gossip.UnknownRoundTrip), cmp.Or(s.join.roundTrips[b], gossip.UnknownRoundTrip))
-	})
+	regions = s.chooseCatalogRegions(regions)
 	random := s.config.Loop.Rand()
 	e.Next.ClusterId, e.Next.Settings = random.Uint64()|1, settings
 	recordShardCount := catalog.MinRecordShardCount
@@ -251,6 +249,22 @@ func (s *Service) buildInitRecord(candidates []*clusterstate.Member, settings []
 		e.Next.SystemShards = append(e.Next.SystemShards, peer.Marshal(shard.NewConfig(shard.ID(random.Uint64()|1), name, voters)))
 	}
 	return e.Next, nil
+}
+
+// chooseCatalogRegions sorts regions, and returns those of the system shards' voters. This node knows only its own round
+// trips, so any two regions at about the same distance from it may be colocated.
+func (s *Service) chooseCatalogRegions(regions []string) []string {
+	findRoundTrip := func(region string) time.Duration {
+		if region == s.config.Self.Region {
+			return 0
+		}
+		return cmp.Or(s.join.roundTrips[region], gossip.UnknownRoundTrip)
+	}
+	slices.SortStableFunc(regions, func(a, b string) int { return cmp.Compare(findRoundTrip(a), findRoundTrip(b)) })
+	chosen, _ := topology.SelectVoters(regions, shard.VoterCount, func(a, b string) bool {
+		return (findRoundTrip(a) - findRoundTrip(b)).Abs() <= topology.MaxLocalRoundTrip
+	})
+	return chosen
 }
 
 func countRegionNodes(members []*clusterstate.Member) (regions []*clusterstate.InitialRegion) {

@@ -38,15 +38,17 @@ type Service struct {
 	// self is nil until this node id is a member.
 	self *clusterstate.Member
 
-	gossip       gossip
-	health       health
-	roundTrips   roundTrips
-	extraWatches extraWatches
+	gossip        gossip
+	health        health
+	roundTrips    roundTrips
+	pairHistories map[regionPair]pairHistory
+	extraWatches  extraWatches
 }
 
 // New returns a Service. Call SetLayout before any other method.
 func New(config Config) *Service {
 	s := &Service{config: config, roundTrips: roundTrips{samples: make(map[string]*samples), matrix: make(map[regionPair]time.Duration)}}
+	s.pairHistories = make(map[regionPair]pairHistory)
 	s.gossip = gossip{
 		method:  peer.NewMethod(config.Loop, config.Network, kindGossip, s.serveGossip),
 		timer:   config.Loop.NewTimer(s.spreadGossip),
@@ -73,6 +75,7 @@ func (s *Service) SetLayout(next *clusterstate.Layout) {
 // Tick renews this node's report, and starts the exchanges that are due.
 func (s *Service) Tick() {
 	s.updateExtraWatches()
+	s.updatePairHistories()
 	s.observeNeighbors()
 	for _, n := range s.gossip.neighbors {
 		n.reportExchangeCount = max(n.reportExchangeCount-1, 0)

@@ -19,6 +19,8 @@ type View struct {
 	RegionHealth  map[string]topology.Health
 	ServingRanges []topology.SlotRange
 	BrokenPaths   []topology.BrokenPath
+	// ProvisionalLocations is the second result of topology.Topology.Locations.
+	ProvisionalLocations topology.Locations
 	// FailedRegionCount counts the regions with a member that is suspect or not working.
 	FailedRegionCount int
 	// HasRoundTrips stays set once every live region has reported its round trips.
@@ -68,6 +70,7 @@ func (s *Service) publishView() {
 		return
 	}
 	next.ServingRanges, next.FailedRegionCount = s.computeServingRanges(next.Suspects), s.layout.CountFailedRegions(next.Suspects)
+	next.ProvisionalLocations = s.estimateLocations(next)
 	if previous != nil {
 		next.Sequence = previous.Sequence + 1
 	}
