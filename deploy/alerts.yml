@@ -28,7 +28,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A part of the catalog has no leader, which stops creations and repairs."}
       - alert: SunkvOperationBlocked
-        expr: max by (code) (sunkv_warning{code=~"repair_blocked|drain_blocked|restriction_blocked|pin_blocked|removal_blocked|catalog_check_waiting|fork_check_waiting|copies_exceed_disk"}) == 1
+        expr: max by (code) (sunkv_warning{code=~"voters_colocated|repair_blocked|drain_blocked|restriction_blocked|pin_blocked|removal_blocked|catalog_check_waiting|fork_check_waiting|copies_exceed_disk"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "An operation cannot finish. See {{ $labels.code }} in sunkv status."}
