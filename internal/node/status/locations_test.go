@@ -16,4 +16,5 @@ func TestColocatedRegionsAreNamed(t *testing.T) {
 	}
 	f := startFixture(t, virtualcluster.Options{Regions: []string{"tokyo", "yokohama", "oregon"}, FindRoundTrip: findRoundTrip})
 	f.waitForWarning(`regions_colocated: the regions tokyo, yokohama count as one location`)
+	f.waitForWarning(`voters_colocated: .* "acme": its voters in tokyo, yokohama are in one location`)
 }

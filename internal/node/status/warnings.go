@@ -108,6 +108,7 @@ var nodeChecks = []nodeCheck{
 		return formatIf(stats.Count > 0, "holds %s with %s of replicas that differed or were replaced without a comparison, such as %s of shard %q: see sunkv backup --archive, and sunkv shard delete-archive",
 			english.Plural(stats.Count, "archive", ""), humanize.Bytes(stats.SizeBytes), stats.ID, stats.ShardName)
 	}},
+	newBlockedCheck("voters_colocated", adminapi.OperationSeparation),
 	newBlockedCheck("repair_blocked", adminapi.OperationRepair),
 	newBlockedCheck("drain_blocked", adminapi.OperationDrain),
 	{"restriction_blocked", func(r *adminapi.NodeReport) string {
