@@ -40,6 +40,21 @@ func (l Locations) AreColocated(a, b string) bool {
 	return a == b || slices.ContainsFunc(l, func(group []string) bool { return slices.Contains(group, a) && slices.Contains(group, b) })
 }
 
+// Count returns the number of locations that the distinct regions span.
+func (l Locations) Count(regions []string) int {
+	count := len(regions)
+	for _, group := range l {
+		memberCount := 0
+		for _, region := range group {
+			if slices.Contains(regions, region) {
+				memberCount++
+			}
+		}
+		count -= max(memberCount-1, 0)
+	}
+	return count
+}
+
 // Equal reports whether l and other have the same groups in the same order.
 func (l Locations) Equal(other Locations) bool { return slices.EqualFunc(l, other, slices.Equal) }
 

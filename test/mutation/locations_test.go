@@ -15,6 +15,9 @@ func init() {
 		{"separated_plan", moveTest, colocated, []patch{{"placement/planner/voters.go", "p.separateVoters(plan)", ""}}},
 		{"separated_swap", moveTest, colocated, []patch{{"placement/controller/steps.go", "current.input.ListRemovals(&current.plan, addedRegion)", "current.plan.Removals"}}},
 		{"provisional_location", moveTest, colocated, []patch{{"control/membership/gossip/view.go", "s.estimateLocations(next)", "next.Locations"}}},
+		{"location_majority", controller + "TestLocationWithHalfOfTheRegionsIsRebuilt", "tokyo is lost", []patch{
+			{"control/membership/gossip/health.go", "if locations.Count(working) <", "if true || locations.Count(working) <"},
+		}},
 		{"location_hysteresis", controller + "TestLocationsIgnoreNoise", "and no change", []patch{{gossipFile, "delay = relocationDelay", ""}}},
 	}...)
 }

@@ -118,6 +118,14 @@ func TestExistingColocatedVotersAreSeparated(t *testing.T) {
 	}
 }
 
+func TestLocationWithHalfOfTheRegionsIsRebuilt(t *testing.T) {
+	f := startZonedFixture(t, "static", "tokyo", "tokyo.b", "tokyo.c", "singapore", "mumbai", "oregon")
+	f.RunFor(10 * time.Second)
+	f.CutPower(f.Nodes[:3]...)
+	f.WaitUntil("tokyo is lost", time.Minute, func() bool { return f.Node("mumbai").Topology.RegionHealth("tokyo") == topology.Lost })
+	f.waitForRepair(time.Minute)
+}
+
 func TestRecoveryChoosesSeparatedVoters(t *testing.T) {
 	view := startZonedFixture(t, "static", zonedRegions...).Node("tokyo.b").Topology
 	successors, successorErr := catalog.ChooseSuccessorVoters(view, "acme", nil, view.Nodes())

@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -134,10 +135,10 @@ func (s *Service) collectFailureReports(isCredible func(topology.NodeID) bool) m
 // report of a node that is silent itself may be out of date, so it does not count.
 func (s *Service) findSuspects() map[topology.NodeID]bool {
 	monitor, self := s.config.Liveness, s.config.Self
-	majority := s.countWorkingRegions()/2 + 1
+	isMajority := s.newMajorityPredicate()
 	unfiltered := s.collectFailureReports(func(topology.NodeID) bool { return true })
 	isCredible := func(reporter topology.NodeID) bool {
-		return monitor.IsResponsive(reporter) || len(unfiltered[reporter].regions) < majority
+		return monitor.IsResponsive(reporter) || !isMajority(unfiltered[reporter].regions)
 	}
 	reportsByNode := s.collectFailureReports(isCredible)
 	suspects, silentSince := make(map[topology.NodeID]bool), make(map[topology.NodeID]mono.Time)
@@ -147,7 +148,7 @@ func (s *Service) findSuspects() map[topology.NodeID]bool {
 		if member.IsRetired() || id == self.ID {
 			continue
 		}
-		isAgreed, isSilentHere := len(a.regions) >= majority || !member.IsWorking(), monitor.SilentFor(id) > 0
+		isAgreed, isSilentHere := isMajority(a.regions) || !member.IsWorking(), monitor.SilentFor(id) > 0
 		if isAgreed {
 			if silentSince[id] = s.health.silentSince[id]; silentSince[id] == 0 {
 				silentSince[id] = s.config.Loop.Now()
@@ -179,12 +180,14 @@ func (s *Service) isHeardInOtherRegion(member *clusterstate.Member, reportingReg
 	})
 }
 
-func (s *Service) countWorkingRegions() int {
-	count := 0
-	for _, r := range s.layout.Regions {
-		if len(r.Working) > 0 {
-			count++
-		}
+// newMajorityPredicate returns a function that reports whether its argument is a majority of the working regions. Colocated
+// ones count once if enough locations remain, so that the others can agree on the failure of a location with many regions.
+func (s *Service) newMajorityPredicate() func(regions []string) bool {
+	working := slices.DeleteFunc(slices.Clone(s.layout.RegionNames), func(name string) bool { return len(s.layout.Regions[name].Working) == 0 })
+	locations := s.layout.Locations
+	if locations.Count(working) < shard.VoterCount {
+		locations = nil
 	}
-	return count
+	totalCount := locations.Count(working)
+	return func(regions []string) bool { return 2*locations.Count(regions) > totalCount }
 }
