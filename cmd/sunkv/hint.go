@@ -23,7 +23,7 @@ func init() { commandConstructors = append(commandConstructors, newHintCommand) 
 
 func newHintCommand() *cobra.Command {
 	command := &cobra.Command{Use: "hint", Short: "Announce events, so that their shards move in advance"}
-	hints := importer{addAdminFlags(command), addOutputFlags(command), "/v1/hints", "hints"}
+	hints := importer{admin: addAdminFlags(command), output: addOutputFlags(command), path: "/v1/hints", rowName: "hints", pastLabel: "past hints, not imported"}
 	command.AddCommand(newHintAddCommand(hints), newHintListCommand(hints), newHintRemoveCommand(hints),
 		hints.newImportCommand("shard,region,start,end[,reads_per_hour]", "  sunkv hint import hints.csv"))
 	return command
@@ -31,6 +31,7 @@ func newHintCommand() *cobra.Command {
 
 func newHintAddCommand(hints importer) *cobra.Command {
 	var hint demandcsv.Hint
+	hints.omitsRowNumbers = true
 	command := &cobra.Command{
 		Use:     "add NAME --region REGION --start TIME --end TIME",
 		Short:   "Announce demand for a shard from a region",

@@ -90,11 +90,6 @@ type RegionForecast struct {
 	LiveWritesPerHour float64   `json:"live_writes_per_hour"`
 }
 
-// Imported is the reply to POST /v1/demand and POST /v1/hints.
-type Imported struct {
-	RowCount int `json:"row_count"`
-}
-
 // Pin is the body of POST /v1/shard/pin. POST /v1/shard/unpin takes only Name.
 type Pin struct {
 	Name    string   `json:"name"`

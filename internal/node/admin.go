@@ -56,7 +56,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	admin.AddCheckEndpoints(server, b.services.Checksum)
 	admin.AddShardEndpoints(server, b.services.Placement)
 	admin.AddLifecycleEndpoints(server, b.services.Lifecycle)
-	admin.AddDemandEndpoints(server, b.services.Demand, b.services.ScenarioClock(), b.config.isBelowMinReserve)
+	admin.AddDemandEndpoints(server, b.services.Demand, b.services.Catalog, b.loop, b.services.ScenarioClock(), b.config.isBelowMinReserve)
 	return server
 }
 

@@ -11,8 +11,11 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/catalog"
 	"sunkv/internal/placement/demand"
 	"sunkv/internal/placement/demandcsv"
+	"sunkv/internal/placement/forecast"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/topology"
 )
 
@@ -29,14 +32,16 @@ const (
 type demandEndpoints struct {
 	server    *Server
 	service   *demand.Service
+	catalog   *catalog.Catalog
+	loop      eventloop.Loop
 	clock     topology.Clock
 	isDiskLow func() bool
 }
 
 // AddDemandEndpoints adds POST /v1/demand and POST /v1/hints, whose bodies are plain or gzipped CSV, and GET and
 // DELETE /v1/hints.
-func AddDemandEndpoints(server *Server, service *demand.Service, clock topology.Clock, isDiskLow func() bool) {
-	e := demandEndpoints{server, service, clock, isDiskLow}
+func AddDemandEndpoints(server *Server, service *demand.Service, shards *catalog.Catalog, loop eventloop.Loop, clock topology.Clock, isDiskLow func() bool) {
+	e := demandEndpoints{server, service, shards, loop, clock, isDiskLow}
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"POST /v1/demand": e.importHistory, "POST /v1/hints": e.importHints, "GET /v1/hints": e.queryHints, "DELETE /v1/hints": e.queryHints,
 	} {
@@ -52,8 +57,10 @@ func AddDemandEndpoints(server *Server, service *demand.Service, clock topology.
 	}
 }
 
-func (e demandEndpoints) createConstraints() demandcsv.Constraints {
-	return demandcsv.Constraints{Regions: e.clock.Topology.Regions(), LatestStart: e.clock.Now().Add(maxHistoryLead), MaxNameBytes: demand.MaxImportNameBytes}
+func (e demandEndpoints) createConstraints(report *importReport) demandcsv.Constraints {
+	return demandcsv.Constraints{
+		Regions: e.clock.Topology.Regions(), LatestStart: e.clock.Now().Add(maxHistoryLead), MaxNameBytes: demand.MaxImportNameBytes, ObserveRow: report.observeRow,
+	}
 }
 
 // importHistory validates the whole body before it imports any row.
@@ -70,15 +77,20 @@ func (e demandEndpoints) importHistory(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	constraints, rowCount := e.createConstraints(), 0
+	report := newImportReport(e.clock.Now().Add(-forecast.HistoryDuration))
+	constraints := e.createConstraints(report)
 	for _, err := range demandcsv.ReadRowsWith(io.NewSectionReader(spool, 0, size), constraints) {
-		if rowCount++; err != nil {
+		if err != nil {
 			return nil, adminapi.Errorf(http.StatusBadRequest, "nothing was imported: %v", err)
 		}
 	}
 	var total demand.ImportResult
+	constraints.ObserveRow = nil
 	err = e.distributeHistory(request.Context(), demandcsv.ReadRowsWith(io.NewSectionReader(spool, 0, size), constraints), &total)
-	return adminapi.Imported{RowCount: rowCount}, convertImportResult(total, rowCount, err)
+	if err := convertImportResult(total, report.result.RowCount, err); err != nil {
+		return nil, err
+	}
+	return e.completeReport(request.Context(), report), nil
 }
 
 // spoolBody stops at the disk reserve, because spool can be on the data directory's file system.

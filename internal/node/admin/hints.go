@@ -22,7 +22,8 @@ const (
 // importHints stores no hint unless all are valid, and their owners have room for them.
 func (e demandEndpoints) importHints(request *http.Request) (any, error) {
 	var hints []demandcsv.Hint
-	for hint, err := range demandcsv.ReadHintsWith(http.MaxBytesReader(nil, request.Body, maxImportBytes), e.createConstraints()) {
+	report := newImportReport(e.clock.Now())
+	for hint, err := range demandcsv.ReadHintsWith(http.MaxBytesReader(nil, request.Body, maxImportBytes), e.createConstraints(report)) {
 		if err != nil {
 			return nil, adminapi.Errorf(http.StatusBadRequest, "nothing was imported: %v", err)
 		}
@@ -32,7 +33,7 @@ func (e demandEndpoints) importHints(request *http.Request) (any, error) {
 		hint.Shard = strings.Clone(hint.Shard)
 		hints = append(hints, hint)
 	}
-	parts, err := demand.GroupHints(hints, e.clock.Now())
+	parts, err := demand.GroupHints(hints, report.pastLimit)
 	if err != nil {
 		return nil, adminapi.Errorf(http.StatusConflict, "nothing was imported: %v", err)
 	}
@@ -42,7 +43,11 @@ func (e demandEndpoints) importHints(request *http.Request) (any, error) {
 		return nil, adminapi.Errorf(http.StatusConflict, "nothing was imported: %s", total.Refusal)
 	}
 	total, err := e.distributeHints(request.Context(), parts, false)
-	return adminapi.Imported{RowCount: len(hints)}, convertImportResult(total, len(hints), err)
+	if err := convertImportResult(total, len(hints), err); err != nil {
+		return nil, err
+	}
+	report.result.RowCount -= report.result.PastRows.Count
+	return e.completeReport(request.Context(), report), nil
 }
 
 func (e demandEndpoints) distributeHints(ctx context.Context, parts [][]demandcsv.Hint, isDryRun bool) (total demand.ImportResult, err error) {

@@ -68,6 +68,8 @@ type Constraints struct {
 	LatestStart time.Time
 	// MaxNameBytes, unless it is 0, requires shard names of at most that length, which a key's hash tag can hold.
 	MaxNameBytes int
+	// ObserveRow, unless it is nil, is called with each row, which may be invalid, and with the end of its interval.
+	ObserveRow func(record *csvtable.Record, shardName string, end time.Time)
 }
 
 func (c Constraints) parseShard(record *csvtable.Record, column int) string {
@@ -86,7 +88,7 @@ func ReadRowsWith(input io.Reader, constraints Constraints) iter.Seq2[Row, error
 	var previousStart time.Time
 	return csvtable.Read(input, demandColumns, func(record *csvtable.Record) Row {
 		row := Row{
-			Start: record.Time(0), Duration: parseMinutes(record, 1), Shard: constraints.parseShard(record, 2),
+			Start: record.ZonedTime(0, 6), Duration: parseMinutes(record, 1), Shard: constraints.parseShard(record, 2),
 			Region: record.Choice(3, constraints.Regions), Reads: record.Count(4), Writes: record.Count(5),
 		}
 		if constraints.IsSorted && row.Start.Before(previousStart) {
@@ -96,8 +98,11 @@ func ReadRowsWith(input io.Reader, constraints Constraints) iter.Seq2[Row, error
 			record.Reject(0, "history, which starts before "+csvtable.FormatTime(latest.Truncate(time.Minute)))
 		}
 		previousStart = row.Start
+		if constraints.ObserveRow != nil {
+			constraints.ObserveRow(record, row.Shard, row.End())
+		}
 		return row
-	})
+	}, csvtable.ZoneColumn)
 }
 
 func parseMinutes(record *csvtable.Record, column int) time.Duration {
@@ -116,7 +121,8 @@ func ReadHints(input io.Reader, regions ...string) iter.Seq2[Hint, error] {
 // ReadHintsWith is ReadHints with further constraints on the shard's name.
 func ReadHintsWith(input io.Reader, constraints Constraints) iter.Seq2[Hint, error] {
 	return csvtable.Read(input, hintColumns, func(record *csvtable.Record) Hint {
-		hint := Hint{Shard: constraints.parseShard(record, 0), Region: record.Choice(1, constraints.Regions), Start: record.Time(2), End: record.Time(3)}
+		hint := Hint{Shard: constraints.parseShard(record, 0), Region: record.Choice(1, constraints.Regions)}
+		hint.Start, hint.End = record.ZonedTime(2, 5), record.ZonedTime(3, 5)
 		if !hint.End.After(hint.Start) {
 			record.Reject(3, "a time after start")
 		}
@@ -125,8 +131,11 @@ func ReadHintsWith(input io.Reader, constraints Constraints) iter.Seq2[Hint, err
 				record.Reject(4, "a number from 0 to 1e12, or nothing")
 			}
 		}
+		if constraints.ObserveRow != nil {
+			constraints.ObserveRow(record, hint.Shard, hint.End)
+		}
 		return hint
-	}, volumeColumn)
+	}, volumeColumn, csvtable.ZoneColumn)
 }
 
 // WriteRows writes a header and rows. Pass slices.Values for a slice.

@@ -21,6 +21,8 @@ const (
 	stepsPerDay   = 96
 	// historyDays counts today and the four weeks before it.
 	historyDays = 29
+	// HistoryDuration is the age beyond which demand no longer shows when users are present.
+	HistoryDuration = historyDays * 24 * time.Hour
 
 	// sessionGapMinutes is the silence after which demand counts as the start of a working day.
 	sessionGapMinutes = 180

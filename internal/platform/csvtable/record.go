@@ -27,8 +27,29 @@ type Record struct {
 	fields       []string
 	err          error
 	// lastTimeText and lastTime save parsing, because sorted rows repeat their time.
-	lastTimeText string
-	lastTime     time.Time
+	lastTimeText      string
+	lastTime          time.Time
+	lastTimeHasOffset bool
+	// zones caches the results of parseZone.
+	zones          map[string]*time.Location
+	ignoredColumns []string
+	// unnamedIndexes holds the fields without a name in the header that have had no value so far.
+	unnamedIndexes []int
+}
+
+const noColumn = -1
+
+// IgnoredColumns returns the first names in the header that were not requested. A column without a name, such as "#5",
+// is listed once it has had a value.
+func (r *Record) IgnoredColumns() []string {
+	r.unnamedIndexes = slices.DeleteFunc(r.unnamedIndexes, func(index int) bool {
+		hasValue := index < len(r.fields) && hasText(r.fields[index])
+		if hasValue {
+			r.ignoredColumns = append(r.ignoredColumns, "#"+strconv.Itoa(index+1))
+		}
+		return hasValue
+	})
+	return r.ignoredColumns
 }
 
 // readNext advances to the next row that is not blank.
@@ -47,7 +68,7 @@ func (r *Record) readNext() error {
 		}
 		if len(r.fields) > r.fieldCount && slices.ContainsFunc(r.fields[r.fieldCount:], hasText) {
 			return fmt.Errorf("row %d has %d fields, but the header has %d: quote values that contain %q",
-				r.rowNumber(), len(r.fields), r.fieldCount, r.delimiter)
+				r.RowNumber(), len(r.fields), r.fieldCount, r.delimiter)
 		}
 		if slices.ContainsFunc(r.fields, hasText) {
 			return nil
@@ -57,7 +78,8 @@ func (r *Record) readNext() error {
 
 func hasText(field string) bool { return strings.TrimSpace(field) != "" }
 
-func (r *Record) rowNumber() int {
+// RowNumber returns the line of the input on which the row starts, counted from 1.
+func (r *Record) RowNumber() int {
 	line, _ := r.reader.FieldPos(0)
 	return r.headerRow + line
 }
@@ -66,7 +88,7 @@ func (r *Record) rowNumber() int {
 func (r *Record) Reject(column int, expected string) {
 	if r.err == nil {
 		r.err = fmt.Errorf("row %d, column %s: invalid value %.80q: expected %s",
-			r.rowNumber(), r.columns[column], r.OptionalText(column), expected)
+			r.RowNumber(), r.columns[column], r.OptionalText(column), expected)
 	}
 }
 
@@ -120,19 +142,27 @@ func (r *Record) Count(column int) int64 {
 	return int64(value)
 }
 
-// Time returns a time in UTC, in the years 1970 to 2200.
-func (r *Record) Time(column int) time.Time {
-	text := r.OptionalText(column)
-	if text == r.lastTimeText && text != "" {
+// Time returns a time in UTC, in the years 1970 to 2200. A field without an offset is taken as UTC.
+func (r *Record) Time(column int) time.Time { return r.ZonedTime(column, noColumn) }
+
+// ZonedTime is Time, but takes a field without an offset in the time zone of zoneColumn, if the table has that column.
+func (r *Record) ZonedTime(column, zoneColumn int) time.Time {
+	if text := r.OptionalText(column); text != r.lastTimeText || text == "" {
+		parsed, hasOffset, err := parseTime(text)
+		if err != nil || parsed.Year() < 1970 || parsed.Year() > 2200 {
+			r.Reject(column, cmp.Or(err, errTimeSyntax).Error())
+			return time.Time{}
+		}
+		r.lastTimeText, r.lastTime, r.lastTimeHasOffset = text, parsed.UTC(), hasOffset
+	}
+	if r.lastTimeHasOffset {
 		return r.lastTime
 	}
-	parsed, err := parseTime(text)
-	if err != nil || parsed.Year() < 1970 || parsed.Year() > 2200 {
-		r.Reject(column, cmp.Or(err, errTimeSyntax).Error())
-		return time.Time{}
+	instant, err := resolveWallTime(r.lastTime, r.readZone(zoneColumn))
+	if err != nil {
+		r.Reject(column, err.Error())
 	}
-	r.lastTimeText, r.lastTime = text, parsed.UTC()
-	return r.lastTime
+	return instant
 }
 
 // Choice returns the element of choices that equals the field, ignoring case. Empty choices allow any printable text.

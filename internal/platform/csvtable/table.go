@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding/unicode"
@@ -24,6 +25,10 @@ const (
 	// maxPreambleRows limits the title and blank rows above the header.
 	maxPreambleRows = 20
 	bufferBytes     = 64 << 10
+	// maxIgnoredColumnCount limits the result of Record.IgnoredColumns.
+	maxIgnoredColumnCount = 100
+	// ZoneColumn is the name for the zoneColumn of Record.ZonedTime. A header may also spell it "time zone" or "tz".
+	ZoneColumn = "timezone"
 )
 
 var gzipMagic = []byte{0x1f, 0x8b}
@@ -134,6 +139,17 @@ func openTable(input io.Reader, columns, optionalColumns []string) (*Record, err
 	return nil, fmt.Errorf("no header in the first %d rows: expected the columns %s", maxPreambleRows, strings.Join(columns, ","))
 }
 
+var headerSeparatorReplacer = strings.NewReplacer("-", " ", "/", " per ")
+
+// normalizeColumnName converts a name in a header, such as "Reads/hour", to the form reads_per_hour.
+func normalizeColumnName(name string) string {
+	name = strings.Join(strings.Fields(headerSeparatorReplacer.Replace(strings.ToLower(name))), "_")
+	if name == "time_zone" || name == "tz" {
+		return ZoneColumn
+	}
+	return name
+}
+
 // parseHeader returns nil if line is not a header, which names at least two of columns.
 func parseHeader(line string, columns, optionalColumns []string) (*Record, error) {
 	for _, delimiter := range ",;\t|" {
@@ -141,8 +157,15 @@ func parseHeader(line string, columns, optionalColumns []string) (*Record, error
 		reader.Comma, reader.TrimLeadingSpace = delimiter, delimiter != '\t'
 		names, _ := reader.Read() // A line that does not parse with this delimiter matches no column.
 		record := &Record{columns: slices.Concat(columns, optionalColumns), delimiter: delimiter, fieldCount: len(names)}
+		record.zones = make(map[string]*time.Location)
 		for index, name := range names {
-			names[index] = strings.Join(strings.Fields(strings.ToLower(name)), "_")
+			switch names[index] = normalizeColumnName(name); {
+			case slices.Contains(record.columns, names[index]) || len(record.ignoredColumns)+len(record.unnamedIndexes) == maxIgnoredColumnCount:
+			case hasText(name):
+				record.ignoredColumns = append(record.ignoredColumns, strings.TrimSpace(name))
+			default:
+				record.unnamedIndexes = append(record.unnamedIndexes, index)
+			}
 		}
 		var missing []string
 		for _, column := range record.columns {

@@ -30,32 +30,34 @@ var (
 		"this number is ambiguous, because it can be a date without separators, a spreadsheet's day count or a rounded value")
 )
 
-// parseTime accepts the unambiguous spellings of a time. One without an offset is UTC, and a date alone is its midnight.
-func parseTime(text string) (time.Time, error) {
+// parseTime accepts the unambiguous spellings of a time. One without an offset is in UTC, and a date alone is its midnight.
+func parseTime(text string) (parsed time.Time, hasOffset bool, err error) {
 	if parsed, err := time.Parse(time.RFC3339, text); err == nil {
-		return parsed, nil
+		return parsed, true, nil
 	}
 	switch text = strings.Join(strings.Fields(strings.ToUpper(text)), " "); {
 	case dayOrMonthPattern.MatchString(text):
-		return time.Time{}, errDayOrMonth
+		return time.Time{}, false, errDayOrMonth
 	case numberPattern.MatchString(text) && strings.Count(text, ".") < 2:
-		return parseUnixTime(text)
+		parsed, err = parseUnixTime(text)
+		return parsed, true, err
 	}
 	date, clock := text, "00:00:00Z"
 	if match := clockPattern.FindStringSubmatch(text); match != nil {
 		hour, err := convertHour(match[2], match[5]+match[6])
 		offset, offsetErr := normalizeOffset(match[7])
 		if err := cmp.Or(err, offsetErr); err != nil {
-			return time.Time{}, err
+			return time.Time{}, false, err
 		}
+		hasOffset = match[7] != ""
 		date, clock = match[1], fmt.Sprintf("%02d:%02s:%02s%s", hour, match[3], match[4], offset)
 	}
 	for _, layout := range dateLayouts {
 		if parsed, err := time.Parse(layout+" 15:04:05Z07:00", date+" "+clock); err == nil {
-			return parsed, nil
+			return parsed, hasOffset, nil
 		}
 	}
-	return time.Time{}, errTimeSyntax
+	return time.Time{}, false, errTimeSyntax
 }
 
 // parseUnixTime tells seconds, milliseconds, microseconds and nanoseconds by their lengths, which hold from 2001 to 2286.
