@@ -35,7 +35,10 @@ type Machine struct{}
 var _ kv.StateMachine = Machine{}
 
 // Apply implements kv.StateMachine.
-func (Machine) Apply(txn kv.Txn, payload []byte) []byte { return runWrite(txn, payload, false) }
+func (Machine) Apply(txn kv.Txn, payload []byte) []byte {
+	purgeWatchMark(txn)
+	return runWrite(txn, payload, false)
+}
 
 func runWrite(txn kv.Txn, payload []byte, omitsValues bool) []byte {
 	e := acquireExecution(txn, txn.TimestampMs(), nil)

@@ -20,7 +20,7 @@ import (
 //	m                       the key of the first timer that maintenance has not passed
 //	o token                 the fingerprint and the reply of a block with ONCE
 //	t due kind name         a timer
-//	w                       the expiry of the mark that cluster clients use WATCH
+//	w                       a watchMarkRecord of version 4
 //
 // position is 4 bytes of the name's hash. It is the cursor of SCAN and HSCAN, which clients require to be a number.
 // Elements are stored under a collection id that is never reused, so deleting or renaming a key does not touch them.
