@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,52 +20,55 @@ import (
 
 func TestLibrariesFollowAnAddedAndARemovedNode(t *testing.T) {
 	t.Parallel()
-	processcluster.RequireProgram(t, "node", "--eval", "['ioredis', 'redis'].map(require)")
-	for _, library := range []string{"ioredis", "node-redis"} {
-		t.Run(library, func(t *testing.T) {
-			t.Parallel()
-			// The emulator refuses connections to a node that it has not started.
-			cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 2, DisableEmulator: true})
-			first := cluster.Nodes()[0]
-			port := processcluster.ReservePorts(t, 1)
-			formatAddress := func(port int) string { return fmt.Sprint("127.0.0.1:", port) }
-			const adminOffset, peerOffset = 1, 2
-			added := exec.CommandContext(t.Context(), processcluster.BuildBinary(t), "node", "--name", "added", "--region", first.Region, "--data-dir", t.TempDir(),
-				"--client-address", formatAddress(port), "--admin-address", formatAddress(port+adminOffset), "--peer-address", formatAddress(port+peerOffset),
-				"--join", formatAddress(int(netip.MustParseAddrPort(first.ClientAddress).Port())+peerOffset))
-			withScript := func(name string, change func()) func() {
-				return func() {
-					runScriptDuring(t, change, "node", "testdata/"+name, library, first.ClientAddress, formatAddress(port))
-				}
+	requireLibraries(t)
+	processcluster.RequireProgram(t, "haproxy", "-v")
+	// The emulator refuses connections to a node that it has not started.
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 2, DisableEmulator: true})
+	first, port := cluster.Nodes()[0], processcluster.ReservePorts(t, 1)
+	formatAddress := func(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+	const adminOffset, peerOffset = 1, 2
+	added := devcluster.Node{Name: "added", ClientAddress: formatAddress(port), AdminAddress: formatAddress(port + adminOffset)}
+	process := exec.CommandContext(t.Context(), processcluster.BuildBinary(t), "node", "--name", added.Name, "--region", first.Region, "--data-dir", t.TempDir(),
+		"--client-address", added.ClientAddress, "--admin-address", added.AdminAddress, "--peer-address", formatAddress(port+peerOffset),
+		"--join", formatAddress(int(netip.MustParseAddrPort(first.ClientAddress).Port())+peerOffset))
+	address := startHAProxy(t, append(cluster.Nodes()[:2], added), "")
+	setRegionalAddress(t, cluster, address)
+	withScript := func(name string, change func()) func() {
+		return func() {
+			runScriptDuring(t, func() { runScriptDuring(t, change, "node", "testdata/"+name, "ioredis", address) }, "node", "testdata/"+name, "node-redis", address)
+		}
+	}
+	exited := make(chan error, 1)
+	addNode := func() {
+		go func() {
+			output, err := process.CombinedOutput()
+			if err != nil {
+				err = fmt.Errorf("the added node ended with %w:\n%s", err, output)
 			}
-			exited := make(chan error, 1)
-			removeNode := func() {
-				_, removeErr := processcluster.RunCommand(t, "node", "remove", "added", "--admin", first.AdminAddress)
-				if err := errors.Join(removeErr, testwait.Receive(t, exited)); err != nil {
-					t.Error(err)
-				}
+			exited <- err
+		}()
+		testwait.Until(t, "HAProxy uses the added node", func() bool {
+			if len(exited) > 0 {
+				t.Fatal(<-exited)
 			}
-			addAndRemoveNode := func() {
-				go func() {
-					output, err := added.CombinedOutput()
-					if err != nil {
-						err = fmt.Errorf("the added node ended with %w:\n%s", err, output)
-					}
-					exited <- err
-				}()
-				observer := processcluster.NewRedisClient(t, first)
-				testwait.Until(t, "the client routes to the added node", func() bool {
-					if len(exited) > 0 {
-						t.Fatal(<-exited)
-					}
-					return observer.Exists(t.Context(), "{test}discovered").Val() == 1
-				})
-				// These clients start with a slot map that includes the added node.
-				checkTailsDuring(t, cluster, "removal", withScript("check_writer.js", withScript("check_subscriber.js", removeNode)))
-			}
-			checkTailsDuring(t, cluster, "addition", withScript("check_subscriber.js", withScript("check_node_changes.js", addAndRemoveNode)))
+			observer := redis.NewClient(&redis.Options{Addr: address})
+			defer observer.Close()
+			return strings.Contains(observer.Info(t.Context()).Val(), ":"+added.Name)
 		})
 	}
+	removeNode := func() {
+		_, removeErr := processcluster.RunCommand(t, "node", "remove", added.Name, "--admin", first.AdminAddress)
+		if err := errors.Join(removeErr, testwait.Receive(t, exited)); err != nil {
+			t.Error(err)
+		}
+	}
+	checkClientsDuring(t, cluster, address, func() {
+		checkTailsDuring(t, cluster, "addition", withScript("check_subscriber.js", withScript("check_node_changes.js", func() {
+			addNode()
+			// The added node has the fewest sessions, so it gets those of these clients.
+			checkTailsDuring(t, cluster, "removal", withScript("check_node_changes.js", withScript("check_subscriber.js", removeNode)))
+		})))
+	})
 }
 
 // checkTailsDuring expects the Go client to tail the stream with this name in several shards, while change runs.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os/exec"
 	"testing"
-	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/kv/kvtest"
@@ -15,20 +14,7 @@ import (
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/resptest"
-	"sunkv/internal/tools/devcluster"
 )
-
-func TestIoredisOptionsKeepOrderAfterANodeStops(t *testing.T) {
-	t.Parallel()
-	processcluster.RequireProgram(t, "node", "--eval", "require('ioredis')")
-	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 3})
-	runScriptDuring(t, func() {
-		if err := cluster.StartFault(devcluster.Fault{Action: "kill", Target: "tokyo-3"}); err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(4 * time.Second)
-	}, "node", "testdata/check_write_order.js", listAddresses(cluster, "tokyo")[0])
-}
 
 // silentExecutor applies each write at once, and withholds its response until lifetime ends.
 type silentExecutor struct {

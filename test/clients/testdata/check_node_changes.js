@@ -1,18 +1,19 @@
-// Usage: node check_node_changes.js LIBRARY ADDRESS ADDED_ADDRESS
-// Sets the key {test}discovered when the cluster client routes to ADDED_ADDRESS. Any error ends the process.
+// Usage: node check_node_changes.js LIBRARY ADDRESS
+// A cluster client and a standalone client count with their default options. Any other error than that of repeatIfClosed ends the process.
 const assert = require("node:assert/strict");
 const { setTimeout: sleep } = require("node:timers/promises");
+const { SocketClosedUnexpectedlyError } = require("redis");
 const { connectClient } = require("./connect.js");
 
-const [library, address, addedAddress] = process.argv.slice(2);
+const [library, address] = process.argv.slice(2);
 let isInputOpen = true;
 
 /**
- * @param {any} cluster
- * @returns {boolean}
+ * node-redis rejects a command that crosses the close of its connection. A draining node has not run such a command.
+ * @param {() => Promise<unknown>} send
  */
-function routesToAddedNode(cluster) {
-  return cluster.slots.some((/** @type {any} */ slot) => (library === "ioredis" ? slot[0] : slot.master.address) === addedAddress);
+function repeatIfClosed(send) {
+  return send().catch((error) => (error instanceof SocketClosedUnexpectedlyError ? send() : Promise.reject(error)));
 }
 
 /**
@@ -21,8 +22,8 @@ function routesToAddedNode(cluster) {
  */
 async function countUntilInputEnds(client, key) {
   for (let count = 1; isInputOpen; count++) {
-    assert.equal(await client.incr(key), count);
-    assert.equal(await client.get(key), String(count));
+    assert.equal(await repeatIfClosed(() => client.incr(key)), count);
+    assert.equal(await repeatIfClosed(() => client.get(key)), String(count));
     await sleep(Math.random() * 100);
   }
 }
@@ -31,16 +32,11 @@ async function main() {
   const [cluster, standalone] = await Promise.all(["cluster", "standalone"].map((mode) => connectClient(library, mode, address)));
   process.stdin.on("end", () => (isInputOpen = false)).resume();
   const counters = Array.from({ length: 16 }, (_, index) => [
-    countUntilInputEnds(cluster, `{w${index}}cluster`),
-    countUntilInputEnds(standalone, `{w${index}}standalone`),
+    countUntilInputEnds(cluster, `{w${index}}cluster${process.pid}`),
+    countUntilInputEnds(standalone, `{w${index}}standalone${process.pid}`),
   ]);
   console.log("counting");
-  while (isInputOpen && !routesToAddedNode(cluster)) {
-    await sleep(50);
-  }
-  await standalone.set("{test}discovered", "1");
   await Promise.all(counters.flat());
-  assert(!routesToAddedNode(cluster), "the client still routes to the removed node");
   process.exit(0);
 }
 

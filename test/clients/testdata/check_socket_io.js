@@ -57,10 +57,7 @@ async function main() {
     user.on("probe", () => (hasProbe = true));
     await waitUntil("a probe arrives", () => selectRemoteRoom(index).emit("probe") && hasProbe);
   }
-  // In cluster mode, the adapters add up the subscriber counts of all nodes.
-  if (mode === "standalone") {
-    assert.equal((await gateways[0].namespace.fetchSockets()).length, 2);
-  }
+  assert.equal((await gateways[0].namespace.fetchSockets()).length, 2);
   let isInputOpen = true;
   process.stdin.on("end", () => (isInputOpen = false)).resume();
   console.log("counting");
@@ -72,8 +69,7 @@ async function main() {
   }
   for (const { numbers } of gateways) {
     await waitUntil("all numbers arrive", () => numbers.length >= expected.length);
-    // A cluster client sends each PUBLISH to a random node, and different connections have no order.
-    assert.deepEqual(adapterName === "plain" && mode === "cluster" ? numbers.sort((a, b) => a - b) : numbers, expected);
+    assert.deepEqual(numbers, expected);
   }
   process.exit(0);
 }

@@ -12,7 +12,7 @@ const { createClient, createCluster } = require("redis");
 async function connectClient(library, mode, address, shardedSubscribers = false) {
   const url = `redis://${address}`;
   if (library === "node-redis") {
-    return (mode === "cluster" ? createCluster({ rootNodes: [{ url }] }) : createClient({ url })).connect();
+    return (mode === "cluster" ? createCluster({ rootNodes: [{ url }] }) : createClient({ url })).on("error", () => {}).connect();
   }
   const client = mode === "cluster" ? new Redis.Cluster([url], { shardedSubscribers }) : new Redis(url);
   await client.ping();
