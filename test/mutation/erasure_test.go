@@ -8,13 +8,13 @@ func init() {
 			{"replication/multiraft/orphans.go", "h.Fence(g.id)", "h.Purge(g.id)"},
 		}},
 		{"erasure_unlisted_sources", lifecycle + "TestSalvageAfterAllNodesAreRestoredFromSnapshots", "no node that answers holds", []patch{
-			{"control/lifecycle/inventory.go", "range unlisted.replicaInfos", "range unlisted.replicaInfos[:0]"},
+			{"control/inventory/inventory.go", "range unlisted.ReplicaInfos", "range unlisted.ReplicaInfos[:0]"},
 		}},
 		{"erasure_quorum_has_entries", lifecycle + "TestOrphanStaysUntilAQuorumHasItsEntries", "erasure: ", []patch{
-			{"control/lifecycle/redundancy.go", "member.Node() == leader.Leader ||", "true ||"},
+			{"control/redundancy/redundancy.go", "member.Node() == leader.Leader ||", "true ||"},
 		}},
 		{"erasure_orphan_as_base", services + "TestOrphanWithLostWritesIsNoBaseForACopy", "replicas differ", []patch{
-			{"control/lifecycle/redundancy.go", "reply.HasWholeHistory && !c.config.Detector.HasWaivers() && ", ""},
+			{"control/redundancy/redundancy.go", "reply.HasWholeHistory && !c.config.Detector.HasWaivers() && ", ""},
 		}},
 		{"erasure_removed_node", lifecycle + "TestRemovedNodeStaysASourceUntilItsShardIsRecovered", "erasure: ", []patch{
 			{"control/membership/service.go", " && s.config.OrphanReplicas() == 0", ""},

@@ -9,7 +9,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/catalog"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/noticelog"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -128,7 +128,7 @@ func (f *fixture) discardDropOfFormat3() {
 	f.rollBackCatalog(func() {
 		node := f.Node("tokyo")
 		store := &catalog.Store{Loop: node.Node, Executor: node.Executor}
-		record := &catalog.Record{Version: 1, Value: peer.Marshal(&lifecycle.Notice{ShardId: uint64(id), Retires: true, Purges: true, DroppedName: []byte("s")})}
+		record := &catalog.Record{Version: 1, Value: peer.Marshal(&noticelog.Notice{ShardId: uint64(id), Retires: true, Purges: true, DroppedName: []byte("s")})}
 		key := string(binary.BigEndian.AppendUint64([]byte("~notice/"), 1))
 		store.Append(node.Membership.SystemShards()[0], key, record, node.Now().Add(time.Second), func(_ string, err error) { f.requireSuccess(err) })
 		f.dropShard("frankfurt", "other")

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
@@ -138,7 +138,7 @@ func TestDeleteArchiveFreesItsRecordsAndAllowsBackgroundRebuilds(t *testing.T) {
 	archiveID := f.waitForArchive()
 	for _, request := range []adminapi.ArchiveDeletion{{Name: "s"}, {Name: "s", ArchiveID: "1"}, {Name: "other", ArchiveID: archiveID}} {
 		_, err := operator.DeleteArchive(request)
-		f.requireError(err, lifecycle.ErrInvalid, "sunkv shard copies")
+		f.requireError(err, operation.ErrInvalid, "sunkv shard copies")
 	}
 	if node.Staging.MayRebuild(id, false) || !node.Staging.MayRebuild(id, true) {
 		t.Error("expected a node with an archive to rebuild only on request")

@@ -13,7 +13,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -142,7 +142,7 @@ func TestInterruptedRestoreServesNothingUntilItIsRepeated(t *testing.T) {
 	})
 	file := source.writeBackup(source.newOperator("virginia").Backup("s"))
 	_, err := restoreBackup(source.newOperator("tokyo"), file)
-	source.requireError(err, lifecycle.ErrConflict, "never overwritten")
+	source.requireError(err, operation.ErrConflict, "never overwritten")
 
 	f := newFixture(t, virtualcluster.Options{Seed: 2})
 	_, err = restoreBackup(f.newOperator("tokyo"), file[:len(file)/2])
@@ -158,11 +158,11 @@ func TestInterruptedRestoreServesNothingUntilItIsRepeated(t *testing.T) {
 		t.Fatalf("the leader of a half-restored shard served %q under its lease", reply)
 	}
 	_, err = f.newOperator("tokyo").Backup("s")
-	f.requireError(err, lifecycle.ErrConflict, "incomplete")
+	f.requireError(err, operation.ErrConflict, "incomplete")
 	_, err = f.newOperator("tokyo").Salvage("s")
-	f.requireError(err, lifecycle.ErrConflict, "complete copy")
+	f.requireError(err, operation.ErrConflict, "complete copy")
 	_, err = restoreBackup(f.newOperator("tokyo"), olderFile)
-	f.requireError(err, lifecycle.ErrConflict, "other data")
+	f.requireError(err, operation.ErrConflict, "other data")
 
 	id := f.findShard("tokyo", "s")
 	f.After(1500*time.Millisecond, f.Node("tokyo").Crash)

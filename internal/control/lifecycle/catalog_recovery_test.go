@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
@@ -31,7 +32,7 @@ func recoverCatalog(operator *lifecycle.Operator) (adminapi.CatalogPlan, error) 
 func (f *fixture) forceRecovery(operator *lifecycle.Operator) (adminapi.CatalogPlan, error) {
 	f.t.Helper()
 	_, err := recoverCatalog(operator)
-	f.requireError(err, lifecycle.ErrConflict, "may hold all replicas of a shard")
+	f.requireError(err, operation.ErrConflict, "may hold all replicas of a shard")
 	return confirmRecovery(operator, adminapi.RecoverCatalog{IsForced: true})
 }
 
@@ -128,7 +129,7 @@ func TestCatalogRecoveryCorrectsAStaleCopy(t *testing.T) {
 			f.crashRegions(catalogRegions[:lostCount]...)
 			if oregon := f.Node("oregon"); lostCount == 3 {
 				_, err := recoverCatalog(f.newOperator("virginia"))
-				f.requireError(err, lifecycle.ErrConflict, "needs a majority")
+				f.requireError(err, operation.ErrConflict, "needs a majority")
 				oregon.Engine = memstore.New()
 				f.Restart(oregon)
 				f.RunFor(10 * time.Second)
@@ -218,7 +219,7 @@ func TestRecordShardIsRecoveredBesideAWorkingClusterShard(t *testing.T) {
 	f.crashOutlyingVoters()
 	operator := f.newOperator("tokyo")
 	_, err := operator.RecoverCatalog(adminapi.RecoverCatalog{})
-	f.requireError(err, lifecycle.ErrConflict, "confirm it again")
+	f.requireError(err, operation.ErrConflict, "confirm it again")
 	plan, err := f.forceRecovery(operator)
 	if f.requireSuccess(err); len(plan.Shards) != 1 || plan.Shards[0].Name != string(recordShard.Name) {
 		t.Fatalf("plan = %+v, expected only %q", plan, recordShard.Name)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/testing/virtualcluster"
 )
@@ -27,7 +27,7 @@ func TestCatalogRecoveryFencesNothingDuringRollbackWait(t *testing.T) {
 	if id := oregon.Membership.SystemShards()[0].Id; id != expectedID {
 		t.Fatalf("the cluster shard has id %x after the error %v, expected %x", id, err, expectedID)
 	}
-	f.requireError(err, lifecycle.ErrConflict, "`sunkv node accept-loss ")
+	f.requireError(err, operation.ErrConflict, "`sunkv node accept-loss ")
 	for _, name := range silentNames {
 		if _, advice, _ := strings.Cut(err.Error(), "accept-loss"); !strings.Contains(advice, name) {
 			t.Fatalf("the error %q does not advise accept-loss for %s", err, name)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/testing/virtualcluster"
 )
@@ -22,8 +22,8 @@ func TestRecoverIfLostReportsRollbackWaitOfQuorum(t *testing.T) {
 	f.RunFor(15 * time.Second)
 	request := adminapi.RecoverIfLost{Name: "s", IsForced: true}
 	_, err := f.newOperator("tokyo").RecoverIfLost(request)
-	f.requireError(err, lifecycle.ErrConflict, `a quorum of shard "s" answers, but node `)
-	f.requireError(err, lifecycle.ErrConflict, "`sunkv node accept-loss ")
+	f.requireError(err, operation.ErrConflict, `a quorum of shard "s" answers, but node `)
+	f.requireError(err, operation.ErrConflict, "`sunkv node accept-loss ")
 
 	restarted.Detector.AcceptLoss([]string{"mumbai-1", "oregon-1"}, restarted.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.requireSuccess(err) })
 	f.RunFor(time.Second)
@@ -59,5 +59,5 @@ func TestRecoverIfLostReportsRollbackWaitOfRecoveredShard(t *testing.T) {
 	f.Restart(f.Node("tokyo"), f.Node("oregon"), f.Node("virginia"), f.Node("frankfurt"), f.Node("singapore"))
 	f.RunFor(15 * time.Second)
 	_, err := f.newOperator("tokyo").RecoverIfLost(adminapi.RecoverIfLost{Name: "s", IsForced: true})
-	f.requireError(err, lifecycle.ErrConflict, "`sunkv node accept-loss mumbai-1`")
+	f.requireError(err, operation.ErrConflict, "`sunkv node accept-loss mumbai-1`")
 }

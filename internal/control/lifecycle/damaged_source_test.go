@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
@@ -80,7 +80,7 @@ func TestRestoreDistinguishesBackupOfQuarantinedReplica(t *testing.T) {
 		f.requireSuccess(err)
 	}
 	_, err = restoreBackup(operator, intact)
-	f.requireError(err, lifecycle.ErrConflict, "exists with other data")
+	f.requireError(err, operation.ErrConflict, "exists with other data")
 }
 
 func TestRecoveryFromArchiveNamesAlternativeWhileQuorumServes(t *testing.T) {
@@ -88,7 +88,7 @@ func TestRecoveryFromArchiveNamesAlternativeWhileQuorumServes(t *testing.T) {
 	id := f.createOutvotedShard(0, 1)
 	archiveID := f.waitForArchive()
 	_, err := f.newOperator("tokyo").PlanRecovery("s", archiveID)
-	f.requireError(err, lifecycle.ErrConflict, "sunkv backup --archive")
+	f.requireError(err, operation.ErrConflict, "sunkv backup --archive")
 	f.expectIntactArchive(id, archiveID)
 }
 
@@ -116,5 +116,5 @@ func TestRecoverIfLostDeletesNoNewerArchive(t *testing.T) {
 	f.crashRegions("frankfurt", "mumbai", "oregon")
 	f.replaceDisks("frankfurt", "mumbai", "oregon")
 	_, err := f.newOperator("tokyo").RecoverIfLost(adminapi.RecoverIfLost{Name: "s"})
-	f.requireError(err, lifecycle.ErrConflict, "is newer than every intact copy")
+	f.requireError(err, operation.ErrConflict, "is newer than every intact copy")
 }

@@ -4,16 +4,18 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/inventory"
+	"sunkv/internal/control/leadercommand"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 )
 
 // Drop is dropShard, and then deletes the predecessors that request lists.
 func (o *Operator) Drop(request adminapi.Drop) (adminapi.Copies, error) {
 	copies, err := o.dropShard(request)
-	if errors.Is(err, ErrNotFound) && len(request.PredecessorIDs) > 0 {
+	if errors.Is(err, operation.ErrNotFound) && len(request.PredecessorIDs) > 0 {
 		copies, err = describeReservation(request.Name), nil
 	}
 	for index := 0; index < len(request.PredecessorIDs) && err == nil; index++ {
@@ -31,13 +33,13 @@ func (o *Operator) Drop(request adminapi.Drop) (adminapi.Copies, error) {
 // The drop is an entry of the shard's log that overlaps every key, so each lease holder has it before it commits, and
 // serves nothing afterwards. The replicas then free the name and tell all nodes: see finishChange.
 func (o *Operator) dropShard(request adminapi.Drop) (adminapi.Copies, error) {
-	config, err := o.requireShard(request.Name)
+	config, err := o.commands.RequireShard(request.Name)
 	isReserved := errors.Is(err, shard.ErrReserved)
 	if err != nil && !isReserved {
 		return adminapi.Copies{}, err
 	}
 	if request.ID != "" && request.ID != config.ShardID().FormatHex() {
-		return adminapi.Copies{}, newError(ErrConflict, "shard %q has the id %s, expected %.32q", request.Name, config.ShardID().FormatHex(), request.ID)
+		return adminapi.Copies{}, operation.NewError(operation.ErrConflict, "shard %q has the id %s, expected %.32q", request.Name, config.ShardID().FormatHex(), request.ID)
 	}
 	if isReserved {
 		return describeReservation(request.Name), o.SetReserved(adminapi.Reservation{Names: []string{request.Name}})
@@ -45,7 +47,7 @@ func (o *Operator) dropShard(request adminapi.Drop) (adminapi.Copies, error) {
 	if request.IsForced {
 		err = o.dropWithoutQuorum(config)
 	} else {
-		err = o.commitDrop(config, Command_ACTION_SET_PHASE)
+		err = o.commitDrop(config, leadercommand.Command_ACTION_SET_PHASE)
 	}
 	if err != nil {
 		return adminapi.Copies{}, err
@@ -54,19 +56,21 @@ func (o *Operator) dropShard(request adminapi.Drop) (adminapi.Copies, error) {
 	if err != nil {
 		err = fmt.Errorf("shard %q is dropped, and its deletion continues: %w", request.Name, err)
 	}
-	return result.describe(config), err
+	return result.Describe(config), err
 }
 
 // commitDrop takes the catalog's record as the proof of completion, because a dropped shard answers nothing.
-func (o *Operator) commitDrop(config *shard.Config, action Command_Action) error {
+func (o *Operator) commitDrop(config *shard.Config, action leadercommand.Command_Action) error {
 	name := string(config.Name)
-	command := &Command{ShardId: config.Id, Action: action, Phase: shard.Phase_PHASE_DROPPED}
-	return o.poll(commandTimeout, func() (string, error) {
-		reply, commandErr := await(o, func(done func(*CommandReply, error)) { o.service.sendCommand(name, command, true, done) })
-		if action == Command_ACTION_CANCEL_LOAD && commandErr == nil && reply.Config.Phase() == shard.Phase_PHASE_SERVING {
+	command := &leadercommand.Command{ShardId: config.Id, Action: action, Phase: shard.Phase_PHASE_DROPPED}
+	return o.caller.Poll(leadercommand.CommandTimeout, func() (string, error) {
+		reply, commandErr := operation.Await(o.caller, func(done func(*leadercommand.CommandReply, error)) {
+			o.service.commands.Send(name, command, true, done)
+		})
+		if action == leadercommand.Command_ACTION_CANCEL_LOAD && commandErr == nil && reply.Config.Phase() == shard.Phase_PHASE_SERVING {
 			return "", nil
 		}
-		current, err := o.lookUp(name)
+		current, err := o.commands.LookUp(name)
 		if err == nil && current.GetId() != config.Id {
 			return "", nil
 		}
@@ -77,75 +81,44 @@ func (o *Operator) commitDrop(config *shard.Config, action Command_Action) error
 
 // dropWithoutQuorum retires the shard at every node before it frees the name. The shard's log is not involved.
 func (o *Operator) dropWithoutQuorum(config *shard.Config) error {
-	result, err := o.collectBeforeFence(config)
+	result, err := o.inventory.CollectBeforeFence(config)
 	if err != nil {
 		return err
 	}
-	if result.hasQuorum(config) {
-		return o.commitDrop(config, Command_ACTION_SET_PHASE)
+	if result.HasQuorum(config) {
+		return o.commitDrop(config, leadercommand.Command_ACTION_SET_PHASE)
 	}
-	if config, err = o.updateAllowedRegions(config, result); err != nil {
+	if config, err = o.inventory.UpdateAllowedRegions(config, result); err != nil {
 		return err
 	}
 	s, notice := o.service, newDropNotice(config)
 	notice.IsForced, notice.DropTimestampMs = true, s.config.Liveness.ClusterTime().UnixMilli()
-	if err := o.retireShard(notice); err != nil {
+	if err := o.inventory.RetireShard(notice); err != nil {
 		return err
 	}
-	return o.runStep(func(done func(error)) { runSteps(append(s.listPredecessorSteps(config), s.newEraseStep(config)), done) })
-}
-
-// updateAllowedRegions returns first with the newest allowed regions that the catalog or a replica in result knows.
-func (o *Operator) updateAllowedRegions(first *shard.Config, result inventory) (updated *shard.Config, err error) {
-	newest := nodeReplicaInfo{ReplicaInfo: &ReplicaInfo{}}
-	for _, replicaInfo := range result.replicaInfos {
-		if replicaInfo.Config.GetSettings().GetVersion() > newest.Config.GetSettings().GetVersion() {
-			newest = replicaInfo
-		}
-	}
-	updated = first.CloneVT()
-	updated.Settings = cmp.Or(updated.Settings, &shard.Settings{})
-	updated.Settings.AllowedRegions, err = o.findAllowedRegions(first, newest)
-	return updated, err
-}
-
-// retireShard commits notice, and returns once every node that answers has stored it. Those nodes must span a majority
-// of the regions, because a restarted node asks such a majority before its replicas take part.
-func (o *Operator) retireShard(notice *Notice) error {
-	if err := o.runStep(o.service.newNoticeStep(notice)); err != nil {
-		return err
-	}
-	result, err := o.waitForNodes(shard.ID(notice.ShardId), "fenced the shard", (*ReplicaInfo).GetIsRetired)
-	return cmp.Or(err, o.service.requireMajority(result))
-}
-
-func (s *Service) requireMajority(result inventory) error {
-	var regions []string
-	for _, replicaInfo := range result.replicaInfos {
-		if !replicaInfo.isUnlisted && !slices.Contains(regions, replicaInfo.node.Region) {
-			regions = append(regions, replicaInfo.node.Region)
-		}
-	}
-	if regionCount := len(s.config.Topology.Regions()); 2*len(regions) <= regionCount {
-		return fmt.Errorf("only %d of %d regions answer, and fencing a shard needs a majority: remove the nodes that are permanently lost", len(regions), regionCount)
-	}
-	return nil
-}
-
-func (o *Operator) waitForDeletion(id shard.ID) (inventory, error) {
-	return o.waitForNodes(id, "deleted its data", func(replicaInfo *ReplicaInfo) bool { return replicaInfo.IsRetired && !replicaInfo.HasData })
-}
-
-// waitForNodes returns the first inventory in which every node that answers satisfies isDone.
-func (o *Operator) waitForNodes(id shard.ID, goal string, isDone func(*ReplicaInfo) bool) (result inventory, err error) {
-	err = o.poll(commandTimeout, func() (reason string, err error) {
-		result, err = o.collectInventory(&Query{ShardId: uint64(id)})
-		for _, replicaInfo := range result.replicaInfos {
-			if !isDone(replicaInfo.ReplicaInfo) {
-				reason = fmt.Sprintf("node %s has not %s", replicaInfo.node.Name, goal)
-			}
-		}
-		return reason, err
+	return o.caller.RunStep(func(done func(error)) {
+		operation.RunSteps(append(s.listPredecessorSteps(config), s.newEraseStep(config)), done)
 	})
-	return result, err
+}
+
+func (o *Operator) waitForDeletion(id shard.ID) (inventory.Inventory, error) {
+	return o.inventory.WaitForNodes(id, "deleted its data", func(replicaInfo *inventory.ReplicaInfo) bool { return replicaInfo.IsRetired && !replicaInfo.HasData })
+}
+
+// CancelRestore drops the shard of request if its restore is unfinished, and otherwise changes nothing.
+func (o *Operator) CancelRestore(request adminapi.CanceledShard) error {
+	first, err := o.commands.RequireShard(request.Name)
+	if errors.Is(err, operation.ErrNotFound) || errors.Is(err, shard.ErrReserved) || err == nil && first.Phase() != shard.Phase_PHASE_LOADING {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if origin := first.Settings.Origin; first.Settings.PredecessorId == 0 && origin.GetShardId() == request.OriginID && origin.GetIndex() == request.OriginIndex {
+		return o.commitDrop(first, leadercommand.Command_ACTION_CANCEL_LOAD)
+	}
+	leader, err := o.commands.Run(request.Name, &leadercommand.Command{ShardId: first.Id, Action: leadercommand.Command_ACTION_BARRIER})
+	if err == nil && leader.Config.Phase() == shard.Phase_PHASE_LOADING {
+		err = operation.NewError(operation.ErrConflict, "shard %q is being loaded from another backup, or by a recovery: finish or cancel that", request.Name)
+	}
+	return err
 }

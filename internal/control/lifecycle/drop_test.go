@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/node/services"
 	"sunkv/internal/platform/diskspace"
@@ -26,7 +26,7 @@ func TestDropDeletesEveryCopyAndFreesTheName(t *testing.T) {
 		f.expectReply(region, formatBulk("seed"), "GET", "{s}seed")
 	}
 	_, err := f.newOperator("mumbai").Drop(adminapi.Drop{Name: "s", ID: "0000000000000001"})
-	f.requireError(err, lifecycle.ErrConflict, "has the id")
+	f.requireError(err, operation.ErrConflict, "has the id")
 	_, err = f.newOperator("mumbai").Drop(adminapi.Drop{Name: "s", ID: id.FormatHex()})
 	f.requireSuccess(err)
 	if holders := f.listHolders(id); len(holders) > 0 {
@@ -36,7 +36,7 @@ func TestDropDeletesEveryCopyAndFreesTheName(t *testing.T) {
 		t.Fatalf("a read through a stale route = %q, expected no value", reply)
 	}
 	_, err = f.newOperator("mumbai").Drop(adminapi.Drop{Name: "s"})
-	f.requireError(err, lifecycle.ErrNotFound, `"s"`)
+	f.requireError(err, operation.ErrNotFound, `"s"`)
 	f.MustRun(f.Node("frankfurt"), "SET", "{s}new", "value")
 	if f.findShard("frankfurt", "s") == id {
 		t.Fatal("the new shard has the id of the dropped one")

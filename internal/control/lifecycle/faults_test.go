@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
@@ -61,15 +61,15 @@ func (f *fixture) startReads(key string, check func() func(reply string)) {
 	f.After(50*time.Millisecond, func() { f.startReads(key, check) })
 }
 
-// repeatOperation runs operation again while it fails temporarily, as an operator would.
-func (f *fixture) repeatOperation(operation func() error) {
+// repeatOperation runs run again while it fails temporarily, as an operator would.
+func (f *fixture) repeatOperation(run func() error) {
 	f.t.Helper()
 	for attempt := 1; ; attempt++ {
-		err := operation()
+		err := run()
 		if err == nil {
 			return
 		}
-		if attempt == 10 || errors.Is(err, lifecycle.ErrConflict) || errors.Is(err, lifecycle.ErrInvalid) {
+		if attempt == 10 || errors.Is(err, operation.ErrConflict) || errors.Is(err, operation.ErrInvalid) {
 			f.t.Fatal(err)
 		}
 	}
@@ -110,7 +110,7 @@ func runCycle(f *fixture) {
 	})
 	f.repeatOperation(func() error { _, err := f.Run(tokyo, "SET", "{s}seed", "dropped"); return err })
 	f.repeatOperation(func() error {
-		if _, err := operator.Drop(adminapi.Drop{Name: "s"}); !errors.Is(err, lifecycle.ErrNotFound) {
+		if _, err := operator.Drop(adminapi.Drop{Name: "s"}); !errors.Is(err, operation.ErrNotFound) {
 			return err
 		}
 		return nil

@@ -1,13 +1,13 @@
 package lifecycle
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
 	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/noticelog"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -19,55 +19,6 @@ const (
 	// recheckDelay follows an attempt to finish a change.
 	recheckDelay = time.Second
 )
-
-// encodeRegionsKey returns the key in topology.ClusterShardName of the Notice with a shard's current allowed regions.
-// It is part of the stored format.
-func encodeRegionsKey(id shard.ID) string {
-	return string(binary.BigEndian.AppendUint64([]byte("regions/"), uint64(id)))
-}
-
-// step is an idempotent action that calls done once.
-type step func(done func(error))
-
-func runSteps(steps []step, done func(error)) {
-	if len(steps) == 0 {
-		done(nil)
-		return
-	}
-	steps[0](func(err error) {
-		if err != nil {
-			done(err)
-		} else {
-			runSteps(steps[1:], done)
-		}
-	})
-}
-
-// runConcurrently starts count actions, and gives done the first error once all have finished.
-func runConcurrently(count int, start func(index int, done func(error)), done func(error)) {
-	pendingCount, firstErr := count+1, error(nil)
-	finish := func(err error) {
-		firstErr = cmp.Or(firstErr, err)
-		if pendingCount--; pendingCount == 0 {
-			done(firstErr)
-		}
-	}
-	for index := range count {
-		start(index, finish)
-	}
-	finish(nil)
-}
-
-// runInPages runs an action for each of items, pageSize of them at a time, until one fails.
-func runInPages[T any](items []T, pageSize int, start func(item T, done func(error)), done func(error)) {
-	var steps []step
-	for page := range slices.Chunk(items, pageSize) {
-		steps = append(steps, func(done func(error)) {
-			runConcurrently(len(page), func(index int, done func(error)) { start(page[index], done) }, done)
-		})
-	}
-	runSteps(steps, done)
-}
 
 // findUnfinished returns the configuration of id if this node should complete a change that the shard has committed.
 // The shard's own replicas do that, so it does not depend on the operator's connection or node.
@@ -83,7 +34,7 @@ func (s *Service) findUnfinished(id shard.ID) (config *shard.Config, isLeader bo
 
 // OnShardChange implements shard.Observer.
 func (s *Service) OnShardChange(id shard.ID) {
-	s.updateReconciliation(id)
+	s.reconciler.UpdateLeadership(id)
 	if config, isLeader := s.findUnfinished(id); isLeader {
 		s.unfinished.Add(id, 0)
 	} else if config != nil {
@@ -99,40 +50,38 @@ func (s *Service) finishChange(id shard.ID) {
 	steps := s.listAnnouncementSteps(config)
 	if config.Phase() == shard.Phase_PHASE_DROPPED {
 		// The notice deletes this replica, so it comes last.
-		steps = append(s.listPredecessorSteps(config), s.newEraseStep(config), s.newNoticeStep(newDropNotice(config)))
+		steps = append(s.listPredecessorSteps(config), s.newEraseStep(config), s.notices.NewAppendStep(newDropNotice(config)))
 	}
 	s.isFinishing[id] = true
-	runSteps(steps, func(error) {
-		s.runAfter(recheckDelay, func() {
+	operation.RunSteps(steps, func(error) {
+		operation.RunAfter(s.config.Loop, recheckDelay, func() {
 			delete(s.isFinishing, id)
 			s.OnShardChange(id)
 		})
 	})
 }
 
-func newDropNotice(config *shard.Config) *Notice {
-	return &Notice{
+func newDropNotice(config *shard.Config) *noticelog.Notice {
+	return &noticelog.Notice{
 		ShardId: config.Id, Retires: true, Purges: true, DroppedName: config.Name, Incarnation: config.Incarnation,
 		AllowedRegions: config.Settings.GetAllowedRegions(), DropTimestampMs: config.Settings.GetDropTimestampMs(),
 	}
 }
 
-func (s *Service) newNoticeStep(notice *Notice) step {
-	return func(done func(error)) { s.appendNotice(notice, done) }
-}
-
 // newEraseStep first purges the predecessors in the record. A serving shard's own settings no longer list them, although
 // a replica that was written to after its fence stays.
-func (s *Service) newEraseStep(config *shard.Config) step {
-	eraseRecord := func(done func(error)) { s.config.Catalog.Drop(config, s.computeCatalogDeadline(), done) }
+func (s *Service) newEraseStep(config *shard.Config) operation.Step {
+	eraseRecord := func(done func(error)) {
+		s.config.Catalog.Drop(config, operation.ComputeCatalogDeadline(s.config.Loop), done)
+	}
 	if config.Settings.GetOrigin() == nil {
 		return eraseRecord
 	}
 	return func(done func(error)) {
-		s.config.Catalog.Lookup(string(config.Name), s.computeCatalogDeadline(), func(first *shard.Config, err error) {
+		s.config.Catalog.Lookup(string(config.Name), operation.ComputeCatalogDeadline(s.config.Loop), func(first *shard.Config, err error) {
 			switch {
 			case first.GetId() == config.Id:
-				runSteps(append(s.listPredecessorSteps(first), eraseRecord), done)
+				operation.RunSteps(append(s.listPredecessorSteps(first), eraseRecord), done)
 			case errors.Is(err, shard.ErrReserved):
 				done(nil)
 			default:
@@ -142,36 +91,36 @@ func (s *Service) newEraseStep(config *shard.Config) step {
 	}
 }
 
-func (s *Service) listPredecessorSteps(config *shard.Config) (steps []step) {
+func (s *Service) listPredecessorSteps(config *shard.Config) (steps []operation.Step) {
 	for _, id := range config.ListPredecessorIDs() {
-		notice := &Notice{ShardId: id, Retires: true, Purges: true}
+		notice := &noticelog.Notice{ShardId: id, Retires: true, Purges: true}
 		if config.Phase() == shard.Phase_PHASE_SERVING {
 			notice.FenceTimestampMs = config.Settings.FenceTimestampMs
 		}
-		steps = append(steps, s.newNoticeStep(notice))
+		steps = append(steps, s.notices.NewAppendStep(notice))
 	}
 	return steps
 }
 
 // listAnnouncementSteps returns the steps that tell all nodes of the settings in config, and then record that.
-func (s *Service) listAnnouncementSteps(config *shard.Config) (steps []step) {
+func (s *Service) listAnnouncementSteps(config *shard.Config) (steps []operation.Step) {
 	id, announced := config.ShardID(), config.Settings
 	isServing := announced.Phase == shard.Phase_PHASE_SERVING
 	if isServing {
 		steps = s.listPredecessorSteps(config)
 	}
 	if announced.HasUnannouncedRegions {
-		notice := &Notice{ShardId: config.Id, AllowedRegions: announced.AllowedRegions, SettingsVersion: announced.Version}
-		steps = append(steps, s.newNoticeStep(notice), func(done func(error)) {
+		notice := &noticelog.Notice{ShardId: config.Id, AllowedRegions: announced.AllowedRegions, SettingsVersion: announced.Version}
+		steps = append(steps, s.notices.NewAppendStep(notice), func(done func(error)) {
 			record := &catalog.Record{Version: announced.Version, Value: peer.Marshal(notice)}
-			s.config.Store.Put(topology.ClusterShardName, encodeRegionsKey(id), record, s.computeCatalogDeadline(), func(_ *catalog.Record, err error) { done(err) })
+			s.config.Store.Put(topology.ClusterShardName, noticelog.EncodeRegionsKey(id), record, operation.ComputeCatalogDeadline(s.config.Loop), func(_ *catalog.Record, err error) { done(err) })
 		})
 	}
 	return append(steps, s.newClearStep(id, announced))
 }
 
 // newClearStep returns the step that removes from the settings the work that announced called for.
-func (s *Service) newClearStep(id shard.ID, announced *shard.Settings) step {
+func (s *Service) newClearStep(id shard.ID, announced *shard.Settings) operation.Step {
 	return func(done func(error)) {
 		status, _ := s.config.Host.Status(id)
 		if !status.IsLeader {
@@ -186,7 +135,7 @@ func (s *Service) newClearStep(id shard.ID, announced *shard.Settings) step {
 			settings.HasUnannouncedRegions = false
 		}
 		if err := s.config.Host.UpdateSettings(id, settings); errors.Is(err, shard.ErrBusy) {
-			s.runAfter(retryDelay, func() { s.newClearStep(id, announced)(done) })
+			operation.RunAfter(s.config.Loop, operation.RetryDelay, func() { s.newClearStep(id, announced)(done) })
 		} else {
 			done(err)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backup"
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/kv"
@@ -171,7 +172,7 @@ func (f *fixture) createSpreadShard(name string) shard.ID {
 }
 
 // encodeBackup reads all of download, unless err is set.
-func encodeBackup(download *lifecycle.Download, err error) ([]byte, error) {
+func encodeBackup(download *backup.Download, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +183,7 @@ func encodeBackup(download *lifecycle.Download, err error) ([]byte, error) {
 	return file.Bytes(), err
 }
 
-func (f *fixture) writeBackup(download *lifecycle.Download, err error) []byte {
+func (f *fixture) writeBackup(download *backup.Download, err error) []byte {
 	f.t.Helper()
 	file, err := encodeBackup(download, err)
 	f.requireSuccess(err)

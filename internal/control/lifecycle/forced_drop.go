@@ -5,14 +5,17 @@ import (
 	"errors"
 	"slices"
 
+	"sunkv/internal/control/inventory"
+	"sunkv/internal/control/noticelog"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 )
 
 var errFencePending = errors.New("a node has not fenced the shard yet")
 
-// advanceForcedDrop reports whether nothing is left to do in the catalog for notice. A forced drop leaves no replica that
+// AdvanceForcedDrop reports whether nothing is left to do in the catalog for notice. A forced drop leaves no replica that
 // could erase its record, so the nodes of the record shard do that if the operator's command is interrupted.
-func (s *Service) advanceForcedDrop(notice *Notice) (isComplete bool) {
+func (s *Service) AdvanceForcedDrop(notice *noticelog.Notice) (isComplete bool) {
 	id, name := shard.ID(notice.ShardId), string(notice.DroppedName)
 	if !notice.IsForced || name == "" {
 		return true
@@ -33,10 +36,10 @@ func (s *Service) advanceForcedDrop(notice *Notice) (isComplete bool) {
 	return false
 }
 
-// eraseFencedRecord frees the name in notice if it still belongs to that shard, under the conditions of retireShard.
-func (s *Service) eraseFencedRecord(notice *Notice, done func(error)) {
+// eraseFencedRecord frees the name in notice if it still belongs to that shard, under the conditions of RetireShard.
+func (s *Service) eraseFencedRecord(notice *noticelog.Notice, done func(error)) {
 	id, name := shard.ID(notice.ShardId), string(notice.DroppedName)
-	s.config.Catalog.Lookup(name, s.computeCatalogDeadline(), func(first *shard.Config, err error) {
+	s.config.Catalog.Lookup(name, operation.ComputeCatalogDeadline(s.config.Loop), func(first *shard.Config, err error) {
 		if first.ShardID() != id {
 			if errors.Is(err, shard.ErrReserved) {
 				err = nil
@@ -46,17 +49,17 @@ func (s *Service) eraseFencedRecord(notice *Notice, done func(error)) {
 		}
 		first.Settings = cmp.Or(first.Settings, &shard.Settings{})
 		first.Settings.AllowedRegions = notice.AllowedRegions
-		runSteps(slices.Concat([]step{s.newFenceCheckStep(id)}, s.listPredecessorSteps(first), []step{s.newEraseStep(first)}), done)
+		operation.RunSteps(slices.Concat([]operation.Step{s.newFenceCheckStep(id)}, s.listPredecessorSteps(first), []operation.Step{s.newEraseStep(first)}), done)
 	})
 }
 
-func (s *Service) newFenceCheckStep(id shard.ID) step {
+func (s *Service) newFenceCheckStep(id shard.ID) operation.Step {
 	return func(done func(error)) {
-		s.collectInventory(&Query{ShardId: uint64(id)}, func(result inventory, err error) {
-			if slices.ContainsFunc(result.replicaInfos, func(answer nodeReplicaInfo) bool { return !answer.IsRetired }) {
+		s.inventory.Collect(&inventory.Query{ShardId: uint64(id)}, func(result inventory.Inventory, err error) {
+			if slices.ContainsFunc(result.ReplicaInfos, func(answer inventory.Answer) bool { return !answer.IsRetired }) {
 				err = errFencePending
 			}
-			done(cmp.Or(err, s.requireMajority(result)))
+			done(cmp.Or(err, s.inventory.RequireMajority(result)))
 		})
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
@@ -42,7 +42,7 @@ func TestRecoveryComparesASourceThatReturnsDuringTheFence(t *testing.T) {
 				return false
 			}), "s")
 			if isDamaged {
-				f.requireError(err, lifecycle.ErrConflict, "so one is damaged")
+				f.requireError(err, operation.ErrConflict, "so one is damaged")
 				f.expectSourceSelection("virginia-1")
 				return
 			}

@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 )
@@ -60,11 +61,11 @@ func TestRecoveryDeletesNoRestoreThatSilentVotersFinished(t *testing.T) {
 	f.RunFor(time.Second)
 	f.crashOutlyingVoters()
 	_, err = operator.PlanRecovery("s", "")
-	f.requireError(err, lifecycle.ErrConflict, "start the silent nodes")
+	f.requireError(err, operation.ErrConflict, "start the silent nodes")
 	f.Restart(f.Node("virginia"))
 	f.RunFor(10 * time.Second)
 	_, err = operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s"})
-	f.requireError(err, lifecycle.ErrConflict, "may hold newer data")
+	f.requireError(err, operation.ErrConflict, "may hold newer data")
 	_, err = operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s", IsForced: true})
 	f.requireSuccess(err)
 	f.Restart(f.Node("frankfurt"), f.Node("mumbai"))

@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/backup"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -83,7 +84,7 @@ func TestRecoveryFindsDamageInARecordThatWasWrittenSince(t *testing.T) {
 	f.crashOutlyingVoters()
 	f.damageValue(id, f.Node("virginia"))
 	knownbug.ExpectFailure(t, "journal/bugs/checksums/move_gives_damaged_replica_second_vote.md", func() error {
-		if _, err := recoverShard(f.newOperator("oregon"), "s"); errors.Is(err, lifecycle.ErrConflict) {
+		if _, err := recoverShard(f.newOperator("oregon"), "s"); errors.Is(err, operation.ErrConflict) {
 			return nil
 		}
 		if reply, _ := f.Run(f.Node("oregon"), "GET", "{s}value"); reply != formatBulk("original!") {
@@ -174,7 +175,7 @@ func TestComparisonContinuesAfterAnExportFails(t *testing.T) {
 	wasReopened := false
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
 		const callHeaderBytes = 9
-		pull := &lifecycle.Pull{}
+		pull := &backup.Pull{}
 		if packet.Class != peer.ClassBulk || packet.To != f.Node("tokyo").ID() || pull.UnmarshalVT(packet.Payload[min(callHeaderBytes, len(packet.Payload)):]) != nil {
 			return true
 		}

@@ -8,7 +8,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/catalog"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/testing/virtualcluster"
@@ -111,6 +111,6 @@ func TestCursorOutsideCatalogIsInvalid(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	for _, index := range []int{-1, 2} {
 		_, _, err := f.newOperator("tokyo").List(catalog.Cursor{RecordShard: index})
-		f.requireError(err, lifecycle.ErrInvalid, "cursor")
+		f.requireError(err, operation.ErrInvalid, "cursor")
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 )
@@ -41,7 +41,7 @@ func TestSupersededShardIsReportedSavedAndDeleted(t *testing.T) {
 	}
 	file := f.writeBackup(operator.SalvageArchive("s", id.FormatHex()))
 	_, err := operator.DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: f.findShard("oregon", "s").FormatHex()})
-	f.requireError(err, lifecycle.ErrConflict, "expected that of a superseded shard")
+	f.requireError(err, operation.ErrConflict, "expected that of a superseded shard")
 	_, err = operator.DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: id.FormatHex()})
 	f.requireSuccess(err)
 	f.waitForHolders(id)
@@ -77,7 +77,7 @@ func TestSourceOfUnfinishedRecoveryIsReportedAndKept(t *testing.T) {
 		t.Errorf("fenced shards = %+v, expected s", fenced)
 	}
 	_, err := f.newOperator("tokyo").DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: id.FormatHex()})
-	f.requireError(err, lifecycle.ErrConflict, "unfinished recovery")
+	f.requireError(err, operation.ErrConflict, "unfinished recovery")
 }
 
 func TestDropDeletesSupersededReplicasOfSilentNodes(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 )
@@ -17,7 +17,7 @@ func TestBackupReadsNoQuarantinedReplica(t *testing.T) {
 		return leader.Host.UpdateSettings(id, &shard.Settings{Version: config.GetSettings().GetVersion(), QuarantinedReplicas: []uint64{1, 2, 3}})
 	})
 	_, err := f.newOperator("singapore").Backup("s")
-	f.requireError(err, lifecycle.ErrConflict, "run sunkv shard check")
+	f.requireError(err, operation.ErrConflict, "run sunkv shard check")
 }
 
 func TestProbesCountNoQuarantinedVoter(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
@@ -112,7 +113,7 @@ func (s *operationSchedule) replaceWithBackup() {
 	s.RunFor(2 * time.Second)
 	s.pauseRequests()
 	s.runInterrupted(s.Nodes[0], func(operator *lifecycle.Operator) error {
-		if _, err := operator.Drop(adminapi.Drop{Name: "s"}); !errors.Is(err, lifecycle.ErrNotFound) {
+		if _, err := operator.Drop(adminapi.Drop{Name: "s"}); !errors.Is(err, operation.ErrNotFound) {
 			return err
 		}
 		return nil
@@ -130,7 +131,7 @@ func (s *operationSchedule) recoverLostQuorum() {
 	s.RunFor(15 * time.Second)
 	s.isPaused = false
 	ignoreFinished := func(err error) error {
-		if errors.Is(err, lifecycle.ErrConflict) && strings.Contains(err.Error(), "no recovery") {
+		if errors.Is(err, operation.ErrConflict) && strings.Contains(err.Error(), "no recovery") {
 			return nil
 		}
 		return err

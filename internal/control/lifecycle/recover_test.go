@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
@@ -66,7 +67,7 @@ func TestRecoveryIsRefusedWhileAQuorumAnswers(t *testing.T) {
 	id := f.createOutlyingShard("s")
 	f.Node("frankfurt").Crash()
 	_, err := f.newOperator("tokyo").Recover(adminapi.Recover{Name: "s", ID: id.FormatHex(), SourceNode: "virginia-1"})
-	f.requireError(err, lifecycle.ErrConflict, "needs no recovery")
+	f.requireError(err, operation.ErrConflict, "needs no recovery")
 	f.expectReply("tokyo", formatBulk("seed"), "GET", "{s}seed")
 }
 
@@ -88,7 +89,7 @@ func TestRecoveryKeepsTheSurvivorsLogAndFencesTheOldQuorum(t *testing.T) {
 	}
 	operator := f.newOperator("tokyo")
 	_, err := operator.Recover(adminapi.Recover{Name: "s", ID: id.FormatHex(), SourceNode: "mumbai-1"})
-	f.requireError(err, lifecycle.ErrConflict, "confirm it again")
+	f.requireError(err, operation.ErrConflict, "confirm it again")
 	plan, err := recoverShard(operator, "s")
 	if f.requireSuccess(err); plan.Source.Node != "virginia-1" || !slices.Equal(plan.SilentNodes, []string{"frankfurt-1", "mumbai-1"}) {
 		t.Fatalf("plan = %+v, expected the source virginia-1 and two silent nodes", plan)
@@ -99,7 +100,7 @@ func TestRecoveryKeepsTheSurvivorsLogAndFencesTheOldQuorum(t *testing.T) {
 	f.expectReply("virginia", formatBulk("acknowledged"), "GET", "{s}last")
 	f.runUntilServed("tokyo", "SET", "{s}last", "newer")
 	_, err = operator.PlanRecovery("s", "")
-	f.requireError(err, lifecycle.ErrConflict, "needs no recovery")
+	f.requireError(err, operation.ErrConflict, "needs no recovery")
 	f.restartOutlyingVoters(id)
 	f.expectReply("frankfurt", formatBulk("newer"), "GET", "{s}last")
 	f.waitForHolders(id)
@@ -175,7 +176,7 @@ func TestRecoverIfLostGivesUpSilentVotersOnlyIfForced(t *testing.T) {
 	}
 	f.crashOutlyingVoters()
 	_, err := operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s"})
-	f.requireError(err, lifecycle.ErrConflict, "frankfurt-1, mumbai-1 may hold newer data")
+	f.requireError(err, operation.ErrConflict, "frankfurt-1, mumbai-1 may hold newer data")
 	_, err = operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s", IsForced: true})
 	f.requireSuccess(err)
 	f.expectReply("tokyo", formatBulk("seed"), "GET", "{s}seed")

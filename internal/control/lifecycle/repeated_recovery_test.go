@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
@@ -131,7 +131,7 @@ func TestRecoveryReplacesFailedSlotOwners(t *testing.T) {
 	f.requireSuccess(err)
 	f.expectReply("tokyo", formatBulk(lastValue), "GET", "{s}key")
 	_, err = operator.PlanRecovery("s", "")
-	f.requireError(err, lifecycle.ErrConflict, "needs no recovery")
+	f.requireError(err, operation.ErrConflict, "needs no recovery")
 }
 
 func TestRecoveryUsesReplicaWithUnappliedEndOfLoad(t *testing.T) {
@@ -174,6 +174,6 @@ func TestRecoveryFencesNoShardThatRegainsItsQuorumAfterThePlan(t *testing.T) {
 		}
 		return false
 	}).Recover(adminapi.Recover{Name: "s", ID: plan.ID, SourceNode: plan.Source.Node})
-	f.requireError(err, lifecycle.ErrConflict, "needs no recovery")
+	f.requireError(err, operation.ErrConflict, "needs no recovery")
 	f.expectReply("tokyo", formatBulk(lastValue), "GET", "{s}key")
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/shard"
@@ -34,15 +34,15 @@ func (f *fixture) runWithin(duration time.Duration, id shard.ID, allowed []strin
 func TestBadResidencyIsRefused(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
 	operator := f.newOperator("tokyo")
-	f.requireError(operator.Create(adminapi.Residency{Name: "s", Regions: []string{"tokyo", "mumbai", "tokyo"}}), lifecycle.ErrInvalid, "at least 3")
-	f.requireError(operator.Create(adminapi.Residency{Name: "s", Regions: []string{"tokyo", "mumbai", "paris"}}), lifecycle.ErrInvalid, `"paris"`)
-	f.requireError(operator.Restrict(adminapi.Residency{Name: "}cluster", Regions: asianRegions}), lifecycle.ErrInvalid, "shard name")
-	f.requireError(operator.Restrict(adminapi.Residency{Name: "s", Regions: asianRegions}), lifecycle.ErrNotFound, `"s"`)
+	f.requireError(operator.Create(adminapi.Residency{Name: "s", Regions: []string{"tokyo", "mumbai", "tokyo"}}), operation.ErrInvalid, "at least 3")
+	f.requireError(operator.Create(adminapi.Residency{Name: "s", Regions: []string{"tokyo", "mumbai", "paris"}}), operation.ErrInvalid, `"paris"`)
+	f.requireError(operator.Restrict(adminapi.Residency{Name: "}cluster", Regions: asianRegions}), operation.ErrInvalid, "shard name")
+	f.requireError(operator.Restrict(adminapi.Residency{Name: "s", Regions: asianRegions}), operation.ErrNotFound, `"s"`)
 	f.CreateShard(f.Node("tokyo"), "s")
-	f.requireError(operator.Create(adminapi.Residency{Name: "s", Regions: asianRegions}), lifecycle.ErrConflict, "exists")
+	f.requireError(operator.Create(adminapi.Residency{Name: "s", Regions: asianRegions}), operation.ErrConflict, "exists")
 	f.Node("tokyo").Placement.SetPin("s", &controller.Pin{LeaderRegion: "tokyo"}, f.requireSuccess)
 	f.RunFor(3 * time.Second)
-	f.requireError(operator.Restrict(adminapi.Residency{Name: "s", Regions: westernRegions}), lifecycle.ErrConflict, "unpin it first")
+	f.requireError(operator.Restrict(adminapi.Residency{Name: "s", Regions: westernRegions}), operation.ErrConflict, "unpin it first")
 }
 
 func TestDemandAndRepairStayWithinTheRegionsOfCreation(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/catalog"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
@@ -38,9 +38,9 @@ func TestReservedNameRefusesUntilItIsRestoredOrReleased(t *testing.T) {
 	f.expectReserved("virginia", "s")
 	f.expectReserved("oregon", "released")
 	f.expectReply("mumbai", formatBulk("seed"), "GET", "{existing}seed")
-	f.requireError(operator.Create(adminapi.Residency{Name: "s"}), lifecycle.ErrConflict, "sunkv restore")
+	f.requireError(operator.Create(adminapi.Residency{Name: "s"}), operation.ErrConflict, "sunkv restore")
 	_, err = operator.Backup("s")
-	f.requireError(err, lifecycle.ErrConflict, "not been restored")
+	f.requireError(err, operation.ErrConflict, "not been restored")
 
 	_, err = restoreBackup(operator, file)
 	f.requireSuccess(err)
@@ -95,9 +95,9 @@ func TestContinuedRestoreRefusesOtherRegions(t *testing.T) {
 	}
 	_, err := restoreBackup(operator, file[:len(file)/2])
 	f.requireError(err, backupfile.ErrDamaged, "truncated")
-	f.requireError(restoreWithRegions(asianRegions), lifecycle.ErrConflict, "allowed regions")
+	f.requireError(restoreWithRegions(asianRegions), operation.ErrConflict, "allowed regions")
 	f.requireSuccess(restoreWithRegions([]string{}))
-	f.requireError(restoreWithRegions(asianRegions), lifecycle.ErrConflict, "allowed regions")
+	f.requireError(restoreWithRegions(asianRegions), operation.ErrConflict, "allowed regions")
 	f.requireSuccess(operator.Restrict(adminapi.Residency{Name: "s", Regions: asianRegions}))
 	f.requireSuccess(restoreWithRegions(asianRegions))
 }
@@ -113,7 +113,7 @@ func TestCancelDropsOnlyAnUnfinishedShardOfTheSameBackup(t *testing.T) {
 	operator, request := f.newOperator("tokyo"), adminapi.CanceledShard{Name: "s", OriginID: origin.ShardId, OriginIndex: origin.Index}
 	_, err = restoreBackup(operator, file[:len(file)/2])
 	f.requireError(err, backupfile.ErrDamaged, "truncated")
-	f.requireError(operator.CancelRestore(adminapi.CanceledShard{Name: "s", OriginID: origin.ShardId}), lifecycle.ErrConflict, "another backup")
+	f.requireError(operator.CancelRestore(adminapi.CanceledShard{Name: "s", OriginID: origin.ShardId}), operation.ErrConflict, "another backup")
 	f.requireSuccess(operator.CancelRestore(request))
 	f.expectReply("mumbai", nilReply, "GET", "{s}seed")
 	_, err = restoreBackup(operator, file)

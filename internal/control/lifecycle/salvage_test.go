@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -74,7 +74,7 @@ func TestSalvageOmitsADroppedShard(t *testing.T) {
 	_, err := f.newOperator("tokyo").Drop(adminapi.Drop{Name: "s"})
 	f.requireSuccess(err)
 	_, err = f.newOperator("tokyo").Salvage("s")
-	f.requireError(err, lifecycle.ErrNotFound, `"s"`)
+	f.requireError(err, operation.ErrNotFound, `"s"`)
 }
 
 func TestSalvageSavesAShardThatTheCatalogLacks(t *testing.T) {
@@ -84,7 +84,7 @@ func TestSalvageSavesAShardThatTheCatalogLacks(t *testing.T) {
 	node.Catalog.Drop(status.Config, node.Now().Add(time.Minute), f.requireSuccess)
 	f.RunFor(2 * time.Second)
 	_, err := f.newOperator("tokyo").PlanRecovery("s", "")
-	f.requireError(err, lifecycle.ErrNotFound, `"s"`)
+	f.requireError(err, operation.ErrNotFound, `"s"`)
 	if file := f.writeBackup(f.newOperator("tokyo").Salvage("s")); !strings.Contains(string(file), "seed") {
 		t.Fatalf("salvage = %q, expected the shard's key in it", file)
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
@@ -57,10 +57,10 @@ func (f *fixture) expectSourceSelection(intact string) {
 	f.t.Helper()
 	operator := f.newOperator("oregon")
 	_, err := recoverShard(operator, "s")
-	f.requireError(err, lifecycle.ErrConflict, "for node "+intact)
+	f.requireError(err, operation.ErrConflict, "for node "+intact)
 	intactID := regexp.MustCompile(`--archive (\w+) for node ` + intact).FindStringSubmatch(err.Error())[1]
 	_, err = operator.DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: intactID})
-	f.requireError(err, lifecycle.ErrInvalid, "expected an archive")
+	f.requireError(err, operation.ErrInvalid, "expected an archive")
 	plan, err := operator.PlanRecovery("s", intactID)
 	f.requireSuccess(err)
 	_, err = operator.Recover(adminapi.Recover{Name: "s", ID: plan.ID, SourceNode: plan.Source.Node, ArchiveID: plan.Source.ArchiveID})
@@ -98,7 +98,7 @@ func TestIDOfAQuarantinedReplicaSelectsNothingAfterItsRepair(t *testing.T) {
 	f.RunFor(time.Second)
 	f.crashOutlyingVoters()
 	_, err := f.newOperator("oregon").PlanRecovery("s", archiveID)
-	f.requireError(err, lifecycle.ErrInvalid, "holds archive")
+	f.requireError(err, operation.ErrInvalid, "holds archive")
 }
 
 func TestIDOfAQuarantinedReplicaSelectsNothingInALaterIncarnation(t *testing.T) {
@@ -111,7 +111,7 @@ func TestIDOfAQuarantinedReplicaSelectsNothingInALaterIncarnation(t *testing.T) 
 	f.RunFor(500 * time.Millisecond)
 	f.crashOutlyingVoters()
 	_, err = f.newOperator("oregon").PlanRecovery("s", archiveID)
-	f.requireError(err, lifecycle.ErrInvalid, "holds archive")
+	f.requireError(err, operation.ErrInvalid, "holds archive")
 }
 
 func TestCatalogRecoveryDoesNotChooseBetweenReplicasThatDiffer(t *testing.T) {
@@ -132,7 +132,7 @@ func TestCatalogRecoveryDoesNotChooseBetweenReplicasThatDiffer(t *testing.T) {
 				f.requireSuccess(errors.Join(writer.Err(), batch.Commit(true)))
 			}
 			if _, err := confirmRecovery(f.newOperator("oregon"), adminapi.RecoverCatalog{IsForced: true}); isDamaged {
-				f.requireError(err, lifecycle.ErrConflict, "so one is damaged")
+				f.requireError(err, operation.ErrConflict, "so one is damaged")
 			} else {
 				f.requireSuccess(err)
 			}

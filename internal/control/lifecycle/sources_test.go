@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/staging"
@@ -79,11 +79,11 @@ func TestRecoveryUsesQuarantinedReplicaOnlyOnRequest(t *testing.T) {
 	}
 	f.replaceDisks(outlyingRegions...)
 	_, err = operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s"})
-	f.requireError(err, lifecycle.ErrConflict, "a quarantined replica is newer")
+	f.requireError(err, operation.ErrConflict, "a quarantined replica is newer")
 	f.Node("tokyo").Staging.DeleteCopy(id)
 	f.RunFor(time.Second)
 	_, err = operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s"})
-	f.requireError(err, lifecycle.ErrConflict, "may be damaged")
+	f.requireError(err, operation.ErrConflict, "may be damaged")
 }
 
 func TestRecoverIfLostWaitsForVoterThatSourceDoesNotList(t *testing.T) {
@@ -98,7 +98,7 @@ func TestRecoverIfLostWaitsForVoterThatSourceDoesNotList(t *testing.T) {
 	f.replaceDisks(outlyingRegions...)
 	operator := f.newOperator("tokyo")
 	_, err := operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s"})
-	f.requireError(err, lifecycle.ErrConflict, "oregon-1 may hold newer data")
+	f.requireError(err, operation.ErrConflict, "oregon-1 may hold newer data")
 }
 
 func TestRecoveryWaitsForNewestReplicaToMergeItsCatchUp(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
@@ -37,7 +37,7 @@ func TestShardRecoveryFencesNothingDuringRollbackWait(t *testing.T) {
 			if f.hasStoredFence("virginia", id) {
 				t.Fatalf("the shard is fenced after the error %v, expected it to be unchanged", err)
 			}
-			f.requireError(err, lifecycle.ErrConflict, "`sunkv node accept-loss mumbai-1`")
+			f.requireError(err, operation.ErrConflict, "`sunkv node accept-loss mumbai-1`")
 			node := f.Node("tokyo")
 			node.Detector.AcceptLoss([]string{"mumbai-1"}, node.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.requireSuccess(err) })
 			f.requireSuccess(f.recoverIntoRegions(id, "mumbai", "tokyo", region))

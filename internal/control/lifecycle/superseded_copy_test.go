@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
@@ -107,7 +107,7 @@ func (f *fixture) checkRecoveryWithoutMembers() error {
 		f.requireSuccess(err)
 	}
 	if _, err := recoverShard(operator, "s"); err != nil {
-		f.requireError(err, lifecycle.ErrConflict, "no node that answers holds a complete copy")
+		f.requireError(err, operation.ErrConflict, "no node that answers holds a complete copy")
 		return nil
 	}
 	if reply, _ := f.Run(f.Node("tokyo"), "GET", "{s}value"); reply != formatBulk("original") {

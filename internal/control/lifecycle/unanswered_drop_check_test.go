@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/noticelog"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
@@ -46,7 +46,7 @@ func TestNoticeAfterDropCheckDelaysNoElection(t *testing.T) {
 		})
 	})
 	// This position stands for a notice whose read takes longer than the election.
-	position := peer.Marshal(&lifecycle.Position{Sequence: 1 << 40})
+	position := peer.Marshal(&noticelog.Position{Sequence: 1 << 40})
 	first.Send(second.ID(), peer.ClassLiveness, kindPosition, position)
 	second.Send(first.ID(), peer.ClassLiveness, kindPosition, position)
 	f.WaitUntil("the shard has a leader", 3*time.Second, func() bool { return f.FindLeader(id) != nil })

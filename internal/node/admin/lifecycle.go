@@ -9,15 +9,17 @@ import (
 	"net/http"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backup"
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/operation"
 )
 
 // maxTransferCount bounds a node's concurrent backups, restores and recoveries, each of which buffers some tens of MiB at most.
 const maxTransferCount = 64
 
-// requestRunner implements lifecycle.Runner for one request.
+// requestRunner implements operation.Runner for one request.
 type requestRunner struct {
 	Poster
 	ctx context.Context
@@ -76,18 +78,18 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 	server.HandleHTTP("GET /v1/backup", http.HandlerFunc(e.streamBackup))
 }
 
-type operation func(*lifecycle.Operator, *http.Request) (any, error)
+type operationHandler func(*lifecycle.Operator, *http.Request) (any, error)
 
-func (e lifecycleEndpoints) runOperation(run operation, request *http.Request) (any, error) {
+func (e lifecycleEndpoints) runOperation(run operationHandler, request *http.Request) (any, error) {
 	reply, err := run(e.service.NewOperator(requestRunner{Poster: e.server.loop, ctx: request.Context()}), request)
 	return reply, convertLifecycleError(err)
 }
 
-func (e lifecycleEndpoints) handleOperation(pattern string, run operation) {
+func (e lifecycleEndpoints) handleOperation(pattern string, run operationHandler) {
 	e.server.Handle(pattern, func(request *http.Request) (any, error) { return e.runOperation(run, request) })
 }
 
-func decodeBody[Body, Reply any](run func(*lifecycle.Operator, Body) (Reply, error)) operation {
+func decodeBody[Body, Reply any](run func(*lifecycle.Operator, Body) (Reply, error)) operationHandler {
 	return func(operator *lifecycle.Operator, request *http.Request) (any, error) {
 		var body Body
 		if err := DecodeJSON(request, &body); err != nil {
@@ -97,7 +99,7 @@ func decodeBody[Body, Reply any](run func(*lifecycle.Operator, Body) (Reply, err
 	}
 }
 
-func (e lifecycleEndpoints) limitTransfers(run operation) operation {
+func (e lifecycleEndpoints) limitTransfers(run operationHandler) operationHandler {
 	return func(operator *lifecycle.Operator, request *http.Request) (any, error) {
 		select {
 		case e.transfers <- struct{}{}:
@@ -114,11 +116,11 @@ func convertLifecycleError(err error) error {
 	switch _, hasStatus := errors.AsType[*adminapi.Error](err); {
 	case err == nil || hasStatus:
 		return err
-	case errors.Is(err, lifecycle.ErrInvalid), errors.Is(err, backupfile.ErrDamaged), errors.Is(err, backupfile.ErrAborted):
+	case errors.Is(err, operation.ErrInvalid), errors.Is(err, backupfile.ErrDamaged), errors.Is(err, backupfile.ErrAborted):
 		statusCode = http.StatusBadRequest
-	case errors.Is(err, lifecycle.ErrNotFound):
+	case errors.Is(err, operation.ErrNotFound):
 		statusCode = http.StatusNotFound
-	case errors.Is(err, lifecycle.ErrConflict):
+	case errors.Is(err, operation.ErrConflict):
 		statusCode = http.StatusConflict
 	}
 	return adminapi.Errorf(statusCode, "%v", err)
@@ -152,7 +154,7 @@ func (e lifecycleEndpoints) streamBackup(writer http.ResponseWriter, request *ht
 	_, err := e.runOperation(e.limitTransfers(func(operator *lifecycle.Operator, request *http.Request) (any, error) {
 		open := operator.Backup
 		if archiveID := request.URL.Query().Get("archive"); archiveID != "" || request.URL.Query().Get("salvage") == "true" {
-			open = func(name string) (*lifecycle.Download, error) { return operator.SalvageArchive(name, archiveID) }
+			open = func(name string) (*backup.Download, error) { return operator.SalvageArchive(name, archiveID) }
 		}
 		download, err := open(request.URL.Query().Get("name"))
 		if err == nil {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/redundancy"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
@@ -19,7 +19,7 @@ func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
 		return s.damage.hasRollback && s.coverage["accepted_loss"] > 0 && slices.ContainsFunc(s.damage.hosts, func(issuer *host) bool {
 			return strings.Contains(cause.Error(), fmt.Sprintf(": node %s %v", issuer, rollback.ErrVoidedWrites))
 		})
-	case !errors.Is(cause, lifecycle.ErrUnverifiableID):
+	case !errors.Is(cause, redundancy.ErrUnverifiableID):
 		return false
 	case h.unwitnessedID == h.process.Self.ID:
 		return s.damage.count > 0 || s.plan.RepairAfterSeconds == quickRepairSeconds

@@ -178,7 +178,7 @@ func (s *simulation) salvageShard(node *process, name string) (writeCount uint64
 	return 0, err
 }
 
-// Wait implements lifecycle.Runner.
+// Wait implements operation.Runner.
 func (p *process) Wait(ready <-chan struct{}) error {
 	isReady := func() bool {
 		select {

@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"cmp"
+	fmt "fmt"
+	"slices"
+
+	proto "google.golang.org/protobuf/proto"
+
+	"sunkv/internal/adminapi"
+	backupfile "sunkv/internal/control/backupfile"
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/leadercommand"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/shard"
+)
+
+// SetReserved reserves names for a restore, or releases them. A reserved name refuses all requests.
+func (o *Operator) SetReserved(request adminapi.Reservation) error {
+	if len(request.Names) > adminapi.MaxReservationCount {
+		return operation.NewError(operation.ErrInvalid, "the request has %d names: expected at most %d", len(request.Names), adminapi.MaxReservationCount)
+	}
+	for _, name := range request.Names {
+		if err := operation.ValidateName(name); err != nil {
+			return err
+		}
+	}
+	s := o.service
+	return o.caller.RunStep(func(done func(error)) {
+		s.config.Catalog.SetReserved(request.Names, request.IsReserved, operation.ComputeCatalogDeadline(s.config.Loop), done)
+	})
+}
+
+// Restore creates the shard of source, which serves nothing until all records are committed. A shard that was created
+// from the same state is completed, or left alone if it is complete. Any other shard of that name is an error.
+// Unless regions is nil, it replaces the allowed regions of source, and those of a dropped shard of that name.
+func (o *Operator) Restore(source backupfile.Source, regions []string) (adminapi.Restored, error) {
+	header := source.Header()
+	creation := catalog.Creation{Name: string(header.Name), OverridesRegions: regions != nil, HomeRegion: header.HomeRegion}
+	if regions == nil {
+		regions = header.AllowedRegions
+	}
+	regions, err := operation.NormalizeRegions(o.service.config.Topology, regions)
+	if err != nil {
+		err = fmt.Errorf("allowed regions of shard %q, which --regions can replace: %w", creation.Name, err)
+	}
+	if err := cmp.Or(operation.ValidateName(creation.Name), err); err != nil {
+		return adminapi.Restored{}, err
+	}
+	creation.Settings = &shard.Settings{AllowedRegions: regions}
+	if err := o.caller.RunStep(o.service.paceCreation); err != nil {
+		return adminapi.Restored{}, err
+	}
+	return o.LoadShard(source, creation)
+}
+
+// LoadShard is Restore into the shard that creation describes.
+func (o *Operator) LoadShard(source backupfile.Source, creation catalog.Creation) (adminapi.Restored, error) {
+	header := source.Header()
+	name, settings, requestedRegions := creation.Name, creation.Settings, creation.Settings.AllowedRegions
+	settings.Phase, settings.Origin = shard.Phase_PHASE_LOADING, header.Origin
+	config, err := o.commands.CreateShard(creation)
+	if err != nil {
+		return adminapi.Restored{}, err
+	}
+	if !proto.Equal(config.Settings.GetOrigin(), header.Origin) {
+		if settings.PredecessorId != 0 {
+			return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "another command has replaced shard %q meanwhile: run the recovery again", name)
+		}
+		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "shard %q exists with other data, and is never overwritten: drop it first", name)
+	}
+	leader, err := o.commands.Run(name, &leadercommand.Command{ShardId: config.Id, Action: leadercommand.Command_ACTION_BARRIER})
+	if err != nil {
+		return adminapi.Restored{}, err
+	}
+	if regions := leader.Config.Settings.GetAllowedRegions(); creation.OverridesRegions && !slices.Equal(regions, requestedRegions) {
+		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "an earlier run has created shard %q, which has the allowed regions %q and not %q: "+
+			"drop it, or change them with sunkv shard restrict", name, regions, requestedRegions)
+	}
+	result := adminapi.Restored{Name: name, ID: config.ShardID().FormatHex(), SizeBytes: header.SizeBytes, WasComplete: leader.Config.Phase() == shard.Phase_PHASE_SERVING}
+	if result.WasComplete {
+		return result, nil
+	}
+	return result, o.CompleteLoad(leader, func(visit func(key, value []byte) error) error { return VisitSource(source, visit) })
+}

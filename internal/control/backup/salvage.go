@@ -1,0 +1,89 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	fmt "fmt"
+	"slices"
+
+	"sunkv/internal/control/inventory"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/shard"
+)
+
+// Salvage is Backup from the newest copy that answers. It needs no quorum and no catalog, and may miss acknowledged
+// writes.
+func (o *Operator) Salvage(name string) (*Download, error) { return o.SalvageArchive(name, "") }
+
+// SalvageArchive is Salvage from the archive with archiveID, unless that is empty.
+func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
+	if err := operation.ValidateName(name); err != nil {
+		return nil, err
+	}
+	// Without a record in the catalog, the id is 0 and the nodes find the shard by its name.
+	first, catalogErr := o.commands.LookUp(name)
+	source, newest, err := o.findSalvageSource(name, archiveID, first.GetId())
+	for _, predecessorID := range cmp.Or(first, newest).ListPredecessorIDs() {
+		if errors.Is(err, operation.ErrConflict) || errors.Is(err, operation.ErrInvalid) {
+			source, newest, err = o.findSalvageSource(name, archiveID, predecessorID)
+		}
+	}
+	if errors.Is(err, operation.ErrInvalid) {
+		// archiveID may be the id of a superseded shard, or of one of its archives.
+		_, ids, _ := o.inventory.CollectNamed(&shard.Config{Name: []byte(name)})
+		for index := 0; index < len(ids) && errors.Is(err, operation.ErrInvalid); index++ {
+			sourceID := archiveID
+			if shard.ID(ids[index]).FormatHex() == archiveID {
+				sourceID = ""
+			}
+			source, newest, err = o.findSalvageSource(name, sourceID, ids[index])
+			first = cmp.Or(newest, &shard.Config{Id: ids[index]})
+		}
+	}
+	// A recovered catalog can lack a shard that was never dropped.
+	if catalogErr == nil && first == nil && (errors.Is(err, operation.ErrConflict) || source.GetIsRetired()) {
+		return nil, fmt.Errorf("%w: %q", operation.ErrNotFound, name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	download, err := o.OpenSalvage(source)
+	if err != nil {
+		return nil, err
+	}
+	if config := cmp.Or(newest, first); config != nil && source.Config == nil {
+		o.addMissingSettings(download.header, config)
+	}
+	if first != nil {
+		// The source may have missed a restriction. Without that part of the catalog, its own regions are the best known.
+		if regions, err := o.inventory.FindAllowedRegions(first, source); err == nil {
+			download.header.AllowedRegions = regions
+		}
+	}
+	return download, nil
+}
+
+// findSalvageSource ignores the shards of this name that a replica shows to be outdated. newest is the configuration of
+// that replica, or nil.
+func (o *Operator) findSalvageSource(name, archiveID string, id uint64) (source inventory.Answer, newest *shard.Config, err error) {
+	result, err := o.inventory.CollectSources(&inventory.Query{ShardId: id, Name: []byte(name)})
+	if err != nil {
+		return source, nil, err
+	}
+	for _, replicaInfo := range result.ReplicaInfos {
+		if replicaInfo.Config != nil && replicaInfo.Config.Incarnation >= newest.GetIncarnation() {
+			newest = replicaInfo.Config
+		}
+	}
+	result.ReplicaInfos = slices.DeleteFunc(result.ReplicaInfos, func(replicaInfo inventory.Answer) bool { return newest != nil && replicaInfo.ShardId != newest.Id })
+	source, err = result.FindSource(name, archiveID)
+	return source, newest, err
+}
+
+func (o *Operator) OpenSalvage(source inventory.Answer) (*Download, error) {
+	download, err := o.openDownload(source.Node, &Pull{ShardId: source.ShardId, IsSalvage: true, ArchiveId: source.ArchiveId})
+	if err == nil && source.MayBeDamaged() {
+		download.header.Origin.ArchiveId = cmp.Or(source.ArchiveId, source.ReplicaId)
+	}
+	return download, err
+}

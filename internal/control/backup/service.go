@@ -1,0 +1,66 @@
+// Package backup reads one state of a shard from a replica, a copy or an archive, and loads records into a new shard.
+// Backups, restores and recoveries consist of these two transfers.
+package backup
+
+import (
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/inventory"
+	"sunkv/internal/control/leadercommand"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Loop      eventloop.Loop
+	Network   peer.Network
+	Engine    storage.Engine
+	Topology  topology.Topology
+	Catalog   *catalog.Catalog
+	Staging   *staging.Service
+	Inventory *inventory.Service
+	Commands  *leadercommand.Service
+	// Machine is the state machine of clients' shards.
+	Machine kv.StateMachine
+	// FindHomeRegion returns "" for the configuration of a copy. It is safe for concurrent use.
+	FindHomeRegion func(*shard.Config) string
+}
+
+// Service is a node's part in all transfers.
+type Service struct {
+	config         Config
+	exports        map[uint64]*export
+	loadWindow     loadWindow
+	pacers         map[string]*pacer
+	pulls, permits *peer.Method
+}
+
+// New starts a Service.
+func New(config Config) *Service {
+	s := &Service{config: config, exports: make(map[uint64]*export), pacers: make(map[string]*pacer)}
+	s.pulls = peer.NewMethod(config.Loop, config.Network, operation.KindPull, s.servePull)
+	s.permits = peer.NewMethod(config.Loop, config.Network, operation.KindPermit, s.servePermit)
+	return s
+}
+
+// Operator runs backups and restores for one caller. Its methods block, and must not be called on the event loop.
+type Operator struct {
+	service   *Service
+	caller    operation.Caller
+	inventory *inventory.Operator
+	commands  *leadercommand.Operator
+}
+
+// NewOperator is safe for concurrent use.
+func (s *Service) NewOperator(caller operation.Caller) *Operator {
+	return &Operator{
+		service: s, caller: caller,
+		inventory: s.config.Inventory.NewOperator(caller), commands: s.config.Commands.NewOperator(caller),
+	}
+}

@@ -1,0 +1,83 @@
+package inventory
+
+import (
+	"cmp"
+	fmt "fmt"
+	"slices"
+
+	"sunkv/internal/control/leadercommand"
+	"sunkv/internal/control/noticelog"
+	shard "sunkv/internal/shard"
+)
+
+// RetireShard commits notice, and returns once every node that answers has stored it. Those nodes must span a majority
+// of the regions, because a restarted node asks such a majority before its replicas take part.
+func (o *Operator) RetireShard(notice *noticelog.Notice) error {
+	if err := o.caller.RunStep(o.service.config.Notices.NewAppendStep(notice)); err != nil {
+		return err
+	}
+	result, err := o.WaitForNodes(shard.ID(notice.ShardId), "fenced the shard", (*ReplicaInfo).GetIsRetired)
+	return cmp.Or(err, o.service.RequireMajority(result))
+}
+
+func (s *Service) RequireMajority(result Inventory) error {
+	var regions []string
+	for _, replicaInfo := range result.ReplicaInfos {
+		if !replicaInfo.isUnlisted && !slices.Contains(regions, replicaInfo.Node.Region) {
+			regions = append(regions, replicaInfo.Node.Region)
+		}
+	}
+	if regionCount := len(s.config.Topology.Regions()); 2*len(regions) <= regionCount {
+		return fmt.Errorf("only %d of %d regions answer, and fencing a shard needs a majority: remove the nodes that are permanently lost", len(regions), regionCount)
+	}
+	return nil
+}
+
+// WaitForNodes returns the first inventory in which every node that answers satisfies isDone.
+func (o *Operator) WaitForNodes(id shard.ID, goal string, isDone func(*ReplicaInfo) bool) (result Inventory, err error) {
+	err = o.caller.Poll(leadercommand.CommandTimeout, func() (reason string, err error) {
+		result, err = o.Collect(&Query{ShardId: uint64(id)})
+		for _, replicaInfo := range result.ReplicaInfos {
+			if !isDone(replicaInfo.ReplicaInfo) {
+				reason = fmt.Sprintf("node %s has not %s", replicaInfo.Node.Name, goal)
+			}
+		}
+		return reason, err
+	})
+	return result, err
+}
+
+func (s *Service) listResponsivePeers() (nodes []uint64) {
+	for _, node := range s.config.Liveness.Peers() {
+		if s.config.Liveness.IsResponsive(node) {
+			nodes = append(nodes, uint64(node))
+		}
+	}
+	return nodes
+}
+
+// describeRunningNode names a node that has not answered although another one hears its heartbeats, or returns "".
+func (v Inventory) describeRunningNode() string {
+	for _, silent := range v.SilentNodes {
+		for _, answer := range v.ReplicaInfos {
+			if slices.Contains(answer.ResponsivePeers, uint64(silent.ID)) {
+				return fmt.Sprintf("node %s is running according to node %s, and may still serve, but does not answer this node: pass --admin of a node that reaches it, or stop it",
+					silent.Name, answer.Node.Name)
+			}
+		}
+	}
+	return ""
+}
+
+// CollectBeforeFence is CollectSources for an operation that fences the shard of first if that has no quorum. In that
+// case it fails while a silent node is known to run.
+func (o *Operator) CollectBeforeFence(first *shard.Config) (result Inventory, err error) {
+	// A node that has just stopped counts as responsive during the first query.
+	err = o.caller.Poll(2*QueryTimeout, func() (reason string, err error) {
+		if result, err = o.CollectSources(&Query{ShardId: first.Id, ListsResponsivePeers: true}); err != nil || result.HasQuorum(first) {
+			return "", err
+		}
+		return result.describeRunningNode(), nil
+	})
+	return result, err
+}

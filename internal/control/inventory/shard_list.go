@@ -1,0 +1,107 @@
+package inventory
+
+import (
+	fmt "fmt"
+	"maps"
+	"slices"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/platform/peer"
+	shard "sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// serveShardList replies with the names of this node's replicas, orphans, copies and archives. 100,000 of them fit in one message.
+func (s *Service) serveShardList(_ peer.Message, reply func([]byte)) {
+	list := &ShardList{AwaitedNodeNames: s.listAwaitedNodeNames()}
+	for _, id := range s.config.Host.ListShards() {
+		status, _ := s.config.Host.Status(id)
+		list.Names = append(list.Names, status.Config.Name)
+		if status.IsLeader && status.HasLease && status.Config.Phase() == shard.Phase_PHASE_SERVING {
+			list.LedNames = append(list.LedNames, status.Config.Name)
+		}
+	}
+	for _, config := range s.config.Host.ListConfigs() {
+		if replica, _ := s.config.Host.Inspect(config.ShardID()); replica.IsFenced && replica.OrphanOf == 0 {
+			list.FencedNames = append(list.FencedNames, config.Name)
+		}
+	}
+	for _, config := range s.listOrphanConfigs() {
+		list.Names = append(list.Names, config.Name)
+	}
+	for _, copied := range s.config.Staging.ListCopies() {
+		list.Names = append(list.Names, []byte(copied.Name))
+	}
+	for _, archive := range s.config.Staging.ListArchives() {
+		list.Names = append(list.Names, archive.Name)
+	}
+	reply(peer.Marshal(list))
+}
+
+// ListHeldNames returns the names of the shards of which some node that answers holds data. It needs no catalog.
+func (o *Operator) ListHeldNames() (adminapi.HeldShards, error) {
+	sources, err := o.CollectSources(&Query{})
+	if err != nil {
+		return adminapi.HeldShards{}, err
+	}
+	names, silentRegions := make(map[string]bool), make(map[string]bool)
+	err = o.visitShardListsOf(&sources, func(list *ShardList) {
+		for _, name := range slices.Concat(list.Names, list.FencedNames) {
+			names[string(name)] = true
+		}
+	})
+	held := adminapi.HeldShards{Names: slices.DeleteFunc(slices.Sorted(maps.Keys(names)), topology.IsSystemShard)}
+	for _, node := range sources.SilentNodes {
+		held.SilentNodes, silentRegions[node.Region] = append(held.SilentNodes, node.Name), true
+	}
+	// A node that is not a member knows too few regions to tell which nodes are silent.
+	held.IsExhaustive = len(silentRegions) < shard.VoterCount && len(o.service.config.Topology.Regions()) >= shard.VoterCount
+	return held, err
+}
+
+func (o *Operator) VisitShardLists(visit func(*ShardList)) error {
+	// A node that is not a member knows no other node's health, so a query finds the nodes that answer.
+	sources, err := o.CollectSources(&Query{})
+	if err != nil {
+		return err
+	}
+	return o.visitShardListsOf(&sources, visit)
+}
+
+// visitShardListsOf adds each node that has become silent since its answer to sources.SilentNodes.
+func (o *Operator) visitShardListsOf(sources *Inventory, visit func(*ShardList)) error {
+	s := o.service
+	for _, answer := range sources.ReplicaInfos {
+		node := answer.Node
+		list, err := operation.Await(o.caller, func(done func(*ShardList, error)) {
+			peer.RetryOnTimeout(s.config.Topology, node.ID, operation.MaxAttemptCount, func(done func([]byte, error)) {
+				s.shardLists.Call(node.ID, peer.ClassBulk, nil, operation.LargeReplyTimeout, done)
+			}, operation.DecodeReply(done))
+		})
+		if err == nil {
+			visit(list)
+		} else if s.config.Topology.Health(node.ID).IsSilent() {
+			sources.SilentNodes = append(sources.SilentNodes, node)
+		} else {
+			return fmt.Errorf("list the shards of node %s: %w", node.Name, err)
+		}
+	}
+	return nil
+}
+
+// listAwaitedNodeNames returns the nodes for whose former data directory this one waits. It omits a directory that
+// runs under a new id, because its orphans may be the newest sources.
+func (s *Service) listAwaitedNodeNames() (names []string) {
+	for _, id := range s.config.Detector.FindWait(nil).SilentNodes {
+		if s.config.Detector.HasSuccessor(id) {
+			continue
+		}
+		if node, _ := s.config.Topology.Node(id); s.config.Membership.IsReplaced(id) && slices.ContainsFunc(s.config.Topology.Nodes(), func(successor topology.Node) bool {
+			return successor.Name == node.Name && !s.config.Topology.Health(successor.ID).IsSilent()
+		}) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,34 @@
+package operation
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// ValidateName returns ErrInvalid unless a client's shard may have name.
+func ValidateName(name string) error {
+	if name == "" || len(name) > kv.MaxShardNameBytes || !utf8.ValidString(name) || strings.Contains(name, topology.SystemShardPrefix) {
+		return NewError(ErrInvalid, "the shard name is %.200q: expected 1 to %d bytes of UTF-8 without %q", name, kv.MaxShardNameBytes, topology.SystemShardPrefix)
+	}
+	return nil
+}
+
+// NormalizeRegions returns regions in sorted order. They must be none, or enough of the cluster's for all voters.
+func NormalizeRegions(view topology.Topology, regions []string) ([]string, error) {
+	regions = slices.Compact(slices.Sorted(slices.Values(regions)))
+	known := view.Regions()
+	for _, region := range regions {
+		if !slices.Contains(known, region) {
+			return nil, NewError(ErrInvalid, "unknown region %.200q: expected one of %s", region, strings.Join(known, ", "))
+		}
+	}
+	if len(regions) > 0 && len(regions) < shard.VoterCount {
+		return nil, NewError(ErrInvalid, "the regions are %q: expected at least %d, one for each voter", regions, shard.VoterCount)
+	}
+	return regions, nil
+}

@@ -1,0 +1,57 @@
+package reconciliation
+
+import (
+	"time"
+
+	noticelog "sunkv/internal/control/noticelog"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+func (s *Service) serveCatalogQuery(message peer.Message, send func([]byte)) {
+	var query CatalogQuery
+	if query.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	membership := s.config.Membership
+	membership.AdoptState(query.State)
+	reply := &CatalogReply{StoredVersion: membership.StoredVersion(), State: membership.EncodeState(query.StateVersion), StoredSequence: s.config.Notices.StoredPosition().Sequence}
+	reply.HasOrphans = s.config.Host.OrphanCount() > 0
+	s.reportRollbackWait(reply, &query)
+	reply.UnreconciledIndexes, reply.WaivedNodes = s.config.Notices.StoredPosition().UnreconciledIndexes, s.config.Detector.ListWaivedNodes()
+	if query.RecordShardIndex != 0 && membership.Version() != 0 {
+		reply.Evidence = s.listEvidence(query.RecordShardIndex)
+	}
+	s.config.Loop.Submit(eventloop.QueueRead, func() (err error) {
+		if query.FirstSequence != 0 {
+			reply.Notices, err = noticelog.LoadPage(s.config.Engine, query.FirstSequence)
+		}
+		return err
+	}, func() { send(peer.Marshal(reply)) })
+}
+
+// reportRollbackWait sets the fields of reply that describe the wait of a replica with query.VoterNodes, or of any replica if that is empty.
+func (s *Service) reportRollbackWait(reply *CatalogReply, query *CatalogQuery) {
+	detector := s.config.Detector
+	var members []topology.NodeID
+	for _, id := range query.VoterNodes {
+		members = append(members, topology.NodeID(id))
+	}
+	wait := detector.FindWait(members)
+	if query.IsPlannedShard {
+		wait = detector.PredictWait(members)
+	}
+	bootWait := detector.FindWait([]topology.NodeID{})
+	reply.LacksWitnesses, reply.RollbackWait = detector.LacksWitnesses() || len(bootWait.SilentNodes) > 0, detector.FormatWait(wait)
+	for _, id := range wait.SilentNodes {
+		node, _ := s.config.Topology.Node(id)
+		reply.AwaitedNodeNames = append(reply.AwaitedNodeNames, node.Name)
+	}
+}
+
+// QueryCatalog sends query to node. The reply is never nil.
+func (s *Service) QueryCatalog(node topology.NodeID, query *CatalogQuery, timeout time.Duration, done func(*CatalogReply, error)) {
+	s.catalogQueries.Call(node, peer.ClassReplication, peer.Marshal(query), timeout, operation.DecodeReply(done))
+}

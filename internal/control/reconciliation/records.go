@@ -1,0 +1,115 @@
+package reconciliation
+
+import (
+	"cmp"
+	"slices"
+
+	"sunkv/internal/control/catalog"
+	noticelog "sunkv/internal/control/noticelog"
+	"sunkv/internal/control/operation"
+	shard "sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// This file holds each node's part in a recovery of the catalog.
+
+// maxReconciliationCount bounds the records that a node checks at a time.
+const maxReconciliationCount = 256
+
+func (s *Service) findRecordShardIndex(name string) uint32 {
+	return uint32(catalog.FindRecordShardIndex(s.config.Membership.SystemShards(), name))
+}
+
+// listEvidence returns arguments of catalog.MergeEvidence for this node's data of the shards of one record shard.
+func (s *Service) listEvidence(recordShardIndex uint32) []*shard.Config {
+	configs := s.config.Host.ListConfigs()
+	for _, copied := range s.config.Staging.ListCopies() {
+		configs = append(configs, &shard.Config{Id: uint64(copied.ID), Name: []byte(copied.Name), Incarnation: copied.Incarnation})
+	}
+	return slices.DeleteFunc(configs, func(config *shard.Config) bool {
+		name := string(config.Name)
+		return name == "" || topology.IsSystemShard(name) || s.findRecordShardIndex(name) != recordShardIndex || s.config.Notices.IsPurging(config.ShardID())
+	})
+}
+
+// ReconcileRecords checks this node's shards against the next rebuilt record shard, which lacks those that only silent
+// nodes knew of. Call it periodically. It follows all known notices, which name the shards that were dropped.
+func (s *Service) ReconcileRecords() {
+	notices := s.config.Notices
+	pending := notices.StoredPosition().UnreconciledIndexes
+	if len(pending) == 0 || s.isCheckingRecords || notices.IsBehind() {
+		return
+	}
+	s.isCheckingRecords = true
+	s.recordCheckCount++
+	index, fenceSequence := pending[s.recordCheckCount%len(pending)], notices.StoredPosition().FenceSequence
+	s.mergeEvidence(index, s.listEvidence(index), func(err error) {
+		s.isCheckingRecords = false
+		if notices.StoredPosition().FenceSequence != fenceSequence {
+			// A later fence may be that of another rebuild.
+			s.ReconcileRecords()
+		} else if err == nil {
+			notices.MarkReconciled(index)
+		}
+	})
+}
+
+// mergeEvidence calls reconcileRecord for all of evidence.
+func (s *Service) mergeEvidence(recordShardIndex uint32, evidence []*shard.Config, done func(error)) {
+	operation.RunInPages(evidence, maxReconciliationCount, func(config *shard.Config, done func(error)) { s.reconcileRecord(recordShardIndex, config, false, done) }, done)
+}
+
+// retireSuperseded fences a shard whose name has a newer one. It keeps its data.
+func (s *Service) retireSuperseded(id shard.ID, done func(error)) {
+	s.config.Host.Fence(id)
+	s.config.Notices.Append(&noticelog.Notice{ShardId: uint64(id), Retires: true, IsForced: true}, done)
+}
+
+// reconcileRecord merges evidence into its record, and retires the older of the two shards. With mayServe, the shard of
+// evidence counts as in service even if this node has no state of it.
+func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Config, mayServe bool, done func(error)) {
+	recordShard, name := s.config.Membership.SystemShards()[recordShardIndex], string(evidence.Name)
+	store := s.config.Store.ForReconciliation()
+	var merge func(*catalog.Record, error)
+	merge = func(record *catalog.Record, err error) {
+		next, recordedID, mergeErr := catalog.MergeEvidence(record, evidence)
+		_, isInService := s.config.Host.Status(evidence.ShardID())
+		putRecord := func(func(error)) {
+			store.PutIn(recordShard, name, next, operation.ComputeCatalogDeadline(s.config.Loop), merge)
+		}
+		switch isInService = isInService || mayServe; {
+		case err != nil || mergeErr != nil:
+			done(cmp.Or(err, mergeErr))
+		case next != nil && len(record.Value) > 0 && recordedID != evidence.ShardID():
+			// The nodes of the recorded shard may have finished their own checks.
+			operation.RunSteps([]operation.Step{func(done func(error)) { s.retireSuperseded(recordedID, done) }, putRecord}, done)
+		case next != nil:
+			putRecord(done)
+		case isInService && recordedID != evidence.ShardID():
+			s.retireSuperseded(evidence.ShardID(), done)
+		case isInService && len(record.Value) == 0:
+			s.config.Notices.Append(&noticelog.Notice{ShardId: evidence.Id, Retires: true, Purges: true}, done)
+		default:
+			done(nil)
+		}
+	}
+	store.Get(string(recordShard.Name), name, operation.ComputeCatalogDeadline(s.config.Loop), merge)
+}
+
+// CollectDroppedShards adds the evidence in the notices from startKey on to drops, by the index of its record shard.
+func (s *Service) CollectDroppedShards(startKey string, drops map[uint32][]*shard.Config, done func(error)) {
+	s.config.Store.List(topology.ClusterShardName, startKey, operation.ComputeCatalogDeadline(s.config.Loop), func(page *catalog.Result, err error) {
+		notices, decodeErr := noticelog.DecodeNotices(page.Records)
+		for _, notice := range notices {
+			if index := s.findRecordShardIndex(string(notice.DroppedName)); len(notice.DroppedName) > 0 {
+				settings := &shard.Settings{Phase: shard.Phase_PHASE_DROPPED, AllowedRegions: notice.AllowedRegions, DropTimestampMs: notice.DropTimestampMs}
+				drops[index] = append(drops[index], &shard.Config{Id: notice.ShardId, Name: notice.DroppedName, Incarnation: notice.Incarnation, Settings: settings})
+			}
+		}
+		if err = cmp.Or(err, decodeErr); err != nil || len(page.NextKey) == 0 {
+			done(err)
+		} else {
+			s.CollectDroppedShards(string(page.NextKey), drops, done)
+		}
+	})
+}

@@ -1,0 +1,64 @@
+package reconciliation
+
+import (
+	"time"
+
+	"sunkv/internal/control/inventory"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/router"
+	shard "sunkv/internal/shard"
+)
+
+const (
+	// A replica without a leader searches for one after one to two times leaderSearchDelay, which exceeds a failover.
+	leaderSearchDelay    = 8 * time.Second
+	maxLeaderSearchCount = 32
+)
+
+// leaderSearcher connects a replica that knows no leader to the one that the router finds. The replica itself asks only
+// the members of its own configuration, which may all have been replaced while its node was down.
+type leaderSearcher struct {
+	service      *Service
+	schedule     *eventloop.KeyedTimer[shard.ID]
+	pendingCount int
+}
+
+// StartLeaderSearcher starts to search for the leader of each replica that knows none.
+func StartLeaderSearcher(service *Service) {
+	s := &leaderSearcher{service: service}
+	s.schedule = eventloop.NewKeyedTimer(service.config.Loop, s.searchLeader)
+	service.config.Host.Observe(s)
+	for _, id := range service.config.Host.ListShards() {
+		s.OnShardChange(id)
+	}
+}
+
+// OnShardChange implements shard.Observer.
+func (s *leaderSearcher) OnShardChange(id shard.ID) {
+	if status, exists := s.service.config.Host.Status(id); exists && status.Leader == 0 {
+		s.schedule.Add(id, leaderSearchDelay+time.Duration(uint64(id)%uint64(leaderSearchDelay)))
+	} else {
+		s.schedule.Remove(id)
+	}
+}
+
+func (s *leaderSearcher) searchLeader(id shard.ID) {
+	config := s.service.config
+	s.OnShardChange(id)
+	status, exists := config.Host.Status(id)
+	if !exists || status.Leader != 0 || s.pendingCount == maxLeaderSearchCount {
+		return
+	}
+	s.pendingCount++
+	config.Router.Resolve(string(status.Config.Name), true, func(location router.Location, err error) {
+		// During a recovery, the name belongs to a successor, whose members say nothing about this replica.
+		if s.pendingCount--; err != nil || location.ID != id {
+			return
+		}
+		config.Inventory.QueryNode(location.Leader, &inventory.Query{ShardId: uint64(id)}, func(leader *inventory.ReplicaInfo, err error) {
+			if err == nil && !leader.IsOrphan && leader.ReplicaId != 0 {
+				config.Host.QueryMembership(id, location.Leader, leader.ReplicaId)
+			}
+		})
+	})
+}
