@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	backupfile "sunkv/internal/control/backupfile"
+	"sunkv/internal/control/catalog"
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
@@ -15,6 +16,7 @@ import (
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -167,6 +169,9 @@ func (r *exportReader) open(pull *Pull) error {
 		return err
 	}
 	if pull.IsSalvage && len(state.Config.Members) > 0 {
+		if topology.IsSystemShard(string(state.Config.Name)) {
+			r.machine = &catalog.Machine{}
+		}
 		baseIndex := state.Index
 		r.replayed = storage.NewOverlay(r.snapshot)
 		if state, err = replica.ReplayLog(r.engine, state, r.replayed, r.machine); err != nil {
