@@ -204,7 +204,7 @@ func (s *Service) receiveReport(received *storedReport) {
 			s.storeReport(received)
 		}
 	} else if received.Sequence > known.Sequence || received.Sequence == known.Sequence && compareContent(received.Report, known) != 0 {
-		s.storeReport(&storedReport{Report: &Report{Node: known.Node, Sequence: received.Sequence + 1, SilentNodes: known.SilentNodes, RoundTrips: known.RoundTrips, SilenceId: received.SilenceId}})
+		s.storeReport(&storedReport{Report: &Report{Node: known.Node, Sequence: received.Sequence + 1, SilentNodes: known.SilentNodes, RoundTrips: known.RoundTrips}})
 	}
 }
 

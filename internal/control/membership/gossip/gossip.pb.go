@@ -83,9 +83,7 @@ type Report struct {
 	Sequence    uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	SilentNodes []uint64               `protobuf:"fixed64,3,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	// Set by one node of each region. The entry of its own region is 0.
-	RoundTrips []*RoundTrip `protobuf:"bytes,4,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
-	// Replaced by a new value whenever the silent nodes of the reporter's own region gain a member.
-	SilenceId     uint64 `protobuf:"fixed64,15,opt,name=silence_id,json=silenceId,proto3" json:"silence_id,omitempty"`
+	RoundTrips    []*RoundTrip `protobuf:"bytes,4,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,13 +144,6 @@ func (x *Report) GetRoundTrips() []*RoundTrip {
 		return x.RoundTrips
 	}
 	return nil
-}
-
-func (x *Report) GetSilenceId() uint64 {
-	if x != nil {
-		return x.SilenceId
-	}
-	return 0
 }
 
 // Gossip is both the request and the reply of an exchange between neighbors.
@@ -233,15 +224,13 @@ const file_internal_control_membership_gossip_gossip_proto_rawDesc = "" +
 	"/internal/control/membership/gossip/gossip.proto\x12\fsunkv.gossip\x1a;internal/control/membership/clusterstate/clusterstate.proto\"G\n" +
 	"\tRoundTrip\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\"\n" +
-	"\fmicroseconds\x18\x02 \x01(\rR\fmicroseconds\"\xb4\x01\n" +
+	"\fmicroseconds\x18\x02 \x01(\rR\fmicroseconds\"\x95\x01\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
 	"\fsilent_nodes\x18\x03 \x03(\x06R\vsilentNodes\x128\n" +
 	"\vround_trips\x18\x04 \x03(\v2\x17.sunkv.gossip.RoundTripR\n" +
-	"roundTrips\x12\x1d\n" +
-	"\n" +
-	"silence_id\x18\x0f \x01(\x06R\tsilenceId\"\x9c\x01\n" +
+	"roundTrips\"\x9c\x01\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\x05state\x18\x02 \x01(\v2\x19.sunkv.clusterstate.StateR\x05state\x12.\n" +

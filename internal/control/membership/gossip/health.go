@@ -82,7 +82,7 @@ func (s *Service) observeNeighbors() {
 		s.scheduleView()
 	}
 	previous := s.findReport(s.config.Self.ID)
-	report := &Report{Node: previous.Node, Sequence: previous.Sequence + 1, RoundTrips: s.measureRoundTrips(), SilenceId: previous.SilenceId}
+	report := &Report{Node: previous.Node, Sequence: previous.Sequence + 1, RoundTrips: s.measureRoundTrips()}
 	now, interval := s.config.Loop.Now(), time.Duration(len(s.layout.Nodes))*reportIntervalPerNode
 	isDamped := s.health.burstRefillTime.Sub(now) > (ownReportBurstCount-1)*interval
 	for _, n := range s.gossip.neighbors {
@@ -94,11 +94,6 @@ func (s *Service) observeNeighbors() {
 	report.SilentNodes = append(report.SilentNodes, s.listSilentExtraWatches()...)
 	if !slices.Equal(report.SilentNodes, previous.SilentNodes) || !areSimilar(report.RoundTrips, previous.RoundTrips) {
 		s.health.burstRefillTime = min(max(s.health.burstRefillTime, now).Add(interval), now.Add(2*ownReportBurstCount*interval))
-		if slices.ContainsFunc(report.SilentNodes, func(node uint64) bool {
-			return !slices.Contains(previous.SilentNodes, node) && s.layout.State.FindMember(topology.NodeID(node)).GetRegion() == s.config.Self.Region
-		}) {
-			report.SilenceId = report.Node + uint64(s.config.Loop.WallTime().UnixNano())
-		}
 		s.storeReport(&storedReport{Report: report})
 	}
 }

@@ -25,8 +25,6 @@ type View struct {
 	FailedRegionCount int
 	// HasRoundTrips stays set once every live region has reported its round trips.
 	HasRoundTrips bool
-	// SilenceDigest is new each time that a node of this region becomes silent. The nodes of the region soon agree on it.
-	SilenceDigest uint64
 	// HasNoResponsivePeer is set if some node is suspect, and no peer responds. Suspects then lacks the nodes that are not peers.
 	HasNoResponsivePeer bool
 	// Sequence increases with each View.
@@ -62,9 +60,8 @@ func (s *Service) publishView() {
 	}
 	next.roundTrips, next.BrokenPaths = maps.Clone(s.roundTrips.matrix), s.health.brokenPaths
 	next.HasRoundTrips = previous != nil && previous.HasRoundTrips || s.isMatrixComplete(next.RegionHealth)
-	next.SilenceDigest = s.computeSilenceDigest(next.Suspects)
 	next.HasNoResponsivePeer = len(next.Suspects) > 0 && !slices.ContainsFunc(s.config.Liveness.Peers(), s.config.Liveness.IsResponsive)
-	isSameHealth := previous != nil && previous.SilenceDigest == next.SilenceDigest && previous.Layout == next.Layout && maps.Equal(previous.Suspects, next.Suspects) &&
+	isSameHealth := previous != nil && previous.Layout == next.Layout && maps.Equal(previous.Suspects, next.Suspects) &&
 		slices.Equal(previous.BrokenPaths, next.BrokenPaths) && previous.HasNoResponsivePeer == next.HasNoResponsivePeer
 	if isSameHealth && previous.HasRoundTrips == next.HasRoundTrips && maps.Equal(previous.roundTrips, next.roundTrips) {
 		return
@@ -75,17 +72,6 @@ func (s *Service) publishView() {
 		next.Sequence = previous.Sequence + 1
 	}
 	s.view.Store(next)
-}
-
-func (s *Service) computeSilenceDigest(suspects map[topology.NodeID]bool) (digest uint64) {
-	if home := s.layout.Regions[s.config.Self.Region]; home != nil {
-		for _, member := range home.Working {
-			if !suspects[member.NodeID()] {
-				digest += uint64(member.NodeID()) + s.findReport(member.NodeID()).SilenceId
-			}
-		}
-	}
-	return digest
 }
 
 func assessHealth(r *clusterstate.Region, suspects map[topology.NodeID]bool) topology.Health {
