@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
@@ -14,7 +15,7 @@ import (
 // one link. Unless the queue isFull, the read must have waited for as long as the relay adds.
 func (r *Router) relayOldestRead(direct *readWindow, isFull bool) bool {
 	// Without a known capacity, nothing would bound the queue on the relay's link to the holder.
-	if len(direct.quiet.attempts) == 0 || r.config.Topology.Settings().LinkMbitS <= 0 {
+	if len(direct.quiet.attempts) == 0 || !flow.ReadLinkRate(r.config.Topology).IsKnown() {
 		return false
 	}
 	oldest, now := direct.quiet.attempts[0], r.loop.Now()
@@ -30,7 +31,7 @@ func (r *Router) relayOldestRead(direct *readWindow, isFull bool) bool {
 		return false
 	}
 	window := r.findWindow(relay)
-	if window.inFlightBytes < window.limitBytes/2 {
+	if window.Used < window.Limit()/2 {
 		// A queue beside spare capacity is no overload.
 		direct.quiet.waitingSince = now
 	}
@@ -40,7 +41,7 @@ func (r *Router) relayOldestRead(direct *readWindow, isFull bool) bool {
 	return true
 }
 
-// findRelay returns the relay with the shortest path below maxRoundTrip whose window has room, or 0. A read occupies the
+// findRelay returns the relay with the shortest path below maxRoundTrip whose window has free capacity, or 0. A read occupies the
 // link to it for firstHopShare of its round trip.
 func (r *Router) findRelay(read *attempt, maxRoundTrip time.Duration) (relay topology.NodeID, firstHopShare float64) {
 	clusterView := r.config.Topology
@@ -53,18 +54,18 @@ func (r *Router) findRelay(read *attempt, maxRoundTrip time.Duration) (relay top
 			continue
 		}
 		owner := clusterView.SlotOwner(region, slot)
-		if window := r.findWindow(owner); window != nil && window.hasRoomForRelay(r.loop.Now()) && !r.isKnownSilent(owner) {
+		if window := r.findWindow(owner); window != nil && window.canRelay(r.loop.Now()) && !r.isKnownSilent(owner) {
 			relay, firstHopShare, maxRoundTrip = owner, float64(firstHop)/float64(roundTrip), roundTrip
 		}
 	}
 	return relay, firstHopShare
 }
 
-func (w *readWindow) hasRoomForRelay(now mono.Time) bool {
-	return w.inFlightBytes < w.limitBytes && w.countWaiting() == 0 && now >= w.relayRetryAt
+func (w *readWindow) canRelay(now mono.Time) bool {
+	return !w.IsFull() && w.countWaiting() == 0 && now >= w.relayRetryAt
 }
 
-// isRelayCongested reports whether the link from holder has no room for the reply to a relayed read.
+// isRelayCongested reports whether the link from holder has no capacity for the reply to a relayed read.
 func (r *Router) isRelayCongested(holder topology.NodeID) bool {
 	// A peer counts as silent once the delay rises by 350 ms.
 	const maxQueueDelay = 3 * congestionDelay

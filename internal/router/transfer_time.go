@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/peer"
 )
 
@@ -16,10 +17,7 @@ const (
 
 // estimateTransferTime returns how long byteCount bytes occupy a link between regions, or 0 if its capacity is unknown.
 func (r *Router) estimateTransferTime(byteCount int) time.Duration {
-	if mbitS := r.config.Topology.Settings().LinkMbitS; mbitS > 0 {
-		return time.Duration(min(float64(byteCount)*8e3/mbitS, float64(time.Hour)))
-	}
-	return 0
+	return flow.ReadLinkRate(r.config.Topology).ComputeTransferTime(byteCount)
 }
 
 // estimateWriteTransferTime returns the time that op spends on links, on the way to leader and from there to a voter.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
@@ -39,10 +40,12 @@ var quietReadUsage = usage{count: 32, byteCount: 32 << 10}
 
 func (s *shardState) isQuiet() bool { return s.usage.isBelow(quietShardUsage) }
 
+// readLaw applies once per heartbeat. observeRoundTrip lowers its MaxLimit to what the link carries.
+var readLaw = flow.Law{MinLimit: minWindowBytes, MaxLimit: maxWindowBytes, Decrease: 0.75, Increase: 1.25}
+
 // readWindow bounds the bytes that forwarded reads and their expected results have in flight to one region.
 type readWindow struct {
-	limitBytes    int
-	inFlightBytes int
+	flow.Window
 	// replyBytes is a moving average of the size of a reply. quietReplyBytes leaves out the shards with a backlog,
 	// and is the estimate for a shard that has had no reply yet.
 	replyBytes, quietReplyBytes int
@@ -98,20 +101,17 @@ func (w *readWindow) estimateBytes(op *operation) int {
 
 // computeMaxWindowBytes returns what the configured capacity of the link to region allows.
 func (r *Router) computeMaxWindowBytes(region string) int {
-	clusterView := r.config.Topology
-	mbitS := clusterView.Settings().LinkMbitS
-	if mbitS <= 0 {
+	link := flow.EstimateLink(r.config.Topology, region)
+	if !link.IsKnown() {
 		return maxWindowBytes
 	}
-	roundTrip := max(clusterView.RoundTrip(clusterView.Self().Region, region), minWindowRoundTrip)
-	return int(min(max(readLinkShare*mbitS*1e6/8*roundTrip.Seconds(), minWindowBytes), maxWindowBytes))
+	return int(min(max((readLinkShare*link.Rate).ComputeBytes(max(link.RoundTrip, minWindowRoundTrip)), minWindowBytes), maxWindowBytes))
 }
 
 // computeInitialWindowBytes returns this node's share of the link to region. All nodes of a region that has lost its
 // leases start to forward at once.
 func (r *Router) computeInitialWindowBytes(region string) int {
-	nodeCount := len(topology.ListRegionNodes(r.config.Topology, r.config.Topology.Self().Region))
-	return max(r.computeMaxWindowBytes(region)/max(nodeCount, 1), minWindowBytes)
+	return max(r.computeMaxWindowBytes(region)/flow.CountLinkUsers(r.config.Topology), minWindowBytes)
 }
 
 // minQueuedBytes exceeds what the transport delivers before it acknowledges, and still counts as queued.
@@ -141,7 +141,7 @@ func (r *Router) findWindow(node topology.NodeID) *readWindow {
 	}
 	window := r.windows[member.Region]
 	if window == nil {
-		window = &readWindow{limitBytes: r.computeInitialWindowBytes(member.Region), replyBytes: firstReplyBytes, quietReplyBytes: firstReplyBytes}
+		window = &readWindow{Window: flow.NewWindow(readLaw, r.computeInitialWindowBytes(member.Region)), replyBytes: firstReplyBytes, quietReplyBytes: firstReplyBytes}
 		r.windows[member.Region] = window
 	}
 	return window
@@ -155,7 +155,7 @@ func (r *Router) estimateReadTime(node topology.NodeID) time.Duration {
 	}
 	roundTrip := r.estimateRoundTrip(node)
 	if window := r.findWindow(node); window != nil {
-		return roundTrip + roundTrip*time.Duration(window.countWaiting()*window.replyBytes)/time.Duration(window.limitBytes)
+		return roundTrip + roundTrip*time.Duration(window.countWaiting()*window.replyBytes)/time.Duration(window.Limit())
 	}
 	return roundTrip
 }
@@ -168,24 +168,24 @@ func (r *Router) observeRoundTrip(node topology.NodeID, roundTrip time.Duration)
 		return
 	}
 	r.adjustWriteQueueLimit(node, roundTrip)
-	clusterView := r.config.Topology
-	member, _ := clusterView.Node(node)
-	limitBytes := window.limitBytes * 5 / 4
-	if roundTrip > clusterView.RoundTrip(clusterView.Self().Region, member.Region)+congestionDelay {
-		// A window that is nearly unused did not cause the queue.
-		if window.inFlightBytes < minWindowBytes {
-			return
+	member, _ := r.config.Topology.Node(node)
+	window.MaxLimit = r.computeMaxWindowBytes(member.Region)
+	switch limitBytes := window.Limit(); {
+	case roundTrip <= flow.EstimateLink(r.config.Topology, member.Region).RoundTrip+congestionDelay:
+		window.Grow(limitBytes)
+		if window.Used < limitBytes/2 {
+			// An unused window says nothing about the link, so it returns to this node's share.
+			window.SetLimit(min(window.Limit(), max(limitBytes*7/8, r.computeInitialWindowBytes(member.Region))))
 		}
-		limitBytes = min(window.limitBytes, window.inFlightBytes) * 3 / 4
-	} else if window.inFlightBytes < window.limitBytes/2 {
-		// An unused window says nothing about the link, so it returns to this node's share.
-		limitBytes = min(limitBytes, max(window.limitBytes*7/8, r.computeInitialWindowBytes(member.Region)))
+	case window.Used >= minWindowBytes:
+		window.Shrink(window.Used)
+	default:
+		return // A window that is nearly unused did not cause the queue.
 	}
-	window.limitBytes = min(max(limitBytes, minWindowBytes), r.computeMaxWindowBytes(member.Region))
 	r.scheduleDrain(window)
 }
 
-// enterWindow forwards a read when the window has room for it, or refuses it if too many are waiting.
+// enterWindow forwards a read when the window has free capacity for it, or refuses it if too many are waiting.
 func (r *Router) enterWindow(window *readWindow, sent *attempt) {
 	now, queue := r.loop.Now(), &window.busy
 	waitingCount := sent.op.state.waitingReadCount
@@ -196,8 +196,8 @@ func (r *Router) enterWindow(window *readWindow, sent *attempt) {
 		queue.waitingSince = now
 	}
 	waitingBytes := len(queue.attempts) * window.estimateBytes(sent.op)
-	isFull := len(queue.attempts) >= burstReadCount && waitingBytes >= 2*window.limitBytes
-	isFull = isFull || now.Sub(queue.waitingSince) >= maxBurstDuration && waitingBytes >= window.limitBytes/2
+	isFull := len(queue.attempts) >= burstReadCount && waitingBytes >= 2*window.Limit()
+	isFull = isFull || now.Sub(queue.waitingSince) >= maxBurstDuration && waitingBytes >= window.Limit()/2
 	if isFull && (queue == &window.busy || !r.relayOldestRead(window, true)) {
 		r.stats.OverloadCount++
 		r.finish(sent.op, kv.Response{Err: errLinkOverloaded})
@@ -209,7 +209,7 @@ func (r *Router) enterWindow(window *readWindow, sent *attempt) {
 }
 
 func (r *Router) releaseWindow(window *readWindow, byteCount int) {
-	window.inFlightBytes -= byteCount
+	window.Used -= byteCount
 	r.scheduleDrain(window)
 }
 
@@ -222,7 +222,7 @@ func (r *Router) scheduleDrain(window *readWindow) {
 
 func (r *Router) drainWindow(window *readWindow) {
 	window.isDraining = false
-	for window.countWaiting() > 0 && window.inFlightBytes < window.limitBytes {
+	for window.countWaiting() > 0 && !window.IsFull() {
 		sent := window.takeWaiting()
 		r.sendWaitingRead(sent, window, window.estimateBytes(sent.op))
 	}
@@ -240,7 +240,7 @@ func (r *Router) sendWaitingRead(sent *attempt, window *readWindow, byteCount in
 		r.sendRead(op, path{target: r.self, nextHop: r.self})
 	case op.state.route != nil && r.config.Liveness.SilentFor(sent.nextHop) == 0 && r.forwardRead(sent):
 		sent.window, sent.windowBytes = window, byteCount
-		window.inFlightBytes += sent.windowBytes
+		window.Used += sent.windowBytes
 	default:
 		op.wasSent, op.current = true, sent
 		r.retryRead(op)

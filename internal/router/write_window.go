@@ -1,9 +1,9 @@
 package router
 
 import (
-	"cmp"
 	"time"
 
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/topology"
@@ -25,34 +25,41 @@ func (r *Router) isWriteWindowFull(node topology.NodeID, isQuiet bool) bool {
 	if usedBytes < 2*minWindowBytes {
 		return false
 	}
-	if limitBytes := r.writeQueueLimits[node].byteCount; limitBytes > 0 && r.config.Network.QueuedBytes(node, peer.ClassReplication) >= limitBytes {
+	if limit, isLimited := r.writeQueueLimits[node]; isLimited && r.config.Network.QueuedBytes(node, peer.ClassReplication) >= limit.Limit() {
 		return true
 	}
 	clusterView := r.config.Topology
 	member, _ := clusterView.Node(node)
-	ownRegion := clusterView.Self().Region
-	limitBytes := clusterView.Settings().LinkMbitS * 1e6 / 8 * (clusterView.RoundTrip(ownRegion, member.Region) + forwardedCommitTime).Seconds()
-	return member.Region != ownRegion && limitBytes > 0 && float64(usedBytes) > limitBytes && (isQuiet || limitBytes < minQueuedBytes)
+	link := flow.EstimateLink(clusterView, member.Region)
+	limitBytes := link.ComputeBytes(link.RoundTrip + forwardedCommitTime)
+	return member.Region != clusterView.Self().Region && limitBytes > 0 && float64(usedBytes) > limitBytes && (isQuiet || limitBytes < minQueuedBytes)
 }
 
 // writeQueueLimit bounds the queue that forwarded writes may join on a link whose capacity is unknown or configured
 // too high. Without it, each write of a flood would arrive after its deadline.
 type writeQueueLimit struct {
-	byteCount     int
+	flow.Window
 	lastRoundTrip time.Duration
 }
 
+// writeQueueLaw applies once per heartbeat. A limit that reaches its MaxLimit is removed.
+var writeQueueLaw = flow.Law{MinLimit: minQueuedBytes, MaxLimit: maxWindowBytes, Decrease: 0.5, Increase: 1.0625}
+
 // adjustWriteQueueLimit halves the limit while a long round trip rises. A constant one can be that of a longer path.
 func (r *Router) adjustWriteQueueLimit(node topology.NodeID, roundTrip time.Duration) {
-	const growthDivisor = 16
-	limit := r.writeQueueLimits[node]
-	isRising := roundTrip > limit.lastRoundTrip+limit.lastRoundTrip/(2*growthDivisor)
-	if !isRising || roundTrip < max(liveness.SilenceTimeout, 2*r.config.Liveness.BaseRoundTrip(node)) {
-		limit.byteCount += limit.byteCount / growthDivisor
-	} else if queuedBytes := r.config.Network.QueuedBytes(node, peer.ClassReplication); queuedBytes >= minQueuedBytes {
-		limit.byteCount = max(min(cmp.Or(limit.byteCount, queuedBytes), queuedBytes)/2, minQueuedBytes)
+	// A rise counts from half of the limit's own increase.
+	const riseDivisor = 32
+	limit, isLimited := r.writeQueueLimits[node]
+	if !isLimited {
+		limit.Window = flow.NewWindow(writeQueueLaw, writeQueueLaw.MaxLimit)
 	}
-	if limit.lastRoundTrip = roundTrip; limit.byteCount > 0 && limit.byteCount < maxWindowBytes {
+	isRising := roundTrip > limit.lastRoundTrip+limit.lastRoundTrip/riseDivisor
+	if !isRising || roundTrip < max(liveness.SilenceTimeout, 2*r.config.Liveness.BaseRoundTrip(node)) {
+		limit.Grow(limit.Limit())
+	} else if queuedBytes := r.config.Network.QueuedBytes(node, peer.ClassReplication); queuedBytes >= minQueuedBytes {
+		limit.Shrink(queuedBytes)
+	}
+	if limit.lastRoundTrip = roundTrip; limit.Limit() < limit.MaxLimit {
 		r.writeQueueLimits[node] = limit
 	} else {
 		delete(r.writeQueueLimits, node)

@@ -101,7 +101,7 @@ type Services struct {
 	PubSub     *pubsub.Service
 	// RestartGate reports when the next node of a rolling restart may stop.
 	RestartGate *readiness.Gate
-	DiskSpace   diskspace.Monitor
+	DiskSpace   diskspace.Ledger
 	// CatalogMachine is the state machine of this node's replicas of system shards.
 	CatalogMachine catalog.Machine
 	// Demand and Placement are nil if Config.DisablePlanner is set.
@@ -201,13 +201,11 @@ func (s *Services) createHost() (err error) {
 	})
 	if err == nil {
 		s.Host, err = multiraft.New(multiraft.Config{
-			ReadLinkMbitS: func() float64 { return s.Topology.Settings().LinkMbitS },
-			Loop:          config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Self: config.Self,
+			Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Topology: s.Topology, DiskSpace: &s.DiskSpace, Self: config.Self,
 			Copier: s.Staging, Detector: s.Detector, Gate: &s.Gate, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 			MaxWorkWindowBytes: config.MaxWorkWindowBytes,
 			MinBulkBytes:       cmp.Or(config.MinBulkBytes, staging.DefaultMinBulkBytes),
-			CountRegionNodes:   func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
 			IsLeaving: func() bool {
 				return s.Placement != nil && s.Placement.IsShuttingDown(config.Self.ID) || s.Topology.Health(config.Self.ID) == topology.Draining
 			},

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"sunkv/internal/placement/planner"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 )
 
@@ -32,7 +33,7 @@ func (s *Service) createReportBatch() *ReportBatch {
 func (s *Service) EstimateLoad(region string) planner.CopyLoad {
 	received, ok := s.loads[region]
 	if !ok {
-		return planner.CopyLoad{BytesPerSecond: s.config.Topology.Settings().LinkMbitS * 1e6 / 8}
+		return planner.CopyLoad{BytesPerSecond: float64(flow.ReadLinkRate(s.config.Topology))}
 	}
 	report, age := received.report, s.config.Loop.Now().Sub(received.receivedAt)
 	backlog := time.Duration(min(sanitizeRate(report.GetBacklogSeconds()), maxBacklogSeconds) * float64(time.Second))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 )
 
@@ -13,8 +14,6 @@ const (
 	minAdmissionBytes, initialAdmissionBytes, maxAdmissionBytes = 2 << 20, 16 << 20, 128 << 20
 	// admissionOverheadBytes is the cost of a write beside its payload, in all layers of the node.
 	admissionOverheadBytes = 1 << 10
-	// admissionGrowthDivisor is the inverse of the share of a completed write's cost by which the limit grows.
-	admissionGrowthDivisor = 8
 	// admissionResetDelay is how long after its last change the limit returns to initialAdmissionBytes.
 	admissionResetDelay = 10 * time.Second
 )
@@ -27,9 +26,9 @@ const (
 type admission struct {
 	clock mono.Clock
 
-	mutex                  sync.Mutex
-	limitBytes, usedBytes  int
-	changedAt, decreasedAt mono.Time
+	mutex     sync.Mutex
+	window    flow.Window
+	changedAt mono.Time
 	// shards holds the shards with writes in flight.
 	shards map[string]*shardAdmission
 }
@@ -54,7 +53,8 @@ type reservation struct {
 }
 
 func newAdmission(clock mono.Clock) *admission {
-	return &admission{clock: clock, limitBytes: initialAdmissionBytes, shards: make(map[string]*shardAdmission)}
+	law := flow.Law{MinLimit: minAdmissionBytes, MaxLimit: maxAdmissionBytes, Decrease: 0.5, Increase: 1.125}
+	return &admission{clock: clock, window: flow.NewWindow(law, initialAdmissionBytes), shards: make(map[string]*shardAdmission)}
 }
 
 // tryReserve reserves byteCount for a write to shardName if that needs no wait.
@@ -99,7 +99,7 @@ func (a *admission) release(reserved reservation, response kv.Response) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.adjustLimit(reserved, response)
-	a.usedBytes -= reserved.byteCount
+	a.window.Used -= reserved.byteCount
 	shard.usedBytes -= reserved.byteCount
 	if a.grantWaiters(shard); shard.usedBytes == 0 {
 		delete(a.shards, shard.name)
@@ -109,12 +109,13 @@ func (a *admission) release(reserved reservation, response kv.Response) {
 // adjustLimit halves the limit once for all congested writes that were in flight together. A success raises a limit
 // that is in use.
 func (a *admission) adjustLimit(reserved reservation, response kv.Response) {
-	switch {
-	case response.IsCongested && reserved.startedAt >= a.decreasedAt:
-		a.decreasedAt = a.clock.Now()
-		a.limitBytes, a.changedAt = max(min(a.limitBytes/2, a.usedBytes), minAdmissionBytes), a.decreasedAt
-	case !response.IsCongested && response.Err == nil && a.usedBytes >= a.limitBytes/3:
-		a.limitBytes = min(a.limitBytes+reserved.byteCount/admissionGrowthDivisor, maxAdmissionBytes)
+	if response.IsCongested {
+		// A single shard uses only half of the limit.
+		if now := a.clock.Now(); a.window.ShrinkOnce(2*a.window.Used, reserved.startedAt, now) {
+			a.changedAt = now
+		}
+	} else if response.Err == nil && a.window.Used >= a.window.Limit()/3 {
+		a.window.Grow(reserved.byteCount)
 		a.changedAt = max(a.changedAt, reserved.startedAt)
 	}
 }
@@ -129,15 +130,15 @@ func (a *admission) ensureShard(name string) *shardAdmission {
 }
 
 func (a *admission) hasCapacity(shard *shardAdmission) bool {
-	return shard.usedBytes == 0 || shard.usedBytes < a.limitBytes-a.usedBytes
+	return shard.usedBytes == 0 || shard.usedBytes < a.window.CountFree()
 }
 
 func (a *admission) grant(shard *shardAdmission, byteCount int) reservation {
 	now := a.clock.Now()
 	if now.Sub(a.changedAt) >= admissionResetDelay {
-		a.limitBytes = initialAdmissionBytes
+		a.window.SetLimit(initialAdmissionBytes)
 	}
-	a.usedBytes += byteCount
+	a.window.Used += byteCount
 	shard.usedBytes += byteCount
 	return reservation{shard: shard, byteCount: byteCount, startedAt: now}
 }
@@ -153,5 +154,5 @@ func (a *admission) grantWaiters(shard *shardAdmission) {
 func (a *admission) readLimitBytes() int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.limitBytes
+	return a.window.Limit()
 }

@@ -47,7 +47,7 @@ func TestAdmissionLeavesCapacityForEveryShard(t *testing.T) {
 	}
 	for index := range 100 {
 		if writeCount := len(fillShard(a, fmt.Sprint(index))); writeCount == 0 || index > 10 && writeCount > 1 {
-			t.Fatalf("shard %d reserved %d writes with %d bytes in flight", index, writeCount, a.usedBytes)
+			t.Fatalf("shard %d reserved %d writes with %d bytes in flight", index, writeCount, a.window.Used)
 		}
 	}
 }
@@ -57,8 +57,8 @@ func TestAdmissionLimitFollowsCongestion(t *testing.T) {
 	a := newAdmission(clock)
 	expectLimit := func(event string, expected int) {
 		t.Helper()
-		if limitBytes := a.readLimitBytes(); limitBytes != expected || a.usedBytes != 0 || len(a.shards) != 0 {
-			t.Fatalf("after %s the limit is %d and %d bytes are in flight, expected %d and 0", event, limitBytes, a.usedBytes, expected)
+		if limitBytes := a.readLimitBytes(); limitBytes != expected || a.window.Used != 0 || len(a.shards) != 0 {
+			t.Fatalf("after %s the limit is %d and %d bytes are in flight, expected %d and 0", event, limitBytes, a.window.Used, expected)
 		}
 	}
 	releaseAll(a, fillShard(a, "s"), kv.Response{Err: kv.ErrUnavailable})
@@ -94,7 +94,7 @@ func TestAdmissionWakesAWaiterAndForgetsOneThatTimedOut(t *testing.T) {
 	}()
 	testwait.Until(t, "the write waits", func() bool { return a.countWaiters() == 1 })
 	releaseAll(a, reservations, kv.Response{})
-	if a.release(testwait.Receive(t, granted), kv.Response{}); a.usedBytes != 0 || len(a.shards) != 0 {
-		t.Errorf("%d bytes of %d shards are still reserved", a.usedBytes, len(a.shards))
+	if a.release(testwait.Receive(t, granted), kv.Response{}); a.window.Used != 0 || len(a.shards) != 0 {
+		t.Errorf("%d bytes of %d shards are still reserved", a.window.Used, len(a.shards))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/liveness"
@@ -201,7 +202,7 @@ func findConfiguredCapacity(clusterView topology.Topology, region string) float6
 	if region == clusterView.Self().Region {
 		return 0
 	}
-	return min(max(clusterView.Settings().LinkMbitS, 0)*1e6/8, unlimitedRate)
+	return min(float64(flow.ReadLinkRate(clusterView)), unlimitedRate)
 }
 
 // countRegionNodes returns the number of working nodes in this node's region, which is at least 1.

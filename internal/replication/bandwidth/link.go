@@ -3,6 +3,7 @@ package bandwidth
 import (
 	"time"
 
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
@@ -73,7 +74,7 @@ func (l *Link) RoundTrip() time.Duration {
 // ComputeMessageBytes returns a size of bulk messages that hardly delays other traffic, for one of many senders on a link.
 // rate is that sender's, in bytes per second. The result is 0 if the link's capacity is unknown.
 func ComputeMessageBytes(clusterView topology.Topology, rate float64) float64 {
-	return min(clusterView.Settings().LinkMbitS*1e6/8*messageLinkDuration.Seconds(), rate*messageShareDuration.Seconds(), maxMessageBytes)
+	return min(flow.ReadLinkRate(clusterView).ComputeBytes(messageLinkDuration), rate*messageShareDuration.Seconds(), maxMessageBytes)
 }
 
 func (l *Link) burstBytes() float64 {

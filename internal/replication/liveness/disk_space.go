@@ -53,13 +53,3 @@ func (m *Monitor) IsDiskLow(node topology.NodeID) bool {
 func (m *Monitor) CanAcknowledge(leader, node topology.NodeID) bool {
 	return m.IsResponsive(node) && !m.IsUnhealthyFor(leader, node) && !m.IsDiskLow(node)
 }
-
-// ChargeQuorumBytes reports whether byteCount fits into this node's ComputeQuorumHeadroom, and if so charges it.
-func (m *Monitor) ChargeQuorumBytes(byteCount int64) bool {
-	disk := m.config.DiskSpace
-	if disk == nil || byteCount > disk.ComputeQuorumHeadroom() {
-		return disk == nil
-	}
-	disk.ChargeBytes(byteCount)
-	return true
-}

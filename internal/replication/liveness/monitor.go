@@ -56,7 +56,7 @@ type Config struct {
 	// CountRegionNodes returns the number of nodes in the region of Self, including unreachable ones. nil stands for 1.
 	CountRegionNodes func() int
 	// DiskSpace and Logger may be nil.
-	DiskSpace *diskspace.Monitor
+	DiskSpace *diskspace.Ledger
 	Logger    *slog.Logger
 }
 

@@ -1,27 +1,30 @@
 package multiraft
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
 
 const (
-	// The first round of campaigns fits the slowest link. Each later one has between half and maxCampaignGrowth times as many.
-	firstCampaignCount, minCampaignCount = 256, 32
-	maxCampaignGrowth                    = 4
+	// The first round of campaigns fits the slowest link.
+	firstCampaignCount = 256
 	// targetCampaignDelay is the queueing delay that a round may cause, and maxCampaignDelay the longest wait for its echo.
 	targetCampaignDelay, maxCampaignDelay = 100 * time.Millisecond, time.Second
 )
 
+var campaignLaw = flow.Law{MinLimit: 32, MaxLimit: math.MaxInt32, Decrease: 0.5, Increase: 4}
+
 // campaignWindow adapts the pace of elections to the real capacity of the links, whatever link_mbit_s says. A round of
 // campaigns ends when the voters have echoed its pre-votes, and the delay of those echoes sizes the next one.
 type campaignWindow struct {
-	usedCount, limitCount int
-	lastPermitAt          mono.Time
-	voters                []campaignVoter
+	flow.Window
+	lastPermitAt mono.Time
+	voters       []campaignVoter
 }
 
 // campaignVoter is a node that has got pre-votes. roundTrip is from before the first of them, so it excludes their queue.
@@ -34,7 +37,7 @@ type campaignVoter struct {
 
 func (h *Host) recordPreVote(to topology.NodeID) {
 	w := &h.campaigns.window
-	if w.usedCount > 0 && !slices.ContainsFunc(w.voters, func(voter campaignVoter) bool { return voter.node == to }) {
+	if w.Used > 0 && !slices.ContainsFunc(w.voters, func(voter campaignVoter) bool { return voter.node == to }) {
 		w.voters = append(w.voters, campaignVoter{node: to, roundTrip: h.config.Liveness.RoundTrip(to)})
 	}
 }
@@ -43,11 +46,11 @@ func (h *Host) recordPreVote(to topology.NodeID) {
 func (h *Host) countFreeCampaigns() int {
 	w := &h.campaigns.window
 	elapsed := h.env.Now.Sub(w.lastPermitAt)
-	if w.limitCount == 0 || elapsed > 2*maxCampaignDelay {
-		*w = campaignWindow{limitCount: firstCampaignCount}
+	if w.Limit() == 0 || elapsed > 2*maxCampaignDelay {
+		*w = campaignWindow{Window: flow.NewWindow(campaignLaw, firstCampaignCount)}
 	}
-	if w.usedCount < w.limitCount {
-		return w.limitCount - w.usedCount
+	if !w.IsFull() {
+		return w.CountFree()
 	}
 	longestDelay, isPending := time.Millisecond, false
 	for index := range w.voters {
@@ -64,7 +67,6 @@ func (h *Host) countFreeCampaigns() int {
 	for index := range w.voters {
 		w.voters[index].delay = 0
 	}
-	factor := min(max(float64(targetCampaignDelay)/float64(longestDelay), 0.5), maxCampaignGrowth)
-	w.usedCount, w.limitCount = 0, max(int(factor*float64(w.limitCount)), minCampaignCount)
-	return w.limitCount
+	w.FinishRound(float64(w.Limit()), longestDelay, targetCampaignDelay)
+	return w.CountFree()
 }

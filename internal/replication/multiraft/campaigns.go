@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 )
 
@@ -69,7 +70,7 @@ func (h *Host) countElection() {
 
 // computeCampaignPace returns the size of a batch and the time to the next one.
 func (h *Host) computeCampaignPace() (batchCount int, interval time.Duration) {
-	bytesPerSecond := h.config.ReadLinkMbitS() * 1e6 / 8 / float64(max(h.config.CountRegionNodes(), 1))
+	bytesPerSecond := float64(h.ReadLinkRate()) / float64(flow.CountLinkUsers(h.config.Topology))
 	if bytesPerSecond <= 0 {
 		return campaignBatchCount, campaignInterval
 	}
@@ -94,7 +95,7 @@ func (h *Host) permitCampaigns() {
 			*groups, g.isInCampaignQueue = (*groups)[1:], false
 			if g.PermitCampaign() {
 				permittedCount++
-				q.window.usedCount, q.window.lastPermitAt = q.window.usedCount+1, h.env.Now
+				q.window.Used, q.window.lastPermitAt = q.window.Used+1, h.env.Now
 				h.countElection()
 				h.markDirty(g)
 			}

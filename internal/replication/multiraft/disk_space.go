@@ -6,19 +6,19 @@ import (
 	"golang.org/x/time/rate"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
-// A deletion can store metadata, such as its token, so a nearly full disk must accept some. Below metadataReserveFactor
+// A deletion can store metadata, such as its token, so a nearly full disk must accept some. Below diskspace.MetadataFactor
 // times a member's reserve, a leader's node admits it only at a rate at which ten minutes of tokens take about 10 MiB.
 const (
-	metadataReserveFactor  = 0.5
 	metadataBytesPerSecond = 16 << 10
 	metadataBurstBytes     = 4 << 20
 )
 
-// rewriteBytesPerSecond paces kv.Growth.RewrittenBytes below the reserve, so that no burst passes metadataReserveFactor by far.
+// rewriteBytesPerSecond paces kv.Growth.RewrittenBytes below the reserve, so that no burst passes diskspace.MetadataFactor by far.
 // Below that, they count as metadata.
 const rewriteBytesPerSecond, rewriteBurstBytes = 128 << 20, 32 << 20
 
@@ -45,7 +45,7 @@ func (h *Host) findFullMember(g *group, growth kv.Growth) topology.NodeID {
 		case !g.counted.isLeader || !monitor.IsDiskLow(node):
 		case growth.AddsData, !h.limiters.rewrites.AllowN(now, growth.RewrittenBytes):
 			return node
-		case monitor.ComputeDiskHeadroom(node, metadataReserveFactor) >= 0:
+		case monitor.ComputeDiskHeadroom(node, diskspace.MetadataFactor) >= 0:
 		case h.limiters.metadata.AllowN(now, min(growth.MetadataBytes+growth.RewrittenBytes, metadataBurstBytes)):
 			return 0
 		default:

@@ -11,7 +11,9 @@ import (
 	"sync/atomic"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/lease"
@@ -29,23 +31,21 @@ const (
 
 // Config holds a Host's dependencies.
 type Config struct {
-	Loop     eventloop.Loop
-	Network  peer.Network
-	Engine   storage.Engine
-	Liveness *liveness.Monitor
-	Self     topology.Node
-	Copier   shard.Copier
-	Detector shard.RollbackDetector
-	Gate     *shard.Gate
+	Loop      eventloop.Loop
+	Network   peer.Network
+	Engine    storage.Engine
+	Liveness  *liveness.Monitor
+	Topology  topology.Topology
+	DiskSpace *diskspace.Ledger
+	Self      topology.Node
+	Copier    shard.Copier
+	Detector  shard.RollbackDetector
+	Gate      *shard.Gate
 	// IsFirstBoot reports that no earlier process has had the id of Self.
 	IsFirstBoot bool
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
-	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
-	ReadLinkMbitS func() float64
-	// CountRegionNodes returns the number of nodes that share the links of this node's region.
-	CountRegionNodes func() int
-	Logger           *slog.Logger
+	Logger        *slog.Logger
 	// IsLeaving, if set, reports that this node is shutting down or being removed.
 	IsLeaving func() bool
 	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
@@ -128,7 +128,8 @@ func New(config Config) (*Host, error) {
 	now := config.Loop.Now()
 	h.env = replica.Environment{
 		Host: h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),
-		Now: now, StartedAt: now, ReadLinkMbitS: config.ReadLinkMbitS, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
+		Now: now, StartedAt: now, DiskSpace: config.DiskSpace, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
+		WriteWindow:        flow.NewWriteWindow(func(id uint64) { h.ScheduleProcess(shard.ID(id)) }),
 		VotingStart:        lease.ComputeVotingStart(now, config.IsFirstBoot),
 		MaxLogEntryCount:   cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
 		MaxLogBytes:        cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),

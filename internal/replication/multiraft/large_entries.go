@@ -29,11 +29,7 @@ type largeEntryQueue struct {
 }
 
 func (h *Host) isLargeEntry(entry *raftlog.Entry) bool {
-	if len(entry.Data) < minLargeEntryBytes {
-		return false
-	}
-	mbitS := h.config.ReadLinkMbitS()
-	return mbitS > 0 && float64(len(entry.Data)) >= mbitS*1e6/8*largeEntryTime.Seconds()
+	return len(entry.Data) >= minLargeEntryBytes && h.ReadLinkRate().ComputeTransferTime(len(entry.Data)) >= largeEntryTime
 }
 
 // queueLargeEntry reports whether message belongs to the largeEntryQueue of l, and if so encodes it.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/bufferpool"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/replica"
@@ -35,7 +36,9 @@ type link struct {
 	lastProbe            mono.Time
 	needsEcho, isPending bool
 	// resync is nil until a follower on node has asked for a turn since the last liveness event.
-	resync   *resyncQueue
+	resync *resyncQueue
+	// backlog is nil until a leader has had a backlog for node.
+	backlog  *backlogPacer
 	refusals []refusal
 	large    largeEntryQueue
 }
@@ -97,6 +100,9 @@ func (h *Host) IsDelivered(node topology.NodeID, sentAt mono.Time) bool {
 	}
 	return false
 }
+
+// ReadLinkRate implements replica.Host.
+func (h *Host) ReadLinkRate() flow.Rate { return flow.ReadLinkRate(h.config.Topology) }
 
 // ConfirmLink implements shard.Host.
 func (h *Host) ConfirmLink(node topology.NodeID, sentAt mono.Time) bool {

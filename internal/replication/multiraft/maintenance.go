@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
@@ -88,7 +89,7 @@ func (h *Host) computeRemovalRate(g *group) float64 {
 	var headroomBytes int64 = math.MaxInt64
 	for _, member := range g.counted.config.GetMembers() {
 		if h.config.Liveness.IsDiskLow(member.Node()) {
-			headroomBytes = min(headroomBytes, h.config.Liveness.ComputeDiskHeadroom(member.Node(), metadataReserveFactor))
+			headroomBytes = min(headroomBytes, h.config.Liveness.ComputeDiskHeadroom(member.Node(), diskspace.MetadataFactor))
 		}
 	}
 	if headroomBytes == math.MaxInt64 {
@@ -111,7 +112,7 @@ func (h *Host) paceRemovals(g *group, previous shard.Status) {
 func (h *Host) reserveExtraMaintenance(g *group, timerCount int) int {
 	limit := int64(max(h.maintenance.extraWriteLimit, minExtraMaintenanceCount))
 	for _, member := range g.counted.config.GetMembers() {
-		limit = min(limit, h.config.Liveness.ComputeDiskHeadroom(member.Node(), 1)/maintenanceDiskBytes)
+		limit = min(limit, h.config.Liveness.ComputeDiskHeadroom(member.Node(), diskspace.GrowthFactor)/maintenanceDiskBytes)
 	}
 	extraCount := min((timerCount+kv.MaintenanceTimerCount/2)/kv.MaintenanceTimerCount, max(int(limit)-h.maintenance.extraWriteCount, 0))
 	h.maintenance.extraWriteCount += extraCount

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
@@ -12,7 +13,6 @@ import (
 )
 
 const (
-	minResyncRoundBytes, maxResyncRoundBytes = 16 << 10, 64 << 20
 	// targetResyncDelay is the queueing delay that a round may cause. Heartbeats share that queue, and a peer counts as
 	// silent once the delay rises by 350 ms.
 	targetResyncDelay = 120 * time.Millisecond
@@ -21,23 +21,23 @@ const (
 	resyncYieldDuration, maxResyncYieldDuration = 250 * time.Millisecond, 10 * time.Second
 )
 
+var resyncLaw = flow.Law{MinLimit: 16 << 10, MaxLimit: 64 << 20, Decrease: 0.5, Increase: 1.5}
+
 // resyncQueue paces what leaders send to the followers on a node that was interrupted. It works in rounds, each of
 // which ends when the peer has echoed its last batch. The delay of that echo sizes the next round, so the pace follows
 // the link, the other nodes that share it, and the event loops at both ends.
 type resyncQueue struct {
 	waiting [replica.ResyncPriorityCount][]shard.ID
 	timer   eventloop.Timer
-	// The current round has sent sentBytes of limitBytes, from startedAt to sentAt.
-	sentBytes, limitBytes int
-	startedAt, sentAt     mono.Time
+	// The current round has sent the used bytes of window, from startedAt to sentAt.
+	window            flow.Window
+	startedAt, sentAt mono.Time
 	// minRoundTrip is the shortest round trip of a heartbeat at the end of a round. Liveness.BaseRoundTrip follows a longer path
 	// only over minutes, during which every round would seem to have caused a queue.
 	minRoundTrip time.Duration
 	// Followers of replica.ResyncBackground wait until yieldEnd, which never exceeds maxYieldEnd.
 	yieldEnd, maxYieldEnd mono.Time
 }
-
-func (q *resyncQueue) isFull() bool { return q.sentBytes >= q.limitBytes }
 
 // findNext returns the most urgent list that is not empty and does not yield, or nil.
 func (q *resyncQueue) findNext(now mono.Time) *[]shard.ID {
@@ -58,17 +58,15 @@ func (q *resyncQueue) findNext(now mono.Time) *[]shard.ID {
 func (q *resyncQueue) finishRound(now mono.Time, heartbeatRoundTrip time.Duration) {
 	q.minRoundTrip = min(cmp.Or(q.minRoundTrip, heartbeatRoundTrip), heartbeatRoundTrip)
 	roundTrip := now.Sub(q.sentAt)
-	factor := min(max(float64(targetResyncDelay)/float64(max(roundTrip-q.minRoundTrip, 1)), 0.5), 1.5)
 	inFlightShare := min(float64(roundTrip+targetResyncDelay)/float64(max(now.Sub(q.startedAt), 1)), 1)
-	limitBytes := int(factor * inFlightShare * float64(q.sentBytes))
-	q.sentBytes, q.limitBytes = 0, min(max(limitBytes, minResyncRoundBytes), maxResyncRoundBytes)
+	q.window.FinishRound(inFlightShare*float64(q.window.Used), roundTrip-q.minRoundTrip, targetResyncDelay)
 }
 
 // QueueResync implements replica.Host.
 func (h *Host) QueueResync(id shard.ID, node topology.NodeID, priority replica.ResyncPriority) {
 	l := h.ensureLink(node)
 	if l.resync == nil {
-		l.resync = &resyncQueue{limitBytes: minResyncRoundBytes, timer: h.config.Loop.NewTimer(func() { h.continueResync(l) })}
+		l.resync = &resyncQueue{window: flow.NewWindow(resyncLaw, resyncLaw.MinLimit), timer: h.config.Loop.NewTimer(func() { h.continueResync(l) })}
 		l.resync.maxYieldEnd = h.env.Now.Add(maxResyncYieldDuration)
 	}
 	q := l.resync
@@ -83,8 +81,8 @@ func (h *Host) QueueResync(id shard.ID, node topology.NodeID, priority replica.R
 
 // RaiseResyncBudget implements replica.Host.
 func (h *Host) RaiseResyncBudget(node topology.NodeID, budgetBytes int) {
-	if q := h.ensureLink(node).resync; q != nil && budgetBytes > q.limitBytes {
-		q.limitBytes = budgetBytes
+	if q := h.ensureLink(node).resync; q != nil && budgetBytes > q.window.Limit() {
+		q.window.SetLimit(budgetBytes)
 		q.timer.Reset(0)
 	}
 }
@@ -93,19 +91,19 @@ func (h *Host) RaiseResyncBudget(node topology.NodeID, budgetBytes int) {
 func (h *Host) continueResync(l *link) {
 	h.readClock()
 	q := l.resync
-	if q.sentBytes > 0 && h.IsDelivered(l.node, q.sentAt) {
+	if q.window.Used > 0 && h.IsDelivered(l.node, q.sentAt) {
 		q.finishRound(h.env.Now, h.config.Liveness.RoundTrip(l.node))
 	}
-	if q.sentBytes == 0 {
+	if q.window.Used == 0 {
 		q.startedAt = h.env.Now
 	}
 	for range backgroundBatchCount {
 		list := q.findNext(h.env.Now)
-		if list == nil || q.isFull() {
+		if list == nil || q.window.IsFull() {
 			break
 		}
 		if g := h.groups[(*list)[0]]; g != nil {
-			q.sentBytes, q.sentAt = q.sentBytes+g.Resync(l.node, q.limitBytes-q.sentBytes), h.env.Now
+			q.window.Used, q.sentAt = q.window.Used+g.Resync(l.node, q.window.CountFree()), h.env.Now
 			l.needsEcho = true
 			h.markPending(l)
 			h.markDirty(g)
@@ -118,7 +116,7 @@ func (h *Host) continueResync(l *link) {
 		if len(q.waiting[replica.ResyncBackground]) > 0 {
 			q.timer.Reset(q.yieldEnd.Sub(h.env.Now))
 		}
-	case q.isFull():
+	case q.window.IsFull():
 		q.timer.Reset(probeInterval)
 	default:
 		q.timer.Reset(backgroundInterval)
@@ -127,7 +125,7 @@ func (h *Host) continueResync(l *link) {
 
 // observeResyncEcho ends the current round of l if it has been echoed.
 func (h *Host) observeResyncEcho(l *link) {
-	if q := l.resync; q != nil && q.sentBytes > 0 && l.echoedTime >= h.encodeTime(q.sentAt) {
+	if q := l.resync; q != nil && q.window.Used > 0 && l.echoedTime >= h.encodeTime(q.sentAt) {
 		h.continueResync(l)
 	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/raftlog"
 	"sunkv/internal/shard"
@@ -38,8 +39,11 @@ type core struct {
 	lastActive      mono.Time
 	ReplicaState
 
-	// windowTurn is nil unless the replica waits for the node's write window.
-	windowTurn *windowTurn
+	// windowWaiter is nil unless the replica waits for the node's write window. It outlives writes that were refused meanwhile, so
+	// that their next attempts keep its position. Once granted, it lasts until the end of the next Process.
+	windowWaiter *flow.Waiter
+	// diskReservation is nil without an unapplied amplified entry.
+	diskReservation *diskReservation
 	// output is nil while there is none.
 	output *Output
 	wakeAt mono.Time

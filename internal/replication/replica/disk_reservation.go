@@ -7,52 +7,26 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
 // An amplified write can store far more than its payload. A replica must apply every committed entry of its log, also
-// after a restart, so a node logs such a write only if its disk has room for it and for all others that are unapplied.
+// after a restart, so a node logs such a write only if its disk has free space for it and for all others that are unapplied.
 
 const (
-	// These multiples of the disk's reserve must remain. A follower leaves less, so that it rarely drops an append.
-	leaderReserveFactor, followerReserveFactor = 1, 0.25
-	// storedCopyCount counts a new record in the write-ahead log and in a table.
-	storedCopyCount = 2
 	// maxUncountedAppendBytes is the most committed payload in the last append of a backlog that a follower takes beyond its budget.
 	// Deletions can reach it only behind the writes that were in flight when its disk filled.
 	maxUncountedAppendBytes = 64 << 10
-	// A follower counts a backlog against its budget for one to two backlogChargeIntervals, until its measurements include it.
-	backlogChargeInterval = 3 * time.Second
-	// diskPollInterval is how often a leader checks whether a held write fits.
-	diskPollInterval = 20 * time.Millisecond
-	// unfittingEntryTimeout is how long a follower waits for room for a committed entry before it copies the state instead.
-	unfittingEntryTimeout = 5 * time.Second
+	// diskFullTimeout is how long a follower waits for free space for a committed entry before it copies the state instead.
+	diskFullTimeout = 5 * time.Second
 )
-
-// diskReservations holds the reservations of a node's replicas.
-type diskReservations struct {
-	byReplica map[*core]*diskReservation
-	// totalBytes is the sum of their reservedBytes, and followerBytes that of the replicas that do not lead.
-	totalBytes, followerBytes uint64
-	// floorBudget is half of the budget that was left when the disk was first found below followerReserveFactor, or 0.
-	floorBudget uint64
-	// backlogBytes holds the committed payload that followers took in the interval that ends at backlogIntervalEnd, and in the one before.
-	backlogBytes       [2]uint64
-	backlogIntervalEnd mono.Time
-	// leaderBytes is that of the leaders with a member on each node.
-	leaderBytes map[topology.NodeID]uint64
-	queue       diskQueue
-}
 
 // diskReservation covers the unapplied amplified entries of one replica.
 type diskReservation struct {
 	entries []*entry
 	bound   growthBound
-	// These are its terms of the sums in diskReservations.
-	reservedBytes, followerBytes uint64
-	countedMembers               []*shard.Member
 }
 
 // growthBound summarizes amplified entries.
@@ -73,21 +47,7 @@ func (b growthBound) computeBytes(state *shard.State) uint64 {
 
 // computeDiskBudget returns the record bytes that node can store and still keep reserveFactor times its reserve.
 func (e *Environment) computeDiskBudget(node topology.NodeID, reserveFactor float64) uint64 {
-	return uint64(max(e.Liveness.ComputeDiskHeadroom(node, reserveFactor), 0)) / storedCopyCount
-}
-
-// computeFollowerBudget lets followers below followerReserveFactor use half of the space that they found, once. They get
-// deletions only behind the writes that they have missed.
-func (e *Environment) computeFollowerBudget() uint64 {
-	all := &e.diskReservations
-	if budgetBytes := e.computeDiskBudget(e.Node, followerReserveFactor); budgetBytes > 0 {
-		all.floorBudget = 0
-		return budgetBytes
-	}
-	budgetBytes := e.computeDiskBudget(e.Node, 0)
-	all.floorBudget = cmp.Or(all.floorBudget, budgetBytes/2)
-	// An entry and its records are stored separately.
-	return (budgetBytes - min(all.floorBudget, budgetBytes)) / 2
+	return diskspace.ConvertToBudget(e.Liveness.ComputeDiskHeadroom(node, reserveFactor))
 }
 
 // boundAmplifiedBytes returns what a write with growth can add, if it is queued next.
@@ -100,7 +60,7 @@ func (q *requests) boundAmplifiedBytes(growth kv.Growth) int {
 		return growth.AmplifiedBytes
 	}
 	sizeBytes := int(q.state.UserBytes) + q.log.SizeBytes() + q.writeBytes + q.paddingBytes
-	if own := q.env.diskReservations.byReplica[q.core]; own != nil && (len(q.proposed) == 0 || own.entries[0].index < q.proposed[0].index) {
+	if own := q.diskReservation; own != nil && (len(q.proposed) == 0 || own.entries[0].index < q.proposed[0].index) {
 		// paddingBytes may omit the entries that have no proposal.
 		sizeBytes += int(own.bound.sumBytes)
 	}
@@ -109,22 +69,17 @@ func (q *requests) boundAmplifiedBytes(growth kv.Growth) int {
 
 // reserveDiskSpace adds an amplified entry that has entered the log.
 func (c *core) reserveDiskSpace(added *entry) {
-	all := &c.env.diskReservations
-	if all.byReplica == nil {
-		all.byReplica, all.leaderBytes = make(map[*core]*diskReservation), make(map[topology.NodeID]uint64)
+	if c.diskReservation == nil {
+		c.diskReservation = &diskReservation{}
 	}
-	if all.byReplica[c] == nil {
-		all.byReplica[c] = &diskReservation{}
-	}
-	own := all.byReplica[c]
+	own := c.diskReservation
 	own.entries, own.bound = append(own.entries, added), own.bound.addEntry(added.command.AmplifiedBytes, added.command.WorkLimit)
 	c.updateDiskReservation()
 }
 
 // updateDiskReservation releases the space of the entries that were applied or replaced.
 func (c *core) updateDiskReservation() {
-	all := &c.env.diskReservations
-	own := all.byReplica[c]
+	own := c.diskReservation
 	if own == nil {
 		return
 	}
@@ -132,19 +87,15 @@ func (c *core) updateDiskReservation() {
 		own.bound.sumBytes -= own.entries[0].command.AmplifiedBytes
 		own.entries[0], own.entries = nil, own.entries[1:]
 	}
-	all.totalBytes, all.followerBytes = all.totalBytes-own.reservedBytes, all.followerBytes-own.followerBytes
-	for _, member := range own.countedMembers {
-		all.leaderBytes[member.Node()] -= own.reservedBytes
+	reservation := diskspace.Reservation{RecordBytes: own.bound.computeBytes(c.state)}
+	if c.leader == c.id {
+		for _, member := range c.state.Config.Members {
+			reservation.Members = append(reservation.Members, member.Node())
+		}
 	}
-	if own.reservedBytes, own.followerBytes, own.countedMembers = own.bound.computeBytes(c.state), 0, c.state.Config.GetMembers(); c.leader != c.id {
-		own.followerBytes, own.countedMembers = own.reservedBytes, nil
-	}
-	for _, member := range own.countedMembers {
-		all.leaderBytes[member.Node()] += own.reservedBytes
-	}
-	all.totalBytes, all.followerBytes = all.totalBytes+own.reservedBytes, all.followerBytes+own.followerBytes
+	c.env.DiskSpace.Reserve(uint64(c.shardID), reservation)
 	if len(own.entries) == 0 {
-		delete(all.byReplica, c)
+		c.diskReservation = nil
 	}
 }
 
@@ -166,8 +117,8 @@ type diskAdmission struct {
 // beginDiskAdmission takes the node's reserved bytes that count against budgetBytes, and those that a first entry waits for.
 func (c *core) beginDiskAdmission(budgetBytes, countedBytes, awaitedBytes uint64) diskAdmission {
 	a := diskAdmission{state: c.state, otherBytes: countedBytes, budgetBytes: budgetBytes, isFirst: awaitedBytes == 0 && budgetBytes > 0}
-	if own := c.env.diskReservations.byReplica[c]; own != nil {
-		a.bound, a.otherBytes = own.bound, countedBytes-min(own.reservedBytes, countedBytes)
+	if own := c.diskReservation; own != nil {
+		a.bound, a.otherBytes = own.bound, countedBytes-min(c.env.DiskSpace.FindReservedBytes(uint64(c.shardID)), countedBytes)
 	}
 	return a
 }
@@ -189,12 +140,12 @@ func (l *leadership) computeDiskShare(reserveFactor float64) uint64 {
 
 // beginLeaderAdmission takes the member's disk with the least unreserved share.
 func (l *leadership) beginLeaderAdmission() diskAdmission {
-	leaderBytes := l.env.diskReservations.leaderBytes
 	computeFreeBytes := func(member *shard.Member) int64 {
-		return int64(l.env.computeNodeDiskShare(member.Node(), leaderReserveFactor)) - int64(leaderBytes[member.Node()])
+		return int64(l.env.computeNodeDiskShare(member.Node(), diskspace.GrowthFactor)) - int64(l.env.DiskSpace.SumLeaderReservations(member.Node()))
 	}
 	node := slices.MinFunc(l.state.Config.Members, func(a, b *shard.Member) int { return cmp.Compare(computeFreeBytes(a), computeFreeBytes(b)) }).Node()
-	admission := l.beginDiskAdmission(l.env.computeNodeDiskShare(node, leaderReserveFactor), leaderBytes[node], leaderBytes[node])
+	reservedBytes := l.env.DiskSpace.SumLeaderReservations(node)
+	admission := l.beginDiskAdmission(l.env.computeNodeDiskShare(node, diskspace.GrowthFactor), reservedBytes, reservedBytes)
 	admission.node = node
 	return admission
 }
@@ -208,7 +159,7 @@ func (a *diskAdmission) admitEntry(amplifiedBytes, workLimit uint64) bool {
 	return wasFirst || a.otherBytes+a.bound.computeBytes(a.state) <= a.budgetBytes
 }
 
-// admitProposal reports whether the disks have room for p. If not, Process runs again soon. admission starts as zero.
+// admitProposal reports whether the disks have free space for p. If not, Process runs again soon. admission starts as zero.
 func (l *leadership) admitProposal(admission *diskAdmission, p *proposal) bool {
 	if p.amplifiedBytes == 0 {
 		return true
@@ -216,30 +167,36 @@ func (l *leadership) admitProposal(admission *diskAdmission, p *proposal) bool {
 	if admission.state == nil {
 		*admission = l.beginLeaderAdmission()
 	}
-	queue, node := &l.env.diskReservations.queue, admission.node
-	earlier := queue.findEarlierWaiter(l.core)
+	queue, node := &l.env.DiskSpace.Waiters, admission.node
+	earlier := l.findEarlierDiskWaiter()
 	if earlier != nil {
-		node = earlier.node
+		node = earlier.Node
 	}
 	if earlier != nil || !admission.admitEntry(p.amplifiedBytes, l.computeWorkLimit(p)) {
-		queue.addWaiter(l.core, node)
-		l.scheduleWakeup(l.env.Now.Add(diskPollInterval))
+		queue.AddWaiter(uint64(l.shardID), node, l.env.Now)
+		l.scheduleWakeup(l.env.Now.Add(diskspace.PollInterval))
 		return false
 	}
-	// A turn is one write, so that no shard starves another.
-	if queue.removeWaiter(l.core) {
-		if next := queue.findEarlierWaiter(l.core); next != nil {
-			l.env.Host.ScheduleProcess(next.leader.shardID)
+	// A waiter gets one write, so that no shard starves another.
+	if queue.RemoveWaiter(uint64(l.shardID)) {
+		if next := l.findEarlierDiskWaiter(); next != nil {
+			l.env.Host.ScheduleProcess(shard.ID(next.ShardID))
 		}
 	}
 	return true
 }
 
-// countFittingEntries returns how many of the entries of an append with commitIndex a follower's disk has room for.
+func (c *core) findEarlierDiskWaiter() *diskspace.Waiter {
+	return c.env.DiskSpace.Waiters.FindEarlierWaiter(uint64(c.shardID), c.env.Now, func(node topology.NodeID) bool { return c.state.Config.FindNode(node) != nil })
+}
+
+// countFittingEntries returns how many of the entries of an append with commitIndex a follower's disk has free space for.
 func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
-	all, committedBytes := &c.env.diskReservations, uint64(0)
+	disk, committedBytes := c.env.DiskSpace, uint64(0)
+	budgetBytes, isNearlyFull := disk.ComputeFollowerBudget()
+	totalBytes, followerBytes := disk.SumReservations()
 	// A first entry does not wait for this node's leaders, or two nodes could wait for each other.
-	admission := c.beginDiskAdmission(c.env.computeFollowerBudget(), all.totalBytes, all.followerBytes)
+	admission := c.beginDiskAdmission(budgetBytes, totalBytes, followerBytes)
 	count := slices.IndexFunc(received, func(next *entry) bool {
 		if c.hasUnappliedEntry(next.index, next.term) {
 			return false
@@ -248,22 +205,19 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 			committedBytes += uint64(len(next.write.Payload))
 		}
 		amplifiedBytes := next.command.AmplifiedBytes
-		if all.floorBudget != 0 && int64(amplifiedBytes) > c.env.Liveness.ComputeDiskHeadroom(c.env.Node, 0) {
+		if isNearlyFull && int64(amplifiedBytes) > disk.ComputeHeadroom(0) {
 			return true
 		}
 		return amplifiedBytes > 0 && !admission.admitEntry(amplifiedBytes, next.command.WorkLimit)
 	})
-	budgetBytes := admission.budgetBytes
 	endsBacklog := committedBytes > 0 && committedBytes <= maxUncountedAppendBytes && received[len(received)-1].index >= commitIndex
 	if endsBacklog {
-		// All such appends together leave half of floorBudget.
-		totalBudget := c.env.computeDiskBudget(c.env.Node, 0)
-		budgetBytes = max(budgetBytes, (totalBudget-min(all.floorBudget/2, totalBudget))/4)
+		budgetBytes = max(budgetBytes, disk.ComputeLastAppendBudget())
 	}
 	admitBacklog := func() bool {
 		// An entry and its records are stored separately.
-		return all.chargeBacklog(committedBytes, budgetBytes, c.env.Now) ||
-			endsBacklog && c.isNeededForQuorum() && c.env.Liveness.ChargeQuorumBytes(2*storedCopyCount*int64(committedBytes))
+		return disk.ChargeBacklog(committedBytes, budgetBytes, c.env.Now) ||
+			endsBacklog && c.isNeededForQuorum() && disk.ChargeQuorumBytes(2*diskspace.StoredCopyCount*int64(committedBytes))
 	}
 	switch {
 	case len(received) > 0 && c.mustKeepFlushSpace(), committedBytes > 0 && !admitBacklog():
@@ -280,7 +234,7 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 // mustKeepFlushSpace reports whether the node's store needs all the free space, and voters with enough space can commit
 // without this follower. Otherwise it takes uncommitted entries, since deletions could not be committed.
 func (c *core) mustKeepFlushSpace() bool {
-	return c.env.Liveness.ComputeDiskHeadroom(c.env.Node, 0) < 0 && !c.isNeededForQuorum()
+	return c.env.DiskSpace.ComputeHeadroom(0) < 0 && !c.isNeededForQuorum()
 }
 
 // isNeededForQuorum reports whether the voters that have enough space and reach the leader are no quorum.
@@ -289,23 +243,8 @@ func (c *core) isNeededForQuorum() bool {
 	return !c.state.Config.HasQuorum(func(member *shard.Member) bool { return c.env.Liveness.CanAcknowledge(leader, member.Node()) })
 }
 
-// chargeBacklog reports whether byteCount fits into budgetBytes beside the recent backlog of all followers, and if so adds it.
-func (r *diskReservations) chargeBacklog(byteCount, budgetBytes uint64, now mono.Time) bool {
-	if now >= r.backlogIntervalEnd {
-		if r.backlogBytes = [2]uint64{0, r.backlogBytes[0]}; now.Sub(r.backlogIntervalEnd) >= backlogChargeInterval {
-			r.backlogBytes[1] = 0
-		}
-		r.backlogIntervalEnd = now.Add(backlogChargeInterval)
-	}
-	if r.backlogBytes[0]+r.backlogBytes[1]+byteCount > budgetBytes {
-		return false
-	}
-	r.backlogBytes[0] += byteCount
-	return true
-}
-
 // needsState reports whether the follower has long been stuck at an entry that does not fit. The shard's present state may
 // fit, because later entries have deleted records.
 func (c *core) needsState() bool {
-	return c.io.unfitting.Term == c.term && c.io.unfitting.Index > c.commit && c.env.Now.Sub(c.io.unfittingSince) >= unfittingEntryTimeout
+	return c.io.unfitting.Term == c.term && c.io.unfitting.Index > c.commit && c.env.Now.Sub(c.io.unfittingSince) >= diskFullTimeout
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
@@ -18,10 +20,14 @@ type Host interface {
 	IsDelivered(node topology.NodeID, sentAt mono.Time) bool
 	// MaySend reports whether messages to node leave this node now. They are dropped until contact with it is open.
 	MaySend(node topology.NodeID) bool
-	// QueueResync calls Resync once the link to node has room, unless NotifyPeerChange comes first.
+	// QueueResync calls Resync once the link to node has free capacity, unless NotifyPeerChange comes first.
 	QueueResync(id shard.ID, node topology.NodeID, priority ResyncPriority)
 	// RaiseResyncBudget lets the current round of Resync calls for node send at least budgetBytes.
 	RaiseResyncBudget(node topology.NodeID, budgetBytes int)
+	// ReserveBacklogTime returns when byteCount bytes of committed entries may be sent to node. isAwaited reports that commits wait for them.
+	ReserveBacklogTime(node topology.NodeID, byteCount int, isAwaited bool) mono.Time
+	// ReadLinkRate is flow.ReadLinkRate.
+	ReadLinkRate() flow.Rate
 	// MeasureApplyStall returns how long the application of the shard's entries has been unable to make progress.
 	MeasureApplyStall(id shard.ID) time.Duration
 	// ScheduleProcess calls Process of the shard's replica after the current event.
@@ -37,6 +43,9 @@ type Environment struct {
 	Liveness *liveness.Monitor
 	Reader   storage.EntryReader
 	Rand     *rand.Rand
+	// WriteWindow and DiskSpace are the limits that the replicas share. They know a replica only by its shard id.
+	WriteWindow *flow.WriteWindow
+	DiskSpace   *diskspace.Ledger
 	// Now is the time of the current event. The host updates it before it calls a replica.
 	Now mono.Time
 	// StartedAt is when the node's process started.
@@ -54,8 +63,6 @@ type Environment struct {
 	MinBulkBytes int
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
-	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
-	ReadLinkMbitS func() float64
 	// IsLeaving, if set, reports that this node is shutting down or being removed.
 	IsLeaving func() bool
 	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that are not finished.
@@ -69,8 +76,5 @@ type Environment struct {
 	FailoverCount  int
 	LastFailoverAt mono.Time
 
-	window           nodeWindow
-	diskReservations diskReservations
-	backlogPacers    map[topology.NodeID]*backlogPacer
 	buffers
 }

@@ -98,6 +98,8 @@ func (r *Replica) Remove() {
 	}
 	r.applyEvent(eventRemove)
 	r.io.installCount++
+	r.windowWaiter.Cancel()
+	r.env.DiskSpace.Waiters.RemoveWaiter(uint64(r.shardID))
 	r.cancelCatchUp()
 	r.abandonRequests(0)
 	r.removePeers(func(*peerState) bool { return true })

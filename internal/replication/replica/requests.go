@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -20,8 +21,7 @@ const (
 
 	maxShardRequestCount = 8192
 	maxShardWriteBytes   = 16 << 20
-	maxNodeWriteBytes    = 256 << 20
-	// A shard with at most this much pending is quiet: see nodeWindow.
+	// A shard with at most this much pending is in the class flow.Quiet.
 	reservedWriteBytes = 16 << 10
 )
 
@@ -34,9 +34,9 @@ type proposal struct {
 	isMaintenance  bool
 	// timerCount is the write's term of TakeTimerEstimate.
 	timerCount int
-	// index is 0, and class nil, until the write is in the log.
+	// index is 0, and class unset, until the write is in the log.
 	index uint64
-	class *windowClass
+	class flow.Class
 }
 
 // requests holds what clients wait for. It is nil at an idle replica.

@@ -109,8 +109,8 @@ func (r *Replica) abandonRequests(firstIndex uint64) {
 }
 
 func (r *Replica) processRequests() {
-	if r.releaseGrantedTurn() > 0 {
-		r.env.window.grantTurns()
+	if r.releaseGrantedBytes() > 0 {
+		r.env.WriteWindow.GrantWaiters()
 	}
 	q := r.requests
 	if q == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -15,25 +16,25 @@ const (
 	// writeWindowSlack is the time that a write spends on disks and in queues, beyond its round trip.
 	writeWindowSlack = 100 * time.Millisecond
 	// maxWindowWait ends a write's wait for the window before its sender repeats it.
-	maxWindowWait = 500 * time.Millisecond
-	// All shards of a node together have nodeWriteWindowCount windows, since they use several links.
-	nodeWriteWindowCount = 2
-	entryOverheadBytes   = 64
+	maxWindowWait      = 500 * time.Millisecond
+	entryOverheadBytes = 64
 	// maxExemptWriteBytes is about what the creation of a shard sends on a link anyway.
 	maxExemptWriteBytes = 1 << 10
 	// unlimitedWindowBytes is above what a node admits.
-	unlimitedWindowBytes = 2 * maxNodeWriteBytes
+	unlimitedWindowBytes = 2 * flow.MaxNodeWriteBytes
+	// maxWaiterBytes is the size from which a flow.Waiter includes no further write.
+	maxWaiterBytes = 64 << 10
 )
 
 func (p *proposal) estimateLinkBytes() int { return len(p.write.Payload) + entryOverheadBytes }
 
 // computeWriteWindow returns the bytes in flight with which this shard alone fills the link to its farthest peer.
 func (c *core) computeWriteWindow() int {
-	mbitS := c.env.ReadLinkMbitS()
-	if mbitS <= 0 {
+	rate := c.env.Host.ReadLinkRate()
+	if !rate.IsKnown() {
 		return c.limitWindow(unlimitedWindowBytes)
 	}
-	return c.limitWindow(int(min(max(mbitS*1e6/8*(c.findLongestRoundTrip()+writeWindowSlack).Seconds(), minWriteWindowBytes), unlimitedWindowBytes)))
+	return c.limitWindow(int(min(max(rate.ComputeBytes(c.findLongestRoundTrip()+writeWindowSlack), minWriteWindowBytes), unlimitedWindowBytes)))
 }
 
 func (c *core) limitWindow(windowBytes int) int {
@@ -45,23 +46,22 @@ func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 	if l.isQuorumPaused() {
 		return 0 // A new entry would only lengthen the resync that all commits wait for.
 	}
-	w := &q.env.window
-	class := &w.busy
+	w, class := q.env.WriteWindow, flow.Busy
 	// A leader without a lease may be unable to commit, and would then hold the share of quiet shards for proposalTimeout.
 	if q.writeBytes <= reservedWriteBytes && l.leases.hasLease() {
-		class = &w.quiet
+		class = flow.Quiet
 	} else if q.state.Index < l.abandonedIndex {
 		// Entries that outlasted their proposals still load the link, although no window counts them.
 		return 0
 	}
 	windowBytes := q.limitWindow(minWriteWindowBytes)
-	if w.sumUsedBytes()+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
+	if w.Used+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
 		windowBytes = q.computeWriteWindow()
 	}
-	linkLimitBytes, disk := nodeWriteWindowCount*windowBytes, diskAdmission{}
-	for grantedBytes := q.releaseGrantedTurn(); count < len(q.queued) && q.proposedBytes < windowBytes && l.admitProposal(&disk, &q.queued[count]); count++ {
-		if grantedBytes <= 0 && (len(class.waiting) > 0 || !w.hasCapacity(class, linkLimitBytes)) && !q.isExemptFromNodeWindow() {
-			q.requestTurn(class, linkLimitBytes, q.queued[count:])
+	linkLimitBytes, disk := flow.ShardWindowCount*windowBytes, diskAdmission{}
+	for grantedBytes := q.releaseGrantedBytes(); count < len(q.queued) && q.proposedBytes < windowBytes && l.admitProposal(&disk, &q.queued[count]); count++ {
+		if grantedBytes <= 0 && !w.CanAdmit(class, linkLimitBytes) && !q.isExemptFromNodeWindow() {
+			q.waitForWindow(class, linkLimitBytes, q.queued[count:])
 			break
 		}
 		p := &q.queued[count]
@@ -69,7 +69,7 @@ func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 		q.addProposedBytes(class, p.estimateLinkBytes())
 		grantedBytes -= p.estimateLinkBytes()
 	}
-	w.grantTurns()
+	w.GrantWaiters()
 	return count
 }
 
@@ -79,15 +79,26 @@ func (q *requests) isExemptFromNodeWindow() bool {
 	return isNew && q.writeBytes <= maxExemptWriteBytes || topology.IsSystemShard(string(q.state.Config.Name))
 }
 
-func (q *requests) requestTurn(class *windowClass, linkLimitBytes int, held []proposal) {
-	if q.windowTurn != nil {
+func (q *requests) waitForWindow(class flow.Class, linkLimitBytes int, held []proposal) {
+	if q.windowWaiter != nil {
 		return
 	}
-	turn := &windowTurn{replica: q.core, class: class, linkLimitBytes: linkLimitBytes}
-	for ; len(held) > 0 && turn.byteCount < maxWindowTurnBytes; held = held[1:] {
-		turn.byteCount += held[0].estimateLinkBytes()
+	q.windowWaiter = &flow.Waiter{ShardID: uint64(q.shardID), Class: class, MaxLimitBytes: linkLimitBytes}
+	for ; len(held) > 0 && q.windowWaiter.ByteCount < maxWaiterBytes; held = held[1:] {
+		q.windowWaiter.ByteCount += held[0].estimateLinkBytes()
 	}
-	q.windowTurn, class.waiting = turn, append(class.waiting, turn)
+	q.env.WriteWindow.Enqueue(q.windowWaiter)
+}
+
+// releaseGrantedBytes returns the bytes of windowWaiter to the window if that is granted. The caller must then call GrantWaiters.
+func (c *core) releaseGrantedBytes() (byteCount int) {
+	waiter := c.windowWaiter
+	if !waiter.IsGranted() {
+		return 0
+	}
+	c.env.WriteWindow.AddBytes(waiter.Class, -waiter.ByteCount)
+	c.windowWaiter = nil
+	return waiter.ByteCount
 }
 
 // refuseHeldWrites ends all clients' queued writes once the oldest has waited too long for the window. Each write depends on
@@ -100,24 +111,24 @@ func (q *requests) refuseHeldWrites() {
 	}
 }
 
-func (q *requests) addProposedBytes(class *windowClass, byteCount int) {
-	q.env.window.activeShardCount += min(q.proposedBytes+byteCount, 1) - min(q.proposedBytes, 1)
+func (q *requests) addProposedBytes(class flow.Class, byteCount int) {
+	q.env.WriteWindow.ActiveShardCount += min(q.proposedBytes+byteCount, 1) - min(q.proposedBytes, 1)
 	q.proposedBytes += byteCount
-	class.usedBytes += byteCount
+	q.env.WriteWindow.AddBytes(class, byteCount)
 }
 
 // releaseWriteWindow ends the reservation of p, whose entry was applied or has timed out.
 func (q *requests) releaseWriteWindow(p *proposal) {
-	if w := &q.env.window; w.sumUsedBytes() >= min(w.readLimit()/2, minWriteWindowBytes) {
+	if w := q.env.WriteWindow; w.Used >= min(w.Limit()/2, minWriteWindowBytes) {
 		proposedAt, roundTrip, windowBytes := p.deadline.Add(-proposalTimeout), q.findLongestRoundTrip(), q.computeWriteWindow()
 		// On a slow link, the smallest window can keep a queue that looks like a longer path.
-		if !isSlowLinkWindow(windowBytes) {
+		if !flow.IsSlowLinkWindow(windowBytes) {
 			for _, peer := range q.peers {
 				roundTrip = max(roundTrip, q.env.Liveness.EstimatePathRoundTrip(peer.Node))
 			}
 		}
-		w.adjustLimit(p.estimateLinkBytes(), windowBytes, proposedAt, q.env.Now, roundTrip)
+		w.RecordWrite(p.estimateLinkBytes(), windowBytes, proposedAt, q.env.Now, roundTrip)
 	}
 	q.addProposedBytes(p.class, -p.estimateLinkBytes())
-	q.env.window.grantTurns()
+	q.env.WriteWindow.GrantWaiters()
 }

@@ -1,6 +1,10 @@
 package replica
 
-import "cmp"
+import (
+	"cmp"
+
+	"sunkv/internal/platform/diskspace"
+)
 
 // The work of a write is known only once it is applied, and commit does not wait for that. A window in payload bytes would
 // therefore let a small pipeline commit minutes of work, or gigabytes of records. So the state counts the work of all
@@ -28,15 +32,15 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 	if p.write.Session == 0 {
 		return 0 // Maintenance and loads have their own bounds.
 	}
-	limit, reserveFactor := l.state.WorkBytes+cmp.Or(l.env.MaxWorkWindowBytes, workWindowBytes), followerReserveFactor
+	limit, reserveFactor := l.state.WorkBytes+cmp.Or(l.env.MaxWorkWindowBytes, workWindowBytes), diskspace.FollowerFactor
 	if p.amplifiedBytes > 0 {
-		reserveFactor = leaderReserveFactor
+		reserveFactor = diskspace.GrowthFactor
 	} else if !p.mayRewrite {
 		return limit
 	}
 	if p.mayRewrite {
 		// Such writes are common and mostly small, so they share the space by their real work instead of reserving their bounds.
-		shareBytes := l.computeDiskShare(followerReserveFactor) / uint64(max(l.env.window.activeShardCount, 1))
+		shareBytes := l.computeDiskShare(diskspace.FollowerFactor) / uint64(max(l.env.WriteWindow.ActiveShardCount, 1))
 		limit = min(limit, l.state.WorkBytes+max(shareBytes, minRewriteWindowBytes))
 	}
 	for _, peer := range l.peers {

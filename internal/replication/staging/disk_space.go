@@ -6,21 +6,16 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 )
 
-// These multiples of the disk's reserve must remain after a transfer. Optional copies stop well before clients' writes
-// are refused. A voter, or a learner with records, may use part of the reserve, since it gets deletions only by catching up.
+// Below diskspace.OptionalCopyFactor, a merge frees the merged part of its spool after each maxUnfreedBatchCount batches. Below
+// diskspace.CatchUpFactor it writes one batch per slowMergeInterval, and below diskspace.MergeFactor none.
 const (
-	catchUpReserveFactor  = 0.5
-	requiredReserveFactor = 1
-	optionalReserveFactor = 1.25
-	// Below optionalReserveFactor, a merge frees the merged part of its spool after each maxUnfreedBatchCount batches. Below
-	// catchUpReserveFactor it writes one batch per slowMergeInterval, and below mergeReserveFactor none.
 	maxUnfreedBatchCount = 16
-	mergeReserveFactor   = 0.125
 	slowMergeInterval    = 50 * time.Millisecond
 )
 
@@ -32,8 +27,8 @@ const (
 	minOverflowBytes = 32 << 20
 	// A spool is small if it takes at most the inverse of smallSpoolDivisor of the available space.
 	smallSpoolDivisor = 8
-	// storedCopyCount counts a record in the write-ahead log and in a table. batchOverheadBytes covers a cursor and a state.
-	storedCopyCount, batchOverheadBytes = 2, 1 << 10
+	// batchOverheadBytes covers a cursor and a state.
+	batchOverheadBytes = 1 << 10
 )
 
 // spaceState is what a transfer knows of its need for disk space.
@@ -61,10 +56,10 @@ func (s *Service) hasDiskSpace(t *transfer) bool {
 		return t.stream != nil || len(s.receiver.streams) == 0 && s.receiver.unwrittenBytes == 0
 	}
 	// Compression may make a catch-up fit, so it may try in the space that nothing else needs.
-	return t.catchUp != nil && int64(t.estimateOverflowBytes()+t.space.precedingBytes) < disk.ComputeHeadroom(optionalReserveFactor)
+	return t.catchUp != nil && int64(t.estimateOverflowBytes()+t.space.precedingBytes) < disk.ComputeHeadroom(diskspace.OptionalCopyFactor)
 }
 
-// fitsBelowReserve reports whether the disk is below catchUpReserveFactor, and t is a small catch-up of a replica whose shard
+// fitsBelowReserve reports whether the disk is below diskspace.CatchUpFactor, and t is a small catch-up of a replica whose shard
 // has not grown. Such a replica may have no other way to get deletions.
 func (s *Service) fitsBelowReserve(t *transfer) bool {
 	if t.currentArea() != &t.spool || t.space.isRefusedBelowReserve || !s.isDiskNearlyFull() {
@@ -74,7 +69,7 @@ func (s *Service) fitsBelowReserve(t *transfer) bool {
 }
 
 func (s *Service) isDiskNearlyFull() bool {
-	return s.config.DiskSpace.ComputeHeadroom(catchUpReserveFactor) < minPassBytes
+	return s.config.DiskSpace.ComputeHeadroom(diskspace.CatchUpFactor) < minPassBytes
 }
 
 func (s *Service) computeMaxSpoolBytes(t *transfer) uint64 {
@@ -122,24 +117,24 @@ func (s *Service) refusePass(t *transfer, shardBytes uint64) {
 
 // chargeRecords counts a batch with recordBytes against the free space, until the measurements include it.
 func (s *Service) chargeRecords(recordBytes uint64) {
-	s.config.DiskSpace.ChargeBytes(storedCopyCount * int64(recordBytes+batchOverheadBytes))
+	s.config.DiskSpace.ChargeBytes(diskspace.StoredCopyCount * int64(recordBytes+batchOverheadBytes))
 }
 
-// canWriteLocalCopy reports whether the disk has room for the next batch of a merge or an archive. A merge may use
+// canWriteLocalCopy reports whether the disk has free space for the next batch of a merge or an archive. A merge may use
 // the quorum headroom, since its replica applies no entry until it ends.
 func (s *Service) canWriteLocalCopy(t *transfer) bool {
 	disk, spoolBytes := s.config.DiskSpace, int64(t.spool.cursor.GetWrittenBytes())
-	return disk.ComputeHeadroom(mergeReserveFactor) >= 0 || t.openArchive == nil && spoolBytes > 0 && storedCopyCount*spoolBytes <= disk.ComputeQuorumHeadroom()
+	return disk.ComputeHeadroom(diskspace.MergeFactor) >= 0 || t.openArchive == nil && spoolBytes > 0 && diskspace.StoredCopyCount*spoolBytes <= disk.ComputeQuorumHeadroom()
 }
 
 func (s *Service) findReserveFactor(t *transfer) float64 {
 	switch {
 	case t.catchUp != nil && (t.catchUp.IsInitialized || t.catchUp.isVoter):
-		return catchUpReserveFactor
+		return diskspace.CatchUpFactor
 	case t.catchUp != nil || t.isExemptFromQuota():
-		return requiredReserveFactor
+		return diskspace.GrowthFactor
 	}
-	return optionalReserveFactor
+	return diskspace.OptionalCopyFactor
 }
 
 // estimateDiskBytes returns the space that the rest of the current pass of t needs.
@@ -237,7 +232,7 @@ func (s *Service) continueMerge(t *transfer) {
 // paceLocalCopy calls writeNextBatch, which starts a job that merges a spool or fills an archive, once the disk allows it.
 // Neither can be discarded. The wait counts as a job of t.
 func (s *Service) paceLocalCopy(t *transfer, writeNextBatch func(*transfer)) {
-	if s.config.DiskSpace.ComputeHeadroom(catchUpReserveFactor) >= 0 {
+	if s.config.DiskSpace.ComputeHeadroom(diskspace.CatchUpFactor) >= 0 {
 		writeNextBatch(t)
 		return
 	}
@@ -254,7 +249,7 @@ func (s *Service) paceLocalCopy(t *transfer, writeNextBatch func(*transfer)) {
 
 // computeDiskDeficit returns the bytes of unrequested copies that must go to free disk space. It can be negative.
 func (s *Service) computeDiskDeficit() float64 {
-	return -float64(s.config.DiskSpace.ComputeHeadroom(optionalReserveFactor))
+	return -float64(s.config.DiskSpace.ComputeHeadroom(diskspace.OptionalCopyFactor))
 }
 
 // CountOversizedCopies returns the number of required transfers that wait for disk space.
@@ -266,3 +261,5 @@ func (s *Service) CountOversizedCopies() (count int) {
 	}
 	return count
 }
+
+const catchUpReserveFactor = diskspace.CatchUpFactor

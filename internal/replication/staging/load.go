@@ -1,6 +1,10 @@
 package staging
 
-import "time"
+import (
+	"time"
+
+	"sunkv/internal/platform/diskspace"
+)
 
 // Load describes how scarce the resources are that a further copy to this node needs.
 type Load struct {
@@ -19,7 +23,7 @@ func (s *Service) MeasureLoad() Load {
 	if s.budget == nil {
 		return Load{}
 	}
-	replicaBytes, headroomBytes := float64(s.host.ReplicaBytes())+1, max(s.config.DiskSpace.ComputeHeadroom(optionalReserveFactor), 0)
+	replicaBytes, headroomBytes := float64(s.host.ReplicaBytes())+1, max(s.config.DiskSpace.ComputeHeadroom(diskspace.OptionalCopyFactor), 0)
 	backlog := s.scheduler.backlog
 	return Load{
 		BytesPerSecond: s.budget.MeanRegionRate(), Backlog: convertSeconds(s.scheduler.busySeconds),

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/bufferpool"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/bandwidth"
 	"sunkv/internal/topology"
@@ -102,8 +103,8 @@ func (s *sender) sendFragment(stream *outgoingStream) int {
 }
 
 func (s *sender) computePacketBytes() float64 {
-	if mbitS := s.source.config.Topology.Settings().LinkMbitS; mbitS > 0 {
-		return min(max(mbitS*1e6/8*maxPacketDuration.Seconds(), minFragmentBytes), packetBytes)
+	if rate := flow.ReadLinkRate(s.source.config.Topology); rate.IsKnown() {
+		return min(max(rate.ComputeBytes(maxPacketDuration), minFragmentBytes), packetBytes)
 	}
 	return packetBytes
 }

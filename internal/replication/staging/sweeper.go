@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
@@ -99,7 +100,7 @@ func (s *sweeper) checkShard(id shard.ID) {
 	}
 	limitBytes := max(status.UserBytes/2, minTombstoneLimitBytes)
 	isExpired := now.Sub(time.UnixMilli(current.MarkTime)) > s.service.config.TombstoneLifetime
-	if _, isServing := s.passTimes[id]; isServing && s.service.config.DiskSpace.ComputeHeadroom(requiredReserveFactor) >= 0 {
+	if _, isServing := s.passTimes[id]; isServing && s.service.config.DiskSpace.ComputeHeadroom(diskspace.GrowthFactor) >= 0 {
 		limitBytes, isExpired = passLimitFactor*limitBytes, false
 	} else if max(s.nodeBytes, s.checkedBytes) > max(s.service.host.ReplicaBytes()/nodeLimitDivisor, minNodeLimitBytes) {
 		limitBytes = max(status.UserBytes/nodeLimitDivisor, minSharedLimitBytes)
