@@ -5,9 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -280,9 +277,7 @@ func (r *Replica) startApply() {
 func (r *Replica) FinishApply(task *ApplyTask) {
 	oldConfig := r.state.Config
 	r.io.isApplying, r.io.isStopped, r.state = false, task.isStopped, task.state
-	_ = r.raw.Step(&raftpb.Message{
-		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*raftpb.Entry{{Index: &task.state.Index}},
-	})
+	reportApplied(r.raw, &task.state.Index)
 	if r.state.Config != oldConfig {
 		r.summarizeConfig()
 	}

@@ -297,22 +297,6 @@ func buildSnapshot(state *shard.State) *raftpb.Snapshot {
 	}}
 }
 
-// raftLogger discards the library's messages, which are per group and too many, and keeps its panics.
-type raftLogger struct{}
-
-func (raftLogger) Debug(...any)                      {}
-func (raftLogger) Debugf(string, ...any)             {}
-func (raftLogger) Info(...any)                       {}
-func (raftLogger) Infof(string, ...any)              {}
-func (raftLogger) Warning(...any)                    {}
-func (raftLogger) Warningf(string, ...any)           {}
-func (raftLogger) Error(...any)                      {}
-func (raftLogger) Errorf(string, ...any)             {}
-func (raftLogger) Fatal(args ...any)                 { panic(fmt.Sprint(args...)) }
-func (raftLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
-func (raftLogger) Panic(args ...any)                 { panic(fmt.Sprint(args...)) }
-func (raftLogger) Panicf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
-
 func (r *Replica) beginLeadership() {
 	r.leadership = &leadership{core: &r.core, leases: &r.leases, driver: r, firstIndex: r.lastIndex, changeIndex: r.lastIndex, countedUntil: r.env.Now}
 	for _, peer := range r.peers {

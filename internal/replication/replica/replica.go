@@ -84,15 +84,7 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 		return nil, err
 	}
 	var err error
-	r.raw, err = raft.NewRawNode(&raft.Config{
-		ID: r.id, Storage: raftStorage{Log: &r.log, replica: r}, Applied: r.state.Index, Logger: raftLogger{},
-		// Replicas are not ticked, except to make a leader step down.
-		HeartbeatTick: 1, ElectionTick: 2,
-		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
-		// The replica finds the committed entries itself, so the library should hand over as few as it can.
-		MaxCommittedSizePerReady: 1,
-		MaxSizePerMsg:            maxMessageBytes, MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
-	})
+	r.raw, err = newRawNode(r.id, raftStorage{Log: &r.log, replica: r}, r.state.Index)
 	if err != nil {
 		return nil, err
 	}

@@ -10,9 +10,6 @@ import (
 	"sunkv/internal/topology"
 )
 
-// transferContext marks the vote request of a leader transfer in the Raft library.
-var transferContext = []byte("CampaignTransfer")
-
 // IsFromLeader reports whether only a leader sends messages of this kind.
 func (k Kind) IsFromLeader() bool {
 	return k == Kind_KIND_APPEND || k == Kind_KIND_HEARTBEAT || k == Kind_KIND_SNAPSHOT

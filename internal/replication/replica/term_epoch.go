@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"sunkv/internal/shard"
 )
@@ -17,7 +16,7 @@ func (r *Replica) RaiseTermEpoch(termEpoch uint32) {
 
 func (r *Replica) raiseTerm(term uint64) {
 	if term > r.term && !r.IsRemoved() {
-		r.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)})
+		r.stepRaft(buildTermIncrease(term))
 	}
 }
 
