@@ -242,7 +242,7 @@ func (r *Replica) admitAppend(message *Message) bool {
 // countApplicable returns the number of unapplied entries that are both committed and durable.
 func (r *Replica) countApplicable() int {
 	durableIndex, _ := r.log.LastIndex()
-	if r.io.isStopped {
+	if r.IsStopped() {
 		return 0
 	}
 	if r.isInstalling() || r.io.replacingWriteCount > 0 {
@@ -276,7 +276,10 @@ func (r *Replica) startApply() {
 // FinishApply reports that the batch of task is committed, and takes the memory of task back.
 func (r *Replica) FinishApply(task *ApplyTask) {
 	oldConfig := r.state.Config
-	r.io.isApplying, r.io.isStopped, r.state = false, task.isStopped, task.state
+	r.io.isApplying, r.state = false, task.state
+	if task.isStopped {
+		r.applyEvent(eventStop)
+	}
 	reportApplied(r.raw, &task.state.Index)
 	if r.state.Config != oldConfig {
 		r.summarizeConfig()

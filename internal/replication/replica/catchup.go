@@ -112,7 +112,6 @@ func (r *Replica) beginInstall(write *LogWrite) {
 	write.DeleteFrom, write.DeleteTo = r.log.StartIndex()+1, r.lastIndex+1
 	write.Start, write.State, write.IsInstall = &raftlog.Position{Index: state.Index, Term: state.Term}, state, true
 	r.catchUp, r.newestConfig, r.state, r.unapplied = nil, nil, state, nil
-	r.io.isStopped = false
 	r.lastIndex, r.lastTerm = state.Index, state.Term
 	r.applyEvent(eventBeginInstall)
 	r.io.installCount++

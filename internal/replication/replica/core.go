@@ -61,7 +61,7 @@ func (c *core) summarizeConfig() {
 	c.summary = configSummary{phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0}
 	if config.IsQuarantined(c.id) {
 		c.applyEvent(eventQuarantine)
-	} else if config != nil {
+	} else {
 		c.applyEvent(eventTrust)
 	}
 	for _, peer := range c.peers {

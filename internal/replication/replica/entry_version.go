@@ -22,6 +22,3 @@ func (e *entry) findMinVersion(machine kv.StateMachine) version.Number {
 
 // computeEntryVersion returns Command.Version for a new entry.
 func (c *core) computeEntryVersion() uint32 { return version.Max }
-
-// IsStopped reports whether the replica applies nothing more, because this binary does not know its next committed entry.
-func (c *core) IsStopped() bool { return c.io.isStopped }

@@ -17,7 +17,7 @@ const interimCampaignDelay = time.Second
 
 // isUnableToServe reports whether requests must go to another voter.
 func (c *core) isUnableToServe() bool {
-	return c.isInstalling() || c.io.isStopped || c.lacksPreciseTime()
+	return c.isInstalling() || c.IsStopped() || c.lacksPreciseTime()
 }
 
 // lacksPreciseTime reports whether keys could expire early or late at this replica, and not at another voter.

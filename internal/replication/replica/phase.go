@@ -22,7 +22,7 @@ func checkPhase(config *shard.Config, isLoad bool) shard.Outcome {
 
 // checkRequest is checkPhase for a request that this replica would answer from its own records.
 func (c *core) checkRequest(isLoad bool) shard.Outcome {
-	if c.isQuarantined() || c.io.isStopped {
+	if c.isQuarantined() || c.IsStopped() {
 		return shard.OutcomeRedirect
 	}
 	return checkPhase(c.state.Config, isLoad)

@@ -107,7 +107,7 @@ func (r *Replica) buildView() View {
 		TimestampMs: r.state.TimestampMs, lease: r.leases.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
 		visibleLimit: math.MaxUint64, installCount: r.io.installCount, version: version.Number(r.state.Version),
 	}
-	if r.summary.phase != shard.Phase_PHASE_SERVING || !r.CanRead() || r.io.isStopped {
+	if r.summary.phase != shard.Phase_PHASE_SERVING || !r.CanRead() {
 		view.lease = nil
 	}
 	if len(view.lease) > 0 && len(view.lease[0]) == 1 {

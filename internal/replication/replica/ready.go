@@ -32,8 +32,8 @@ type storageProgress struct {
 	isApplying          bool
 	// hasDroppedAppend reports that admitAppend refused the last append.
 	hasDroppedAppend bool
-	// isStopped is the result of IsStopped.
-	isStopped bool
+	// installCount increases whenever the records change other than by applying entries.
+	installCount uint32
 	// unfitting holds the index of the last committed entry that the disk had no room for, first at unfittingSince, and
 	// the term of the leader that sent it.
 	unfitting      EntryID
@@ -43,8 +43,6 @@ type storageProgress struct {
 	// unbatchedIndex is the last entry that deferApply must not delay. applyDeadline is 0 unless it delays any.
 	unbatchedIndex uint64
 	applyDeadline  mono.Time
-	// installCount increases whenever the records change other than by applying entries.
-	installCount uint32
 }
 
 // LogWrite is a synced write of one replica.

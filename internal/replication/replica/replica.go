@@ -32,7 +32,7 @@ const (
 )
 
 // Replica routes events to its parts, each of which sees only the core and the inputs that it is given. It is not safe
-// for concurrent use, except for its ReadState. It fills a size class of the allocator: one more word costs 128 bytes.
+// for concurrent use, except for its ReadState.
 type Replica struct {
 	core
 	leases   leases
@@ -67,11 +67,14 @@ type Stored struct {
 func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 	r := &Replica{core: core{
 		env: env, shardID: id, id: stored.HardState.ReplicaId, log: stored.Log, state: stored.State,
-		term: stored.HardState.Term, vote: stored.HardState.Vote,
+		term: stored.HardState.Term, vote: stored.HardState.Vote, ReplicaState: loadedState,
 	}}
 	r.leases, r.election = leases{core: &r.core, needsEvaluation: true, joinDeadline: env.Now.Add(joinTimeout)}, election{core: &r.core, formerLeader: r.vote}
 	if r.state == nil {
 		r.state = &shard.State{}
+	}
+	if r.state.Config != nil {
+		r.applyEvent(eventLoadRecords)
 	}
 	r.commit = max(stored.HardState.Commit, r.state.Index)
 	r.lastIndex, _ = r.log.LastIndex()

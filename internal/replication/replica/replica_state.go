@@ -2,12 +2,12 @@ package replica
 
 import "fmt"
 
-// ReplicaState decides what a replica may do. It has two independent parts: how far the replica takes part in its shard, and
-// what its records are good for. An action is permitted only if both parts permit it. docs/internals/replica-state.md has the tables.
-type ReplicaState struct {
-	participation participation
-	contents      contents
-}
+// ReplicaState decides what a replica may do. It has three independent parts, and permits an action only if the condition of
+// each part does. docs/internals/replica-state.md explains them.
+type ReplicaState struct{ participation, contents, trust condition }
+
+// loadedState is the state in which Load begins.
+var loadedState = ReplicaState{participation: held, contents: uninitialized, trust: trusted}
 
 // capabilities is a set of permitted actions.
 type capabilities uint8
@@ -21,12 +21,13 @@ const (
 	canRead
 )
 
-// participation is how far a replica takes part in its shard.
-type participation uint8
+// condition is the value of one part of a ReplicaState.
+type condition uint8
 
+// The participation is how far a replica takes part in its shard.
 const (
-	// held is the state after Load. The replica waits at the shard.Gate, and its host neither steps nor processes it.
-	held participation = iota
+	// held waits at the shard.Gate, and its host neither steps nor processes it.
+	held condition = iota
 	// heldRemoved is a held replica that is no longer a member.
 	heldRemoved
 	inService
@@ -39,23 +40,24 @@ const (
 	// destroying and destroyingPurged wait for the write that replaces the replica with a tombstone.
 	destroying
 	destroyingPurged
-	participationCount
 )
 
-// contents is what a replica's records are good for.
-type contents uint8
-
+// The contents are what a replica's records are good for.
 const (
 	// uninitialized has no records and no configuration.
-	uninitialized contents = iota
+	uninitialized = destroyingPurged + 1 + iota
 	// complete has all records as of the applied index.
 	complete
-	// quarantined is complete, but checksums have found that its records may be wrong.
-	quarantined
-	// installing and installingQuarantined last from when Raft accepts a snapshot until its records are in place.
+	// installing lasts from when Raft accepts a snapshot until its records are in place.
 	installing
-	installingQuarantined
-	contentsCount
+	// stopped applies nothing more, because this binary does not know its next committed entry.
+	stopped
+)
+
+// The trust is whether the applied configuration says that the records may be wrong.
+const (
+	trusted = stopped + 1 + iota
+	quarantined
 )
 
 // stateEvent causes a transition of one part of a ReplicaState.
@@ -68,50 +70,51 @@ const (
 	eventRemove  stateEvent = "remove"
 	eventDestroy stateEvent = "destroy"
 
-	// eventTrust and eventQuarantine are the adoption of a configuration that does not or does quarantine the replica.
-	eventTrust         stateEvent = "trust"
-	eventQuarantine    stateEvent = "quarantine"
+	eventLoadRecords   stateEvent = "load records"
 	eventBeginInstall  stateEvent = "begin install"
 	eventFinishInstall stateEvent = "finish install"
+	eventStop          stateEvent = "stop"
+
+	// eventTrust and eventQuarantine are the adoption of a configuration that does not or does quarantine the replica.
+	eventTrust      stateEvent = "trust"
+	eventQuarantine stateEvent = "quarantine"
 )
 
-// stateRow is one row of a transition table. An event that next omits must not occur in that state.
-type stateRow[State any] struct {
+type transitions map[stateEvent]condition
+
+// stateTable has the transitions and the capabilities of each condition. An event that no part of a state lists must not occur in it.
+var stateTable = [...]struct {
 	name         string
 	capabilities capabilities
-	next         map[stateEvent]State
-}
-
-type participationByEvent = map[stateEvent]participation
-
-var participationTable = [participationCount]stateRow[participation]{
-	held:             {"held", 0, participationByEvent{eventRelease: inService, eventFence: fenced, eventRemove: heldRemoved}},
-	heldRemoved:      {"held and removed", 0, participationByEvent{eventRelease: removed, eventFence: purged}},
-	inService:        {"in service", canVote | canLead | canRead, participationByEvent{eventHold: held, eventFence: fenced, eventRemove: removed}},
-	fenced:           {"fenced", 0, participationByEvent{eventRemove: purged}},
-	removed:          {"removed", 0, participationByEvent{eventFence: purged, eventDestroy: destroying}},
-	purged:           {"purged", 0, participationByEvent{eventDestroy: destroyingPurged}},
-	destroying:       {"destroying", 0, participationByEvent{eventFence: destroyingPurged}},
+	transitions  transitions
+}{
+	held:             {"held", 0, transitions{eventRelease: inService, eventFence: fenced, eventRemove: heldRemoved}},
+	heldRemoved:      {"held and removed", 0, transitions{eventRelease: removed, eventFence: purged}},
+	inService:        {"in service", canVote | canLead | canRead, transitions{eventHold: held, eventFence: fenced, eventRemove: removed}},
+	fenced:           {"fenced", 0, transitions{eventRemove: purged}},
+	removed:          {"removed", 0, transitions{eventFence: purged, eventDestroy: destroying}},
+	purged:           {"purged", 0, transitions{eventDestroy: destroyingPurged}},
+	destroying:       {"destroying", 0, transitions{eventFence: destroyingPurged}},
 	destroyingPurged: {"destroying and purged", 0, nil},
+
+	uninitialized: {"uninitialized", canVote, transitions{eventLoadRecords: complete, eventBeginInstall: installing}},
+	complete:      {"complete", canVote | canLead | canRead, transitions{eventBeginInstall: installing, eventStop: stopped}},
+	installing:    {"installing", canVote, transitions{eventFinishInstall: complete}},
+	stopped:       {"stopped", canVote, transitions{eventBeginInstall: installing}},
+
+	trusted:     {"trusted", canVote | canLead | canRead, transitions{eventTrust: trusted, eventQuarantine: quarantined}},
+	quarantined: {"quarantined", canVote, transitions{eventTrust: trusted, eventQuarantine: quarantined}},
 }
 
-type contentsByEvent = map[stateEvent]contents
-
-var contentsTable = [contentsCount]stateRow[contents]{
-	uninitialized:         {"uninitialized", canVote, contentsByEvent{eventTrust: complete, eventQuarantine: quarantined, eventBeginInstall: installing}},
-	complete:              {"complete", canVote | canLead | canRead, contentsByEvent{eventTrust: complete, eventQuarantine: quarantined, eventBeginInstall: installing}},
-	quarantined:           {"quarantined", canVote, contentsByEvent{eventTrust: complete, eventQuarantine: quarantined, eventBeginInstall: installingQuarantined}},
-	installing:            {"installing", canVote, contentsByEvent{eventTrust: installing, eventQuarantine: installingQuarantined, eventFinishInstall: complete}},
-	installingQuarantined: {"installing and quarantined", canVote, contentsByEvent{eventTrust: installing, eventQuarantine: installingQuarantined, eventFinishInstall: quarantined}},
-}
-
-// findNextState returns the state after event. isAllowed is false if neither table has that transition.
+// findNextState returns the state after event. isAllowed is false if stateTable has no such transition.
 func (s ReplicaState) findNextState(event stateEvent) (next ReplicaState, isAllowed bool) {
-	if participation, isListed := participationTable[s.participation].next[event]; isListed {
-		return ReplicaState{participation, s.contents}, true
+	for _, part := range [...]*condition{&s.participation, &s.contents, &s.trust} {
+		if nextCondition, isListed := stateTable[*part].transitions[event]; isListed {
+			*part = nextCondition
+			return s, true
+		}
 	}
-	contents, isListed := contentsTable[s.contents].next[event]
-	return ReplicaState{s.participation, contents}, isListed
+	return s, false
 }
 
 // applyEvent is the only way in which a ReplicaState changes. It panics on a transition that is not allowed.
@@ -124,11 +127,11 @@ func (s *ReplicaState) applyEvent(event stateEvent) {
 }
 
 func (s ReplicaState) formatState() string {
-	return participationTable[s.participation].name + ", " + contentsTable[s.contents].name
+	return stateTable[s.participation].name + ", " + stateTable[s.contents].name + ", " + stateTable[s.trust].name
 }
 
 func (s ReplicaState) hasCapability(capability capabilities) bool {
-	return participationTable[s.participation].capabilities&contentsTable[s.contents].capabilities&capability != 0
+	return stateTable[s.participation].capabilities&stateTable[s.contents].capabilities&stateTable[s.trust].capabilities&capability != 0
 }
 
 // CanVote reports whether the replica may vote and campaign.
@@ -164,13 +167,12 @@ func (s ReplicaState) IsDestroying() bool {
 // IsInitialized reports whether the replica has an applied state.
 func (s ReplicaState) IsInitialized() bool { return s.contents != uninitialized }
 
-func (s ReplicaState) isInstalling() bool {
-	return s.contents == installing || s.contents == installingQuarantined
-}
+// IsStopped reports whether the replica applies nothing more, because this binary does not know its next committed entry.
+func (s ReplicaState) IsStopped() bool { return s.contents == stopped }
 
-func (s ReplicaState) isQuarantined() bool {
-	return s.contents == quarantined || s.contents == installingQuarantined
-}
+func (s ReplicaState) isInstalling() bool { return s.contents == installing }
+
+func (s ReplicaState) isQuarantined() bool { return s.trust == quarantined }
 
 // Hold takes a replica that was just created out of service until Release.
 func (s *ReplicaState) Hold() { s.applyEvent(eventHold) }

@@ -6,13 +6,13 @@ import (
 )
 
 var allStateEvents = []stateEvent{
-	eventHold, eventRelease, eventFence, eventRemove, eventDestroy, eventTrust, eventQuarantine, eventBeginInstall, eventFinishInstall,
+	eventHold, eventRelease, eventFence, eventRemove, eventDestroy, eventTrust, eventQuarantine, eventLoadRecords, eventBeginInstall, eventFinishInstall, eventStop,
 }
 
-// visitTransitions calls visit for every transition that is reachable from the state of Load, and returns the number of states.
+// visitTransitions calls visit for every transition that is reachable from loadedState, and returns the number of states.
 func visitTransitions(visit func(from ReplicaState, event stateEvent, to ReplicaState)) (stateCount int) {
-	isReached := map[ReplicaState]bool{{}: true}
-	for queue := []ReplicaState{{}}; len(queue) > 0; queue = queue[1:] {
+	isReached := map[ReplicaState]bool{loadedState: true}
+	for queue := []ReplicaState{loadedState}; len(queue) > 0; queue = queue[1:] {
 		for _, event := range allStateEvents {
 			next, isAllowed := queue[0].findNextState(event)
 			if !isAllowed {
@@ -28,7 +28,7 @@ func visitTransitions(visit func(from ReplicaState, event stateEvent, to Replica
 }
 
 func TestEveryReplicaStateIsReachable(t *testing.T) {
-	expectedCount := int(participationCount) * int(contentsCount)
+	expectedCount := int(uninitialized-held) * int(trusted-uninitialized) * (len(stateTable) - int(trusted))
 	if stateCount := visitTransitions(func(ReplicaState, stateEvent, ReplicaState) {}); stateCount != expectedCount {
 		t.Errorf("%d states are reachable, expected %d", stateCount, expectedCount)
 	}
@@ -46,6 +46,7 @@ func TestEachEventChangesOnlyItsOwnProperty(t *testing.T) {
 		{"IsRemoved", ReplicaState.IsRemoved, eventRemove, ""},
 		{"IsDestroying", ReplicaState.IsDestroying, eventDestroy, ""},
 		{"isInstalling", ReplicaState.isInstalling, eventBeginInstall, eventFinishInstall},
+		{"IsStopped", ReplicaState.IsStopped, eventStop, eventBeginInstall},
 		{"isQuarantined", ReplicaState.isQuarantined, eventQuarantine, eventTrust},
 	} {
 		visitTransitions(func(from ReplicaState, event stateEvent, to ReplicaState) {
@@ -61,7 +62,7 @@ func TestEachEventChangesOnlyItsOwnProperty(t *testing.T) {
 func TestCapabilitiesOfEveryReplicaState(t *testing.T) {
 	visitTransitions(func(_ ReplicaState, _ stateEvent, state ReplicaState) {
 		expectsVote := !state.IsHeld() && !state.IsFenced() && !state.IsRemoved()
-		expectsService := expectsVote && state.IsInitialized() && !state.isInstalling() && !state.isQuarantined()
+		expectsService := expectsVote && state.IsInitialized() && !state.isInstalling() && !state.IsStopped() && !state.isQuarantined()
 		if state.CanVote() != expectsVote || state.CanLead() != expectsService || state.CanRead() != expectsService {
 			t.Errorf("in the state (%s), CanVote, CanLead and CanRead are %t, %t and %t, expected %t, %t and %[6]t",
 				state.formatState(), state.CanVote(), state.CanLead(), state.CanRead(), expectsVote, expectsService)
@@ -70,10 +71,10 @@ func TestCapabilitiesOfEveryReplicaState(t *testing.T) {
 }
 
 func TestReleaseOfFencedReplicaPanics(t *testing.T) {
-	var state ReplicaState
+	state := loadedState
 	state.Fence()
 	defer func() {
-		if message, _ := recover().(string); !strings.Contains(message, `(fenced, uninitialized) has no transition for the event "release"`) {
+		if message, _ := recover().(string); !strings.Contains(message, `(fenced, uninitialized, trusted) has no transition for the event "release"`) {
 			t.Errorf("Release panicked with %q, expected the state and the event", message)
 		}
 	}()
