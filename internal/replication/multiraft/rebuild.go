@@ -5,6 +5,13 @@ import (
 	"sunkv/internal/topology"
 )
 
+// SetDamaged is replica.Replica.SetDamaged.
+func (h *Host) SetDamaged(id shard.ID, isDamaged bool) {
+	if g := h.findGroup(id); g != nil && g.SetDamaged(isDamaged) {
+		h.markDirty(g)
+	}
+}
+
 // StartRebuild is replica.Replica.StartRebuild.
 func (h *Host) StartRebuild(id shard.ID, sources []topology.NodeID) (minIndex uint64, err error) {
 	err = h.change(id, func(g *group) (err error) {

@@ -17,6 +17,20 @@ func (r *Replica) limitApplyCount(entryCount int) int {
 	return entryCount
 }
 
+// SetDamaged makes the replica act as a quarantined one, whatever its configuration says, until it is cleared or the node restarts.
+func (r *Replica) SetDamaged(isDamaged bool) (hasChanged bool) {
+	switch {
+	case isDamaged == r.isDamaged():
+		return false
+	case isDamaged:
+		r.applyEvent(eventSetDamage)
+		r.publishReadState() // A view without a lease is safe to publish before Process.
+	default:
+		r.applyEvent(eventClearDamage)
+	}
+	return true
+}
+
 // StartRebuild makes a follower replace all its records with a copy from the members on sources. Raft accepts only a
 // state beyond the log, so the follower takes no entries meanwhile, and the leader must commit the returned index.
 // The old records and the log stay until the whole copy is installed.

@@ -54,10 +54,13 @@ const (
 	stopped
 )
 
-// The trust is whether the applied configuration says that the records may be wrong.
+// The trust is whether the records may be wrong.
 const (
 	trusted = stopped + 1 + iota
+	// quarantined is set by the applied configuration, and damaged by this node alone, which needs no commit.
 	quarantined
+	damaged
+	damagedQuarantined
 )
 
 // stateEvent causes a transition of one part of a ReplicaState.
@@ -76,8 +79,10 @@ const (
 	eventStop          stateEvent = "stop"
 
 	// eventTrust and eventQuarantine are the adoption of a configuration that does not or does quarantine the replica.
-	eventTrust      stateEvent = "trust"
-	eventQuarantine stateEvent = "quarantine"
+	eventTrust       stateEvent = "trust"
+	eventQuarantine  stateEvent = "quarantine"
+	eventSetDamage   stateEvent = "set damage"
+	eventClearDamage stateEvent = "clear damage"
 )
 
 type transitions map[stateEvent]condition
@@ -102,8 +107,10 @@ var stateTable = [...]struct {
 	installing:    {"installing", canVote, transitions{eventFinishInstall: complete}},
 	stopped:       {"stopped", canVote, transitions{eventBeginInstall: installing}},
 
-	trusted:     {"trusted", canVote | canLead | canRead, transitions{eventTrust: trusted, eventQuarantine: quarantined}},
-	quarantined: {"quarantined", canVote, transitions{eventTrust: trusted, eventQuarantine: quarantined}},
+	trusted:            {"trusted", canVote | canLead | canRead, transitions{eventTrust: trusted, eventQuarantine: quarantined, eventSetDamage: damaged}},
+	quarantined:        {"quarantined", canVote, transitions{eventTrust: trusted, eventQuarantine: quarantined, eventSetDamage: damagedQuarantined}},
+	damaged:            {"damaged", canVote, transitions{eventTrust: damaged, eventQuarantine: damagedQuarantined, eventClearDamage: trusted}},
+	damagedQuarantined: {"damaged and quarantined", canVote, transitions{eventTrust: damaged, eventQuarantine: damagedQuarantined, eventClearDamage: quarantined}},
 }
 
 // findNextState returns the state after event. isAllowed is false if stateTable has no such transition.
@@ -172,7 +179,10 @@ func (s ReplicaState) IsStopped() bool { return s.contents == stopped }
 
 func (s ReplicaState) isInstalling() bool { return s.contents == installing }
 
-func (s ReplicaState) isQuarantined() bool { return s.trust == quarantined }
+// isQuarantined includes damage whose quarantine is not applied yet.
+func (s ReplicaState) isQuarantined() bool { return s.trust != trusted }
+
+func (s ReplicaState) isDamaged() bool { return s.trust == damaged || s.trust == damagedQuarantined }
 
 // Hold takes a replica that was just created out of service until Release.
 func (s *ReplicaState) Hold() { s.applyEvent(eventHold) }

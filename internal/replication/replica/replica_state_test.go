@@ -7,6 +7,7 @@ import (
 
 var allStateEvents = []stateEvent{
 	eventHold, eventRelease, eventFence, eventRemove, eventDestroy, eventTrust, eventQuarantine, eventLoadRecords, eventBeginInstall, eventFinishInstall, eventStop,
+	eventSetDamage, eventClearDamage,
 }
 
 // visitTransitions calls visit for every transition that is reachable from loadedState, and returns the number of states.
@@ -47,7 +48,8 @@ func TestEachEventChangesOnlyItsOwnProperty(t *testing.T) {
 		{"IsDestroying", ReplicaState.IsDestroying, eventDestroy, ""},
 		{"isInstalling", ReplicaState.isInstalling, eventBeginInstall, eventFinishInstall},
 		{"IsStopped", ReplicaState.IsStopped, eventStop, eventBeginInstall},
-		{"isQuarantined", ReplicaState.isQuarantined, eventQuarantine, eventTrust},
+		{"isDamaged", ReplicaState.isDamaged, eventSetDamage, eventClearDamage},
+		{"the applied quarantine", func(s ReplicaState) bool { return s.trust == quarantined || s.trust == damagedQuarantined }, eventQuarantine, eventTrust},
 	} {
 		visitTransitions(func(from ReplicaState, event stateEvent, to ReplicaState) {
 			// A fenced replica sends nothing, and so has nothing to wait for.
