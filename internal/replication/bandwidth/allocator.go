@@ -60,7 +60,8 @@ func (a *allocator) allocate() {
 		allocation.IsActive = allocation.IsActive || total.Urgency > 0
 		allocation.Shares = append(allocation.Shares, buildShare(a.updateBudget(total), total, nodeCount))
 	}
-	if a.tree.distribute(allocation); allocation.IsActive {
+	a.tree.distribute(allocation)
+	if allocation.IsActive {
 		a.schedule(activeInterval)
 	}
 }
@@ -89,7 +90,8 @@ func (a *allocator) updateBudget(total *Usage) float64 {
 		a.estimators[region] = link
 	}
 	previousCeiling := link.ceiling
-	if link.update(total, now); link.ceiling < 0.9*previousCeiling {
+	link.update(total, now)
+	if link.ceiling < 0.9*previousCeiling {
 		a.config.Logger.Warn("link delivers less than expected, so copying slows down", "from_region", region, "mbit_s", math.Round(link.ceiling*8/1e5)/10)
 	}
 	return link.budget

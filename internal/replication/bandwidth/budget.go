@@ -151,7 +151,7 @@ func (b *Budget) sendReport() {
 		b.tree.reportToParent()
 	}
 	if isActive {
-		b.config.Liveness.NoteActivity()
+		b.config.Liveness.RecordActivity()
 	}
 	switch {
 	case !isActive:

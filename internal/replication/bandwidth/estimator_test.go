@@ -154,10 +154,12 @@ func TestLateHeartbeatConfirmsAnEarlierShortfall(t *testing.T) {
 		}
 	}
 	update(20, 8e5, 0)
-	if update(4, 5e5, 0); e.capacity != 1e6 {
+	update(4, 5e5, 0)
+	if e.capacity != 1e6 {
 		t.Errorf("capacity is %.0f without a late heartbeat, expected 1000000", e.capacity)
 	}
-	if update(1, 5e5, 200*time.Millisecond); e.capacity != 5e5 || e.ceiling != 5e5 {
+	update(1, 5e5, 200*time.Millisecond)
+	if e.capacity != 5e5 || e.ceiling != 5e5 {
 		t.Errorf("capacity is %.0f and ceiling %.0f after the first late heartbeat, expected 500000", e.capacity, e.ceiling)
 	}
 }
@@ -200,13 +202,16 @@ func TestBudgetYieldsToTheBacklogOfASaturatedLink(t *testing.T) {
 		}
 	}
 	update(40, 1e5, 7.5e5, 0)
-	if update(6, 1e5, 4e5, 100*time.Millisecond); e.budget > 3e4 {
+	update(6, 1e5, 4e5, 100*time.Millisecond)
+	if e.budget > 3e4 {
 		t.Errorf("the budget is %.0f while a queue remains, expected the floor of 25000", e.budget)
 	}
-	if update(3, 4.5e5, 2e4, 0); e.budget > 5e4 {
+	update(3, 4.5e5, 2e4, 0)
+	if e.budget > 5e4 {
 		t.Errorf("the budget is %.0f beside a burst of live traffic, expected at most the spare 50000", e.budget)
 	}
-	if update(30, 1e5, 3.4e5, 0); e.budget < 3.3e5 {
+	update(30, 1e5, 3.4e5, 0)
+	if e.budget < 3.3e5 {
 		t.Errorf("the budget is %.0f after the backlog, expected at least 330000", e.budget)
 	}
 }

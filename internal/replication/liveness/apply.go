@@ -6,11 +6,11 @@ import (
 	"sunkv/internal/platform/mono"
 )
 
-// NoteApplyProgress records that the apply worker got a job or applied a write. It is safe for concurrent use.
-func (m *Monitor) NoteApplyProgress() { m.applyProgressAt.Store(int64(m.config.Loop.Now())) }
+// RecordApplyProgress records that the apply worker got a job or applied a write. It is safe for concurrent use.
+func (m *Monitor) RecordApplyProgress() { m.applyProgressAt.Store(int64(m.config.Loop.Now())) }
 
-// NoteApplyDone records that the apply worker has finished its job.
-func (m *Monitor) NoteApplyDone() {
+// RecordApplyDone records that the apply worker has finished its job.
+func (m *Monitor) RecordApplyDone() {
 	if m.IsApplyStalled() {
 		m.config.Logger.Warn("applying a write was slow enough to endanger leases", "duration", m.MeasureApplyStall(m.config.Loop.Now()))
 	}

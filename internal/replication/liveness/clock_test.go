@@ -279,7 +279,8 @@ func TestWrongClockStartsBehindADelayedLink(t *testing.T) {
 					t.Fatalf("with a delay of %v (inbound: %t) and a wall error of %v: %v", delay, isInbound, wallError, err)
 				}
 				c.world.SetExtraDelay(nil)
-				if c.expectAgreement(3, 0); !monitor.IsClusterTimePrecise(delayedNode) {
+				c.expectAgreement(3, 0)
+				if !monitor.IsClusterTimePrecise(delayedNode) {
 					t.Fatal("cluster time is not precise after the delay has ended")
 				}
 			}
@@ -293,7 +294,8 @@ func TestRightClockIsPreciseInADistantRegion(t *testing.T) {
 	c.expectAgreement(2, 0)
 	c.world.SetExtraDelay(func(_, _ topology.NodeID) time.Duration { return 250 * time.Millisecond })
 	c.startNodes(2)
-	if c.expectAgreement(3, 0); !c.monitors[2].IsClusterTimePrecise(3) {
+	c.expectAgreement(3, 0)
+	if !c.monitors[2].IsClusterTimePrecise(3) {
 		t.Fatal("cluster time is not precise with a symmetric round trip of 600 ms")
 	}
 }

@@ -17,7 +17,7 @@ type stability struct {
 	hasFailed, isFlapping bool
 }
 
-// updateStability must follow every change of isResponsive or isSlow.
+// updateStability records whether isResponsive and isSlow show a new failure or a recovery.
 func (s *peerState) updateStability(now mono.Time) {
 	switch isHealthy := s.isResponsive && !s.isSlow; {
 	case isHealthy && s.healthySince == 0:

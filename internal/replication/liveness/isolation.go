@@ -18,7 +18,7 @@ type isolation struct {
 	failedBy mono.Time
 }
 
-// updateIsolation must follow every change of a peer's isResponsive.
+// updateIsolation derives from the peers' isResponsive whether this node reaches no other region.
 func (m *Monitor) updateIsolation() {
 	hasResponsivePeer := false
 	m.isolation.failedBy = 0
@@ -51,7 +51,7 @@ func (m *Monitor) FindIsolationEnd(now mono.Time) mono.Time {
 	return m.isolation.endedAt
 }
 
-// recordOutage notes a pause or an isolation of this node, which has lasted for duration until now.
+// recordOutage records a pause or an isolation of this node, which has lasted for duration until now.
 func (m *Monitor) recordOutage(duration time.Duration, now mono.Time) {
 	m.recoveryEnd = max(m.recoveryEnd, now.Add(min(duration, maxRecoveryDuration)))
 }

@@ -115,7 +115,7 @@ func (s *peerState) recordRoundTrip(roundTrip, heldDuration time.Duration) {
 	s.minRoundTrip, s.maxRoundTrip = min(s.roundTrip, s.minRoundTrip), max(s.roundTrip, s.maxRoundTrip)
 }
 
-// Monitor tracks a node's peers. Except for ClusterTime and NoteApplyProgress, its methods must be called on the event loop.
+// Monitor tracks a node's peers. Except for ClusterTime and RecordApplyProgress, its methods must be called on the event loop.
 type Monitor struct {
 	config    Config
 	peers     map[topology.NodeID]*peerState
@@ -160,7 +160,7 @@ func NewMonitor(config Config) *Monitor {
 	m := &Monitor{config: config, peers: make(map[topology.NodeID]*peerState), lastEpoch: config.Loop.Rand().Uint64() >> 1}
 	m.observedAt = config.Loop.Now()
 	m.updateClock()
-	m.NoteActivity()
+	m.RecordActivity()
 	config.Network.Handle(kindHeartbeat, m.receiveHeartbeat)
 	config.Network.Handle(kindHeartbeatResponse, m.receiveResponse)
 	// In a mass failover, thousands of replicas' timers are due at once.
@@ -267,7 +267,7 @@ func (m *Monitor) SetLogPendingSince(since mono.Time) {
 		m.config.Logger.Warn("a log write was slow enough to endanger leases", "duration", m.config.Loop.Now().Sub(m.logPendingSince))
 	}
 	m.logPendingSince = since
-	m.NoteActivity()
+	m.RecordActivity()
 }
 
 // SetDetectorPendingSince is SetLogPendingSince for the rollback detector's own writes. While one is stalled, the detector can

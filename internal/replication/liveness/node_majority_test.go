@@ -16,7 +16,8 @@ func TestHalfOfTheNodesCannotEstablishAWrongClusterTime(t *testing.T) {
 		c.setWallError(time.Duration(seed%2*2-1)*time.Hour, wrongIndexes...)
 		c.startNodes(wrongIndexes...)
 		for _, index := range random.Perm(len(c.nodes)) {
-			if c.requireTrueTime(2*time.Second, clockTolerance); c.nodes[index] == nil {
+			c.requireTrueTime(2*time.Second, clockTolerance)
+			if c.nodes[index] == nil {
 				c.startNodes(index)
 			}
 		}

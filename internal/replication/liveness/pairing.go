@@ -28,8 +28,8 @@ type pairing struct {
 	heldSince    mono.Time
 }
 
-// NoteActivity suspends pairing for idleDelay, so that leases and round trip times are as fresh as possible.
-func (m *Monitor) NoteActivity() { m.idleAt = m.config.Loop.Now().Add(idleDelay) }
+// RecordActivity suspends pairing for idleDelay, so that leases and round trip times are as fresh as possible.
+func (m *Monitor) RecordActivity() { m.idleAt = m.config.Loop.Now().Add(idleDelay) }
 
 // IsReplying reports whether heartbeats to node are replies, instead of being sent at multiples of HeartbeatInterval.
 func (m *Monitor) IsReplying(node topology.NodeID) bool {
@@ -78,7 +78,7 @@ func (m *Monitor) sendHeldResponse(state *peerState, now mono.Time) {
 	}
 }
 
-// sendReply follows the response to a heartbeat that has the given role. Replies overlap the rounds by one interval when
+// sendReply answers a heartbeat whose role invites that with one of its own. Replies overlap the rounds by one interval when
 // pairing begins or ends, so that neither heartbeats nor responses are ever further apart than without it.
 func (m *Monitor) sendReply(state *peerState, role Role, now mono.Time) {
 	hadReplied := state.hasReplied

@@ -61,7 +61,7 @@ func TestPauseIsNoApplyStall(t *testing.T) {
 	world := virtualtime.NewWorld(virtualtime.Config{})
 	node, monitor := startMonitor(world, 1, 2)
 	world.RunFor(time.Second)
-	monitor.NoteApplyProgress()
+	monitor.RecordApplyProgress()
 	node.Pause()
 	world.RunFor(time.Minute)
 	if monitor.IsApplyStalled() {
@@ -89,7 +89,8 @@ func TestOvertakenResponseDoesNotReviveCrashedPeer(t *testing.T) {
 	peerNode.Crash()
 	world.RunFor(time.Second)
 	world.Deliver(firstResponse)
-	if world.RunFor(time.Millisecond); monitor.IsResponsive(2) {
+	world.RunFor(time.Millisecond)
+	if monitor.IsResponsive(2) {
 		t.Error("a response that later ones had overtaken made the crashed peer responsive")
 	}
 }

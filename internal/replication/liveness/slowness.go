@@ -66,7 +66,7 @@ func (m *Monitor) reportSlowness(state *peerState, heartbeat *Heartbeat, now mon
 	heartbeat.UnhealthyNodes = m.unhealthyNodes
 }
 
-// updateSlowness follows a new round trip, and reports whether the peer has ceased to be slow.
+// updateSlowness derives isSlow from roundTrip, and reports whether the peer has ceased to be slow.
 func (s *peerState) updateSlowness(now mono.Time) (hasRecovered bool) {
 	if s.roundTrip < SilenceTimeout {
 		s.slowSince = 0
@@ -92,7 +92,7 @@ func (m *Monitor) isPausingRepeatedly(now mono.Time) bool {
 	return m.pauseCount > 1 && m.wasJustPaused(now)
 }
 
-// recordPause follows a pause of this node that has ended at now.
+// recordPause counts a pause of this node that has ended at now.
 func (m *Monitor) recordPause(pause time.Duration, now mono.Time) {
 	if runDuration := now.Sub(m.resumedAt) - pause; runDuration >= min(pause, NodeLeaseDuration) {
 		m.pauseCount = 0
@@ -132,7 +132,7 @@ func (m *Monitor) classifyRegions() {
 	}
 }
 
-// compareWithPeers follows classifyRegions.
+// compareWithPeers derives isImpaired and each isLagging from the result of classifyRegions, and reports changes to the observers.
 func (m *Monitor) compareWithPeers(now mono.Time) {
 	minDuration := minImpairment
 	if m.isPausingRepeatedly(now) {
@@ -187,7 +187,8 @@ func (m *Monitor) mayNeedForQuorum(node topology.NodeID) bool {
 
 func (m *Monitor) countRegions(now mono.Time) regionCounts {
 	counts := regionCounts{slow: m.slowRegionCount, silent: uint32(len(m.silentRegions))}
-	if m.observePause(now); m.wasJustPaused(now) {
+	m.observePause(now)
+	if m.wasJustPaused(now) {
 		counts.slow = pausedRegionCount
 	}
 	return counts

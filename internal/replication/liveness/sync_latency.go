@@ -27,7 +27,7 @@ type syncHistory struct {
 	slowSince mono.Time
 }
 
-// RecordSyncLatency follows a log batch that is too small for its duration to depend on the rate of the disk.
+// RecordSyncLatency records the duration of a log batch that is too small to depend on the rate of the disk.
 func (m *Monitor) RecordSyncLatency(duration time.Duration, now mono.Time) {
 	h := &m.syncHistory
 	if now.Sub(h.measuredAt) > syncLatencyLifetime {

@@ -119,7 +119,7 @@ func (h *Host) startShortTasks() {
 	for ; count < len(queue.queued) && sizeBytes < maxApplyJobBytes; count++ {
 		sizeBytes += queue.queued[count].sizeBytes
 	}
-	h.noteApplyStart()
+	h.recordApplyStart()
 	jobs := queue.beginBatch(count)
 	var applied, skipped []applyJob
 	h.config.Loop.Submit(eventloop.QueueApply, func() (err error) {
@@ -132,7 +132,7 @@ func (h *Host) startShortTasks() {
 		}
 		queue.queued = slices.Insert(queue.queued, 0, jobs[len(applied)+len(skipped):]...)
 		queue.endBatch(jobs)
-		h.noteApplyEnd()
+		h.recordApplyEnd()
 	})
 }
 
@@ -146,7 +146,8 @@ func (h *Host) applyShortJobs(jobs []applyJob) (applied, skipped []applyJob, err
 	isWaitingTooOften, resultBytes := false, 0
 	mayContinue := func() bool {
 		now := clock.Now()
-		if h.config.Liveness.NoteApplyProgress(); job.wasReadAhead {
+		h.config.Liveness.RecordApplyProgress()
+		if job.wasReadAhead {
 			return now < deadline
 		}
 		job.waits.addEntry(&startTime, now)

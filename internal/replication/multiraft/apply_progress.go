@@ -30,16 +30,16 @@ func (b *progressBatch) Scan(lower, upper []byte, reverse bool, visit func(key, 
 
 func (a *applier) hasShortWork() bool { return a.short.isBusy || a.readAhead.jobCount > 0 }
 
-// noteApplyStart precedes, and noteApplyEnd follows, each job that reports its progress to the liveness monitor.
-func (h *Host) noteApplyStart() {
+// recordApplyStart starts the liveness monitor's stall detection for a job, unless another is running. recordApplyEnd ends it.
+func (h *Host) recordApplyStart() {
 	if !h.applier.hasShortWork() {
-		h.config.Liveness.NoteApplyProgress()
+		h.config.Liveness.RecordApplyProgress()
 	}
 }
 
-func (h *Host) noteApplyEnd() {
+func (h *Host) recordApplyEnd() {
 	if !h.applier.hasShortWork() {
-		h.config.Liveness.NoteApplyDone()
+		h.config.Liveness.RecordApplyDone()
 	}
 }
 

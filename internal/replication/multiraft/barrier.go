@@ -26,7 +26,7 @@ func (h *Host) CallAtIndex(id shard.ID, index uint64, callback func()) (cancel f
 	}
 }
 
-// passBarrier must precede each Process.
+// passBarrier runs the callback of a barrier whose index is applied, before Process can start to apply more.
 func (g *group) passBarrier() {
 	if barrier := g.barrier; barrier != nil && g.State().Index >= barrier.index {
 		g.removeBarrier()

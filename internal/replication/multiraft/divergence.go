@@ -13,7 +13,7 @@ import (
 // not notice. Such a leader has a higher term epoch. A replica whose last committed entry is of a lower one is suspect,
 // whichever role its log gives it. It takes no read grants, and entries only from a leader that has matched that entry.
 
-// raiseLoadedTermEpoch runs before a loaded or recreated replica takes part.
+// raiseLoadedTermEpoch moves a loaded or recreated replica to the term epoch of the waivers for its members.
 func (h *Host) raiseLoadedTermEpoch(g *group) {
 	config := g.State().Config
 	first, own := h.config.Detector.FindTermEpochs(append(g.ListVoterNodes(), config.ListLearnerNodes()...)...)
@@ -32,7 +32,7 @@ func (h *Host) stepGroup(g *group, from topology.NodeID, message *replica.Messag
 	switch {
 	case !h.admitVoteRequest(g, from, message):
 	case message.Kind == replica.Kind_KIND_SUSPECT:
-		h.judgeSuspect(g, from, message)
+		h.answerSuspect(g, from, message)
 	case message.TermEpoch == 0 || !g.IsSuspect(message.TermEpoch):
 		g.Step(from, message)
 	case message.Kind.IsFromLeader() && g.NeedsMatch(message.Term):
@@ -50,8 +50,8 @@ func (h *Host) stepGroup(g *group, from topology.NodeID, message *replica.Messag
 	h.markDirty(g)
 }
 
-// judgeSuspect answers KIND_SUSPECT, or removes its sender. If the leader is busy, its next message causes another.
-func (h *Host) judgeSuspect(g *group, from topology.NodeID, message *replica.Message) {
+// answerSuspect answers KIND_SUSPECT, or removes its sender. If the leader is busy, its next message causes another.
+func (h *Host) answerSuspect(g *group, from topology.NodeID, message *replica.Message) {
 	status := g.Status()
 	if !status.IsLeader && !g.IsSuspendedLeader() || status.Config.FindReplica(message.From).Node() != from {
 		return

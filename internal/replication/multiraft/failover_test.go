@@ -123,7 +123,8 @@ func (m *mover) expectRecovery(t *testing.T) {
 			recoveredAfter = elapsed + 100*time.Millisecond
 		}
 	}
-	if t.Logf("every shard has a leader with a lease from %v on", recoveredAfter); recoveredAfter > 5*time.Second {
+	t.Logf("every shard has a leader with a lease from %v on", recoveredAfter)
+	if recoveredAfter > 5*time.Second {
 		leaderlessCount, _ := m.countUnsettled()
 		t.Fatalf("%d shards have no leader after 5s", leaderlessCount)
 	}
@@ -187,7 +188,8 @@ func TestMassFailoverDuringMoves(t *testing.T) {
 		m.c.RunFor(4 * time.Second)
 		_, jointCount := m.countUnsettled()
 		movedCount := m.c.Node("frankfurt").Host.Stats().LeaderCount
-		if t.Logf("at the fault, %d of %d shards are joint and %d have moved", jointCount, len(m.ids), movedCount); jointCount == 0 || movedCount == 0 {
+		t.Logf("at the fault, %d of %d shards are joint and %d have moved", jointCount, len(m.ids), movedCount)
+		if jointCount == 0 || movedCount == 0 {
 			t.Fatal("the fault must hit both swaps and handoffs")
 		}
 	})

@@ -35,7 +35,7 @@ type link struct {
 	echoedTime, peerTime uint64
 	lastProbe            mono.Time
 	needsEcho, isPending bool
-	// resync is nil until a follower on node has asked for a turn since the last liveness event.
+	// resync is nil until a follower on node was queued since the last liveness event.
 	resync *resyncQueue
 	// backlog is nil until a leader has had a backlog for node.
 	backlog  *backlogPacer
@@ -74,7 +74,8 @@ func (h *Host) queueMessage(to topology.NodeID, message *replica.Message) {
 	}
 	l := h.ensureLink(to)
 	defer h.env.RecycleMessage(message)
-	if h.markPending(l); h.queueLargeEntry(l, message) {
+	h.markPending(l)
+	if h.queueLargeEntry(l, message) {
 		return
 	}
 	if len(l.lastBatch) >= maxBatchBytes {

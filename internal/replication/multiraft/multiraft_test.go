@@ -102,7 +102,8 @@ func TestIdleShardSendsNothing(t *testing.T) {
 	if _, ok := c.TryRead(c.Node("singapore"), "GET", "{s}seed"); !ok {
 		t.Error("the idle reader lost its lease")
 	}
-	if c.MustRun(tokyo, "SET", "{s}a", "1"); batchCount == 0 {
+	c.MustRun(tokyo, "SET", "{s}a", "1")
+	if batchCount == 0 {
 		t.Error("a write sent no batch, so the filter counts the wrong kind")
 	}
 }
@@ -145,7 +146,8 @@ func TestWritesResumeAfterFault(t *testing.T) {
 					c.RunFor(15 * time.Second)
 					longestGap = max(longestGap, w.longestGap, c.Now()-w.lastSuccess)
 				}
-				if t.Logf("longest gap between writes: %v", longestGap); longestGap > 5*time.Second {
+				t.Logf("longest gap between writes: %v", longestGap)
+				if longestGap > 5*time.Second {
 					t.Error("writes did not resume within 5s")
 				}
 			})

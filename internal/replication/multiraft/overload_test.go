@@ -88,7 +88,8 @@ func TestHotShardDoesNotStarveItsNeighbor(t *testing.T) {
 				c.RunFor(2500 * time.Microsecond)
 			}
 			c.RunFor(virtualcluster.RequestTimeout)
-			if t.Logf("%d errors of the flood, slowest quiet request %v", floodErrorCount, maxLatency); floodErrorCount == 0 || maxLatency > time.Second {
+			t.Logf("%d errors of the flood, slowest quiet request %v", floodErrorCount, maxLatency)
+			if floodErrorCount == 0 || maxLatency > time.Second {
 				t.Error("expected errors of the flood, and quiet requests within 1s")
 			}
 			// A link carries 760 of the 4,000 writes within the flood's duration.
@@ -130,7 +131,8 @@ func TestShardsTakeTurnsAtAFullWriteWindow(t *testing.T) {
 				repeatWrite(shard)
 			}
 			c.RunFor(5 * time.Second)
-			if t.Log(successCounts); slices.Min(successCounts) < max(slices.Max(successCounts)/5, 1) {
+			t.Log(successCounts)
+			if slices.Min(successCounts) < max(slices.Max(successCounts)/5, 1) {
 				t.Error("expected each shard to complete at least a fifth as many writes as any other")
 			}
 		})

@@ -35,9 +35,9 @@ func (c *waitCounter) sum(other waitCounter) waitCounter {
 func (c *waitCounter) isCached() bool { return c.waitCount*uncachedEntryDivisor < c.entryCount }
 
 // readAheadQueue reads the records of short tasks concurrently, so that the one worker that applies them does not wait
-// for the disk. Tasks take turns, so a shard with few entries does not wait for all entries of a busy one.
+// for the disk. Tasks are served round-robin, so a shard with few entries does not wait for all entries of a busy one.
 //
-// Each turn has a submitted job, but a job chooses its task only when it starts. So the workers never wait for the
+// Each run of entries has a submitted job, but a job chooses its task only when it starts. So the workers never wait for the
 // loop, whose iterations take up to 100 ms on a busy node.
 type readAheadQueue struct {
 	// jobCount is the number of unfinished jobs. It belongs to the loop.
@@ -45,20 +45,20 @@ type readAheadQueue struct {
 
 	// mutex guards the remaining fields, and readAheadTask.startedCount.
 	mutex sync.Mutex
-	// urgent holds the tasks of groups whose records were cached until now. They get their first turn before waiting ones.
+	// urgent holds the tasks of groups whose records were cached until now. They get their first job before waiting ones.
 	urgent, waiting []*readAheadTask
 }
 
 type readAheadTask struct {
 	applyJob
-	// turnLength is the number of entries in each turn but the last.
-	turnLength, startedCount int
+	// jobLength is the number of entries in each job but the last.
+	jobLength, startedCount int
 }
 
-// addTask returns the number of turns that job needs.
-func (q *readAheadQueue) addTask(job applyJob) (turnCount int) {
+// addTask returns the number of read-ahead jobs that job needs.
+func (q *readAheadQueue) addTask(job applyJob) (jobCount int) {
 	entryCount := job.task.EntryCount()
-	added := &readAheadTask{applyJob: job, turnLength: min(1+entryCount/eventloop.ReadAheadWorkerCount, maxReadAheadJobLength)}
+	added := &readAheadTask{applyJob: job, jobLength: min(1+entryCount/eventloop.ReadAheadWorkerCount, maxReadAheadJobLength)}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if job.group.isCached {
@@ -66,11 +66,11 @@ func (q *readAheadQueue) addTask(job applyJob) (turnCount int) {
 	} else {
 		q.waiting = append(q.waiting, added)
 	}
-	return 1 + max(entryCount-1, 0)/added.turnLength
+	return 1 + max(entryCount-1, 0)/added.jobLength
 }
 
-// takeTurn returns the task whose entries from first to before end are read next.
-func (q *readAheadQueue) takeTurn() (t *readAheadTask, first, end int) {
+// takeEntries returns the task whose entries from first to before end are read next.
+func (q *readAheadQueue) takeEntries() (t *readAheadTask, first, end int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	tasks := &q.urgent
@@ -78,7 +78,7 @@ func (q *readAheadQueue) takeTurn() (t *readAheadTask, first, end int) {
 		tasks = &q.waiting
 	}
 	t, (*tasks)[0], *tasks = (*tasks)[0], nil, (*tasks)[1:]
-	first, end = t.startedCount, min(t.startedCount+t.turnLength, t.task.EntryCount())
+	first, end = t.startedCount, min(t.startedCount+t.jobLength, t.task.EntryCount())
 	if t.startedCount = end; end < t.task.EntryCount() {
 		q.waiting = append(q.waiting, t)
 	}
@@ -93,22 +93,22 @@ func (h *Host) queueReadAhead(job applyJob) {
 
 func (h *Host) submitReadAheadJob() {
 	queue, loop := &h.applier.readAhead, h.config.Loop
-	h.noteApplyStart()
+	h.recordApplyStart()
 	queue.jobCount++
 	var t *readAheadTask
 	var waits waitCounter
 	loop.Submit(eventloop.QueueReadAhead, func() error {
 		var first, end int
-		t, first, end = queue.takeTurn()
+		t, first, end = queue.takeEntries()
 		for position, startTime := first, loop.Now(); position < end; position++ {
 			t.task.ReadAhead(position, h.config.Engine, t.group.machine)
 			waits.addEntry(&startTime, loop.Now())
-			h.config.Liveness.NoteApplyProgress()
+			h.config.Liveness.RecordApplyProgress()
 		}
 		return nil
 	}, func() {
 		queue.jobCount--
-		h.noteApplyEnd()
+		h.recordApplyEnd()
 		if t.waits = t.waits.sum(waits); t.waits.entryCount == t.task.EntryCount() {
 			t.wasReadAhead, t.group.readAheadCount = true, t.task.EntryCount()
 			h.queueShortEntries(t.applyJob)

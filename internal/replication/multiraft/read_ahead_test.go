@@ -167,7 +167,8 @@ func TestManyEntriesOfOneShardDelayNoOtherShard(t *testing.T) {
 			}
 		})
 	}
-	if c.MustRun(tokyo, "INCR", "{other}"); doneCount > 0 {
+	c.MustRun(tokyo, "INCR", "{other}")
+	if doneCount > 0 {
 		t.Errorf("%d entries of the busy shard ran on the shared worker", doneCount)
 	}
 	c.WaitUntil("all writes are answered", time.Second, func() bool { return doneCount == writeCount })

@@ -55,7 +55,8 @@ func TestResultsThatWaitForTheLoopAreBounded(t *testing.T) {
 			for _, done := range completions {
 				loop.Post(done)
 			}
-			if c.RunFor(100 * time.Millisecond); resultCount-earlierCount > maxResultCount {
+			c.RunFor(100 * time.Millisecond)
+			if resultCount-earlierCount > maxResultCount {
 				t.Fatalf("%d results of %s waited for the loop, expected at most %d", resultCount-earlierCount, name, maxResultCount)
 			}
 		}

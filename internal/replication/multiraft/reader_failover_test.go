@@ -70,7 +70,8 @@ func TestMassFailoverKeepsReadLeases(t *testing.T) {
 			m.c.Restart(failed...)
 			start := m.c.Now()
 			for slices.ContainsFunc(failed, func(node *virtualcluster.Node) bool { return m.countMissingLeases(node) > 0 }) {
-				if m.c.RunFor(100 * time.Millisecond); m.c.Now()-start > 4*time.Second {
+				m.c.RunFor(100 * time.Millisecond)
+				if m.c.Now()-start > 4*time.Second {
 					t.Fatal("the restarted nodes lack leases after 4s")
 				}
 			}

@@ -16,7 +16,7 @@ const (
 	// targetResyncDelay is the queueing delay that a round may cause. Heartbeats share that queue, and a peer counts as
 	// silent once the delay rises by 350 ms.
 	targetResyncDelay = 120 * time.Millisecond
-	// Followers that nobody waits for get no turn until none has been waited for within resyncYieldDuration, so that the
+	// Followers that nobody waits for are not served until none has been waited for within resyncYieldDuration, so that the
 	// link carries forwarded reads instead. They yield for at most maxResyncYieldDuration.
 	resyncYieldDuration, maxResyncYieldDuration = 250 * time.Millisecond, 10 * time.Second
 )
@@ -87,7 +87,7 @@ func (h *Host) RaiseResyncBudget(node topology.NodeID, budgetBytes int) {
 	}
 }
 
-// continueResync gives waiting followers their turn, within the budget of the current round.
+// continueResync calls Resync for waiting followers, within the budget of the current round.
 func (h *Host) continueResync(l *link) {
 	h.readClock()
 	q := l.resync

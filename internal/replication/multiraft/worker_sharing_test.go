@@ -21,7 +21,8 @@ func TestLogBatchFollowsTheRateOfTheDisk(t *testing.T) {
 		for index := range 4 {
 			_, sizeBytes := w.takeBatch()
 			duration := time.Duration(sizeBytes) * time.Second / time.Duration(bytesPerSecond)
-			if w.recordBatch(sizeBytes, duration); duration >= liveness.SilenceTimeout || index > 0 && sizeBytes < minExpectedBytes {
+			w.recordBatch(sizeBytes, duration)
+			if duration >= liveness.SilenceTimeout || index > 0 && sizeBytes < minExpectedBytes {
 				t.Errorf("at %d bytes per second, batch %d has %d bytes and takes %v", bytesPerSecond, index, sizeBytes, duration)
 			}
 		}

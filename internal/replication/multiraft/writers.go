@@ -110,7 +110,8 @@ func (h *Host) startLogWrite() {
 	}, func() {
 		h.config.Liveness.SetLogPendingSince(0)
 		now := h.config.Loop.Now()
-		if w.recordBatch(sizeBytes, now.Sub(startTime)); sizeBytes < minLogBatchBytes {
+		w.recordBatch(sizeBytes, now.Sub(startTime))
+		if sizeBytes < minLogBatchBytes {
 			h.config.Liveness.RecordSyncLatency(now.Sub(startTime), now)
 		}
 		onDurable()

@@ -28,11 +28,13 @@ func TestCommittedEntryIsAppliedOnlyOnceItIsDurable(t *testing.T) {
 			r.FinishLogWrite(appendFirstEntry(2, 0))
 		}
 		write := appendFirstEntry(3, 1)
-		if r.startApply(); r.output.Apply != nil {
+		r.startApply()
+		if r.output.Apply != nil {
 			t.Errorf("isReplacing %v: the entry is applied before its write is durable", isReplacing)
 		}
 		r.FinishLogWrite(write)
-		if r.startApply(); r.output.Apply == nil || r.output.Apply.entries[0].term != 3 {
+		r.startApply()
+		if r.output.Apply == nil || r.output.Apply.entries[0].term != 3 {
 			t.Errorf("isReplacing %v: the durable entry of term 3 is not applied", isReplacing)
 		}
 	}

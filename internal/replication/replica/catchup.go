@@ -29,7 +29,7 @@ func (r *Replica) stepSnapshotRequest(from lease.Peer, message *Message) {
 		return
 	}
 	if r.needsState() && len(message.Entries) == 0 {
-		message.Index = max(message.Index, r.io.unfitting.Index)
+		message.Index = max(message.Index, r.io.refusedEntry.Index)
 	}
 	substitute := &Message{Kind: Kind_KIND_APPEND, From: message.From, To: r.id, Term: message.Term}
 	if r.commit >= message.Index && r.IsInitialized() {
@@ -86,7 +86,8 @@ func (r *Replica) processCatchUp() {
 		r.cancelCatchUp()
 		return
 	}
-	if r.learnConfig(offer.Config.WithTermEpoch(shard.ComputeTermEpoch(offer.Term))); r.IsRemoved() {
+	r.learnConfig(offer.Config.WithTermEpoch(shard.ComputeTermEpoch(offer.Term)))
+	if r.IsRemoved() {
 		return
 	}
 	isBusy := r.io.pendingWriteCount > 0 || r.io.isApplying || r.countApplicable() > 0

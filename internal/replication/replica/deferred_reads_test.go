@@ -34,7 +34,8 @@ func countAppliedBesideDeferredRead(t *testing.T, keyHashes ...uint64) int {
 	}
 	r.stepAppend(decodeMessage(message))
 	r.FinishLogWrite(r.output.LogWrites[len(r.output.LogWrites)-1])
-	if r.startApply(); r.output.Apply == nil {
+	r.startApply()
+	if r.output.Apply == nil {
 		return 0
 	}
 	return len(r.output.Apply.entries)

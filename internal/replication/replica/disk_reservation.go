@@ -152,7 +152,7 @@ func (l *leadership) beginLeaderAdmission() diskAdmission {
 
 func (a *diskAdmission) admitEntry(amplifiedBytes, workLimit uint64) bool {
 	if a.state.WorkBytes > workLimit {
-		return true // It will be refused when its turn comes.
+		return true // It will be refused when it is applied.
 	}
 	wasFirst := a.isFirst
 	a.bound, a.isFirst = a.bound.addEntry(amplifiedBytes, workLimit), false
@@ -225,8 +225,8 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 	case count < 0:
 		return len(received)
 	}
-	if refused := (EntryID{Term: c.term, Index: received[count].index}); refused.Index <= commitIndex && c.io.unfitting != refused {
-		c.io.unfitting, c.io.unfittingSince = refused, c.env.Now
+	if refused := (EntryID{Term: c.term, Index: received[count].index}); refused.Index <= commitIndex && c.io.refusedEntry != refused {
+		c.io.refusedEntry, c.io.refusedSince = refused, c.env.Now
 	}
 	return count
 }
@@ -246,5 +246,5 @@ func (c *core) isNeededForQuorum() bool {
 // needsState reports whether the follower has long been stuck at an entry that does not fit. The shard's present state may
 // fit, because later entries have deleted records.
 func (c *core) needsState() bool {
-	return c.io.unfitting.Term == c.term && c.io.unfitting.Index > c.commit && c.env.Now.Sub(c.io.unfittingSince) >= diskFullTimeout
+	return c.io.refusedEntry.Term == c.term && c.io.refusedEntry.Index > c.commit && c.env.Now.Sub(c.io.refusedSince) >= diskFullTimeout
 }

@@ -25,9 +25,9 @@ const (
 	// The timeout grows by the time that a vote needs beyond usualVoteDuration, up to maxTimeoutExtension.
 	usualVoteDuration   = 500 * time.Millisecond
 	maxTimeoutExtension = 2 * time.Second
-	// tieBreakDuration and deferenceDuration are the periods of rule 22.
-	tieBreakDuration  = 4 * time.Second
-	deferenceDuration = 500 * time.Millisecond
+	// tieBreakDuration and campaignBackoff are the periods of rule 22.
+	tieBreakDuration = 4 * time.Second
+	campaignBackoff  = 500 * time.Millisecond
 	// rankDelay lets the voter that would win a tie campaign alone first.
 	rankDelay = 200 * time.Millisecond
 	// firstElectionDelay is how long the other voters of a new shard leave the election to its first one.
@@ -96,7 +96,7 @@ func (e *election) prepareFirst() {
 	}
 }
 
-// recordState follows a change of term, role or leader.
+// recordState resets the timeouts of the election for a new term, role or leader.
 func (e *election) recordState(oldTerm, oldLeader uint64) {
 	now := e.env.Now
 	if e.leader != raft.None {
@@ -285,7 +285,7 @@ func (e *election) breakTie(request *Message) (isWinner bool) {
 		return true
 	}
 	if request.LogTerm > e.lastTerm || request.LogTerm == e.lastTerm && request.Index >= e.lastIndex {
-		e.deferUntil = e.env.Now.Add(deferenceDuration)
+		e.deferUntil = e.env.Now.Add(campaignBackoff)
 	} else if e.hasLongerLog = true; e.lastCampaign == 0 && e.termSince == 0 {
 		// The voter for which this one may be waiting rankDelay lacks entries.
 		e.campaignAt = min(e.campaignAt, e.env.Now)

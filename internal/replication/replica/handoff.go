@@ -108,7 +108,8 @@ func (l *leadership) processHandoff() {
 		l.scheduleWakeup(l.env.Now.Add(liveness.HeartbeatInterval))
 		return
 	}
-	if l.leases.evaluate(); l.isReader(l.env.Node) && !l.leases.evaluation.HasReadLease {
+	l.leases.evaluate()
+	if l.isReader(l.env.Node) && !l.leases.evaluation.HasReadLease {
 		return
 	}
 	// A slow target gets no read grant (rule 14), so it has no lease until it has won.

@@ -16,7 +16,8 @@ const (
 
 // isIsolated reports whether the leader must step down for lack of a quorum. It suspends one that need not.
 func (l *leadership) isIsolated() bool {
-	if l.leases.evaluate(); l.leases.hasLease() {
+	l.leases.evaluate()
+	if l.leases.hasLease() {
 		l.leaselessSince, l.isSuspended = 0, false
 		return false
 	}

@@ -17,7 +17,7 @@ import (
 // joinTimeout is how long a new learner keeps read grants without a state. Writes wait for it meanwhile.
 const joinTimeout = 400 * time.Millisecond
 
-// requestPrefetches follows the proposal of next. The replica ids in it are not committed, so no replica may start yet.
+// requestPrefetches asks the learners that next adds to copy the state. Their replica ids are not committed, so no replica may start yet.
 func (l *leadership) requestPrefetches(next *shard.Config) {
 	for _, member := range next.Members {
 		if l.state.Config.FindReplica(member.ReplicaId) == nil {

@@ -206,14 +206,16 @@ func (l *leadership) isCaughtUp(peer *peerState) bool {
 func (l *leadership) processFollower(peer *peerState) {
 	f := peer.follower
 	l.sendDelayedAppends(peer)
-	if l.awaitAck(peer); f.tailIndex != 0 {
+	l.awaitAck(peer)
+	if f.tailIndex != 0 {
 		l.sendLogTail(peer)
 	}
 	if isCaughtUp := l.isCaughtUp(peer); isCaughtUp != f.wasCaughtUp {
 		f.wasCaughtUp = isCaughtUp
 		l.ensureOutput().IsChanged = true
 	}
-	if l.pauseIfSilent(peer); f.resync.isPaused && f.resync.hasAnswered {
+	l.pauseIfSilent(peer)
+	if f.resync.isPaused && f.resync.hasAnswered {
 		l.requestResync(peer)
 		return
 	}
@@ -314,7 +316,8 @@ func (l *leadership) resignLeadership() {
 			peer.follower.ack.Index == l.lastIndex && l.isCaughtUp(peer) && l.isViableSuccessor(peer.Node)
 	})
 	hasLease := l.leases.hasLease()
-	if l.stepDown(); index >= 0 && hasLease {
+	l.stepDown()
+	if index >= 0 && hasLease {
 		l.send(l.peers[index].Peer, &Message{Kind: Kind_KIND_TIMEOUT_NOW, Term: l.term, Index: l.lastIndex, Reject: true})
 		l.driver.abandonRequests(0) // Their senders repeat them at the successor, instead of waiting for a timeout.
 	}

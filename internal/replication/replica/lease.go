@@ -119,14 +119,15 @@ func (s *leases) process() {
 	if !s.IsInitialized() {
 		s.holder.Release(s, func(lease.Peer, lease.Class) bool { return s.pollDeadline(s.joinDeadline) })
 	}
-	if s.evaluate(); s.role != raft.StateLeader {
+	s.evaluate()
+	if s.role != raft.StateLeader {
 		s.followReaderList()
 	}
 	s.grantor.Resend(s)
 	s.holder.Resend(s)
 }
 
-// releaseRemovedGrantors follows a change of the applied configuration. A removed replica that misses the news forgets
+// releaseRemovedGrantors releases the grants of replicas that are no longer members. One that has missed its removal forgets
 // its leader when its grant is released, and then asks.
 func (s *leases) releaseRemovedGrantors() {
 	s.holder.Release(s, func(grantor lease.Peer, _ lease.Class) bool { return s.state.Config.HasRemoved(grantor.Replica) })

@@ -70,7 +70,8 @@ func (r *Replica) AppendLogSuffix(suffix *Message, sourceLast EntryID) {
 		return
 	}
 	// The leader of a later term than the source's may count on the entries that this append replaces.
-	if r.raiseTerm(sourceLast.Term); r.term > sourceLast.Term && suffix.EntryID() != last {
+	r.raiseTerm(sourceLast.Term)
+	if r.term > sourceLast.Term && suffix.EntryID() != last {
 		r.raiseTerm(r.term + 1)
 	}
 	saved := r.election

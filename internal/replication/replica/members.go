@@ -190,7 +190,7 @@ func (l *leadership) proposeMembers(next *shard.Config, changes ...*raftpb.ConfC
 	return l.recordChange(l.raw.ProposeConfChange(change))
 }
 
-// recordChange follows the proposal of members or settings, and returns its error.
+// recordChange sets changeIndex to the proposed members or settings, unless their proposal failed with err. It returns err.
 func (l *leadership) recordChange(err error) error {
 	if err == nil {
 		l.driver.drainReady()
@@ -199,7 +199,7 @@ func (l *leadership) recordChange(err error) error {
 	return err
 }
 
-// finishChange runs while the entry at changeIndex is applied.
+// finishChange clears the state of the applied change at changeIndex, and leaves a joint configuration.
 func (l *leadership) finishChange() {
 	l.proposedSettings, l.removedNodes, l.prefetchIndex = nil, nil, 0
 	if voter := l.newVoter; l.summary.isJoint {
@@ -210,7 +210,7 @@ func (l *leadership) finishChange() {
 	}
 }
 
-// adoptMembers follows the change of the applied configuration from old.
+// adoptMembers updates the peers for the members that were added or removed since old, which may include this replica.
 func (r *Replica) adoptMembers(old *shard.Config) {
 	config := r.state.Config
 	if r.leadership != nil {

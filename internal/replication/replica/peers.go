@@ -81,7 +81,7 @@ func (c *core) removePeers(matches func(*peerState) bool) {
 	})
 }
 
-// updatePeers follows a new applied configuration.
+// updatePeers adds the members of the applied configuration to peers, and deletes the replicas that it has removed.
 func (c *core) updatePeers() {
 	config := c.state.Config
 	c.removePeers(func(peer *peerState) bool { return config.HasRemoved(peer.Replica) })

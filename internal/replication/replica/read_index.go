@@ -21,7 +21,8 @@ func (q *requests) queryCommitIndex(waitIndex uint64, input *readInput) (queryID
 
 // answerCommitIndex answers a query if this replica could serve the read at its commit index itself.
 func (r *Replica) answerCommitIndex(from lease.Peer, query *Message) {
-	if r.leases.evaluate(); r.leadership != nil && r.leases.hasLease() {
+	r.leases.evaluate()
+	if r.leadership != nil && r.leases.hasLease() {
 		visibleLimit := lease.ComputeVisibleLimit(r.commit, r.leadership.firstIndex)
 		r.send(from, &Message{Kind: Kind_KIND_READ_INDEX_RESPONSE, Sequence: query.Sequence, Index: visibleLimit})
 	}

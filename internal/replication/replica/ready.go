@@ -34,10 +34,10 @@ type storageProgress struct {
 	hasDroppedAppend bool
 	// installCount increases whenever the records change other than by applying entries.
 	installCount uint32
-	// unfitting holds the index of the last committed entry that the disk had no room for, first at unfittingSince, and
+	// refusedEntry holds the index of the last committed entry that the disk had no free space for, first at refusedSince, and
 	// the term of the leader that sent it.
-	unfitting      EntryID
-	unfittingSince mono.Time
+	refusedEntry EntryID
+	refusedSince mono.Time
 	// applyLimit is the argument of LimitApply.
 	applyLimit uint64
 	// unbatchedIndex is the last entry that deferApply must not delay. applyDeadline is 0 unless it delays any.

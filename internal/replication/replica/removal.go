@@ -78,7 +78,7 @@ func (c *core) isBeyondApplied(config *shard.Config) bool {
 	return isNewerConfig(config, c.appliedTermEpoch(), c.state.Config.GetGeneration())
 }
 
-// learnConfig takes note of a configuration that another replica has applied.
+// learnConfig records a configuration that another replica has applied.
 func (r *Replica) learnConfig(config *shard.Config) {
 	if !r.isBeyondApplied(config) || !isNewerConfig(config, r.newestConfig.GetTermEpoch(), r.newestConfig.GetGeneration()) {
 		return

@@ -50,7 +50,10 @@ func (q *requests) endRenewalWait(read *Read) {
 	read.awaitsRenewal = false
 	if others := slices.DeleteFunc(q.renewableReads[waitID], func(other *Read) bool { return other == read }); len(others) > 0 {
 		q.renewableReads[waitID] = others
-	} else if delete(q.renewableReads, waitID); len(q.renewableReads) == 0 {
+		return
+	}
+	delete(q.renewableReads, waitID)
+	if len(q.renewableReads) == 0 {
 		q.renewableReads = nil
 	}
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// proposalTimeout is how long a proposal waits for its entry to be applied.
 	proposalTimeout = 3 * time.Second
-	// demandDuration is how long after a refused request a replica may campaign without waiting for its turn.
+	// demandDuration is how long after a refused request a replica may campaign without a permit.
 	demandDuration = time.Second
 
 	maxShardRequestCount = 8192
@@ -134,7 +134,8 @@ func (q *requests) stepProposals(l *leadership, proposals []proposal, timestampM
 
 // dropProposals removes the first count proposals, and keeps the capacity if none remain.
 func dropProposals(list []proposal, count int) []proposal {
-	if clear(list[:count]); count == len(list) {
+	clear(list[:count])
+	if count == len(list) {
 		return list[:0]
 	}
 	return list[count:]

@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// A turn may send minTurnBytes of missed entries whatever the budget of its round, and one append at most maxTurnBytes,
+	// A call of Resync may send minResyncBytes of missed entries whatever the budget of its round, and one append at most maxResyncBytes,
 	// or maxInflightBytes if the follower blocks commits.
-	minTurnBytes, maxTurnBytes = 64 << 10, 4 << 20
-	// The acknowledgement of such a follower raises the budget to at most maxBudgetGrowth times its turn, and to no more
-	// than the bytes that take maxRaisedBudgetDelay at the turn's rate.
+	minResyncBytes, maxResyncBytes = 64 << 10, 4 << 20
+	// The acknowledgement of such a follower raises the budget to at most maxBudgetGrowth times its append, and to no more
+	// than the bytes that take maxRaisedBudgetDelay at that append's rate.
 	maxBudgetGrowth, maxRaisedBudgetDelay = 4, 60 * time.Millisecond
 	// heartbeatBytes is about the size of a message without entries.
 	heartbeatBytes = 24
@@ -40,9 +40,9 @@ const (
 )
 
 // resync is a leader's record of a follower that has lost its grant or missed entries. When a node returns, that is
-// true of all its replicas at once, so they take turns.
+// true of all its replicas at once, so they are queued.
 type resync struct {
-	// isPaused reports that the follower has missed entries, and gets no append until its turn.
+	// isPaused reports that the follower has missed entries, and gets no append until Resync.
 	isPaused bool
 	// hasAnswered reports a response that follows every append sent so far.
 	hasAnswered bool
@@ -51,14 +51,14 @@ type resync struct {
 	// isQueued reports that the host has the follower in its queue of priority.
 	isQueued bool
 	priority ResyncPriority
-	// sentIndex is the last entry that a turn has sent and the follower has not acknowledged, or 0.
+	// sentIndex is the last entry that Resync has sent and the follower has not acknowledged, or 0.
 	sentIndex uint64
-	// That turn sent sentBytes at sentAt. sentBytes is 0 after a repeat, whose acknowledgement could be the original's.
+	// That call sent sentBytes at sentAt. sentBytes is 0 after a repeat, whose acknowledgement could be the original's.
 	sentBytes int
 	sentAt    mono.Time
 }
 
-// pauseIfSilent stops the appends to a follower that is missing them, and notes when it is ready for a turn.
+// pauseIfSilent stops the appends to a follower that is missing them, and records when it is ready for Resync.
 func (l *leadership) pauseIfSilent(peer *peerState) {
 	f := peer.follower
 	if f.resync.sentIndex != 0 && f.ack.Index >= f.resync.sentIndex {
@@ -70,7 +70,7 @@ func (l *leadership) pauseIfSilent(peer *peerState) {
 	}
 }
 
-// raiseResyncBudget measures the acknowledged turn of peer. The echo that sizes a round cannot justify as fast a growth,
+// raiseResyncBudget measures the acknowledged append of peer. The echo that sizes a round cannot justify as fast a growth,
 // because it can be that of an earlier batch of the same millisecond.
 func (l *leadership) raiseResyncBudget(peer *peerState) {
 	state := &peer.follower.resync
@@ -108,7 +108,7 @@ func (l *leadership) rankResync(peer *peerState) ResyncPriority {
 	return ResyncBackground
 }
 
-// Resync gives the follower on node its turn, which may send about budgetBytes. It returns an estimate of what it sent.
+// Resync sends the queued follower on node about budgetBytes of what it has missed. It returns an estimate of what it sent.
 func (r *Replica) Resync(node topology.NodeID, budgetBytes int) (byteCount int) {
 	peer := r.findPeer(r.state.Config.FindNode(node).GetReplicaId())
 	if r.leadership == nil || r.IsRemoved() || peer == nil || !peer.follower.resync.isQueued {
@@ -124,12 +124,12 @@ func (l *leadership) resyncFollower(peer *peerState, budgetBytes int) (byteCount
 		return heartbeatBytes
 	}
 	previous := cmp.Or(peer.follower.ack.Index, l.firstIndex-1)
-	missedBytes, budgetBytes := l.log.SizeBytesAfter(previous), max(budgetBytes, minTurnBytes)
-	// If a first attempt was in vain, Raft must search for the entry at which the logs agree.
+	missedBytes, budgetBytes := l.log.SizeBytesAfter(previous), max(budgetBytes, minResyncBytes)
+	// If a first attempt has failed, Raft must search for the entry at which the logs agree.
 	if isGuessWrong := peer.follower.ack.Index == 0 && state.sentIndex != 0; missedBytes > budgetBytes && !isGuessWrong {
 		// A budget grows by at most half of what was sent. If it were rounded down to whole entries, it would never pass one.
 		meanEntryBytes := missedBytes / int(l.lastIndex-previous)
-		maxBytes := maxTurnBytes
+		maxBytes := maxResyncBytes
 		if l.isBlockingCommits(peer) {
 			maxBytes = maxInflightBytes
 		}

@@ -23,7 +23,7 @@ func (r *Replica) NeedsCampaignPermit() bool { return r.election.permit == permi
 // PermitCampaign reports whether the replica still needs a permit. If so, Process must run again.
 func (r *Replica) PermitCampaign() bool { return r.election.grantPermit() }
 
-// processElection runs while the replica does not lead.
+// processElection makes a replica that does not lead forget a leader without a grant, and campaign when that is due.
 func (r *Replica) processElection() {
 	env := &r.leases
 	if leader := r.leader; leader != raft.None {
@@ -129,7 +129,7 @@ func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 	r.stepRaft(decodeMessage(message))
 	if message.Kind == Kind_KIND_VOTE && r.role == raft.StatePreCandidate && r.vote == from.Replica {
 		// The answers to this replica's own pre-vote would make it depose the candidate that it has just voted for.
-		e.deferUntil = now.Add(deferenceDuration)
+		e.deferUntil = now.Add(campaignBackoff)
 	}
 	if wasLeader && message.IsTransfer && r.vote == from.Replica {
 		// Requests can travel to the successor right behind the vote that elects it.
@@ -140,13 +140,14 @@ func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 func (r *Replica) stepPreVoteResponse(message *Message) {
 	e, voter := &r.election, r.findPeer(message.From)
 	// The vote of an impaired node would arrive after the election timeout, and each attempt would delay the voter that can win.
-	isFutile := e.wasRefused && e.isInTieBreak(r.env.Now) && voter != nil && r.env.Liveness.IsImpaired(voter.Node)
-	if (r.env.Now < e.deferUntil || isFutile) && !message.Reject {
+	isVoteTooLate := e.wasRefused && e.isInTieBreak(r.env.Now) && voter != nil && r.env.Liveness.IsImpaired(voter.Node)
+	if (r.env.Now < e.deferUntil || isVoteTooLate) && !message.Reject {
 		return
 	}
 	e.wasRefused = e.wasRefused || message.Reject && message.Term <= r.term
 	term := r.term
-	if r.stepRaft(decodeMessage(message)); r.term > term && message.Reject {
+	r.stepRaft(decodeMessage(message))
+	if r.term > term && message.Reject {
 		// Nobody has asked for this replica's vote in that term, so there is no election to wait for.
 		r.election.campaignAt = r.env.Now
 	}

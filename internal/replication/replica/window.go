@@ -73,7 +73,7 @@ func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 	return count
 }
 
-// isExemptFromNodeWindow keeps shards creatable through an overload. A creation leaves its first write no time for a turn.
+// isExemptFromNodeWindow keeps shards creatable through an overload. A creation leaves its first write no time to wait.
 func (q *requests) isExemptFromNodeWindow() bool {
 	isNew := q.state.UserBytes == 0 && q.state.DeletionCount == 0
 	return isNew && q.writeBytes <= maxExemptWriteBytes || topology.IsSystemShard(string(q.state.Config.Name))

@@ -140,7 +140,8 @@ func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 		d.servePredecessorCheck(message.From, &request, reply)
 		return
 	}
-	if d.receiveWaivers(request.Waivers); d.identity.IsAbandoned {
+	d.receiveWaivers(request.Waivers)
+	if d.identity.IsAbandoned {
 		return
 	}
 	c := d.ensureContact(message.From)

@@ -190,7 +190,7 @@ func (d *Detector) closeContact(c *contact) {
 
 func (c *contact) isStalled() bool { return c.stalledTickCount >= maxStalledTickCount }
 
-// resetStallCount runs when the peer's sequence advances, and reopens a contact that its stall has closed.
+// resetStallCount records that the peer's sequence has advanced, and reopens a contact that its stall has closed.
 func (d *Detector) resetStallCount(c *contact) {
 	wasStalled := c.isStalled()
 	if c.stalledTickCount = 0; wasStalled {
