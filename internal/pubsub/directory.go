@@ -92,6 +92,14 @@ func (d *directory) isActive(s *session) bool {
 	return !s.isEnded && (d.isWorking(s.node) || d.Loop.Now().Sub(s.updateTime) < contactTimeout)
 }
 
+// countSubscribers returns 0 for a silent node. It still gets messages until its session ends, since it may only be slow.
+func (d *directory) countSubscribers(entry *indexEntry) uint32 {
+	if !d.isActive(entry.session) {
+		return 0
+	}
+	return entry.subscriberCount
+}
+
 func (d *directory) answerQuery(query *Query) (reply *QueryReply, work int) {
 	reply = new(QueryReply)
 	// The entries of one topic are adjacent, and share the result of one call of match.
@@ -105,10 +113,10 @@ func (d *directory) answerQuery(query *Query) (reply *QueryReply, work int) {
 			isMatch, stepCount = match()
 			work += topicWork + stepCount
 		}
-		if isMatch && d.isActive(entry.session) {
+		if isMatch && !entry.session.isEnded {
 			work += topicWork + len(name)
 			reply.Registrations = append(reply.Registrations, &Registration{
-				Kind: entry.Kind, Name: name, SubscriberCount: entry.subscriberCount, Node: uint64(entry.session.node), UpdateSequence: entry.session.lastSequence,
+				Kind: entry.Kind, Name: name, SubscriberCount: d.countSubscribers(entry), Node: uint64(entry.session.node), UpdateSequence: entry.session.lastSequence,
 			})
 		}
 		return work <= maxQueryWork

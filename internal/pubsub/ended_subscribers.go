@@ -17,7 +17,7 @@ func (r *registrar) omitEndedSubscribers(shard string, found []*Registration) []
 		if registration.Node != self {
 			return false
 		}
-		registration.SubscriberCount = min(registration.SubscriberCount, uint32(r.counts[Topic{Shard: shard, Kind: registration.Kind, Name: string(registration.Name)}]))
+		registration.SubscriberCount = uint32(r.counts[Topic{Shard: shard, Kind: registration.Kind, Name: string(registration.Name)}])
 		return registration.SubscriberCount == 0
 	})
 }

@@ -392,7 +392,7 @@ func (x *PollReply) GetIsRegistered() bool {
 	return false
 }
 
-// Envelope carries another message of this file through a node of a third region.
+// Envelope carries another message of this file through a forwarder.
 type Envelope struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Source      uint64                 `protobuf:"fixed64,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -620,6 +620,148 @@ func (x *QueryReply) GetIsOverloaded() bool {
 	return false
 }
 
+// Segment carries a Message to the next node, which is a relay or a target.
+type Segment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's boot, and a number that counts its segments to the receiver from 0.
+	Boot     uint64 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The sender retransmits no earlier segment.
+	FirstSequence uint64 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// In a retransmission, the time since the first transmission.
+	AgeNanoseconds int64  `protobuf:"varint,4,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
+	Message        []byte `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Segment) Reset() {
+	*x = Segment{}
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Segment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Segment) ProtoMessage() {}
+
+func (x *Segment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Segment.ProtoReflect.Descriptor instead.
+func (*Segment) Descriptor() ([]byte, []int) {
+	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Segment) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Segment) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Segment) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *Segment) GetAgeNanoseconds() int64 {
+	if x != nil {
+		return x.AgeNanoseconds
+	}
+	return 0
+}
+
+func (x *Segment) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+// Acknowledgment ends the retransmission of the segments of boot before next_sequence.
+type Acknowledgment struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Boot         uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	NextSequence uint64                 `protobuf:"varint,2,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	// A later segment than next_sequence has arrived.
+	HasGap        bool `protobuf:"varint,3,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acknowledgment) Reset() {
+	*x = Acknowledgment{}
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acknowledgment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acknowledgment) ProtoMessage() {}
+
+func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
+func (*Acknowledgment) Descriptor() ([]byte, []int) {
+	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Acknowledgment) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Acknowledgment) GetNextSequence() uint64 {
+	if x != nil {
+		return x.NextSequence
+	}
+	return 0
+}
+
+func (x *Acknowledgment) GetHasGap() bool {
+	if x != nil {
+		return x.HasGap
+	}
+	return false
+}
+
 // Message is a published message.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -639,15 +781,13 @@ type Message struct {
 	ClientEpoch uint64 `protobuf:"varint,10,opt,name=client_epoch,json=clientEpoch,proto3" json:"client_epoch,omitempty"`
 	// The Registration.update_sequence of each of targets. Subscriptions made after that Update do not get the message.
 	UpdateSequences []uint64 `protobuf:"varint,11,rep,packed,name=update_sequences,json=updateSequences,proto3" json:"update_sequences,omitempty"`
-	// Set for KIND_SHARD_CHANNEL by the first node of the receiver's region that has the message.
-	NodeFilter    *NodeFilter `protobuf:"bytes,12,opt,name=node_filter,json=nodeFilter,proto3" json:"node_filter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_pubsub_pubsub_proto_msgTypes[8]
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +799,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pubsub_pubsub_proto_msgTypes[8]
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +812,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{8}
+	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Message) GetOriginBoot() uint64 {
@@ -752,67 +892,6 @@ func (x *Message) GetUpdateSequences() []uint64 {
 	return nil
 }
 
-func (x *Message) GetNodeFilter() *NodeFilter {
-	if x != nil {
-		return x.NodeFilter
-	}
-	return nil
-}
-
-// NodeFilter selects the node that delivers a message to a client with the same subscription at two nodes of a region.
-type NodeFilter struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  uint64                 `protobuf:"fixed64,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Selects every node except node.
-	IsInverted    bool `protobuf:"varint,2,opt,name=is_inverted,json=isInverted,proto3" json:"is_inverted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeFilter) Reset() {
-	*x = NodeFilter{}
-	mi := &file_internal_pubsub_pubsub_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeFilter) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeFilter) ProtoMessage() {}
-
-func (x *NodeFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pubsub_pubsub_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeFilter.ProtoReflect.Descriptor instead.
-func (*NodeFilter) Descriptor() ([]byte, []int) {
-	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *NodeFilter) GetNode() uint64 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
-func (x *NodeFilter) GetIsInverted() bool {
-	if x != nil {
-		return x.IsInverted
-	}
-	return false
-}
-
 var File_internal_pubsub_pubsub_proto protoreflect.FileDescriptor
 
 const file_internal_pubsub_pubsub_proto_rawDesc = "" +
@@ -860,7 +939,17 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\rregistrations\x18\x01 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12,\n" +
 	"\x12exceeds_work_limit\x18\x02 \x01(\bR\x10exceedsWorkLimit\x12#\n" +
 	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12#\n" +
-	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"\x94\x03\n" +
+	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"\xa3\x01\n" +
+	"\aSegment\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
+	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12'\n" +
+	"\x0fage_nanoseconds\x18\x04 \x01(\x03R\x0eageNanoseconds\x12\x18\n" +
+	"\amessage\x18\x05 \x01(\fR\amessage\"b\n" +
+	"\x0eAcknowledgment\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12#\n" +
+	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12\x17\n" +
+	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\"\xd9\x02\n" +
 	"\aMessage\x12\x1f\n" +
 	"\vorigin_boot\x18\x01 \x01(\x06R\n" +
 	"originBoot\x12\x1a\n" +
@@ -874,14 +963,7 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\tclient_id\x18\t \x01(\x06R\bclientId\x12!\n" +
 	"\fclient_epoch\x18\n" +
 	" \x01(\x04R\vclientEpoch\x12)\n" +
-	"\x10update_sequences\x18\v \x03(\x04R\x0fupdateSequences\x129\n" +
-	"\vnode_filter\x18\f \x01(\v2\x18.sunkv.pubsub.NodeFilterR\n" +
-	"nodeFilter\"A\n" +
-	"\n" +
-	"NodeFilter\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x06R\x04node\x12\x1f\n" +
-	"\vis_inverted\x18\x02 \x01(\bR\n" +
-	"isInverted*B\n" +
+	"\x10update_sequences\x18\v \x03(\x04R\x0fupdateSequences*B\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANNEL\x10\x00\x12\x16\n" +
 	"\x12KIND_SHARD_CHANNEL\x10\x01\x12\x10\n" +
@@ -900,32 +982,32 @@ func file_internal_pubsub_pubsub_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pubsub_pubsub_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pubsub_pubsub_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_pubsub_pubsub_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_pubsub_pubsub_proto_goTypes = []any{
-	(Kind)(0),            // 0: sunkv.pubsub.Kind
-	(*Registration)(nil), // 1: sunkv.pubsub.Registration
-	(*Update)(nil),       // 2: sunkv.pubsub.Update
-	(*UpdateReply)(nil),  // 3: sunkv.pubsub.UpdateReply
-	(*Poll)(nil),         // 4: sunkv.pubsub.Poll
-	(*PollReply)(nil),    // 5: sunkv.pubsub.PollReply
-	(*Envelope)(nil),     // 6: sunkv.pubsub.Envelope
-	(*Query)(nil),        // 7: sunkv.pubsub.Query
-	(*QueryReply)(nil),   // 8: sunkv.pubsub.QueryReply
-	(*Message)(nil),      // 9: sunkv.pubsub.Message
-	(*NodeFilter)(nil),   // 10: sunkv.pubsub.NodeFilter
+	(Kind)(0),              // 0: sunkv.pubsub.Kind
+	(*Registration)(nil),   // 1: sunkv.pubsub.Registration
+	(*Update)(nil),         // 2: sunkv.pubsub.Update
+	(*UpdateReply)(nil),    // 3: sunkv.pubsub.UpdateReply
+	(*Poll)(nil),           // 4: sunkv.pubsub.Poll
+	(*PollReply)(nil),      // 5: sunkv.pubsub.PollReply
+	(*Envelope)(nil),       // 6: sunkv.pubsub.Envelope
+	(*Query)(nil),          // 7: sunkv.pubsub.Query
+	(*QueryReply)(nil),     // 8: sunkv.pubsub.QueryReply
+	(*Segment)(nil),        // 9: sunkv.pubsub.Segment
+	(*Acknowledgment)(nil), // 10: sunkv.pubsub.Acknowledgment
+	(*Message)(nil),        // 11: sunkv.pubsub.Message
 }
 var file_internal_pubsub_pubsub_proto_depIdxs = []int32{
-	0,  // 0: sunkv.pubsub.Registration.kind:type_name -> sunkv.pubsub.Kind
-	1,  // 1: sunkv.pubsub.Update.registrations:type_name -> sunkv.pubsub.Registration
-	0,  // 2: sunkv.pubsub.Query.kind:type_name -> sunkv.pubsub.Kind
-	1,  // 3: sunkv.pubsub.QueryReply.registrations:type_name -> sunkv.pubsub.Registration
-	0,  // 4: sunkv.pubsub.Message.kind:type_name -> sunkv.pubsub.Kind
-	10, // 5: sunkv.pubsub.Message.node_filter:type_name -> sunkv.pubsub.NodeFilter
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	0, // 0: sunkv.pubsub.Registration.kind:type_name -> sunkv.pubsub.Kind
+	1, // 1: sunkv.pubsub.Update.registrations:type_name -> sunkv.pubsub.Registration
+	0, // 2: sunkv.pubsub.Query.kind:type_name -> sunkv.pubsub.Kind
+	1, // 3: sunkv.pubsub.QueryReply.registrations:type_name -> sunkv.pubsub.Registration
+	0, // 4: sunkv.pubsub.Message.kind:type_name -> sunkv.pubsub.Kind
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_pubsub_pubsub_proto_init() }
@@ -939,7 +1021,7 @@ func file_internal_pubsub_pubsub_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pubsub_pubsub_proto_rawDesc), len(file_internal_pubsub_pubsub_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

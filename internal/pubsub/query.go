@@ -24,13 +24,15 @@ const (
 	// own is repeated for queryRetryTimeout.
 	queryRetryDelay   = 10 * time.Millisecond
 	queryRetryTimeout = 1500 * time.Millisecond
+	// replacementDelay is the time in which all nodes register with a directory that replaces a failed one.
+	replacementDelay = 1200 * time.Millisecond
 )
 
 var (
 	errNoDirectory = fmt.Errorf("%w: no node with the shard's subscriptions replied", kv.ErrUnavailable)
 	errTooMuchWork = fmt.Errorf("%w: matching the shard's subscriptions examines more than the limit of %d bytes", kv.ErrUnavailable, maxQueryWork)
 	errOverloaded  = fmt.Errorf("%w: matching the shard's subscriptions for earlier commands took more than %v", kv.ErrUnavailable, maxQueueTime)
-	errIncomplete  = fmt.Errorf("%w: a node that has just started is still receiving the shard's subscriptions", kv.ErrUnavailable)
+	errIncomplete  = fmt.Errorf("%w: a node that has just started or replaced another is still receiving the shard's subscriptions", kv.ErrUnavailable)
 )
 
 // querier sends queries to the directories of this region, and serves those for this node's directory.
@@ -40,7 +42,9 @@ type querier struct {
 	recovery  *recovery
 	calls     *peer.Method
 	scheduler *queryScheduler
-	retries   *eventloop.KeyedTimer[*pendingQuery]
+	// replacementTimes holds, by slot owner, since when queries go to a replacement.
+	replacementTimes map[topology.NodeID]mono.Time
+	retries          *eventloop.KeyedTimer[*pendingQuery]
 }
 
 // pendingQuery is one attempt of a query.
@@ -57,7 +61,7 @@ type pendingQuery struct {
 }
 
 func newQuerier(config *Config, local *directory, startup *recovery) *querier {
-	q := &querier{Config: config, local: local, recovery: startup, scheduler: newQueryScheduler(config.Loop)}
+	q := &querier{Config: config, local: local, recovery: startup, scheduler: newQueryScheduler(config.Loop), replacementTimes: make(map[topology.NodeID]mono.Time)}
 	q.retries = eventloop.NewKeyedTimer(config.Loop, func(failed *pendingQuery) {
 		failed.request.IsRetry = true
 		q.runQuery(failed.request, failed.deadline, failed.done)
@@ -98,14 +102,22 @@ func (q *querier) serveQuery(query *Query, reply func(*QueryReply)) {
 // registrations, because it has just started or taken over the slot. If all have just started, it waits until deadline.
 func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Registration, error)) {
 	self := q.Topology.Self()
-	nodes := q.listSlotNodes(self.Region, topology.ComputeSlot(request.Shard))
+	slot := topology.ComputeSlot(request.Shard)
+	nodes, replacements := q.listSlotNodes(self.Region, slot)
+	isReplacementNew := q.recordReplacements(q.Topology.SlotOwner(self.Region, slot), replacements)
 	pending := &pendingQuery{request: request, deadline: deadline, missingCount: len(nodes), err: errNoDirectory, done: done}
 	if len(nodes) == 0 {
 		q.finishQuery(pending)
 	}
 	for _, node := range nodes {
+		addReply := func(reply *QueryReply) {
+			if reply != nil && isReplacementNew && slices.Contains(replacements, node) {
+				reply.IsIncomplete = true
+			}
+			q.addReply(pending, reply)
+		}
 		if node == self.ID {
-			q.serveQuery(request, func(reply *QueryReply) { q.addReply(pending, reply) })
+			q.serveQuery(request, addReply)
 			continue
 		}
 		q.calls.Call(node, peer.ClassReplication, peer.Marshal(request), queryTimeout, func(payload []byte, err error) {
@@ -113,9 +125,19 @@ func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Regi
 			if err != nil || reply.UnmarshalVT(payload) != nil {
 				reply = nil
 			}
-			q.addReply(pending, reply)
+			addReply(reply)
 		})
 	}
+}
+
+// recordReplacements takes those of the directories of owner's slots, and reports whether they are newer than replacementDelay.
+func (q *querier) recordReplacements(owner topology.NodeID, replacements []topology.NodeID) bool {
+	if len(replacements) == 0 {
+		delete(q.replacementTimes, owner)
+		return false
+	}
+	q.replacementTimes[owner] = cmp.Or(q.replacementTimes[owner], q.Loop.Now())
+	return q.Loop.Now().Sub(q.replacementTimes[owner]) < replacementDelay
 }
 
 // addReply takes a nil reply for a call that failed.
@@ -154,6 +176,7 @@ func (q *querier) finishQuery(pending *pendingQuery) {
 		for index := len(pending.found) - 1; index > 0; index-- {
 			if kept, duplicate := pending.found[index-1], pending.found[index]; compareRegistrations(kept, duplicate) == 0 {
 				kept.UpdateSequence = max(kept.UpdateSequence, duplicate.UpdateSequence)
+				kept.SubscriberCount = max(kept.SubscriberCount, duplicate.SubscriberCount)
 			}
 		}
 		pending.done(slices.CompactFunc(pending.found, func(a, b *Registration) bool { return compareRegistrations(a, b) == 0 }), nil)

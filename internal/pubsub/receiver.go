@@ -1,8 +1,6 @@
 package pubsub
 
 import (
-	"sync/atomic"
-
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
@@ -13,8 +11,8 @@ const clientEpochCapacity = 1 << 17
 // receiver delivers messages to this node's subscribers, and relays them to other nodes of its region.
 type receiver struct {
 	*Config
-	droppedCount *atomic.Uint64
-	deliver      func(*Message)
+	outbox  *outbox
+	deliver func(*Message)
 	// lastSequences holds the last delivered sequence of each origin boot. Entries are never removed, because a
 	// duplicate can arrive after any delay.
 	lastSequences map[uint64]uint64
@@ -23,32 +21,29 @@ type receiver struct {
 	clientEpochs, previousClientEpochs map[uint64]uint64
 }
 
-func newReceiver(config *Config, droppedCount *atomic.Uint64) *receiver {
-	r := &receiver{Config: config, droppedCount: droppedCount, deliver: func(*Message) {}, lastSequences: make(map[uint64]uint64)}
-	config.Network.Handle(kindMessage, r.receiveMessage)
-	return r
+func newReceiver(outbox *outbox) *receiver {
+	return &receiver{Config: outbox.Config, outbox: outbox, deliver: func(*Message) {}, lastSequences: make(map[uint64]uint64)}
 }
 
-func (r *receiver) receiveMessage(received peer.Message) {
+func (r *receiver) receiveMessage(data []byte) {
 	message := new(Message)
-	if message.UnmarshalVT(received.Payload) != nil || len(message.UpdateSequences) != len(message.Targets) {
+	if message.UnmarshalVT(data) != nil || len(message.UpdateSequences) != len(message.Targets) {
 		return
 	}
-	message.NodeFilter = r.findNodeFilter(message)
 	ownIndex, updateSequences := -1, message.UpdateSequences
 	for index, target := range message.Targets {
 		message.Targets, message.UpdateSequences = []uint64{target}, updateSequences[index:index+1]
 		if topology.NodeID(target) == r.Topology.Self().ID {
 			ownIndex = index
-		} else if !r.Network.Send(topology.NodeID(target), peer.ClassPubSub, kindMessage, peer.Marshal(message)) {
-			r.droppedCount.Add(1)
+		} else {
+			r.outbox.sendMessage(topology.NodeID(target), peer.Marshal(message))
 		}
 	}
 	if ownIndex < 0 {
 		return
 	}
 	if message.Sequence <= r.lastSequences[message.OriginBoot] || !r.advanceClientEpoch(message.ClientId, message.ClientEpoch) {
-		r.droppedCount.Add(1)
+		r.outbox.droppedCount.Add(1)
 		return
 	}
 	r.lastSequences[message.OriginBoot] = message.Sequence

@@ -71,7 +71,7 @@ type registrar struct {
 	changes    []*countChange
 	changeTask *eventloop.Task
 
-	viewSequence uint64
+	viewVersion uint64
 	// epoch increases whenever the directories of a slot may have changed. staleSlots have not been reviewed since.
 	epoch          uint64
 	staleSlots     []uint16
@@ -152,7 +152,8 @@ func (r *registrar) changeCount(topic Topic, difference int) []*remoteDirectory 
 
 func (r *registrar) listDirectoryNodes(slot uint16) (nodes []topology.NodeID) {
 	for _, region := range r.Topology.Regions() {
-		nodes = append(nodes, r.listSlotNodes(region, slot)...)
+		regionNodes, _ := r.listSlotNodes(region, slot)
+		nodes = append(nodes, regionNodes...)
 	}
 	return nodes
 }
@@ -186,8 +187,9 @@ func (r *registrar) assignSlot(slot uint16) []*remoteDirectory {
 }
 
 func (r *registrar) pollView() {
-	if sequence := r.ReadViewSequence(); sequence != r.viewSequence {
-		r.viewSequence = sequence
+	r.routes.pollView()
+	if r.routes.viewVersion != r.viewVersion {
+		r.viewVersion = r.routes.viewVersion
 		r.invalidateAssignments()
 	}
 }

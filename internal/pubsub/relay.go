@@ -52,39 +52,31 @@ func (n *stopNotices) canRelay(node topology.NodeID) bool {
 	return n.isWorking(node) && n.Topology.Health(node) != topology.Draining && !n.isStopping(node)
 }
 
-// relay is the node through which this one sends to another region.
-type relay struct {
-	node topology.NodeID
-	// nextHop is node or its forwarder.
-	nextHop  topology.NodeID
-	sendTime mono.Time
-	// startTime is when the messages on the previous path have arrived. Receivers discard a message that a
-	// later one has passed, so nothing is sent earlier.
-	startTime mono.Time
+// chooseRelay returns the node through which this one sends to the region of target. It changes only if the current one fails,
+// stops or is being removed. Its successor then gets the unacknowledged messages, and receivers discard the duplicates.
+func (s *sender) chooseRelay(target topology.Node) topology.NodeID {
+	current := s.relays[target.Region]
+	if current != 0 && s.notices.canRelay(current) {
+		return current
+	}
+	candidates, _ := s.listSlotNodes(target.Region, topology.ComputeSlot(s.Topology.Self().Name))
+	candidates = append(candidates, s.routes.listRegionNodes(target.Region)...)
+	chosen := target.ID
+	if index := slices.IndexFunc(candidates, s.notices.canRelay); index >= 0 {
+		chosen = candidates[index]
+	} else if current != 0 && !s.isWorking(chosen) {
+		chosen = current
+	}
+	if chosen != current {
+		s.relays[target.Region] = chosen
+		s.outbox.transferMessages(current, chosen)
+	}
+	return chosen
 }
 
-// chooseRelay returns the relay for the region of target. It changes only if the current one fails, stops or is being removed.
-func (s *sender) chooseRelay(target topology.Node) *relay {
-	current := s.relays[target.Region]
-	if current == nil {
-		current = new(relay)
-		s.relays[target.Region] = current
+// checkRelay replaces node if it is a relay that has failed.
+func (s *sender) checkRelay(node topology.NodeID) {
+	if member, isKnown := s.Topology.Node(node); isKnown && s.relays[member.Region] == node {
+		s.chooseRelay(member)
 	}
-	chosen := current.node
-	if chosen == 0 || !s.notices.canRelay(chosen) {
-		chosen = target.ID
-		candidates := s.listSlotNodes(target.Region, topology.ComputeSlot(s.Topology.Self().Name))
-		for _, node := range topology.ListRegionNodes(s.Topology, target.Region) {
-			candidates = append(candidates, node.ID)
-		}
-		if index := slices.IndexFunc(candidates, s.notices.canRelay); index >= 0 {
-			chosen = candidates[index]
-		}
-	}
-	nextHop := s.routes.findNextHop(chosen)
-	if (chosen != current.node || nextHop != current.nextHop) && current.sendTime != 0 {
-		current.startTime = max(current.startTime, current.sendTime.Add(max(s.routes.computeRoundTrip(current.nextHop, target.Region), minSampleInterval)))
-	}
-	current.node, current.nextHop = chosen, nextHop
-	return current
 }

@@ -18,7 +18,9 @@ const (
 	resendTimeout = 200 * time.Millisecond
 	// silenceTimeout is the time without a reply after which subscribers no longer wait for a directory.
 	silenceTimeout = time.Second
-	callTimeout    = sessionTimeout
+	// bypassTimeout replaces it while other nodes hear the directory, so that a forwarder will be found.
+	bypassTimeout = 1500 * time.Millisecond
+	callTimeout   = sessionTimeout
 	// flushDelay collects the changes of neighboring commands into one batch.
 	flushDelay    = 5 * time.Millisecond
 	maxBatchBytes = 16 << 10
@@ -99,6 +101,12 @@ func (d *remoteDirectory) isSilentFor(duration time.Duration) bool {
 	return d.unansweredSince != 0 && d.registrar.Loop.Now().Sub(d.unansweredSince) >= duration
 }
 
+// isAwaited reports whether subscribers wait for the directory's acknowledgments.
+func (d *remoteDirectory) isAwaited() bool {
+	r := d.registrar
+	return !d.isDiscarded() && r.isWorking(d.node) && (!d.isSilentFor(silenceTimeout) || !d.isSilentFor(bypassTimeout) && r.routes.isHeardElsewhere(d.node))
+}
+
 // isPartial reports whether the directory may lack a confirmed subscription.
 func (d *remoteDirectory) isPartial() bool {
 	return len(d.transfers) > 0 || d.acknowledgedIndex < d.confirmedIndex ||
@@ -147,7 +155,8 @@ func (d *remoteDirectory) addWaiter(added *waiter) {
 // flush releases up to itemsPerStep waiters and sends up to one batch. It runs again if there may be more.
 func (d *remoteDirectory) flush() {
 	r := d.registrar
-	if d.confirmedIndex = max(d.confirmedIndex, d.acknowledgedIndex); d.isDiscarded() || d.isSilentFor(silenceTimeout) || !r.isWorking(d.node) {
+	d.confirmedIndex = max(d.confirmedIndex, d.acknowledgedIndex)
+	if !d.isAwaited() {
 		d.confirmedIndex = d.queuedIndex
 	}
 	releasedCount := 0

@@ -1,17 +1,22 @@
 package pubsub_test
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/pubsub"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
 )
+
+var cutSeedCount = flag.Int("cut-seeds", 3, "the number of seeds of each test with random faults")
 
 func TestCutLinksOfOtherRegionsLoseNoMessage(t *testing.T) {
 	t.Run("minority", func(t *testing.T) { checkCutLinks(t, "tokyo", "singapore") })
@@ -89,15 +94,125 @@ func TestCutLinkWithoutHeartbeatsLosesNoMessage(t *testing.T) {
 	f.expectDelivery(24)
 	f.SetBlocked(f.publisher.ID(), f.Node("tokyo-5").ID(), true)
 	f.SetBlocked(f.Node("tokyo-5").ID(), f.publisher.ID(), true)
+	f.expectDelivery(24)
 	f.publish(10, time.Second)
-	f.accepted, f.received["tokyo-5"] = nil, nil
-	f.publish(24, time.Millisecond)
-	knownbug.ExpectFailure(t, "journal/bugs/pubsub/cut_link_within_region_loses_messages.md", func() error {
-		if received := f.received["tokyo-5"]; len(received) != 24 {
-			return fmt.Errorf("tokyo-5 received %d of 24 messages, of which %d were accepted", len(received), len(f.accepted))
+	f.expectDelivery(24)
+}
+
+// Each seed cuts and restores random links in one or both directions, while all messages must arrive in order.
+func TestChangingCutLinksLoseNoMessage(t *testing.T) {
+	for seed := range uint64(*cutSeedCount) {
+		f, random := newFixture(t, 0), rand.New(rand.NewPCG(seed, 0))
+		f.subscribeAll()
+		for range 6 {
+			f.UnblockAll()
+			for range 6 {
+				// Half of the cuts are at the publisher's node.
+				ends := [2]*virtualcluster.Node{f.Nodes[random.IntN(len(f.Nodes))], f.Nodes[random.IntN(len(f.Nodes))]}
+				if random.IntN(2) == 0 {
+					ends[random.IntN(2)] = f.publisher
+				}
+				if ends[0] != ends[1] {
+					f.SetBlocked(ends[0].ID(), ends[1].ID(), true)
+					f.SetBlocked(ends[1].ID(), ends[0].ID(), random.IntN(2) == 0)
+				}
+			}
+			f.publishFor(time.Duration(100+random.IntN(3000)) * time.Millisecond)
 		}
-		return nil
+		f.UnblockAll()
+		f.expectAcceptedMessages(fmt.Sprint("seed ", seed), len(f.sendTimes)/2)
+	}
+}
+
+func TestNodeThatReachesOnlyItsRegionLosesNoMessage(t *testing.T) {
+	for _, publisherName := range []string{"tokyo-1", "frankfurt-1"} {
+		f := newFixture(t, 0)
+		f.publisher = f.Node(publisherName)
+		f.subscribeAll()
+		f.publishFor(time.Second)
+		for _, node := range f.Nodes {
+			isRemote := node.Description.Region != "tokyo"
+			f.SetBlocked(f.Node("tokyo-1").ID(), node.ID(), isRemote)
+			f.SetBlocked(node.ID(), f.Node("tokyo-1").ID(), isRemote)
+		}
+		f.publishFor(15 * time.Second)
+		f.expectAcceptedMessages(publisherName, len(f.sendTimes))
+		f.channels = []pubsub.Topic{{Shard: "new", Name: "{new}news"}}
+		f.subscribeAll()
+		f.expectDelivery(24)
+	}
+}
+
+// Pauses stand in for saturated processors, under which nodes suspect each other.
+func TestPausesBesideACutLinkLoseNoMessage(t *testing.T) {
+	for seed := range uint64(*cutSeedCount) {
+		f, random := newFixture(t, 0), rand.New(rand.NewPCG(seed, 0))
+		f.subscribeAll()
+		for _, name := range []string{"frankfurt-1", "frankfurt-2", "frankfurt-3"} {
+			f.SetBlocked(f.publisher.ID(), f.Node(name).ID(), true)
+			f.SetBlocked(f.Node(name).ID(), f.publisher.ID(), true)
+		}
+		for range 6 {
+			first, second := f.Nodes[random.IntN(4)], f.Nodes[4+random.IntN(5)]
+			first.Pause()
+			second.Pause()
+			f.publishFor(time.Duration(300+random.IntN(3000)) * time.Millisecond)
+			first.Resume()
+			second.Resume()
+			f.publishFor(time.Duration(random.IntN(500)) * time.Millisecond)
+		}
+		f.expectAcceptedMessages(fmt.Sprint("seed ", seed), len(f.sendTimes)/2)
+	}
+}
+
+func TestFailedRelayLosesNoMessageThatItHasNotReceived(t *testing.T) {
+	for failedName, subscriberName := range map[string]string{"frankfurt-1": "frankfurt-2", "frankfurt-2": "frankfurt-3", "frankfurt-3": "frankfurt-1"} {
+		f := newFixture(t, 0)
+		f.subscribe(subscriberName)
+		f.publishFor(time.Second)
+		f.Kill(f.Node(failedName))
+		f.publishFor(100 * time.Millisecond)
+		f.expectAcceptedMessages(failedName, len(f.sendTimes))
+	}
+}
+
+func TestRestartedNodeDeliversNoMessageOfItsPreviousBoot(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("tokyo-2")
+	subscriber, isRestarted := f.Node("tokyo-2"), false
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		// Neither the acknowledgment nor a retransmission arrives.
+		return isRestarted || packet.Kind != pubsub.KindAcknowledgment && (packet.Class != peer.ClassPubSub || len(f.received["tokyo-2"]) == 0)
 	})
+	f.publishFor(10 * time.Millisecond)
+	f.RunFor(roundTrip)
+	f.Restart(subscriber)
+	subscriber.PubSub.SetHandler(func(*pubsub.Message) { f.received["tokyo-2"] = append(f.received["tokyo-2"], 0) })
+	isRestarted = true
+	f.expectAcceptedMessages("restart", 1)
+}
+
+func (f *fixture) subscribeAll() {
+	for _, node := range f.Nodes {
+		f.subscribe(node.Description.Name)
+	}
+}
+
+func (f *fixture) publishFor(duration time.Duration) {
+	for end := f.Now() + duration; f.Now() < end; f.RunFor(10 * time.Millisecond) {
+		f.publishNext()
+	}
+}
+
+// expectAcceptedMessages expects at least minCount accepted messages, and each of them at every subscriber, in order.
+func (f *fixture) expectAcceptedMessages(caseName string, minCount int) {
+	f.t.Helper()
+	f.RunFor(5 * time.Second)
+	for name, numbers := range f.received {
+		if len(f.accepted) < minCount || !slices.Equal(numbers, f.accepted) {
+			f.t.Errorf("%s: %s received %d of %d messages, of which %d were accepted", caseName, name, len(numbers), len(f.sendTimes), len(f.accepted))
+		}
+	}
 }
 
 func TestFloodAroundCutLinkWithinRegionDoesNotFillOtherLinks(t *testing.T) {

@@ -3,7 +3,6 @@ package pubsub
 import (
 	"bytes"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"sunkv/internal/kv"
@@ -33,32 +32,33 @@ type hop struct {
 	node    topology.NodeID
 	region  string
 	targets []uint64
-	// relay is nil within this region.
-	relay *relay
 }
 
 // sender sends the messages of this node's publishers.
 type sender struct {
 	*Config
-	querier      *querier
-	droppedCount *atomic.Uint64
+	querier  *querier
+	receiver *receiver
+	outbox   *outbox
 	// queues holds each publisher's unsent messages. The callers of Publish bound it.
 	queues       map[int64][]*publication
 	retries      *eventloop.KeyedTimer[int64]
 	windows      map[topology.NodeID]*window
 	notices      *stopNotices
 	linkUsers    *linkUsers
-	relays       map[string]*relay
+	relays       map[string]topology.NodeID
 	lastSequence uint64
 }
 
-func newSender(config *Config, queries *querier, droppedCount *atomic.Uint64) *sender {
+func newSender(queries *querier, local *receiver) *sender {
+	config := queries.Config
 	s := &sender{
-		Config: config, querier: queries, droppedCount: droppedCount,
+		Config: config, querier: queries, receiver: local, outbox: local.outbox,
 		queues: make(map[int64][]*publication), windows: make(map[topology.NodeID]*window),
-		notices: newStopNotices(config), linkUsers: newLinkUsers(config), relays: make(map[string]*relay),
+		notices: newStopNotices(config), linkUsers: newLinkUsers(config), relays: make(map[string]topology.NodeID),
 	}
 	s.retries = eventloop.NewKeyedTimer(config.Loop, s.drainQueue)
+	s.outbox.onTimeout = s.checkRelay
 	return s
 }
 
@@ -109,8 +109,7 @@ func (s *sender) listHops(registrations []*Registration) (hops []hop) {
 		} else if index >= 0 {
 			hops[index].targets = append(hops[index].targets, target)
 		} else {
-			chosen := s.chooseRelay(member)
-			hops = append(hops, hop{node: chosen.node, relay: chosen, region: member.Region, targets: []uint64{target}})
+			hops = append(hops, hop{node: s.chooseRelay(member), region: member.Region, targets: []uint64{target}})
 		}
 	}
 	return hops
@@ -130,22 +129,19 @@ func (s *sender) sendMessage(sent *publication, hops []hop) {
 		}
 	}
 	message.Patterns = slices.CompactFunc(message.Patterns, bytes.Equal)
-	localFilter := s.findNodeFilter(message)
 	for _, next := range hops {
-		if message.NodeFilter = nil; next.relay == nil {
-			message.NodeFilter = localFilter
-		}
 		message.Targets, message.UpdateSequences = next.targets, message.UpdateSequences[:0]
 		for _, target := range next.targets {
 			message.UpdateSequences = append(message.UpdateSequences, updateSequences[target])
 		}
-		if next.relay != nil {
-			next.relay.sendTime = s.Loop.Now()
-		}
-		if w, payload := s.windows[s.routes.findNextHop(next.node)], peer.Marshal(message); !w.isFull && s.Network.Send(next.node, peer.ClassPubSub, kindMessage, payload) {
-			w.sampleBytes += len(payload)
-		} else {
-			s.droppedCount.Add(1)
+		switch w, data := s.windows[s.routes.findNextHop(next.node)], peer.Marshal(message); {
+		case next.node == s.Topology.Self().ID:
+			s.receiver.receiveMessage(data)
+		case !s.isWorking(next.node) && s.isWindowFull(next):
+			s.outbox.droppedCount.Add(1)
+		default:
+			w.sampleBytes += len(data)
+			s.outbox.sendMessage(next.node, data)
 		}
 	}
 }

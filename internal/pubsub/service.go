@@ -1,15 +1,14 @@
 // Package pubsub carries published messages to the nodes that have subscribers. It uses no replica, log or lease.
 //
-// In each region, the owner of a shard's slot and its substitute each keep a directory of the shard's subscriptions in
+// In each region, the owner of a shard's slot and the next node each keep a directory of the shard's subscriptions in
 // all regions. A publisher's node queries both, and sends the message once to each region with subscribers. All its
-// messages to a region pass one relay there, which keeps them in order.
+// messages to a region pass one relay there, which keeps them in order. Each hop retransmits a message until it is acknowledged.
 package pubsub
 
 import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
@@ -20,17 +19,22 @@ import (
 const (
 	kindUpdate = peer.KindBasePubSub + iota
 	kindQuery
-	kindMessage
+	kindSegment
 	kindStopNotice
 	kindEnvelope
 	kindPoll
 	kindUsageNotice
+	kindAcknowledgment
+	kindProbe
+	kindProbeReply
 )
 
 const (
 	// itemsPerStep bounds the topics, slots or waiters that one step of a long operation handles.
 	itemsPerStep = 256
 	treeDegree   = 16
+	// directoryCount is the number of directories of a slot in each region, without those of earlier owners.
+	directoryCount = 2
 )
 
 // Topic is a channel or a pattern.
@@ -63,8 +67,6 @@ type Config struct {
 	ReadViewSequence func() uint64
 	// FindCutRegions maps each node that is silent for some nodes, but reachable through others, to the regions of the former.
 	FindCutRegions func() map[topology.NodeID][]string
-	// MeasureSilence returns how long a node has not answered this node's heartbeats, or 0 if it answers or gets none.
-	MeasureSilence func(topology.NodeID) time.Duration
 	// IsInitialBoot reports whether this boot has been a member since the cluster was initialized, and so has missed no
 	// registration.
 	IsInitialBoot func() bool
@@ -73,8 +75,6 @@ type Config struct {
 
 	// routes is set by New, and also replaces Network.
 	routes *routedNetwork
-	// chooseNodeFilter is nil until SetNodeFilterSource.
-	chooseNodeFilter func(shardChannel []byte) *NodeFilter
 }
 
 // Service is one node's part of publish and subscribe. Its methods are safe for concurrent use, and the calls of one
@@ -85,7 +85,7 @@ type Service struct {
 	registrar *registrar
 	sender    *sender
 	receiver  *receiver
-	// droppedCount counts the copies of messages that a full queue or a later message made this node discard.
+	// droppedCount counts the copies of messages that a full queue, retentionTime or a later message made this node discard.
 	droppedCount atomic.Uint64
 }
 
@@ -101,33 +101,20 @@ func (l seededLoop) Rand() *rand.Rand { return l.random }
 func New(config Config) *Service {
 	config.Loop = seededLoop{Loop: config.Loop, random: rand.New(rand.NewPCG(uint64(config.BootID), 0))}
 	s := &Service{loop: config.Loop}
-	config.routes = newRoutedNetwork(&config, &s.droppedCount)
+	config.routes = newRoutedNetwork(&config)
 	config.Network = config.routes
 	local := newDirectory(&config)
 	s.registrar = newRegistrar(&config, local)
 	s.querier = newQuerier(&config, local, newRecovery(&config, local, s.registrar))
-	s.receiver = newReceiver(&config, &s.droppedCount)
-	s.sender = newSender(&config, s.querier, &s.droppedCount)
-	config.routes.isStopping = s.sender.notices.isStopping
+	s.receiver = newReceiver(newOutbox(&config, &s.droppedCount))
+	s.sender = newSender(s.querier, s.receiver)
+	startInbox(&config, s.receiver.receiveMessage)
 	return s
 }
 
 // SetHandler sets the function that gets the messages for this node's subscribers.
 func (s *Service) SetHandler(deliver func(*Message)) {
 	s.loop.Post(func() { s.receiver.deliver = deliver })
-}
-
-// SetNodeFilterSource sets the function that returns Message.NodeFilter for this node's region.
-func (s *Service) SetNodeFilterSource(choose func(shardChannel []byte) *NodeFilter) {
-	s.loop.Post(func() { s.receiver.chooseNodeFilter = choose })
-}
-
-// findNodeFilter returns the NodeFilter of message in this node's region, or nil if it needs none.
-func (c *Config) findNodeFilter(message *Message) *NodeFilter {
-	if message.NodeFilter != nil || message.Kind != Kind_KIND_SHARD_CHANNEL || c.chooseNodeFilter == nil {
-		return message.NodeFilter
-	}
-	return c.chooseNodeFilter(message.Channel)
 }
 
 // Subscribe adds one subscriber to each of added. done runs once every responsive directory has the registrations of
@@ -172,9 +159,11 @@ func (s *Service) ListChannels(filter Topic, done func(names []string, err error
 		query := newQuery(filter)
 		query.IsListing = true
 		s.querier.runQuery(query, s.loop.Now().Add(queryRetryTimeout), func(found []*Registration, err error) {
-			names := make([]string, len(found))
-			for index, registration := range found {
-				names[index] = string(registration.Name)
+			var names []string
+			for _, registration := range found {
+				if registration.SubscriberCount > 0 {
+					names = append(names, string(registration.Name))
+				}
 			}
 			done(slices.Compact(names), err)
 		})
@@ -201,17 +190,27 @@ func sumSubscribers(registrations []*Registration) (subscriberCount int) {
 func (c *Config) isWorking(node topology.NodeID) bool {
 	health := c.Topology.Health(node)
 	return health == topology.Live || health == topology.Draining || node == c.Topology.Self().ID ||
-		c.routes.findNextHop(node) != node || c.routes.isSuspectOnlyElsewhere(node)
+		health == topology.Suspect && c.routes.isHeardElsewhere(node)
 }
 
-// listSlotNodes returns the working nodes among the owner of slot in region, its substitute and its earlier owners.
-// The last keep the registrations when the other two change at once.
-func (c *Config) listSlotNodes(region string, slot uint16) []topology.NodeID {
-	nodes := []topology.NodeID{c.Topology.SlotOwner(region, slot), c.Topology.SlotSubstitute(region, slot)}
+// listSlotNodes returns the nodes with the directories of slot in region: the first directoryCount working ones in the ring from
+// its owner on, and its working earlier owners. Unlike the slot's substitute, these are the same on both sides of a cut link.
+// replacements holds those that are listed only because others have failed.
+func (c *Config) listSlotNodes(region string, slot uint16) (nodes, replacements []topology.NodeID) {
+	ring := c.routes.listRegionNodes(region)
+	ownerIndex := slices.Index(ring, c.Topology.SlotOwner(region, slot))
+	for offset := 0; ownerIndex >= 0 && offset < len(ring) && len(nodes) < directoryCount; offset++ {
+		if node := ring[(ownerIndex+offset)%len(ring)]; c.isWorking(node) {
+			nodes = append(nodes, node)
+			if offset >= directoryCount {
+				replacements = append(replacements, node)
+			}
+		}
+	}
 	for _, node := range c.Topology.EarlierOwners(region, slot) {
-		if !slices.Contains(nodes, node) {
+		if !slices.Contains(nodes, node) && c.isWorking(node) {
 			nodes = append(nodes, node)
 		}
 	}
-	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return node == 0 || !c.isWorking(node) })
+	return nodes, replacements
 }

@@ -26,7 +26,6 @@ type window struct {
 	// sampleBytes were in flight at sampleTime, or have been sent since.
 	sampleBytes int
 	sampleTime  mono.Time
-	isFull      bool
 }
 
 // updateLimit allows half of a link whose capacity is known, and otherwise 1.5 times what the last round trip delivered.
@@ -43,10 +42,11 @@ func (w *window) updateLimit(now mono.Time, queuedBytes int, roundTrip time.Dura
 	w.sampleBytes, w.sampleTime = queuedBytes, now
 }
 
-// mustWait reports whether the window to next is full, or next is a relay that cannot be used yet. A message skips
-// a node with a full window only if the topology reports that node as failed.
-func (s *sender) mustWait(next hop) bool {
-	queuedBytes := s.Network.QueuedBytes(next.node, peer.ClassPubSub)
+// mustWait reports whether a message must wait for the window to next. It skips a node that is reported as failed instead.
+func (s *sender) mustWait(next hop) bool { return s.isWindowFull(next) && s.isWorking(next.node) }
+
+func (s *sender) isWindowFull(next hop) bool {
+	queuedBytes := max(s.Network.QueuedBytes(next.node, peer.ClassPubSub), s.outbox.countBytes(next.node))
 	nextHop := s.routes.findNextHop(next.node)
 	now, w := s.Loop.Now(), s.windows[nextHop]
 	if w == nil {
@@ -67,9 +67,5 @@ func (s *sender) mustWait(next hop) bool {
 		}
 		limitBytes = min(max(shareBytes, w.measuredBytes), maxWindowBytes)
 	}
-	if next.relay != nil && now < next.relay.startTime {
-		return true
-	}
-	w.isFull = queuedBytes >= limitBytes
-	return w.isFull && s.isWorking(next.node)
+	return queuedBytes >= limitBytes
 }

@@ -135,7 +135,7 @@ func New(config Config) (*Services, error) {
 	s.createChecksum()
 	isUninitialized := s.Membership.Version() == 0
 	s.PubSub = pubsub.New(pubsub.Config{
-		Loop: config.Loop, Network: config.Network, Topology: s.Topology, BootID: config.BootID, MeasureSilence: s.Liveness.SilentFor,
+		Loop: config.Loop, Network: config.Network, Topology: s.Topology, BootID: config.BootID,
 		ReadViewSequence: s.Membership.ViewSequence, FindCutRegions: s.Membership.FindCutRegions, MatchPattern: command.MatchGlob,
 		IsInitialBoot: func() bool { return isUninitialized && s.Membership.IsInitialMember() },
 	})

@@ -22,6 +22,12 @@ func (s *Service) FindCutRegions() map[topology.NodeID][]string {
 			cutRegions[node] = reports.regions
 		}
 	}
+	// A peer that is no neighbor is in no report of this node.
+	for _, node := range monitor.Peers() {
+		if _, isReported := cutRegions[node]; !isReported && !unreachable[node] && monitor.SilentFor(node) > 0 {
+			cutRegions[node] = []string{home}
+		}
+	}
 	return cutRegions
 }
 

@@ -37,7 +37,7 @@ type singleNode struct{ *Server }
 func (s singleNode) Node(topology.NodeID) (topology.Node, bool)   { return s.self, true }
 func (s singleNode) Regions() []string                            { return []string{s.self.Region} }
 func (s singleNode) SlotOwner(string, uint16) topology.NodeID     { return s.self.ID }
-func (singleNode) SlotSubstitute(string, uint16) topology.NodeID  { return 0 }
+func (s singleNode) Nodes() []topology.Node                       { return []topology.Node{s.self} }
 func (singleNode) EarlierOwners(string, uint16) []topology.NodeID { return nil }
 func (singleNode) Health(topology.NodeID) topology.Health         { return topology.Live }
 

@@ -1,0 +1,4 @@
+package pubsub
+
+// KindAcknowledgment is the peer.Kind of an Acknowledgment.
+const KindAcknowledgment = kindAcknowledgment

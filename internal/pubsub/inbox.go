@@ -1,0 +1,106 @@
+package pubsub
+
+import (
+	"math"
+	"time"
+
+	"github.com/google/btree"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const (
+	// Segments are acknowledged after acknowledgmentDelay, or at once from acknowledgmentBytes on.
+	acknowledgmentDelay = 10 * time.Millisecond
+	acknowledgmentBytes = 8 << 10
+	// maxTransitTime is added to the age of a retransmitted Segment to decide whether it is older than this boot.
+	maxTransitTime = 2 * time.Second
+)
+
+type streamID struct {
+	source topology.NodeID
+	boot   uint64
+}
+
+// incomingStream is the other end of an outgoingStream. It is never deleted, because a duplicate can arrive after any delay.
+type incomingStream struct {
+	streamID
+	// previousHop is the node from which the last Segment arrived.
+	previousHop  topology.NodeID
+	nextSequence uint64
+	// bootSequence is the lowest sequence whose first transmission has reached this boot.
+	bootSequence uint64
+	// buffered holds the segments that follow a gap.
+	buffered                           *btree.BTreeG[*Segment]
+	bufferedBytes, unacknowledgedBytes int
+}
+
+// inbox acknowledges the messages of other nodes' outboxes, and passes each to deliver once, in the order of its stream.
+type inbox struct {
+	*Config
+	deliver         func(message []byte)
+	startTime       mono.Time
+	streams         map[streamID]*incomingStream
+	acknowledgments *eventloop.KeyedTimer[*incomingStream]
+}
+
+func startInbox(config *Config, deliver func(message []byte)) {
+	i := &inbox{Config: config, deliver: deliver, startTime: config.Loop.Now(), streams: make(map[streamID]*incomingStream)}
+	i.acknowledgments = eventloop.NewKeyedTimer(config.Loop, i.sendAcknowledgment)
+	config.Network.Handle(kindSegment, i.receiveSegment)
+}
+
+func (i *inbox) receiveSegment(received peer.Message) {
+	segment := new(Segment)
+	if segment.UnmarshalVT(received.Payload) != nil {
+		return
+	}
+	id := streamID{source: received.From, boot: segment.Boot}
+	stream := i.streams[id]
+	if stream == nil {
+		stream = &incomingStream{streamID: id, bootSequence: math.MaxUint64, buffered: btree.NewG(treeDegree, func(a, b *Segment) bool { return a.Sequence < b.Sequence })}
+		i.streams[id] = stream
+	}
+	stream.previousHop, stream.nextSequence = i.routes.previousHop, max(stream.nextSequence, segment.FirstSequence)
+	if segment.AgeNanoseconds == 0 {
+		stream.bootSequence = min(stream.bootSequence, segment.Sequence)
+	}
+	isAccepted := segment.Sequence == stream.nextSequence || segment.Sequence > stream.nextSequence && stream.bufferedBytes < maxStreamBytes
+	if isAccepted && !stream.buffered.Has(segment) {
+		stream.buffered.ReplaceOrInsert(segment)
+		stream.bufferedBytes += len(segment.Message)
+	}
+	i.deliverSegments(stream)
+	stream.unacknowledgedBytes += len(segment.Message)
+	if stream.unacknowledgedBytes >= acknowledgmentBytes {
+		i.acknowledgments.Add(stream, 0)
+	} else {
+		i.acknowledgments.Add(stream, acknowledgmentDelay)
+	}
+}
+
+// deliverSegments delivers the buffered segments up to the first gap that the sender can still fill.
+func (i *inbox) deliverSegments(stream *incomingStream) {
+	for first, exists := stream.buffered.Min(); exists && first.Sequence <= stream.nextSequence; first, exists = stream.buffered.Min() {
+		stream.buffered.DeleteMin()
+		stream.bufferedBytes -= len(first.Message)
+		stream.nextSequence = max(stream.nextSequence, first.Sequence+1)
+		if first.Sequence >= stream.bootSequence || !i.mayHaveReachedPreviousBoot(first) {
+			i.deliver(first.Message)
+		}
+	}
+}
+
+// mayHaveReachedPreviousBoot reports whether a client that has subscribed again after this node's restart may have the message.
+func (i *inbox) mayHaveReachedPreviousBoot(segment *Segment) bool {
+	return i.Loop.Now().Sub(i.startTime) < time.Duration(segment.AgeNanoseconds)+maxTransitTime && !i.IsInitialBoot()
+}
+
+func (i *inbox) sendAcknowledgment(stream *incomingStream) {
+	stream.unacknowledgedBytes = 0
+	acknowledgment := &Acknowledgment{Boot: stream.boot, NextSequence: stream.nextSequence, HasGap: stream.buffered.Len() > 0}
+	i.routes.sendThrough(stream.previousHop, stream.source, peer.ClassSubscription, kindAcknowledgment, peer.Marshal(acknowledgment))
+}

@@ -1,0 +1,172 @@
+package pubsub
+
+import (
+	"sync/atomic"
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const (
+	// retentionTime is how long an unacknowledged message is retransmitted.
+	retentionTime = 10 * time.Second
+	// maxStreamBytes limits the messages that each end of a stream holds, and maxOutboxBytes those of all outgoing streams.
+	maxStreamBytes, maxOutboxBytes = 32 << 20, 256 << 20
+	// maxRetransmissionTimeout ends the doubling of outgoingStream.timeout.
+	maxRetransmissionTimeout = 2 * time.Second
+)
+
+// retainedMessage is an encoded Message that awaits its acknowledgment.
+type retainedMessage struct {
+	data          []byte
+	firstSendTime mono.Time
+}
+
+// outgoingStream numbers the messages to one node. It is never deleted, so that its numbers are unique within this boot.
+type outgoingStream struct {
+	destination topology.NodeID
+	// messages have consecutive sequences from firstSequence on.
+	messages      []retainedMessage
+	firstSequence uint64
+	byteCount     int
+	// timeout runs from progressTime: the last retransmission, or when messages[0] became the first.
+	timeout      time.Duration
+	progressTime mono.Time
+	// hasGap is that of the last Acknowledgment.
+	hasGap bool
+}
+
+// outbox retransmits each message until the inbox of the next node has it. A broken connection or a change of the path
+// therefore loses none.
+type outbox struct {
+	*Config
+	droppedCount *atomic.Uint64
+	streams      map[topology.NodeID]*outgoingStream
+	byteCount    int
+	timeouts     *eventloop.KeyedTimer[*outgoingStream]
+	// onTimeout runs before a retransmission to destination, and may call transferMessages.
+	onTimeout func(destination topology.NodeID)
+}
+
+func newOutbox(config *Config, droppedCount *atomic.Uint64) *outbox {
+	o := &outbox{Config: config, droppedCount: droppedCount, streams: make(map[topology.NodeID]*outgoingStream)}
+	o.timeouts = eventloop.NewKeyedTimer(config.Loop, o.checkStream)
+	config.Network.Handle(kindAcknowledgment, o.receiveAcknowledgment)
+	config.routes.onBypass = func(destination topology.NodeID) {
+		if stream := o.streams[destination]; stream != nil {
+			o.retransmit(stream, o.routes.computeReplyTimeout(destination))
+		}
+	}
+	return o
+}
+
+func (o *outbox) removeFirst(stream *outgoingStream) retainedMessage {
+	removed := popFront(&stream.messages)
+	stream.firstSequence++
+	stream.byteCount -= len(removed.data)
+	o.byteCount -= len(removed.data)
+	return removed
+}
+
+// countBytes returns the size of the unacknowledged messages to destination.
+func (o *outbox) countBytes(destination topology.NodeID) int {
+	if stream := o.streams[destination]; stream != nil {
+		return stream.byteCount
+	}
+	return 0
+}
+
+func (o *outbox) sendMessage(destination topology.NodeID, data []byte) {
+	stream := o.streams[destination]
+	if stream == nil {
+		stream = &outgoingStream{destination: destination}
+		o.streams[destination] = stream
+	}
+	if o.isFull(stream) {
+		o.droppedCount.Add(1)
+		return
+	}
+	if len(stream.messages) == 0 {
+		o.startTimeout(stream, o.routes.computeReplyTimeout(destination))
+	}
+	stream.messages = append(stream.messages, retainedMessage{data: data, firstSendTime: o.Loop.Now()})
+	stream.byteCount += len(data)
+	o.byteCount += len(data)
+	o.sendSegment(stream, len(stream.messages)-1, 0)
+}
+
+// isFull applies maxOutboxBytes only to a stream beyond burstBytes, so that silent nodes cannot displace the others.
+func (o *outbox) isFull(stream *outgoingStream) bool {
+	if stream.byteCount < burstBytes {
+		return false
+	}
+	return stream.byteCount >= maxStreamBytes || o.byteCount >= maxOutboxBytes
+}
+
+// transferMessages sends the unacknowledged messages of one relay to its successor.
+func (o *outbox) transferMessages(from, to topology.NodeID) {
+	for o.countBytes(from) > 0 {
+		o.sendMessage(to, o.removeFirst(o.streams[from]).data)
+	}
+}
+
+func (o *outbox) sendSegment(stream *outgoingStream, index int, age time.Duration) {
+	o.routes.sendRequest(stream.destination, peer.ClassPubSub, kindSegment, peer.Marshal(&Segment{
+		Boot: uint64(o.BootID), Sequence: stream.firstSequence + uint64(index), FirstSequence: stream.firstSequence,
+		AgeNanoseconds: int64(age), Message: stream.messages[index].data,
+	}))
+}
+
+func (o *outbox) startTimeout(stream *outgoingStream, timeout time.Duration) {
+	stream.progressTime, stream.timeout = o.Loop.Now(), timeout
+	o.timeouts.Add(stream, timeout)
+}
+
+func (o *outbox) retransmit(stream *outgoingStream, nextTimeout time.Duration) {
+	for index, message := range stream.messages {
+		o.sendSegment(stream, index, o.Loop.Now().Sub(message.firstSendTime))
+	}
+	stream.hasGap = false
+	o.startTimeout(stream, nextTimeout)
+}
+
+func (o *outbox) checkStream(stream *outgoingStream) {
+	now := o.Loop.Now()
+	for len(stream.messages) > 0 && now.Sub(stream.messages[0].firstSendTime) >= retentionTime {
+		o.removeFirst(stream)
+		o.droppedCount.Add(1)
+	}
+	if len(stream.messages) == 0 {
+		return
+	}
+	if timeLeft := stream.timeout - now.Sub(stream.progressTime); timeLeft > 0 {
+		o.timeouts.Add(stream, timeLeft)
+		return
+	}
+	o.onTimeout(stream.destination)
+	// A retransmission would double the messages that only wait for a slow link.
+	isLost := stream.hasGap || o.Network.QueuedBytes(stream.destination, peer.ClassPubSub) == 0
+	if isLost && o.isWorking(stream.destination) {
+		o.retransmit(stream, min(2*stream.timeout, maxRetransmissionTimeout))
+	} else {
+		o.timeouts.Add(stream, replyMargin)
+	}
+}
+
+func (o *outbox) receiveAcknowledgment(received peer.Message) {
+	var acknowledgment Acknowledgment
+	stream := o.streams[received.From]
+	if stream == nil || acknowledgment.UnmarshalVT(received.Payload) != nil || acknowledgment.Boot != uint64(o.BootID) || acknowledgment.NextSequence < stream.firstSequence {
+		return
+	}
+	stream.hasGap = acknowledgment.HasGap
+	if acknowledgment.NextSequence > stream.firstSequence {
+		o.startTimeout(stream, o.routes.computeReplyTimeout(stream.destination))
+	}
+	for len(stream.messages) > 0 && stream.firstSequence < acknowledgment.NextSequence {
+		o.removeFirst(stream)
+	}
+}
