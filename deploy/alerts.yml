@@ -90,7 +90,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has little free disk space. Its shards will soon refuse growth."}
       - alert: SunkvNodeAtLimit
-        expr: sunkv_warning{code=~"disk_full|apply_stalled|replicas_stopped|connections_exhausted|client_buffers_full"} == 1
+        expr: sunkv_warning{code=~"disk_full|apply_stalled|replicas_stopped|version_incompatible|connections_exhausted|client_buffers_full"} == 1
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refuses or delays requests. See {{ $labels.code }} in sunkv status."}

@@ -8,8 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sunkv/internal/node"
-	"sunkv/internal/platform/transport"
-	"sunkv/internal/storage"
+	"sunkv/internal/version"
 )
 
 func init() { commandConstructors = append(commandConstructors, newVersionCommand) }
@@ -21,11 +20,12 @@ func newVersionCommand() *cobra.Command {
 	output := addOutputFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		versions := map[string]any{
-			"version": node.Version(), "go": runtime.Version(), "storage_format": storage.FormatVersion, "peer_protocol": transport.ProtocolVersion,
+			"version": node.Version(), "go": runtime.Version(), "storage_format": version.Max, "peer_protocol": version.Max,
+			"cluster_versions": version.Supported,
 		}
 		return output.printResult(command, versions, func(writer io.Writer) {
-			fmt.Fprintf(writer, "sunkv %s (%s, storage format %d, peer protocol %d)\n",
-				node.Version(), runtime.Version(), storage.FormatVersion, transport.ProtocolVersion)
+			fmt.Fprintf(writer, "sunkv %s (%s, storage format %d, peer protocol %d, cluster %v)\n",
+				node.Version(), runtime.Version(), version.Max, version.Max, version.Supported)
 		})
 	}
 	return command

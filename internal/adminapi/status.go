@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // Status is the reply to GET /v1/status: the whole cluster, as one node sees it.
@@ -39,11 +40,16 @@ type NodeStatus struct {
 	Health string `json:"health"`
 	// Report is absent if the node did not answer.
 	Report *NodeReport `json:"report,omitempty"`
+	// Incompatibility is set instead if the node runs, but its versions keep it from connecting with the one that was asked.
+	Incompatibility string `json:"incompatibility,omitempty"`
 }
 
 // NodeReport is what a node says about itself.
 type NodeReport struct {
-	Version string `json:"version"`
+	Version  string       `json:"version"`
+	Versions version.Info `json:"versions"`
+	// Incompatibility describes the nodes whose versions keep them from connecting with this one.
+	Incompatibility string `json:"incompatibility,omitempty"`
 	// NotReadyReason is empty while the node serves.
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
 	// ClockOffsetSeconds is the node's wall clock minus cluster time.

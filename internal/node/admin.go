@@ -48,6 +48,8 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.Handle("POST /v1/region/remove", e.newRegionHandler(b.services.Membership.RemoveRegion))
 	server.Handle("POST /v1/node/remove", e.removeNode)
 	server.Handle("POST /v1/node/accept-loss", e.acceptLoss)
+	server.Handle("GET /v1/upgrade", e.getUpgradeStatus)
+	server.Handle("POST /v1/upgrade/finalize", e.finalizeUpgrade)
 	server.HandleHTTP("GET /metrics", e.newMetricsHandler())
 	server.HandleHTTP("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
 	server.HandleHTTP("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))

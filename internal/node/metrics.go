@@ -102,6 +102,8 @@ func (s *samples) addConditions(report *adminapi.NodeReport) {
 	for code, isRaised := range status.EvaluateChecks(report) {
 		s.add(gauge, "warning", "Whether the status has a warning about this node.", convertBool(isRaised), "code", code)
 	}
+	s.add(gauge, "cluster_version", "The cluster version that this node has activated.", float64(report.Versions.Active))
+	s.add(gauge, "max_cluster_version", "The highest cluster version that this binary supports.", float64(report.Versions.Supported.Max))
 	s.add(gauge, "catalog_shards", "Shards of the whole catalog.", float64(report.Stats.Catalog.ShardCount))
 	s.add(gauge, "catalog_leaders", "Shards of the catalog that this node serves as their leader.", float64(report.Stats.Catalog.LeaderCount))
 	s.add(gauge, "joining_nodes", "Nodes that ask this one to join, and are not admitted.", float64(len(report.JoiningNodes)))

@@ -31,6 +31,7 @@ import (
 	"sunkv/internal/redis/server"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -169,10 +170,11 @@ func (b *boot) createServices() (err error) {
 		return err
 	}
 	b.registry = prometheus.NewRegistry()
-	transportConfig := transport.Config{Loop: b.loop, Self: b.self, BootID: b.bootID, Logger: config.Logger, MaxInboundCount: b.limits.peer}
+	versions := version.NewGate(version.Supported)
+	transportConfig := transport.Config{Versions: versions, Loop: b.loop, Self: b.self, BootID: b.bootID, Logger: config.Logger, MaxInboundCount: b.limits.peer}
 	serverConfig := server.Config{
 		Clock: config.Clock, Deadline: config.CommandDeadline, MaxConnections: b.limits.client,
-		Version: Version(), Logger: config.Logger, Registerer: b.registry,
+		Version: Version(), Versions: versions, Logger: config.Logger, Registerer: b.registry,
 	}
 	if config.PeerProxy != "" {
 		transportConfig.Proxy, _ = url.Parse(config.PeerProxy) // validate has checked it.
@@ -184,7 +186,7 @@ func (b *boot) createServices() (err error) {
 	b.transport = transport.New(transportConfig)
 	b.services, err = services.New(services.Config{
 		Loop: b.loop, Network: b.transport, Engine: b.engine, BootID: b.bootID, Self: b.self, Volatile: b.openVolatileStore(),
-		JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, MeasureDisk: b.measureDisk, Logger: config.Logger,
+		Versions: versions, JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, MeasureDisk: b.measureDisk, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

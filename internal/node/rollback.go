@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"sunkv/internal/adminapi"
@@ -40,6 +41,11 @@ func (e endpoints) acceptLoss(request *http.Request) (any, error) {
 	}
 	if len(e.services.Topology.Nodes()) == 0 {
 		return nil, adminapi.Errorf(http.StatusConflict, "this node has not joined the cluster: pass --admin of one that has")
+	}
+	for id, cause := range e.transport.FindIncompatibleNodes() {
+		if node, _ := e.services.Topology.Node(id); slices.Contains(body.Names, node.Name) {
+			return nil, adminapi.Errorf(http.StatusConflict, "node %q is running, and no data need be given up: %s", node.Name, cause)
+		}
 	}
 	return admin.Await(request.Context(), e.server, func(done func(adminapi.Acceptance, error)) {
 		e.services.Detector.AcceptLoss(body.Names, e.services.Topology.Nodes(), func(acceptance rollback.Acceptance, err error) {

@@ -17,7 +17,10 @@ const maxInlineDryRunBytes = 2 << 10
 var errShardModified = errors.New("the write modifies the shard")
 
 // emptyShard is the kv.Txn of a shard that does not exist. It cannot read its own writes, so the first one aborts.
-type emptyShard struct{ timestampMs int64 }
+type emptyShard struct {
+	timestampMs int64
+	version     version.Number
+}
 
 func (emptyShard) ShardID() uint64                                      { return 0 }
 func (emptyShard) Get([]byte) ([]byte, bool)                            { return nil, false }
@@ -27,7 +30,7 @@ func (emptyShard) Insert(_, _ []byte)                                   { panic(
 func (emptyShard) Delete([]byte)                                        {}
 func (emptyShard) Index() uint64                                        { return 1 }
 func (s emptyShard) TimestampMs() int64                                 { return s.timestampMs }
-func (emptyShard) Version() version.Number                              { return version.Max }
+func (s emptyShard) Version() version.Number                            { return s.version }
 func (emptyShard) ElapsedMs() int64                                     { return 0 }
 func (s emptyShard) HasClusterTime() bool                               { return s.timestampMs != 0 }
 func (emptyShard) MaintenanceDue() int64                                { return 0 }
@@ -47,7 +50,7 @@ type dryRun struct {
 	needsShard bool
 }
 
-func (d *dryRun) execute(machine kv.StateMachine, writeTimestampMs, readTimestampMs int64) {
+func (d *dryRun) execute(machine kv.StateMachine, txn emptyShard, readTimestampMs int64) {
 	defer func() {
 		cause := recover()
 		if d.needsShard = cause != nil; d.needsShard && cause != any(errShardModified) {
@@ -55,7 +58,7 @@ func (d *dryRun) execute(machine kv.StateMachine, writeTimestampMs, readTimestam
 		}
 	}()
 	if d.isDone = true; d.isWrite {
-		d.result = machine.Apply(emptyShard{timestampMs: writeTimestampMs}, d.payload)
+		d.result = machine.Apply(txn, d.payload)
 	} else {
 		d.result, d.status = machine.Read(emptyShard{}, readTimestampMs, d.payload, nil)
 	}
@@ -76,12 +79,12 @@ func (r *Router) runOnEmptyShard(state *shardState, operations []*operation, don
 		}
 	}
 	machine, monitor := r.config.SelectMachine(state.name), r.config.Liveness
-	writeTimestampMs, readTimestampMs := monitor.ClusterTimeMs(r.loop.Now()), monitor.ClusterTime().UnixMilli()
+	txn, readTimestampMs := emptyShard{monitor.ClusterTimeMs(r.loop.Now()), r.config.Versions.Current()}, monitor.ClusterTime().UnixMilli()
 	work := func() error {
 		skipsWrites := false
 		for _, run := range runs {
 			if r.loop.Now() < run.deadline && (!run.isWrite || !skipsWrites) {
-				run.execute(machine, writeTimestampMs, readTimestampMs)
+				run.execute(machine, txn, readTimestampMs)
 				skipsWrites = skipsWrites || run.needsShard
 			}
 		}

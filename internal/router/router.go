@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -58,6 +59,7 @@ type Config struct {
 	Topology topology.Topology
 	Liveness *liveness.Monitor
 	BootID   topology.BootID
+	Versions *version.Gate
 	// SelectMachine returns the state machine of a shard name.
 	SelectMachine func(shardName string) kv.StateMachine
 	// DescribeWait, if set, returns why the local replica with this configuration waits for another node, or "".

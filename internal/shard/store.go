@@ -70,7 +70,8 @@ func PutState(batch storage.Writer, state *State, includeConfig bool) {
 // CopyShallow returns a State that shares the Config and the Sessions of s.
 func (s *State) CopyShallow() *State {
 	return &State{
-		Index: s.Index, Term: s.Term, TimestampMs: s.TimestampMs, MaintenanceDue: s.MaintenanceDue, UserBytes: s.UserBytes,
+		Version: s.Version,
+		Index:   s.Index, Term: s.Term, TimestampMs: s.TimestampMs, MaintenanceDue: s.MaintenanceDue, UserBytes: s.UserBytes,
 		DeletionCount: s.DeletionCount, Sessions: s.Sessions, EvictedIndex: s.EvictedIndex, Config: s.Config, ElapsedMs: s.ElapsedMs,
 		DeletedKeyBytes: s.DeletedKeyBytes, ChangeIndexStart: s.ChangeIndexStart, ChangeIndexBytes: s.ChangeIndexBytes, WorkBytes: s.WorkBytes,
 	}

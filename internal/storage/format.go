@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strconv"
+
+	"sunkv/internal/version"
 )
 
 const (
-	// FormatVersion is the version of the stored format that this program writes.
+	// FormatVersion is the version of a new or migrated store. It then rises with the cluster version.
 	FormatVersion = 5
 	// MinFormatVersion is the oldest version that this program opens.
 	MinFormatVersion = 2
@@ -20,18 +22,28 @@ const FormatVersionKey = string(PrefixNode) + "format-version"
 // could overwrite a tombstone while it moved those of format 2.
 const UnreliableTombstonesKey = string(PrefixNode) + "unreliable-tombstones"
 
-// CheckFormat returns the version of a store, or MinFormatVersion if it has none. It fails for a format that this
-// program cannot open.
-func CheckFormat(reader Reader) (version int, err error) {
+// ReadFormatVersion returns the version of a store, or MinFormatVersion if it has none.
+func ReadFormatVersion(reader Reader) (int, error) {
 	stored, found, err := reader.Get([]byte(FormatVersionKey), nil)
 	if err != nil || !found {
 		return MinFormatVersion, err
 	}
-	if version, err = strconv.Atoi(string(stored)); err != nil || version < MinFormatVersion || version > FormatVersion {
+	formatVersion, err := strconv.Atoi(string(stored))
+	if err != nil || formatVersion < MinFormatVersion {
 		return 0, fmt.Errorf("its format version is %q and this program supports only versions %d to %d: "+
-			"run the sunkv that wrote it, and move the data with a backup", stored, MinFormatVersion, FormatVersion)
+			"run the sunkv that wrote it, and move the data with a backup", stored, MinFormatVersion, version.Max)
 	}
-	return version, nil
+	return formatVersion, nil
+}
+
+// CheckFormat is ReadFormatVersion, and also fails for a format that is too new for this program.
+func CheckFormat(reader Reader) (int, error) {
+	formatVersion, err := ReadFormatVersion(reader)
+	if formatVersion > version.Max {
+		return 0, fmt.Errorf("its format version is %q, because the cluster has finalized that version, and this binary supports only %v: run a newer sunkv",
+			strconv.Itoa(formatVersion), version.Supported)
+	}
+	return formatVersion, err
 }
 
 // MigrateFormat turns an empty store or one of format 2 into FormatVersion, in one batch and with one seek per shard.
@@ -43,13 +55,13 @@ func MigrateFormat(reader Reader, batch Writer) error {
 	for _, shardID := range shardIDs {
 		batch.Put(AppendShardKey(nil, PrefixUnmigrated, shardID, nil), nil)
 	}
-	WriteFormatVersion(batch)
+	WriteFormatVersion(batch, FormatVersion)
 	return err
 }
 
-// WriteFormatVersion stores FormatVersion. Formats 4 and 5 add data that an earlier program would misread, and need no rewrite.
-func WriteFormatVersion(batch Writer) {
-	batch.Put([]byte(FormatVersionKey), []byte(strconv.Itoa(FormatVersion)))
+// WriteFormatVersion makes the programs that lack formatVersion refuse the store.
+func WriteFormatVersion(batch Writer, formatVersion int) {
+	batch.Put([]byte(FormatVersionKey), []byte(strconv.Itoa(formatVersion)))
 }
 
 // ListShards returns the ids of the shards that have a key under prefix, in order.

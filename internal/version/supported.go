@@ -1,4 +1,7 @@
 package version
 
-// Max is the highest version that this binary supports.
-const Max = 5
+// This binary runs in a cluster of any version from Min to Max.
+const (
+	Min = 5
+	Max = 5
+)

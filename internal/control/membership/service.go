@@ -23,6 +23,7 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -55,6 +56,8 @@ type Config struct {
 	JoinAddresses []string
 	// RecordShardCount is the number of record shards if this node initializes the cluster, or 0 for the default.
 	RecordShardCount int
+	// InitialVersion is the cluster version if this node initializes the cluster.
+	InitialVersion version.Number
 	// Abandon gives up the node id. It is called if this disk belongs to a superseded one.
 	Abandon func(cause error)
 	// OrphanReplicas takes the replicas of a removed node out of service, and returns how many are not deleted yet.
@@ -78,9 +81,10 @@ type Service struct {
 	// remainingCopyCount is the last result of Config.ReleaseCopies since this node was removed.
 	remainingCopyCount int
 	// selfChanged is when self last changed or was loaded.
-	selfChanged   mono.Time
-	isStoring     bool
-	storedVersion uint64
+	selfChanged    mono.Time
+	isStoring      bool
+	storedVersion  uint64
+	stateObservers []func()
 
 	gossip      *gossip.Service
 	bootstrap   *bootstrap.Service
@@ -110,7 +114,7 @@ func New(config Config) (*Service, error) {
 	})
 	s.bootstrap, err = bootstrap.New(bootstrap.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Gossip: s.gossip, Self: config.Self, BootID: config.BootID,
-		JoinAddresses: config.JoinAddresses, RecordShardCount: config.RecordShardCount,
+		JoinAddresses: config.JoinAddresses, RecordShardCount: config.RecordShardCount, InitialVersion: config.InitialVersion,
 		AdoptState: s.mergeState, SubmitUpdate: s.submitUpdate, StoreMessage: s.storeMessage, Logger: config.Logger,
 		CountOrphans: func() int { return s.host.OrphanCount() }, CountRemainingCopies: func() int { return s.remainingCopyCount },
 	})
@@ -217,6 +221,9 @@ func (s *Service) mergeState(update *clusterstate.State) {
 	s.setLayout(next)
 	s.storeState()
 	s.gossip.ScheduleExchange()
+	for _, observer := range s.stateObservers {
+		observer()
+	}
 	if isRecovery {
 		s.config.OnCatalogRecovery()
 	}

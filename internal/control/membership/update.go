@@ -2,7 +2,6 @@ package membership
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -43,17 +42,7 @@ func (s *Service) UpdateSettings(patch []byte, done func(topology.Settings, erro
 		s.config.Loop.Defer(func() { done(topology.Settings{}, err) })
 		return
 	}
-	s.submitUpdate(func(e *clusterstate.Editor) error {
-		settings := clusterstate.DefaultSettings()
-		if err := json.Unmarshal(e.Next.Settings, &settings); err != nil {
-			return err
-		}
-		encoded, err := clusterstate.PatchSettings(settings, patch)
-		if err == nil {
-			e.Next.Settings = encoded
-		}
-		return err
-	}, func(err error) { done(s.layout.Settings, err) })
+	s.submitUpdate(func(e *clusterstate.Editor) error { return e.PatchSettings(patch) }, func(err error) { done(s.layout.Settings, err) })
 }
 
 // RemoveNode makes the node with this name Draining. It leaves Nodes once it holds no replica, unless it is declared

@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/control/membership"
+	"sunkv/internal/control/upgrade"
 	"sunkv/internal/kv"
 	"sunkv/internal/node/readiness"
 	"sunkv/internal/placement/controller"
@@ -33,6 +34,7 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const readinessInterval = 50 * time.Millisecond
@@ -58,6 +60,8 @@ type Config struct {
 	Self   topology.Node
 	// JoinAddresses are peer addresses of other nodes. They may include this node's own.
 	JoinAddresses []string
+	// Versions is also that of Network, and belongs to one boot. The default supports version.Supported.
+	Versions *version.Gate
 	// Machine is the state machine of clients' shards. The default is command.Machine.
 	Machine kv.StateMachine
 	// DisablePlanner leaves out demand and placement, for a simulator that requests the moves itself.
@@ -90,6 +94,7 @@ type Services struct {
 	Topology   topology.Topology
 	Liveness   *liveness.Monitor
 	Membership *membership.Service
+	Upgrade    *upgrade.Service
 	Detector   *rollback.Detector
 	Gate       shard.Gate
 	Catalog    *catalog.Catalog
@@ -118,11 +123,12 @@ type Services struct {
 // New loads and starts every service. Call it before the loop runs.
 func New(config Config) (*Services, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Versions = cmp.Or(config.Versions, version.NewGate(version.Supported))
 	if config.Machine == nil {
 		config.Machine = command.Machine{}
 	}
 	s := &Services{Snapshots: &storage.SnapshotTracker{Engine: config.Engine}, config: config, store: &catalog.Store{Loop: config.Loop}}
-	for _, create := range []func() error{s.createMembership, s.createHost, s.createDemand} {
+	for _, create := range []func() error{s.createMembership, s.createUpgrade, s.createHost, s.createDemand} {
 		if err := create(); err != nil {
 			return nil, err
 		}
@@ -172,6 +178,7 @@ func (s *Services) createMembership() (err error) {
 	s.Membership, err = membership.New(membership.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Store: s.store,
 		Self: config.Self, BootID: config.BootID, JoinAddresses: config.JoinAddresses, RecordShardCount: config.CatalogShardCount,
+		InitialVersion:    config.Versions.Info().Supported.Max,
 		OnCatalogRecovery: func() { s.Lifecycle.FenceReplacedSystemShards() },
 		Abandon:           func(cause error) { s.Detector.Abandon(cause) }, Logger: config.Logger,
 		ReleaseCopies: func() int { return s.Lifecycle.ReleaseCopies() },
@@ -201,7 +208,8 @@ func (s *Services) createHost() (err error) {
 	})
 	if err == nil {
 		s.Host, err = multiraft.New(multiraft.Config{
-			Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Topology: s.Topology, DiskSpace: &s.DiskSpace, Self: config.Self,
+			Versions: config.Versions,
+			Loop:     config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Topology: s.Topology, DiskSpace: &s.DiskSpace, Self: config.Self,
 			Copier: s.Staging, Detector: s.Detector, Gate: &s.Gate, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 			MaxWorkWindowBytes: config.MaxWorkWindowBytes,
@@ -226,7 +234,8 @@ func (s *Services) createDemand() (err error) {
 
 func (s *Services) createRouter() {
 	config := router.Config{
-		Loop: s.config.Loop, Network: s.config.Network, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
+		Versions: s.config.Versions,
+		Loop:     s.config.Loop, Network: s.config.Network, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
 		BootID: s.config.BootID, SelectMachine: s.selectMachine, DescribeWait: s.describeWait,
 	}
 	if s.Demand != nil {
@@ -316,6 +325,9 @@ func (s *Services) updateReadiness() {
 	cause := s.Membership.FindUnreadyCause()
 	if cause == "" && !s.hasStarted && !s.Detector.HasStarted() {
 		cause = fmt.Sprintf("waiting for other regions to confirm that the data directory of node %q is current", s.config.Self.Name)
+	}
+	if incompatibility := s.describeIncompatibility(); cause != "" && incompatibility != "" {
+		cause = "this node " + incompatibility
 	}
 	s.unreadyCause.Store(&cause)
 	if cause != "" {

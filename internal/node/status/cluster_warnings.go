@@ -15,6 +15,8 @@ type clusterTotals struct {
 	// CatalogVoterCounts holds the voters that answered for each shard of the catalog.
 	CatalogVoterCounts []int                  `json:"catalog_voter_counts"`
 	JoiningNodes       []adminapi.JoiningNode `json:"joining_nodes"`
+	// HasIncompatibility reports that a node without a report may be running.
+	HasIncompatibility bool `json:"has_incompatibility"`
 }
 
 func sumClusterTotals(nodes []adminapi.NodeStatus) (totals clusterTotals) {
@@ -24,13 +26,14 @@ func sumClusterTotals(nodes []adminapi.NodeStatus) (totals clusterTotals) {
 			for _, index := range report.Stats.Catalog.Indexes {
 				voterCounts[index] = 1
 			}
-			totals.add(clusterTotals{voterCounts, report.JoiningNodes})
+			totals.add(clusterTotals{voterCounts, report.JoiningNodes, report.Incompatibility != ""})
 		}
 	}
 	return totals
 }
 
 func (t *clusterTotals) add(other clusterTotals) {
+	t.HasIncompatibility = t.HasIncompatibility || other.HasIncompatibility
 	t.CatalogVoterCounts = addElements(t.CatalogVoterCounts, other.CatalogVoterCounts, func(a, b int) int { return a + b })
 	for _, node := range other.JoiningNodes {
 		isSame := func(known adminapi.JoiningNode) bool { return known.PeerAddress == node.PeerAddress }
@@ -59,7 +62,7 @@ func (t *clusterTotals) findWarnings(clusterView topology.Topology) []adminapi.W
 			failedCount++
 		}
 	}
-	if failedCount > 0 {
+	if failedCount > 0 && !t.HasIncompatibility {
 		warnings = append(warnings, adminapi.Warning{Code: "catalog_no_quorum", Message: fmt.Sprintf(
 			"%d of the catalog's %d shards have no quorum, which stops creations and repairs: bring back their nodes, "+
 				"or if their data directories are lost, run sunkv recover (or only sunkv catalog recover)", failedCount, len(t.CatalogVoterCounts))})

@@ -89,7 +89,13 @@ func (s *Service) Collect(done func(adminapi.Status)) {
 			}
 			finish()
 		})
-	}, func() { done(summarize(clusterView, s.config.ClusterTime(), nodes)) })
+	}, func() {
+		causes := peer.FindIncompatibleNodes(s.config.Network)
+		for index, node := range nodes {
+			nodes[index].Incompatibility = causes[node.ID]
+		}
+		done(summarize(clusterView, s.config.ClusterTime(), nodes))
+	})
 }
 
 // runConcurrently starts count operations, at most maxConcurrentCalls at a time, and calls done after all have finished.

@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	codeIncompatible = "version_incompatible"
+
 	maxClockOffsetSeconds = 5
 	maxApplyMs            = 5000
 	// A disk is filling below this share of its size, or below this multiple of its reserve.
@@ -52,6 +54,7 @@ func describeBlocked(r *adminapi.NodeReport, operation adminapi.Operation) strin
 
 // nodeChecks is the one source of a node's warnings and of their metric.
 var nodeChecks = []nodeCheck{
+	{codeIncompatible, func(r *adminapi.NodeReport) string { return r.Incompatibility }},
 	{"disk_check_waiting", func(r *adminapi.NodeReport) string { return r.Stats.DiskCheckWait }},
 	{"node_not_ready", func(r *adminapi.NodeReport) string {
 		return formatIf(r.NotReadyReason != "" && r.Stats.DiskCheckWait == "", "is not ready: %s", r.NotReadyReason)
@@ -75,12 +78,12 @@ var nodeChecks = []nodeCheck{
 	}},
 	{"catalog_check_waiting", func(r *adminapi.NodeReport) string {
 		names := r.Lifecycle.AwaitedNodes
-		return formatIf(len(names) > 0, "refuses unknown shard names, because the catalog may have lost the records of shards on the silent nodes %s: "+
+		return formatIf(len(names) > 0 && r.Incompatibility == "", "refuses unknown shard names, because the catalog may have lost the records of shards on the silent nodes %s: "+
 			"start them, or give up their disks with sunkv node accept-loss or sunkv node remove", strings.Join(names, ", "))
 	}},
 	{"fork_check_waiting", func(r *adminapi.NodeReport) string {
 		names := r.Lifecycle.ForkCheckNodes
-		return formatIf(len(names) > 0, "holds back replicas after an accepted loss, because their shards may have continued on the nodes %s, which are silent or commit nothing: "+
+		return formatIf(len(names) > 0 && r.Incompatibility == "", "holds back replicas after an accepted loss, because their shards may have continued on the nodes %s, which are silent or commit nothing: "+
 			"start or reconnect them, or give up the disks of silent ones with sunkv node accept-loss or sunkv node remove", strings.Join(names, ", "))
 	}},
 	{"removal_blocked", func(r *adminapi.NodeReport) string {
@@ -182,6 +185,11 @@ func findNodeWarnings(node adminapi.NodeStatus) (warnings []adminapi.Warning) {
 		}
 	}
 	switch {
+	case node.Incompatibility != "":
+		addWarning(codeIncompatible, "runs, but cannot connect: "+node.Incompatibility)
+	case node.Report != nil && node.Report.Incompatibility != "" && !isServing(node.Report):
+		// Its other warnings would take the nodes that refuse it for failed.
+		addWarning(codeIncompatible, node.Report.Incompatibility)
 	case node.Health == HealthNames[topology.Lost]:
 		addWarning("node_lost", "is lost, so its replicas are rebuilt on other nodes")
 	case node.Report == nil:

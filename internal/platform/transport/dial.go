@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"sunkv/internal/platform/socket"
@@ -35,6 +36,8 @@ type dialedConnection struct {
 	id        uint32
 	// ackedBytes is the total that the acceptor has acknowledged. The sender's mutex guards it.
 	ackedBytes uint64
+	// acceptorMaxVersion is 0 until the acceptor has answered.
+	acceptorMaxVersion atomic.Uint32
 }
 
 // abort closes the connection, and discards the bytes that the kernel has not sent yet.

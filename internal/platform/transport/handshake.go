@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// ProtocolVersion is the version of the peer format. Nodes with different versions do not connect.
-	ProtocolVersion = version.Max
-	helloMagic      = "sunkv"
-	// A hello is helloMagic, one byte of version, two bytes of length, and that many bytes of JSON.
+	// helloFormat never changes again. Before version 5, it was the only version that a node supported.
+	helloFormat = version.Initial
+	helloMagic  = "sunkv"
+	// A hello is helloMagic, helloFormat as one byte, two bytes of length, and that many bytes of JSON.
 	helloHeaderBytes = len(helloMagic) + 3
 )
 
@@ -32,6 +32,7 @@ type hello struct {
 	Node      topology.Node   `json:"node"`
 	BootID    topology.BootID `json:"boot,string"`
 	ClusterID uint64          `json:"cluster,string"`
+	Versions  version.Info    `json:"versions"`
 	// To is the node that the dialer expects, or 0 if it only asks who listens.
 	To    topology.NodeID `json:"to,string,omitempty"`
 	Class peer.Class      `json:"class,omitempty"`
@@ -46,12 +47,12 @@ type hello struct {
 }
 
 func (t *Transport) newHello() hello {
-	return hello{Node: t.config.Self, BootID: t.config.BootID, ClusterID: t.clusterID.Load()}
+	return hello{Node: t.config.Self, BootID: t.config.BootID, ClusterID: t.clusterID.Load(), Versions: t.config.Versions.Info()}
 }
 
 func (h hello) encode() []byte {
 	body, _ := json.Marshal(h) // Strings and integers cannot fail to encode.
-	return append(binary.LittleEndian.AppendUint16(append([]byte(helloMagic), ProtocolVersion), uint16(len(body))), body...)
+	return append(binary.LittleEndian.AppendUint16(append([]byte(helloMagic), helloFormat), uint16(len(body))), body...)
 }
 
 // readHello reads exactly the bytes of one hello.
@@ -63,15 +64,15 @@ func readHello(reader io.Reader) (received hello, byteCount int, err error) {
 	if string(header[:len(helloMagic)]) != helloMagic {
 		return hello{}, 0, fmt.Errorf("%w: received %q: expected a sunkv peer with the same TLS setting", errRejected, header[:])
 	}
-	if remote := header[len(helloMagic)]; remote != ProtocolVersion {
-		return hello{}, 0, fmt.Errorf("%w: peer protocol version is %d: expected %d", errRejected, remote, ProtocolVersion)
-	}
 	body := make([]byte, binary.LittleEndian.Uint16(header[len(helloMagic)+1:]))
 	if _, err := io.ReadFull(reader, body); err != nil {
 		return hello{}, 0, err
 	}
 	if err := json.Unmarshal(body, &received); err != nil {
 		return hello{}, 0, fmt.Errorf("%w: %w", errRejected, err)
+	}
+	if format := version.Number(header[len(helloMagic)]); format != helloFormat {
+		received.Versions = version.Info{Supported: version.Range{Min: format, Max: format}, Active: format}
 	}
 	if received.Node.ID == 0 || received.BootID == 0 || received.Class >= peer.ClassCount {
 		return hello{}, 0, fmt.Errorf("%w: invalid node id %d, boot id %d or class %d", errRejected, received.Node.ID, received.BootID, received.Class)
@@ -88,6 +89,19 @@ func (t *Transport) checkCluster(remote *hello) error {
 	return nil
 }
 
+// checkPeer fails if this node and the sender of remote must not exchange messages.
+func (t *Transport) checkPeer(remote *hello) error {
+	if err := t.checkCluster(remote); err != nil {
+		return err
+	}
+	return t.checkVersions(remote)
+}
+
+// isStillPeer repeats checkPeer for an open connection, since this node's cluster id and version can change.
+func (t *Transport) isStillPeer(remote *hello) bool {
+	return t.checkCluster(remote) == nil && t.config.Versions.Info().Accepts(remote.Versions.Supported)
+}
+
 // checkDialer decides whether to accept a connection.
 func (t *Transport) checkDialer(dialer *hello) error {
 	t.recordExistingCluster(dialer)
@@ -97,7 +111,7 @@ func (t *Transport) checkDialer(dialer *hello) error {
 	if t.activeBoots.isDuplicate(dialer) {
 		return errDuplicateNode
 	}
-	return t.checkCluster(dialer)
+	return t.checkPeer(dialer)
 }
 
 // checkAcceptor checks the answer to this node's hello.
@@ -106,7 +120,7 @@ func (t *Transport) checkAcceptor(acceptor *hello) error {
 		t.handleDuplicateRejection(acceptor)
 		return errDuplicateNode
 	}
-	if err := t.checkCluster(acceptor); err != nil || acceptor.Rejection == "" {
+	if err := t.checkPeer(acceptor); err != nil || acceptor.Rejection == "" {
 		return err
 	}
 	if acceptor.ClusterID == 0 {

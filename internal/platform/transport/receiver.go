@@ -200,7 +200,7 @@ func (r *receiver) deliver(frames []frame) {
 		if index > 0 && hasPriorities && r.dialer.Class != peer.ClassLiveness {
 			loop.RunPriorityEvents()
 		}
-		if r.transport.checkCluster(&r.dialer) != nil {
+		if !r.transport.isStillPeer(&r.dialer) {
 			r.close()
 			return
 		}

@@ -182,11 +182,11 @@ func (s *sender) transmit(connection *dialedConnection) error {
 	defer cancel()
 	context.AfterFunc(ctx, connection.abort)
 
+	s.mutex.Lock() // Either the hello has a new cluster version, or closeBelowVersion sees the connection.
 	greeting := s.transport.newHello()
 	greeting.To, greeting.Class, greeting.ConnectionID = s.remote.node.Load().ID, s.class, connection.id
 	greeting.LaneIndex = s.laneIndex
 	encodedGreeting := greeting.encode()
-	s.mutex.Lock()
 	s.pending, s.connection = append(encodedGreeting, s.pending...), connection
 	if s.class == peer.ClassLiveness {
 		s.writeDirectly()
@@ -243,6 +243,7 @@ func (s *sender) readAcks(connection *dialedConnection) error {
 	reader := bufio.NewReaderSize(&ackReader{sender: s, connection: connection}, ackBufferBytes)
 	acceptor, _, err := readHello(reader)
 	if err == nil {
+		connection.acceptorMaxVersion.Store(uint32(acceptor.Versions.Supported.Max))
 		err = s.transport.checkAcceptor(&acceptor)
 	}
 	for totalBytes := uint64(0); err == nil; {

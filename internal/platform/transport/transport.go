@@ -23,6 +23,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const defaultIdleTimeout = 5 * time.Minute
@@ -42,6 +43,8 @@ type Config struct {
 	Self   topology.Node
 	BootID topology.BootID
 	Logger *slog.Logger
+	// Versions decides which nodes may connect.
+	Versions *version.Gate
 	// ServerTLS and ClientTLS secure accepted and dialed connections. Both are nil without TLS.
 	ServerTLS, ClientTLS *tls.Config
 	// Proxy, if set, is an HTTP CONNECT proxy for all dialed connections.
@@ -59,8 +62,9 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	warnings   rate.Sometimes
 	// traffic maps a region's name to its *regionTraffic.
-	traffic     sync.Map
-	activeBoots activeBoots
+	traffic           sync.Map
+	activeBoots       activeBoots
+	incompatibilities incompatibilities
 	// existingMember and listenTime serve FindExistingMember.
 	existingMember atomic.Pointer[string]
 	listenTime     time.Time

@@ -84,6 +84,12 @@ func newWriteSpec(opcode byte, name string, arity int, keys keyLayout, run handl
 	return spec
 }
 
+// WithMinVersion sets MinVersion in the table's entry of a new command.
+func (s *Spec) WithMinVersion(minVersion version.Number) *Spec {
+	s.MinVersion = minVersion
+	return s
+}
+
 func (s *Spec) markScanning() *Spec {
 	s.isScanning = true
 	return s

@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/version"
 )
 
 const errNoAuth = command.Error("NOAUTH Authentication required.")
@@ -22,6 +23,8 @@ func (c *connection) dispatch(words [][]byte) error {
 		return errNoAuth
 	case c.isInSubscribedMode():
 		return newSubscribedModeError(spec.Name)
+	case spec.MinVersion != 0 && !c.server.config.Versions.IsActive(spec.MinVersion):
+		return command.Errorf("ERR %v", version.NewInactiveError("the command '"+spec.Name+"'", spec.MinVersion))
 	case c.transaction.isOpen:
 		return c.queueInBlock(c.transaction.block.AddCommand(spec, words))
 	case spec.IsWatch():

@@ -21,6 +21,7 @@ import (
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // Defaults of Config.
@@ -51,6 +52,8 @@ type Config struct {
 	MaxBufferBytes int64
 	// HasNoResponsivePeer, unless it is nil, reports that this node is cut from all others. It is called concurrently.
 	HasNoResponsivePeer func() bool
+	// Versions decides which commands clients may send.
+	Versions *version.Gate
 	// Version is the product's version, reported by HELLO and INFO.
 	Version    string
 	Logger     *slog.Logger

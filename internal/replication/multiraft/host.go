@@ -22,6 +22,7 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -43,6 +44,8 @@ type Config struct {
 	Gate      *shard.Gate
 	// IsFirstBoot reports that no earlier process has had the id of Self.
 	IsFirstBoot bool
+	// Versions is that of replica.Environment.
+	Versions *version.Gate
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
 	Logger        *slog.Logger
@@ -127,7 +130,8 @@ func New(config Config) (*Host, error) {
 	h := &Host{config: config, readMemory: newReadMemory(), groups: make(map[shard.ID]*group), orphans: make(map[shard.ID]topology.NodeID)}
 	now := config.Loop.Now()
 	h.env = replica.Environment{
-		Host: h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),
+		Versions: config.Versions,
+		Host:     h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),
 		Now: now, StartedAt: now, DiskSpace: config.DiskSpace, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 		WriteWindow:        flow.NewWriteWindow(func(id uint64) { h.ScheduleProcess(shard.ID(id)) }),
 		VotingStart:        lease.ComputeVotingStart(now, config.IsFirstBoot),
@@ -221,6 +225,11 @@ func (h *Host) Observe(observer shard.Observer) { h.observers = append(h.observe
 func (h *Host) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome, []byte)) {
 	g := h.admitRequest(id, done)
 	if g == nil {
+		return
+	}
+	if !h.config.Versions.IsActive(write.FindMinVersion(g.machine)) {
+		// The sender has learned of a new cluster version first.
+		h.config.Loop.Defer(func() { done(shard.OutcomeRedirect, nil) })
 		return
 	}
 	growth := g.estimateGrowth(write)

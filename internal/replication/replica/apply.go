@@ -57,6 +57,8 @@ type ApplyTask struct {
 	// minBulkBytes is that of the Environment if the entries are loads that may be ingested, and otherwise 0.
 	minBulkBytes int
 	isIngestion  bool
+	// maxVersion is the highest version that Run applies.
+	maxVersion version.Number
 	// isStopped reports that Run has ended before an entry that this binary does not know.
 	isStopped bool
 	// readAheadWorkBytes is the work of the calls of ReadAhead.
@@ -114,7 +116,7 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 	t.results = append(t.results, make([]entryResult, len(t.entries))...)
 	initialBatchBytes := batch.SizeBytes()
 	for position, entry := range t.entries {
-		if t.isStopped = entry.findMinVersion(machine) > version.Max; t.isStopped {
+		if t.isStopped = entry.findMinVersion(machine) > t.maxVersion; t.isStopped {
 			t.Truncate(position)
 			break
 		}
@@ -268,7 +270,7 @@ func (r *Replica) startApply() {
 	if loadCount > 0 {
 		count, task.minBulkBytes = loadCount, r.env.MinBulkBytes // sizeBytes stays, since no other shard waits for this task.
 	}
-	task.entries, task.state = r.unapplied[:count], r.state
+	task.entries, task.state, task.maxVersion = r.unapplied[:count], r.state, r.findMaxVersion()
 	r.requests.addWatches(task)
 	r.io.isApplying, r.ensureOutput().Apply = true, task
 }

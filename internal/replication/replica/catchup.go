@@ -78,7 +78,7 @@ func (r *Replica) processCatchUp() {
 		r.cancelCatchUp()
 		return
 	}
-	if offer == nil || offer.Version > version.Max {
+	if offer == nil || version.Number(offer.Version) > r.findMaxVersion() {
 		return
 	}
 	if r.catchUp.term < r.term && shard.ComputeTermEpoch(offer.Term) < shard.ComputeTermEpoch(r.term) {

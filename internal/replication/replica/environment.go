@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // Host is what the replicas of a node share.
@@ -61,6 +62,8 @@ type Environment struct {
 	MaxWorkWindowBytes uint64
 	// MinBulkBytes is the size from which the loads of a restore are ingested. 0 means never.
 	MinBulkBytes int
+	// Versions gives the version of new entries, and the highest that a replica applies.
+	Versions *version.Gate
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
 	// IsLeaving, if set, reports that this node is shutting down or being removed.

@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/replication/raftlog"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/version"
 )
 
 // checkPhase returns OutcomeDone if the shard's phase admits a load, or a client's request if isLoad is false.
@@ -53,7 +54,7 @@ func ReplayLog(reader storage.EntryReader, state *shard.State, batch storage.Rec
 		return nil, fmt.Errorf("log of shard %x: %w", id, err)
 	}
 	for len(entries) > 0 && err == nil {
-		task := &ApplyTask{entries: entries, state: state}
+		task := &ApplyTask{entries: entries, state: state, maxVersion: version.Max}
 		err = task.Run(batch, machine, func() bool { return true })
 		entries, state = entries[len(task.entries):], task.state
 		if task.isStopped {

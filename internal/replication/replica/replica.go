@@ -4,6 +4,7 @@
 package replica
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"sunkv/internal/replication/raftlog"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -79,6 +81,10 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 	r.commit = max(stored.HardState.Commit, r.state.Index)
 	r.lastIndex, _ = r.log.LastIndex()
 	r.lastTerm, _ = r.log.Term(r.lastIndex)
+	// A newer binary can have applied entries before it stored their version as that of the store.
+	if version.Number(r.state.Version) > r.findMaxVersion() {
+		return nil, fmt.Errorf("shard %x has version %d, because the cluster has finalized that version: run a newer sunkv", id, r.state.Version)
+	}
 	if stored.IsInstalling {
 		r.applyEvent(eventBeginInstall)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
 
@@ -111,6 +112,12 @@ func (d *Detector) FormatWait(wait Wait) string {
 	} else if wait.IsWitnessChange {
 		step = "cannot change its witnesses, which its next restart needs,"
 	}
+	incompatibilities := peer.FindIncompatibleNodes(d.config.Network)
+	for _, node := range wait.SilentNodes {
+		if cause := incompatibilities[node]; cause != "" {
+			return fmt.Sprintf("%s while %s", step, cause)
+		}
+	}
 	nodes := slices.DeleteFunc(slices.Clone(wait.SilentNodes), func(node topology.NodeID) bool { return !d.IsSilenceEstablished(node) })
 	isEstablished := len(nodes) > 0
 	if !isEstablished {
@@ -131,8 +138,19 @@ func (d *Detector) FormatWait(wait Wait) string {
 }
 
 // IsSilenceEstablished reports whether this boot has not heard node for minSilentTickCount, and no peer hears it either.
+// While a handshake with a member fails for its versions, this node may be the one that is excluded.
 func (d *Detector) IsSilenceEstablished(node topology.NodeID) bool {
-	return d.tickCount-d.ensureContact(node).lastHeardTick >= minSilentTickCount && !d.config.Cluster.IsHeardByPeer(node)
+	return d.tickCount-d.ensureContact(node).lastHeardTick >= minSilentTickCount && !d.config.Cluster.IsHeardByPeer(node) &&
+		!d.hasIncompatibleMember()
+}
+
+func (d *Detector) hasIncompatibleMember() bool {
+	for node := range peer.FindIncompatibleNodes(d.config.Network) {
+		if _, isMember := d.config.Cluster.Node(node); isMember {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Detector) formatName(id topology.NodeID) string {

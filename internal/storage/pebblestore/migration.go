@@ -50,7 +50,7 @@ func (e *pebbleEngine) ensureLog(options wal.Options, version int) (uint32, erro
 func (e *pebbleEngine) raiseFormatVersion(oldVersion int) (err error) {
 	batch := e.newBatch(false)
 	defer batch.Discard()
-	storage.WriteFormatVersion(batch)
+	storage.WriteFormatVersion(batch, storage.FormatVersion)
 	if oldVersion == 3 {
 		err = markUnreliableTombstones(e, batch)
 	}

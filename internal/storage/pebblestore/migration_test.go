@@ -118,11 +118,26 @@ func TestMigrationSurvivesACrashAtEveryPoint(t *testing.T) {
 	}
 }
 
-func TestFormat3MigrationSurvivesACrashAtEveryPoint(t *testing.T) {
+func TestFormat3MigrationSurvivesACrashAtEveryPoint(t *testing.T) { checkMigrationCrashes(t, "3") }
+
+func TestFormat4MigrationSurvivesACrashAtEveryPoint(t *testing.T) { checkMigrationCrashes(t, "4") }
+
+func TestLaterFormatIsRefusedWhileOnlyTheLogHasIt(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	engine := openTestStore(t, "store", fileSystem)
+	put(t, engine, storage.FormatVersionKey, "1000", true)
+	fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	check(t, engine.Close())
+	if _, err := Open("store", Options{FileSystem: fileSystem}); err == nil || !strings.Contains(err.Error(), "the cluster has finalized") {
+		t.Errorf("Open returned %v, expected a refusal", err)
+	}
+}
+
+func checkMigrationCrashes(t *testing.T, oldVersion string) {
 	t.Parallel()
 	fileSystem := vfs.NewCrashableMem()
 	engine := openTestStore(t, "store", fileSystem)
-	put(t, engine, storage.FormatVersionKey, "3", true)
+	put(t, engine, storage.FormatVersionKey, oldVersion, true)
 	put(t, engine, "a", "flushed", true)
 	check(t, engine.db.Flush())
 	put(t, engine, "b", "logged", true)

@@ -37,7 +37,12 @@ func (e *pebbleEngine) recoverWrites(options wal.Options) (err error) {
 		return err
 	}
 	e.fileSystem.log.Store(e.log)
-	return e.replayLog(flushed)
+	if err = e.replayLog(flushed); err != nil {
+		return err
+	}
+	// A finalized version may be only in the log.
+	_, err = storage.CheckFormat(e.pebbleReader)
+	return err
 }
 
 // readFlushedPosition returns the position before which the tables hold the writes of all log records.

@@ -20,6 +20,7 @@ import (
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/tools/netemu"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // RequestTimeout is the deadline of each request, as in a real node.
@@ -56,9 +57,10 @@ type Node struct {
 	*virtualtime.Node
 	*services.Services
 	Engine *memstore.Engine
-	// Description and JoinAddresses apply to the next boot.
-	Description   topology.Node
-	JoinAddresses []string
+	// Description, JoinAddresses and SupportedVersions apply to the next boot.
+	Description       topology.Node
+	JoinAddresses     []string
+	SupportedVersions version.Range
 	// Failure is the error that stopped the current boot, if any.
 	Failure error
 	// volatile is lost with the power.
@@ -166,8 +168,10 @@ func (c *Cluster) BootOn(node *Node, engine storage.Engine) {
 	}
 	node.Node = c.StartNode(self)
 	node.Boot, node.Failure = bootID, nil
+	node.Versions = version.NewGate(cmp.Or(node.SupportedVersions, version.Supported))
 	config := services.Config{
-		Loop: node.Node, Network: node.Node, Engine: engine, BootID: bootID, Self: self, JoinAddresses: node.JoinAddresses,
+		Versions: node.Versions,
+		Loop:     node.Node, Network: node.Node, Engine: engine, BootID: bootID, Self: self, JoinAddresses: node.JoinAddresses,
 		Volatile: &node.volatile, DisablePlanner: !c.options.EnablePlanner, CatalogShardCount: 2, Logger: slog.New(slog.DiscardHandler),
 	}
 	if c.options.Configure != nil {

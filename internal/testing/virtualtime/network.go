@@ -10,6 +10,7 @@ import (
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -124,7 +125,7 @@ func (n *Node) Send(to topology.NodeID, class peer.Class, kind peer.Kind, payloa
 
 func (n *Node) receive(packet *Packet) {
 	sender := packet.sender
-	if n.clusterID != 0 && sender.clusterID != 0 && n.clusterID != sender.clusterID {
+	if n.clusterID != 0 && sender.clusterID != 0 && n.clusterID != sender.clusterID || !version.AreCompatible(n.Versions.Info(), sender.Versions.Info()) {
 		return
 	}
 	n.ensureConnection(sender.Self).traffic.receivedBytes[packet.Class.GetMeteredClass()] += uint64(len(packet.Payload) + frameOverheadBytes)

@@ -9,12 +9,15 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // Node is one boot of a node. It implements both eventloop.Loop and peer.Network.
 type Node struct {
-	Self topology.Node
-	Boot topology.BootID
+	// Versions decides whose messages arrive, as in a handshake.
+	Versions *version.Gate
+	Self     topology.Node
+	Boot     topology.BootID
 
 	world     *World
 	random    *rand.Rand

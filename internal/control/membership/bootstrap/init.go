@@ -236,7 +236,7 @@ func (s *Service) buildInitRecord(candidates []*clusterstate.Member, settings []
 	}
 	regions = s.chooseCatalogRegions(regions)
 	random := s.config.Loop.Rand()
-	e.Next.ClusterId, e.Next.Settings = random.Uint64()|1, settings
+	e.Next.ClusterId, e.Next.Settings, e.Next.ClusterVersion = random.Uint64()|1, settings, uint32(s.config.InitialVersion)
 	recordShardCount := catalog.MinRecordShardCount
 	for _, initial := range e.Next.InitialRegions {
 		recordShardCount = max(recordShardCount, int(initial.NodeCount))

@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -30,9 +31,10 @@ type Config struct {
 	Gossip  *gossip.Service
 	Self    topology.Node
 	BootID  topology.BootID
-	// JoinAddresses and RecordShardCount are those of membership.Config.
+	// JoinAddresses, RecordShardCount and InitialVersion are those of membership.Config.
 	JoinAddresses    []string
 	RecordShardCount int
+	InitialVersion   version.Number
 	// AdoptState takes a committed State, or a difference to one. It ignores nil.
 	AdoptState func(*clusterstate.State)
 	// SubmitUpdate commits an idempotent edit of the State.

@@ -156,6 +156,8 @@ type Member struct {
 	AdmittedBootId uint64 `protobuf:"fixed64,11,opt,name=admitted_boot_id,json=admittedBootId,proto3" json:"admitted_boot_id,omitempty"`
 	// The id that this one replaced when it was first admitted, or 0.
 	PredecessorId uint64 `protobuf:"fixed64,12,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
+	// The highest version of the binary that the node last ran. It is current only if it is above the cluster version.
+	MaxVersion    uint32 `protobuf:"varint,13,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Member) GetPredecessorId() uint64 {
 	return 0
 }
 
+func (x *Member) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
 // State is the record in the catalog's cluster shard, of which every node stores a copy. Version 1 is the init record.
 type State struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -291,6 +300,8 @@ type State struct {
 	InitialRegions []*InitialRegion `protobuf:"bytes,7,rep,name=initial_regions,json=initialRegions,proto3" json:"initial_regions,omitempty"`
 	// The version in which a recovery last replaced a system shard. No difference spans it.
 	RecoveryVersion uint64 `protobuf:"varint,20,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	// The version that gates messages, settings, log entries and stored formats. 0 means 5.
+	ClusterVersion uint32 `protobuf:"varint,21,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The sorted regions that nodes may join. It is empty in a State from before data format 5.
 	Regions []string `protobuf:"bytes,30,rep,name=regions,proto3" json:"regions,omitempty"`
 	// The groups of regions that the leader of the cluster shard has found to be close together.
@@ -381,6 +392,13 @@ func (x *State) GetInitialRegions() []*InitialRegion {
 func (x *State) GetRecoveryVersion() uint64 {
 	if x != nil {
 		return x.RecoveryVersion
+	}
+	return 0
+}
+
+func (x *State) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -504,7 +522,7 @@ const file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc =
 	";internal/control/membership/clusterstate/clusterstate.proto\x12\x12sunkv.clusterstate\"4\n" +
 	"\bSlotSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\rR\x04last\"\xb1\x03\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\"\xd2\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -518,7 +536,9 @@ const file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc =
 	"\aversion\x18\n" +
 	" \x01(\x04R\aversion\x12(\n" +
 	"\x10admitted_boot_id\x18\v \x01(\x06R\x0eadmittedBootId\x12%\n" +
-	"\x0epredecessor_id\x18\f \x01(\x06R\rpredecessorId\"\xb8\x03\n" +
+	"\x0epredecessor_id\x18\f \x01(\x06R\rpredecessorId\x12\x1f\n" +
+	"\vmax_version\x18\r \x01(\rR\n" +
+	"maxVersion\"\xe1\x03\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -528,7 +548,8 @@ const file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc =
 	"\rsystem_shards\x18\x05 \x03(\fR\fsystemShards\x12!\n" +
 	"\fbase_version\x18\x06 \x01(\x04R\vbaseVersion\x12J\n" +
 	"\x0finitial_regions\x18\a \x03(\v2!.sunkv.clusterstate.InitialRegionR\x0einitialRegions\x12)\n" +
-	"\x10recovery_version\x18\x14 \x01(\x04R\x0frecoveryVersion\x12\x18\n" +
+	"\x10recovery_version\x18\x14 \x01(\x04R\x0frecoveryVersion\x12'\n" +
+	"\x0fcluster_version\x18\x15 \x01(\rR\x0eclusterVersion\x12\x18\n" +
 	"\aregions\x18\x1e \x03(\tR\aregions\x12K\n" +
 	"\x12measured_locations\x18\x1f \x03(\v2\x1c.sunkv.clusterstate.LocationR\x11measuredLocations\"$\n" +
 	"\bLocation\x12\x18\n" +

@@ -54,6 +54,7 @@ func (m *Member) CloneVT() *Member {
 	r.Version = m.Version
 	r.AdmittedBootId = m.AdmittedBootId
 	r.PredecessorId = m.PredecessorId
+	r.MaxVersion = m.MaxVersion
 	if rhs := m.EarlierSlots; rhs != nil {
 		tmpContainer := make([]*SlotSpan, len(rhs))
 		for k, v := range rhs {
@@ -81,6 +82,7 @@ func (m *State) CloneVT() *State {
 	r.Version = m.Version
 	r.BaseVersion = m.BaseVersion
 	r.RecoveryVersion = m.RecoveryVersion
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -244,6 +246,11 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxVersion))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.PredecessorId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorId))
@@ -381,6 +388,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.RecoveryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryVersion))
@@ -601,6 +615,9 @@ func (m *Member) SizeVT() (n int) {
 	if m.PredecessorId != 0 {
 		n += 9
 	}
+	if m.MaxVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -644,6 +661,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.RecoveryVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
+	}
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	if len(m.Regions) > 0 {
 		for _, s := range m.Regions {
@@ -1093,6 +1113,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PredecessorId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxVersion", wireType)
+			}
+			m.MaxVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1341,6 +1380,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -91,6 +91,9 @@ func (e *Editor) AdmitNode(node topology.Node, isAlive func(topology.NodeID) boo
 	if member.PredecessorId = existing.GetPredecessorId(); existing == nil {
 		member.PredecessorId = predecessor.GetId()
 	}
+	if existing != nil {
+		member.MaxVersion, member.unknownFields = existing.MaxVersion, existing.unknownFields
+	}
 	if isListed {
 		member.Position, member.Status, member.EarlierSlots = existing.Position, existing.Status, existing.EarlierSlots
 	} else if member.Position = e.choosePosition(node.Region, predecessor); member.Position == topology.MaxPositionCount {

@@ -76,7 +76,7 @@ func (s *State) copyShallow() *State {
 	return &State{
 		ClusterId: s.ClusterId, Version: s.Version, Members: slices.Clone(s.Members), Settings: s.Settings,
 		SystemShards: s.SystemShards, InitialRegions: s.InitialRegions, RecoveryVersion: s.RecoveryVersion,
-		Regions: s.Regions, MeasuredLocations: s.MeasuredLocations,
+		Regions: s.Regions, MeasuredLocations: s.MeasuredLocations, ClusterVersion: s.ClusterVersion, unknownFields: s.unknownFields,
 	}
 }
 
@@ -101,13 +101,9 @@ func (s *State) Subtract(baseVersion uint64) *State {
 	if baseVersion == 0 || baseVersion < s.RecoveryVersion {
 		return s
 	}
-	difference := &State{ClusterId: s.ClusterId, Version: s.Version, Settings: s.Settings, BaseVersion: baseVersion}
-	difference.Regions, difference.MeasuredLocations = s.Regions, s.MeasuredLocations
-	for _, member := range s.Members {
-		if member.Version > baseVersion {
-			difference.Members = append(difference.Members, member)
-		}
-	}
+	difference := s.copyShallow()
+	difference.BaseVersion, difference.SystemShards, difference.InitialRegions, difference.RecoveryVersion = baseVersion, nil, nil, 0
+	difference.Members = slices.DeleteFunc(difference.Members, func(member *Member) bool { return member.Version <= baseVersion })
 	return difference
 }
 
@@ -119,9 +115,8 @@ func (s *State) Merge(update *State) *State {
 	if update.BaseVersion == 0 {
 		return update
 	}
-	merged := s.copyShallow()
-	merged.Version, merged.Settings = update.Version, update.Settings
-	merged.Regions, merged.MeasuredLocations = update.Regions, update.MeasuredLocations
+	merged := update.copyShallow()
+	merged.Members, merged.SystemShards, merged.InitialRegions, merged.RecoveryVersion = slices.Clone(s.Members), s.SystemShards, s.InitialRegions, s.RecoveryVersion
 	for _, member := range update.Members {
 		merged.putMember(member)
 	}
