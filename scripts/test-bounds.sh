@@ -22,6 +22,7 @@ run_tests faults 'Corrupt|FailedWrite|Disk' -bounds -mount
 run_tests faults 'Overload|UnreadReplies' -bounds -duration 12s
 run_tests blackbox 'TestPromises' -strict-timing -faults all -duration 240s -shards 4 -nodes-per-region 2 -destroy-region
 run_tests blackbox 'TestPromises' -strict-timing -faults rolling -duration 120s -nodes-per-region 2
+run_tests blackbox 'TestRollingUpgrade' -strict-timing
 # These two also take away quorums on purpose, so -strict-timing does not apply.
 run_tests blackbox 'TestOperatorSchedules' -schedules all
 run_tests blackbox 'TestUpgradeAfterCrash' -old-binary "$old_binary"

@@ -88,7 +88,7 @@ func (p *operator) listNodeArguments(n *node, directoryName string) []string {
 	return []string{
 		"node", "--name", n.Name, "--region", n.Region, "--data-dir", p.resolvePath(directoryName), "--cache-mib", "64",
 		"--client-address", n.ClientAddress, "--admin-address", n.AdminAddress, "--peer-address", n.peerAddress,
-		"--join", strings.Join([]string{p.nodes[0].peerAddress, p.nodes[2].peerAddress, p.nodes[4].peerAddress}, ","),
+		"--join", strings.Join([]string{p.nodes[0].peerAddress, p.nodes[2].peerAddress, p.nodes[min(4, len(p.nodes)-1)].peerAddress}, ","),
 	}
 }
 

@@ -53,19 +53,36 @@ func (f faultInterval) shouldBeMasked(o *operation) bool {
 	return isOutage && !strings.HasPrefix(o.Node, f.Target) && o.Call > f.Start+recoveryDeadline
 }
 
-// describeWriteGaps lists the intervals above recoveryDeadline in which a shard acknowledged no write from any region.
+// writeGap is an interval in which a shard acknowledged no write from any region.
+type writeGap struct {
+	shard           string
+	start, duration time.Duration
+}
+
+func (g writeGap) String() string {
+	return fmt.Sprintf("%s acknowledged no write for %.2f s from %.1f", g.shard, g.duration.Seconds(), g.start.Seconds())
+}
+
+func listWriteGaps(h *history, shard string, end time.Duration) (gaps []writeGap) {
+	times := []time.Duration{end}
+	for _, o := range h.Operations {
+		if o.Token != "" && o.Outcome == succeeded && o.Return < end && strings.HasPrefix(o.Object, "{"+shard+"}") {
+			times = append(times, o.Return)
+		}
+	}
+	slices.Sort(times)
+	for index := 1; index < len(times); index++ {
+		gaps = append(gaps, writeGap{shard, times[index-1], times[index] - times[index-1]})
+	}
+	return gaps
+}
+
+// describeWriteGaps lists the gaps above recoveryDeadline.
 func describeWriteGaps(h *history, shards []string, end time.Duration) (lines []string) {
 	for _, shard := range shards {
-		times := []time.Duration{end}
-		for _, o := range h.Operations {
-			if o.Token != "" && o.Outcome == succeeded && o.Return < end && strings.HasPrefix(o.Object, "{"+shard+"}") {
-				times = append(times, o.Return)
-			}
-		}
-		slices.Sort(times)
-		for index := 1; index < len(times); index++ {
-			if gap := times[index] - times[index-1]; gap > recoveryDeadline {
-				lines = append(lines, fmt.Sprintf("%s acknowledged no write for %.1f s from %.1f", shard, gap.Seconds(), times[index-1].Seconds()))
+		for _, gap := range listWriteGaps(h, shard, end) {
+			if gap.duration > recoveryDeadline {
+				lines = append(lines, gap.String())
 			}
 		}
 	}

@@ -3,16 +3,15 @@
 package mutation
 
 import (
-	"cmp"
-	"encoding/json"
 	"flag"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+
+	"sunkv/internal/testing/overlay"
 )
 
 var (
@@ -38,33 +37,13 @@ type mutation struct {
 	patches []patch
 }
 
-func writeFile(t *testing.T, name string, content []byte) (path string) {
-	path = filepath.Join(t.TempDir(), name)
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
-
-// writeOverlay returns the path of a file for the -overlay flag, which applies patches without touching the source tree.
+// writeOverlay returns the path of a file for the -overlay flag.
 func writeOverlay(t *testing.T, patches []patch) string {
-	mutatedPaths := make(map[string]string)
+	var converted []overlay.Patch
 	for _, p := range patches {
-		sourcePath, err := filepath.Abs(filepath.Join(repositoryRoot, "internal", p.file))
-		if err != nil {
-			t.Fatal(err)
-		}
-		source, err := os.ReadFile(cmp.Or(mutatedPaths[sourcePath], sourcePath))
-		if matchCount := strings.Count(string(source), p.original); err != nil || matchCount != 1 {
-			t.Fatalf("%s contains %q %d times, expected once (error: %v)", p.file, p.original, matchCount, err)
-		}
-		mutatedPaths[sourcePath] = writeFile(t, "mutated.go", []byte(strings.Replace(string(source), p.original, p.replacement, 1)))
+		converted = append(converted, overlay.Patch{Path: p.file, Original: p.original, Replacement: p.replacement})
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": mutatedPaths})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return writeFile(t, "overlay.json", overlay)
+	return overlay.WriteFile(t, filepath.Join(repositoryRoot, "internal"), converted)
 }
 
 // expectFailure runs go test with arguments on a mutant, and requires a failed test whose output matches failure.

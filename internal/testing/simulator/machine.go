@@ -105,6 +105,8 @@ func hashRecord(key, value []byte) uint64 { return xxhash.Sum64(key)*31 ^ xxhash
 type machine struct {
 	redis.Machine
 	simulation *simulation
+	// isOldBinary makes Apply ignore nextVersion, so that the replica diverges if it gets an entry of that version.
+	isOldBinary bool
 }
 
 // Apply implements kv.StateMachine.
@@ -135,6 +137,10 @@ func (m machine) Apply(txn kv.Txn, payload []byte) []byte {
 	head := appendWords(nil, write.value, entryCount, ordinal)
 	replace([]byte{recordWriteCount}, appendWords(nil, ordinal))
 	replace(headKey, head)
+	if txn.Version() >= nextVersion && !m.isOldBinary {
+		m.simulation.coverage["next_version_entry"]++
+		replace(encodeKey(recordScratch, write.key, scratchRecordCount), head)
+	}
 	if write.kind == history.Append {
 		replace(encodeKey(recordEntry, write.key, entryCount), appendWords(nil, write.value))
 	} else {

@@ -82,10 +82,12 @@ func (s *simulation) injectFaults() {
 	s.repeat(s.plan.FaultInterval, s.injectRandomFault)
 	s.repeat(s.plan.InterceptionInterval, func() { s.injectFault(faultInterception, []*host{pickRandom(s, s.hosts)}) })
 	s.acceptWipedVolumes()
+	s.startUpgrade()
 	// Most runs create their busiest shards without faults.
 	s.runFor(pickFrom(s.random, 0, 3*time.Second, 3*time.Second))
 	s.injectsFaults = true
 	s.runFor(s.plan.FaultPhase)
+	s.finishUpgrade()
 	s.allowsRestarts = false
 	// These faults damage a volume when they end, which decides the remaining phases.
 	for _, active := range slices.Clone(s.faults) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/control/membership"
+	"sunkv/internal/control/upgrade"
 	"sunkv/internal/node/services"
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/shard"
@@ -110,7 +111,7 @@ func (s *simulation) startProcess(h *host) {
 	if h.engine, err = h.volume.open(); err != nil {
 		s.Fatalf("the store of %s does not open: %v", h, err)
 	}
-	h.machine.JoinAddresses = s.joinAddresses
+	h.machine.JoinAddresses, h.machine.SupportedVersions = s.joinAddresses, s.chooseBinary()
 	s.cluster.BootOn(h.machine, h.engine)
 	h.process = &process{Node: h.machine.Node, simulation: s, host: h, services: h.machine.Services}
 	h.process.services.Host.Observe(h.process)
@@ -129,7 +130,7 @@ func (s *simulation) configureBoot(config *services.Config) {
 	s.hostsByNode[config.Self.ID], h.volume.nodeIDs = h, append(h.volume.nodeIDs, config.Self.ID)
 	h.machine.SetClockRate(h.clockRate)
 	h.machine.StepWallClock(h.wallStep)
-	config.Machine, config.Logger = machine{simulation: s}, s.createLogger(h)
+	config.Machine, config.Logger = machine{simulation: s, isOldBinary: h.runsOldBinary()}, s.createLogger(h)
 	config.CatalogShardCount, config.MaxLogEntryCount, config.MaxLogBytes = 1, s.plan.MaxLogEntryCount, s.plan.MaxLogBytes
 	config.MaxWriteWindowBytes, config.TombstoneLifetime = s.plan.MaxWriteWindowBytes, s.plan.TombstoneLifetime
 	config.MinBulkBytes = 128 // Even these small shards are then copied both ways.
@@ -167,6 +168,12 @@ func (s *simulation) closeEngine(h *host) {
 // replaces one that was removed.
 func (s *simulation) handleNodeFailure(node *virtualtime.Node, err error) {
 	h := s.hostsByNode[node.Self.ID]
+	if errors.Is(err, upgrade.ErrUnsupported) && s.hasTriedToFinalize && h.runsOldBinary() {
+		s.coverage["unsupported_binary"]++
+		s.stopProcess(h)
+		s.world.After(0, func() { s.startIfAllowed(h) })
+		return
+	}
 	isRemoved := errors.Is(err, membership.ErrRemoved)
 	if !slices.Contains(s.damage.hosts, h) && s.mayAbandonIntactVolume(h, err) {
 		s.coverage["abandoned_intact_disk"]++

@@ -18,9 +18,11 @@ import (
 	"sunkv/internal/topology"
 )
 
-// Options select a run and its output. Only Seed affects what happens in it.
+// Options select a run and its output. Only Seed and MixesVersions affect what happens in it.
 type Options struct {
 	Seed uint64
+	// MixesVersions adds restarts with a next binary and with this one, and attempts to finalize.
+	MixesVersions bool
 	// Trace, if set, receives a line for every fault, change, client request and log record.
 	Trace io.Writer
 	// TraceShard adds a line to Trace for every message between the replicas of the shard with this name.
@@ -71,6 +73,8 @@ type simulation struct {
 	// uncheckedNodes began after it. uncheckedLearners belong to replicas that an accepted loss held back until the persistent fault.
 	uncheckedNodes    []topology.NodeID
 	uncheckedLearners map[shard.ID][]topology.NodeID
+	// hasTriedToFinalize makes every host start the next binary.
+	hasTriedToFinalize bool
 	// isActive keeps the random requests, changes and faults going.
 	isActive bool
 	// isSalvaging hides applied writes from the oracle, because a salvage also applies entries that never committed.
@@ -105,6 +109,10 @@ func newSimulation(options Options) *simulation {
 		options: options, plan: drawPlan(random), random: random, trace: options.Trace,
 		hostsByNode: make(map[topology.NodeID]*host), oracle: newOracle(), coverage: make(Coverage),
 		highestIndexes: make(map[shard.ID]uint64), durableIndexes: make(map[shard.ID]uint64),
+	}
+	if options.MixesVersions {
+		// The Pebble engine of this binary refuses the next format.
+		s.plan.UsesPebble, s.plan.Faults = false, append(s.plan.Faults, faultCrash)
 	}
 	for _, index := range random.Perm(len(netemu.DefaultRegions))[:s.plan.RegionCount] {
 		s.regions = append(s.regions, netemu.DefaultRegions[index])

@@ -19,6 +19,7 @@ import (
 var (
 	firstSeed       = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
 	seedCount       = flag.Uint64("seed-count", 200, "the number of seeds that TestSeeds runs")
+	mixesVersions   = flag.Bool("mixed-versions", false, "make TestTrace print a seed of TestMixedVersions")
 	maxFailureCount = flag.Int("max-failures", 20, "the number of failed seeds after which TestSeeds stops")
 	failurePattern  = flag.String("failure-pattern", "", "a regular expression that selects the failures that TestSeeds reports")
 	logFingerprints = flag.Bool("fingerprints", false, "make TestSeeds log the fingerprint of each deterministic run")
@@ -36,7 +37,14 @@ var expectedCoverage = []string{
 	"address_reuse", "accepted_loss", "salvage", "expiry", "once_reply", "hot_key_read", "compared_byte", "rebuild",
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, false, *seedCount, expectedCoverage) }
+
+// TestMixedVersions runs a quarter of -seed-count.
+func TestMixedVersions(t *testing.T) {
+	runSeeds(t, true, max(*seedCount/4, 1), []string{"next_version_entry", "skipped_node", "unsupported_binary"})
+}
+
+func runSeeds(t *testing.T, mixesVersions bool, count uint64, expectedCoverage []string) {
 	var (
 		mutex         sync.Mutex
 		group         errgroup.Group
@@ -51,9 +59,9 @@ func TestSeeds(t *testing.T) {
 		defer mutex.Unlock()
 		return failureCount >= *maxFailureCount
 	}
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && !isStopped(); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count && !isStopped(); seed++ {
 		group.Go(func() error {
-			result := Run(Options{Seed: seed})
+			result := Run(Options{Seed: seed, MixesVersions: mixesVersions})
 			mutex.Lock()
 			defer mutex.Unlock()
 			if result.Err != nil && pattern.MatchString(result.Err.Error()) {
@@ -80,7 +88,7 @@ func TestSeeds(t *testing.T) {
 		failureCount, runCount, recoveryTimes[runCount/2], recoveryTimes[runCount*99/100], recoveryTimes[runCount-1])
 	t.Logf("coverage: %v", coverage)
 	for _, name := range expectedCoverage {
-		if runCount >= 200 && coverage[name] == 0 {
+		if *seedCount >= 200 && runCount == int(count) && coverage[name] == 0 {
 			t.Errorf("no seed reached %s", name)
 		}
 	}
@@ -108,7 +116,7 @@ func TestTrace(t *testing.T) {
 	if *traceSeed == 0 {
 		t.Skip("set -trace-seed to print a run")
 	}
-	if err := Run(Options{Seed: *traceSeed, Trace: os.Stdout, TraceShard: *traceShard}).Err; err != nil {
+	if err := Run(Options{Seed: *traceSeed, MixesVersions: *mixesVersions, Trace: os.Stdout, TraceShard: *traceShard}).Err; err != nil {
 		t.Fatal(err)
 	}
 }
