@@ -65,16 +65,21 @@ func repeatWithoutReading(ctx context.Context, address, commands string) {
 // This test is not parallel, because its load can make the leases of other tests' clusters expire.
 func TestStatusNamesExhaustedClientLimits(t *testing.T) {
 	const maxConnectionCount = 100
+	// The kernel takes megabytes of each connection's replies before the node buffers any. With more connections, a slow
+	// machine cannot fill the budget before the stall timeout closes the first ones.
+	const bufferingConnectionCount = 6
 	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodeFlags: []string{"--max-connections", strconv.Itoa(maxConnectionCount)}})
 	f.runRedis("SET", "{acme}key", strings.Repeat("v", 500_000))
 	ctx, closeConnections := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer closeConnections()
-	for range maxConnectionCount {
-		clients.Go(func() {
-			repeatWithoutReading(ctx, f.Nodes()[0].ClientAddress, strings.Repeat("*2\r\n$3\r\nGET\r\n$9\r\n{acme}key\r\n", 100))
-		})
+	for index := range maxConnectionCount {
+		commands := "PING\r\n"
+		if index < bufferingConnectionCount {
+			commands = strings.Repeat("GET {acme}key\r\n", 100)
+		}
+		clients.Go(func() { repeatWithoutReading(ctx, f.Nodes()[0].ClientAddress, commands) })
 	}
 	countWarnings := func() int {
 		var status adminapi.Status
