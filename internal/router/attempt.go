@@ -117,6 +117,9 @@ func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool
 	op := sent.op
 	r.lastAttemptID++
 	message.Id, message.ShardId, message.RouteVersion = r.lastAttemptID, op.state.route.ShardId, op.state.route.computeVersion()
+	message.SendTimeMs = uint64(time.Duration(r.loop.Now()).Milliseconds())
+	message.ResetsDelay = r.needsDelayReset[sent.nextHop]
+	delete(r.needsDelayReset, sent.nextHop)
 	if sent.nextHop != sent.target {
 		r.stats.RelayCount++
 		message.RelayTo = uint64(sent.target)
@@ -156,6 +159,9 @@ func (r *Router) receiveReply(message peer.Message) {
 		return
 	}
 	state, outcome := sent.op.state, shard.Outcome(reply.Outcome)
+	if reply.IsExpired {
+		r.needsDelayReset[message.From] = true
+	}
 	if sent.window != nil && outcome == shard.OutcomeDone {
 		sent.window.observeReply(state, len(message.Payload))
 	}

@@ -257,6 +257,10 @@ type Attempt struct {
 	OriginBoot uint64 `protobuf:"fixed64,8,opt,name=origin_boot,json=originBoot,proto3" json:"origin_boot,omitempty"`
 	// The time to the deadline of write.
 	WriteTimeoutMs uint32 `protobuf:"varint,9,opt,name=write_timeout_ms,json=writeTimeoutMs,proto3" json:"write_timeout_ms,omitempty"`
+	// The sender's monotonic clock, for peer.DelayEstimator.
+	SendTimeMs uint64 `protobuf:"varint,13,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
+	// Set if the receiver has refused an attempt as expired, although it was not.
+	ResetsDelay bool `protobuf:"varint,14,opt,name=resets_delay,json=resetsDelay,proto3" json:"resets_delay,omitempty"`
 	// Set instead of id, shard_id, write and read: the ascending ids of long blocked reads, each less its predecessor.
 	BlockedIdDeltas []uint64 `protobuf:"varint,15,rep,packed,name=blocked_id_deltas,json=blockedIdDeltas,proto3" json:"blocked_id_deltas,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -356,6 +360,20 @@ func (x *Attempt) GetWriteTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *Attempt) GetSendTimeMs() uint64 {
+	if x != nil {
+		return x.SendTimeMs
+	}
+	return 0
+}
+
+func (x *Attempt) GetResetsDelay() bool {
+	if x != nil {
+		return x.ResetsDelay
+	}
+	return false
+}
+
 func (x *Attempt) GetBlockedIdDeltas() []uint64 {
 	if x != nil {
 		return x.BlockedIdDeltas
@@ -372,7 +390,9 @@ type Reply struct {
 	AppliedIndex uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Route        *Route `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
 	// If set, the receiver passes the reply on to this node.
-	RelayTo       uint64 `protobuf:"fixed64,6,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	RelayTo uint64 `protobuf:"fixed64,6,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	// Whether the attempt was refused because its deadline seemed to have passed.
+	IsExpired     bool `protobuf:"varint,14,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +467,13 @@ func (x *Reply) GetRelayTo() uint64 {
 		return x.RelayTo
 	}
 	return 0
+}
+
+func (x *Reply) GetIsExpired() bool {
+	if x != nil {
+		return x.IsExpired
+	}
+	return false
 }
 
 // Probe asks a node for its Route of a shard. The reply is empty if it has no replica. A replica that does not lead,
@@ -551,7 +578,7 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12 \n" +
 	"\fblock_for_ms\x18\x05 \x01(\rR\n" +
 	"blockForMs\x12\x17\n" +
-	"\await_id\x18\x06 \x01(\x06R\x06waitId\"\xde\x02\n" +
+	"\await_id\x18\x06 \x01(\x06R\x06waitId\"\xa3\x03\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12#\n" +
@@ -563,15 +590,20 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"originNode\x12\x1f\n" +
 	"\vorigin_boot\x18\b \x01(\x06R\n" +
 	"originBoot\x12(\n" +
-	"\x10write_timeout_ms\x18\t \x01(\rR\x0ewriteTimeoutMs\x12*\n" +
-	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\"\xb4\x01\n" +
+	"\x10write_timeout_ms\x18\t \x01(\rR\x0ewriteTimeoutMs\x12 \n" +
+	"\fsend_time_ms\x18\r \x01(\x04R\n" +
+	"sendTimeMs\x12!\n" +
+	"\fresets_delay\x18\x0e \x01(\bR\vresetsDelay\x12*\n" +
+	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\"\xd3\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12)\n" +
 	"\x05route\x18\x05 \x01(\v2\x13.sunkv.router.RouteR\x05route\x12\x19\n" +
-	"\brelay_to\x18\x06 \x01(\x06R\arelayTo\"\x89\x01\n" +
+	"\brelay_to\x18\x06 \x01(\x06R\arelayTo\x12\x1d\n" +
+	"\n" +
+	"is_expired\x18\x0e \x01(\bR\tisExpired\"\x89\x01\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x126\n" +

@@ -99,6 +99,8 @@ func (m *Attempt) CloneVT() *Attempt {
 	r.OriginNode = m.OriginNode
 	r.OriginBoot = m.OriginBoot
 	r.WriteTimeoutMs = m.WriteTimeoutMs
+	r.SendTimeMs = m.SendTimeMs
+	r.ResetsDelay = m.ResetsDelay
 	if rhs := m.Write; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Write }); ok {
 			r.Write = vtpb.CloneVT()
@@ -132,6 +134,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.AppliedIndex = m.AppliedIndex
 	r.Route = m.Route.CloneVT()
 	r.RelayTo = m.RelayTo
+	r.IsExpired = m.IsExpired
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -408,6 +411,21 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.ResetsDelay {
+		i--
+		if m.ResetsDelay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.SendTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeMs))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.WriteTimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteTimeoutMs))
 		i--
@@ -512,6 +530,16 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsExpired {
+		i--
+		if m.IsExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.RelayTo != 0 {
 		i -= 8
@@ -742,6 +770,12 @@ func (m *Attempt) SizeVT() (n int) {
 	if m.WriteTimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteTimeoutMs))
 	}
+	if m.SendTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeMs))
+	}
+	if m.ResetsDelay {
+		n += 2
+	}
 	if len(m.BlockedIdDeltas) > 0 {
 		l = 0
 		for _, e := range m.BlockedIdDeltas {
@@ -778,6 +812,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.RelayTo != 0 {
 		n += 9
+	}
+	if m.IsExpired {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1537,6 +1574,45 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTimeMs", wireType)
+			}
+			m.SendTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResetsDelay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResetsDelay = bool(v != 0)
 		case 15:
 			if wireType == 0 {
 				var v uint64
@@ -1792,6 +1868,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RelayTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,7 @@ type server struct {
 	delayedProbeCount int
 	// longBlocks holds the unanswered reads whose BlockFor exceeds maxUnwatchedBlock.
 	longBlocks map[attemptKey]struct{}
+	delays     peer.DelayEstimator
 }
 
 func newServer(router *Router) *server {
@@ -72,6 +73,9 @@ func (s *server) receiveAttempt(message peer.Message) {
 			return
 		}
 		s.lastWriteAttempts[boot] = received.Id
+	}
+	if s.refuseIfExpired(&received, message) {
+		return
 	}
 	address := replyAddress{
 		to: message.From, class: message.Class, id: received.Id, relayTo: received.OriginNode,

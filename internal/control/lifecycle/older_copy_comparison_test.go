@@ -176,7 +176,8 @@ func TestComparisonContinuesAfterAnExportFails(t *testing.T) {
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
 		const callHeaderBytes = 9
 		pull := &backup.Pull{}
-		if packet.Class != peer.ClassBulk || packet.To != f.Node("tokyo").ID() || pull.UnmarshalVT(packet.Payload[min(callHeaderBytes, len(packet.Payload)):]) != nil {
+		body, _, _, _ := peer.DecodeRequest(packet.Payload[min(callHeaderBytes, len(packet.Payload)):])
+		if packet.Class != peer.ClassBulk || packet.To != f.Node("tokyo").ID() || pull.UnmarshalVT(body) != nil {
 			return true
 		}
 		if pull.NeedsChecksums && failedExportID == 0 {

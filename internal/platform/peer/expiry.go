@@ -1,0 +1,37 @@
+package peer
+
+import (
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
+)
+
+// clockOffset is the least difference between a request's receipt time and its send time, on the clocks of two nodes.
+type clockOffset struct {
+	boot   topology.BootID
+	offset time.Duration
+}
+
+// DelayEstimator measures how much longer a request has taken to arrive than the fastest one of its sender. That needs no
+// synchronized clocks, but a sender whose clock falls behind looks delayed: a refusal must tell it, so that it can cause a
+// Reset if it still waits. The zero value is ready to use.
+type DelayEstimator struct {
+	offsets map[topology.NodeID]clockOffset
+}
+
+// EstimateDelay returns the excess delay of request. sendTime is on its sender's monotonic clock.
+func (e *DelayEstimator) EstimateDelay(request Message, sendTime, now mono.Time) time.Duration {
+	offset := now.Sub(sendTime)
+	if least, isKnown := e.offsets[request.From]; isKnown && least.boot == request.FromBoot && least.offset <= offset {
+		return offset - least.offset
+	}
+	if e.offsets == nil {
+		e.offsets = make(map[topology.NodeID]clockOffset)
+	}
+	e.offsets[request.From] = clockOffset{boot: request.FromBoot, offset: offset}
+	return 0
+}
+
+// Reset forgets the earlier requests of sender.
+func (e *DelayEstimator) Reset(sender topology.NodeID) { delete(e.offsets, sender) }
