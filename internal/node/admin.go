@@ -31,7 +31,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	e := endpoints{boot: b, server: server}
 	server.Handle("GET /healthz", e.checkHealth)
 	server.Handle("GET /readyz", func(request *http.Request) (any, error) {
-		return nil, convertUnreadyCause(cmp.Or(e.findUnreadyCause(), redactCause(request, e.findRestartBlocker())))
+		return nil, convertUnreadyCause(cmp.Or(e.findUnreadyCause(), redactCause(request, e.findRestartBlocker(request.Context()))))
 	})
 	server.Handle("GET /readyz/serving", e.checkServing)
 	server.Handle("GET /readyz/stop", e.checkStop)

@@ -194,7 +194,6 @@ func (b *boot) createServices() (err error) {
 	if b.services.Membership.ClusterID() != 0 {
 		b.rejoinTime = b.loop.Now().Add(controller.RejoinDelay)
 	}
-	b.services.RestartGate.Start()
 	b.status = status.New(status.Config{
 		Loop: b.loop, Network: b.transport, Topology: b.services.Topology, ClusterTime: b.services.Liveness.ClusterTime, BuildReport: b.buildReport,
 		BuildActivity: b.services.BuildActivity, ReadRequestTotals: b.services.Demand.RequestTotals,
@@ -271,7 +270,7 @@ func (b *boot) stopRelaying(lifetime context.Context) {
 	<-ctx.Done()
 }
 
-// logReadiness logs what the node waits for, at each change, until it is ready.
+// logReadiness logs what the node waits for, at each change, until it serves clients.
 func (b *boot) logReadiness(ctx context.Context) {
 	for loggedCause := ""; ; {
 		select {
@@ -279,7 +278,7 @@ func (b *boot) logReadiness(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		cause := b.findRestartBlocker()
+		cause := b.findUnreadyCause()
 		if cause == "" {
 			b.config.Logger.Info("node is ready")
 			return
@@ -309,11 +308,11 @@ func (b *boot) findServingBlocker() string {
 }
 
 // findRestartBlocker returns "" once this node serves, and another one may stop. It is safe for concurrent use.
-func (b *boot) findRestartBlocker() string {
+func (b *boot) findRestartBlocker(ctx context.Context) string {
 	if cause := b.findUnreadyCause(); cause != "" {
 		return cause
 	}
-	if cause := b.services.RestartGate.Cause(); cause != "" {
+	if cause := b.services.RestartGate.WaitForCause(ctx); cause != "" {
 		return "the node serves clients, but stopping another one is not safe yet: " + cause
 	}
 	return ""

@@ -59,8 +59,9 @@ type GateRequest struct {
 // Gate is the only way in which other services keep a node's replicas out of their shards for a time. Each HoldReason has one
 // owner. Until that has called Hold, the hold applies to every request. Its methods must be called on the event loop.
 type Gate struct {
-	scopes    [holdReasonCount]func(GateRequest) bool
-	onRelease func()
+	scopes                 [holdReasonCount]func(GateRequest) bool
+	onRelease, onRechecked func()
+	isRechecking           bool
 }
 
 // Hold blocks the actions of reason in the requests for which appliesTo is true. appliesTo may start the check that ends the hold.
@@ -77,6 +78,21 @@ func (g *Gate) Release() {
 
 // OnRelease sets the Host's callback for Release.
 func (g *Gate) OnRelease(callback func()) { g.onRelease = callback }
+
+// IsRechecking reports that the Host is between two batches of its held replicas, so that the owner of a hold may not have
+// seen the requests of all of them.
+func (g *Gate) IsRechecking() bool { return g.isRechecking }
+
+// SetRechecking is called by the Host.
+func (g *Gate) SetRechecking(isRechecking bool) {
+	hasEnded := g.isRechecking && !isRechecking
+	if g.isRechecking = isRechecking; hasEnded && g.onRechecked != nil {
+		g.onRechecked()
+	}
+}
+
+// OnRechecked sets the callback that runs when IsRechecking has become false.
+func (g *Gate) OnRechecked(callback func()) { g.onRechecked = callback }
 
 // IsHeld reports whether a hold blocks request.
 func (g *Gate) IsHeld(request GateRequest) bool {

@@ -120,9 +120,10 @@ type Host interface {
 	FindShard(name string) (ID, bool)
 	// Status returns false if there is no initialized replica of id here.
 	Status(id ID) (Status, bool)
-	// ListShards returns the ids of all initialized replicas, sorted.
-	ListShards() []ID
-	// ListShardsWithDeletions returns those of them whose Status.DeletionCount is positive, without visiting the others.
+	// ScanReplicas calls visit for each initialized replica, in batches and never within this call, until that returns false.
+	// It then calls done. It includes the replicas that start meanwhile, and those that are dropped or fenced and have no Status.
+	ScanReplicas(visit func(*Config) (shouldContinue bool), done func())
+	// ListShardsWithDeletions returns the sorted ids of the replicas whose Status.DeletionCount is positive, without visiting the others.
 	ListShardsWithDeletions() []ID
 	// ReplicaBytes returns the user data in the replicas of user shards, without visiting them.
 	ReplicaBytes() uint64

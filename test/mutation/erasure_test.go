@@ -31,11 +31,14 @@ func init() {
 		{"erasure_replaced_id_returns", services + "TestShardsServeWhenUnmountedVolumesReturn", "request with value", []patch{
 			{"control/membership/clusterstate/edit.go", "STATUS_REPLACED", "STATUS_SUPERSEDED"},
 		}},
+		{"erasure_partial_hold_check", services + "TestDetectorWaitsBetweenBatchesOfHeldReplicas", "early verification", []patch{
+			{"replication/rollback/detector.go", "d.identity.IsAbandoned || d.config.Gate.IsRechecking()", "d.identity.IsAbandoned"},
+		}},
 		{"erasure_gate_repair", services + "TestRestartGateWaitsForRepair", "unsafe restart gate", []patch{
-			{"node/readiness/gate.go", "g.advanceScan(&scan)", ""},
+			{"node/readiness/server.go", "g.advanceScan(scan, result)", `""`},
 		}},
 		{"erasure_gate_catch_up", services + "TestRestartGateWaitsForALaggingVoter", "unsafe restart gate", []patch{
-			{"node/readiness/gate.go", "|| status.IsLeader &&", "&& status.IsLeader &&"},
+			{"node/readiness/survey.go", "if status.IsLeader &&", "if false &&"},
 		}},
 	}...)
 }

@@ -144,8 +144,8 @@ func (s *Service) findLocalShard(name string) shard.ID {
 		return id
 	}
 	var newest *shard.Config
-	for _, config := range slices.Concat(s.config.Host.ListConfigs(), s.listOrphanConfigs()) {
-		if string(config.Name) == name && config.Incarnation >= newest.GetIncarnation() {
+	for _, config := range s.config.Host.ListNamedConfigs(name) {
+		if config.Incarnation >= newest.GetIncarnation() {
 			newest = config
 		}
 	}
@@ -164,14 +164,6 @@ func (s *Service) findLocalShard(name string) shard.ID {
 		}
 	}
 	return id
-}
-
-func (s *Service) listOrphanConfigs() (configs []*shard.Config) {
-	for _, id := range s.config.Host.ListOrphans() {
-		orphan, _ := s.config.Host.Inspect(id)
-		configs = append(configs, orphan.Config)
-	}
-	return configs
 }
 
 func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {

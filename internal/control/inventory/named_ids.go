@@ -12,8 +12,8 @@ import (
 // listNamedIDs returns the value of ReplicaInfo.NamedIds.
 func (s *Service) listNamedIDs(name string) []uint64 {
 	ids := s.config.Staging.ListNamedIDs(name)
-	for _, config := range s.config.Host.ListConfigs() {
-		if string(config.Name) == name && config.Phase() != shard.Phase_PHASE_DROPPED {
+	for _, config := range s.config.Host.ListNamedConfigs(name) {
+		if config.Phase() != shard.Phase_PHASE_DROPPED {
 			ids = append(ids, config.Id)
 		}
 	}

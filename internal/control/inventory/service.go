@@ -21,8 +21,7 @@ import (
 type Host interface {
 	shard.Host
 	Inspect(id shard.ID) (shard.Inspection, bool)
-	ListConfigs() []*shard.Config
-	ListOrphans() []shard.ID
+	ListNamedConfigs(name string) []*shard.Config
 	ComputeLoggedSettings(id shard.ID) *shard.Settings
 }
 

@@ -15,28 +15,35 @@ import (
 // serveShardList replies with the names of this node's replicas, orphans, copies and archives. 100,000 of them fit in one message.
 func (s *Service) serveShardList(_ peer.Message, reply func([]byte)) {
 	list := &ShardList{AwaitedNodeNames: s.listAwaitedNodeNames()}
-	for _, id := range s.config.Host.ListShards() {
-		status, _ := s.config.Host.Status(id)
-		list.Names = append(list.Names, status.Config.Name)
-		if status.IsLeader && status.HasLease && status.Config.Phase() == shard.Phase_PHASE_SERVING {
-			list.LedNames = append(list.LedNames, status.Config.Name)
-		}
-	}
-	for _, config := range s.config.Host.ListConfigs() {
-		if replica, _ := s.config.Host.Inspect(config.ShardID()); replica.IsFenced && replica.OrphanOf == 0 {
-			list.FencedNames = append(list.FencedNames, config.Name)
-		}
-	}
-	for _, config := range s.listOrphanConfigs() {
+	s.config.Host.ScanReplicas(func(config *shard.Config) bool {
+		s.addReplicaName(list, config)
+		return true
+	}, func() {
+		s.addCopyNames(list)
+		reply(peer.Marshal(list))
+	})
+}
+
+func (s *Service) addReplicaName(list *ShardList, config *shard.Config) {
+	replica, _ := s.config.Host.Inspect(config.ShardID())
+	status, isInService := s.config.Host.Status(config.ShardID())
+	if isInService || replica.OrphanOf != 0 {
 		list.Names = append(list.Names, config.Name)
+	} else if replica.IsFenced {
+		list.FencedNames = append(list.FencedNames, config.Name)
 	}
+	if status.IsLeader && status.HasLease && config.Phase() == shard.Phase_PHASE_SERVING {
+		list.LedNames = append(list.LedNames, config.Name)
+	}
+}
+
+func (s *Service) addCopyNames(list *ShardList) {
 	for _, copied := range s.config.Staging.ListCopies() {
 		list.Names = append(list.Names, []byte(copied.Name))
 	}
 	for _, archive := range s.config.Staging.ListArchives() {
 		list.Names = append(list.Names, archive.Name)
 	}
-	reply(peer.Marshal(list))
 }
 
 // ListHeldNames returns the names of the shards of which some node that answers holds data. It needs no catalog.

@@ -282,8 +282,8 @@ func TestCatalogRecoveryAdmitsTheReplacementsOfTwoOfThreeNodes(t *testing.T) {
 	f.requireSuccess(err)
 	f.expectReply("oregon", formatBulk("seed"), "GET", "{s}seed")
 	for _, node := range f.Nodes {
-		node.RestartGate.Start()
-		f.WaitUntil("every shard has all its voters", 10*time.Second, func() bool { return node.RestartGate.Cause() == "" })
+		node.RestartGate.PollCause()
+		f.WaitUntil("every shard has all its voters", 10*time.Second, func() bool { return node.RestartGate.PollCause() == "" })
 	}
 }
 

@@ -110,13 +110,13 @@ func TestRestartGateKeepsSourceOfUnfinishedRecovery(t *testing.T) {
 				f.eraseDisk(region)
 			}
 			gate := f.Node("mumbai").RestartGate
-			gate.Start()
-			if f.RunFor(20 * time.Second); !strings.Contains(gate.Cause(), "recover") {
-				t.Fatalf("the gate waits for %q, expected the recovery", gate.Cause())
+			gate.PollCause()
+			if f.RunFor(20 * time.Second); !strings.Contains(gate.PollCause(), "recover") {
+				t.Fatalf("the gate waits for %q, expected the recovery", gate.PollCause())
 			}
 			_, err := recoverShard(f.newOperator("tokyo"), "s")
 			f.requireSuccess(err)
-			f.WaitUntil("the gate is open", waitTimeout, func() bool { return gate.Cause() == "" })
+			f.WaitUntil("the gate is open", waitTimeout, func() bool { return gate.PollCause() == "" })
 		})
 	}
 }
@@ -127,6 +127,6 @@ func TestRestartGateIgnoresSupersededShard(t *testing.T) {
 	f.requireSuccess(err)
 	f.eraseDisk("virginia")
 	gate := f.Node("virginia").RestartGate
-	gate.Start()
-	f.WaitUntil("the gate is open", waitTimeout, func() bool { return gate.Cause() == "" })
+	gate.PollCause()
+	f.WaitUntil("the gate is open", waitTimeout, func() bool { return gate.PollCause() == "" })
 }

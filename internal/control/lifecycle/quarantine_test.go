@@ -28,9 +28,9 @@ func TestProbesCountNoQuarantinedVoter(t *testing.T) {
 		f.Node(region).RestartGate.CheckStop(func(cause string) { causes[region] = cause })
 	}
 	gate := f.Node("tokyo").RestartGate
-	gate.Start()
+	gate.PollCause()
 	f.RunFor(5 * time.Second)
-	if !strings.Contains(gate.Cause(), "quarantined") || !strings.Contains(causes["frankfurt"], "quarantined") || len(causes) != 2 || causes["virginia"] != "" {
-		t.Errorf("the gate waits for %q and the stop checks for %q, expected that only the quarantined voter may stop", gate.Cause(), causes)
+	if !strings.Contains(gate.PollCause(), "quarantined") || !strings.Contains(causes["frankfurt"], "quarantined") || len(causes) != 2 || causes["virginia"] != "" {
+		t.Errorf("the gate waits for %q and the stop checks for %q, expected that only the quarantined voter may stop", gate.PollCause(), causes)
 	}
 }

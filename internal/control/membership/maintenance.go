@@ -43,15 +43,12 @@ func (s *Service) maintainState() {
 		edit = s.planLocations()
 	}
 	if edit == nil {
-		edit = s.planOwnChange()
+		edit = s.planReactivation()
 	}
 	if edit != nil {
-		m.isWaiting = true
-		s.submitUpdate(edit, func(err error) {
-			if m.isWaiting = false; err != nil {
-				s.config.Logger.Warn("cannot update the cluster state", "error", err)
-			}
-		})
+		s.submitMaintenance(edit)
+	} else if s.isDrainCheckDue() {
+		s.startDrainCheck()
 	} else if isLeader && now >= m.nextRefresh {
 		m.isWaiting, m.nextRefresh = true, now.Add(refreshInterval)
 		s.config.Store.Get(topology.ClusterShardName, catalog.StateKey, now.Add(catalogTimeout), func(record *catalog.Record, err error) {
@@ -99,42 +96,57 @@ func (s *Service) listDueNodes() []topology.NodeID {
 	return due
 }
 
-// planOwnChange returns an edit of this node's own entry, or nil if that is up to date.
-func (s *Service) planOwnChange() func(*clusterstate.Editor) error {
-	self, now := s.self, s.config.Loop.Now()
-	if self.Status == clusterstate.Status_STATUS_LOST {
-		if !s.reachesMostRegions() {
-			return nil
+func (s *Service) submitMaintenance(edit func(*clusterstate.Editor) error) {
+	s.maintenance.isWaiting = true
+	s.submitUpdate(edit, func(err error) {
+		if s.maintenance.isWaiting = false; err != nil {
+			s.config.Logger.Warn("cannot update the cluster state", "error", err)
 		}
-		return func(e *clusterstate.Editor) error {
-			e.ChangeStatus(self.NodeID(), clusterstate.Status_STATUS_LOST, clusterstate.Status_STATUS_ACTIVE)
-			return nil
-		}
-	}
-	isDraining := self.Status == clusterstate.Status_STATUS_DRAINING
-	if !isDraining && len(self.EarlierSlots) == 0 || now < s.maintenance.nextDrainCheck || now.Sub(s.selfChanged) < drainCheckInterval {
-		return nil
-	}
-	s.maintenance.nextDrainCheck = now.Add(drainCheckInterval)
-	if slices.ContainsFunc(s.host.ListShards(), func(id shard.ID) bool { return isDraining || s.isInEarlierSlot(id) }) {
-		return nil
-	}
-	if isDraining && s.config.ReleaseCopies() > 0 {
-		s.maintenance.nextDrainCheck = now.Add(releaseCheckInterval)
+	})
+}
+
+// planReactivation returns nil unless this node is lost, and can become active again.
+func (s *Service) planReactivation() func(*clusterstate.Editor) error {
+	if s.self.Status != clusterstate.Status_STATUS_LOST || !s.reachesMostRegions() {
 		return nil
 	}
 	return func(e *clusterstate.Editor) error {
-		if e.Next.FindMember(self.NodeID()).Version == self.Version {
-			e.EditMember(self.NodeID()).EarlierSlots = nil
-			e.ChangeStatus(self.NodeID(), clusterstate.Status_STATUS_DRAINING, clusterstate.Status_STATUS_REMOVED)
-		}
+		e.ChangeStatus(s.config.Self.ID, clusterstate.Status_STATUS_LOST, clusterstate.Status_STATUS_ACTIVE)
 		return nil
 	}
 }
 
-func (s *Service) isInEarlierSlot(id shard.ID) bool {
-	status, ok := s.host.Status(id)
-	return ok && s.self.HasEarlierSlot(topology.ComputeSlot(string(status.Config.Name)))
+func (s *Service) isDrainCheckDue() bool {
+	status, now := s.self.Status, s.config.Loop.Now()
+	return (status == clusterstate.Status_STATUS_DRAINING || status != clusterstate.Status_STATUS_LOST && len(s.self.EarlierSlots) > 0) &&
+		now >= s.maintenance.nextDrainCheck && now.Sub(s.selfChanged) >= drainCheckInterval
+}
+
+// startDrainCheck edits this node's own entry if all replicas that must leave it have left.
+func (s *Service) startDrainCheck() {
+	m, self := &s.maintenance, s.self
+	m.isWaiting, m.nextDrainCheck = true, s.config.Loop.Now().Add(drainCheckInterval)
+	isDraining, isDrained := self.Status == clusterstate.Status_STATUS_DRAINING, true
+	s.host.ScanReplicas(func(config *shard.Config) bool {
+		_, isInService := s.host.Status(config.ShardID())
+		isDrained = !isInService || !isDraining && !self.HasEarlierSlot(topology.ComputeSlot(string(config.Name)))
+		return isDrained
+	}, func() {
+		if m.isWaiting = false; !isDrained || s.self.GetVersion() != self.Version {
+			return
+		}
+		if isDraining && s.config.ReleaseCopies() > 0 {
+			m.nextDrainCheck = s.config.Loop.Now().Add(releaseCheckInterval)
+			return
+		}
+		s.submitMaintenance(func(e *clusterstate.Editor) error {
+			if e.Next.FindMember(self.NodeID()).Version == self.Version {
+				e.EditMember(self.NodeID()).EarlierSlots = nil
+				e.ChangeStatus(self.NodeID(), clusterstate.Status_STATUS_DRAINING, clusterstate.Status_STATUS_REMOVED)
+			}
+			return nil
+		})
+	})
 }
 
 // reachesMostRegions reports whether this node and its responsive counterparts span a majority of the regions.

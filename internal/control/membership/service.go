@@ -66,7 +66,9 @@ type Config struct {
 	ReleaseCopies func() (remainingCount int)
 	// OnCatalogRecovery is called after SystemShards has changed.
 	OnCatalogRecovery func()
-	Logger            *slog.Logger
+	// OnJoin reports that another node id was added to the members.
+	OnJoin func(topology.NodeID)
+	Logger *slog.Logger
 }
 
 // Service implements topology.Topology, whose methods are safe for concurrent use. Unless their comments say otherwise,
@@ -243,6 +245,9 @@ func (s *Service) setLayout(next *clusterstate.Layout) {
 	for _, member := range next.State.Members {
 		if max(member.Version, next.State.RecoveryVersion) > previousVersion && !member.IsRetired() && member.NodeID() != s.config.Self.ID {
 			s.config.Network.AddNode(member.ToNode())
+			if previousVersion > 0 && s.layout.State.FindMember(member.NodeID()) == nil {
+				s.config.OnJoin(member.NodeID())
+			}
 		}
 	}
 	self := next.State.FindMember(s.config.Self.ID)

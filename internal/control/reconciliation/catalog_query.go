@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -17,13 +18,20 @@ func (s *Service) serveCatalogQuery(message peer.Message, send func([]byte)) {
 	}
 	membership := s.config.Membership
 	membership.AdoptState(query.State)
+	if query.RecordShardIndex == 0 || membership.Version() == 0 {
+		s.answerCatalogQuery(&query, nil, send)
+		return
+	}
+	s.collectEvidence(query.RecordShardIndex, func(evidence []*shard.Config) { s.answerCatalogQuery(&query, evidence, send) })
+}
+
+func (s *Service) answerCatalogQuery(query *CatalogQuery, evidence []*shard.Config, send func([]byte)) {
+	membership := s.config.Membership
 	reply := &CatalogReply{StoredVersion: membership.StoredVersion(), State: membership.EncodeState(query.StateVersion), StoredSequence: s.config.Notices.StoredPosition().Sequence}
 	reply.HasOrphans = s.config.Host.OrphanCount() > 0
-	s.reportRollbackWait(reply, &query)
+	s.reportRollbackWait(reply, query)
 	reply.UnreconciledIndexes, reply.WaivedNodes = s.config.Notices.StoredPosition().UnreconciledIndexes, s.config.Detector.ListWaivedNodes()
-	if query.RecordShardIndex != 0 && membership.Version() != 0 {
-		reply.Evidence = s.listEvidence(query.RecordShardIndex)
-	}
+	reply.Evidence = evidence
 	s.config.Loop.Submit(eventloop.QueueRead, func() (err error) {
 		if query.FirstSequence != 0 {
 			reply.Notices, err = noticelog.LoadPage(s.config.Engine, query.FirstSequence)

@@ -11,10 +11,12 @@ import (
 // FenceReplacedSystemShards fences the replicas that the cluster state supersedes. A notice cannot do that for the
 // cluster shard, whose old replicas would be asked for it.
 func (s *Service) FenceReplacedSystemShards() {
-	for _, config := range s.config.Host.ListConfigs() {
-		if name := string(config.Name); topology.IsSystemShard(name) && config.Incarnation < s.config.Catalog.FindSystemShard(name).GetIncarnation() {
-			s.config.Host.Fence(config.ShardID())
-			s.config.Loop.Defer(func() { s.purgeIfLoading(config.ShardID()) })
+	for _, current := range s.config.Membership.SystemShards() {
+		for _, config := range s.config.Host.ListNamedConfigs(string(current.Name)) {
+			if config.Incarnation < current.Incarnation {
+				s.config.Host.Fence(config.ShardID())
+				s.config.Loop.Defer(func() { s.purgeIfLoading(config.ShardID()) })
+			}
 		}
 	}
 }
@@ -42,12 +44,13 @@ func (s *Service) EnforceLateFence() {
 	if s.lateFenceCount++; s.lateFenceCount <= maxLateFenceCount {
 		return
 	}
-	for _, config := range s.config.Host.ListConfigs() {
+	s.config.Host.ScanReplicas(func(config *shard.Config) bool {
 		// The fence is read from the cluster shard, unless a recovery has replaced it.
 		if string(config.Name) != topology.ClusterShardName || catalog.IsFromLaterEpoch(sequence, config) {
 			s.config.Host.Fence(config.ShardID())
 		}
-	}
+		return true
+	}, func() {})
 }
 
 // HasMissedFence implements multiraft.Config.HasMissedFence.

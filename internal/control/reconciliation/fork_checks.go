@@ -135,17 +135,25 @@ func (c *forkChecker) continueScan() {
 	if c.isBusy || lastWaiverID == c.waiverID && len(c.uncheckedIDs) == 0 {
 		return
 	}
-	if lastWaiverID != c.waiverID {
-		c.waiverID, c.uncheckedIDs = lastWaiverID, nil
-		for _, held := range config.Host.ListConfigs() {
-			if c.isMovedReplica(held) {
-				c.uncheckedIDs = append(c.uncheckedIDs, held.ShardID())
-			}
-		}
+	c.isBusy = true
+	if lastWaiverID == c.waiverID {
+		c.checkPage()
+		return
 	}
+	c.waiverID, c.uncheckedIDs = lastWaiverID, nil
+	config.Host.ScanReplicas(func(held *shard.Config) bool {
+		if c.isMovedReplica(held) {
+			c.uncheckedIDs = append(c.uncheckedIDs, held.ShardID())
+		}
+		return true
+	}, c.checkPage)
+}
+
+func (c *forkChecker) checkPage() {
+	config := c.service.config
 	previousCount := len(c.uncheckedIDs)
 	page := c.uncheckedIDs[:min(previousCount, maxReconciliationCount)]
-	c.isBusy, c.uncheckedIDs = true, c.uncheckedIDs[len(page):]
+	c.uncheckedIDs = c.uncheckedIDs[len(page):]
 	operation.RunConcurrently(len(page), func(index int, done func(error)) { c.checkRunningReplica(page[index], done) }, func(error) {
 		if waiverID := c.waiverID; len(c.uncheckedIDs) == 0 {
 			config.Loop.Submit(eventloop.QueueBulk, func() error { return c.storeCheckedWaiver(waiverID) }, func() { c.isBusy = false })

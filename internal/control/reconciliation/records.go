@@ -20,9 +20,23 @@ func (s *Service) findRecordShardIndex(name string) uint32 {
 	return uint32(catalog.FindRecordShardIndex(s.config.Membership.SystemShards(), name))
 }
 
-// listEvidence returns arguments of catalog.MergeEvidence for this node's data of the shards of one record shard.
-func (s *Service) listEvidence(recordShardIndex uint32) []*shard.Config {
-	configs := s.config.Host.ListConfigs()
+// collectEvidence gives done arguments of catalog.MergeEvidence for the data that this node then has of the shards of one record shard.
+func (s *Service) collectEvidence(recordShardIndex uint32, done func([]*shard.Config)) {
+	var ids []shard.ID
+	s.config.Host.ScanReplicas(func(config *shard.Config) bool {
+		if s.findRecordShardIndex(string(config.Name)) == recordShardIndex {
+			ids = append(ids, config.ShardID())
+		}
+		return true
+	}, func() { done(s.listEvidence(recordShardIndex, ids)) })
+}
+
+func (s *Service) listEvidence(recordShardIndex uint32, replicaIDs []shard.ID) (configs []*shard.Config) {
+	for _, id := range replicaIDs {
+		if replica, _ := s.config.Host.Inspect(id); replica.Config != nil {
+			configs = append(configs, replica.Config)
+		}
+	}
 	for _, copied := range s.config.Staging.ListCopies() {
 		configs = append(configs, &shard.Config{Id: uint64(copied.ID), Name: []byte(copied.Name), Incarnation: copied.Incarnation})
 	}
@@ -43,7 +57,7 @@ func (s *Service) ReconcileRecords() {
 	s.isCheckingRecords = true
 	s.recordCheckCount++
 	index, fenceSequence := pending[s.recordCheckCount%len(pending)], notices.StoredPosition().FenceSequence
-	s.mergeEvidence(index, s.listEvidence(index), func(err error) {
+	finishCheck := func(err error) {
 		s.isCheckingRecords = false
 		if notices.StoredPosition().FenceSequence != fenceSequence {
 			// A later fence may be that of another rebuild.
@@ -51,7 +65,8 @@ func (s *Service) ReconcileRecords() {
 		} else if err == nil {
 			notices.MarkReconciled(index)
 		}
-	})
+	}
+	s.collectEvidence(index, func(evidence []*shard.Config) { s.mergeEvidence(index, evidence, finishCheck) })
 }
 
 // mergeEvidence calls reconcileRecord for all of evidence.

@@ -21,7 +21,7 @@ import (
 type Host interface {
 	shard.Host
 	Inspect(id shard.ID) (shard.Inspection, bool)
-	ListConfigs() []*shard.Config
+	ListNamedConfigs(name string) []*shard.Config
 	OrphanCount() int
 	ComputeLoggedSettings(id shard.ID) *shard.Settings
 	QueryMembership(id shard.ID, node topology.NodeID, replicaID uint64)

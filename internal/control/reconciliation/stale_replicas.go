@@ -28,9 +28,10 @@ func StartLeaderSearcher(service *Service) {
 	s := &leaderSearcher{service: service}
 	s.schedule = eventloop.NewKeyedTimer(service.config.Loop, s.searchLeader)
 	service.config.Host.Observe(s)
-	for _, id := range service.config.Host.ListShards() {
-		s.OnShardChange(id)
-	}
+	service.config.Host.ScanReplicas(func(config *shard.Config) bool {
+		s.OnShardChange(config.ShardID())
+		return true
+	}, func() {})
 }
 
 // OnShardChange implements shard.Observer.

@@ -17,7 +17,6 @@ import (
 type Host interface {
 	shard.Host
 	Inspect(id shard.ID) (shard.Inspection, bool)
-	ListConfigs() []*shard.Config
 	ListOrphans() []shard.ID
 	OrphanCount() int
 	Purge(id shard.ID)

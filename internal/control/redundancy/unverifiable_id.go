@@ -23,8 +23,18 @@ func (c *Checker) AbandonUnverifiableID() {
 		return
 	}
 	c.isCheckingAbandonment = true
-	// The cluster shard must admit the new id.
-	shards := append(config.Host.ListConfigs(), config.Membership.SystemShards()[0])
+	var shards []*shard.Config
+	config.Host.ScanReplicas(func(held *shard.Config) bool {
+		shards = append(shards, held)
+		return true
+	}, func() {
+		// The cluster shard must admit the new id.
+		c.abandonIfRedundant(append(shards, config.Membership.SystemShards()[0]))
+	})
+}
+
+func (c *Checker) abandonIfRedundant(shards []*shard.Config) {
+	config := c.config
 	operation.RunInPages(shards, maxRedundancyCheckCount, func(held *shard.Config, done func(error)) {
 		replica, _ := config.Host.Inspect(held.ShardID())
 		if replica.IsFenced {

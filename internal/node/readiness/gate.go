@@ -3,6 +3,7 @@ package readiness
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -23,13 +24,15 @@ const (
 	maxPauseDuration = 2 * time.Second
 	// maxCallCount bounds the nodes that one round asks.
 	maxCallCount = 64
-	// maxPendingCount bounds Scan.PendingIds.
-	maxPendingCount = 32
+	// pollLifetime exceeds the usual interval of an orchestrator's probes.
+	pollLifetime      = 30 * time.Second
+	firstRoundTimeout = 3 * time.Second
+	uncheckedCause    = "checking that every shard has all its voters"
 )
 
 // Host is what a Gate needs to know of the node's replicas.
 type Host interface {
-	ListShards() []shard.ID
+	ScanReplicas(visit func(*shard.Config) (shouldContinue bool), done func())
 	Status(id shard.ID) (shard.Status, bool)
 	Progress(id shard.ID, node topology.NodeID) shard.Progress
 	// OrphanCount returns the number of replicas that are out of service, and whose data no quorum is known to have.
@@ -73,7 +76,10 @@ type Gate struct {
 	suspectSince map[topology.NodeID]mono.Time
 	failedNodes  map[topology.NodeID]bool
 	cause        atomic.Pointer[string]
+	// lastPollTime is the mono.Time of the last call of PollCause, or 0 while no rounds run.
+	lastPollTime atomic.Int64
 	stopCheck    stopCheck
+	surveyor     surveyor
 }
 
 // pass is one scan of each of several nodes.
@@ -98,17 +104,45 @@ func (p *pass) buildRequest() *Scan {
 // NewGate returns a closed Gate, which answers the Gates of other nodes. Call it before the loop runs.
 func NewGate(config Config) *Gate {
 	g := &Gate{config: config, pass: pass{scans: make(map[topology.NodeID]*Scan)}}
+	g.surveyor.config = &g.config
 	g.method = peer.NewMethod(config.Loop, config.Network, peer.KindBaseReadiness, g.serveScan)
 	g.timer = config.Loop.NewTimer(g.runRound)
-	g.cause.Store(new("checking that every shard has all its voters"))
+	g.cause.Store(new(uncheckedCause))
 	return g
 }
 
-// Start begins to ask the other nodes. Call it before the loop runs, or on the loop.
-func (g *Gate) Start() { g.timer.Reset(0) }
+// PollCause returns why stopping another node is not safe yet, or "" once the Gate is open. The Gate asks other nodes only
+// within pollLifetime of a call. It is safe for concurrent use.
+func (g *Gate) PollCause() string {
+	cause := *g.cause.Load()
+	if cause != "" && g.lastPollTime.Swap(int64(g.config.Loop.Now())) == 0 {
+		g.config.Loop.Post(g.runRound)
+	}
+	return cause
+}
 
-// Cause returns why stopping another node is not safe yet, or "" once the Gate is open. It is safe for concurrent use.
-func (g *Gate) Cause() string { return *g.cause.Load() }
+// WaitForCause is PollCause, but waits up to firstRoundTimeout for the first round. It must not be called on the event loop.
+func (g *Gate) WaitForCause(ctx context.Context) string {
+	const pollInterval = 10 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, firstRoundTimeout)
+	defer cancel()
+	for g.PollCause() == uncheckedCause && ctx.Err() == nil {
+		time.Sleep(pollInterval)
+	}
+	return g.PollCause()
+}
+
+// stopIfUnpolled discards the pass, because the Gate would miss the failures that invalidate it.
+func (g *Gate) stopIfUnpolled() (hasStopped bool) {
+	pollTime := g.lastPollTime.Load()
+	if g.config.Loop.Now().Sub(mono.Time(pollTime)) < pollLifetime || !g.lastPollTime.CompareAndSwap(pollTime, 0) {
+		return false
+	}
+	g.pass.restart()
+	g.suspectSince, g.failedNodes = nil, nil
+	g.cause.Store(new(uncheckedCause))
+	return true
+}
 
 func (g *Gate) finishRound(cause string) {
 	g.cause.Store(&cause)
@@ -120,9 +154,12 @@ func (g *Gate) finishRound(cause string) {
 }
 
 func (g *Gate) runRound() {
+	if g.stopIfUnpolled() {
+		return
+	}
 	clusterView := g.config.Topology
 	if g.config.FindUnreadyCause() != "" || clusterView.Health(clusterView.Self().ID) == topology.Lost {
-		g.finishRound(g.Cause())
+		g.finishRound(*g.cause.Load())
 		return
 	}
 	cause := g.updateFailedNodes()
@@ -217,92 +254,4 @@ func (g *Gate) requestScan(p *pass, node topology.Node, done func(cause string))
 		p.scans[node.ID] = scan
 		done(scan.Cause)
 	})
-}
-
-func (g *Gate) serveScan(message peer.Message, reply func([]byte)) {
-	var scan Scan
-	if scan.UnmarshalVT(message.Payload) != nil {
-		return
-	}
-	switch name, orphanCount := g.config.Topology.Self().Name, g.config.Host.OrphanCount(); {
-	case g.config.FindUnreadyCause() != "" || g.config.ReadVersion() < scan.Version:
-		scan.Cause = fmt.Sprintf("node %s is starting, or lacks the latest list of members", name)
-	case orphanCount > 0 && (scan.StoppingNode == 0 || message.From == g.config.Topology.Self().ID):
-		scan.Cause = fmt.Sprintf("node %s holds %d orphaned replicas, whose data no quorum is known to have", name, orphanCount)
-	case scan.Phase == Scan_PHASE_CREATIONS:
-		scan.Cause = g.describePendingCreation(&scan)
-	case scan.Phase == Scan_PHASE_APPLY:
-		scan.Cause = g.describeApplyBacklog(&scan)
-	default:
-		g.advanceScan(&scan)
-		if scan.NeedsAudit {
-			scan.AuditedShards = g.config.Catalog.ListAuditedShards(scan.SilentNodes)
-		}
-	}
-	if scan.Cause != "" || scan.Phase != Scan_PHASE_REPLICAS || scan.StoppingNode != 0 {
-		reply(peer.Marshal(&scan))
-		return
-	}
-	g.checkRecoveries(message.From, func(cause string) {
-		scan.Cause = cause
-		reply(peer.Marshal(&scan))
-	})
-}
-
-// advanceScan visits each shard until it is replicated once. With many shards, some are always changing their leader.
-func (g *Gate) advanceScan(scan *Scan) {
-	isReplicated := func(id uint64) bool {
-		cause := g.describeMissingVoter(scan, shard.ID(id))
-		scan.Cause = cmp.Or(scan.Cause, cause)
-		return cause == ""
-	}
-	if scan.PendingIds = slices.DeleteFunc(scan.PendingIds, isReplicated); len(scan.PendingIds) > 0 || scan.HasVisitedAll {
-		return
-	}
-	ids := g.config.Host.ListShards()
-	start, _ := slices.BinarySearch(ids, shard.ID(scan.NextId))
-	for _, id := range ids[start:] {
-		if scan.NextId = uint64(id); len(scan.PendingIds) == maxPendingCount {
-			return
-		}
-		if !isReplicated(uint64(id)) {
-			scan.PendingIds = append(scan.PendingIds, uint64(id))
-		}
-	}
-	scan.HasVisitedAll = true
-}
-
-// describeMissingVoter returns "" unless the local replica shows that its shard might not survive another failure.
-// A follower leaves the progress of the voters to the scan of its leader's node.
-func (g *Gate) describeMissingVoter(scan *Scan, id shard.ID) string {
-	clusterView := g.config.Topology
-	status, _ := g.config.Host.Status(id)
-	self, stopping := clusterView.Self().ID, topology.NodeID(scan.StoppingNode)
-	if !g.concernsScan(scan, status.Config) {
-		return ""
-	}
-	if status.Leader == 0 {
-		return fmt.Sprintf("shard %q has no leader", status.Config.Name)
-	}
-	for _, voter := range status.Config.ListVoterNodes(stopping) {
-		if g.isAbsent(scan, voter) || status.IsLeader && voter != self && !g.config.Host.Progress(id, voter).IsCaughtUp {
-			node, _ := clusterView.Node(voter)
-			return fmt.Sprintf("shard %q has yet to rebuild or catch up its voter on node %s", status.Config.Name, node.Name)
-		}
-		if status.Config.IsQuarantined(status.Config.FindNode(voter).ReplicaId) {
-			node, _ := clusterView.Node(voter)
-			return fmt.Sprintf("shard %q has a quarantined voter on node %s: run sunkv shard check", status.Config.Name, node.Name)
-		}
-	}
-	return ""
-}
-
-// concernsScan reports whether this node, and the stopping node if scan has one, are voters in config.
-func (g *Gate) concernsScan(scan *Scan, config *shard.Config) bool {
-	self := g.config.Topology.Self().ID
-	return config.FindNode(self).IsVoter() && config.FindNode(cmp.Or(topology.NodeID(scan.StoppingNode), self)).IsVoter()
-}
-
-func (g *Gate) isAbsent(scan *Scan, voter topology.NodeID) bool {
-	return g.isSilent(voter) || slices.Contains(scan.SilentNodes, uint64(voter)) || scan.StoppingNode != 0 && g.config.IsShuttingDown(voter)
 }

@@ -67,7 +67,7 @@ func (g *Gate) advancePhase(p *pass, done func(cause string)) {
 // lacksVoter reports whether the new shard with the configuration first concerns scan, and has an absent voter.
 func (g *Gate) lacksVoter(scan *Scan, first *shard.Config) bool {
 	stopping := topology.NodeID(scan.StoppingNode)
-	return (stopping == 0 || first.FindNode(stopping).IsVoter()) &&
+	return scan.concernsShard(first) &&
 		slices.ContainsFunc(first.ListVoterNodes(stopping), func(voter topology.NodeID) bool { return g.isAbsent(scan, voter) })
 }
 
@@ -79,20 +79,6 @@ func (g *Gate) describePendingCreation(scan *Scan) string {
 	for _, first := range g.config.Catalog.ListPendingCreations() {
 		if g.lacksVoter(scan, first) {
 			return describeCreation(string(first.Name))
-		}
-	}
-	return ""
-}
-
-// describeApplyBacklog returns "" unless a voter of this node has acknowledged much more than it has applied.
-func (g *Gate) describeApplyBacklog(scan *Scan) string {
-	self := g.config.Topology.Self()
-	if scan.StoppingNode == uint64(self.ID) {
-		return ""
-	}
-	for _, id := range g.config.Host.ListShards() {
-		if status, _ := g.config.Host.Status(id); g.concernsScan(scan, status.Config) && (g.config.IsInstalling(id) || status.CommitIndex > status.AppliedIndex+maxApplyLag) {
-			return fmt.Sprintf("shard %q has yet to apply the catch-up of its voter on node %s", status.Config.Name, self.Name)
 		}
 	}
 	return ""

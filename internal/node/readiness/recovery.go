@@ -11,18 +11,13 @@ import (
 
 // checkRecoveries gives done "" unless a local replica shows an unfinished recovery, whose source may be in a former data
 // directory of the node with askerID.
-func (g *Gate) checkRecoveries(askerID topology.NodeID, done func(cause string)) {
+func (g *Gate) checkRecoveries(askerID topology.NodeID, result *survey, done func(cause string)) {
 	asker, _ := g.config.Topology.Node(askerID)
 	if !slices.ContainsFunc(g.config.Cluster.ListLostNodes(), func(lost topology.Node) bool { return lost.Name == asker.Name }) {
 		done("")
 		return
 	}
-	var unfinished *shard.Config
-	for _, id := range g.config.Host.ListShards() {
-		if status, _ := g.config.Host.Status(id); status.Config.Phase() == shard.Phase_PHASE_LOADING && status.Config.Settings.PredecessorId != 0 {
-			unfinished = status.Config
-		}
-	}
+	unfinished := result.recoveringConfig
 	fencedConfigs := g.config.Host.ListFencedConfigs()
 	pendingCount := len(fencedConfigs) + 1
 	finishLookup := func() {

@@ -40,11 +40,13 @@ func (g *Gate) startStopCheck() {
 		return
 	}
 	p := &pass{stoppingNode: g.config.Topology.Self().ID, scans: make(map[topology.NodeID]*Scan)}
-	g.continueStopCheck(p, g.config.Loop.Now().Add(stopCheckTimeout), func(cause string) {
-		for _, done := range waiters {
-			done(cause)
-		}
-		g.config.Loop.NewTimer(g.startStopCheck).Reset(roundInterval)
+	g.surveyor.requestSurvey(func(*survey) {
+		g.continueStopCheck(p, g.config.Loop.Now().Add(stopCheckTimeout), func(cause string) {
+			for _, done := range waiters {
+				done(cause)
+			}
+			g.config.Loop.NewTimer(g.startStopCheck).Reset(roundInterval)
+		})
 	})
 }
 
@@ -73,16 +75,10 @@ func (g *Gate) continueStopCheck(p *pass, deadline mono.Time, done func(cause st
 
 // listVoterNodes returns this node, and the other voters of the shards in which it votes.
 func (g *Gate) listVoterNodes() []topology.Node {
-	self := g.config.Topology.Self()
-	nodes, isListed := []topology.Node{self}, make(map[topology.NodeID]bool)
-	for _, id := range g.config.Host.ListShards() {
-		status, _ := g.config.Host.Status(id)
-		for _, voter := range status.Config.ListVoterNodes(self.ID) {
-			if !isListed[voter] && status.Config.FindNode(self.ID).IsVoter() {
-				node, _ := g.config.Topology.Node(voter)
-				nodes, isListed[voter] = append(nodes, node), true
-			}
-		}
+	nodes := []topology.Node{g.config.Topology.Self()}
+	for _, voter := range g.surveyor.coVoters {
+		node, _ := g.config.Topology.Node(voter)
+		nodes = append(nodes, node)
 	}
 	return nodes
 }

@@ -49,7 +49,7 @@ func TestRestartBeforeJoinBlocksNoRepair(t *testing.T) {
 	c.RunFor(time.Second)
 	node.JoinAddresses = []string{"a0"}
 	c.Restart(node)
-	node.RestartGate.Start()
+	node.RestartGate.PollCause()
 	c.waitForRestartGate(node)
 }
 

@@ -48,16 +48,16 @@ func (c *testCluster) blockCopying() {
 
 func (c *testCluster) waitForRestartGate(node *virtualcluster.Node) {
 	c.t.Helper()
-	if !c.RunUntil(time.Minute, func() bool { return node.RestartGate.Cause() == "" }) {
-		c.t.Fatalf("the restart gate of %s stays closed: %s", node.Self.Name, node.RestartGate.Cause())
+	if !c.RunUntil(time.Minute, func() bool { return node.RestartGate.PollCause() == "" }) {
+		c.t.Fatalf("the restart gate of %s stays closed: %s", node.Self.Name, node.RestartGate.PollCause())
 	}
 }
 
 func (c *testCluster) expectClosedRestartGate(node *virtualcluster.Node, expected string) {
 	c.t.Helper()
-	node.RestartGate.Start()
-	if c.RunFor(20 * time.Second); !node.IsReady() || !strings.Contains(node.RestartGate.Cause(), expected) {
-		c.t.Fatalf("unsafe restart gate: %s waits for %q, and its gate for %q, expected %q", node.Self.Name, node.UnreadyCause(), node.RestartGate.Cause(), expected)
+	node.RestartGate.PollCause()
+	if c.RunFor(20 * time.Second); !node.IsReady() || !strings.Contains(node.RestartGate.PollCause(), expected) {
+		c.t.Fatalf("unsafe restart gate: %s waits for %q, and its gate for %q, expected %q", node.Self.Name, node.UnreadyCause(), node.RestartGate.PollCause(), expected)
 	}
 }
 
@@ -110,7 +110,7 @@ func TestShardsServeWhenUnmountedVolumesReturn(t *testing.T) {
 				}
 			}
 			c.expectAllShardsServe()
-			c.Nodes[0].RestartGate.Start()
+			c.Nodes[0].RestartGate.PollCause()
 			c.waitForRestartGate(c.Nodes[0])
 		})
 	}
@@ -174,7 +174,7 @@ func TestRollingRestartOnEmptyDisksLosesNothingBehindTheGate(t *testing.T) {
 	c := startPopulatedCluster(t)
 	for _, node := range c.Nodes {
 		c.restartOn(node, memstore.New())
-		node.RestartGate.Start()
+		node.RestartGate.PollCause()
 		c.waitForRestartGate(node)
 	}
 	c.expectAllShardsServe()
@@ -215,7 +215,7 @@ func TestRestartGateWaitsForASilentNodeAndThenStaysOpen(t *testing.T) {
 	c.Boot(silent)
 	c.waitForRestartGate(node)
 	c.CutPower(silent)
-	if c.RunFor(5 * time.Second); node.RestartGate.Cause() != "" {
-		t.Fatalf("another node's failure closed the gate: %s", node.RestartGate.Cause())
+	if c.RunFor(5 * time.Second); node.RestartGate.PollCause() != "" {
+		t.Fatalf("another node's failure closed the gate: %s", node.RestartGate.PollCause())
 	}
 }

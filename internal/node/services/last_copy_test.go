@@ -33,7 +33,7 @@ func TestRestartGateOpensAfterDisksOfThreeRegionsWereReplaced(t *testing.T) {
 	for _, name := range []string{"a1", "b1", "c1"} {
 		node := c.Node(name)
 		c.restartOn(node, memstore.New())
-		node.RestartGate.Start()
+		node.RestartGate.PollCause()
 		c.waitForRestartGate(node)
 	}
 }

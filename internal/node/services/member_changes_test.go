@@ -58,7 +58,7 @@ func TestNodeReturnsAfterMostWitnessesWereReplaced(t *testing.T) {
 	c.RunFor(4 * recoveryTimeout) // Its replicas are rebuilt.
 	for _, name := range []string{"b1", "c1", "b0"} {
 		c.restartOn(c.Node(name), memstore.New())
-		c.Node(name).RestartGate.Start()
+		c.Node(name).RestartGate.PollCause()
 		c.waitForRestartGate(c.Node(name))
 	}
 	c.Boot(returning)
@@ -98,7 +98,7 @@ func TestKillBeforeWitnessesAreStoredBlocksNoRepair(t *testing.T) {
 			c.RunFor(time.Second)
 			c.Boot(node)
 			c.RunFor(3 * recoveryTimeout)
-			node.RestartGate.Start()
+			node.RestartGate.PollCause()
 			c.waitForRestartGate(node)
 			c.expectValue(recoveryTimeout, node, testShard, "old")
 		})

@@ -37,7 +37,7 @@ func TestRestartGateIgnoresASilentNodeWithoutVoters(t *testing.T) {
 	c.WaitUntil("the new node is ready", time.Minute, empty.IsReady)
 	c.CutPower(empty)
 	c.waitForHealth(empty.ID(), topology.Suspect, 5*time.Second)
-	node.RestartGate.Start()
+	node.RestartGate.PollCause()
 	c.waitForRestartGate(node)
 	c.waitForHealth(empty.ID(), topology.Suspect, 0)
 }
@@ -54,12 +54,12 @@ func TestRestartGateOpensAlthoughSomeNodeIsAlwaysSuspect(t *testing.T) {
 		})
 	}
 	c.RunFor(3 * time.Second)
-	node.RestartGate.Start()
+	node.RestartGate.PollCause()
 	c.WaitUntil("the gate is open", time.Minute, func() bool {
 		if !slices.ContainsFunc(c.Nodes, isSuspect) {
 			t.Fatal("no node is suspect, expected the pauses to overlap")
 		}
-		return node.RestartGate.Cause() == ""
+		return node.RestartGate.PollCause() == ""
 	})
 }
 
@@ -72,8 +72,8 @@ func TestRestartGateScansAgainAfterAScannedNodeFails(t *testing.T) {
 	c.CutPower(c.Node("c0"))
 	c.RunFor(5 * time.Second)
 	c.SetFilter(nil)
-	if c.RunFor(time.Minute); !strings.Contains(node.RestartGate.Cause(), "its voter on node c0") {
-		t.Fatalf("the gate waits for %q, expected the voters on c0", node.RestartGate.Cause())
+	for range 3 {
+		c.expectClosedRestartGate(node, "its voter on node c0")
 	}
 }
 
@@ -116,4 +116,25 @@ func TestStopCheckWaitsForALaggingVoterOfAnotherLeader(t *testing.T) {
 	}
 	c.RunFor(2 * time.Second)
 	c.expectRefusedStop("b1", "its voter on node c1")
+}
+
+func TestRestartGateStopsScanningWithoutPolls(t *testing.T) {
+	c := startPopulatedCluster(t)
+	node, silent := c.Node("b0"), c.Node("c1")
+	c.CutPower(silent)
+	c.RunFor(5 * time.Second)
+	c.expectClosedRestartGate(node, "its voter on node c1")
+	c.RunFor(35 * time.Second)
+	scanCount := 0
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		if packet.Kind == peer.KindBaseReadiness {
+			scanCount++
+		}
+		return true
+	})
+	if c.RunFor(10 * time.Second); scanCount > 0 {
+		t.Errorf("%d messages of scans were sent without a poll, expected none", scanCount)
+	}
+	c.Boot(silent)
+	c.waitForRestartGate(node)
 }

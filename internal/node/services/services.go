@@ -72,6 +72,7 @@ type Config struct {
 	CatalogShardCount int
 	// These four limits are those of multiraft.Config.
 	MaxLogEntryCount                 uint64
+	ScanBatchCount                   int
 	MaxLogBytes, MaxWriteWindowBytes int
 	MaxWorkWindowBytes               uint64
 	// TombstoneLifetime is staging.Config.TombstoneLifetime.
@@ -179,12 +180,12 @@ func (s *Services) createMembership() (err error) {
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Store: s.store,
 		Self: config.Self, BootID: config.BootID, JoinAddresses: config.JoinAddresses, RecordShardCount: config.CatalogShardCount,
 		InitialVersion:    config.Versions.Info().Supported.Max,
+		OnJoin:            func(node topology.NodeID) { s.Catalog.MarkStarting(node) },
 		OnCatalogRecovery: func() { s.Lifecycle.FenceReplacedSystemShards() },
 		Abandon:           func(cause error) { s.Detector.Abandon(cause) }, Logger: config.Logger,
 		ReleaseCopies: func() int { return s.Lifecycle.ReleaseCopies() },
 		OrphanReplicas: func() int {
-			s.Host.OrphanReplicas()
-			return s.Host.OrphanCount()
+			return s.Host.OrphanReplicas() + s.Host.OrphanCount()
 		},
 	})
 	if err != nil {
@@ -211,6 +212,7 @@ func (s *Services) createHost() (err error) {
 			Versions: config.Versions,
 			Loop:     config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Topology: s.Topology, DiskSpace: &s.DiskSpace, Self: config.Self,
 			Copier: s.Staging, Detector: s.Detector, Gate: &s.Gate, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
+			ScanBatchCount:   config.ScanBatchCount,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 			MaxWorkWindowBytes: config.MaxWorkWindowBytes,
 			MinBulkBytes:       cmp.Or(config.MinBulkBytes, staging.DefaultMinBulkBytes),

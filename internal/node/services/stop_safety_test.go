@@ -28,7 +28,7 @@ func TestRestartGateWaitsForShardsInCreation(t *testing.T) {
 	}
 	c.RunFor(500 * time.Millisecond)
 	c.restartOn(replaced, memstore.New())
-	replaced.RestartGate.Start()
+	replaced.RestartGate.PollCause()
 	c.waitForRestartGate(replaced)
 	c.CutPower(c.Node("frankfurt"))
 	c.RunFor(10 * time.Second)
@@ -58,11 +58,11 @@ func TestNoStopIsAllowedWhileVoterMergesItsSpool(t *testing.T) {
 		c.RunFor(50 * time.Millisecond)
 	}
 	c.Boot(lagging)
-	lagging.RestartGate.Start()
+	lagging.RestartGate.PollCause()
 	c.WaitUntil("the voter installs its catch-up", time.Minute, func() bool { return lagging.Staging.IsInstalling(id) })
 	lagging.StallQueue(eventloop.QueueBulk, 15*time.Second)
-	if c.RunFor(10 * time.Second); !strings.Contains(lagging.RestartGate.Cause(), "yet to apply") {
-		t.Errorf("during the merge, the gate waits for %q, expected the merge", lagging.RestartGate.Cause())
+	if c.RunFor(10 * time.Second); !strings.Contains(lagging.RestartGate.PollCause(), "yet to apply") {
+		t.Errorf("during the merge, the gate waits for %q, expected the merge", lagging.RestartGate.PollCause())
 	}
 	c.expectRefusedStop("singapore", "yet to apply")
 	c.waitForRestartGate(lagging)

@@ -33,7 +33,6 @@ type drainState struct {
 func (s *Service) Drain(done func()) {
 	s.drain.isShuttingDown = true
 	s.replanAll(false)
-	deadline := s.config.Loop.Now().Add(DrainTimeout)
 	// The nodes of this region choose the first leaders of new shards among each other.
 	regionNodes := topology.ListRegionNodes(s.config.Topology, s.self.Region)
 	var timer eventloop.Timer
@@ -48,12 +47,23 @@ func (s *Service) Drain(done func()) {
 		for _, node := range recipients {
 			s.config.Network.Send(node, peer.ClassReplication, kindDrain, nil)
 		}
-		if done != nil && (s.config.Loop.Now() >= deadline || !slices.ContainsFunc(s.config.Host.ListShards(), s.canReleaseLease)) {
-			done()
-			done = nil
-		}
 	})
 	timer.Reset(0)
+	s.waitForLeaseRelease(s.config.Loop.Now().Add(DrainTimeout), done)
+}
+
+func (s *Service) waitForLeaseRelease(deadline mono.Time, done func()) {
+	hasLease := false
+	s.config.Host.ScanReplicas(func(config *shard.Config) bool {
+		hasLease = s.canReleaseLease(config.ShardID())
+		return !hasLease
+	}, func() {
+		if hasLease && s.config.Loop.Now() < deadline {
+			s.config.Loop.NewTimer(func() { s.waitForLeaseRelease(deadline, done) }).Reset(drainNoticeInterval)
+		} else {
+			done()
+		}
+	})
 }
 
 // canReleaseLease reports whether this node holds a lease of the shard, and the other voters could serve it alone.

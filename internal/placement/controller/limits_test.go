@@ -39,8 +39,8 @@ func TestCatalogIsRepairedInMoreRegionsThanItHasMembers(t *testing.T) {
 	f.CutPower(replaced)
 	replaced.Engine = memstore.New()
 	f.Boot(replaced)
-	replaced.RestartGate.Start()
-	f.WaitUntil("every shard has all its voters", time.Minute, func() bool { return replaced.RestartGate.Cause() == "" })
+	replaced.RestartGate.PollCause()
+	f.WaitUntil("every shard has all its voters", time.Minute, func() bool { return replaced.RestartGate.PollCause() == "" })
 }
 
 func TestMaxCopiesRemovesExistingLearners(t *testing.T) {

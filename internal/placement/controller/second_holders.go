@@ -105,14 +105,9 @@ func (s *Service) pollRanking() {
 	if s.ranking.admittedRankCount = admittedCount; lowRank == highRank {
 		return
 	}
-	var concerned []shard.ID
-	for id, led := range s.shards {
+	s.visitLedShards(func(led *ledShard) {
 		if slices.ContainsFunc(led.ranks.ranks, func(rank uint8) bool { return lowRank <= int(rank) && int(rank) < highRank }) {
-			concerned = append(concerned, id)
+			s.schedule.Add(led.id, 0)
 		}
-	}
-	slices.Sort(concerned)
-	for _, id := range concerned {
-		s.schedule.Add(id, 0)
-	}
+	})
 }

@@ -226,13 +226,22 @@ func (s *Service) updateSubscription(led *ledShard) {
 
 // replanAll plans every shard again. With resubscribe, it also fetches their demand again.
 func (s *Service) replanAll(resubscribe bool) {
-	for _, id := range slices.Sorted(maps.Keys(s.shards)) {
-		if led := s.shards[id]; resubscribe {
+	s.visitLedShards(func(led *ledShard) {
+		if resubscribe {
 			s.config.Demand.Unsubscribe(led.subscription)
 			led.subscription = nil
 		}
-		s.schedule.Add(id, 0)
-	}
+		s.schedule.Add(led.id, 0)
+	})
+}
+
+// visitLedShards calls visit, in batches, for each shard that this node leads both now and then.
+func (s *Service) visitLedShards(visit func(*ledShard)) {
+	eventloop.VisitInBatches(s.config.Loop, slices.Sorted(maps.Keys(s.shards)), func(id shard.ID) {
+		if led := s.shards[id]; led != nil {
+			visit(led)
+		}
+	})
 }
 
 func (s *Service) findMoves(led *ledShard) *adminapi.ShardMoves {

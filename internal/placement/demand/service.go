@@ -163,9 +163,7 @@ func (s *Service) Reschedule() {
 	if s.rescheduleCursor = ""; s.rescheduleRecords() {
 		s.rescheduleTask.Schedule()
 	}
-	for _, name := range slices.Sorted(maps.Keys(s.subscriptions)) {
-		s.RequestReports(s.subscriptions[name])
-	}
+	s.requestNamedReports(slices.Collect(maps.Keys(s.subscriptions)))
 }
 
 // EstimateReads returns the reads of a shard that this region is expected to send within the forecast's horizon.

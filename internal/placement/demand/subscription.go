@@ -7,6 +7,7 @@ import (
 
 	"sunkv/internal/placement/forecast"
 	"sunkv/internal/placement/planner"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
@@ -135,11 +136,18 @@ func (s *Service) watchSilentOwner(owner topology.NodeID) {
 				names = append(names, name)
 			}
 		}
-		slices.Sort(names)
-		for _, name := range names {
-			s.RequestReports(s.subscriptions[name])
-		}
+		s.requestNamedReports(names)
 	}).Reset(silenceConfirmationDelay)
+}
+
+// requestNamedReports calls RequestReports in batches, for those of names that still have a subscription.
+func (s *Service) requestNamedReports(names []string) {
+	slices.Sort(names)
+	eventloop.VisitInBatches(s.config.Loop, names, func(name string) {
+		if subscription := s.subscriptions[name]; subscription != nil {
+			s.RequestReports(subscription)
+		}
+	})
 }
 
 // encodeSubscriptions leaves out a failed owner. RequestReports asks it again when it returns.

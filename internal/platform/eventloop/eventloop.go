@@ -57,6 +57,8 @@ type Loop interface {
 	Yield()
 	// SuspendYielding keeps the loop from pausing for duration, because its work is more urgent than reads.
 	SuspendYielding(duration time.Duration)
+	// CountVisit reports that the running callback visits the replica that owns mark: see MaxVisitCount.
+	CountVisit(mark *VisitMark)
 	// NewTimer returns a stopped timer.
 	NewTimer(callback func()) Timer
 	// NewPriorityTimer returns a stopped timer that does not wait behind a backlog of other due timers. A node has

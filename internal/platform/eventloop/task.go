@@ -24,3 +24,14 @@ func (t *Task) Schedule() {
 		t.timer.Reset(turnPause)
 	}
 }
+
+// VisitInBatches calls visit for each of items: for the first batch at once, and for the others in later callbacks.
+func VisitInBatches[Item any](loop Loop, items []Item, visit func(Item)) {
+	count := min(len(items), VisitBatchCount)
+	for _, item := range items[:count] {
+		visit(item)
+	}
+	if count < len(items) {
+		loop.NewTimer(func() { VisitInBatches(loop, items[count:], visit) }).Reset(turnPause)
+	}
+}

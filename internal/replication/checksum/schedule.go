@@ -46,11 +46,19 @@ func (s *schedule) start(service *Service) {
 	s.service, s.timer = service, config.Loop.NewTimer(s.queueDueShards)
 	s.cursor = s.computeCursor()
 	s.timer.Reset(scanInterval)
-	ids := config.Host.ListShards()
+	var ids []shard.ID
+	config.Host.ScanReplicas(func(held *shard.Config) bool {
+		ids = append(ids, held.ShardID())
+		return true
+	}, func() { s.queueSample(ids) })
+}
+
+func (s *schedule) queueSample(ids []shard.ID) {
+	config := s.service.config
 	var sampledBytes uint64
-	for _, position := range config.Loop.Rand().Perm(len(ids)) {
-		status, _ := config.Host.Status(ids[position])
-		if costBytes := max(status.UserBytes, minRangeCostBytes); sampledBytes+costBytes <= startSampleBytes {
+	for _, position := range config.Loop.Rand().Perm(len(ids))[:min(len(ids), eventloop.VisitBatchCount)] {
+		status, isInService := config.Host.Status(ids[position])
+		if costBytes := max(status.UserBytes, minRangeCostBytes); isInService && sampledBytes+costBytes <= startSampleBytes {
 			sampledBytes += costBytes
 			s.enqueue(string(status.Config.Name))
 		}
@@ -70,18 +78,26 @@ func (s *schedule) queueDueShards() {
 	config, previous := s.service.config, s.cursor
 	s.cursor = s.computeCursor()
 	s.timer.Reset(scanInterval)
-	ids := config.Host.ListShards()
-	for _, id := range ids {
+	var unverifiedIDs []shard.ID
+	config.Host.ScanReplicas(func(held *shard.Config) bool {
+		id := held.ShardID()
 		status, _ := config.Host.Status(id)
 		s.service.announceRepair(id, status)
 		if status.IsLeader && (isDue(id, previous, s.cursor) || len(status.Config.Settings.GetQuarantinedReplicas()) > 0) {
 			s.enqueue(string(status.Config.Name))
 		}
-	}
+		if s.service.needsVerification(id) {
+			unverifiedIDs = append(unverifiedIDs, id)
+		}
+		return true
+	}, func() { s.finishScan(unverifiedIDs) })
+}
+
+func (s *schedule) finishScan(unverifiedIDs []shard.ID) {
 	for _, name := range slices.Sorted(maps.Keys(s.service.divergent)) {
 		s.enqueue(name)
 	}
-	s.queueUnverifiedShards(slices.DeleteFunc(ids, func(id shard.ID) bool { return !s.service.needsVerification(id) }))
+	s.queueUnverifiedShards(unverifiedIDs)
 	s.service.startArchiveComparisons()
 	s.startNextCheck()
 }

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -10,18 +11,61 @@ import (
 
 // This file has all of the host's requests to the shard.Gate.
 
+// holdCheck is a pass over Host.held.
+type holdCheck struct {
+	task *eventloop.Task
+	// The pass has visited the first visitedCount groups, and has moved the keptCount that are still held to the front.
+	visitedCount, keptCount int
+	// learners has a key for each learner of the kept groups.
+	learners map[topology.NodeID]bool
+	// mustRepeat reports a release that the visited groups have missed.
+	mustRepeat bool
+}
+
 // startReleasedGroups puts the held groups into service to which no hold applies any more.
 func (h *Host) startReleasedGroups() {
+	if h.config.Gate.IsRechecking() {
+		h.holdCheck.mustRepeat = true
+	} else if h.continueHoldCheck() {
+		h.holdCheck.task.Schedule()
+	}
+}
+
+func (h *Host) continueHoldCheck() (hasMoreWork bool) {
 	h.readClock()
-	h.held = slices.DeleteFunc(h.held, func(g *group) bool {
-		if g.IsHeld() && !h.isStartHeld(g) {
-			g.Release()
-			h.raiseLoadedTermEpoch(g)
-			h.markBackground(g)
+	check := &h.holdCheck
+	if check.visitedCount == 0 {
+		check.learners = make(map[topology.NodeID]bool)
+	}
+	for end := min(len(h.held), check.visitedCount+h.scanBatchCount()); check.visitedCount < end; check.visitedCount++ {
+		g := h.held[check.visitedCount]
+		if h.startGroupIfReleased(g); g.IsHeld() {
+			h.held[check.keptCount] = g
+			check.keptCount++
+			for _, learner := range g.ListLearnerNodes() {
+				check.learners[learner] = false
+			}
 		}
-		return !g.IsHeld()
-	})
-	h.updateLearnerLogs()
+	}
+	if check.visitedCount < len(h.held) {
+		h.config.Gate.SetRechecking(true)
+		return true
+	}
+	h.held = slices.Delete(h.held, check.keptCount, len(h.held))
+	h.updateLearnerLogs(check.learners)
+	hasMoreWork, *check = check.mustRepeat, holdCheck{task: check.task}
+	h.config.Gate.SetRechecking(false)
+	return hasMoreWork
+}
+
+func (h *Host) startGroupIfReleased(g *group) {
+	h.countVisit(g)
+	if g.IsHeld() && !h.isStartHeld(g) {
+		g.Release()
+		h.raiseLoadedTermEpoch(g)
+		h.markBackground(g)
+		h.pruneLastEntries(g.id, g)
+	}
 }
 
 func (h *Host) isStartHeld(g *group) bool {

@@ -54,6 +54,8 @@ type Config struct {
 	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int
+	// ScanBatchCount is the number of replicas that one callback of a pass over all of them visits. 0 selects the default.
+	ScanBatchCount int
 	// These limits are those of replica.Environment.
 	MaxWriteWindowBytes, MinBulkBytes int
 	MaxWorkWindowBytes                uint64
@@ -72,7 +74,8 @@ type group struct {
 	// wakeAt is when timer fires, or 0.
 	wakeAt mono.Time
 	// position is the index in Host.groupOrder.
-	position int
+	position  int
+	visitMark eventloop.VisitMark
 	// counted is what Host.totals includes of the group.
 	counted  summary
 	barrier  *applyBarrier
@@ -102,6 +105,9 @@ type Host struct {
 	groups map[shard.ID]*group
 	// groupOrder lets the host visit the groups in a reproducible order.
 	groupOrder []*group
+	index      groupIndex
+	// fenced holds the fenced groups that are not orphans.
+	fenced map[shard.ID]*group
 	// names maps a shard's name to its initialized group. Other goroutines read it.
 	names nameTable
 	// held has the groups that wait at the Gate, and those that were fenced while they waited.
@@ -113,6 +119,8 @@ type Host struct {
 	scheduler   scheduler
 	campaigns   campaignQueue
 	notifier    notifier
+	holdCheck   holdCheck
+	orphanPass  orphanPass
 	links       links
 	learnerLogs learnerLogs
 	logWriter   logWriter
@@ -143,6 +151,8 @@ func New(config Config) (*Host, error) {
 		IsLeaving:          config.IsLeaving,
 	}
 	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
+	h.index, h.fenced = newGroupIndex(), make(map[shard.ID]*group)
+	h.holdCheck.task, h.orphanPass.task = eventloop.NewTask(config.Loop, h.continueHoldCheck), eventloop.NewTask(config.Loop, h.continueOrphanPass)
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
 	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
 	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
@@ -173,6 +183,7 @@ func (h *Host) readClock() { h.env.Now = h.config.Loop.Now() }
 func (h *Host) findGroup(id shard.ID) *group {
 	h.readClock()
 	if g := h.groups[id]; g != nil && g.isVisible() {
+		h.countVisit(g)
 		return g
 	}
 	return nil
@@ -205,9 +216,9 @@ func (h *Host) ListVoterNodes(id shard.ID) []topology.NodeID {
 	return nil
 }
 
-// ListShards implements shard.Host.
+// ListShards returns the ids for which Status is true, sorted. It is for use outside the running loop: see ScanReplicas.
 func (h *Host) ListShards() []shard.ID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.groups)), func(id shard.ID) bool { return !h.groups[id].isVisible() })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.groups)), func(id shard.ID) bool { return h.findGroup(id) == nil })
 }
 
 // Progress implements shard.Host.

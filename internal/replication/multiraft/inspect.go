@@ -1,16 +1,11 @@
 package multiraft
 
-import "sunkv/internal/shard"
+import (
+	"maps"
+	"slices"
 
-// ListConfigs returns the configurations of all initialized replicas, including those that are dropped or fenced.
-func (h *Host) ListConfigs() (configs []*shard.Config) {
-	for _, g := range h.groupOrder {
-		if g.IsInitialized() {
-			configs = append(configs, g.State().Config)
-		}
-	}
-	return configs
-}
+	"sunkv/internal/shard"
+)
 
 // ComputeLoggedSettings is replica.Replica.ComputeLoggedSettings. It returns nil if there is no replica of id.
 func (h *Host) ComputeLoggedSettings(id shard.ID) *shard.Settings {
@@ -22,8 +17,8 @@ func (h *Host) ComputeLoggedSettings(id shard.ID) *shard.Settings {
 
 // ListFencedConfigs returns the configurations of the fenced replicas that are not orphans.
 func (h *Host) ListFencedConfigs() (configs []*shard.Config) {
-	for _, g := range h.groupOrder {
-		if g.IsFenced() && g.IsInitialized() && !g.IsRemoved() && h.orphans[g.id] == 0 {
+	for _, id := range slices.Sorted(maps.Keys(h.fenced)) {
+		if g := h.fenced[id]; g.IsInitialized() && !g.IsRemoved() {
 			configs = append(configs, g.State().Config)
 		}
 	}

@@ -81,13 +81,9 @@ func (h *Host) requestLearnerLogs(g *group) (isComplete bool) {
 }
 
 // updateLearnerLogs sends the queued queries, discards obsolete answers, and reports the rest to the Detector.
-func (h *Host) updateLearnerLogs() {
-	l, isAwaited := &h.learnerLogs, make(map[topology.NodeID]bool)
-	for _, g := range h.held {
-		for _, learner := range g.ListLearnerNodes() {
-			isAwaited[learner] = false
-		}
-	}
+// isAwaited maps each learner of a held group to false.
+func (h *Host) updateLearnerLogs(isAwaited map[topology.NodeID]bool) {
+	l := &h.learnerLogs
 	for _, id := range slices.Sorted(maps.Keys(l.lastEntries)) {
 		if g := h.groups[id]; g == nil || !g.IsHeld() {
 			h.pruneLastEntries(id, g)

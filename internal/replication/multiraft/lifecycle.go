@@ -82,6 +82,7 @@ func (h *Host) addGroup(id shard.ID, added *replica.Replica) *group {
 func (h *Host) registerName(g *group) {
 	if g.machine == nil && g.IsInitialized() {
 		g.name = string(g.State().Config.Name)
+		h.index.addGroup(g)
 		g.machine = h.config.SelectMachine(g.name)
 		g.conflictTester, _ = g.machine.(kv.ConflictTester)
 		if other := h.findName(g.name); g.isVisible() && (other == nil || other.State().Config.Incarnation <= g.State().Config.Incarnation) {
@@ -248,6 +249,8 @@ func (h *Host) finishDestroy(g *group) {
 	h.groupOrder = slices.Delete(h.groupOrder, len(h.groupOrder)-1, len(h.groupOrder))
 	delete(h.groups, g.id)
 	delete(h.orphans, g.id)
+	delete(h.fenced, g.id)
+	h.index.tree.Delete(g)
 	if g.timer != nil {
 		g.timer.Stop()
 	}

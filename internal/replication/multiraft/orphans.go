@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -29,15 +30,38 @@ func (h *Host) markOrphan(g *group) {
 	if node := g.FindMemberNode(); node != 0 {
 		h.orphans[g.id] = node
 		h.Fence(g.id)
+		delete(h.fenced, g.id)
 	}
 }
 
-// OrphanReplicas turns every replica into an orphan, because the node id was removed from the cluster.
-func (h *Host) OrphanReplicas() {
-	h.readClock()
-	for _, g := range h.groupOrder {
-		h.markOrphan(g)
+// orphanPass holds the groups that OrphanReplicas has yet to visit.
+type orphanPass struct {
+	task      *eventloop.Task
+	remaining []*group
+}
+
+// OrphanReplicas turns every replica into an orphan, because the node id was removed from the cluster. It returns the
+// number of replicas that later callbacks will visit.
+func (h *Host) OrphanReplicas() (remainingCount int) {
+	if pass := &h.orphanPass; len(pass.remaining) == 0 {
+		if pass.remaining = slices.Clone(h.groupOrder); h.continueOrphanPass() {
+			pass.task.Schedule()
+		}
 	}
+	return len(h.orphanPass.remaining)
+}
+
+func (h *Host) continueOrphanPass() (hasMoreWork bool) {
+	h.readClock()
+	pass := &h.orphanPass
+	count := min(len(pass.remaining), h.scanBatchCount())
+	for _, g := range pass.remaining[:count] {
+		if h.groups[g.id] == g {
+			h.markOrphan(g)
+		}
+	}
+	pass.remaining = pass.remaining[count:]
+	return len(pass.remaining) > 0
 }
 
 // ListOrphans returns the ids of the orphans, sorted.

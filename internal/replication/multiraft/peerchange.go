@@ -50,10 +50,11 @@ func (h *Host) continuePeerPass() {
 	end := min(pass.remainingCount, len(h.groupOrder))
 	pass.remainingCount = max(end-notifyBatchCount, 0)
 	for _, g := range h.groupOrder[pass.remainingCount:end] {
+		h.countVisit(g)
 		switch {
 		case !g.NotifyPeerChange(pass.node):
-		case g.IsActive() && len(h.scheduler.dirty) < 8*backgroundBatchCount:
-			h.markDirty(g)
+		case g.IsActive():
+			h.markDirtyUnlessBusy(g)
 		default:
 			h.markBackground(g)
 		}

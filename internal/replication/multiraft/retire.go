@@ -14,6 +14,7 @@ func (h *Host) Inspect(id shard.ID) (shard.Inspection, bool) {
 	if g == nil {
 		return shard.Inspection{}, false
 	}
+	h.countVisit(g)
 	inspection := shard.Inspection{Status: g.Status(), TimestampMs: g.State().TimestampMs, IsFenced: g.IsFenced(), OrphanOf: h.orphans[id]}
 	inspection.LastIndex, inspection.LastTerm = g.LastEntry()
 	return inspection, true
@@ -23,7 +24,9 @@ func (h *Host) Inspect(id shard.ID) (shard.Inspection, bool) {
 // crashed one. The caller has stored shard.SuffixRetired, which has the same effect after a restart.
 func (h *Host) Fence(id shard.ID) {
 	if g := h.groups[id]; g != nil && !g.IsFenced() {
+		h.countVisit(g)
 		g.Fence()
+		h.fenced[id] = g
 		h.registerName(g)
 		h.markChanged(g)
 		h.markDirty(g)

@@ -39,6 +39,15 @@ func (h *Host) markDirty(g *group) {
 	}
 }
 
+// markDirtyUnlessBusy is for an event that can reach all groups in one iteration of the loop.
+func (h *Host) markDirtyUnlessBusy(g *group) {
+	if len(h.scheduler.dirty) < 8*backgroundBatchCount {
+		h.markDirty(g)
+	} else {
+		h.markBackground(g)
+	}
+}
+
 // ScheduleProcess implements replica.Host.
 func (h *Host) ScheduleProcess(id shard.ID) { h.markDirty(h.groups[id]) }
 
@@ -91,6 +100,7 @@ func (h *Host) processDirty() {
 	// A lease check must use a time after the arrival of every read that it admits.
 	h.readClock()
 	for _, g := range dirty {
+		h.countVisit(g)
 		g.isDirty = false
 		g.passBarrier()
 		if output := g.Process(); output != nil {
@@ -183,7 +193,7 @@ func (h *Host) perform(g *group, output *replica.Output) {
 		if g.timer == nil {
 			g.timer = h.config.Loop.NewTimer(func() {
 				g.wakeAt = 0
-				h.markDirty(g)
+				h.markDirtyUnlessBusy(g)
 			})
 		}
 		g.wakeAt = output.WakeAt

@@ -158,6 +158,7 @@ func New(config Config) (*Detector, error) {
 	config.Network.Handle(kindPredecessor, d.receivePredecessor)
 	config.Network.Handle(kindRelayedPosition, d.receiveRelayedPosition)
 	config.Network.Handle(kindFenceAnnouncement, d.receiveFenceAnnouncement)
+	config.Gate.OnRechecked(d.advanceState)
 	config.Gate.Hold(shard.HoldUnverifiedDisk, func(request shard.GateRequest) bool { return !d.IsDiskVerified(request.Voters, request.Learners...) })
 	config.Liveness.Observe(d)
 	config.Liveness.OnReply(func(node topology.NodeID) { d.sendBeacons(node) })
@@ -244,7 +245,7 @@ func (d *Detector) IsDiskVerified(voters []topology.NodeID, learners ...topology
 
 // HasStarted reports whether the witnesses, and every awaited peer that is not unresponsive, have verified this boot.
 func (d *Detector) HasStarted() bool {
-	return d.hasWitnessVerification && !d.identity.IsAbandoned && !slices.ContainsFunc(d.contactOrder, func(c *contact) bool {
+	return d.hasWitnessVerification && !d.identity.IsAbandoned && !d.config.Gate.IsRechecking() && !slices.ContainsFunc(d.contactOrder, func(c *contact) bool {
 		return c.isAwaited() && !d.isUnresponsive(c)
 	})
 }
@@ -289,7 +290,8 @@ func (d *Detector) handleTick() {
 
 // advanceState takes every step that a reply, a durable write or the passage of time has made possible.
 func (d *Detector) advanceState() {
-	if d.identity.IsAbandoned {
+	// A waiver must list every awaited peer, and the verification must follow the first SetUncomparedLearners.
+	if d.identity.IsAbandoned || d.config.Gate.IsRechecking() {
 		return
 	}
 	mayVerifyMore, hadWitnessVerification := false, d.hasWitnessVerification
@@ -348,7 +350,7 @@ func (d *Detector) deleteRetiredContacts() {
 	d.contactOrder = slices.DeleteFunc(d.contactOrder, func(c *contact) bool {
 		// Without its contact, a peer that was cleared for an unconfirmed boot would be in doubt again.
 		holdsClearance := len(d.continuity.UnconfirmedBoots) > 0 && !d.isInDoubt(c) || c.requiredSequence != 0
-		if c.isAwaited() || !c.isVerified || holdsClearance || !d.config.Cluster.IsRetired(c.node) {
+		if c.isAwaited() || d.config.Gate.IsRechecking() || !c.isVerified || holdsClearance || !d.config.Cluster.IsRetired(c.node) {
 			return false
 		}
 		delete(d.contacts, c.node)

@@ -35,6 +35,7 @@ type Node struct {
 
 	deferred    []func()
 	runDeferred func()
+	visits      visitCounter
 	workers     [eventloop.QueueCount]worker
 
 	handlers  map[peer.Kind]func(peer.Message)
@@ -92,7 +93,7 @@ func (n *Node) Resume() {
 		for len(n.backlog) > 0 && n.IsRunning() {
 			run := n.backlog[0]
 			n.backlog = n.backlog[1:]
-			run()
+			n.runCallback(run)
 		}
 	}})
 }
@@ -140,7 +141,7 @@ func (n *Node) SuspendYielding(time.Duration) {}
 
 func (n *Node) drainDeferred() {
 	for index := 0; index < len(n.deferred) && !n.isStopped; index++ {
-		n.deferred[index]()
+		n.runCallback(n.deferred[index])
 	}
 	clear(n.deferred)
 	n.deferred = n.deferred[:0]

@@ -110,8 +110,10 @@ func (w *World) RunUntil(timeout time.Duration, condition func() bool) bool {
 		next := w.events.pop()
 		w.now = next.at
 		switch node := next.node; {
-		case node == nil || node.IsRunning():
+		case node == nil:
 			next.run()
+		case node.IsRunning():
+			node.runCallback(next.run)
 		case !node.isStopped:
 			node.backlog = append(node.backlog, next.run)
 		}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sunkv/internal/adminapi"
 	"sunkv/internal/topology"
 )
@@ -92,19 +94,19 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 }
 
 func (c *Cluster) waitForAllNodes(ctx context.Context, check nodeCheck) error {
+	group, ctx := errgroup.WithContext(ctx)
 	for _, supervisor := range c.supervisors {
 		client := c.NewAdminClient(supervisor.node)
-		err := c.retryUntilSuccess(ctx, "wait for node "+supervisor.node.Name, func(ctx context.Context) error {
-			if supervisor.hasExitedCleanly() {
-				return nil
-			}
-			return check(ctx, client)
+		group.Go(func() error {
+			return c.retryUntilSuccess(ctx, "wait for node "+supervisor.node.Name, func(ctx context.Context) error {
+				if supervisor.hasExitedCleanly() {
+					return nil
+				}
+				return check(ctx, client)
+			})
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return group.Wait()
 }
 
 // retryUntilSuccess repeats attempt until it succeeds, it is refused as invalid, a node crashes or time runs out.

@@ -170,6 +170,9 @@ func (l *Loop) Yield() {
 // SuspendYielding implements eventloop.Loop.
 func (l *Loop) SuspendYielding(duration time.Duration) { l.yieldsFrom = l.Now().Add(duration) }
 
+// CountVisit implements eventloop.Loop. Only virtual time enforces the limit.
+func (*Loop) CountVisit(*eventloop.VisitMark) {}
+
 // addBusyTime counts elapsed, less the pauses within it.
 func (l *Loop) addBusyTime(elapsed time.Duration) {
 	l.busyNanos.Add(int64(max(elapsed-l.pausedTime, 0)))
