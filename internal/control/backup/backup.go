@@ -2,11 +2,11 @@ package backup
 
 import (
 	"cmp"
-	fmt "fmt"
+	"fmt"
 	"slices"
 	"time"
 
-	backupfile "sunkv/internal/control/backupfile"
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"

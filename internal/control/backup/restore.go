@@ -2,13 +2,13 @@ package backup
 
 import (
 	"cmp"
-	fmt "fmt"
+	"fmt"
 	"slices"
 
-	proto "google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/proto"
 
 	"sunkv/internal/adminapi"
-	backupfile "sunkv/internal/control/backupfile"
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/operation"

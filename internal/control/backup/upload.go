@@ -3,10 +3,10 @@ package backup
 import (
 	"cmp"
 	"errors"
-	io "io"
+	"io"
 	"slices"
 
-	backupfile "sunkv/internal/control/backupfile"
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/mono"
@@ -104,7 +104,7 @@ func pushFragments(key, value []byte, fragmentBytes int, push func(*leadercomman
 	return nil
 }
 
-// waitForHomeLeader waits for returnLeadership while the first voter's node is live, until deadline. The shard serves
+// waitForHomeLeader waits for the return of leadership while the first voter's node is live, until deadline. The shard serves
 // meanwhile, so done never gets an error.
 func (s *Service) waitForHomeLeader(leader *leadercommand.CommandReply, deadline mono.Time, done func(error)) {
 	home := leader.Config.FindReplica(1).Node()

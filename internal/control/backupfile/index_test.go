@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 // listRestorable returns the names that a restore of file loads, and the number of problems that it reports.

@@ -9,7 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"sunkv/internal/platform/peer"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 // Writer writes a backup.

@@ -63,7 +63,8 @@ func TestRequestedShardServesWithinFiveSecondsOfItsCreatorsCrash(t *testing.T) {
 				for _, err := c.Run(client, "SET", "{s}key", "second"); err != nil && c.Now()-crashedAt < time.Minute; {
 					_, err = c.Run(client, "SET", "{s}key", "second")
 				}
-				if t.Log(c.Now() - crashedAt); c.Now()-crashedAt > 5*time.Second {
+				t.Log(c.Now() - crashedAt)
+				if c.Now()-crashedAt > 5*time.Second {
 					t.Error("expected a write within 5s")
 				}
 			})

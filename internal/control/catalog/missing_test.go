@@ -39,7 +39,8 @@ func TestDeletionDoesNotPassTheWriteThatCreatesItsShard(t *testing.T) {
 		c.RunFor(delay)
 		submit("SET", "{s}key", "value")
 		submit("DEL", "{s}key")
-		if c.RunFor(3 * time.Second); !slices.Equal(replies, []string{":0\r\n", "+OK\r\n", ":1\r\n"}) {
+		c.RunFor(3 * time.Second)
+		if !slices.Equal(replies, []string{":0\r\n", "+OK\r\n", ":1\r\n"}) {
 			t.Errorf("replies with a delay of %v = %q, expected 0, OK and 1", delay, replies)
 		}
 	}

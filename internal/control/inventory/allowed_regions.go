@@ -6,7 +6,7 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 

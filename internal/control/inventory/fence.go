@@ -2,12 +2,12 @@ package inventory
 
 import (
 	"cmp"
-	fmt "fmt"
+	"fmt"
 	"slices"
 
 	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/noticelog"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 // RetireShard commits notice, and returns once every node that answers has stored it. Those nodes must span a majority

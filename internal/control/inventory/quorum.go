@@ -3,7 +3,7 @@ package inventory
 import (
 	"slices"
 
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 // HasQuorum reports whether the shard with this first configuration serves, or could elect a leader.

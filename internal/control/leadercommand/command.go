@@ -2,7 +2,7 @@ package leadercommand
 
 import (
 	"errors"
-	fmt "fmt"
+	"fmt"
 	"time"
 
 	"sunkv/internal/control/operation"

@@ -3,14 +3,14 @@ package leadercommand
 import (
 	"cmp"
 	"errors"
-	fmt "fmt"
+	"fmt"
 	"slices"
 
 	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 func (s *Service) serveCommand(message peer.Message, send func([]byte)) {

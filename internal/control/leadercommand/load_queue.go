@@ -6,7 +6,7 @@ import (
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 const (

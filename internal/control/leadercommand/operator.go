@@ -2,11 +2,11 @@ package leadercommand
 
 import (
 	"errors"
-	fmt "fmt"
+	"fmt"
 
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/operation"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 // LookUp returns the first configuration of the shard with this name, or nil.

@@ -9,7 +9,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/router"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 

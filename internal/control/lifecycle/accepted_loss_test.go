@@ -148,7 +148,8 @@ func TestCatalogRecoveryReplaysNoDiscardedDropOfFormat3(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{})
 			f.discardDropOfFormat3()
-			if f.crashRegions("singapore"); !hasCopy {
+			f.crashRegions("singapore")
+			if !hasCopy {
 				f.deleteReplicaAndCopy(f.Node("oregon"), f.Node("oregon").Membership.SystemShards()[0].ShardID())
 			}
 			operator := f.newOperator("frankfurt")
@@ -188,7 +189,8 @@ func TestAcceptedLossReusesNoVersionOfClusterState(t *testing.T) {
 	f.acceptLoss("tokyo-1")
 	updateSettings(oregon, `{"max_concurrent_changes": 22}`)
 	f.Boot(mumbai)
-	if f.RunFor(15 * time.Second); mumbai.Topology.Settings().MaxConcurrentChanges != 22 {
+	f.RunFor(15 * time.Second)
+	if mumbai.Topology.Settings().MaxConcurrentChanges != 22 {
 		t.Fatalf("max_concurrent_changes = %d at the returning node, expected 22", mumbai.Topology.Settings().MaxConcurrentChanges)
 	}
 }

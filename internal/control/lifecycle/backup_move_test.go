@@ -90,7 +90,8 @@ func TestBackupFromAVoterThatBecameACopyKeepsTheSettings(t *testing.T) {
 	defer download.Close()
 	header := download.Header()
 	copied, err := staging.LoadExactState(source.Engine, id)
-	if f.requireSuccess(err); len(copied.Config.Members) > 0 || header.Origin.TimestampMs != copied.TimestampMs {
+	f.requireSuccess(err)
+	if len(copied.Config.Members) > 0 || header.Origin.TimestampMs != copied.TimestampMs {
 		t.Fatal("the source was a replica, so this schedule proves nothing")
 	}
 	if !slices.Equal(header.AllowedRegions, allowed) || header.HomeRegion != "tokyo" {

@@ -56,7 +56,8 @@ func TestBackupUnderWritesIsOneStateWithEveryAcknowledgedWrite(t *testing.T) {
 	f.RunFor(time.Second)
 	countAtStart := acknowledgedCount
 	file := f.writeBackup(f.newOperator("virginia").Backup("s"))
-	if stop(); acknowledgedCount < countAtStart+10 {
+	stop()
+	if acknowledgedCount < countAtStart+10 {
 		t.Fatalf("only %d writes overlapped the backup", acknowledgedCount-countAtStart)
 	}
 	f = newFixture(t, virtualcluster.Options{Seed: 2})
@@ -167,11 +168,13 @@ func TestInterruptedRestoreServesNothingUntilItIsRepeated(t *testing.T) {
 	id := f.findShard("tokyo", "s")
 	f.After(1500*time.Millisecond, f.Node("tokyo").Crash)
 	result, err := restoreBackup(f.newOperator("virginia"), file)
-	if f.requireSuccess(err); result.WasComplete || f.Node("tokyo").IsRunning() {
+	f.requireSuccess(err)
+	if result.WasComplete || f.Node("tokyo").IsRunning() {
 		t.Fatalf("result = %+v, expected a restore that outlasts the first leader", result)
 	}
 	expected, restored := source.readRecords(source.Node("tokyo"), sourceID), f.readRecords(f.FindLeader(id), id)
-	if delete(restored, maintenanceCursorKey); !maps.Equal(restored, expected) {
+	delete(restored, maintenanceCursorKey)
+	if !maps.Equal(restored, expected) {
 		t.Fatalf("the %d restored records differ from the %d of the source", len(restored), len(expected))
 	}
 	f.runUntilServed("virginia", "SET", "{s}seed", "newer")

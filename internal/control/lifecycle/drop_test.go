@@ -57,7 +57,8 @@ func TestDropReachesNodesThatWereAway(t *testing.T) {
 				node.Pause()
 			}
 			result, err := f.newOperator("mumbai").Drop(adminapi.Drop{Name: "s"})
-			if f.requireSuccess(err); !slices.Equal(result.SilentNodes, []string{"frankfurt-1", "oregon-1"}) {
+			f.requireSuccess(err)
+			if !slices.Equal(result.SilentNodes, []string{"frankfurt-1", "oregon-1"}) {
 				t.Fatalf("silent nodes = %q, expected the paused ones", result.SilentNodes)
 			}
 			f.runUntilServed("mumbai", "SET", "{s}new", "value")
@@ -169,7 +170,8 @@ func TestDropDeletesTheForecast(t *testing.T) {
 	}
 	f.WaitUntil("the model is stored", waitTimeout, hasModel)
 	_, err := f.newOperator("tokyo").Drop(adminapi.Drop{Name: "s"})
-	if f.requireSuccess(err); hasModel() {
+	f.requireSuccess(err)
+	if hasModel() {
 		t.Fatal("the model outlives the drop")
 	}
 }

@@ -32,7 +32,8 @@ func (f *fixture) startFaults() (stop func()) {
 		isRestart := f.Rand().IntN(2) == 0
 		node.Pause()
 		f.After(time.Duration(f.Rand().IntN(4000))*time.Millisecond, func() {
-			if node.Resume(); isRestart {
+			node.Resume()
+			if isRestart {
 				f.Restart(node)
 			}
 			f.After(3*time.Second, inject)
@@ -124,7 +125,8 @@ func runCycle(f *fixture) {
 		f.expectReply(node.Self.Name, formatBulk("seed"), "GET", "{s}seed")
 		if id, found := node.Host.FindShard("s"); found && f.FindLeader(id) == node {
 			restored := f.readRecords(node, id)
-			if delete(restored, maintenanceCursorKey); !maps.Equal(restored, expected) {
+			delete(restored, maintenanceCursorKey)
+			if !maps.Equal(restored, expected) {
 				f.t.Fatalf("the %d restored records differ from the %d of the source", len(restored), len(expected))
 			}
 			return

@@ -27,7 +27,8 @@ func TestFenceIgnoresFutureTimeOfSource(t *testing.T) {
 		fenceTimestampMs = max(fenceTimestampMs, status.Config.GetSettings().GetFenceTimestampMs())
 		return false
 	}), "s")
-	if f.requireSuccess(err); fenceTimestampMs == 0 || fenceTimestampMs > node.WallTime().UnixMilli() {
+	f.requireSuccess(err)
+	if fenceTimestampMs == 0 || fenceTimestampMs > node.WallTime().UnixMilli() {
 		t.Fatalf("fence timestamp = %d ms, expected one before %d", fenceTimestampMs, node.WallTime().UnixMilli())
 	}
 }

@@ -36,7 +36,7 @@ func (s *Service) AdvanceForcedDrop(notice *noticelog.Notice) (isComplete bool) 
 	return false
 }
 
-// eraseFencedRecord frees the name in notice if it still belongs to that shard, under the conditions of RetireShard.
+// eraseFencedRecord frees the name in notice if it still belongs to that shard, under the conditions of inventory.Operator.RetireShard.
 func (s *Service) eraseFencedRecord(notice *noticelog.Notice, done func(error)) {
 	id, name := shard.ID(notice.ShardId), string(notice.DroppedName)
 	s.config.Catalog.Lookup(name, operation.ComputeCatalogDeadline(s.config.Loop), func(first *shard.Config, err error) {

@@ -2,7 +2,7 @@ package lifecycle_test
 
 import (
 	"fmt"
-	io "io"
+	"io"
 	"testing"
 	"time"
 
@@ -45,7 +45,8 @@ func TestIngestingCycleUnderFaults(t *testing.T) {
 	for seed := uint64(0); seed < *seedCount+uncountedSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			bulkCount := 0
-			if runCycle(newCountingFixture(t, seed, &bulkCount)); bulkCount == 0 {
+			runCycle(newCountingFixture(t, seed, &bulkCount))
+			if bulkCount == 0 {
 				uncountedSeedCount++
 			}
 		})

@@ -43,12 +43,14 @@ func TestAcceptedLossRevivesNoShardWhoseDropLacksItsNotice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{})
 			tokyo := f.Node("tokyo")
-			if f.moveToDataRegions(tokyo.Membership.SystemShards()[0].ShardID()); !test.isRecordLost {
+			f.moveToDataRegions(tokyo.Membership.SystemShards()[0].ShardID())
+			if !test.isRecordLost {
 				f.moveToDataRegions(tokyo.Catalog.FindRecordShardID("s"))
 			}
 			id := f.CreateShard(tokyo, "s")
 			f.rollBackCatalog(f.replaceShardWithoutNotice)
-			if f.SetFilter(nil); test.isReplicaErased {
+			f.SetFilter(nil)
+			if test.isReplicaErased {
 				f.eraseStoredReplica(f.Node("singapore"), id)
 			}
 			f.acceptLoss("tokyo-1")
@@ -87,7 +89,8 @@ func TestRestoredRecordRetiresTheShardThatItReplaces(t *testing.T) {
 	f.acceptLoss("tokyo-1")
 	f.RunFor(20 * time.Second)
 	f.SetFilter(nil)
-	if f.RunFor(10 * time.Second); f.FindLeader(id) != nil {
+	f.RunFor(10 * time.Second)
+	if f.FindLeader(id) != nil {
 		t.Error("the dropped shard has a leader")
 	}
 	f.expectFirstReply("oregon", formatBulk(lastValue), "GET", "{s}seed")

@@ -37,7 +37,8 @@ func TestLargeRestoreKeepsEveryVoterWithinTheLog(t *testing.T) {
 	_, err := f.newOperator("mumbai").Restore(&generatedSource{homeRegion: "mumbai", recordCount: sizeBytes / generatedValueBytes}, nil)
 	f.requireSuccess(err)
 	rate := sizeBytes / (f.Now() - start).Seconds()
-	if t.Logf("%.0f MB/s", rate/1e6); rate < 100e6 {
+	t.Logf("%.0f MB/s", rate/1e6)
+	if rate < 100e6 {
 		t.Error("expected at least 100 MB/s")
 	}
 	f.RunFor(time.Second)

@@ -16,7 +16,8 @@ import (
 func (f *fixture) expectBlockedRemoval(node *virtualcluster.Node, release func()) {
 	f.t.Helper()
 	f.Node("tokyo").RemoveNode(node.Self.Name, f.requireSuccess)
-	if f.RunFor(time.Minute); node.Failure != nil {
+	f.RunFor(time.Minute)
+	if node.Failure != nil {
 		f.t.Fatalf("the node with the last copy stopped: %v", node.Failure)
 	}
 	release()

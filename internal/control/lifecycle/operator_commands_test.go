@@ -55,7 +55,8 @@ func TestDropDoesNotWaitForOtherNotices(t *testing.T) {
 		f.requireSuccess(leader.Host.UpdateSettings(id, settings))
 	}
 	startTime := f.Now()
-	if f.dropShard("frankfurt", "dropped"); f.Now()-startTime > 5*time.Second {
+	f.dropShard("frankfurt", "dropped")
+	if f.Now()-startTime > 5*time.Second {
 		t.Errorf("the drop took %v beside %d restrictions, expected at most 5s", f.Now()-startTime, shardCount)
 	}
 }
@@ -87,7 +88,8 @@ func TestRestoreOfLargeValuesDelaysNoWrite(t *testing.T) {
 		t.Fatal("the first restore finished, expected an interruption within a value")
 	}
 	_, err := restoreBackup(f.newOperator("frankfurt"), file)
-	if f.requireSuccess(err); maxLatency > 500*time.Millisecond {
+	f.requireSuccess(err)
+	if maxLatency > 500*time.Millisecond {
 		t.Errorf("a write to another shard took %v, expected at most 500ms", maxLatency)
 	}
 	for index, value := range values {

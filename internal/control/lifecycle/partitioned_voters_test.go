@@ -73,7 +73,8 @@ func TestFenceIsRefusedWhileAnotherNodeHearsSilentVoters(t *testing.T) {
 			t.Errorf("error = %v, expected one that names a running node", err)
 		}
 	}
-	if f.RunFor(5 * time.Second); f.FindLeader(id) == nil {
+	f.RunFor(5 * time.Second)
+	if f.FindLeader(id) == nil {
 		t.Fatal("the shard has no leader, expected that it is unchanged")
 	}
 }

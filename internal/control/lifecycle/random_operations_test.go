@@ -210,7 +210,8 @@ func (s *operationSchedule) expectFinalState() {
 	id, _ := s.waitForConfig()
 	s.deleteExcludedArchives(id)
 	for elapsed := time.Duration(0); slices.ContainsFunc(s.listHolders(id), s.isExcluded); elapsed += time.Second {
-		if s.RunFor(time.Second); elapsed > waitTimeout {
+		s.RunFor(time.Second)
+		if elapsed > waitTimeout {
 			s.t.Fatalf("regions with data = %q, expected only %q", s.listHolders(id), s.allowedRegions)
 		}
 	}

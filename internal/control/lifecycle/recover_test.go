@@ -91,7 +91,8 @@ func TestRecoveryKeepsTheSurvivorsLogAndFencesTheOldQuorum(t *testing.T) {
 	_, err := operator.Recover(adminapi.Recover{Name: "s", ID: id.FormatHex(), SourceNode: "mumbai-1"})
 	f.requireError(err, operation.ErrConflict, "confirm it again")
 	plan, err := recoverShard(operator, "s")
-	if f.requireSuccess(err); plan.Source.Node != "virginia-1" || !slices.Equal(plan.SilentNodes, []string{"frankfurt-1", "mumbai-1"}) {
+	f.requireSuccess(err)
+	if plan.Source.Node != "virginia-1" || !slices.Equal(plan.SilentNodes, []string{"frankfurt-1", "mumbai-1"}) {
 		t.Fatalf("plan = %+v, expected the source virginia-1 and two silent nodes", plan)
 	}
 	if f.findShard("tokyo", "s") == id {
@@ -131,7 +132,8 @@ func TestInterruptedRecoveryFromARetainedCopyKeepsResidency(t *testing.T) {
 		t.Fatalf("a half-recovered shard served %q", reply)
 	}
 	plan, err := recoverShard(f.newOperator("tokyo"), "s")
-	if f.requireSuccess(err); plan.Source.Node != "virginia-1" || plan.Source.Kind != adminapi.CopyKindRetained {
+	f.requireSuccess(err)
+	if plan.Source.Node != "virginia-1" || plan.Source.Kind != adminapi.CopyKindRetained {
 		t.Fatalf("source = %+v, expected the retained copy on virginia-1", plan.Source)
 	}
 	f.expectReply("tokyo", formatBulk("seed"), "GET", "{s}seed")
@@ -155,7 +157,8 @@ func TestWithoutTheCatalogOnlySalvageWorks(t *testing.T) {
 		t.Fatalf("error = %v, expected one that recommends --salvage", err)
 	}
 	held, err := operator.ListHeldNames()
-	if f.requireSuccess(err); !slices.Equal(held.Names, []string{"s"}) {
+	f.requireSuccess(err)
+	if !slices.Equal(held.Names, []string{"s"}) {
 		t.Fatalf("names = %q, expected the one user shard", held.Names)
 	}
 	file := f.writeBackup(operator.Salvage("s"))

@@ -15,7 +15,7 @@ import (
 )
 
 func TestParallelRecoveriesShareTheFreeDiskSpace(t *testing.T) {
-	// Half of such a small disk is its reserve, which leaves room for two successors.
+	// Half of such a small disk is its reserve, which leaves space for two successors.
 	const shardCount, shardBytes = 6, 2_000_000
 	const diskBytes = 2 * (shardCount + 2.5) * shardBytes
 	f := newFixture(t, virtualcluster.Options{Settings: `{"link_mbit_s": 20}`, Configure: func(config *services.Config) {

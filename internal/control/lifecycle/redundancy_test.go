@@ -40,7 +40,8 @@ func (f *fixture) expectSalvagedLastValue(region string) {
 		if errors.Is(err, io.EOF) {
 			f.t.Fatalf("the salvage in %s lacks %q", region, lastValue)
 		}
-		if f.requireSuccess(err); bytes.Contains(records, []byte(lastValue)) {
+		f.requireSuccess(err)
+		if bytes.Contains(records, []byte(lastValue)) {
 			return
 		}
 	}
@@ -83,7 +84,8 @@ func TestRecoveryReplaysTheLogOfAnOrphan(t *testing.T) {
 	f.Restart(follower)
 	f.RunFor(10 * time.Second)
 	plan, err := recoverShard(f.newOperator("tokyo"), "s")
-	if f.requireSuccess(err); plan.Source.Kind != adminapi.CopyKindOrphan {
+	f.requireSuccess(err)
+	if plan.Source.Kind != adminapi.CopyKindOrphan {
 		t.Fatalf("the source is %+v, expected an orphan", plan.Source)
 	}
 	f.expectReply("tokyo", formatBulk(lastValue), "GET", "{s}key")
@@ -101,7 +103,8 @@ func TestOrphanStaysUntilAQuorumHasItsEntries(t *testing.T) {
 	disk := follower.Engine.Clone()
 	f.RunFor(2 * time.Second)
 	f.restartOnOldDisk(follower, disk)
-	if f.RunFor(30 * time.Second); !slices.Contains(follower.Host.ListOrphans(), id) {
+	f.RunFor(30 * time.Second)
+	if !slices.Contains(follower.Host.ListOrphans(), id) {
 		t.Fatal("erasure: the orphan was deleted while only the leader had its last entry")
 	}
 	f.SetFilter(nil)
@@ -136,7 +139,8 @@ func TestRemovedNodeStaysASourceUntilItsShardIsRecovered(t *testing.T) {
 	f.Node("tokyo").RemoveNode(removed.Self.Name, f.requireSuccess)
 	f.WaitUntil("the node is removed", waitTimeout, func() bool { return f.Node("tokyo").Membership.IsRetired(removed.ID()) })
 	f.Restart(removed)
-	if f.RunFor(time.Minute); removed.Failure != nil {
+	f.RunFor(time.Minute)
+	if removed.Failure != nil {
 		t.Fatalf("erasure: the node with the last copy of a write stopped: %v", removed.Failure)
 	}
 	_, err := recoverShard(f.newOperator("tokyo"), "s")
@@ -153,7 +157,8 @@ func TestRetainedCopyIsNotEvictedWhileItsShardHasNoQuorum(t *testing.T) {
 			f.MustRun(f.Node("frankfurt"), "SET", "{s}key", lastValue)
 			f.ReplaceVoter(id, f.Node("virginia"), f.Node("oregon"))
 			f.crashOutlyingVoters()
-			if f.RunFor(time.Minute); !slices.Contains(f.listHolders(id), "virginia") {
+			f.RunFor(time.Minute)
+			if !slices.Contains(f.listHolders(id), "virginia") {
 				t.Fatal("erasure: a copy was evicted while its shard had no quorum")
 			}
 			// Nodes of two regions stay silent, so that the eviction needs the leader's confirmation.
@@ -183,7 +188,8 @@ func TestRepairStartsFromAnOrphan(t *testing.T) {
 		return status.Config.FindNode(follower.ID()).IsVoter()
 	})
 	stagedBytes := follower.Staging.Stats().StagedBytes
-	if t.Logf("the repair copied %d bytes", stagedBytes); stagedBytes > shardBytes/100 {
+	t.Logf("the repair copied %d bytes", stagedBytes)
+	if stagedBytes > shardBytes/100 {
 		t.Errorf("expected at most 1%% of the shard's %v bytes", shardBytes)
 	}
 }

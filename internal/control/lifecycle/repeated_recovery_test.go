@@ -50,7 +50,8 @@ func TestRepeatedRecoveryUsesNewerCopy(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	operator := f.newOperator("tokyo")
 	copies, err := operator.ListCopies("s")
-	if f.requireSuccess(err); !slices.ContainsFunc(copies.Copies, func(held adminapi.Copy) bool { return held.Node == "mumbai-1" && held.Index > 0 }) {
+	f.requireSuccess(err)
+	if !slices.ContainsFunc(copies.Copies, func(held adminapi.Copy) bool { return held.Node == "mumbai-1" && held.Index > 0 }) {
 		t.Errorf("copies = %+v, expected the predecessor's replica on mumbai-1", copies.Copies)
 	}
 	_, err = recoverShard(operator, "s")

@@ -73,7 +73,8 @@ func TestRestrictionMovesEveryVoterUnderEachPolicy(t *testing.T) {
 			f.expectReply("singapore", formatBulk("seed"), "GET", "{s}seed")
 			var description adminapi.Shard
 			f.Node("tokyo").Placement.DescribeShard("s", func(result adminapi.Shard, err error) { description = result })
-			if f.RunFor(5 * time.Second); !slices.Equal(description.AllowedRegions, westernRegions) || !slices.Equal(description.VoterRegions, westernRegions) {
+			f.RunFor(5 * time.Second)
+			if !slices.Equal(description.AllowedRegions, westernRegions) || !slices.Equal(description.VoterRegions, westernRegions) {
 				t.Fatalf("description = %+v, expected %q as allowed regions and voters", description, westernRegions)
 			}
 		})
@@ -121,7 +122,8 @@ func TestSuccessorOfADroppedShardKeepsItsRegions(t *testing.T) {
 					f.crashOutlyingVoters()
 				}
 				_, err := operator.Drop(adminapi.Drop{Name: "s", IsForced: isForced})
-				if f.requireSuccess(err); isForced {
+				f.requireSuccess(err)
+				if isForced {
 					f.Restart(f.Node("frankfurt"), f.Node("mumbai"))
 					f.RunFor(10 * time.Second)
 				}

@@ -24,7 +24,8 @@ func TestSalvageUnderWritesIsOneState(t *testing.T) {
 	f.RunFor(time.Second)
 	countAtStart := writeCount
 	file := f.writeBackup(f.newOperator("virginia").Salvage("s"))
-	if stop(); writeCount < countAtStart+10 {
+	stop()
+	if writeCount < countAtStart+10 {
 		t.Fatalf("only %d writes overlapped the salvage", writeCount-countAtStart)
 	}
 	f = newFixture(t, virtualcluster.Options{Seed: 2})
@@ -57,7 +58,8 @@ func TestSalvageWithoutTheCatalogFindsTheSourceOfAnUnfinishedRecovery(t *testing
 		f.RunFor(10 * time.Second)
 		operator := f.newOperator("virginia")
 		held, err := operator.ListHeldNames()
-		if f.requireSuccess(err); !slices.Equal(held.Names, []string{"s"}) || held.IsExhaustive {
+		f.requireSuccess(err)
+		if !slices.Equal(held.Names, []string{"s"}) || held.IsExhaustive {
 			t.Fatalf("held shards = %+v, expected shard s in a list that is not exhaustive", held)
 		}
 		file := f.writeBackup(operator.Salvage("s"))

@@ -70,11 +70,13 @@ func TestRecoveryUsesQuarantinedReplicaOnlyOnRequest(t *testing.T) {
 	operator := f.newOperator("virginia")
 	plan, err := operator.PlanRecovery("s", "")
 	index := slices.IndexFunc(plan.Copies.Copies, func(held adminapi.Copy) bool { return held.Kind == "quarantined" })
-	if f.requireSuccess(err); plan.Source.Node != "tokyo-1" || index < 0 {
+	f.requireSuccess(err)
+	if plan.Source.Node != "tokyo-1" || index < 0 {
 		t.Fatalf("plan = %+v, expected the source tokyo-1 and a quarantined replica", plan)
 	}
 	plan, err = operator.PlanRecovery("s", plan.Copies.Copies[index].ArchiveID)
-	if f.requireSuccess(err); plan.Source.Node != "virginia-1" {
+	f.requireSuccess(err)
+	if plan.Source.Node != "virginia-1" {
 		t.Fatalf("source = %+v, expected the selected replica on virginia-1", plan.Source)
 	}
 	f.replaceDisks(outlyingRegions...)
@@ -151,7 +153,8 @@ func TestRetainedCopyReportsTimeOfItsLastWrite(t *testing.T) {
 	f.requireSuccess(err)
 	f.RunFor(5 * time.Second)
 	copies, err := f.newOperator("tokyo").ListCopies("s")
-	if f.requireSuccess(err); len(copies.Copies) != 5 || slices.ContainsFunc(copies.Copies, func(held adminapi.Copy) bool { return held.ChangedAt.UnixMilli() != leader.TimestampMs }) {
+	f.requireSuccess(err)
+	if len(copies.Copies) != 5 || slices.ContainsFunc(copies.Copies, func(held adminapi.Copy) bool { return held.ChangedAt.UnixMilli() != leader.TimestampMs }) {
 		t.Errorf("copies = %+v, expected five that last changed at %v", copies.Copies, time.UnixMilli(leader.TimestampMs).UTC())
 	}
 }

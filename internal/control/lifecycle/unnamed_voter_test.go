@@ -50,7 +50,8 @@ func TestClusterRecoveryUsesOrphanOfUnnamedVoter(t *testing.T) {
 	f.requireSuccess(err)
 	f.expectReply("oregon", formatBulk(lastValue), "GET", "{s}seed")
 	f.WaitUntil("the wait has ended", 30*time.Second, func() bool { return len(restored.Detector.ListAwaitedNodes()) == 0 })
-	if f.RunFor(20 * time.Second); restored.Detector.DescribeWait(nil) != "" {
+	f.RunFor(20 * time.Second)
+	if restored.Detector.DescribeWait(nil) != "" {
 		t.Errorf("the restored node %s", restored.Detector.DescribeWait(nil))
 	}
 	f.expectReply("oregon", formatBulk(lastValue), "GET", "{s}seed")

@@ -18,7 +18,8 @@ func TestNewShardWithTwoLostDisksIsReportedAndRecovered(t *testing.T) {
 			creator, survivor := f.Node("frankfurt"), f.Node("virginia")
 			creator.Catalog.Create("s", creator.Now().Add(3*time.Second), func(_ *shard.Config, err error) { f.requireSuccess(err) })
 			f.Kill(survivor)
-			if f.RunFor(time.Second); hasWrite {
+			f.RunFor(time.Second)
+			if hasWrite {
 				f.runUntilServed("frankfurt", "SET", "{s}key", lastValue)
 			}
 			for _, region := range outlyingRegions {

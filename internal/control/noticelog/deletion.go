@@ -2,7 +2,7 @@ package noticelog
 
 import (
 	"cmp"
-	binary "encoding/binary"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"time"

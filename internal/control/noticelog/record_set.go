@@ -1,7 +1,7 @@
 package noticelog
 
 import (
-	binary "encoding/binary"
+	"encoding/binary"
 
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/platform/peer"

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"sunkv/internal/control/inventory"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 

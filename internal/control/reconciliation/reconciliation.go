@@ -9,9 +9,9 @@ import (
 
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/inventory"
-	noticelog "sunkv/internal/control/noticelog"
+	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 

@@ -1,7 +1,7 @@
 package redundancy
 
 import (
-	fmt "fmt"
+	"fmt"
 	"maps"
 	"slices"
 
