@@ -19,6 +19,9 @@ const (
 	rejectedRedialInterval = 2 * time.Second
 	// A connection is dead when bytes are outstanding and no acknowledgement arrives for this plus two round trips.
 	baseAckTimeout = time.Second
+	// finalAckPeriod is the last part of that timeout. It starts only when this process sees the first part end, so a
+	// stall of the machine cannot use up both. Heartbeats have one part: they need no timers then, and lose nothing.
+	finalAckPeriod = baseAckTimeout / 2
 	// ackGrace is a last read after a timeout. If this process was stopped, acknowledgements wait in the socket.
 	ackGrace = 20 * time.Millisecond
 	// maxDirectBytes is the size up to which a write or a read costs less than waking another goroutine for it.
@@ -56,7 +59,9 @@ type sender struct {
 	lastProgressTime time.Time
 	// hasReadDeadline reports that deadline is set on connection. For the liveness class, it is so only near deadline.
 	hasReadDeadline bool
-	isInGrace       bool
+	// hasFinalPeriod reports that finalAckPeriod follows deadline.
+	hasFinalPeriod bool
+	isInGrace      bool
 }
 
 func newSender(transport *Transport, remote *remote, class peer.Class) *sender {
@@ -116,6 +121,10 @@ func (s *sender) resetDeadline() {
 	timeout := s.transport.config.IdleTimeout
 	if s.unackedBytes > 0 {
 		timeout = baseAckTimeout + 2*s.connection.roundTrip
+	}
+	s.hasFinalPeriod = s.unackedBytes > 0 && s.class != peer.ClassLiveness
+	if s.hasFinalPeriod {
+		timeout -= finalAckPeriod
 	}
 	s.deadline, s.isInGrace = time.Now().Add(timeout), false
 	if s.class != peer.ClassLiveness {
@@ -306,6 +315,10 @@ func (s *sender) handleDeadline() error {
 	case s.unackedBytes == 0:
 		s.detachConnection(true)
 		return errIdle
+	case s.hasFinalPeriod:
+		s.deadline, s.hasFinalPeriod = time.Now().Add(finalAckPeriod), false
+		s.setReadDeadline(s.deadline)
+		return nil
 	case s.isInGrace:
 		return fmt.Errorf("%d bytes were not acknowledged in time", s.unackedBytes)
 	}
