@@ -21,10 +21,14 @@ type HoldReason uint8
 
 // A Gate tests the holds in this order, and stops at the first that applies.
 const (
+	// HoldForkCheck applies to a moved replica after a missed waiver, until a second group of its shard is excluded.
+	HoldForkCheck HoldReason = iota
 	// HoldMissedFence applies if the shard may have been recovered or dropped without this node.
-	HoldMissedFence HoldReason = iota
+	HoldMissedFence
 	// HoldDropCheck applies if an accepted loss may include the shard's drop, until the catalog was asked.
 	HoldDropCheck
+	// HoldUnreconciledRecord applies after a recovery of the catalog, until this node has compared its replicas with their records.
+	HoldUnreconciledRecord
 	// HoldUnverifiedDisk applies until the witnesses and the shard's other members have excluded a rollback of this node's disk.
 	HoldUnverifiedDisk
 	// HoldLearnerLogs applies after a reboot together with another voter, until the learners have reported their last entries.
@@ -35,11 +39,13 @@ const (
 )
 
 var blockedActions = [holdReasonCount]GateAction{
-	HoldMissedFence:    ActionStart,
-	HoldDropCheck:      ActionVote,
-	HoldUnverifiedDisk: ActionStart | ActionCreate | ActionReceive,
-	HoldLearnerLogs:    ActionStart,
-	HoldUnreadNotices:  ActionCreate,
+	HoldForkCheck:          ActionStart,
+	HoldMissedFence:        ActionStart,
+	HoldDropCheck:          ActionStart | ActionVote,
+	HoldUnreconciledRecord: ActionStart,
+	HoldUnverifiedDisk:     ActionStart | ActionCreate | ActionReceive,
+	HoldLearnerLogs:        ActionStart,
+	HoldUnreadNotices:      ActionCreate,
 }
 
 // GateRequest describes an action, and what the Host knows of its shard.

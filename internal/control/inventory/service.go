@@ -31,6 +31,12 @@ type Membership interface {
 	ListUnlistedCandidates() []*clusterstate.Member
 }
 
+// Detector is what this package needs of rollback.Detector.
+type Detector interface {
+	FindWait(members []topology.NodeID) rollback.Wait
+	HasSuccessor(node topology.NodeID) bool
+}
+
 // Config holds a Service's dependencies.
 type Config struct {
 	Loop       eventloop.Loop
@@ -38,7 +44,7 @@ type Config struct {
 	Engine     storage.Engine
 	Topology   topology.Topology
 	Liveness   *liveness.Monitor
-	Detector   *rollback.Detector
+	Detector   Detector
 	Store      *catalog.Store
 	Host       Host
 	Membership Membership

@@ -50,6 +50,7 @@ type Config struct {
 	Topology          topology.Topology
 	Liveness          *liveness.Monitor
 	Detector          *rollback.Detector
+	Gate              *shard.Gate
 	Store             *catalog.Store
 	Catalog           *catalog.Catalog
 	Host              Host
@@ -108,7 +109,7 @@ func (s *Service) createSubsystems() (err error) {
 	relayNetwork := peer.NewRelayNetwork(c.Network, c.Topology, operation.KindRelay)
 	s.notices = noticelog.New(noticelog.Config{
 		Loop: c.Loop, Network: c.Network, Engine: c.Engine, Topology: c.Topology, Liveness: c.Liveness, Detector: c.Detector, Store: c.Store,
-		Catalog: c.Catalog, Host: c.Host, Membership: c.Membership, Router: c.Router, Staging: c.Staging, ForgetDemand: c.ForgetDemand,
+		Catalog: c.Catalog, Host: c.Host, Gate: c.Gate, Membership: c.Membership, Router: c.Router, Staging: c.Staging, ForgetDemand: c.ForgetDemand,
 	})
 	s.commands = leadercommand.New(leadercommand.Config{
 		Loop: c.Loop, Network: relayNetwork, Topology: c.Topology, Liveness: c.Liveness, Catalog: c.Catalog, Host: c.Host, Router: c.Router,
@@ -124,7 +125,7 @@ func (s *Service) createSubsystems() (err error) {
 	})
 	s.reconciler, err = reconciliation.New(reconciliation.Config{
 		Loop: c.Loop, Network: c.Network, Engine: c.Engine, Topology: c.Topology, Detector: c.Detector, Store: c.Store, Catalog: c.Catalog,
-		Host: c.Host, Membership: c.Membership, Router: c.Router, Staging: c.Staging, Notices: s.notices, Inventory: s.inventory,
+		Host: c.Host, Gate: c.Gate, Membership: c.Membership, Router: c.Router, Staging: c.Staging, Notices: s.notices, Inventory: s.inventory,
 	})
 	s.recovery = recovery.New(recovery.Config{
 		Loop: c.Loop, Topology: c.Topology, Liveness: c.Liveness, Detector: c.Detector, Catalog: c.Catalog, Membership: c.Membership,

@@ -7,7 +7,6 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/liveness"
-	"sunkv/internal/replication/rollback"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/router"
 	"sunkv/internal/shard"
@@ -21,12 +20,17 @@ type Host interface {
 	ComputeLoggedSettings(id shard.ID) *shard.Settings
 	Fence(id shard.ID)
 	Purge(id shard.ID)
-	RecheckDiskVerification()
 }
 
 // Membership is what this package needs of membership.Service.
 type Membership interface {
 	IsRetired(topology.NodeID) bool
+}
+
+// Detector is what this package needs of rollback.Detector.
+type Detector interface {
+	SetFenceSequence(sequence uint64)
+	RaiseNoticeSequence(sequence uint64)
 }
 
 // Config holds a Log's dependencies.
@@ -36,7 +40,8 @@ type Config struct {
 	Engine     storage.Engine
 	Topology   topology.Topology
 	Liveness   *liveness.Monitor
-	Detector   *rollback.Detector
+	Detector   Detector
+	Gate       *shard.Gate
 	Store      *catalog.Store
 	Catalog    *catalog.Catalog
 	Host       Host

@@ -188,7 +188,7 @@ func (l *Log) storeNotices(position *Position, notices []*Notice) {
 			l.applyNotice(notice)
 		}
 		l.deletionTimer.Reset(0)
-		l.config.Host.RecheckDiskVerification()
+		l.config.Gate.Release()
 		for _, node := range l.config.Liveness.Peers() {
 			l.SendPosition(node)
 		}

@@ -1,8 +1,6 @@
 package reconciliation
 
 import (
-	"slices"
-
 	"sunkv/internal/control/catalog"
 	shard "sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -51,20 +49,4 @@ func (s *Service) EnforceLateFence() {
 		}
 		return true
 	}, func() {})
-}
-
-// HasMissedFence implements multiraft.Config.HasMissedFence.
-func (s *Service) HasMissedFence(config *shard.Config) bool {
-	sequence := s.config.Detector.PeerFenceSequence()
-	s.config.Notices.LearnSequence(sequence)
-	stored, name := s.config.Notices.StoredPosition(), string(config.Name)
-	if s.forks.holdsReplica(config) {
-		return true
-	}
-	if name == topology.ClusterShardName {
-		// The missed notices are read from this shard, unless a recovery has replaced it.
-		return catalog.IsFromLaterEpoch(sequence, config)
-	}
-	return sequence > stored.Sequence || s.awaitsDropCheck(config) ||
-		len(stored.UnreconciledIndexes) > 0 && !topology.IsSystemShard(name) && slices.Contains(stored.UnreconciledIndexes, s.findRecordShardIndex(name))
 }

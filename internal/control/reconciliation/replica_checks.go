@@ -1,7 +1,6 @@
 package reconciliation
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -60,7 +59,7 @@ func (c *replicaChecks) runQueue() {
 			done(nil)
 		})
 	}, func(error) {
-		c.service.config.Host.RecheckDiskVerification()
+		c.service.config.Gate.Release()
 		operation.RunAfter(c.service.config.Loop, operation.RetryDelay, c.runQueue)
 	})
 }
@@ -81,26 +80,6 @@ func (s *Service) awaitsDropCheck(config *shard.Config, namedVoters ...topology.
 		s.dropChecks.passedTermEpochs[config.ShardID()] = termEpoch
 	}
 	return s.dropChecks.passedTermEpochs[config.ShardID()] < termEpoch
-}
-
-// MayJoinElection implements multiraft.Config.MayJoinElection.
-func (s *Service) MayJoinElection(id shard.ID, candidate topology.NodeID, namedVoters []topology.NodeID) bool {
-	if !s.config.Detector.HasWaivers() {
-		return true
-	}
-	replica, _ := s.config.Host.Inspect(id)
-	return !s.awaitsDropCheck(cmp.Or(replica.Config, &shard.Config{Id: uint64(id), Members: []*shard.Member{{NodeId: uint64(candidate)}}}), namedVoters...)
-}
-
-// MayHaveLostDrop implements multiraft.Config.MayHaveLostDrop. It holds while this node has waived one of voters, and has
-// not read all notices, one of which may retire the shard.
-func (s *Service) MayHaveLostDrop(id shard.ID, voters []topology.NodeID) bool {
-	_, termEpoch := s.config.Detector.FindTermEpochs(voters...)
-	if termEpoch == 0 || s.isSystemShard(id) {
-		return false
-	}
-	s.config.Notices.LearnSequence(s.config.Detector.NoticeSequence())
-	return s.config.Notices.IsBehind()
 }
 
 func (s *Service) isSystemShard(id shard.ID) bool {

@@ -28,7 +28,6 @@ type Host interface {
 	Fence(id shard.ID)
 	Purge(id shard.ID)
 	PurgeOrphan(id shard.ID, termEpoch uint32)
-	RecheckDiskVerification()
 }
 
 // Membership is what this package needs of membership.Service.
@@ -46,13 +45,33 @@ type Membership interface {
 	ListSilentNodes() []topology.NodeID
 }
 
+// Detector is what this package needs of rollback.Detector.
+type Detector interface {
+	PeerFenceSequence() uint64
+	NoticeSequence() uint64
+	HasLateFence() bool
+	HasWaivers() bool
+	HasMissedWaivers() bool
+	LastWaiverID() uint64
+	ListWaivedNodes() []uint64
+	RequestWaivers(node topology.NodeID)
+	FindTermEpochs(nodes ...topology.NodeID) (first, own uint32)
+	FindIntactStateVersion(members []topology.NodeID, termEpoch uint32) uint64
+	FindWait(members []topology.NodeID) rollback.Wait
+	PredictWait(voters []topology.NodeID) rollback.Wait
+	FormatWait(wait rollback.Wait) string
+	LacksWitnesses() bool
+	IsSilenceEstablished(node topology.NodeID) bool
+}
+
 // Config holds a Service's dependencies.
 type Config struct {
 	Loop       eventloop.Loop
 	Network    peer.Network
 	Engine     storage.Engine
 	Topology   topology.Topology
-	Detector   *rollback.Detector
+	Detector   Detector
+	Gate       *shard.Gate
 	Store      *catalog.Store
 	Catalog    *catalog.Catalog
 	Host       Host
@@ -87,6 +106,7 @@ func New(config Config) (*Service, error) {
 	s.forks = &forkChecker{service: s, waits: make(map[shard.ID]forkWait), purgedIDs: make(map[shard.ID]bool)}
 	s.dropChecks, s.forkChecks = newReplicaChecks(s, s.checkForDrop), newReplicaChecks(s, s.forks.checkHeldReplica)
 	s.catalogQueries = peer.NewMethod(config.Loop, config.Network, operation.KindCatalogQuery, s.serveCatalogQuery)
+	s.placeHolds()
 	return s, s.forks.loadCheckedWaiver()
 }
 

@@ -28,12 +28,17 @@ type Membership interface {
 	ReplaceRecordShards(successors []*shard.Config, done func(error))
 }
 
+// Detector is what this package needs of rollback.Detector.
+type Detector interface {
+	AcceptLoss(names []string, members []topology.Node, done func(rollback.Acceptance, error))
+}
+
 // Config holds a Service's dependencies.
 type Config struct {
 	Loop           eventloop.Loop
 	Topology       topology.Topology
 	Liveness       *liveness.Monitor
-	Detector       *rollback.Detector
+	Detector       Detector
 	Catalog        *catalog.Catalog
 	Membership     Membership
 	Notices        *noticelog.Log

@@ -6,7 +6,6 @@ import (
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
-	"sunkv/internal/replication/rollback"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/router"
 	"sunkv/internal/shard"
@@ -29,12 +28,20 @@ type Membership interface {
 	SystemShards() []*shard.Config
 }
 
+// Detector is what this package needs of rollback.Detector.
+type Detector interface {
+	HasWaivers() bool
+	RequestWaivers(node topology.NodeID)
+	IsUnverifiable(isLost func(topology.NodeID) bool) bool
+	Abandon(cause error)
+}
+
 // Config holds a Checker's dependencies.
 type Config struct {
 	Loop       eventloop.Loop
 	Network    peer.Network
 	Topology   topology.Topology
-	Detector   *rollback.Detector
+	Detector   Detector
 	Host       Host
 	Membership Membership
 	Router     *router.Router

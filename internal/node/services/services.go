@@ -201,7 +201,6 @@ func (s *Services) createMembership() (err error) {
 
 func (s *Services) createHost() (err error) {
 	config := s.config
-	s.placeLifecycleHolds()
 	s.Staging, err = staging.New(staging.Config{
 		Loop: config.Loop, Network: config.Network, Engine: s.Snapshots, Topology: s.Topology, Liveness: s.Liveness,
 		Logger: config.Logger, DisablePacing: config.DisablePacing, TombstoneLifetime: config.TombstoneLifetime, MinBulkBytes: config.MinBulkBytes,
@@ -275,7 +274,7 @@ func (s *Services) createLifecycle() (err error) {
 	}
 	s.Lifecycle, err = lifecycle.New(lifecycle.Config{
 		Loop: config.Loop, Network: config.Network, Engine: s.Snapshots, Topology: s.Topology, Liveness: s.Liveness, Detector: s.Detector,
-		Store: s.store, Catalog: s.Catalog, Host: s.Host, Router: s.Router, Staging: s.Staging, Machine: config.Machine, Membership: s.Membership,
+		Store: s.store, Catalog: s.Catalog, Host: s.Host, Gate: &s.Gate, Router: s.Router, Staging: s.Staging, Machine: config.Machine, Membership: s.Membership,
 		FindHomeRegion:    func(config *shard.Config) string { return controller.DecodeState(config).HomeRegion },
 		ListPinnedRegions: controller.ListPinnedRegions, ForgetDemand: forgetDemand, FindUnlistedNodes: s.Membership.FindUnlistedNodes,
 		MayLackQuorum: s.Membership.MayLackQuorum,

@@ -170,9 +170,6 @@ func New(config Config) (*Host, error) {
 	return h, nil
 }
 
-// RecheckDiskVerification is shard.Gate.Release.
-func (h *Host) RecheckDiskVerification() { h.config.Gate.Release() }
-
 // Fail implements replica.Host.
 func (h *Host) Fail(err error) { h.config.Loop.Fail(err) }
 
