@@ -24,3 +24,15 @@ func TestDamagedLeaderServesNoReadUntilTheDamageIsCleared(t *testing.T) {
 		return isServed
 	})
 }
+
+// The host drops the vote requests of a fenced replica, so its campaigns would take permits without end.
+func TestFencedReplicaDoesNotCampaign(t *testing.T) {
+	c := virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "mumbai"}})
+	leader, follower := c.Node("tokyo"), c.Node("singapore")
+	id := c.CreateShard(leader, "a")
+	follower.Host.Fence(id)
+	c.Kill(leader)
+	if c.RunUntil(10*time.Second, func() bool { return follower.Host.IsInCampaignQueue(id) }) {
+		t.Error("needless work: the fenced replica has asked for a permit to campaign")
+	}
+}

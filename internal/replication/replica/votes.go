@@ -39,7 +39,7 @@ func (r *Replica) processElection() {
 	if r.election.successorUntil != 0 {
 		r.scheduleWakeup(r.election.successorUntil)
 	}
-	if !r.isVoter() || !r.hasResponsiveQuorum() {
+	if !r.CanVote() || !r.isVoter() || !r.hasResponsiveQuorum() {
 		r.election.electableSince = 0
 		r.election.queryMembership()
 		return
