@@ -88,6 +88,10 @@ func TestCopyWaitsForDiskSpace(t *testing.T) {
 	}
 	setAvailableBytes(f.d, 11<<30)
 	f.require(!stage(), "a copy was staged that would have used the reserve")
+	const otherShardID = 1
+	f.d.DiskSpace.Reserve(otherShardID, diskspace.Reservation{RecordBytes: 5 << 30})
 	setAvailableBytes(f.d, 20<<30)
+	f.require(!stage(), "a copy was staged into the space that a replica has reserved")
+	f.d.DiskSpace.Reserve(otherShardID, diskspace.Reservation{})
 	f.require(stage(), "a copy that fits was not staged")
 }

@@ -89,6 +89,15 @@ func (l *Ledger) ComputeHeadroom(reserveFactor float64) int64 {
 	return l.usage.AvailableBytes - keptBytes - l.chargedBytes[0] - l.chargedBytes[1]
 }
 
+// ComputeCopyHeadroom is ComputeHeadroom for the rest of a copy. Above GrowthFactor, it also leaves the space of all Reservations.
+// A required copy does not, because the entries behind a Reservation may be waiting for it. l may be nil.
+func (l *Ledger) ComputeCopyHeadroom(reserveFactor float64) int64 {
+	if l == nil || reserveFactor <= GrowthFactor {
+		return l.ComputeHeadroom(reserveFactor)
+	}
+	return l.ComputeHeadroom(reserveFactor) - StoredCopyCount*int64(l.totalBytes)
+}
+
 // ChargeQuorumBytes reports whether byteCount fits into ComputeQuorumHeadroom, and if so charges it.
 func (l *Ledger) ChargeQuorumBytes(byteCount int64) bool {
 	if byteCount > l.ComputeQuorumHeadroom() {

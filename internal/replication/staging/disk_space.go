@@ -48,7 +48,7 @@ type spaceState struct {
 // hasDiskSpace reports whether the rest of t fits on the disk.
 func (s *Service) hasDiskSpace(t *transfer) bool {
 	disk := s.config.DiskSpace
-	if int64(s.estimateDiskBytes(t)+t.space.precedingBytes) <= disk.ComputeHeadroom(s.findReserveFactor(t)) {
+	if int64(s.estimateDiskBytes(t)+t.space.precedingBytes) <= disk.ComputeCopyHeadroom(s.findReserveFactor(t)) {
 		return true
 	}
 	if s.fitsBelowReserve(t) {
