@@ -3,6 +3,7 @@ package pubsub
 import (
 	"time"
 
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 )
@@ -29,15 +30,15 @@ type window struct {
 }
 
 // updateLimit allows half of a link whose capacity is known, and otherwise 1.5 times what the last round trip delivered.
-func (w *window) updateLimit(now mono.Time, queuedBytes int, roundTrip time.Duration, linkMbitS float64, isShared bool) {
-	roundTrip = max(roundTrip, minSampleInterval)
+func (w *window) updateLimit(now mono.Time, queuedBytes int, link flow.Link, isShared bool) {
+	roundTrip := max(link.RoundTrip, minSampleInterval)
 	elapsed := now.Sub(w.sampleTime)
 	if elapsed < roundTrip || isShared && elapsed < sharedSampleFactor*roundTrip {
 		return
 	}
 	w.regionBytes, w.measuredBytes = burstBytes, int(1.5*float64(w.sampleBytes-queuedBytes)*roundTrip.Seconds()/elapsed.Seconds())
-	if linkMbitS > 0 {
-		w.regionBytes, w.measuredBytes = int(linkMbitS*1e6/8/2*roundTrip.Seconds()), 0
+	if link.IsKnown() {
+		w.regionBytes, w.measuredBytes = int(link.ComputeBytes(roundTrip)/2), 0
 	}
 	w.sampleBytes, w.sampleTime = queuedBytes, now
 }
@@ -58,9 +59,9 @@ func (s *sender) isWindowFull(next hop) bool {
 		next.region = forwarder.Region
 	}
 	limitBytes := maxWindowBytes
-	if home := s.Topology.Self().Region; next.region != home {
+	if next.region != s.Topology.Self().Region {
 		userCount := s.linkUsers.countUsers(next.region, queuedBytes)
-		w.updateLimit(now, queuedBytes, s.Topology.RoundTrip(home, next.region), s.Topology.Settings().LinkMbitS, userCount > 1)
+		w.updateLimit(now, queuedBytes, flow.EstimateLink(s.Topology, next.region), userCount > 1)
 		shareBytes := max(w.regionBytes, minWindowBytes)
 		if userCount > 1 {
 			shareBytes = max(shareBytes/(userCount+1), minSharedWindowBytes) // Each node can exceed its share by one message.
