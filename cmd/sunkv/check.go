@@ -80,8 +80,8 @@ func printCheckReport(output io.Writer, report adminapi.CheckReport) {
 	}
 	table := newTable(output)
 	defer table.Flush()
-	fmt.Fprintln(table, "NODE\tVOTER\tCHECKSUM\tBYTES")
+	fmt.Fprintln(table, "NODE\tVOTER\tCHECKSUM\tBYTES\tDAMAGED")
 	for _, replica := range report.Replicas {
-		fmt.Fprintf(table, "%s\t%t\t%s\t%d\n", replica.Node, replica.IsVoter, cmp.Or(replica.Checksum, "not compared"), replica.SizeBytes)
+		fmt.Fprintf(table, "%s\t%t\t%s\t%d\t%t\n", replica.Node, replica.IsVoter, cmp.Or(replica.Checksum, "not compared"), replica.SizeBytes, replica.IsDamaged)
 	}
 }

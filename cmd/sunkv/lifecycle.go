@@ -102,6 +102,9 @@ func formatCopyKind(held adminapi.Copy) string {
 	if held.PredecessorID != "" {
 		kind += " of predecessor " + held.PredecessorID
 	}
+	if held.IsDamaged {
+		kind += " (damaged)"
+	}
 	return kind
 }
 

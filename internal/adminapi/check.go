@@ -43,6 +43,8 @@ type CheckedReplica struct {
 	IsVoter   bool   `json:"is_voter"`
 	Checksum  string `json:"checksum"`
 	SizeBytes uint64 `json:"size_bytes"`
+	// IsDamaged reports that the records contradict what the replica itself has written.
+	IsDamaged bool `json:"is_damaged"`
 }
 
 // ChecksumStats describes the checks that one node has coordinated since it started.
@@ -52,4 +54,6 @@ type ChecksumStats struct {
 	DifferenceCount uint64 `json:"difference_count"`
 	DivergentCount  int    `json:"divergent_count"`
 	DivergentName   string `json:"divergent_name,omitempty"`
+	// UnsummedCount is the number of the node's replicas whose record sum is not established yet.
+	UnsummedCount int `json:"unsummed_count"`
 }

@@ -75,6 +75,8 @@ type Copy struct {
 	Index     uint64    `json:"index"`
 	ChangedAt time.Time `json:"changed_at,omitzero"`
 	SizeBytes uint64    `json:"size_bytes"`
+	// IsDamaged reports that the records are known not to match their record sum.
+	IsDamaged bool `json:"is_damaged,omitempty"`
 }
 
 // Copies is the reply to GET /v1/shard/copies?name=NAME and to POST /v1/shard/drop.

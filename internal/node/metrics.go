@@ -85,6 +85,7 @@ func (c nodeCollector) sampleShards(s *samples) {
 	s.add(counter, "checksum_bytes_total", "User data that this node's checks have compared.", float64(stats.Checksums.CheckedBytes))
 	s.add(counter, "checksum_mismatches_total", "Shards whose replicas this node found to differ.", float64(stats.Checksums.DifferenceCount))
 	s.add(gauge, "divergent_shards", "Shards whose replicas this node found to differ, and that are not repaired yet.", float64(stats.Checksums.DivergentCount))
+	s.add(gauge, "unsummed_replicas", "Replicas on this node whose record sum is not established yet.", float64(stats.Checksums.UnsummedCount))
 	s.add(gauge, "orphaned_replicas", "Replicas of a former node id, whose data no quorum is known to have.", float64(stats.OrphanCount))
 	s.add(gauge, "joint_replicas", "Replicas in a joint configuration.", float64(stats.JointCount))
 	s.add(gauge, "replica_bytes", "User data in replicas.", float64(stats.ReplicaBytes))

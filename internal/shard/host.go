@@ -17,8 +17,9 @@ type Status struct {
 	AppliedIndex  uint64
 	UserBytes     uint64
 	DeletionCount uint64
-	// DeletedKeyBytes is that of the applied State.
+	// DeletedKeyBytes and HasRecordSum are those of the applied State.
 	DeletedKeyBytes uint64
+	HasRecordSum    bool
 	// Leader is 0 while no leader is known.
 	Leader   topology.NodeID
 	IsLeader bool

@@ -369,8 +369,12 @@ type Settings struct {
 	ConflictingArchive uint64 `protobuf:"fixed64,45,opt,name=conflicting_archive,json=conflictingArchive,proto3" json:"conflicting_archive,omitempty"`
 	// All values that conflicting_archive has had. Those archives are not compared again.
 	ReportedArchives []uint64 `protobuf:"fixed64,46,rep,packed,name=reported_archives,json=reportedArchives,proto3" json:"reported_archives,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An increase sets State.record_sum to 0, and clears State.has_record_sum.
+	SumEpoch uint64 `protobuf:"varint,50,opt,name=sum_epoch,json=sumEpoch,proto3" json:"sum_epoch,omitempty"`
+	// The sum of the records' hashes at that entry, once the voters have agreed on it. It is then added to State.record_sum.
+	SumBase       *uint64 `protobuf:"fixed64,51,opt,name=sum_base,json=sumBase,proto3,oneof" json:"sum_base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -534,6 +538,20 @@ func (x *Settings) GetReportedArchives() []uint64 {
 		return x.ReportedArchives
 	}
 	return nil
+}
+
+func (x *Settings) GetSumEpoch() uint64 {
+	if x != nil {
+		return x.SumEpoch
+	}
+	return 0
+}
+
+func (x *Settings) GetSumBase() uint64 {
+	if x != nil && x.SumBase != nil {
+		return *x.SumBase
+	}
+	return 0
 }
 
 // Origin identifies the state of another shard from which a shard's first records came.
@@ -708,6 +726,9 @@ type State struct {
 	WorkBytes uint64 `protobuf:"varint,15,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
 	// The highest version of any applied entry. The records may use the formats up to that version.
 	Version uint32 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
+	// With has_record_sum, the sum of storage.HashRecord over the live records. Otherwise only its changes are meaningful.
+	RecordSum    uint64 `protobuf:"fixed64,50,opt,name=record_sum,json=recordSum,proto3" json:"record_sum,omitempty"`
+	HasRecordSum bool   `protobuf:"varint,51,opt,name=has_record_sum,json=hasRecordSum,proto3" json:"has_record_sum,omitempty"`
 	// The storage.ChangeIndex of this replica. Unlike the other fields, it differs between replicas.
 	ChangeIndexStart uint64 `protobuf:"varint,10,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
 	ChangeIndexBytes uint64 `protobuf:"varint,11,opt,name=change_index_bytes,json=changeIndexBytes,proto3" json:"change_index_bytes,omitempty"`
@@ -834,6 +855,20 @@ func (x *State) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *State) GetRecordSum() uint64 {
+	if x != nil {
+		return x.RecordSum
+	}
+	return 0
+}
+
+func (x *State) GetHasRecordSum() bool {
+	if x != nil {
+		return x.HasRecordSum
+	}
+	return false
 }
 
 func (x *State) GetChangeIndexStart() uint64 {
@@ -994,7 +1029,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\n" +
 	" \x01(\rR\ttermEpoch\x12#\n" +
-	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xc9\x06\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\x93\a\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -1014,7 +1049,10 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x12quarantine_version\x18+ \x01(\x04R\x11quarantineVersion\x12/\n" +
 	"\x13uncompared_replicas\x18, \x03(\x04R\x12uncomparedReplicas\x12/\n" +
 	"\x13conflicting_archive\x18- \x01(\x06R\x12conflictingArchive\x12+\n" +
-	"\x11reported_archives\x18. \x03(\x06R\x10reportedArchives\"\x8f\x01\n" +
+	"\x11reported_archives\x18. \x03(\x06R\x10reportedArchives\x12\x1b\n" +
+	"\tsum_epoch\x182 \x01(\x04R\bsumEpoch\x12\x1e\n" +
+	"\bsum_base\x183 \x01(\x06H\x00R\asumBase\x88\x01\x01B\v\n" +
+	"\t_sum_base\"\x8f\x01\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1026,7 +1064,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
-	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xa7\x04\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xec\x04\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -1043,7 +1081,10 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\x12\x1d\n" +
 	"\n" +
 	"work_bytes\x18\x0f \x01(\x04R\tworkBytes\x12\x18\n" +
-	"\aversion\x18\r \x01(\rR\aversion\x12,\n" +
+	"\aversion\x18\r \x01(\rR\aversion\x12\x1d\n" +
+	"\n" +
+	"record_sum\x182 \x01(\x06R\trecordSum\x12$\n" +
+	"\x0ehas_record_sum\x183 \x01(\bR\fhasRecordSum\x12,\n" +
 	"\x12change_index_start\x18\n" +
 	" \x01(\x04R\x10changeIndexStart\x12,\n" +
 	"\x12change_index_bytes\x18\v \x01(\x04R\x10changeIndexBytes\"\x99\x02\n" +
@@ -1115,6 +1156,7 @@ func file_internal_shard_shard_proto_init() {
 	if File_internal_shard_shard_proto != nil {
 		return
 	}
+	file_internal_shard_shard_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

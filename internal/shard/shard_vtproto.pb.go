@@ -93,6 +93,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.KeptReplica = m.KeptReplica
 	r.QuarantineVersion = m.QuarantineVersion
 	r.ConflictingArchive = m.ConflictingArchive
+	r.SumEpoch = m.SumEpoch
 	if rhs := m.ReaderNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -132,6 +133,10 @@ func (m *Settings) CloneVT() *Settings {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ReportedArchives = tmpContainer
+	}
+	if rhs := m.SumBase; rhs != nil {
+		tmpVal := *rhs
+		r.SumBase = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -202,6 +207,8 @@ func (m *State) CloneVT() *State {
 	r.ElapsedMs = m.ElapsedMs
 	r.WorkBytes = m.WorkBytes
 	r.Version = m.Version
+	r.RecordSum = m.RecordSum
+	r.HasRecordSum = m.HasRecordSum
 	r.ChangeIndexStart = m.ChangeIndexStart
 	r.ChangeIndexBytes = m.ChangeIndexBytes
 	if rhs := m.Sessions; rhs != nil {
@@ -443,6 +450,21 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SumBase != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.SumBase))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x99
+	}
+	if m.SumEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SumEpoch))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.ReportedArchives) > 0 {
 		for iNdEx := len(m.ReportedArchives) - 1; iNdEx >= 0; iNdEx-- {
@@ -774,6 +796,26 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRecordSum {
+		i--
+		if m.HasRecordSum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.RecordSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecordSum))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.DeletedKeyBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedKeyBytes))
@@ -1114,6 +1156,12 @@ func (m *Settings) SizeVT() (n int) {
 	if len(m.ReportedArchives) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ReportedArchives)*8)) + len(m.ReportedArchives)*8
 	}
+	if m.SumEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SumEpoch))
+	}
+	if m.SumBase != nil {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1219,6 +1267,12 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.DeletedKeyBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedKeyBytes))
+	}
+	if m.RecordSum != 0 {
+		n += 10
+	}
+	if m.HasRecordSum {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2336,6 +2390,36 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportedArchives", wireType)
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumEpoch", wireType)
+			}
+			m.SumEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SumEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumBase", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.SumBase = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2950,6 +3034,36 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordSum", wireType)
+			}
+			m.RecordSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRecordSum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRecordSum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

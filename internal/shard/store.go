@@ -74,6 +74,7 @@ func (s *State) CopyShallow() *State {
 		Index:   s.Index, Term: s.Term, TimestampMs: s.TimestampMs, MaintenanceDue: s.MaintenanceDue, UserBytes: s.UserBytes,
 		DeletionCount: s.DeletionCount, Sessions: s.Sessions, EvictedIndex: s.EvictedIndex, Config: s.Config, ElapsedMs: s.ElapsedMs,
 		DeletedKeyBytes: s.DeletedKeyBytes, ChangeIndexStart: s.ChangeIndexStart, ChangeIndexBytes: s.ChangeIndexBytes, WorkBytes: s.WorkBytes,
+		RecordSum: s.RecordSum, HasRecordSum: s.HasRecordSum,
 	}
 }
 
@@ -91,10 +92,11 @@ func (s *State) ChangeIndex() storage.ChangeIndex {
 	return storage.ChangeIndex{Start: s.ChangeIndexStart, SizeBytes: s.ChangeIndexBytes}
 }
 
-// BeginWrites returns a writer for the entries that follow s.
+// BeginWrites returns a writer for the entries that follow s. Each write changes s.RecordSum at once.
 func (s *State) BeginWrites(batch storage.RecordBatch) *storage.ShardWriter {
 	writer := storage.NewShardWriter(batch, s.Config.Id)
 	writer.RecordWriter().TrackChanges(s.ChangeIndex(), s.Index, s.UserBytes)
+	writer.TrackSum(&s.RecordSum)
 	return writer
 }
 

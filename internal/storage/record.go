@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // ShardPrefixBytes is the length of the prefix and shard id that start a record's key.
@@ -75,19 +73,4 @@ func ScanPrefix(reader Reader, prefix byte, shardID uint64, startKey, limitKey [
 		return fmt.Errorf("scan records of shard %x: %w", shardID, err)
 	}
 	return nil
-}
-
-// ComputeChecksum returns a hash of a shard's keys and values. Tombstones and indexes do not affect it.
-func ComputeChecksum(reader Reader, shardID uint64) (uint64, error) {
-	digest := xxhash.New()
-	var buffer []byte
-	err := ScanRecords(reader, shardID, nil, func(key []byte, record Record) bool {
-		if !record.IsTombstone {
-			buffer = binary.AppendUvarint(binary.AppendUvarint(buffer[:0], uint64(len(key))), uint64(len(record.Value)))
-			buffer = append(append(buffer, key...), record.Value...)
-			_, _ = digest.Write(buffer) // A hash never fails.
-		}
-		return true
-	})
-	return digest.Sum64(), err
 }

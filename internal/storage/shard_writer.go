@@ -5,15 +5,16 @@ import (
 	"sync"
 )
 
-// sizeCacheLength is the number of recently used keys whose size a ShardWriter remembers.
-const sizeCacheLength = 8
+// summaryCacheLength is the number of recently used keys whose recordSummary a ShardWriter remembers.
+const summaryCacheLength = 8
 
 var shardWriterPool = sync.Pool{New: func() any { return new(ShardWriter) }}
 
-// cachedSize is the length of a key's value, or SizeAbsent.
-type cachedSize struct {
+// recordSummary describes the value of a key. Without one, size is SizeAbsent and hash is 0.
+type recordSummary struct {
 	engineKey []byte
 	size      int
+	hash      uint64
 }
 
 // ShardWriter reads and writes one shard's records through a batch, as kv.Txn does. While it is in use, nothing else
@@ -24,8 +25,9 @@ type ShardWriter struct {
 	filter          keyFilter
 	index           uint64
 	writer          RecordWriter
-	sizes           [sizeCacheLength]cachedSize
+	summaries       [summaryCacheLength]recordSummary
 	nextSlot        int
+	recordSum       *uint64
 	byteDelta       int64
 	deletionCount   uint64
 	deletedKeyBytes uint64
@@ -38,6 +40,10 @@ func NewShardWriter(batch RecordBatch, shardID uint64) *ShardWriter {
 	writer.writer.batch, writer.writer.shardID = batch, shardID
 	return writer
 }
+
+// TrackSum makes each write add the hash of its record to *recordSum, and subtract that of the replaced record's stored
+// bytes. So the difference that a damaged record causes between *recordSum and ComputeRecordSum outlasts that record.
+func (w *ShardWriter) TrackSum(recordSum *uint64) { w.recordSum = recordSum }
 
 // AllowKeyScan lets w scan the whole shard once, instead of looking up many absent keys.
 func (w *ShardWriter) AllowKeyScan() {
@@ -58,7 +64,7 @@ func (w *ShardWriter) RecordWriter() *RecordWriter { return &w.writer }
 func (w *ShardWriter) SetIndex(index uint64) {
 	w.index = index
 	w.records.arena = w.records.arena[:0]
-	clear(w.sizes[:])
+	clear(w.summaries[:])
 }
 
 // Index returns the argument of the last SetIndex.
@@ -83,8 +89,8 @@ func (w *ShardWriter) ShardID() uint64 { return w.records.shardID }
 func (w *ShardWriter) Get(key []byte) (value []byte, found bool) {
 	engineKey := w.records.encodeKey(key)
 	value, found = w.records.getLive(engineKey)
-	if w.findSize(engineKey) == nil {
-		w.rememberSize(engineKey, value, found)
+	if w.findSummary(engineKey) == nil {
+		w.rememberSummary(engineKey, value, found)
 	}
 	return value, found
 }
@@ -96,28 +102,28 @@ func (w *ShardWriter) Scan(lower, upper []byte, reverse bool, visit func(key, va
 
 // Put implements kv.Txn.
 func (w *ShardWriter) Put(key, value []byte) {
-	cached := w.loadSize(key)
+	cached := w.loadSummary(key)
 	if cached.size == SizeAbsent {
 		w.byteDelta += int64(len(key) + len(value))
 	} else {
 		w.byteDelta += int64(len(value) - cached.size)
 	}
-	cached.size = len(value)
+	w.replaceSummary(cached, len(value), HashRecord(key, value))
 	w.writer.WriteRecord(key, Record{Index: w.index, Value: value}, SizeUnknown)
 	w.filter.addKey(cached.engineKey)
 }
 
 // Insert implements kv.Txn.
 func (w *ShardWriter) Insert(key, value []byte) {
-	if engineKey := w.records.encodeKey(key); w.findSize(engineKey) == nil {
-		w.rememberSize(engineKey, nil, false)
+	if engineKey := w.records.encodeKey(key); w.findSummary(engineKey) == nil {
+		w.rememberSummary(engineKey, nil, false)
 	}
 	w.Put(key, value)
 }
 
 // Delete implements kv.Txn. It leaves a tombstone only if the record exists.
 func (w *ShardWriter) Delete(key []byte) {
-	cached := w.loadSize(key)
+	cached := w.loadSummary(key)
 	if cached.size == SizeAbsent {
 		return
 	}
@@ -125,35 +131,42 @@ func (w *ShardWriter) Delete(key []byte) {
 	w.deletionCount++
 	w.deletedKeyBytes += uint64(len(key))
 	w.writer.WriteRecord(key, Record{Index: w.index, IsTombstone: true}, cached.size)
-	cached.size = SizeAbsent
+	w.replaceSummary(cached, SizeAbsent, 0)
 }
 
-func (w *ShardWriter) loadSize(key []byte) *cachedSize {
+func (w *ShardWriter) replaceSummary(cached *recordSummary, size int, hash uint64) {
+	if w.recordSum != nil {
+		*w.recordSum += hash - cached.hash
+	}
+	cached.size, cached.hash = size, hash
+}
+
+func (w *ShardWriter) loadSummary(key []byte) *recordSummary {
 	engineKey := w.records.encodeKey(key)
-	if cached := w.findSize(engineKey); cached != nil {
+	if cached := w.findSummary(engineKey); cached != nil {
 		return cached
 	}
 	arenaLength := len(w.records.arena)
 	value, found := w.records.getLive(engineKey)
 	w.records.arena = w.records.arena[:arenaLength]
-	return w.rememberSize(engineKey, value, found)
+	return w.rememberSummary(engineKey, value, found)
 }
 
-func (w *ShardWriter) findSize(engineKey []byte) *cachedSize {
-	for slot := range w.sizes {
-		if bytes.Equal(w.sizes[slot].engineKey, engineKey) {
-			return &w.sizes[slot]
+func (w *ShardWriter) findSummary(engineKey []byte) *recordSummary {
+	for slot := range w.summaries {
+		if bytes.Equal(w.summaries[slot].engineKey, engineKey) {
+			return &w.summaries[slot]
 		}
 	}
 	return nil
 }
 
-func (w *ShardWriter) rememberSize(engineKey, value []byte, found bool) *cachedSize {
-	cached := &w.sizes[w.nextSlot]
-	w.nextSlot = (w.nextSlot + 1) % sizeCacheLength
-	*cached = cachedSize{engineKey, SizeAbsent}
+func (w *ShardWriter) rememberSummary(engineKey, value []byte, found bool) *recordSummary {
+	cached := &w.summaries[w.nextSlot]
+	w.nextSlot = (w.nextSlot + 1) % summaryCacheLength
+	*cached = recordSummary{engineKey: engineKey, size: SizeAbsent}
 	if found {
-		cached.size = len(value)
+		cached.size, cached.hash = len(value), HashRecord(engineKey[ShardPrefixBytes:], value)
 	}
 	return cached
 }

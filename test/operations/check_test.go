@@ -48,9 +48,9 @@ func TestCheckReportsAndRepairsReplicasThatDiffer(t *testing.T) {
 	// A replica that has applied this write has synced the records of the first one.
 	f.runRedis("SET", "{acme}other", "value")
 	f.expectOutput(": equal", "shard", "check", "acme")
-	for _, node := range f.Nodes()[:2] {
+	for index, node := range f.Nodes() {
 		restart := f.killRegion(node.Region)
-		replaceStoredValue(t, filepath.Join(directory, node.Name), shardID, "original", node.Name)
+		replaceStoredValue(t, filepath.Join(directory, node.Name), shardID, []string{"original", "original", "value"}[index], node.Name)
 		restart()
 		if err := f.WaitUntilReady(t.Context()); err != nil {
 			t.Fatal(err)
@@ -60,7 +60,7 @@ func TestCheckReportsAndRepairsReplicasThatDiffer(t *testing.T) {
 		output, _ := f.runCommand("shard", "check", "acme")
 		return strings.Contains(output, ": different") && !strings.Contains(output, "not compared")
 	})
-	f.expectFailure("no majority of the voters", "shard", "check", "acme")
+	f.expectFailure("no replica that answered matches its record sum", "shard", "check", "acme")
 	f.expectOutput("replicas_differ", "status")
 	f.expectOutput(": repaired", "shard", "check", "acme", "--keep", f.Nodes()[2].Name)
 	f.expectReply("original", "GET", "{acme}key")

@@ -108,9 +108,9 @@ func (f *fixture) compareRecords() {
 			return stored.GetIndex() != expected.AppliedIndex || n.Staging.IsInstalling(f.id)
 		})
 	})
-	expected, _ := storage.ComputeChecksum(leader.Engine, uint64(f.id))
+	expected, _ := storage.ComputeRecordSum(leader.Engine, uint64(f.id))
 	for _, n := range voters {
-		if checksum, err := storage.ComputeChecksum(n.Engine, uint64(f.id)); err != nil || checksum != expected {
+		if checksum, err := storage.ComputeRecordSum(n.Engine, uint64(f.id)); err != nil || checksum != expected {
 			f.t.Errorf("corrupt replica: %s has checksum %x (error %v), and the leader %x", n.Self.Name, checksum, err, expected)
 		}
 	}

@@ -71,8 +71,6 @@ type puller struct {
 	service  *Service
 	node     topology.Node
 	exportID uint64
-	// tombstoneHorizon is that of the first Chunk. It is constant once open has finished.
-	tombstoneHorizon uint64
 
 	// blocks holds the received records before nextOffset in the record of nextKey.
 	blocks     []*Chunk
@@ -112,7 +110,6 @@ func (p *puller) open(first *Pull, done func(*backupfile.Header, error)) {
 		case chunk.Header.GetOrigin() == nil:
 			done(nil, p.describeFailure(cmp.Or(err, errors.New("its first chunk has no header"))))
 		default:
-			p.tombstoneHorizon = chunk.TombstoneHorizon
 			p.receiveChunk(chunk, nil)
 			done(chunk.Header, nil)
 		}

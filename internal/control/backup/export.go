@@ -8,15 +8,11 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	backupfile "sunkv/internal/control/backupfile"
-	"sunkv/internal/control/catalog"
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
-	"sunkv/internal/replication/replica"
-	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
-	"sunkv/internal/topology"
 )
 
 const (
@@ -27,6 +23,8 @@ const (
 	maxScanCount = 64 << 10
 	maxScanBytes = 4 << 20
 )
+
+const damageMessage = "its records are damaged: they do not match their sum"
 
 // export serves one state of a shard to another node, a chunk at a time.
 type export struct {
@@ -47,10 +45,14 @@ func (s *Service) servePull(message peer.Message, reply func([]byte)) {
 	if pull.UnmarshalVT(message.Payload) != nil {
 		return
 	}
+	if pull.ArchiveId == 0 && !pull.AllowsDamage && s.config.Staging.IsDamaged(shard.ID(pull.ShardId)) {
+		reply(peer.Marshal(&Chunk{Error: damageMessage}))
+		return
+	}
 	e := s.exports[pull.ExportId]
 	if e == nil && pull.ShardId != 0 && len(s.exports) < maxExportCount {
-		e = &export{id: pull.ExportId, reader: &exportReader{engine: s.config.Engine, machine: s.config.Machine, findHomeRegion: s.config.FindHomeRegion, id: shard.ID(pull.ShardId)}}
-		e.reader.archiveID, e.reader.needsChecksums = pull.ArchiveId, pull.NeedsChecksums
+		e = &export{id: pull.ExportId, reader: &exportReader{engine: s.config.Engine, machine: s.config.Machine, findHomeRegion: s.config.FindHomeRegion}}
+		e.reader.source, e.reader.allowsDamage = sourceReader{id: shard.ID(pull.ShardId), archiveID: pull.ArchiveId}, pull.AllowsDamage
 		e.timer, s.exports[e.id] = s.config.Loop.NewTimer(func() { s.queuePull(e, &Pull{}, func([]byte) {}) }), e
 	}
 	if e == nil {
@@ -78,6 +80,9 @@ func (s *Service) runFirstPull(e *export) {
 		encoded = peer.Marshal(chunk)
 		return err
 	}, func() {
+		if first.pull.TargetBytes > 0 && e.reader.source.isDamaged() {
+			s.markDamaged(&e.reader.source)
+		}
 		first.reply(encoded)
 		if e.queued = e.queued[1:]; len(e.queued) > 0 {
 			s.runFirstPull(e)
@@ -90,16 +95,11 @@ type exportReader struct {
 	engine         storage.Engine
 	machine        kv.StateMachine
 	findHomeRegion func(*shard.Config) string
-	id             shard.ID
-	archiveID      uint64
-	needsChecksums bool
+	allowsDamage   bool
 
-	snapshot storage.Snapshot
-	// header is nil unless snapshot can be exported.
-	header           *backupfile.Header
-	tombstoneHorizon uint64
-	// replayed, if set, holds the effects of the log on top of snapshot.
-	replayed *storage.Overlay
+	source sourceReader
+	// header is nil unless source can be exported.
+	header *backupfile.Header
 
 	nextKey []byte
 	// nextOffset bytes of the encoded record of nextKey were sent. unsent, if not empty, holds the others.
@@ -111,19 +111,16 @@ type exportReader struct {
 // readChunk returns only storage failures as an error, and any other in the Chunk.
 func (r *exportReader) readChunk(pull *Pull) (*Chunk, error) {
 	if pull.TargetBytes == 0 {
-		r.close()
+		r.source.close()
 		return &Chunk{}, nil
 	}
-	if r.snapshot == nil {
+	if r.source.snapshot == nil {
 		if err := r.open(pull); err != nil {
 			return &Chunk{}, err
 		}
 	}
 	if r.header == nil {
 		return &Chunk{Error: fmt.Sprintf("it holds no complete state of the shard from index %d on", pull.MinIndex)}, nil
-	}
-	if pull.HashedRange != nil {
-		return r.hashRange(pull.HashedRange)
 	}
 	if pull.SeekKey != nil {
 		r.nextKey, r.nextOffset, r.unsent, r.hasReadAll = pull.SeekKey, pull.SeekOffset, nil, false
@@ -132,67 +129,25 @@ func (r *exportReader) readChunk(pull *Pull) (*Chunk, error) {
 		return &Chunk{}, nil
 	}
 	chunk, err := r.scanChunk(int(min(pull.TargetBytes, maxChunkBytes)))
+	if r.source.isDamaged() && !r.allowsDamage {
+		return &Chunk{Error: damageMessage}, err
+	}
 	if pull.ShardId != 0 {
-		chunk.Header, chunk.TombstoneHorizon = r.header, r.tombstoneHorizon
+		chunk.Header = r.header
 	}
 	return chunk, err
 }
 
-func (r *exportReader) loadState() (*shard.State, error) {
-	if r.archiveID != 0 {
-		return staging.LoadArchiveState(r.snapshot, r.id, r.archiveID)
-	}
-	return staging.LoadExactState(r.snapshot, r.id)
-}
-
-func (r *exportReader) scanRecords(visit storage.RecordVisitor) error {
-	var reader storage.Reader = r.snapshot
-	if r.replayed != nil {
-		reader = r.replayed
-	}
-	switch {
-	case r.archiveID != 0:
-		return staging.ScanArchive(r.snapshot, r.id, r.archiveID, r.nextKey, visit)
-	case r.needsChecksums:
-		return storage.NewChangeScanner(reader, uint64(r.id)).Scan(r.nextKey, visit)
-	}
-	return storage.ScanRecords(reader, uint64(r.id), r.nextKey, visit)
-}
-
 func (r *exportReader) open(pull *Pull) error {
-	r.snapshot = r.engine.NewSnapshot()
-	state, err := r.loadState()
-	if state == nil || state.Index < pull.MinIndex {
-		return err
-	}
-	if r.tombstoneHorizon, err = staging.LoadTombstoneHorizon(r.snapshot, state); err != nil {
-		return err
-	}
-	if pull.IsSalvage && len(state.Config.Members) > 0 {
-		if topology.IsSystemShard(string(state.Config.Name)) {
-			r.machine = &catalog.Machine{}
-		}
-		baseIndex := state.Index
-		r.replayed = storage.NewOverlay(r.snapshot)
-		if state, err = replica.ReplayLog(r.engine, state, r.replayed, r.machine); err != nil {
-			// The snapshot does not cover the log, which a replica that has advanced may have truncated.
-			if current, loadErr := shard.LoadState(r.engine, r.id); current.GetIndex() != baseIndex {
-				return loadErr
-			}
-			return err
-		}
-	}
-	if state.Config.Phase() == shard.Phase_PHASE_SERVING {
+	err := r.source.open(r.engine, r.machine, pull.IsSalvage)
+	if state := r.source.state; state != nil && state.Index >= pull.MinIndex {
 		r.header = &backupfile.Header{
 			Name: state.Config.GetName(), SizeBytes: state.UserBytes, AllowedRegions: state.Config.GetSettings().GetAllowedRegions(),
 			HomeRegion: r.findHomeRegion(state.Config),
-			Origin:     &shard.Origin{ShardId: uint64(r.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
-		}
-		if r.needsChecksums {
-			r.header.Origin.Index = state.Index
+			Origin:     &shard.Origin{ShardId: uint64(r.source.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
 		}
 	}
-	return nil
+	return err
 }
 
 // scanChunk returns at most twice targetBytes, because the receiver has reserved the link for no more.
@@ -212,19 +167,15 @@ func (r *exportReader) scanChunk(targetBytes int) (chunk *Chunk, err error) {
 // collectRecords reads from the start of chunk, and sets its end. A chunk that starts within a record has no other one.
 func (r *exportReader) collectRecords(chunk *Chunk, targetBytes int) (records, unsent []byte, err error) {
 	scanCount, scannedBytes := 0, 0
-	var digest []byte
-	err = r.scanRecords(func(key []byte, record storage.Record) bool {
+	err = r.source.scanRecords(r.nextKey, func(key []byte, record storage.Record) bool {
 		if scanCount++; len(records) >= targetBytes || scanCount > maxScanCount || scannedBytes >= maxScanBytes || chunk.StartOffset > 0 && scanCount > 1 {
 			chunk.NextKey = bytes.Clone(key)
 			return false
 		}
-		if record.IsTombstone && !r.needsChecksums {
+		if record.IsTombstone {
 			return true
 		}
-		if scannedBytes += len(record.Value); r.needsChecksums {
-			digest = record.ComputeDigest().Append(digest[:0])
-			record.Value = digest
-		}
+		scannedBytes += len(record.Value)
 		start := len(records)
 		records = shard.AppendRecord(records, key, record.Value)
 		if records = records[min(int(chunk.StartOffset), len(records)):]; len(records) > 2*targetBytes {
@@ -234,10 +185,4 @@ func (r *exportReader) collectRecords(chunk *Chunk, targetBytes int) (records, u
 		return unsent == nil
 	})
 	return records, unsent, err
-}
-
-func (r *exportReader) close() {
-	if r.snapshot != nil {
-		r.snapshot.Close()
-	}
 }

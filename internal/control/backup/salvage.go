@@ -47,6 +47,10 @@ func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 	if err != nil {
 		return nil, err
 	}
+	if source.IsDamaged && !source.AllowsDamage {
+		sources, err := o.inventory.CollectSources(&inventory.Query{ShardId: source.ShardId})
+		return nil, cmp.Or(err, sources.RequireIntact(name, source))
+	}
 	download, err := o.OpenSalvage(source)
 	if err != nil {
 		return nil, err
@@ -81,7 +85,7 @@ func (o *Operator) findSalvageSource(name, archiveID string, id uint64) (source 
 }
 
 func (o *Operator) OpenSalvage(source inventory.Answer) (*Download, error) {
-	download, err := o.openDownload(source.Node, &Pull{ShardId: source.ShardId, IsSalvage: true, ArchiveId: source.ArchiveId})
+	download, err := o.openDownload(source.Node, &Pull{ShardId: source.ShardId, IsSalvage: true, ArchiveId: source.ArchiveId, AllowsDamage: source.AllowsDamage})
 	if err == nil && source.MayBeDamaged() {
 		download.header.Origin.ArchiveId = cmp.Or(source.ArchiveId, source.ReplicaId)
 	}

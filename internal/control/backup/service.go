@@ -39,13 +39,16 @@ type Service struct {
 	loadWindow     loadWindow
 	pacers         map[string]*pacer
 	pulls, permits *peer.Method
+	summations     map[uint64]*summation
+	sums           *peer.Method
 }
 
 // New starts a Service.
 func New(config Config) *Service {
-	s := &Service{config: config, exports: make(map[uint64]*export), pacers: make(map[string]*pacer)}
+	s := &Service{config: config, exports: make(map[uint64]*export), pacers: make(map[string]*pacer), summations: make(map[uint64]*summation)}
 	s.pulls = peer.NewMethod(config.Loop, config.Network, operation.KindPull, s.servePull)
 	s.permits = peer.NewMethod(config.Loop, config.Network, operation.KindPermit, s.servePermit)
+	s.sums = peer.NewMethod(config.Loop, config.Network, operation.KindSum, s.serveSum)
 	return s
 }
 

@@ -40,10 +40,8 @@ type Pull struct {
 	TargetBytes uint32 `protobuf:"varint,6,opt,name=target_bytes,json=targetBytes,proto3" json:"target_bytes,omitempty"`
 	// If not 0, the archive to export.
 	ArchiveId uint64 `protobuf:"fixed64,7,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
-	// Exports the storage.RecordDigest of each record and tombstone as its value. The index in the header is then the Raft index.
-	NeedsChecksums bool `protobuf:"varint,9,opt,name=needs_checksums,json=needsChecksums,proto3" json:"needs_checksums,omitempty"`
-	// If present, the reply has only range_hash or error.
-	HashedRange   *HashedRange `protobuf:"bytes,10,opt,name=hashed_range,json=hashedRange,proto3" json:"hashed_range,omitempty"`
+	// Exports the records even if they do not match their record sum.
+	AllowsDamage  bool `protobuf:"varint,9,opt,name=allows_damage,json=allowsDamage,proto3" json:"allows_damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,45 +132,37 @@ func (x *Pull) GetArchiveId() uint64 {
 	return 0
 }
 
-func (x *Pull) GetNeedsChecksums() bool {
+func (x *Pull) GetAllowsDamage() bool {
 	if x != nil {
-		return x.NeedsChecksums
+		return x.AllowsDamage
 	}
 	return false
 }
 
-func (x *Pull) GetHashedRange() *HashedRange {
-	if x != nil {
-		return x.HashedRange
-	}
-	return nil
+// SumRequest starts or polls a scan of what a Pull with is_salvage would export.
+type SumRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SummationId   uint64                 `protobuf:"fixed64,1,opt,name=summation_id,json=summationId,proto3" json:"summation_id,omitempty"`
+	ShardId       uint64                 `protobuf:"fixed64,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ArchiveId     uint64                 `protobuf:"fixed64,3,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-// HashedRange selects the records in [start_key, end_key) whose key hash is not excluded. An empty end_key is unbounded.
-type HashedRange struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	EndKey   []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	// Sorted.
-	ExcludedKeyHashes []uint64 `protobuf:"fixed64,3,rep,packed,name=excluded_key_hashes,json=excludedKeyHashes,proto3" json:"excluded_key_hashes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *HashedRange) Reset() {
-	*x = HashedRange{}
+func (x *SumRequest) Reset() {
+	*x = SumRequest{}
 	mi := &file_internal_control_backup_transfer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HashedRange) String() string {
+func (x *SumRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HashedRange) ProtoMessage() {}
+func (*SumRequest) ProtoMessage() {}
 
-func (x *HashedRange) ProtoReflect() protoreflect.Message {
+func (x *SumRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_control_backup_transfer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -184,30 +174,101 @@ func (x *HashedRange) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HashedRange.ProtoReflect.Descriptor instead.
-func (*HashedRange) Descriptor() ([]byte, []int) {
+// Deprecated: Use SumRequest.ProtoReflect.Descriptor instead.
+func (*SumRequest) Descriptor() ([]byte, []int) {
 	return file_internal_control_backup_transfer_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *HashedRange) GetStartKey() []byte {
+func (x *SumRequest) GetSummationId() uint64 {
 	if x != nil {
-		return x.StartKey
+		return x.SummationId
 	}
-	return nil
+	return 0
 }
 
-func (x *HashedRange) GetEndKey() []byte {
+func (x *SumRequest) GetShardId() uint64 {
 	if x != nil {
-		return x.EndKey
+		return x.ShardId
 	}
-	return nil
+	return 0
 }
 
-func (x *HashedRange) GetExcludedKeyHashes() []uint64 {
+func (x *SumRequest) GetArchiveId() uint64 {
 	if x != nil {
-		return x.ExcludedKeyHashes
+		return x.ArchiveId
 	}
-	return nil
+	return 0
+}
+
+// SumReply is empty until the scan has ended.
+type SumReply struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IsComplete bool                   `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// False if there is nothing to export.
+	HasState bool   `protobuf:"varint,2,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
+	Sum      uint64 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	// sum differs from the record sum of the state.
+	IsDamaged     bool `protobuf:"varint,4,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SumReply) Reset() {
+	*x = SumReply{}
+	mi := &file_internal_control_backup_transfer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SumReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SumReply) ProtoMessage() {}
+
+func (x *SumReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_backup_transfer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SumReply.ProtoReflect.Descriptor instead.
+func (*SumReply) Descriptor() ([]byte, []int) {
+	return file_internal_control_backup_transfer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SumReply) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *SumReply) GetHasState() bool {
+	if x != nil {
+		return x.HasState
+	}
+	return false
+}
+
+func (x *SumReply) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *SumReply) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
+	}
+	return false
 }
 
 // Chunk answers a Pull with the records in [start_key, next_key).
@@ -216,26 +277,22 @@ type Chunk struct {
 	// Why the export cannot continue.
 	Error string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// Set in the first chunk. For a copy it lacks the allowed regions.
-	Header *backupfile.Header `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
-	// Set with header: the result of staging.LoadTombstoneHorizon.
-	TombstoneHorizon uint64 `protobuf:"varint,10,opt,name=tombstone_horizon,json=tombstoneHorizon,proto3" json:"tombstone_horizon,omitempty"`
-	StartKey         []byte `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	Header   *backupfile.Header `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	StartKey []byte             `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// Empty in the last chunk.
 	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// An S2 block of records in the format of shard.AppendRecord. It is empty if the last chunk was sent already.
 	Records []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
 	// A large record spans several chunks. These count its encoded bytes before this chunk, and before the next.
-	StartOffset uint32 `protobuf:"varint,6,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
-	NextOffset  uint32 `protobuf:"varint,7,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
-	// The hash of the records of Pull.hashed_range.
-	RangeHash     *uint64 `protobuf:"fixed64,11,opt,name=range_hash,json=rangeHash,proto3,oneof" json:"range_hash,omitempty"`
+	StartOffset   uint32 `protobuf:"varint,6,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	NextOffset    uint32 `protobuf:"varint,7,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_control_backup_transfer_proto_msgTypes[2]
+	mi := &file_internal_control_backup_transfer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +304,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backup_transfer_proto_msgTypes[2]
+	mi := &file_internal_control_backup_transfer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +317,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_control_backup_transfer_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_backup_transfer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Chunk) GetError() string {
@@ -275,13 +332,6 @@ func (x *Chunk) GetHeader() *backupfile.Header {
 		return x.Header
 	}
 	return nil
-}
-
-func (x *Chunk) GetTombstoneHorizon() uint64 {
-	if x != nil {
-		return x.TombstoneHorizon
-	}
-	return 0
 }
 
 func (x *Chunk) GetStartKey() []byte {
@@ -319,13 +369,6 @@ func (x *Chunk) GetNextOffset() uint32 {
 	return 0
 }
 
-func (x *Chunk) GetRangeHash() uint64 {
-	if x != nil && x.RangeHash != nil {
-		return *x.RangeHash
-	}
-	return 0
-}
-
 // Permit asks a node for bulk budget on the link from a region. In the reply, byte_count is the chunk size that suits
 // that link.
 type Permit struct {
@@ -340,7 +383,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_control_backup_transfer_proto_msgTypes[3]
+	mi := &file_internal_control_backup_transfer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +395,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backup_transfer_proto_msgTypes[3]
+	mi := &file_internal_control_backup_transfer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +408,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_control_backup_transfer_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_backup_transfer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Permit) GetRegion() string {
@@ -393,7 +436,7 @@ var File_internal_control_backup_transfer_proto protoreflect.FileDescriptor
 
 const file_internal_control_backup_transfer_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/backup/transfer.proto\x12\x0esunkv.transfer\x1a(internal/control/backupfile/backup.proto\"\xf3\x02\n" +
+	"&internal/control/backup/transfer.proto\x12\x0esunkv.transfer\x1a(internal/control/backupfile/backup.proto\"\xaf\x02\n" +
 	"\x04Pull\x12\x1b\n" +
 	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12\x1b\n" +
@@ -405,29 +448,31 @@ const file_internal_control_backup_transfer_proto_rawDesc = "" +
 	"seekOffset\x12!\n" +
 	"\ftarget_bytes\x18\x06 \x01(\rR\vtargetBytes\x12\x1d\n" +
 	"\n" +
-	"archive_id\x18\a \x01(\x06R\tarchiveId\x12'\n" +
-	"\x0fneeds_checksums\x18\t \x01(\bR\x0eneedsChecksums\x12>\n" +
-	"\fhashed_range\x18\n" +
-	" \x01(\v2\x1b.sunkv.transfer.HashedRangeR\vhashedRangeB\v\n" +
-	"\t_seek_key\"s\n" +
-	"\vHashedRange\x12\x1b\n" +
-	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12.\n" +
-	"\x13excluded_key_hashes\x18\x03 \x03(\x06R\x11excludedKeyHashes\"\xc1\x02\n" +
+	"archive_id\x18\a \x01(\x06R\tarchiveId\x12#\n" +
+	"\rallows_damage\x18\t \x01(\bR\fallowsDamageB\v\n" +
+	"\t_seek_key\"i\n" +
+	"\n" +
+	"SumRequest\x12!\n" +
+	"\fsummation_id\x18\x01 \x01(\x06R\vsummationId\x12\x19\n" +
+	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x03 \x01(\x06R\tarchiveId\"y\n" +
+	"\bSumReply\x12\x1f\n" +
+	"\vis_complete\x18\x01 \x01(\bR\n" +
+	"isComplete\x12\x1b\n" +
+	"\thas_state\x18\x02 \x01(\bR\bhasState\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\x04 \x01(\bR\tisDamaged\"\xe1\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12,\n" +
-	"\x06header\x18\x02 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12+\n" +
-	"\x11tombstone_horizon\x18\n" +
-	" \x01(\x04R\x10tombstoneHorizon\x12\x1b\n" +
+	"\x06header\x18\x02 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x19\n" +
 	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12\x18\n" +
 	"\arecords\x18\x05 \x01(\fR\arecords\x12!\n" +
 	"\fstart_offset\x18\x06 \x01(\rR\vstartOffset\x12\x1f\n" +
 	"\vnext_offset\x18\a \x01(\rR\n" +
-	"nextOffset\x12\"\n" +
-	"\n" +
-	"range_hash\x18\v \x01(\x06H\x00R\trangeHash\x88\x01\x01B\r\n" +
-	"\v_range_hash\"d\n" +
+	"nextOffset\"d\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +
@@ -446,22 +491,22 @@ func file_internal_control_backup_transfer_proto_rawDescGZIP() []byte {
 	return file_internal_control_backup_transfer_proto_rawDescData
 }
 
-var file_internal_control_backup_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_control_backup_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_control_backup_transfer_proto_goTypes = []any{
 	(*Pull)(nil),              // 0: sunkv.transfer.Pull
-	(*HashedRange)(nil),       // 1: sunkv.transfer.HashedRange
-	(*Chunk)(nil),             // 2: sunkv.transfer.Chunk
-	(*Permit)(nil),            // 3: sunkv.transfer.Permit
-	(*backupfile.Header)(nil), // 4: sunkv.backup.Header
+	(*SumRequest)(nil),        // 1: sunkv.transfer.SumRequest
+	(*SumReply)(nil),          // 2: sunkv.transfer.SumReply
+	(*Chunk)(nil),             // 3: sunkv.transfer.Chunk
+	(*Permit)(nil),            // 4: sunkv.transfer.Permit
+	(*backupfile.Header)(nil), // 5: sunkv.backup.Header
 }
 var file_internal_control_backup_transfer_proto_depIdxs = []int32{
-	1, // 0: sunkv.transfer.Pull.hashed_range:type_name -> sunkv.transfer.HashedRange
-	4, // 1: sunkv.transfer.Chunk.header:type_name -> sunkv.backup.Header
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: sunkv.transfer.Chunk.header:type_name -> sunkv.backup.Header
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_backup_transfer_proto_init() }
@@ -470,14 +515,13 @@ func file_internal_control_backup_transfer_proto_init() {
 		return
 	}
 	file_internal_control_backup_transfer_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_control_backup_transfer_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_backup_transfer_proto_rawDesc), len(file_internal_control_backup_transfer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,7 +21,7 @@ func (s *Service) DescribeArchives(id shard.ID) (archives []*ReplicaInfo) {
 		if archive.ShardId != uint64(id) {
 			continue
 		}
-		described := &ReplicaInfo{ShardId: archive.ShardId, ArchiveId: archive.Id, TimestampMs: archive.TimestampMs, SizeBytes: archive.SizeBytes}
+		described := &ReplicaInfo{ShardId: archive.ShardId, ArchiveId: archive.Id, TimestampMs: archive.TimestampMs, SizeBytes: archive.SizeBytes, IsDamaged: archive.IsDamaged()}
 		if archive.IsComplete {
 			described.Index = archive.Index
 		}
@@ -45,6 +45,7 @@ func (v Inventory) FindSource(name, archiveID string) (Answer, error) {
 		return v.FindNewest(name)
 	}
 	for _, source := range slices.Concat(v.listArchives(), v.ReplicaInfos) {
+		source.AllowsDamage = source.IsDamaged || source.IsQuarantined
 		if source.Describe().ArchiveID == archiveID {
 			return source, nil
 		}

@@ -27,7 +27,7 @@ func (v Inventory) Describe(config *shard.Config) adminapi.Copies {
 }
 
 func (h Answer) Describe() adminapi.Copy {
-	described := adminapi.Copy{Node: h.Node.Name, Region: h.Node.Region, Kind: adminapi.CopyKindIncomplete, Index: h.Index, SizeBytes: h.SizeBytes}
+	described := adminapi.Copy{Node: h.Node.Name, Region: h.Node.Region, Kind: adminapi.CopyKindIncomplete, Index: h.Index, SizeBytes: h.SizeBytes, IsDamaged: h.IsDamaged}
 	if h.ArchiveId != 0 {
 		described.Kind, described.ArchiveID = adminapi.CopyKindArchive, FormatArchiveID(h.ArchiveId)
 	} else if h.IsQuarantined {

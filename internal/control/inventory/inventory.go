@@ -29,6 +29,8 @@ type Answer struct {
 	IsQuarantined bool
 	// IsSelected reports a replica that an operator has named by its id.
 	IsSelected bool
+	// AllowsDamage reports that an operator has named these records, although they are damaged or quarantined.
+	AllowsDamage bool
 }
 
 // Inventory is what all nodes hold of a shard, in the order of Topology.Nodes.
@@ -181,7 +183,7 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 		Config: replica.Config, HasLease: replica.HasLease && !replica.IsFenced, IsOrphan: replica.OrphanOf != 0, Archives: s.DescribeArchives(id),
 		ReplicaId:   replica.Config.FindNode(cmp.Or(replica.OrphanOf, s.config.Topology.Self().ID)).GetReplicaId(),
 		CommitIndex: max(replica.CommitIndex, replica.AppliedIndex), LoggedSettings: s.config.Host.ComputeLoggedSettings(id),
-		IsUnverified: s.config.Staging.IsUnverified(id), CopyQuarantineVersion: s.config.Staging.FindCopyQuarantineVersion(id),
+		IsDamaged: s.config.Staging.IsDamaged(id),
 	}
 	if replicaInfo.UnlistedNodes = s.config.Membership.ListUnlistedCandidates(); query.ListsNamedIds {
 		replicaInfo.NamedIds = s.listNamedIDs(string(query.Name))

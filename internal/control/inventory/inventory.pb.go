@@ -132,11 +132,10 @@ type ReplicaInfo struct {
 	IsInstalling bool `protobuf:"varint,19,opt,name=is_installing,json=isInstalling,proto3" json:"is_installing,omitempty"`
 	// The term epoch of an applied entry at which the replica had the members of config, or 0.
 	ConfigTermEpoch uint32 `protobuf:"varint,20,opt,name=config_term_epoch,json=configTermEpoch,proto3" json:"config_term_epoch,omitempty"`
-	// The results of staging.Service.IsUnverified and staging.Service.FindCopyQuarantineVersion.
-	IsUnverified          bool   `protobuf:"varint,21,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
-	CopyQuarantineVersion uint64 `protobuf:"varint,22,opt,name=copy_quarantine_version,json=copyQuarantineVersion,proto3" json:"copy_quarantine_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The records are known not to match their record sum.
+	IsDamaged     bool `protobuf:"varint,21,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaInfo) Reset() {
@@ -309,18 +308,11 @@ func (x *ReplicaInfo) GetConfigTermEpoch() uint32 {
 	return 0
 }
 
-func (x *ReplicaInfo) GetIsUnverified() bool {
+func (x *ReplicaInfo) GetIsDamaged() bool {
 	if x != nil {
-		return x.IsUnverified
+		return x.IsDamaged
 	}
 	return false
-}
-
-func (x *ReplicaInfo) GetCopyQuarantineVersion() uint64 {
-	if x != nil {
-		return x.CopyQuarantineVersion
-	}
-	return 0
 }
 
 // ShardList lists the shards of which a node holds data.
@@ -403,7 +395,7 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12&\n" +
 	"\x0flists_named_ids\x18\x03 \x01(\bR\rlistsNamedIds\x124\n" +
-	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\xc9\x06\n" +
+	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\x8b\x06\n" +
 	"\vReplicaInfo\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -429,9 +421,9 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\tnamed_ids\x18\x11 \x03(\x06R\bnamedIds\x12)\n" +
 	"\x10responsive_peers\x18\x12 \x03(\x06R\x0fresponsivePeers\x12#\n" +
 	"\ris_installing\x18\x13 \x01(\bR\fisInstalling\x12*\n" +
-	"\x11config_term_epoch\x18\x14 \x01(\rR\x0fconfigTermEpoch\x12#\n" +
-	"\ris_unverified\x18\x15 \x01(\bR\fisUnverified\x126\n" +
-	"\x17copy_quarantine_version\x18\x16 \x01(\x04R\x15copyQuarantineVersion\"\x8f\x01\n" +
+	"\x11config_term_epoch\x18\x14 \x01(\rR\x0fconfigTermEpoch\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\x15 \x01(\bR\tisDamaged\"\x8f\x01\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +

@@ -65,8 +65,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.CommitIndex = m.CommitIndex
 	r.IsInstalling = m.IsInstalling
 	r.ConfigTermEpoch = m.ConfigTermEpoch
-	r.IsUnverified = m.IsUnverified
-	r.CopyQuarantineVersion = m.CopyQuarantineVersion
+	r.IsDamaged = m.IsDamaged
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Config }); ok {
 			r.Config = vtpb.CloneVT()
@@ -264,16 +263,9 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.CopyQuarantineVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyQuarantineVersion))
+	if m.IsDamaged {
 		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
-	}
-	if m.IsUnverified {
-		i--
-		if m.IsUnverified {
+		if m.IsDamaged {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -675,11 +667,8 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	if m.ConfigTermEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfigTermEpoch))
 	}
-	if m.IsUnverified {
+	if m.IsDamaged {
 		n += 3
-	}
-	if m.CopyQuarantineVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyQuarantineVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1406,7 +1395,7 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 			}
 		case 21:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnverified", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDamaged", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1423,26 +1412,7 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsUnverified = bool(v != 0)
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CopyQuarantineVersion", wireType)
-			}
-			m.CopyQuarantineVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CopyQuarantineVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
+			m.IsDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,6 +48,8 @@ func CompareHistories(a, b *ReplicaInfo) int {
 // computePreference orders equally new sources. Only a replica has the shard's settings.
 func (v Inventory) computePreference(source Answer) int {
 	switch {
+	case source.IsDamaged:
+		return -2
 	case source.IsInstalling:
 		return -1
 	case source.Config == nil:
@@ -121,10 +123,19 @@ func (v Inventory) HasNewerQuarantined(source Answer) bool {
 	}) || slices.ContainsFunc(v.listArchives(), func(archive Answer) bool { return archive.Index > source.Index })
 }
 
-// FindCommittedIndex returns the last entry of the export that is known to be committed. A copy has no others.
-func (r *ReplicaInfo) FindCommittedIndex() uint64 {
-	if r.Config == nil {
-		return r.Index
+// RequireIntact returns ErrConflict if source is damaged, unless an operator has chosen it nevertheless. An older intact
+// source lacks writes, so only an operator may prefer that.
+func (v Inventory) RequireIntact(name string, source Answer) error {
+	if !source.GetIsDamaged() || source.AllowsDamage {
+		return nil
 	}
-	return min(r.Index, r.CommitIndex)
+	formatChoice := func(choice Answer) string {
+		return fmt.Sprintf("--archive %s for node %s", cmp.Or(choice.Describe().ArchiveID, choice.FormatSelectionID()), choice.Node.Name)
+	}
+	choices := formatChoice(source) + " uses it anyway"
+	if older := v.selectNewest(slices.DeleteFunc(slices.Clone(v.ReplicaInfos), Answer.GetIsDamaged)); older.ReplicaInfo != nil {
+		choices += fmt.Sprintf(", and %s uses a copy that ends at index %d", formatChoice(older), older.Index)
+	}
+	return operation.NewError(operation.ErrConflict, "the records of shard %q at index %d on %s are damaged: restore a backup, or choose a source. %s",
+		name, source.Index, source.Node.Name, choices)
 }

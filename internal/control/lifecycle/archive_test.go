@@ -1,7 +1,6 @@
 package lifecycle_test
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -13,26 +12,25 @@ import (
 	"sunkv/internal/testing/virtualcluster"
 )
 
-// createOutvotedShard returns the shard "s", whose only intact replica is in virginia. The other two have the same
-// damaged value, with indexOffset added to its index.
-func (f *fixture) createOutvotedShard(fillerBytes int, indexOffset uint64) shard.ID {
+// createOutvotedShard makes two voters of "s" apply an entry wrongly, so that they outvote the intact one in virginia.
+// With isRebuilt, an operator's check then starts to replace that one.
+func (f *fixture) createOutvotedShard(fillerBytes int, isRebuilt bool) shard.ID {
 	id := f.createOutlyingShard("s")
 	f.fillShard("frankfurt", "s", fillerBytes)
 	f.MustRun(f.Node("frankfurt"), "SET", "{s}key", "original")
 	f.RunFor(3 * time.Second)
 	for _, region := range outlyingRegions {
-		engine := f.Node(region).Engine
-		batch := engine.NewBatch()
-		f.requireSuccess(storage.ScanRecords(engine, uint64(id), nil, func(key []byte, record storage.Record) bool {
-			if damaged := bytes.Replace(record.Value, []byte("original"), []byte("modified"), 1); !bytes.Equal(damaged, record.Value) {
-				batch.Put(storage.AppendShardKey(nil, storage.PrefixData, uint64(id), key), storage.Record{Index: record.Index + indexOffset, Value: damaged}.Append(nil))
-			}
-			return true
-		}))
-		f.requireSuccess(batch.Commit(true))
+		node := f.Node(region)
+		f.Kill(node)
+		f.damageValue(id, node)
+		f.updateRecordSum(id, node)
+		// A node checks its replicas a minute after its start.
+		f.Boot(node)
 	}
-	// A node checks its replicas a minute after its start.
-	f.Restart(f.Node("mumbai"))
+	if isRebuilt {
+		f.RunFor(10 * time.Second)
+		f.Node("mumbai").Checksum.StartCheck(adminapi.CheckRequest{Name: "s"}, func(err error) { f.requireSuccess(err) })
+	}
 	return id
 }
 
@@ -67,7 +65,7 @@ func (f *fixture) expectIntactArchive(id shard.ID, archiveID string) {
 
 func TestRebuildArchivesTheOnlyIntactReplica(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	id := f.createOutvotedShard(0, 1)
+	id := f.createOutvotedShard(0, true)
 	archiveID := f.waitForArchive()
 	f.expectReply("virginia", formatBulk("modified"), "GET", "{s}key")
 	f.Restart(f.Node("virginia"))
@@ -81,7 +79,7 @@ func TestArchivingResumesAfterAFailure(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{})
-			id, node := f.createOutvotedShard(3e6, 1), f.Node("virginia")
+			id, node := f.createOutvotedShard(3e6, true), f.Node("virginia")
 			expected, _ := node.Host.Status(id)
 			f.WaitUntil("the archive is partly written", waitTimeout, func() bool { return node.Stats(false).Archives.SizeBytes > 0 })
 			if node.Staging.ListArchives()[0].IsComplete {
@@ -100,7 +98,7 @@ func TestArchivingResumesAfterAFailure(t *testing.T) {
 
 func TestRemovalArchivesAQuarantinedReplica(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	id, node := f.createOutvotedShard(0, 0), f.Node("virginia")
+	id, node := f.createOutvotedShard(0, false), f.Node("virginia")
 	f.RunFor(70 * time.Second)
 	f.ReplaceVoter(id, node, f.Node("tokyo"))
 	archiveID := f.waitForArchive()
@@ -110,7 +108,7 @@ func TestRemovalArchivesAQuarantinedReplica(t *testing.T) {
 
 func TestRecoveryStartsFromAChosenArchive(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	f.createOutvotedShard(0, 1)
+	f.createOutvotedShard(0, true)
 	archiveID, operator := f.waitForArchive(), f.newOperator("tokyo")
 	f.crashOutlyingVoters()
 	plan, err := operator.PlanRecovery("s", archiveID)
@@ -122,7 +120,7 @@ func TestRecoveryStartsFromAChosenArchive(t *testing.T) {
 
 func TestRestrictionCompletesAfterDeletionOfArchive(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	id := f.createOutvotedShard(0, 1)
+	id := f.createOutvotedShard(0, true)
 	archiveID := f.waitForArchive()
 	regions := []string{"frankfurt", "mumbai", "tokyo"}
 	f.requireSuccess(f.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s", Regions: regions}))
@@ -134,7 +132,7 @@ func TestRestrictionCompletesAfterDeletionOfArchive(t *testing.T) {
 
 func TestDeleteArchiveFreesItsRecordsAndAllowsBackgroundRebuilds(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	id, node, operator := f.createOutvotedShard(0, 1), f.Node("virginia"), f.newOperator("tokyo")
+	id, node, operator := f.createOutvotedShard(0, true), f.Node("virginia"), f.newOperator("tokyo")
 	archiveID := f.waitForArchive()
 	for _, request := range []adminapi.ArchiveDeletion{{Name: "s"}, {Name: "s", ArchiveID: "1"}, {Name: "other", ArchiveID: archiveID}} {
 		_, err := operator.DeleteArchive(request)

@@ -85,7 +85,7 @@ func TestRestoreDistinguishesBackupOfQuarantinedReplica(t *testing.T) {
 
 func TestRecoveryFromArchiveNamesAlternativeWhileQuorumServes(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	id := f.createOutvotedShard(0, 1)
+	id := f.createOutvotedShard(0, true)
 	archiveID := f.waitForArchive()
 	_, err := f.newOperator("tokyo").PlanRecovery("s", archiveID)
 	f.requireError(err, operation.ErrConflict, "sunkv backup --archive")
@@ -94,7 +94,7 @@ func TestRecoveryFromArchiveNamesAlternativeWhileQuorumServes(t *testing.T) {
 
 func TestArchiveCanBeSavedDuringUnfinishedRecovery(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	f.createOutvotedShard(500_000, 1)
+	f.createOutvotedShard(500_000, true)
 	archiveID, operator := f.waitForArchive(), f.newOperator("tokyo")
 	f.crashOutlyingVoters()
 	f.interruptRecovery()

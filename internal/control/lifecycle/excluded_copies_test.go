@@ -66,12 +66,12 @@ func TestRestrictionKeepsRemovedReplicaUntilQuorumReturns(t *testing.T) {
 func TestRestrictionKeepsArchive(t *testing.T) {
 	for name, createArchive := range map[string]func(f *fixture) shard.ID{
 		"archive precedes restriction": func(f *fixture) shard.ID {
-			id := f.createOutvotedShard(0, 1)
+			id := f.createOutvotedShard(0, true)
 			f.waitForArchive()
 			return id
 		},
 		"restriction removes quarantined replica": func(f *fixture) shard.ID {
-			id := f.createOutvotedShard(0, 0)
+			id := f.createOutvotedShard(0, false)
 			f.RunFor(70 * time.Second)
 			return id
 		},

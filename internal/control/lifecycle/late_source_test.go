@@ -42,7 +42,7 @@ func TestRecoveryComparesASourceThatReturnsDuringTheFence(t *testing.T) {
 				return false
 			}), "s")
 			if isDamaged {
-				f.requireError(err, operation.ErrConflict, "so one is damaged")
+				f.requireError(err, operation.ErrConflict, "are damaged")
 				f.expectSourceSelection("virginia-1")
 				return
 			}

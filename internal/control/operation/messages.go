@@ -14,6 +14,7 @@ const (
 	KindCatalogQuery
 	KindArchiveDeletion
 	KindRelay
+	KindSum
 )
 
 // unmarshaler is a pointer to a generated protobuf message.

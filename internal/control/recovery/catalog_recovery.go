@@ -44,7 +44,7 @@ func (o *Operator) RecoverCatalog(request adminapi.RecoverCatalog) (adminapi.Cat
 	if err := collected.requireEvidence(); err != nil && !request.IsForced {
 		return adminapi.CatalogPlan{}, err
 	}
-	if err := o.requireEqualCatalogSources(lostShards); err != nil {
+	if err := o.verifyCatalogSources(lostShards); err != nil {
 		return adminapi.CatalogPlan{}, err
 	}
 	if len(lostShards) > 0 && len(collected.silent) > 0 {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backup"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/inventory"
 	"sunkv/internal/control/leadercommand"
@@ -36,6 +37,8 @@ type shardPlan struct {
 	archiveID string
 	// isResumable reports that the shard of first has a quorum, and is still loading.
 	isResumable bool
+	// sourceSums is set by verifySource.
+	sourceSums backup.SourceSums
 }
 
 func (o *Operator) planRecovery(name, archiveID string) (plan shardPlan, err error) {
@@ -126,7 +129,7 @@ func (o *Operator) runRecovery(plan shardPlan, requestedRegions []string) (admin
 		err = o.waitForVerifiedQuorum(plan, creation.Voters)
 	}
 	if err == nil {
-		err = o.requireEqualSources(plan)
+		err = o.verifySource(&plan, backup.SourceSums{})
 	}
 	if err != nil {
 		return adminapi.Restored{}, err
@@ -222,8 +225,8 @@ func (o *Operator) fenceAndSelectSource(plan shardPlan) (inventory.Answer, error
 		final.source.MayBeDamaged() != plan.source.MayBeDamaged() || inventory.CompareHistories(final.source.ReplicaInfo, plan.source.ReplicaInfo) < 0) {
 		err = operation.NewError(operation.ErrConflict, "the copies of shard %q have changed during its recovery: run the recovery again", plan.first.Name)
 	}
-	if err == nil && final.hasUncomparedSources(plan) {
-		if err = o.requireEqualSources(final); err != nil {
+	if err == nil {
+		if err = o.verifySource(&final, plan.sourceSums); err != nil {
 			err = explainFailureAfterFence(plan, err)
 		}
 	}

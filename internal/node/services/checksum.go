@@ -14,8 +14,8 @@ import (
 func (s *Services) createChecksum() {
 	config := s.config
 	s.Checksum = checksum.New(checksum.Config{
-		Loop: config.Loop, Network: config.Network, Engine: s.Snapshots, Topology: s.Topology, Liveness: s.Liveness,
-		Host: s.Host, Copier: s.Staging, MayRebuild: s.Staging.MayRebuild, Logger: config.Logger,
+		Loop: config.Loop, Network: config.Network, Topology: s.Topology, Liveness: s.Liveness,
+		Host: s.Host, Copier: s.Staging, Logger: config.Logger,
 		Resolve: func(name string, forceRefresh bool, done func(shard.ID, topology.NodeID, error)) {
 			s.Router.Resolve(name, forceRefresh, func(location router.Location, err error) {
 				if errors.Is(err, router.ErrShardNotFound) {

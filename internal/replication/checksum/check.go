@@ -1,7 +1,6 @@
 package checksum
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,262 +12,191 @@ import (
 	"sunkv/internal/topology"
 )
 
-const (
-	// A check reads at most this much per second from each member. A range counts as at least minRangeCostBytes.
-	backgroundBytesPerSecond = 8 << 20
-	requestedBytesPerSecond  = 128 << 20
-	minRangeCostBytes        = 1 << 20
-	// A range is tried maxAttemptCount times, retryInterval apart.
-	maxAttemptCount = 4
-	retryInterval   = time.Second
-	callTimeout     = digestTimeout + 2*time.Second
-)
+// confirmationDelay separates the background check that finds damage from the one that repairs it. A transient read
+// error thus costs a brief quarantine, and neither a copy of the shard nor an archive.
+const confirmationDelay = 10 * time.Second
 
 // check coordinates the passes over one shard. Each rebuild is followed by another pass.
 type check struct {
-	service        *Service
-	request        adminapi.CheckRequest
-	bytesPerSecond uint64
-	done           func()
-	report         adminapi.CheckReport
-	id             shard.ID
-	// tally is nil until the first range of the pass has arrived.
-	tally *tally
+	service                *Service
+	request                adminapi.CheckRequest
+	bytesPerSecond, scanID uint64
+	done                   func()
+	report                 adminapi.CheckReport
+	id                     shard.ID
+	// comparison is that of the last pass, or nil until it has ended. Its digests are complete.
+	comparison *Comparison
+	// firstConfig is that of the first pass.
+	firstConfig *shard.Config
 	// retriedNodes names the nodes whose rebuild was requested a second time.
 	retriedNodes []string
 }
 
 func (s *Service) startCheck(request adminapi.CheckRequest, bytesPerSecond uint64, done func()) *check {
-	c := &check{service: s, request: request, bytesPerSecond: bytesPerSecond, done: done}
+	c := &check{service: s, request: request, bytesPerSecond: bytesPerSecond, scanID: s.config.Loop.Rand().Uint64(), done: done}
 	c.report = adminapi.CheckReport{Name: request.Name, Result: adminapi.CheckRunning, Replicas: []adminapi.CheckedReplica{}, RebuiltNodes: []string{}}
 	c.startPass()
 	return c
 }
 
-func (s *Service) runAfter(delay time.Duration, callback func()) {
-	s.config.Loop.NewTimer(callback).Reset(delay)
+func (c *check) formatNode(digest *Digest) string {
+	return c.service.findNodeName(c.comparison.Config.FindReplica(digest.ReplicaId).GetNodeId())
 }
 
-func (c *check) startPass() {
-	c.tally, c.report.CheckedBytes = nil, 0
-	c.compareRange(&Range{}, 1)
-}
-
-func (c *check) compareRange(request *Range, attempt int) {
-	s := c.service
-	s.config.Resolve(c.request.Name, attempt > 1, func(id shard.ID, leader topology.NodeID, err error) {
-		if errors.Is(err, ErrNoShard) || err == nil && c.id != 0 && id != c.id {
-			delete(s.divergent, c.request.Name)
-			c.finish(adminapi.CheckIncomplete, "the shard was dropped")
-			return
-		}
-		if err != nil {
-			c.receiveRange(request, attempt, &Comparison{})
-			return
-		}
-		request.ShardId = uint64(id)
-		s.compare.Call(leader, peer.ClassReplication, peer.Marshal(request), callTimeout, func(reply []byte, _ error) {
-			comparison := &Comparison{}
-			if comparison.UnmarshalVT(reply) != nil {
-				comparison.Digests = nil
-			}
-			c.receiveRange(request, attempt, comparison)
-		})
-	})
-}
-
-func (c *check) receiveRange(request *Range, attempt int, comparison *Comparison) {
-	s := c.service
-	valid := slices.DeleteFunc(slices.Clone(comparison.Digests), func(digest *Digest) bool { return !digest.IsValid })
-	if c.tally == nil && len(valid) > 0 {
-		c.id, c.tally = shard.ID(request.ShardId), newTally(comparison, s.findNodeName)
-	}
-	if len(valid) > 0 && comparison.QuarantineVersion != c.tally.quarantineVersion {
-		// Another check may have rebuilt members since the earlier ranges.
-		c.startPass()
-		return
-	}
-	if attempt < maxAttemptCount && (len(valid) == 0 || c.tally.lacksDigest(comparison)) {
-		s.runAfter(retryInterval, func() { c.compareRange(request, attempt+1) })
-		return
-	}
-	if len(valid) == 0 {
-		c.finish(adminapi.CheckIncomplete, "no leader of the shard answers")
-		return
-	}
-	shortest := slices.MinFunc(valid, compareEnds)
-	delay := time.Duration(max(shortest.SizeBytes, minRangeCostBytes) * uint64(time.Second) / c.bytesPerSecond)
-	if slices.ContainsFunc(valid, func(digest *Digest) bool { return compareEnds(digest, shortest) != 0 }) {
-		// Members with different records reach maxRangeBytes at different keys.
-		s.runAfter(delay, func() { c.compareRange(&Range{StartKey: request.StartKey, EndKey: shortest.NextKey}, 1) })
-		return
-	}
-	c.tally.addRange(comparison)
-	c.report.CheckedBytes, c.report.SizeBytes = c.report.CheckedBytes+shortest.SizeBytes, shortest.UserBytes
-	s.stats.CheckedBytes += shortest.SizeBytes
-	if len(shortest.NextKey) == 0 {
-		s.runAfter(delay, c.finishPass)
-	} else {
-		s.runAfter(delay, func() { c.compareRange(&Range{StartKey: shortest.NextKey}, 1) })
-	}
-}
-
-// compareEnds orders digests by the end of their range. An empty NextKey is the highest.
-func compareEnds(a, b *Digest) int {
-	if len(a.NextKey) == 0 || len(b.NextKey) == 0 {
-		return len(b.NextKey) - len(a.NextKey)
-	}
-	return bytes.Compare(a.NextKey, b.NextKey)
-}
-
-func (c *check) finishPass() {
-	s, t := c.service, c.tally
-	c.report.Index, c.report.Replicas = t.lastIndex, nil
-	for _, member := range t.members {
-		replica := adminapi.CheckedReplica{Node: member.name, IsVoter: member.isVoter}
-		if member.isComplete {
-			replica.Checksum, replica.SizeBytes = fmt.Sprintf("%016x", member.checksum), member.sizeBytes
-		}
-		c.report.Replicas = append(c.report.Replicas, replica)
-	}
-	missing := t.listMembers(func(member *memberSum) bool {
-		return !member.isComplete && (member.isVoter || s.divergent[c.request.Name])
-	})
-	complete := t.listMembers(func(member *memberSum) bool { return member.isComplete })
-	if !t.hasDifference() {
-		c.verifyEqualMembers()
-	}
-	switch {
-	case t.conflictingArchiveID != 0 && c.findRequestedMember() == nil:
-		c.recordDifference()
-		c.finish(adminapi.CheckDifferent, fmt.Sprintf("archive %016x of a replaced voter contradicts the voters, which may have copied damage. "+
-			"sunkv backup --archive saves it, and only a current replica can be kept", t.conflictingArchiveID))
-	case t.keptReplicaID != 0 && len(t.listKeptMembers()) == 0 && c.findRequestedMember() == nil:
-		c.finish(adminapi.CheckIncomplete, "the replica that --keep has chosen is unreachable, lags or has moved: start its node, or choose another")
-	case t.hasDifference():
-		c.recordDifference()
-		c.quarantineAndRepair()
-	case len(missing) > 0:
-		reportMissing := func() {
-			c.finish(adminapi.CheckIncomplete, fmt.Sprintf("the replica on %s is unreachable, lags or has moved", missing[0].name))
-		}
-		if kept := c.findRequestedMember(); kept != nil && kept.isQuarantined {
-			c.updateQuarantine(t.members, complete, reportMissing)
-		} else {
-			reportMissing()
-		}
-	case len(c.report.RebuiltNodes) > 0:
-		s.config.Logger.Warn("rebuilt replicas that differed", "shard", c.request.Name, "nodes", c.report.RebuiltNodes)
-		delete(s.divergent, c.request.Name)
-		c.updateQuarantine(nil, complete, func() { c.finish(adminapi.CheckRepaired, "") })
-	default:
-		delete(s.divergent, c.request.Name)
-		result, reason := adminapi.CheckEqual, ""
-		if c.request.KeepNode != "" && c.findRequestedMember() == nil {
-			result, reason = adminapi.CheckIncomplete, fmt.Sprintf("the replicas are equal, and the node to keep, %q, has none: see sunkv shard copies for its archives", c.request.KeepNode)
-		} else if c.lacksIndependentVoters() {
-			s.unverifiableShards[c.id] = true
-			result, reason = adminapi.CheckUnverified, "the replicas agree, but may all be copies of one, because a silent voter was replaced without a comparison: --keep NODE confirms them"
-		}
-		c.updateQuarantine(nil, complete, func() { c.finish(result, reason) })
-	}
-}
-
-func (c *check) recordDifference() {
-	if s := c.service; !s.divergent[c.request.Name] {
-		s.divergent[c.request.Name] = true
-		s.stats.DifferenceCount++
-		s.config.Logger.Error("replicas of a shard differ", "shard", c.request.Name, "index", c.tally.lastIndex, "replicas", fmt.Sprintf("%+v", c.report.Replicas))
-	}
-}
-
-// findRequestedMember returns the complete member on the node to keep, or nil.
-func (c *check) findRequestedMember() *memberSum {
-	for _, member := range c.tally.members {
-		if member.isComplete && member.name == c.request.KeepNode {
-			return member
+// findRequestedDigest returns that of the member on the node to keep, or nil.
+func (c *check) findRequestedDigest() *Digest {
+	for _, digest := range c.comparison.Digests {
+		if c.formatNode(digest) == c.request.KeepNode {
+			return digest
 		}
 	}
 	return nil
 }
 
-func (c *check) selectReference(followsMajority bool) (*memberSum, error) {
-	if c.request.KeepNode == "" {
-		return c.tally.selectReference(followsMajority)
-	}
-	if kept := c.findRequestedMember(); kept != nil {
-		return kept, nil
-	}
-	return nil, fmt.Errorf("the node to keep, %q, has no replica that answered", c.request.KeepNode)
-}
-
-// quarantineAndRepair lets only the members with the reference's records serve. That erases nothing, so a majority
-// without contrary evidence suffices. Without a reference, no member serves.
-func (c *check) quarantineAndRepair() {
-	reference, err := c.selectReference(true)
-	if err != nil {
-		// An invalid KeepNode must not stop a shard whose majority can serve.
-		reference, err = c.tally.selectReference(true)
-	}
-	if err != nil {
-		c.updateQuarantine(c.tally.members, nil, c.startRepair)
-		return
-	}
-	quarantined := c.tally.listDifferent(reference)
-	if reference.name == c.request.KeepNode {
-		// A member that was not compared could later complete a majority against the kept one.
-		quarantined = append(quarantined, c.tally.listMembers(func(member *memberSum) bool { return !member.isComplete })...)
-	}
-	c.updateQuarantine(quarantined, c.tally.listEqual(reference), c.startRepair)
-}
-
-// selectRepair returns the next member to rebuild, and one with the records that it gets. For a learner, a majority
-// without contrary evidence suffices, because its promotion would otherwise wait for an operator.
-func (c *check) selectRepair(isRequested bool) (target, reference *memberSum, err error) {
-	if reference, err = c.selectReference(isRequested); err == nil {
-		// A learner goes first, because a voter's rebuild may wait for its promotion.
-		different := c.tally.listDifferent(reference)
-		return different[max(slices.IndexFunc(different, func(member *memberSum) bool { return !member.isVoter }), 0)], reference, nil
-	}
-	if majority, majorityErr := c.selectReference(true); majorityErr == nil {
-		for _, member := range c.tally.listDifferent(majority) {
-			if !member.isVoter {
-				return member, majority, nil
-			}
+func (c *check) describeReplicas() (replicas []adminapi.CheckedReplica) {
+	for _, member := range c.comparison.Config.Members {
+		replica := adminapi.CheckedReplica{Node: c.service.findNodeName(member.NodeId), IsVoter: member.IsVoter()}
+		if digest := c.comparison.findDigest(member.ReplicaId); digest != nil {
+			replica.Checksum, replica.SizeBytes, replica.IsDamaged = fmt.Sprintf("%016x", digest.ScannedSum), digest.ScannedBytes, c.comparison.isDamaged(digest)
 		}
+		replicas = append(replicas, replica)
 	}
-	return nil, nil, err
+	return replicas
 }
 
-// startRepair rebuilds one member at a time, so that the others can commit.
-func (c *check) startRepair() {
-	isRequested := c.service.requested[c.request.Name] == c
-	target, reference, err := c.selectRepair(isRequested)
-	if err != nil {
-		c.finish(adminapi.CheckDifferent, err.Error())
-		return
+func (c *check) finishPass(comparison *Comparison) {
+	if c.comparison = comparison; c.firstConfig == nil {
+		c.firstConfig = comparison.Config
+	}
+	c.report.Index, c.report.Replicas = comparison.Index, c.describeReplicas()
+	settings, hasRequested := comparison.Config.GetSettings(), c.findRequestedDigest() != nil
+	switch {
+	case len(comparison.Digests) == 0:
+		c.finish(adminapi.CheckIncomplete, "no replica has finished its scan")
+	case settings.GetConflictingArchive() != 0 && !hasRequested:
+		c.service.recordDifference(c.request.Name)
+		c.finish(adminapi.CheckDifferent, fmt.Sprintf("archive %016x of a replaced voter contradicts the voters, which may have copied damage. "+
+			"sunkv backup --archive saves it, and only a current replica can be kept", settings.ConflictingArchive))
+	case settings.GetKeptReplica() != 0 && len(comparison.listKeptDigests()) == 0 && !hasRequested:
+		c.finish(adminapi.CheckIncomplete, "the replica that --keep has chosen is unreachable, lags or has moved: start its node, or choose another")
+	case !areEqual(comparison.Digests) || comparison.isDamaged(comparison.Digests[0]):
+		c.service.recordDifference(c.request.Name, "index", comparison.Index, "replicas", fmt.Sprintf("%+v", c.report.Replicas))
+		c.quarantineAndRepair()
+	default:
+		c.finishEqualPass()
+	}
+}
+
+// finishEqualPass establishes the record sum and ends the quarantine, as far as the members that answered allow that.
+func (c *check) finishEqualPass() {
+	s, comparison, kept := c.service, c.comparison, c.findRequestedDigest()
+	update, result, reason := &SettingsUpdate{}, adminapi.CheckEqual, ""
+	hasRecordSum := c.addSumBase(update)
+	missing := slices.DeleteFunc(comparison.listMissingMembers(), func(member *shard.Member) bool { return !member.IsVoter() && !s.divergent[c.request.Name] })
+	if len(missing) == 0 {
+		delete(s.divergent, c.request.Name)
+		update.ReleasedReplicas, update.KeptReplica = listReplicaIDs(comparison.Digests), kept.GetReplicaId()
+	} else if kept != nil && !comparison.isServing(kept) {
+		c.followReference(update, kept)
 	}
 	switch {
-	case !slices.Contains(c.report.RebuiltNodes, target.name):
-		c.report.RebuiltNodes = append(c.report.RebuiltNodes, target.name)
-	case isRequested && !slices.Contains(c.retriedNodes, target.name):
-		// A leader change can cancel a rebuild, because the former leader grants no permit.
-		c.retriedNodes = append(c.retriedNodes, target.name)
+	case len(missing) > 0:
+		result, reason = adminapi.CheckIncomplete, fmt.Sprintf("the replica on %s is unreachable, lags or has moved", s.findNodeName(missing[0].NodeId))
+	case len(c.report.RebuiltNodes) > 0:
+		s.config.Logger.Warn("rebuilt replicas that differed", "shard", c.request.Name, "nodes", c.report.RebuiltNodes)
+		result = adminapi.CheckRepaired
+	case c.request.KeepNode != "" && kept == nil:
+		result, reason = adminapi.CheckIncomplete, fmt.Sprintf("the replicas are equal, and the node to keep, %q, has none: see sunkv shard copies for its archives", c.request.KeepNode)
+	case !hasRecordSum:
+		s.schedule.unverifiableShards[c.id] = true
+		result, reason = adminapi.CheckUnverified, "the replicas agree, but may all be copies of one, because a silent voter was replaced before the shard had a record sum: --keep NODE confirms them"
+	}
+	c.updateSettings(comparison, update, func(bool) { c.finish(result, reason) })
+}
+
+func listReplicaIDs[T interface{ GetReplicaId() uint64 }](replicas []T) (ids []uint64) {
+	for _, replica := range replicas {
+		ids = append(ids, replica.GetReplicaId())
+	}
+	return ids
+}
+
+// followReference makes update let only the members with the records of reference serve.
+func (c *check) followReference(update *SettingsUpdate, reference *Digest) {
+	update.QuarantinedReplicas = listReplicaIDs(c.comparison.listDigests(reference.differsFrom))
+	update.ReleasedReplicas = listReplicaIDs(c.comparison.listDigests(reference.equals))
+	if reference == c.findRequestedDigest() {
+		// A member that was not compared could later complete a majority against the kept one.
+		update.QuarantinedReplicas, update.KeptReplica = listReplicaIDs(c.comparison.Config.Members), reference.ReplicaId
+	}
+}
+
+// quarantineAndRepair follows a pass with a difference. A quarantine erases nothing, so a majority suffices for it.
+func (c *check) quarantineAndRepair() {
+	comparison, update := c.comparison, &SettingsUpdate{}
+	reference, isProven, err := comparison.selectReference(c.formatNode)
+	if kept := c.findRequestedDigest(); kept != nil {
+		reference, err = kept, nil
+	}
+	switch {
+	case errors.Is(err, errAllDamaged):
+		update.QuarantinedReplicas = listReplicaIDs(comparison.Digests)
+	case err != nil:
+		update.QuarantinedReplicas = listReplicaIDs(comparison.Config.Members)
 	default:
-		c.finish(adminapi.CheckDifferent, fmt.Sprintf("the replica on %s still differs after an attempt to rebuild it, which needs %s", target.name, c.describeRebuildRequirement(target, isRequested)))
-		return
+		c.followReference(update, reference)
+		if reference.HasRecordSum && comparison.isDamaged(reference) {
+			c.beginSumEpoch(comparison, update)
+			return
+		}
 	}
-	request := &Rebuild{ShardId: uint64(c.id), ReplicaId: target.replicaID, IsRequested: isRequested}
-	for _, source := range c.tally.listEqual(reference) {
-		request.SourceNodes = append(request.SourceNodes, source.node)
+	if c.request.KeepNode != "" && c.findRequestedDigest() == nil {
+		err = fmt.Errorf("the node to keep, %q, has no replica that answered", c.request.KeepNode)
 	}
-	c.awaitRebuild(topology.NodeID(target.node), request)
+	c.updateSettings(comparison, update, func(bool) {
+		if err == nil {
+			err = c.startRepair(reference, isProven)
+		}
+		if err != nil {
+			c.finish(adminapi.CheckDifferent, err.Error())
+		}
+	})
+}
+
+// startRepair rebuilds one member that differs from reference, so that the others can commit. Only an operator's check
+// rebuilds a voter that was merely outvoted. For a learner that suffices, because its promotion would otherwise wait.
+func (c *check) startRepair(reference *Digest, isProven bool) error {
+	comparison, isRequested := c.comparison, c.service.requested[c.request.Name] == c
+	// A learner goes first, because a voter's rebuild may wait for its promotion.
+	different := comparison.listDigests(reference.differsFrom)
+	target := different[max(slices.IndexFunc(different, func(digest *Digest) bool { return !comparison.isVoter(digest) }), 0)]
+	switch name := c.formatNode(target); {
+	case !isRequested && !isProven && comparison.isVoter(target):
+		return fmt.Errorf("%s differs from %s, and no record sum shows which is damaged: sunkv shard check rebuilds the former", name, c.formatNode(reference))
+	case !isRequested && !c.firstConfig.IsQuarantined(target.ReplicaId):
+		c.service.runAfter(confirmationDelay, func() { c.service.schedule.repairs.add(c.request.Name) })
+		return fmt.Errorf("the replica on %s is quarantined, and is rebuilt if a second check confirms its damage", name)
+	case !slices.Contains(c.report.RebuiltNodes, name):
+		c.report.RebuiltNodes = append(c.report.RebuiltNodes, name)
+	case isRequested && !slices.Contains(c.retriedNodes, name):
+		// A leader change can cancel a rebuild, because the former leader grants no permit.
+		c.retriedNodes = append(c.retriedNodes, name)
+	default:
+		return fmt.Errorf("the replica on %s still differs after an attempt to rebuild it, which needs %s", name, c.describeRebuildRequirement(target, isRequested))
+	}
+	request := &Rebuild{ShardId: uint64(c.id), ReplicaId: target.ReplicaId, IsRequested: isRequested}
+	for _, source := range comparison.listDigests(reference.equals) {
+		request.SourceNodes = append(request.SourceNodes, comparison.Config.FindReplica(source.ReplicaId).GetNodeId())
+	}
+	c.awaitRebuild(comparison.Config.FindReplica(target.ReplicaId).Node(), request)
+	return nil
 }
 
 // describeRebuildRequirement returns what a failed rebuild of target may have lacked.
-func (c *check) describeRebuildRequirement(target *memberSum, isRequested bool) string {
-	if absent := c.tally.listMembers(func(member *memberSum) bool { return member.isVoter && !member.isComplete }); target.isVoter && len(absent) > 0 {
-		return fmt.Sprintf("both other voters: the one on %s is unreachable or lags", absent[0].name)
+func (c *check) describeRebuildRequirement(target *Digest, isRequested bool) string {
+	missing := c.comparison.listMissingMembers()
+	if index := slices.IndexFunc(missing, (*shard.Member).IsVoter); index >= 0 && c.comparison.isVoter(target) {
+		return fmt.Sprintf("both other voters: the one on %s is unreachable or lags", c.service.findNodeName(missing[index].NodeId))
 	}
 	if isRequested {
 		return "free disk space of twice its size"

@@ -79,7 +79,7 @@ func (f *fixture) deleteRecord(node *virtualcluster.Node) {
 
 func (f *fixture) listChecksums() (checksums []uint64) {
 	for _, node := range f.voters {
-		sum, err := storage.ComputeChecksum(node.Engine, uint64(f.id))
+		sum, err := storage.ComputeRecordSum(node.Engine, uint64(f.id))
 		if err != nil {
 			f.t.Fatal(err)
 		}
@@ -127,7 +127,7 @@ func (f *fixture) expectRepaired() {
 	}
 }
 
-// addLargeValues makes the shard span two ranges.
+// addLargeValues makes the shard need several steps of a scan.
 func (f *fixture) addLargeValues() {
 	for number := range 12 {
 		f.MustRun(f.voters[0], "SET", fmt.Sprint("{a}large", number), strings.Repeat("x", 900<<10))
@@ -164,7 +164,7 @@ func TestCheckOfEqualReplicasWritesNoEntry(t *testing.T) {
 	}
 }
 
-func TestBusyReplicasAreEqualInEveryRange(t *testing.T) {
+func TestBusyReplicasAreEqual(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	f.addLargeValues()
 	f.startWrites()
@@ -181,7 +181,6 @@ func TestDamagedReplicaIsRebuiltUnderWrites(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{EnablePlanner: true, Settings: `{"policy": "static"}`})
 			f.addLargeValues()
-			// The larger value moves the end of the first range.
 			f.damageRecord(f.voters[position], 0, func(writer *storage.ShardWriter, key, value []byte) {
 				writer.Put(key, append(value, make([]byte, 1<<20)...))
 			})
@@ -203,9 +202,10 @@ func TestRebuildRemovesExtraRecord(t *testing.T) {
 	f.expectRepaired()
 }
 
-func TestOnlyOperatorResolvesAmbiguousDifference(t *testing.T) {
+func TestIntactReplicaRepairsADamagedMajority(t *testing.T) {
 	for name, damage := range map[string]func(f *fixture, node *virtualcluster.Node){
 		"all three differ":        func(f *fixture, node *virtualcluster.Node) { f.replaceValue(node, node.Self.Name, 0) },
+		"majority has one value":  func(f *fixture, node *virtualcluster.Node) { f.replaceValue(node, "modified", 0) },
 		"majority lacks a record": (*fixture).deleteRecord,
 		"majority missed a write": func(f *fixture, node *virtualcluster.Node) { f.replaceValue(node, "previous", -1) },
 	} {
@@ -213,17 +213,46 @@ func TestOnlyOperatorResolvesAmbiguousDifference(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{})
 			damage(f, f.voters[0])
 			damage(f, f.voters[1])
-			before := f.listChecksums()
-			f.runCheck("", adminapi.CheckDifferent)
-			f.runCheck("unknown-node", adminapi.CheckDifferent)
-			f.RunFor(2 * time.Minute)
-			if after, stats := f.listChecksums(), f.outsider.Stats(false).Checksums; !slices.Equal(before, after) || stats.DivergentName != "a" {
-				t.Fatalf("checksums went from %x to %x, and the stats are %+v", before, after, stats)
-			}
-			f.runCheck(f.voters[2].Self.Name, adminapi.CheckRepaired)
+			f.MustRun(f.voters[0], "APPEND", "{a}key", "!")
+			f.Restart(f.voters[2])
+			f.RunFor(100 * time.Second)
 			f.expectRepaired()
+			f.expectOriginalValue()
 		})
 	}
+}
+
+func TestOnlyOperatorDecidesWithoutAMajority(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.applyWrongly(f.voters[0], "modified")
+	f.applyWrongly(f.voters[1], "replaced")
+	before := f.listChecksums()
+	f.runCheck("", adminapi.CheckDifferent)
+	f.runCheck("unknown-node", adminapi.CheckDifferent)
+	f.RunFor(2 * time.Minute)
+	if after, stats := f.listChecksums(), f.outsider.Stats(false).Checksums; !slices.Equal(before, after) || stats.DivergentName != "a" {
+		t.Fatalf("checksums went from %x to %x, and the stats are %+v", before, after, stats)
+	}
+	f.runCheck(f.voters[2].Self.Name, adminapi.CheckRepaired)
+	f.expectRepaired()
+}
+
+func TestTransientDamageCostsNoRebuild(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	damaged := f.voters[1]
+	f.SetReaders(f.id, damaged)
+	f.damageRecord(damaged, 0, func(writer *storage.ShardWriter, key, _ []byte) { writer.Put(append(key, 'x'), nil) })
+	f.Restart(f.voters[2])
+	f.WaitUntil("the replica is quarantined", 90*time.Second, func() bool {
+		status, _ := damaged.Host.Status(f.id)
+		return status.Config.IsNodeQuarantined(damaged.ID())
+	})
+	f.damageRecord(damaged, 0, func(writer *storage.ShardWriter, key, _ []byte) { writer.Delete(append(key, 'x')) })
+	f.RunFor(20 * time.Second)
+	if _, isLocal := damaged.Host.TryRead(f.NewRequest(damaged, "GET", "{a}key"), nil); !isLocal {
+		t.Error("the replica serves no read, expected its quarantine to have ended")
+	}
+	f.expectNoArchive(damaged)
 }
 
 func TestTwoReplicasAreNoMajority(t *testing.T) {
@@ -231,7 +260,7 @@ func TestTwoReplicasAreNoMajority(t *testing.T) {
 	f.CutPower(f.voters[2])
 	f.RunFor(5 * time.Second)
 	f.runCheck("", adminapi.CheckIncomplete)
-	f.replaceValue(f.voters[0], "modified", 0)
+	f.applyWrongly(f.voters[0], "modified")
 	if report := f.runCheck("", adminapi.CheckDifferent); len(report.RebuiltNodes) > 0 {
 		t.Errorf("rebuilt %v", report.RebuiltNodes)
 	}
@@ -273,7 +302,7 @@ func TestBackgroundCheckKeepsAnOutvotedReplica(t *testing.T) {
 		t.Run(fmt.Sprint(damagedCount, " damaged voters"), func(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{})
 			for _, node := range f.voters[:damagedCount] {
-				f.replaceValue(node, "modified", 0)
+				f.applyWrongly(node, "modified")
 			}
 			before := f.listChecksums()
 			f.Restart(f.voters[2])
@@ -305,7 +334,7 @@ func TestLeaderChecksShardWhenItIsDue(t *testing.T) {
 
 func TestBlockedRebuildNamesTheAbsentVoter(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	f.replaceValue(f.voters[1], "modified", 0)
+	f.applyWrongly(f.voters[1], "modified")
 	f.voters[2].Crash()
 	f.RunFor(5 * time.Second)
 	report := f.runCheck(f.voters[0].Self.Name, adminapi.CheckDifferent)

@@ -12,6 +12,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
+	shard "sunkv/internal/shard"
 	sync "sync"
 	unsafe "unsafe"
 )
@@ -23,34 +24,34 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Range names the live records of a shard from start_key on. They end at end_key if it is set, and after
-// limit_bytes, which defaults to maxRangeBytes, in any case.
-type Range struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	ShardId  uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	StartKey []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	EndKey   []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	// The applied index at which to read the records. The leader sets it.
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	LimitBytes    uint64 `protobuf:"varint,5,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+// DigestRequest asks a leader for a Comparison, or a member for a Digest.
+type DigestRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// The applied index at which to read the replica. The leader sets it.
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The rate of a scan of all records, or 0 to read only the applied state.
+	BytesPerSecond uint64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// Names that scan, and ends an earlier one with this id.
+	ScanId        uint64 `protobuf:"fixed64,4,opt,name=scan_id,json=scanId,proto3" json:"scan_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Range) Reset() {
-	*x = Range{}
+func (x *DigestRequest) Reset() {
+	*x = DigestRequest{}
 	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Range) String() string {
+func (x *DigestRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Range) ProtoMessage() {}
+func (*DigestRequest) ProtoMessage() {}
 
-func (x *Range) ProtoReflect() protoreflect.Message {
+func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -62,65 +63,56 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Range.ProtoReflect.Descriptor instead.
-func (*Range) Descriptor() ([]byte, []int) {
+// Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
+func (*DigestRequest) Descriptor() ([]byte, []int) {
 	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Range) GetShardId() uint64 {
+func (x *DigestRequest) GetShardId() uint64 {
 	if x != nil {
 		return x.ShardId
 	}
 	return 0
 }
 
-func (x *Range) GetStartKey() []byte {
-	if x != nil {
-		return x.StartKey
-	}
-	return nil
-}
-
-func (x *Range) GetEndKey() []byte {
-	if x != nil {
-		return x.EndKey
-	}
-	return nil
-}
-
-func (x *Range) GetIndex() uint64 {
+func (x *DigestRequest) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *Range) GetLimitBytes() uint64 {
+func (x *DigestRequest) GetBytesPerSecond() uint64 {
 	if x != nil {
-		return x.LimitBytes
+		return x.BytesPerSecond
 	}
 	return 0
 }
 
-// Digest describes a Range at one member.
+func (x *DigestRequest) GetScanId() uint64 {
+	if x != nil {
+		return x.ScanId
+	}
+	return 0
+}
+
+// Digest describes one member at the index of a DigestRequest.
 type Digest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	IsVoter       bool                   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
-	IsQuarantined bool                   `protobuf:"varint,10,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
-	// False if the member could not read the range at its index. The remaining fields are then empty.
-	IsValid  bool   `protobuf:"varint,4,opt,name=is_valid,json=isValid,proto3" json:"is_valid,omitempty"`
-	Checksum uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// The size of the keys and values, and the sum of the indexes of the entries that wrote them.
-	SizeBytes uint64 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	IndexSum  uint64 `protobuf:"varint,7,opt,name=index_sum,json=indexSum,proto3" json:"index_sum,omitempty"`
-	// Where the next range starts, or empty after the last one.
-	NextKey []byte `protobuf:"bytes,8,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	// The size of the whole shard, according to the member's applied state.
-	UserBytes uint64 `protobuf:"varint,9,opt,name=user_bytes,json=userBytes,proto3" json:"user_bytes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// Those of the member's shard.State.
+	RecordSum    uint64 `protobuf:"fixed64,2,opt,name=record_sum,json=recordSum,proto3" json:"record_sum,omitempty"`
+	HasRecordSum bool   `protobuf:"varint,3,opt,name=has_record_sum,json=hasRecordSum,proto3" json:"has_record_sum,omitempty"`
+	UserBytes    uint64 `protobuf:"varint,4,opt,name=user_bytes,json=userBytes,proto3" json:"user_bytes,omitempty"`
+	// Those of its shard.Settings.
+	SumEpoch      uint64 `protobuf:"varint,5,opt,name=sum_epoch,json=sumEpoch,proto3" json:"sum_epoch,omitempty"`
+	AwaitsSumBase bool   `protobuf:"varint,6,opt,name=awaits_sum_base,json=awaitsSumBase,proto3" json:"awaits_sum_base,omitempty"`
 	// The member's staging.Service.IsUnverified.
-	IsUnverified  bool `protobuf:"varint,11,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	IsUnverified bool `protobuf:"varint,7,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	// Those of the member's staging.Scan.
+	ScannedSum    uint64 `protobuf:"fixed64,8,opt,name=scanned_sum,json=scannedSum,proto3" json:"scanned_sum,omitempty"`
+	ScannedBytes  uint64 `protobuf:"varint,9,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
+	IsComplete    bool   `protobuf:"varint,10,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,13 +147,6 @@ func (*Digest) Descriptor() ([]byte, []int) {
 	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Digest) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
 func (x *Digest) GetReplicaId() uint64 {
 	if x != nil {
 		return x.ReplicaId
@@ -169,53 +154,18 @@ func (x *Digest) GetReplicaId() uint64 {
 	return 0
 }
 
-func (x *Digest) GetIsVoter() bool {
+func (x *Digest) GetRecordSum() uint64 {
 	if x != nil {
-		return x.IsVoter
-	}
-	return false
-}
-
-func (x *Digest) GetIsQuarantined() bool {
-	if x != nil {
-		return x.IsQuarantined
-	}
-	return false
-}
-
-func (x *Digest) GetIsValid() bool {
-	if x != nil {
-		return x.IsValid
-	}
-	return false
-}
-
-func (x *Digest) GetChecksum() uint64 {
-	if x != nil {
-		return x.Checksum
+		return x.RecordSum
 	}
 	return 0
 }
 
-func (x *Digest) GetSizeBytes() uint64 {
+func (x *Digest) GetHasRecordSum() bool {
 	if x != nil {
-		return x.SizeBytes
+		return x.HasRecordSum
 	}
-	return 0
-}
-
-func (x *Digest) GetIndexSum() uint64 {
-	if x != nil {
-		return x.IndexSum
-	}
-	return 0
-}
-
-func (x *Digest) GetNextKey() []byte {
-	if x != nil {
-		return x.NextKey
-	}
-	return nil
+	return false
 }
 
 func (x *Digest) GetUserBytes() uint64 {
@@ -225,6 +175,20 @@ func (x *Digest) GetUserBytes() uint64 {
 	return 0
 }
 
+func (x *Digest) GetSumEpoch() uint64 {
+	if x != nil {
+		return x.SumEpoch
+	}
+	return 0
+}
+
+func (x *Digest) GetAwaitsSumBase() bool {
+	if x != nil {
+		return x.AwaitsSumBase
+	}
+	return false
+}
+
 func (x *Digest) GetIsUnverified() bool {
 	if x != nil {
 		return x.IsUnverified
@@ -232,19 +196,36 @@ func (x *Digest) GetIsUnverified() bool {
 	return false
 }
 
-// Comparison holds a Digest for every member, or none if the sender does not lead.
+func (x *Digest) GetScannedSum() uint64 {
+	if x != nil {
+		return x.ScannedSum
+	}
+	return 0
+}
+
+func (x *Digest) GetScannedBytes() uint64 {
+	if x != nil {
+		return x.ScannedBytes
+	}
+	return 0
+}
+
+func (x *Digest) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+// Comparison holds a Digest of each member that has answered. It is empty if the sender does not lead.
 type Comparison struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Digests []*Digest              `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
-	// Those of shard.Settings.
-	KeptReplica        uint64 `protobuf:"varint,3,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
-	QuarantineVersion  uint64 `protobuf:"varint,4,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
-	ConflictingArchive uint64 `protobuf:"fixed64,6,opt,name=conflicting_archive,json=conflictingArchive,proto3" json:"conflicting_archive,omitempty"`
-	// The result of shard.Config.HasUncomparedFormerVoter.
-	HasUncomparedFormerVoter bool `protobuf:"varint,5,opt,name=has_uncompared_former_voter,json=hasUncomparedFormerVoter,proto3" json:"has_uncompared_former_voter,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The leader's applied configuration when it began the comparison.
+	Config        *shard.Config `protobuf:"bytes,3,opt,name=config,proto3" json:"config,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Comparison) Reset() {
@@ -291,85 +272,11 @@ func (x *Comparison) GetDigests() []*Digest {
 	return nil
 }
 
-func (x *Comparison) GetKeptReplica() uint64 {
+func (x *Comparison) GetConfig() *shard.Config {
 	if x != nil {
-		return x.KeptReplica
+		return x.Config
 	}
-	return 0
-}
-
-func (x *Comparison) GetQuarantineVersion() uint64 {
-	if x != nil {
-		return x.QuarantineVersion
-	}
-	return 0
-}
-
-func (x *Comparison) GetConflictingArchive() uint64 {
-	if x != nil {
-		return x.ConflictingArchive
-	}
-	return 0
-}
-
-func (x *Comparison) GetHasUncomparedFormerVoter() bool {
-	if x != nil {
-		return x.HasUncomparedFormerVoter
-	}
-	return false
-}
-
-// Verified tells a member that all its records have equaled those of independent ones, in ranges from first_index on.
-type Verified struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Verified) Reset() {
-	*x = Verified{}
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Verified) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Verified) ProtoMessage() {}
-
-func (x *Verified) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Verified.ProtoReflect.Descriptor instead.
-func (*Verified) Descriptor() ([]byte, []int) {
-	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Verified) GetShardId() uint64 {
-	if x != nil {
-		return x.ShardId
-	}
-	return 0
-}
-
-func (x *Verified) GetFirstIndex() uint64 {
-	if x != nil {
-		return x.FirstIndex
-	}
-	return 0
+	return nil
 }
 
 // Rebuild asks a node to replace the records of its replica with a copy from the source nodes.
@@ -388,7 +295,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[4]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +307,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[4]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +320,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Rebuild) GetShardId() uint64 {
@@ -462,7 +369,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[5]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +381,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[5]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +394,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Permit) GetShardId() uint64 {
@@ -504,37 +411,38 @@ func (x *Permit) GetMinIndex() uint64 {
 	return 0
 }
 
-// Quarantine asks the leader to change shard.Settings.quarantined_replicas.
-type Quarantine struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	ShardId          uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	AddedReplicas    []uint64               `protobuf:"varint,2,rep,packed,name=added_replicas,json=addedReplicas,proto3" json:"added_replicas,omitempty"`
-	ReleasedReplicas []uint64               `protobuf:"varint,3,rep,packed,name=released_replicas,json=releasedReplicas,proto3" json:"released_replicas,omitempty"`
-	// Replaces that of shard.Settings, unless it is 0.
-	KeptReplica uint64 `protobuf:"varint,4,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
-	// The change applies only on top of this shard.Settings.quarantine_version.
-	BaseVersion uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	// Unless it is 0, replaces that of shard.Settings, and quarantines all members.
-	ConflictingArchive uint64 `protobuf:"fixed64,6,opt,name=conflicting_archive,json=conflictingArchive,proto3" json:"conflicting_archive,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+// SettingsUpdate asks the leader to change the fields of shard.Settings that belong to this package.
+type SettingsUpdate struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// The update applies only on top of this quarantine_version.
+	BaseVersion         uint64   `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	QuarantinedReplicas []uint64 `protobuf:"varint,3,rep,packed,name=quarantined_replicas,json=quarantinedReplicas,proto3" json:"quarantined_replicas,omitempty"`
+	ReleasedReplicas    []uint64 `protobuf:"varint,4,rep,packed,name=released_replicas,json=releasedReplicas,proto3" json:"released_replicas,omitempty"`
+	// Replaces that of the settings, unless it is 0.
+	KeptReplica uint64 `protobuf:"varint,5,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
+	// Begins this epoch, unless it has begun. With sum_base, completes it instead.
+	SumEpoch      uint64  `protobuf:"varint,6,opt,name=sum_epoch,json=sumEpoch,proto3" json:"sum_epoch,omitempty"`
+	SumBase       *uint64 `protobuf:"fixed64,7,opt,name=sum_base,json=sumBase,proto3,oneof" json:"sum_base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Quarantine) Reset() {
-	*x = Quarantine{}
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[6]
+func (x *SettingsUpdate) Reset() {
+	*x = SettingsUpdate{}
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Quarantine) String() string {
+func (x *SettingsUpdate) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Quarantine) ProtoMessage() {}
+func (*SettingsUpdate) ProtoMessage() {}
 
-func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[6]
+func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,55 +453,62 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
-func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{6}
+// Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
+func (*SettingsUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Quarantine) GetShardId() uint64 {
+func (x *SettingsUpdate) GetShardId() uint64 {
 	if x != nil {
 		return x.ShardId
 	}
 	return 0
 }
 
-func (x *Quarantine) GetAddedReplicas() []uint64 {
-	if x != nil {
-		return x.AddedReplicas
-	}
-	return nil
-}
-
-func (x *Quarantine) GetReleasedReplicas() []uint64 {
-	if x != nil {
-		return x.ReleasedReplicas
-	}
-	return nil
-}
-
-func (x *Quarantine) GetKeptReplica() uint64 {
-	if x != nil {
-		return x.KeptReplica
-	}
-	return 0
-}
-
-func (x *Quarantine) GetBaseVersion() uint64 {
+func (x *SettingsUpdate) GetBaseVersion() uint64 {
 	if x != nil {
 		return x.BaseVersion
 	}
 	return 0
 }
 
-func (x *Quarantine) GetConflictingArchive() uint64 {
+func (x *SettingsUpdate) GetQuarantinedReplicas() []uint64 {
 	if x != nil {
-		return x.ConflictingArchive
+		return x.QuarantinedReplicas
+	}
+	return nil
+}
+
+func (x *SettingsUpdate) GetReleasedReplicas() []uint64 {
+	if x != nil {
+		return x.ReleasedReplicas
+	}
+	return nil
+}
+
+func (x *SettingsUpdate) GetKeptReplica() uint64 {
+	if x != nil {
+		return x.KeptReplica
 	}
 	return 0
 }
 
-// QuarantineReply is empty if the request must be repeated.
-type QuarantineReply struct {
+func (x *SettingsUpdate) GetSumEpoch() uint64 {
+	if x != nil {
+		return x.SumEpoch
+	}
+	return 0
+}
+
+func (x *SettingsUpdate) GetSumBase() uint64 {
+	if x != nil && x.SumBase != nil {
+		return *x.SumBase
+	}
+	return 0
+}
+
+// SettingsReply is empty if the request must be repeated.
+type SettingsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsApplied     bool                   `protobuf:"varint,1,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
 	IsOutdated    bool                   `protobuf:"varint,2,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
@@ -601,21 +516,21 @@ type QuarantineReply struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *QuarantineReply) Reset() {
-	*x = QuarantineReply{}
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[7]
+func (x *SettingsReply) Reset() {
+	*x = SettingsReply{}
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *QuarantineReply) String() string {
+func (x *SettingsReply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*QuarantineReply) ProtoMessage() {}
+func (*SettingsReply) ProtoMessage() {}
 
-func (x *QuarantineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[7]
+func (x *SettingsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,207 +541,21 @@ func (x *QuarantineReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use QuarantineReply.ProtoReflect.Descriptor instead.
-func (*QuarantineReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{7}
+// Deprecated: Use SettingsReply.ProtoReflect.Descriptor instead.
+func (*SettingsReply) Descriptor() ([]byte, []int) {
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *QuarantineReply) GetIsApplied() bool {
+func (x *SettingsReply) GetIsApplied() bool {
 	if x != nil {
 		return x.IsApplied
 	}
 	return false
 }
 
-func (x *QuarantineReply) GetIsOutdated() bool {
+func (x *SettingsReply) GetIsOutdated() bool {
 	if x != nil {
 		return x.IsOutdated
-	}
-	return false
-}
-
-// ArchiveRange asks the leader for its records from start_key on that no entry after index has written.
-type ArchiveRange struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	ShardId uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	// Those of the staging.Archive.
-	ArchiveId uint64 `protobuf:"fixed64,2,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
-	Index     uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	TermEpoch uint32 `protobuf:"varint,4,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
-	StartKey  []byte `protobuf:"bytes,5,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	// Keys of the archive for the leader to look up, from any range. If there are some, no digests are returned.
-	ArchivedKeys  [][]byte `protobuf:"bytes,6,rep,name=archived_keys,json=archivedKeys,proto3" json:"archived_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ArchiveRange) Reset() {
-	*x = ArchiveRange{}
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ArchiveRange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ArchiveRange) ProtoMessage() {}
-
-func (x *ArchiveRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ArchiveRange.ProtoReflect.Descriptor instead.
-func (*ArchiveRange) Descriptor() ([]byte, []int) {
-	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *ArchiveRange) GetShardId() uint64 {
-	if x != nil {
-		return x.ShardId
-	}
-	return 0
-}
-
-func (x *ArchiveRange) GetArchiveId() uint64 {
-	if x != nil {
-		return x.ArchiveId
-	}
-	return 0
-}
-
-func (x *ArchiveRange) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *ArchiveRange) GetTermEpoch() uint32 {
-	if x != nil {
-		return x.TermEpoch
-	}
-	return 0
-}
-
-func (x *ArchiveRange) GetStartKey() []byte {
-	if x != nil {
-		return x.StartKey
-	}
-	return nil
-}
-
-func (x *ArchiveRange) GetArchivedKeys() [][]byte {
-	if x != nil {
-		return x.ArchivedKeys
-	}
-	return nil
-}
-
-// UnchangedRecords answers an ArchiveRange. It is empty if the request must be repeated.
-type UnchangedRecords struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The archive is in shard.Settings.reported_archives, or may hold entries whose loss an operator has accepted.
-	IsObsolete bool `protobuf:"varint,1,opt,name=is_obsolete,json=isObsolete,proto3" json:"is_obsolete,omitempty"`
-	// Set with the remaining fields.
-	IsValid bool `protobuf:"varint,2,opt,name=is_valid,json=isValid,proto3" json:"is_valid,omitempty"`
-	// For shard.DecodeKeyDigests.
-	Digests []byte `protobuf:"bytes,3,opt,name=digests,proto3" json:"digests,omitempty"`
-	// Where the next range starts, or empty after the last one.
-	NextKey      []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	ScannedBytes uint64 `protobuf:"varint,5,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
-	// That of shard.Settings.
-	QuarantineVersion uint64 `protobuf:"varint,6,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
-	// One of archived_keys is absent, although no entry after index has deleted it.
-	LacksArchivedKey bool `protobuf:"varint,7,opt,name=lacks_archived_key,json=lacksArchivedKey,proto3" json:"lacks_archived_key,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *UnchangedRecords) Reset() {
-	*x = UnchangedRecords{}
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UnchangedRecords) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UnchangedRecords) ProtoMessage() {}
-
-func (x *UnchangedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UnchangedRecords.ProtoReflect.Descriptor instead.
-func (*UnchangedRecords) Descriptor() ([]byte, []int) {
-	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *UnchangedRecords) GetIsObsolete() bool {
-	if x != nil {
-		return x.IsObsolete
-	}
-	return false
-}
-
-func (x *UnchangedRecords) GetIsValid() bool {
-	if x != nil {
-		return x.IsValid
-	}
-	return false
-}
-
-func (x *UnchangedRecords) GetDigests() []byte {
-	if x != nil {
-		return x.Digests
-	}
-	return nil
-}
-
-func (x *UnchangedRecords) GetNextKey() []byte {
-	if x != nil {
-		return x.NextKey
-	}
-	return nil
-}
-
-func (x *UnchangedRecords) GetScannedBytes() uint64 {
-	if x != nil {
-		return x.ScannedBytes
-	}
-	return 0
-}
-
-func (x *UnchangedRecords) GetQuarantineVersion() uint64 {
-	if x != nil {
-		return x.QuarantineVersion
-	}
-	return 0
-}
-
-func (x *UnchangedRecords) GetLacksArchivedKey() bool {
-	if x != nil {
-		return x.LacksArchivedKey
 	}
 	return false
 }
@@ -835,42 +564,34 @@ var File_internal_replication_checksum_checksum_proto protoreflect.FileDescripto
 
 const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/checksum/checksum.proto\x12\x0esunkv.checksum\"\x8f\x01\n" +
-	"\x05Range\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1b\n" +
-	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1f\n" +
-	"\vlimit_bytes\x18\x05 \x01(\x04R\n" +
-	"limitBytes\"\xd4\x02\n" +
-	"\x06Digest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
+	",internal/replication/checksum/checksum.proto\x12\x0esunkv.checksum\x1a\x1ainternal/shard/shard.proto\"\x83\x01\n" +
+	"\rDigestRequest\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\x12\x17\n" +
+	"\ascan_id\x18\x04 \x01(\x06R\x06scanId\"\xdc\x02\n" +
+	"\x06Digest\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x19\n" +
-	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12%\n" +
-	"\x0eis_quarantined\x18\n" +
-	" \x01(\bR\risQuarantined\x12\x19\n" +
-	"\bis_valid\x18\x04 \x01(\bR\aisValid\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x1d\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12\x1b\n" +
-	"\tindex_sum\x18\a \x01(\x04R\bindexSum\x12\x19\n" +
-	"\bnext_key\x18\b \x01(\fR\anextKey\x12\x1d\n" +
+	"record_sum\x18\x02 \x01(\x06R\trecordSum\x12$\n" +
+	"\x0ehas_record_sum\x18\x03 \x01(\bR\fhasRecordSum\x12\x1d\n" +
 	"\n" +
-	"user_bytes\x18\t \x01(\x04R\tuserBytes\x12#\n" +
-	"\ris_unverified\x18\v \x01(\bR\fisUnverified\"\x96\x02\n" +
+	"user_bytes\x18\x04 \x01(\x04R\tuserBytes\x12\x1b\n" +
+	"\tsum_epoch\x18\x05 \x01(\x04R\bsumEpoch\x12&\n" +
+	"\x0fawaits_sum_base\x18\x06 \x01(\bR\rawaitsSumBase\x12#\n" +
+	"\ris_unverified\x18\a \x01(\bR\fisUnverified\x12\x1f\n" +
+	"\vscanned_sum\x18\b \x01(\x06R\n" +
+	"scannedSum\x12#\n" +
+	"\rscanned_bytes\x18\t \x01(\x04R\fscannedBytes\x12\x1f\n" +
+	"\vis_complete\x18\n" +
+	" \x01(\bR\n" +
+	"isComplete\"\x81\x01\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\adigests\x18\x02 \x03(\v2\x16.sunkv.checksum.DigestR\adigests\x12!\n" +
-	"\fkept_replica\x18\x03 \x01(\x04R\vkeptReplica\x12-\n" +
-	"\x12quarantine_version\x18\x04 \x01(\x04R\x11quarantineVersion\x12/\n" +
-	"\x13conflicting_archive\x18\x06 \x01(\x06R\x12conflictingArchive\x12=\n" +
-	"\x1bhas_uncompared_former_voter\x18\x05 \x01(\bR\x18hasUncomparedFormerVoter\"F\n" +
-	"\bVerified\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1f\n" +
-	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex\"\xa2\x01\n" +
+	"\adigests\x18\x02 \x03(\v2\x16.sunkv.checksum.DigestR\adigests\x12+\n" +
+	"\x06config\x18\x03 \x01(\v2\x13.sunkv.shard.ConfigR\x06config\"\xa2\x01\n" +
 	"\aRebuild\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -880,38 +601,21 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\fis_requested\x18\x05 \x01(\bR\visRequested\"@\n" +
 	"\x06Permit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1b\n" +
-	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xf2\x01\n" +
-	"\n" +
-	"Quarantine\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12%\n" +
-	"\x0eadded_replicas\x18\x02 \x03(\x04R\raddedReplicas\x12+\n" +
-	"\x11released_replicas\x18\x03 \x03(\x04R\x10releasedReplicas\x12!\n" +
-	"\fkept_replica\x18\x04 \x01(\x04R\vkeptReplica\x12!\n" +
-	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12/\n" +
-	"\x13conflicting_archive\x18\x06 \x01(\x06R\x12conflictingArchive\"Q\n" +
-	"\x0fQuarantineReply\x12\x1d\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\x9b\x02\n" +
+	"\x0eSettingsUpdate\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12!\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x121\n" +
+	"\x14quarantined_replicas\x18\x03 \x03(\x04R\x13quarantinedReplicas\x12+\n" +
+	"\x11released_replicas\x18\x04 \x03(\x04R\x10releasedReplicas\x12!\n" +
+	"\fkept_replica\x18\x05 \x01(\x04R\vkeptReplica\x12\x1b\n" +
+	"\tsum_epoch\x18\x06 \x01(\x04R\bsumEpoch\x12\x1e\n" +
+	"\bsum_base\x18\a \x01(\x06H\x00R\asumBase\x88\x01\x01B\v\n" +
+	"\t_sum_base\"O\n" +
+	"\rSettingsReply\x12\x1d\n" +
 	"\n" +
 	"is_applied\x18\x01 \x01(\bR\tisApplied\x12\x1f\n" +
 	"\vis_outdated\x18\x02 \x01(\bR\n" +
-	"isOutdated\"\xbf\x01\n" +
-	"\fArchiveRange\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
-	"\n" +
-	"archive_id\x18\x02 \x01(\x06R\tarchiveId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
-	"\n" +
-	"term_epoch\x18\x04 \x01(\rR\ttermEpoch\x12\x1b\n" +
-	"\tstart_key\x18\x05 \x01(\fR\bstartKey\x12#\n" +
-	"\rarchived_keys\x18\x06 \x03(\fR\farchivedKeys\"\x85\x02\n" +
-	"\x10UnchangedRecords\x12\x1f\n" +
-	"\vis_obsolete\x18\x01 \x01(\bR\n" +
-	"isObsolete\x12\x19\n" +
-	"\bis_valid\x18\x02 \x01(\bR\aisValid\x12\x18\n" +
-	"\adigests\x18\x03 \x01(\fR\adigests\x12\x19\n" +
-	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12#\n" +
-	"\rscanned_bytes\x18\x05 \x01(\x04R\fscannedBytes\x12-\n" +
-	"\x12quarantine_version\x18\x06 \x01(\x04R\x11quarantineVersion\x12,\n" +
-	"\x12lacks_archived_key\x18\a \x01(\bR\x10lacksArchivedKeyB%Z#sunkv/internal/replication/checksumb\x06proto3"
+	"isOutdatedB%Z#sunkv/internal/replication/checksumb\x06proto3"
 
 var (
 	file_internal_replication_checksum_checksum_proto_rawDescOnce sync.Once
@@ -925,26 +629,25 @@ func file_internal_replication_checksum_checksum_proto_rawDescGZIP() []byte {
 	return file_internal_replication_checksum_checksum_proto_rawDescData
 }
 
-var file_internal_replication_checksum_checksum_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_replication_checksum_checksum_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_replication_checksum_checksum_proto_goTypes = []any{
-	(*Range)(nil),            // 0: sunkv.checksum.Range
-	(*Digest)(nil),           // 1: sunkv.checksum.Digest
-	(*Comparison)(nil),       // 2: sunkv.checksum.Comparison
-	(*Verified)(nil),         // 3: sunkv.checksum.Verified
-	(*Rebuild)(nil),          // 4: sunkv.checksum.Rebuild
-	(*Permit)(nil),           // 5: sunkv.checksum.Permit
-	(*Quarantine)(nil),       // 6: sunkv.checksum.Quarantine
-	(*QuarantineReply)(nil),  // 7: sunkv.checksum.QuarantineReply
-	(*ArchiveRange)(nil),     // 8: sunkv.checksum.ArchiveRange
-	(*UnchangedRecords)(nil), // 9: sunkv.checksum.UnchangedRecords
+	(*DigestRequest)(nil),  // 0: sunkv.checksum.DigestRequest
+	(*Digest)(nil),         // 1: sunkv.checksum.Digest
+	(*Comparison)(nil),     // 2: sunkv.checksum.Comparison
+	(*Rebuild)(nil),        // 3: sunkv.checksum.Rebuild
+	(*Permit)(nil),         // 4: sunkv.checksum.Permit
+	(*SettingsUpdate)(nil), // 5: sunkv.checksum.SettingsUpdate
+	(*SettingsReply)(nil),  // 6: sunkv.checksum.SettingsReply
+	(*shard.Config)(nil),   // 7: sunkv.shard.Config
 }
 var file_internal_replication_checksum_checksum_proto_depIdxs = []int32{
 	1, // 0: sunkv.checksum.Comparison.digests:type_name -> sunkv.checksum.Digest
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	7, // 1: sunkv.checksum.Comparison.config:type_name -> sunkv.shard.Config
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_checksum_checksum_proto_init() }
@@ -952,13 +655,14 @@ func file_internal_replication_checksum_checksum_proto_init() {
 	if File_internal_replication_checksum_checksum_proto != nil {
 		return
 	}
+	file_internal_replication_checksum_checksum_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_checksum_checksum_proto_rawDesc), len(file_internal_replication_checksum_checksum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	shard "sunkv/internal/shard"
 )
 
 const (
@@ -20,24 +21,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *Range) CloneVT() *Range {
+func (m *DigestRequest) CloneVT() *DigestRequest {
 	if m == nil {
-		return (*Range)(nil)
+		return (*DigestRequest)(nil)
 	}
-	r := new(Range)
+	r := new(DigestRequest)
 	r.ShardId = m.ShardId
 	r.Index = m.Index
-	r.LimitBytes = m.LimitBytes
-	if rhs := m.StartKey; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.StartKey = tmpBytes
-	}
-	if rhs := m.EndKey; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.EndKey = tmpBytes
-	}
+	r.BytesPerSecond = m.BytesPerSecond
+	r.ScanId = m.ScanId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -45,7 +37,7 @@ func (m *Range) CloneVT() *Range {
 	return r
 }
 
-func (m *Range) CloneMessageVT() proto.Message {
+func (m *DigestRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -54,21 +46,16 @@ func (m *Digest) CloneVT() *Digest {
 		return (*Digest)(nil)
 	}
 	r := new(Digest)
-	r.NodeId = m.NodeId
 	r.ReplicaId = m.ReplicaId
-	r.IsVoter = m.IsVoter
-	r.IsQuarantined = m.IsQuarantined
-	r.IsValid = m.IsValid
-	r.Checksum = m.Checksum
-	r.SizeBytes = m.SizeBytes
-	r.IndexSum = m.IndexSum
+	r.RecordSum = m.RecordSum
+	r.HasRecordSum = m.HasRecordSum
 	r.UserBytes = m.UserBytes
+	r.SumEpoch = m.SumEpoch
+	r.AwaitsSumBase = m.AwaitsSumBase
 	r.IsUnverified = m.IsUnverified
-	if rhs := m.NextKey; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.NextKey = tmpBytes
-	}
+	r.ScannedSum = m.ScannedSum
+	r.ScannedBytes = m.ScannedBytes
+	r.IsComplete = m.IsComplete
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -86,16 +73,19 @@ func (m *Comparison) CloneVT() *Comparison {
 	}
 	r := new(Comparison)
 	r.Index = m.Index
-	r.KeptReplica = m.KeptReplica
-	r.QuarantineVersion = m.QuarantineVersion
-	r.ConflictingArchive = m.ConflictingArchive
-	r.HasUncomparedFormerVoter = m.HasUncomparedFormerVoter
 	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]*Digest, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Digests = tmpContainer
+	}
+	if rhs := m.Config; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Config }); ok {
+			r.Config = vtpb.CloneVT()
+		} else {
+			r.Config = proto.Clone(rhs).(*shard.Config)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -105,24 +95,6 @@ func (m *Comparison) CloneVT() *Comparison {
 }
 
 func (m *Comparison) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *Verified) CloneVT() *Verified {
-	if m == nil {
-		return (*Verified)(nil)
-	}
-	r := new(Verified)
-	r.ShardId = m.ShardId
-	r.FirstIndex = m.FirstIndex
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Verified) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -169,24 +141,28 @@ func (m *Permit) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Quarantine) CloneVT() *Quarantine {
+func (m *SettingsUpdate) CloneVT() *SettingsUpdate {
 	if m == nil {
-		return (*Quarantine)(nil)
+		return (*SettingsUpdate)(nil)
 	}
-	r := new(Quarantine)
+	r := new(SettingsUpdate)
 	r.ShardId = m.ShardId
-	r.KeptReplica = m.KeptReplica
 	r.BaseVersion = m.BaseVersion
-	r.ConflictingArchive = m.ConflictingArchive
-	if rhs := m.AddedReplicas; rhs != nil {
+	r.KeptReplica = m.KeptReplica
+	r.SumEpoch = m.SumEpoch
+	if rhs := m.QuarantinedReplicas; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.AddedReplicas = tmpContainer
+		r.QuarantinedReplicas = tmpContainer
 	}
 	if rhs := m.ReleasedReplicas; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ReleasedReplicas = tmpContainer
+	}
+	if rhs := m.SumBase; rhs != nil {
+		tmpVal := *rhs
+		r.SumBase = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -195,15 +171,15 @@ func (m *Quarantine) CloneVT() *Quarantine {
 	return r
 }
 
-func (m *Quarantine) CloneMessageVT() proto.Message {
+func (m *SettingsUpdate) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *QuarantineReply) CloneVT() *QuarantineReply {
+func (m *SettingsReply) CloneVT() *SettingsReply {
 	if m == nil {
-		return (*QuarantineReply)(nil)
+		return (*SettingsReply)(nil)
 	}
-	r := new(QuarantineReply)
+	r := new(SettingsReply)
 	r.IsApplied = m.IsApplied
 	r.IsOutdated = m.IsOutdated
 	if len(m.unknownFields) > 0 {
@@ -213,76 +189,11 @@ func (m *QuarantineReply) CloneVT() *QuarantineReply {
 	return r
 }
 
-func (m *QuarantineReply) CloneMessageVT() proto.Message {
+func (m *SettingsReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ArchiveRange) CloneVT() *ArchiveRange {
-	if m == nil {
-		return (*ArchiveRange)(nil)
-	}
-	r := new(ArchiveRange)
-	r.ShardId = m.ShardId
-	r.ArchiveId = m.ArchiveId
-	r.Index = m.Index
-	r.TermEpoch = m.TermEpoch
-	if rhs := m.StartKey; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.StartKey = tmpBytes
-	}
-	if rhs := m.ArchivedKeys; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.ArchivedKeys = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ArchiveRange) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *UnchangedRecords) CloneVT() *UnchangedRecords {
-	if m == nil {
-		return (*UnchangedRecords)(nil)
-	}
-	r := new(UnchangedRecords)
-	r.IsObsolete = m.IsObsolete
-	r.IsValid = m.IsValid
-	r.ScannedBytes = m.ScannedBytes
-	r.QuarantineVersion = m.QuarantineVersion
-	r.LacksArchivedKey = m.LacksArchivedKey
-	if rhs := m.Digests; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Digests = tmpBytes
-	}
-	if rhs := m.NextKey; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.NextKey = tmpBytes
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *UnchangedRecords) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *Range) MarshalVT() (dAtA []byte, err error) {
+func (m *DigestRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -295,12 +206,12 @@ func (m *Range) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Range) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DigestRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Range) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DigestRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -312,29 +223,21 @@ func (m *Range) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LimitBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LimitBytes))
+	if m.ScanId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ScanId))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x21
+	}
+	if m.BytesPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesPerSecond))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
-		dAtA[i] = 0x20
-	}
-	if len(m.EndKey) > 0 {
-		i -= len(m.EndKey)
-		copy(dAtA[i:], m.EndKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EndKey)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if len(m.StartKey) > 0 {
-		i -= len(m.StartKey)
-		copy(dAtA[i:], m.StartKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StartKey)))
-		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x10
 	}
 	if m.ShardId != 0 {
 		i -= 8
@@ -375,6 +278,27 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsComplete {
+		i--
+		if m.IsComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ScannedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScannedBytes))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.ScannedSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ScannedSum))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.IsUnverified {
 		i--
 		if m.IsUnverified {
@@ -383,59 +307,31 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x58
+		dAtA[i] = 0x38
 	}
-	if m.IsQuarantined {
+	if m.AwaitsSumBase {
 		i--
-		if m.IsQuarantined {
+		if m.AwaitsSumBase {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x50
+		dAtA[i] = 0x30
+	}
+	if m.SumEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SumEpoch))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.UserBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UserBytes))
 		i--
-		dAtA[i] = 0x48
-	}
-	if len(m.NextKey) > 0 {
-		i -= len(m.NextKey)
-		copy(dAtA[i:], m.NextKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextKey)))
-		i--
-		dAtA[i] = 0x42
-	}
-	if m.IndexSum != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexSum))
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.SizeBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.Checksum != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Checksum))
-		i--
-		dAtA[i] = 0x29
-	}
-	if m.IsValid {
-		i--
-		if m.IsValid {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
 		dAtA[i] = 0x20
 	}
-	if m.IsVoter {
+	if m.HasRecordSum {
 		i--
-		if m.IsVoter {
+		if m.HasRecordSum {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -443,16 +339,16 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
+	if m.RecordSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecordSum))
+		i--
+		dAtA[i] = 0x11
+	}
 	if m.ReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaId))
 		i--
-		dAtA[i] = 0x10
-	}
-	if m.NodeId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodeId))
-		i--
-		dAtA[i] = 0x9
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -487,31 +383,27 @@ func (m *Comparison) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ConflictingArchive != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConflictingArchive))
-		i--
-		dAtA[i] = 0x31
-	}
-	if m.HasUncomparedFormerVoter {
-		i--
-		if m.HasUncomparedFormerVoter {
-			dAtA[i] = 1
+	if m.Config != nil {
+		if vtmsg, ok := interface{}(m.Config).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			dAtA[i] = 0
+			encoded, err := proto.Marshal(m.Config)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
 		i--
-		dAtA[i] = 0x28
-	}
-	if m.QuarantineVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantineVersion))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.KeptReplica != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptReplica))
-		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x1a
 	}
 	if len(m.Digests) > 0 {
 		for iNdEx := len(m.Digests) - 1; iNdEx >= 0; iNdEx-- {
@@ -529,50 +421,6 @@ func (m *Comparison) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
 		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Verified) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Verified) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Verified) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.FirstIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstIndex))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.ShardId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ShardId))
-		i--
-		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -694,7 +542,7 @@ func (m *Permit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Quarantine) MarshalVT() (dAtA []byte, err error) {
+func (m *SettingsUpdate) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -707,12 +555,12 @@ func (m *Quarantine) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Quarantine) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SettingsUpdate) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Quarantine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SettingsUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -724,21 +572,21 @@ func (m *Quarantine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ConflictingArchive != 0 {
+	if m.SumBase != nil {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConflictingArchive))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.SumBase))
 		i--
-		dAtA[i] = 0x31
+		dAtA[i] = 0x39
 	}
-	if m.BaseVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseVersion))
+	if m.SumEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SumEpoch))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x30
 	}
 	if m.KeptReplica != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptReplica))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x28
 	}
 	if len(m.ReleasedReplicas) > 0 {
 		var pksize2 int
@@ -758,16 +606,16 @@ func (m *Quarantine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x1a
+		dAtA[i] = 0x22
 	}
-	if len(m.AddedReplicas) > 0 {
+	if len(m.QuarantinedReplicas) > 0 {
 		var pksize4 int
-		for _, num := range m.AddedReplicas {
+		for _, num := range m.QuarantinedReplicas {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.AddedReplicas {
+		for _, num := range m.QuarantinedReplicas {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -778,7 +626,12 @@ func (m *Quarantine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x1a
+	}
+	if m.BaseVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseVersion))
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.ShardId != 0 {
 		i -= 8
@@ -789,7 +642,7 @@ func (m *Quarantine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *QuarantineReply) MarshalVT() (dAtA []byte, err error) {
+func (m *SettingsReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -802,12 +655,12 @@ func (m *QuarantineReply) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *QuarantineReply) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SettingsReply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *QuarantineReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SettingsReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -842,165 +695,7 @@ func (m *QuarantineReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ArchiveRange) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ArchiveRange) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ArchiveRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.ArchivedKeys) > 0 {
-		for iNdEx := len(m.ArchivedKeys) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ArchivedKeys[iNdEx])
-			copy(dAtA[i:], m.ArchivedKeys[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ArchivedKeys[iNdEx])))
-			i--
-			dAtA[i] = 0x32
-		}
-	}
-	if len(m.StartKey) > 0 {
-		i -= len(m.StartKey)
-		copy(dAtA[i:], m.StartKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StartKey)))
-		i--
-		dAtA[i] = 0x2a
-	}
-	if m.TermEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.Index != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.ArchiveId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ArchiveId))
-		i--
-		dAtA[i] = 0x11
-	}
-	if m.ShardId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ShardId))
-		i--
-		dAtA[i] = 0x9
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *UnchangedRecords) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *UnchangedRecords) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *UnchangedRecords) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LacksArchivedKey {
-		i--
-		if m.LacksArchivedKey {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.QuarantineVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantineVersion))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.ScannedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScannedBytes))
-		i--
-		dAtA[i] = 0x28
-	}
-	if len(m.NextKey) > 0 {
-		i -= len(m.NextKey)
-		copy(dAtA[i:], m.NextKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextKey)))
-		i--
-		dAtA[i] = 0x22
-	}
-	if len(m.Digests) > 0 {
-		i -= len(m.Digests)
-		copy(dAtA[i:], m.Digests)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digests)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.IsValid {
-		i--
-		if m.IsValid {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.IsObsolete {
-		i--
-		if m.IsObsolete {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Range) SizeVT() (n int) {
+func (m *DigestRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1009,19 +704,14 @@ func (m *Range) SizeVT() (n int) {
 	if m.ShardId != 0 {
 		n += 9
 	}
-	l = len(m.StartKey)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.EndKey)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
-	if m.LimitBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LimitBytes))
+	if m.BytesPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BytesPerSecond))
+	}
+	if m.ScanId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1033,38 +723,34 @@ func (m *Digest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.NodeId != 0 {
-		n += 9
-	}
 	if m.ReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaId))
 	}
-	if m.IsVoter {
-		n += 2
-	}
-	if m.IsValid {
-		n += 2
-	}
-	if m.Checksum != 0 {
+	if m.RecordSum != 0 {
 		n += 9
 	}
-	if m.SizeBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
-	}
-	if m.IndexSum != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexSum))
-	}
-	l = len(m.NextKey)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.HasRecordSum {
+		n += 2
 	}
 	if m.UserBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UserBytes))
 	}
-	if m.IsQuarantined {
+	if m.SumEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SumEpoch))
+	}
+	if m.AwaitsSumBase {
 		n += 2
 	}
 	if m.IsUnverified {
+		n += 2
+	}
+	if m.ScannedSum != 0 {
+		n += 9
+	}
+	if m.ScannedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScannedBytes))
+	}
+	if m.IsComplete {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1086,33 +772,15 @@ func (m *Comparison) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.KeptReplica != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptReplica))
-	}
-	if m.QuarantineVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuarantineVersion))
-	}
-	if m.HasUncomparedFormerVoter {
-		n += 2
-	}
-	if m.ConflictingArchive != 0 {
-		n += 9
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Verified) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.ShardId != 0 {
-		n += 9
-	}
-	if m.FirstIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstIndex))
+	if m.Config != nil {
+		if size, ok := interface{}(m.Config).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Config)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1159,7 +827,7 @@ func (m *Permit) SizeVT() (n int) {
 	return n
 }
 
-func (m *Quarantine) SizeVT() (n int) {
+func (m *SettingsUpdate) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1168,9 +836,12 @@ func (m *Quarantine) SizeVT() (n int) {
 	if m.ShardId != 0 {
 		n += 9
 	}
-	if len(m.AddedReplicas) > 0 {
+	if m.BaseVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseVersion))
+	}
+	if len(m.QuarantinedReplicas) > 0 {
 		l = 0
-		for _, e := range m.AddedReplicas {
+		for _, e := range m.QuarantinedReplicas {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -1185,17 +856,17 @@ func (m *Quarantine) SizeVT() (n int) {
 	if m.KeptReplica != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptReplica))
 	}
-	if m.BaseVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseVersion))
+	if m.SumEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SumEpoch))
 	}
-	if m.ConflictingArchive != 0 {
+	if m.SumBase != nil {
 		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *QuarantineReply) SizeVT() (n int) {
+func (m *SettingsReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1211,72 +882,7 @@ func (m *QuarantineReply) SizeVT() (n int) {
 	return n
 }
 
-func (m *ArchiveRange) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.ShardId != 0 {
-		n += 9
-	}
-	if m.ArchiveId != 0 {
-		n += 9
-	}
-	if m.Index != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
-	}
-	if m.TermEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
-	}
-	l = len(m.StartKey)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.ArchivedKeys) > 0 {
-		for _, b := range m.ArchivedKeys {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *UnchangedRecords) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.IsObsolete {
-		n += 2
-	}
-	if m.IsValid {
-		n += 2
-	}
-	l = len(m.Digests)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.NextKey)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ScannedBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScannedBytes))
-	}
-	if m.QuarantineVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuarantineVersion))
-	}
-	if m.LacksArchivedKey {
-		n += 2
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Range) UnmarshalVT(dAtA []byte) error {
+func (m *DigestRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1299,10 +905,10 @@ func (m *Range) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Range: wiretype end group for non-group")
+			return fmt.Errorf("proto: DigestRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Range: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DigestRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1316,74 +922,6 @@ func (m *Range) UnmarshalVT(dAtA []byte) error {
 			m.ShardId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartKey", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StartKey = append(m.StartKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.StartKey == nil {
-				m.StartKey = []byte{}
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndKey", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EndKey = append(m.EndKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.EndKey == nil {
-				m.EndKey = []byte{}
-			}
-			iNdEx = postIndex
-		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
 			}
@@ -1402,11 +940,11 @@ func (m *Range) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LimitBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BytesPerSecond", wireType)
 			}
-			m.LimitBytes = 0
+			m.BytesPerSecond = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1416,11 +954,21 @@ func (m *Range) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LimitBytes |= uint64(b&0x7F) << shift
+				m.BytesPerSecond |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanId", wireType)
+			}
+			m.ScanId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ScanId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1473,16 +1021,6 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
-			}
-			m.NodeId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaId", wireType)
 			}
@@ -1501,61 +1039,21 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsVoter", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsVoter = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsValid", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsValid = bool(v != 0)
-		case 5:
+		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordSum", wireType)
 			}
-			m.Checksum = 0
+			m.RecordSum = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RecordSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 6:
+		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SizeBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRecordSum", wireType)
 			}
-			m.SizeBytes = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1565,65 +1063,13 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SizeBytes |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IndexSum", wireType)
-			}
-			m.IndexSum = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.IndexSum |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextKey", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.NextKey = append(m.NextKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.NextKey == nil {
-				m.NextKey = []byte{}
-			}
-			iNdEx = postIndex
-		case 9:
+			m.HasRecordSum = bool(v != 0)
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UserBytes", wireType)
 			}
@@ -1642,9 +1088,28 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
+		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsQuarantined", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SumEpoch", wireType)
+			}
+			m.SumEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SumEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsSumBase", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1661,8 +1126,8 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsQuarantined = bool(v != 0)
-		case 11:
+			m.AwaitsSumBase = bool(v != 0)
+		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsUnverified", wireType)
 			}
@@ -1682,6 +1147,55 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnverified = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScannedSum", wireType)
+			}
+			m.ScannedSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ScannedSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScannedBytes", wireType)
+			}
+			m.ScannedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScannedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1787,10 +1301,10 @@ func (m *Comparison) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeptReplica", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Config", wireType)
 			}
-			m.KeptReplica = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1800,140 +1314,36 @@ func (m *Comparison) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.KeptReplica |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuarantineVersion", wireType)
-			}
-			m.QuarantineVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QuarantineVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasUncomparedFormerVoter", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasUncomparedFormerVoter = bool(v != 0)
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConflictingArchive", wireType)
-			}
-			m.ConflictingArchive = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ConflictingArchive = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			if (iNdEx + skippy) > l {
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Verified) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
+			if m.Config == nil {
+				m.Config = &shard.Config{}
 			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Verified: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Verified: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShardId", wireType)
-			}
-			m.ShardId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ShardId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstIndex", wireType)
-			}
-			m.FirstIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if unmarshal, ok := interface{}(m.Config).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FirstIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Config); err != nil {
+					return err
 				}
 			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2208,7 +1618,7 @@ func (m *Permit) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Quarantine) UnmarshalVT(dAtA []byte) error {
+func (m *SettingsUpdate) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2231,10 +1641,10 @@ func (m *Quarantine) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Quarantine: wiretype end group for non-group")
+			return fmt.Errorf("proto: SettingsUpdate: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Quarantine: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SettingsUpdate: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2248,6 +1658,25 @@ func (m *Quarantine) UnmarshalVT(dAtA []byte) error {
 			m.ShardId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseVersion", wireType)
+			}
+			m.BaseVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
 			if wireType == 0 {
 				var v uint64
 				for shift := uint(0); ; shift += 7 {
@@ -2264,7 +1693,7 @@ func (m *Quarantine) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.AddedReplicas = append(m.AddedReplicas, v)
+				m.QuarantinedReplicas = append(m.QuarantinedReplicas, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2299,8 +1728,8 @@ func (m *Quarantine) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.AddedReplicas) == 0 {
-					m.AddedReplicas = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.QuarantinedReplicas) == 0 {
+					m.QuarantinedReplicas = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -2318,12 +1747,12 @@ func (m *Quarantine) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.AddedReplicas = append(m.AddedReplicas, v)
+					m.QuarantinedReplicas = append(m.QuarantinedReplicas, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddedReplicas", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedReplicas", wireType)
 			}
-		case 3:
+		case 4:
 			if wireType == 0 {
 				var v uint64
 				for shift := uint(0); ; shift += 7 {
@@ -2399,7 +1828,7 @@ func (m *Quarantine) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedReplicas", wireType)
 			}
-		case 4:
+		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptReplica", wireType)
 			}
@@ -2418,11 +1847,11 @@ func (m *Quarantine) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BaseVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SumEpoch", wireType)
 			}
-			m.BaseVersion = 0
+			m.SumEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2432,21 +1861,22 @@ func (m *Quarantine) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BaseVersion |= uint64(b&0x7F) << shift
+				m.SumEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 6:
+		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConflictingArchive", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SumBase", wireType)
 			}
-			m.ConflictingArchive = 0
+			var v uint64
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ConflictingArchive = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+			m.SumBase = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2469,7 +1899,7 @@ func (m *Quarantine) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *QuarantineReply) UnmarshalVT(dAtA []byte) error {
+func (m *SettingsReply) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2492,10 +1922,10 @@ func (m *QuarantineReply) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: QuarantineReply: wiretype end group for non-group")
+			return fmt.Errorf("proto: SettingsReply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: QuarantineReply: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SettingsReply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2538,398 +1968,6 @@ func (m *QuarantineReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOutdated = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ArchiveRange) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ArchiveRange: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ArchiveRange: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShardId", wireType)
-			}
-			m.ShardId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ShardId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveId", wireType)
-			}
-			m.ArchiveId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
-			}
-			m.Index = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Index |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TermEpoch", wireType)
-			}
-			m.TermEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TermEpoch |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartKey", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StartKey = append(m.StartKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.StartKey == nil {
-				m.StartKey = []byte{}
-			}
-			iNdEx = postIndex
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedKeys", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ArchivedKeys = append(m.ArchivedKeys, make([]byte, postIndex-iNdEx))
-			copy(m.ArchivedKeys[len(m.ArchivedKeys)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *UnchangedRecords) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: UnchangedRecords: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UnchangedRecords: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsObsolete", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsObsolete = bool(v != 0)
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsValid", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsValid = bool(v != 0)
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Digests", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Digests = append(m.Digests[:0], dAtA[iNdEx:postIndex]...)
-			if m.Digests == nil {
-				m.Digests = []byte{}
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextKey", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.NextKey = append(m.NextKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.NextKey == nil {
-				m.NextKey = []byte{}
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ScannedBytes", wireType)
-			}
-			m.ScannedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ScannedBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuarantineVersion", wireType)
-			}
-			m.QuarantineVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QuarantineVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksArchivedKey", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksArchivedKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,31 +1,33 @@
 package checksum
 
 import (
-	"bytes"
-	"cmp"
+	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
 )
 
 const (
-	// maxRangeBytes bounds the live records of one scan, and so the lifetime of its snapshot.
-	maxRangeBytes = 8 << 20
-	// maxDigestBytes bounds the ranges that a node hashes at once. Each counts as at least minDigestBytes.
-	maxDigestBytes, minDigestBytes = 512 << 20, 128 << 10
-	// A member has indexTimeout to apply the index of a range, and digestTimeout to answer.
+	// maxScanCount bounds the scans that a node runs or keeps for checks.
+	maxScanCount = 256
+	// A member has indexTimeout to apply the index of a request, and digestTimeout to answer.
 	indexTimeout  = 3 * time.Second
 	digestTimeout = 10 * time.Second
+	// A scan and its result are dropped scanTimeout after the last poll.
+	scanTimeout = 30 * time.Second
 )
 
+// memberScan is a scan of a local replica that a check polls.
+type memberScan struct {
+	digest *Digest
+	timer  eventloop.Timer
+}
+
 func (s *Service) serveComparison(message peer.Message, reply func([]byte)) {
-	request := &Range{}
+	request := &DigestRequest{}
 	err := request.UnmarshalVT(message.Payload)
 	leader, _ := s.config.Host.Inspect(shard.ID(request.ShardId))
 	if err != nil || !leader.IsLeader {
@@ -35,23 +37,17 @@ func (s *Service) serveComparison(message peer.Message, reply func([]byte)) {
 	s.collectDigests(leader, request, func(comparison *Comparison) { reply(peer.Marshal(comparison)) })
 }
 
-// collectDigests compares a range at the leader's last index. No member has applied more when the request arrives, unless
-// it is reordered with the leader's later appends.
-func (s *Service) collectDigests(leader shard.Inspection, request *Range, done func(*Comparison)) {
+// collectDigests compares the members at the leader's last index. No member has applied more when the request arrives,
+// unless it is reordered with the leader's later appends.
+func (s *Service) collectDigests(leader shard.Inspection, request *DigestRequest, done func(*Comparison)) {
 	request.Index = leader.LastIndex
 	id, members := shard.ID(request.ShardId), leader.Config.Members
-	comparison, pendingCount := &Comparison{Index: request.Index, Digests: make([]*Digest, len(members))}, len(members)
-	comparison.KeptReplica, comparison.QuarantineVersion = leader.Config.GetSettings().GetKeptReplica(), leader.Config.GetSettings().GetQuarantineVersion()
-	comparison.HasUncomparedFormerVoter, comparison.ConflictingArchive = leader.Config.HasUncomparedFormerVoter(), leader.Config.GetSettings().GetConflictingArchive()
-	for position, member := range members {
+	digests, pendingCount := make([]*Digest, len(members)), len(members)
+	for index, member := range members {
 		addDigest := func(encoded []byte) {
-			digest := &Digest{}
-			digest.IsValid = digest.UnmarshalVT(encoded) == nil && digest.IsValid
-			digest.NodeId, digest.ReplicaId, digest.IsVoter = member.NodeId, member.ReplicaId, member.IsVoter()
-			digest.IsQuarantined = leader.Config.IsQuarantined(member.ReplicaId)
-			comparison.Digests[position] = digest
+			digests[index] = decodeDigest(encoded, member.ReplicaId)
 			if pendingCount--; pendingCount == 0 {
-				done(comparison)
+				done(&Comparison{Index: request.Index, Config: leader.Config, Digests: slices.DeleteFunc(digests, func(digest *Digest) bool { return digest == nil })})
 			}
 		}
 		switch {
@@ -65,74 +61,90 @@ func (s *Service) collectDigests(leader shard.Inspection, request *Range, done f
 	}
 }
 
+// decodeDigest returns nil unless encoded is a Digest of replicaID.
+func decodeDigest(encoded []byte, replicaID uint64) *Digest {
+	if digest := (&Digest{}); digest.UnmarshalVT(encoded) == nil && digest.ReplicaId == replicaID {
+		return digest
+	}
+	return nil
+}
+
+// decodeComparison returns an empty Comparison if encoded is none.
+func decodeComparison(encoded []byte) *Comparison {
+	if comparison := (&Comparison{}); comparison.UnmarshalVT(encoded) == nil && comparison.Config != nil {
+		return comparison
+	}
+	return &Comparison{}
+}
+
 func (s *Service) serveDigest(message peer.Message, reply func([]byte)) {
-	if request := (&Range{}); request.UnmarshalVT(message.Payload) == nil {
+	if request := (&DigestRequest{}); request.UnmarshalVT(message.Payload) == nil {
 		s.computeDigest(request, reply)
 	}
 }
 
-func (r *Range) findLimitBytes() uint64 { return cmp.Or(r.LimitBytes, maxRangeBytes) }
-
-func (s *Service) estimateRangeBytes(request *Range) uint64 {
-	status, _ := s.config.Host.Status(shard.ID(request.ShardId))
-	return max(min(status.UserBytes, request.findLimitBytes()), minDigestBytes)
-}
-
-// computeDigest calls done once, with an encoded Digest.
-func (s *Service) computeDigest(request *Range, done func([]byte)) {
-	rangeBytes := s.estimateRangeBytes(request)
-	if s.digestBytes+rangeBytes > maxDigestBytes {
+// computeDigest calls done once, with an encoded Digest or with nothing.
+func (s *Service) computeDigest(request *DigestRequest, done func([]byte)) {
+	if request.BytesPerSecond > 0 && len(s.scans) >= maxScanCount {
 		done(nil)
 		return
-	}
-	s.digestBytes += rangeBytes
-	digest := &Digest{}
-	finish := func() {
-		s.digestBytes -= rangeBytes
-		done(peer.Marshal(digest))
 	}
 	var timer eventloop.Timer
 	cancel := s.config.Host.CallAtIndex(shard.ID(request.ShardId), request.Index, func() {
 		timer.Stop()
-		digest.IsUnverified = s.config.Copier.IsUnverified(shard.ID(request.ShardId))
-		snapshot := s.config.Engine.NewSnapshot()
-		s.config.Loop.Submit(eventloop.QueueScan, func() error {
-			defer snapshot.Close()
-			return digest.hashRange(snapshot, request)
-		}, finish)
+		s.startScan(request, done)
 	})
 	timer = s.config.Loop.NewTimer(func() {
 		cancel()
-		finish()
+		done(nil)
 	})
 	timer.Reset(indexTimeout)
 }
 
-// hashRange fills d, unless the records in snapshot are not exactly those at the index of the range.
-func (d *Digest) hashRange(snapshot storage.Reader, request *Range) error {
-	state, err := staging.LoadExactState(snapshot, shard.ID(request.ShardId))
-	if err != nil || state == nil || state.Index != request.Index {
-		return err
-	}
-	hash := xxhash.New()
-	var encoded []byte
-	d.NextKey = request.EndKey
-	err = storage.ScanRecords(snapshot, request.ShardId, request.StartKey, func(key []byte, record storage.Record) bool {
-		switch {
-		case len(request.EndKey) > 0 && bytes.Compare(key, request.EndKey) >= 0:
-			return false
-		case record.IsTombstone:
-			return true
-		case d.SizeBytes >= request.findLimitBytes():
-			d.NextKey = bytes.Clone(key)
+// startScan calls done after the first step, which completes a small shard. servePoll has the later ones.
+func (s *Service) startScan(request *DigestRequest, done func([]byte)) {
+	id, current := shard.ID(request.ShardId), &memberScan{}
+	isUnverified := s.config.Copier.IsUnverified(id)
+	s.config.Copier.StartScan(id, request.BytesPerSecond, func(scan staging.Scan) bool {
+		state, isFirstStep := scan.State, current.digest == nil
+		if state.GetIndex() != request.Index || state == nil {
+			done(nil)
 			return false
 		}
-		encoded = shard.AppendRecord(encoded[:0], key, record.Value)
-		_, _ = hash.Write(encoded) // A hash never fails.
-		d.SizeBytes += uint64(len(key) + len(record.Value))
-		d.IndexSum += record.Index
-		return true
+		settings := state.Config.Settings
+		current.digest = &Digest{
+			ReplicaId: state.Config.FindNode(s.config.Topology.Self().ID).GetReplicaId(), IsUnverified: isUnverified,
+			RecordSum: state.RecordSum, HasRecordSum: state.HasRecordSum, UserBytes: state.UserBytes,
+			SumEpoch: settings.GetSumEpoch(), AwaitsSumBase: settings.AwaitsSumBase(),
+			ScannedSum: scan.Sum, ScannedBytes: scan.SizeBytes, IsComplete: scan.IsComplete,
+		}
+		if isFirstStep {
+			if request.BytesPerSecond > 0 && !scan.IsComplete && !current.digest.needsSumEpoch() {
+				s.keepScan(request.ScanId, current)
+			}
+			done(peer.Marshal(current.digest))
+		}
+		return s.scans[request.ScanId] == current
 	})
-	d.IsValid, d.Checksum, d.UserBytes = true, hash.Sum64(), state.UserBytes
-	return err
+}
+
+func (s *Service) keepScan(scanID uint64, scan *memberScan) {
+	s.scans[scanID], scan.timer = scan, s.config.Loop.NewTimer(func() {
+		if s.scans[scanID] == scan {
+			delete(s.scans, scanID)
+		}
+	})
+	scan.timer.Reset(scanTimeout)
+}
+
+// servePoll replies with the Digest of a scan so far.
+func (s *Service) servePoll(message peer.Message, reply func([]byte)) {
+	request := &DigestRequest{}
+	if request.UnmarshalVT(message.Payload) != nil || s.scans[request.ScanId] == nil {
+		reply(nil)
+		return
+	}
+	scan := s.scans[request.ScanId]
+	scan.timer.Reset(scanTimeout)
+	reply(peer.Marshal(scan.digest))
 }

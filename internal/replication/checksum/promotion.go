@@ -1,47 +1,33 @@
 package checksum
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
-	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
-const (
-	// All verifications of one leader read at most verificationBytesPerSecond from each member.
-	verificationBytesPerSecond = 256 << 20
-	// verificationRangeBytes keeps the round trips of a large shard few. A repeated range has only maxRangeBytes.
-	verificationRangeBytes = 32 << 20
-)
+// maxVerifierCheckCount bounds the checks that the verifications of one leader run at once.
+const maxVerifierCheckCount = 16
 
 // verification compares a learner with the voters, at the leader. A learner's records are a copy of one member's, so
-// without it one damaged replica could become a majority.
+// without it a wrong apply at that member could gain a majority. It reads no record if the shard has a record sum.
 type verification struct {
 	id              shard.ID
 	term, replicaID uint64
-	// next is the first range that has not been found equal.
-	next *Range
-	// firstIndex is that of the first equal range. lacksIndependence reports that in some range, the learner and the
-	// voters that answered may have had their records from one source.
-	firstIndex        uint64
-	lacksIndependence bool
-	isComplete        bool
-	onComplete        func()
-	// uncomparedIDs holds the voters that missed such a range, except for quarantined ones.
+	isComplete      bool
+	onComplete      func()
+	// uncomparedIDs is the result of Comparison.listUncomparedVoters.
 	uncomparedIDs []uint64
 }
 
-// verifier runs the verifications of a node at a common rate.
+// verifier runs the verifications of a node.
 type verifier struct {
-	service *Service
-	byShard map[shard.ID][]*verification
-	// queue holds the verifications whose next range is due. They wait while isPausing.
-	queue     []*verification
-	isPausing bool
+	service    *Service
+	byShard    map[shard.ID][]*verification
+	checkCount int
 }
 
 // VerifyLearner reports whether the learner on node is known to have the same records as a majority of the voters of id,
@@ -56,9 +42,9 @@ func (s *Service) VerifyLearner(id shard.ID, node topology.NodeID, onComplete fu
 			return existing.isComplete && s.storeUncomparedVoters(status.Config, existing)
 		}
 	}
-	added := &verification{id: id, term: status.Term, replicaID: replicaID, next: &Range{ShardId: uint64(id), LimitBytes: verificationRangeBytes}, onComplete: onComplete}
+	added := &verification{id: id, term: status.Term, replicaID: replicaID, onComplete: onComplete}
 	v.byShard[id] = append(v.byShard[id], added)
-	v.enqueueAt(len(v.queue), added)
+	v.startComparison(added)
 	return false
 }
 
@@ -82,79 +68,61 @@ func (v *verifier) isActive(current *verification) bool {
 	return slices.Contains(v.byShard[current.id], current)
 }
 
-func (v *verifier) enqueueAt(index int, current *verification) {
-	v.queue = slices.Insert(v.queue, index, current)
-	v.startNextRange()
+func (v *verifier) repeatComparison(current *verification) {
+	v.service.runAfter(retryInterval, func() { v.startComparison(current) })
 }
 
-func (v *verifier) repeatRange(current *verification, delay time.Duration) {
-	current.next.LimitBytes = 0
-	v.service.runAfter(delay, func() { v.enqueueAt(len(v.queue), current) })
-}
-
-func (v *verifier) startNextRange() {
-	s := v.service
-	for !v.isPausing && len(v.queue) > 0 {
-		current := v.queue[0]
-		if v.queue = v.queue[1:]; !v.isActive(current) {
-			continue
-		}
-		leader, _ := s.config.Host.Inspect(current.id)
-		if learner := leader.Config.FindReplica(current.replicaID); leader.Config.IsQuarantined(current.replicaID) || !s.config.Host.Progress(current.id, learner.Node()).IsCaughtUp {
-			v.repeatRange(current, retryInterval)
-			continue
-		}
-		v.isPausing = true
-		s.runAfter(time.Duration(s.estimateRangeBytes(current.next))*time.Second/verificationBytesPerSecond, func() {
-			v.isPausing = false
-			v.startNextRange()
-		})
-		s.collectDigests(leader, current.next, func(comparison *Comparison) { v.finishRange(current, leader.Config, comparison) })
-	}
-}
-
-func (v *verifier) finishRange(current *verification, config *shard.Config, comparison *Comparison) {
+func (v *verifier) startComparison(current *verification) {
 	if !v.isActive(current) {
 		return
 	}
 	s := v.service
-	findDigest := func(replicaID uint64) *Digest { return comparison.findDigest(&memberSum{replicaID: replicaID}) }
-	learner := findDigest(current.replicaID)
-	hasAnswered := func(member *shard.Member) bool {
-		return findDigest(member.ReplicaId) != nil && !config.IsQuarantined(member.ReplicaId)
-	}
-	isDifferent := func(member *shard.Member) bool {
-		digest := findDigest(member.ReplicaId)
-		return hasAnswered(member) && (digest.Checksum != learner.Checksum || !bytes.Equal(digest.NextKey, learner.NextKey))
-	}
-	switch {
-	case learner == nil || !v.hasEnoughAnswers(config, hasAnswered):
-		v.repeatRange(current, retryInterval)
-	case slices.ContainsFunc(config.Members, isDifferent):
-		// The check quarantines the outvoted members, and rebuilds the learner if it is one of them.
-		s.startCheck(adminapi.CheckRequest{Name: string(config.Name)}, requestedBytesPerSecond, func() { v.repeatRange(current, retryInterval) })
+	leader, _ := s.config.Host.Inspect(current.id)
+	switch learner := leader.Config.FindReplica(current.replicaID); {
+	case leader.Config.IsQuarantined(current.replicaID) || !s.config.Host.Progress(current.id, learner.Node()).IsCaughtUp:
+		v.repeatComparison(current)
+	case leader.HasRecordSum:
+		s.collectDigests(leader, &DigestRequest{ShardId: uint64(current.id)}, func(comparison *Comparison) {
+			if serving := comparison.listDigests(comparison.isServing); len(serving) > 0 && !areEqual(serving) {
+				v.startCheck(current, leader.Config)
+			} else {
+				v.finishComparison(current, comparison)
+			}
+		})
 	default:
-		current.firstIndex = cmp.Or(current.firstIndex, comparison.Index)
-		if !comparison.hasIndependentVoters(config, hasAnswered) {
-			current.lacksIndependence = true
-			current.uncomparedIDs = append(current.uncomparedIDs, slices.DeleteFunc(listMissingVoters(config, hasAnswered), config.IsQuarantined)...)
-		}
-		v.acceptRange(current, learner)
+		v.startCheck(current, leader.Config)
 	}
 }
 
-// acceptRange continues or completes a verification after a range without a difference.
-func (v *verifier) acceptRange(current *verification, learner *Digest) {
-	v.service.stats.CheckedBytes += learner.SizeBytes
-	if len(learner.NextKey) > 0 {
-		current.next = &Range{ShardId: uint64(current.id), StartKey: learner.NextKey, LimitBytes: verificationRangeBytes}
-		v.enqueueAt(0, current)
+// startCheck compares all records. That also establishes the record sum, or quarantines the members that differ.
+func (v *verifier) startCheck(current *verification, config *shard.Config) {
+	if v.checkCount >= maxVerifierCheckCount {
+		v.repeatComparison(current)
 		return
 	}
-	if learner.IsUnverified && !current.lacksIndependence {
-		v.service.sendVerified(topology.NodeID(learner.NodeId), current.id, current.firstIndex)
+	v.checkCount++
+	var started *check
+	started = v.service.startCheck(adminapi.CheckRequest{Name: string(config.Name)}, staging.UrgentScanRate, func() {
+		v.checkCount--
+		v.finishComparison(current, started.comparison)
+	})
+}
+
+// finishComparison completes or repeats a verification. comparison may be nil.
+func (v *verifier) finishComparison(current *verification, comparison *Comparison) {
+	if !v.isActive(current) {
+		return
 	}
-	current.isComplete = true
+	hasAnswered := func(member *shard.Member) bool {
+		digest := comparison.findDigest(member.GetReplicaId())
+		return digest != nil && comparison.isServing(digest)
+	}
+	if comparison == nil || !hasAnswered(comparison.Config.FindReplica(current.replicaID)) ||
+		!v.hasEnoughAnswers(comparison.Config, hasAnswered) || !areEqual(comparison.listDigests(comparison.isServing)) {
+		v.repeatComparison(current)
+		return
+	}
+	current.isComplete, current.uncomparedIDs = true, comparison.listUncomparedVoters()
 	current.onComplete()
 }
 

@@ -7,9 +7,9 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/placement/controller"
+	"sunkv/internal/replication/checksum"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -43,12 +43,12 @@ func (f *fixture) moveToOutsider(readers ...*virtualcluster.Node) {
 	f.WaitUntil("the outsider leads", time.Minute, func() bool { return f.FindLeader(f.id) == f.outsider })
 }
 
-func TestMoveGivesDamageNoSecondVote(t *testing.T) {
+func TestMoveGivesAWrongApplyNoSecondVote(t *testing.T) {
 	for index := range shard.VoterCount {
 		t.Run(fmt.Sprint("voter ", index), func(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
 			damaged := f.voters[index]
-			f.replaceValue(damaged, "modified", 0)
+			f.applyWrongly(damaged, "modified")
 			f.stageFrom(damaged)
 			f.moveToOutsider(damaged)
 			f.RunFor(10 * time.Second)
@@ -59,16 +59,15 @@ func TestMoveGivesDamageNoSecondVote(t *testing.T) {
 	}
 }
 
-func TestBusyShardIsComparedWholeBeforeAMove(t *testing.T) {
-	f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
-	for number := range 40 {
-		f.MustRun(f.voters[0], "SETRANGE", fmt.Sprint("{a}large", number), fmt.Sprint(900<<10), "x")
-	}
-	status, _ := f.voters[0].Host.Status(f.id)
-	f.startWrites()
-	f.moveToOutsider(f.voters[0])
-	if stats := f.voters[0].Checksum.Stats(); stats.CheckedBytes < status.UserBytes || stats.DifferenceCount > 0 {
-		t.Errorf("the former leader has the statistics %+v, expected a comparison of %d bytes without a difference", stats, status.UserBytes)
+func TestMoveCopiesNoDamage(t *testing.T) {
+	for index := range shard.VoterCount {
+		t.Run(fmt.Sprint("intact voter ", index), func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
+			f.replaceValue(f.voters[(index+1)%3], "modified", 0)
+			f.replaceValue(f.voters[(index+2)%3], "modified", 0)
+			f.moveToOutsider(f.voters[index])
+			f.expectNoDamagedReply(f.outsider)
+		})
 	}
 }
 
@@ -87,11 +86,36 @@ func TestReturnOfAVoterReadsOnlyTheChanges(t *testing.T) {
 		status, _ := former.Host.Status(f.id)
 		return status.Config.FindNode(former.ID()).IsVoter()
 	})
-	const maxBytes = 1 << 20
-	knownbug.ExpectFailure(t, "journal/bugs/checksums/promotion_reads_whole_shard.md", func() error {
-		if checkedBytes := f.outsider.Checksum.Stats().CheckedBytes; checkedBytes > maxBytes {
-			return fmt.Errorf("each member read %d bytes after one small write, expected at most %d", checkedBytes, maxBytes)
+	for _, node := range f.Nodes {
+		if checkedBytes := node.Checksum.Stats().CheckedBytes; checkedBytes > 0 || node.Staging.Stats().RestartCount > 0 {
+			t.Errorf("%s has checked %d bytes, and has the staging statistics %+v, expected no scan and no restart", node.Self.Name, checkedBytes, node.Staging.Stats())
 		}
-		return nil
-	})
+	}
+}
+
+func TestDeltaOnADamagedCopyIsReplacedWhole(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.stageFrom(f.voters[0])
+	f.replaceValue(f.outsider, "modified", 0)
+	f.MustRun(f.voters[0], "APPEND", "{a}key", "!")
+	f.addLearner(f.outsider)
+	f.RunFor(5 * time.Second)
+	if f.runCheck("", adminapi.CheckEqual); f.outsider.Staging.Stats().MismatchCount != 1 {
+		t.Errorf("the staging statistics are %+v, expected one mismatch", f.outsider.Staging.Stats())
+	}
+}
+
+func TestCopyVerifiesItselfWhenItIsDue(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{Settings: `{"retained_share": 1000000}`})
+	f.stageFrom(f.voters[0])
+	f.outsider.Staging.CancelStage(f.id)
+	f.replaceValue(f.outsider, "modified", 0)
+	step := checksum.ComputeTimeUntilDue(f.outsider.Checksum, f.id) - 4*time.Minute
+	for _, node := range f.Nodes {
+		node.StepWallClock(step)
+	}
+	if f.RunFor(3 * time.Minute); !f.outsider.Staging.HasCopy(f.id) {
+		t.Fatal("the copy was deleted before it was due")
+	}
+	f.WaitUntil("the damaged copy is deleted", 3*time.Minute, func() bool { return !f.outsider.Staging.HasCopy(f.id) })
 }

@@ -35,7 +35,7 @@ func TestOutvotedReplicaServesNoRequestUntilItIsRepaired(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{})
 			damaged := f.voters[index]
 			f.SetReaders(f.id, f.voters...)
-			f.replaceValue(damaged, "modified", 0)
+			f.applyWrongly(damaged, "modified")
 			f.Restart(f.voters[2])
 			f.RunFor(90 * time.Second)
 			f.expectOriginalValue()
@@ -53,8 +53,8 @@ func TestOutvotedReplicaServesNoRequestUntilItIsRepaired(t *testing.T) {
 
 func TestShardWithoutATrustedMajorityRefusesRequests(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
-	f.deleteRecord(f.voters[0])
-	f.deleteRecord(f.voters[1])
+	f.applyWrongly(f.voters[0], "modified")
+	f.applyWrongly(f.voters[1], "replaced")
 	f.runCheck("", adminapi.CheckDifferent)
 	for _, node := range slices.Repeat(f.Nodes, 10) {
 		if reply, err := f.Run(node, "GET", "{a}key"); err == nil {
@@ -69,7 +69,7 @@ func TestNewLearnersCopyNoQuarantinedRecords(t *testing.T) {
 	for index := range 3 {
 		t.Run(fmt.Sprint("voter ", index), func(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
-			f.replaceValue(f.voters[index], "modified", 0)
+			f.applyWrongly(f.voters[index], "modified")
 			f.Restart(f.voters[2])
 			f.RunFor(90 * time.Second)
 			for range 30 {
@@ -84,7 +84,7 @@ func TestNewLearnersCopyNoQuarantinedRecords(t *testing.T) {
 
 func TestConfirmedVoterServesAndIsCopiedAfterItsPeerIsLost(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{EnablePlanner: true, Settings: `{"policy": "static", "repair_after_seconds": 150, "region_repair_after_seconds": 150}`})
-	f.replaceValue(f.voters[2], "modified", 0)
+	f.applyWrongly(f.voters[2], "modified")
 	f.Restart(f.voters[2])
 	f.RunFor(90 * time.Second)
 	f.CutPower(f.voters[1])
@@ -104,8 +104,8 @@ func TestBackgroundCheckFollowsTheKeptReplica(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) {
 		config.MeasureDisk = func() (diskspace.Usage, error) { return usage, nil }
 	}})
-	f.replaceValue(f.voters[1], "modified", 0)
-	f.replaceValue(f.voters[2], "modified", 0)
+	f.applyWrongly(f.voters[1], "modified")
+	f.applyWrongly(f.voters[2], "modified")
 	usage.AvailableBytes = 900 << 20 // No replica can be rebuilt.
 	f.RunFor(3 * time.Second)
 	f.runCheck(f.voters[0].Self.Name, adminapi.CheckDifferent)
@@ -133,8 +133,8 @@ func TestQuarantinedVotersDoNotOutvoteAKeptLearner(t *testing.T) {
 		return leader.Host.AddLearner(f.id, f.outsider.Self)
 	})
 	f.RunFor(5 * time.Second)
-	f.replaceValue(f.voters[0], "modified", 0)
-	f.replaceValue(f.voters[1], "modified", 0)
+	f.applyWrongly(f.voters[0], "modified")
+	f.applyWrongly(f.voters[1], "modified")
 	f.Kill(f.voters[2])
 	f.runCheck(f.outsider.Self.Name, adminapi.CheckDifferent)
 	for index := range 24 {
@@ -165,8 +165,8 @@ func TestCheckRepairsAcrossACutLink(t *testing.T) {
 
 // keepFirstVoter leaves the other two voters running, damaged and quarantined.
 func (f *fixture) keepFirstVoter() {
-	f.replaceValue(f.voters[1], "modified", 0)
-	f.replaceValue(f.voters[2], "modified", 0)
+	f.applyWrongly(f.voters[1], "modified")
+	f.applyWrongly(f.voters[2], "modified")
 	f.Kill(f.voters[2])
 	f.runCheck(f.voters[0].Self.Name, adminapi.CheckDifferent)
 	f.Boot(f.voters[2])
@@ -180,7 +180,7 @@ func TestNewLearnerDoesNotOverruleTheKeptReplica(t *testing.T) {
 		return leader.Host.AddLearner(f.id, f.outsider.Self)
 	})
 	f.RunFor(5 * time.Second)
-	f.replaceValue(f.outsider, "modified", 0)
+	f.applyWrongly(f.outsider, "modified")
 	f.runCheck("", adminapi.CheckRepaired)
 	f.expectOriginalValue()
 }
@@ -201,7 +201,7 @@ func TestRunningCopyLeavesASourceThatIsQuarantined(t *testing.T) {
 		t.Run(fmt.Sprint("voter ", index), func(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{})
 			expected := f.listChecksums()[0]
-			f.replaceValue(f.voters[index], "modified", 0)
+			f.applyWrongly(f.voters[index], "modified")
 			f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Class != peer.ClassBulk })
 			f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
 				return leader.Host.AddLearner(f.id, f.outsider.Self)
@@ -214,7 +214,7 @@ func TestRunningCopyLeavesASourceThatIsQuarantined(t *testing.T) {
 			f.RunFor(time.Second)
 			f.SetFilter(nil)
 			f.RunFor(30 * time.Second)
-			if actual, err := storage.ComputeChecksum(f.outsider.Engine, uint64(f.id)); err != nil || actual != expected {
+			if actual, err := storage.ComputeRecordSum(f.outsider.Engine, uint64(f.id)); err != nil || actual != expected {
 				t.Errorf("the new learner has the checksum %x (error %v), expected %x", actual, err, expected)
 			}
 		})

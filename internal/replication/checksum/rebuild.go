@@ -46,7 +46,7 @@ func (s *Service) serveRebuild(message peer.Message, reply func([]byte)) {
 	}
 	id := shard.ID(request.ShardId)
 	status, _ := s.config.Host.Status(id)
-	mayStart := !request.IsPoll && s.config.MayRebuild(id, request.IsRequested)
+	mayStart := !request.IsPoll && s.config.Copier.MayRebuild(id, request.IsRequested)
 	if mayStart && s.rebuilds[id] == nil && status.Config.FindReplica(request.ReplicaId).Node() == s.config.Topology.Self().ID {
 		r := &rebuild{service: s, id: id, deadline: s.config.Loop.Now().Add(startTimeout)}
 		for _, node := range request.SourceNodes {
@@ -103,7 +103,8 @@ func (r *rebuild) acceptPermit() {
 func (s *Service) OnShardChange(id shard.ID) {
 	s.trackQuarantine(id)
 	s.verifier.dropObsolete(id)
-	s.schedule.trackUnverifiedShard(id)
+	s.schedule.trackShard(id)
+	s.quarantineIfDamaged(id)
 	if r := s.rebuilds[id]; r != nil && r.minIndex == 0 {
 		r.acceptPermit()
 	}

@@ -29,7 +29,7 @@ func TestEveryShardIsDueOncePerPeriod(t *testing.T) {
 	}
 }
 
-// StartSlowCheck starts a background check that pauses for about a minute after its first range.
+// StartSlowCheck starts a background check that pauses for about a minute after each step of its scans.
 func StartSlowCheck(service *Service, name string, done func()) {
-	service.startCheck(adminapi.CheckRequest{Name: name}, maxRangeBytes/60, done)
+	service.startCheck(adminapi.CheckRequest{Name: name}, 64<<10, done)
 }

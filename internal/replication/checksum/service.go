@@ -1,7 +1,7 @@
 // Package checksum compares the replicas of each shard in the background, and quarantines and rebuilds one that differs.
 //
-// A check walks a shard's keys in ranges. For each range the leader picks a log index, and every member hashes its
-// live records as of that index. So no snapshot is held for long, and no log entry is written.
+// For a check, the leader picks a log index, and every member adds up the hashes of its records as of that index. One that
+// does not match its own record sum is damaged. Members that match their sums and still differ are decided by a vote.
 package checksum
 
 import (
@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/eventloop"
@@ -17,7 +18,6 @@ import (
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
 
@@ -26,12 +26,9 @@ const (
 	kindDigest
 	kindRebuild
 	kindPermit
-	kindQuarantine
+	kindSettings
 	kindRelay
-	kindVerified
-	kindUnchangedRecords
-	kindRepairAnnouncement
-	kindRepairConfirmation
+	kindPoll
 )
 
 // maxRequestedCount bounds the operators' checks that run, and maxReportCount those whose reports are kept.
@@ -48,28 +45,17 @@ type Host interface {
 	StartRebuild(id shard.ID, sources []topology.NodeID) (minIndex uint64, err error)
 	IsRebuilding(id shard.ID) bool
 	CancelRebuild(id shard.ID)
-}
-
-// Copier is the part of staging.Service that the Service uses.
-type Copier interface {
-	IsInstalling(id shard.ID) bool
-	IsUnverified(id shard.ID) bool
-	MarkVerified(id shard.ID, firstIndex uint64)
-	SupersedeCopy(id shard.ID, quarantineVersion uint64) bool
-	ListArchives() []*staging.Archive
+	SetDamaged(id shard.ID, isDamaged bool)
 }
 
 // Config holds a Service's dependencies.
 type Config struct {
 	Loop     eventloop.Loop
 	Network  peer.Network
-	Engine   storage.Engine
 	Topology topology.Topology
 	Liveness *liveness.Monitor
 	Host     Host
-	Copier   Copier
-	// MayRebuild is staging.Service.MayRebuild.
-	MayRebuild func(id shard.ID, isRequested bool) bool
+	Copier   *staging.Service
 	// Resolve finds a shard's id and leader. It never calls done directly.
 	Resolve func(name string, forceRefresh bool, done func(shard.ID, topology.NodeID, error))
 	Logger  *slog.Logger
@@ -77,26 +63,17 @@ type Config struct {
 
 // Service coordinates checks, and answers those of other nodes. Its methods must be called on the event loop.
 type Service struct {
-	config                                       Config
-	compare, digest, rebuild, permit, quarantine *peer.Method
-	verified, unchangedRecords                   *peer.Method
-	relayNetwork                                 peer.Network
-	schedule                                     schedule
-	verifier                                     verifier
-	// digestBytes is the estimated size of the ranges that this node is hashing.
-	digestBytes uint64
-	rebuilds    map[shard.ID]*rebuild
+	config                                           Config
+	compare, digest, poll, rebuild, permit, settings *peer.Method
+	schedule                                         schedule
+	verifier                                         verifier
+	// scans holds the scans of local replicas by DigestRequest.ScanId.
+	scans    map[uint64]*memberScan
+	rebuilds map[shard.ID]*rebuild
 	// quarantinedShards holds the local replicas whose shards have a quarantined member.
 	quarantinedShards map[shard.ID]bool
-	// pendingHandoffs holds the shards for which handOffIfQuarantined is scheduled.
-	pendingHandoffs map[shard.ID]bool
-	// unverifiableShards holds the shards whose check has ended as adminapi.CheckUnverified, which a repetition cannot change,
-	// until the local replica is verified.
-	unverifiableShards map[shard.ID]bool
-	// archiveComparisons holds the progress since this node started, by archive id.
-	archiveComparisons map[uint64]*archiveComparison
-	// announcements holds the shards that this node leads, and whose quarantine has ended.
-	announcements map[shard.ID]*repairAnnouncement
+	// These hold the shards for which handOffIfQuarantined or quarantineIfDamaged is scheduled.
+	pendingHandoffs, pendingQuarantines map[shard.ID]bool
 	// requested holds the last check that an operator started here, by shard name.
 	requested map[string]*check
 	// divergent holds the shards in which a check of this node found a difference, until a later one finds none.
@@ -108,20 +85,17 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, rebuilds: map[shard.ID]*rebuild{}, requested: map[string]*check{}, divergent: map[string]bool{},
-		quarantinedShards: map[shard.ID]bool{}, pendingHandoffs: map[shard.ID]bool{}, unverifiableShards: map[shard.ID]bool{},
-		announcements: map[shard.ID]*repairAnnouncement{},
+		quarantinedShards: map[shard.ID]bool{}, pendingHandoffs: map[shard.ID]bool{}, pendingQuarantines: map[shard.ID]bool{},
+		scans: map[uint64]*memberScan{},
 	}
 	relayNetwork := peer.NewRelayNetwork(config.Network, config.Topology, kindRelay)
 	s.compare = peer.NewMethod(config.Loop, relayNetwork, kindCompare, s.serveComparison)
 	s.digest = peer.NewMethod(config.Loop, config.Network, kindDigest, s.serveDigest)
 	s.rebuild = peer.NewMethod(config.Loop, relayNetwork, kindRebuild, s.serveRebuild)
 	s.permit = peer.NewMethod(config.Loop, config.Network, kindPermit, s.servePermit)
-	s.quarantine = peer.NewMethod(config.Loop, relayNetwork, kindQuarantine, s.serveQuarantine)
-	s.verified = peer.NewMethod(config.Loop, relayNetwork, kindVerified, s.serveVerified)
-	s.unchangedRecords = peer.NewMethod(config.Loop, relayNetwork, kindUnchangedRecords, s.serveUnchangedRecords)
-	s.relayNetwork = relayNetwork
-	relayNetwork.Handle(kindRepairAnnouncement, s.receiveRepairAnnouncement)
-	relayNetwork.Handle(kindRepairConfirmation, s.receiveRepairConfirmation)
+	s.settings = peer.NewMethod(config.Loop, relayNetwork, kindSettings, s.serveSettingsUpdate)
+	s.poll = peer.NewMethod(config.Loop, relayNetwork, kindPoll, s.servePoll)
+	config.Copier.OnDamageChange(s.quarantineIfDamaged)
 	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
 	config.Host.Observe(s)
 	s.schedule.start(s)
@@ -143,7 +117,7 @@ func (s *Service) StartCheck(request adminapi.CheckRequest, done func(error)) {
 			done(fmt.Errorf("check shard %q: %w", request.Name, err))
 			return
 		}
-		s.requested[request.Name] = s.startCheck(request, requestedBytesPerSecond, func() {})
+		s.requested[request.Name] = s.startCheck(request, staging.UrgentScanRate, func() {})
 		done(nil)
 	})
 }
@@ -173,6 +147,7 @@ func (s *Service) FindReport(name string) (report adminapi.CheckReport, found bo
 // Stats returns the counters of the checks that this node has coordinated.
 func (s *Service) Stats() adminapi.ChecksumStats {
 	stats := s.stats
+	stats.UnsummedCount = len(s.schedule.unsummedShards)
 	if stats.DivergentCount = len(s.divergent); stats.DivergentCount > 0 {
 		stats.DivergentName = slices.Min(slices.Collect(maps.Keys(s.divergent)))
 	}
@@ -184,4 +159,19 @@ func (s *Service) findNodeName(id uint64) string {
 		return node.Name
 	}
 	return fmt.Sprintf("%016x", id)
+}
+
+// recordDifference raises the warning for a shard, and reports whether it is new. logAttributes are keys and values.
+func (s *Service) recordDifference(name string, logAttributes ...any) bool {
+	if s.divergent[name] {
+		return false
+	}
+	s.divergent[name] = true
+	s.stats.DifferenceCount++
+	s.config.Logger.With("shard", name).Error("replicas of a shard differ", logAttributes...)
+	return true
+}
+
+func (s *Service) runAfter(delay time.Duration, callback func()) {
+	s.config.Loop.NewTimer(callback).Reset(delay)
 }

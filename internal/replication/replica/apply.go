@@ -181,8 +181,7 @@ func applyMembers(state *shard.State, entry *entry) (isAccepted bool) {
 
 func applySettings(state *shard.State, settings *shard.Settings) {
 	if settings.Version == state.Config.Settings.GetVersion()+1 && enterPhase(state, settings) {
-		state.Config = state.Config.CloneVT()
-		state.Config.Settings = settings
+		state.AdoptSettings(settings)
 	}
 }
 

@@ -116,7 +116,7 @@ func Create(env *Environment, config *shard.Config) (*Replica, error) {
 	id := config.ShardID()
 	stored := Stored{
 		HardState: &raftlog.HardState{ReplicaId: config.FindNode(env.Node).ReplicaId, Term: initialIndex, Commit: initialIndex},
-		State:     &shard.State{Index: initialIndex, Term: initialIndex, Config: config},
+		State:     &shard.State{Index: initialIndex, Term: initialIndex, Config: config, HasRecordSum: true},
 		Log:       raftlog.NewLog(env.Reader, id, initialIndex, initialIndex),
 	}
 	r, err := Load(env, id, stored)
@@ -136,7 +136,7 @@ func (r *Replica) ReadState() *ReadState { return &r.readState }
 func (r *Replica) Status() shard.Status {
 	return shard.Status{
 		Config: r.state.Config, Term: r.term, CommitIndex: r.commit, AppliedIndex: r.state.Index, UserBytes: r.state.UserBytes,
-		DeletionCount: r.state.DeletionCount, DeletedKeyBytes: r.state.DeletedKeyBytes,
+		DeletionCount: r.state.DeletionCount, DeletedKeyBytes: r.state.DeletedKeyBytes, HasRecordSum: r.state.HasRecordSum,
 		Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.IsRemoved() && !r.IsSuspendedLeader(),
 		HasLease: r.leases.hasLease(), IsChanging: r.isChanging(), IsFailover: r.election.isFailover, Predecessor: r.election.findPredecessorNode(),
 	}

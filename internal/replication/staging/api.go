@@ -85,8 +85,8 @@ type Copy struct {
 	IsRequested bool
 	// IsExcluded reports that the shard does not allow this region, so that the copy stays only while it may be the last one.
 	IsExcluded bool
-	// IsSuperseded reports that the copy may have damage that a check has repaired. It too stays only while it may be the last one.
-	IsSuperseded bool
+	// IsDamaged reports that the records do not match their sum. Such a copy too stays only while it may be the last one.
+	IsDamaged bool
 }
 
 // Backlog summarizes this node's unfinished copies.
@@ -121,6 +121,8 @@ type Stats struct {
 	// EvictionCount counts copies deleted for the disk budget, and RestartCount copies that had to start again.
 	EvictionCount uint64
 	RestartCount  uint64
+	// MismatchCount counts the copies and spools that did not match the record sum of their source, also of system shards.
+	MismatchCount uint64
 }
 
 // BudgetMessageCount is bandwidth.Budget.MessageCount.

@@ -62,6 +62,7 @@ func (s *Service) PrepareArchive(state *shard.State, isUncompared bool) func(sto
 	archive := &Archive{
 		Id: s.config.Loop.Rand().Uint64()>>1 + 1, ShardId: config.Id, Name: config.Name, Index: state.Index, IndexOffset: state.TxnIndex() - state.Index,
 		TimestampMs: state.TimestampMs, AllowedRegions: config.GetSettings().GetAllowedRegions(), IsUncompared: isUncompared, TermEpoch: shard.ComputeTermEpoch(state.Term),
+		ExpectedSum: state.FindRecordSum(),
 	}
 	s.config.Logger.Warn("archiving the records of a replica that differs or was not compared",
 		"shard", string(config.Name), "archive", fmt.Sprintf("%016x", archive.Id), "needs_comparison", isUncompared)
@@ -95,6 +96,7 @@ func (a *Archive) addRecords(reader storage.Reader, batch storage.Batch, deletes
 			engineKey, value = append(append(engineKey[:0], prefix...), key...), record.Append(value[:0])
 			batch.Put(engineKey, value)
 			a.SizeBytes += uint64(len(key) + len(record.Value))
+			a.RecordSum += record.Hash(key)
 		}
 		if deletesSource {
 			engineKey = storage.AppendShardKey(engineKey[:0], storage.PrefixData, a.ShardId, key)
@@ -109,6 +111,19 @@ func (a *Archive) addRecords(reader storage.Reader, batch storage.Batch, deletes
 	a.NextKey, a.IsComplete = nextKey, nextKey == nil
 	batch.Put(encodeArchiveKey(a.Id), peer.Marshal(a))
 	return err
+}
+
+// IsDamaged reports whether the records are known not to match their replica's record sum.
+func (a *Archive) IsDamaged() bool {
+	return a.IsComplete && a.ExpectedSum != nil && a.RecordSum != *a.ExpectedSum
+}
+
+// SetArchiveSum replaces the RecordSum of a complete archive by the result of a later scan, until this node restarts.
+func (s *Service) SetArchiveSum(archiveID, scannedSum uint64) {
+	if archive := s.archives[archiveID].CloneVT(); archive != nil {
+		archive.RecordSum = scannedSum
+		s.setArchive(archive)
+	}
 }
 
 // ListArchives returns this node's archives, including incomplete ones, sorted by id.
@@ -155,7 +170,10 @@ func LoadArchiveState(snapshot storage.Reader, id shard.ID, archiveID uint64) (*
 	}
 	settings := &shard.Settings{Origin: &shard.Origin{Index: archive.IndexOffset}, AllowedRegions: archive.AllowedRegions}
 	config := &shard.Config{Id: archive.ShardId, Name: archive.Name, Settings: settings}
-	return &shard.State{Index: archive.Index, TimestampMs: archive.TimestampMs, UserBytes: archive.SizeBytes, Config: config}, nil
+	return &shard.State{
+		Index: archive.Index, TimestampMs: archive.TimestampMs, UserBytes: archive.SizeBytes, Config: config,
+		RecordSum: archive.GetExpectedSum(), HasRecordSum: archive.ExpectedSum != nil,
+	}, nil
 }
 
 // ScanArchive is storage.ScanRecords for an archive of shard id.
@@ -164,16 +182,6 @@ func ScanArchive(reader storage.Reader, id shard.ID, archiveID uint64, startKey 
 	return storage.ScanPrefix(reader, storage.PrefixArchive, uint64(id), slices.Concat(prefix, startKey), limit, func(key []byte, record storage.Record) bool {
 		return visit(key[len(prefix):], record)
 	})
-}
-
-// LoadRecord returns the archived record with key.
-func (a *Archive) LoadRecord(reader storage.Reader, key []byte) (record storage.Record, found bool, err error) {
-	prefix, _ := a.encodeRecordBounds()
-	value, found, err := reader.Get(storage.AppendShardKey(nil, storage.PrefixArchive, a.ShardId, append(prefix, key...)), nil)
-	if found && err == nil {
-		record, err = storage.DecodeRecord(value)
-	}
-	return record, found, err
 }
 
 // MayRebuild reports whether the disk has space for the spool and the archive of the replica of id. Without isRequested,

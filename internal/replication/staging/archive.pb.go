@@ -43,7 +43,10 @@ type Archive struct {
 	// The replica was in shard.Settings.uncompared_replicas, and not quarantined.
 	IsUncompared bool `protobuf:"varint,11,opt,name=is_uncompared,json=isUncompared,proto3" json:"is_uncompared,omitempty"`
 	// That of the entry at index.
-	TermEpoch     uint32 `protobuf:"varint,12,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	TermEpoch uint32 `protobuf:"varint,12,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	// The sum of the hashes of the records that are archived so far, and the replica's record sum if that was established.
+	RecordSum     uint64  `protobuf:"fixed64,13,opt,name=record_sum,json=recordSum,proto3" json:"record_sum,omitempty"`
+	ExpectedSum   *uint64 `protobuf:"fixed64,14,opt,name=expected_sum,json=expectedSum,proto3,oneof" json:"expected_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,11 +165,25 @@ func (x *Archive) GetTermEpoch() uint32 {
 	return 0
 }
 
+func (x *Archive) GetRecordSum() uint64 {
+	if x != nil {
+		return x.RecordSum
+	}
+	return 0
+}
+
+func (x *Archive) GetExpectedSum() uint64 {
+	if x != nil && x.ExpectedSum != nil {
+		return *x.ExpectedSum
+	}
+	return 0
+}
+
 var File_internal_replication_staging_archive_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_archive_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/archive.proto\x12\rsunkv.staging\"\xec\x02\n" +
+	"*internal/replication/staging/archive.proto\x12\rsunkv.staging\"\xc4\x03\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12\x12\n" +
@@ -183,7 +200,11 @@ const file_internal_replication_staging_archive_proto_rawDesc = "" +
 	" \x01(\fR\anextKey\x12#\n" +
 	"\ris_uncompared\x18\v \x01(\bR\fisUncompared\x12\x1d\n" +
 	"\n" +
-	"term_epoch\x18\f \x01(\rR\ttermEpochB$Z\"sunkv/internal/replication/stagingb\x06proto3"
+	"term_epoch\x18\f \x01(\rR\ttermEpoch\x12\x1d\n" +
+	"\n" +
+	"record_sum\x18\r \x01(\x06R\trecordSum\x12&\n" +
+	"\fexpected_sum\x18\x0e \x01(\x06H\x00R\vexpectedSum\x88\x01\x01B\x0f\n" +
+	"\r_expected_sumB$Z\"sunkv/internal/replication/stagingb\x06proto3"
 
 var (
 	file_internal_replication_staging_archive_proto_rawDescOnce sync.Once
@@ -214,6 +235,7 @@ func file_internal_replication_staging_archive_proto_init() {
 	if File_internal_replication_staging_archive_proto != nil {
 		return
 	}
+	file_internal_replication_staging_archive_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -34,6 +34,7 @@ func (m *Archive) CloneVT() *Archive {
 	r.IsComplete = m.IsComplete
 	r.IsUncompared = m.IsUncompared
 	r.TermEpoch = m.TermEpoch
+	r.RecordSum = m.RecordSum
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -48,6 +49,10 @@ func (m *Archive) CloneVT() *Archive {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.NextKey = tmpBytes
+	}
+	if rhs := m.ExpectedSum; rhs != nil {
+		tmpVal := *rhs
+		r.ExpectedSum = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -89,6 +94,18 @@ func (m *Archive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedSum != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.ExpectedSum))
+		i--
+		dAtA[i] = 0x71
+	}
+	if m.RecordSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecordSum))
+		i--
+		dAtA[i] = 0x69
 	}
 	if m.TermEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
@@ -219,6 +236,12 @@ func (m *Archive) SizeVT() (n int) {
 	}
 	if m.TermEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
+	}
+	if m.RecordSum != 0 {
+		n += 9
+	}
+	if m.ExpectedSum != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -508,6 +531,27 @@ func (m *Archive) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordSum", wireType)
+			}
+			m.RecordSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedSum", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ExpectedSum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

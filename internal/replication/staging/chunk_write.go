@@ -9,7 +9,10 @@ import (
 	"sunkv/internal/storage"
 )
 
-var errChunkExceedsDisk = errors.New("the chunk does not fit on the nearly full disk")
+var (
+	errChunkExceedsDisk = errors.New("the chunk does not fit on the nearly full disk")
+	errWrongRecordSum   = errors.New("the records do not match the record sum of their source")
+)
 
 // chunkLimit bounds the records of a chunk, and the size of the shard at its source.
 type chunkLimit struct{ recordBytes, shardBytes uint64 }
@@ -44,8 +47,19 @@ func (w *chunkWrite) run(engine storage.Engine) error {
 		defer bufferpool.Release(buffer)
 		w.rejection = w.accept(chunk)
 	}
+	if w.rejection != nil {
+		return nil
+	}
+	if w.next.RecordSum != nil {
+		change, err := chunk.computeSumChange(engine, w.prefix)
+		if err != nil {
+			return err
+		}
+		*w.next.RecordSum += change
+	}
 	switch {
-	case w.rejection != nil:
+	case w.next.hasWrongSum():
+		w.rejection = errWrongRecordSum
 		return nil
 	case w.bulk != nil:
 		return w.storeInBulk(engine, chunk)

@@ -50,7 +50,7 @@ func (s *Service) CancelCatchUp(id shard.ID) {
 	if t.currentArea() == &t.spool {
 		s.receiver.abandonPass(t)
 	}
-	t.catchUp, t.needsFullSpool = nil, false
+	t.catchUp, t.needsFullSpool, t.verification = nil, false, verificationState{}
 	if !t.isInstalling {
 		t.spool.discard()
 	}
@@ -67,6 +67,9 @@ func (s *Service) PrepareInstall(id shard.ID) func(storage.Batch) {
 	area, index := t.currentArea(), t.catchUp.state.Index
 	s.unverifiedIndexes[id] = index
 	putArchive := s.archiveIfDifferent(t)
+	if t.verification = (verificationState{}); area == &t.spool && area.cursor.OriginIndex == 0 {
+		s.forgetDamage(id)
+	}
 	var tombstones, spool []byte
 	if area.cursor.Horizon > s.tombstones[id].GetHorizon() {
 		s.tombstones[id] = &Tombstones{Horizon: area.cursor.Horizon}
@@ -140,6 +143,7 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 		ChangeIndexStart: state.ChangeIndexStart, ChangeIndexBytes: state.ChangeIndexBytes,
 		UpdateTime: s.config.Liveness.ClusterTime().UnixMilli(), TermEpoch: shard.ComputeTermEpoch(state.Term),
 		Term: state.Term, Incarnation: state.Config.Incarnation, TimestampMs: state.TimestampMs, QuarantineVersion: state.Config.GetSettings().GetQuarantineVersion(),
+		RecordSum: state.FindRecordSum(), ExpectedSum: state.FindRecordSum(),
 		IsExcluded: len(state.Config.GetSettings().GetAllowedRegions()) > 0 && !state.Config.AllowsRegion(s.config.Topology.Self().Region),
 	}
 	if state.Index == 0 {

@@ -290,7 +290,7 @@ func TestTombstonesOfLongKeysTakeASmallShareOfTheNode(t *testing.T) {
 func TestAbandonedStreamExpires(t *testing.T) {
 	c, sources, target := startSlowCluster(t, Config{})
 	c.createShard(1, 1000, 300, sources[0])
-	server := newSource(sources[0].service.config, func(shard.ID) {})
+	server := newSource(sources[0].service.config, func(shard.ID) {}, func(shard.ID) bool { return false })
 	server.receivePull(peer.Message{From: target.self.ID, Payload: peer.Marshal(&Pull{StreamId: 1, Pass: &Pass{ShardId: 1}, Limit: 1000, Rate: 1e6})})
 	c.world.RunFor(time.Second)
 	reader := server.senders[target.self.ID].streams[0].reader

@@ -31,7 +31,10 @@ func LoadExactState(snapshot storage.Reader, id shard.ID) (*shard.State, error) 
 	if copied.Term == 0 {
 		copied.TimestampMs = copied.UpdateTime
 	}
-	return &shard.State{Index: copied.BaseIndex, Term: term, TimestampMs: copied.TimestampMs, UserBytes: copied.SizeBytes, Config: config}, nil
+	return &shard.State{
+		Index: copied.BaseIndex, Term: term, TimestampMs: copied.TimestampMs, UserBytes: copied.SizeBytes, Config: config,
+		RecordSum: copied.GetExpectedSum(), HasRecordSum: copied.ExpectedSum != nil,
+	}, nil
 }
 
 // HasRecords reports whether the Service holds, writes or is deleting a copy or a spool of id.

@@ -208,7 +208,7 @@ func (c *testCluster) createShard(id shard.ID, recordCount, valueBytes int, memb
 		s.log[0] = append(s.log[0], testEntry{fmt.Sprintf("key%06d", index), c.generateValue(valueBytes)})
 	}
 	for _, member := range members {
-		member.replicas[id] = &shard.State{Config: s.config, Term: 1}
+		member.replicas[id] = &shard.State{Config: s.config, Term: 1, HasRecordSum: true}
 		s.applyAll(member)
 	}
 	return s

@@ -85,6 +85,7 @@ func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, erro
 	isLast := len(chunk.NextKey) == 0 || r.pass.LimitBytes > 0 && r.readBytes >= r.pass.LimitBytes
 	if isLast {
 		r.closeSnapshot()
+		chunk.RecordSum = r.state.FindRecordSum()
 		if r.pass.NeedsState {
 			chunk.State = peer.Marshal(r.state)
 		}

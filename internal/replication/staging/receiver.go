@@ -99,6 +99,7 @@ func (r *receiver) openStream(t *transfer, source topology.NodeID, link *bandwid
 		part.parent.linkRate = link.Rate()
 	}
 	r.lastStreamID++
+	t.verification.lastSource = source
 	expectedBytes := r.estimateWireBytes(t)
 	t.stream = &incomingStream{
 		id: r.lastStreamID, transfer: t, source: source, link: link, flow: link.Flow(source), pass: pass,

@@ -51,13 +51,13 @@ func (s *Service) SetRedundancyCheck(isRedundant func(Copy) bool) { s.isRedundan
 // mayEvict is true for an incomplete copy, from which no shard can be recovered.
 func (s *Service) mayEvict(t *transfer) bool {
 	cursor := t.copy.cursor
-	return cursor.GetBaseIndex() == 0 || !cursor.isExact() || s.isRedundant == nil || s.isRedundant(t.describeCopy())
+	return cursor.GetBaseIndex() == 0 || !cursor.isExact() || s.isRedundant == nil || s.isRedundant(s.describeCopy(t))
 }
 
 // FindCopy returns this node's copy of a shard.
 func (s *Service) FindCopy(id shard.ID) (Copy, bool) {
 	if t := s.transfers[id]; t != nil && t.copy.cursor != nil {
-		return t.describeCopy(), true
+		return s.describeCopy(t), true
 	}
 	return Copy{}, false
 }
@@ -67,23 +67,23 @@ func (s *Service) ListCopies() []Copy {
 	var copies []Copy
 	for _, t := range s.listTransfers() {
 		if t.copy.cursor != nil {
-			copies = append(copies, t.describeCopy())
+			copies = append(copies, s.describeCopy(t))
 		}
 	}
 	return copies
 }
 
-func (t *transfer) describeCopy() Copy {
+func (s *Service) describeCopy(t *transfer) Copy {
 	cursor := t.copy.cursor
 	return Copy{
 		ID: t.id, Name: string(cursor.Name), SizeBytes: cursor.SizeBytes, BaseIndex: cursor.BaseIndex, Incarnation: cursor.Incarnation,
 		IsRecoverable: cursor.BaseIndex > 0 && cursor.isExact() && !cursor.IsLoading, IsRequested: t.isRequested(), IsExcluded: t.isExcluded || cursor.IsExcluded,
-		IsSuperseded: t.isSuperseded(),
+		IsDamaged: s.IsDamaged(t.id),
 	}
 }
 
 // expireTransfers drops requests that were not repeated, spools that no catch-up resumed after a restart, and copies
-// that are excluded, superseded or older than any tombstone.
+// that are excluded, damaged or older than any tombstone.
 func (s *Service) expireTransfers(transfers []*transfer) {
 	now := s.config.Loop.Now()
 	oldestTime := s.config.Liveness.ClusterTime().Add(-2 * s.config.TombstoneLifetime).UnixMilli()
@@ -94,8 +94,8 @@ func (s *Service) expireTransfers(transfers []*transfer) {
 		case t.isRequested() || t.isInstalling:
 		case t.copy.cursor != nil && (t.isExcluded || t.copy.cursor.IsExcluded):
 			s.ExcludeCopy(t.id)
-		case t.isSuperseded() && s.mayEvict(t):
-			s.config.Logger.Info("deleting a copy from before the repair of its shard", "shard", string(t.copy.cursor.Name))
+		case t.copy.cursor != nil && s.IsDamaged(t.id) && s.mayEvict(t):
+			s.config.Logger.Info("deleting a damaged copy", "shard", string(t.copy.cursor.Name))
 			s.DeleteCopy(t.id)
 		case t.spool.cursor != nil && now.Sub(s.startTime) > RequestLifetime:
 			s.CancelCatchUp(t.id)
@@ -151,7 +151,7 @@ func (s *Service) sortByUsefulness(transfers []*transfer) {
 	densities := make(map[*transfer]float64, len(transfers))
 	for _, t := range transfers {
 		if s.computeUsefulness != nil && t.copy.cursor != nil {
-			densities[t] = s.computeUsefulness(t.describeCopy()) / max(t.computeFinalBytes(), 1)
+			densities[t] = s.computeUsefulness(s.describeCopy(t)) / max(t.computeFinalBytes(), 1)
 		}
 	}
 	slices.SortStableFunc(transfers, func(a, b *transfer) int {

@@ -23,6 +23,7 @@ import (
 const (
 	kindPull = peer.KindBaseStaging + iota
 	kindFragment
+	kindMismatch
 )
 
 // maintenanceInterval is the time between rounds of expiry, eviction and sweeping.
@@ -59,6 +60,8 @@ type Service struct {
 	archives   map[uint64]*Archive
 	// unverifiedIndexes holds the index of the last installation of each unverified replica.
 	unverifiedIndexes map[shard.ID]uint64
+	// damagedEpochs holds the shard.Settings.SumEpoch of each replica or copy that does not match its record sum.
+	damagedEpochs map[shard.ID]uint64
 	// bulkCount is the number of transfers with an openBulk.
 	bulkCount int
 
@@ -66,8 +69,10 @@ type Service struct {
 	receiver  receiver
 	sweeper   sweeper
 	quota     quota
+	scanner   scanner
 
 	onReady, onRefusal func(shard.ID)
+	onDamageChange     func(shard.ID)
 	computeUsefulness  func(Copy) float64
 	isRedundant        func(Copy) bool
 	stats              Stats
@@ -84,7 +89,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, startTime: config.Loop.Now(),
 		transfers: make(map[shard.ID]*transfer), tombstones: make(map[shard.ID]*Tombstones), archives: make(map[uint64]*Archive),
-		unverifiedIndexes: make(map[shard.ID]uint64),
+		unverifiedIndexes: make(map[shard.ID]uint64), damagedEpochs: make(map[shard.ID]uint64), scanner: scanner{config: config},
 	}
 	s.scheduler.initialize(s)
 	s.receiver.initialize(s)
@@ -105,7 +110,8 @@ func (s *Service) Start(host shard.Host) {
 		Loop: config.Loop, Network: config.Network, Topology: config.Topology, Liveness: config.Liveness,
 		Logger: config.Logger, DisablePacing: config.DisablePacing,
 	})
-	config.Network.Handle(kindPull, newSource(config, s.sweeper.recordPass).receivePull)
+	config.Network.Handle(kindPull, newSource(config, s.sweeper.recordPass, s.IsDamaged).receivePull)
+	config.Network.Handle(kindMismatch, s.receiveMismatch)
 	config.Network.Handle(kindFragment, s.receiver.receiveFragment)
 	s.maintenanceTimer = config.Loop.NewTimer(s.runMaintenance)
 	s.maintenanceTimer.Reset(eventloop.AlignDelay(s.config.Loop, maintenanceInterval))
@@ -147,7 +153,7 @@ func (s *Service) Stage(request Request) (Progress, error) {
 	t := s.ensureTransfer(id)
 	isRaised := t.request != nil && t.request.Priority > PriorityDemand && request.Priority <= PriorityDemand
 	t.setRequest(request, s.config.Loop.Now())
-	t.request.needsPass = t.request.needsPass || t.copy.cursor.GetTermEpoch() < t.findTermEpoch() || t.precedesQuarantine()
+	t.request.needsPass = t.request.needsPass || t.copy.cursor.GetTermEpoch() < t.findTermEpoch() || t.precedesQuarantine() || s.hasDamagedBase(t)
 	if t.stream != nil {
 		s.adaptStream(t, isRaised)
 	}

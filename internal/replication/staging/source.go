@@ -44,11 +44,13 @@ type source struct {
 	fragmentBuffer []byte
 	// onServe reports that a pass over a shard is in progress.
 	onServe func(shard.ID)
+	// isDamaged is Service.IsDamaged.
+	isDamaged func(shard.ID) bool
 }
 
-func newSource(config Config, onServe func(shard.ID)) *source {
+func newSource(config Config, onServe func(shard.ID), isDamaged func(shard.ID) bool) *source {
 	return &source{
-		config: config, onServe: onServe,
+		config: config, onServe: onServe, isDamaged: isDamaged,
 		senders: make(map[topology.NodeID]*sender), multiplexers: make(map[string]*multiplexer),
 	}
 }
@@ -194,6 +196,9 @@ func (s *source) readAhead(stream *outgoingStream) {
 }
 
 func (s *source) finishRead(stream *outgoingStream, result readResult) {
+	if s.isDamaged(shard.ID(stream.reader.pass.ShardId)) {
+		result.refusal = Refusal_REFUSAL_UNAVAILABLE
+	}
 	switch {
 	case stream.isClosed:
 		s.releaseSnapshot(stream.reader)

@@ -117,7 +117,12 @@ type Cursor struct {
 	// That of shard.Settings when the copy began.
 	QuarantineVersion uint64 `protobuf:"varint,41,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
 	// That of the Chunk at high_index, or 0 in a copy from before data format 4.
-	TimestampMs   int64 `protobuf:"varint,42,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	TimestampMs int64 `protobuf:"varint,42,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	// The sum of the hashes of the records, as this node has maintained it. It is absent in a spool with an origin_index,
+	// and if the records predate their sum.
+	RecordSum *uint64 `protobuf:"fixed64,50,opt,name=record_sum,json=recordSum,proto3,oneof" json:"record_sum,omitempty"`
+	// The record_sum of the Chunk at high_index.
+	ExpectedSum   *uint64 `protobuf:"fixed64,51,opt,name=expected_sum,json=expectedSum,proto3,oneof" json:"expected_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +300,20 @@ func (x *Cursor) GetQuarantineVersion() uint64 {
 func (x *Cursor) GetTimestampMs() int64 {
 	if x != nil {
 		return x.TimestampMs
+	}
+	return 0
+}
+
+func (x *Cursor) GetRecordSum() uint64 {
+	if x != nil && x.RecordSum != nil {
+		return *x.RecordSum
+	}
+	return 0
+}
+
+func (x *Cursor) GetExpectedSum() uint64 {
+	if x != nil && x.ExpectedSum != nil {
+		return *x.ExpectedSum
 	}
 	return 0
 }
@@ -710,7 +729,9 @@ type Chunk struct {
 	Term        uint64 `protobuf:"varint,30,opt,name=term,proto3" json:"term,omitempty"`
 	Incarnation uint64 `protobuf:"varint,31,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// That of the shard.State at index.
-	TimestampMs   int64 `protobuf:"varint,42,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	TimestampMs int64 `protobuf:"varint,42,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	// The established record sum at index, if the chunk ends its stream.
+	RecordSum     *uint64 `protobuf:"fixed64,50,opt,name=record_sum,json=recordSum,proto3,oneof" json:"record_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,11 +878,18 @@ func (x *Chunk) GetTimestampMs() int64 {
 	return 0
 }
 
+func (x *Chunk) GetRecordSum() uint64 {
+	if x != nil && x.RecordSum != nil {
+		return *x.RecordSum
+	}
+	return 0
+}
+
 var File_internal_replication_staging_staging_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xc1\x05\n" +
+	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xad\x06\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -892,7 +920,12 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"isExcluded\x12#\n" +
 	"\rwritten_bytes\x18( \x01(\x04R\fwrittenBytes\x12-\n" +
 	"\x12quarantine_version\x18) \x01(\x04R\x11quarantineVersion\x12!\n" +
-	"\ftimestamp_ms\x18* \x01(\x03R\vtimestampMs\"\xf0\x01\n" +
+	"\ftimestamp_ms\x18* \x01(\x03R\vtimestampMs\x12\"\n" +
+	"\n" +
+	"record_sum\x182 \x01(\x06H\x00R\trecordSum\x88\x01\x01\x12&\n" +
+	"\fexpected_sum\x183 \x01(\x06H\x01R\vexpectedSum\x88\x01\x01B\r\n" +
+	"\v_record_sumB\x0f\n" +
+	"\r_expected_sum\"\xf0\x01\n" +
 	"\n" +
 	"Tombstones\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1f\n" +
@@ -934,7 +967,7 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\vends_stream\x18\x05 \x01(\bR\n" +
 	"endsStream\x120\n" +
 	"\arefusal\x18\x06 \x01(\x0e2\x16.sunkv.staging.RefusalR\arefusal\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\xea\x03\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\x9d\x04\n" +
 	"\x05Chunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -955,7 +988,10 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset\x12\x12\n" +
 	"\x04term\x18\x1e \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x1f \x01(\x04R\vincarnation\x12!\n" +
-	"\ftimestamp_ms\x18* \x01(\x03R\vtimestampMs*]\n" +
+	"\ftimestamp_ms\x18* \x01(\x03R\vtimestampMs\x12\"\n" +
+	"\n" +
+	"record_sum\x182 \x01(\x06H\x00R\trecordSum\x88\x01\x01B\r\n" +
+	"\v_record_sum*]\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x17\n" +
 	"\x13REFUSAL_UNAVAILABLE\x10\x01\x12\x12\n" +
@@ -1000,6 +1036,8 @@ func file_internal_replication_staging_staging_proto_init() {
 	if File_internal_replication_staging_staging_proto != nil {
 		return
 	}
+	file_internal_replication_staging_staging_proto_msgTypes[0].OneofWrappers = []any{}
+	file_internal_replication_staging_staging_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

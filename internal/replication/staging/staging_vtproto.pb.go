@@ -54,6 +54,14 @@ func (m *Cursor) CloneVT() *Cursor {
 		copy(tmpBytes, rhs)
 		r.NextKey = tmpBytes
 	}
+	if rhs := m.RecordSum; rhs != nil {
+		tmpVal := *rhs
+		r.RecordSum = &tmpVal
+	}
+	if rhs := m.ExpectedSum; rhs != nil {
+		tmpVal := *rhs
+		r.ExpectedSum = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -202,6 +210,10 @@ func (m *Chunk) CloneVT() *Chunk {
 		copy(tmpBytes, rhs)
 		r.Records = tmpBytes
 	}
+	if rhs := m.RecordSum; rhs != nil {
+		tmpVal := *rhs
+		r.RecordSum = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -242,6 +254,22 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedSum != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.ExpectedSum))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x99
+	}
+	if m.RecordSum != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.RecordSum))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.TimestampMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampMs))
@@ -718,6 +746,14 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordSum != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.RecordSum))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.TimestampMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampMs))
 		i--
@@ -896,6 +932,12 @@ func (m *Cursor) SizeVT() (n int) {
 	}
 	if m.TimestampMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampMs))
+	}
+	if m.RecordSum != nil {
+		n += 10
+	}
+	if m.ExpectedSum != nil {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1085,6 +1127,9 @@ func (m *Chunk) SizeVT() (n int) {
 	}
 	if m.TimestampMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampMs))
+	}
+	if m.RecordSum != nil {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1551,6 +1596,28 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordSum", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RecordSum = &v
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedSum", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ExpectedSum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2719,6 +2786,17 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordSum", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RecordSum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

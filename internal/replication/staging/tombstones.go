@@ -66,17 +66,6 @@ func (s *tombstoneSweep) removeKeys(engine storage.Engine) error {
 	})
 }
 
-// LoadTombstoneHorizon returns the index after which every deletion has its tombstone in snapshot. state is the result
-// of LoadExactState. The tombstones of a copy are not relied on.
-func LoadTombstoneHorizon(snapshot storage.Reader, state *shard.State) (uint64, error) {
-	if len(state.Config.Members) == 0 {
-		return state.Index, nil
-	}
-	var tombstones Tombstones
-	err := loadMessage(snapshot, state.Config.ShardID(), suffixTombstones, &tombstones)
-	return tombstones.Horizon, err
-}
-
 // expireUnreliableTombstones raises the horizon of each replica and copy with tombstones to its index, if the store has
 // storage.UnreliableTombstonesKey. An older copy elsewhere is then replaced whole, and cannot miss a deletion.
 func (s *Service) expireUnreliableTombstones() error {

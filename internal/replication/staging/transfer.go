@@ -84,8 +84,6 @@ type transfer struct {
 	graceEndTime mono.Time
 	// isExcluded is set by ExcludeCopy.
 	isExcluded bool
-	// repairedVersion is the highest quarantineVersion of SupersedeCopy.
-	repairedVersion uint64
 	// isRetaining and isInstalling are set from the Prepare call until the operation has finished.
 	isRetaining, isInstalling bool
 	onInstalled               func()
@@ -113,7 +111,7 @@ type transfer struct {
 	position       queuePosition
 	space          spaceState
 	merge          mergeState
-	comparison     spoolComparison
+	verification   verificationState
 	// sourceRegions lists every region that has had a member. It never shrinks, since a stream can outlast its member.
 	sourceRegions []string
 }

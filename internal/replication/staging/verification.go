@@ -1,69 +1,116 @@
 package staging
 
 import (
-	"encoding/binary"
 	"fmt"
+	"time"
 
-	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/topology"
 )
 
-// A copy repeats any damage of its sources. So a replica is unverified from each installation until MarkVerified.
+// A copy or a spool is installed only if the sum that this node has computed from the received bytes equals the source's.
 
-// IsUnverified reports whether the local replica of id has installed a copy that MarkVerified has not covered.
-func (s *Service) IsUnverified(id shard.ID) bool {
-	_, isUnverified := s.unverifiedIndexes[id]
-	return isUnverified
+const (
+	// maxDeltaMismatchCount is the number of mismatches after which the replica below a spool is replaced too.
+	maxDeltaMismatchCount = 2
+	// After a mismatch, the last source is avoided for mismatchBackoff beyond the duration of its scan.
+	mismatchBackoff = time.Second
+)
+
+// verificationState is the part of a transfer that concerns record sums.
+type verificationState struct {
+	// pendingState is the catchUp.state whose records are being scanned, or nil.
+	pendingState *shard.State
+	// lastSource is the node of the last stream.
+	lastSource topology.NodeID
+	// deltaMismatchCount counts the spools of this catch-up that did not match together with the replica's records.
+	deltaMismatchCount int
 }
 
-// MarkVerified records that the local replica of id has equaled independent ones, in ranges from firstIndex on. It has no
-// effect after a later installation, or during a transfer, whose installation the deletion of the mark could follow.
-func (s *Service) MarkVerified(id shard.ID, firstIndex uint64) {
-	if !s.IsUnverified(id) || s.unverifiedIndexes[id] > firstIndex || s.transfers[id] != nil {
+// hasWrongSum reports whether the records should be one state of the shard, and are known not to be.
+func (c *Cursor) hasWrongSum() bool {
+	return c.isExact() && c.RecordSum != nil && c.ExpectedSum != nil && *c.RecordSum != *c.ExpectedSum
+}
+
+// computeSumChange returns what the checked records add to the record sum of the area with prefix.
+func (c *Chunk) computeSumChange(reader storage.Reader, prefix byte) (change uint64, err error) {
+	replaced := storage.HashLoader{Reader: reader, Prefix: prefix, ShardID: c.ShardId}
+	for key, encoded, rest, ok := cutRecord(c.Records); ok && err == nil; key, encoded, rest, ok = cutRecord(rest) {
+		var replacedHash uint64
+		if c.BaseIndex > 0 {
+			replacedHash, err = replaced.LoadHash(key)
+		}
+		record, _ := storage.DecodeRecord(encoded)
+		change += record.Hash(key) - replacedHash
+	}
+	return change, err
+}
+
+// scanIfSumIsUnknown verifies the records for t.catchUp.state, unless their cursor has done so.
+func (s *Service) scanIfSumIsUnknown(t *transfer) {
+	area, state := t.currentArea(), t.catchUp.state
+	if area.cursor.RecordSum != nil || !state.HasRecordSum {
 		return
 	}
-	delete(s.unverifiedIndexes, id)
-	s.submitJob(s.ensureTransfer(id), eventloop.QueueBulk, func() error {
-		return writeBatch(s.config.Engine, func(batch storage.Batch) error {
-			batch.Delete(encodeProgressKey(id, suffixUnverified))
-			return nil
-		})
-	}, func() {})
-}
-
-// FindCopyQuarantineVersion returns the shard.Settings.QuarantineVersion of the local copy of id, or 0 if there is none.
-// A check that has raised that version since may have rejected the copy's source.
-func (s *Service) FindCopyQuarantineVersion(id shard.ID) uint64 {
-	if t := s.transfers[id]; t != nil {
-		return t.copy.cursor.GetQuarantineVersion()
+	t.verification.pendingState = state
+	prefix, isDelta := area.prefix, area.cursor.OriginIndex > 0
+	prepare := func(scan *Scan) {
+		if scan.prefixes = []byte{prefix}; isDelta && scan.State.GetHasRecordSum() {
+			scan.Sum = scan.State.RecordSum
+		} else if isDelta {
+			scan.prefixes = append(scan.prefixes, storage.PrefixData)
+		}
 	}
-	return 0
+	s.scanner.start(&runningScan{progress: Scan{id: t.id, isDelta: isDelta}, prepare: prepare, onStep: func(scan Scan) bool {
+		isCurrent := t.catchUp != nil && t.catchUp.state == state
+		if isCurrent && scan.IsComplete {
+			// A replica that has passed state meanwhile does not install it.
+			if t.verification.pendingState = nil; scan.Sum != state.RecordSum && (!isDelta || scan.State.GetIndex() <= state.Index) {
+				s.handleMismatch(t)
+			}
+			s.advance(t)
+		}
+		return isCurrent
+	}})
 }
 
-// SupersedeCopy reports whether the copy of id precedes quarantineVersion, at which a quarantine has ended, or is being
-// deleted. Such a copy is deleted once it is not requested, and the redundancy check passes. A restart forgets the call.
-func (s *Service) SupersedeCopy(id shard.ID, quarantineVersion uint64) bool {
-	t := s.transfers[id]
-	if t == nil {
-		return false
+// handleMismatch discards the current area. The damage is in a source, or in the records that the changes were added to.
+func (s *Service) handleMismatch(t *transfer) {
+	config, now := t.findConfig(), s.config.Loop.Now()
+	s.config.Logger.Error("a copy does not match the record sum of its source", "shard", string(config.Name))
+	s.stats.MismatchCount++
+	s.reportMismatch(config)
+	if t.currentArea().cursor.GetOriginIndex() > 0 {
+		t.verification.deltaMismatchCount++
+		s.VerifyRecords(t.id, UrgentScanRate)
 	}
-	t.repairedVersion = max(t.repairedVersion, quarantineVersion)
-	return t.isSuperseded() || t.copy.needsDeletion
-}
-
-func (t *transfer) isSuperseded() bool {
-	return t.copy.cursor != nil && t.copy.cursor.QuarantineVersion < t.repairedVersion
-}
-
-func putUnverifiedIndex(batch storage.Batch, id shard.ID, index uint64) {
-	batch.Put(encodeProgressKey(id, suffixUnverified), binary.BigEndian.AppendUint64(nil, index))
-}
-
-func (s *Service) restoreUnverifiedIndex(id shard.ID, value []byte) error {
-	if len(value) != 8 {
-		return fmt.Errorf("index has %d bytes, expected 8", len(value))
+	if t.catchUp != nil {
+		t.catchUp.state = nil
 	}
-	s.unverifiedIndexes[id] = binary.BigEndian.Uint64(value)
-	return nil
+	if t.request != nil {
+		t.request.avoidsStripes = true
+	}
+	s.restartArea(t, "its record sum is wrong")
+	t.failures.record(t.verification.lastSource, now).retryTime = now.Add(mismatchBackoff + convertSeconds(float64(t.shardBytes)/UrgentScanRate))
+}
+
+// isReplicaDifferent reports whether the records of the replica of t are no base for a spool.
+func (s *Service) isReplicaDifferent(t *transfer) bool {
+	return t.currentArea() == &t.spool && (t.verification.deltaMismatchCount >= maxDeltaMismatchCount || s.IsDamaged(t.id))
+}
+
+// archiveIfDifferent is PrepareArchive for such a replica. If a source has applied an entry wrongly, it may be the intact one.
+func (s *Service) archiveIfDifferent(t *transfer) func(storage.Batch) {
+	if !s.isReplicaDifferent(t) || t.openArchive != nil {
+		return func(storage.Batch) {}
+	}
+	state, err := shard.LoadState(s.config.Engine, t.id)
+	if err != nil {
+		s.config.Loop.Fail(fmt.Errorf("archive shard %x: %w", t.id, err))
+	}
+	if state == nil {
+		return func(storage.Batch) {}
+	}
+	return s.PrepareArchive(state, false)
 }

@@ -46,15 +46,26 @@ func (s *Service) ensureCursor(t *transfer) {
 	if t.precedesQuarantine() {
 		s.restartArea(t, "replicas of its shard have differed since it began")
 	}
+	if s.hasDamagedBase(t) {
+		s.restartArea(t, "the records that it continues are damaged")
+	}
 	if area.cursor != nil {
 		return
 	}
 	area.cursor = &Cursor{Name: t.findConfig().Name, TermEpoch: t.findTermEpoch(), QuarantineVersion: t.findQuarantineVersion(), UpdateTime: s.config.Liveness.ClusterTime().UnixMilli()}
 	t.passBytes, t.previousPassBytes = 0, 0
-	if area == &t.spool && !t.needsFullSpool {
+	if area == &t.spool && t.catchUp.BaseIndex > 0 && !t.needsFullSpool && !s.isReplicaDifferent(t) {
 		index := t.catchUp.BaseIndex
 		area.cursor.OriginIndex, area.cursor.BaseIndex, area.cursor.HighIndex = index, index, index
+	} else {
+		area.cursor.RecordSum = new(uint64)
 	}
+}
+
+// hasDamagedBase reports whether a pass into the current area would leave damaged records in place.
+func (s *Service) hasDamagedBase(t *transfer) bool {
+	area := t.currentArea()
+	return (area == &t.copy && area.cursor.GetHighIndex() > 0 || area.cursor.GetOriginIndex() > 0) && s.IsDamaged(t.id)
 }
 
 func (s *Service) startJob(t *transfer) {
@@ -79,8 +90,6 @@ func (s *Service) startJob(t *transfer) {
 		s.startBulkCommit(t)
 	case len(t.chunks) > 0:
 		s.startChunkWrite(t)
-	case t.needsSpoolComparison():
-		s.continueSpoolComparison(t)
 	}
 }
 
@@ -95,9 +104,12 @@ func (s *Service) submitJob(t *transfer, queue eventloop.Queue, work func() erro
 }
 
 func (s *Service) startDeletion(t *transfer, area *area) {
-	// A power loss must not bring back a copy whose absence SupersedeCopy has reported.
-	prefix, needsSync := area.prefix, t.repairedVersion > 0
-	s.submitJob(t, eventloop.QueueBulk, func() error { return deleteArea(s.config.Engine, prefix, t.id, needsSync) }, func() { area.needsDeletion = false })
+	prefix := area.prefix
+	s.submitJob(t, eventloop.QueueBulk, func() error { return deleteArea(s.config.Engine, prefix, t.id) }, func() {
+		if area.needsDeletion = false; area == &t.copy {
+			s.forgetDamage(t.id)
+		}
+	})
 }
 
 func (s *Service) startChunkWrite(t *transfer) {
@@ -130,6 +142,10 @@ func (s *Service) finishChunkWrite(t *transfer, area *area, write *chunkWrite) {
 		s.refusePass(t, write.shardBytes)
 		return
 	}
+	if errors.Is(write.rejection, errWrongRecordSum) && t.isRequested() && area == t.currentArea() {
+		s.handleMismatch(t)
+		return
+	}
 	if write.rejection != nil {
 		s.config.Logger.Warn("rejected a chunk, and will fetch it again", "shard", string(area.cursor.Name), "error", write.rejection)
 		s.receiver.failStream(t)
@@ -155,6 +171,7 @@ func (s *Service) finishChunkWrite(t *transfer, area *area, write *chunkWrite) {
 	s.receiver.abandonPass(t)
 	if t.catchUp != nil && area == t.currentArea() && t.catchUp.accepts(write.state) {
 		t.catchUp.state = write.state
+		s.scanIfSumIsUnknown(t)
 	}
 	t.finishPass(write.next, s.config.Loop.Now())
 }
@@ -165,7 +182,7 @@ func (s *Service) reportReadiness(t *transfer) {
 		request.isReady = true
 		s.announceReadiness(t)
 	}
-	if current := t.catchUp; current != nil && current.state != nil && current.ready != nil && !t.isBusy && !t.needsSpoolComparison() {
+	if current := t.catchUp; current != nil && current.state != nil && current.ready != nil && !t.isBusy && t.verification.pendingState != current.state {
 		ready := current.ready
 		current.ready = nil
 		s.config.Loop.Defer(func() {

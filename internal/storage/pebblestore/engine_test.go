@@ -210,8 +210,8 @@ func TestCorruptTableIsAnError(t *testing.T) {
 	if value, found := reader.Get(nil); found || !errors.Is(reader.Err(), storage.ErrCorruptStore) {
 		t.Errorf("Get returned %q and error %v", value, reader.Err())
 	}
-	if _, err := storage.ComputeChecksum(engine, 1); err == nil {
-		t.Error("ComputeChecksum returned no error")
+	if _, err := storage.ComputeRecordSum(engine, 1); err == nil {
+		t.Error("ComputeRecordSum returned no error")
 	}
 }
 
@@ -221,7 +221,7 @@ func TestChecksumCoversOnlyLiveRecords(t *testing.T) {
 		for key, record := range records {
 			put(t, engine, string(storage.AppendShardKey(nil, storage.PrefixData, 1, []byte(key))), string(record.Append(nil)), true)
 		}
-		checksum, err := storage.ComputeChecksum(engine, 1)
+		checksum, err := storage.ComputeRecordSum(engine, 1)
 		check(t, err)
 		return checksum
 	}

@@ -169,8 +169,12 @@ func checkVoterRegions(config *shard.Config) error {
 	return nil
 }
 
-// observeChecksum checks that replicas have equal records at equal indexes.
+// observeChecksum checks that checksum, the result of a scan, equals the record sum of state, and that replicas have
+// equal records at equal indexes.
 func (o *oracle) observeChecksum(state *shard.State, checksum uint64) error {
+	if state.HasRecordSum && state.RecordSum != checksum {
+		return fmt.Errorf("corrupt replica: shard %s has the record sum %x at index %d, and a scan yields %x", state.Config.Name, state.RecordSum, state.Index, checksum)
+	}
 	checksum ^= state.UserBytes
 	if first := recordFirst(o.checksums, shardPoint{state.Config.ShardID(), state.Index}, checksum); first != checksum {
 		return fmt.Errorf("shard %s has the checksums %x and %x at index %d", state.Config.Name, first, checksum, state.Index)

@@ -255,12 +255,15 @@ func (s *simulation) verifyReplicas(node *process) {
 	if stats := node.services.Checksum.Stats(); stats.DifferenceCount > 0 {
 		s.failf("corrupt replica: %s reports different checksums: %+v", node, stats)
 	}
+	if mismatchCount := node.services.Staging.Stats().MismatchCount; mismatchCount > 0 {
+		s.failf("corrupt replica: %s has rejected %d copies for their record sum", node, mismatchCount)
+	}
 	for _, id := range node.services.Host.ListShards() {
 		state, err := shard.LoadState(node.host.engine, id)
 		if s.require(err); state == nil || node.services.Staging.IsInstalling(id) {
 			continue
 		}
-		checksum, err := storage.ComputeChecksum(node.host.engine, uint64(id))
+		checksum, err := storage.ComputeRecordSum(node.host.engine, uint64(id))
 		s.require(errors.Join(err, s.oracle.observeChecksum(state, checksum)))
 		if !hasOrdinals(state.Config) {
 			continue

@@ -33,7 +33,7 @@ func (s *simulation) requestRandomChange() {
 		s.requestSettings, s.requestReaders, s.requestLearner, s.requestRemoval, s.requestSwap, s.requestSwap, s.requestTransfer, s.requestStaging,
 	}
 	if s.drawChance(0.05) {
-		changes = append(changes[:0], s.requestChecksums, s.requestRebuild)
+		changes = append(changes[:0], s.requestChecksums, s.requestRebuild, s.requestSumEpoch)
 	}
 	description, err := pickRandom(s, changes)(node, status)
 	if err == nil {
@@ -132,6 +132,13 @@ func (s *simulation) requestStaging(_ *process, status shard.Status) (string, er
 func (s *simulation) requestChecksums(node *process, status shard.Status) (string, error) {
 	node.services.Checksum.StartCheck(adminapi.CheckRequest{Name: string(status.Config.Name)}, func(error) {})
 	return "compare checksums", nil
+}
+
+// requestSumEpoch discards the record sum, so that it must be established as after an upgrade.
+func (s *simulation) requestSumEpoch(node *process, status shard.Status) (string, error) {
+	settings := status.Config.GetSettings().CloneVT()
+	settings.SumEpoch, settings.SumBase = settings.SumEpoch+1, nil
+	return "begin a sum epoch", node.services.Host.UpdateSettings(status.Config.ShardID(), settings)
 }
 
 // requestRebuild makes a follower replace its records, as it would after a difference.

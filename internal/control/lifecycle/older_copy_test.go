@@ -1,7 +1,6 @@
 package lifecycle_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,13 +8,11 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/backup"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -56,10 +53,10 @@ func TestRecoveryFindsDamageOfTheNewestReplica(t *testing.T) {
 	}
 }
 
-func TestNewestReplicaCanBeSelectedOverADamagedOlderCopy(t *testing.T) {
+func TestRecoveryIgnoresADamagedOlderCopy(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	f.damageValue(f.createOlderCopy(0), f.Node("tokyo"))
-	f.expectSourceSelection("virginia-1")
+	f.expectIntactRecovery()
 	f.expectReply("oregon", formatBulk("1"), "GET", "{s}later")
 }
 
@@ -83,15 +80,7 @@ func TestRecoveryFindsDamageInARecordThatWasWrittenSince(t *testing.T) {
 	f.RunFor(time.Second)
 	f.crashOutlyingVoters()
 	f.damageValue(id, f.Node("virginia"))
-	knownbug.ExpectFailure(t, "journal/bugs/checksums/move_gives_damaged_replica_second_vote.md", func() error {
-		if _, err := recoverShard(f.newOperator("oregon"), "s"); errors.Is(err, operation.ErrConflict) {
-			return nil
-		}
-		if reply, _ := f.Run(f.Node("oregon"), "GET", "{s}value"); reply != formatBulk("original!") {
-			return fmt.Errorf("GET returned %q after the recovery, expected %q", reply, "original!")
-		}
-		return nil
-	})
+	f.expectSourceSelection("tokyo-1")
 }
 
 func TestRecoveryAcceptsADeletionWhoseTombstoneWasSwept(t *testing.T) {
@@ -168,28 +157,32 @@ func TestRecoveryAcceptsConsistentOlderCopies(t *testing.T) {
 	}
 }
 
-func TestComparisonContinuesAfterAnExportFails(t *testing.T) {
+func TestRecoveryReadsNoOlderCopy(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	f.createOlderCopy(8000)
-	var failedExportID uint64
-	wasReopened := false
+	id := f.createOlderCopy(1000)
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
-		const callHeaderBytes = 9
-		pull := &backup.Pull{}
-		body, _, _, _ := peer.DecodeRequest(packet.Payload[min(callHeaderBytes, len(packet.Payload)):])
-		if packet.Class != peer.ClassBulk || packet.To != f.Node("tokyo").ID() || pull.UnmarshalVT(body) != nil {
-			return true
-		}
-		if pull.NeedsChecksums && failedExportID == 0 {
-			failedExportID = pull.ExportId
-		}
-		wasReopened = wasReopened || pull.NeedsChecksums && len(pull.SeekKey) > 0
-		return pull.NeedsChecksums || failedExportID == 0 || pull.ExportId != failedExportID
+		return packet.Class != peer.ClassBulk || packet.From != f.Node("tokyo").ID() || f.hasStoredFence("virginia", id)
 	})
-	_, err := recoverShard(f.newOperator("oregon"), "s")
-	f.requireSuccess(err)
-	if !wasReopened {
-		t.Error("no export started with a SeekKey, expected one after the first export had failed")
+	f.expectIntactRecovery()
+}
+
+func TestRecoveryUsesADamagedLastCopyOnlyOnRequest(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2})
+	id := f.createOutlyingShard("s")
+	f.runUntilServed("frankfurt", "SET", "{s}value", "original")
+	f.createRetainedCopy(id, f.Node("tokyo"))
+	f.damageValue(id, f.Node("tokyo"))
+	for _, node := range f.Nodes {
+		if _, hasReplica := node.Host.Status(id); hasReplica {
+			f.Kill(node)
+		}
 	}
-	f.expectReply("oregon", formatBulk("1"), "GET", "{s}later")
+	f.RunFor(15 * time.Second)
+	operator := f.newOperator("tokyo")
+	_, err := recoverShard(operator, "s")
+	f.requireError(err, operation.ErrConflict, "are damaged")
+	_, err = operator.Salvage("s")
+	f.requireError(err, operation.ErrConflict, "are damaged")
+	f.recoverFromSelectedSource("tokyo-1")
+	f.expectReply("oregon", formatBulk("modified"), "GET", "{s}value")
 }

@@ -9,16 +9,17 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backup"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
 )
 
-// createTwoSurvivors leaves a voter in virginia and a learner in tokyo, whose checksums need several chunks.
+// createTwoSurvivors leaves a voter in virginia and a learner in tokyo, whose scans need several jobs.
 func (f *fixture) createTwoSurvivors() shard.ID {
 	id := f.createOutlyingShard("s")
-	for number := range 6 {
+	for number := range 8 {
 		f.runUntilServed("frankfurt", "SETRANGE", fmt.Sprint("{s}large", number), fmt.Sprint(600<<10), "x")
 	}
 	f.runUntilServed("frankfurt", "SET", "{s}value", "original")
@@ -55,32 +56,90 @@ func (f *fixture) damageRecord(id shard.ID, node *virtualcluster.Node, change fu
 // expectSourceSelection requires that the recovery is refused, and then succeeds from the node named intact.
 func (f *fixture) expectSourceSelection(intact string) {
 	f.t.Helper()
-	operator := f.newOperator("oregon")
-	_, err := recoverShard(operator, "s")
-	f.requireError(err, operation.ErrConflict, "for node "+intact)
-	intactID := regexp.MustCompile(`--archive (\w+) for node ` + intact).FindStringSubmatch(err.Error())[1]
-	_, err = operator.DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: intactID})
-	f.requireError(err, operation.ErrInvalid, "expected an archive")
-	plan, err := operator.PlanRecovery("s", intactID)
-	f.requireSuccess(err)
-	_, err = operator.Recover(adminapi.Recover{Name: "s", ID: plan.ID, SourceNode: plan.Source.Node, ArchiveID: plan.Source.ArchiveID})
+	f.recoverFromSelectedSource(intact)
+	f.expectReply("oregon", formatBulk("original"), "GET", "{s}value")
+}
+
+func (f *fixture) expectIntactRecovery() {
+	f.t.Helper()
+	_, err := recoverShard(f.newOperator("oregon"), "s")
 	f.requireSuccess(err)
 	f.expectReply("oregon", formatBulk("original"), "GET", "{s}value")
 }
 
-func TestRecoveryAcceptsEqualReplicas(t *testing.T) {
-	f := newFixture(t, virtualcluster.Options{})
-	f.createTwoSurvivors()
-	_, err := recoverShard(f.newOperator("oregon"), "s")
+func (f *fixture) recoverFromSelectedSource(nodeName string) {
+	f.t.Helper()
+	operator := f.newOperator("oregon")
+	_, err := recoverShard(operator, "s")
+	f.requireError(err, operation.ErrConflict, "for node "+nodeName)
+	selectionID := regexp.MustCompile(`--archive (\w+) for node ` + nodeName).FindStringSubmatch(err.Error())[1]
+	_, err = operator.DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: selectionID})
+	f.requireError(err, operation.ErrInvalid, "expected an archive")
+	plan, err := operator.PlanRecovery("s", selectionID)
 	f.requireSuccess(err)
-	f.expectReply("oregon", formatBulk("original"), "GET", "{s}value")
+	_, err = operator.Recover(adminapi.Recover{Name: "s", ID: plan.ID, SourceNode: plan.Source.Node, ArchiveID: plan.Source.ArchiveID})
+	f.requireSuccess(err)
+}
+
+// updateRecordSum makes the stored state on node match its records, as if an entry had been applied wrongly.
+func (f *fixture) updateRecordSum(id shard.ID, node *virtualcluster.Node) {
+	state, err := shard.LoadState(node.Engine, id)
+	f.requireSuccess(err)
+	state.RecordSum, err = storage.ComputeRecordSum(node.Engine, uint64(id))
+	batch := node.Engine.NewBatch()
+	shard.PutState(batch, state, false)
+	f.requireSuccess(errors.Join(err, batch.Commit(true)))
+}
+
+func TestRecoveryUsesTheIntactOfTwoEquallyNewReplicas(t *testing.T) {
+	for _, damaged := range []string{"none", "tokyo", "virginia"} {
+		t.Run(damaged, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			if id := f.createTwoSurvivors(); damaged != "none" {
+				f.damageValue(id, f.Node(damaged))
+			}
+			f.expectIntactRecovery()
+		})
+	}
+}
+
+func TestBackupOfADamagedReplicaFailsAndItsRetryReadsAnother(t *testing.T) {
+	for _, region := range []string{"frankfurt", "virginia"} {
+		t.Run(region, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			id, operator := f.createOutlyingShard("s"), f.newOperator(region)
+			f.fillShard("frankfurt", "s", 3_000_000)
+			f.runUntilServed("frankfurt", "SET", "{s}value", "original")
+			f.RunFor(time.Second)
+			f.damageValue(id, f.Node(region))
+			readBackup := func() (hasOriginal bool, err error) {
+				download, err := operator.Backup("s")
+				f.requireSuccess(err)
+				defer download.Close()
+				err = backup.VisitSource(download, func(_, value []byte) error {
+					hasOriginal = hasOriginal || bytes.Contains(value, []byte("original"))
+					return nil
+				})
+				return hasOriginal, err
+			}
+			if _, err := readBackup(); err == nil {
+				t.Fatal("damage was saved: the backup of the damaged replica succeeded")
+			}
+			f.RunFor(time.Second)
+			if hasOriginal, err := readBackup(); err != nil || !hasOriginal {
+				t.Errorf("the second backup has the original value: %t, error: %v", hasOriginal, err)
+			}
+		})
+	}
 }
 
 func TestRecoveryDoesNotChooseBetweenReplicasThatDiffer(t *testing.T) {
 	for damaged, intact := range map[string]string{"tokyo": "virginia-1", "virginia": "tokyo-1"} {
 		t.Run(damaged, func(t *testing.T) {
 			f := newFixture(t, virtualcluster.Options{})
-			f.damageValue(f.createTwoSurvivors(), f.Node(damaged))
+			id := f.createTwoSurvivors()
+			f.damageValue(id, f.Node(damaged))
+			f.updateRecordSum(id, f.Node(damaged))
 			f.expectSourceSelection(intact)
 		})
 	}
@@ -130,6 +189,7 @@ func TestCatalogRecoveryDoesNotChooseBetweenReplicasThatDiffer(t *testing.T) {
 				writer.SetIndex(1)
 				writer.Put([]byte("extra"), nil)
 				f.requireSuccess(errors.Join(writer.Err(), batch.Commit(true)))
+				f.updateRecordSum(id, learner)
 			}
 			if _, err := confirmRecovery(f.newOperator("oregon"), adminapi.RecoverCatalog{IsForced: true}); isDamaged {
 				f.requireError(err, operation.ErrConflict, "so one is damaged")

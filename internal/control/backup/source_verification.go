@@ -1,0 +1,148 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"sunkv/internal/control/inventory"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+const (
+	// A source is polled every sumPollInterval, and stops its scan sumTimeout after the last poll.
+	sumPollInterval   = 100 * time.Millisecond
+	sumTimeout        = 30 * time.Second
+	maxSummationCount = 256
+)
+
+// summation is a scan of a local source for another node. It sends no record, so a slow link does not delay it.
+type summation struct {
+	// reader belongs to the worker.
+	reader sourceReader
+	result *SumReply
+	timer  eventloop.Timer
+}
+
+func (s *Service) serveSum(message peer.Message, reply func([]byte)) {
+	request := &SumRequest{}
+	if request.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	current := s.summations[request.SummationId]
+	if current == nil && len(s.summations) < maxSummationCount {
+		current = &summation{reader: sourceReader{id: shard.ID(request.ShardId), archiveID: request.ArchiveId}, result: &SumReply{}}
+		current.timer = s.config.Loop.NewTimer(func() { delete(s.summations, request.SummationId) })
+		s.summations[request.SummationId] = current
+		s.continueSummation(request.SummationId, current, nil)
+	}
+	if current == nil {
+		reply(nil)
+		return
+	}
+	if current.timer.Reset(sumTimeout); current.result.IsComplete {
+		// If this reply is lost, the next request starts again.
+		current.timer.Stop()
+		delete(s.summations, request.SummationId)
+	}
+	reply(peer.Marshal(current.result))
+}
+
+func (s *Service) continueSummation(id uint64, current *summation, startKey []byte) {
+	reader, isAbandoned := &current.reader, s.summations[id] != current
+	var nextKey []byte
+	s.config.Loop.Submit(eventloop.QueueScan, func() (err error) {
+		if reader.snapshot == nil {
+			err = reader.open(s.config.Engine, s.config.Machine, true)
+		}
+		if scanCount, scannedBytes := 0, 0; reader.state != nil && !isAbandoned {
+			err = reader.scanRecords(startKey, func(key []byte, record storage.Record) bool {
+				if scanCount++; scanCount > maxScanCount || scannedBytes >= maxScanBytes {
+					nextKey = bytes.Clone(key)
+				}
+				scannedBytes += len(record.Value)
+				return nextKey == nil
+			})
+		}
+		if nextKey == nil {
+			reader.close()
+		}
+		return err
+	}, func() {
+		if nextKey != nil {
+			s.continueSummation(id, current, nextKey)
+			return
+		}
+		current.result = &SumReply{IsComplete: true, HasState: reader.state != nil, Sum: reader.sum, IsDamaged: reader.isDamaged()}
+		if reader.isDamaged() {
+			s.markDamaged(reader)
+		}
+	})
+}
+
+// SourceSums holds the results of one operation's scans, by inventory.Answer.FormatSelectionID and archive id.
+type SourceSums map[string]*SumReply
+
+// computeSum makes the node of source scan it, unless sums has the result, and sets source.IsDamaged.
+func (o *Operator) computeSum(source inventory.Answer, sums SourceSums) (uint64, error) {
+	s, key := o.service, source.FormatSelectionID()+inventory.FormatArchiveID(source.ArchiveId)
+	if sums[key] == nil {
+		result, err := operation.Await(o.caller, func(done func(*SumReply, error)) {
+			s.pollSum(source, &SumRequest{SummationId: s.config.Loop.Rand().Uint64(), ShardId: source.ShardId, ArchiveId: source.ArchiveId}, done)
+		})
+		if err == nil && !result.HasState {
+			err = errors.New("it holds no complete state of the shard")
+		}
+		if err != nil {
+			return 0, fmt.Errorf("verify the records on node %s: %w", source.Node.Name, err)
+		}
+		sums[key] = result
+	}
+	source.IsDamaged = source.IsDamaged || sums[key].IsDamaged
+	return sums[key].Sum, nil
+}
+
+func (s *Service) pollSum(source inventory.Answer, request *SumRequest, done func(*SumReply, error)) {
+	peer.RetryOnTimeout(s.config.Topology, source.Node.ID, operation.MaxAttemptCount, func(done func(*SumReply, error)) {
+		s.sums.Call(source.Node.ID, peer.ClassReplication, peer.Marshal(request), inventory.QueryTimeout, operation.DecodeReply(done))
+	}, func(result *SumReply, err error) {
+		if err != nil || result.IsComplete {
+			done(result, err)
+		} else {
+			s.config.Loop.NewTimer(func() { s.pollSum(source, request, done) }).Reset(sumPollInterval)
+		}
+	})
+}
+
+// VerifySource scans source, and the other members of candidates that end at the same entry. It returns the first of
+// them that matches its record sum, or else source with IsDamaged. different is one that matches its own sum too, but
+// has other records, or nil.
+func (o *Operator) VerifySource(source inventory.Answer, candidates []inventory.Answer, sums SourceSums) (verified inventory.Answer, different *inventory.Answer, err error) {
+	if source.GetIndex() == 0 {
+		return source, nil, nil
+	}
+	sum, err := o.computeSum(source, sums)
+	if err != nil || source.MayBeDamaged() {
+		return source, nil, err
+	}
+	for _, other := range candidates {
+		if other.ShardId != source.ShardId || other.Index != source.Index || other.Term != source.Term || other.MayBeDamaged() || other.IsInstalling {
+			continue
+		}
+		switch otherSum, err := o.computeSum(other, sums); {
+		case err != nil:
+			return source, nil, err
+		case other.IsDamaged:
+		case source.IsDamaged:
+			source, sum = other, otherSum
+		case otherSum != sum:
+			return source, &other, nil
+		}
+	}
+	return source, nil, nil
+}

@@ -1,0 +1,25 @@
+package shard
+
+// FindRecordSum returns the sum that the hashes of the records of s must have, or nil if it is not established. s may be nil.
+func (s *State) FindRecordSum() *uint64 {
+	if !s.GetHasRecordSum() {
+		return nil
+	}
+	return new(s.RecordSum)
+}
+
+// AwaitsSumBase reports whether a sum epoch has begun, and its SumBase is unknown. s may be nil.
+func (s *Settings) AwaitsSumBase() bool { return s.GetSumEpoch() > 0 && s.SumBase == nil }
+
+// AdoptSettings replaces the Config of s by one with settings. Every replica does so at the same log entry, so all
+// restart and complete their record sums alike.
+func (s *State) AdoptSettings(settings *Settings) {
+	switch previous := s.Config.Settings; {
+	case settings.SumEpoch > previous.GetSumEpoch():
+		s.RecordSum, s.HasRecordSum = 0, false
+	case previous.AwaitsSumBase() && settings.SumBase != nil:
+		s.RecordSum, s.HasRecordSum = s.RecordSum+*settings.SumBase, true
+	}
+	s.Config = s.Config.CloneVT()
+	s.Config.Settings = settings
+}

@@ -1,0 +1,41 @@
+package mutation
+
+func init() {
+	const checksum, lifecycle = "internal/replication/checksum:", "internal/control/lifecycle:"
+	const writerTest, catchUpTest = "internal/storage:TestWritesKeepTheDifferenceBetweenRecordSumAndScan", checksum + "TestDamageIsNotCopiedWhileTheIntactVoterIsDown"
+	const servedDamage, wrongResult = "damage was served", "expected the result"
+	// journal/record-sums.md explains these rules.
+	mutations = append(mutations, []mutation{
+		{"sum_replaced_record", writerTest, "wrong record sum", []patch{{"storage/shard_writer.go", "hash - cached.hash", "hash"}}},
+		{"sum_of_copy", catchUpTest, servedDamage, []patch{{"replication/staging/chunk_write.go", "case w.next.hasWrongSum():", "case false:"}}},
+		{"sum_of_spool", catchUpTest, servedDamage, []patch{{"replication/staging/writer.go", "s.scanIfSumIsUnknown(t)", ""}}},
+		{"sum_of_source", catchUpTest, servedDamage, []patch{{"replication/staging/verification.go", "s.reportMismatch(config)", ""}}},
+		{"sum_damaged_leader", catchUpTest, servedDamage, []patch{{"replication/checksum/quarantine.go", "s.config.Host.SetDamaged(id, isDamaged)", ""}}},
+		{"sum_before_majority", checksum + "TestIntactReplicaRepairsADamagedMajority", "replicas have the checksums", []patch{
+			{"replication/checksum/verdict.go", "return digest.ScannedSum != digest.RecordSum", "return false"},
+		}},
+		{"sum_promotion", checksum + "TestMoveGivesAWrongApplyNoSecondVote", "modified", []patch{
+			{"replication/checksum/promotion.go", "return existing.isComplete &&", "return"},
+			{"replication/checksum/promotion.go", "v.startComparison(added)", "s.config.Loop.Defer(onComplete)"},
+			{"replication/checksum/schedule.go", "service.verifyCopiedVoter(status)", ""},
+		}},
+		{"sum_copied_vote", checksum + "TestCatchUpGivesAWrongApplyNoSecondVote", servedDamage, []patch{
+			{"replication/checksum/verdict.go", "agrees(digest) && !digest.IsUnverified", "agrees(digest)"},
+		}},
+		{"sum_establishment", checksum + "TestEstablishmentGivesCopiedDamageNoSecondVote", "damage was accepted", []patch{
+			{"replication/checksum/establishment.go", "(c.comparison.hasIndependentVoters() ||", "(true ||"},
+		}},
+		{"sum_uncompared_voter", checksum + "TestVotersWithOneSourceGetARecordSumOnlyWithKeepNode", wrongResult, []patch{
+			{"replication/checksum/establishment.go", " && !c.Config.HasUncomparedFormerVoter()", ""},
+		}},
+		{"sum_concurrent_writes", checksum + "TestRecordSumIsEstablishedUnderWrites", wrongResult, []patch{
+			{"shard/record_sum.go", "s.RecordSum+*settings.SumBase", "*settings.SumBase"},
+		}},
+		{"sum_of_backup", lifecycle + "TestBackupOfADamagedReplicaFailsAndItsRetryReadsAnother", "damage was saved", []patch{
+			{"control/backup/source_reader.go", "r.hasReadAll && r.state.HasRecordSum", "false && r.state.HasRecordSum"},
+		}},
+		{"sum_of_recovery", lifecycle + "TestRecoveryFindsDamageInARecordThatWasWrittenSince", "for node tokyo-1", []patch{
+			{"control/backup/source_reader.go", "r.hasReadAll && r.state.HasRecordSum", "false && r.state.HasRecordSum"},
+		}},
+	}...)
+}
