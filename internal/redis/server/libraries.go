@@ -43,8 +43,11 @@ func (c *connection) findRegionalNode() (topology.Node, error) {
 	address := clusterView.Settings().RegionalAddresses[self.Region]
 	if address == "" {
 		if nodeCount := len(topology.ListRegionNodes(clusterView, self.Region)); nodeCount > 1 {
-			return topology.Node{}, command.Errorf("ERR the cluster client of %s needs one address for the %d nodes of the region %q: use its standalone client, "+
+			err := command.Errorf("ERR the cluster client of %s needs one address for the %d nodes of the region %q: use its standalone client, "+
 				"or name a TCP load balancer with `sunkv settings --regional-address REGION=HOST:PORT`", c.sharingLibrary, nodeCount, self.Region)
+			// ioredis retries forever, and omits this text from its own error's message.
+			c.server.slotMapWarning.Do(func() { c.server.config.Logger.Warn("refused a client's request for the slot map", "error", err) })
+			return topology.Node{}, err
 		}
 		address = self.ClientAddress
 	}

@@ -3,6 +3,7 @@ package server_test
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sunkv/internal/kv"
@@ -118,4 +119,27 @@ func TestSharedConnectionGetsNoTryAgain(t *testing.T) {
 		failed.done(kv.Response{Err: kv.ErrUnavailable})
 		f.client.ExpectReplies("-UNAVAILABLE...")
 	})
+}
+
+func TestSlotChangeDoesNotAffectASharedConnection(t *testing.T) {
+	for _, library := range sharingLibraries {
+		synctest.Test(t, func(t *testing.T) {
+			s := startVirtualServer(t, server.Config{})
+			client, reader := s.dial(library), s.dial(library)
+			s.dial("").Expect("WATCH {bar}k", "+OK")
+			reader.Send("XREAD BLOCK 0 STREAMS {foo}s 0")
+			s.assignOwners(s.Self(), secondNode)
+			startTime := time.Now()
+			for _, key := range []string{"{foo}k", "{bar}k", "k"} {
+				expectBlockReply(client, key, "[+OK]")
+				s.dial(library).Expect("GET "+key, `"v"`)
+			}
+			if delay := time.Since(startTime); delay > 0 {
+				t.Errorf("the commands of %s waited for %v", library, delay)
+			}
+			time.Sleep(10 * time.Second)
+			client.Expect("XADD {foo}s 1-0 f v", `"1-0"`)
+			reader.ExpectReplies(`{"{foo}s" [["1-0"...`)
+		})
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
@@ -77,6 +78,7 @@ type Server struct {
 	tails               *tailSet
 	startMonitor        sync.Once
 	pauses              *pauseDetector
+	slotMapWarning      rate.Sometimes
 	slotMapObserver     slotMapObserver
 
 	// draining is closed, and isDraining set, when Shutdown begins. drained is closed once all connections have ended.
@@ -110,6 +112,7 @@ func NewServer(config Config) *Server {
 	}
 	s.metrics, s.partitions, s.pauses = newMetrics(s), newPartitions(s), newPauseDetector(config.Clock, s.markPausedInput)
 	s.subscriptionMemory.limit, s.tails = maxSubscriptionBytes, newTailSet(config.Executor)
+	s.slotMapWarning.Interval = time.Minute
 	config.PubSub.SetHandler(s.deliverMessage)
 	return s
 }
