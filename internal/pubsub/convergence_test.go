@@ -28,9 +28,9 @@ func TestDirectoriesConvergeAfterRandomChangesAndFaults(t *testing.T) {
 		for step := range 30 {
 			index := f.Rand().IntN(len(groups))
 			if isSubscribed[index] = !isSubscribed[index]; isSubscribed[index] {
-				subscriber.PubSub.Subscribe(groups[index], groups[index], func() {})
+				subscriber.PubSub.ChangeCounts(pubsub.CountChange{Topics: groups[index], SubscriberDelta: 1})
 			} else {
-				subscriber.PubSub.Unsubscribe(groups[index])
+				subscriber.PubSub.ChangeCounts(pubsub.CountChange{Topics: groups[index], SubscriberDelta: -1})
 			}
 			if f.RunFor(f.RandomDuration(time.Duration(round%5) * 400 * time.Millisecond)); step == 20 {
 				if f.UnblockAll(); failed != subscriber && round%2 == 0 {

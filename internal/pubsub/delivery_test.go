@@ -130,7 +130,7 @@ func TestMessageInTransitPrecedesANewSubscription(t *testing.T) {
 	updateSequence := service.ReadUpdateSequence()
 	var actual []bool
 	service.SetHandler(func(message *pubsub.Message) { actual = append(actual, message.FollowsSubscription(updateSequence)) })
-	service.Subscribe(f.channels, f.channels, func() { isConfirmed = true })
+	service.ChangeCounts(pubsub.CountChange{Topics: f.channels, SubscriberDelta: 1, OnConfirmed: func() { isConfirmed = true }})
 	f.WaitUntil("the subscription is confirmed", time.Second, func() bool { return isConfirmed })
 	if f.publish(1, 0); !slices.Equal(actual, []bool{false, true}) {
 		t.Errorf("FollowsSubscription returned %v for the messages before and after it, expected false and true", actual)

@@ -66,7 +66,7 @@ func (d *directory) applyUpdate(request peer.Message, reply func([]byte)) {
 	if update.Sequence >= current.lastSequence {
 		current.lastSequence, current.isPartial, result.Sequence = update.Sequence, update.IsPartial, update.Sequence
 		for _, registration := range update.Registrations {
-			d.index.setCount(current, registration.toTopic(), registration.SubscriberCount)
+			d.index.storeRegistration(current, registration)
 		}
 	}
 	reply(peer.Marshal(result))

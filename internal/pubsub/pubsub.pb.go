@@ -84,8 +84,10 @@ type Registration struct {
 	// Set only in a QueryReply: the node, and the sequence of its last Update that the directory has applied.
 	Node           uint64 `protobuf:"fixed64,5,opt,name=node,proto3" json:"node,omitempty"`
 	UpdateSequence uint64 `protobuf:"varint,6,opt,name=update_sequence,json=updateSequence,proto3" json:"update_sequence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set only in an Update: the node needs the messages even if subscriber_count is 0.
+	IsReserved    bool `protobuf:"varint,7,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -158,6 +160,13 @@ func (x *Registration) GetUpdateSequence() uint64 {
 		return x.UpdateSequence
 	}
 	return 0
+}
+
+func (x *Registration) GetIsReserved() bool {
+	if x != nil {
+		return x.IsReserved
+	}
+	return false
 }
 
 // Update changes the sender's registrations in a directory, and renews all of them.
@@ -781,8 +790,11 @@ type Message struct {
 	ClientEpoch uint64 `protobuf:"varint,10,opt,name=client_epoch,json=clientEpoch,proto3" json:"client_epoch,omitempty"`
 	// The Registration.update_sequence of each of targets. Subscriptions made after that Update do not get the message.
 	UpdateSequences []uint64 `protobuf:"varint,11,rep,packed,name=update_sequences,json=updateSequences,proto3" json:"update_sequences,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of Publisher, set only for its own node.
+	ConnectionId  int64  `protobuf:"varint,12,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
+	CommandNumber uint64 `protobuf:"varint,13,opt,name=command_number,json=commandNumber,proto3" json:"command_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -892,18 +904,34 @@ func (x *Message) GetUpdateSequences() []uint64 {
 	return nil
 }
 
+func (x *Message) GetConnectionId() int64 {
+	if x != nil {
+		return x.ConnectionId
+	}
+	return 0
+}
+
+func (x *Message) GetCommandNumber() uint64 {
+	if x != nil {
+		return x.CommandNumber
+	}
+	return 0
+}
+
 var File_internal_pubsub_pubsub_proto protoreflect.FileDescriptor
 
 const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/pubsub/pubsub.proto\x12\fsunkv.pubsub\"\xc8\x01\n" +
+	"\x1cinternal/pubsub/pubsub.proto\x12\fsunkv.pubsub\"\xe9\x01\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.sunkv.pubsub.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12)\n" +
 	"\x10subscriber_count\x18\x04 \x01(\rR\x0fsubscriberCount\x12\x12\n" +
 	"\x04node\x18\x05 \x01(\x06R\x04node\x12'\n" +
-	"\x0fupdate_sequence\x18\x06 \x01(\x04R\x0eupdateSequence\"\xb9\x01\n" +
+	"\x0fupdate_sequence\x18\x06 \x01(\x04R\x0eupdateSequence\x12\x1f\n" +
+	"\vis_reserved\x18\a \x01(\bR\n" +
+	"isReserved\"\xb9\x01\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12\x12\n" +
@@ -949,7 +977,7 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\x0eAcknowledgment\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12\x17\n" +
-	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\"\xd9\x02\n" +
+	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\"\xa5\x03\n" +
 	"\aMessage\x12\x1f\n" +
 	"\vorigin_boot\x18\x01 \x01(\x06R\n" +
 	"originBoot\x12\x1a\n" +
@@ -963,7 +991,9 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\tclient_id\x18\t \x01(\x06R\bclientId\x12!\n" +
 	"\fclient_epoch\x18\n" +
 	" \x01(\x04R\vclientEpoch\x12)\n" +
-	"\x10update_sequences\x18\v \x03(\x04R\x0fupdateSequences*B\n" +
+	"\x10update_sequences\x18\v \x03(\x04R\x0fupdateSequences\x12#\n" +
+	"\rconnection_id\x18\f \x01(\x03R\fconnectionId\x12%\n" +
+	"\x0ecommand_number\x18\r \x01(\x04R\rcommandNumber*B\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANNEL\x10\x00\x12\x16\n" +
 	"\x12KIND_SHARD_CHANNEL\x10\x01\x12\x10\n" +

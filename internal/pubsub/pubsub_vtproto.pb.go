@@ -30,6 +30,7 @@ func (m *Registration) CloneVT() *Registration {
 	r.SubscriberCount = m.SubscriberCount
 	r.Node = m.Node
 	r.UpdateSequence = m.UpdateSequence
+	r.IsReserved = m.IsReserved
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -257,6 +258,8 @@ func (m *Message) CloneVT() *Message {
 	r.Kind = m.Kind
 	r.ClientId = m.ClientId
 	r.ClientEpoch = m.ClientEpoch
+	r.ConnectionId = m.ConnectionId
+	r.CommandNumber = m.CommandNumber
 	if rhs := m.Targets; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -326,6 +329,16 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReserved {
+		i--
+		if m.IsReserved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.UpdateSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpdateSequence))
@@ -927,6 +940,16 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommandNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommandNumber))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.ConnectionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectionId))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.UpdateSequences) > 0 {
 		var pksize2 int
 		for _, num := range m.UpdateSequences {
@@ -1041,6 +1064,9 @@ func (m *Registration) SizeVT() (n int) {
 	}
 	if m.UpdateSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UpdateSequence))
+	}
+	if m.IsReserved {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1291,6 +1317,12 @@ func (m *Message) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.ConnectionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConnectionId))
+	}
+	if m.CommandNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommandNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1457,6 +1489,26 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2936,6 +2988,44 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UpdateSequences", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConnectionId", wireType)
+			}
+			m.ConnectionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConnectionId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommandNumber", wireType)
+			}
+			m.CommandNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommandNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -171,7 +171,7 @@ func (q *querier) finishQuery(pending *pendingQuery) {
 	}
 	switch {
 	case pending.err == nil:
-		pending.found = q.recovery.registrar.omitEndedSubscribers(pending.request.Shard, pending.found)
+		q.recovery.registrar.correctOwnCounts(pending.request.Shard, pending.found)
 		slices.SortStableFunc(pending.found, compareRegistrations)
 		for index := len(pending.found) - 1; index > 0; index-- {
 			if kept, duplicate := pending.found[index-1], pending.found[index]; compareRegistrations(kept, duplicate) == 0 {

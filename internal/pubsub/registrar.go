@@ -29,16 +29,40 @@ func (w *waiter) acknowledge() {
 	}
 }
 
-// countChange is the unprocessed part of a call of Subscribe or Unsubscribe.
-type countChange struct {
-	changed, awaited []Topic
-	difference       int
-	// directories holds those of the topics that have been processed.
-	directories []*remoteDirectory
-	done        func()
+// CountChange adds SubscriberDelta and ReservationDelta to this node's counts of each of Topics. A reservation makes the node get
+// a topic's messages, but is not counted as a subscriber.
+type CountChange struct {
+	Topics                            []Topic
+	SubscriberDelta, ReservationDelta int
+	// OnApplied runs once this node's queries have the new counts, and OnConfirmed once every responsive directory has them, so
+	// that a later message from any region follows them. Both may be nil.
+	OnApplied, OnConfirmed func()
 }
 
-func (c *countChange) addDirectories(directories []*remoteDirectory) {
+// topicCounts holds the sums of the deltas of one topic's CountChanges.
+type topicCounts struct{ subscriberCount, reservationCount int }
+
+// pendingChange is a CountChange whose Topics are the unprocessed ones.
+type pendingChange struct {
+	CountChange
+	// directories holds those of the topics that have been processed.
+	directories []*remoteDirectory
+}
+
+func (c *pendingChange) finish() {
+	if c.OnApplied != nil {
+		c.OnApplied()
+	}
+	if c.OnConfirmed != nil {
+		confirmation := &waiter{missingCount: 1, done: c.OnConfirmed}
+		for _, target := range c.directories {
+			target.addWaiter(confirmation)
+		}
+		confirmation.acknowledge()
+	}
+}
+
+func (c *pendingChange) addDirectories(directories []*remoteDirectory) {
 	for _, target := range directories {
 		if !slices.Contains(c.directories, target) {
 			c.directories = append(c.directories, target)
@@ -62,13 +86,14 @@ type registrar struct {
 	updates      *peer.Method
 	timer        eventloop.Timer
 	isScheduled  bool
-	counts       map[Topic]int
+	counts       map[Topic]topicCounts
+	patternCount int
 	slots        map[uint16]*slotState
 	directories  map[topology.NodeID]*remoteDirectory
 	flushes      *eventloop.KeyedTimer[*remoteDirectory]
 	lastSequence atomic.Uint64
 
-	changes    []*countChange
+	changes    []*pendingChange
 	changeTask *eventloop.Task
 
 	viewVersion uint64
@@ -80,7 +105,7 @@ type registrar struct {
 
 func newRegistrar(config *Config, local *directory) *registrar {
 	r := &registrar{
-		Config: config, counts: make(map[Topic]int), slots: make(map[uint16]*slotState),
+		Config: config, counts: make(map[Topic]topicCounts), slots: make(map[uint16]*slotState),
 		directories: make(map[topology.NodeID]*remoteDirectory), epoch: 1,
 	}
 	r.timer = config.Loop.NewTimer(r.checkDirectories)
@@ -95,9 +120,9 @@ func isTopicLess(a, b Topic) bool {
 	return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind), strings.Compare(a.Shard, b.Shard)) < 0
 }
 
-func (r *registrar) submitChange(change *countChange) {
-	if len(change.changed)+len(change.awaited) == 0 {
-		change.done()
+func (r *registrar) submitChange(change *pendingChange) {
+	if len(change.Topics) == 0 {
+		change.finish()
 		return
 	}
 	r.changes = append(r.changes, change)
@@ -107,33 +132,31 @@ func (r *registrar) submitChange(change *countChange) {
 func (r *registrar) applyChanges() (hasMoreWork bool) {
 	r.pollView()
 	for count := 0; count < itemsPerStep && len(r.changes) > 0; count++ {
-		switch change := r.changes[0]; {
-		case len(change.changed) > 0:
-			change.addDirectories(r.changeCount(change.changed[0], change.difference))
-			change.changed = change.changed[1:]
-		case len(change.awaited) > 0:
-			change.addDirectories(r.assignSlot(topology.ComputeSlot(change.awaited[0].Shard)))
-			change.awaited = change.awaited[1:]
-		default:
-			added := &waiter{missingCount: 1, done: popFront(&r.changes).done}
-			for _, target := range change.directories {
-				target.addWaiter(added)
-			}
-			added.acknowledge()
+		if change := r.changes[0]; len(change.Topics) > 0 {
+			change.addDirectories(r.changeCounts(change.Topics[0], change.SubscriberDelta, change.ReservationDelta))
+			change.Topics = change.Topics[1:]
+		} else {
+			popFront(&r.changes).finish()
 		}
 	}
 	r.scheduleCheck()
 	return len(r.changes) > 0
 }
 
-// changeCount returns the directories that get the change.
-func (r *registrar) changeCount(topic Topic, difference int) []*remoteDirectory {
+// changeCounts returns the directories that get the change.
+func (r *registrar) changeCounts(topic Topic, subscriberDelta, reservationDelta int) []*remoteDirectory {
 	slot := topology.ComputeSlot(topic.Shard)
 	if r.slots[slot] == nil {
 		r.slots[slot] = &slotState{topics: btree.NewG(treeDegree, isTopicLess)}
 	}
 	topics, directories := r.slots[slot].topics, r.assignSlot(slot)
-	if r.counts[topic] += difference; r.counts[topic] > 0 {
+	previous := r.counts[topic]
+	counts := topicCounts{previous.subscriberCount + subscriberDelta, previous.reservationCount + reservationDelta}
+	if topic.Kind == Kind_KIND_PATTERN {
+		r.patternCount += min(counts.subscriberCount, 1) - min(previous.subscriberCount, 1)
+	}
+	if counts != (topicCounts{}) {
+		r.counts[topic] = counts
 		topics.ReplaceOrInsert(topic)
 	} else {
 		delete(r.counts, topic)
@@ -148,6 +171,15 @@ func (r *registrar) changeCount(topic Topic, difference int) []*remoteDirectory 
 		delete(r.slots, slot)
 	}
 	return directories
+}
+
+// correctOwnCounts replaces this node's counts in the result of a query of shard, since directories learn of a change later.
+func (r *registrar) correctOwnCounts(shard string, found []*Registration) {
+	for _, registration := range found {
+		if registration.Node == uint64(r.Topology.Self().ID) {
+			registration.SubscriberCount = uint32(r.counts[Topic{Shard: shard, Kind: registration.Kind, Name: string(registration.Name)}].subscriberCount)
+		}
+	}
 }
 
 func (r *registrar) listDirectoryNodes(slot uint16) (nodes []topology.NodeID) {

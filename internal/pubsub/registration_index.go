@@ -54,13 +54,14 @@ func newRegistrationIndex(loop eventloop.Loop) *registrationIndex {
 	return x
 }
 
-func (x *registrationIndex) setCount(owner *session, topic Topic, subscriberCount uint32) {
+func (x *registrationIndex) storeRegistration(owner *session, registration *Registration) {
+	topic, subscriberCount := registration.toTopic(), registration.SubscriberCount
 	entry := &indexEntry{Topic: topic, prefix: topic.Name, sessionID: owner.id, session: owner, subscriberCount: subscriberCount}
 	if topic.Kind == Kind_KIND_PATTERN {
 		entry.prefix = findLiteralPrefix(topic.Name)
 	}
 	previousCount := x.entries.Len()
-	if subscriberCount == 0 {
+	if subscriberCount == 0 && !registration.IsReserved {
 		x.entries.Delete(entry)
 	} else {
 		x.entries.ReplaceOrInsert(entry)

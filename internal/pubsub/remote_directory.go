@@ -220,7 +220,8 @@ func (d *remoteDirectory) sendUpdate(batch *updateBatch) {
 	for _, topic := range batch.topics {
 		registration := &Registration{Shard: topic.Shard, Kind: topic.Kind, Name: []byte(topic.Name)}
 		if d.slots[topology.ComputeSlot(topic.Shard)] {
-			registration.SubscriberCount = uint32(r.counts[topic])
+			counts := r.counts[topic]
+			registration.SubscriberCount, registration.IsReserved = uint32(counts.subscriberCount), counts.reservationCount > 0
 		}
 		update.Registrations = append(update.Registrations, registration)
 	}

@@ -24,7 +24,7 @@ func startSmallCluster(t *testing.T) *fixture {
 
 func (f *fixture) subscribeTopics(topics []pubsub.Topic) {
 	isDone := false
-	f.Node("frankfurt").PubSub.Subscribe(topics, topics, func() { isDone = true })
+	f.Node("frankfurt").PubSub.ChangeCounts(pubsub.CountChange{Topics: topics, SubscriberDelta: 1, OnConfirmed: func() { isDone = true }})
 	f.WaitUntil("the subscription is confirmed", time.Minute, func() bool { return isDone })
 }
 
@@ -53,7 +53,7 @@ func TestManySubscriptionsAreHandledInBoundedSteps(t *testing.T) {
 		}
 	}
 	service := f.Node("frankfurt").PubSub
-	service.Subscribe(topics, topics, func() {})
+	service.ChangeCounts(pubsub.CountChange{Topics: topics, SubscriberDelta: 1})
 	f.expectBoundedCallbacks("subscribe", 5*time.Second)
 	f.expectSubscriberCount(1)
 	f.Kill(f.publisher)
@@ -61,7 +61,7 @@ func TestManySubscriptionsAreHandledInBoundedSteps(t *testing.T) {
 	f.Restart(f.publisher)
 	f.expectBoundedCallbacks("start", 30*time.Second)
 	f.expectSubscriberCount(1)
-	service.Unsubscribe(topics)
+	service.ChangeCounts(pubsub.CountChange{Topics: topics, SubscriberDelta: -1})
 	f.expectBoundedCallbacks("unsubscribe", 5*time.Second)
 	f.expectSubscriberCount(0)
 }

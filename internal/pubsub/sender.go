@@ -134,6 +134,10 @@ func (s *sender) sendMessage(sent *publication, hops []hop) {
 		for _, target := range next.targets {
 			message.UpdateSequences = append(message.UpdateSequences, updateSequences[target])
 		}
+		message.ConnectionId, message.CommandNumber = 0, 0
+		if next.node == s.Topology.Self().ID {
+			message.ConnectionId, message.CommandNumber = sent.publisher.ConnectionID, sent.publisher.CommandNumber
+		}
 		switch w, data := s.windows[s.routes.findNextHop(next.node)], peer.Marshal(message); {
 		case next.node == s.Topology.Self().ID:
 			s.receiver.receiveMessage(data)

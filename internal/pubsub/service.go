@@ -52,6 +52,8 @@ func (r *Registration) toTopic() Topic {
 type Publisher struct {
 	// ConnectionID is unique within this node.
 	ConnectionID int64
+	// CommandNumber orders the message among the subscriptions of that connection.
+	CommandNumber uint64
 	// ClientID is random, or 0 for none. ClientEpoch increases whenever that client changes its node. A message that one
 	// of a later epoch has overtaken is discarded.
 	ClientID, ClientEpoch uint64
@@ -117,27 +119,21 @@ func (s *Service) SetHandler(deliver func(*Message)) {
 	s.loop.Post(func() { s.receiver.deliver = deliver })
 }
 
-// Subscribe adds one subscriber to each of added. done runs once every responsive directory has the registrations of
-// awaited, so that a later message from any region reaches them.
-func (s *Service) Subscribe(added, awaited []Topic, done func()) {
-	s.loop.Post(func() {
-		s.registrar.submitChange(&countChange{changed: added, awaited: awaited, difference: 1, done: done})
-	})
+// ChangeCounts changes this node's registrations.
+func (s *Service) ChangeCounts(change CountChange) {
+	s.loop.Post(func() { s.registrar.submitChange(&pendingChange{CountChange: change}) })
 }
 
-// ReadUpdateSequence returns the argument of Message.FollowsSubscription for a subscription. Call it before Subscribe.
+// ReadUpdateSequence returns the argument of Message.FollowsSubscription for a subscription. Call it before its first CountChange.
 func (s *Service) ReadUpdateSequence() uint64 { return s.registrar.lastSequence.Load() }
 
-// Unsubscribe removes one subscriber from each of topics.
-func (s *Service) Unsubscribe(topics []Topic) { s.UnsubscribeAndConfirm(topics, func() {}) }
-
-// UnsubscribeAndConfirm is Unsubscribe. done runs once no responsive directory counts those subscribers.
-func (s *Service) UnsubscribeAndConfirm(topics []Topic, done func()) {
-	s.loop.Post(func() { s.registrar.submitChange(&countChange{changed: topics, difference: -1, done: done}) })
+// CountPatterns yields the number of patterns with subscribers at this node.
+func (s *Service) CountPatterns(done func(patternCount int)) {
+	s.loop.Post(func() { done(s.registrar.patternCount) })
 }
 
 // Publish sends payload to the subscribers of channel, after the earlier messages of the same connection. After an
-// error, which wraps kv.ErrUnavailable, no subscriber gets it.
+// error, which wraps kv.ErrUnavailable, no subscriber gets it. This node's handler gets it before done runs.
 func (s *Service) Publish(publisher Publisher, channel Topic, payload []byte, deadline mono.Time, done func(subscriberCount int, err error)) {
 	s.loop.Post(func() {
 		s.sender.publish(publisher.ConnectionID, &publication{publisher: publisher, channel: channel, payload: payload, deadline: deadline, done: done})

@@ -52,7 +52,7 @@ func (f *fixture) subscribe(names ...string) {
 			number, _ := strconv.Atoi(strings.TrimSpace(string(message.Payload)))
 			f.received[name], f.maxDelay = append(f.received[name], number), max(f.maxDelay, f.Now()-f.sendTimes[number])
 		})
-		service.Subscribe(f.channels, f.channels, func() { isDone = true })
+		service.ChangeCounts(pubsub.CountChange{Topics: f.channels, SubscriberDelta: 1, OnConfirmed: func() { isDone = true }})
 		f.received[name] = nil
 		f.WaitUntil(name+" has subscribed", 2*time.Second, func() bool { return isDone })
 	}
@@ -165,7 +165,7 @@ func TestMessageFaultsNeitherRepeatNorReorder(t *testing.T) {
 	f.subscribe("tokyo-2", "frankfurt-1", "frankfurt-2")
 	for range 50 {
 		f.subscribe("virginia-1")
-		f.Node("virginia-1").PubSub.Unsubscribe(f.channels)
+		f.Node("virginia-1").PubSub.ChangeCounts(pubsub.CountChange{Topics: f.channels, SubscriberDelta: -1})
 	}
 	f.publish(1000, 5*time.Millisecond)
 	delete(f.received, "virginia-1")
@@ -198,7 +198,7 @@ func TestFloodIsRefusedAndDoesNotFillTheLink(t *testing.T) {
 func TestNoMessagesAfterTheLastSubscriberLeaves(t *testing.T) {
 	f := newFixture(t, 0)
 	f.subscribe("frankfurt-1")
-	f.Node("frankfurt-1").PubSub.Unsubscribe(f.channels)
+	f.Node("frankfurt-1").PubSub.ChangeCounts(pubsub.CountChange{Topics: f.channels, SubscriberDelta: -1})
 	f.RunFor(time.Second)
 	packetCount := f.countPackets(0)
 	f.expectSubscriberCount(0)

@@ -22,8 +22,6 @@ type inputBacklog struct {
 	delay     time.Duration
 	delayedAt mono.Time
 	byteCount int
-	// subscriptionDelay is how long the connection has stopped in waitForTopicCommands.
-	subscriptionDelay time.Duration
 	// isRefused is set once a write has timed out, and makes the later ones fail unless they need no wait.
 	isRefused bool
 	// refusedReplyBytes is the size of a reply that found no memory. Until as much is free, later reads fail without

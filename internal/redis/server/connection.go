@@ -81,7 +81,7 @@ type connection struct {
 
 func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 	c := &connection{server: server, id: id, socket: newSocket(accepted, &server.memory)}
-	c.stream, c.subscriptions.subscriber.connection = c.socket, c
+	c.stream, c.subscriptions.subscriber = c.socket, subscriber{connection: c, connectionID: id}
 	if server.config.TLS != nil {
 		c.stream = tls.Server(c.socket, server.config.TLS)
 	}
@@ -179,7 +179,6 @@ func (c *connection) classifyReadError(err error) error {
 // whole pipeline.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.flush()
-	c.updateOverflow()
 	if c.reader.IsEnlarged() || c.transaction.reservedBytes > smallItemBytes {
 		c.hasReadDeadline = true
 		c.limitReadTime(stallTimeout)

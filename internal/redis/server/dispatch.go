@@ -158,18 +158,10 @@ func (c *connection) queueRequest(added *operation) (err error) {
 	return nil
 }
 
-// deferReply reserves the position of the current command's reply, which pipeline.completeReply supplies, and counts
-// byteCount as pending. register runs under the pipeline's mutex.
-func (c *connection) deferReply(byteCount int, register func(added *operation)) {
-	added := &operation{precedingReplies: bytes.Clone(c.replies)}
+// queueTopicCommand adds the current command to the pipeline, behind c.replies.
+func (c *connection) queueTopicCommand(added topicCommand) {
+	c.pipeline.enqueueTopicCommand(c.replies, added)
 	c.replies = c.replies[:0]
-	p := c.pipeline
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.waitForCapacity()
-	p.addOperation(added)
-	p.charge(added, byteCount)
-	register(added)
 }
 
 func cloneRequest(request *kv.Request) kv.Request {

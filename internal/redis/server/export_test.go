@@ -32,7 +32,7 @@ func (s *Server) HasPausedConnection() bool { return s.memory.pausedCount.Load()
 // SuspendPubSub blocks the event loop of Config.PubSub until the first call of resume.
 func (s *Server) SuspendPubSub() (resume func()) {
 	resumed := make(chan struct{})
-	s.config.PubSub.Subscribe(nil, nil, func() { <-resumed })
+	s.config.PubSub.CountPatterns(func(int) { <-resumed })
 	return sync.OnceFunc(func() { close(resumed) })
 }
 
@@ -57,28 +57,4 @@ func (s *Server) RunWithoutPause(advanceClock func()) {
 	s.pauses.observedAt.Store(math.MaxInt64)
 	advanceClock()
 	s.pauses.observedAt.Store(int64(s.config.Clock.Now()))
-}
-
-// WaitForPipelines returns once each connection's pipeline has finished its current step.
-func (s *Server) WaitForPipelines() {
-	s.visitConnections(func(c *connection) {
-		c.pipeline.mutex.Lock()
-		defer c.pipeline.mutex.Unlock()
-	})
-}
-
-// CountWaitingTopicCommands returns the number of topic commands that have not started.
-func (s *Server) CountWaitingTopicCommands() (count int) {
-	s.visitConnections(func(c *connection) {
-		c.pipeline.mutex.Lock()
-		defer c.pipeline.mutex.Unlock()
-		count += len(c.pipeline.waitingTopicCommands)
-	})
-	return count
-}
-
-// HasFullPipeline reports whether a connection has maxPendingOperations.
-func (s *Server) HasFullPipeline() (isFull bool) {
-	s.visitConnections(func(c *connection) { isFull = isFull || c.pipeline.pendingCount.Load() >= maxPendingOperations })
-	return isFull
 }

@@ -20,11 +20,10 @@ const (
 )
 
 var (
-	errNoMemory            = fmt.Errorf("%w: the node's client buffers are full", kv.ErrUnavailable)
-	errReplyDropped        = fmt.Errorf("%w: the node's client buffers have no capacity for its reply", kv.ErrOutcomeUnknown)
-	errWatchFailed         = fmt.Errorf("%w: a WATCH before this block failed; repeat WATCH and the block", kv.ErrUnavailable)
-	errSubscriptionBacklog = fmt.Errorf("%w: this connection's subscriptions wait too long for its earlier messages; publish on another connection", kv.ErrUnavailable)
-	errQueuedTooLong       = fmt.Errorf("%w: the deadline passed behind earlier commands of this connection", kv.ErrUnavailable)
+	errNoMemory      = fmt.Errorf("%w: the node's client buffers are full", kv.ErrUnavailable)
+	errReplyDropped  = fmt.Errorf("%w: the node's client buffers have no capacity for its reply", kv.ErrOutcomeUnknown)
+	errWatchFailed   = fmt.Errorf("%w: a WATCH before this block failed; repeat WATCH and the block", kv.ErrUnavailable)
+	errQueuedTooLong = fmt.Errorf("%w: the deadline passed behind earlier commands of this connection", kv.ErrUnavailable)
 )
 
 // errExcessWrite is a complete reply, because a flood can need a million of them a second.

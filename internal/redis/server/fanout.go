@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -24,27 +25,28 @@ const (
 
 // subscriber is the part of a connection that receives messages. The mutex of its partition guards its fields.
 type subscriber struct {
-	connection *connection
-	protocol   resp.Protocol
+	connection   *connection
+	connectionID int64
 	// unsent holds messages in order. A message stays there until its subscription has been confirmed.
 	unsent      []unsentMessage
 	unsentBytes int
 	// confirmedNumber is the number of the last subscribe command whose reply was written.
-	confirmedNumber int
+	confirmedNumber uint64
 	isDirty         bool
 	isDisconnected  bool
 }
 
 // subscriptionStart holds the number of the command that made a subscription, and pubsub.Service.ReadUpdateSequence at that time.
 type subscriptionStart struct {
-	commandNumber  int
+	protocol       resp.Protocol
+	commandNumber  uint64
 	updateSequence uint64
 }
 
 type unsentMessage struct {
 	// data is shared between subscribers.
 	data          []byte
-	commandNumber int
+	commandNumber uint64
 }
 
 // partition delivers messages to a share of the connections. A write per subscriber is most of the cost, so each
@@ -53,8 +55,9 @@ type partition struct {
 	server *Server
 
 	// mutex is held while messages are written, so none follows the reply to an unsubscribe command.
-	mutex         sync.Mutex
-	subscriptions map[pubsub.Topic]map[*subscriber]subscriptionStart
+	mutex sync.Mutex
+	// subscriptions has several elements per subscriber if it subscribes again before a subscription has ended. The first is in effect.
+	subscriptions map[pubsub.Topic]map[*subscriber][]subscriptionStart
 	dirty         []*subscriber
 	writeBuffer   []byte
 
@@ -70,7 +73,7 @@ type partition struct {
 func newPartitions(server *Server) []*partition {
 	partitions := make([]*partition, runtime.GOMAXPROCS(0))
 	for index := range partitions {
-		partitions[index] = &partition{server: server, subscriptions: make(map[pubsub.Topic]map[*subscriber]subscriptionStart), shardCounts: make(map[string]int)}
+		partitions[index] = &partition{server: server, subscriptions: make(map[pubsub.Topic]map[*subscriber][]subscriptionStart), shardCounts: make(map[string]int)}
 	}
 	return partitions
 }
@@ -140,14 +143,16 @@ func (p *partition) deliverBatch() {
 
 func (p *partition) addMessage(topic pubsub.Topic, message *pubsub.Message) {
 	var encoded [resp.RESP3 + 1][]byte
-	for target, start := range p.subscriptions[topic] {
-		if !message.FollowsSubscription(start.updateSequence) {
+	for target, starts := range p.subscriptions[topic] {
+		start := starts[0]
+		isEarlierOwnMessage := message.ConnectionId == target.connectionID && message.CommandNumber < start.commandNumber
+		if isEarlierOwnMessage || !message.FollowsSubscription(start.updateSequence) {
 			continue
 		}
-		if encoded[target.protocol] == nil {
-			encoded[target.protocol] = encodeMessage(target.protocol, topic, message)
+		if encoded[start.protocol] == nil {
+			encoded[start.protocol] = encodeMessage(start.protocol, topic, message)
 		}
-		data := encoded[target.protocol]
+		data := encoded[start.protocol]
 		target.unsent = append(target.unsent, unsentMessage{data: data, commandNumber: start.commandNumber})
 		if target.unsentBytes += len(data); target.unsentBytes >= flushBytes {
 			p.writeUnsent(target)
@@ -197,20 +202,21 @@ func (p *partition) writeMessages(c *connection) bool {
 	return isAdmitted
 }
 
-func (p *partition) addSubscriptions(target *subscriber, topics []pubsub.Topic, protocol resp.Protocol, commandNumber int) {
+func (p *partition) addSubscriptions(target *subscriber, topics []pubsub.Topic, start subscriptionStart) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	target.protocol = protocol
 	for _, topic := range topics {
 		if p.subscriptions[topic] == nil {
-			p.subscriptions[topic] = make(map[*subscriber]subscriptionStart)
+			p.subscriptions[topic] = make(map[*subscriber][]subscriptionStart)
 			p.changeShardCount(topic.Shard, 1)
 		}
-		p.subscriptions[topic][target] = subscriptionStart{commandNumber: commandNumber, updateSequence: p.server.config.PubSub.ReadUpdateSequence()}
+		starts := p.subscriptions[topic][target]
+		index, _ := slices.BinarySearchFunc(starts, start, func(a, b subscriptionStart) int { return cmp.Compare(a.commandNumber, b.commandNumber) })
+		p.subscriptions[topic][target] = slices.Insert(starts, index, start)
 	}
 }
 
-func (p *partition) confirmSubscriptions(target *subscriber, commandNumber int) {
+func (p *partition) confirmSubscriptions(target *subscriber, commandNumber uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	target.confirmedNumber = commandNumber
@@ -221,7 +227,12 @@ func (p *partition) removeSubscriptions(target *subscriber, topics []pubsub.Topi
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, topic := range topics {
-		if delete(p.subscriptions[topic], target); len(p.subscriptions[topic]) == 0 {
+		if starts := p.subscriptions[topic][target]; len(starts) > 1 {
+			p.subscriptions[topic][target] = starts[1:]
+		} else {
+			delete(p.subscriptions[topic], target)
+		}
+		if len(p.subscriptions[topic]) == 0 {
 			delete(p.subscriptions, topic)
 			p.changeShardCount(topic.Shard, -1)
 		}

@@ -127,7 +127,6 @@ func (c *connection) runQuit([][]byte) error {
 }
 
 func (c *connection) runReset([][]byte) error {
-	c.replyAfterRelease(c.subscriptions.takeTopics(), nil)
 	c.resetSession()
 	c.replies = resp.AppendSimple(c.replies, "RESET")
 	return nil

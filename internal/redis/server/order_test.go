@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,12 +56,11 @@ func TestPublishWaitsWithoutStoppingItsConnection(t *testing.T) {
 	subscriber.Call("SUBSCRIBE", "{a}news")
 	subscriber.Call("SUBSCRIBE", "{b}news")
 	f.client.Send("SET {a}k 1", "SET {a}k 2", "PUBLISH {a}news first", "PUBLISH {b}news second", "SET {a}k 3", "PUBLISH {a}news third", "SET {c}k 1")
-	first, second, unrelated := f.takeSubmission(true), f.takeSubmission(true), f.takeSubmission(true)
+	first, second, third, unrelated := f.takeSubmission(true), f.takeSubmission(true), f.takeSubmission(true), f.takeSubmission(true)
 	second.done(kv.Response{Err: kv.ErrUnavailable})
 	other.Expect("PUBLISH {a}news marker", ":1")
 	f.execute(first)
 	subscriber.ExpectReplies(`["message" "{a}news" "marker"]`, `["message" "{a}news" "first"]`, `["message" "{b}news" "second"]`)
-	third := f.takeSubmission(true)
 	other.Expect("PUBLISH {a}news marker", ":1")
 	f.execute(third, unrelated)
 	subscriber.ExpectReplies(`["message" "{a}news" "marker"]`, `["message" "{a}news" "third"]`)
@@ -88,17 +88,13 @@ func TestPipelinedWatchBlocksGetTheirOwnDeadlines(t *testing.T) {
 	}
 }
 
-func TestRequestWaitsForPublishThatAnotherShardDelays(t *testing.T) {
+func TestRequestPassesPublishThatAnotherShardDelays(t *testing.T) {
 	for _, later := range [][]string{{"SET {near}k v"}, {"MULTI", "SET {near}k v", "EXEC"}, {"XTAIL tag BLOCK 0 STREAMS {near}s $"}} {
 		f := newFixture(t)
 		f.client.Send(slices.Concat([]string{"SET {far}k v", "PUBLISH {far}c m", "PUBLISH {near}c m", "SET {other}k v"}, later, []string{"PING"})...)
 		far := f.takeSubmission(true)
 		f.execute(f.takeSubmission(true))
-		// The pipeline submits all ready requests together.
-		f.server.WaitForPipelines()
-		if len(f.submissions) > 0 {
-			t.Errorf("%v was submitted before the earlier PUBLISH of its shard", later)
-		}
+		f.execute(f.takeSubmission(!strings.HasPrefix(later[0], "XTAIL")))
 		f.execute(far)
 		f.executeLaterSubmissions()
 		f.client.ExpectReplies("+OK", ":0", ":0", "+OK", "+OK")

@@ -5,11 +5,9 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/resp"
 )
 
@@ -37,15 +35,6 @@ type operation struct {
 	onResult func(result []byte)
 	// onWritten, unless it is nil, runs once reply has been written.
 	onWritten func()
-	// subscribedQueues holds the queues whose later operations wait for this subscribe command or topic command.
-	subscribedQueues []*shardQueue
-	// releaseSequence is that of an unsubscription whose reply this confirmation waits for until holdEnd, or 0.
-	releaseSequence uint64
-	holdEnd         mono.Time
-	// wasHeld is set if the request was added behind an unfinished topic command of its shard, or in a refused inputOverflow.
-	wasHeld bool
-	// allowsLaterWrites is set for a count of subscribers that waits only for its own shard. It sends no message that a write could overtake.
-	allowsLaterWrites bool
 
 	isDone, isRepliesOnly bool
 	reply                 []byte
@@ -79,21 +68,7 @@ type pipeline struct {
 	changedQueues []*shardQueue
 	replyBuffer   []byte
 	lastSequence  uint64
-	// waitingTopicCommands have not started, and unfinishedTopicCommands begins with the first that has no reply.
-	waitingTopicCommands    []*topicCommand
-	unfinishedTopicCommands []*operation
-	// releases holds the last unsubscription by hashTopic among pendingReleases.
-	releases        map[uint64]*operation
-	pendingReleases []pendingRelease
-	// heldQueues wait for a topic command.
-	heldQueues []*shardQueue
-	hold       holdPeriod
-	overflow   inputOverflow
-	// wakeTime is when wakeTimer fires, or 0.
-	wakeTime  mono.Time
-	wakeTimer *time.Timer
-	// unconfirmedTopics holds the subscribe commands whose replies are unwritten, by the topics that they add.
-	unconfirmedTopics map[pubsub.Topic]*operation
+	topics        topicQueue
 
 	// completionMutex is separate from mutex because the executor can complete a request within Submit.
 	completionMutex sync.Mutex
@@ -103,12 +78,14 @@ type pipeline struct {
 }
 
 // completion is the response to a submitted request, which answers one or more operations of queue. Without
-// a queue, it is a deferred reply.
+// a queue, it is an event of topic.
 type completion struct {
 	queue      *shardQueue
 	operations []*operation
 	asWrite    bool
 	response   reservedResponse
+	topic      *topicOperation
+	event      topicEvent
 }
 
 func newPipeline(server *Server, output io.Writer) *pipeline {
@@ -125,7 +102,7 @@ func (p *pipeline) noteInput() {
 	}
 }
 
-// hasRequestFor reports whether an earlier request, subscription or topic command for shard has no result yet.
+// hasRequestFor reports whether an earlier request or subscription for shard has no result yet.
 func (p *pipeline) hasRequestFor(shard string) bool {
 	if p.isIdle() {
 		return false
@@ -147,9 +124,7 @@ func (p *pipeline) enqueue(precedingReplies []byte, added *operation) error {
 	p.hasLaterInput.Store(!added.allowsTryAgain)
 	p.addOperation(added)
 	queue := p.ensureQueue(added.request.Shard)
-	if queue.addOperation(added); queue.followsTopicCommand(added) || p.isRefusingOverflow() && p.overflow.refusedShards[queue.shard] {
-		p.addHeldRequest(added)
-	}
+	queue.addOperation(added)
 	p.markChanged(queue)
 	return nil
 }
@@ -223,7 +198,6 @@ func (p *pipeline) waitForCapacity() {
 		// The first reads of tails have their own limit, since all tails of a client can share one connection.
 		tailCount := min(p.pendingTailCount, maxTailCount)
 		isFull := len(p.pending)-tailCount >= maxPendingOperations || p.pendingBytes-tailCount*(operationOverheadBytes+smallTailBytes) >= maxPendingBytes
-		p.overflow.isActive = p.overflow.isActive || isFull
 		return isFull || p.server.memory.isExhausted()
 	})
 }
@@ -257,11 +231,6 @@ func (p *pipeline) complete(completed completion) {
 	}
 }
 
-// completeReply supplies a deferred reply from any goroutine.
-func (p *pipeline) completeReply(deferred *operation, reply []byte) {
-	p.complete(completion{operations: []*operation{deferred}, response: reservedResponse{Response: kv.Response{Result: reply}}})
-}
-
 // takeCompletions returns a batch that is valid until the next call. After an empty one, the caller must exit.
 func (p *pipeline) takeCompletions() []completion {
 	p.completionMutex.Lock()
@@ -285,12 +254,11 @@ func (p *pipeline) handleCompletions() {
 
 // startReadyCommands submits requests and starts topic commands.
 func (p *pipeline) startReadyCommands() {
-	p.markHeldQueues()
 	for _, queue := range p.changedQueues {
 		queue.isChanged = false
-		queue.subscriptions, queue.topicCommands = dropDone(queue.subscriptions), dropDone(queue.topicCommands)
 		p.submitReady(queue)
-		if queue.unfinished = dropDone(queue.unfinished); len(queue.unfinished)+len(queue.topicCommands) == 0 {
+		queue.dropFinished()
+		if len(queue.unfinished)+len(queue.subscriptions) == 0 {
 			delete(p.queues, queue.shard)
 		}
 	}
@@ -306,7 +274,6 @@ func (p *pipeline) advance() {
 	for doneCount < len(p.pending) && p.pending[doneCount].isDone {
 		doneCount++
 	}
-	doneCount = p.holdConfirmations(doneCount)
 	for _, done := range p.pending[:doneCount] {
 		p.takeReplies(done)
 		if done.onWritten != nil {
@@ -351,7 +318,7 @@ func (p *pipeline) writeReplies() {
 }
 
 // dropFirst removes count elements from the front of operations, and keeps the capacity if none remain.
-func dropFirst(operations []*operation, count int) []*operation {
+func dropFirst[Operation any](operations []Operation, count int) []Operation {
 	clear(operations[:count])
 	if count == len(operations) {
 		return operations[:0]

@@ -18,17 +18,22 @@ func (c *connection) runPublish(kind pubsub.Kind, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if err := c.admitTopicCommand(); err != nil {
-		return err
-	}
+	c.subscriptions.commandCount++
 	payload, publisher := bytes.Clone(arguments[1]), c.publisher
-	c.queueTopicCommand(topics, len(arguments[0])+len(payload), false, func(complete func([]byte)) {
+	publisher.CommandNumber = c.subscriptions.commandCount
+	c.queueQuery(topics, len(arguments[0])+len(payload), func(complete func([]byte)) {
 		deadline := c.server.config.Clock.Now().Add(c.server.config.Deadline)
 		c.server.publish(publisher, topics[0], payload, deadline, func(subscriberCount int, err error) {
 			complete(c.server.chooseReply(resp.AppendInteger(nil, int64(subscriberCount)), err))
 		})
 	})
 	return nil
+}
+
+func (c *connection) queueQuery(topics []pubsub.Topic, byteCount int, start func(complete func(reply []byte))) {
+	c.queueTopicCommand(topicCommand{
+		kind: topicQuery, shards: listShards(topics), byteCount: byteCount, start: func(started *topicOperation) { start(started.complete) },
+	})
 }
 
 // setPublisher runs CLIENT PUBLISHER.
@@ -61,12 +66,9 @@ func (c *connection) runPubSub(arguments [][]byte) error {
 	case command.IsKeyword(subcommand, "shardchannels") && len(operands) <= 1:
 		return c.replyChannels(pubsub.Kind_KIND_SHARD_CHANNEL, operands)
 	case isSubcommand(arguments, "numpat", 0):
-		if sequence := c.subscriptions.deferredSequence; sequence != 0 {
-			c.flush()
-			c.waitForDelivery(sequence)
-			c.renewDeadline()
-		}
-		c.replies = resp.AppendInteger(c.replies, int64(c.server.countPatterns()))
+		c.queueQuery(nil, 0, func(complete func([]byte)) {
+			c.server.config.PubSub.CountPatterns(func(patternCount int) { complete(resp.AppendInteger(nil, int64(patternCount))) })
+		})
 		return nil
 	}
 	return newSubcommandError("pubsub", arguments)
@@ -84,10 +86,7 @@ func (c *connection) replySubscriberCounts(kind pubsub.Kind, names [][]byte) err
 		c.replies = resp.AppendArray(c.replies, 0)
 		return nil
 	}
-	if err := c.admitTopicCommand(); err != nil {
-		return err
-	}
-	c.queueTopicCommand(topics, measureTopics(topics), true, func(complete func([]byte)) { c.server.countSubscribers(topics, complete) })
+	c.queueQuery(topics, measureTopics(topics), func(complete func([]byte)) { c.server.countSubscribers(topics, complete) })
 	return nil
 }
 
@@ -120,26 +119,10 @@ func (c *connection) replyChannels(kind pubsub.Kind, patterns [][]byte) error {
 	filters[0].Kind = kind
 	// Only one listing of a connection is pending at a time, because the size of its reply is not known.
 	c.waitForEarlierCommands()
-	c.subscriptions.followsListing = true
-	c.queueTopicCommand(filters, 0, false, func(complete func([]byte)) {
+	c.queueQuery(filters, 0, func(complete func([]byte)) {
 		c.server.config.PubSub.ListChannels(filters[0], func(names []string, err error) {
 			complete(c.server.chooseReply(resp.AppendStrings(nil, names...), err))
 		})
 	})
 	return nil
-}
-
-// countPatterns returns the number of distinct patterns of this node's subscribers.
-func (s *Server) countPatterns() int {
-	patterns := make(map[string]struct{})
-	for _, p := range s.partitions {
-		p.mutex.Lock()
-		for topic := range p.subscriptions {
-			if topic.Kind == pubsub.Kind_KIND_PATTERN {
-				patterns[topic.Name] = struct{}{}
-			}
-		}
-		p.mutex.Unlock()
-	}
-	return len(patterns)
 }

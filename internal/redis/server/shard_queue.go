@@ -19,7 +19,7 @@ const (
 // shardQueue orders a connection's requests for one shard. The executor orders writes, so any number of them can be in
 // flight. It does not order reads, so a read is in flight alone. Two rules keep that from costing a round trip per
 // command: consecutive reads share one request, and a read that a write already follows is submitted as a write.
-// A request also waits for the confirmation of the earlier subscriptions in its shard, and for its earlier topic commands.
+// A request also waits for the registration of the earlier subscriptions in its shard.
 type shardQueue struct {
 	shard string
 	// waiting holds the operations that are not submitted yet.
@@ -27,32 +27,38 @@ type shardQueue struct {
 	waitingWriteCount int
 	writesInFlight    int
 	isReadInFlight    bool
-	isChanged, isHeld bool
+	isChanged         bool
 	// readTime is when the last read was submitted. resultBytes is the argument of command.MergeReads for the next.
 	readTime    mono.Time
 	resultBytes int
 	// firstUnsubmittedSequence exceeds the sequence of every operation that was submitted.
 	firstUnsubmittedSequence uint64
-	// unfinished holds the requests and subscriptions from the first that is not done, and subscriptions only the latter.
-	unfinished, subscriptions []*operation
-	// topicCommands holds the shard's topic commands from the first that is not done.
-	topicCommands []*operation
+	// unfinished holds the requests from the first that is not done.
+	unfinished []*operation
+	// subscriptions holds the subscribe commands from the first that is neither done nor passed.
+	subscriptions []*topicOperation
 }
 
-func (q *shardQueue) followsTopicCommand(checked *operation) bool {
-	for _, earlier := range q.topicCommands {
-		if earlier.sequence > checked.sequence {
-			break
+func (q *shardQueue) hasRequestBefore(sequence uint64) bool {
+	return len(q.unfinished) > 0 && q.unfinished[0].sequence < sequence
+}
+
+// passSubscriptions makes the registered subscriptions before sequence collect their messages, and reports whether that is all of them.
+func (q *shardQueue) passSubscriptions(sequence uint64) bool {
+	for ; len(q.subscriptions) > 0 && q.subscriptions[0].operation.sequence < sequence; q.subscriptions = dropFirst(q.subscriptions, 1) {
+		if !q.subscriptions[0].isRegistered {
+			return false
 		}
-		if !checked.request.Write || !earlier.allowsLaterWrites && !earlier.isDone {
-			return true
-		}
+		q.subscriptions[0].startCollecting()
 	}
-	return false
+	return true
 }
 
-func (q *shardQueue) followsSubscription(checked *operation) bool {
-	return len(q.subscriptions) > 0 && q.subscriptions[0].sequence < checked.sequence
+func (q *shardQueue) dropFinished() {
+	q.unfinished = dropDone(q.unfinished)
+	for len(q.subscriptions) > 0 && q.subscriptions[0].operation.isDone {
+		q.subscriptions = dropFirst(q.subscriptions, 1)
+	}
 }
 
 func (q *shardQueue) addOperation(added *operation) {
@@ -75,7 +81,7 @@ func (q *shardQueue) takeOperations(count int) []*operation {
 func (q *shardQueue) countMergeableReads() int {
 	byteCount := 0
 	for index, read := range q.waiting {
-		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes || q.followsSubscription(read) || q.followsTopicCommand(read) {
+		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes || !q.passSubscriptions(read.sequence) {
 			return max(index, 1)
 		}
 	}
@@ -91,23 +97,17 @@ func (p *pipeline) markChanged(queue *shardQueue) {
 
 func (p *pipeline) submitReady(queue *shardQueue) {
 	now := p.server.config.Clock.Now()
-	for len(queue.waiting) > 0 && !queue.isReadInFlight && !queue.followsSubscription(queue.waiting[0]) {
-		if next := queue.waiting[0]; next.wasHeld {
-			next.request.Deadline = max(next.request.Deadline, p.hold.deadline)
-		}
-		switch {
-		case queue.waiting[0].request.Deadline <= now, p.isHeldTooLong(queue.waiting[0], now):
-			expired := queue.takeOperations(1)[0]
-			p.server.admission.release(expired.reservation, kv.Response{Err: errQueuedTooLong})
-			p.fail(expired, errQueuedTooLong)
-			p.refuseOverflow(expired, now)
-		case p.updateHold(queue):
+	for len(queue.waiting) > 0 && !queue.isReadInFlight {
+		switch next := queue.waiting[0]; {
+		case next.request.Deadline <= now:
+			queue.takeOperations(1)
+			p.server.admission.release(next.reservation, kv.Response{Err: errQueuedTooLong})
+			p.fail(next, errQueuedTooLong)
+		case queue.waitingWriteCount == 0 && queue.writesInFlight > 0, !queue.passSubscriptions(next.sequence):
 			return
 		case queue.waitingWriteCount > 0:
 			queue.writesInFlight++
 			p.submit(queue, queue.takeOperations(1), true)
-		case queue.writesInFlight > 0:
-			return
 		default:
 			queue.isReadInFlight, queue.readTime = true, now
 			p.submit(queue, queue.takeOperations(queue.countMergeableReads()), false)
@@ -170,10 +170,7 @@ func (p *pipeline) chargeResult(last *operation, response reservedResponse) {
 func (p *pipeline) applyCompletion(completed *completion) {
 	queue, operations, response := completed.queue, completed.operations, completed.response
 	if queue == nil {
-		operations[0].isDone, operations[0].reply = true, response.Result
-		for _, subscribed := range operations[0].subscribedQueues {
-			p.markChanged(subscribed)
-		}
+		p.applyTopicEvent(completed.topic, completed.event, response.Result)
 		return
 	}
 	if completed.asWrite {
@@ -181,9 +178,6 @@ func (p *pipeline) applyCompletion(completed *completion) {
 		p.server.admission.release(operations[0].reservation, response.Response)
 	} else {
 		queue.isReadInFlight, queue.resultBytes = false, 0
-	}
-	if response.Err == nil {
-		p.renewHoldDeadline()
 	}
 	p.markChanged(queue)
 	switch {

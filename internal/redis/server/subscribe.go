@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
@@ -29,16 +28,11 @@ var topicKinds = [...]struct {
 
 // subscriptionState holds a connection's subscriptions. Except for subscriber, it belongs to the connection's goroutine.
 type subscriptionState struct {
-	// topicsByKind holds the time of each topic's last subscribe command.
-	topicsByKind [len(topicKinds)]map[pubsub.Topic]mono.Time
-	commandCount int
+	// topicsByKind includes the effects of the commands that have not started yet.
+	topicsByKind [len(topicKinds)]map[pubsub.Topic]struct{}
+	// commandCount numbers the subscribe and publish commands.
+	commandCount uint64
 	subscriber   subscriber
-	// usedTopics holds the sequence of the last topic command or deferred release, by the hashes of its topics and of their shards.
-	usedTopics map[uint64]uint64
-	// followsListing is set if one of those commands lists channels.
-	followsListing bool
-	// deferredSequence is that of the last deferred release, or 0.
-	deferredSequence uint64
 }
 
 // countTopics returns the count in a reply about kind. As in Redis, shard channels are counted apart.
@@ -99,10 +93,9 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 	if !c.server.subscriptionMemory.reserve(measureTopics(topics)) {
 		return command.Errorf("ERR the node's subscriptions exceed the limit of %d bytes, at %d bytes each plus their names", maxSubscriptionBytes, subscriptionOverheadBytes)
 	}
-	c.waitForTopicCommands(topics)
 	state, owner := &c.subscriptions, c.findPartition()
 	if state.topicsByKind[kind] == nil {
-		state.topicsByKind[kind] = make(map[pubsub.Topic]mono.Time)
+		state.topicsByKind[kind] = make(map[pubsub.Topic]struct{})
 	}
 	var added []pubsub.Topic
 	var reply []byte
@@ -110,24 +103,37 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 		if _, exists := state.topicsByKind[kind][topic]; !exists {
 			added = append(added, topic)
 		}
-		state.topicsByKind[kind][topic] = c.receiptTime
+		state.topicsByKind[kind][topic] = struct{}{}
 		reply = c.appendConfirmation(reply, "subscribe", topic)
 	}
 	c.server.subscriptionMemory.add(measureTopics(added) - measureTopics(topics))
 	state.commandCount++
-	commandNumber := state.commandCount
-	owner.addSubscriptions(&state.subscriber, added, c.protocol, commandNumber)
-	c.deferReply(len(reply), func(subscription *operation) {
-		subscription.holdEnd = c.receiptTime.Add(c.server.config.Deadline * 3 / 4)
-		c.pipeline.addUnconfirmedTopics(subscription, added)
-		subscription.onWritten = func() {
-			c.pipeline.removeUnconfirmedTopics(subscription, added)
-			owner.confirmSubscriptions(&state.subscriber, commandNumber)
-		}
-		c.pipeline.addSubscription(subscription, topics)
-		c.server.config.PubSub.Subscribe(added, topics, func() { c.pipeline.completeReply(subscription, reply) })
+	service, reservationCount := c.server.config.PubSub, 0
+	start := subscriptionStart{commandNumber: state.commandCount, updateSequence: service.ReadUpdateSequence(), protocol: c.protocol}
+	c.queueTopicCommand(topicCommand{
+		kind: topicSubscribe, shards: listShards(topics), byteCount: len(reply),
+		reserve: func(waiting *topicOperation) {
+			reservationCount = 1
+			service.ChangeCounts(pubsub.CountChange{Topics: added, ReservationDelta: 1, OnConfirmed: waiting.markRegistered})
+		},
+		collect: func() { owner.addSubscriptions(&state.subscriber, added, start) },
+		start: func(started *topicOperation) {
+			service.ChangeCounts(pubsub.CountChange{
+				Topics: added, SubscriberDelta: 1, ReservationDelta: -reservationCount,
+				OnApplied: started.markApplied, OnConfirmed: func() { started.complete(reply) },
+			})
+		},
+		onWritten: func() { owner.confirmSubscriptions(&state.subscriber, start.commandNumber) },
 	})
 	return nil
+}
+
+func listShards(topics []pubsub.Topic) []string {
+	shards := make([]string, len(topics))
+	for index, topic := range topics {
+		shards[index] = topic.Shard
+	}
+	return slices.Compact(shards)
 }
 
 func (c *connection) runUnsubscribe(kind pubsub.Kind, names [][]byte) error {
@@ -152,47 +158,26 @@ func (c *connection) runUnsubscribe(kind pubsub.Kind, names [][]byte) error {
 		}
 		reply = c.appendConfirmation(reply, "unsubscribe", topic)
 	}
-	c.replyAfterRelease(removed, reply)
+	c.endSubscriptions(removed, reply)
 	return nil
 }
 
-// replyAfterRelease is releaseTopics, and sends reply once no region counts the subscriptions.
-func (c *connection) replyAfterRelease(topics []pubsub.Topic, reply []byte) {
+// endSubscriptions ends those of topics after the connection's earlier messages, and then sends reply. Other nodes can count
+// them for another round trip.
+func (c *connection) endSubscriptions(topics []pubsub.Topic, reply []byte) {
 	if len(topics) == 0 {
 		c.replies = append(c.replies, reply...)
 		return
 	}
-	var release *operation
-	unsubscribe := func() {
-		c.stopDelivery(topics)
-		c.server.config.PubSub.UnsubscribeAndConfirm(topics, func() { c.pipeline.completeReply(release, reply) })
-	}
-	isDeferred := c.subscriptions.findLastUse(topics) != 0
-	c.deferReply(len(reply), func(added *operation) {
-		release = added
-		c.pipeline.addRelease(release, topics)
-		if c.pipeline.pairWithConfirmations(release, topics); isDeferred {
-			c.deferRelease(topics, release.sequence, unsubscribe)
-		}
-	})
-	if !isDeferred {
-		unsubscribe()
-	}
+	c.queueTopicCommand(topicCommand{kind: topicUnsubscribe, shards: listShards(topics), byteCount: len(reply), start: func(started *topicOperation) {
+		c.findPartition().deliverBatch()
+		c.findPartition().removeSubscriptions(&c.subscriptions.subscriber, topics)
+		c.server.subscriptionMemory.add(-measureTopics(topics))
+		c.server.config.PubSub.ChangeCounts(pubsub.CountChange{Topics: topics, SubscriberDelta: -1, OnApplied: func() { started.complete(reply) }})
+	}})
 }
 
-func (c *connection) stopDelivery(topics []pubsub.Topic) {
-	c.findPartition().removeSubscriptions(&c.subscriptions.subscriber, topics)
-	c.server.subscriptionMemory.add(-measureTopics(topics))
-}
-
-func (c *connection) releaseTopics(topics []pubsub.Topic) {
-	if len(topics) > 0 {
-		c.stopDelivery(topics)
-		c.server.config.PubSub.Unsubscribe(topics)
-	}
-}
-
-func (c *connection) unsubscribeAll() { c.releaseTopics(c.subscriptions.takeTopics()) }
+func (c *connection) unsubscribeAll() { c.endSubscriptions(c.subscriptions.takeTopics(), nil) }
 
 func (s *subscriptionState) takeTopics() (topics []pubsub.Topic) {
 	for _, subscribed := range s.topicsByKind {

@@ -1,211 +1,152 @@
 package server
 
-import (
-	"hash/maphash"
-	"math"
+import "bytes"
 
-	"sunkv/internal/pubsub"
+// topicCommandKind decides what a topicCommand waits for, and what waits for it.
+type topicCommandKind uint8
+
+const (
+	// topicQuery is PUBLISH or PUBSUB, which read the subscriptions.
+	topicQuery topicCommandKind = iota
+	topicSubscribe
+	topicUnsubscribe
 )
 
-// From maxUsedTopicCount on, subscriptionState.usedTopics stands for all topics.
-const maxUsedTopicCount = 512
-
-// topicCommand is a PUBLISH or a query of subscribers. It starts once the earlier requests and subscriptions in the shards
-// of its topics are done, and the earlier topic commands have started. Its connection continues meanwhile.
+// topicCommand is a command of publish/subscribe. Those of a connection start in order, each after the earlier requests of its
+// shards. Queries and changes of subscriptions do not overlap.
+//
+// A request waits for no topicCommand to start, and only for the registration of its shard's earlier subscriptions. That begins
+// on receipt, so that no sequence of commands adds up round trips.
+//
+// Its functions run under the pipeline's mutex, and must not block.
 type topicCommand struct {
+	kind   topicCommandKind
+	shards []string
+	// byteCount counts against the memory limits until the reply is written.
+	byteCount int
+	// start runs the command.
+	start func(*topicOperation)
+	// reserve registers a topicSubscribe that cannot start on receipt.
+	reserve func(*topicOperation)
+	// collect makes a topicSubscribe buffer its messages. It runs once, before start or the first later request of its shards.
+	collect func()
+	// onWritten, unless it is nil, runs once the reply has been written.
+	onWritten func()
+}
+
+// topicOperation is a topicCommand in a pipeline. Its methods report the command's progress from any goroutine.
+type topicOperation struct {
+	command   topicCommand
+	pipeline  *pipeline
 	operation *operation
-	// topics omits those whose shards are known to be ready.
-	topics []pubsub.Topic
-	start  func(complete func(reply []byte))
-	// releases holds the earlier unsubscriptions that can change its result.
-	releases []*operation
+	// readyShardCount is the length of the prefix of command.shards that no longer delays the start.
+	readyShardCount                       int
+	isCollecting, isApplied, isRegistered bool
 }
 
-// queueTopicCommand adds the current command as a topicCommand, and counts byteCount as pending. start must not block.
-func (c *connection) queueTopicCommand(topics []pubsub.Topic, byteCount int, isCount bool, start func(complete func(reply []byte))) {
-	p := c.pipeline
-	c.deferReply(byteCount, func(added *operation) {
-		c.subscriptions.noteUsedTopics(topics, added.sequence)
-		p.addTopicCommand(&topicCommand{operation: added, topics: topics, start: start, releases: p.listReleases(topics)})
-		added.allowsLaterWrites = isCount && len(p.queues) == 1 && len(p.pendingReleases) == 0
-	})
+// topicEvent is the progress of a topicOperation.
+type topicEvent uint8
+
+const (
+	topicApplied topicEvent = iota
+	topicRegistered
+	topicCompleted
+)
+
+// markApplied reports that this node's queries have a change of subscriptions.
+func (t *topicOperation) markApplied() {
+	t.pipeline.complete(completion{topic: t, event: topicApplied})
 }
 
-func (p *pipeline) addTopicCommand(added *topicCommand) {
-	for _, topic := range added.topics {
-		queue := p.ensureQueue(topic.Shard)
-		if count := len(queue.topicCommands); count == 0 || queue.topicCommands[count-1] != added.operation {
-			queue.topicCommands = append(queue.topicCommands, added.operation)
-			added.operation.subscribedQueues = append(added.operation.subscribedQueues, queue)
+// markRegistered reports that all regions send a subscription's messages to this node.
+func (t *topicOperation) markRegistered() {
+	t.pipeline.complete(completion{topic: t, event: topicRegistered})
+}
+
+// complete supplies the reply. It implies markApplied and markRegistered.
+func (t *topicOperation) complete(reply []byte) {
+	completed := completion{topic: t, event: topicCompleted}
+	completed.response.Result = reply
+	t.pipeline.complete(completed)
+}
+
+func (t *topicOperation) startCollecting() {
+	if t.command.kind == topicSubscribe && !t.isCollecting {
+		t.isCollecting = true
+		t.command.collect()
+	}
+}
+
+// topicQueue holds a pipeline's topic commands until they are applied.
+type topicQueue struct {
+	waiting []*topicOperation
+	// runningCount commands have started. They are all queries, or all changes of subscriptions.
+	runningCount     int
+	isRunningQueries bool
+}
+
+// enqueueTopicCommand adds a copy of precedingReplies and command, and starts that if it can.
+func (p *pipeline) enqueueTopicCommand(precedingReplies []byte, command topicCommand) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.waitForCapacity()
+	added := &topicOperation{command: command, pipeline: p, operation: &operation{precedingReplies: bytes.Clone(precedingReplies), onWritten: command.onWritten}}
+	p.addOperation(added.operation)
+	p.charge(added.operation, command.byteCount)
+	p.topics.waiting = append(p.topics.waiting, added)
+	p.startTopicCommands()
+	if command.kind != topicSubscribe {
+		return
+	}
+	for _, shard := range command.shards {
+		queue := p.ensureQueue(shard)
+		if count := len(queue.subscriptions); count == 0 || queue.subscriptions[count-1] != added {
+			queue.subscriptions = append(queue.subscriptions, added)
 		}
 	}
-	p.waitingTopicCommands = append(p.waitingTopicCommands, added)
-	p.unfinishedTopicCommands = append(p.unfinishedTopicCommands, added.operation)
-	p.startTopicCommands()
+	if len(p.topics.waiting) > 0 {
+		command.reserve(added)
+	}
 }
 
 func (p *pipeline) startTopicCommands() {
-	p.dropDoneReleases()
-	for len(p.waitingTopicCommands) > 0 && p.canStart(p.waitingTopicCommands[0]) {
-		next := p.waitingTopicCommands[0]
-		p.waitingTopicCommands[0], p.waitingTopicCommands = nil, p.waitingTopicCommands[1:]
-		next.start(func(reply []byte) { p.completeReply(next.operation, reply) })
-	}
-	if len(p.unfinishedTopicCommands) > 0 && p.unfinishedTopicCommands[0].isDone {
-		p.unfinishedTopicCommands = dropDone(p.unfinishedTopicCommands)
-		p.progress.Broadcast()
+	for topics := &p.topics; len(topics.waiting) > 0 && p.canStart(topics.waiting[0]); {
+		next := topics.waiting[0]
+		topics.waiting = dropFirst(topics.waiting, 1)
+		topics.runningCount, topics.isRunningQueries = topics.runningCount+1, next.command.kind == topicQuery
+		next.startCollecting()
+		next.command.start(next)
 	}
 }
 
-func (p *pipeline) canStart(next *topicCommand) bool {
-	for ; len(next.topics) > 0; next.topics = next.topics[1:] {
-		if queue := p.queues[next.topics[0].Shard]; queue != nil && len(queue.unfinished) > 0 && queue.unfinished[0].sequence < next.operation.sequence {
+func (p *pipeline) canStart(next *topicOperation) bool {
+	isQuery, sequence := next.command.kind == topicQuery, next.operation.sequence
+	if p.topics.runningCount > 0 && p.topics.isRunningQueries != isQuery {
+		return false
+	}
+	for ; next.readyShardCount < len(next.command.shards); next.readyShardCount++ {
+		queue := p.queues[next.command.shards[next.readyShardCount]]
+		if queue != nil && (queue.hasRequestBefore(sequence) || isQuery && !queue.passSubscriptions(sequence)) {
 			return false
 		}
 	}
-	next.releases = dropDone(next.releases)
-	return len(next.releases) == 0
+	return true
 }
 
-// addRelease makes the later topic commands that can count topics wait until release is done.
-func (p *pipeline) addRelease(release *operation, topics []pubsub.Topic) {
-	if p.releases == nil {
-		p.releases = make(map[uint64]*operation)
+func (p *pipeline) applyTopicEvent(topic *topicOperation, event topicEvent, reply []byte) {
+	if event != topicRegistered && !topic.isApplied {
+		topic.isApplied = true
+		p.topics.runningCount--
 	}
-	added := pendingRelease{operation: release}
-	for _, topic := range topics {
-		hash := hashTopic(topic)
-		p.releases[hash], added.hashes = release, append(added.hashes, hash)
+	if event == topicCompleted {
+		topic.operation.isDone, topic.operation.reply = true, reply
 	}
-	p.pendingReleases = append(p.pendingReleases, added)
-}
-
-// pendingRelease is an unsubscription with its keys in pipeline.releases.
-type pendingRelease struct {
-	operation *operation
-	hashes    []uint64
-}
-
-func (p *pipeline) dropDoneReleases() {
-	for ; len(p.pendingReleases) > 0 && p.pendingReleases[0].operation.isDone; p.pendingReleases = p.pendingReleases[1:] {
-		for _, hash := range p.pendingReleases[0].hashes {
-			if p.releases[hash] == p.pendingReleases[0].operation {
-				delete(p.releases, hash)
+	if event != topicApplied && topic.command.kind == topicSubscribe {
+		topic.isRegistered = true
+		for _, shard := range topic.command.shards {
+			if queue := p.queues[shard]; queue != nil {
+				p.markChanged(queue)
 			}
 		}
 	}
-	if len(p.pendingReleases) == 0 {
-		p.releases, p.pendingReleases = nil, nil
-	}
-}
-
-func (p *pipeline) listReleases(topics []pubsub.Topic) (releases []*operation) {
-	for index := 0; index < len(topics) && len(p.releases) > 0; index++ {
-		for _, counted := range []pubsub.Topic{topics[index], {Shard: topics[index].Shard, Kind: pubsub.Kind_KIND_PATTERN}} {
-			if release := p.releases[hashTopic(counted)]; release != nil {
-				releases = append(releases, release)
-			}
-		}
-	}
-	return releases
-}
-
-// addSubscription makes the later commands in the shards of topics wait until subscription is done.
-func (p *pipeline) addSubscription(subscription *operation, topics []pubsub.Topic) {
-	for _, topic := range topics {
-		queue := p.ensureQueue(topic.Shard)
-		if count := len(queue.subscriptions); count == 0 || queue.subscriptions[count-1] != subscription {
-			queue.subscriptions, queue.unfinished = append(queue.subscriptions, subscription), append(queue.unfinished, subscription)
-			subscription.subscribedQueues = append(subscription.subscribedQueues, queue)
-		}
-	}
-}
-
-// hashTopic returns one hash for all patterns of a shard.
-func hashTopic(topic pubsub.Topic) uint64 {
-	if topic.Kind == pubsub.Kind_KIND_PATTERN {
-		topic.Name = ""
-	}
-	return maphash.Comparable(nameSeed, topic)
-}
-
-func (s *subscriptionState) noteUsedTopics(topics []pubsub.Topic, sequence uint64) {
-	if s.usedTopics == nil {
-		s.usedTopics = make(map[uint64]uint64)
-	}
-	for index := 0; index < len(topics) && len(s.usedTopics) < maxUsedTopicCount; index++ {
-		s.usedTopics[hashTopic(topics[index])] = sequence
-		s.usedTopics[hashTopic(pubsub.Topic{Shard: topics[index].Shard, Kind: pubsub.Kind_KIND_PATTERN})] = sequence
-	}
-}
-
-// findLastUse returns the sequence of the last topic command that a change of the subscriptions to topics can affect.
-// That is 0 if there is none, and math.MaxUint64 if it is not known.
-func (s *subscriptionState) findLastUse(topics []pubsub.Topic) (sequence uint64) {
-	if s.followsListing || len(s.usedTopics) >= maxUsedTopicCount {
-		return math.MaxUint64
-	}
-	for _, topic := range topics {
-		sequence = max(sequence, s.usedTopics[hashTopic(topic)])
-	}
-	return sequence
-}
-
-// waitForTopicCommands precedes a subscription to topics, and returns once that can affect no earlier topic command.
-func (c *connection) waitForTopicCommands(topics []pubsub.Topic) {
-	sequence := c.subscriptions.findLastUse(topics)
-	if sequence == 0 {
-		return
-	}
-	if sequence == math.MaxUint64 {
-		c.subscriptions.usedTopics, c.subscriptions.followsListing = nil, false
-	}
-	c.flush()
-	startTime := c.server.config.Clock.Now()
-	c.waitForDelivery(sequence)
-	c.backlog.delayedAt = c.server.config.Clock.Now()
-	c.backlog.subscriptionDelay += c.backlog.delayedAt.Sub(startTime)
-	c.renewDeadline()
-}
-
-// admitTopicCommand refuses the rest of a backlog's topic commands, each of which could delay a subscription by a round trip.
-// The limit is half the deadline, because input can wait as long in the socket behind the previous backlog.
-func (c *connection) admitTopicCommand() error {
-	if c.backlog.subscriptionDelay >= c.server.config.Deadline/2 {
-		return c.server.newFailure(codeUnavailable, errSubscriptionBacklog)
-	}
-	return nil
-}
-
-// deferRelease runs release on another goroutine once the topic commands before sequence are done. A later subscription to
-// topics waits for that. The caller holds the pipeline's mutex.
-func (c *connection) deferRelease(topics []pubsub.Topic, sequence uint64, release func()) {
-	p, barrier := c.pipeline, &operation{sequence: sequence}
-	p.unfinishedTopicCommands = append(p.unfinishedTopicCommands, barrier)
-	c.subscriptions.noteUsedTopics(topics, sequence)
-	c.subscriptions.deferredSequence = sequence
-	go func() {
-		c.waitForDelivery(sequence - 1)
-		release()
-		p.completeReply(barrier, nil)
-	}()
-}
-
-// waitForDelivery returns once the topic commands up to sequence are done, and the connection's partition has handled their
-// messages. It is safe for concurrent use.
-func (c *connection) waitForDelivery(sequence uint64) {
-	p := c.pipeline
-	p.mutex.Lock()
-	for len(p.unfinishedTopicCommands) > 0 && p.unfinishedTopicCommands[0].sequence <= sequence {
-		p.progress.Wait()
-	}
-	p.mutex.Unlock()
-	// The event loop runs this callback after the messages that the node has sent to itself.
-	delivered := make(chan struct{})
-	c.server.config.PubSub.Subscribe(nil, nil, func() { close(delivered) })
-	select {
-	case <-delivered:
-	case <-c.server.draining:
-	}
-	c.findPartition().deliverBatch()
 }

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,7 +14,7 @@ import (
 	"sunkv/internal/redis/server/servertest"
 )
 
-func TestEndOfASubscriptionIsConfirmedAfterItsDirectoriesKnowIt(t *testing.T) {
+func TestEndOfASubscriptionIsConfirmedOnceItsNodeNoLongerCountsIt(t *testing.T) {
 	for text, reply := range map[string]string{"UNSUBSCRIBE c": `>["unsubscribe" "c" :0]`, "RESET": "+RESET"} {
 		synctest.Test(t, func(t *testing.T) {
 			s := startPubSubServer(t, servertest.NewTopology(""))
@@ -27,37 +28,13 @@ func TestEndOfASubscriptionIsConfirmedAfterItsDirectoriesKnowIt(t *testing.T) {
 				resume()
 			})
 			if client.Expect(text, reply); !isResumed.Load() {
-				t.Errorf("%s was answered while the directory still had the subscription", text)
+				t.Errorf("%s was answered while the node still counted the subscription", text)
 			}
 		})
 	}
 }
 
-func TestPublishWaitsOnlyForTheEndOfASubscriptionThatItCounts(t *testing.T) {
-	for text, expectedCount := range map[string]int{"UNSUBSCRIBE other": 0, "UNSUBSCRIBE c": 1, "PUNSUBSCRIBE c*": 1} {
-		synctest.Test(t, func(t *testing.T) {
-			s := startPubSubServer(t, servertest.NewTopology(""))
-			client := s.dial("")
-			client.Call("SUBSCRIBE", "c")
-			client.Call("SUBSCRIBE", "other")
-			client.Call("PSUBSCRIBE", "c*")
-			resume := s.SuspendPubSub()
-			client.Send(text, "PUBLISH c message")
-			time.Sleep(100 * time.Millisecond)
-			if count := s.CountWaitingTopicCommands(); count != expectedCount {
-				t.Errorf("%d commands wait for %s, expected %d", count, text, expectedCount)
-			}
-			resume()
-			for reply := client.Receive(); !reply.Matches(":1"); reply = client.Receive() {
-				if reply.Matches(":2") && expectedCount == 0 {
-					break
-				}
-			}
-		})
-	}
-}
-
-func TestWriteWaitsForPublishThatAnUnsubscriptionDelays(t *testing.T) {
+func TestWritePassesPublishThatAnUnsubscriptionDelays(t *testing.T) {
 	for _, text := range []string{"UNSUBSCRIBE c", "PUNSUBSCRIBE c*"} {
 		synctest.Test(t, func(t *testing.T) {
 			s := startPubSubServer(t, servertest.NewTopology(""))
@@ -67,9 +44,6 @@ func TestWriteWaitsForPublishThatAnUnsubscriptionDelays(t *testing.T) {
 			resume := s.SuspendPubSub()
 			defer resume()
 			client.Send(text, "PUBLISH c message", "SET k v")
-			time.Sleep(100 * time.Millisecond)
-			reader.Expect("GET k", "_nil")
-			resume()
 			time.Sleep(100 * time.Millisecond)
 			reader.Expect("GET k", `"v"`)
 		})
@@ -94,20 +68,6 @@ func TestUnsubscriptionAfterAPublishDoesNotStopItsConnection(t *testing.T) {
 		other.Expect("PUBLISH c later", ":1")
 		client.ExpectReplies(`>["message" "c" "later"]`)
 	})
-}
-
-func TestEarlyUnsubscriptionIsConfirmedWithItsSubscription(t *testing.T) {
-	for latency, expectedGap := range map[time.Duration]time.Duration{time.Second: 0, 1500 * time.Millisecond: 150 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
-			client := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return latency }).dial("node-redis")
-			client.Send("SUBSCRIBE c", "SET k v", "PUBSUB NUMSUB c", "UNSUBSCRIBE c")
-			client.ExpectReplies(`>["subscribe" "c" :1]`)
-			start := time.Now()
-			if client.ExpectReplies("+OK", `["c" :1]`, `>["unsubscribe" "c" :0]`); time.Since(start).Round(50*time.Millisecond) != expectedGap {
-				t.Errorf("the confirmations are %v apart, expected %v", time.Since(start), expectedGap)
-			}
-		})
-	}
 }
 
 // A random pipeline must get the replies of the same commands in turn.
@@ -158,5 +118,85 @@ func TestResetFollowsAnEarlierPublish(t *testing.T) {
 			t.Fatalf("received %q, expected a count of 1 and the message", replies)
 		}
 		client.ExpectReplies("+RESET")
+	})
+}
+
+func TestPublishAfterAnUnsubscriptionWaitsForNoDirectory(t *testing.T) {
+	for text, expectedCount := range map[string]string{"UNSUBSCRIBE other": ":2", "UNSUBSCRIBE c": ":1", "PUNSUBSCRIBE c*": ":1"} {
+		synctest.Test(t, func(t *testing.T) {
+			client := startPubSubServer(t, servertest.NewTopology("")).dial("")
+			client.Call("SUBSCRIBE", "c")
+			client.Call("SUBSCRIBE", "other")
+			client.Call("PSUBSCRIBE", "c*")
+			start := time.Now()
+			client.Send(text, "PUBLISH c message")
+			reply := client.Receive()
+			for !reply.Matches(":...") {
+				reply = client.Receive()
+			}
+			if !reply.Matches(expectedCount) || time.Since(start) >= time.Millisecond {
+				t.Errorf("PUBLISH after %s got %s in %v, expected %s at once", text, reply, time.Since(start), expectedCount)
+			}
+		})
+	}
+}
+
+// node-redis loses a subscription that starts between the two replies.
+func TestEarlyUnsubscriptionIsConfirmedWithItsSubscription(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return time.Second }).dial("node-redis")
+		client.Send("SET k v", "SUBSCRIBE c", "UNSUBSCRIBE c")
+		client.ExpectReplies("+OK", `>["subscribe" "c" :1]`)
+		start := time.Now()
+		client.ExpectReplies(`>["unsubscribe" "c" :0]`)
+		if gap := time.Since(start); gap != 0 {
+			t.Errorf("the confirmations are %v apart, expected 0", gap)
+		}
+	})
+}
+
+const directoryRoundTrip = 190 * time.Millisecond
+
+func startServerWithRemoteDirectory(t *testing.T) *virtualServer {
+	node := servertest.NewTopology("")
+	node.DirectoryDelay = directoryRoundTrip / 2
+	return startPubSubServer(t, node)
+}
+
+// Until the confirmation, node-redis counts the channel as subscribed, and sends no further subscribe command.
+func TestUnsubscriptionWaitsForNoDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startServerWithRemoteDirectory(t).dial("node-redis")
+		client.Call("SSUBSCRIBE", "room")
+		start := time.Now()
+		client.Expect("SUNSUBSCRIBE room", `>["sunsubscribe" "room" :0]`)
+		if elapsed := time.Since(start); elapsed >= time.Millisecond {
+			t.Errorf("SUNSUBSCRIBE took %v, expected under 1 ms", elapsed)
+		}
+	})
+}
+
+func TestSustainedResubscriptionsGetEveryMessageInTime(t *testing.T) {
+	const roundCount, interval = 100, 20 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		client, start := startServerWithRemoteDirectory(t).dial(""), time.Now()
+		go func() {
+			for index := range roundCount {
+				client.Send("SUBSCRIBE c", fmt.Sprint("PUBLISH c ", index), "UNSUBSCRIBE c")
+				time.Sleep(interval)
+			}
+		}()
+		for index := range roundCount {
+			client.ExpectReplies(`>["subscribe" "c" :1]`)
+			replies := []string{client.Receive().String(), client.Receive().String()}
+			slices.Sort(replies)
+			if expected := []string{":1", fmt.Sprintf(`>["message" "c" "%d"]`, index)}; !slices.Equal(replies, expected) {
+				t.Errorf("received %q, expected %q", replies, expected)
+			}
+			client.ExpectReplies(`>["unsubscribe" "c" :0]`)
+		}
+		if delay := time.Since(start) - roundCount*interval; delay > 3*directoryRoundTrip {
+			t.Errorf("the last round took %v, expected at most %v", delay, 3*directoryRoundTrip)
+		}
 	})
 }

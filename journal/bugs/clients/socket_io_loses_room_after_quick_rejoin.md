@@ -1,6 +1,6 @@
 # Socket.IO lost a room that a user left and joined again at once
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the client libraries (a model), on real processes.
 
@@ -17,3 +17,5 @@ That interval grew when [the end of a subscription got its own round trip](../pu
 
 **What remains.** The command can cross the first confirmation, mostly while the client's event loop is busy. `test/knownbugs/testdata/socket_io_loses_room_after_quick_rejoin.py` shows that. The node then receives the
 same bytes as from a client that has awaited its subscription, and an immediate reply would let that one count a subscriber that has left. Pairs that overlap for over 1.35 s are separated too, since replies keep their order.
+
+**Final fix.** The end of a subscription [is confirmed without a round trip](../../topic-order.md), and the held confirmation is gone. The script passed, and `TestUnsubscriptionWaitsForNoDirectory` replaces it.

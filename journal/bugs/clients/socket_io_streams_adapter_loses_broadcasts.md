@@ -1,6 +1,6 @@
 # Socket.IO's Redis Streams adapter loses broadcasts
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** An independent check of clients (a model).
 
@@ -20,3 +20,5 @@ The excess over one write per round trip was refused. 50749f6 did not order `NUM
 With `fetchSockets` at the other server, 282 arrive, against 396. Why 50749f6 loses fewer is not established: it too waited for each write's reply before the next message. `TestSustainedWritesBetweenMessagesSucceed` is expected to fail.
 
 **Rejected designs.** A write that passes a waiting `PUBLISH` breaks their order without a fault. Back pressure delays this load without bound, since a connection completes about 4 pairs a second.
+
+**Final fix.** [No request waits for a `PUBLISH`](../../topic-order.md) any more. All 400 broadcasts arrive, and `TestSustainedWritesBetweenMessagesSucceed` passes. Counts are now documented as advisory.

@@ -1,6 +1,6 @@
 # Writes and messages that alternate between shards are delayed without bound
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** An independent check of the fixes in the Redis server (a model).
 
@@ -32,3 +32,5 @@ The only alternative is to commit the write and hide it until the message is sen
 - Skipping the wait while the message also waits for its own shard does the same in `SET {far}k; PUBLISH {far}c; SET {near}k; PUBLISH {near}c; SET {near}done`.
 - Ordering messages only within a shard breaks the publisher's order.
 - A message in its shard's log is ordered exactly with the writes, but needs a quorum, and has no order with the messages of other shards.
+
+**Final fix.** [No request waits for a `PUBLISH`](../../topic-order.md) any more. `TestSustainedWritesBetweenMessagesSucceed` and `TestManyRequestsAndMessagesAlternate` expect no error.

@@ -1,6 +1,6 @@
 # A cut link within a region loses published messages
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the core (a model).
 
@@ -20,3 +20,5 @@ every message for as long as the cut lasts. Heartbeats to every destination woul
 
 **Tests.** `TestCutLinkWithinRegionLosesNoMessage` in `internal/pubsub` fails without the fix, and `TestShortPauseWithinRegionLosesNoMessage` without the delay.
 `TestCutLinkWithoutHeartbeatsLosesNoMessage` has six nodes per region, and is expected to fail.
+
+**Final fix.** A sender [detects the cut from its own traffic, and retransmits](../../message-retransmission.md). The test passes, and now also expects the messages from before the detection.

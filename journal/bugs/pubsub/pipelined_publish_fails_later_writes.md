@@ -1,6 +1,6 @@
 # A pipelined PUBLISH made later writes fail
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** An independent check of streams and blocking reads (a model).
 
@@ -17,3 +17,5 @@ Commands that still stop the connection, such as `WATCH` and `PUBSUB CHANNELS`, 
 **Cost.** The last reply to a pipeline with many `WATCH` blocks can take longer than one deadline. It used to be an error.
 
 **What remains.** Beyond such a burst, writes in excess of one pair per round trip get `UNAVAILABLE`. `TestManyRequestsAndMessagesAlternate` is expected to fail.
+
+**Final fix.** [No request waits for a `PUBLISH`](../../topic-order.md) any more. `TestManyRequestsAndMessagesAlternate` expects no error.

@@ -1,6 +1,6 @@
 # Reads between messages of two remote shards timed out
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the fixes (a model), on real processes.
 
@@ -15,3 +15,5 @@ Status: open
 **Test.** `TestManyRequestsAndMessagesAlternate` is expected to fail.
 
 **Cost.** None.
+
+**Final fix.** [No request waits for a `PUBLISH`](../../topic-order.md) any more. `TestManyRequestsAndMessagesAlternate` expects no error.

@@ -1,6 +1,6 @@
 # A connection that subscribes again after publishing to the channel falls behind
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the fixes (a model), on real processes.
 
@@ -16,3 +16,5 @@ Status: partly fixed
 Refusing the subscription would lose all its messages, because adapters ignore its error.
 
 **Cost, and what remains.** At that load, 59 of 100 messages are refused, which 50749f6 accepted. `test/knownbugs/testdata/resubscriptions_delay_connection_without_bound.py` is expected to fail for that. Publish on another connection.
+
+**Final fix.** A waiting subscription [is registered on receipt](../../topic-order.md), so the rounds share their round trips. None of 100 messages is refused, and the last reply takes 0.3 s. `TestSustainedResubscriptionsGetEveryMessageInTime` replaces the script.

@@ -1,6 +1,6 @@
 # UNSUBSCRIBE overtakes an earlier write
 
-Status: open
+Status: fixed
 
 **Found by.** An independent check of clients (a model). 50749f6 has this bug too.
 
@@ -11,3 +11,5 @@ Status: open
 **Fix.** None has been implemented or tried. A deferred unsubscription would add a commit round trip to each later subscription to its channel, and [such waits make `PUBLISH` fail](resubscriptions_delay_connection_without_bound.md).
 
 **Test.** `TestUnsubscribeFollowsAnEarlierWriteOfItsShard` is expected to fail.
+
+**Final fix.** Changes of subscriptions [wait in the pipeline](../../topic-order.md) for their shard's earlier requests. That test passes, and so does `TestSubscribeFollowsAnEarlierWriteOfItsShard`.

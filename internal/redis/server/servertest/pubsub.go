@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"testing"
+	"time"
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/eventloop/systemloop"
@@ -18,6 +19,7 @@ import (
 type loopback struct {
 	peer.Network
 	loop     eventloop.Loop
+	delay    time.Duration
 	handlers map[peer.Kind]func(peer.Message)
 }
 
@@ -27,7 +29,12 @@ func (loopback) QueuedBytes(topology.NodeID, peer.Class) int { return 0 }
 
 func (n loopback) Send(to topology.NodeID, class peer.Class, kind peer.Kind, payload []byte) bool {
 	message := peer.Message{From: to, Class: class, Payload: bytes.Clone(payload)}
-	n.loop.Post(func() { n.handlers[kind](message) })
+	deliver := func() { n.handlers[kind](message) }
+	if n.delay > 0 {
+		n.loop.NewTimer(deliver).Reset(n.delay)
+	} else {
+		n.loop.Post(deliver)
+	}
 	return true
 }
 
@@ -45,7 +52,7 @@ func (singleNode) Health(topology.NodeID) topology.Health         { return topol
 func (s *Server) StartPubSub(t testing.TB) *pubsub.Service {
 	loop := systemloop.New(mono.NewSystemClock())
 	service := pubsub.New(pubsub.Config{
-		Loop: loop, Network: loopback{loop: loop, handlers: make(map[peer.Kind]func(peer.Message))}, Topology: singleNode{s}, BootID: 1,
+		Loop: loop, Network: loopback{loop: loop, delay: s.DirectoryDelay, handlers: make(map[peer.Kind]func(peer.Message))}, Topology: singleNode{s}, BootID: 1,
 		ReadViewSequence: func() uint64 { return 0 }, IsInitialBoot: func() bool { return true }, MatchPattern: command.MatchGlob,
 		FindCutRegions: func() map[topology.NodeID][]string { return nil },
 	})

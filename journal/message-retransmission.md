@@ -1,0 +1,37 @@
+# Retransmission of published messages
+
+**Problem.** Forwarders were chosen from the reports of heartbeats. Two nodes without heartbeats lost every message while their link was cut, and at 167 nodes per region most pairs have none.
+All others lost the messages before the detection, and some at each change of the path. Two further losses had no known cause: beside cut links on saturated processors, and at a node that reached only its own region.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Start heartbeats when a connection fails | Not built. It adds peers during failures, and still loses the first seconds. |
+| Acknowledgments from each subscriber's node | Not built. They would cross the link between regions once per node. |
+| **Acknowledge each hop, and probe forwarders when replies stop** | No accepted message was lost in 30 seeds of changing one-way and two-way cuts, nor in 30 of pauses beside a cut. |
+
+## Design
+
+- Each node numbers its messages to another, and keeps them until they are acknowledged, for up to 10 s. The receiver restores their order. Paths can then change freely, so the pause at each change and the delay of 2 s within a region are gone.
+- A path is probed after its round trip plus 150 ms without a reply, and after twice that also through one node of each region. The first to answer becomes the forwarder. Replies return on the path of their request.
+- A timeout retransmits only if the transport's queue is empty or the receiver reports a gap, since a slow link would otherwise carry each message twice.
+- A new relay gets the unacknowledged messages of its predecessor.
+- A node discards a retransmission that may be older than its boot, because a client that has reconnected may have it.
+
+## The two unexplained losses
+
+- **A node that reaches only its region.** Forwarders came only from third regions. Now the regions of both ends supply them too. `TestNodeThatReachesOnlyItsRegionLosesNoMessage` covers it.
+- **Saturation.** Suspicion lost messages in three ways. A directory omitted the subscribers of a silent node, a change of relay reordered messages, and the second directory was the slot's substitute.
+  That depends on whom a node suspects, so a publisher queried a node with which nobody had registered, and got "no subscribers". Now a silent node is only left out of the count, and the second directory is the next node of the region.
+  A node that replaces a failed directory is not trusted for 1.2 s. `TestPausesBesideACutLinkLoseNoMessage` uses pauses in place of saturation.
+
+Wrong guess: with retransmission alone, `TestChangingCutLinksLoseNoMessage` still lost up to 102 of 889 messages, and the rule about a node's boot was suspected. The cause was the substitute.
+
+A new path first waited for its probes even if its link was reported cut. `TestMessagesBypassACutLink` then measured 301.5 ms against its limit of 300. Such a path now starts with a forwarder that the reports suggest.
+
+## Costs and limits
+
+- One acknowledgment per 10 ms or 8 KiB of a busy stream, and a copy of the messages in flight: up to 32 MiB per stream, and 256 MiB in all beyond 256 KiB each.
+- A path has at most one forwarder.
+- A relay that crashes loses the messages that it has acknowledged and not yet passed on.
