@@ -24,6 +24,17 @@ func TestRecoveryFindsNodesThatAskAnotherMemberToJoin(t *testing.T) {
 	}
 }
 
+func TestRecoveryIgnoresANodeOfAnUnknownRegion(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "mumbai"}})
+	f.crashRegions("singapore-1", "mumbai-1")
+	f.Boot(f.AddNode("oregon-1", "oregon", "tokyo-1"))
+	f.replaceDisks("singapore-1", "mumbai-1")
+	plan, err := recoverCatalog(f.newOperator("tokyo"))
+	if f.requireSuccess(err); slices.Contains(plan.JoiningNodes, "oregon-1") {
+		t.Fatalf("joining nodes = %q, expected none of the unknown region oregon", plan.JoiningNodes)
+	}
+}
+
 func TestSalvageFindsOrphanAtNewAddress(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	holder, admin := f.Node("oregon"), f.Node("mumbai")

@@ -138,7 +138,8 @@ func (o *Operator) findRespondingNodes() (*catalogInventory, error) {
 		if replies[index] == nil && isMember {
 			collected.silent = append(collected.silent, node)
 		} else if replies[index] != nil {
-			if isNameTaken := slices.Contains(inventory.ListNodeNames(collected.nodes), node.Name); !isMember && !isNameTaken && !config.Membership.IsRetired(node.ID) {
+			isNameTaken := slices.Contains(inventory.ListNodeNames(collected.nodes), node.Name)
+			if !isMember && !isNameTaken && !config.Membership.IsRetired(node.ID) && config.Membership.AcceptsRegion(node.Region) {
 				collected.joining = append(collected.joining, node)
 			}
 			collected.nodes, collected.replies = append(collected.nodes, node), append(collected.replies, replies[index])
