@@ -18,6 +18,9 @@ func init() {
 		{"location_majority", controller + "TestLocationWithHalfOfTheRegionsIsRebuilt", "tokyo is lost", []patch{
 			{"control/membership/gossip/health.go", "if locations.Count(working) <", "if true || locations.Count(working) <"},
 		}},
+		{"separation_first", controller + "TestVotersAreSeparatedWhileTheLeaderChangesItsNode", colocated, []patch{
+			{"placement/controller/reconcile_state.go", "|| isSeparating", "|| false && isSeparating"},
+		}},
 		{"location_hysteresis", controller + "TestLocationsIgnoreNoise", "and no change", []patch{{gossipFile, "delay = relocationDelay", ""}}},
 	}...)
 }

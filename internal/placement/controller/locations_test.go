@@ -118,6 +118,24 @@ func TestExistingColocatedVotersAreSeparated(t *testing.T) {
 	}
 }
 
+func TestVotersAreSeparatedWhileTheLeaderChangesItsNode(t *testing.T) {
+	f := startZonedFixture(t, "predictive", "tokyo", "tokyo.b", "mumbai")
+	for index := range 20 {
+		f.MustRun(f.Node("tokyo"), "SET", fmt.Sprintf("{s%d}key", index), "value")
+	}
+	f.RunFor(10 * time.Second)
+	f.AddRegion("oregon")
+	f.Boot(f.AddNode("oregon-1", "oregon", "mumbai-1"))
+	f.Boot(f.AddNode("tokyo-2", "tokyo", "mumbai-1"))
+	f.RunFor(10 * time.Second)
+	f.forbidColocatedVoters()
+	expected := f.Node("tokyo").Placement.ListMoves()
+	f.RunFor(3 * time.Second)
+	if moves := f.Node("tokyo").Placement.ListMoves(); !slices.Equal(moves, expected) || !f.describe().IsSettled {
+		t.Errorf("the shards keep moving: the moves are %+v, expected %+v", moves, expected)
+	}
+}
+
 func TestLocationWithHalfOfTheRegionsIsRebuilt(t *testing.T) {
 	f := startZonedFixture(t, "static", "tokyo", "tokyo.b", "tokyo.c", "singapore", "mumbai", "oregon")
 	f.RunFor(10 * time.Second)

@@ -171,6 +171,8 @@ func (s *Service) listReplacements(current *reconcileState) {
 		health := s.readHealth(current.regions[region].voter.Node())
 		hasFailedVoter = hasFailedVoter || health == topology.Suspect || health == topology.Lost
 	}
+	// A leader's replacement makes its region unavailable, which could reverse the choice between two colocated voters.
+	isSeparating := len(current.plan.Additions) > 0 && current.input.FindColocatedVoters(current.input.Voters) != 0
 	for region := range (current.plan.Voters & current.input.Voters).All() {
 		members := current.regions[region]
 		voter := members.voter.Node()
@@ -180,7 +182,7 @@ func (s *Service) listReplacements(current *reconcileState) {
 		added := replacement{node: members.target, outgoing: voter, priority: staging.PriorityRegionRepair, deadline: current.input.Now}
 		if s.config.Topology.Health(voter) == topology.Lost {
 			added.priority = staging.PriorityRepair
-		} else if hasFailedVoter {
+		} else if hasFailedVoter || isSeparating {
 			continue
 		}
 		added.expectedReads = s.estimateVoterValue(current, region)
