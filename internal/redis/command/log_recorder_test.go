@@ -54,7 +54,7 @@ var (
 // applyRecordedEntry returns the value of entry.Checksum.
 func applyRecordedEntry(shard *kvtest.Shard, machine kv.StateMachine, entry recordedEntry) uint32 {
 	hash := crc32.NewIEEE()
-	fmt.Fprintln(hash, shard.Apply(machine, entry.TimestampMs, entry.Payload), shard.MaintenanceDue())
+	fmt.Fprintf(hash, "%d %d\n", shard.Apply(machine, entry.TimestampMs, entry.Payload), shard.MaintenanceDue())
 	shard.Scan(nil, nil, false, func(key, value []byte) bool {
 		fmt.Fprintf(hash, "%s %s\n", key, value)
 		return true
