@@ -17,7 +17,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/topology"
 )
 
@@ -29,7 +29,7 @@ const (
 )
 
 // maxRetryTimeout keeps every retry well within the time for which a shard remembers a token.
-const maxRetryTimeout = command.TokenRetention / 2
+const maxRetryTimeout = spec.TokenRetention / 2
 
 // Options configure a Client. Zero values take their defaults.
 type Options struct {

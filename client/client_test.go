@@ -16,6 +16,7 @@ import (
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/testing/testwait"
 )
 
@@ -114,7 +115,7 @@ func TestFinalErrorsAreNotRetried(t *testing.T) {
 		"redis: nil":               c.Get(ctx, "missing").Err(),
 		"CROSSSLOT":                crossErr,
 		"ERR unknown command":      c.LPush(ctx, "k", "v").Err(),
-		"ERR command is too large": c.Set(ctx, "k", make([]byte, command.MaxValueBytes+1), 0).Err(),
+		"ERR command is too large": c.Set(ctx, "k", make([]byte, spec.MaxValueBytes+1), 0).Err(),
 		"ERR ONCE token of":        c.Incr(client.WithToken(ctx, strings.Repeat("t", 200)), "k").Err(),
 		"can't marshal":            c.Set(ctx, "k", struct{}{}, 0).Err(),
 		"dedicated connection":     c.Do(ctx, "watch", "k").Err(),

@@ -12,7 +12,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
-	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/spec"
 )
 
 const (
@@ -80,17 +80,17 @@ func isPublish(sent redis.Cmder) bool { return sent.Name() == "publish" || sent.
 func newRequest(commands ...redis.Cmder) *request {
 	r := &request{commands: commands, isBlock: len(commands) > 1}
 	for _, added := range commands {
-		spec, arguments := command.FindSpec([]byte(added.Name())), added.Args()
+		known, arguments := spec.FindCommand([]byte(added.Name())), added.Args()
 		r.isPublish = r.isPublish || isPublish(added)
-		if spec == nil || !spec.AcceptsCount(len(arguments)) {
+		if known == nil || !known.AcceptsCount(len(arguments)) {
 			r.addLikelyKey(added)
 			continue
 		}
-		r.isWrite = r.isWrite || spec.Write
-		if spec.FirstKey > 0 {
-			r.addKey(formatArgument(arguments[spec.FirstKey]))
+		r.isWrite = r.isWrite || known.Write
+		if known.FirstKey > 0 {
+			r.addKey(formatArgument(arguments[known.FirstKey]))
 		} else {
-			r.inspectOptions(spec, added)
+			r.inspectOptions(known, added)
 		}
 	}
 	r.isBlock = r.isBlock || r.isWrite
@@ -111,30 +111,30 @@ func (r *request) addLikelyKey(invalid redis.Cmder) {
 		return
 	}
 	index := slices.IndexFunc(arguments, func(argument any) bool {
-		return command.FindShardName([]byte(formatArgument(argument))) != command.DefaultShard
+		return spec.FindShardName([]byte(formatArgument(argument))) != spec.DefaultShard
 	})
 	r.addKey(formatArgument(arguments[max(index, 1)]))
 }
 
-func (r *request) inspectOptions(spec *command.Spec, added redis.Cmder) {
+func (r *request) inspectOptions(known *spec.Command, added redis.Cmder) {
 	words := make([][]byte, len(added.Args()))
 	for index, argument := range added.Args() {
 		words[index] = []byte(formatArgument(argument))
 	}
-	key, isValid := spec.FindRoutingKey(words)
+	key, isValid := known.FindRoutingKey(words)
 	if !isValid {
 		r.addLikelyKey(added)
 		return
 	}
 	r.addKey(key)
-	keys, _, _ := spec.FindKeys(words)
-	r.blockTimeout = spec.BlockTimeout(words)
+	keys, _, _ := known.FindKeys(words)
+	r.blockTimeout = known.BlockTimeout(words)
 	r.dependsOnStart = r.blockTimeout > 0 && slices.ContainsFunc(words[len(words)-len(keys):], func(id []byte) bool {
 		return string(id) == "$" || string(id) == "+"
 	})
 }
 
-func (r *request) shardName() string { return command.FindShardName([]byte(r.key)) }
+func (r *request) shardName() string { return spec.FindShardName([]byte(r.key)) }
 
 // send makes one attempt, and leaves the outcome in each command.
 func (r *request) send(ctx context.Context, target *redis.Client, token string) {

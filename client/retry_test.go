@@ -10,7 +10,7 @@ import (
 
 	"sunkv/client"
 	"sunkv/internal/kv"
-	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/spec"
 )
 
 // hookedContext calls beforeErr at each check for cancellation.
@@ -28,7 +28,7 @@ func TestWriteIsNotRepeatedAfterASuspensionInItsFirstAttempt(t *testing.T) {
 	_, nearNodes, far := startLargeRegion(t, 1)
 	nearNodes[0].failure.Store(&kv.ErrOutcomeUnknown)
 	synctest.Test(t, func(t *testing.T) {
-		c, suspendOnce := openClient(t, []string{nearNodes[0].address}, []string{far.address}), sync.OnceFunc(func() { time.Sleep(command.TokenRetention) })
+		c, suspendOnce := openClient(t, []string{nearNodes[0].address}, []string{far.address}), sync.OnceFunc(func() { time.Sleep(spec.TokenRetention) })
 		err := c.Incr(hookedContext{context.Background(), func() {
 			if nearNodes[0].requestCount.Load() > 0 {
 				suspendOnce()

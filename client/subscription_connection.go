@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // maxSubscribedNameCount names of the largest size fit into one command.
@@ -94,11 +94,11 @@ func (m *monitoredConnection) forwardCommands(reader *bufio.Reader) error {
 // splitSubscription returns commands with the effect of words, in which each invalid name is alone. After a failover,
 // go-redis repeats all names in one command, which a node would refuse for one such name or for its size.
 func splitSubscription(words []string) (parts [][]string) {
-	verb, findShard := words[0], command.FindChannelShard
+	verb, findShard := words[0], spec.FindChannelShard
 	if !strings.HasSuffix(verb, "subscribe") || len(words) <= 2 {
 		return [][]string{words}
 	} else if strings.HasPrefix(verb, "p") {
-		findShard = command.FindPatternShard
+		findShard = spec.FindPatternShard
 	}
 	var validNames []string
 	for _, name := range words[1:] {

@@ -26,6 +26,12 @@ func TestReplicationKnowsNothingOfRedis(t *testing.T) {
 	}
 }
 
+func TestClientDoesNotImportTheStateMachine(t *testing.T) {
+	if slices.Contains(listPackages(t, "-deps", "sunkv/client"), "sunkv/internal/redis/command") {
+		t.Error("the client depends on the package redis/command")
+	}
+}
+
 func TestProtocolPackagesDoNoIO(t *testing.T) {
 	for _, name := range []string{
 		"replication/liveness", "replication/lease", "replication/replica", "replication/multiraft", "router", "placement/planner",

@@ -20,12 +20,14 @@ var nextVersionPatches = []overlay.Patch{
 		Path: "topology/settings.go", Original: "type Settings struct {",
 		Replacement: "type Settings struct {\nNextLimit int `json:\"next_limit\" min_version:\"6\"`",
 	},
+	{Path: "redis/spec/table.go", Original: "var Commands = []*Command{", Replacement: `var Commands = []*Command{
+		newWrite("nextset", -3, oneKey).WithMinVersion(6), newRead("nextformat", 2, oneKey).WithMinVersion(6),`},
 	{Path: "redis/command/table.go", Original: "var publicSpecs = []*Spec{", Replacement: `var publicSpecs = []*Spec{
-		newWriteSpec(250, "nextset", -3, oneKey, runSet).WithMinVersion(6),
-		newReadSpec(251, "nextformat", 2, oneKey, func(e *execution, arguments [][]byte) error {
+		newSpec(250, "nextset", runSet),
+		newSpec(251, "nextformat", func(e *execution, arguments [][]byte) error {
 			record, _ := e.getRecord(appendObjectKey(nil, arguments[0]))
 			return e.replyBoolean(len(record) > 0 && record[0] == 0x7f)
-		}).WithMinVersion(6),`},
+		}),`},
 	{
 		Path: "redis/command/keyspace.go", Original: "appendObject(e.recordScratch[:0], next)",
 		Replacement: "appendObject(e.recordScratch[:0], next)\nif e.version >= 6 { e.recordScratch = append([]byte{0x7f}, e.recordScratch...) }",

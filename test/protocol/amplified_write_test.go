@@ -13,6 +13,7 @@ import (
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -154,7 +155,7 @@ func TestNearlyFullDiskRefusesStoredReplies(t *testing.T) {
 	f.MustRun(f.a, "SET", "{s0}key", "value")
 	setAvailableBytes(f.c, lowDiskBytes)
 	growth := command.Machine{}.EstimateGrowth(encodeBlock(t, f.a, "ONCE {s0}key token", "SET {s0}key default NX GET").Payload)
-	f.require(growth.AmplifiedBytes == command.MaxValueBytes, "the stored reply of SET with GET counts as %d bytes", growth.AmplifiedBytes)
+	f.require(growth.AmplifiedBytes == spec.MaxValueBytes, "the stored reply of SET with GET counts as %d bytes", growth.AmplifiedBytes)
 	response := runBlock(t, f.Cluster, f.a, "ONCE {s0}key first", "GETEX {s0}key EX 60")
 	f.require(errors.Is(response.Err, kv.ErrUnavailable), "a block that stores a copy returned %q and %v, expected a refusal", response.Result, response.Err)
 	response = runBlock(t, f.Cluster, f.a, "ONCE {s0}key second", "GETDEL {s0}key")

@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -80,7 +81,7 @@ func TestTokenOutlivesAStepOfAllClocks(t *testing.T) {
 	}
 	c.RunFor(5 * time.Second)
 	c.TransferLeader(id, c.Node("singapore"))
-	c.RunFor(command.TokenRetention)
+	c.RunFor(spec.TokenRetention)
 	expectIncrementOnce(t, c, tokyo, "1")
 	c.RunFor(3 * time.Minute)
 	expectIncrementOnce(t, c, tokyo, "2")

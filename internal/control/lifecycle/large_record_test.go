@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -38,7 +39,7 @@ func (f *fixture) runOversizedBlock(region string) []byte {
 func TestBackupKeepsTheLargestReplyOfFormat3(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	f.CreateShard(f.Node("tokyo"), "s")
-	f.expectReply("tokyo", "+OK\r\n", "SET", "{s}large", strings.Repeat("x", command.MaxValueBytes-20))
+	f.expectReply("tokyo", "+OK\r\n", "SET", "{s}large", strings.Repeat("x", spec.MaxValueBytes-20))
 	expected := f.runOversizedBlock("tokyo")
 	file := f.writeBackup(f.newOperator("mumbai").Backup("s"))
 	f = newFixture(t, virtualcluster.Options{Seed: 2})

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // runBlock executes a MULTI block. The order is: ONCE, the checks of WATCH, every REQUIRE, and then the commands.
@@ -50,7 +51,7 @@ func (e *execution) runOnce(checks, commands [][]byte, canRun func() bool) {
 		if bytes.HasPrefix(stored, record) || bytes.HasPrefix(stored, e.computeFingerprint(commands, true)) {
 			e.reply = append(e.reply, stored[fingerprintBytes:]...)
 		} else {
-			e.replyError(Errorf("EXECABORT ONCE token %q was used with different commands or another protocol version", token))
+			e.replyError(spec.Errorf("EXECABORT ONCE token %q was used with different commands or another protocol version", token))
 		}
 		return
 	}
@@ -81,7 +82,7 @@ func (e *execution) runConditionally(checks, commands [][]byte) {
 		}
 		arguments, _ := e.decodeCommand(encoded)
 		if err := e.checkRequirement(arguments); err != nil {
-			e.replyError(Errorf("EXECABORT REQUIRE failed for key %.128q: %v", arguments[0], e.convertError(err)))
+			e.replyError(spec.Errorf("EXECABORT REQUIRE failed for key %.128q: %v", arguments[0], e.convertError(err)))
 			return
 		}
 	}
@@ -102,14 +103,14 @@ var requireFieldSpec = (&Spec{}).withElementScope(typeHash)
 
 func parseRequirement(arguments [][]byte) (parsed requirement, err error) {
 	rest := arguments[1:]
-	if len(rest) > 2 && IsKeyword(rest[0], "field") {
+	if len(rest) > 2 && spec.IsKeyword(rest[0], "field") {
 		parsed.hasField, parsed.field, rest = true, rest[1], rest[2:]
 	}
 	switch {
-	case len(rest) == 2 && IsKeyword(rest[0], "eq"):
+	case len(rest) == 2 && spec.IsKeyword(rest[0], "eq"):
 		parsed.expectsValue, parsed.value = true, rest[1]
-	case len(rest) != 1 || !IsKeyword(rest[0], "absent"):
-		err = Error("ERR syntax error, expected REQUIRE key [FIELD field] EQ value | ABSENT")
+	case len(rest) != 1 || !spec.IsKeyword(rest[0], "absent"):
+		err = spec.Error("ERR syntax error, expected REQUIRE key [FIELD field] EQ value | ABSENT")
 	}
 	return parsed, err
 }
@@ -129,23 +130,23 @@ func (e *execution) checkRequirement(arguments [][]byte) error {
 		e.spec = requireFieldSpec
 		h, err := e.loadHash(arguments[0])
 		if err != nil {
-			return Error("the key is not a hash")
+			return spec.Error("the key is not a hash")
 		}
 		value, found = h.getField(condition.field)
 		subject = "the field"
 	} else {
 		current := e.loadObject(arguments[0])
 		if value, found = current.body, current.exists(); found && condition.expectsValue && current.kind != typeString {
-			return Error("the key is not a string")
+			return spec.Error("the key is not a string")
 		}
 	}
 	switch {
 	case found && !condition.expectsValue:
-		return Errorf("%s exists", subject)
+		return spec.Errorf("%s exists", subject)
 	case !found && condition.expectsValue:
-		return Errorf("%s does not exist", subject)
+		return spec.Errorf("%s does not exist", subject)
 	case found && !bytes.Equal(value, condition.value):
-		return Errorf("%s has the value %.64q, expected %.64q", subject, value, condition.value)
+		return spec.Errorf("%s has the value %.64q, expected %.64q", subject, value, condition.value)
 	}
 	return nil
 }
@@ -170,7 +171,7 @@ func (e *execution) qualifyVersion(version uint64) uint64 { return version + e.r
 // version, so that EXEC also notices a key that was created and deleted again.
 func runWatch(e *execution, keys [][]byte) error {
 	e.reply = append(e.reply, internalResultMarker)
-	retention := WatchRetention.Milliseconds()
+	retention := spec.WatchRetention.Milliseconds()
 	for _, key := range keys {
 		if e.exceedsWorkLimit() {
 			return errTooMuchWork

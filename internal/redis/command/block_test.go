@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/spec"
 )
 
 func TestOnceAppliesABlockOnce(t *testing.T) {
@@ -12,7 +13,7 @@ func TestOnceAppliesABlockOnce(t *testing.T) {
 	const block = "ONCE k token; INCR k; XADD s * a 1"
 	const reply = `[+OK :1 "1800000000000-0"]`
 	h.expect(block, reply)
-	h.now += TokenRetention.Milliseconds()
+	h.now += spec.TokenRetention.Milliseconds()
 	h.shard.Maintain(Machine{}, h.now-1)
 	h.expect(block, reply)
 	h.expect("ONCE k token; INCR k", "-EXECABORT ONCE token \"token\" was used with different commands...")
@@ -73,7 +74,7 @@ func TestWatchOfAMissingKey(t *testing.T) {
 	h := newHarness(t)
 	first := h.watchKey("k")
 	h.expect("EXISTS k; TYPE k; TTL k; DEL k; SCAN 0 SHARD default", `[:0 +none :-2 :0 ["0" []]]`)
-	h.now += WatchRetention.Milliseconds() + 1
+	h.now += spec.WatchRetention.Milliseconds() + 1
 	second := h.watchKey("k")
 	h.expectExec(first, "GET k", "[$nil]")
 	h.expect("INCR k; TTL k; DEL k", "[:1 :-1 :1]")
@@ -119,7 +120,7 @@ func TestResentBlockWithoutItsWatchKeepsItsOutcome(t *testing.T) {
 }
 
 func TestInvalidRequests(t *testing.T) {
-	large := strings.Repeat("x", MaxValueBytes)
+	large := strings.Repeat("x", spec.MaxValueBytes)
 	for text, expected := range map[string]string{
 		"MGET {a}1 {b}1":      "-CROSSSLOT...",
 		"GET {a}1; GET plain": "-CROSSSLOT...",
@@ -131,16 +132,16 @@ func TestInvalidRequests(t *testing.T) {
 		"SCAN 0 SHARD }x":     "-ERR invalid shard name...",
 		"GET {\xff}":          "-ERR hash tag \"\\xff\" is not valid UTF-8",
 
-		"GET " + large[:MaxKeyBytes+1]:                 "-ERR key of 1025 bytes exceeds the limit of 1024",
-		"GET {" + large[:kv.MaxShardNameBytes+1] + "}": "-ERR hash tag of 129 bytes...",
-		"HSET k " + large[:MaxKeyBytes+1] + " v":       "-ERR field name of 1025 bytes...",
-		"ONCE k " + large[:MaxTokenBytes+1] + ";":      "-ERR ONCE token of 129 bytes...",
-		"XADD k * f " + large:                          "-ERR stream entry of 1048577 bytes...",
-		"SETRANGE k 1048576 x":                         "-ERR string of 1048577 bytes...",
-		"SETRANGE k 9223372036854775807 x":             "-ERR string of 9223372036854775807 bytes...",
-		strings.Repeat("SET k "+large+";", 4):          "-ERR block of...",
-		strings.Repeat("GET k;", MaxBlockCommands+1):   "-ERR block exceeds the limit of 10000 commands...",
-		"MSET" + strings.Repeat(" k "+large, 4):        "-ERR command of...",
+		"GET " + large[:spec.MaxKeyBytes+1]:               "-ERR key of 1025 bytes exceeds the limit of 1024",
+		"GET {" + large[:kv.MaxShardNameBytes+1] + "}":    "-ERR hash tag of 129 bytes...",
+		"HSET k " + large[:spec.MaxKeyBytes+1] + " v":     "-ERR field name of 1025 bytes...",
+		"ONCE k " + large[:spec.MaxTokenBytes+1] + ";":    "-ERR ONCE token of 129 bytes...",
+		"XADD k * f " + large:                             "-ERR stream entry of 1048577 bytes...",
+		"SETRANGE k 1048576 x":                            "-ERR string of 1048577 bytes...",
+		"SETRANGE k 9223372036854775807 x":                "-ERR string of 9223372036854775807 bytes...",
+		strings.Repeat("SET k "+large+";", 4):             "-ERR block of...",
+		strings.Repeat("GET k;", spec.MaxBlockCommands+1): "-ERR block exceeds the limit of 10000 commands...",
+		"MSET" + strings.Repeat(" k "+large, 4):           "-ERR command of...",
 	} {
 		h := newHarness(t)
 		h.expect(text, expected)

@@ -1,6 +1,8 @@
 package command
 
-const errNoClusterTime = Error("UNAVAILABLE the request was not applied: a relative expiry or a generated stream id needs cluster time, " +
+import "sunkv/internal/redis/spec"
+
+const errNoClusterTime = spec.Error("UNAVAILABLE the request was not applied: a relative expiry or a generated stream id needs cluster time, " +
 	"and the shard's leader has not reached a majority of regions with matching clocks since it started")
 
 // requireClusterTime reports whether the encoded commands can run. If one of them would store a value that is derived

@@ -3,6 +3,8 @@ package command
 import (
 	"testing"
 	"time"
+
+	"sunkv/internal/redis/spec"
 )
 
 // runMaintenanceFor advances the clock by duration, and applies the maintenance that is due after each second.
@@ -25,7 +27,7 @@ func TestTokenRetentionCountsElapsedTime(t *testing.T) {
 			h := newHarness(t)
 			h.expect(block, "[+OK :1]")
 			disturb(h)
-			h.runMaintenanceFor(TokenRetention*105/100 - time.Second)
+			h.runMaintenanceFor(spec.TokenRetention*105/100 - time.Second)
 			h.expect(block, "[+OK :1]")
 			h.runMaintenanceFor(time.Minute + 2*time.Second)
 			h.expect(block, "[+OK :2]")

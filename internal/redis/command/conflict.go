@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/spec"
 )
 
 // The conflict test compares what a read observes with the effects of pending writes. The observe methods do nothing
@@ -15,7 +16,7 @@ var _ kv.ConflictTester = Machine{}
 const maxTrimCheckBytes = 1 << 20
 
 // errConflict ends a command whose reply will be discarded.
-const errConflict = Error("ERR the read conflicts with a pending write")
+const errConflict = spec.Error("ERR the read conflicts with a pending write")
 
 // readScope is the part of a key on which a command's reply depends.
 type readScope uint8

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/version"
 )
 
@@ -143,7 +144,7 @@ func (k *keyEffects) countGrowthBytes() int {
 func describeExpire(option string) effectDescriber {
 	unit := expiryUnits[option]
 	return func(e *execution, effects *keyEffects, arguments [][]byte) {
-		amount, _ := parseInteger(arguments[0])
+		amount, _ := spec.ParseInteger(arguments[0])
 		expiry, _ := e.computeExpiry(amount, unit)
 		effects.changesExpiry, effects.isUnknown = true, effects.isUnknown || expiry <= e.pending.horizonMs
 	}

@@ -6,9 +6,10 @@ import (
 	"slices"
 
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
-const errFieldCount = Error("ERR numfields should be greater than 0 and match the provided number of fields")
+const errFieldCount = spec.Error("ERR numfields should be greater than 0 and match the provided number of fields")
 
 // The replies of HEXPIRE and HPERSIST for one field.
 const (
@@ -23,12 +24,12 @@ var hsetExKeywords = []string{"ex", "px", "exat", "pxat", "keepttl", "nx", "xx",
 
 // cutFields splits the arguments "options... FIELDS count fields...", where each field has step arguments.
 func cutFields(arguments [][]byte, step int) (options, fields [][]byte, err error) {
-	index := slices.IndexFunc(arguments[:len(arguments)-1], func(word []byte) bool { return IsKeyword(word, "fields") })
+	index := slices.IndexFunc(arguments[:len(arguments)-1], func(word []byte) bool { return spec.IsKeyword(word, "fields") })
 	if index < 0 {
 		return nil, nil, errFieldCount
 	}
 	options, fields = arguments[:index], arguments[index+2:]
-	count, err := parseInteger(arguments[index+1])
+	count, err := spec.ParseInteger(arguments[index+1])
 	if err == nil && (count < 1 || len(fields)%step != 0 || count != int64(len(fields)/step)) {
 		err = errFieldCount
 	}
@@ -39,7 +40,7 @@ func cutFields(arguments [][]byte, step int) (options, fields [][]byte, err erro
 func parseFields(arguments [][]byte) ([][]byte, error) {
 	options, fields, err := cutFields(arguments, 1)
 	if len(options) > 0 {
-		return nil, ErrSyntax
+		return nil, spec.ErrSyntax
 	}
 	return fields, err
 }
@@ -57,7 +58,7 @@ func (e *execution) parseFieldExpiry(option string, text []byte) (int64, error) 
 	if !found {
 		return 0, nil
 	}
-	amount, err := parseInteger(text)
+	amount, err := spec.ParseInteger(text)
 	if err != nil {
 		return 0, err
 	} else if amount < 0 {
@@ -142,7 +143,7 @@ func newHTTLHandler(option string) handler {
 	return func(e *execution, arguments [][]byte) error {
 		fields, err := parseFields(arguments[1:])
 		if errors.Is(err, errFieldCount) {
-			return ErrSyntax
+			return spec.ErrSyntax
 		} else if err != nil {
 			return err
 		}

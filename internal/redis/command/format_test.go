@@ -13,6 +13,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/spec"
 )
 
 var updatesGolden = flag.Bool("update", false, "rewrite testdata/format_4.txt")
@@ -35,7 +36,7 @@ var sampleCommands = []string{
 // collectionCommands have no legacy payloads.
 var collectionCommands = []string{
 	"SADD {a}set m n",
-	"ZADD {a}sorted 1 a 2 b 3 c 4 d 5 e -6 f 7 " + strings.Repeat("g", MaxKeyBytes) + " 8 " + strings.Repeat("h", MaxKeyBytes),
+	"ZADD {a}sorted 1 a 2 b 3 c 4 d 5 e -6 f 7 " + strings.Repeat("g", spec.MaxKeyBytes) + " 8 " + strings.Repeat("h", spec.MaxKeyBytes),
 	"ZREMRANGEBYSCORE {a}sorted 7 8",
 	"HSETEX {a}small PX 9000 FIELDS 1 h 3",
 	"XADD {a}log 1 f v; XADD {a}log 2 f v; XDEL {a}log 1",
@@ -85,6 +86,14 @@ func checkStoredFormat(t *testing.T, path string, formatVersion int) {
 	}
 	if difference := cmp.Diff(string(expected), actual); difference != "" {
 		t.Errorf("the stored format changed (-expected +actual):\n%s", difference)
+	}
+}
+
+func TestEveryCommandHasAHandler(t *testing.T) {
+	for _, command := range spec.Commands {
+		if FindSpec([]byte(command.Name)) == nil {
+			t.Errorf("publicSpecs lacks %s", command.Name)
+		}
 	}
 }
 

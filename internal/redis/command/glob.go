@@ -1,8 +1,5 @@
 package command
 
-// globCharacters have a special meaning in a pattern.
-const globCharacters = `*?[\`
-
 // MatchGlob reports whether text matches a glob pattern. It backtracks only to the last star, so its cost is at
 // most the product of the two lengths. stepCount is the number of pattern bytes that it examined.
 func MatchGlob(pattern, text []byte) (isMatch bool, stepCount int) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/spec"
 )
 
 const (
@@ -46,7 +47,7 @@ func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
 	if !repeatsMembers && growth.AmplifiedBytes == storeCount*maxWorkBytes {
 		growth.ShardSizeFactor = storeCount*storeSizeFactor + readCount*replySizeFactor
 	}
-	growth.AmplifiedBytes = min(growth.AmplifiedBytes, maxWorkBytes) + min(replyBytes, MaxReplyBytes)
+	growth.AmplifiedBytes = min(growth.AmplifiedBytes, maxWorkBytes) + min(replyBytes, spec.MaxReplyBytes)
 	growth.RewrittenBytes = min(growth.RewrittenBytes, maxWorkBytes/2)
 	return growth
 }
@@ -57,8 +58,8 @@ func (s *Spec) estimateAmplifiedBytes(arguments [][]byte) int {
 	case "sunionstore", "sinterstore", "sdiffstore", "zunionstore", "zinterstore", "zdiffstore":
 		return maxWorkBytes
 	case "setrange":
-		offset, _ := parseInteger(arguments[1])
-		return int(min(max(offset, 0), MaxValueBytes))
+		offset, _ := spec.ParseInteger(arguments[1])
+		return int(min(max(offset, 0), spec.MaxValueBytes))
 	}
 	return 0
 }
@@ -67,18 +68,18 @@ func (s *Spec) estimateAmplifiedBytes(arguments [][]byte) int {
 func (s *Spec) estimateCopiedBytes(arguments [][]byte) int {
 	switch s.Name {
 	case "get", "getex", "getrange", "getset", "hget":
-		return MaxValueBytes
+		return spec.MaxValueBytes
 	case "mget", "hmget", "hgetex":
-		return len(arguments) * MaxValueBytes
+		return len(arguments) * spec.MaxValueBytes
 	case "set":
-		if slices.ContainsFunc(arguments[2:], func(option []byte) bool { return IsKeyword(option, "get") }) {
-			return MaxValueBytes
+		if slices.ContainsFunc(arguments[2:], func(option []byte) bool { return spec.IsKeyword(option, "get") }) {
+			return spec.MaxValueBytes
 		}
 	case "literal":
 		return len(arguments[0])
 	}
 	if s.isScanning && !s.Write {
-		return MaxReplyBytes
+		return spec.MaxReplyBytes
 	}
 	return 0
 }
@@ -97,19 +98,19 @@ func (s *Spec) estimateRewrittenBytes(arguments [][]byte, storesReply bool) int 
 	deletedBytes := 0
 	switch s.Name {
 	case "expire", "pexpire", "expireat", "pexpireat", "persist", "getex", "append", "setrange", "rename", "renamenx":
-		return MaxValueBytes
+		return spec.MaxValueBytes
 	case "getdel":
-		deletedBytes = MaxValueBytes
+		deletedBytes = spec.MaxValueBytes
 	case "hgetdel":
-		deletedBytes = len(arguments[3:]) * MaxValueBytes
+		deletedBytes = len(arguments[3:]) * spec.MaxValueBytes
 	case "spop", "zpopmin", "zpopmax":
-		count, _ := parseInteger(arguments[len(arguments)-1])
-		deletedBytes = int(min(max(count, 1), MaxReplyBytes)) * MaxKeyBytes
+		count, _ := spec.ParseInteger(arguments[len(arguments)-1])
+		deletedBytes = int(min(max(count, 1), spec.MaxReplyBytes)) * spec.MaxKeyBytes
 	}
 	if !storesReply {
 		return 0
 	}
-	return min(deletedBytes, MaxReplyBytes)
+	return min(deletedBytes, spec.MaxReplyBytes)
 }
 
 // storesMetadata reports whether a command that adds no data can add a token, a timer, an expiry or a placeholder.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // newHashHandler returns a handler that loads the hash of the first argument and passes the other arguments to run.
@@ -25,7 +26,7 @@ func newTableHandler(kind objectType, run func(e *execution, h *hash, arguments 
 // checkNames checks the length of the field or member at every step-th index of arguments.
 func checkNames(description string, arguments [][]byte, step int) (err error) {
 	for index := 0; index < len(arguments) && err == nil; index += step {
-		err = checkLength(description, len(arguments[index]), MaxKeyBytes)
+		err = spec.CheckLength(description, len(arguments[index]), spec.MaxKeyBytes)
 	}
 	return err
 }
@@ -34,7 +35,7 @@ func checkNames(description string, arguments [][]byte, step int) (err error) {
 func (e *execution) storeFields(arguments [][]byte) (addedCount int64, err error) {
 	pairs := arguments[1:]
 	if len(pairs)%2 != 0 {
-		return 0, NewArityError(e.spec.Name)
+		return 0, spec.NewArityError(e.spec.Name)
 	}
 	if err := checkNames("field name", pairs, 2); err != nil {
 		return 0, err
@@ -157,7 +158,7 @@ func runHVals(e *execution, h *hash, _ [][]byte) error {
 }
 
 func runHIncrBy(e *execution, arguments [][]byte) error {
-	increment, err := parseInteger(arguments[2])
+	increment, err := spec.ParseInteger(arguments[2])
 	if err != nil {
 		return err
 	}
@@ -167,8 +168,8 @@ func runHIncrBy(e *execution, arguments [][]byte) error {
 	}
 	var value int64
 	if text, found := h.getField(arguments[1]); found {
-		if value, err = parseInteger(text); err != nil {
-			return Error("ERR hash value is not an integer")
+		if value, err = spec.ParseInteger(text); err != nil {
+			return spec.Error("ERR hash value is not an integer")
 		}
 	}
 	if value, err = addIntegers(value, increment); err != nil {
@@ -186,7 +187,7 @@ func runHIncrByFloat(e *execution, arguments [][]byte) error {
 		return errNotFloat
 	}
 	if increment.IsInf() {
-		return Error("ERR value is NaN or Infinity")
+		return spec.Error("ERR value is NaN or Infinity")
 	}
 	h, err := e.loadHash(arguments[0])
 	if err != nil {
@@ -198,7 +199,7 @@ func runHIncrByFloat(e *execution, arguments [][]byte) error {
 	}
 	value, ok := e.parseFloat(text)
 	if !ok {
-		return Error("ERR hash value is not a float")
+		return spec.Error("ERR hash value is not a float")
 	}
 	if text, err = addFloats(value, increment); err != nil {
 		return err

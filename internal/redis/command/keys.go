@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 func runDel(e *execution, keys [][]byte) error {
@@ -43,7 +44,7 @@ func runType(e *execution, arguments [][]byte) error {
 func (e *execution) renameKey(from, to []byte, overwrite bool) (bool, error) {
 	source := e.loadObject(from)
 	if !source.exists() {
-		return false, Error("ERR no such key")
+		return false, spec.Error("ERR no such key")
 	}
 	target := e.loadObject(to)
 	if bytes.Equal(from, to) || target.exists() && !overwrite {
@@ -85,7 +86,7 @@ var expiryUnits = map[string]expiryUnit{
 }
 
 func (e *execution) newExpiryError() error {
-	return Errorf("ERR invalid expire time in '%s' command", e.spec.Name)
+	return spec.Errorf("ERR invalid expire time in '%s' command", e.spec.Name)
 }
 
 // computeExpiry converts amount to a timestamp, which can be negative.
@@ -108,23 +109,23 @@ type expireConditions struct{ nx, xx, gt, lt bool }
 func parseExpireConditions(arguments [][]byte) (conditions expireConditions, err error) {
 	for _, argument := range arguments {
 		switch {
-		case IsKeyword(argument, "nx"):
+		case spec.IsKeyword(argument, "nx"):
 			conditions.nx = true
-		case IsKeyword(argument, "xx"):
+		case spec.IsKeyword(argument, "xx"):
 			conditions.xx = true
-		case IsKeyword(argument, "gt"):
+		case spec.IsKeyword(argument, "gt"):
 			conditions.gt = true
-		case IsKeyword(argument, "lt"):
+		case spec.IsKeyword(argument, "lt"):
 			conditions.lt = true
 		default:
-			return conditions, Errorf("ERR Unsupported option %.64s", argument)
+			return conditions, spec.Errorf("ERR Unsupported option %.64s", argument)
 		}
 	}
 	if conditions.nx && (conditions.xx || conditions.gt || conditions.lt) {
-		return conditions, Error("ERR NX and XX, GT or LT options at the same time are not compatible")
+		return conditions, spec.Error("ERR NX and XX, GT or LT options at the same time are not compatible")
 	}
 	if conditions.gt && conditions.lt {
-		return conditions, Error("ERR GT and LT options at the same time are not compatible")
+		return conditions, spec.Error("ERR GT and LT options at the same time are not compatible")
 	}
 	return conditions, nil
 }
@@ -144,7 +145,7 @@ func newExpireHandler(option string) handler {
 		if err != nil {
 			return err
 		}
-		amount, err := parseInteger(arguments[1])
+		amount, err := spec.ParseInteger(arguments[1])
 		if err != nil {
 			return err
 		}

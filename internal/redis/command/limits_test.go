@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"sunkv/internal/redis/spec"
 )
 
 // addMembers runs prefix with count members in total. format has one verb, for the member's index.
@@ -24,7 +26,7 @@ func TestBlockStopsAtPredictedWorkLimit(t *testing.T) {
 	filled.addMembers("SADD set", " m%d", 90_000)
 	filled.addMembers("ZADD sorted", " 1 m%d", 90_000)
 	for id := 1; id <= 40; id++ {
-		filled.call("XADD stream %d f %s", id, strings.Repeat("x", MaxValueBytes-1))
+		filled.call("XADD stream %d f %s", id, strings.Repeat("x", spec.MaxValueBytes-1))
 	}
 	filled.expect("SET source v", "+OK")
 	for _, refused := range []string{
@@ -51,7 +53,7 @@ func TestNullsAndErrorsCountAgainstReplyLimit(t *testing.T) {
 		h.expect("SET large "+strings.Repeat("x", 1_000_000), "+OK")
 		h.expect("XADD "+escapedKey+" MAXLEN 0 1 f v", `"1-0"`)
 		result := h.execute(h.encode("ONCE key token;" + strings.Repeat("GET large;", 8) + commands))
-		if limit := MaxReplyBytes + MaxReplyBytes/4; len(result) > limit {
+		if limit := spec.MaxReplyBytes + spec.MaxReplyBytes/4; len(result) > limit {
 			t.Errorf("block with %s has a reply of %d bytes, expected at most %d", name, len(result), limit)
 		}
 	}
@@ -100,7 +102,7 @@ func TestResumedXReadOmitsNoStream(t *testing.T) {
 func TestLegacyPayloadsKeepTheirErrorTexts(t *testing.T) {
 	h := newHarness(t)
 	h.isLegacy = true
-	h.call("SET large %s; HSET hash f v", strings.Repeat("x", MaxValueBytes))
+	h.call("SET large %s; HSET hash f v", strings.Repeat("x", spec.MaxValueBytes))
 	const expected = "ERR request reads and writes more than the limit of 67108864 bytes; split it"
 	h.expect("ONCE k first; EXISTS"+strings.Repeat(" large", 70), "[+OK -"+expected+"]")
 	h.expectExec(h.watchKey(slices.Repeat([]string{"large"}, 70)...), "ONCE k second; GET k", "-"+expected)

@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/heaplimit"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/version"
 )
 
@@ -19,6 +20,8 @@ const (
 	// retainedScratchBytes and retainedArgumentCount limit what a pooled execution keeps.
 	retainedScratchBytes  = 64 << 10
 	retainedArgumentCount = 256
+	// maxExemptErrorBytes is the longest error that does not count against spec.MaxReplyBytes.
+	maxExemptErrorBytes = 200
 	// maxBulkFrameBytes covers the length and the line ends of a bulk string.
 	maxBulkFrameBytes = 16
 	// batchResultBytes is the result size from which a batch leaves its remaining payloads unanswered. A read can raise it.
@@ -131,7 +134,7 @@ func (e *execution) runPayload(payload []byte) {
 	}
 	header, body := payload[0], payload[1:]
 	e.protocol, e.version = decodeProtocol(header), decodeVersion(header, e.entryVersion)
-	e.replyLimit, e.hasRefusedWork = len(e.reply)+MaxReplyBytes, false
+	e.replyLimit, e.hasRefusedWork = len(e.reply)+spec.MaxReplyBytes, false
 	e.inBlock, e.isResumed = header&payloadKindMask == payloadBlock, header&payloadResumed != 0
 	switch header & payloadKindMask {
 	case payloadSingle:
@@ -286,7 +289,7 @@ func (e *execution) replyBulk(value []byte) error {
 		e.replyLimit, value = e.replyLimit-len(value), nil
 	}
 	if neededBytes := len(value) + maxBulkFrameBytes; len(e.reply) > retainedScratchBytes && neededBytes > cap(e.reply)-len(e.reply) {
-		if e.txn != nil && len(e.reply)+neededBytes > 2*MaxValueBytes {
+		if e.txn != nil && len(e.reply)+neededBytes > 2*spec.MaxValueBytes {
 			heaplimit.WaitForCapacity()
 		}
 		// append would grow a large reply by only a quarter.

@@ -4,44 +4,10 @@ import (
 	"math"
 	"math/big"
 	"regexp"
-	"strconv"
 	"strings"
+
+	"sunkv/internal/redis/spec"
 )
-
-// IsKeyword reports whether argument equals the lowercase ASCII keyword, ignoring case.
-func IsKeyword(argument []byte, keyword string) bool {
-	if len(argument) != len(keyword) {
-		return false
-	}
-	for index, character := range argument {
-		if toLower(character) != keyword[index] {
-			return false
-		}
-	}
-	return true
-}
-
-func toLower(character byte) byte {
-	if 'A' <= character && character <= 'Z' {
-		return character + 'a' - 'A'
-	}
-	return character
-}
-
-const maxIntegerBytes = len("-9223372036854775808")
-
-// parseInteger accepts only the canonical decimal form of an int64: no plus sign, spaces or leading zeros.
-func parseInteger(text []byte) (int64, error) {
-	if len(text) > maxIntegerBytes {
-		return 0, errNotInteger
-	}
-	var canonical [maxIntegerBytes]byte
-	value, err := strconv.ParseInt(string(text), 10, 64)
-	if err != nil || string(strconv.AppendInt(canonical[:0], value, 10)) != string(text) {
-		return 0, errNotInteger
-	}
-	return value, nil
-}
 
 func addIntegers(value, increment int64) (int64, error) {
 	if increment > 0 && value > math.MaxInt64-increment || increment < 0 && value < math.MinInt64-increment {
@@ -60,7 +26,7 @@ const (
 	maxFloatBytes     = 5120
 )
 
-const errFloatOverflow = Error("ERR increment would produce NaN or Infinity")
+const errFloatOverflow = spec.Error("ERR increment would produce NaN or Infinity")
 
 var floatPattern = regexp.MustCompile(`^[+-]?((\d+\.?\d*|\.\d+)([eE][+-]?\d{1,4})?|inf|Inf)$`)
 

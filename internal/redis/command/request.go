@@ -2,46 +2,17 @@ package command
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
-	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // maxDeclaredKeys is the most key hashes in a read, and maxDeclaredWriteKeyCount in a write. A request with more keys declares
 // the whole shard. For a write that repeats every blocked read, which only a very large one is worth.
 const maxDeclaredKeys, maxDeclaredWriteKeyCount = 128, 16384
-
-// FindKeys returns the arguments from the first key to the last, and the distance between keys. words starts with the
-// command's name, and satisfies its arity.
-func (s *Spec) FindKeys(words [][]byte) (keys [][]byte, step int, err error) {
-	switch {
-	case s.opcode == opcodeXRead:
-		options, err := parseXRead(words[1:])
-		return options.keys, 1, err
-	case s.hasKeyCount && s.Write:
-		keys, _, err = s.cutCountedKeys(words[2:])
-		return slices.Concat(words[1:2], keys), 1, err
-	case s.hasKeyCount:
-		keys, _, err = s.cutCountedKeys(words[1:])
-		return keys, 1, err
-	case s.FirstKey == 0:
-		return nil, 1, nil
-	case s.LastKey < 0:
-		return words[s.FirstKey:], s.KeyStep, nil
-	}
-	return words[s.FirstKey : s.LastKey+1], s.KeyStep, nil
-}
-
-// BlockTimeout returns how long a valid command may wait for data, or 0 if it never waits.
-func (s *Spec) BlockTimeout(words [][]byte) time.Duration {
-	if s.opcode != opcodeXRead {
-		return 0
-	}
-	options, _ := parseXRead(words[1:])
-	return options.blockTimeout
-}
 
 // Encode replaces request with one command, reusing the memory of its payload and keys. words starts with the name.
 func (s *Spec) Encode(request *kv.Request, protocol resp.Protocol, words [][]byte) error {
@@ -50,20 +21,20 @@ func (s *Spec) Encode(request *kv.Request, protocol resp.Protocol, words [][]byt
 		return err
 	}
 	if s.opcode == opcodeOnce || s.opcode == opcodeRequire {
-		return Errorf("ERR '%s' is allowed only between MULTI and EXEC", s.Name)
+		return spec.Errorf("ERR '%s' is allowed only between MULTI and EXEC", s.Name)
 	}
 	request.Payload = appendChunks(append(request.Payload, encodeHeader(payloadSingle, protocol), s.opcode), words[1:])
-	return checkLength("command", len(request.Payload), MaxRequestBytes)
+	return spec.CheckLength("command", len(request.Payload), spec.MaxRequestBytes)
 }
 
 // declare checks a command's arity and keys, and adds its shard, keys and kind to request.
 func (s *Spec) declare(request *kv.Request, words [][]byte) error {
 	if !s.AcceptsCount(len(words)) {
-		return NewArityError(s.Name)
+		return spec.NewArityError(s.Name)
 	}
 	request.Write = request.Write || s.Write
 	if s.opcode == opcodeScan {
-		tag, err := findScanShard(words[1:])
+		tag, err := spec.FindScanShard(words[1:])
 		if err != nil {
 			return err
 		}
@@ -78,11 +49,11 @@ func (s *Spec) declare(request *kv.Request, words [][]byte) error {
 }
 
 func declareKey(request *kv.Request, key []byte) error {
-	if err := checkLength("key", len(key), MaxKeyBytes); err != nil {
+	if err := spec.CheckLength("key", len(key), spec.MaxKeyBytes); err != nil {
 		return err
 	}
 	declareHash(request, kv.HashKey(key))
-	return declareShard(request, findHashTag(key))
+	return declareShard(request, spec.FindHashTag(key))
 }
 
 // declareHash keeps duplicates beyond maxDeclaredKeys, where the search for them would take quadratic time.
@@ -96,13 +67,20 @@ func declareHash(request *kv.Request, hash uint64) {
 	}
 }
 
+// CrossShardError is the reply to a request with keys in two shards.
+type CrossShardError struct{ firstShard, secondShard string }
+
+func (e CrossShardError) Error() string {
+	return fmt.Sprintf("CROSSSLOT Keys in request don't hash to the same slot: they are in the shards %q and %q", e.firstShard, e.secondShard)
+}
+
 func declareShard(request *kv.Request, tag []byte) error {
-	name, err := internShardName(tag)
+	name, err := spec.InternShardName(tag)
 	if err != nil {
 		return err
 	}
 	if request.Shard != "" && request.Shard != name {
-		return Errorf("CROSSSLOT Keys in request don't hash to the same slot: they are in the shards %q and %q", request.Shard, name)
+		return CrossShardError{request.Shard, name}
 	}
 	request.Shard = name
 	return nil

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"sunkv/internal/redis/spec"
 )
 
 // setOperation combines sets and sorted sets. The members of a set have the score 1.
@@ -196,37 +198,18 @@ func newSetStoreHandler(operation setOperation) handler {
 	}
 }
 
-// cutCountedKeys splits arguments, which start with the number of keys, into those keys and the options.
-func (s *Spec) cutCountedKeys(arguments [][]byte) (keys, options [][]byte, err error) {
-	keyCount, err := parseInteger(arguments[0])
-	switch isCardinality := s.opcode == opcodeSInterCard; {
-	case isCardinality && keyCount < 1:
-		err = Error("ERR numkeys should be greater than 0")
-	case err != nil:
-	case keyCount < 1:
-		err = Errorf("ERR at least 1 input key is needed for '%s' command", s.Name)
-	case keyCount < int64(len(arguments)):
-		return arguments[1 : 1+keyCount], arguments[1+keyCount:], nil
-	case isCardinality:
-		err = Error("ERR Number of keys can't be greater than number of args")
-	default:
-		err = ErrSyntax
-	}
-	return nil, nil, err
-}
-
 func runSInterCard(e *execution, arguments [][]byte) error {
-	keys, options, err := e.spec.cutCountedKeys(arguments)
+	keys, options, err := e.spec.CutCountedKeys(arguments)
 	if err != nil {
 		return err
 	}
 	var limit int64
 	for ; len(options) > 0; options = options[2:] {
-		if len(options) < 2 || !IsKeyword(options[0], "limit") {
-			return ErrSyntax
+		if len(options) < 2 || !spec.IsKeyword(options[0], "limit") {
+			return spec.ErrSyntax
 		}
-		if limit, err = parseInteger(options[1]); err != nil || limit < 0 {
-			return Error("ERR LIMIT can't be negative")
+		if limit, err = spec.ParseInteger(options[1]); err != nil || limit < 0 {
+			return spec.Error("ERR LIMIT can't be negative")
 		}
 	}
 	members, err := e.combineSets(operationIntersection, keys)
@@ -239,22 +222,22 @@ func runSInterCard(e *execution, arguments [][]byte) error {
 func (e *execution) parseAlgebraOptions(options [][]byte, operands []operand, operation setOperation) (aggregate aggregator, hasScores bool, err error) {
 	for aggregate = sumScores; len(options) > 0; options = options[1:] {
 		switch name := options[0]; {
-		case IsKeyword(name, "withscores"):
+		case spec.IsKeyword(name, "withscores"):
 			hasScores = true
-		case operation != operationDifference && IsKeyword(name, "weights") && len(options) > len(operands):
+		case operation != operationDifference && spec.IsKeyword(name, "weights") && len(options) > len(operands):
 			for index := range operands {
 				weight, ok := e.parseChargedScore(options[1])
 				if !ok {
-					return nil, false, Error("ERR weight value is not a float")
+					return nil, false, spec.Error("ERR weight value is not a float")
 				} else if err := e.checkWork(); err != nil {
 					return nil, false, err
 				}
 				operands[index].weight, options = weight, options[1:]
 			}
-		case operation != operationDifference && IsKeyword(name, "aggregate") && len(options) > 1 && FindByName(aggregators, options[1]) != nil:
-			aggregate, options = *FindByName(aggregators, options[1]), options[1:]
+		case operation != operationDifference && spec.IsKeyword(name, "aggregate") && len(options) > 1 && spec.FindByName(aggregators, options[1]) != nil:
+			aggregate, options = *spec.FindByName(aggregators, options[1]), options[1:]
 		default:
-			return nil, false, ErrSyntax
+			return nil, false, spec.ErrSyntax
 		}
 	}
 	return aggregate, hasScores, nil
@@ -262,7 +245,7 @@ func (e *execution) parseAlgebraOptions(options [][]byte, operands []operand, op
 
 // combineSortedSets executes arguments from the number of keys on, and returns the members in order.
 func (e *execution) combineSortedSets(operation setOperation, arguments [][]byte) (members []rankedItem, hasScores bool, err error) {
-	keys, options, err := e.spec.cutCountedKeys(arguments)
+	keys, options, err := e.spec.CutCountedKeys(arguments)
 	if err != nil {
 		return nil, false, err
 	}
@@ -274,7 +257,7 @@ func (e *execution) combineSortedSets(operation setOperation, arguments [][]byte
 	if err != nil {
 		return nil, false, err
 	} else if hasScores && e.spec.Write {
-		return nil, false, ErrSyntax
+		return nil, false, spec.ErrSyntax
 	}
 	if members, err = e.combineOperands(operation, operands, aggregate); err != nil {
 		return nil, false, err

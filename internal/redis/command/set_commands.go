@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // minSampleCount is the least number of adjacent members from which random ones are drawn, if the set has that many.
@@ -144,12 +145,12 @@ func runSPop(e *execution, arguments [][]byte) error {
 func runSRandMember(e *execution, arguments [][]byte) (err error) {
 	count, hasCount := int64(1), len(arguments) > 1
 	if len(arguments) > 2 {
-		return ErrSyntax
+		return spec.ErrSyntax
 	} else if hasCount {
-		if count, err = parseInteger(arguments[1]); err != nil {
+		if count, err = spec.ParseInteger(arguments[1]); err != nil {
 			return err
 		} else if count == math.MinInt64 {
-			return Errorf("ERR value is out of range, value must between %d and %d", -math.MaxInt64, math.MaxInt64)
+			return spec.Errorf("ERR value is out of range, value must between %d and %d", -math.MaxInt64, math.MaxInt64)
 		}
 	}
 	set, err := e.loadTable(arguments[0], typeSet)

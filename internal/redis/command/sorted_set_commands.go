@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // newSortedSetHandler returns a handler that loads the set of the first argument and passes the other arguments to run.
@@ -26,17 +27,17 @@ type zaddOptions struct{ nx, xx, gt, lt, countsChanges, increments bool }
 func parseZAddOptions(arguments [][]byte) (options zaddOptions, pairs [][]byte) {
 	for ; len(arguments) > 0; arguments = arguments[1:] {
 		switch name := arguments[0]; {
-		case IsKeyword(name, "nx"):
+		case spec.IsKeyword(name, "nx"):
 			options.nx = true
-		case IsKeyword(name, "xx"):
+		case spec.IsKeyword(name, "xx"):
 			options.xx = true
-		case IsKeyword(name, "gt"):
+		case spec.IsKeyword(name, "gt"):
 			options.gt = true
-		case IsKeyword(name, "lt"):
+		case spec.IsKeyword(name, "lt"):
 			options.lt = true
-		case IsKeyword(name, "ch"):
+		case spec.IsKeyword(name, "ch"):
 			options.countsChanges = true
-		case IsKeyword(name, "incr"):
+		case spec.IsKeyword(name, "incr"):
 			options.increments = true
 		default:
 			return options, arguments
@@ -48,13 +49,13 @@ func parseZAddOptions(arguments [][]byte) (options zaddOptions, pairs [][]byte) 
 func (o zaddOptions) validate(e *execution, pairs [][]byte) error {
 	switch {
 	case len(pairs) == 0 || len(pairs)%2 != 0:
-		return ErrSyntax
+		return spec.ErrSyntax
 	case o.nx && o.xx:
-		return Error("ERR XX and NX options at the same time are not compatible")
+		return spec.Error("ERR XX and NX options at the same time are not compatible")
 	case o.nx && (o.gt || o.lt) || o.gt && o.lt:
-		return Error("ERR GT, LT, and/or NX options at the same time are not compatible")
+		return spec.Error("ERR GT, LT, and/or NX options at the same time are not compatible")
 	case o.increments && len(pairs) > 2:
-		return Error("ERR INCR option supports a single increment-element pair")
+		return spec.Error("ERR INCR option supports a single increment-element pair")
 	}
 	for pair := range slices.Chunk(pairs, 2) {
 		if _, ok := e.parseChargedScore(pair[0]); !ok {
@@ -86,7 +87,7 @@ func (z *sortedSet) updateScore(name []byte, value float64, options zaddOptions,
 	}
 	if found && options.increments {
 		if value += decodeScore(oldScore); math.IsNaN(value) {
-			return Error("ERR resulting score is not a number (NaN)")
+			return spec.Error("ERR resulting score is not a number (NaN)")
 		}
 	}
 	score := encodeScore(value)
@@ -181,9 +182,9 @@ func newZRankHandler(reverse bool) handler {
 	return func(e *execution, arguments [][]byte) error {
 		hasScore := len(arguments) == 3
 		if len(arguments) > 3 {
-			return NewArityError(e.spec.Name)
-		} else if hasScore && !IsKeyword(arguments[2], "withscore") {
-			return ErrSyntax
+			return spec.NewArityError(e.spec.Name)
+		} else if hasScore && !spec.IsKeyword(arguments[2], "withscore") {
+			return spec.ErrSyntax
 		}
 		z, err := e.loadSortedSet(arguments[0])
 		if err != nil {
@@ -213,11 +214,11 @@ func parsePopCount(arguments [][]byte) (count int, err error) {
 	if len(arguments) == 0 {
 		return 1, nil
 	} else if len(arguments) > 1 {
-		return 0, ErrSyntax
+		return 0, spec.ErrSyntax
 	}
-	value, err := parseInteger(arguments[0])
+	value, err := spec.ParseInteger(arguments[0])
 	if err != nil || value < 0 {
-		return 0, Error("ERR value is out of range, must be positive")
+		return 0, spec.Error("ERR value is out of range, must be positive")
 	}
 	return int(value), nil
 }
@@ -272,7 +273,7 @@ func (e *execution) replyMembers(members []rankedItem, hasScores, nestsPairs boo
 }
 
 func runZScan(e *execution, arguments [][]byte) error {
-	if _, err := parseCursor(arguments[1]); err != nil {
+	if _, err := spec.ParseCursor(arguments[1]); err != nil {
 		return err
 	}
 	z, err := e.loadSortedSet(arguments[0])
@@ -282,7 +283,7 @@ func runZScan(e *execution, arguments [][]byte) error {
 	if !z.object.exists() {
 		return e.replyPage(0, nil)
 	}
-	options, err := parseScanOptions(arguments[1:], typeSortedSet)
+	options, err := spec.ParseScanOptions(arguments[1:], typeSortedSet.String())
 	if err != nil {
 		return err
 	}
@@ -291,7 +292,7 @@ func runZScan(e *execution, arguments [][]byte) error {
 		if !e.matchesPattern(&options, name) {
 			return
 		}
-		if items = append(items, bytes.Clone(name)); !options.omitsValues {
+		if items = append(items, bytes.Clone(name)); !options.OmitsValues {
 			items = append(items, appendScoreText(nil, decodeScore(score)))
 		}
 	}
@@ -301,7 +302,7 @@ func runZScan(e *execution, arguments [][]byte) error {
 	}
 	for _, member := range z.root {
 		// The set can have shrunk to one leaf during the scan.
-		if uint64(computePosition(member.name)) >= options.cursor {
+		if uint64(computePosition(member.name)) >= options.Cursor {
 			collect(member.name, member.score)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"sunkv/internal/redis/spec"
 )
 
 // rangeKind is what the bounds of a range of a sorted set compare.
@@ -42,16 +44,16 @@ func (k rangeKind) parseBound(text []byte) (rangeBound, error) {
 		// Unlike a score, a bound may be empty or overflow.
 		value, ok := parseScore(operand)
 		if !ok && len(operand) > 0 && !math.IsInf(value, 0) {
-			return rangeBound{}, Error("ERR min or max is not a float")
+			return rangeBound{}, spec.Error("ERR min or max is not a float")
 		}
 		return rangeBound{score: encodeScore(value), isExclusive: isExclusive}, nil
 	case rangeByName:
 		if !isExclusive && !bytes.HasPrefix(text, []byte("[")) && string(text) != "-" && string(text) != "+" {
-			return rangeBound{}, Error("ERR min or max not valid string range item")
+			return rangeBound{}, spec.Error("ERR min or max not valid string range item")
 		}
 		return rangeBound{name: text, isExclusive: isExclusive}, nil
 	default:
-		rank, err := parseInteger(text)
+		rank, err := spec.ParseInteger(text)
 		return rangeBound{rank: int(rank)}, err
 	}
 }
@@ -60,30 +62,30 @@ func (q *rangeQuery) parseOptions(options [][]byte) error {
 	hasDirection := q.kind != rangeByOptions
 	for ; len(options) > 0; options = options[1:] {
 		switch name := options[0]; {
-		case IsKeyword(name, "withscores"):
+		case spec.IsKeyword(name, "withscores"):
 			q.hasScores = true
-		case IsKeyword(name, "limit") && len(options) > 2:
-			offset, offsetErr := parseInteger(options[1])
-			limit, limitErr := parseInteger(options[2])
+		case spec.IsKeyword(name, "limit") && len(options) > 2:
+			offset, offsetErr := spec.ParseInteger(options[1])
+			limit, limitErr := spec.ParseInteger(options[2])
 			if err := cmp.Or(offsetErr, limitErr); err != nil {
 				return err
 			}
 			q.offset, q.limit, options = int(offset), int(limit), options[2:]
-		case IsKeyword(name, "rev") && !hasDirection:
+		case spec.IsKeyword(name, "rev") && !hasDirection:
 			q.reverse, hasDirection = true, true
-		case IsKeyword(name, "byscore") && q.kind == rangeByOptions:
+		case spec.IsKeyword(name, "byscore") && q.kind == rangeByOptions:
 			q.kind = rangeByScore
-		case IsKeyword(name, "bylex") && q.kind == rangeByOptions:
+		case spec.IsKeyword(name, "bylex") && q.kind == rangeByOptions:
 			q.kind = rangeByName
 		default:
-			return ErrSyntax
+			return spec.ErrSyntax
 		}
 	}
 	if q.kind = cmp.Or(q.kind, rangeByRank); q.kind == rangeByRank && q.limit != -1 {
-		return Error("ERR syntax error, LIMIT is only supported in combination with either BYSCORE or BYLEX")
+		return spec.Error("ERR syntax error, LIMIT is only supported in combination with either BYSCORE or BYLEX")
 	}
 	if q.kind == rangeByName && q.hasScores {
-		return Error("ERR syntax error, WITHSCORES not supported in combination with BYLEX")
+		return spec.Error("ERR syntax error, WITHSCORES not supported in combination with BYLEX")
 	}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"sunkv/internal/redis/spec"
 )
 
 // addNumbered sends prefix with format expanded for each index below count, 1,000 indexes per command.
@@ -90,7 +92,7 @@ func TestCostOfLargeCollections(t *testing.T) {
 
 func TestCollectionCommandsPastTheWorkLimitChangeNothing(t *testing.T) {
 	t.Parallel()
-	h, padding := newHarness(t), strings.Repeat("p", MaxKeyBytes-10)
+	h, padding := newHarness(t), strings.Repeat("p", spec.MaxKeyBytes-10)
 	h.addNumbered("ZADD z", "%[1]d %[1]d"+padding, 30_000)
 	h.addNumbered("SADD s", "%d"+padding, 30_000)
 	for _, text := range []string{

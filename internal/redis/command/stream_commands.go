@@ -3,6 +3,8 @@ package command
 import (
 	"bytes"
 	"math"
+
+	"sunkv/internal/redis/spec"
 )
 
 const (
@@ -11,7 +13,7 @@ const (
 	// defaultTrimLimit is the LIMIT of an approximate trim.
 	defaultTrimLimit = 10_000
 
-	errIDNotIncreasing = Error("ERR The ID specified in XADD is equal or smaller than the target stream top item")
+	errIDNotIncreasing = spec.Error("ERR The ID specified in XADD is equal or smaller than the target stream top item")
 )
 
 // trimOptions are the options of XADD and XTRIM.
@@ -31,14 +33,14 @@ func parseTrimOptions(arguments [][]byte, isAdd bool) (options trimOptions, rest
 	for len(arguments) > 0 && err == nil {
 		name, hasOperand := arguments[0], len(arguments) > 1
 		switch {
-		case hasOperand && (IsKeyword(name, "maxlen") || IsKeyword(name, "minid")):
-			arguments, err = options.parseThreshold(IsKeyword(name, "maxlen"), arguments[1:])
-		case hasOperand && IsKeyword(name, "limit"):
-			if options.limit, err = parseInteger(arguments[1]); err == nil && options.limit < 0 {
-				err = Error("ERR The LIMIT argument must be >= 0.")
+		case hasOperand && (spec.IsKeyword(name, "maxlen") || spec.IsKeyword(name, "minid")):
+			arguments, err = options.parseThreshold(spec.IsKeyword(name, "maxlen"), arguments[1:])
+		case hasOperand && spec.IsKeyword(name, "limit"):
+			if options.limit, err = spec.ParseInteger(arguments[1]); err == nil && options.limit < 0 {
+				err = spec.Error("ERR The LIMIT argument must be >= 0.")
 			}
 			options.hasLimit, arguments = true, arguments[2:]
-		case isAdd && IsKeyword(name, "nomkstream"):
+		case isAdd && spec.IsKeyword(name, "nomkstream"):
 			options.skipsMissing, arguments = true, arguments[1:]
 		default:
 			return options, arguments, nil
@@ -49,7 +51,7 @@ func parseTrimOptions(arguments [][]byte, isAdd bool) (options trimOptions, rest
 
 func (o *trimOptions) parseThreshold(byLength bool, arguments [][]byte) (rest [][]byte, err error) {
 	if o.byLength || o.byID {
-		return nil, Error("ERR syntax error, MAXLEN and MINID options at the same time are not compatible")
+		return nil, spec.Error("ERR syntax error, MAXLEN and MINID options at the same time are not compatible")
 	}
 	o.byLength, o.byID = byLength, !byLength
 	if operator := string(arguments[0]); len(arguments) > 1 && (operator == "~" || operator == "=") {
@@ -57,8 +59,8 @@ func (o *trimOptions) parseThreshold(byLength bool, arguments [][]byte) (rest []
 	}
 	if !byLength {
 		o.minID, err = parseStreamID(arguments[0], 0)
-	} else if o.maxLength, err = parseInteger(arguments[0]); err == nil && o.maxLength < 0 {
-		err = Error("ERR The MAXLEN argument must be >= 0.")
+	} else if o.maxLength, err = spec.ParseInteger(arguments[0]); err == nil && o.maxLength < 0 {
+		err = spec.Error("ERR The MAXLEN argument must be >= 0.")
 	}
 	return arguments[1:], err
 }
@@ -67,11 +69,11 @@ func (o *trimOptions) validate(isAdd bool) error {
 	hasThreshold := o.byLength || o.byID
 	switch {
 	case o.limit != 0 && !hasThreshold:
-		return Error("ERR syntax error, LIMIT cannot be used without specifying a trimming strategy")
+		return spec.Error("ERR syntax error, LIMIT cannot be used without specifying a trimming strategy")
 	case !isAdd && !hasThreshold:
-		return Error("ERR syntax error, XTRIM must be called with a trimming strategy")
+		return spec.Error("ERR syntax error, XTRIM must be called with a trimming strategy")
 	case o.hasLimit && !o.approximate:
-		return Error("ERR syntax error, LIMIT cannot be used without the special ~ option")
+		return spec.Error("ERR syntax error, LIMIT cannot be used without the special ~ option")
 	}
 	return nil
 }
@@ -141,7 +143,7 @@ func parseIDRequest(text []byte) (request idRequest, err error) {
 // chooseID returns an id above last. A generated id uses the timestamp now, unless last is ahead of it.
 func (r idRequest) chooseID(last streamID, now int64) (streamID, error) {
 	if last == maxStreamID {
-		return last, Error("ERR The stream has exhausted the last possible ID, unable to add more items")
+		return last, spec.Error("ERR The stream has exhausted the last possible ID, unable to add more items")
 	}
 	id := r.id
 	if !r.hasMilliseconds {
@@ -169,15 +171,15 @@ func parseXAdd(arguments [][]byte) (options trimOptions, request idRequest, fiel
 	switch {
 	case err != nil:
 	case len(fields) == 0 || len(fields)%2 != 0:
-		err = NewArityError("xadd")
+		err = spec.NewArityError("xadd")
 	case request.hasSequence && request.id == streamID{}:
-		err = Error("ERR The ID specified in XADD must be greater than 0-0")
+		err = spec.Error("ERR The ID specified in XADD must be greater than 0-0")
 	default:
 		entryBytes := 0
 		for _, field := range fields {
 			entryBytes += len(field)
 		}
-		err = checkLength("stream entry", entryBytes, MaxValueBytes)
+		err = spec.CheckLength("stream entry", entryBytes, spec.MaxValueBytes)
 	}
 	return options, request, fields, err
 }
@@ -217,7 +219,7 @@ func runXTrim(e *execution, arguments [][]byte) error {
 		return err
 	}
 	if len(rest) > 0 {
-		return ErrSyntax
+		return spec.ErrSyntax
 	}
 	if err := options.validate(false); err != nil {
 		return err
@@ -288,10 +290,10 @@ func (e *execution) replyRange(key, firstText, lastText []byte, options [][]byte
 	}
 	limit := int64(math.MaxInt64)
 	for ; len(options) > 0; options = options[2:] {
-		if len(options) < 2 || !IsKeyword(options[0], "count") {
-			return ErrSyntax
+		if len(options) < 2 || !spec.IsKeyword(options[0], "count") {
+			return spec.ErrSyntax
 		}
-		if limit, err = parseInteger(options[1]); err != nil {
+		if limit, err = spec.ParseInteger(options[1]); err != nil {
 			return err
 		}
 	}

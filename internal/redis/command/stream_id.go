@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"math"
 	"strconv"
+
+	"sunkv/internal/redis/spec"
 )
 
 const (
-	errInvalidStreamID = Error("ERR Invalid stream ID specified as stream command argument")
+	errInvalidStreamID = spec.Error("ERR Invalid stream ID specified as stream command argument")
 
 	streamIDBytes        = 16
 	maxStreamIDTextBytes = 41
@@ -80,7 +82,7 @@ func parseRange(firstText, lastText []byte) (first, last streamID, err error) {
 	}
 	if exclusive {
 		if first == maxStreamID {
-			return first, last, Error("ERR invalid start ID for the interval")
+			return first, last, spec.Error("ERR invalid start ID for the interval")
 		}
 		first = first.increment()
 	}
@@ -89,7 +91,7 @@ func parseRange(firstText, lastText []byte) (first, last streamID, err error) {
 		return first, last, err
 	}
 	if last == (streamID{}) {
-		return first, last, Error("ERR invalid end ID for the interval")
+		return first, last, spec.Error("ERR invalid end ID for the interval")
 	}
 	return first, last.decrement(), nil
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // storeString overwrites an object of any type. An expiry that has passed deletes the key.
@@ -64,21 +65,21 @@ var (
 
 func parseSetOptions(arguments [][]byte, keywords []string) (options setOptions, err error) {
 	for len(arguments) > 0 {
-		index := slices.IndexFunc(keywords, func(keyword string) bool { return IsKeyword(arguments[0], keyword) })
+		index := slices.IndexFunc(keywords, func(keyword string) bool { return spec.IsKeyword(arguments[0], keyword) })
 		if index < 0 {
-			return options, ErrSyntax
+			return options, spec.ErrSyntax
 		}
 		keyword := keywords[index]
 		arguments = arguments[1:]
 		var operand []byte
 		if _, isExpiry := expiryUnits[keyword]; isExpiry || keyword == "ifeq" {
 			if len(arguments) == 0 {
-				return options, ErrSyntax
+				return options, spec.ErrSyntax
 			}
 			operand, arguments = arguments[0], arguments[1:]
 		}
 		if !options.add(keyword, operand) {
-			return options, ErrSyntax
+			return options, spec.ErrSyntax
 		}
 	}
 	return options, nil
@@ -120,7 +121,7 @@ func (e *execution) computeSetExpiry(options *setOptions) (int64, error) {
 	if !found {
 		return 0, nil
 	}
-	amount, err := parseInteger(options.expiryArgument)
+	amount, err := spec.ParseInteger(options.expiryArgument)
 	if err != nil {
 		return 0, err
 	}
@@ -227,7 +228,7 @@ func (e *execution) storePairs(pairs [][]byte) {
 
 func runMSet(e *execution, pairs [][]byte) error {
 	if len(pairs)%2 != 0 {
-		return NewArityError(e.spec.Name)
+		return spec.NewArityError(e.spec.Name)
 	}
 	if err := e.checkObjectLookups(pairs, 2); err != nil {
 		return err
@@ -239,7 +240,7 @@ func runMSet(e *execution, pairs [][]byte) error {
 // runMSetNX also implements SETNX.
 func runMSetNX(e *execution, pairs [][]byte) error {
 	if len(pairs)%2 != 0 {
-		return NewArityError(e.spec.Name)
+		return spec.NewArityError(e.spec.Name)
 	}
 	if err := e.checkObjectLookups(pairs, 2); err != nil {
 		return err
@@ -260,7 +261,7 @@ func (e *execution) incrementString(key []byte, increment int64) error {
 	}
 	var value int64
 	if current.exists() {
-		if value, err = parseInteger(current.body); err != nil {
+		if value, err = spec.ParseInteger(current.body); err != nil {
 			return err
 		}
 	}
@@ -276,7 +277,7 @@ func runIncr(e *execution, arguments [][]byte) error { return e.incrementString(
 func runDecr(e *execution, arguments [][]byte) error { return e.incrementString(arguments[0], -1) }
 
 func runIncrBy(e *execution, arguments [][]byte) error {
-	increment, err := parseInteger(arguments[1])
+	increment, err := spec.ParseInteger(arguments[1])
 	if err != nil {
 		return err
 	}
@@ -284,12 +285,12 @@ func runIncrBy(e *execution, arguments [][]byte) error {
 }
 
 func runDecrBy(e *execution, arguments [][]byte) error {
-	decrement, err := parseInteger(arguments[1])
+	decrement, err := spec.ParseInteger(arguments[1])
 	if err != nil {
 		return err
 	}
 	if decrement == math.MinInt64 {
-		return Error("ERR decrement would overflow")
+		return spec.Error("ERR decrement would overflow")
 	}
 	return e.incrementString(arguments[0], -decrement)
 }
@@ -329,7 +330,7 @@ func runStrLen(e *execution, arguments [][]byte) error {
 // overwriteRange writes data at offset, padding with zero bytes, and replies with the new length.
 func (e *execution) overwriteRange(current *object, offset int64, data []byte) error {
 	end := int(addSaturating(offset, int64(len(data))))
-	if err := checkLength("string", end, MaxValueBytes); err != nil {
+	if err := spec.CheckLength("string", end, spec.MaxValueBytes); err != nil {
 		return err
 	}
 	value := make([]byte, max(end, len(current.body)))
@@ -348,12 +349,12 @@ func runAppend(e *execution, arguments [][]byte) error {
 }
 
 func runSetRange(e *execution, arguments [][]byte) error {
-	offset, err := parseInteger(arguments[1])
+	offset, err := spec.ParseInteger(arguments[1])
 	if err != nil {
 		return err
 	}
 	if offset < 0 {
-		return Error("ERR offset is out of range")
+		return spec.Error("ERR offset is out of range")
 	}
 	current, err := e.loadTyped(arguments[0], typeString)
 	if err != nil {
@@ -366,10 +367,10 @@ func runSetRange(e *execution, arguments [][]byte) error {
 }
 
 func runGetRange(e *execution, arguments [][]byte) error {
-	first, firstErr := parseInteger(arguments[1])
-	last, lastErr := parseInteger(arguments[2])
+	first, firstErr := spec.ParseInteger(arguments[1])
+	last, lastErr := spec.ParseInteger(arguments[2])
 	if firstErr != nil || lastErr != nil {
-		return errNotInteger
+		return spec.ErrNotInteger
 	}
 	current, err := e.loadTyped(arguments[0], typeString)
 	if err != nil {

@@ -3,24 +3,15 @@ package command
 import (
 	"slices"
 
-	"sunkv/internal/version"
+	"sunkv/internal/redis/spec"
 )
 
 // handler executes a command whose arity is valid. arguments excludes the command's name.
 type handler func(e *execution, arguments [][]byte) error
 
-// Spec describes a command that runs in a shard.
+// Spec adds the implementation to a command that runs in a shard.
 type Spec struct {
-	// Name is in lowercase.
-	Name string
-	// Arity counts the name and the arguments. A negative value is a minimum.
-	Arity int
-	Write bool
-	// FirstKey, LastKey and KeyStep locate the keys as in the reply to COMMAND: the name has index 0, and a negative
-	// LastKey counts from the end. They are 0 if the options determine the keys.
-	FirstKey, LastKey, KeyStep int
-	// MinVersion is the cluster version from which clients may send the command, or 0 if it predates version 6.
-	MinVersion version.Number
+	spec.Command
 
 	opcode byte
 	run    handler
@@ -28,22 +19,12 @@ type Spec struct {
 	isScanning bool
 	// isNonGrowing reports that a write stores no new user data, and so is allowed on a nearly full disk.
 	isNonGrowing bool
-	// hasKeyCount reports that the number of source keys precedes them, and follows the target key of a write.
-	hasKeyCount bool
 	// describe is nil for a write that may change its keys in any way.
 	describe effectDescriber
 	// scope is that of a read, and elementKind the type that it expects with scopeElements and scopeNames.
 	scope       readScope
 	elementKind objectType
 }
-
-// AcceptsCount reports whether wordCount, which includes the name, satisfies the arity.
-func (s *Spec) AcceptsCount(wordCount int) bool {
-	return wordCount == s.Arity || s.Arity < 0 && wordCount >= -s.Arity
-}
-
-// HasKeyCount reports whether an argument gives the number of keys.
-func (s *Spec) HasKeyCount() bool { return s.hasKeyCount }
 
 // IsWatch reports whether the command is WATCH, whose result belongs to Transaction.AddWatches.
 func (s *Spec) IsWatch() bool { return s.opcode == opcodeWatch }
@@ -60,34 +41,15 @@ const (
 	opcodeMarkWatch      = 8
 	opcodeCheckWatchMark = 9
 	opcodeXAdd           = 112
-	opcodeSInterCard     = 144
 )
 
-// keyLayout is FirstKey, LastKey and KeyStep.
-type keyLayout [3]int
-
-var (
-	noFixedKey = keyLayout{}
-	oneKey     = keyLayout{1, 1, 1}
-	twoKeys    = keyLayout{1, 2, 1}
-	allKeys    = keyLayout{1, -1, 1}
-	keyPairs   = keyLayout{1, -1, 2}
-)
-
-func newReadSpec(opcode byte, name string, arity int, keys keyLayout, run handler) *Spec {
-	return &Spec{Name: name, Arity: arity, FirstKey: keys[0], LastKey: keys[1], KeyStep: keys[2], opcode: opcode, run: run}
+// newSpec binds a command of package spec to its handler.
+func newSpec(opcode byte, name string, run handler) *Spec {
+	return &Spec{Command: *spec.FindCommand([]byte(name)), opcode: opcode, run: run}
 }
 
-func newWriteSpec(opcode byte, name string, arity int, keys keyLayout, run handler) *Spec {
-	spec := newReadSpec(opcode, name, arity, keys, run)
-	spec.Write = true
-	return spec
-}
-
-// WithMinVersion sets MinVersion in the table's entry of a new command.
-func (s *Spec) WithMinVersion(minVersion version.Number) *Spec {
-	s.MinVersion = minVersion
-	return s
+func newInternalSpec(opcode byte, command spec.Command, run handler) *Spec {
+	return &Spec{Command: command, opcode: opcode, run: run}
 }
 
 func (s *Spec) markScanning() *Spec {
@@ -97,11 +59,6 @@ func (s *Spec) markScanning() *Spec {
 
 func (s *Spec) markNonGrowing() *Spec {
 	s.isNonGrowing = true
-	return s
-}
-
-func (s *Spec) markKeyCount() *Spec {
-	s.hasKeyCount = true
 	return s
 }
 
@@ -127,139 +84,139 @@ func (s *Spec) withNameScope(kind objectType) *Spec {
 
 // publicSpecs lists the commands that clients can send. Opcodes are stored in the log: never change or reuse one.
 var publicSpecs = []*Spec{
-	newWriteSpec(opcodeOnce, "once", 3, oneKey, runCondition).markNonGrowing(),
-	newReadSpec(opcodeRequire, "require", -3, oneKey, runCondition),
-	newReadSpec(opcodeWatch, "watch", -2, allKeys, runWatch).withScope(scopeVersion),
-	newReadSpec(opcodeScan, "scan", -2, noFixedKey, runScan).markScanning().withScope(scopeExistence),
-	newReadSpec(opcodeXRead, "xread", -4, noFixedKey, runXRead).markScanning().withElementScope(typeStream),
+	newSpec(opcodeOnce, "once", runCondition).markNonGrowing(),
+	newSpec(opcodeRequire, "require", runCondition),
+	newSpec(opcodeWatch, "watch", runWatch).withScope(scopeVersion),
+	newSpec(opcodeScan, "scan", runScan).markScanning().withScope(scopeExistence),
+	newSpec(opcodeXRead, "xread", runXRead).markScanning().withElementScope(typeStream),
 
-	newWriteSpec(16, "del", -2, allKeys, runDel).markNonGrowing(),
-	newWriteSpec(17, "unlink", -2, allKeys, runDel).markNonGrowing(),
-	newReadSpec(18, "exists", -2, allKeys, runExists).withScope(scopeExistence),
-	newReadSpec(19, "type", 2, oneKey, runType).withScope(scopeExistence),
-	newWriteSpec(20, "rename", 3, twoKeys, runRename),
-	newWriteSpec(21, "renamenx", 3, twoKeys, runRenameNX),
-	newWriteSpec(22, "expire", -3, oneKey, newExpireHandler("ex")).markNonGrowing().withEffects(describeExpire("ex")),
-	newWriteSpec(23, "pexpire", -3, oneKey, newExpireHandler("px")).markNonGrowing().withEffects(describeExpire("px")),
-	newWriteSpec(24, "expireat", -3, oneKey, newExpireHandler("exat")).markNonGrowing().withEffects(describeExpire("exat")),
-	newWriteSpec(25, "pexpireat", -3, oneKey, newExpireHandler("pxat")).markNonGrowing().withEffects(describeExpire("pxat")),
-	newReadSpec(26, "ttl", 2, oneKey, newTTLHandler("ex")).withScope(scopeExpiry),
-	newReadSpec(27, "pttl", 2, oneKey, newTTLHandler("px")).withScope(scopeExpiry),
-	newReadSpec(28, "expiretime", 2, oneKey, newTTLHandler("exat")).withScope(scopeExpiry),
-	newReadSpec(29, "pexpiretime", 2, oneKey, newTTLHandler("pxat")).withScope(scopeExpiry),
-	newWriteSpec(30, "persist", 2, oneKey, runPersist).markNonGrowing().withEffects(describePersist),
+	newSpec(16, "del", runDel).markNonGrowing(),
+	newSpec(17, "unlink", runDel).markNonGrowing(),
+	newSpec(18, "exists", runExists).withScope(scopeExistence),
+	newSpec(19, "type", runType).withScope(scopeExistence),
+	newSpec(20, "rename", runRename),
+	newSpec(21, "renamenx", runRenameNX),
+	newSpec(22, "expire", newExpireHandler("ex")).markNonGrowing().withEffects(describeExpire("ex")),
+	newSpec(23, "pexpire", newExpireHandler("px")).markNonGrowing().withEffects(describeExpire("px")),
+	newSpec(24, "expireat", newExpireHandler("exat")).markNonGrowing().withEffects(describeExpire("exat")),
+	newSpec(25, "pexpireat", newExpireHandler("pxat")).markNonGrowing().withEffects(describeExpire("pxat")),
+	newSpec(26, "ttl", newTTLHandler("ex")).withScope(scopeExpiry),
+	newSpec(27, "pttl", newTTLHandler("px")).withScope(scopeExpiry),
+	newSpec(28, "expiretime", newTTLHandler("exat")).withScope(scopeExpiry),
+	newSpec(29, "pexpiretime", newTTLHandler("pxat")).withScope(scopeExpiry),
+	newSpec(30, "persist", runPersist).markNonGrowing().withEffects(describePersist),
 
-	newReadSpec(48, "get", 2, oneKey, runGet),
-	newWriteSpec(49, "set", -3, oneKey, runSet),
-	newReadSpec(50, "mget", -2, allKeys, runMGet),
-	newWriteSpec(51, "mset", -3, keyPairs, runMSet),
-	newWriteSpec(52, "msetnx", -3, keyPairs, runMSetNX),
-	newWriteSpec(53, "setnx", 3, oneKey, runMSetNX),
-	newWriteSpec(54, "setex", 4, oneKey, runSetEx),
-	newWriteSpec(55, "psetex", 4, oneKey, runPSetEx),
-	newWriteSpec(56, "getset", 3, oneKey, runGetSet),
-	newWriteSpec(57, "getdel", 2, oneKey, runGetDel).markNonGrowing(),
-	newWriteSpec(58, "getex", -2, oneKey, runGetEx).markNonGrowing(),
-	newWriteSpec(59, "delifeq", 3, oneKey, runDelIfEq).markNonGrowing(),
-	newWriteSpec(60, "incr", 2, oneKey, runIncr),
-	newWriteSpec(61, "decr", 2, oneKey, runDecr),
-	newWriteSpec(62, "incrby", 3, oneKey, runIncrBy),
-	newWriteSpec(63, "decrby", 3, oneKey, runDecrBy),
-	newWriteSpec(64, "incrbyfloat", 3, oneKey, runIncrByFloat),
-	newWriteSpec(65, "append", 3, oneKey, runAppend),
-	newReadSpec(66, "strlen", 2, oneKey, runStrLen),
-	newReadSpec(67, "getrange", 4, oneKey, runGetRange),
-	newWriteSpec(68, "setrange", 4, oneKey, runSetRange),
+	newSpec(48, "get", runGet),
+	newSpec(49, "set", runSet),
+	newSpec(50, "mget", runMGet),
+	newSpec(51, "mset", runMSet),
+	newSpec(52, "msetnx", runMSetNX),
+	newSpec(53, "setnx", runMSetNX),
+	newSpec(54, "setex", runSetEx),
+	newSpec(55, "psetex", runPSetEx),
+	newSpec(56, "getset", runGetSet),
+	newSpec(57, "getdel", runGetDel).markNonGrowing(),
+	newSpec(58, "getex", runGetEx).markNonGrowing(),
+	newSpec(59, "delifeq", runDelIfEq).markNonGrowing(),
+	newSpec(60, "incr", runIncr),
+	newSpec(61, "decr", runDecr),
+	newSpec(62, "incrby", runIncrBy),
+	newSpec(63, "decrby", runDecrBy),
+	newSpec(64, "incrbyfloat", runIncrByFloat),
+	newSpec(65, "append", runAppend),
+	newSpec(66, "strlen", runStrLen),
+	newSpec(67, "getrange", runGetRange),
+	newSpec(68, "setrange", runSetRange),
 
-	newWriteSpec(80, "hset", -4, oneKey, runHSet).withEffects(describeElements(typeHash, elementPut, 2)),
-	newWriteSpec(81, "hmset", -4, oneKey, runHMSet).withEffects(describeElements(typeHash, elementPut, 2)),
-	newWriteSpec(82, "hsetnx", 4, oneKey, newHashHandler(runHSetNX)).withEffects(describeElements(typeHash, elementPut, 2)),
-	newReadSpec(83, "hget", 3, oneKey, newHashHandler(runHGet)).withElementScope(typeHash),
-	newReadSpec(84, "hmget", -3, oneKey, newHashHandler(runHMGet)).withElementScope(typeHash),
-	newReadSpec(85, "hgetall", 2, oneKey, newHashHandler(runHGetAll)).markScanning(),
-	newReadSpec(86, "hkeys", 2, oneKey, newHashHandler(runHKeys)).markScanning().withNameScope(typeHash),
-	newReadSpec(87, "hvals", 2, oneKey, newHashHandler(runHVals)).markScanning(),
-	newReadSpec(88, "hlen", 2, oneKey, newHashHandler(runHLen)).withElementScope(typeHash),
-	newReadSpec(89, "hexists", 3, oneKey, newHashHandler(runHExists)).withElementScope(typeHash),
-	newReadSpec(90, "hstrlen", 3, oneKey, newHashHandler(runHStrLen)).withElementScope(typeHash),
-	newWriteSpec(91, "hdel", -3, oneKey, newHashHandler(runHDel)).markNonGrowing().withEffects(describeElements(typeHash, elementDeleted, 1)),
-	newWriteSpec(92, "hincrby", 4, oneKey, runHIncrBy).withEffects(describeIncrement(maxIntegerBytes)),
-	newWriteSpec(93, "hincrbyfloat", 4, oneKey, runHIncrByFloat).withEffects(describeIncrement(maxFloatBytes)),
-	newReadSpec(94, "hscan", -3, oneKey, runHScan).markScanning().withNameScope(typeHash),
-	newWriteSpec(95, "hexpire", -6, oneKey, newHExpireHandler("ex")).markNonGrowing().withEffects(describeHExpire("ex")),
-	newWriteSpec(96, "hpexpire", -6, oneKey, newHExpireHandler("px")).markNonGrowing().withEffects(describeHExpire("px")),
-	newWriteSpec(97, "hexpireat", -6, oneKey, newHExpireHandler("exat")).markNonGrowing().withEffects(describeHExpire("exat")),
-	newWriteSpec(98, "hpexpireat", -6, oneKey, newHExpireHandler("pxat")).markNonGrowing().withEffects(describeHExpire("pxat")),
-	newReadSpec(99, "httl", -5, oneKey, newHTTLHandler("ex")).withElementScope(typeHash),
-	newReadSpec(100, "hpttl", -5, oneKey, newHTTLHandler("px")).withElementScope(typeHash),
-	newReadSpec(101, "hexpiretime", -5, oneKey, newHTTLHandler("exat")).withElementScope(typeHash),
-	newReadSpec(102, "hpexpiretime", -5, oneKey, newHTTLHandler("pxat")).withElementScope(typeHash),
-	newWriteSpec(103, "hpersist", -5, oneKey, runHPersist).markNonGrowing().withEffects(describeFields(elementPut)),
-	newWriteSpec(104, "hsetex", -6, oneKey, runHSetEx).withEffects(describeFieldOptions(hsetExKeywords, 2)),
-	newWriteSpec(105, "hgetex", -5, oneKey, runHGetEx).markNonGrowing().withEffects(describeFieldOptions(getExKeywords, 1)),
-	newWriteSpec(106, "hgetdel", -5, oneKey, runHGetDel).markNonGrowing().withEffects(describeFields(elementDeleted)),
+	newSpec(80, "hset", runHSet).withEffects(describeElements(typeHash, elementPut, 2)),
+	newSpec(81, "hmset", runHMSet).withEffects(describeElements(typeHash, elementPut, 2)),
+	newSpec(82, "hsetnx", newHashHandler(runHSetNX)).withEffects(describeElements(typeHash, elementPut, 2)),
+	newSpec(83, "hget", newHashHandler(runHGet)).withElementScope(typeHash),
+	newSpec(84, "hmget", newHashHandler(runHMGet)).withElementScope(typeHash),
+	newSpec(85, "hgetall", newHashHandler(runHGetAll)).markScanning(),
+	newSpec(86, "hkeys", newHashHandler(runHKeys)).markScanning().withNameScope(typeHash),
+	newSpec(87, "hvals", newHashHandler(runHVals)).markScanning(),
+	newSpec(88, "hlen", newHashHandler(runHLen)).withElementScope(typeHash),
+	newSpec(89, "hexists", newHashHandler(runHExists)).withElementScope(typeHash),
+	newSpec(90, "hstrlen", newHashHandler(runHStrLen)).withElementScope(typeHash),
+	newSpec(91, "hdel", newHashHandler(runHDel)).markNonGrowing().withEffects(describeElements(typeHash, elementDeleted, 1)),
+	newSpec(92, "hincrby", runHIncrBy).withEffects(describeIncrement(spec.MaxIntegerBytes)),
+	newSpec(93, "hincrbyfloat", runHIncrByFloat).withEffects(describeIncrement(maxFloatBytes)),
+	newSpec(94, "hscan", runHScan).markScanning().withNameScope(typeHash),
+	newSpec(95, "hexpire", newHExpireHandler("ex")).markNonGrowing().withEffects(describeHExpire("ex")),
+	newSpec(96, "hpexpire", newHExpireHandler("px")).markNonGrowing().withEffects(describeHExpire("px")),
+	newSpec(97, "hexpireat", newHExpireHandler("exat")).markNonGrowing().withEffects(describeHExpire("exat")),
+	newSpec(98, "hpexpireat", newHExpireHandler("pxat")).markNonGrowing().withEffects(describeHExpire("pxat")),
+	newSpec(99, "httl", newHTTLHandler("ex")).withElementScope(typeHash),
+	newSpec(100, "hpttl", newHTTLHandler("px")).withElementScope(typeHash),
+	newSpec(101, "hexpiretime", newHTTLHandler("exat")).withElementScope(typeHash),
+	newSpec(102, "hpexpiretime", newHTTLHandler("pxat")).withElementScope(typeHash),
+	newSpec(103, "hpersist", runHPersist).markNonGrowing().withEffects(describeFields(elementPut)),
+	newSpec(104, "hsetex", runHSetEx).withEffects(describeFieldOptions(hsetExKeywords, 2)),
+	newSpec(105, "hgetex", runHGetEx).markNonGrowing().withEffects(describeFieldOptions(getExKeywords, 1)),
+	newSpec(106, "hgetdel", runHGetDel).markNonGrowing().withEffects(describeFields(elementDeleted)),
 
-	newWriteSpec(opcodeXAdd, "xadd", -5, oneKey, runXAdd).withEffects(describeXAdd),
-	newReadSpec(113, "xrange", -4, oneKey, runXRange).markScanning().withElementScope(typeStream),
-	newReadSpec(114, "xrevrange", -4, oneKey, runXRevRange).markScanning().withElementScope(typeStream),
-	newReadSpec(115, "xlen", 2, oneKey, runXLen),
-	newWriteSpec(116, "xdel", -3, oneKey, runXDel).markScanning().markNonGrowing().withEffects(describeXDel),
-	newWriteSpec(117, "xtrim", -4, oneKey, runXTrim).markScanning().markNonGrowing().withEffects(describeXTrim),
-	newReadSpec(118, "xinfo", -3, keyLayout{2, 2, 1}, runXInfo).markScanning(),
+	newSpec(opcodeXAdd, "xadd", runXAdd).withEffects(describeXAdd),
+	newSpec(113, "xrange", runXRange).markScanning().withElementScope(typeStream),
+	newSpec(114, "xrevrange", runXRevRange).markScanning().withElementScope(typeStream),
+	newSpec(115, "xlen", runXLen),
+	newSpec(116, "xdel", runXDel).markScanning().markNonGrowing().withEffects(describeXDel),
+	newSpec(117, "xtrim", runXTrim).markScanning().markNonGrowing().withEffects(describeXTrim),
+	newSpec(118, "xinfo", runXInfo).markScanning(),
 
-	newWriteSpec(128, "sadd", -3, oneKey, newSetHandler(runSAdd)).withEffects(describeElements(typeSet, elementPut, 1)),
-	newWriteSpec(129, "srem", -3, oneKey, newSetHandler(runHDel)).markNonGrowing().withEffects(describeElements(typeSet, elementDeleted, 1)),
-	newReadSpec(130, "sismember", 3, oneKey, newSetHandler(runHExists)).withElementScope(typeSet),
-	newReadSpec(131, "smismember", -3, oneKey, newSetHandler(runSMIsMember)).withElementScope(typeSet),
-	newReadSpec(132, "scard", 2, oneKey, newSetHandler(runHLen)).withElementScope(typeSet),
-	newReadSpec(133, "smembers", 2, oneKey, newSetHandler(runSMembers)).markScanning().withElementScope(typeSet),
-	newReadSpec(134, "sscan", -3, oneKey, runSScan).markScanning().withNameScope(typeSet),
-	newWriteSpec(135, "smove", 4, twoKeys, runSMove),
-	newWriteSpec(136, "spop", -2, oneKey, runSPop).markScanning().markNonGrowing(),
-	newReadSpec(137, "srandmember", -2, oneKey, runSRandMember).markScanning().withScope(scopeVersion),
-	newReadSpec(138, "sunion", -2, allKeys, newSetAlgebraHandler(operationUnion)).markScanning().withNameScope(typeSet),
-	newReadSpec(139, "sinter", -2, allKeys, newSetAlgebraHandler(operationIntersection)).markScanning().withNameScope(typeSet),
-	newReadSpec(140, "sdiff", -2, allKeys, newSetAlgebraHandler(operationDifference)).markScanning().withNameScope(typeSet),
-	newWriteSpec(141, "sunionstore", -3, allKeys, newSetStoreHandler(operationUnion)).markScanning(),
-	newWriteSpec(142, "sinterstore", -3, allKeys, newSetStoreHandler(operationIntersection)).markScanning(),
-	newWriteSpec(143, "sdiffstore", -3, allKeys, newSetStoreHandler(operationDifference)).markScanning(),
-	newReadSpec(opcodeSInterCard, "sintercard", -3, noFixedKey, runSInterCard).markScanning().markKeyCount().withNameScope(typeSet),
+	newSpec(128, "sadd", newSetHandler(runSAdd)).withEffects(describeElements(typeSet, elementPut, 1)),
+	newSpec(129, "srem", newSetHandler(runHDel)).markNonGrowing().withEffects(describeElements(typeSet, elementDeleted, 1)),
+	newSpec(130, "sismember", newSetHandler(runHExists)).withElementScope(typeSet),
+	newSpec(131, "smismember", newSetHandler(runSMIsMember)).withElementScope(typeSet),
+	newSpec(132, "scard", newSetHandler(runHLen)).withElementScope(typeSet),
+	newSpec(133, "smembers", newSetHandler(runSMembers)).markScanning().withElementScope(typeSet),
+	newSpec(134, "sscan", runSScan).markScanning().withNameScope(typeSet),
+	newSpec(135, "smove", runSMove),
+	newSpec(136, "spop", runSPop).markScanning().markNonGrowing(),
+	newSpec(137, "srandmember", runSRandMember).markScanning().withScope(scopeVersion),
+	newSpec(138, "sunion", newSetAlgebraHandler(operationUnion)).markScanning().withNameScope(typeSet),
+	newSpec(139, "sinter", newSetAlgebraHandler(operationIntersection)).markScanning().withNameScope(typeSet),
+	newSpec(140, "sdiff", newSetAlgebraHandler(operationDifference)).markScanning().withNameScope(typeSet),
+	newSpec(141, "sunionstore", newSetStoreHandler(operationUnion)).markScanning(),
+	newSpec(142, "sinterstore", newSetStoreHandler(operationIntersection)).markScanning(),
+	newSpec(143, "sdiffstore", newSetStoreHandler(operationDifference)).markScanning(),
+	newSpec(144, "sintercard", runSInterCard).markScanning().withNameScope(typeSet),
 
-	newWriteSpec(160, "zadd", -4, oneKey, runZAdd).withEffects(describeZAdd),
-	newWriteSpec(161, "zincrby", 4, oneKey, runZIncrBy).withEffects(describeZAdd),
-	newWriteSpec(162, "zrem", -3, oneKey, newSortedSetHandler(runZRem)).markNonGrowing().withEffects(describeElements(typeSortedSet, elementDeleted, 1)),
-	newReadSpec(163, "zcard", 2, oneKey, newSortedSetHandler(runZCard)).withElementScope(typeSortedSet),
-	newReadSpec(164, "zscore", 3, oneKey, newSortedSetHandler(runZScore)).withElementScope(typeSortedSet),
-	newReadSpec(165, "zmscore", -3, oneKey, newSortedSetHandler(runZMScore)).withElementScope(typeSortedSet),
-	newReadSpec(166, "zrank", -3, oneKey, newZRankHandler(false)),
-	newReadSpec(167, "zrevrank", -3, oneKey, newZRankHandler(true)),
-	newReadSpec(168, "zscan", -3, oneKey, runZScan).markScanning(),
-	newWriteSpec(169, "zpopmin", -2, oneKey, newZPopHandler(false)).markScanning().markNonGrowing(),
-	newWriteSpec(170, "zpopmax", -2, oneKey, newZPopHandler(true)).markScanning().markNonGrowing(),
-	newReadSpec(171, "zrange", -4, oneKey, newRangeHandler(rangeByOptions, false, runZRange)).markScanning(),
-	newReadSpec(172, "zrevrange", -4, oneKey, newRangeHandler(rangeByRank, true, runZRange)).markScanning(),
-	newReadSpec(173, "zrangebyscore", -4, oneKey, newRangeHandler(rangeByScore, false, runZRange)).markScanning(),
-	newReadSpec(174, "zrevrangebyscore", -4, oneKey, newRangeHandler(rangeByScore, true, runZRange)).markScanning(),
-	newReadSpec(175, "zrangebylex", -4, oneKey, newRangeHandler(rangeByName, false, runZRange)).markScanning(),
-	newReadSpec(176, "zrevrangebylex", -4, oneKey, newRangeHandler(rangeByName, true, runZRange)).markScanning(),
-	newReadSpec(177, "zcount", 4, oneKey, newRangeHandler(rangeByScore, false, runZCount)),
-	newReadSpec(178, "zlexcount", 4, oneKey, newRangeHandler(rangeByName, false, runZCount)),
-	newWriteSpec(179, "zremrangebyrank", 4, oneKey, newRangeHandler(rangeByRank, false, runZRemRange)).markScanning().markNonGrowing(),
-	newWriteSpec(180, "zremrangebyscore", 4, oneKey, newRangeHandler(rangeByScore, false, runZRemRange)).markScanning().markNonGrowing(),
-	newWriteSpec(181, "zremrangebylex", 4, oneKey, newRangeHandler(rangeByName, false, runZRemRange)).markScanning().markNonGrowing(),
-	newReadSpec(182, "zunion", -3, noFixedKey, newSortedAlgebraHandler(operationUnion)).markScanning().markKeyCount(),
-	newReadSpec(183, "zinter", -3, noFixedKey, newSortedAlgebraHandler(operationIntersection)).markScanning().markKeyCount(),
-	newReadSpec(184, "zdiff", -3, noFixedKey, newSortedAlgebraHandler(operationDifference)).markScanning().markKeyCount(),
-	newWriteSpec(185, "zunionstore", -4, noFixedKey, newSortedStoreHandler(operationUnion)).markScanning().markKeyCount(),
-	newWriteSpec(186, "zinterstore", -4, noFixedKey, newSortedStoreHandler(operationIntersection)).markScanning().markKeyCount(),
-	newWriteSpec(187, "zdiffstore", -4, noFixedKey, newSortedStoreHandler(operationDifference)).markScanning().markKeyCount(),
+	newSpec(160, "zadd", runZAdd).withEffects(describeZAdd),
+	newSpec(161, "zincrby", runZIncrBy).withEffects(describeZAdd),
+	newSpec(162, "zrem", newSortedSetHandler(runZRem)).markNonGrowing().withEffects(describeElements(typeSortedSet, elementDeleted, 1)),
+	newSpec(163, "zcard", newSortedSetHandler(runZCard)).withElementScope(typeSortedSet),
+	newSpec(164, "zscore", newSortedSetHandler(runZScore)).withElementScope(typeSortedSet),
+	newSpec(165, "zmscore", newSortedSetHandler(runZMScore)).withElementScope(typeSortedSet),
+	newSpec(166, "zrank", newZRankHandler(false)),
+	newSpec(167, "zrevrank", newZRankHandler(true)),
+	newSpec(168, "zscan", runZScan).markScanning(),
+	newSpec(169, "zpopmin", newZPopHandler(false)).markScanning().markNonGrowing(),
+	newSpec(170, "zpopmax", newZPopHandler(true)).markScanning().markNonGrowing(),
+	newSpec(171, "zrange", newRangeHandler(rangeByOptions, false, runZRange)).markScanning(),
+	newSpec(172, "zrevrange", newRangeHandler(rangeByRank, true, runZRange)).markScanning(),
+	newSpec(173, "zrangebyscore", newRangeHandler(rangeByScore, false, runZRange)).markScanning(),
+	newSpec(174, "zrevrangebyscore", newRangeHandler(rangeByScore, true, runZRange)).markScanning(),
+	newSpec(175, "zrangebylex", newRangeHandler(rangeByName, false, runZRange)).markScanning(),
+	newSpec(176, "zrevrangebylex", newRangeHandler(rangeByName, true, runZRange)).markScanning(),
+	newSpec(177, "zcount", newRangeHandler(rangeByScore, false, runZCount)),
+	newSpec(178, "zlexcount", newRangeHandler(rangeByName, false, runZCount)),
+	newSpec(179, "zremrangebyrank", newRangeHandler(rangeByRank, false, runZRemRange)).markScanning().markNonGrowing(),
+	newSpec(180, "zremrangebyscore", newRangeHandler(rangeByScore, false, runZRemRange)).markScanning().markNonGrowing(),
+	newSpec(181, "zremrangebylex", newRangeHandler(rangeByName, false, runZRemRange)).markScanning().markNonGrowing(),
+	newSpec(182, "zunion", newSortedAlgebraHandler(operationUnion)).markScanning(),
+	newSpec(183, "zinter", newSortedAlgebraHandler(operationIntersection)).markScanning(),
+	newSpec(184, "zdiff", newSortedAlgebraHandler(operationDifference)).markScanning(),
+	newSpec(185, "zunionstore", newSortedStoreHandler(operationUnion)).markScanning(),
+	newSpec(186, "zinterstore", newSortedStoreHandler(operationIntersection)).markScanning(),
+	newSpec(187, "zdiffstore", newSortedStoreHandler(operationDifference)).markScanning(),
 }
 
 var internalSpecs = []*Spec{
-	newReadSpec(opcodeCheckVersion, "check version", 3, oneKey, runCondition).withScope(scopeVersion),
-	newReadSpec(opcodeLiteral, "literal", 2, noFixedKey, runLiteral),
-	newWriteSpec(opcodeMarkWatch, "mark watch", -1, noFixedKey, runMarkWatch).markNonGrowing(),
-	newReadSpec(opcodeCheckWatchMark, "check watch mark", -1, noFixedKey, runCondition),
+	newInternalSpec(opcodeCheckVersion, spec.Command{Name: "check version", Arity: 3, FirstKey: 1, LastKey: 1, KeyStep: 1}, runCondition).withScope(scopeVersion),
+	newInternalSpec(opcodeLiteral, spec.Command{Name: "literal", Arity: 2}, runLiteral),
+	newInternalSpec(opcodeMarkWatch, spec.Command{Name: "mark watch", Arity: -1, Write: true}, runMarkWatch).markNonGrowing(),
+	newInternalSpec(opcodeCheckWatchMark, spec.Command{Name: "check watch mark", Arity: -1}, runCondition),
 }
 
 var specsByOpcode, specsByName = indexSpecs()
@@ -279,16 +236,4 @@ func indexSpecs() (byOpcode [256]*Spec, byName map[string]*Spec) {
 func ListSpecs() []*Spec { return publicSpecs }
 
 // FindSpec returns the command of the given name, in any case, or nil.
-func FindSpec(name []byte) *Spec { return FindByName(specsByName, name) }
-
-// FindByName looks name up in a table of lowercase command names, without allocating.
-func FindByName[Entry any](table map[string]*Entry, name []byte) *Entry {
-	var lowercase [16]byte
-	if len(name) > len(lowercase) {
-		return nil
-	}
-	for index, character := range name {
-		lowercase[index] = toLower(character)
-	}
-	return table[string(lowercase[:len(name)])]
-}
+func FindSpec(name []byte) *Spec { return spec.FindByName(specsByName, name) }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/spec"
 )
 
 // A reset revives nothing: a key or a field counts as expired only once a log entry has deleted or hidden it.
@@ -14,7 +15,7 @@ var _ kv.TimeResetter = Machine{}
 // floorSequenceBits leaves room for the ids that two blocks can generate.
 const floorSequenceBits = 15
 
-const errPurgeIncomplete = Error("ERR cluster time was corrected, and the hash takes this expiry only after its expired fields are purged")
+const errPurgeIncomplete = spec.Error("ERR cluster time was corrected, and the hash takes this expiry only after its expired fields are purged")
 
 // EncodeTimeReset implements kv.TimeResetter.
 func (Machine) EncodeTimeReset(timestampMs int64) []byte {

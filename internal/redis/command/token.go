@@ -3,13 +3,15 @@ package command
 import (
 	"encoding/binary"
 	"time"
+
+	"sunkv/internal/redis/spec"
 )
 
 const (
 	// tokenTimerMilliseconds rounds tokens' expiry up, so that a shard spends one log entry a minute on it.
 	tokenTimerMilliseconds = int64(time.Minute / time.Millisecond)
-	// tokenLifetimeMilliseconds is TokenRetention on a monotonic clock that runs 5% fast.
-	tokenLifetimeMilliseconds = int64(TokenRetention/time.Millisecond) * 105 / 100
+	// tokenLifetimeMilliseconds is spec.TokenRetention on a monotonic clock that runs 5% fast.
+	tokenLifetimeMilliseconds = int64(spec.TokenRetention/time.Millisecond) * 105 / 100
 )
 
 func encodeTokenKey(token []byte) []byte { return append([]byte{prefixToken}, token...) }
@@ -17,7 +19,7 @@ func encodeTokenKey(token []byte) []byte { return append([]byte{prefixToken}, to
 // retainToken schedules the deletion of a new token.
 func (e *execution) retainToken(token []byte) {
 	if e.version < 3 {
-		e.addTimer(e.computeTokenDue(TokenRetention.Milliseconds()), timerToken, token, nil)
+		e.addTimer(e.computeTokenDue(spec.TokenRetention.Milliseconds()), timerToken, token, nil)
 		return
 	}
 	e.addTokenTimer(token, tokenLifetimeMilliseconds)

@@ -5,6 +5,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // Transaction collects the watched keys and then the commands of a MULTI block. Its zero value is empty. After a
@@ -42,14 +43,14 @@ func (t *Transaction) AddWatches(keys [][]byte, result []byte) error {
 }
 
 // AddCommand queues a command. words starts with its name.
-func (t *Transaction) AddCommand(spec *Spec, words [][]byte) error {
-	if err := spec.declare(&t.request, words); err != nil {
+func (t *Transaction) AddCommand(added *Spec, words [][]byte) error {
+	if err := added.declare(&t.request, words); err != nil {
 		return err
 	}
 	var err error
-	switch spec.opcode {
+	switch added.opcode {
 	case opcodeWatch:
-		err = NewNotInBlockError(spec.Name)
+		err = NewNotInBlockError(added.Name)
 	case opcodeRequire:
 		_, err = parseRequirement(words[1:])
 	case opcodeOnce:
@@ -59,22 +60,22 @@ func (t *Transaction) AddCommand(spec *Spec, words [][]byte) error {
 		return err
 	}
 	t.commandCount++
-	return t.appendCommand(spec.opcode, words[1:]...)
+	return t.appendCommand(added.opcode, words[1:]...)
 }
 
 // NewNotInBlockError returns the reply to a command that cannot be queued.
 func NewNotInBlockError(name string) error {
-	return Errorf("ERR Command '%s' not allowed inside a transaction", name)
+	return spec.Errorf("ERR Command '%s' not allowed inside a transaction", name)
 }
 
 func (t *Transaction) checkOnce(token []byte) error {
 	if t.commandCount > 0 {
-		return Error("ERR ONCE must be the first command after MULTI")
+		return spec.Error("ERR ONCE must be the first command after MULTI")
 	}
 	if len(token) == 0 {
-		return Error("ERR ONCE token is empty")
+		return spec.Error("ERR ONCE token is empty")
 	}
-	return checkLength("ONCE token", len(token), MaxTokenBytes)
+	return spec.CheckLength("ONCE token", len(token), spec.MaxTokenBytes)
 }
 
 // AddReply queues a command that touches no key, by its encoded reply.
@@ -84,12 +85,12 @@ func (t *Transaction) AddReply(reply []byte) error {
 }
 
 func (t *Transaction) appendCommand(opcode byte, arguments ...[]byte) error {
-	if t.watchCount+t.commandCount > MaxBlockCommands {
-		return Errorf("ERR block exceeds the limit of %d commands and watched keys", MaxBlockCommands)
+	if t.watchCount+t.commandCount > spec.MaxBlockCommands {
+		return spec.Errorf("ERR block exceeds the limit of %d commands and watched keys", spec.MaxBlockCommands)
 	}
 	t.reserveHeader()
 	length := 1 + countChunkBytes(arguments)
-	if err := checkLength("block", t.Size()+binary.MaxVarintLen32+length, MaxRequestBytes); err != nil {
+	if err := spec.CheckLength("block", t.Size()+binary.MaxVarintLen32+length, spec.MaxRequestBytes); err != nil {
 		return err
 	}
 	t.request.Payload = appendChunks(append(binary.AppendUvarint(t.request.Payload, uint64(length)), opcode), arguments)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/spec"
 )
 
 // Version 4 logged a mark when a cluster client used WATCH, and refused the blocks that named a recent one. No later version
@@ -18,7 +19,7 @@ const (
 	watchMarkPurgeInterval = 32
 )
 
-const errLostWatch = Error("UNAVAILABLE request was not applied: the slot map has changed, so a WATCH for this block may be on another connection; repeat both")
+const errLostWatch = spec.Error("UNAVAILABLE request was not applied: the slot map has changed, so a WATCH for this block may be on another connection; repeat both")
 
 // These encode the protocol of a misrouted WATCH in a mark and in a filter.
 const (

@@ -1,6 +1,9 @@
 package command
 
-import "sunkv/internal/kv"
+import (
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/spec"
+)
 
 // A request's work is the record bytes that it reads and writes, plus a charge in bytes for each operation. The charges
 // follow the operations' CPU time. Results depend on them, so they are part of the stored format. They count only
@@ -80,7 +83,7 @@ func (e *execution) checkWork() error {
 // checkLookups returns an error if reading recordCount records would exceed the work limit. encodeKey returns the key
 // of each. It reads them only if their number does not settle that.
 func (e *execution) checkLookups(recordCount int, encodeKey func(index int) []byte) error {
-	if e.version < 3 || recordCount <= 1+(maxWorkBytes-e.workBytes())/MaxValueBytes {
+	if e.version < 3 || recordCount <= 1+(maxWorkBytes-e.workBytes())/spec.MaxValueBytes {
 		return nil
 	}
 	accessedBytes, chargedBytes := e.accessedBytes, e.chargedBytes

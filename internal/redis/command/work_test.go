@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/testing/resptest"
 )
 
@@ -85,7 +86,7 @@ var costlyBlocks = []struct {
 	maxSuccessCount      int
 }{
 	{"small fields", "HSET h" + repeatIndexed(" %d v", 1000), "HSCAN h 0 COUNT 1000 MATCH none;", 1000},
-	{"pattern", "HSET h " + strings.Repeat("a", MaxKeyBytes) + " v", "HSCAN h 0 MATCH *" + strings.Repeat("a", 250) + "b;", 400},
+	{"pattern", "HSET h " + strings.Repeat("a", spec.MaxKeyBytes) + " v", "HSCAN h 0 MATCH *" + strings.Repeat("a", 250) + "b;", 400},
 	{"float", "SET f 0", "INCRBYFLOAT f 1e-4900;", 200},
 	{"missing fields", "HSET h" + repeatIndexed(" %d v", 100), "HDEL h" + strings.Repeat(" x", 100) + ";", 3000},
 }
@@ -95,9 +96,9 @@ func TestBlockStopsAtTheWorkLimit(t *testing.T) {
 	for _, block := range costlyBlocks {
 		h := newHarness(t)
 		h.call("%s", block.setup)
-		replies := h.call("%s", strings.Repeat(block.command, MaxBlockCommands)).Elements
+		replies := h.call("%s", strings.Repeat(block.command, spec.MaxBlockCommands)).Elements
 		successCount := slices.IndexFunc(replies, isErrorReply)
-		if successCount < 1 || successCount > block.maxSuccessCount || !replies[MaxBlockCommands-1].Matches(tooMuchWorkReply) {
+		if successCount < 1 || successCount > block.maxSuccessCount || !replies[spec.MaxBlockCommands-1].Matches(tooMuchWorkReply) {
 			t.Errorf("%s: the first error has index %d, expected 1 to %d", block.name, successCount, block.maxSuccessCount)
 		}
 	}
@@ -108,7 +109,7 @@ func BenchmarkBlockAtTheWorkLimit(b *testing.B) {
 		b.Run(block.name, func(b *testing.B) {
 			h := newHarness(b)
 			h.call("%s", block.setup)
-			for request := h.encode(strings.Repeat(block.command, MaxBlockCommands)); b.Loop(); {
+			for request := h.encode(strings.Repeat(block.command, spec.MaxBlockCommands)); b.Loop(); {
 				h.execute(request)
 			}
 		})
@@ -124,8 +125,8 @@ func TestLegacyBlockPaysOnlyForRecordBytes(t *testing.T) {
 
 func TestCommandOnTooManyLargeRecordsChangesNothing(t *testing.T) {
 	t.Parallel()
-	const count = maxWorkBytes/MaxValueBytes + 10
-	value := strings.Repeat("x", MaxValueBytes-1)
+	const count = maxWorkBytes/spec.MaxValueBytes + 10
+	value := strings.Repeat("x", spec.MaxValueBytes-1)
 	for _, test := range []struct {
 		add, countCommand string
 		refused           []string
@@ -150,7 +151,7 @@ func TestCommandOnTooManyLargeRecordsChangesNothing(t *testing.T) {
 }
 
 func TestLargestCommandsOnSmallRecordsSucceed(t *testing.T) {
-	const count = MaxArgumentCount/2 - 1
+	const count = spec.MaxArgumentCount/2 - 1
 	h := newHarness(t)
 	h.expect("MSET"+repeatIndexed(" %d v", count), "+OK")
 	h.expect("DEL"+repeatIndexed(" %d", 2*count), fmt.Sprint(":", count))
@@ -163,7 +164,7 @@ func TestTrimStopsAtTheWorkLimit(t *testing.T) {
 	const count, keptCount = 150, 70
 	h := newHarness(t)
 	for index := range count {
-		h.call("XADD s %d f %s", index+1, strings.Repeat("x", MaxValueBytes-1))
+		h.call("XADD s %d f %s", index+1, strings.Repeat("x", spec.MaxValueBytes-1))
 	}
 	for _, text := range []string{"XTRIM s MAXLEN 70", "XTRIM s MINID 81", "XADD s MAXLEN 70 1000 f v"} {
 		h.expect(text, "-ERR exact trim scans more than...")
@@ -173,7 +174,7 @@ func TestTrimStopsAtTheWorkLimit(t *testing.T) {
 		h.shard.Cost = kvtest.Cost{}
 		reply := h.call("XTRIM s MINID ~ 81")
 		var stepCount int
-		if _, _ = fmt.Sscanf(reply.String(), ":%d", &stepCount); stepCount == 0 || h.shard.Cost.Scanned > maxWorkBytes/MaxValueBytes+5 {
+		if _, _ = fmt.Sscanf(reply.String(), ":%d", &stepCount); stepCount == 0 || h.shard.Cost.Scanned > maxWorkBytes/spec.MaxValueBytes+5 {
 			t.Fatalf("an approximate trim returned %s after scanning %d entries", reply, h.shard.Cost.Scanned)
 		}
 		deletedCount += stepCount

@@ -5,24 +5,25 @@ import (
 	"math"
 
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // defaultInfoEntryCount is the COUNT of XINFO STREAM FULL.
 const defaultInfoEntryCount = 10
 
 func runXInfo(e *execution, arguments [][]byte) error {
-	isGroups := IsKeyword(arguments[0], "groups")
+	isGroups := spec.IsKeyword(arguments[0], "groups")
 	if isGroups && len(arguments) > 2 {
-		return NewArityError("xinfo|groups")
-	} else if !isGroups && !IsKeyword(arguments[0], "stream") {
-		return Errorf("ERR unknown subcommand '%.64s', expected XINFO STREAM or XINFO GROUPS", arguments[0])
+		return spec.NewArityError("xinfo|groups")
+	} else if !isGroups && !spec.IsKeyword(arguments[0], "stream") {
+		return spec.Errorf("ERR unknown subcommand '%.64s', expected XINFO STREAM or XINFO GROUPS", arguments[0])
 	}
 	s, err := e.loadStream(arguments[1])
 	switch {
 	case err != nil:
 		return err
 	case !s.object.exists():
-		return Error("ERR no such key")
+		return spec.Error("ERR no such key")
 	case isGroups:
 		e.reply = resp.AppendArray(e.reply, 0)
 		return nil
@@ -35,12 +36,12 @@ func runXInfo(e *execution, arguments [][]byte) error {
 }
 
 func (e *execution) replyFullStreamInfo(s *stream, options [][]byte) (err error) {
-	if !IsKeyword(options[0], "full") || len(options) != 1 && (len(options) != 3 || !IsKeyword(options[1], "count")) {
-		return Error("ERR unknown subcommand or wrong number of arguments for 'STREAM'. Try XINFO HELP.")
+	if !spec.IsKeyword(options[0], "full") || len(options) != 1 && (len(options) != 3 || !spec.IsKeyword(options[1], "count")) {
+		return spec.Error("ERR unknown subcommand or wrong number of arguments for 'STREAM'. Try XINFO HELP.")
 	}
 	limit := int64(-1)
 	if len(options) == 3 {
-		if limit, err = parseInteger(options[2]); err != nil {
+		if limit, err = spec.ParseInteger(options[2]); err != nil {
 			return err
 		}
 	}

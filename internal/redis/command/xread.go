@@ -3,73 +3,22 @@ package command
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
-	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
-
-// BlockForever is the block timeout of XREAD BLOCK 0. It is long enough never to pass, and short enough to add to a time.
-const BlockForever = 100 * 365 * 24 * time.Hour
 
 // commandHeaderBytes is the size of a single command's payload header and opcode.
 const commandHeaderBytes = 2
 
 type xreadOptions struct {
-	limit int64
-	// blockTimeout is 0 without BLOCK.
-	blockTimeout time.Duration
-	// failsIfTrimmed is the option TRIMMED ERROR.
-	failsIfTrimmed bool
-	keys, ids      [][]byte
+	spec.XReadOptions
 	// quotaBytes is each stream's share of a reply that cannot hold all entries, or 0.
 	quotaBytes int
 	// mayOmitStreams ends the reply before the first stream that does not fit.
 	mayOmitStreams bool
-}
-
-func parseXRead(arguments [][]byte) (options xreadOptions, err error) {
-	options.limit = math.MaxInt64
-	for ; len(arguments) > 1 && err == nil; arguments = arguments[2:] {
-		switch name := arguments[0]; {
-		case IsKeyword(name, "block"):
-			options.blockTimeout, err = parseBlockTimeout(arguments[1])
-		case IsKeyword(name, "count"):
-			if options.limit, err = parseInteger(arguments[1]); options.limit <= 0 {
-				options.limit = math.MaxInt64
-			}
-		case IsKeyword(name, "trimmed") && IsKeyword(arguments[1], "error"):
-			options.failsIfTrimmed = true
-		case IsKeyword(name, "streams"):
-			operands := arguments[1:]
-			if len(operands)%2 != 0 {
-				return options, Error("ERR Unbalanced 'xread' list of streams: for each stream key an ID or '$' must be specified.")
-			}
-			options.keys, options.ids = operands[:len(operands)/2], operands[len(operands)/2:]
-			return options, nil
-		default:
-			err = ErrSyntax
-		}
-	}
-	if err == nil {
-		err = ErrSyntax
-	}
-	return options, err
-}
-
-func parseBlockTimeout(text []byte) (time.Duration, error) {
-	milliseconds, err := parseInteger(text)
-	switch {
-	case err != nil:
-		return 0, Error("ERR timeout is not an integer or out of range")
-	case milliseconds < 0:
-		return 0, Error("ERR timeout is negative")
-	case milliseconds == 0 || milliseconds > BlockForever.Milliseconds():
-		return BlockForever, nil
-	}
-	return time.Duration(milliseconds) * time.Millisecond, nil
 }
 
 // resolveReadID returns the id after which XREAD returns entries: "$" is the last id, and "+" precedes it. As in
@@ -84,26 +33,26 @@ func resolveReadID(s *stream, text []byte) (streamID, error) {
 		}
 		return s.last.decrement(), nil
 	case ">":
-		return streamID{}, Error("ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.")
+		return streamID{}, spec.Error("ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.")
 	}
 	return parseStreamID(text, 0)
 }
 
 func runXRead(e *execution, arguments [][]byte) error {
-	options, err := parseXRead(arguments)
+	options, err := spec.ParseXRead(arguments)
 	if err != nil {
 		return err
 	}
-	return e.readStreams(options)
+	return e.readStreams(xreadOptions{XReadOptions: options})
 }
 
 // readStreams shortens a reply that is too large only for a blocking read, whose client continues from the last id.
 func (e *execution) readStreams(options xreadOptions) error {
-	mayShorten, isTooLarge := e.version >= 4 && options.blockTimeout != 0 && !e.inBlock && options.quotaBytes == 0, false
+	mayShorten, isTooLarge := e.version >= 4 && options.BlockTimeout != 0 && !e.inBlock && options.quotaBytes == 0, false
 	start, streamCount := len(e.reply), 0
-	positions, keyVersions := make([]streamID, len(options.keys)), make([]uint64, len(options.keys))
+	positions, keyVersions := make([]streamID, len(options.Keys)), make([]uint64, len(options.Keys))
 	var typeErr error
-	for index, key := range options.keys {
+	for index, key := range options.Keys {
 		if err := e.checkWork(); err != nil {
 			return err
 		}
@@ -115,11 +64,11 @@ func (e *execution) readStreams(options xreadOptions) error {
 		if s.object.exists() {
 			keyVersions[index] = s.object.version
 		}
-		if positions[index], err = resolveReadID(&s, options.ids[index]); err != nil {
+		if positions[index], err = resolveReadID(&s, options.IDs[index]); err != nil {
 			return err
 		}
-		if options.failsIfTrimmed && positions[index].isBefore(s.lastTrimmed) {
-			return Errorf("TRIMMED %s is the last trimmed id of key %.128q, and is after %s", s.lastTrimmed.appendText(nil), key, positions[index].appendText(nil))
+		if options.FailsIfTrimmed && positions[index].isBefore(s.lastTrimmed) {
+			return spec.Errorf("TRIMMED %s is the last trimmed id of key %.128q, and is after %s", s.lastTrimmed.appendText(nil), key, positions[index].appendText(nil))
 		}
 		hasEntries := positions[index].isBefore(s.last)
 		if !isTooLarge {
@@ -133,7 +82,7 @@ func (e *execution) readStreams(options xreadOptions) error {
 				return err
 			}
 		}
-		if !hasEntries || string(options.ids[index]) == "+" {
+		if !hasEntries || string(options.IDs[index]) == "+" {
 			e.observeValue(key)
 		}
 		if hasEntries {
@@ -144,7 +93,7 @@ func (e *execution) readStreams(options xreadOptions) error {
 		e.reply = e.reply[:start]
 		return e.readStreamsWithinQuota(options, streamCount)
 	}
-	isBlocked := streamCount == 0 && options.blockTimeout != 0 && !e.inBlock
+	isBlocked := streamCount == 0 && options.BlockTimeout != 0 && !e.inBlock
 	switch {
 	case isBlocked:
 		e.replyBlocked(positions)
@@ -167,12 +116,12 @@ func (e *execution) readStreams(options xreadOptions) error {
 // client that repeats "+", or the "$" that a resumed read has replaced, would skip the entries of an omitted stream.
 func (e *execution) readStreamsWithinQuota(options xreadOptions, streamCount int) error {
 	start := len(e.reply)
-	options.quotaBytes = MaxReplyBytes / streamCount
+	options.quotaBytes = spec.MaxReplyBytes / streamCount
 	err := e.readStreams(options)
 	if errors.Is(err, errReplyTooLarge) {
 		// The first entries of some streams exceed their quota.
-		e.reply, options.limit = e.reply[:start], 1
-		options.mayOmitStreams = !e.isResumed && !slices.ContainsFunc(options.ids, func(id []byte) bool { return string(id) == "+" })
+		e.reply, options.Limit = e.reply[:start], 1
+		options.mayOmitStreams = !e.isResumed && !slices.ContainsFunc(options.IDs, func(id []byte) bool { return string(id) == "+" })
 		return e.readStreams(options)
 	}
 	return err
@@ -188,7 +137,7 @@ func (e *execution) replyEntriesAfter(s *stream, position streamID, options *xre
 		e.reply = resp.AppendArray(e.reply, 2)
 	}
 	e.reply = resp.AppendBulk(e.reply, s.object.key)
-	entryCount, err := e.replyEntriesWithin(s, position.increment(), maxStreamID, false, options.limit, options.quotaBytes)
+	entryCount, err := e.replyEntriesWithin(s, position.increment(), maxStreamID, false, options.Limit, options.quotaBytes)
 	if entryCount == 0 {
 		e.reply = e.reply[:start]
 	}

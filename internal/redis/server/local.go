@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // compatibleVersion is the Redis version that clients see. From version 8 on, some require CLUSTER SHARDS.
@@ -41,7 +42,7 @@ var (
 // The table is filled here because COMMAND refers to it.
 func init() {
 	add := func(name string, arity int, inBlock blockRule, run func(*connection, [][]byte) error) *localCommand {
-		added := &localCommand{Spec: command.Spec{Name: name, Arity: arity}, inBlock: inBlock, run: run}
+		added := &localCommand{Spec: command.Spec{Command: spec.Command{Name: name, Arity: arity}}, inBlock: inBlock, run: run}
 		localCommands, localCommandsByName[name] = append(localCommands, added), added
 		return added
 	}

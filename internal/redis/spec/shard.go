@@ -1,4 +1,4 @@
-package command
+package spec
 
 import (
 	"bytes"
@@ -13,8 +13,8 @@ import (
 // DefaultShard holds the keys that have no hash tag.
 const DefaultShard = "default"
 
-// findHashTag returns the text between the first '{' and the next '}', or nil if there is none.
-func findHashTag(key []byte) []byte {
+// FindHashTag returns the text between the first '{' and the next '}', or nil if there is none.
+func FindHashTag(key []byte) []byte {
 	open := bytes.IndexByte(key, '{')
 	if open < 0 {
 		return nil
@@ -28,7 +28,7 @@ func findHashTag(key []byte) []byte {
 
 // FindSlotName returns the part of key from which clients compute its hash slot.
 func FindSlotName(key []byte) []byte {
-	if tag := findHashTag(key); tag != nil {
+	if tag := FindHashTag(key); tag != nil {
 		return tag
 	}
 	return key
@@ -36,7 +36,7 @@ func FindSlotName(key []byte) []byte {
 
 // FindShardName returns the name of the shard that holds key.
 func FindShardName(key []byte) string {
-	if tag := findHashTag(key); tag != nil {
+	if tag := FindHashTag(key); tag != nil {
 		return string(tag)
 	}
 	return DefaultShard
@@ -49,8 +49,8 @@ func findNameSlot(tag []byte) *atomic.Pointer[string] {
 	return &shardNames[xxhash.Sum64(tag)%uint64(len(shardNames))]
 }
 
-// internShardName validates a hash tag and returns it as a string. A nil tag is DefaultShard.
-func internShardName(tag []byte) (string, error) {
+// InternShardName validates a hash tag and returns it as a string. A nil tag is DefaultShard.
+func InternShardName(tag []byte) (string, error) {
 	if tag == nil {
 		return DefaultShard, nil
 	}
@@ -58,7 +58,7 @@ func internShardName(tag []byte) (string, error) {
 	if cached := entry.Load(); cached != nil && *cached == string(tag) {
 		return *cached, nil
 	}
-	if err := checkLength("hash tag", len(tag), kv.MaxShardNameBytes); err != nil {
+	if err := CheckLength("hash tag", len(tag), kv.MaxShardNameBytes); err != nil {
 		return "", err
 	}
 	if !utf8.Valid(tag) {

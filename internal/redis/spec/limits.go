@@ -1,4 +1,4 @@
-package command
+package spec
 
 import (
 	"time"
@@ -6,7 +6,7 @@ import (
 	"sunkv/internal/kv"
 )
 
-// Limits on clients' input and on replies. Apply depends on them, so they are part of the stored format.
+// Limits on clients' input and on replies. The state machine depends on them, so they are part of the stored format.
 const (
 	// MaxKeyBytes limits a key, the name of a hash field and a member.
 	MaxKeyBytes = 1024
@@ -27,8 +27,8 @@ const (
 	// WatchRetention is the least cluster time for which WATCH tracks a missing key. A later EXEC can abort.
 	WatchRetention = 5 * time.Minute
 
-	// maxExemptErrorBytes is the longest error that does not count against MaxReplyBytes.
-	maxExemptErrorBytes = 200
+	// maxPatternBytes bounds the cost of matching a pattern.
+	maxPatternBytes = 256
 	// maxScanCount limits the records that one SCAN or HSCAN visits, whatever its COUNT is.
 	maxScanCount = 1000
 )

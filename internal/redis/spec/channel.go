@@ -1,23 +1,26 @@
-package command
+package spec
 
 import "bytes"
 
 // FindChannelShard validates a channel's name and returns its shard.
 func FindChannelShard(channel []byte) (string, error) {
-	if err := checkLength("channel", len(channel), MaxKeyBytes); err != nil {
+	if err := CheckLength("channel", len(channel), MaxKeyBytes); err != nil {
 		return "", err
 	}
-	return internShardName(findHashTag(channel))
+	return InternShardName(FindHashTag(channel))
 }
 
 // FindPatternShard validates a pattern of channels and returns the one shard that it covers.
 func FindPatternShard(pattern []byte) (string, error) {
-	if err := checkLength("pattern", len(pattern), maxPatternBytes); err != nil {
+	if err := CheckLength("pattern", len(pattern), maxPatternBytes); err != nil {
 		return "", err
 	}
-	tag := findHashTag(pattern)
+	tag := FindHashTag(pattern)
 	if bytes.ContainsAny(tag, globCharacters) {
 		return "", Errorf("ERR a pattern covers one shard, but its hash tag %q has a wildcard", tag)
 	}
-	return internShardName(tag)
+	return InternShardName(tag)
 }
+
+// globCharacters have a special meaning in a pattern.
+const globCharacters = `*?[\`

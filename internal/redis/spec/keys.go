@@ -1,0 +1,71 @@
+package spec
+
+import (
+	"slices"
+	"time"
+)
+
+// FindKeys returns the arguments from the first key to the last, and the distance between keys. words starts with the
+// command's name, and satisfies its arity.
+func (c *Command) FindKeys(words [][]byte) (keys [][]byte, step int, err error) {
+	switch {
+	case c.Name == "xread":
+		options, err := ParseXRead(words[1:])
+		return options.Keys, 1, err
+	case c.hasKeyCount && c.Write:
+		keys, _, err = c.CutCountedKeys(words[2:])
+		return slices.Concat(words[1:2], keys), 1, err
+	case c.hasKeyCount:
+		keys, _, err = c.CutCountedKeys(words[1:])
+		return keys, 1, err
+	case c.FirstKey == 0:
+		return nil, 1, nil
+	case c.LastKey < 0:
+		return words[c.FirstKey:], c.KeyStep, nil
+	}
+	return words[c.FirstKey : c.LastKey+1], c.KeyStep, nil
+}
+
+// CutCountedKeys splits arguments, which start with the number of keys, into those keys and the options.
+func (c *Command) CutCountedKeys(arguments [][]byte) (keys, options [][]byte, err error) {
+	keyCount, err := ParseInteger(arguments[0])
+	switch isCardinality := c.Name == "sintercard"; {
+	case isCardinality && keyCount < 1:
+		err = Error("ERR numkeys should be greater than 0")
+	case err != nil:
+	case keyCount < 1:
+		err = Errorf("ERR at least 1 input key is needed for '%s' command", c.Name)
+	case keyCount < int64(len(arguments)):
+		return arguments[1 : 1+keyCount], arguments[1+keyCount:], nil
+	case isCardinality:
+		err = Error("ERR Number of keys can't be greater than number of args")
+	default:
+		err = ErrSyntax
+	}
+	return nil, nil, err
+}
+
+// FindRoutingKey returns a key in the shard of a command, unless the command is invalid. words starts with its name.
+func (c *Command) FindRoutingKey(words [][]byte) (key string, found bool) {
+	if !c.AcceptsCount(len(words)) {
+		return "", false
+	}
+	if c.Name == "scan" {
+		tag, err := FindScanShard(words[1:])
+		return "{" + string(tag) + "}", err == nil
+	}
+	keys, _, err := c.FindKeys(words)
+	if err != nil || len(keys) == 0 {
+		return "", false
+	}
+	return string(keys[0]), true
+}
+
+// BlockTimeout returns how long a valid command may wait for data, or 0 if it never waits.
+func (c *Command) BlockTimeout(words [][]byte) time.Duration {
+	if c.Name != "xread" {
+		return 0
+	}
+	options, _ := ParseXRead(words[1:])
+	return options.BlockTimeout
+}

@@ -1,0 +1,62 @@
+package spec
+
+import (
+	"math"
+	"time"
+)
+
+// BlockForever is the block timeout of XREAD BLOCK 0. It is long enough never to pass, and short enough to add to a time.
+const BlockForever = 100 * 365 * 24 * time.Hour
+
+// XReadOptions are the arguments of XREAD.
+type XReadOptions struct {
+	Limit int64
+	// BlockTimeout is 0 without BLOCK.
+	BlockTimeout time.Duration
+	// FailsIfTrimmed is the option TRIMMED ERROR.
+	FailsIfTrimmed bool
+	Keys, IDs      [][]byte
+}
+
+// ParseXRead takes the arguments after the command's name.
+func ParseXRead(arguments [][]byte) (options XReadOptions, err error) {
+	options.Limit = math.MaxInt64
+	for ; len(arguments) > 1 && err == nil; arguments = arguments[2:] {
+		switch name := arguments[0]; {
+		case IsKeyword(name, "block"):
+			options.BlockTimeout, err = parseBlockTimeout(arguments[1])
+		case IsKeyword(name, "count"):
+			if options.Limit, err = ParseInteger(arguments[1]); options.Limit <= 0 {
+				options.Limit = math.MaxInt64
+			}
+		case IsKeyword(name, "trimmed") && IsKeyword(arguments[1], "error"):
+			options.FailsIfTrimmed = true
+		case IsKeyword(name, "streams"):
+			operands := arguments[1:]
+			if len(operands)%2 != 0 {
+				return options, Error("ERR Unbalanced 'xread' list of streams: for each stream key an ID or '$' must be specified.")
+			}
+			options.Keys, options.IDs = operands[:len(operands)/2], operands[len(operands)/2:]
+			return options, nil
+		default:
+			err = ErrSyntax
+		}
+	}
+	if err == nil {
+		err = ErrSyntax
+	}
+	return options, err
+}
+
+func parseBlockTimeout(text []byte) (time.Duration, error) {
+	milliseconds, err := ParseInteger(text)
+	switch {
+	case err != nil:
+		return 0, Error("ERR timeout is not an integer or out of range")
+	case milliseconds < 0:
+		return 0, Error("ERR timeout is negative")
+	case milliseconds == 0 || milliseconds > BlockForever.Milliseconds():
+		return BlockForever, nil
+	}
+	return time.Duration(milliseconds) * time.Millisecond, nil
+}
