@@ -39,13 +39,14 @@ func TestClientsKeepOrderAndConditionsWhileNodesFail(t *testing.T) {
 				address = startHAProxy(t, cluster.Nodes()[:2], "")
 				setRegionalAddress(t, cluster, address)
 			}
-			// Each fault after the first affects all sessions, since they have moved to that node.
+			// Each fault after the first affects all sessions, since they have moved to that node. The partition does not end.
 			checkClientsDuring(t, cluster, address, func() {
 				if err := errors.Join(cluster.RestartNode(t.Context(), "tokyo-1"), cluster.RestartNode(t.Context(), "tokyo-2")); err != nil {
 					t.Fatal(err)
 				}
 				for _, fault := range []devcluster.Fault{
 					{Action: "pause", Target: "tokyo-1", Duration: 3500 * time.Millisecond}, {Action: "kill", Target: "tokyo-2", Duration: 2 * time.Second},
+					{Action: "partition", Target: "tokyo-1"},
 				} {
 					time.Sleep(2 * time.Second)
 					if err := cluster.StartFault(fault); err != nil {

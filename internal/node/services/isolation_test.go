@@ -26,3 +26,16 @@ func TestOnlyNodesWithoutOtherRegionsReportIsolation(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	expectIsolatedRegion("")
 }
+
+// An isolated node contacts further peers, whose silence starts later.
+func TestIsolatedNodeReportsItWithoutInterruption(t *testing.T) {
+	c := startCluster(t, 6, 2)
+	c.partition(c.Node("a1"))
+	c.RunFor(4 * time.Second)
+	for elapsed := 4 * time.Second; elapsed < time.Minute; elapsed += 200 * time.Millisecond {
+		if c.Node("a1").DescribeIsolation() == "" {
+			t.Fatalf("a1 reports no isolation %v after its partition", elapsed)
+		}
+		c.RunFor(200 * time.Millisecond)
+	}
+}

@@ -43,6 +43,14 @@ func (m *Monitor) updateIsolation() {
 // IsIsolated reports that this node reaches no other region, so that a peer's silence is not the peer's fault.
 func (m *Monitor) IsIsolated() bool { return m.isolation.isActive }
 
+// IsolatedFor returns for how long IsIsolated has been true, or 0.
+func (m *Monitor) IsolatedFor() time.Duration {
+	if !m.isolation.isActive {
+		return 0
+	}
+	return m.config.Loop.Now().Sub(m.isolation.startedAt)
+}
+
 // FindIsolationEnd returns the last time up to now at which IsIsolated was true, or 0.
 func (m *Monitor) FindIsolationEnd(now mono.Time) mono.Time {
 	if m.isolation.isActive {

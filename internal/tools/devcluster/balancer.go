@@ -15,9 +15,10 @@ import (
 
 const (
 	healthCheckInterval = 250 * time.Millisecond
-	// failureTimeout is for how long a node fails its checks before its sessions are closed. It exceeds the default command
-	// deadline, so a node that was paused refuses the writes that waited in them.
-	failureTimeout = 2200 * time.Millisecond
+	// A node's sessions are closed after maxFailureCount failed checks in a row. For a paused node, those take longer than the
+	// default command deadline, so it refuses the writes that waited in them.
+	healthCheckTimeout = time.Second
+	maxFailureCount    = 2
 	// lingerTimeout is how long a session discards input after its node has closed it. Unread input would cause a reset, which
 	// can destroy the last replies.
 	lingerTimeout = time.Second
@@ -68,7 +69,7 @@ func (b *balancer) serveSession(ctx context.Context, client *net.TCPConn, firstI
 		if node.isUnready.Load() {
 			continue
 		}
-		if upstream, err := (&net.Dialer{Timeout: failureTimeout}).DialContext(ctx, "tcp", node.clientAddress); err == nil {
+		if upstream, err := (&net.Dialer{Timeout: healthCheckTimeout}).DialContext(ctx, "tcp", node.clientAddress); err == nil {
 			node.relaySession(ctx, client, upstream.(*net.TCPConn))
 			return
 		}
@@ -99,14 +100,17 @@ func (b *backend) relaySession(ctx context.Context, client, upstream *net.TCPCon
 
 // checkHealth runs until ctx ends. A draining node gets no new session, and closes the others itself.
 func (b *backend) checkHealth(ctx context.Context) {
-	for lastSuccess := time.Now(); ctx.Err() == nil; time.Sleep(healthCheckInterval) {
-		check, cancel := context.WithTimeout(ctx, failureTimeout)
+	for failureCount := 0; ctx.Err() == nil; time.Sleep(healthCheckInterval) {
+		check, cancel := context.WithTimeout(ctx, healthCheckTimeout)
 		err := b.admin.Get(check, "/readyz/serving?drain=404", nil)
 		cancel()
 		b.isUnready.Store(err != nil)
 		if err == nil || adminapi.HasStatus(err, http.StatusNotFound) {
-			lastSuccess = time.Now()
-		} else if time.Since(lastSuccess) >= failureTimeout {
+			failureCount = 0
+			continue
+		}
+		failureCount++
+		if failureCount >= maxFailureCount {
 			for _, endSession := range b.sessions.Range {
 				endSession.(context.CancelFunc)()
 			}

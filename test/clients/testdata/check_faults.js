@@ -91,17 +91,21 @@ async function checkMessages(subscriber, writer, channel) {
 async function main() {
   const writer = await createClient({ url: writerURL }).connect();
   const checks = [];
+  const idleChecks = [];
   for (const name of Object.keys(constructors)) {
     const [client, subscriber] = [await connectClient(name), await connectClient(name, true)];
     for (const tag of ["{a}", "{b}", "{c}"]) {
       checks.push(checkOrder(client, `${tag}order of ${name}`), checkMessages(subscriber, writer, `${tag}channel of ${name}`));
     }
     checks.push(checkRequire(client, writer, `{a}condition of ${name}`));
+    const idleClient = await connectClient(name);
+    idleChecks.push(() => Promise.all([idleClient.incr("{a}count"), subscriber.sSubscribe?.("{d}late", () => {}) ?? subscriber.ssubscribe("{d}late")]));
   }
   await sleep(1000);
   process.stdin.on("end", () => (isInputOpen = false)).resume();
   console.log("counting");
   await Promise.all(checks);
+  await Promise.all(idleChecks.map((check) => check()));
   process.exit(0);
 }
 

@@ -1,7 +1,7 @@
-"""A Socket.IO server with the Redis Streams adapter and connection state recovery exits during an outage of over 8 s.
+"""A Socket.IO server with the Redis Streams adapter and connection state recovery exits during an outage of over 1.8 s.
 
 Trigger: two of three regions are killed, and a user then disconnects from a server in the third.
-Cause: the adapter's persistSession ignores the promise of its SET, which fails after 8 s, and Node.js exits at an unhandled rejection.
+Cause: the adapter's persistSession ignores the promise of its SET, which fails at its deadline, and Node.js exits at an unhandled rejection.
 --control kills no node. Needs node and NODE_PATH with ioredis, socket.io, socket.io-client and the adapter.
 """
 
@@ -47,7 +47,7 @@ def run_case(is_control: bool, is_node_crash: bool) -> tuple[bool, str]:
                 cluster.stop_nodes("tokyo-1", "singapore-1")
             print(file=program.stdin, flush=True)
             if is_node_crash and not is_control:
-                time.sleep(2)
+                time.sleep(1)
                 cluster.stop_nodes("mumbai-1")
                 cluster.start_node("mumbai-1")
             errors = [line for line in program.communicate(timeout=30)[1].splitlines() if line.startswith(error_names)]
