@@ -2,6 +2,8 @@
 
 ## The slot map
 
+[One table of client libraries](client-contract.md) has replaced this design.
+
 **Problem.** `MOVED` went only to a connection that had fetched the map. ioredis and node-redis fetch it on a temporary one, so they never found an added node or left a removed one.
 A standalone client takes `MOVED` as an error, so it cannot go to every connection.
 

@@ -1,6 +1,6 @@
 # A go-redis ClusterClient stays at a silent node for a minute
 
-Status: open
+Status: documented limit
 
 **Found by** an independent check of the client libraries (a model), on real processes.
 
@@ -14,3 +14,5 @@ of a client with `MaxRedirects: -1`. The guide now sets `ClusterStateReloadInter
 **Test.** `TestGoRedisClusterLeavesASilentNode` passes with that option, and shows the default as an expected failure.
 
 **Cost.** None.
+
+**Outcome.** It [shows on Valkey too](../../client-contract.md#bugs-of-the-clients), so the clients guide states it, and the server has no code for it.

@@ -1,6 +1,6 @@
 # An idle ioredis Cluster fails its next commands after its master has restarted
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the fixes (a model), on real processes.
 
@@ -13,3 +13,5 @@ Status: open
 **Test.** `test/knownbugs/testdata/idle_ioredis_cluster_fails_after_planned_restart.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Outcome.** With [one table of libraries](../../client-contract.md), this client has a constant slot map. `TestClientsKeepOrderAndConditionsWhileNodesFail` replaces the script.

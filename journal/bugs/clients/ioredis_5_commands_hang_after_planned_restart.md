@@ -1,6 +1,6 @@
 # Commands of ioredis 5 hang after a restart
 
-Status: open
+Status: documented limit
 
 **Found by** an independent check of the client libraries (a model), on real processes.
 
@@ -18,3 +18,5 @@ It would also send `READONLY` and `READWRITE`, and a role turns off `redirectBat
 **Test.** `test/knownbugs/testdata/ioredis_5_commands_hang_after_planned_restart.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Outcome.** It [shows on Valkey too](../../client-contract.md#bugs-of-the-clients). `TestClientsKeepOrderAndConditionsWhileNodesFail` replaces the script, and checks that each command settles with the options of the guide.

@@ -1,6 +1,6 @@
 # An ioredis 5 Cluster gets retained shard messages twice
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the fixes in the Redis server (a model), on real processes.
 
@@ -11,3 +11,5 @@ Status: open
 **Fix.** None was attempted. The new owner cannot tell which connection of another node belongs to the same client. The retention stays, because each client of that test missed about 3,000 messages without it.
 
 **Test.** `test/knownbugs/testdata/ioredis_5_gets_retained_shard_messages_twice.py` is expected to fail.
+
+**Outcome.** With [one table of libraries](../../client-contract.md), this client has a constant slot map. `TestClientsKeepOrderAndConditionsWhileNodesFail` replaces the script.

@@ -1,6 +1,6 @@
 # An ioredis 5 Cluster misses shard messages when a node returns
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the client libraries (a model), on real processes.
 
@@ -25,3 +25,5 @@ On real processes, the original case lost no message in three runs. With joins, 
 
 **Cost.** The client keeps its outdated map for longer, so a pause of the previous owner also affects the retained channels. A connection without a retention still gets `MOVED` for a new channel of a moved slot.
 Version 5 then subscribes at the new owner, but never settles that command (from its source).
+
+**Outcome.** With [one table of libraries](../../client-contract.md), this client has a constant slot map. `TestClientsKeepOrderAndConditionsWhileNodesFail` replaces the script.

@@ -1,6 +1,6 @@
 # An SSUBSCRIBE of ioredis 5 hangs long after a node has returned
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the fixes in the Redis server (a model), on real processes.
 
@@ -12,3 +12,5 @@ Before the [retention](ioredis_5_misses_shard_messages_when_node_returns.md), 0 
 **Fix.** None was attempted. The retention stays, because it prevents lost messages.
 
 **Test.** `test/knownbugs/testdata/ioredis_5_subscribe_hangs_after_retention.py` is expected to fail.
+
+**Outcome.** With [one table of libraries](../../client-contract.md), this client has a constant slot map. `TestClientsKeepOrderAndConditionsWhileNodesFail` replaces the script.

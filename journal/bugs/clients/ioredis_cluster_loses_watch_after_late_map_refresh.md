@@ -1,6 +1,6 @@
 # An ioredis Cluster loses its WATCH after a late fetch of the map
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of clients (a model), on real processes.
 
@@ -26,3 +26,5 @@ The latter includes standalone ioredis clients without notifications. On a new c
 
 **What remains.** A mark expires 5 to 10 minutes after a `WATCH`, so one that stays open for longer can still be lost: `TestWatchThatOutlastsItsMarkIsNotLost` is expected to fail.
 A RESP2 connection that is [not recognized](ioredis_cluster_loses_watch_in_planned_restart.md) records no misrouted `WATCH` (reasoned).
+
+**Outcome.** With [one table of libraries](../../client-contract.md), the `WATCH` of this client gets an error, and its block aborts. `TestWatchOfASharedConnectionIsRefused` replaces the tests above.

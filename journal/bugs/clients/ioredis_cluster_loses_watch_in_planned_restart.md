@@ -1,6 +1,6 @@
 # An ioredis Cluster's blocks ran without their WATCH while a node was stopped
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the fixes (a model).
 
@@ -36,3 +36,5 @@ On real processes, 108 clients with six sets of options lost no increment and re
   and that has not renewed the check.
 
 Valkey loses the `WATCH` of every closed connection. Use `REQUIRE`, or leave those options at their defaults.
+
+**Outcome.** With [one table of libraries](../../client-contract.md), the `WATCH` of this client gets an error, and its block aborts. `TestWatchOfASharedConnectionIsRefused` replaces the tests above.

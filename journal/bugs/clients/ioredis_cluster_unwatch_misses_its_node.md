@@ -1,6 +1,6 @@
 # The UNWATCH of an ioredis Cluster misses its node
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the client libraries (a model), on real processes.
 
@@ -17,3 +17,5 @@ all of 20 attempts, so moving it to `EXEC` would cause endless retries.
 **Test.** `test/knownbugs/testdata/ioredis_cluster_unwatch_misses_its_node.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Outcome.** With [one table of libraries](../../client-contract.md), the `WATCH` of this client gets an error, and its block aborts. `TestWatchOfASharedConnectionIsRefused` replaces the tests above.

@@ -1,6 +1,6 @@
 # A misrouted WATCH refuses the blocks of standalone clients
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the `WATCH` fixes (a model), on real processes.
 
@@ -16,3 +16,5 @@ Status: partly fixed
 
 **What remains.** A `Cluster` with RESP2 and an old map still causes these refusals, because its new connection has a standalone client's handshake: `TestMisroutedRESP2WatchDoesNotRefuseStandaloneBlock` is expected to fail.
 Standalone clients with RESP3 and [without notifications](standalone_ioredis_refused_by_own_watch.md) are still refused too.
+
+**Outcome.** The watch marks and the delays after a slot change gave way to [one table of libraries](../../client-contract.md). `TestSlotChangeDoesNotAffectASharedConnection` replaces the tests above.

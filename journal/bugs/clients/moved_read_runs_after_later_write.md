@@ -1,6 +1,6 @@
 # A redirected read ran after a later write
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the client libraries (a model).
 
@@ -31,3 +31,5 @@ moved slots from some time on, and the new one would wait for that time and a de
 A client without `slotsRefreshInterval` would fail until a `MOVED`, whose repeat reorders the command. A node-redis cluster still has the handshake of a standalone client.
 
 **Expected failure.** `test/knownbugs/testdata/moved_read_runs_after_later_write.py` shows the remainder with ioredis 6.2.0, [all the guide's options](../../../docs/guide/clients.md#cluster-clients-and-order), and 1.5 s of delay to the previous owner.
+
+**Outcome.** With [one table of libraries](../../client-contract.md), this client has a constant slot map. `TestClientsKeepOrderAndConditionsWhileNodesFail` replaces the script.

@@ -1,6 +1,6 @@
 # A node-redis cluster misses shard messages when their slot moves
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the client libraries (a model), on real processes.
 
@@ -15,3 +15,5 @@ all would keep every node-redis client from returning to a restarted node. Use a
 **Test.** `test/knownbugs/testdata/node_redis_cluster_misses_shard_messages_when_node_returns.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Outcome.** With [one table of libraries](../../client-contract.md), this client has a constant slot map. `TestClientsKeepOrderAndConditionsWhileNodesFail` replaces the script.

@@ -1,6 +1,6 @@
 # A second WATCH of node-redis hides a lost one
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of clients (a model), on real processes.
 
@@ -19,3 +19,5 @@ A node backdates its marks by 10 s, because it and its clients can learn of the 
 
 **What remains.** A connection that starts [over 3.7 s after the change](new_standalone_connections_cannot_run_blocks.md), as with `minimizeConnections`, has a standalone client's handshake and timing, and is not checked:
 `TestLateConnectionOfNodeRedisDoesNotLoseAWatch` is expected to fail. Reasoned: a second `WATCH` still hides a shard's first one if that reaches a node in its first 20 s, after the new owner has seen the change.
+
+**Outcome.** With [one table of libraries](../../client-contract.md), the `WATCH` of this client gets an error, and its block aborts. `TestWatchOfASharedConnectionIsRefused` replaces the tests above.

@@ -1,6 +1,6 @@
 # An open WATCH fails the first block of new cluster clients
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the fixes (a model), on real processes.
 
@@ -19,3 +19,5 @@ After its start, a node probes a shard before it marks it: a shard without a mar
 `TestNewClusterRunsABlockInTheShardOfAnotherClientsWatch` is expected to fail. It is also refused for a minute after such a connection closes without `QUIT`, and after a node's start in shards that were marked already.
 
 **Rejected.** Comparing the clients' hosts would lose updates behind a proxy or NAT with several addresses, and an age limit would lose them after a long partition.
+
+**Outcome.** The watch marks and the delays after a slot change gave way to [one table of libraries](../../client-contract.md). `TestSlotChangeDoesNotAffectASharedConnection` replaces the tests above.

@@ -1,6 +1,6 @@
 # A peer's restart refuses a standalone client's held writes
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the fixes in the Redis server (a model), on real processes.
 
@@ -11,3 +11,5 @@ Status: open
 **Fix.** None was attempted. [An attempt to recognize such clients](standalone_clients_fail_when_peer_restarts.md) lost updates. The limit stays, because it prevents a wrong final value.
 
 **Test.** `test/knownbugs/testdata/peer_restart_refuses_held_standalone_writes.py` is expected to fail.
+
+**Outcome.** The watch marks and the delays after a slot change gave way to [one table of libraries](../../client-contract.md). `TestSlotChangeDoesNotAffectASharedConnection` replaces the tests above.

@@ -1,6 +1,6 @@
 # An ioredis Cluster that reconnects loses its WATCH
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the fixes (a model), on real processes.
 
@@ -20,3 +20,5 @@ is checked, for a minute. An open one counts because the node may not have seen 
 
 **Rejected.** Checking every new connection [refuses the blocks of standalone clients](new_standalone_connections_cannot_run_blocks.md). Without `clusterNodeRetryStrategy`,
 [commands fail after a restart](idle_ioredis_cluster_fails_after_planned_restart.md).
+
+**Outcome.** With [one table of libraries](../../client-contract.md), the `WATCH` of this client gets an error, and its block aborts. `TestWatchOfASharedConnectionIsRefused` replaces the tests above.

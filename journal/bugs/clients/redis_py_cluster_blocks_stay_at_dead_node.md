@@ -1,6 +1,6 @@
 # A redis-py cluster's blocks stay at a dead node
 
-Status: open
+Status: documented limit
 
 **Found by** an independent check of the client libraries (a model), on real processes.
 
@@ -14,3 +14,5 @@ which worked for a killed and a paused node (one run each).
 **Test.** `test/knownbugs/testdata/redis_py_cluster_blocks_stay_at_dead_node.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Outcome.** It [shows on Valkey too](../../client-contract.md#bugs-of-the-clients), so the clients guide states it, and the server has no code for it.

@@ -1,6 +1,6 @@
 # redis-py's cluster pipeline applies a write twice
 
-Status: partly fixed
+Status: documented limit
 
 **Found by.** An independent check of the client libraries (a model).
 
@@ -18,3 +18,5 @@ The guide now says to use `pipeline(transaction=True)` or a standalone client.
 **Test.** `TestRedisPyOptionsApplyAWriteOnce` checks both, and shows the plain pipeline as an expected failure.
 
 **Cost.** A pipeline with `transaction=True` covers one slot.
+
+**Outcome.** It [shows on Valkey too](../../client-contract.md#bugs-of-the-clients), so the clients guide states it, and the server has no code for it.

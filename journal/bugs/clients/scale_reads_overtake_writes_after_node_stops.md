@@ -1,6 +1,6 @@
 # With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the fixes (a model), on real processes.
 
@@ -13,3 +13,5 @@ Status: open
 **Test.** `test/knownbugs/testdata/scale_reads_overtake_writes_after_node_stops.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Outcome.** With [one table of libraries](../../client-contract.md), this client has a constant slot map. `TestClientsKeepOrderAndConditionsWhileNodesFail` replaces the script.

@@ -1,6 +1,6 @@
 # A Socket.IO server exited during a failover
 
-Status: partly fixed
+Status: documented limit
 
 **Found by** an independent check of the client libraries (a model).
 
@@ -23,3 +23,5 @@ but both libraries report a simple string as success, so a write that was not st
 `test/knownbugs/testdata/socket_io_server_exits_in_failover.py` shows the first case, and `socket_io_server_exits_in_failover.node_crash.py` the closed connection, with the
 Streams adapter 0.3.1 and ioredis 6.2.0. `broadcast` in `dist/index.js` of the Redis adapter 8.3.0 also discards the promise of `publish`, which a node refuses on a full link.
 That error remains, because it is the only sign of a lost message. Both need a handler for `unhandledRejection`.
+
+**Outcome.** It [shows on Valkey too](../../client-contract.md#bugs-of-the-clients). The longer deadline and its two tests are deleted, so a server needs the handler in a failover too.

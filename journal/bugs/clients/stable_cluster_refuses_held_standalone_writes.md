@@ -1,6 +1,6 @@
 # A stable cluster refuses a standalone client's held writes
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the last fixes (a model), on real processes.
 
@@ -11,3 +11,5 @@ Status: open
 **Fix.** None was attempted. Applying the limit only just after a change would let a `Cluster` that fetches the map late reorder its writes again (reasoned).
 
 **Test.** `test/knownbugs/testdata/stable_cluster_refuses_held_standalone_writes.py` is expected to fail.
+
+**Outcome.** The watch marks and the delays after a slot change gave way to [one table of libraries](../../client-contract.md). `TestSlotChangeDoesNotAffectASharedConnection` replaces the tests above.

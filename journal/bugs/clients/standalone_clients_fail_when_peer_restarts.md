@@ -1,6 +1,6 @@
 # Standalone clients are delayed and refused when another node restarts
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the client libraries (a model), on real processes.
 
@@ -17,3 +17,5 @@ Counting blocks and pipelines too would misclassify more clients.
 **Test.** `test/knownbugs/testdata/standalone_clients_fail_when_peer_restarts.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Outcome.** The watch marks and the delays after a slot change gave way to [one table of libraries](../../client-contract.md). `TestSlotChangeDoesNotAffectASharedConnection` replaces the tests above.

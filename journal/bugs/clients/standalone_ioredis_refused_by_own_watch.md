@@ -1,6 +1,6 @@
 # A standalone ioredis client is refused because of its own WATCH
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the `WATCH` fixes (a model), on real processes.
 
@@ -13,3 +13,5 @@ It was 49 before [misrouted `WATCH` commands were marked](ioredis_cluster_loses_
 A `Cluster` whose connection to the owner has closed sends the same `WATCH` to its master, and after a fetch of the map sends the block to the owner.
 
 **Test.** `TestStandaloneIoredisIsNotRefusedByOwnWatch` is expected to fail.
+
+**Outcome.** The watch marks and the delays after a slot change gave way to [one table of libraries](../../client-contract.md). `TestSlotChangeDoesNotAffectASharedConnection` replaces the tests above.
