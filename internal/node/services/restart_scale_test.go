@@ -1,6 +1,7 @@
 package services_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,15 +14,20 @@ import (
 	"sunkv/internal/testing/virtualtime"
 )
 
-// createShards creates shardCount shards that are led from home.
-func (c *testCluster) createShards(home *virtualcluster.Node, shardCount int) {
-	c.t.Helper()
+// writeShards writes to 100 of shardCount shards per interval.
+func (c *testCluster) writeShards(home *virtualcluster.Node, shardCount int, interval time.Duration) {
 	for index := range shardCount {
 		home.Executor.Submit(c.NewRequest(home, "SET", fmt.Sprintf("{%d}key", index), "value"), func(kv.Response) {})
 		if index%100 == 0 {
-			c.RunFor(100 * time.Millisecond)
+			c.RunFor(interval)
 		}
 	}
+}
+
+// createShards creates shardCount shards that are led from home.
+func (c *testCluster) createShards(home *virtualcluster.Node, shardCount int) {
+	c.t.Helper()
+	c.writeShards(home, shardCount, 100*time.Millisecond)
 	c.WaitUntil("all shards have a leader", time.Minute, func() bool { return home.Host.Stats().LeaderCount == shardCount })
 }
 
@@ -72,6 +78,9 @@ func TestNoCallbackVisitsAllReplicas(t *testing.T) {
 	c := &testCluster{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "mumbai"}, EnablePlanner: true})}
 	leader, follower := c.Node("tokyo"), c.Node("mumbai")
 	c.createShards(leader, shardCount)
+	follower.StallQueue(eventloop.QueueLog, 900*time.Millisecond)
+	leader.StallQueue(eventloop.QueueApply, 900*time.Millisecond)
+	c.writeShards(leader, shardCount, 10*time.Millisecond)
 	// Every periodic task runs meanwhile.
 	c.RunFor(70 * time.Second)
 	leader.Post(func() {
@@ -92,6 +101,9 @@ func TestNoCallbackVisitsAllReplicas(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	c.Boot(leader)
 	c.waitForRestartGate(leader)
+	follower.Post(func() { follower.Detector.Abandon(errors.New("all replicas become orphans")) })
+	c.WaitUntil("the node has orphans", time.Minute, func() bool { return follower.Host.OrphanCount() > 0 })
+	c.RunFor(100 * time.Millisecond)
 }
 
 func TestDetectorWaitsBetweenBatchesOfHeldReplicas(t *testing.T) {

@@ -51,7 +51,15 @@ func (h *Host) dispatchRedundantAcks() {
 	if count < 0 {
 		count = len(w.deferredAcks)
 	}
-	redundant := w.deferredAcks[:count]
-	w.deferredAcks = w.deferredAcks[count:]
-	handleInChunks(h, redundant, h.dispatchDeferredAck)
+	handleInChunks(h, w.takeAcks(count), h.dispatchDeferredAck)
+}
+
+// takeAcks removes one batch from the oldest maxCount deferred acknowledgments.
+func (w *logWriter) takeAcks(maxCount int) []deferredAck {
+	count := findBatchEnd(w.deferredAcks[:maxCount], func(ack deferredAck) shard.ID { return shard.ID(ack.message.ShardId) })
+	acks := w.deferredAcks[:count]
+	if w.deferredAcks = w.deferredAcks[count:]; len(w.deferredAcks) == 0 {
+		w.deferredAcks = nil
+	}
+	return acks
 }

@@ -116,7 +116,7 @@ func (a *applier) takeLongJob() (job applyJob, isFound bool) {
 func (h *Host) startShortTasks() {
 	queue := &h.applier.short
 	count, sizeBytes := 0, 0
-	for ; count < len(queue.queued) && sizeBytes < maxApplyJobBytes; count++ {
+	for ; count < min(len(queue.queued), maxBatchShardCount) && sizeBytes < maxApplyJobBytes; count++ {
 		sizeBytes += queue.queued[count].sizeBytes
 	}
 	h.recordApplyStart()

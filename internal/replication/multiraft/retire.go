@@ -29,7 +29,7 @@ func (h *Host) Fence(id shard.ID) {
 		h.fenced[id] = g
 		h.registerName(g)
 		h.markChanged(g)
-		h.markDirty(g)
+		h.markDirtyUnlessBusy(g)
 	}
 }
 

@@ -135,7 +135,10 @@ func (h *Host) flush() {
 	}
 	s.callbacks = emptyList(s.callbacks)
 	changed := s.changed
-	s.changed = nil
+	if s.changed = nil; len(changed) > maxBatchShardCount {
+		changed, s.changed = changed[:maxBatchShardCount], changed[maxBatchShardCount:]
+		h.config.Loop.NewTimer(h.scheduleFlush).Reset(0)
+	}
 	for _, g := range changed {
 		g.isChanged = false
 		for _, observer := range h.observers {

@@ -6,6 +6,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
 
@@ -65,7 +66,8 @@ func (h *Host) queueLogWrite(g *group, write *replica.LogWrite) {
 // takeBatch removes the jobs of the next batch from the queue.
 func (w *logWriter) takeBatch() (jobs []logJob, sizeBytes int) {
 	count, limitBytes := 0, min(max(w.measuredBytes, minLogBatchBytes), maxLogBatchBytes)
-	for ; count < len(w.queued) && sizeBytes < limitBytes; count++ {
+	end := findBatchEnd(w.queued, func(job logJob) shard.ID { return job.group.id })
+	for ; count < end && sizeBytes < limitBytes; count++ {
 		if write := w.queued[count].write; write != nil {
 			for _, entry := range write.Entries {
 				sizeBytes += len(entry.Data)
@@ -88,8 +90,7 @@ func (h *Host) startLogWrite() {
 		return
 	}
 	jobs, sizeBytes := w.takeBatch()
-	acks, startTime := w.deferredAcks, h.env.Now
-	w.deferredAcks = nil
+	acks, startTime := w.takeAcks(len(w.deferredAcks)), h.env.Now
 	if len(jobs)+len(acks) >= minBusyJobCount {
 		h.env.BusyUntil = h.env.Now.Add(busyDuration)
 	}
