@@ -41,8 +41,8 @@ type Stats struct {
 	// LastFailoverAgeMs is the time since the last of them, on the node's monotonic clock.
 	FailoverCount     int   `json:"failover_count"`
 	LastFailoverAgeMs int64 `json:"last_failover_age_ms"`
-	// ExpiredPromiseCount counts the liveness promises to peers that expired.
-	ExpiredPromiseCount uint64 `json:"expired_promise_count"`
+	// ExpiredNodeLeaseCount counts the node leases of peers that expired.
+	ExpiredNodeLeaseCount uint64 `json:"expired_promise_count"`
 	// DiskCheckWait says which silent node the rollback detector waits for, if that keeps replicas out of service.
 	DiskCheckWait string `json:"disk_check_wait,omitempty"`
 	// MissingShardCount is the number of shards without a voter on any working node, among the catalog records that

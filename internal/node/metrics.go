@@ -90,7 +90,7 @@ func (c nodeCollector) sampleShards(s *samples) {
 	s.add(gauge, "joint_replicas", "Replicas in a joint configuration.", float64(stats.JointCount))
 	s.add(gauge, "replica_bytes", "User data in replicas.", float64(stats.ReplicaBytes))
 	s.add(gauge, "retained_bytes", "User data in retained and partly staged copies.", float64(stats.RetainedBytes))
-	s.add(counter, "expired_promises_total", "Liveness promises to peers that expired.", float64(stats.ExpiredPromiseCount))
+	s.add(counter, "expired_promises_total", "Node leases of peers that expired.", float64(stats.ExpiredNodeLeaseCount))
 	s.add(counter, "staged_bytes_total", "Bulk bytes received from other regions.", float64(stats.StagedBytes))
 	s.add(gauge, "staging_shards", "Unfinished copies to this node.", float64(backlog.ShardCount))
 	s.add(gauge, "staging_remaining_bytes", "Estimated bytes that unfinished copies lack.", float64(backlog.RemainingBytes))

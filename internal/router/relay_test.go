@@ -41,7 +41,7 @@ func TestRelayedReadsEndNoNodeLeaseOnASlowLink(t *testing.T) {
 	f.waitForCalls(calls...)
 	servedCount := len(slices.DeleteFunc(calls, func(read *call) bool { return read.Err != nil }))
 	t.Logf("%d reads were served, with a backlog of %v", servedCount, maxBacklog)
-	if expiredCount := f.routers[1].config.Liveness.ExpiredPromiseCount(); expiredCount > 0 || servedCount < 9*1500 {
+	if expiredCount := f.routers[1].config.Liveness.ExpiredNodeLeaseCount(); expiredCount > 0 || servedCount < 9*1500 {
 		t.Fatalf("%d node leases expired, expected none, and at least 1,500 reads a second", expiredCount)
 	}
 }

@@ -198,7 +198,7 @@ func (f *fixture) sumStats(nodes []devcluster.Node) (sum adminapi.Stats, err err
 		sum.JointCount += stats.JointCount
 		sum.HandoffCount += stats.HandoffCount
 		sum.LeaderlessCount += stats.LeaderlessCount
-		sum.ExpiredPromiseCount += stats.ExpiredPromiseCount
+		sum.ExpiredNodeLeaseCount += stats.ExpiredNodeLeaseCount
 		sum.MaxLeaderlessMs = max(sum.MaxLeaderlessMs, stats.MaxLeaderlessMs)
 	}
 	return sum, err

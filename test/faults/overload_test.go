@@ -76,7 +76,7 @@ func TestOverload(t *testing.T) {
 			expectTimedBound(t, "flood requests that timed out", flooded.counts["timeout"], 0)
 			expectTimedBound(t, "slowest reply to the flood", flooded.maxLatency, maxReplyLatency)
 			expectAtMost(t, "peak resident MiB of a node", peakMiB, *memoryFactor*maxResidentMiB)
-			expectTimedBound(t, "expired promises", after.ExpiredPromiseCount-before.ExpiredPromiseCount, 0)
+			expectTimedBound(t, "expired promises", after.ExpiredNodeLeaseCount-before.ExpiredNodeLeaseCount, 0)
 			if load.shardCount == 1 {
 				expectTimedBound(t, "failed requests to other shards", f.outcomes.countFailures(), 0)
 			}

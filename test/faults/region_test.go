@@ -77,7 +77,7 @@ func runClusterWideFault(t *testing.T, action string) {
 	stats, err := f.sumStats(f.nodes)
 	f.require(err)
 	expectTimedBound(t, "longest time without a leader", time.Duration(stats.MaxLeaderlessMs)*time.Millisecond, maxOutage)
-	f.logEvent("%d leaders; %d node leases expired", stats.LeaderCount, stats.ExpiredPromiseCount)
+	f.logEvent("%d leaders; %d node leases expired", stats.LeaderCount, stats.ExpiredNodeLeaseCount)
 	f.checkHistory()
 }
 

@@ -190,7 +190,7 @@ func TestRegionReturnsAtPeak(t *testing.T) {
 	for _, node := range failed {
 		c.Restart(node)
 	}
-	expiredCount, restartedAt := countExpiredPromises(c), c.Now()
+	expiredCount, restartedAt := countExpiredNodeLeases(c), c.Now()
 	localShare, maxBacklog := returning.runSeconds(13)
 	refusalDuration := max(returning.lastRefusalAt-restartedAt, 0)
 	t.Logf("longest backlog of the link: %v; last refused read after %v; local reads after 12 s: %.1f%%", maxBacklog, refusalDuration, 100*localShare)
@@ -201,7 +201,7 @@ func TestRegionReturnsAtPeak(t *testing.T) {
 	if maxBacklog >= liveness.SilenceTimeout {
 		t.Errorf("the link had a backlog of %v, expected less than %v", maxBacklog, liveness.SilenceTimeout)
 	}
-	if count := countExpiredPromises(c) - expiredCount; count > 0 {
+	if count := countExpiredNodeLeases(c) - expiredCount; count > 0 {
 		t.Errorf("%d promises expired after the restart, expected none", count)
 	}
 	if count := returning.failedWriteCount + neighbor.failedWriteCount; count > 0 {
@@ -260,9 +260,9 @@ func capLinks(t *testing.T, c *virtualcluster.Cluster, mbitS float64) {
 	})
 }
 
-func countExpiredPromises(c *virtualcluster.Cluster) (count uint64) {
+func countExpiredNodeLeases(c *virtualcluster.Cluster) (count uint64) {
 	for _, node := range c.Nodes {
-		count += node.Liveness.ExpiredPromiseCount()
+		count += node.Liveness.ExpiredNodeLeaseCount()
 	}
 	return count
 }

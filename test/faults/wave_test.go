@@ -133,7 +133,7 @@ func (f *fixture) measureLeaderOutage(nodes []devcluster.Node) time.Duration {
 		}
 		return err
 	}))
-	f.logEvent("all shards have a leader at once after %v; %d promises expired", time.Since(start), stats.ExpiredPromiseCount)
+	f.logEvent("all shards have a leader at once after %v; %d promises expired", time.Since(start), stats.ExpiredNodeLeaseCount)
 	time.Sleep(time.Until(start.Add(maxOutage)))
 	return time.Duration(stats.MaxLeaderlessMs) * time.Millisecond
 }

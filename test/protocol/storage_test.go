@@ -211,7 +211,7 @@ func TestCopiesOnFullLinksExpireNoLease(t *testing.T) {
 	f.SetReaders(f.id, f.b)
 	countExpiries := func() (expiryCount uint64) {
 		for _, n := range f.Nodes {
-			expiryCount += n.Liveness.ExpiredPromiseCount()
+			expiryCount += n.Liveness.ExpiredNodeLeaseCount()
 		}
 		return expiryCount
 	}

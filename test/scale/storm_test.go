@@ -80,9 +80,9 @@ func (c testCluster) measureWrites(names []string) (result stormResult) {
 	return result
 }
 
-func (c testCluster) sumExpiredPromises() (count uint64) {
+func (c testCluster) sumExpiredNodeLeases() (count uint64) {
 	for _, node := range c.listNodes() {
-		count += c.readStats(node).ExpiredPromiseCount
+		count += c.readStats(node).ExpiredNodeLeaseCount
 	}
 	return count
 }
@@ -125,14 +125,14 @@ func BenchmarkStorm(b *testing.B) {
 		capLink(linkMbitS)
 		baselines = append(baselines, c.measureWrites(liveNames))
 	}
-	expiredBefore := c.sumExpiredPromises()
+	expiredBefore := c.sumExpiredNodeLeases()
 	for index, linkMbitS := range capacities {
 		if capLink(linkMbitS); index == 0 {
 			c.pinToTarget(bulkNames...)
 		}
 		c.compareWithBaseline(linkMbitS, baselines[index], c.measureWrites(liveNames))
 	}
-	if expiredCount := c.sumExpiredPromises() - expiredBefore; expiredCount > 0 {
+	if expiredCount := c.sumExpiredNodeLeases() - expiredBefore; expiredCount > 0 {
 		b.Errorf("%d promises expired", expiredCount)
 	}
 	for _, node := range c.listRegionNodes(nearRegion) {

@@ -353,7 +353,7 @@ func (s *Services) Stats(includeMoves bool) adminapi.Stats {
 		StoppedReplicaCount: replicas.StoppedCount,
 		LeaderlessCount:     replicas.LeaderlessCount, OverdueLeaderCount: replicas.OverdueLeaderCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
 		DegradedCount: s.Host.CountLedVoters(s.isLost), OrphanCount: s.Host.OrphanCount(), HandoffCount: replicas.HandoffCount,
-		ExpiredPromiseCount: s.Liveness.ExpiredPromiseCount(), ElectionCounts: s.Host.CountElections(),
+		ExpiredNodeLeaseCount: s.Liveness.ExpiredNodeLeaseCount(), ElectionCounts: s.Host.CountElections(),
 	}
 	failoverCount, lastFailoverAge := s.Host.CountFailovers()
 	stats.FailoverCount, stats.LastFailoverAgeMs = failoverCount, lastFailoverAge.Milliseconds()

@@ -140,6 +140,3 @@ func (l *Ledger) ChargeBacklog(byteCount, budgetBytes uint64, now mono.Time) boo
 	l.backlogBytes[0] += byteCount
 	return true
 }
-
-// Monitor is Ledger.
-type Monitor = Ledger

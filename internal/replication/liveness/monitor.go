@@ -130,8 +130,8 @@ type Monitor struct {
 	// logPendingSince is when the oldest unfinished log write was submitted, or 0.
 	logPendingSince mono.Time
 	// applyProgressAt is when the apply worker last got a job or applied a write, or 0 while it has no job.
-	applyProgressAt     atomic.Int64
-	expiredPromiseCount uint64
+	applyProgressAt       atomic.Int64
+	expiredNodeLeaseCount uint64
 	// observedAt is when the monitor last checked for a pause, and resumedAt when it last found one.
 	observedAt, resumedAt mono.Time
 	heartbeatTimer        eventloop.Timer
@@ -282,8 +282,8 @@ func (m *Monitor) IsLogStalled() bool {
 		m.detectorPendingSince != 0 && now.Sub(m.detectorPendingSince) >= 2*SilenceTimeout
 }
 
-// ExpiredPromiseCount returns how many node leases of this node have expired while it watched their holder.
-func (m *Monitor) ExpiredPromiseCount() uint64 { return m.expiredPromiseCount }
+// ExpiredNodeLeaseCount returns how many node leases of this node have expired while it watched their holder.
+func (m *Monitor) ExpiredNodeLeaseCount() uint64 { return m.expiredNodeLeaseCount }
 
 func (m *Monitor) ensurePeer(node topology.NodeID) *peerState {
 	state := m.peers[node]

@@ -131,7 +131,7 @@ func (m *Monitor) expireNodeLeases(state *peerState, now mono.Time) bool {
 		if issuedLease.hasEnded = now >= end; !issuedLease.hasEnded {
 			m.scheduleExpiry(end)
 		} else if state.watchCount > 0 {
-			m.expiredPromiseCount++
+			m.expiredNodeLeaseCount++
 			m.config.Logger.Warn("the leases of a peer expired", "peer_id", uint64(state.id), "peer_region", m.config.FindRegion(state.id),
 				"is_responsive", state.isResponsive, "missed_revocation", issuedLease.declineCount > 0, "round_trip", state.roundTrip)
 		}

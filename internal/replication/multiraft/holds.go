@@ -39,7 +39,8 @@ func (h *Host) continueHoldCheck() (hasMoreWork bool) {
 	}
 	for end := min(len(h.held), check.visitedCount+h.scanBatchCount()); check.visitedCount < end; check.visitedCount++ {
 		g := h.held[check.visitedCount]
-		if h.startGroupIfReleased(g); g.IsHeld() {
+		h.startGroupIfReleased(g)
+		if g.IsHeld() {
 			h.held[check.keptCount] = g
 			check.keptCount++
 			for _, learner := range g.ListLearnerNodes() {

@@ -20,7 +20,7 @@ type peerPass struct {
 	mustRepeat bool
 }
 
-// notifier holds the unfinished passes, which take turns. Leases expire by the clock, and never depend on them.
+// notifier holds the unfinished passes, which run round-robin. Leases expire by the clock, and never depend on them.
 type notifier struct {
 	passes []peerPass
 	timer  eventloop.Timer

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -187,7 +188,7 @@ func ScanArchive(reader storage.Reader, id shard.ID, archiveID uint64, startKey 
 // MayRebuild reports whether the disk has space for the spool and the archive of the replica of id. Without isRequested,
 // it also requires that the shard has no archive here: a replica that always differs would fill the disk with them.
 func (s *Service) MayRebuild(id shard.ID, isRequested bool) bool {
-	if status, _ := s.host.Status(id); 2*int64(status.UserBytes) > s.config.DiskSpace.ComputeHeadroom(catchUpReserveFactor) {
+	if status, _ := s.host.Status(id); 2*int64(status.UserBytes) > s.config.DiskSpace.ComputeHeadroom(diskspace.CatchUpFactor) {
 		return false
 	}
 	return isRequested || !slices.ContainsFunc(s.ListArchives(), func(archive *Archive) bool { return archive.ShardId == uint64(id) })

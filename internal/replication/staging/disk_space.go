@@ -261,5 +261,3 @@ func (s *Service) CountOversizedCopies() (count int) {
 	}
 	return count
 }
-
-const catchUpReserveFactor = diskspace.CatchUpFactor

@@ -156,7 +156,7 @@ func (n *testNode) start() {
 	}
 	config := n.cluster.options.service
 	config.Loop, config.Network, config.Engine, config.Topology, config.Liveness = n.loop, n.loop, n.engine, n, n.monitor
-	config.Logger, config.DiskSpace = slog.New(slog.DiscardHandler), &diskspace.Monitor{}
+	config.Logger, config.DiskSpace = slog.New(slog.DiscardHandler), &diskspace.Ledger{}
 	config.DiskSpace.Start(diskspace.Config{
 		Loop: n.loop, Measure: n.measureDisk, CountDataBytes: n.ReplicaBytes, OnChange: func(bool) {}, ReclaimSpace: n.engine.ReclaimSpace, Logger: config.Logger,
 	})

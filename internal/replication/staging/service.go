@@ -41,7 +41,7 @@ type Config struct {
 	// TombstoneLifetime defaults to DefaultTombstoneLifetime.
 	TombstoneLifetime time.Duration
 	// DiskSpace may be nil.
-	DiskSpace *diskspace.Monitor
+	DiskSpace *diskspace.Ledger
 	// MinBulkBytes is the size from which a new copy is written as whole tables. It defaults to DefaultMinBulkBytes.
 	MinBulkBytes int
 	// DisablePacing is bandwidth.Config.DisablePacing.

@@ -179,7 +179,7 @@ func runStorm(t *testing.T, options stormOptions) (misses []string) {
 		}
 	}
 	for _, node := range s.nodes {
-		if count := node.monitor.ExpiredPromiseCount(); count > 0 {
+		if count := node.monitor.ExpiredNodeLeaseCount(); count > 0 {
 			misses = append(misses, fmt.Sprintf("%d promises of %s expired", count, node.self.Name))
 		}
 	}

@@ -24,11 +24,11 @@ const baselineTimeout = 5 * time.Second
 
 // clusterPeriod holds what the nodes and the emulator reported for the warm-up or for one day.
 type clusterPeriod struct {
-	HasWANBytes                                bool
-	WANBytes, StagedBytes, ExpiredPromiseCount uint64
-	StoredCopies                               float64
-	MaxLeaderlessMs                            int64
-	Moves                                      map[string]adminapi.ShardMoves
+	HasWANBytes                                  bool
+	WANBytes, StagedBytes, ExpiredNodeLeaseCount uint64
+	StoredCopies                                 float64
+	MaxLeaderlessMs                              int64
+	Moves                                        map[string]adminapi.ShardMoves
 }
 
 // clusterRecord is the coordinator's result.
@@ -67,8 +67,8 @@ type monitor struct {
 	elections    electionSummary
 	lastWANBytes uint64
 	// leaderBytes holds the sum of LeaderBytes in each sample that all nodes answered.
-	leaderBytes                                                         []uint64
-	liveHandoffs, liveStagedBytes, liveExpiredPromises, liveSilentNodes atomic.Int64
+	leaderBytes                                                           []uint64
+	liveHandoffs, liveStagedBytes, liveExpiredNodeLeases, liveSilentNodes atomic.Int64
 }
 
 func newMonitor(w *Workload, target *Target, policy string) monitor {
@@ -81,7 +81,7 @@ func newMonitor(w *Workload, target *Target, policy string) monitor {
 
 func (m *monitor) describeProgress() string {
 	text := fmt.Sprintf("  handoffs %d  staged %s", m.liveHandoffs.Load(), formatMegabytes(uint64(m.liveStagedBytes.Load())))
-	if expiredCount, silentCount := m.liveExpiredPromises.Load(), m.liveSilentNodes.Load(); expiredCount+silentCount > 0 {
+	if expiredCount, silentCount := m.liveExpiredNodeLeases.Load(), m.liveSilentNodes.Load(); expiredCount+silentCount > 0 {
 		text += fmt.Sprintf("  expired promises %d  silent nodes %d", expiredCount, silentCount)
 	}
 	return text
@@ -92,7 +92,7 @@ func (m *monitor) takeBaseline(ctx context.Context) {
 	m.takeSample(ctx, &clusterPeriod{}, baselineTimeout, true)
 	m.liveHandoffs.Store(0)
 	m.liveStagedBytes.Store(0)
-	m.liveExpiredPromises.Store(0)
+	m.liveExpiredNodeLeases.Store(0)
 }
 
 // sampleUntilEnd samples about every second, less often in a large cluster. It also samples at the end of each period,
@@ -199,8 +199,8 @@ func (m *monitor) addStats(period *clusterPeriod, nodeIndex int, current adminap
 	m.lastStats[nodeIndex] = current
 	period.StagedBytes += current.StagedBytes - previous.StagedBytes
 	m.liveStagedBytes.Add(int64(current.StagedBytes - previous.StagedBytes))
-	period.ExpiredPromiseCount += current.ExpiredPromiseCount - previous.ExpiredPromiseCount
-	m.liveExpiredPromises.Add(int64(current.ExpiredPromiseCount - previous.ExpiredPromiseCount))
+	period.ExpiredNodeLeaseCount += current.ExpiredNodeLeaseCount - previous.ExpiredNodeLeaseCount
+	m.liveExpiredNodeLeases.Add(int64(current.ExpiredNodeLeaseCount - previous.ExpiredNodeLeaseCount))
 	elections := summarizeElections(&previous, &current)
 	m.elections.merge(elections)
 	period.MaxLeaderlessMs = max(period.MaxLeaderlessMs, elections.MaxLeaderlessMs)

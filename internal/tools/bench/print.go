@@ -49,7 +49,7 @@ func (m *Metrics) formatRows() [][2]string {
 		{"faulted_request_count", fmt.Sprint(m.FaultedRequestCount)},
 		{"max_unavailable_ms", fmt.Sprint(m.MaxUnavailableMs)},
 		{"max_leaderless_ms", fmt.Sprint(m.MaxLeaderlessMs)},
-		{"expired_promise_count", fmt.Sprint(m.ExpiredPromiseCount)},
+		{"expired_promise_count", fmt.Sprint(m.ExpiredNodeLeaseCount)},
 		{"violation_count", fmt.Sprint(m.ViolationCount)},
 	}
 }

@@ -59,9 +59,9 @@ type Metrics struct {
 	ViolationCount         int     `json:"violation_count"`
 
 	ReadCounts
-	ArrivalCount        int64       `json:"arrival_count"`
-	ExpiredPromiseCount uint64      `json:"expired_promise_count"`
-	SchedulingLagMs     Percentiles `json:"scheduling_lag_ms"`
+	ArrivalCount          int64       `json:"arrival_count"`
+	ExpiredNodeLeaseCount uint64      `json:"expired_promise_count"`
+	SchedulingLagMs       Percentiles `json:"scheduling_lag_ms"`
 }
 
 // SeriesPoint counts the reads of 15 minutes of the scenario's clock.
@@ -213,7 +213,7 @@ func (p *clusterPeriod) addTo(metrics *Metrics) {
 		*metrics.WANBytes += p.WANBytes
 	}
 	metrics.StagedBytes += p.StagedBytes
-	metrics.ExpiredPromiseCount += p.ExpiredPromiseCount
+	metrics.ExpiredNodeLeaseCount += p.ExpiredNodeLeaseCount
 	metrics.StoredCopies = max(metrics.StoredCopies, p.StoredCopies)
 	metrics.MaxLeaderlessMs = max(metrics.MaxLeaderlessMs, p.MaxLeaderlessMs)
 	for _, moves := range p.Moves {
