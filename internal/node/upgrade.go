@@ -18,6 +18,11 @@ func (e endpoints) planUpgrade(ctx context.Context) (upgrade.Plan, error) {
 	// Finalize checks the members that change after this state again.
 	state := e.services.Membership.State()
 	status, err := e.collectStatus(ctx)
+	answered := slices.DeleteFunc(slices.Clone(status.Nodes), func(node adminapi.NodeStatus) bool { return node.Report == nil })
+	if len(answered) == 1 && answered[0].Report.Incompatibility != "" {
+		// This node gets no new cluster state.
+		return upgrade.Plan{}, adminapi.Errorf(http.StatusConflict, "node %s %s", e.self.Name, answered[0].Report.Incompatibility)
+	}
 	return upgrade.NewPlan(state, status.Nodes), err
 }
 

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
 )
 
@@ -58,6 +60,24 @@ func writeStoredFormats(t *testing.T) {
 	}
 }
 
+// waitForRecordSums requires the replicas of an earlier format to get their record sums, and to agree.
+func (f *fixture) waitForRecordSums() {
+	var status adminapi.Status
+	testwait.Until(f.t, "every replica has its record sum", func() bool {
+		status = adminapi.Status{}
+		f.decodeOutput(&status, "status")
+		return !slices.ContainsFunc(status.Nodes, func(node adminapi.NodeStatus) bool {
+			return node.Report == nil || node.Report.Stats.Checksums.UnsummedCount > 0
+		})
+	})
+	for _, node := range status.Nodes {
+		if stats := node.Report.Stats; stats.Checksums.DifferenceCount > 0 || stats.Archives.Count+stats.StoppedReplicaCount > 0 {
+			f.t.Errorf("node %s has the statistics %+v, expected no difference, archive or stopped replica", node.Name, stats)
+		}
+	}
+	f.expectOutput(": "+string(adminapi.CheckEqual), "shard", "check", "acme")
+}
+
 func TestStoredFormats(t *testing.T) {
 	t.Parallel()
 	if *updatedVersion != 0 && !t.Run("update", writeStoredFormats) {
@@ -75,6 +95,7 @@ func TestStoredFormats(t *testing.T) {
 			}
 			f := startFixture(t, devcluster.Options{Directory: directory, Regions: fourRegions})
 			f.checkSample()
+			f.waitForRecordSums()
 			if version > 2 {
 				f.expectReply("value", "GET", "{unapplied}19")
 				f.expectOutput(": "+string(adminapi.CheckEqual), "shard", "check", "unapplied")

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	fmt "fmt"
 	"time"
 
@@ -52,7 +53,7 @@ func (s *Service) servePull(message peer.Message, reply func([]byte)) {
 	e := s.exports[pull.ExportId]
 	if e == nil && pull.ShardId != 0 && len(s.exports) < maxExportCount {
 		e = &export{id: pull.ExportId, reader: &exportReader{engine: s.config.Engine, machine: s.config.Machine, findHomeRegion: s.config.FindHomeRegion}}
-		e.reader.source, e.reader.allowsDamage = sourceReader{id: shard.ID(pull.ShardId), archiveID: pull.ArchiveId}, pull.AllowsDamage
+		e.reader.source, e.reader.allowsDamage = sourceReader{id: shard.ID(pull.ShardId), archiveID: pull.ArchiveId, versions: s.config.Versions}, pull.AllowsDamage
 		e.timer, s.exports[e.id] = s.config.Loop.NewTimer(func() { s.queuePull(e, &Pull{}, func([]byte) {}) }), e
 	}
 	if e == nil {
@@ -120,7 +121,7 @@ func (r *exportReader) readChunk(pull *Pull) (*Chunk, error) {
 		}
 	}
 	if r.header == nil {
-		return &Chunk{Error: fmt.Sprintf("it holds no complete state of the shard from index %d on", pull.MinIndex)}, nil
+		return &Chunk{Error: cmp.Or(r.source.refusal, fmt.Sprintf("it holds no complete state of the shard from index %d on", pull.MinIndex))}, nil
 	}
 	if pull.SeekKey != nil {
 		r.nextKey, r.nextOffset, r.unsent, r.hasReadAll = pull.SeekKey, pull.SeekOffset, nil, false
@@ -143,8 +144,8 @@ func (r *exportReader) open(pull *Pull) error {
 	if state := r.source.state; state != nil && state.Index >= pull.MinIndex {
 		r.header = &backupfile.Header{
 			Name: state.Config.GetName(), SizeBytes: state.UserBytes, AllowedRegions: state.Config.GetSettings().GetAllowedRegions(),
-			HomeRegion: r.findHomeRegion(state.Config),
-			Origin:     &shard.Origin{ShardId: uint64(r.source.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
+			HomeRegion: r.findHomeRegion(state.Config), Version: max(state.Version, uint32(r.source.versions.Current())),
+			Origin: &shard.Origin{ShardId: uint64(r.source.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
 		}
 	}
 	return err

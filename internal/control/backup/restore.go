@@ -13,6 +13,7 @@ import (
 	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
+	"sunkv/internal/version"
 )
 
 // SetReserved reserves names for a restore, or releases them. A reserved name refuses all requests.
@@ -57,6 +58,9 @@ func (o *Operator) Restore(source backupfile.Source, regions []string) (adminapi
 // LoadShard is Restore into the shard that creation describes.
 func (o *Operator) LoadShard(source backupfile.Source, creation catalog.Creation) (adminapi.Restored, error) {
 	header := source.Header()
+	if minVersion := version.Number(header.Version); !o.service.config.Versions.IsActive(minVersion) {
+		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "%v", version.NewInactiveError(fmt.Sprintf("the data of shard %q", creation.Name), minVersion))
+	}
 	name, settings, requestedRegions := creation.Name, creation.Settings, creation.Settings.AllowedRegions
 	settings.Phase, settings.Origin = shard.Phase_PHASE_LOADING, header.Origin
 	config, err := o.commands.CreateShard(creation)

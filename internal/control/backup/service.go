@@ -14,6 +14,7 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // Config holds a Service's dependencies.
@@ -26,6 +27,7 @@ type Config struct {
 	Staging   *staging.Service
 	Inventory *inventory.Service
 	Commands  *leadercommand.Service
+	Versions  *version.Gate
 	// Machine is the state machine of clients' shards.
 	Machine kv.StateMachine
 	// FindHomeRegion returns "" for the configuration of a copy. It is safe for concurrent use.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/kv"
@@ -10,17 +11,21 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // sourceReader reads one state of a replica, a copy or an archive on a worker, and adds up the hashes of its records.
 type sourceReader struct {
 	id        shard.ID
 	archiveID uint64
+	versions  *version.Gate
 	snapshot  storage.Snapshot
 	// records is snapshot, with the effects of the log if that was replayed.
 	records storage.Reader
 	// state is nil unless records has one state of a shard that serves.
 	state *shard.State
+	// refusal is set if state is nil because of a log entry that this binary does not know.
+	refusal string
 	// sum covers the keys below unsummedKey, which are all if hasReadAll.
 	sum         uint64
 	unsummedKey []byte
@@ -45,7 +50,10 @@ func (r *sourceReader) open(engine storage.Engine, machine kv.StateMachine, isSa
 			machine = &catalog.Machine{}
 		}
 		baseIndex, replayed := state.Index, storage.NewOverlay(r.snapshot)
-		if state, err = replica.ReplayLog(engine, state, replayed, machine); err != nil {
+		if state, err = replica.ReplayLog(engine, state, replayed, machine, r.versions.Info().Supported.Max); errors.Is(err, replica.ErrUnknownEntry) {
+			r.refusal = err.Error()
+			return nil
+		} else if err != nil {
 			// The snapshot does not cover the log, which a replica that has advanced may have truncated.
 			if current, loadErr := shard.LoadState(engine, r.id); current.GetIndex() != baseIndex {
 				return loadErr

@@ -36,7 +36,7 @@ func (s *Service) serveSum(message peer.Message, reply func([]byte)) {
 	}
 	current := s.summations[request.SummationId]
 	if current == nil && len(s.summations) < maxSummationCount {
-		current = &summation{reader: sourceReader{id: shard.ID(request.ShardId), archiveID: request.ArchiveId}, result: &SumReply{}}
+		current = &summation{reader: sourceReader{id: shard.ID(request.ShardId), archiveID: request.ArchiveId, versions: s.config.Versions}, result: &SumReply{}}
 		current.timer = s.config.Loop.NewTimer(func() { delete(s.summations, request.SummationId) })
 		s.summations[request.SummationId] = current
 		s.continueSummation(request.SummationId, current, nil)

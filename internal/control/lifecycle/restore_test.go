@@ -11,8 +11,10 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
+	"sunkv/internal/node/services"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/version"
 )
 
 func (f *fixture) expectReserved(region, name string) {
@@ -161,4 +163,17 @@ func TestCanceledRestoreLeavesTheRegionsOfItsNameUnchanged(t *testing.T) {
 		f.requireSuccess(err)
 		f.waitForHolders(f.findShard("tokyo", "s"), expected...)
 	}
+}
+
+func TestBackupRestoresOnlyIntoTheSameOrALaterVersion(t *testing.T) {
+	current := newFixture(t, virtualcluster.Options{})
+	next := newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) {
+		config.Versions = version.NewGate(version.Range{Min: version.Max, Max: version.Max + 1})
+	}})
+	current.CreateShard(current.Node("tokyo"), "old")
+	next.CreateShard(next.Node("tokyo"), "new")
+	_, err := restoreBackup(next.newOperator("tokyo"), current.writeBackup(current.newOperator("tokyo").Backup("old")))
+	next.requireSuccess(err)
+	_, err = restoreBackup(current.newOperator("tokyo"), next.writeBackup(next.newOperator("tokyo").Backup("new")))
+	current.requireError(err, operation.ErrConflict, "needs cluster version")
 }

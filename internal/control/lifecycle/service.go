@@ -22,6 +22,7 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // Host is what this package needs of multiraft.Host.
@@ -57,6 +58,7 @@ type Config struct {
 	Membership        Membership
 	Router            *router.Router
 	Staging           *staging.Service
+	Versions          *version.Gate
 	Machine           kv.StateMachine
 	FindHomeRegion    func(*shard.Config) string
 	ListPinnedRegions func(*shard.Config) []string
@@ -121,14 +123,14 @@ func (s *Service) createSubsystems() (err error) {
 	})
 	s.backup = backup.New(backup.Config{
 		Loop: c.Loop, Network: relayNetwork, Engine: c.Engine, Topology: c.Topology, Catalog: c.Catalog, Staging: c.Staging,
-		Inventory: s.inventory, Commands: s.commands, Machine: c.Machine, FindHomeRegion: c.FindHomeRegion,
+		Inventory: s.inventory, Commands: s.commands, Machine: c.Machine, Versions: c.Versions, FindHomeRegion: c.FindHomeRegion,
 	})
 	s.reconciler, err = reconciliation.New(reconciliation.Config{
 		Loop: c.Loop, Network: c.Network, Engine: c.Engine, Topology: c.Topology, Detector: c.Detector, Store: c.Store, Catalog: c.Catalog,
 		Host: c.Host, Gate: c.Gate, Membership: c.Membership, Router: c.Router, Staging: c.Staging, Notices: s.notices, Inventory: s.inventory,
 	})
 	s.recovery = recovery.New(recovery.Config{
-		Loop: c.Loop, Topology: c.Topology, Liveness: c.Liveness, Detector: c.Detector, Catalog: c.Catalog, Membership: c.Membership,
+		Network: c.Network, Loop: c.Loop, Topology: c.Topology, Liveness: c.Liveness, Detector: c.Detector, Catalog: c.Catalog, Membership: c.Membership,
 		Notices: s.notices, Inventory: s.inventory, Commands: s.commands, Reconciliation: s.reconciler, Backup: s.backup,
 	})
 	s.archiveDeletions = peer.NewMethod(c.Loop, c.Network, operation.KindArchiveDeletion, s.serveArchiveDeletion)

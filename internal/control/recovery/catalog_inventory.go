@@ -114,6 +114,9 @@ func (o *Operator) queryCatalog(nodes []topology.Node, previous []*reconciliatio
 
 // findRespondingNodes finds the responding nodes, and adopts the newest cluster state that any of them has.
 func (o *Operator) findRespondingNodes() (*catalogInventory, error) {
+	if err := o.requireCompatibleMembers(); err != nil {
+		return nil, err
+	}
 	config := o.service.config
 	version, members := config.Membership.Version(), config.Topology.Nodes()
 	answers, err := o.inventory.Collect(&inventory.Query{})

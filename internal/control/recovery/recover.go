@@ -42,6 +42,9 @@ type shardPlan struct {
 }
 
 func (o *Operator) planRecovery(name, archiveID string) (plan shardPlan, err error) {
+	if err := o.requireCompatibleMembers(); err != nil {
+		return plan, err
+	}
 	if plan.first, err = o.commands.RequireShard(name); err != nil {
 		return plan, explainCatalogFailure(err)
 	}

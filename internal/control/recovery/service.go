@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/control/operation"
 	"sunkv/internal/control/reconciliation"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
@@ -36,6 +37,8 @@ type Detector interface {
 
 // Config holds a Service's dependencies.
 type Config struct {
+	// Network is the direct one, which knows the incompatible nodes.
+	Network        peer.Network
 	Loop           eventloop.Loop
 	Topology       topology.Topology
 	Liveness       *liveness.Monitor

@@ -274,7 +274,7 @@ func (s *Services) createLifecycle() (err error) {
 	}
 	s.Lifecycle, err = lifecycle.New(lifecycle.Config{
 		Loop: config.Loop, Network: config.Network, Engine: s.Snapshots, Topology: s.Topology, Liveness: s.Liveness, Detector: s.Detector,
-		Store: s.store, Catalog: s.Catalog, Host: s.Host, Gate: &s.Gate, Router: s.Router, Staging: s.Staging, Machine: config.Machine, Membership: s.Membership,
+		Store: s.store, Catalog: s.Catalog, Host: s.Host, Gate: &s.Gate, Router: s.Router, Staging: s.Staging, Machine: config.Machine, Versions: config.Versions, Membership: s.Membership,
 		FindHomeRegion:    func(config *shard.Config) string { return controller.DecodeState(config).HomeRegion },
 		ListPinnedRegions: controller.ListPinnedRegions, ForgetDemand: forgetDemand, FindUnlistedNodes: s.Membership.FindUnlistedNodes,
 		MayLackQuorum: s.Membership.MayLackQuorum,

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
 	"sunkv/internal/kv"
@@ -40,10 +41,13 @@ func enterPhase(state *shard.State, settings *shard.Settings) bool {
 	return current != shard.Phase_PHASE_DROPPED && (settings.Phase == current || settings.Phase == shard.Phase_PHASE_DROPPED)
 }
 
+// ErrUnknownEntry ends ReplayLog at an entry at which a replica would stop.
+var ErrUnknownEntry = errors.New("the log entry needs a newer sunkv binary")
+
 // ReplayLog applies the stored log entries after state to batch, committed or not, and returns the resulting state.
 // It serves a shard without a quorum, whose survivor cannot learn which entries were acknowledged. The caller reads
 // the records through batch, and never commits it.
-func ReplayLog(reader storage.EntryReader, state *shard.State, batch storage.RecordBatch, machine kv.StateMachine) (*shard.State, error) {
+func ReplayLog(reader storage.EntryReader, state *shard.State, batch storage.RecordBatch, machine kv.StateMachine, maxVersion version.Number) (*shard.State, error) {
 	id, start := state.Config.ShardID(), &raftlog.Position{Index: state.Index, Term: state.Term}
 	log, err := raftlog.LoadLog(reader, id, start, state.Index)
 	if err != nil {
@@ -54,11 +58,11 @@ func ReplayLog(reader storage.EntryReader, state *shard.State, batch storage.Rec
 		return nil, fmt.Errorf("log of shard %x: %w", id, err)
 	}
 	for len(entries) > 0 && err == nil {
-		task := &ApplyTask{entries: entries, state: state, maxVersion: version.Max}
+		task := &ApplyTask{entries: entries, state: state, maxVersion: maxVersion}
 		err = task.Run(batch, machine, func() bool { return true })
 		entries, state = entries[len(task.entries):], task.state
 		if task.isStopped {
-			return nil, fmt.Errorf("log of shard %x: entry %d needs a newer sunkv binary", id, state.Index+1)
+			return nil, fmt.Errorf("entry %d of shard %x: %w", state.Index+1, id, ErrUnknownEntry)
 		}
 	}
 	return state.CopyShallow(), err
