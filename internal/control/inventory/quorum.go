@@ -6,7 +6,8 @@ import (
 	"sunkv/internal/shard"
 )
 
-// HasQuorum reports whether the shard with this first configuration serves, or could elect a leader.
+// HasQuorum reports whether the shard with this first configuration serves, or could elect a leader. A damaged replica
+// does not count: it serves nothing, and no other can catch up from it.
 func (v Inventory) HasQuorum(first *shard.Config) bool {
 	newest := first
 	for _, replicaInfo := range v.ReplicaInfos {
@@ -17,10 +18,10 @@ func (v Inventory) HasQuorum(first *shard.Config) bool {
 			newest = replicaInfo.Config
 		}
 	}
-	return slices.ContainsFunc(v.ReplicaInfos, Answer.GetHasLease) ||
+	return slices.ContainsFunc(v.ReplicaInfos, func(held Answer) bool { return held.HasLease && !held.IsDamaged }) ||
 		!v.isLearnerAhead(newest) && newest.HasQuorum(func(member *shard.Member) bool {
 			replicaInfo := v.FindReplicaInfo(member.Node())
-			return replicaInfo.GetConfig() != nil && !replicaInfo.IsOrphan
+			return replicaInfo.GetConfig() != nil && !replicaInfo.IsOrphan && !replicaInfo.IsDamaged
 		})
 }
 

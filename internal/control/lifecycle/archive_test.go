@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -152,4 +153,23 @@ func TestDeleteArchiveFreesItsRecordsAndAllowsBackgroundRebuilds(t *testing.T) {
 	if !node.Staging.MayRebuild(id, false) {
 		t.Errorf("MayRebuild is false with the archives %v", node.Staging.ListArchives())
 	}
+}
+
+func TestDamagedArchiveIsSavedOnlyOnceItIsReportedAsDamaged(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, node, operator := f.createOutvotedShard(0, true), f.Node("virginia"), f.newOperator("tokyo")
+	archiveID, batch := f.waitForArchive(), node.Engine.NewBatch()
+	err := storage.ScanPrefix(node.Engine, storage.PrefixArchive, uint64(id), nil, nil, func(key []byte, _ storage.Record) bool {
+		batch.Delete(storage.AppendShardKey(nil, storage.PrefixArchive, uint64(id), key))
+		return false
+	})
+	f.requireSuccess(errors.Join(err, batch.Commit(true)))
+	if _, err := operator.SalvageArchive("s", archiveID); err == nil {
+		t.Fatal("damage was saved: the first backup of the damaged archive succeeded")
+	}
+	copies, err := operator.ListCopies("s")
+	if !slices.ContainsFunc(copies.Copies, func(held adminapi.Copy) bool { return held.ArchiveID == archiveID && held.IsDamaged }) {
+		t.Errorf("copies = %+v with the error %v, expected a damaged archive", copies.Copies, err)
+	}
+	f.writeBackup(operator.SalvageArchive("s", archiveID))
 }

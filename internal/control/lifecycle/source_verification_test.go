@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backup"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/node/services"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
@@ -198,4 +199,24 @@ func TestCatalogRecoveryDoesNotChooseBetweenReplicasThatDiffer(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The damaged voter leads, and commits nothing, because the lagging one rejects its records.
+func TestDamagedAndLaggingVotersAreNoQuorumForARecovery(t *testing.T) {
+	const logEntryCount = 8
+	f := newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) { config.MaxLogEntryCount = logEntryCount }})
+	id := f.createOutlyingShard("s")
+	f.runUntilServed("frankfurt", "SET", "{s}value", "original")
+	f.RunFor(time.Second)
+	f.Kill(f.Node("virginia"))
+	for range 8 * logEntryCount {
+		f.runUntilServed("frankfurt", "SET", "{s}value", "original")
+	}
+	f.RunFor(3 * time.Second)
+	f.damageValue(id, f.Node("frankfurt"))
+	f.Kill(f.Node("mumbai"))
+	f.Boot(f.Node("virginia"))
+	f.RunFor(20 * time.Second)
+	f.writeBackup(f.newOperator("oregon").SalvageArchive("s", f.findQuarantinedID()))
+	f.expectIntactRecovery()
 }
