@@ -27,13 +27,16 @@ func TestDirectoriesConvergeAfterRandomChangesAndFaults(t *testing.T) {
 		f.Isolate(failed.ID())
 		for step := range 30 {
 			index := f.Rand().IntN(len(groups))
-			if isSubscribed[index] = !isSubscribed[index]; isSubscribed[index] {
+			isSubscribed[index] = !isSubscribed[index]
+			if isSubscribed[index] {
 				subscriber.PubSub.ChangeCounts(pubsub.CountChange{Topics: groups[index], SubscriberDelta: 1})
 			} else {
 				subscriber.PubSub.ChangeCounts(pubsub.CountChange{Topics: groups[index], SubscriberDelta: -1})
 			}
-			if f.RunFor(f.RandomDuration(time.Duration(round%5) * 400 * time.Millisecond)); step == 20 {
-				if f.UnblockAll(); failed != subscriber && round%2 == 0 {
+			f.RunFor(f.RandomDuration(time.Duration(round%5) * 400 * time.Millisecond))
+			if step == 20 {
+				f.UnblockAll()
+				if failed != subscriber && round%2 == 0 {
 					f.Restart(failed)
 				}
 			}
@@ -50,7 +53,8 @@ func TestDirectoriesConvergeAfterRandomChangesAndFaults(t *testing.T) {
 			slices.Sort(expected)
 			isDone := false
 			failed.PubSub.ListChannels(pubsub.Topic{Shard: group[0].Shard, Name: fmt.Sprint("*:", index)}, func(names []string, err error) {
-				if isDone = true; err != nil || !slices.Equal(names, expected) {
+				isDone = true
+				if err != nil || !slices.Equal(names, expected) {
 					t.Fatalf("round %d: group %d has %d channels and the error %v, expected %d channels", round, index, len(names), err, len(expected))
 				}
 			})

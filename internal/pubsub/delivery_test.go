@@ -27,7 +27,8 @@ func TestSlowLinkDeliversEveryAcceptedMessage(t *testing.T) {
 	f.padding = strings.Repeat(" ", 1_000_000)
 	f.publishNext()
 	f.padding = ""
-	if f.publish(100, 20*time.Millisecond); len(f.accepted) != 125 || !slices.Equal(f.received["frankfurt-1"], f.accepted) {
+	f.publish(100, 20*time.Millisecond)
+	if len(f.accepted) != 125 || !slices.Equal(f.received["frankfurt-1"], f.accepted) {
 		t.Errorf("%d of 125 messages were accepted and %d received", len(f.accepted), len(f.received["frankfurt-1"]))
 	}
 }
@@ -96,7 +97,8 @@ func TestSubscriptionPassesALargeMessage(t *testing.T) {
 	f.publishNext()
 	f.RunFor(10 * time.Millisecond)
 	startTime := f.Now()
-	if f.subscribe("tokyo-1"); f.Now()-startTime > 2*roundTrip {
+	f.subscribe("tokyo-1")
+	if f.Now()-startTime > 2*roundTrip {
 		t.Errorf("the subscription took %v, expected at most %v", f.Now()-startTime, 2*roundTrip)
 	}
 	f.publisher = f.Node("frankfurt-2")
@@ -132,7 +134,8 @@ func TestMessageInTransitPrecedesANewSubscription(t *testing.T) {
 	service.SetHandler(func(message *pubsub.Message) { actual = append(actual, message.FollowsSubscription(updateSequence)) })
 	service.ChangeCounts(pubsub.CountChange{Topics: f.channels, SubscriberDelta: 1, OnConfirmed: func() { isConfirmed = true }})
 	f.WaitUntil("the subscription is confirmed", time.Second, func() bool { return isConfirmed })
-	if f.publish(1, 0); !slices.Equal(actual, []bool{false, true}) {
+	f.publish(1, 0)
+	if !slices.Equal(actual, []bool{false, true}) {
 		t.Errorf("FollowsSubscription returned %v for the messages before and after it, expected false and true", actual)
 	}
 }

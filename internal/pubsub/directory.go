@@ -107,7 +107,8 @@ func (d *directory) answerQuery(query *Query) (reply *QueryReply, work int) {
 	var name []byte
 	var isMatch bool
 	addMatch := func(entry *indexEntry, match func() (bool, int)) bool {
-		if work++; previous == nil || previous.Topic != entry.Topic {
+		work++
+		if previous == nil || previous.Topic != entry.Topic {
 			var stepCount int
 			previous, name = entry, []byte(entry.Name)
 			isMatch, stepCount = match()

@@ -42,7 +42,8 @@ func (f *fixture) checkFloodFromSeveralNodes(warmupCount int) error {
 	for index := range warmupCount + 2000 {
 		f.publisher = f.Node(fmt.Sprint("tokyo-", 1+index%3))
 		f.publishNext()
-		if f.RunFor(time.Millisecond); index >= warmupCount {
+		f.RunFor(time.Millisecond)
+		if index >= warmupCount {
 			maxBacklog = max(maxBacklog, f.LinkBacklog("tokyo", "frankfurt"))
 		}
 	}

@@ -71,7 +71,8 @@ func TestAddedAndRemovedNodesLoseNoMessage(t *testing.T) {
 		})
 	}
 	for deadline := f.Now() + 2*time.Minute; len(f.publisher.Topology.Nodes()) > len(f.Nodes)-len(removedNames); {
-		if f.expectNoLoss(10*time.Second, func(time.Duration) {}); f.Now() > deadline {
+		f.expectNoLoss(10*time.Second, func(time.Duration) {})
+		if f.Now() > deadline {
 			t.Fatalf("%d nodes remain", len(f.publisher.Topology.Nodes()))
 		}
 	}

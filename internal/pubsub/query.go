@@ -142,7 +142,8 @@ func (q *querier) recordReplacements(owner topology.NodeID, replacements []topol
 
 // addReply takes a nil reply for a call that failed.
 func (q *querier) addReply(pending *pendingQuery, reply *QueryReply) {
-	if pending.missingCount--; pending.isFinished {
+	pending.missingCount--
+	if pending.isFinished {
 		return
 	}
 	pending.found = append(pending.found, reply.GetRegistrations()...)
@@ -166,7 +167,8 @@ func (q *querier) addReply(pending *pendingQuery, reply *QueryReply) {
 }
 
 func (q *querier) finishQuery(pending *pendingQuery) {
-	if pending.isFinished = true; pending.timer != nil {
+	pending.isFinished = true
+	if pending.timer != nil {
 		pending.timer.Stop()
 	}
 	switch {

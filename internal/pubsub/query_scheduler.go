@@ -30,7 +30,8 @@ func (s *queryScheduler) submitQuery(shard string, run func() (work int)) {
 		s.usedWork += baseQueryWork + run()
 		return
 	}
-	if s.queues[shard] = append(s.queues[shard], run); len(s.queues[shard]) == 1 {
+	s.queues[shard] = append(s.queues[shard], run)
+	if len(s.queues[shard]) == 1 {
 		s.shards = append(s.shards, shard)
 	}
 	s.task.Schedule()
@@ -55,7 +56,8 @@ func (s *queryScheduler) runQueries() (hasMoreWork bool) {
 func popFront[Item any](queue *[]Item) Item {
 	first := (*queue)[0]
 	clear((*queue)[:1])
-	if *queue = (*queue)[1:]; len(*queue) == 0 {
+	*queue = (*queue)[1:]
+	if len(*queue) == 0 {
 		*queue = nil
 	}
 	return first

@@ -24,7 +24,8 @@ type waiter struct {
 }
 
 func (w *waiter) acknowledge() {
-	if w.missingCount--; w.missingCount == 0 {
+	w.missingCount--
+	if w.missingCount == 0 {
 		w.done()
 	}
 }
@@ -163,7 +164,8 @@ func (r *registrar) changeCounts(topic Topic, subscriberDelta, reservationDelta 
 		topics.Delete(topic)
 	}
 	for _, target := range directories {
-		if target.queueChange(topic); topics.Len() == 0 {
+		target.queueChange(topic)
+		if topics.Len() == 0 {
 			delete(target.slots, slot)
 		}
 	}

@@ -71,14 +71,16 @@ func (x *registrationIndex) storeRegistration(owner *session, registration *Regi
 
 func (x *registrationIndex) removeSession(ended *session) {
 	ended.isEnded = true
-	if x.staleCount += ended.entryCount; x.staleCount > 0 {
+	x.staleCount += ended.entryCount
+	if x.staleCount > 0 {
 		x.sweep.Schedule()
 	}
 }
 
 func (x *registrationIndex) deleteStaleEntries() (hasMoreWork bool) {
 	page, next, hasNext := readPage(x.entries, x.sweepCursor, itemsPerStep)
-	if x.sweepCursor = next; !hasNext {
+	x.sweepCursor = next
+	if !hasNext {
 		x.sweepCursor, _ = x.entries.Min()
 	}
 	for _, entry := range page {
@@ -93,7 +95,8 @@ func (x *registrationIndex) deleteStaleEntries() (hasMoreWork bool) {
 // readPage returns up to maxCount items of tree from first on, and the item that follows them.
 func readPage[Item any](tree *btree.BTreeG[Item], first Item, maxCount int) (page []Item, next Item, hasNext bool) {
 	tree.AscendGreaterOrEqual(first, func(item Item) bool {
-		if next, hasNext = item, len(page) == maxCount; !hasNext {
+		next, hasNext = item, len(page) == maxCount
+		if !hasNext {
 			page = append(page, item)
 		}
 		return !hasNext

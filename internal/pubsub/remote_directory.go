@@ -117,7 +117,8 @@ func (d *remoteDirectory) setAssignment(slot uint16, isAssigned bool) {
 	if d.slots[slot] == isAssigned {
 		return
 	}
-	if d.slots[slot] = true; !isAssigned {
+	d.slots[slot] = true
+	if !isAssigned {
 		delete(d.slots, slot)
 	}
 	if d.registrar.slots[slot].topics.Len() > 0 {
@@ -185,7 +186,8 @@ func (d *remoteDirectory) takeBatch() *updateBatch {
 	}
 	batch.changeIndex = d.queuedIndex - len(d.changes)
 	for len(d.transfers) > 0 && !batch.isFull() {
-		if batch.hasTransfer = true; d.continueTransfer(d.transfers[0], batch) {
+		batch.hasTransfer = true
+		if d.continueTransfer(d.transfers[0], batch) {
 			delete(d.transferCursors, popFront(&d.transfers))
 		}
 	}
@@ -235,7 +237,8 @@ func (d *remoteDirectory) sendUpdate(batch *updateBatch) {
 }
 
 func (d *remoteDirectory) handleReply(batch *updateBatch, sequence uint64, reply *UpdateReply) {
-	if d.unansweredSince = 0; sequence > d.replySequence {
+	d.unansweredSince = 0
+	if sequence > d.replySequence {
 		if d.session != 0 && d.session != reply.Session {
 			for _, slot := range slices.Sorted(maps.Keys(d.slots)) {
 				d.queueTransfer(slot)

@@ -35,7 +35,8 @@ func (f *fixture) expectBoundedCallbacks(phase string, duration time.Duration) {
 	metrics.Read(samples)
 	f.RunUntil(duration, func() bool {
 		previous := samples[0].Value.Uint64()
-		if metrics.Read(samples); samples[0].Value.Uint64()-previous > maxAllocationCount {
+		metrics.Read(samples)
+		if samples[0].Value.Uint64()-previous > maxAllocationCount {
 			f.t.Errorf("%s: a callback allocated %d objects, expected at most %d", phase, samples[0].Value.Uint64()-previous, maxAllocationCount)
 		}
 		return false
@@ -88,13 +89,15 @@ func TestPatternMatchingYieldsToOtherShardsAndExpires(t *testing.T) {
 		})
 	}
 	f.publisher.PubSub.Publish(pubsub.Publisher{ConnectionID: 2}, pubsub.Topic{Shard: "other", Name: "{other}news"}, nil, deadline, func(_ int, err error) { isOtherDone = err == nil })
-	if f.WaitUntil("the other shard's message is accepted", time.Second, func() bool { return isOtherDone }); acceptedCount > 10 {
+	f.WaitUntil("the other shard's message is accepted", time.Second, func() bool { return isOtherDone })
+	if acceptedCount > 10 {
 		t.Fatalf("%d messages of acme ran before that of another shard, expected at most 10", acceptedCount)
 	}
 	f.publisher.Pause()
 	f.RunFor(time.Second)
 	f.publisher.Resume()
-	if f.RunFor(time.Millisecond); refusedCount == 0 || acceptedCount+refusedCount != messageCount {
+	f.RunFor(time.Millisecond)
+	if refusedCount == 0 || acceptedCount+refusedCount != messageCount {
 		t.Errorf("%d of %d messages were accepted and %d refused, expected the refusal of the backlog", acceptedCount, messageCount, refusedCount)
 	}
 }
@@ -121,7 +124,8 @@ func TestPatternIndexAgreesWithMatchGlob(t *testing.T) {
 			}
 		}
 		f.publisher.PubSub.Publish(pubsub.Publisher{ConnectionID: 1}, pubsub.Topic{Shard: "acme", Name: channel}, nil, f.publisher.Now().Add(time.Second), func(count int, _ error) { actual = count })
-		if f.RunFor(time.Millisecond); actual != expected {
+		f.RunFor(time.Millisecond)
+		if actual != expected {
 			t.Fatalf("channel %q has %d subscribers, expected %d", channel, actual, expected)
 		}
 	}

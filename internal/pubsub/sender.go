@@ -88,7 +88,8 @@ func (s *sender) drainQueue(publisherID int64) {
 			break
 		}
 	}
-	if s.queues[publisherID] = queue; len(queue) == 0 {
+	s.queues[publisherID] = queue
+	if len(queue) == 0 {
 		delete(s.queues, publisherID)
 	}
 }

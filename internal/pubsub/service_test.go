@@ -101,7 +101,8 @@ func (f *fixture) expectSubscriberCount(expected int) {
 				count = subscriberCount
 			}
 		})
-		if f.RunFor(roundTrip); count != expected {
+		f.RunFor(roundTrip)
+		if count != expected {
 			f.t.Fatalf("%s has %d subscribers, expected %d", channel.Name, count, expected)
 		}
 	}
@@ -124,7 +125,8 @@ func TestMessageCrossesEachNeededLinkOnceWithinTheOneWayDelay(t *testing.T) {
 	f.padding = strings.Repeat(" ", 1000)
 	f.subscribe("tokyo-1", "tokyo-3", "frankfurt-1", "frankfurt-2", "frankfurt-3")
 	packetCount := f.countPackets(len(f.padding))
-	if f.expectDelivery(200); *packetCount != 200 || f.maxDelay > roundTrip/2+3*time.Millisecond {
+	f.expectDelivery(200)
+	if *packetCount != 200 || f.maxDelay > roundTrip/2+3*time.Millisecond {
 		t.Errorf("200 messages crossed a link %d times, and took up to %v", *packetCount, f.maxDelay)
 	}
 }
@@ -202,7 +204,8 @@ func TestNoMessagesAfterTheLastSubscriberLeaves(t *testing.T) {
 	f.RunFor(time.Second)
 	packetCount := f.countPackets(0)
 	f.expectSubscriberCount(0)
-	if f.publish(24, time.Second); *packetCount != 0 {
+	f.publish(24, time.Second)
+	if *packetCount != 0 {
 		t.Errorf("%d messages crossed a link", *packetCount)
 	}
 }

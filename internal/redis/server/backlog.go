@@ -5,6 +5,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/budget"
 )
 
 const (
@@ -31,15 +32,16 @@ type inputBacklog struct {
 	isDrained bool
 }
 
-// noteRead records a read that returned byteCount bytes into a buffer of capacity bytes.
-func (c *connection) noteRead(byteCount, capacity int) {
-	b, now := &c.backlog, c.server.config.Clock.Now()
-	if b.byteCount += byteCount; b.byteCount > maxInputBacklogBytes || now.Sub(b.delayedAt) > c.server.config.Deadline {
+// recordRead records a read that returned byteCount bytes into a buffer of capacity bytes.
+func (c *connection) recordRead(byteCount, capacity int) {
+	b, now := &c.backlog, c.backend.Clock.Now()
+	b.byteCount += byteCount
+	if b.byteCount > maxInputBacklogBytes || now.Sub(b.delayedAt) > c.backend.Deadline {
 		*b = inputBacklog{}
 	}
 	b.isDrained = byteCount < capacity
 	c.receiptTime, c.startsBatch = now.Add(-b.delay), true
-	c.socket.notePause(c.server.pauses.findRecentPause(resumedReadWindow))
+	c.socket.recordPause(c.server.pauses.findRecentPause(resumedReadWindow))
 }
 
 // computeMaxAdmissionDelay leaves an admitted write the larger part of its deadline. It also limits a client that
@@ -47,39 +49,39 @@ func (c *connection) noteRead(byteCount, capacity int) {
 func (s *Server) computeMaxAdmissionDelay() time.Duration { return s.config.Deadline * 2 / 5 }
 
 // admitRequest waits until the connection may queue request. It can flush, which resets c.request.Payload.
-func (c *connection) admitRequest(request *kv.Request) (reserved reservation, err error) {
+func (c *connection) admitRequest(request *kv.Request) (reserved budget.Reservation, err error) {
 	inputBytes := len(request.Payload) + c.reader.Buffered()
-	pendingBytes := int(c.pipeline.pendingCount.Load()) * operationOverheadBytes
+	pendingBytes := c.pipeline.PendingCount() * budget.ItemOverheadBytes
 	if request.Write && (inputBytes+pendingBytes >= largeInputBytes || c.backlog.isRefused) {
-		reserved, err = c.admitWrite(request.Shard, len(request.Payload)+admissionOverheadBytes)
+		reserved, err = c.admitWrite(request.Shard, len(request.Payload)+budget.AdmissionOverheadBytes)
 	}
-	if inputBytes >= largeInputBytes && !c.pipeline.permit.isHeld {
+	if inputBytes >= largeInputBytes && !c.pipeline.Permit.IsHeld() {
 		c.acquirePermit()
 	}
 	return reserved, err
 }
 
 func (c *connection) acquirePermit() {
-	defer c.addBacklogDelay(c.server.config.Clock.Now())
-	c.pipeline.permit.acquire()
+	defer c.addBacklogDelay(c.backend.Clock.Now())
+	c.pipeline.Permit.Acquire()
 }
 
 func (c *connection) addBacklogDelay(since mono.Time) {
-	b, now := &c.backlog, c.server.config.Clock.Now()
+	b, now := &c.backlog, c.backend.Clock.Now()
 	b.delay, b.delayedAt = min(b.delay+now.Sub(since), c.server.computeMaxAdmissionDelay()), now
 }
 
-func (c *connection) admitWrite(shard string, byteCount int) (reservation, error) {
-	reserved, ok := c.server.admission.tryReserve(shard, byteCount)
+func (c *connection) admitWrite(shard string, byteCount int) (budget.Reservation, error) {
+	reserved, ok := c.backend.Admission.TryReserve(shard, byteCount)
 	if timeout := c.server.computeMaxAdmissionDelay() - c.backlog.delay; !ok && !c.backlog.isRefused && timeout > 0 {
 		c.flush() // The connection's queued writes hold reservations.
-		start := c.server.config.Clock.Now()
-		reserved, ok = c.server.admission.reserve(shard, byteCount, timeout)
+		start := c.backend.Clock.Now()
+		reserved, ok = c.backend.Admission.Reserve(shard, byteCount, timeout)
 		c.addBacklogDelay(start)
 	}
 	if !ok {
 		c.backlog.isRefused = true
-		return reservation{}, c.server.refuseExcessWrite()
+		return budget.Reservation{}, c.backend.Failures.RefuseExcessWrite()
 	}
 	return reserved, nil
 }

@@ -1,94 +1,82 @@
 package server
 
 import (
+	"bytes"
 	"crypto/sha256"
-	"errors"
 	"math/rand/v2"
-	"os"
-	"slices"
 	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/tail"
 )
 
-const (
-	// blockInterval is the longest wait of one request. Between requests, a blocked read follows the shard to its new
-	// lease holder and notices a client that has disconnected.
-	blockInterval = 2 * time.Second
-	// minBlockInterval paces a blocked read whose requests return at once.
-	minBlockInterval = 50 * time.Millisecond
-	// blockedFailureDeadlines is for how many deadlines a blocked read retries failed requests.
-	blockedFailureDeadlines = 3
-	// probeTimeout is how long a blocked connection waits for input when it checks for a disconnect.
-	probeTimeout = time.Millisecond
-)
-
-// waitForEarlierCommands makes the current command a barrier in its connection's pipeline.
-func (c *connection) waitForEarlierCommands() {
-	c.flush()
-	c.pipeline.waitUntilIdle()
-	c.renewDeadline()
+// blockingRead is a read that stops its connection until it has a result.
+type blockingRead struct {
+	connection *connection
+	digest     tail.Digest
+	// polledPayloads has one element per shard, which is nil unless the read continues a streamPoll.
+	polledPayloads [][]byte
+	releaseMemory  func()
 }
 
-// renewDeadline restarts the deadline of the received commands after a barrier, so that a pipeline with many barriers
-// succeeds. It does not after a timeout, since each barrier could then add a whole deadline.
-func (c *connection) renewDeadline() {
-	if !c.server.isAtDeadline(c.receiptTime.Add(c.server.config.Deadline)) {
-		c.restartDeadline()
+// startBlockingRead waits for the earlier commands of c, and reserves requestBytes until the call of end.
+func startBlockingRead(c *connection, digest tail.Digest, shardCount, requestBytes int) (read blockingRead, err error) {
+	read = blockingRead{connection: c, digest: digest, polledPayloads: c.lastPoll.take(c.receiptTime, digest)}
+	if read.polledPayloads == nil || !c.isAlone() {
+		read.polledPayloads = make([][]byte, shardCount)
+	}
+	c.WaitForEarlierCommands()
+	read.releaseMemory, err = c.backend.ReserveBlockingRead(requestBytes, c.transaction.reservedBytes+c.reader.RetainedBytes())
+	return read, err
+}
+
+func (r *blockingRead) end() {
+	r.connection.restartDeadline()
+	r.releaseMemory()
+}
+
+// recordPoll lets a repeat of a read that has found no entry continue from resumedPayloads.
+func (r *blockingRead) recordPoll(resumedPayloads ...[]byte) {
+	if c := r.connection; c.session.isShared() {
+		c.lastPoll.record(c.backend.Clock.Now(), r.digest, resumedPayloads)
 	}
 }
 
-// restartDeadline gives the received commands their full deadline, unless they have waited during a pause.
-func (c *connection) restartDeadline() {
-	c.receiptTime = c.server.config.Clock.Now()
-	c.socket.notePause(c.server.pauses.findRecentPause(resumedReadWindow))
+// isInterrupted reports whether the read must end early. It has the side effects of isDisconnected.
+func (r *blockingRead) isInterrupted() bool {
+	return r.connection.backend.IsDraining() || r.connection.isDisconnected()
 }
 
-// readNow executes a read, whose payload and keys nobody may modify afterwards, while the pipeline is idle. A draining
-// server abandons a read with BlockFor, and returns an empty response. The result is reserved until the next flush.
-func (c *connection) readNow(request kv.Request) kv.Response {
-	if c.lacksReplyMemory() {
-		return kv.Response{Err: errNoMemory}
+// readAcrossShards serves an XREAD BLOCK whose keys are in several shards.
+func readAcrossShards(c *connection, words [][]byte, timeout time.Duration) error {
+	merged, err := c.server.tails.NewMergedRead(c.session.protocol, words)
+	if err != nil {
+		return err
 	}
-	response := c.server.awaitRead(request, c.choosePolicy())
-	c.noteReservation(response)
-	return response.Response
-}
-
-func (s *Server) awaitRead(request kv.Request, policy replyPolicy) reservedResponse {
-	var abandon <-chan struct{}
-	if request.BlockFor > 0 {
-		abandon = s.draining
-	} else if response, ok := s.tryReadWithTimeout(request, policy); ok {
-		return response
+	read, err := startBlockingRead(c, merged.Digest, merged.ShardCount(), merged.RequestBytes)
+	if err != nil {
+		return err
 	}
-	responses := make(chan reservedResponse, 1)
-	s.submitRead(&request, policy, func(response reservedResponse) { responses <- response })
-	select {
-	case response := <-responses:
-		return response
-	case <-abandon:
-		go func() { s.memory.add(-(<-responses).reservedBytes) }()
-		return reservedResponse{}
+	defer read.end()
+	if hasEntries := merged.Run(c.stream, timeout, read.polledPayloads, c.isDisconnected); !hasEntries {
+		read.recordPoll(read.polledPayloads...)
 	}
+	return nil
 }
 
 // readBlocking repeats c.request, an XREAD BLOCK, until it finds an entry or timeout passes. The first request never
 // blocks: it resolves "$" to an id, from which every later request continues. The empty result of a wait can be arbitrarily
 // old, so a null reply after timeout needs a final read that starts after it and continues no wait.
-func (c *connection) readBlocking(timeout time.Duration) error {
+func readBlocking(c *connection, timeout time.Duration) error {
 	request := c.detachRequest(&c.request)
-	digest := sha256.Sum256(request.Payload)
-	polledPayload := c.takePoll(digest, 1)[0]
-	c.waitForEarlierCommands()
-	release, err := c.reserveBlockingRead(command.ComputeMaxResumedBytes(request.Payload))
+	read, err := startBlockingRead(c, sha256.Sum256(request.Payload), 1, command.ComputeMaxResumedBytes(request.Payload))
 	if err != nil {
 		return err
 	}
-	defer release()
-	defer c.restartDeadline()
-	clock, deadline := c.server.config.Clock, c.server.config.Deadline
+	defer read.end()
+	polledPayload := read.polledPayloads[0]
+	clock, deadline := c.backend.Clock, c.backend.Deadline
 	lastSuccess := clock.Now()
 	end := lastSuccess.Add(timeout)
 	for isFirst := true; ; isFirst = false {
@@ -98,71 +86,60 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 			request.BlockFor, request.WaitID = 0, 0
 		}
 		request.Deadline = start.Add(request.BlockFor + deadline)
-		response := c.readSincePoll(request, polledPayload)
+		response := readSincePoll(c, request, polledPayload)
 		now := clock.Now()
 		if response.Err == nil && response.Result != nil {
 			if _, reply := command.SplitBlockedResult(response.Result); reply != nil {
-				return c.replyWithResult(reply)
+				c.AppendReply(reply)
+				return nil
 			}
-			if lastSuccess = now; isFirst {
+			lastSuccess = now
+			if isFirst {
 				request.Payload, _ = command.ResumeBlockedRead(request.Payload, response.Result)
 				request.WaitID, polledPayload = rand.Uint64(), nil
 			}
 		}
-		retryEnd := lastSuccess.Add(min(blockInterval, timeout) + blockedFailureDeadlines*deadline)
-		if response.Err != nil && (isFirst || now > retryEnd || isFinal && c.isWaitInterrupted()) {
+		retryEnd := lastSuccess.Add(min(tail.BlockInterval, timeout) + tail.BlockedFailureDeadlines*deadline)
+		if response.Err != nil && (isFirst || now > retryEnd || isFinal && read.isInterrupted()) {
 			if !isFirst {
 				polledPayload = request.Payload
 			}
-			c.recordPoll(digest, polledPayload)
-			return c.server.newFailure(codeUnavailable, response.Err)
+			read.recordPoll(polledPayload)
+			return c.backend.Failures.Refuse(response.Err)
 		}
-		if isFinal && response.Err == nil || now < end && (c.server.isDraining.Load() || !isFirst && c.isWaitInterrupted()) {
-			c.recordPoll(digest, request.Payload)
-			c.replies = c.protocol.AppendNullArray(c.replies)
+		if isFinal && response.Err == nil || now < end && (c.backend.IsDraining() || !isFirst && read.isInterrupted()) {
+			read.recordPoll(request.Payload)
+			c.replies = c.session.protocol.AppendNullArray(c.replies)
 			return nil
 		}
 		// This releases the reservation of the result.
-		if c.flush(); response.Err != nil {
-			time.Sleep(minBlockInterval - now.Sub(start))
+		c.flush()
+		if response.Err != nil {
+			<-c.backend.Timers.After(tail.MinBlockInterval - now.Sub(start))
 			request.BlockFor = 0
 			continue
 		}
 		if request.BlockFor > 0 {
-			time.Sleep(min(minBlockInterval-now.Sub(start), end.Sub(now)))
+			<-c.backend.Timers.After(min(tail.MinBlockInterval-now.Sub(start), end.Sub(now)))
 		}
-		request.BlockFor = min(blockInterval, max(end.Sub(clock.Now()), 0))
+		request.BlockFor = min(tail.BlockInterval, max(end.Sub(clock.Now()), 0))
 	}
 }
 
-// isWaitInterrupted reports whether a blocked read must end early. It has the side effects of isDisconnected.
-func (c *connection) isWaitInterrupted() bool {
-	return c.server.isDraining.Load() || c.isDisconnected()
-}
-
-// replyWithResult does not copy a result that recycleBuffer will drop. Other connections may share its memory.
-func (c *connection) replyWithResult(result []byte) error {
-	if len(c.replies) == 0 && len(result) > retainedBufferBytes {
-		c.replies = slices.Clip(result)
-	} else {
-		c.replies = append(c.replies, result...)
+// readSincePoll is readNow for an XREAD BLOCK. If that resolves "$" to other ids than polledPayload has, it returns the
+// entries since those. polledPayload may be nil.
+func readSincePoll(c *connection, request kv.Request, polledPayload []byte) kv.Response {
+	response := c.readNow(request)
+	if polledPayload == nil {
+		return response
 	}
-	return nil
-}
-
-// isDisconnected buffers any available input, which invalidates the current command's arguments. After a disconnect, the
-// connection runs no further command.
-func (c *connection) isDisconnected() bool {
-	c.awaitInput(probeTimeout)
-	// Prefetch does not read into a full buffer.
-	c.isClosing = c.isClosing || c.socket.IsClosed()
-	return c.isClosing
-}
-
-// awaitInput buffers the input that arrives within timeout, and sets isClosing after a disconnect.
-func (c *connection) awaitInput(timeout time.Duration) {
-	c.inputTimeout = timeout
-	err := c.reader.Prefetch()
-	c.inputTimeout = 0
-	c.isClosing = c.isClosing || err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+	if resumed, isBlocked := command.ResumeBlockedRead(request.Payload, response.Result); !isBlocked || bytes.Equal(resumed, polledPayload) {
+		return response
+	}
+	request.Payload = polledPayload
+	missed := c.readNow(request)
+	if _, reply := command.SplitBlockedResult(missed.Result); missed.Err != nil || reply != nil {
+		return missed
+	}
+	return response
 }

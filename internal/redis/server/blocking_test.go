@@ -118,7 +118,8 @@ func TestNullReplyNeedsAReadAfterTheTimeout(t *testing.T) {
 					executor := &staleExecutor{delayedExecutor: delayedExecutor{Executor: kvtest.NewExecutor(command.Machine{})}, waitDuration: 2 * time.Second}
 					s := startServerWithExecutor(t, servertest.NewTopology(""), executor)
 					reader, writer := s.dial(""), s.dial("")
-					if reader.Send(text); strings.HasPrefix(text, "XTAIL") {
+					reader.Send(text)
+					if strings.HasPrefix(text, "XTAIL") {
 						reader.ExpectReplies("+OK")
 					}
 					time.Sleep(500 * time.Millisecond)

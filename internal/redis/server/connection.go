@@ -10,16 +10,17 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/pubsub"
+	"sunkv/internal/redis/backend"
+	"sunkv/internal/redis/budget"
+	"sunkv/internal/redis/cluster"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/pipeline"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/subscription"
+	"sunkv/internal/redis/tail"
 )
 
 const (
-	// flushBytes is the size from which replies are sent before the received commands are exhausted.
-	flushBytes = 32 << 10
-	// retainedBufferBytes is the largest reply or payload buffer that a connection keeps.
-	retainedBufferBytes = 64 << 10
 	// drainReadTimeout is how long a draining server waits for a command, or for the rest of one.
 	drainReadTimeout = 100 * time.Millisecond
 	// lingerTimeout is how long a closing connection discards input. Closing with unread input sends a reset, which
@@ -33,15 +34,15 @@ var commandLimits = resp.Limits{
 	CommandBytes:  command.MaxRequestBytes,
 }
 
-// connection is one client's session. Its fields belong to the goroutine that runs serve.
+// connection reads and dispatches the commands of one client. Its fields belong to the goroutine that runs serve.
 type connection struct {
-	server *Server
-	id     int64
-	socket *clientSocket
+	server  *Server
+	backend *backend.Backend
+	socket  *clientSocket
 	// stream is socket, or TLS over it.
 	stream   net.Conn
 	reader   *resp.Reader
-	pipeline *pipeline
+	pipeline *pipeline.Pipeline
 
 	// replies holds the encoded replies that follow those in pipeline. The memory budget counts reservedBytes for them.
 	replies       []byte
@@ -64,60 +65,30 @@ type connection struct {
 	// inputTimeout, unless it is 0, limits the wait of Read.
 	inputTimeout time.Duration
 
-	protocol        resp.Protocol
-	isAuthenticated bool
-	name            string
-	transaction     transactionState
-	slotMap         fetchedSlotMap
-	lastPoll        streamPoll
-	subscriptions   subscriptionState
-	publisher       pubsub.Publisher
-	tails           taggedTails
-	// sharingLibrary is the declared element of sharedConnectionLibraries, or "".
-	sharingLibrary string
-	// authenticationTimer closes the connection. It is nil while isAuthenticated is set.
-	authenticationTimer *time.Timer
+	session       session
+	transaction   transactionState
+	routing       cluster.Policy
+	lastPoll      streamPoll
+	subscriptions *subscription.Session
+	tails         *tail.Session
 }
 
 func newConnection(server *Server, accepted net.Conn, id int64) *connection {
-	c := &connection{server: server, id: id, socket: newSocket(accepted, &server.memory)}
-	c.stream, c.subscriptions.subscriber = c.socket, subscriber{connection: c, connectionID: id}
+	c := &connection{
+		server: server, backend: server.backend, socket: server.newSocket(accepted), session: session{config: &server.config, id: id},
+		transaction: transactionState{backend: server.backend}, routing: server.cluster.NewPolicy(),
+	}
+	c.stream = c.socket
 	if server.config.TLS != nil {
 		c.stream = tls.Server(c.socket, server.config.TLS)
 	}
 	c.reader = resp.NewReader(c, commandLimits, c)
-	c.pipeline = newPipeline(server, c.stream)
+	c.pipeline = pipeline.New(server.pipelines, c.stream)
+	pushes := pushOutput{Socket: c.socket.Socket, stream: c.stream}
+	c.subscriptions, c.tails = server.subscriptions.NewSession(id, c, pushes), server.tails.NewSession(pushes)
 	c.directRead.Store(new(directRead))
-	c.resetSession()
+	c.session.reset()
 	return c
-}
-
-func (c *connection) resetSession() {
-	c.protocol, c.name, c.isAuthenticated = resp.RESP2, "", c.server.config.CheckPassword == nil
-	c.publisher = pubsub.Publisher{ConnectionID: c.id}
-	c.resetTransaction()
-	c.stopPushes()
-}
-
-// updateAuthenticationTimer gives a connection stallTimeout in all to authenticate, whatever it sends meanwhile.
-func (c *connection) updateAuthenticationTimer() {
-	if c.isAuthenticated {
-		c.stopAuthenticationTimer()
-	} else if c.authenticationTimer == nil {
-		c.authenticationTimer = time.AfterFunc(stallTimeout, func() { c.socket.Close() })
-	}
-}
-
-func (c *connection) stopAuthenticationTimer() {
-	if c.authenticationTimer != nil {
-		c.authenticationTimer.Stop()
-		c.authenticationTimer = nil
-	}
-}
-
-func (c *connection) stopPushes() {
-	c.unsubscribeAll()
-	c.tails.removeAll()
 }
 
 // run defers nothing, because its goroutine can exit in readDirectly while the connection continues.
@@ -129,11 +100,11 @@ func (c *connection) run() {
 
 func (c *connection) serve() {
 	for !c.isClosing {
-		c.updateAuthenticationTimer()
-		if c.transaction.reservedBytes > smallItemBytes && c.transaction.block.HasWatches() && c.reader.Buffered() == 0 {
-			c.expireIdleWatches()
+		c.session.updateAuthenticationTimer(c.socket)
+		if c.transaction.reservedBytes > budget.SmallItemBytes && c.transaction.block.HasWatches() && c.reader.Buffered() == 0 {
+			expireIdleWatches(c)
 		}
-		if c.isClosing || c.reader.Buffered() == 0 && c.server.isDraining.Load() && !c.transaction.isOpen {
+		if c.isClosing || c.reader.Buffered() == 0 && c.backend.IsDraining() && !c.transaction.isOpen {
 			return
 		}
 		words, err := c.reader.ReadCommand()
@@ -151,7 +122,7 @@ func (c *connection) serve() {
 		if c.backlog.isDrained && c.reader.Buffered() == 0 {
 			c.backlog = inputBacklog{}
 		}
-		if len(c.replies) >= flushBytes {
+		if len(c.replies) >= budget.FlushBytes {
 			c.flush()
 		}
 	}
@@ -160,12 +131,12 @@ func (c *connection) serve() {
 // classifyReadError returns the reply to input that could not be decoded, or nil if the connection has ended.
 func (c *connection) classifyReadError(err error) error {
 	switch {
-	case errors.Is(err, resp.ErrNoMemory) && !c.isAuthenticated:
+	case errors.Is(err, resp.ErrNoMemory) && !c.session.isAuthenticated:
 		return errNoAuth
 	case errors.Is(err, resp.ErrNoMemory) && c.backlog.isRefused:
-		return c.server.refuseExcessWrite()
+		return c.backend.Failures.RefuseExcessWrite()
 	case errors.Is(err, resp.ErrNoMemory):
-		return c.server.newFailure(codeUnavailable, errNoMemory)
+		return c.backend.Failures.Refuse(budget.ErrNoMemory)
 	case errors.Is(err, resp.ErrProtocol):
 		c.isClosing = true
 	case !errors.Is(err, resp.ErrTooLarge):
@@ -179,78 +150,49 @@ func (c *connection) classifyReadError(err error) error {
 // whole pipeline.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.flush()
-	if c.reader.IsEnlarged() || c.transaction.reservedBytes > smallItemBytes {
+	if c.reader.IsEnlarged() || c.transaction.reservedBytes > budget.SmallItemBytes {
 		c.hasReadDeadline = true
-		c.limitReadTime(stallTimeout)
+		c.socket.limitReadTime(stallTimeout)
 	} else if c.hasReadDeadline {
 		c.hasReadDeadline = false
 		_ = c.socket.SetReadDeadline(time.Time{})
 	}
 	if c.inputTimeout > 0 {
 		c.hasReadDeadline = true
-		c.limitReadTime(c.inputTimeout)
+		c.socket.limitReadTime(c.inputTimeout)
 	}
 	// This follows the other changes of the deadline, which can overwrite that of Shutdown.
-	if c.server.isDraining.Load() {
-		c.limitReadTime(drainReadTimeout)
+	if c.backend.IsDraining() {
+		c.socket.limitReadTime(drainReadTimeout)
 	}
 	c.socket.hasBufferedCommands = c.inputTimeout > 0 && c.reader.Buffered() > 0
 	byteCount, err := c.stream.Read(buffer)
-	c.noteRead(byteCount, len(buffer))
+	c.recordRead(byteCount, len(buffer))
 	if byteCount > 0 {
-		c.pipeline.noteInput()
+		c.pipeline.RecordInput()
 	}
 	return byteCount, err
 }
 
 // Reserve implements resp.Memory. A client gets no memory before it has authenticated, or for a refused backlog.
 func (c *connection) Reserve(byteCount int) bool {
-	return c.isAuthenticated && !c.backlog.isRefused && c.server.memory.reserve(byteCount)
+	return c.session.isAuthenticated && !c.backlog.isRefused && c.backend.Memory.Reserve(byteCount)
 }
 
 // Release implements resp.Memory.
-func (c *connection) Release(byteCount int) { c.server.memory.add(-byteCount) }
-
-// limitReadTime is safe for concurrent use.
-func (c *connection) limitReadTime(timeout time.Duration) {
-	_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
-}
-
-// flush submits the queued requests, passes on c.replies, and waits while the connection holds too much memory.
-func (c *connection) flush() {
-	if c.commandCount > 0 {
-		c.server.metrics.commands.Add(float64(c.commandCount))
-		c.commandCount = 0
-	}
-	if c.pipeline.flush(c.replies, c.reservedBytes) != nil {
-		c.isClosing = true
-	}
-	c.replies, c.reservedBytes = recycleBuffer(c.replies), 0
-	c.request.Payload = recycleBuffer(c.request.Payload)
-	if c.isAuthenticated {
-		c.socket.waitForCapacity()
-	} else {
-		c.socket.waitUntilSent()
-	}
-}
-
-func recycleBuffer(buffer []byte) []byte {
-	if cap(buffer) > retainedBufferBytes {
-		return nil
-	}
-	return buffer[:0]
-}
+func (c *connection) Release(byteCount int) { c.backend.Memory.Add(-byteCount) }
 
 func (c *connection) close() {
-	defer c.stopAuthenticationTimer()
-	c.stopPushes()
+	defer c.session.stopAuthenticationTimer()
+	c.subscriptions.Reset()
+	c.tails.Reset()
 	c.flush()
-	c.pipeline.waitUntilIdle()
+	c.pipeline.WaitUntilIdle()
 	c.reader.Close()
-	c.resetTransaction()
+	c.transaction.reset()
 	c.socket.waitUntilSent()
 	if halfCloser, ok := c.socket.Conn.(interface{ CloseWrite() error }); ok && halfCloser.CloseWrite() == nil {
-		c.limitReadTime(lingerTimeout)
+		c.socket.limitReadTime(lingerTimeout)
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
 	c.socket.Close()

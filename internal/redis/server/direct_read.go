@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/backend"
+	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/resp"
 )
 
@@ -22,7 +24,7 @@ var errReadStalled = fmt.Errorf("%w: the node's disk did not answer before the d
 // directRead holds all that the goroutine of a direct read uses until it knows that it still owns the connection.
 type directRead struct {
 	request   kv.Request
-	largeRead largeReadPermit
+	largeRead backend.LargeReadPermit
 	// sequence is odd during a read. Whoever increments it then owns the connection.
 	sequence atomic.Uint64
 	// observedSequence has been unchanged for observedDuration. Both belong to the monitor.
@@ -30,36 +32,38 @@ type directRead struct {
 	observedDuration time.Duration
 }
 
-// readDirectly is Server.tryRead with c.replies as its buffer. Its callers must have no deferred calls, and nothing left to do
+// readDirectly is backend.Backend.TryRead with c.replies as its buffer. Its callers must have no deferred calls, and nothing left to do
 // for the command after an error reply.
-func (c *connection) readDirectly(request *kv.Request) (response reservedResponse, ok bool) {
+func (c *connection) readDirectly(request *kv.Request) (response budget.Response, ok bool) {
 	if c.hasStalledRead.Load() {
 		return response, false
 	}
 	read, policy, buffer := c.directRead.Load(), c.choosePolicy(), c.replies
 	read.request = *request
 	sequence := read.sequence.Add(1)
-	response, ok = c.server.tryRead(&read.request, buffer, policy, &read.largeRead)
-	if read.request = (kv.Request{}); !read.sequence.CompareAndSwap(sequence, sequence+1) {
-		c.server.memory.add(-response.reservedBytes)
+	response, ok = c.backend.TryRead(&read.request, buffer, policy, &read.largeRead)
+	read.request = kv.Request{}
+	if !read.sequence.CompareAndSwap(sequence, sequence+1) {
+		c.backend.Memory.Add(-response.ReservedBytes)
 		c.hasStalledRead.Store(false)
 		runtime.Goexit()
 	}
 	return response, ok
 }
 
-// submitOverdueRequests precedes a direct read.
+// submitOverdueRequests submits the queued requests and releases the permit once direct reads have delayed that by maxSubmitDelay.
 func (c *connection) submitOverdueRequests() {
-	if c.pipeline.isIdle() && !c.pipeline.permit.isHeld {
+	if c.pipeline.IsIdle() && !c.pipeline.Permit.IsHeld() {
 		return
 	}
-	if now := c.server.config.Clock.Now(); now.Sub(max(c.submitTime, c.receiptTime, c.backlog.delayedAt)) >= maxSubmitDelay {
-		_ = c.pipeline.flush(nil, 0)
+	if now := c.backend.Clock.Now(); now.Sub(max(c.submitTime, c.receiptTime, c.backlog.delayedAt)) >= maxSubmitDelay {
+		_ = c.pipeline.Flush(nil, 0)
 		c.submitTime = now
 	}
 }
 
-// checkDirectRead is called by the monitor, once per monitorInterval while any direct read runs.
+// checkDirectRead fails a direct read that has reached its deadline, and continues the connection on a new goroutine. It counts each
+// call as one monitorInterval.
 func (c *connection) checkDirectRead() {
 	read := c.directRead.Load()
 	sequence := read.sequence.Load()
@@ -67,37 +71,17 @@ func (c *connection) checkDirectRead() {
 		read.observedSequence, read.observedDuration = sequence, monitorInterval
 		return
 	}
-	if read.observedDuration += monitorInterval; read.observedDuration < c.server.config.Deadline {
+	read.observedDuration += monitorInterval
+	if read.observedDuration < c.backend.Deadline {
 		return
 	}
-	if c.hasStalledRead.Store(true); !read.sequence.CompareAndSwap(sequence, sequence+1) {
+	c.hasStalledRead.Store(true)
+	if !read.sequence.CompareAndSwap(sequence, sequence+1) {
 		c.hasStalledRead.Store(false)
 		return
 	}
 	c.directRead.Store(new(directRead))
 	c.request, c.startsBatch = kv.Request{}, false
-	c.replies = resp.AppendError(slices.Clone(c.replies), c.server.newFailure(codeUnavailable, errReadStalled).Error())
+	c.replies = resp.AppendError(slices.Clone(c.replies), c.backend.Failures.Refuse(errReadStalled).Error())
 	go c.run()
-}
-
-// tryReadWithTimeout is tryRead on another goroutine. After a quarter of the deadline, it lets the caller submit the request, whose
-// payload and keys nobody may modify.
-func (s *Server) tryReadWithTimeout(request kv.Request, policy replyPolicy) (response reservedResponse, ok bool) {
-	responses := make(chan reservedResponse, 1)
-	go func() {
-		defer close(responses)
-		if response, ok := s.tryRead(&request, nil, policy, new(largeReadPermit)); ok {
-			responses <- response
-		}
-	}()
-	timeout := s.config.Deadline / 4
-	for start := s.config.Clock.Now(); s.config.Clock.Now().Sub(start) < timeout; {
-		select {
-		case response, ok = <-responses:
-			return response, ok
-		case <-time.After(timeout):
-		}
-	}
-	go func() { s.memory.add(-(<-responses).reservedBytes) }()
-	return response, false
 }

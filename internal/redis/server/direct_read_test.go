@@ -36,7 +36,8 @@ func TestStalledDirectReadIsAnsweredByTheDeadline(t *testing.T) {
 			start := time.Now()
 			client.Send("PING", text)
 			client.ExpectReplies("+PONG", expected)
-			if client.Expect("ECHO during", `"during"`); time.Since(start) > server.DefaultDeadline {
+			client.Expect("ECHO during", `"during"`)
+			if time.Since(start) > server.DefaultDeadline {
 				t.Errorf("%s took %v", text, time.Since(start))
 			}
 			time.Sleep(stallDuration)
@@ -53,7 +54,8 @@ func TestSlowReadsDoNotHoldTheInputPermit(t *testing.T) {
 		}
 		synctest.Wait()
 		start := time.Now()
-		if s.dial("").Expect("SET {b}k "+strings.Repeat("v", 10_000), "+OK"); time.Since(start) > time.Second {
+		s.dial("").Expect("SET {b}k "+strings.Repeat("v", 10_000), "+OK")
+		if time.Since(start) > time.Second {
 			t.Errorf("a large write took %v", time.Since(start))
 		}
 	})

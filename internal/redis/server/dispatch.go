@@ -1,13 +1,13 @@
 package server
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
-	"sunkv/internal/kv"
+	"sunkv/internal/redis/budget"
+	"sunkv/internal/redis/cluster"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
 	"sunkv/internal/version"
 )
 
@@ -19,38 +19,39 @@ func (c *connection) dispatch(words [][]byte) error {
 	switch {
 	case spec == nil:
 		return c.dispatchLocal(words)
-	case !c.isAuthenticated:
+	case !c.session.isAuthenticated:
 		return errNoAuth
 	case c.isInSubscribedMode():
 		return newSubscribedModeError(spec.Name)
 	case spec.MinVersion != 0 && !c.server.config.Versions.IsActive(spec.MinVersion):
 		return command.Errorf("ERR %v", version.NewInactiveError("the command '"+spec.Name+"'", spec.MinVersion))
 	case c.transaction.isOpen:
-		return c.queueInBlock(c.transaction.block.AddCommand(spec, words))
+		return queueInBlock(c, c.transaction.block.AddCommand(spec, words))
 	case spec.IsWatch():
-		return c.watchKeys(spec, words)
+		return watchKeys(c, spec, words)
 	}
-	if err := spec.Encode(&c.request, c.protocol, words); err != nil {
-		if timeout := spec.BlockTimeout(words); timeout > 0 && strings.HasPrefix(err.Error(), "CROSSSLOT") {
-			return c.readAcrossShards(words, timeout)
+	if err := spec.Encode(&c.request, c.session.protocol, words); err != nil {
+		_, isCrossShard := errors.AsType[command.CrossShardError](err)
+		if timeout := spec.BlockTimeout(words); timeout > 0 && isCrossShard {
+			return readAcrossShards(c, words, timeout)
 		}
 		return err
 	}
-	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
+	c.request.Deadline = c.computeDeadline()
 	if timeout := spec.BlockTimeout(words); timeout > 0 {
-		return c.readBlocking(timeout)
+		return readBlocking(c, timeout)
 	}
-	if c.slotMap.ranges != nil && !spec.Write {
-		if err := c.findRedirect(); err != nil {
-			return err
-		}
+	isAlone := c.isAlone()
+	routed := cluster.Request{Shard: c.request.Shard, ReceiptTime: c.receiptTime, IsWrite: spec.Write, IsOrdered: !isAlone || c.transaction.block.Size() > 0}
+	if err := c.routing.Route(routed); err != nil {
+		return err
 	}
-	return c.execute(&c.request, c.isAlone())
+	return c.execute(&c.request, isAlone)
 }
 
 // isAlone reports whether the current command is the only one that the connection has received and not answered.
 func (c *connection) isAlone() bool {
-	return c.startsBatch && c.reader.Buffered() == 0 && c.pipeline.isIdle()
+	return c.startsBatch && c.reader.Buffered() == 0 && c.pipeline.IsIdle()
 }
 
 func (c *connection) dispatchLocal(words [][]byte) error {
@@ -60,12 +61,12 @@ func (c *connection) dispatchLocal(words [][]byte) error {
 		return c.refuseUnknown(words)
 	case !local.AcceptsCount(len(words)):
 		return command.NewArityError(local.Name)
-	case !c.isAuthenticated && !local.precedesAuth:
+	case !c.session.isAuthenticated && !local.precedesAuth:
 		return errNoAuth
 	case c.isInSubscribedMode() && !local.runsWhileSubscribed:
 		return newSubscribedModeError(local.Name)
 	case !c.reserveCopy(words):
-		return c.server.newFailure(codeUnavailable, errNoMemory)
+		return c.backend.Failures.Refuse(budget.ErrNoMemory)
 	case !c.transaction.isOpen || local.inBlock == runsInBlock:
 		return local.run(c, words[1:])
 	case local.inBlock == refusedInBlock:
@@ -77,7 +78,7 @@ func (c *connection) dispatchLocal(words [][]byte) error {
 	}
 	err := c.transaction.block.AddReply(c.replies[start:])
 	c.replies = c.replies[:start]
-	return c.queueInBlock(err)
+	return queueInBlock(c, err)
 }
 
 func (c *connection) refuseUnknown(words [][]byte) error {
@@ -96,86 +97,11 @@ func (c *connection) refuseUnknown(words [][]byte) error {
 	return command.Errorf("ERR unknown command '%.128s', with args beginning with: %s", words[0], preview)
 }
 
-// execute serves a read on this goroutine if it can, and otherwise queues a copy of request.
-func (c *connection) execute(request *kv.Request, isAlone bool) error {
-	if request.Write {
-		if err := c.checkPause(request); err != nil {
-			return err
-		}
-	} else if !c.pipeline.hasRequestFor(request.Shard) {
-		if c.lacksReplyMemory() {
-			return c.server.newFailure(codeUnavailable, errNoMemory)
-		}
-		c.submitOverdueRequests()
-		if response, ok := c.readDirectly(request); ok {
-			if c.noteReservation(response); response.Err != nil {
-				return c.server.newFailure(codeUnavailable, response.Err)
-			}
-			c.replies = response.Result
-			return nil
-		}
-	}
-	// A shared connection carries later commands while its library delays the retry after TRYAGAIN.
-	return c.queueRequest(&operation{request: *request, isAlone: isAlone, allowsTryAgain: isAlone && !c.isShared()})
+// isInSubscribedMode reports whether the client cannot tell a reply from a message, so that most commands are refused.
+func (c *connection) isInSubscribedMode() bool {
+	return c.session.protocol == resp.RESP2 && c.subscriptions.HasTopics()
 }
 
-// choosePolicy returns the policy for the reply of a read that this goroutine runs or waits for.
-func (c *connection) choosePolicy() replyPolicy {
-	return replyPolicy{exemptBytes: smallItemBytes, isPipelinedRead: !c.isAlone()}
-}
-
-func (c *connection) lacksReplyMemory() bool {
-	return !c.server.memory.admitsPipelinedRead(c.backlog.refusedReplyBytes)
-}
-
-func (c *connection) noteReservation(response reservedResponse) {
-	c.reservedBytes += response.reservedBytes
-	c.backlog.refusedReplyBytes = response.refusedBytes
-}
-
-// reserveCopy reserves memory, until the next flush, for the copy of words that a local command makes or replies with.
-func (c *connection) reserveCopy(words [][]byte) bool {
-	byteCount := 0
-	for _, word := range words {
-		byteCount += len(word)
-	}
-	reservedBytes, ok := c.server.memory.reserveReply(byteCount, soleReplyPolicy)
-	c.reservedBytes += reservedBytes
-	return ok
-}
-
-// queueRequest adds an operation whose request may share the memory of c.request.
-func (c *connection) queueRequest(added *operation) (err error) {
-	if added.reservation, err = c.admitRequest(&added.request); err != nil {
-		return err
-	}
-	added.request = c.detachRequest(&added.request)
-	if err := c.pipeline.enqueue(c.replies, added); err != nil {
-		c.server.admission.release(added.reservation, kv.Response{Err: err})
-		return c.server.newFailure(codeUnavailable, err)
-	}
-	c.replies = c.replies[:0]
-	return nil
-}
-
-// queueTopicCommand adds the current command to the pipeline, behind c.replies.
-func (c *connection) queueTopicCommand(added topicCommand) {
-	c.pipeline.enqueueTopicCommand(c.replies, added)
-	c.replies = c.replies[:0]
-}
-
-func cloneRequest(request *kv.Request) kv.Request {
-	clone := *request
-	clone.Payload, clone.Keys.Hashes = bytes.Clone(request.Payload), slices.Clone(request.Keys.Hashes)
-	return clone
-}
-
-// detachRequest is cloneRequest, but takes a large payload from the connection instead of copying it.
-func (c *connection) detachRequest(request *kv.Request) kv.Request {
-	if len(request.Payload) <= retainedBufferBytes {
-		return cloneRequest(request)
-	}
-	detached := *request
-	detached.Keys.Hashes, c.request.Payload = slices.Clone(request.Keys.Hashes), nil
-	return detached
+func newSubscribedModeError(name string) error {
+	return command.Errorf("ERR Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", name)
 }

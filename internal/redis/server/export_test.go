@@ -8,16 +8,7 @@ import (
 )
 
 // CountAdmissionWaiters returns the number of connections that wait for admission.
-func CountAdmissionWaiters(s *Server) int { return s.admission.countWaiters() }
-
-func (a *admission) countWaiters() (count int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for _, shard := range a.shards {
-		count += len(shard.waiters)
-	}
-	return count
-}
+func CountAdmissionWaiters(s *Server) int { return s.backend.Admission.CountWaiters() }
 
 // ConnectPipe returns the client's end of a new connection without kernel buffers.
 func (s *Server) ConnectPipe() net.Conn {
@@ -27,7 +18,7 @@ func (s *Server) ConnectPipe() net.Conn {
 }
 
 // HasPausedConnection reports whether a connection waits for its client because the memory budget is scarce.
-func (s *Server) HasPausedConnection() bool { return s.memory.pausedCount.Load() > 0 }
+func (s *Server) HasPausedConnection() bool { return s.pausedConnectionCount.Load() > 0 }
 
 // SuspendPubSub blocks the event loop of Config.PubSub until the first call of resume.
 func (s *Server) SuspendPubSub() (resume func()) {

@@ -9,7 +9,7 @@ import (
 	"sunkv/internal/redis/resp"
 )
 
-func (c *connection) runInfo(requested [][]byte) error {
+func runInfo(c *connection, requested [][]byte) error {
 	server, self := c.server, c.server.config.Topology.Self()
 	sections := []struct{ name, fields string }{
 		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:sunkv\nsunkv_version:%s\nredis_mode:cluster\nnode_name:%s\nregion:%s\nuptime_in_seconds:%.0f\n",
@@ -29,12 +29,7 @@ func (c *connection) runInfo(requested [][]byte) error {
 			texts = append(texts, "# "+section.name+"\n"+section.fields)
 		}
 	}
-	return c.replyLines(strings.Join(texts, "\n"))
-}
-
-// replyLines replies with text, its lines ended by CRLF.
-func (c *connection) replyLines(text string) error {
-	c.replies = resp.AppendBulk(c.replies, strings.ReplaceAll(text, "\n", "\r\n"))
+	c.replies = resp.AppendBulk(c.replies, strings.ReplaceAll(strings.Join(texts, "\n"), "\n", "\r\n"))
 	return nil
 }
 
@@ -53,38 +48,38 @@ func findAnySpec(name []byte) *command.Spec {
 	return command.FindSpec(name)
 }
 
-func (c *connection) runCommand(arguments [][]byte) error {
+func runCommand(c *connection, arguments [][]byte) error {
 	specs := listAllSpecs()
 	switch {
-	case len(arguments) == 0 || isSubcommand(arguments, "info", 0):
-		c.replySpecs(specs)
+	case len(arguments) == 0 || command.IsSubcommand(arguments, "info", 0):
+		c.replies = appendSpecs(c.replies, c.session.protocol, specs)
 	case command.IsKeyword(arguments[0], "info") && len(arguments) <= 1+len(specs):
 		specs = specs[:0]
 		for _, name := range arguments[1:] {
 			specs = append(specs, findAnySpec(name))
 		}
-		c.replySpecs(specs)
-	case isSubcommand(arguments, "count", 0):
+		c.replies = appendSpecs(c.replies, c.session.protocol, specs)
+	case command.IsSubcommand(arguments, "count", 0):
 		c.replies = resp.AppendInteger(c.replies, int64(len(specs)))
-	case isSubcommand(arguments, "list", 0):
+	case command.IsSubcommand(arguments, "list", 0):
 		c.replies = resp.AppendArray(c.replies, len(specs))
 		for _, spec := range specs {
 			c.replies = resp.AppendBulk(c.replies, spec.Name)
 		}
 	case command.IsKeyword(arguments[0], "getkeys") && len(arguments) > 1:
-		return c.replyKeys(arguments[1:])
+		return runGetKeys(c, arguments[1:])
 	default:
-		return newSubcommandError("command", arguments)
+		return command.NewSubcommandError("command", arguments)
 	}
 	return nil
 }
 
 // replySpecs uses the format of Redis 7, with empty lists of categories, tips, key specifications and subcommands.
-func (c *connection) replySpecs(specs []*command.Spec) {
-	reply := resp.AppendArray(c.replies, len(specs))
+func appendSpecs(buffer []byte, protocol resp.Protocol, specs []*command.Spec) []byte {
+	reply := resp.AppendArray(buffer, len(specs))
 	for _, spec := range specs {
 		if spec == nil {
-			reply = c.protocol.AppendNull(reply)
+			reply = protocol.AppendNull(reply)
 			continue
 		}
 		reply = resp.AppendInteger(resp.AppendBulk(resp.AppendArray(reply, 10), spec.Name), int64(spec.Arity))
@@ -100,7 +95,7 @@ func (c *connection) replySpecs(specs []*command.Spec) {
 			reply = resp.AppendArray(reply, 0)
 		}
 	}
-	c.replies = reply
+	return reply
 }
 
 func listFlags(spec *command.Spec) []string {
@@ -119,7 +114,7 @@ func listFlags(spec *command.Spec) []string {
 	return []string{"readonly"}
 }
 
-func (c *connection) replyKeys(words [][]byte) error {
+func runGetKeys(c *connection, words [][]byte) error {
 	spec := findAnySpec(words[0])
 	if spec == nil {
 		return command.Error("ERR Invalid command specified")

@@ -2,12 +2,12 @@ package server
 
 import (
 	"slices"
-	"strconv"
 
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
+	"sunkv/internal/redis/subscription"
 )
 
 // compatibleVersion is the Redis version that clients see. From version 8 on, some require CLUSTER SHARDS.
@@ -46,38 +46,39 @@ func init() {
 		localCommands, localCommandsByName[name] = append(localCommands, added), added
 		return added
 	}
-	add("auth", -2, refusedInBlock, (*connection).runAuth).precedesAuth = true
-	add("hello", -1, refusedInBlock, (*connection).runHello).precedesAuth = true
-	add("quit", -1, runsInBlock, (*connection).runQuit).precedesAuth = true
-	add("reset", 1, runsInBlock, (*connection).runReset).precedesAuth = true
-	add("ping", -1, queuedInBlock, (*connection).runPing)
-	add("echo", 2, queuedInBlock, (*connection).runEcho)
-	add("select", 2, queuedInBlock, (*connection).runSelect)
-	add("client", -2, refusedInBlock, (*connection).runClient)
-	add("cluster", -2, refusedInBlock, (*connection).runCluster)
-	add("command", -1, refusedInBlock, (*connection).runCommand)
-	add("info", -1, refusedInBlock, (*connection).runInfo)
+	add("auth", -2, refusedInBlock, runAuth).precedesAuth = true
+	add("hello", -1, refusedInBlock, runHello).precedesAuth = true
+	add("quit", -1, runsInBlock, runQuit).precedesAuth = true
+	add("reset", 1, runsInBlock, runReset).precedesAuth = true
+	add("ping", -1, queuedInBlock, runPing)
+	add("echo", 2, queuedInBlock, runEcho)
+	add("select", 2, queuedInBlock, runSelect)
+	add("client", -2, refusedInBlock, runClient)
+	add("cluster", -2, refusedInBlock, runCluster)
+	add("command", -1, refusedInBlock, runCommand)
+	add("info", -1, refusedInBlock, runInfo)
 	// Every read is linearizable, which satisfies clients that ask for either mode.
-	add("readonly", 1, queuedInBlock, (*connection).runReadMode)
-	add("readwrite", 1, queuedInBlock, (*connection).runReadMode)
-	add("multi", 1, refusedInBlock, (*connection).runMulti)
-	add("exec", 1, runsInBlock, (*connection).runExec)
-	add("discard", 1, runsInBlock, (*connection).runDiscard)
-	add("unwatch", 1, queuedInBlock, (*connection).runUnwatch)
-	add("xtail", -5, refusedInBlock, (*connection).runXTail)
-	add("xuntail", -2, refusedInBlock, (*connection).runXUntail)
-	add("pubsub", -2, refusedInBlock, (*connection).runPubSub)
-	addTopicCommand := func(kind pubsub.Kind, verb string, arity, lastKey int, run func(*connection, pubsub.Kind, [][]byte) error) {
-		added := add(topicKinds[kind].prefix+verb, arity, refusedInBlock, func(c *connection, arguments [][]byte) error { return run(c, kind, arguments) })
-		if added.runsWhileSubscribed = verb != "publish"; kind == pubsub.Kind_KIND_SHARD_CHANNEL {
+	add("readonly", 1, queuedInBlock, runReadMode)
+	add("readwrite", 1, queuedInBlock, runReadMode)
+	add("multi", 1, refusedInBlock, runMulti)
+	add("exec", 1, runsInBlock, runExec)
+	add("discard", 1, runsInBlock, runDiscard)
+	add("unwatch", 1, queuedInBlock, runUnwatch)
+	add("xtail", -5, refusedInBlock, runXTail)
+	add("xuntail", -2, refusedInBlock, runXUntail)
+	add("pubsub", -2, refusedInBlock, runPubSub)
+	addTopicCommand := func(kind pubsub.Kind, verb string, arity, lastKey int, run func(*subscription.Session, pubsub.Kind, [][]byte) error) {
+		added := add(subscription.CommandPrefix(kind)+verb, arity, refusedInBlock, func(c *connection, arguments [][]byte) error { return run(c.subscriptions, kind, arguments) })
+		added.runsWhileSubscribed = verb != "publish"
+		if kind == pubsub.Kind_KIND_SHARD_CHANNEL {
 			added.FirstKey, added.LastKey, added.KeyStep = 1, lastKey, 1
 		}
 	}
-	for kind := range pubsub.Kind(len(topicKinds)) {
-		addTopicCommand(kind, "subscribe", -2, -1, (*connection).runSubscribe)
-		addTopicCommand(kind, "unsubscribe", -1, -1, (*connection).runUnsubscribe)
+	for kind := range pubsub.Kind(len(pubsub.Kind_name)) {
+		addTopicCommand(kind, "subscribe", -2, -1, (*subscription.Session).Subscribe)
+		addTopicCommand(kind, "unsubscribe", -1, -1, (*subscription.Session).Unsubscribe)
 		if kind != pubsub.Kind_KIND_PATTERN {
-			addTopicCommand(kind, "publish", 3, 1, (*connection).runPublish)
+			addTopicCommand(kind, "publish", 3, 1, (*subscription.Session).Publish)
 		}
 	}
 	for _, name := range []string{"ping", "quit", "reset"} {
@@ -85,174 +86,75 @@ func init() {
 	}
 }
 
-func (c *connection) replyOK() error {
-	c.replies = resp.AppendOK(c.replies)
-	return nil
-}
-
-func newSubcommandError(name string, arguments [][]byte) error {
-	return command.Errorf("ERR unknown subcommand or wrong number of arguments for '%s %.128s'", name, arguments[0])
-}
-
-func (c *connection) runPing(arguments [][]byte) error {
+func runPing(c *connection, arguments [][]byte) error {
 	switch {
 	case len(arguments) > 1:
 		return command.NewArityError("ping")
 	case c.isInSubscribedMode():
 		c.replies = resp.AppendStrings(c.replies, "pong", string(slices.Concat(arguments...)))
 	case len(arguments) == 1:
-		return c.runEcho(arguments)
+		return runEcho(c, arguments)
 	default:
 		c.replies = resp.AppendSimple(c.replies, "PONG")
 	}
 	return nil
 }
 
-func (c *connection) runEcho(arguments [][]byte) error {
+func runEcho(c *connection, arguments [][]byte) error {
 	c.replies = resp.AppendBulk(c.replies, arguments[0])
 	return nil
 }
 
-func (c *connection) runSelect(arguments [][]byte) error {
+func runSelect(c *connection, arguments [][]byte) error {
 	if string(arguments[0]) != "0" {
 		return command.Errorf("ERR DB index is out of range: got %.32q, and only database 0 exists", arguments[0])
 	}
 	return c.replyOK()
 }
 
-func (c *connection) runReadMode([][]byte) error { return c.replyOK() }
+func runReadMode(c *connection, _ [][]byte) error { return c.replyOK() }
 
-func (c *connection) runQuit([][]byte) error {
+func runQuit(c *connection, _ [][]byte) error {
 	c.isClosing = true
 	return c.replyOK()
 }
 
-func (c *connection) runReset([][]byte) error {
-	c.resetSession()
+func runReset(c *connection, _ [][]byte) error {
+	c.session.reset()
+	c.transaction.reset()
+	c.subscriptions.Reset()
+	c.tails.Reset()
 	c.replies = resp.AppendSimple(c.replies, "RESET")
 	return nil
 }
 
-// authenticate accepts the user "default". Without a configured password, that user has any password, as in Redis.
-func (c *connection) authenticate(user, password []byte) error {
-	matches := c.server.config.CheckPassword == nil || c.server.config.CheckPassword(password)
-	if !matches || string(user) != "default" {
-		return command.Error("WRONGPASS invalid username-password pair or user is disabled.")
-	}
-	c.isAuthenticated = true
-	return nil
-}
-
-func (c *connection) runAuth(arguments [][]byte) error {
-	if len(arguments) > 2 {
-		return command.ErrSyntax
-	}
-	if len(arguments) == 1 {
-		if c.server.config.CheckPassword == nil {
-			return command.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
-		}
-		arguments = [][]byte{[]byte("default"), arguments[0]}
-	}
-	if err := c.authenticate(arguments[0], arguments[1]); err != nil {
-		return err
-	}
-	return c.replyOK()
-}
-
-func (c *connection) runHello(arguments [][]byte) error {
-	protocol := c.protocol
-	if len(arguments) > 0 {
-		version, err := strconv.Atoi(string(arguments[0]))
-		if err != nil {
-			return command.Error("ERR Protocol version is not an integer or out of range")
-		}
-		if version != int(resp.RESP2) && version != int(resp.RESP3) {
-			return command.Error("NOPROTO unsupported protocol version")
-		}
-		protocol, arguments = resp.Protocol(version), arguments[1:]
-	}
-	if protocol != c.protocol && c.subscriptions.hasTopics() {
-		return command.Error("ERR HELLO cannot change the protocol of a connection with subscriptions")
-	}
-	name, err := c.applyHelloOptions(arguments)
-	if err != nil {
-		return err
-	}
-	if !c.isAuthenticated {
-		return command.Error("NOAUTH HELLO must be called with the client already authenticated, or with the option AUTH <user> <password>")
-	}
-	if err := c.setName(name); err != nil {
-		return err
-	}
-	c.protocol = protocol
-	c.replyHello()
-	return nil
-}
-
-// applyHelloOptions authenticates if the options say so, and returns the connection's next name.
-func (c *connection) applyHelloOptions(options [][]byte) (name []byte, err error) {
-	name = []byte(c.name)
-	for len(options) > 0 && err == nil {
-		switch {
-		case command.IsKeyword(options[0], "auth") && len(options) > 2:
-			err, options = c.authenticate(options[1], options[2]), options[3:]
-		case command.IsKeyword(options[0], "setname") && len(options) > 1:
-			name, options = options[1], options[2:]
-		default:
-			err = command.Errorf("ERR Syntax error in HELLO option '%.128s'", options[0])
-		}
-	}
-	return name, err
-}
-
-func (c *connection) replyHello() {
-	reply := c.protocol.AppendMap(c.replies, 7)
-	for _, text := range []string{"server", "sunkv", "version", compatibleVersion, "proto"} {
-		reply = resp.AppendBulk(reply, text)
-	}
-	reply = resp.AppendInteger(reply, int64(c.protocol))
-	reply = resp.AppendInteger(resp.AppendBulk(reply, "id"), c.id)
-	for _, text := range []string{"mode", "cluster", "role", "master", "modules"} {
-		reply = resp.AppendBulk(reply, text)
-	}
-	c.replies = resp.AppendArray(reply, 0)
-}
-
-func (c *connection) setName(name []byte) error {
-	if len(name) > command.MaxKeyBytes || slices.ContainsFunc(name, func(character byte) bool { return character <= ' ' || character > '~' }) {
-		return command.Errorf("ERR Client names cannot contain spaces, newlines or special characters, or exceed %d bytes.", command.MaxKeyBytes)
-	}
-	c.name = string(name)
-	return nil
-}
-
-func (c *connection) runClient(arguments [][]byte) error {
+func runClient(c *connection, arguments [][]byte) error {
 	switch subcommand := arguments[0]; {
-	case isSubcommand(arguments, "id", 0):
-		c.replies = resp.AppendInteger(c.replies, c.id)
-	case isSubcommand(arguments, "getname", 0) && c.name == "":
-		c.replies = c.protocol.AppendNull(c.replies)
-	case isSubcommand(arguments, "getname", 0):
-		c.replies = resp.AppendBulk(c.replies, c.name)
-	case isSubcommand(arguments, "setname", 1):
-		if err := c.setName(arguments[1]); err != nil {
+	case command.IsSubcommand(arguments, "id", 0):
+		c.replies = resp.AppendInteger(c.replies, c.session.id)
+	case command.IsSubcommand(arguments, "getname", 0) && c.session.name == "":
+		c.replies = c.session.protocol.AppendNull(c.replies)
+	case command.IsSubcommand(arguments, "getname", 0):
+		c.replies = resp.AppendBulk(c.replies, c.session.name)
+	case command.IsSubcommand(arguments, "setname", 1):
+		if err := c.session.setName(arguments[1]); err != nil {
 			return err
 		}
 		return c.replyOK()
-	case isSubcommand(arguments, "setinfo", 2):
+	case command.IsSubcommand(arguments, "setinfo", 2):
 		if command.IsKeyword(arguments[1], "lib-name") {
-			c.sharingLibrary = findSharedConnectionLibrary(arguments[2])
+			c.session.sharingLibrary = findSharedConnectionLibrary(arguments[2])
 		}
 		return c.replyOK()
-	case isSubcommand(arguments, "publisher", 2):
-		return c.setPublisher(arguments[1], arguments[2])
+	case command.IsSubcommand(arguments, "publisher", 2):
+		return c.subscriptions.SetPublisher(arguments[1], arguments[2])
 	case command.IsKeyword(subcommand, "tracking"):
-		return c.runClientTracking(arguments)
+		return runClientTracking(c, arguments)
 	case command.IsKeyword(subcommand, "caching"):
 		c.transaction.expectsCaching = true
 		return errCachingUnsupported
 	default:
-		return newSubcommandError("client", arguments)
+		return command.NewSubcommandError("client", arguments)
 	}
 	return nil
 }
@@ -260,15 +162,43 @@ func (c *connection) runClient(arguments [][]byte) error {
 const errCachingUnsupported = command.Error("ERR client-side caching is not supported")
 
 // runClientTracking accepts the two forms that track no key. Some clients cannot connect without TRACKING ON OPTIN.
-func (c *connection) runClientTracking(arguments [][]byte) error {
+func runClientTracking(c *connection, arguments [][]byte) error {
 	options := arguments[1:]
-	if isSubcommand(options, "off", 0) || isSubcommand(options, "on", 1) && command.IsKeyword(options[1], "optin") {
+	if command.IsSubcommand(options, "off", 0) || command.IsSubcommand(options, "on", 1) && command.IsKeyword(options[1], "optin") {
 		return c.replyOK()
 	}
 	return errCachingUnsupported
 }
 
-// isSubcommand reports whether arguments are the keyword name and operandCount more.
-func isSubcommand(arguments [][]byte, name string, operandCount int) bool {
-	return len(arguments) == operandCount+1 && command.IsKeyword(arguments[0], name)
+func runAuth(c *connection, arguments [][]byte) error {
+	return c.setReplies(resp.AppendOK(c.replies), c.session.applyAuth(arguments))
+}
+
+func runHello(c *connection, arguments [][]byte) error {
+	if err := c.session.applyHello(arguments, c.subscriptions.HasTopics()); err != nil {
+		return err
+	}
+	c.replies = c.session.appendHello(c.replies)
+	return nil
+}
+
+func runCluster(c *connection, arguments [][]byte) error {
+	return c.setReplies(c.routing.RunCommand(c.replies, arguments, c.session.sharingLibrary, c.receiptTime))
+}
+
+func runPubSub(c *connection, arguments [][]byte) error { return c.subscriptions.RunPubSub(arguments) }
+
+func runXTail(c *connection, arguments [][]byte) error {
+	reply, firstRead := c.tails.Start(c.session.protocol, arguments, c.pipeline.HasRequestFor)
+	if firstRead == nil {
+		c.AppendReply(reply)
+		return nil
+	}
+	firstRead.Deadline = c.computeDeadline()
+	return c.queueRequest(firstRead)
+}
+
+func runXUntail(c *connection, tags [][]byte) error {
+	c.replies = resp.AppendInteger(c.replies, c.tails.Stop(tags))
+	return nil
 }

@@ -78,7 +78,8 @@ func TestPipelinedWatchBlocksGetTheirOwnDeadlines(t *testing.T) {
 	for range blockCount {
 		for _, isWrite := range []bool{false, true} {
 			taken := f.takeSubmission(isWrite)
-			if f.clock.advance(server.DefaultDeadline / 4); taken.request.Deadline.Sub(f.clock.Now()) < time.Millisecond {
+			f.clock.advance(server.DefaultDeadline / 4)
+			if taken.request.Deadline.Sub(f.clock.Now()) < time.Millisecond {
 				taken.done(kv.Response{Err: kv.ErrUnavailable})
 			} else {
 				f.execute(taken)

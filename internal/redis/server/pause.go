@@ -113,7 +113,7 @@ type pausedInput struct {
 	hasArrived bool
 }
 
-func (s *clientSocket) notePause(duration time.Duration) {
+func (s *clientSocket) recordPause(duration time.Duration) {
 	if duration == 0 {
 		return
 	}
@@ -123,7 +123,7 @@ func (s *clientSocket) notePause(duration time.Duration) {
 	s.pausedInput.Store(&pausedInput{duration: duration, windowStart: time.Now(), endOffset: int64(s.CountInputBytes()) + s.readBytes.Load()})
 }
 
-// updatePausedInput precedes a read. The socket of a busy connection may never be empty.
+// updatePausedInput clears pausedInput once that input has been read. The socket of a busy connection may never be empty.
 func (s *clientSocket) updatePausedInput() {
 	input := s.pausedInput.Load()
 	if input == nil {
@@ -148,7 +148,7 @@ func (s *clientSocket) updatePausedInput() {
 func (s *Server) markPausedInput(duration time.Duration) {
 	s.visitConnections(func(c *connection) {
 		if duration >= longPause || c.socket.HasInput() || !c.socket.isReading.Load() {
-			c.socket.notePause(duration)
+			c.socket.recordPause(duration)
 		}
 		if duration >= longPause {
 			c.socket.Close()
@@ -162,12 +162,12 @@ func (c *connection) checkPause(request *kv.Request) error {
 	if input == nil {
 		return nil
 	}
-	limit := min(c.server.config.Deadline, longPause)
+	limit := min(c.backend.Deadline, longPause)
 	if command.HasToken(request.Payload) {
 		limit = max(limit, maxTokenPause)
 	}
 	if input.duration < limit {
 		return nil
 	}
-	return c.server.newFailure(codeUnavailable, errWaitedInPause)
+	return c.backend.Failures.Refuse(errWaitedInPause)
 }

@@ -1,5 +1,4 @@
-// Package server serves clients' connections: it decodes commands, orders them per shard, submits them to the store
-// and writes the replies in order.
+// Package server accepts clients' connections, keeps their sessions, and dispatches their commands.
 package server
 
 import (
@@ -15,12 +14,16 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
+	"sunkv/internal/redis/backend"
+	"sunkv/internal/redis/cluster"
+	"sunkv/internal/redis/pipeline"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/subscription"
+	"sunkv/internal/redis/tail"
 	"sunkv/internal/topology"
 	"sunkv/internal/version"
 )
@@ -42,6 +45,7 @@ type Config struct {
 	PubSub   *pubsub.Service
 	Topology topology.Topology
 	Clock    mono.Clock
+	Timers   mono.Timers
 	// Deadline limits a command's time from its receipt, except the wait of XREAD BLOCK.
 	Deadline time.Duration
 	// CheckPassword, unless it is nil, must accept a password from every connection. It is called concurrently.
@@ -63,28 +67,23 @@ type Config struct {
 
 // Server serves the Redis protocol.
 type Server struct {
-	config Config
-	// waitMemory is the part of memory that blocking reads hold.
-	memory, waitMemory memoryBudget
-	metrics            *metrics
-	permits            chan struct{}
-	replyPermits       *replyPermits
-	admission          *admission
-	startTime          mono.Time
+	config        Config
+	backend       *backend.Backend
+	pipelines     *pipeline.Environment
+	subscriptions *subscription.Hub
+	tails         *tail.Set
+	cluster       *cluster.View
 
-	partitions          []*partition
-	subscriptionMemory  memoryBudget
-	droppedMessageCount atomic.Uint64
-	tails               *tailSet
-	startMonitor        sync.Once
-	pauses              *pauseDetector
-	slotMapWarning      rate.Sometimes
-	slotMapObserver     slotMapObserver
+	metrics      *metrics
+	startTime    mono.Time
+	startMonitor sync.Once
+	pauses       *pauseDetector
+	// pausedConnectionCount counts those that wait for their clients because memory was scarce. They resume only when their clients read.
+	pausedConnectionCount atomic.Int64
 
-	// draining is closed, and isDraining set, when Shutdown begins. drained is closed once all connections have ended.
-	draining, drained chan struct{}
-	isDraining        atomic.Bool
-	active            sync.WaitGroup
+	// drained is closed once Shutdown has ended all connections.
+	drained chan struct{}
+	active  sync.WaitGroup
 
 	mutex            sync.Mutex
 	listeners        []net.Listener
@@ -98,22 +97,17 @@ func NewServer(config Config) *Server {
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.MaxBufferBytes = cmp.Or(config.MaxBufferBytes, DefaultMaxBufferBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Timers = cmp.Or[mono.Timers](config.Timers, mono.SystemTimers{})
+	shared := backend.New(backend.Config{
+		Executor: config.Executor, Clock: config.Clock, Timers: config.Timers, Deadline: config.Deadline,
+		MaxBufferBytes: config.MaxBufferBytes, Registerer: config.Registerer,
+	})
 	s := &Server{
-		config:       config,
-		memory:       memoryBudget{limit: config.MaxBufferBytes},
-		waitMemory:   memoryBudget{limit: config.MaxBufferBytes / waitMemoryDivisor},
-		permits:      newPermits(),
-		replyPermits: newReplyPermits(),
-		admission:    newAdmission(config.Clock),
-		startTime:    config.Clock.Now(),
-		draining:     make(chan struct{}),
-		drained:      make(chan struct{}),
-		connections:  make(map[*connection]struct{}),
+		config: config, backend: shared, pipelines: pipeline.NewEnvironment(shared), subscriptions: subscription.NewHub(shared, config.PubSub), tails: tail.NewSet(shared),
+		cluster:   cluster.NewView(cluster.Config{Topology: config.Topology, HasNoResponsivePeer: config.HasNoResponsivePeer, Failures: shared.Failures, Logger: config.Logger}),
+		startTime: config.Clock.Now(), drained: make(chan struct{}), connections: make(map[*connection]struct{}),
 	}
-	s.metrics, s.partitions, s.pauses = newMetrics(s), newPartitions(s), newPauseDetector(config.Clock, s.markPausedInput)
-	s.subscriptionMemory.limit, s.tails = maxSubscriptionBytes, newTailSet(config.Executor)
-	s.slotMapWarning.Interval = time.Minute
-	config.PubSub.SetHandler(s.deliverMessage)
+	s.metrics, s.pauses = newMetrics(s), newPauseDetector(config.Clock, s.markPausedInput)
 	return s
 }
 
@@ -124,17 +118,17 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
 	s.startMonitor.Do(func() { go s.runMonitor() })
-	for !s.isDraining.Load() {
+	for !s.backend.IsDraining() {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
 			s.startConnection(accepted)
-		case s.isDraining.Load():
+		case s.backend.IsDraining():
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept clients on %s: %w", listener.Addr(), err)
 		default:
 			s.config.Logger.Warn("cannot accept a client connection", "error", err)
-			time.Sleep(acceptRetryDelay)
+			<-s.config.Timers.After(acceptRetryDelay)
 		}
 	}
 	return nil
@@ -142,16 +136,17 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // runMonitor observes the time, the slot map and the direct reads until all connections of a draining server have ended.
 func (s *Server) runMonitor() {
-	for ticks := time.Tick(monitorInterval); ; {
+	for {
+		tick := s.config.Timers.After(monitorInterval)
 		s.pauses.recordObservation()
-		s.observeSlotMap()
-		if s.replyPermits.directReads.heldCount.Load() > 0 {
+		s.cluster.Refresh()
+		if s.backend.HasDirectReads() {
 			s.visitConnections((*connection).checkDirectRead)
 		}
 		select {
 		case <-s.drained:
 			return
-		case <-ticks:
+		case <-tick:
 		}
 	}
 }
@@ -160,7 +155,7 @@ func (s *Server) startConnection(accepted net.Conn) {
 	recentPause := s.pauses.findRecentPause(resumedQueueWindow)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isDraining.Load() || recentPause >= longPause {
+	if s.backend.IsDraining() || recentPause >= longPause {
 		accepted.Close()
 		return
 	}
@@ -170,7 +165,7 @@ func (s *Server) startConnection(accepted net.Conn) {
 	}
 	s.lastConnectionID++
 	c := newConnection(s, accepted, s.lastConnectionID)
-	c.socket.notePause(recentPause)
+	c.socket.recordPause(recentPause)
 	s.connections[c] = struct{}{}
 	s.active.Add(1)
 	go c.run()
@@ -187,7 +182,7 @@ func (s *Server) removeConnection(c *connection) {
 func (s *Server) refuseConnection(accepted net.Conn) {
 	s.metrics.refusedConnections.Inc()
 	if s.config.TLS == nil {
-		newSocket(accepted, &s.memory).WriteImmediately(resp.AppendError(nil, "ERR max number of clients reached"))
+		s.newSocket(accepted).WriteImmediately(resp.AppendError(nil, "ERR max number of clients reached"))
 	}
 	accepted.Close()
 }
@@ -196,8 +191,7 @@ func (s *Server) refuseConnection(accepted net.Conn) {
 // ends first, it closes the remaining connections and returns ctx's error.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Lock()
-	if !s.isDraining.Swap(true) {
-		close(s.draining)
+	if s.backend.StartDraining() {
 		go func() {
 			s.active.Wait()
 			close(s.drained)
@@ -207,7 +201,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		listener.Close()
 	}
 	s.mutex.Unlock()
-	s.visitConnections(func(c *connection) { c.limitReadTime(drainReadTimeout) })
+	s.visitConnections(func(c *connection) { c.socket.limitReadTime(drainReadTimeout) })
 
 	select {
 	case <-s.drained:
@@ -234,7 +228,9 @@ func (s *Server) ConnectionCount() int {
 }
 
 // IsMemoryScarce reports whether connections with unread replies are paused.
-func (s *Server) IsMemoryScarce() bool { return s.memory.isScarce() || s.memory.pausedCount.Load() > 0 }
+func (s *Server) IsMemoryScarce() bool {
+	return s.backend.Memory.IsScarce() || s.pausedConnectionCount.Load() > 0
+}
 
 // BufferedBytes returns the bytes that count against Config.MaxBufferBytes.
-func (s *Server) BufferedBytes() int64 { return s.memory.used.Load() }
+func (s *Server) BufferedBytes() int64 { return s.backend.Memory.UsedBytes() }

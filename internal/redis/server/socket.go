@@ -1,24 +1,25 @@
 package server
 
 import (
+	"io"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"sunkv/internal/platform/socket"
+	"sunkv/internal/redis/backend"
+	"sunkv/internal/redis/budget"
 )
 
-const (
-	// maxBacklogBytes is the most unsent reply bytes at which a connection still reads commands. It is large, because
-	// many clients write a whole pipeline before they read.
-	maxBacklogBytes = 64 << 20
-	// stallTimeout closes a connection that transfers no data while it holds budgeted memory, or does not authenticate.
-	stallTimeout = socket.StallTimeout
-)
+// stallTimeout closes a connection that transfers no data while it holds budgeted memory, or does not authenticate.
+const stallTimeout = socket.StallTimeout
 
 // clientSocket is a socket whose backlog counts against the memory budget.
 type clientSocket struct {
 	*socket.Socket
-	memory *memoryBudget
+	backend *backend.Backend
+	// pausedCount is Server.pausedConnectionCount.
+	pausedCount *atomic.Int64
 	// pausedInput is nil unless the current input may have waited during a pause of the node.
 	pausedInput atomic.Pointer[pausedInput]
 	readBytes   atomic.Int64
@@ -27,8 +28,21 @@ type clientSocket struct {
 	hasBufferedCommands bool
 }
 
-func newSocket(accepted net.Conn, memory *memoryBudget) *clientSocket {
-	return &clientSocket{Socket: socket.New(accepted, memory.add), memory: memory}
+func (s *Server) newSocket(accepted net.Conn) *clientSocket {
+	return &clientSocket{Socket: socket.New(accepted, s.backend.Memory.Add), backend: s.backend, pausedCount: &s.pausedConnectionCount}
+}
+
+// pushOutput is the backend.Output of a socket whose data passes stream.
+type pushOutput struct {
+	*socket.Socket
+	stream io.Writer
+}
+
+func (o pushOutput) Write(data []byte) (int, error) { return o.stream.Write(data) }
+
+// limitReadTime makes Read fail after timeout. It is safe for concurrent use.
+func (s *clientSocket) limitReadTime(timeout time.Duration) {
+	_ = s.SetReadDeadline(time.Now().Add(timeout))
 }
 
 // Read lets the commands that it returns be preempted.
@@ -48,15 +62,15 @@ func (s *clientSocket) Read(buffer []byte) (int, error) {
 func (s *clientSocket) waitForCapacity() {
 	isPaused := false
 	s.WaitForBacklog(func(byteCount int64) bool {
-		isScarce := s.memory.isScarce()
-		if isScarce && !isPaused {
+		IsScarce := s.backend.Memory.IsScarce()
+		if IsScarce && !isPaused {
 			isPaused = true
-			s.memory.pausedCount.Add(1)
+			s.pausedCount.Add(1)
 		}
-		return byteCount <= maxBacklogBytes && !isScarce
+		return byteCount <= budget.MaxBacklogBytes && !IsScarce
 	})
 	if isPaused {
-		s.memory.pausedCount.Add(-1)
+		s.pausedCount.Add(-1)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"net"
 	"testing"
 
+	"sunkv/internal/redis/backend"
+	"sunkv/internal/redis/budget"
 	"sunkv/internal/testing/testwait"
 )
 
@@ -18,15 +20,16 @@ func TestPausedConnectionIsReportedBelowTheThreshold(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := &Server{memory: memoryBudget{limit: DefaultMaxBufferBytes}}
-	unread := newSocket(connection, &server.memory)
-	if _, err := unread.Write(make([]byte, 2*maxBacklogBytes)); err != nil {
+	server := &Server{backend: backend.New(backend.Config{MaxBufferBytes: DefaultMaxBufferBytes})}
+	unread := server.newSocket(connection)
+	if _, err := unread.Write(make([]byte, 2*budget.MaxBacklogBytes)); err != nil {
 		t.Fatal(err)
 	}
-	server.memory.add(DefaultMaxBufferBytes)
+	server.backend.Memory.Add(DefaultMaxBufferBytes)
 	go unread.waitForCapacity()
-	testwait.Until(t, "the connection is paused", func() bool { return server.memory.pausedCount.Load() == 1 })
-	if server.memory.add(-DefaultMaxBufferBytes); server.memory.isScarce() || !server.IsMemoryScarce() {
+	testwait.Until(t, "the connection is paused", func() bool { return server.pausedConnectionCount.Load() == 1 })
+	server.backend.Memory.Add(-DefaultMaxBufferBytes)
+	if server.backend.Memory.IsScarce() || !server.IsMemoryScarce() {
 		t.Fatalf("IsMemoryScarce is %v with %d buffered bytes: expected true below the threshold", server.IsMemoryScarce(), server.BufferedBytes())
 	}
 	unread.Close()

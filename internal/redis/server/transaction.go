@@ -1,22 +1,29 @@
 package server
 
 import (
+	"fmt"
 	"hash/maphash"
 	"slices"
-	"strings"
 
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/backend"
+	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/failure"
 	"sunkv/internal/redis/resp"
 )
 
 // maxFailedShardCount limits transactionState.failedShards.
 const maxFailedShardCount = 128
 
+var errWatchFailed = fmt.Errorf("%w: a WATCH before this block failed; repeat WATCH and the block", kv.ErrUnavailable)
+
 var nameSeed = maphash.MakeSeed()
 
 // transactionState is a connection's state from WATCH or MULTI to EXEC.
 type transactionState struct {
-	block command.Transaction
+	backend *backend.Backend
+	block   command.Transaction
 	// isOpen is set between MULTI and EXEC.
 	isOpen bool
 	// hasFailed makes EXEC fail, because a command of the block was refused.
@@ -34,29 +41,41 @@ type transactionState struct {
 
 func (t *transactionState) followsWatch() bool { return t.block.HasWatches() || t.watchErr != nil }
 
-func (c *connection) resetTransaction() {
-	c.server.memory.add(-c.transaction.reservedBytes)
-	c.transaction = transactionState{}
+func (t *transactionState) reset() {
+	t.backend.Memory.Add(-t.reservedBytes)
+	*t = transactionState{backend: t.backend}
 }
 
 // reserveBlockMemory counts the block's growth against the memory budget.
-func (c *connection) reserveBlockMemory() error {
-	size := c.transaction.block.Size()
-	if !c.server.memory.admits(size) {
-		return c.server.newFailure(codeUnavailable, errNoMemory)
+func (t *transactionState) reserveBlockMemory() error {
+	size := t.block.Size()
+	if !t.backend.Memory.Admits(size) {
+		return t.backend.Failures.Refuse(budget.ErrNoMemory)
 	}
-	c.server.memory.add(size - c.transaction.reservedBytes)
-	c.transaction.reservedBytes = size
+	t.backend.Memory.Add(size - t.reservedBytes)
+	t.reservedBytes = size
 	return nil
 }
 
+// discardBlock frees a block that can no longer be executed.
+func (t *transactionState) discardBlock() {
+	t.backend.Memory.Add(-t.reservedBytes)
+	t.block, t.reservedBytes = command.Transaction{}, 0
+}
+
+// discardWatches frees the watched keys, and makes the next EXEC fail unless err is nil.
+func (t *transactionState) discardWatches(err error) {
+	t.discardBlock()
+	t.watchErr, t.failedShards = err, nil
+}
+
 // queueInBlock completes the addition of a command to the block, whose outcome was err.
-func (c *connection) queueInBlock(err error) error {
+func queueInBlock(c *connection, err error) error {
 	if err == nil && !c.transaction.hasFailed {
-		err = c.reserveBlockMemory()
+		err = c.transaction.reserveBlockMemory()
 	}
 	if err != nil || c.transaction.hasFailed {
-		c.discardBlock()
+		c.transaction.discardBlock()
 	}
 	if err == nil {
 		c.replies = resp.AppendSimple(c.replies, "QUEUED")
@@ -64,24 +83,18 @@ func (c *connection) queueInBlock(err error) error {
 	return err
 }
 
-// discardBlock frees a block that can no longer be executed.
-func (c *connection) discardBlock() {
-	c.server.memory.add(-c.transaction.reservedBytes)
-	c.transaction.block, c.transaction.reservedBytes = command.Transaction{}, 0
-}
-
 // watchKeys reads the keys' versions, which the shard compares when it executes the block.
-func (c *connection) watchKeys(spec *command.Spec, words [][]byte) error {
+func watchKeys(c *connection, spec *command.Spec, words [][]byte) error {
 	if !spec.AcceptsCount(len(words)) {
 		return command.NewArityError(spec.Name)
 	}
-	if err := c.checkWatchAllowed(); err != nil {
-		c.discardWatches(err)
+	if err := c.session.checkWatchAllowed(); err != nil {
+		c.transaction.discardWatches(err)
 		return err
 	}
 	state, isFirst := &c.transaction, !c.transaction.followsWatch()
-	if err := c.addWatches(spec, words); err != nil {
-		c.discardWatches(err)
+	if err := addWatches(c, spec, words); err != nil {
+		c.transaction.discardWatches(err)
 		if isFirst && len(words) <= maxFailedShardCount {
 			for _, key := range words[1:] {
 				state.failedShards = append(state.failedShards, maphash.String(nameSeed, command.FindShardName(key)))
@@ -92,55 +105,49 @@ func (c *connection) watchKeys(spec *command.Spec, words [][]byte) error {
 	return c.replyOK()
 }
 
-// discardWatches frees the watched keys, and makes the next EXEC fail unless err is nil.
-func (c *connection) discardWatches(err error) {
-	c.discardBlock()
-	c.transaction.watchErr, c.transaction.failedShards = err, nil
-}
-
-func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
-	c.waitForEarlierCommands()
-	if err := spec.Encode(&c.request, c.protocol, words); err != nil {
+func addWatches(c *connection, spec *command.Spec, words [][]byte) error {
+	c.WaitForEarlierCommands()
+	if err := spec.Encode(&c.request, c.session.protocol, words); err != nil {
 		return err
 	}
-	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
+	c.request.Deadline = c.computeDeadline()
 	response := c.readNow(c.detachRequest(&c.request))
 	if response.Err != nil {
-		return c.server.newFailure(codeUnavailable, response.Err)
+		return c.backend.Failures.Refuse(response.Err)
 	}
 	if err := c.transaction.block.AddWatches(words[1:], response.Result); err != nil {
 		return err
 	}
-	return c.reserveBlockMemory()
+	return c.transaction.reserveBlockMemory()
 }
 
-func (c *connection) runUnwatch([][]byte) error {
+func runUnwatch(c *connection, _ [][]byte) error {
 	if !c.transaction.isOpen {
-		c.discardWatches(nil)
+		c.transaction.discardWatches(nil)
 	}
 	return c.replyOK()
 }
 
-func (c *connection) runMulti([][]byte) error {
+func runMulti(c *connection, _ [][]byte) error {
 	c.transaction.isOpen = true
 	return c.replyOK()
 }
 
-func (c *connection) runDiscard([][]byte) error {
+func runDiscard(c *connection, _ [][]byte) error {
 	if !c.transaction.isOpen {
 		return command.Error("ERR DISCARD without MULTI")
 	}
-	c.resetTransaction()
+	c.transaction.reset()
 	return c.replyOK()
 }
 
-func (c *connection) runExec([][]byte) error {
+func runExec(c *connection, _ [][]byte) error {
 	if !c.transaction.isOpen {
 		return command.Error("ERR EXEC without MULTI")
 	}
 	state := c.transaction
-	c.resetTransaction()
-	request := state.block.Finish(c.protocol)
+	c.transaction.reset()
+	request := state.block.Finish(c.session.protocol)
 	if state.failedShards != nil && request.Shard != "" && !slices.Contains(state.failedShards, maphash.String(nameSeed, request.Shard)) {
 		state.watchErr = nil
 	}
@@ -149,14 +156,14 @@ func (c *connection) runExec([][]byte) error {
 		return command.Error("EXECABORT Transaction discarded because of previous errors.")
 	case state.expectsCaching:
 		return command.Error("EXECABORT Transaction discarded because client-side caching is not supported.")
-	case state.watchErr != nil && strings.HasPrefix(state.watchErr.Error(), codeUnavailable):
-		return c.server.newFailure(codeUnavailable, errWatchFailed)
+	case failure.HasCode(state.watchErr, failure.Unavailable):
+		return c.backend.Failures.Refuse(errWatchFailed)
 	case state.watchErr != nil:
 		return command.Errorf("EXECABORT Transaction discarded because WATCH failed: %v", state.watchErr)
 	case request.Shard == "":
 		c.replies, _ = command.Machine{}.Read(nil, 0, request.Payload, c.replies)
 	default:
-		request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
+		request.Deadline = c.computeDeadline()
 		return c.execute(&request, false)
 	}
 	return nil
@@ -164,8 +171,9 @@ func (c *connection) runExec([][]byte) error {
 
 // expireIdleWatches frees many watched keys after stallTimeout without input. Closing the connection would let ioredis send
 // the block on a new one.
-func (c *connection) expireIdleWatches() {
-	if c.awaitInput(stallTimeout); c.reader.Buffered() == 0 {
-		c.discardWatches(command.Errorf("ERR the connection sent nothing for %v with over %d bytes of watched keys", stallTimeout, smallItemBytes))
+func expireIdleWatches(c *connection) {
+	c.awaitInput(stallTimeout)
+	if c.reader.Buffered() == 0 {
+		c.transaction.discardWatches(command.Errorf("ERR the connection sent nothing for %v with over %d bytes of watched keys", stallTimeout, budget.SmallItemBytes))
 	}
 }

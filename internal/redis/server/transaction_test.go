@@ -25,7 +25,8 @@ func TestIdleConnectionWithManyWatchesFailsItsBlock(t *testing.T) {
 		s := startVirtualServer(t, server.Config{})
 		client := s.dial("")
 		client.Expect("WATCH"+strings.Repeat(" "+strings.Repeat("k", 1000), 20), "+OK")
-		if time.Sleep(31 * time.Second); s.BufferedBytes() != 0 {
+		time.Sleep(31 * time.Second)
+		if s.BufferedBytes() != 0 {
 			t.Errorf("the connection still holds %d bytes", s.BufferedBytes())
 		}
 		client.Send("MULTI", "SET k v", "EXEC")

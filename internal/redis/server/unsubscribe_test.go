@@ -27,7 +27,8 @@ func TestEndOfASubscriptionIsConfirmedOnceItsNodeNoLongerCountsIt(t *testing.T) 
 				isResumed.Store(true)
 				resume()
 			})
-			if client.Expect(text, reply); !isResumed.Load() {
+			client.Expect(text, reply)
+			if !isResumed.Load() {
 				t.Errorf("%s was answered while the node still counted the subscription", text)
 			}
 		})
@@ -114,7 +115,8 @@ func TestResetFollowsAnEarlierPublish(t *testing.T) {
 		client.Send("SUBSCRIBE c", "PUBLISH c payload", "RESET")
 		client.ExpectReplies(`>["subscribe" "c" :1]`)
 		replies := []string{client.Receive().String(), client.Receive().String()}
-		if slices.Sort(replies); !slices.Equal(replies, []string{":1", `>["message" "c" "payload"]`}) {
+		slices.Sort(replies)
+		if !slices.Equal(replies, []string{":1", `>["message" "c" "payload"]`}) {
 			t.Fatalf("received %q, expected a count of 1 and the message", replies)
 		}
 		client.ExpectReplies("+RESET")

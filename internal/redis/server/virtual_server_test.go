@@ -54,7 +54,8 @@ func (s *virtualServer) assignOwners(barOwner, fooOwner topology.Node) {
 // dial selects RESP3 and declares library, unless that is empty.
 func (s *virtualServer) dial(library string) *resptest.Client {
 	client := resptest.NewClient(s.t, s.listener.Dial())
-	if client.Call("HELLO", "3"); library != "" {
+	client.Call("HELLO", "3")
+	if library != "" {
 		client.Expect("CLIENT SETINFO LIB-NAME "+library, "+OK")
 	}
 	return client

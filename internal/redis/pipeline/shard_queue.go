@@ -1,4 +1,4 @@
-package server
+package pipeline
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/command"
 )
 
@@ -36,7 +37,7 @@ type shardQueue struct {
 	// unfinished holds the requests from the first that is not done.
 	unfinished []*operation
 	// subscriptions holds the subscribe commands from the first that is neither done nor passed.
-	subscriptions []*topicOperation
+	subscriptions []*TopicOperation
 }
 
 func (q *shardQueue) hasRequestBefore(sequence uint64) bool {
@@ -81,48 +82,49 @@ func (q *shardQueue) takeOperations(count int) []*operation {
 func (q *shardQueue) countMergeableReads() int {
 	byteCount := 0
 	for index, read := range q.waiting {
-		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes || !q.passSubscriptions(read.sequence) {
+		byteCount += len(read.request.Payload)
+		if byteCount > maxMergedReadBytes || !q.passSubscriptions(read.sequence) {
 			return max(index, 1)
 		}
 	}
 	return len(q.waiting)
 }
 
-func (p *pipeline) markChanged(queue *shardQueue) {
+func (s *sequencer) markChanged(queue *shardQueue) {
 	if !queue.isChanged {
 		queue.isChanged = true
-		p.changedQueues = append(p.changedQueues, queue)
+		s.changedQueues = append(s.changedQueues, queue)
 	}
 }
 
-func (p *pipeline) submitReady(queue *shardQueue) {
-	now := p.server.config.Clock.Now()
+func (s *sequencer) submitReady(queue *shardQueue) {
+	now := s.Clock.Now()
 	for len(queue.waiting) > 0 && !queue.isReadInFlight {
 		switch next := queue.waiting[0]; {
 		case next.request.Deadline <= now:
 			queue.takeOperations(1)
-			p.server.admission.release(next.reservation, kv.Response{Err: errQueuedTooLong})
-			p.fail(next, errQueuedTooLong)
+			s.Admission.Release(next.request.Reservation, kv.Response{Err: errQueuedTooLong})
+			s.fail(next, errQueuedTooLong)
 		case queue.waitingWriteCount == 0 && queue.writesInFlight > 0, !queue.passSubscriptions(next.sequence):
 			return
 		case queue.waitingWriteCount > 0:
 			queue.writesInFlight++
-			p.submit(queue, queue.takeOperations(1), true)
+			s.submit(queue, queue.takeOperations(1), true)
 		default:
 			queue.isReadInFlight, queue.readTime = true, now
-			p.submit(queue, queue.takeOperations(queue.countMergeableReads()), false)
+			s.submit(queue, queue.takeOperations(queue.countMergeableReads()), false)
 		}
 	}
 }
 
-func (p *pipeline) submit(queue *shardQueue, operations []*operation, asWrite bool) {
+func (s *sequencer) submit(queue *shardQueue, operations []*operation, asWrite bool) {
 	var request *kv.Request
 	if len(operations) == 1 {
-		request = new(operations[0].request)
+		request = new(operations[0].request.Request)
 	} else {
 		reads := make([]*kv.Request, len(operations))
 		for index, read := range operations {
-			reads[index] = &read.request
+			reads[index] = &read.request.Request
 		}
 		request = command.MergeReads(reads, queue.resultBytes)
 		request.MergedReadCount = uint32(len(reads))
@@ -135,72 +137,72 @@ func (p *pipeline) submit(queue *shardQueue, operations []*operation, asWrite bo
 		}
 	}
 	request.Write = asWrite
-	p.server.config.Executor.Submit(request, func(response kv.Response) {
-		p.complete(completion{queue: queue, operations: operations, asWrite: asWrite, response: p.reserveResult(operations, response)})
+	s.Executor.Submit(request, func(response kv.Response) {
+		s.post(completion{queue: queue, operations: operations, asWrite: asWrite, response: s.reserveResult(operations, response)})
 	})
 }
 
 // reserveResult runs on the event loop, so that no result waits for handleCompletions without being counted.
-func (p *pipeline) reserveResult(operations []*operation, response kv.Response) reservedResponse {
+func (s *sequencer) reserveResult(operations []*operation, response kv.Response) budget.Response {
 	first, resultBytes := operations[0], len(response.Result)
-	policy := replyPolicy{
-		exemptBytes:     operationOverheadBytes,
-		isPipelinedRead: !first.request.Write && !first.isAlone && resultBytes > smallItemBytes,
+	policy := budget.ReplyPolicy{
+		ExemptBytes:     budget.ItemOverheadBytes,
+		IsPipelinedRead: !first.request.Write && !first.request.IsAlone && resultBytes > budget.SmallItemBytes,
 	}
 	if first.isFirst {
-		policy.exemptBytes = smallItemBytes
+		policy.ExemptBytes = budget.SmallItemBytes
 	}
-	if policy.isPipelinedRead && len(operations) > 1 {
-		policy.isPipelinedRead = slices.ContainsFunc(command.SplitResults(response.Result), func(reply []byte) bool { return len(reply) > smallItemBytes })
+	if policy.IsPipelinedRead && len(operations) > 1 {
+		policy.IsPipelinedRead = slices.ContainsFunc(command.SplitResults(response.Result), func(reply []byte) bool { return len(reply) > budget.SmallItemBytes })
 	}
-	reserved := p.server.reserveResponse(response, resultBytes, policy)
-	if reserved.refusedBytes > 0 && first.request.Write {
+	reserved := s.Memory.ReserveResponse(response, resultBytes, policy)
+	if reserved.RefusedBytes > 0 && first.request.Write {
 		reserved.Err = errReplyDropped
 	}
 	return reserved
 }
 
 // chargeResult counts the result of response until the reply of last, which keeps all of it in memory, is written.
-func (p *pipeline) chargeResult(last *operation, response reservedResponse) {
-	last.chargedBytes += response.reservedBytes
-	p.pendingBytes += response.reservedBytes
-	p.charge(last, len(response.Result)-response.reservedBytes)
+func (s *sequencer) chargeResult(last *operation, response budget.Response) {
+	last.chargedBytes += response.ReservedBytes
+	s.pendingBytes += response.ReservedBytes
+	s.charge(last, len(response.Result)-response.ReservedBytes)
 }
 
-func (p *pipeline) applyCompletion(completed *completion) {
+func (s *sequencer) applyCompletion(completed *completion) {
 	queue, operations, response := completed.queue, completed.operations, completed.response
 	if queue == nil {
-		p.applyTopicEvent(completed.topic, completed.event, response.Result)
+		s.applyTopicEvent(completed.topic, completed.event, response.Result)
 		return
 	}
 	if completed.asWrite {
 		queue.writesInFlight--
-		p.server.admission.release(operations[0].reservation, response.Response)
+		s.Admission.Release(operations[0].request.Reservation, response.Response)
 	} else {
 		queue.isReadInFlight, queue.resultBytes = false, 0
 	}
-	p.markChanged(queue)
+	s.markChanged(queue)
 	switch {
 	case response.Err != nil:
 		// A merged request has the deadline of its first read. If it timed out, later reads still have time.
-		timedOut := p.isAtDeadline(operations[0])
-		for len(operations) > 0 && (!timedOut || p.isAtDeadline(operations[0])) {
-			p.fail(operations[0], response.Err)
+		timedOut := s.IsAtDeadline(operations[0].request.Deadline)
+		for len(operations) > 0 && (!timedOut || s.IsAtDeadline(operations[0].request.Deadline)) {
+			s.fail(operations[0], response.Err)
 			operations = operations[1:]
 		}
 	case len(operations) == 1:
-		p.finish(operations[0], response.Result)
-		p.chargeResult(operations[0], response)
+		s.finish(operations[0], response.Result)
+		s.chargeResult(operations[0], response)
 		return
 	default:
 		replies := command.SplitResults(response.Result)
-		p.chargeResult(operations[max(min(len(replies), len(operations)), 1)-1], response)
+		s.chargeResult(operations[max(min(len(replies), len(operations)), 1)-1], response)
 		if count := len(replies); count > 0 && count < len(operations) {
-			now, remainingCount := p.server.config.Clock.Now(), len(operations)-count+len(queue.waiting)
+			now, remainingCount := s.Clock.Now(), len(operations)-count+len(queue.waiting)
 			queue.resultBytes = chooseResultBytes(len(response.Result), float64(remainingCount)/float64(count), now.Sub(queue.readTime), operations[count].request.Deadline.Sub(now))
 		}
 		for ; len(replies) > 0 && len(operations) > 0; replies, operations = replies[1:], operations[1:] {
-			p.finish(operations[0], replies[0])
+			s.finish(operations[0], replies[0])
 		}
 	}
 	queue.waiting = slices.Insert(queue.waiting, 0, operations...)

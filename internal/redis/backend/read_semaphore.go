@@ -1,8 +1,10 @@
-package server
+package backend
 
 import (
 	"sync/atomic"
 	"time"
+
+	"sunkv/internal/platform/mono"
 )
 
 // readPermitTimeout is the wait for a permit after which the disk counts as stalled.
@@ -11,12 +13,17 @@ const readPermitTimeout = 250 * time.Millisecond
 // readSemaphore has maxDirectReadCount permits. A burst of reads from the disk takes them all, and further reads wait:
 // submitting them would multiply their cost just when the node is busiest.
 type readSemaphore struct {
+	timers mono.Timers
 	// heldCount includes the waiters, so that no release misses one.
 	heldCount atomic.Int32
 	// released is unbuffered, and passes a permit to the first waiter.
 	released chan struct{}
 	// isStalled is set from a timeout until the next release, so that reads can be forwarded or fail without waiting.
 	isStalled atomic.Bool
+}
+
+func newReadSemaphore(timers mono.Timers) *readSemaphore {
+	return &readSemaphore{timers: timers, released: make(chan struct{})}
 }
 
 // acquire reports whether the caller holds a permit.
@@ -28,7 +35,7 @@ func (s *readSemaphore) acquire() bool {
 		select {
 		case <-s.released:
 			return true
-		case <-time.After(readPermitTimeout):
+		case <-s.timers.After(readPermitTimeout):
 			s.isStalled.Store(true)
 		}
 	}

@@ -1,4 +1,4 @@
-package server
+package budget
 
 import (
 	"slices"
@@ -12,18 +12,18 @@ import (
 
 const (
 	minAdmissionBytes, initialAdmissionBytes, maxAdmissionBytes = 2 << 20, 16 << 20, 128 << 20
-	// admissionOverheadBytes is the cost of a write beside its payload, in all layers of the node.
-	admissionOverheadBytes = 1 << 10
+	// AdmissionOverheadBytes is the cost of a write beside its payload, in all layers of the node.
+	AdmissionOverheadBytes = 1 << 10
 	// admissionResetDelay is how long after its last change the limit returns to initialAdmissionBytes.
 	admissionResetDelay = 10 * time.Second
 )
 
-// admission limits the large and the pipelined writes in flight to what the store completes without congestion. The
+// Admission limits the large and the pipelined writes in flight to what the store completes without congestion. The
 // excess waits in its sockets, where it costs the node nothing. It is safe for concurrent use.
 //
 // A shard may hold as many bytes as are free, and always one write. A slow shard therefore leaves capacity for the others,
 // and every waiter is woken by a write of its own shard.
-type admission struct {
+type Admission struct {
 	clock mono.Clock
 
 	mutex     sync.Mutex
@@ -42,34 +42,35 @@ type shardAdmission struct {
 
 type admissionWaiter struct {
 	byteCount int
-	granted   chan reservation
+	granted   chan Reservation
 }
 
-// reservation is the share of one write. The zero value reserves nothing.
-type reservation struct {
+// Reservation is the share of one write. The zero value reserves nothing.
+type Reservation struct {
 	shard     *shardAdmission
 	byteCount int
 	startedAt mono.Time
 }
 
-func newAdmission(clock mono.Clock) *admission {
+// NewAdmission returns an Admission with the initial limit.
+func NewAdmission(clock mono.Clock) *Admission {
 	law := flow.Law{MinLimit: minAdmissionBytes, MaxLimit: maxAdmissionBytes, Decrease: 0.5, Increase: 1.125}
-	return &admission{clock: clock, window: flow.NewWindow(law, initialAdmissionBytes), shards: make(map[string]*shardAdmission)}
+	return &Admission{clock: clock, window: flow.NewWindow(law, initialAdmissionBytes), shards: make(map[string]*shardAdmission)}
 }
 
-// tryReserve reserves byteCount for a write to shardName if that needs no wait.
-func (a *admission) tryReserve(shardName string, byteCount int) (reserved reservation, ok bool) {
+// TryReserve reserves byteCount for a write to shardName if that needs no wait.
+func (a *Admission) TryReserve(shardName string, byteCount int) (reserved Reservation, ok bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if shard := a.ensureShard(shardName); len(shard.waiters) == 0 && a.hasCapacity(shard) {
 		return a.grant(shard, byteCount), true
 	}
-	return reservation{}, false
+	return Reservation{}, false
 }
 
-// reserve is tryReserve, but waits up to timeout.
-func (a *admission) reserve(shardName string, byteCount int, timeout time.Duration) (reserved reservation, ok bool) {
-	waiter := &admissionWaiter{byteCount: byteCount, granted: make(chan reservation, 1)}
+// Reserve is TryReserve, but waits up to timeout.
+func (a *Admission) Reserve(shardName string, byteCount int, timeout time.Duration) (reserved Reservation, ok bool) {
+	waiter := &admissionWaiter{byteCount: byteCount, granted: make(chan Reservation, 1)}
 	a.mutex.Lock()
 	shard := a.ensureShard(shardName)
 	shard.waiters = append(shard.waiters, waiter)
@@ -87,11 +88,11 @@ func (a *admission) reserve(shardName string, byteCount int, timeout time.Durati
 		return <-waiter.granted, true
 	}
 	shard.waiters = slices.Delete(shard.waiters, index, index+1)
-	return reservation{}, false
+	return Reservation{}, false
 }
 
-// release ends a reservation. response is the outcome of its write.
-func (a *admission) release(reserved reservation, response kv.Response) {
+// Release ends a Reservation. response is the outcome of its write.
+func (a *Admission) Release(reserved Reservation, response kv.Response) {
 	shard := reserved.shard
 	if shard == nil {
 		return
@@ -101,14 +102,15 @@ func (a *admission) release(reserved reservation, response kv.Response) {
 	a.adjustLimit(reserved, response)
 	a.window.Used -= reserved.byteCount
 	shard.usedBytes -= reserved.byteCount
-	if a.grantWaiters(shard); shard.usedBytes == 0 {
+	a.grantWaiters(shard)
+	if shard.usedBytes == 0 {
 		delete(a.shards, shard.name)
 	}
 }
 
 // adjustLimit halves the limit once for all congested writes that were in flight together. A success raises a limit
 // that is in use.
-func (a *admission) adjustLimit(reserved reservation, response kv.Response) {
+func (a *Admission) adjustLimit(reserved Reservation, response kv.Response) {
 	if response.IsCongested {
 		// A single shard uses only half of the limit.
 		if now := a.clock.Now(); a.window.ShrinkOnce(2*a.window.Used, reserved.startedAt, now) {
@@ -120,7 +122,7 @@ func (a *admission) adjustLimit(reserved reservation, response kv.Response) {
 	}
 }
 
-func (a *admission) ensureShard(name string) *shardAdmission {
+func (a *Admission) ensureShard(name string) *shardAdmission {
 	shard := a.shards[name]
 	if shard == nil {
 		shard = &shardAdmission{name: name}
@@ -129,21 +131,21 @@ func (a *admission) ensureShard(name string) *shardAdmission {
 	return shard
 }
 
-func (a *admission) hasCapacity(shard *shardAdmission) bool {
+func (a *Admission) hasCapacity(shard *shardAdmission) bool {
 	return shard.usedBytes == 0 || shard.usedBytes < a.window.CountFree()
 }
 
-func (a *admission) grant(shard *shardAdmission, byteCount int) reservation {
+func (a *Admission) grant(shard *shardAdmission, byteCount int) Reservation {
 	now := a.clock.Now()
 	if now.Sub(a.changedAt) >= admissionResetDelay {
 		a.window.SetLimit(initialAdmissionBytes)
 	}
 	a.window.Used += byteCount
 	shard.usedBytes += byteCount
-	return reservation{shard: shard, byteCount: byteCount, startedAt: now}
+	return Reservation{shard: shard, byteCount: byteCount, startedAt: now}
 }
 
-func (a *admission) grantWaiters(shard *shardAdmission) {
+func (a *Admission) grantWaiters(shard *shardAdmission) {
 	for len(shard.waiters) > 0 && a.hasCapacity(shard) {
 		waiter := shard.waiters[0]
 		shard.waiters[0], shard.waiters = nil, shard.waiters[1:]
@@ -151,8 +153,19 @@ func (a *admission) grantWaiters(shard *shardAdmission) {
 	}
 }
 
-func (a *admission) readLimitBytes() int {
+// LimitBytes returns the current limit.
+func (a *Admission) LimitBytes() int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.window.Limit()
+}
+
+// CountWaiters returns the number of waiting calls of Reserve.
+func (a *Admission) CountWaiters() (count int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, shard := range a.shards {
+		count += len(shard.waiters)
+	}
+	return count
 }

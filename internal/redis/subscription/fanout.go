@@ -1,13 +1,14 @@
-package server
+package subscription
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
 	"sync"
 
 	"sunkv/internal/platform/yield"
 	"sunkv/internal/pubsub"
+	"sunkv/internal/redis/backend"
+	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/resp"
 )
 
@@ -16,7 +17,7 @@ const (
 	// scarce, that is scarceSubscriberBacklogBytes.
 	maxSubscriberBacklogBytes    = 32 << 20
 	scarceSubscriberBacklogBytes = 64 << 10
-	// maxPartitionQueueBytes limits the messages that wait for a partition, each counted with operationOverheadBytes.
+	// maxPartitionQueueBytes limits the messages that wait for a partition, each counted with budget.ItemOverheadBytes.
 	maxPartitionQueueBytes = 64 << 20
 	// Linux can queue a woken thread behind its waker, where a partition would wait for all writes of another. A long
 	// batch therefore yields at its start, but only maxYieldCount times, since each can cost a time slice on a busy machine.
@@ -25,7 +26,7 @@ const (
 
 // subscriber is the part of a connection that receives messages. The mutex of its partition guards its fields.
 type subscriber struct {
-	connection   *connection
+	output       backend.Output
 	connectionID int64
 	// unsent holds messages in order. A message stays there until its subscription has been confirmed.
 	unsent      []unsentMessage
@@ -52,7 +53,7 @@ type unsentMessage struct {
 // partition delivers messages to a share of the connections. A write per subscriber is most of the cost, so each
 // processor gets a partition. Its goroutine exists only while there are messages.
 type partition struct {
-	server *Server
+	hub *Hub
 
 	// mutex is held while messages are written, so none follows the reply to an unsubscribe command.
 	mutex sync.Mutex
@@ -70,21 +71,6 @@ type partition struct {
 	isRunning   bool
 }
 
-func newPartitions(server *Server) []*partition {
-	partitions := make([]*partition, runtime.GOMAXPROCS(0))
-	for index := range partitions {
-		partitions[index] = &partition{server: server, subscriptions: make(map[pubsub.Topic]map[*subscriber][]subscriptionStart), shardCounts: make(map[string]int)}
-	}
-	return partitions
-}
-
-// deliverMessage runs on the event loop.
-func (s *Server) deliverMessage(message *pubsub.Message) {
-	for _, p := range s.partitions {
-		p.queueMessage(message)
-	}
-}
-
 func (p *partition) queueMessage(message *pubsub.Message) {
 	p.queueMutex.Lock()
 	defer p.queueMutex.Unlock()
@@ -92,10 +78,10 @@ func (p *partition) queueMessage(message *pubsub.Message) {
 		return
 	}
 	if p.queueBytes >= maxPartitionQueueBytes {
-		p.server.droppedMessageCount.Add(1)
+		p.hub.droppedMessageCount.Add(1)
 		return
 	}
-	p.queue, p.queueBytes = append(p.queue, message), p.queueBytes+len(message.Payload)+operationOverheadBytes
+	p.queue, p.queueBytes = append(p.queue, message), p.queueBytes+len(message.Payload)+budget.ItemOverheadBytes
 	if !p.isRunning {
 		p.isRunning = true
 		go p.deliverQueue()
@@ -154,7 +140,8 @@ func (p *partition) addMessage(topic pubsub.Topic, message *pubsub.Message) {
 		}
 		data := encoded[start.protocol]
 		target.unsent = append(target.unsent, unsentMessage{data: data, commandNumber: start.commandNumber})
-		if target.unsentBytes += len(data); target.unsentBytes >= flushBytes {
+		target.unsentBytes += len(data)
+		if target.unsentBytes >= budget.FlushBytes {
 			p.writeUnsent(target)
 		} else if !target.isDirty {
 			target.isDirty, p.dirty = true, append(p.dirty, target)
@@ -174,31 +161,31 @@ func encodeMessage(protocol resp.Protocol, topic pubsub.Topic, message *pubsub.M
 
 // writeUnsent writes the messages up to the first one of an unconfirmed subscription, and disconnects a slow subscriber.
 func (p *partition) writeUnsent(target *subscriber) {
-	c, count := target.connection, 0
+	count := 0
 	for ; count < len(target.unsent) && (target.unsent[count].commandNumber <= target.confirmedNumber || target.isDisconnected); count++ {
 		p.writeBuffer = append(p.writeBuffer, target.unsent[count].data...)
 	}
 	target.unsent, target.unsentBytes = slices.Delete(target.unsent, 0, count), target.unsentBytes-len(p.writeBuffer)
-	backlogBytes := c.socket.BacklogBytes() + int64(target.unsentBytes)
+	backlogBytes := target.output.BacklogBytes() + int64(target.unsentBytes)
 	switch {
 	case target.isDisconnected:
-	case backlogBytes > maxSubscriberBacklogBytes, backlogBytes > scarceSubscriberBacklogBytes && p.server.memory.isScarce(),
-		count > 0 && !p.writeMessages(c):
+	case backlogBytes > maxSubscriberBacklogBytes, backlogBytes > scarceSubscriberBacklogBytes && p.hub.Memory.IsScarce(),
+		count > 0 && !p.writeMessages(target.output):
 		target.isDisconnected = true
-		p.server.metrics.slowSubscribers.Inc()
-		c.socket.Close()
+		p.hub.slowSubscribers.Inc()
+		target.output.Close()
 	}
-	p.writeBuffer = recycleBuffer(p.writeBuffer)
+	p.writeBuffer = budget.RecycleBuffer(p.writeBuffer)
 }
 
 // writeMessages reports whether the memory budget admitted writeBuffer.
-func (p *partition) writeMessages(c *connection) bool {
-	reservedBytes, isAdmitted := p.server.memory.reserveReply(len(p.writeBuffer), soleReplyPolicy)
+func (p *partition) writeMessages(output backend.Output) bool {
+	reservedBytes, isAdmitted := p.hub.Memory.ReserveReply(len(p.writeBuffer), budget.SoleReplyPolicy)
 	if isAdmitted {
 		// The connection's goroutine notices a broken connection by itself.
-		_, _ = c.stream.Write(p.writeBuffer)
+		_, _ = output.Write(p.writeBuffer)
 	}
-	p.server.memory.add(-reservedBytes)
+	p.hub.Memory.Add(-reservedBytes)
 	return isAdmitted
 }
 
@@ -242,7 +229,8 @@ func (p *partition) removeSubscriptions(target *subscriber, topics []pubsub.Topi
 func (p *partition) changeShardCount(shard string, difference int) {
 	p.queueMutex.Lock()
 	defer p.queueMutex.Unlock()
-	if p.shardCounts[shard] += difference; p.shardCounts[shard] == 0 {
+	p.shardCounts[shard] += difference
+	if p.shardCounts[shard] == 0 {
 		delete(p.shardCounts, shard)
 	}
 }

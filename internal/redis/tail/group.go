@@ -1,4 +1,4 @@
-package server
+package tail
 
 import (
 	"crypto/sha256"
@@ -8,36 +8,40 @@ import (
 	"sync/atomic"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/backend"
 )
 
-type payloadDigest = [sha256.Size]byte
+// Digest identifies the arguments of a read.
+type Digest = [sha256.Size]byte
 
 // tailGroup is one waiting request, and the tails that share it.
 type tailGroup struct {
-	key     payloadDigest
+	key     Digest
 	request *kv.Request
 	members map[*tail]struct{}
 }
 
-// tailSet lets the tails that wait at one position of a stream share one request.
-type tailSet struct {
+// Set lets the tails that wait at one position of a stream share one request.
+type Set struct {
+	*backend.Backend
 	count atomic.Int64
 	// canceler is nil if the executor cannot cancel a request.
 	canceler kv.ReadCanceler
 
 	mutex  sync.Mutex
-	groups map[payloadDigest]*tailGroup
+	groups map[Digest]*tailGroup
 	// unused holds the groups whose tails have all ended. A client that repeats its wait joins one again.
 	unused map[*tailGroup]struct{}
 }
 
-func newTailSet(executor kv.Executor) *tailSet {
-	canceler, _ := executor.(kv.ReadCanceler)
-	return &tailSet{canceler: canceler, groups: make(map[payloadDigest]*tailGroup), unused: make(map[*tailGroup]struct{})}
+// NewSet returns the Set of a node.
+func NewSet(shared *backend.Backend) *Set {
+	canceler, _ := shared.Executor.(kv.ReadCanceler)
+	return &Set{Backend: shared, canceler: canceler, groups: make(map[Digest]*tailGroup), unused: make(map[*tailGroup]struct{})}
 }
 
 // joinGroup returns a group if it is new, so that the caller must submit request.
-func (s *tailSet) joinGroup(request *kv.Request, member *tail) (created *tailGroup, err error) {
+func (s *Set) joinGroup(request *kv.Request, member *tail) (created *tailGroup, err error) {
 	key := sha256.Sum256(request.Payload)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -57,7 +61,7 @@ func (s *tailSet) joinGroup(request *kv.Request, member *tail) (created *tailGro
 	return created, nil
 }
 
-func (s *tailSet) cancelUnusedGroup() (found bool) {
+func (s *Set) cancelUnusedGroup() (found bool) {
 	if s.canceler == nil {
 		return false
 	}
@@ -69,24 +73,26 @@ func (s *tailSet) cancelUnusedGroup() (found bool) {
 	return false
 }
 
-func (s *tailSet) removeGroup(group *tailGroup) {
-	if delete(s.unused, group); s.groups[group.key] == group {
+func (s *Set) removeGroup(group *tailGroup) {
+	delete(s.unused, group)
+	if s.groups[group.key] == group {
 		delete(s.groups, group.key)
 	}
 }
 
-func (s *tailSet) leaveGroup(member *tail) {
+func (s *Set) leaveGroup(member *tail) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if group := member.group; group != nil && s.groups[group.key] == group {
-		if delete(group.members, member); len(group.members) == 0 {
+		delete(group.members, member)
+		if len(group.members) == 0 {
 			s.unused[group] = struct{}{}
 		}
 	}
 }
 
 // takeMembers ends a group. Its submitter comes first, so that its next request continues the same wait.
-func (s *tailSet) takeMembers(group *tailGroup, submitter *tail) []*tail {
+func (s *Set) takeMembers(group *tailGroup, submitter *tail) []*tail {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.removeGroup(group)

@@ -1,4 +1,4 @@
-package server
+package backend
 
 import (
 	"runtime"
@@ -7,11 +7,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"sunkv/internal/platform/mono"
 )
 
 func TestReadsWaitForAPermitUnlessTheDiskIsStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		semaphore := &newReplyPermits().directReads
+		semaphore := newReadSemaphore(mono.SystemTimers{})
 		checkAcquire := func(expectsPermit bool, expectedWait time.Duration) {
 			t.Helper()
 			start := time.Now()
@@ -35,7 +37,7 @@ func TestReadsWaitForAPermitUnlessTheDiskIsStalled(t *testing.T) {
 
 func TestWaitingReadMissesNoRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		semaphore, startTime := &newReplyPermits().directReads, time.Now()
+		semaphore, startTime := newReadSemaphore(mono.SystemTimers{}), time.Now()
 		for range maxDirectReadCount - 1 {
 			semaphore.acquire()
 		}
@@ -52,7 +54,8 @@ func TestWaitingReadMissesNoRelease(t *testing.T) {
 					}
 				})
 			}
-			if readers.Wait(); time.Since(startTime) != 0 {
+			readers.Wait()
+			if time.Since(startTime) != 0 {
 				t.Fatalf("in round %d, a read waited %v for a free permit", round, time.Since(startTime))
 			}
 		}

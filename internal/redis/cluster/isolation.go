@@ -1,4 +1,4 @@
-package server
+package cluster
 
 import (
 	"slices"
@@ -15,11 +15,11 @@ type slotMapObserver struct {
 	current observedSlotMap
 }
 
-func (s *Server) observeSlotMap() observedSlotMap {
-	observer := &s.slotMapObserver
+func (v *View) observeSlotMap() observedSlotMap {
+	observer := &v.slotMapObserver
 	observer.mutex.Lock()
 	defer observer.mutex.Unlock()
-	if ranges := s.config.Topology.ServingRanges(); !slices.Equal(ranges, observer.current.ranges) {
+	if ranges := v.config.Topology.ServingRanges(); !slices.Equal(ranges, observer.current.ranges) {
 		observer.current = observedSlotMap{ranges: ranges, previousRanges: observer.current.ranges}
 	}
 	return observer.current
@@ -30,12 +30,12 @@ func hasSeveralNodes(ranges []topology.SlotRange) bool {
 }
 
 // isIsolated reports whether this node hears neither the other nodes of its region nor another region.
-func (s *Server) isIsolated(current observedSlotMap) bool {
-	if s.config.HasNoResponsivePeer != nil && s.config.HasNoResponsivePeer() && !hasSeveralNodes(current.ranges) {
+func (v *View) isIsolated(current observedSlotMap) bool {
+	if v.config.HasNoResponsivePeer != nil && v.config.HasNoResponsivePeer() && !hasSeveralNodes(current.ranges) {
 		// A node watches too few nodes of a large region to find that suspect.
 		return hasSeveralNodes(current.previousRanges)
 	}
-	clusterView := s.config.Topology
+	clusterView := v.config.Topology
 	return hasSeveralNodes(current.previousRanges) &&
 		!slices.ContainsFunc(current.ranges, func(served topology.SlotRange) bool { return served.Node.ID != clusterView.Self().ID }) &&
 		!slices.ContainsFunc(clusterView.Regions(), func(region string) bool {
@@ -45,10 +45,10 @@ func (s *Server) isIsolated(current observedSlotMap) bool {
 
 // listExactRanges is listServingRanges for a client. An isolated node has all slots in its own map, and would become
 // the client's only node. It names the nodes that it has heard last instead.
-func (c *connection) listExactRanges() []topology.SlotRange {
-	current, self := c.server.observeSlotMap(), c.server.config.Topology.Self().ID
-	if !c.server.isIsolated(current) {
-		return c.listServingRanges()
+func (v *View) listExactRanges() []topology.SlotRange {
+	current, self := v.observeSlotMap(), v.config.Topology.Self().ID
+	if !v.isIsolated(current) {
+		return v.listServingRanges()
 	}
 	ranges := slices.Clone(current.previousRanges)
 	others := slices.DeleteFunc(listServingNodes(ranges), func(node topology.Node) bool { return node.ID == self })

@@ -1,4 +1,4 @@
-package server
+package budget
 
 import (
 	"fmt"
@@ -24,9 +24,9 @@ func (c *steppingClock) Now() mono.Time {
 }
 
 // fillShard reserves writes for shard until one would have to wait.
-func fillShard(a *admission, shard string) (reservations []reservation) {
+func fillShard(a *Admission, shard string) (reservations []Reservation) {
 	for {
-		reserved, ok := a.tryReserve(shard, testWriteBytes)
+		reserved, ok := a.TryReserve(shard, testWriteBytes)
 		if !ok {
 			return reservations
 		}
@@ -34,14 +34,14 @@ func fillShard(a *admission, shard string) (reservations []reservation) {
 	}
 }
 
-func releaseAll(a *admission, reservations []reservation, response kv.Response) {
+func releaseAll(a *Admission, reservations []Reservation, response kv.Response) {
 	for _, reserved := range reservations {
-		a.release(reserved, response)
+		a.Release(reserved, response)
 	}
 }
 
 func TestAdmissionLeavesCapacityForEveryShard(t *testing.T) {
-	a := newAdmission(&steppingClock{})
+	a := NewAdmission(&steppingClock{})
 	if hotBytes := len(fillShard(a, "hot")) * testWriteBytes; hotBytes != initialAdmissionBytes/2 {
 		t.Errorf("one shard reserved %d bytes, expected half of %d", hotBytes, initialAdmissionBytes)
 	}
@@ -54,17 +54,17 @@ func TestAdmissionLeavesCapacityForEveryShard(t *testing.T) {
 
 func TestAdmissionLimitFollowsCongestion(t *testing.T) {
 	clock := &steppingClock{}
-	a := newAdmission(clock)
+	a := NewAdmission(clock)
 	expectLimit := func(event string, expected int) {
 		t.Helper()
-		if limitBytes := a.readLimitBytes(); limitBytes != expected || a.window.Used != 0 || len(a.shards) != 0 {
+		if limitBytes := a.LimitBytes(); limitBytes != expected || a.window.Used != 0 || len(a.shards) != 0 {
 			t.Fatalf("after %s the limit is %d and %d bytes are in flight, expected %d and 0", event, limitBytes, a.window.Used, expected)
 		}
 	}
 	releaseAll(a, fillShard(a, "s"), kv.Response{Err: kv.ErrUnavailable})
 	expectLimit("failures without congestion", initialAdmissionBytes)
-	single, _ := a.tryReserve("s", testWriteBytes)
-	a.release(single, kv.Response{})
+	single, _ := a.TryReserve("s", testWriteBytes)
+	a.Release(single, kv.Response{})
 	expectLimit("a success far below the limit", initialAdmissionBytes)
 	releaseAll(a, fillShard(a, "s"), kv.Response{IsCongested: true})
 	expectLimit("one round of congestion", initialAdmissionBytes/2)
@@ -82,19 +82,20 @@ func TestAdmissionLimitFollowsCongestion(t *testing.T) {
 }
 
 func TestAdmissionWakesAWaiterAndForgetsOneThatTimedOut(t *testing.T) {
-	a := newAdmission(&steppingClock{})
+	a := NewAdmission(&steppingClock{})
 	reservations := fillShard(a, "s")
-	if _, ok := a.reserve("s", testWriteBytes, time.Millisecond); ok {
-		t.Fatal("a full shard got a reservation")
+	if _, ok := a.Reserve("s", testWriteBytes, time.Millisecond); ok {
+		t.Fatal("a full shard got a Reservation")
 	}
-	granted := make(chan reservation)
+	granted := make(chan Reservation)
 	go func() {
-		reserved, _ := a.reserve("s", testWriteBytes, time.Hour)
+		reserved, _ := a.Reserve("s", testWriteBytes, time.Hour)
 		granted <- reserved
 	}()
-	testwait.Until(t, "the write waits", func() bool { return a.countWaiters() == 1 })
+	testwait.Until(t, "the write waits", func() bool { return a.CountWaiters() == 1 })
 	releaseAll(a, reservations, kv.Response{})
-	if a.release(testwait.Receive(t, granted), kv.Response{}); a.window.Used != 0 || len(a.shards) != 0 {
+	a.Release(testwait.Receive(t, granted), kv.Response{})
+	if a.window.Used != 0 || len(a.shards) != 0 {
 		t.Errorf("%d bytes of %d shards are still reserved", a.window.Used, len(a.shards))
 	}
 }

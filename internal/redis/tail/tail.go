@@ -1,4 +1,5 @@
-package server
+// Package tail waits for the entries of streams without a goroutine per wait. It serves XTAIL, and XREAD BLOCK across shards.
+package tail
 
 import (
 	"bytes"
@@ -10,31 +11,40 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/pipeline"
 )
 
 const (
-	// maxTailInterval is the longest wait of one request of an idle tail. The waits double up to it from blockInterval.
+	// BlockInterval is the longest wait of one request. Between requests, a blocked read follows the shard to its new
+	// lease holder and notices a client that has disconnected.
+	BlockInterval = 2 * time.Second
+	// MinBlockInterval paces a blocked read whose requests return at once.
+	MinBlockInterval = 50 * time.Millisecond
+	// BlockedFailureDeadlines is for how many deadlines a blocked read retries failed requests.
+	BlockedFailureDeadlines = 3
+	// maxTailInterval is the longest wait of one request of an idle tail. The waits double up to it from BlockInterval.
 	maxTailInterval = 30 * time.Second
 	// Requests for a missing shard return early. The pause after them doubles up to pausePerTail for each of the node's
 	// tails, which bounds their total rate, and up to maxTailPause.
 	pausePerTail = 400 * time.Microsecond
 	maxTailPause = 4 * time.Second
 	// maxTailCount limits a node's tails, and also their waiting requests.
-	maxTailCount = 50_000
+	maxTailCount = pipeline.MaxExemptCount
 )
 
 var errTooManyTails = fmt.Errorf("%w: the node has the maximum of %d waiting stream reads", kv.ErrUnavailable, maxTailCount)
 
 // tail repeats an XREAD until it has a result, without a goroutine.
 type tail struct {
-	server  *Server
+	set     *Set
 	request kv.Request
 	// onBlocked, unless it is nil, is called when the first request has found no entry. onReply is called at most once.
 	onBlocked func()
 	onReply   func(reply []byte)
 	isEnded   atomic.Bool
-	// polledPayload, unless it is nil, is that of a streamPoll, whose entries come first. It is replaced before onBlocked.
+	// polledPayload, unless it is nil, is that of the empty read that this one repeats, whose entries come first. It is replaced before onBlocked.
 	// resolvedPayload is that of request with "$" resolved by the first result.
 	polledPayload, resolvedPayload []byte
 
@@ -44,7 +54,7 @@ type tail struct {
 	// firstVersion is the state that the first request read.
 	firstVersion command.ReadVersion
 	waitID       uint64
-	// group holds the tail while it waits. tailSet.mutex guards it.
+	// group holds the tail while it waits. Set.mutex guards it.
 	group *tailGroup
 }
 
@@ -57,7 +67,7 @@ func (t *tail) start() {
 
 // register counts a new tail. It finishes the tail and returns false if the node has too many.
 func (t *tail) register() bool {
-	if t.server.tails.count.Add(1) > maxTailCount {
+	if t.set.count.Add(1) > maxTailCount {
 		t.handleFailure(errTooManyTails)
 		return false
 	}
@@ -66,7 +76,7 @@ func (t *tail) register() bool {
 
 // tryRead reports whether it could run the first request without submitting it.
 func (t *tail) tryRead() bool {
-	response, ok := t.server.tryReadWithTimeout(t.request, soleReplyPolicy)
+	response, ok := t.set.TryReadWithTimeout(t.request, budget.SoleReplyPolicy)
 	if ok {
 		t.answerMembers(response, t)
 	}
@@ -78,8 +88,8 @@ func (t *tail) end() bool {
 	if t.isEnded.Swap(true) {
 		return false
 	}
-	t.server.tails.count.Add(-1)
-	t.server.tails.leaveGroup(t)
+	t.set.count.Add(-1)
+	t.set.leaveGroup(t)
 	return true
 }
 
@@ -93,19 +103,19 @@ func (t *tail) submit() {
 	if t.isEnded.Load() {
 		return
 	}
-	config, set := &t.server.config, t.server.tails
-	t.startTime = config.Clock.Now()
+	set := t.set
+	t.startTime = t.set.Clock.Now()
 	request := t.request
-	request.Deadline = t.startTime.Add(request.BlockFor + config.Deadline)
+	request.Deadline = t.startTime.Add(request.BlockFor + t.set.Deadline)
 	if request.BlockFor == 0 {
-		t.server.submitRead(&request, soleReplyPolicy, func(response reservedResponse) { go t.answerMembers(response, t) })
+		t.set.SubmitRead(&request, budget.SoleReplyPolicy, func(response budget.Response) { go t.answerMembers(response, t) })
 		return
 	}
 	request.WaitID = t.waitID
 	if created, err := set.joinGroup(&request, t); err != nil {
 		t.handleFailure(err)
 	} else if created != nil {
-		t.server.submitRead(&request, soleReplyPolicy, func(response reservedResponse) {
+		t.set.SubmitRead(&request, budget.SoleReplyPolicy, func(response budget.Response) {
 			go func() { t.answerMembers(response, set.takeMembers(created, t)...) }()
 		})
 	}
@@ -113,8 +123,8 @@ func (t *tail) submit() {
 
 // answerMembers passes on the response to a request of t. Its result can be older than the call of another member,
 // which then reads by itself.
-func (t *tail) answerMembers(response reservedResponse, members ...*tail) {
-	defer t.server.memory.add(-response.reservedBytes)
+func (t *tail) answerMembers(response budget.Response, members ...*tail) {
+	defer t.set.Memory.Add(-response.ReservedBytes)
 	version, reply := command.SplitBlockedResult(response.Result)
 	for _, member := range members {
 		switch {
@@ -130,41 +140,40 @@ func (t *tail) answerMembers(response reservedResponse, members ...*tail) {
 }
 
 func (t *tail) handleFailure(err error) {
-	t.failingSince = cmp.Or(t.failingSince, t.server.config.Clock.Now())
+	t.failingSince = cmp.Or(t.failingSince, t.set.Clock.Now())
 	if t.interval == 0 || t.hasFailedTooLong(t.failingSince) {
-		t.finish(t.server.chooseReply(nil, err))
+		t.finish(t.set.Failures.ChooseReply(nil, err))
 		return
 	}
 	t.updatePause()
-	t.interval, t.request.BlockFor = blockInterval/2, 0
-	time.AfterFunc(chooseRetryDelay(), t.submit)
+	t.interval, t.request.BlockFor = BlockInterval/2, 0
+	t.set.Timers.AfterFunc(chooseRetryDelay(), t.submit)
 }
 
 func (t *tail) hasFailedTooLong(failingSince mono.Time) bool {
-	return t.server.config.Clock.Now().Sub(failingSince) > (blockedFailureDeadlines-1)*t.server.config.Deadline
+	return t.set.Clock.Now().Sub(failingSince) > (BlockedFailureDeadlines-1)*t.set.Deadline
 }
 
-func chooseRetryDelay() time.Duration { return minBlockInterval + rand.N(4*minBlockInterval) }
+func chooseRetryDelay() time.Duration { return MinBlockInterval + rand.N(4*MinBlockInterval) }
 
 // finishAtTimeout finishes a blocked tail with the result of a final read, or with emptyReply if that finds no entry. An
 // unanswered wait proves nothing, since either node can be paused or partitioned. The wait continues concurrently.
 func (t *tail) finishAtTimeout(emptyReply []byte) {
-	config := &t.server.config
 	for failingSince := mono.Time(0); !t.isEnded.Load(); {
-		request := kv.Request{Shard: t.request.Shard, Keys: t.request.Keys, Payload: t.resolvedPayload, Deadline: config.Clock.Now().Add(config.Deadline)}
-		response := t.server.awaitRead(request, soleReplyPolicy)
+		request := kv.Request{Shard: t.request.Shard, Keys: t.request.Keys, Payload: t.resolvedPayload, Deadline: t.set.Clock.Now().Add(t.set.Deadline)}
+		response := t.set.AwaitRead(request, budget.SoleReplyPolicy)
 		if response.Err == nil {
 			_, reply := command.SplitBlockedResult(response.Result)
 			if reply == nil {
 				reply = emptyReply
 			}
 			t.finish(reply)
-		} else if failingSince = cmp.Or(failingSince, config.Clock.Now()); t.hasFailedTooLong(failingSince) || t.server.isDraining.Load() {
-			t.finish(t.server.chooseReply(nil, response.Err))
+		} else if failingSince = cmp.Or(failingSince, t.set.Clock.Now()); t.hasFailedTooLong(failingSince) || t.set.IsDraining() {
+			t.finish(t.set.Failures.ChooseReply(nil, response.Err))
 		} else {
-			time.Sleep(chooseRetryDelay())
+			<-t.set.Timers.After(chooseRetryDelay())
 		}
-		t.server.memory.add(-response.reservedBytes)
+		t.set.Memory.Add(-response.ReservedBytes)
 	}
 }
 
@@ -172,8 +181,8 @@ func (t *tail) finishAtTimeout(emptyReply []byte) {
 func (t *tail) updatePause() (hasEndedEarly bool) {
 	switch {
 	case t.request.BlockFor == 0:
-	case t.server.config.Clock.Now().Sub(t.startTime) < blockInterval*3/4:
-		t.pause = max(min(2*t.pause, time.Duration(t.server.tails.count.Load())*pausePerTail, maxTailPause), minBlockInterval)
+	case t.set.Clock.Now().Sub(t.startTime) < BlockInterval*3/4:
+		t.pause = max(min(2*t.pause, time.Duration(t.set.count.Load())*pausePerTail, maxTailPause), MinBlockInterval)
 		return true
 	default:
 		t.pause = 0
@@ -187,7 +196,8 @@ func (t *tail) handleResult(result []byte) {
 		t.finish(reply)
 		return
 	}
-	if t.failingSince = 0; t.interval == 0 {
+	t.failingSince = 0
+	if t.interval == 0 {
 		t.firstVersion, t.waitID = version, rand.Uint64()
 		if t.resolvedPayload == nil {
 			t.resolvedPayload, _ = command.ResumeBlockedRead(t.request.Payload, result)
@@ -204,13 +214,13 @@ func (t *tail) handleResult(result []byte) {
 	}
 	pause := t.pause
 	if !t.updatePause() {
-		pause, t.interval = t.pause, min(max(2*t.interval, blockInterval), maxTailInterval)
+		pause, t.interval = t.pause, min(max(2*t.interval, BlockInterval), maxTailInterval)
 	}
 	// Tails that start together drift apart.
 	t.request.BlockFor = t.interval - rand.N(t.interval/4)
 	if pause == 0 {
 		t.submit()
 	} else {
-		time.AfterFunc(pause-rand.N(pause/4), t.submit)
+		t.set.Timers.AfterFunc(pause-rand.N(pause/4), t.submit)
 	}
 }

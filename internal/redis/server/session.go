@@ -1,0 +1,132 @@
+package server
+
+import (
+	"io"
+	"slices"
+	"strconv"
+
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
+)
+
+// session is what a client has declared on its connection: protocol, credentials and names.
+type session struct {
+	config          *Config
+	id              int64
+	protocol        resp.Protocol
+	isAuthenticated bool
+	name            string
+	// sharingLibrary is the declared element of sharedConnectionLibraries, or "".
+	sharingLibrary string
+	// stopTimer stops the timer that closes an unauthenticated connection. It is nil while none runs.
+	stopTimer func() bool
+}
+
+func (s *session) reset() {
+	s.protocol, s.name, s.isAuthenticated = resp.RESP2, "", s.config.CheckPassword == nil
+}
+
+// updateAuthenticationTimer closes socket unless the client authenticates within stallTimeout, whatever it sends meanwhile.
+func (s *session) updateAuthenticationTimer(socket io.Closer) {
+	if s.isAuthenticated {
+		s.stopAuthenticationTimer()
+	} else if s.stopTimer == nil {
+		s.stopTimer = s.config.Timers.AfterFunc(stallTimeout, func() { socket.Close() })
+	}
+}
+
+func (s *session) stopAuthenticationTimer() {
+	if s.stopTimer != nil {
+		s.stopTimer()
+		s.stopTimer = nil
+	}
+}
+
+// authenticate accepts the user "default". Without a configured password, that user has any password, as in Redis.
+func (s *session) authenticate(user, password []byte) error {
+	matches := s.config.CheckPassword == nil || s.config.CheckPassword(password)
+	if !matches || string(user) != "default" {
+		return command.Error("WRONGPASS invalid username-password pair or user is disabled.")
+	}
+	s.isAuthenticated = true
+	return nil
+}
+
+func (s *session) applyAuth(arguments [][]byte) error {
+	if len(arguments) > 2 {
+		return command.ErrSyntax
+	}
+	if len(arguments) == 1 {
+		if s.config.CheckPassword == nil {
+			return command.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+		}
+		arguments = [][]byte{[]byte("default"), arguments[0]}
+	}
+	return s.authenticate(arguments[0], arguments[1])
+}
+
+func (s *session) applyHello(arguments [][]byte, hasSubscriptions bool) error {
+	protocol := s.protocol
+	if len(arguments) > 0 {
+		version, err := strconv.Atoi(string(arguments[0]))
+		if err != nil {
+			return command.Error("ERR Protocol version is not an integer or out of range")
+		}
+		if version != int(resp.RESP2) && version != int(resp.RESP3) {
+			return command.Error("NOPROTO unsupported protocol version")
+		}
+		protocol, arguments = resp.Protocol(version), arguments[1:]
+	}
+	if protocol != s.protocol && hasSubscriptions {
+		return command.Error("ERR HELLO cannot change the protocol of a connection with subscriptions")
+	}
+	name, err := s.applyHelloOptions(arguments)
+	if err != nil {
+		return err
+	}
+	if !s.isAuthenticated {
+		return command.Error("NOAUTH HELLO must be called with the client already authenticated, or with the option AUTH <user> <password>")
+	}
+	if err := s.setName(name); err != nil {
+		return err
+	}
+	s.protocol = protocol
+	return nil
+}
+
+// applyHelloOptions authenticates if the options say so, and returns the connection's next name.
+func (s *session) applyHelloOptions(options [][]byte) (name []byte, err error) {
+	name = []byte(s.name)
+	for len(options) > 0 && err == nil {
+		switch {
+		case command.IsKeyword(options[0], "auth") && len(options) > 2:
+			err, options = s.authenticate(options[1], options[2]), options[3:]
+		case command.IsKeyword(options[0], "setname") && len(options) > 1:
+			name, options = options[1], options[2:]
+		default:
+			err = command.Errorf("ERR Syntax error in HELLO option '%.128s'", options[0])
+		}
+	}
+	return name, err
+}
+
+func (s *session) appendHello(buffer []byte) []byte {
+	reply := s.protocol.AppendMap(buffer, 7)
+	for _, text := range []string{"server", "sunkv", "version", compatibleVersion, "proto"} {
+		reply = resp.AppendBulk(reply, text)
+	}
+	reply = resp.AppendInteger(reply, int64(s.protocol))
+	reply = resp.AppendInteger(resp.AppendBulk(reply, "id"), s.id)
+	for _, text := range []string{"mode", "cluster", "role", "master", "modules"} {
+		reply = resp.AppendBulk(reply, text)
+	}
+	return resp.AppendArray(reply, 0)
+}
+
+func (s *session) setName(name []byte) error {
+	if len(name) > command.MaxKeyBytes || slices.ContainsFunc(name, func(character byte) bool { return character <= ' ' || character > '~' }) {
+		return command.Errorf("ERR Client names cannot contain spaces, newlines or special characters, or exceed %d bytes.", command.MaxKeyBytes)
+	}
+	s.name = string(name)
+	return nil
+}

@@ -1,0 +1,190 @@
+package tail
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/budget"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
+)
+
+// splitRead returns one tail for each shard of a valid XREAD, in the order of their first keys.
+func (s *Set) splitRead(protocol resp.Protocol, words [][]byte) ([]*tail, error) {
+	keys, _, _ := xreadSpec.FindKeys(words)
+	options, ids := words[:len(words)-2*len(keys)], words[len(words)-len(keys):]
+	var shards []string
+	keysByShard, idsByShard := make(map[string][][]byte), make(map[string][][]byte)
+	for index, key := range keys {
+		shard := command.FindShardName(key)
+		if keysByShard[shard] == nil {
+			shards = append(shards, shard)
+		}
+		keysByShard[shard], idsByShard[shard] = append(keysByShard[shard], key), append(idsByShard[shard], ids[index])
+	}
+	tails := make([]*tail, len(shards))
+	for index, shard := range shards {
+		tails[index] = &tail{set: s}
+		if err := xreadSpec.Encode(&tails[index].request, protocol, slices.Concat(options, keysByShard[shard], idsByShard[shard])); err != nil {
+			return nil, err
+		}
+	}
+	return tails, nil
+}
+
+// MergedRead is an XREAD BLOCK whose keys are in several shards. It reads each shard at least once.
+type MergedRead struct {
+	// Digest identifies the arguments, and RequestBytes is the most that the requests take.
+	Digest       Digest
+	RequestBytes int
+
+	set      *Set
+	protocol resp.Protocol
+	tails    []*tail
+	mutex    sync.Mutex
+	// replies is indexed by shard. byteCount is their total size, of which the memory budget counts reservedBytes.
+	replies                  [][]byte
+	byteCount, reservedBytes int
+	isClosed                 bool
+	// emptyCount counts the shards whose final read has found no entry.
+	emptyCount int
+	// hasReply is closed at the first reply, or once emptyCount covers all shards.
+	hasReply chan struct{}
+}
+
+// NewMergedRead encodes the words of a valid XREAD BLOCK.
+func (s *Set) NewMergedRead(protocol resp.Protocol, words [][]byte) (*MergedRead, error) {
+	tails, err := s.splitRead(protocol, words)
+	if err != nil {
+		return nil, err
+	}
+	m := &MergedRead{set: s, protocol: protocol, tails: tails, replies: make([][]byte, len(tails)), hasReply: make(chan struct{})}
+	hash := sha256.New()
+	for _, counted := range tails {
+		m.RequestBytes += command.ComputeMaxResumedBytes(counted.request.Payload)
+		hash.Write(resp.AppendBulk(nil, counted.request.Payload))
+	}
+	m.Digest = Digest(hash.Sum(nil))
+	return m, nil
+}
+
+// ShardCount returns the number of shards that m reads.
+func (m *MergedRead) ShardCount() int { return len(m.tails) }
+
+// Run waits up to timeout for entries, and writes the reply to output. polledPayloads has one element per shard, which is nil or
+// the position of an earlier read to continue. If Run finds no entry, it stores its own positions there.
+func (m *MergedRead) Run(output io.Writer, timeout time.Duration, polledPayloads [][]byte, isDisconnected func() bool) (hasEntries bool) {
+	end := m.set.Clock.Now().Add(timeout)
+	var firstReads sync.WaitGroup
+	for index, started := range m.tails {
+		firstReads.Add(1)
+		started.polledPayload, started.onBlocked = polledPayloads[index], sync.OnceFunc(firstReads.Done)
+		started.onReply = func(reply []byte) {
+			m.addReply(index, reply)
+			started.onBlocked()
+		}
+		started.start()
+		defer started.end()
+	}
+	firstReads.Wait()
+	m.awaitReply(end, isDisconnected)
+	m.writeReply(output)
+	if slices.ContainsFunc(m.replies, func(reply []byte) bool { return len(reply) > 0 && reply[0] != '-' }) {
+		return true
+	}
+	for index, ended := range m.tails {
+		polledPayloads[index] = ended.polledPayload
+	}
+	return false
+}
+
+func (m *MergedRead) awaitReply(end mono.Time, isDisconnected func() bool) {
+	expiry, isExpired := m.set.Timers.After(end.Sub(m.set.Clock.Now())), false
+	for {
+		select {
+		case <-m.set.Timers.After(BlockInterval):
+			if !isDisconnected() {
+				continue
+			}
+		case <-m.hasReply:
+		case <-expiry:
+			isExpired = true
+		case <-m.set.Draining():
+		}
+		if isExpired || m.set.Clock.Now() >= end {
+			m.awaitFinalReads()
+		}
+		return
+	}
+}
+
+// addReply leaves out a reply that does not fit, which the client's next XREAD gets. reply is nil for an empty final read.
+func (m *MergedRead) addReply(index int, reply []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if reply == nil {
+		m.emptyCount++
+		if m.emptyCount == len(m.replies) {
+			close(m.hasReply)
+		}
+		return
+	}
+	if m.isClosed || m.byteCount > 0 && m.byteCount+len(reply) > command.MaxReplyBytes {
+		return
+	}
+	reservedBytes, isAdmitted := m.set.Memory.ReserveReply(len(reply), budget.SoleReplyPolicy)
+	if !isAdmitted {
+		reply = m.set.Failures.ChooseReply(nil, budget.ErrNoMemory)
+	}
+	if m.byteCount == 0 {
+		close(m.hasReply)
+	}
+	m.replies[index], m.byteCount, m.reservedBytes = reply, m.byteCount+len(reply), m.reservedBytes+reservedBytes
+}
+
+// awaitFinalReads returns once one tail has a reply, or the final reads of all have found no entry.
+func (m *MergedRead) awaitFinalReads() {
+	select {
+	case <-m.hasReply:
+	default:
+		for _, expired := range m.tails {
+			go expired.finishAtTimeout(nil)
+		}
+		<-m.hasReply
+	}
+}
+
+// writeReply ends the collection, and writes its result.
+func (m *MergedRead) writeReply(output io.Writer) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isClosed = true
+	m.set.Memory.TransferReply(m.reservedBytes, func() { _, _ = output.Write(m.encode(m.protocol)) })
+}
+
+// encode returns a shard's error only if no shard has entries, so that one failed shard does not stop the others.
+func (m *MergedRead) encode(protocol resp.Protocol) []byte {
+	var streams []byte
+	streamCount, withoutEntries := 0, protocol.AppendNullArray(nil)
+	for _, reply := range m.replies {
+		if bytes.HasPrefix(reply, []byte("-")) {
+			withoutEntries = reply
+		} else if header, body, hasHeader := bytes.Cut(reply, []byte("\r\n")); hasHeader {
+			count, _ := strconv.Atoi(string(header[1:]))
+			streams, streamCount = append(streams, body...), streamCount+count
+		}
+	}
+	switch {
+	case streamCount == 0:
+		return withoutEntries
+	case protocol == resp.RESP3:
+		return append(protocol.AppendMap(nil, streamCount), streams...)
+	}
+	return resp.InsertArray(streams, 0, streamCount)
+}
