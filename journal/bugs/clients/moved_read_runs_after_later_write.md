@@ -30,6 +30,6 @@ Nodes can now [identify an ioredis `Cluster`](ioredis_cluster_loses_watch_in_pla
 moved slots from some time on, and the new one would wait for that time and a deadline more. With a refresh every second, that wait is 2.8 s at every planned change, which exceeds the deadline of the waiting command.
 A client without `slotsRefreshInterval` would fail until a `MOVED`, whose repeat reorders the command. A node-redis cluster still has the handshake of a standalone client.
 
-**Expected failure.** `test/knownbugs/testdata/moved_read_runs_after_later_write.py` shows the remainder with ioredis 6.2.0, [all the guide's options](../../../docs/guide/clients.md#cluster-clients-and-order), and 1.5 s of delay to the previous owner.
+**Expected failure.** `test/knownbugs/testdata/moved_read_runs_after_later_write.py` shows the remainder with ioredis 6.2.0, all the guide's options, and 1.5 s of delay to the previous owner.
 
 **Outcome.** With [one table of libraries](../../client-contract.md), this client has a constant slot map. `TestClientsKeepOrderAndConditionsWhileNodesFail` replaces the script.
