@@ -14,6 +14,7 @@ import (
 
 	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
@@ -22,9 +23,6 @@ const (
 	checksumBytes = 8
 	// maxChunkBytes bounds a chunk, compressed or not: its target size plus the largest record.
 	maxChunkBytes = 32 << 20
-	// maxScanBytes bounds the work for one chunk, in which each record counts recordScanBytes beyond its size.
-	maxScanBytes    = 16 << 20
-	recordScanBytes = 100
 )
 
 var errChunkCorrupt = errors.New("chunk is corrupt")
@@ -72,26 +70,16 @@ func decodeChunk(encoded []byte) (chunk *Chunk, buffer []byte, err error) {
 	return chunk, buffer, nil
 }
 
-// fillRecords reads the chunk's records, until they reach targetBytes or the scan maxScanBytes, and sets NextKey.
-func (c *Chunk) fillRecords(scanner *storage.ChangeScanner, targetBytes int) error {
-	if c.BaseIndex == c.Index {
-		return nil
-	}
+// fillRecords reads the chunk's records in one recordstream.Source.Scan, until they reach targetBytes, and sets NextKey.
+func (c *Chunk) fillRecords(source *recordstream.Source, targetBytes int) (err error) {
 	var header []byte
-	scannedBytes := 0
-	return scanner.Scan(c.StartKey, func(key []byte, record storage.Record) bool {
-		if len(c.Records) >= targetBytes || scannedBytes >= maxScanBytes {
-			c.NextKey = bytes.Clone(key)
-			return false
-		}
-		scannedBytes += recordScanBytes + len(key) + len(record.Value)
-		if record.Index > c.BaseIndex || c.BaseIndex == 0 {
-			header = storage.Record{Index: record.Index, IsTombstone: record.IsTombstone}.Append(header[:0])
-			c.Records = protowire.AppendVarint(protowire.AppendBytes(c.Records, key), uint64(len(header)+len(record.Value)))
-			c.Records = append(append(c.Records, header...), record.Value...)
-		}
-		return true
+	c.NextKey, err = source.Scan(recordstream.KeyRange{Start: c.StartKey}, c.BaseIndex, func(key []byte, record storage.Record) bool {
+		header = storage.Record{Index: record.Index, IsTombstone: record.IsTombstone}.Append(header[:0])
+		c.Records = protowire.AppendVarint(protowire.AppendBytes(c.Records, key), uint64(len(header)+len(record.Value)))
+		c.Records = append(append(c.Records, header...), record.Value...)
+		return len(c.Records) < targetBytes
 	})
+	return err
 }
 
 // checkRecords returns the size of the live keys and values. It fails unless all records are valid, in order, and

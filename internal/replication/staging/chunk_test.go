@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/storage/memstore"
@@ -37,9 +38,9 @@ func TestPassFindsSparseChangesInPebble(t *testing.T) {
 	write := &chunkWrite{id: 1, prefix: storage.PrefixData, next: &Cursor{BaseIndex: 1, HighIndex: 1}}
 	target, chunkCount := c.nodes[0], 0
 	for ; write.state == nil; chunkCount++ {
-		result, err := reader.readChunk(minChunkTargetBytes, 1)
+		result, err := reader.ReadChunk(recordstream.ReadOptions{TargetBytes: recordstream.MinChunkTargetBytes})
 		c.check(err)
-		write.encoded, write.cursor = result.chunk, write.next
+		write.encoded, write.cursor = result.Chunk, write.next
 		c.check(write.run(target.engine))
 		c.check(write.rejection)
 	}
@@ -70,7 +71,7 @@ func TestCursorRejectsChunksThatDoNotContinueIt(t *testing.T) {
 
 // FuzzMessages sends a payload as every message of staging and of the link budget, and stores it as a chunk.
 func FuzzMessages(f *testing.F) {
-	f.Add(peer.Marshal(&Pull{StreamId: 1, Pass: &Pass{ShardId: 1, NeedsState: true}, Limit: 1 << 63, Rate: 1 << 63}))
+	f.Add(peer.Marshal(&recordstream.Pull{StreamId: 1, Request: peer.Marshal(&Pass{ShardId: 1, NeedsState: true}), Limit: 1 << 63, Rate: 1 << 63}))
 	f.Add(peer.Marshal(&Chunk{ShardId: 1, Index: 1, Records: []byte{1, 'k', 2, 2, 'v'}, State: []byte{8, 1}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c, sources, target := startSlowCluster(t, Config{})

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
 )
 
 // startSlowCluster returns three sources and a target, behind links of 8 Mbit/s and 100 ms.
@@ -136,8 +138,8 @@ func TestLaggingReplicaKeepsItsRecordsUntilInstall(t *testing.T) {
 			}
 			lagging.restart(lagging.engine.UnsyncedBatchCount())
 			reader := &passReader{engine: lagging.engine, pass: &Pass{ShardId: 1}}
-			if result, err := reader.readChunk(1, 1); err != nil || result.refusal != Refusal_REFUSAL_UNAVAILABLE {
-				t.Errorf("an installing replica answered %v, %v; expected a refusal", result.refusal, err)
+			if result, err := reader.ReadChunk(recordstream.ReadOptions{TargetBytes: 1}); err != nil || result.Refusal != recordstream.Refusal_REFUSAL_UNAVAILABLE {
+				t.Errorf("an installing replica answered %v, %v; expected a refusal", result.Refusal, err)
 			}
 			c.waitUntil(time.Minute, "finished merge", func() bool { return !lagging.service.IsInstalling(1) })
 			s.checkRecords(lagging, s.lastIndex())
@@ -290,13 +292,22 @@ func TestTombstonesOfLongKeysTakeASmallShareOfTheNode(t *testing.T) {
 func TestAbandonedStreamExpires(t *testing.T) {
 	c, sources, target := startSlowCluster(t, Config{})
 	c.createShard(1, 1000, 300, sources[0])
-	server := newSource(sources[0].service.config, func(shard.ID) {}, func(shard.ID) bool { return false })
-	server.receivePull(peer.Message{From: target.self.ID, Payload: peer.Marshal(&Pull{StreamId: 1, Pass: &Pass{ShardId: 1}, Limit: 1000, Rate: 1e6})})
-	c.world.RunFor(time.Second)
-	reader := server.senders[target.self.ID].streams[0].reader
+	service := sources[0].service
+	var reader *passReader
+	service.sender.Serve(recordstream.Endpoint{
+		Channel:     recordstream.Channel{Network: service.config.Network, PullKind: kindPull, FragmentKind: kindFragment},
+		IdleTimeout: outgoingTimeout, MaxStreamCount: 1,
+		OpenReader: func(target topology.Node, request []byte) recordstream.Reader {
+			reader = service.openPassReader(target, request).(*passReader)
+			return reader
+		},
+	})
+	pull := &recordstream.Pull{StreamId: 1, Request: peer.Marshal(&Pass{ShardId: 1}), Limit: 1000, Rate: 1e6}
+	target.loop.Send(sources[0].self.ID, peer.ClassReplication, kindPull, peer.Marshal(pull))
+	c.waitUntil(time.Second, "snapshot", func() bool { return reader != nil && reader.snapshot != nil })
 	c.world.RunFor(2 * outgoingTimeout)
-	if reader.snapshot != nil || server.streamCount != 0 || server.bufferedBytes != 0 {
-		t.Errorf("the source still has snapshot %v, %d streams and %d bytes", reader.snapshot != nil, server.streamCount, server.bufferedBytes)
+	if reader.snapshot != nil {
+		t.Error("the source still has the snapshot of the stream")
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -87,20 +88,20 @@ func (s *Service) isUsableSource(t *transfer, member *shard.Member) bool {
 }
 
 // handleRefusal ends a stream that its source refused, and restarts a copy that no source can continue.
-func (s *Service) handleRefusal(t *transfer, refusal *Fragment) {
+func (s *Service) handleRefusal(t *transfer, refusal *recordstream.Fragment) {
 	now := s.config.Loop.Now()
 	failure := t.failures.record(t.stream.source, now)
 	s.receiver.closeStream(t, false)
 	switch refusal.Refusal {
-	case Refusal_REFUSAL_HORIZON:
+	case recordstream.Refusal_REFUSAL_HORIZON:
 		isRepeated := failure.lacksTombstones
 		failure.lacksTombstones, failure.retryTime = true, now.Add(maxBackoff)
 		if isRepeated || !s.hasUntriedSource(t) {
 			s.startFullCopy(t)
 		}
-	case Refusal_REFUSAL_UNAVAILABLE:
+	case recordstream.Refusal_REFUSAL_UNAVAILABLE:
 		failure.lacksTombstones = false // Otherwise a source that has lost its replica would be retried without a backoff.
-	case Refusal_REFUSAL_BEHIND:
+	case recordstream.Refusal_REFUSAL_BEHIND:
 		failure.isBehind = t.catchUp != nil && refusal.AppliedIndex < t.catchUp.findMinIndex()
 		if slices.ContainsFunc(t.failures.sources, func(other *sourceFailure) bool { return other.lacksTombstones }) && !s.hasUntriedSource(t) {
 			s.startFullCopy(t)

@@ -1,15 +1,22 @@
 package staging
 
 import (
+	"time"
+
 	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
 
 const (
+	// snapshotLifetime is how long a stream reads one engine snapshot. A shorter pass yields an exact state, so a pass
+	// that may be the final one gets finalSnapshotLifetime, in which it can scan a shard of about 100 GB.
+	snapshotLifetime      = 30 * time.Second
+	finalSnapshotLifetime = 5 * time.Minute
 	// fastLinkRate is the bytes per second from which a link outruns the processors and the disk of one copy. Stripes
 	// would only slow it.
 	fastLinkRate = 100e6
@@ -20,34 +27,27 @@ const (
 
 // passReader reads the chunks of one pass, on a worker.
 type passReader struct {
-	engine storage.Engine
-	self   topology.NodeID
-	target topology.Node
+	service *Service
+	engine  storage.Engine
+	self    topology.NodeID
+	target  topology.Node
 	// pass is advanced by each chunk.
 	pass *Pass
 	// readBytes counts the records of the chunks so far.
 	readBytes uint64
-	// rate is the stream's bytes per second, and uncompressedCount the number of next chunks that are not compressed.
-	rate              float64
+	// uncompressedCount is the number of next chunks that are not compressed.
 	uncompressedCount int
-	// listBytes is the memory of scanner, which a new one keeps within maxListBytes.
-	listBytes, maxListBytes int
-	// scanner, state and horizon describe snapshot.
-	scanner      *storage.ChangeScanner
+	// source, state and horizon describe snapshot.
+	source       *recordstream.Source
 	snapshot     storage.Snapshot
 	snapshotTime mono.Time
 	state        *shard.State
 	horizon      uint64
 }
 
-type readResult struct {
-	chunk        []byte
-	isLast       bool
-	refusal      Refusal
-	appliedIndex uint64
-}
-
-func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, error) {
+// ReadChunk implements recordstream.Reader.
+func (r *passReader) ReadChunk(options recordstream.ReadOptions) (recordstream.ReadResult, error) {
+	targetBytes, now := options.TargetBytes, options.Now
 	lifetime := snapshotLifetime
 	if r.pass.NeedsState && r.pass.BaseIndex > 0 {
 		lifetime = finalSnapshotLifetime
@@ -55,13 +55,11 @@ func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, erro
 	if r.snapshot == nil || now.Sub(r.snapshotTime) > lifetime {
 		r.closeSnapshot()
 		r.snapshot, r.snapshotTime = r.engine.NewSnapshot(), now
-		if refusal, err := r.checkSnapshot(); err != nil || refusal != Refusal_REFUSAL_NONE {
+		if refusal, err := r.checkSnapshot(); err != nil || refusal != recordstream.Refusal_REFUSAL_NONE {
 			r.closeSnapshot()
-			return readResult{refusal: refusal, appliedIndex: r.state.GetIndex()}, err
+			return recordstream.ReadResult{Refusal: refusal, AppliedIndex: r.state.GetIndex()}, err
 		}
-		if err := r.openScanner(); err != nil {
-			return readResult{}, err
-		}
+		r.source = recordstream.NewReplicaSource(r.snapshot, r.state, r.horizon, options.MaxMemoryBytes)
 	}
 	chunk := &Chunk{
 		ShardId: r.pass.ShardId, BaseIndex: r.pass.BaseIndex, StartKey: r.pass.StartKey,
@@ -70,15 +68,15 @@ func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, erro
 		Term: r.state.Term, Incarnation: r.state.Config.Incarnation, TimestampMs: r.state.TimestampMs,
 	}
 	if isFound, err := r.skipRecords(chunk); err != nil || !isFound {
-		return readResult{refusal: Refusal_REFUSAL_UNAVAILABLE}, err
+		return recordstream.ReadResult{Refusal: recordstream.Refusal_REFUSAL_UNAVAILABLE}, err
 	}
 	if r.pass.LimitBytes > 0 {
 		targetBytes = int(min(uint64(targetBytes), r.pass.LimitBytes-r.readBytes))
 	}
-	chunk.Records = bufferpool.Take(targetBytes + minChunkTargetBytes) // The last record ends beyond targetBytes.
+	chunk.Records = bufferpool.Take(targetBytes + recordstream.MinChunkTargetBytes) // The last record ends beyond targetBytes.
 	defer bufferpool.Release(chunk.Records)
-	if err := chunk.fillRecords(r.scanner, targetBytes); err != nil {
-		return readResult{}, err
+	if err := chunk.fillRecords(r.source, targetBytes); err != nil {
+		return recordstream.ReadResult{}, err
 	}
 	r.readBytes += uint64(len(chunk.Records))
 	r.pass.StartKey, r.pass.MinIndex = chunk.NextKey, chunk.Index
@@ -90,24 +88,16 @@ func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, erro
 			chunk.State = peer.Marshal(r.state)
 		}
 	}
-	return readResult{chunk: r.encode(chunk), isLast: isLast}, nil
+	return recordstream.ReadResult{Chunk: r.encode(chunk, options.Rate), IsLast: isLast, MemoryBytes: r.source.MemoryBytes()}, nil
 }
 
-func (r *passReader) encode(chunk *Chunk) []byte {
-	chunk.IsUncompressed = r.uncompressedCount > 0 && r.rate >= fastLinkRate
+func (r *passReader) encode(chunk *Chunk, rate float64) []byte {
+	chunk.IsUncompressed = r.uncompressedCount > 0 && rate >= fastLinkRate
 	encoded := encodeChunk(chunk)
 	if r.uncompressedCount--; !chunk.IsUncompressed && float64(len(encoded)) > maxCompressedShare*float64(len(chunk.Records)) {
 		r.uncompressedCount = uncompressedChunkCount
 	}
 	return encoded
-}
-
-func (r *passReader) openScanner() (err error) {
-	if r.scanner = storage.NewChangeScanner(r.snapshot, r.pass.ShardId); r.pass.BaseIndex > 0 {
-		err = r.scanner.ListChanges(r.state.ChangeIndex(), r.pass.BaseIndex, r.state.UserBytes, r.maxListBytes)
-	}
-	r.listBytes = r.scanner.MemoryBytes()
-	return err
 }
 
 // skipRecords moves the start of a stripe's first chunk by Pass.SkipBytes. It returns false if no record is left.
@@ -116,14 +106,14 @@ func (r *passReader) skipRecords(chunk *Chunk) (isFound bool, err error) {
 		return true, nil
 	}
 	skipped := chunk.CloneVT()
-	err = skipped.fillRecords(r.scanner, int(min(r.pass.SkipBytes, maxStripedBytes)))
+	err = skipped.fillRecords(r.source, int(min(r.pass.SkipBytes, maxStripedBytes)))
 	chunk.StartKey, r.pass.SkipBytes = skipped.NextKey, 0
 	return len(skipped.NextKey) > 0, err
 }
 
 // checkSnapshot decides from the snapshot alone whether it can serve the pass, so that no concurrent installation,
 // removal or sweep can invalidate the answer.
-func (r *passReader) checkSnapshot() (refusal Refusal, err error) {
+func (r *passReader) checkSnapshot() (refusal recordstream.Refusal, err error) {
 	id := shard.ID(r.pass.ShardId)
 	var spool Cursor
 	var tombstones Tombstones
@@ -139,18 +129,18 @@ func (r *passReader) checkSnapshot() (refusal Refusal, err error) {
 	r.horizon = tombstones.Horizon
 	switch {
 	case r.state == nil || spool.IsInstalling || shard.ComputeTermEpoch(r.state.Term) < r.pass.MinTermEpoch:
-		return Refusal_REFUSAL_UNAVAILABLE, nil
+		return recordstream.Refusal_REFUSAL_UNAVAILABLE, nil
 	case !r.state.Config.AllowsRegion(r.target.Region) && r.state.Config.FindNode(r.target.ID) == nil:
-		return Refusal_REFUSAL_UNAVAILABLE, nil
+		return recordstream.Refusal_REFUSAL_UNAVAILABLE, nil
 	case !r.state.Config.IsTrustedSource(r.self, r.target.ID):
 		// The target's configuration is as old as its copy.
-		return Refusal_REFUSAL_UNAVAILABLE, nil
+		return recordstream.Refusal_REFUSAL_UNAVAILABLE, nil
 	case r.state.Index < r.pass.MinIndex:
-		return Refusal_REFUSAL_BEHIND, nil
+		return recordstream.Refusal_REFUSAL_BEHIND, nil
 	case r.pass.BaseIndex > 0 && r.horizon > r.pass.BaseIndex:
-		return Refusal_REFUSAL_HORIZON, nil
+		return recordstream.Refusal_REFUSAL_HORIZON, nil
 	}
-	return Refusal_REFUSAL_NONE, nil
+	return recordstream.Refusal_REFUSAL_NONE, nil
 }
 
 func (r *passReader) closeSnapshot() {

@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/bandwidth"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/topology"
 )
 
@@ -77,7 +78,7 @@ func (r *receiver) initialize(service *Service) {
 }
 
 func (r *receiver) recordCompression(wireBytes int, userBytes uint64) {
-	if userBytes >= minChunkTargetBytes/2 {
+	if userBytes >= recordstream.MinChunkTargetBytes/2 {
 		r.compression += (min(float64(wireBytes)/float64(userBytes), 2) - r.compression) / 16
 	}
 }
@@ -132,7 +133,7 @@ func (r *receiver) grantCredit(stream *incomingStream, byteCount int) {
 }
 
 func (r *receiver) sendPull(stream *incomingStream, isRetry bool) {
-	pull := &Pull{
+	pull := &recordstream.Pull{
 		StreamId: stream.id, Limit: uint64(stream.limit), Rate: uint64(stream.flow.Rate()),
 		Rank: uint32(stream.transfer.position.class), IsRetry: isRetry,
 	}
@@ -141,7 +142,7 @@ func (r *receiver) sendPull(stream *incomingStream, isRetry bool) {
 	}
 	// A second request for the pass would make a source that has finished it send it again.
 	if stream.pullTime == 0 || isRetry && stream.receivedBytes == 0 {
-		pull.Pass = stream.pass
+		pull.Request = peer.Marshal(stream.pass)
 	}
 	stream.pullTime = r.service.config.Loop.Now()
 	r.service.config.Network.Send(stream.source, peer.ClassReplication, kindPull, peer.Marshal(pull))
@@ -160,7 +161,7 @@ func (r *receiver) closeStream(t *transfer, notifySource bool) {
 	r.service.scheduler.diskLimit.chargeBytes(t, stream.receivedBytes-stream.limit)
 	r.service.config.Liveness.Unwatch(stream.source)
 	if notifySource {
-		r.service.config.Network.Send(stream.source, peer.ClassReplication, kindPull, peer.Marshal(&Pull{StreamId: stream.id}))
+		r.service.config.Network.Send(stream.source, peer.ClassReplication, kindPull, peer.Marshal(&recordstream.Pull{StreamId: stream.id}))
 	}
 	r.service.scheduler.wake()
 }
@@ -185,7 +186,7 @@ func (r *receiver) abandonPass(t *transfer) {
 
 func (r *receiver) receiveFragment(message peer.Message) {
 	defer bufferpool.Release(message.Buffer) // Decoding copies the data.
-	fragment := Fragment{Data: r.fragmentBuffer}
+	fragment := recordstream.Fragment{Data: r.fragmentBuffer}
 	if fragment.UnmarshalVT(message.Payload) != nil {
 		return
 	}
@@ -196,7 +197,7 @@ func (r *receiver) receiveFragment(message peer.Message) {
 	}
 	t := stream.transfer
 	switch {
-	case fragment.Refusal != Refusal_REFUSAL_NONE:
+	case fragment.Refusal != recordstream.Refusal_REFUSAL_NONE:
 		r.service.handleRefusal(t, &fragment)
 	case fragment.Offset < uint64(stream.receivedBytes):
 		return
@@ -213,7 +214,7 @@ func (r *receiver) receiveFragment(message peer.Message) {
 			return
 		}
 		r.unwrittenBytes += len(stream.chunk)
-		t.chunks, stream.chunk, stream.lastChunkBytes = append(t.chunks, stream.chunk), nil, min(len(stream.chunk), maxChunkTargetBytes)
+		t.chunks, stream.chunk, stream.lastChunkBytes = append(t.chunks, stream.chunk), nil, min(len(stream.chunk), recordstream.MaxChunkTargetBytes)
 		if fragment.EndsStream {
 			r.closeStream(t, false)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
@@ -19,7 +20,7 @@ const (
 	maxNodeScanRate = 256 << 20
 	// maxScanDuration raises the rate for a large shard, because a snapshot keeps deleted data on disk.
 	maxScanDuration = 5 * time.Minute
-	// scanStepBytes bounds one job of a scan, in which each record counts recordScanBytes beyond its size.
+	// scanStepBytes bounds one job of a scan, in which each record counts recordstream.RecordScanBytes beyond its size.
 	scanStepBytes = 4 << 20
 )
 
@@ -55,7 +56,7 @@ func (c *Scan) readRecords(snapshot storage.Reader) error {
 			c.nextKey = bytes.Clone(key)
 			return false
 		}
-		if scannedBytes += recordScanBytes + len(key) + len(record.Value); !record.IsTombstone {
+		if scannedBytes += recordstream.RecordScanBytes + len(key) + len(record.Value); !record.IsTombstone {
 			c.SizeBytes += uint64(len(key) + len(record.Value))
 		}
 		var replacedHash uint64

@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// pollInterval is how often the scheduler checks whether the disk accepts chunks again.
+	pollInterval = 20 * time.Millisecond
 	// checkInterval is the longest time between two rounds of the scheduler while any transfer is queued.
 	checkInterval = 200 * time.Millisecond
 	// finalPassBytes is the size up to which a catch-up goes before everything else.

@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/bandwidth"
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
@@ -67,6 +68,7 @@ type Service struct {
 
 	scheduler scheduler
 	receiver  receiver
+	sender    *recordstream.Sender
 	sweeper   sweeper
 	quota     quota
 	scanner   scanner
@@ -93,6 +95,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.scheduler.initialize(s)
 	s.receiver.initialize(s)
+	s.sender = recordstream.NewSender(config.Loop, config.Network, config.Topology)
 	s.sweeper.initialize(s)
 	s.quota.initialize(s)
 	if err := cmp.Or(s.loadProgress(), s.loadArchives()); err != nil {
@@ -110,7 +113,7 @@ func (s *Service) Start(host shard.Host) {
 		Loop: config.Loop, Network: config.Network, Topology: config.Topology, Liveness: config.Liveness,
 		Logger: config.Logger, DisablePacing: config.DisablePacing,
 	})
-	config.Network.Handle(kindPull, newSource(config, s.sweeper.recordPass, s.IsDamaged).receivePull)
+	s.servePasses()
 	config.Network.Handle(kindMismatch, s.receiveMismatch)
 	config.Network.Handle(kindFragment, s.receiver.receiveFragment)
 	s.maintenanceTimer = config.Loop.NewTimer(s.runMaintenance)

@@ -23,61 +23,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Refusal int32
-
-const (
-	Refusal_REFUSAL_NONE Refusal = 0
-	// The source has no usable replica, is too busy, has lost the stream, or may not send to the node's region.
-	Refusal_REFUSAL_UNAVAILABLE Refusal = 1
-	// The source's applied index is below min_index.
-	Refusal_REFUSAL_BEHIND Refusal = 2
-	// The source has swept tombstones after base_index.
-	Refusal_REFUSAL_HORIZON Refusal = 3
-)
-
-// Enum value maps for Refusal.
-var (
-	Refusal_name = map[int32]string{
-		0: "REFUSAL_NONE",
-		1: "REFUSAL_UNAVAILABLE",
-		2: "REFUSAL_BEHIND",
-		3: "REFUSAL_HORIZON",
-	}
-	Refusal_value = map[string]int32{
-		"REFUSAL_NONE":        0,
-		"REFUSAL_UNAVAILABLE": 1,
-		"REFUSAL_BEHIND":      2,
-		"REFUSAL_HORIZON":     3,
-	}
-)
-
-func (x Refusal) Enum() *Refusal {
-	p := new(Refusal)
-	*p = x
-	return p
-}
-
-func (x Refusal) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Refusal) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_replication_staging_staging_proto_enumTypes[0].Descriptor()
-}
-
-func (Refusal) Type() protoreflect.EnumType {
-	return &file_internal_replication_staging_staging_proto_enumTypes[0]
-}
-
-func (x Refusal) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Refusal.Descriptor instead.
-func (Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_internal_replication_staging_staging_proto_rawDescGZIP(), []int{0}
-}
-
 // Cursor is the stored progress of a copy or a spool. It is written in the same batch as the records, and never
 // modified: a change replaces it. Each key has its value at some index from base_index to high_index.
 type Cursor struct {
@@ -519,190 +464,6 @@ func (x *Pass) GetMinTermEpoch() uint32 {
 	return 0
 }
 
-// Pull opens, extends or closes a stream of encoded chunks. It is idempotent.
-type Pull struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	StreamId uint64                 `protobuf:"fixed64,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	// Set until the first fragment has arrived.
-	Pass *Pass `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
-	// The offset up to which the source may send, or 0 to close the stream.
-	Limit uint64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// The bytes per second at which the source may send all of this node's final passes, or all its other streams.
-	Rate uint64 `protobuf:"varint,4,opt,name=rate,proto3" json:"rate,omitempty"`
-	// Streams of a lower rank are sent first.
-	Rank uint32 `protobuf:"varint,5,opt,name=rank,proto3" json:"rank,omitempty"`
-	// Asks for a refusal if the stream is unknown.
-	IsRetry       bool `protobuf:"varint,6,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Pull) Reset() {
-	*x = Pull{}
-	mi := &file_internal_replication_staging_staging_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Pull) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Pull) ProtoMessage() {}
-
-func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_staging_staging_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Pull.ProtoReflect.Descriptor instead.
-func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_replication_staging_staging_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Pull) GetStreamId() uint64 {
-	if x != nil {
-		return x.StreamId
-	}
-	return 0
-}
-
-func (x *Pull) GetPass() *Pass {
-	if x != nil {
-		return x.Pass
-	}
-	return nil
-}
-
-func (x *Pull) GetLimit() uint64 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
-}
-
-func (x *Pull) GetRate() uint64 {
-	if x != nil {
-		return x.Rate
-	}
-	return 0
-}
-
-func (x *Pull) GetRank() uint32 {
-	if x != nil {
-		return x.Rank
-	}
-	return 0
-}
-
-func (x *Pull) GetIsRetry() bool {
-	if x != nil {
-		return x.IsRetry
-	}
-	return false
-}
-
-// Fragment is a part of an encoded chunk, small enough not to delay other traffic, or a refusal.
-type Fragment struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	StreamId   uint64                 `protobuf:"fixed64,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	Offset     uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data       []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	EndsChunk  bool                   `protobuf:"varint,4,opt,name=ends_chunk,json=endsChunk,proto3" json:"ends_chunk,omitempty"`
-	EndsStream bool                   `protobuf:"varint,5,opt,name=ends_stream,json=endsStream,proto3" json:"ends_stream,omitempty"`
-	Refusal    Refusal                `protobuf:"varint,6,opt,name=refusal,proto3,enum=sunkv.staging.Refusal" json:"refusal,omitempty"`
-	// The source's applied index, with a refusal.
-	AppliedIndex  uint64 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Fragment) Reset() {
-	*x = Fragment{}
-	mi := &file_internal_replication_staging_staging_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Fragment) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Fragment) ProtoMessage() {}
-
-func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_staging_staging_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
-func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_internal_replication_staging_staging_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Fragment) GetStreamId() uint64 {
-	if x != nil {
-		return x.StreamId
-	}
-	return 0
-}
-
-func (x *Fragment) GetOffset() uint64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *Fragment) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *Fragment) GetEndsChunk() bool {
-	if x != nil {
-		return x.EndsChunk
-	}
-	return false
-}
-
-func (x *Fragment) GetEndsStream() bool {
-	if x != nil {
-		return x.EndsStream
-	}
-	return false
-}
-
-func (x *Fragment) GetRefusal() Refusal {
-	if x != nil {
-		return x.Refusal
-	}
-	return Refusal_REFUSAL_NONE
-}
-
-func (x *Fragment) GetAppliedIndex() uint64 {
-	if x != nil {
-		return x.AppliedIndex
-	}
-	return 0
-}
-
 // Chunk holds the records in [start_key, next_key) that changed after base_index, as they were at index.
 type Chunk struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -738,7 +499,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_replication_staging_staging_proto_msgTypes[5]
+	mi := &file_internal_replication_staging_staging_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +511,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_staging_staging_proto_msgTypes[5]
+	mi := &file_internal_replication_staging_staging_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +524,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_replication_staging_staging_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_staging_staging_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Chunk) GetShardId() uint64 {
@@ -950,24 +711,7 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"skip_bytes\x18\x06 \x01(\x04R\tskipBytes\x12\x1f\n" +
 	"\vlimit_bytes\x18\a \x01(\x04R\n" +
 	"limitBytes\x12$\n" +
-	"\x0emin_term_epoch\x18\x0f \x01(\rR\fminTermEpoch\"\xa5\x01\n" +
-	"\x04Pull\x12\x1b\n" +
-	"\tstream_id\x18\x01 \x01(\x06R\bstreamId\x12'\n" +
-	"\x04pass\x18\x02 \x01(\v2\x13.sunkv.staging.PassR\x04pass\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\x04R\x05limit\x12\x12\n" +
-	"\x04rate\x18\x04 \x01(\x04R\x04rate\x12\x12\n" +
-	"\x04rank\x18\x05 \x01(\rR\x04rank\x12\x19\n" +
-	"\bis_retry\x18\x06 \x01(\bR\aisRetry\"\xea\x01\n" +
-	"\bFragment\x12\x1b\n" +
-	"\tstream_id\x18\x01 \x01(\x06R\bstreamId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1d\n" +
-	"\n" +
-	"ends_chunk\x18\x04 \x01(\bR\tendsChunk\x12\x1f\n" +
-	"\vends_stream\x18\x05 \x01(\bR\n" +
-	"endsStream\x120\n" +
-	"\arefusal\x18\x06 \x01(\x0e2\x16.sunkv.staging.RefusalR\arefusal\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\x9d\x04\n" +
+	"\x0emin_term_epoch\x18\x0f \x01(\rR\fminTermEpoch\"\x9d\x04\n" +
 	"\x05Chunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -991,12 +735,7 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\ftimestamp_ms\x18* \x01(\x03R\vtimestampMs\x12\"\n" +
 	"\n" +
 	"record_sum\x182 \x01(\x06H\x00R\trecordSum\x88\x01\x01B\r\n" +
-	"\v_record_sum*]\n" +
-	"\aRefusal\x12\x10\n" +
-	"\fREFUSAL_NONE\x10\x00\x12\x17\n" +
-	"\x13REFUSAL_UNAVAILABLE\x10\x01\x12\x12\n" +
-	"\x0eREFUSAL_BEHIND\x10\x02\x12\x13\n" +
-	"\x0fREFUSAL_HORIZON\x10\x03B$Z\"sunkv/internal/replication/stagingb\x06proto3"
+	"\v_record_sumB$Z\"sunkv/internal/replication/stagingb\x06proto3"
 
 var (
 	file_internal_replication_staging_staging_proto_rawDescOnce sync.Once
@@ -1010,25 +749,19 @@ func file_internal_replication_staging_staging_proto_rawDescGZIP() []byte {
 	return file_internal_replication_staging_staging_proto_rawDescData
 }
 
-var file_internal_replication_staging_staging_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_replication_staging_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_replication_staging_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_replication_staging_staging_proto_goTypes = []any{
-	(Refusal)(0),       // 0: sunkv.staging.Refusal
-	(*Cursor)(nil),     // 1: sunkv.staging.Cursor
-	(*Tombstones)(nil), // 2: sunkv.staging.Tombstones
-	(*Pass)(nil),       // 3: sunkv.staging.Pass
-	(*Pull)(nil),       // 4: sunkv.staging.Pull
-	(*Fragment)(nil),   // 5: sunkv.staging.Fragment
-	(*Chunk)(nil),      // 6: sunkv.staging.Chunk
+	(*Cursor)(nil),     // 0: sunkv.staging.Cursor
+	(*Tombstones)(nil), // 1: sunkv.staging.Tombstones
+	(*Pass)(nil),       // 2: sunkv.staging.Pass
+	(*Chunk)(nil),      // 3: sunkv.staging.Chunk
 }
 var file_internal_replication_staging_staging_proto_depIdxs = []int32{
-	3, // 0: sunkv.staging.Pull.pass:type_name -> sunkv.staging.Pass
-	0, // 1: sunkv.staging.Fragment.refusal:type_name -> sunkv.staging.Refusal
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // [0:0] is the sub-list for method output_type
+	0, // [0:0] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_staging_staging_proto_init() }
@@ -1037,20 +770,19 @@ func file_internal_replication_staging_staging_proto_init() {
 		return
 	}
 	file_internal_replication_staging_staging_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_replication_staging_staging_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_replication_staging_staging_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_staging_staging_proto_rawDesc), len(file_internal_replication_staging_staging_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   6,
+			NumEnums:      0,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_replication_staging_staging_proto_goTypes,
 		DependencyIndexes: file_internal_replication_staging_staging_proto_depIdxs,
-		EnumInfos:         file_internal_replication_staging_staging_proto_enumTypes,
 		MessageInfos:      file_internal_replication_staging_staging_proto_msgTypes,
 	}.Build()
 	File_internal_replication_staging_staging_proto = out.File

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
@@ -31,11 +32,11 @@ func (s *tombstoneSweep) findKeys(reader storage.Reader) (scannedBytes int, err 
 	startKey := s.nextKey
 	s.keys, s.nextKey = nil, nil
 	err = storage.ScanPrefix(reader, s.prefix, uint64(s.id), startKey, nil, func(key []byte, record storage.Record) bool {
-		if scannedBytes >= maxScanBytes || len(s.keys) >= sweepBatchCount {
+		if scannedBytes >= recordstream.MaxScanBytes || len(s.keys) >= sweepBatchCount {
 			s.nextKey = bytes.Clone(key)
 			return false
 		}
-		if scannedBytes += recordScanBytes + len(key) + len(record.Value); s.matches(record) {
+		if scannedBytes += recordstream.RecordScanBytes + len(key) + len(record.Value); s.matches(record) {
 			s.keys = append(s.keys, bytes.Clone(key))
 		}
 		return true
