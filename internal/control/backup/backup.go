@@ -36,7 +36,7 @@ func (o *Operator) Backup(name string) (*Download, error) {
 	}
 	open := func(id topology.NodeID, attemptCount int) (*Download, error) {
 		node, _ := o.service.config.Topology.Node(id)
-		download, err := o.tryOpenDownload(node, &Pull{ShardId: leader.Config.Id, MinIndex: leader.AppliedIndex}, attemptCount)
+		download, err := o.openDownload(node, &ExportRequest{ShardId: leader.Config.Id, MinIndex: leader.AppliedIndex}, attemptCount)
 		if err != nil {
 			return nil, err
 		}

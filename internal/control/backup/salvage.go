@@ -3,7 +3,7 @@ package backup
 import (
 	"cmp"
 	"errors"
-	fmt "fmt"
+	"fmt"
 	"slices"
 
 	"sunkv/internal/control/inventory"
@@ -85,7 +85,7 @@ func (o *Operator) findSalvageSource(name, archiveID string, id uint64) (source 
 }
 
 func (o *Operator) OpenSalvage(source inventory.Answer) (*Download, error) {
-	download, err := o.openDownload(source.Node, &Pull{ShardId: source.ShardId, IsSalvage: true, ArchiveId: source.ArchiveId, AllowsDamage: source.AllowsDamage})
+	download, err := o.openDownload(source.Node, &ExportRequest{ShardId: source.ShardId, IsSalvage: true, ArchiveId: source.ArchiveId, AllowsDamage: source.AllowsDamage}, operation.MaxAttemptCount)
 	if err == nil && source.MayBeDamaged() {
 		download.header.Origin.ArchiveId = cmp.Or(source.ArchiveId, source.ReplicaId)
 	}

@@ -10,6 +10,8 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/bandwidth"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -36,19 +38,23 @@ type Config struct {
 
 // Service is a node's part in all transfers.
 type Service struct {
-	config         Config
-	exports        map[uint64]*export
-	loadWindow     loadWindow
-	pacers         map[string]*pacer
-	pulls, permits *peer.Method
-	summations     map[uint64]*summation
-	sums           *peer.Method
+	config     Config
+	downloader *recordstream.Downloader
+	loadWindow loadWindow
+	budgets    map[string]*bandwidth.Queue
+	permits    *peer.Method
+	summations map[uint64]*summation
+	sums       *peer.Method
 }
 
 // New starts a Service.
 func New(config Config) *Service {
-	s := &Service{config: config, exports: make(map[uint64]*export), pacers: make(map[string]*pacer), summations: make(map[uint64]*summation)}
-	s.pulls = peer.NewMethod(config.Loop, config.Network, operation.KindPull, s.servePull)
+	s := &Service{config: config, budgets: make(map[string]*bandwidth.Queue), summations: make(map[uint64]*summation)}
+	channel := recordstream.Channel{Network: config.Network, PullKind: operation.KindPull, FragmentKind: operation.KindFragment}
+	s.downloader = recordstream.NewDownloader(config.Loop, channel)
+	config.Staging.Sender().Serve(recordstream.Endpoint{
+		Channel: channel, OpenReader: s.openExportReader, IsReliable: true, IdleTimeout: exportTimeout, MaxStreamCount: maxExportCount,
+	})
 	s.permits = peer.NewMethod(config.Loop, config.Network, operation.KindPermit, s.servePermit)
 	s.sums = peer.NewMethod(config.Loop, config.Network, operation.KindSum, s.serveSum)
 	return s

@@ -1,11 +1,11 @@
 package backup
 
 import (
-	"bytes"
 	"errors"
 
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/kv"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
@@ -26,10 +26,10 @@ type sourceReader struct {
 	state *shard.State
 	// refusal is set if state is nil because of a log entry that this binary does not know.
 	refusal string
-	// sum covers the keys below unsummedKey, which are all if hasReadAll.
-	sum         uint64
-	unsummedKey []byte
-	hasReadAll  bool
+	// sum covers the keys below nextKey, which are all if hasReadAll.
+	sum        uint64
+	nextKey    []byte
+	hasReadAll bool
 }
 
 // open takes the snapshot. With isSalvage, it applies the whole log of a replica.
@@ -68,22 +68,19 @@ func (r *sourceReader) open(engine storage.Engine, machine kv.StateMachine, isSa
 	return nil
 }
 
-// scanRecords visits the records from startKey, which must not be above the first key that no call has visited.
-func (r *sourceReader) scanRecords(startKey []byte, visit storage.RecordVisitor) (err error) {
-	isStopped := false
-	addRecord := func(key []byte, record storage.Record) bool {
-		if bytes.Compare(key, r.unsummedKey) >= 0 {
-			r.sum, r.unsummedKey = r.sum+record.Hash(key), append(append(r.unsummedKey[:0], key...), 0)
+// scanRecords visits the next records, in one recordstream.Source.Scan.
+func (r *sourceReader) scanRecords(visit storage.RecordVisitor) (err error) {
+	source := recordstream.NewLiveSource(func(startKey []byte, visit storage.RecordVisitor) error {
+		if r.archiveID != 0 {
+			return staging.ScanArchive(r.records, r.id, r.archiveID, startKey, visit)
 		}
-		isStopped = !visit(key, record)
-		return !isStopped
-	}
-	if r.archiveID != 0 {
-		err = staging.ScanArchive(r.records, r.id, r.archiveID, startKey, addRecord)
-	} else {
-		err = storage.ScanRecords(r.records, uint64(r.id), startKey, addRecord)
-	}
-	r.hasReadAll = r.hasReadAll || !isStopped && err == nil
+		return storage.ScanRecords(r.records, uint64(r.id), startKey, visit)
+	})
+	r.nextKey, err = source.Scan(recordstream.KeyRange{Start: r.nextKey}, 0, func(key []byte, record storage.Record) bool {
+		r.sum += record.Hash(key)
+		return visit(key, record)
+	})
+	r.hasReadAll = r.nextKey == nil && err == nil
 	return err
 }
 

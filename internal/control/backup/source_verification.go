@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -39,7 +38,7 @@ func (s *Service) serveSum(message peer.Message, reply func([]byte)) {
 		current = &summation{reader: sourceReader{id: shard.ID(request.ShardId), archiveID: request.ArchiveId, versions: s.config.Versions}, result: &SumReply{}}
 		current.timer = s.config.Loop.NewTimer(func() { delete(s.summations, request.SummationId) })
 		s.summations[request.SummationId] = current
-		s.continueSummation(request.SummationId, current, nil)
+		s.continueSummation(request.SummationId, current)
 	}
 	if current == nil {
 		reply(nil)
@@ -53,29 +52,24 @@ func (s *Service) serveSum(message peer.Message, reply func([]byte)) {
 	reply(peer.Marshal(current.result))
 }
 
-func (s *Service) continueSummation(id uint64, current *summation, startKey []byte) {
+func (s *Service) continueSummation(id uint64, current *summation) {
 	reader, isAbandoned := &current.reader, s.summations[id] != current
-	var nextKey []byte
+	var hasMore bool
 	s.config.Loop.Submit(eventloop.QueueScan, func() (err error) {
 		if reader.snapshot == nil {
 			err = reader.open(s.config.Engine, s.config.Machine, true)
 		}
-		if scanCount, scannedBytes := 0, 0; reader.state != nil && !isAbandoned {
-			err = reader.scanRecords(startKey, func(key []byte, record storage.Record) bool {
-				if scanCount++; scanCount > maxScanCount || scannedBytes >= maxScanBytes {
-					nextKey = bytes.Clone(key)
-				}
-				scannedBytes += len(record.Value)
-				return nextKey == nil
-			})
+		if reader.state != nil && !isAbandoned {
+			err = reader.scanRecords(func([]byte, storage.Record) bool { return true })
+			hasMore = !reader.hasReadAll
 		}
-		if nextKey == nil {
+		if !hasMore {
 			reader.close()
 		}
 		return err
 	}, func() {
-		if nextKey != nil {
-			s.continueSummation(id, current, nextKey)
+		if hasMore {
+			s.continueSummation(id, current)
 			return
 		}
 		current.result = &SumReply{IsComplete: true, HasState: reader.state != nil, Sum: reader.sum, IsDamaged: reader.isDamaged()}

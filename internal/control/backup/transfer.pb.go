@@ -24,42 +24,35 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Pull asks for the next chunk of an export.
-type Pull struct {
+// ExportRequest opens a record stream of one state of a shard.
+type ExportRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	ExportId uint64                 `protobuf:"fixed64,1,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
-	// Set in the pull that starts the export.
-	ShardId  uint64 `protobuf:"fixed64,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	MinIndex uint64 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	ShardId  uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	MinIndex uint64                 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// Exports a replica with its whole log applied, or a copy.
-	IsSalvage bool `protobuf:"varint,4,opt,name=is_salvage,json=isSalvage,proto3" json:"is_salvage,omitempty"`
-	// If present, the export continues from here.
-	SeekKey    []byte `protobuf:"bytes,5,opt,name=seek_key,json=seekKey,proto3,oneof" json:"seek_key,omitempty"`
-	SeekOffset uint32 `protobuf:"varint,8,opt,name=seek_offset,json=seekOffset,proto3" json:"seek_offset,omitempty"`
-	// The size of the chunk before compression, or 0 to end the export.
-	TargetBytes uint32 `protobuf:"varint,6,opt,name=target_bytes,json=targetBytes,proto3" json:"target_bytes,omitempty"`
+	IsSalvage bool `protobuf:"varint,3,opt,name=is_salvage,json=isSalvage,proto3" json:"is_salvage,omitempty"`
 	// If not 0, the archive to export.
-	ArchiveId uint64 `protobuf:"fixed64,7,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	ArchiveId uint64 `protobuf:"fixed64,4,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	// Exports the records even if they do not match their record sum.
-	AllowsDamage  bool `protobuf:"varint,9,opt,name=allows_damage,json=allowsDamage,proto3" json:"allows_damage,omitempty"`
+	AllowsDamage  bool `protobuf:"varint,5,opt,name=allows_damage,json=allowsDamage,proto3" json:"allows_damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pull) Reset() {
-	*x = Pull{}
+func (x *ExportRequest) Reset() {
+	*x = ExportRequest{}
 	mi := &file_internal_control_backup_transfer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pull) String() string {
+func (x *ExportRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pull) ProtoMessage() {}
+func (*ExportRequest) ProtoMessage() {}
 
-func (x *Pull) ProtoReflect() protoreflect.Message {
+func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_control_backup_transfer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -71,75 +64,47 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pull.ProtoReflect.Descriptor instead.
-func (*Pull) Descriptor() ([]byte, []int) {
+// Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
+func (*ExportRequest) Descriptor() ([]byte, []int) {
 	return file_internal_control_backup_transfer_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Pull) GetExportId() uint64 {
-	if x != nil {
-		return x.ExportId
-	}
-	return 0
-}
-
-func (x *Pull) GetShardId() uint64 {
+func (x *ExportRequest) GetShardId() uint64 {
 	if x != nil {
 		return x.ShardId
 	}
 	return 0
 }
 
-func (x *Pull) GetMinIndex() uint64 {
+func (x *ExportRequest) GetMinIndex() uint64 {
 	if x != nil {
 		return x.MinIndex
 	}
 	return 0
 }
 
-func (x *Pull) GetIsSalvage() bool {
+func (x *ExportRequest) GetIsSalvage() bool {
 	if x != nil {
 		return x.IsSalvage
 	}
 	return false
 }
 
-func (x *Pull) GetSeekKey() []byte {
-	if x != nil {
-		return x.SeekKey
-	}
-	return nil
-}
-
-func (x *Pull) GetSeekOffset() uint32 {
-	if x != nil {
-		return x.SeekOffset
-	}
-	return 0
-}
-
-func (x *Pull) GetTargetBytes() uint32 {
-	if x != nil {
-		return x.TargetBytes
-	}
-	return 0
-}
-
-func (x *Pull) GetArchiveId() uint64 {
+func (x *ExportRequest) GetArchiveId() uint64 {
 	if x != nil {
 		return x.ArchiveId
 	}
 	return 0
 }
 
-func (x *Pull) GetAllowsDamage() bool {
+func (x *ExportRequest) GetAllowsDamage() bool {
 	if x != nil {
 		return x.AllowsDamage
 	}
 	return false
 }
 
-// SumRequest starts or polls a scan of what a Pull with is_salvage would export.
+// SumRequest starts or polls a scan of what an ExportRequest with is_salvage would export.
 type SumRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SummationId   uint64                 `protobuf:"fixed64,1,opt,name=summation_id,json=summationId,proto3" json:"summation_id,omitempty"`
@@ -271,21 +236,15 @@ func (x *SumReply) GetIsDamaged() bool {
 	return false
 }
 
-// Chunk answers a Pull with the records in [start_key, next_key).
+// Chunk holds the next records of an export.
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why the export cannot continue.
 	Error string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// Set in the first chunk. For a copy it lacks the allowed regions.
-	Header   *backupfile.Header `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
-	StartKey []byte             `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	// Empty in the last chunk.
-	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	// An S2 block of records in the format of shard.AppendRecord. It is empty if the last chunk was sent already.
-	Records []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
-	// A large record spans several chunks. These count its encoded bytes before this chunk, and before the next.
-	StartOffset   uint32 `protobuf:"varint,6,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
-	NextOffset    uint32 `protobuf:"varint,7,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	Header *backupfile.Header `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	// An S2 block of records in the format of shard.AppendRecord.
+	Records       []byte `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,39 +293,11 @@ func (x *Chunk) GetHeader() *backupfile.Header {
 	return nil
 }
 
-func (x *Chunk) GetStartKey() []byte {
-	if x != nil {
-		return x.StartKey
-	}
-	return nil
-}
-
-func (x *Chunk) GetNextKey() []byte {
-	if x != nil {
-		return x.NextKey
-	}
-	return nil
-}
-
 func (x *Chunk) GetRecords() []byte {
 	if x != nil {
 		return x.Records
 	}
 	return nil
-}
-
-func (x *Chunk) GetStartOffset() uint32 {
-	if x != nil {
-		return x.StartOffset
-	}
-	return 0
-}
-
-func (x *Chunk) GetNextOffset() uint32 {
-	if x != nil {
-		return x.NextOffset
-	}
-	return 0
 }
 
 // Permit asks a node for bulk budget on the link from a region. In the reply, byte_count is the chunk size that suits
@@ -436,21 +367,15 @@ var File_internal_control_backup_transfer_proto protoreflect.FileDescriptor
 
 const file_internal_control_backup_transfer_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/backup/transfer.proto\x12\x0esunkv.transfer\x1a(internal/control/backupfile/backup.proto\"\xaf\x02\n" +
-	"\x04Pull\x12\x1b\n" +
-	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12\x19\n" +
-	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12\x1b\n" +
-	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12\x1d\n" +
+	"&internal/control/backup/transfer.proto\x12\x0esunkv.transfer\x1a(internal/control/backupfile/backup.proto\"\xaa\x01\n" +
+	"\rExportRequest\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1b\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x1d\n" +
 	"\n" +
-	"is_salvage\x18\x04 \x01(\bR\tisSalvage\x12\x1e\n" +
-	"\bseek_key\x18\x05 \x01(\fH\x00R\aseekKey\x88\x01\x01\x12\x1f\n" +
-	"\vseek_offset\x18\b \x01(\rR\n" +
-	"seekOffset\x12!\n" +
-	"\ftarget_bytes\x18\x06 \x01(\rR\vtargetBytes\x12\x1d\n" +
+	"is_salvage\x18\x03 \x01(\bR\tisSalvage\x12\x1d\n" +
 	"\n" +
-	"archive_id\x18\a \x01(\x06R\tarchiveId\x12#\n" +
-	"\rallows_damage\x18\t \x01(\bR\fallowsDamageB\v\n" +
-	"\t_seek_key\"i\n" +
+	"archive_id\x18\x04 \x01(\x06R\tarchiveId\x12#\n" +
+	"\rallows_damage\x18\x05 \x01(\bR\fallowsDamage\"i\n" +
 	"\n" +
 	"SumRequest\x12!\n" +
 	"\fsummation_id\x18\x01 \x01(\x06R\vsummationId\x12\x19\n" +
@@ -463,16 +388,11 @@ const file_internal_control_backup_transfer_proto_rawDesc = "" +
 	"\thas_state\x18\x02 \x01(\bR\bhasState\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x04 \x01(\bR\tisDamaged\"\xe1\x01\n" +
+	"is_damaged\x18\x04 \x01(\bR\tisDamaged\"e\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12,\n" +
-	"\x06header\x18\x02 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12\x1b\n" +
-	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x19\n" +
-	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12\x18\n" +
-	"\arecords\x18\x05 \x01(\fR\arecords\x12!\n" +
-	"\fstart_offset\x18\x06 \x01(\rR\vstartOffset\x12\x1f\n" +
-	"\vnext_offset\x18\a \x01(\rR\n" +
-	"nextOffset\"d\n" +
+	"\x06header\x18\x02 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12\x18\n" +
+	"\arecords\x18\x03 \x01(\fR\arecords\"d\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +
@@ -493,7 +413,7 @@ func file_internal_control_backup_transfer_proto_rawDescGZIP() []byte {
 
 var file_internal_control_backup_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_control_backup_transfer_proto_goTypes = []any{
-	(*Pull)(nil),              // 0: sunkv.transfer.Pull
+	(*ExportRequest)(nil),     // 0: sunkv.transfer.ExportRequest
 	(*SumRequest)(nil),        // 1: sunkv.transfer.SumRequest
 	(*SumReply)(nil),          // 2: sunkv.transfer.SumReply
 	(*Chunk)(nil),             // 3: sunkv.transfer.Chunk
@@ -514,7 +434,6 @@ func file_internal_control_backup_transfer_proto_init() {
 	if File_internal_control_backup_transfer_proto != nil {
 		return
 	}
-	file_internal_control_backup_transfer_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

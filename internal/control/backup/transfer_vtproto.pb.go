@@ -21,24 +21,16 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *Pull) CloneVT() *Pull {
+func (m *ExportRequest) CloneVT() *ExportRequest {
 	if m == nil {
-		return (*Pull)(nil)
+		return (*ExportRequest)(nil)
 	}
-	r := new(Pull)
-	r.ExportId = m.ExportId
+	r := new(ExportRequest)
 	r.ShardId = m.ShardId
 	r.MinIndex = m.MinIndex
 	r.IsSalvage = m.IsSalvage
-	r.SeekOffset = m.SeekOffset
-	r.TargetBytes = m.TargetBytes
 	r.ArchiveId = m.ArchiveId
 	r.AllowsDamage = m.AllowsDamage
-	if rhs := m.SeekKey; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.SeekKey = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -46,7 +38,7 @@ func (m *Pull) CloneVT() *Pull {
 	return r
 }
 
-func (m *Pull) CloneMessageVT() proto.Message {
+func (m *ExportRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -95,24 +87,12 @@ func (m *Chunk) CloneVT() *Chunk {
 	}
 	r := new(Chunk)
 	r.Error = m.Error
-	r.StartOffset = m.StartOffset
-	r.NextOffset = m.NextOffset
 	if rhs := m.Header; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backupfile.Header }); ok {
 			r.Header = vtpb.CloneVT()
 		} else {
 			r.Header = proto.Clone(rhs).(*backupfile.Header)
 		}
-	}
-	if rhs := m.StartKey; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.StartKey = tmpBytes
-	}
-	if rhs := m.NextKey; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.NextKey = tmpBytes
 	}
 	if rhs := m.Records; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -149,7 +129,7 @@ func (m *Permit) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Pull) MarshalVT() (dAtA []byte, err error) {
+func (m *ExportRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -162,12 +142,12 @@ func (m *Pull) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Pull) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ExportRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Pull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ExportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -187,30 +167,13 @@ func (m *Pull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x48
-	}
-	if m.SeekOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeekOffset))
-		i--
-		dAtA[i] = 0x40
+		dAtA[i] = 0x28
 	}
 	if m.ArchiveId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ArchiveId))
 		i--
-		dAtA[i] = 0x39
-	}
-	if m.TargetBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetBytes))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.SeekKey != nil {
-		i -= len(m.SeekKey)
-		copy(dAtA[i:], m.SeekKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SeekKey)))
-		i--
-		dAtA[i] = 0x2a
+		dAtA[i] = 0x21
 	}
 	if m.IsSalvage {
 		i--
@@ -220,22 +183,16 @@ func (m *Pull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x18
 	}
 	if m.MinIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIndex))
 		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x10
 	}
 	if m.ShardId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ShardId))
-		i--
-		dAtA[i] = 0x11
-	}
-	if m.ExportId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExportId))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -392,34 +349,10 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NextOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextOffset))
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.StartOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartOffset))
-		i--
-		dAtA[i] = 0x30
-	}
 	if len(m.Records) > 0 {
 		i -= len(m.Records)
 		copy(dAtA[i:], m.Records)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Records)))
-		i--
-		dAtA[i] = 0x2a
-	}
-	if len(m.NextKey) > 0 {
-		i -= len(m.NextKey)
-		copy(dAtA[i:], m.NextKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextKey)))
-		i--
-		dAtA[i] = 0x22
-	}
-	if len(m.StartKey) > 0 {
-		i -= len(m.StartKey)
-		copy(dAtA[i:], m.StartKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StartKey)))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -510,15 +443,12 @@ func (m *Permit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Pull) SizeVT() (n int) {
+func (m *ExportRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.ExportId != 0 {
-		n += 9
-	}
 	if m.ShardId != 0 {
 		n += 9
 	}
@@ -528,18 +458,8 @@ func (m *Pull) SizeVT() (n int) {
 	if m.IsSalvage {
 		n += 2
 	}
-	if m.SeekKey != nil {
-		l = len(m.SeekKey)
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.TargetBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetBytes))
-	}
 	if m.ArchiveId != 0 {
 		n += 9
-	}
-	if m.SeekOffset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeekOffset))
 	}
 	if m.AllowsDamage {
 		n += 2
@@ -609,23 +529,9 @@ func (m *Chunk) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.StartKey)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.NextKey)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	l = len(m.Records)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.StartOffset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartOffset))
-	}
-	if m.NextOffset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -651,7 +557,7 @@ func (m *Permit) SizeVT() (n int) {
 	return n
 }
 
-func (m *Pull) UnmarshalVT(dAtA []byte) error {
+func (m *ExportRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -674,23 +580,13 @@ func (m *Pull) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pull: wiretype end group for non-group")
+			return fmt.Errorf("proto: ExportRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pull: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ExportRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExportId", wireType)
-			}
-			m.ExportId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ExportId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardId", wireType)
 			}
@@ -700,7 +596,7 @@ func (m *Pull) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ShardId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 3:
+		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinIndex", wireType)
 			}
@@ -719,7 +615,7 @@ func (m *Pull) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsSalvage", wireType)
 			}
@@ -739,60 +635,7 @@ func (m *Pull) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSalvage = bool(v != 0)
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SeekKey", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SeekKey = append(m.SeekKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.SeekKey == nil {
-				m.SeekKey = []byte{}
-			}
-			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TargetBytes", wireType)
-			}
-			m.TargetBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TargetBytes |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
+		case 4:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveId", wireType)
 			}
@@ -802,26 +645,7 @@ func (m *Pull) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SeekOffset", wireType)
-			}
-			m.SeekOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SeekOffset |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
+		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AllowsDamage", wireType)
 			}
@@ -1172,74 +996,6 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartKey", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StartKey = append(m.StartKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.StartKey == nil {
-				m.StartKey = []byte{}
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextKey", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.NextKey = append(m.NextKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.NextKey == nil {
-				m.NextKey = []byte{}
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
 			}
 			var byteLen int
@@ -1272,44 +1028,6 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				m.Records = []byte{}
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartOffset", wireType)
-			}
-			m.StartOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StartOffset |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextOffset", wireType)
-			}
-			m.NextOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NextOffset |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/bandwidth"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -133,7 +134,7 @@ type pusher struct {
 	pendingCount int
 	pendingBytes int
 	err          error
-	// producer, if set, waits for room in the window, or for an empty window if isComplete. It receives chunkBytes.
+	// producer, if set, waits for space in the window, or for an empty window if isComplete. It receives chunkBytes.
 	producer   func(int, error)
 	isComplete bool
 }
@@ -161,7 +162,7 @@ func (p *pusher) startLoad(load *leadercommand.Command, weight int, done func(ch
 }
 
 func (p *pusher) resumeProducer() {
-	hasCapacity := !p.isComplete && p.pendingCount < maxLoadCount && p.pendingBytes < maxLoadCount*maxChunkBytes
+	hasCapacity := !p.isComplete && p.pendingCount < maxLoadCount && p.pendingBytes < maxLoadCount*bandwidth.MaxGrantBytes
 	if producer := p.producer; producer != nil && (hasCapacity || p.pendingCount == 0 || p.err != nil) {
 		p.producer = nil
 		producer(p.chunkBytes, p.err)
@@ -173,10 +174,10 @@ func (p *pusher) resumeProducer() {
 func (p *pusher) acquirePermits(byteCount int, done func()) {
 	s, config := p.service, p.leader.Config
 	leader := config.FindNode(topology.NodeID(p.leader.Leader))
-	pendingCount, chunkBytes := 1, uint64(maxChunkBytes)
+	pendingCount, chunkBytes := 1, uint64(bandwidth.MaxGrantBytes)
 	finish := func() {
 		if pendingCount--; pendingCount == 0 {
-			p.chunkBytes = int(max(chunkBytes, minChunkBytes))
+			p.chunkBytes = int(max(chunkBytes, bandwidth.MinGrantBytes))
 			done()
 		}
 	}

@@ -8,6 +8,7 @@ const (
 	KindCommand
 	KindQuery
 	KindPull
+	KindFragment
 	KindPermit
 	KindShardList
 	KindRedundancyCheck

@@ -2,8 +2,8 @@ package recordstream
 
 import (
 	"errors"
-	fmt "fmt"
-	io "io"
+	"fmt"
+	"io"
 	"slices"
 	"time"
 

@@ -3,7 +3,7 @@ package recordstream
 import (
 	"bytes"
 	"errors"
-	io "io"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"

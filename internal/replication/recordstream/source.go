@@ -6,7 +6,7 @@ package recordstream
 import (
 	"bytes"
 	"errors"
-	fmt "fmt"
+	"fmt"
 	"math"
 
 	"sunkv/internal/shard"

@@ -2,7 +2,7 @@ package recordstream
 
 import (
 	"errors"
-	fmt "fmt"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
