@@ -361,13 +361,13 @@ type Settings struct {
 	KeptReplica uint64 `protobuf:"varint,42,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
 	// Increases with every change of quarantined_replicas or kept_replica. Checksums and copies of an earlier one are outdated.
 	QuarantineVersion uint64 `protobuf:"varint,43,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
-	// The ids of the voters that missed a comparison before a swap, in which all answers may have had one source.
+	// The ids of the voters that missed a comparison before a swap, in which there was no record sum and all answers may have had one source.
 	// They may hold the only intact records, and archive them when they are removed.
 	UncomparedReplicas []uint64 `protobuf:"varint,44,rep,packed,name=uncompared_replicas,json=uncomparedReplicas,proto3" json:"uncompared_replicas,omitempty"`
 	// The id of the archive of such a voter that contradicts the members, until an operator chooses a replica.
-	// No quarantine ends meanwhile.
+	// No quarantine ends meanwhile. Only entries of data format 4 set this field and the next.
 	ConflictingArchive uint64 `protobuf:"fixed64,45,opt,name=conflicting_archive,json=conflictingArchive,proto3" json:"conflicting_archive,omitempty"`
-	// All values that conflicting_archive has had. Those archives are not compared again.
+	// All values that conflicting_archive has had.
 	ReportedArchives []uint64 `protobuf:"fixed64,46,rep,packed,name=reported_archives,json=reportedArchives,proto3" json:"reported_archives,omitempty"`
 	// An increase sets State.record_sum to 0, and clears State.has_record_sum.
 	SumEpoch uint64 `protobuf:"varint,50,opt,name=sum_epoch,json=sumEpoch,proto3" json:"sum_epoch,omitempty"`

@@ -112,5 +112,5 @@ func (s *Service) archiveIfDifferent(t *transfer) func(storage.Batch) {
 	if state == nil {
 		return func(storage.Batch) {}
 	}
-	return s.PrepareArchive(state, false)
+	return s.PrepareArchive(state)
 }

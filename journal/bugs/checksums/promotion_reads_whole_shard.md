@@ -1,6 +1,9 @@
 # The return of a voter reads the whole shard on every member
 
-Status: open
+Status: fixed
+
+**Final fix.** A promotion now compares only the members' [record sums](../../record-sums.md), and the case reads 4 MB. `TestReturnOfAVoterReadsOnlyTheChanges` is a regression test.
+The rest of this entry describes the state before that.
 
 **Found by** a rerun of an earlier check (a model), on real processes.
 

@@ -1,6 +1,10 @@
 # A repair made copied damage the trusted state
 
-Status: partly fixed
+Status: fixed
+
+**Final fix.** The lagging voter now rejects records that do not match the [record sum](../../record-sums.md), and their source stops serving. The shard waits for the intact voter.
+`TestDamageIsNotCopiedWhileTheIntactVoterIsDown` covers that.
+The rest of this entry describes the state before that.
 
 - **Found by** an independent check of the fix for [R5](move_gives_damaged_replica_second_vote.md) (a model), on real processes.
 - **Symptom.** A voter caught up from a silently damaged one while the intact voter was down, and a repair replaced the intact one. After its return, `shard check` reported `equal`,

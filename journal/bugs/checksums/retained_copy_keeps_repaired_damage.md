@@ -1,6 +1,10 @@
 # A retained copy keeps damage that a check has repaired
 
-Status: partly fixed
+Status: fixed
+
+**Final fix.** A recovery now compares its source with that source's own [record sum](../../record-sums.md), so no node needs to know of the repair.
+`TestRecoveryUsesADamagedLastCopyOnlyOnRequest` and `TestRecoveryIgnoresADamagedOlderCopy` cover that.
+The rest of this entry describes the state before that.
 
 - **Found by** seed 5149 of `TestRandomOperations`.
 - **Symptom.** After the repair of a damaged voter, a recovery was refused because two copies differed.

@@ -1,6 +1,9 @@
 # An unverified voter blocks the repair of another
 
-Status: partly fixed
+Status: fixed
+
+**Final fix.** A damaged voter now fails its own [record sum](../../record-sums.md), so no vote is needed. `TestVoterThatHasCopiedRecordsBlocksNoRepair` covers that.
+The rest of this entry describes the state before that.
 
 - **Found by** seeds 5063 and 5161 of `TestRandomOperations`. It is a regression of the fix for [R5](move_gives_damaged_replica_second_vote.md).
 - **Symptom.** Damage on one voter stopped the shard until `shard check --keep`, although the other two were intact.

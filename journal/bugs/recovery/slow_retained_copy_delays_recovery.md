@@ -1,6 +1,9 @@
 # A retained copy behind a slow link delays a recovery
 
-Status: partly fixed
+Status: fixed
+
+**Final fix.** The source now verifies itself against its [record sum](../../record-sums.md), and no older copy is read. The script took 14 s, and `TestRecoveryReadsNoOlderCopy` replaces it.
+The rest of this entry describes the state before that.
 
 **Found by** an independent check of the fixes (a model), on real processes. No release had this bug.
 
