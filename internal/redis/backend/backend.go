@@ -55,7 +55,7 @@ type Backend struct {
 // New returns a Backend.
 func New(config Config) *Backend {
 	return &Backend{
-		Config: config, Memory: budget.NewMemory(config.MaxBufferBytes), Admission: budget.NewAdmission(config.Clock),
+		Config: config, Memory: budget.NewMemory(config.MaxBufferBytes), Admission: budget.NewAdmission(config.Clock, config.Timers),
 		Failures: failure.NewCounter(config.Registerer), waitMemory: budget.NewMemory(config.MaxBufferBytes / waitMemoryDivisor),
 		directReads: newReadSemaphore(config.Timers), largeReads: make(budget.Semaphore, maxLargeReadCount), draining: make(chan struct{}),
 	}

@@ -24,7 +24,8 @@ const (
 // A shard may hold as many bytes as are free, and always one write. A slow shard therefore leaves capacity for the others,
 // and every waiter is woken by a write of its own shard.
 type Admission struct {
-	clock mono.Clock
+	clock  mono.Clock
+	timers mono.Timers
 
 	mutex     sync.Mutex
 	window    flow.Window
@@ -53,9 +54,9 @@ type Reservation struct {
 }
 
 // NewAdmission returns an Admission with the initial limit.
-func NewAdmission(clock mono.Clock) *Admission {
+func NewAdmission(clock mono.Clock, timers mono.Timers) *Admission {
 	law := flow.Law{MinLimit: minAdmissionBytes, MaxLimit: maxAdmissionBytes, Decrease: 0.5, Increase: 1.125}
-	return &Admission{clock: clock, window: flow.NewWindow(law, initialAdmissionBytes), shards: make(map[string]*shardAdmission)}
+	return &Admission{clock: clock, timers: timers, window: flow.NewWindow(law, initialAdmissionBytes), shards: make(map[string]*shardAdmission)}
 }
 
 // TryReserve reserves byteCount for a write to shardName if that needs no wait.
@@ -79,7 +80,7 @@ func (a *Admission) Reserve(shardName string, byteCount int, timeout time.Durati
 	select {
 	case reserved = <-waiter.granted:
 		return reserved, true
-	case <-time.After(timeout):
+	case <-a.timers.After(timeout):
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

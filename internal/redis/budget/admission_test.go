@@ -41,7 +41,7 @@ func releaseAll(a *Admission, reservations []Reservation, response kv.Response) 
 }
 
 func TestAdmissionLeavesCapacityForEveryShard(t *testing.T) {
-	a := NewAdmission(&steppingClock{})
+	a := NewAdmission(&steppingClock{}, mono.SystemTimers{})
 	if hotBytes := len(fillShard(a, "hot")) * testWriteBytes; hotBytes != initialAdmissionBytes/2 {
 		t.Errorf("one shard reserved %d bytes, expected half of %d", hotBytes, initialAdmissionBytes)
 	}
@@ -54,7 +54,7 @@ func TestAdmissionLeavesCapacityForEveryShard(t *testing.T) {
 
 func TestAdmissionLimitFollowsCongestion(t *testing.T) {
 	clock := &steppingClock{}
-	a := NewAdmission(clock)
+	a := NewAdmission(clock, mono.SystemTimers{})
 	expectLimit := func(event string, expected int) {
 		t.Helper()
 		if limitBytes := a.LimitBytes(); limitBytes != expected || a.window.Used != 0 || len(a.shards) != 0 {
@@ -82,7 +82,7 @@ func TestAdmissionLimitFollowsCongestion(t *testing.T) {
 }
 
 func TestAdmissionWakesAWaiterAndForgetsOneThatTimedOut(t *testing.T) {
-	a := NewAdmission(&steppingClock{})
+	a := NewAdmission(&steppingClock{}, mono.SystemTimers{})
 	reservations := fillShard(a, "s")
 	if _, ok := a.Reserve("s", testWriteBytes, time.Millisecond); ok {
 		t.Fatal("a full shard got a Reservation")

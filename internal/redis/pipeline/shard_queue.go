@@ -142,7 +142,7 @@ func (s *sequencer) submit(queue *shardQueue, operations []*operation, asWrite b
 	})
 }
 
-// reserveResult runs on the event loop, so that no result waits for handleCompletions without being counted.
+// reserveResult counts a result against the memory budget on the event loop, so that none waits for applyCompletion uncounted.
 func (s *sequencer) reserveResult(operations []*operation, response kv.Response) budget.Response {
 	first, resultBytes := operations[0], len(response.Result)
 	policy := budget.ReplyPolicy{

@@ -106,7 +106,7 @@ func (d *pauseDetector) recordObservation() {
 type pausedInput struct {
 	duration time.Duration
 	// windowStart is the end of the pause, or the last time after it that the kernel buffer may have been full.
-	windowStart time.Time
+	windowStart mono.Time
 	// endOffset is the connection's byte count after what its kernel buffer held at the end of the pause. Once
 	// hasArrived is set, it includes the input from the client's kernel.
 	endOffset  int64
@@ -120,7 +120,7 @@ func (s *clientSocket) recordPause(duration time.Duration) {
 	if earlier := s.pausedInput.Load(); earlier != nil {
 		duration = max(duration, earlier.duration)
 	}
-	s.pausedInput.Store(&pausedInput{duration: duration, windowStart: time.Now(), endOffset: int64(s.CountInputBytes()) + s.readBytes.Load()})
+	s.pausedInput.Store(&pausedInput{duration: duration, windowStart: s.backend.Clock.Now(), endOffset: int64(s.CountInputBytes()) + s.readBytes.Load()})
 }
 
 // updatePausedInput clears pausedInput once that input has been read. The socket of a busy connection may never be empty.
@@ -133,8 +133,8 @@ func (s *clientSocket) updatePausedInput() {
 	switch {
 	case input.hasArrived:
 	case unreadBytes >= minFullBufferBytes && offset < input.endOffset+maxInputBacklogBytes:
-		updated.windowStart = time.Now()
-	case time.Since(input.windowStart) >= resumedQueueWindow:
+		updated.windowStart = s.backend.Clock.Now()
+	case s.backend.Clock.Now().Sub(input.windowStart) >= resumedQueueWindow:
 		updated.endOffset, updated.hasArrived = offset+unreadBytes, true
 	}
 	if !s.HasInput() || updated.hasArrived && offset >= updated.endOffset {

@@ -60,6 +60,7 @@ func TestConnectionThatIsNeverDrainedRecoversFromAPause(t *testing.T) {
 		// The next input arrives while the connection waits for WATCH.
 		f.client.Send("UNWATCH", "SET k v", "WATCH k")
 		time.Sleep(20 * time.Millisecond)
+		f.clock.advance(20 * time.Millisecond)
 		f.execute(watch)
 		watch = testwait.Receive(t, f.submissions)
 	}
