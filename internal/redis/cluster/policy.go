@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/topology"
 )
 
@@ -71,7 +71,7 @@ func (p *Policy) findRedirect(request Request) error {
 			fetched.newerRanges = nil
 		}
 	}
-	if fetched.newerRanges == nil || request.Shard == command.DefaultShard || request.IsOrdered {
+	if fetched.newerRanges == nil || request.Shard == spec.DefaultShard || request.IsOrdered {
 		return nil
 	}
 	slot, self := topology.ComputeSlot(request.Shard), clusterView.Self().ID

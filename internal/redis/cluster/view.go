@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/failure"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/topology"
 )
 
@@ -80,7 +80,7 @@ func (v *View) findRegionalNode(sharingLibrary string) (topology.Node, error) {
 	address := clusterView.Settings().RegionalAddresses[self.Region]
 	if address == "" {
 		if nodeCount := len(topology.ListRegionNodes(clusterView, self.Region)); nodeCount > 1 {
-			err := command.Errorf("ERR the cluster client of %s needs one address for the %d nodes of the region %q: use its standalone client, "+
+			err := spec.Errorf("ERR the cluster client of %s needs one address for the %d nodes of the region %q: use its standalone client, "+
 				"or name a TCP load balancer with `sunkv settings --regional-address REGION=HOST:PORT`", sharingLibrary, nodeCount, self.Region)
 			// ioredis retries forever, and omits this text from its own error's message.
 			v.slotMapWarning.Do(func() { v.config.Logger.Warn("refused a client's request for the slot map", "error", err) })

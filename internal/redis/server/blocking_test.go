@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
@@ -44,9 +45,9 @@ func TestBlockedReadsCountAgainstMemoryBudget(t *testing.T) {
 func TestLargeTailsCountAgainstMemoryBudget(t *testing.T) {
 	running := servertest.StartServer(t, server.Config{})
 	client := resptest.Dial(t, running.Address)
-	client.Expect("XTAIL tag BLOCK 0 STREAMS "+strings.Repeat("k", command.MaxKeyBytes)+" $", "+OK")
-	if byteCount := running.BufferedBytes(); byteCount < command.MaxKeyBytes {
-		t.Errorf("%d bytes are counted, expected at least %d", byteCount, command.MaxKeyBytes)
+	client.Expect("XTAIL tag BLOCK 0 STREAMS "+strings.Repeat("k", spec.MaxKeyBytes)+" $", "+OK")
+	if byteCount := running.BufferedBytes(); byteCount < spec.MaxKeyBytes {
+		t.Errorf("%d bytes are counted, expected at least %d", byteCount, spec.MaxKeyBytes)
 	}
 }
 

@@ -13,9 +13,9 @@ import (
 	"sunkv/internal/redis/backend"
 	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/cluster"
-	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/pipeline"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/redis/subscription"
 	"sunkv/internal/redis/tail"
 )
@@ -29,9 +29,9 @@ const (
 )
 
 var commandLimits = resp.Limits{
-	ArgumentCount: command.MaxArgumentCount,
-	ArgumentBytes: command.MaxValueBytes,
-	CommandBytes:  command.MaxRequestBytes,
+	ArgumentCount: spec.MaxArgumentCount,
+	ArgumentBytes: spec.MaxValueBytes,
+	CommandBytes:  spec.MaxRequestBytes,
 }
 
 // connection reads and dispatches the commands of one client. Its fields belong to the goroutine that runs serve.
@@ -143,7 +143,7 @@ func (c *connection) classifyReadError(err error) error {
 		c.commandCount--
 		return nil
 	}
-	return command.Errorf("ERR %v", err)
+	return spec.Errorf("ERR %v", err)
 }
 
 // Read is the source of c.reader. The reader calls it only when no complete command is left, so one flush serves a

@@ -8,41 +8,42 @@ import (
 	"sunkv/internal/redis/cluster"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/version"
 )
 
-const errNoAuth = command.Error("NOAUTH Authentication required.")
+const errNoAuth = spec.Error("NOAUTH Authentication required.")
 
 // dispatch handles one command. If it returns an error, that is the command's reply.
 func (c *connection) dispatch(words [][]byte) error {
-	spec := command.FindSpec(words[0])
+	commandSpec := command.FindSpec(words[0])
 	switch {
-	case spec == nil:
+	case commandSpec == nil:
 		return c.dispatchLocal(words)
 	case !c.session.isAuthenticated:
 		return errNoAuth
 	case c.isInSubscribedMode():
-		return newSubscribedModeError(spec.Name)
-	case spec.MinVersion != 0 && !c.server.config.Versions.IsActive(spec.MinVersion):
-		return command.Errorf("ERR %v", version.NewInactiveError("the command '"+spec.Name+"'", spec.MinVersion))
+		return newSubscribedModeError(commandSpec.Name)
+	case commandSpec.MinVersion != 0 && !c.server.config.Versions.IsActive(commandSpec.MinVersion):
+		return spec.Errorf("ERR %v", version.NewInactiveError("the command '"+commandSpec.Name+"'", commandSpec.MinVersion))
 	case c.transaction.isOpen:
-		return queueInBlock(c, c.transaction.block.AddCommand(spec, words))
-	case spec.IsWatch():
-		return watchKeys(c, spec, words)
+		return queueInBlock(c, c.transaction.block.AddCommand(commandSpec, words))
+	case commandSpec.IsWatch():
+		return watchKeys(c, commandSpec, words)
 	}
-	if err := spec.Encode(&c.request, c.session.protocol, words); err != nil {
+	if err := commandSpec.Encode(&c.request, c.session.protocol, words); err != nil {
 		_, isCrossShard := errors.AsType[command.CrossShardError](err)
-		if timeout := spec.BlockTimeout(words); timeout > 0 && isCrossShard {
+		if timeout := commandSpec.BlockTimeout(words); timeout > 0 && isCrossShard {
 			return readAcrossShards(c, words, timeout)
 		}
 		return err
 	}
 	c.request.Deadline = c.computeDeadline()
-	if timeout := spec.BlockTimeout(words); timeout > 0 {
+	if timeout := commandSpec.BlockTimeout(words); timeout > 0 {
 		return readBlocking(c, timeout)
 	}
 	isAlone := c.isAlone()
-	routed := cluster.Request{Shard: c.request.Shard, ReceiptTime: c.receiptTime, IsWrite: spec.Write, IsOrdered: !isAlone || c.transaction.block.Size() > 0}
+	routed := cluster.Request{Shard: c.request.Shard, ReceiptTime: c.receiptTime, IsWrite: commandSpec.Write, IsOrdered: !isAlone || c.transaction.block.Size() > 0}
 	if err := c.routing.Route(routed); err != nil {
 		return err
 	}
@@ -55,12 +56,12 @@ func (c *connection) isAlone() bool {
 }
 
 func (c *connection) dispatchLocal(words [][]byte) error {
-	local := command.FindByName(localCommandsByName, words[0])
+	local := spec.FindByName(localCommandsByName, words[0])
 	switch {
 	case local == nil:
 		return c.refuseUnknown(words)
 	case !local.AcceptsCount(len(words)):
-		return command.NewArityError(local.Name)
+		return spec.NewArityError(local.Name)
 	case !c.session.isAuthenticated && !local.precedesAuth:
 		return errNoAuth
 	case c.isInSubscribedMode() && !local.runsWhileSubscribed:
@@ -83,9 +84,9 @@ func (c *connection) dispatchLocal(words [][]byte) error {
 
 func (c *connection) refuseUnknown(words [][]byte) error {
 	// A web page can make a browser post to a loopback port, and the request's body would run as inline commands.
-	if command.IsKeyword(words[0], "post") || command.IsKeyword(words[0], "host:") {
+	if spec.IsKeyword(words[0], "post") || spec.IsKeyword(words[0], "host:") {
 		c.isClosing = true
-		return command.Error("ERR Protocol error: this port serves the Redis protocol, not HTTP")
+		return spec.Error("ERR Protocol error: this port serves the Redis protocol, not HTTP")
 	}
 	var preview []byte
 	for _, argument := range words[1:] {
@@ -94,7 +95,7 @@ func (c *connection) refuseUnknown(words [][]byte) error {
 		}
 		preview = fmt.Appendf(preview, "'%.*s' ", 128-len(preview), argument)
 	}
-	return command.Errorf("ERR unknown command '%.128s', with args beginning with: %s", words[0], preview)
+	return spec.Errorf("ERR unknown command '%.128s', with args beginning with: %s", words[0], preview)
 }
 
 // isInSubscribedMode reports whether the client cannot tell a reply from a message, so that most commands are refused.
@@ -103,5 +104,5 @@ func (c *connection) isInSubscribedMode() bool {
 }
 
 func newSubscribedModeError(name string) error {
-	return command.Errorf("ERR Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", name)
+	return spec.Errorf("ERR Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", name)
 }

@@ -7,6 +7,7 @@ import (
 
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 func runInfo(c *connection, requested [][]byte) error {
@@ -42,7 +43,7 @@ func listAllSpecs() []*command.Spec {
 }
 
 func findAnySpec(name []byte) *command.Spec {
-	if local := command.FindByName(localCommandsByName, name); local != nil {
+	if local := spec.FindByName(localCommandsByName, name); local != nil {
 		return &local.Spec
 	}
 	return command.FindSpec(name)
@@ -53,7 +54,7 @@ func runCommand(c *connection, arguments [][]byte) error {
 	switch {
 	case len(arguments) == 0 || command.IsSubcommand(arguments, "info", 0):
 		c.replies = appendSpecs(c.replies, c.session.protocol, specs)
-	case command.IsKeyword(arguments[0], "info") && len(arguments) <= 1+len(specs):
+	case spec.IsKeyword(arguments[0], "info") && len(arguments) <= 1+len(specs):
 		specs = specs[:0]
 		for _, name := range arguments[1:] {
 			specs = append(specs, findAnySpec(name))
@@ -63,10 +64,10 @@ func runCommand(c *connection, arguments [][]byte) error {
 		c.replies = resp.AppendInteger(c.replies, int64(len(specs)))
 	case command.IsSubcommand(arguments, "list", 0):
 		c.replies = resp.AppendArray(c.replies, len(specs))
-		for _, spec := range specs {
-			c.replies = resp.AppendBulk(c.replies, spec.Name)
+		for _, commandSpec := range specs {
+			c.replies = resp.AppendBulk(c.replies, commandSpec.Name)
 		}
-	case command.IsKeyword(arguments[0], "getkeys") && len(arguments) > 1:
+	case spec.IsKeyword(arguments[0], "getkeys") && len(arguments) > 1:
 		return runGetKeys(c, arguments[1:])
 	default:
 		return command.NewSubcommandError("command", arguments)
@@ -77,18 +78,18 @@ func runCommand(c *connection, arguments [][]byte) error {
 // replySpecs uses the format of Redis 7, with empty lists of categories, tips, key specifications and subcommands.
 func appendSpecs(buffer []byte, protocol resp.Protocol, specs []*command.Spec) []byte {
 	reply := resp.AppendArray(buffer, len(specs))
-	for _, spec := range specs {
-		if spec == nil {
+	for _, commandSpec := range specs {
+		if commandSpec == nil {
 			reply = protocol.AppendNull(reply)
 			continue
 		}
-		reply = resp.AppendInteger(resp.AppendBulk(resp.AppendArray(reply, 10), spec.Name), int64(spec.Arity))
-		flags := listFlags(spec)
+		reply = resp.AppendInteger(resp.AppendBulk(resp.AppendArray(reply, 10), commandSpec.Name), int64(commandSpec.Arity))
+		flags := listFlags(commandSpec)
 		reply = resp.AppendArray(reply, len(flags))
 		for _, flag := range flags {
 			reply = resp.AppendSimple(reply, flag)
 		}
-		for _, index := range []int{spec.FirstKey, spec.LastKey, spec.KeyStep} {
+		for _, index := range []int{commandSpec.FirstKey, commandSpec.LastKey, commandSpec.KeyStep} {
 			reply = resp.AppendInteger(reply, int64(index))
 		}
 		for range 4 {
@@ -98,36 +99,36 @@ func appendSpecs(buffer []byte, protocol resp.Protocol, specs []*command.Spec) [
 	return reply
 }
 
-func listFlags(spec *command.Spec) []string {
+func listFlags(commandSpec *command.Spec) []string {
 	switch {
-	case localCommandsByName[spec.Name] != nil:
+	case localCommandsByName[commandSpec.Name] != nil:
 		return []string{"fast"}
-	case spec.Write && spec.HasKeyCount():
+	case commandSpec.Write && commandSpec.HasKeyCount():
 		return []string{"write", "movablekeys"}
-	case spec.HasKeyCount():
+	case commandSpec.HasKeyCount():
 		return []string{"readonly", "movablekeys"}
-	case spec.Write:
+	case commandSpec.Write:
 		return []string{"write"}
-	case spec.Name == "xread":
+	case commandSpec.Name == "xread":
 		return []string{"readonly", "blocking", "movablekeys"}
 	}
 	return []string{"readonly"}
 }
 
 func runGetKeys(c *connection, words [][]byte) error {
-	spec := findAnySpec(words[0])
-	if spec == nil {
-		return command.Error("ERR Invalid command specified")
+	commandSpec := findAnySpec(words[0])
+	if commandSpec == nil {
+		return spec.Error("ERR Invalid command specified")
 	}
-	if !spec.AcceptsCount(len(words)) {
-		return command.Error("ERR Invalid number of arguments specified for command")
+	if !commandSpec.AcceptsCount(len(words)) {
+		return spec.Error("ERR Invalid number of arguments specified for command")
 	}
-	keys, step, err := spec.FindKeys(words)
+	keys, step, err := commandSpec.FindKeys(words)
 	if err != nil {
-		return command.Error("ERR Invalid arguments specified for command")
+		return spec.Error("ERR Invalid arguments specified for command")
 	}
 	if len(keys) == 0 {
-		return command.Error("ERR The command has no key arguments")
+		return spec.Error("ERR The command has no key arguments")
 	}
 	c.replies = resp.AppendArray(c.replies, (len(keys)+step-1)/step)
 	for index := 0; index < len(keys); index += step {

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/spec"
 )
 
 // sharedConnectionLibraries holds the LIB-NAME of each library that shares one connection among its callers, and
@@ -29,6 +29,6 @@ func (s *session) checkWatchAllowed() error {
 	if !s.isShared() || s.config.Topology.Settings().AllowSharedWatch {
 		return nil
 	}
-	return command.Errorf("ERR WATCH is refused, because %s loses it when it reconnects: put REQUIRE in the MULTI block instead, "+
+	return spec.Errorf("ERR WATCH is refused, because %s loses it when it reconnects: put REQUIRE in the MULTI block instead, "+
 		"or accept lost updates with `sunkv settings --allow-shared-watch`", s.sharingLibrary)
 }

@@ -89,7 +89,7 @@ func init() {
 func runPing(c *connection, arguments [][]byte) error {
 	switch {
 	case len(arguments) > 1:
-		return command.NewArityError("ping")
+		return spec.NewArityError("ping")
 	case c.isInSubscribedMode():
 		c.replies = resp.AppendStrings(c.replies, "pong", string(slices.Concat(arguments...)))
 	case len(arguments) == 1:
@@ -107,7 +107,7 @@ func runEcho(c *connection, arguments [][]byte) error {
 
 func runSelect(c *connection, arguments [][]byte) error {
 	if string(arguments[0]) != "0" {
-		return command.Errorf("ERR DB index is out of range: got %.32q, and only database 0 exists", arguments[0])
+		return spec.Errorf("ERR DB index is out of range: got %.32q, and only database 0 exists", arguments[0])
 	}
 	return c.replyOK()
 }
@@ -142,15 +142,15 @@ func runClient(c *connection, arguments [][]byte) error {
 		}
 		return c.replyOK()
 	case command.IsSubcommand(arguments, "setinfo", 2):
-		if command.IsKeyword(arguments[1], "lib-name") {
+		if spec.IsKeyword(arguments[1], "lib-name") {
 			c.session.sharingLibrary = findSharedConnectionLibrary(arguments[2])
 		}
 		return c.replyOK()
 	case command.IsSubcommand(arguments, "publisher", 2):
 		return c.subscriptions.SetPublisher(arguments[1], arguments[2])
-	case command.IsKeyword(subcommand, "tracking"):
+	case spec.IsKeyword(subcommand, "tracking"):
 		return runClientTracking(c, arguments)
-	case command.IsKeyword(subcommand, "caching"):
+	case spec.IsKeyword(subcommand, "caching"):
 		c.transaction.expectsCaching = true
 		return errCachingUnsupported
 	default:
@@ -159,12 +159,12 @@ func runClient(c *connection, arguments [][]byte) error {
 	return nil
 }
 
-const errCachingUnsupported = command.Error("ERR client-side caching is not supported")
+const errCachingUnsupported = spec.Error("ERR client-side caching is not supported")
 
 // runClientTracking accepts the two forms that track no key. Some clients cannot connect without TRACKING ON OPTIN.
 func runClientTracking(c *connection, arguments [][]byte) error {
 	options := arguments[1:]
-	if command.IsSubcommand(options, "off", 0) || command.IsSubcommand(options, "on", 1) && command.IsKeyword(options[1], "optin") {
+	if command.IsSubcommand(options, "off", 0) || command.IsSubcommand(options, "on", 1) && spec.IsKeyword(options[1], "optin") {
 		return c.replyOK()
 	}
 	return errCachingUnsupported

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/redis/spec"
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/topology"
@@ -94,7 +94,7 @@ func TestBadInputHarmsNoOtherConnection(t *testing.T) {
 
 func TestOversizedValueKeepsTheConnectionAndAbortsItsBlock(t *testing.T) {
 	client := resptest.Dial(t, servertest.StartServer(t, server.Config{}).Address)
-	largest := strings.Repeat("v", command.MaxValueBytes)
+	largest := strings.Repeat("v", spec.MaxValueBytes)
 	client.Send("SET k "+largest, "MULTI", "DEL k", "SET k v"+largest, "EXEC", "STRLEN k")
 	client.ExpectReplies("+OK", "+OK", "+QUEUED", "-ERR command is too large: an argument of 1048577 bytes...", "-EXECABORT...", ":1048576")
 }
@@ -127,7 +127,7 @@ func TestMemoryBudget(t *testing.T) {
 	client.ExpectReplies("+OK", "+QUEUED", "[+OK]", `"v"`)
 	stalledClient.Conn.Close()
 	testwait.Until(t, "the budget is free", func() bool { return server.BufferedBytes() == 0 })
-	client.Expect("SET large "+strings.Repeat("v", command.MaxValueBytes), "+OK")
+	client.Expect("SET large "+strings.Repeat("v", spec.MaxValueBytes), "+OK")
 }
 
 func TestConnectionStopsReadingAtItsLimit(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strconv"
 
-	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // session is what a client has declared on its connection: protocol, credentials and names.
@@ -46,7 +46,7 @@ func (s *session) stopAuthenticationTimer() {
 func (s *session) authenticate(user, password []byte) error {
 	matches := s.config.CheckPassword == nil || s.config.CheckPassword(password)
 	if !matches || string(user) != "default" {
-		return command.Error("WRONGPASS invalid username-password pair or user is disabled.")
+		return spec.Error("WRONGPASS invalid username-password pair or user is disabled.")
 	}
 	s.isAuthenticated = true
 	return nil
@@ -54,11 +54,11 @@ func (s *session) authenticate(user, password []byte) error {
 
 func (s *session) applyAuth(arguments [][]byte) error {
 	if len(arguments) > 2 {
-		return command.ErrSyntax
+		return spec.ErrSyntax
 	}
 	if len(arguments) == 1 {
 		if s.config.CheckPassword == nil {
-			return command.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+			return spec.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
 		}
 		arguments = [][]byte{[]byte("default"), arguments[0]}
 	}
@@ -70,22 +70,22 @@ func (s *session) applyHello(arguments [][]byte, hasSubscriptions bool) error {
 	if len(arguments) > 0 {
 		version, err := strconv.Atoi(string(arguments[0]))
 		if err != nil {
-			return command.Error("ERR Protocol version is not an integer or out of range")
+			return spec.Error("ERR Protocol version is not an integer or out of range")
 		}
 		if version != int(resp.RESP2) && version != int(resp.RESP3) {
-			return command.Error("NOPROTO unsupported protocol version")
+			return spec.Error("NOPROTO unsupported protocol version")
 		}
 		protocol, arguments = resp.Protocol(version), arguments[1:]
 	}
 	if protocol != s.protocol && hasSubscriptions {
-		return command.Error("ERR HELLO cannot change the protocol of a connection with subscriptions")
+		return spec.Error("ERR HELLO cannot change the protocol of a connection with subscriptions")
 	}
 	name, err := s.applyHelloOptions(arguments)
 	if err != nil {
 		return err
 	}
 	if !s.isAuthenticated {
-		return command.Error("NOAUTH HELLO must be called with the client already authenticated, or with the option AUTH <user> <password>")
+		return spec.Error("NOAUTH HELLO must be called with the client already authenticated, or with the option AUTH <user> <password>")
 	}
 	if err := s.setName(name); err != nil {
 		return err
@@ -99,12 +99,12 @@ func (s *session) applyHelloOptions(options [][]byte) (name []byte, err error) {
 	name = []byte(s.name)
 	for len(options) > 0 && err == nil {
 		switch {
-		case command.IsKeyword(options[0], "auth") && len(options) > 2:
+		case spec.IsKeyword(options[0], "auth") && len(options) > 2:
 			err, options = s.authenticate(options[1], options[2]), options[3:]
-		case command.IsKeyword(options[0], "setname") && len(options) > 1:
+		case spec.IsKeyword(options[0], "setname") && len(options) > 1:
 			name, options = options[1], options[2:]
 		default:
-			err = command.Errorf("ERR Syntax error in HELLO option '%.128s'", options[0])
+			err = spec.Errorf("ERR Syntax error in HELLO option '%.128s'", options[0])
 		}
 	}
 	return name, err
@@ -124,8 +124,8 @@ func (s *session) appendHello(buffer []byte) []byte {
 }
 
 func (s *session) setName(name []byte) error {
-	if len(name) > command.MaxKeyBytes || slices.ContainsFunc(name, func(character byte) bool { return character <= ' ' || character > '~' }) {
-		return command.Errorf("ERR Client names cannot contain spaces, newlines or special characters, or exceed %d bytes.", command.MaxKeyBytes)
+	if len(name) > spec.MaxKeyBytes || slices.ContainsFunc(name, func(character byte) bool { return character <= ' ' || character > '~' }) {
+		return spec.Errorf("ERR Client names cannot contain spaces, newlines or special characters, or exceed %d bytes.", spec.MaxKeyBytes)
 	}
 	s.name = string(name)
 	return nil

@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/failure"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // maxFailedShardCount limits transactionState.failedShards.
@@ -84,20 +85,20 @@ func queueInBlock(c *connection, err error) error {
 }
 
 // watchKeys reads the keys' versions, which the shard compares when it executes the block.
-func watchKeys(c *connection, spec *command.Spec, words [][]byte) error {
-	if !spec.AcceptsCount(len(words)) {
-		return command.NewArityError(spec.Name)
+func watchKeys(c *connection, commandSpec *command.Spec, words [][]byte) error {
+	if !commandSpec.AcceptsCount(len(words)) {
+		return spec.NewArityError(commandSpec.Name)
 	}
 	if err := c.session.checkWatchAllowed(); err != nil {
 		c.transaction.discardWatches(err)
 		return err
 	}
 	state, isFirst := &c.transaction, !c.transaction.followsWatch()
-	if err := addWatches(c, spec, words); err != nil {
+	if err := addWatches(c, commandSpec, words); err != nil {
 		c.transaction.discardWatches(err)
 		if isFirst && len(words) <= maxFailedShardCount {
 			for _, key := range words[1:] {
-				state.failedShards = append(state.failedShards, maphash.String(nameSeed, command.FindShardName(key)))
+				state.failedShards = append(state.failedShards, maphash.String(nameSeed, spec.FindShardName(key)))
 			}
 		}
 		return err
@@ -105,9 +106,9 @@ func watchKeys(c *connection, spec *command.Spec, words [][]byte) error {
 	return c.replyOK()
 }
 
-func addWatches(c *connection, spec *command.Spec, words [][]byte) error {
+func addWatches(c *connection, commandSpec *command.Spec, words [][]byte) error {
 	c.WaitForEarlierCommands()
-	if err := spec.Encode(&c.request, c.session.protocol, words); err != nil {
+	if err := commandSpec.Encode(&c.request, c.session.protocol, words); err != nil {
 		return err
 	}
 	c.request.Deadline = c.computeDeadline()
@@ -135,7 +136,7 @@ func runMulti(c *connection, _ [][]byte) error {
 
 func runDiscard(c *connection, _ [][]byte) error {
 	if !c.transaction.isOpen {
-		return command.Error("ERR DISCARD without MULTI")
+		return spec.Error("ERR DISCARD without MULTI")
 	}
 	c.transaction.reset()
 	return c.replyOK()
@@ -143,7 +144,7 @@ func runDiscard(c *connection, _ [][]byte) error {
 
 func runExec(c *connection, _ [][]byte) error {
 	if !c.transaction.isOpen {
-		return command.Error("ERR EXEC without MULTI")
+		return spec.Error("ERR EXEC without MULTI")
 	}
 	state := c.transaction
 	c.transaction.reset()
@@ -153,13 +154,13 @@ func runExec(c *connection, _ [][]byte) error {
 	}
 	switch {
 	case state.hasFailed:
-		return command.Error("EXECABORT Transaction discarded because of previous errors.")
+		return spec.Error("EXECABORT Transaction discarded because of previous errors.")
 	case state.expectsCaching:
-		return command.Error("EXECABORT Transaction discarded because client-side caching is not supported.")
+		return spec.Error("EXECABORT Transaction discarded because client-side caching is not supported.")
 	case failure.HasCode(state.watchErr, failure.Unavailable):
 		return c.backend.Failures.Refuse(errWatchFailed)
 	case state.watchErr != nil:
-		return command.Errorf("EXECABORT Transaction discarded because WATCH failed: %v", state.watchErr)
+		return spec.Errorf("EXECABORT Transaction discarded because WATCH failed: %v", state.watchErr)
 	case request.Shard == "":
 		c.replies, _ = command.Machine{}.Read(nil, 0, request.Payload, c.replies)
 	default:
@@ -174,6 +175,6 @@ func runExec(c *connection, _ [][]byte) error {
 func expireIdleWatches(c *connection) {
 	c.awaitInput(stallTimeout)
 	if c.reader.Buffered() == 0 {
-		c.transaction.discardWatches(command.Errorf("ERR the connection sent nothing for %v with over %d bytes of watched keys", stallTimeout, budget.SmallItemBytes))
+		c.transaction.discardWatches(spec.Errorf("ERR the connection sent nothing for %v with over %d bytes of watched keys", stallTimeout, budget.SmallItemBytes))
 	}
 }

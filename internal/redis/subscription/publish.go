@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/pipeline"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // maxCountedChannels limits the arguments of PUBSUB NUMSUB, each of which is a query to other nodes.
@@ -43,7 +44,7 @@ func (s *Session) SetPublisher(idText, epochText []byte) error {
 	id, idErr := strconv.ParseUint(string(idText), 10, 64)
 	epoch, epochErr := strconv.ParseUint(string(epochText), 10, 64)
 	if idErr != nil || epochErr != nil {
-		return command.Errorf("ERR publisher id %.32q and epoch %.32q must be unsigned 64-bit integers", idText, epochText)
+		return spec.Errorf("ERR publisher id %.32q and epoch %.32q must be unsigned 64-bit integers", idText, epochText)
 	}
 	s.publisher.ClientID, s.publisher.ClientEpoch = id, epoch
 	s.connection.AppendReply(resp.AppendOK(nil))
@@ -53,13 +54,13 @@ func (s *Session) SetPublisher(idText, epochText []byte) error {
 // RunPubSub runs PUBSUB.
 func (s *Session) RunPubSub(arguments [][]byte) error {
 	switch subcommand, operands := arguments[0], arguments[1:]; {
-	case command.IsKeyword(subcommand, "numsub"):
+	case spec.IsKeyword(subcommand, "numsub"):
 		return s.replySubscriberCounts(pubsub.Kind_KIND_CHANNEL, operands)
-	case command.IsKeyword(subcommand, "shardnumsub"):
+	case spec.IsKeyword(subcommand, "shardnumsub"):
 		return s.replySubscriberCounts(pubsub.Kind_KIND_SHARD_CHANNEL, operands)
-	case command.IsKeyword(subcommand, "channels") && len(operands) <= 1:
+	case spec.IsKeyword(subcommand, "channels") && len(operands) <= 1:
 		return s.replyChannels(pubsub.Kind_KIND_CHANNEL, operands)
-	case command.IsKeyword(subcommand, "shardchannels") && len(operands) <= 1:
+	case spec.IsKeyword(subcommand, "shardchannels") && len(operands) <= 1:
 		return s.replyChannels(pubsub.Kind_KIND_SHARD_CHANNEL, operands)
 	case command.IsSubcommand(arguments, "numpat", 0):
 		s.queueQuery(nil, 0, func(complete func([]byte)) {
@@ -72,7 +73,7 @@ func (s *Session) RunPubSub(arguments [][]byte) error {
 
 func (s *Session) replySubscriberCounts(kind pubsub.Kind, names [][]byte) error {
 	if len(names) > maxCountedChannels {
-		return command.Errorf("ERR %d channels exceed the limit of %d", len(names), maxCountedChannels)
+		return spec.Errorf("ERR %d channels exceed the limit of %d", len(names), maxCountedChannels)
 	}
 	topics, err := parseTopics(kind, names)
 	if err != nil {

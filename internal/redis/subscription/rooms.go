@@ -6,14 +6,14 @@ import (
 
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
-	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/spec"
 )
 
 // isRoomChannel reports whether a channel has the form PREFIX#/NAMESPACE#ROOM#, and a hash tag only after its prefix. Socket.IO's Redis
 // adapter subscribes to it with a pattern that can lack the tag.
 func isRoomChannel(channel pubsub.Topic) bool {
 	prefix, _, found := strings.Cut(channel.Name, "#/")
-	return found && channel.Kind == pubsub.Kind_KIND_CHANNEL && channel.Shard != command.DefaultShard &&
+	return found && channel.Kind == pubsub.Kind_KIND_CHANNEL && channel.Shard != spec.DefaultShard &&
 		strings.HasSuffix(channel.Name, "#") && !strings.Contains(prefix, "{")
 }
 
@@ -23,7 +23,7 @@ func (h *Hub) publish(publisher pubsub.Publisher, channel pubsub.Topic, payload 
 		h.service.Publish(publisher, channel, payload, deadline, done)
 		return
 	}
-	shards := []string{channel.Shard, command.DefaultShard}
+	shards := []string{channel.Shard, spec.DefaultShard}
 	missingCount, totalCount, firstErr := len(shards), 0, error(nil)
 	for _, channel.Shard = range shards {
 		h.service.Publish(publisher, channel, payload, deadline, func(subscriberCount int, err error) {

@@ -6,9 +6,9 @@ import (
 
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/backend"
-	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/pipeline"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 const (
@@ -23,9 +23,9 @@ var topicKinds = [...]struct {
 	prefix    string
 	findShard func(name []byte) (string, error)
 }{
-	pubsub.Kind_KIND_CHANNEL:       {"", command.FindChannelShard},
-	pubsub.Kind_KIND_SHARD_CHANNEL: {"s", command.FindChannelShard},
-	pubsub.Kind_KIND_PATTERN:       {"p", command.FindPatternShard},
+	pubsub.Kind_KIND_CHANNEL:       {"", spec.FindChannelShard},
+	pubsub.Kind_KIND_SHARD_CHANNEL: {"s", spec.FindChannelShard},
+	pubsub.Kind_KIND_PATTERN:       {"p", spec.FindPatternShard},
 }
 
 // CommandPrefix returns what precedes the verb in the names of kind's commands.
@@ -108,7 +108,7 @@ func (s *Session) Subscribe(kind pubsub.Kind, names [][]byte) error {
 		return err
 	}
 	if !s.hub.subscriptionMemory.Reserve(measureTopics(topics)) {
-		return command.Errorf("ERR the node's subscriptions exceed the limit of %d bytes, at %d bytes each plus their names", maxSubscriptionBytes, subscriptionOverheadBytes)
+		return spec.Errorf("ERR the node's subscriptions exceed the limit of %d bytes, at %d bytes each plus their names", maxSubscriptionBytes, subscriptionOverheadBytes)
 	}
 	if s.topicsByKind[kind] == nil {
 		s.topicsByKind[kind] = make(map[pubsub.Topic]struct{})

@@ -13,6 +13,7 @@ import (
 	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 // splitRead returns one tail for each shard of a valid XREAD, in the order of their first keys.
@@ -22,7 +23,7 @@ func (s *Set) splitRead(protocol resp.Protocol, words [][]byte) ([]*tail, error)
 	var shards []string
 	keysByShard, idsByShard := make(map[string][][]byte), make(map[string][][]byte)
 	for index, key := range keys {
-		shard := command.FindShardName(key)
+		shard := spec.FindShardName(key)
 		if keysByShard[shard] == nil {
 			shards = append(shards, shard)
 		}
@@ -135,7 +136,7 @@ func (m *MergedRead) addReply(index int, reply []byte) {
 		}
 		return
 	}
-	if m.isClosed || m.byteCount > 0 && m.byteCount+len(reply) > command.MaxReplyBytes {
+	if m.isClosed || m.byteCount > 0 && m.byteCount+len(reply) > spec.MaxReplyBytes {
 		return
 	}
 	reservedBytes, isAdmitted := m.set.Memory.ReserveReply(len(reply), budget.SoleReplyPolicy)

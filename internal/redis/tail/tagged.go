@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/pipeline"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
 )
 
 const (
@@ -85,7 +86,7 @@ func (s *Session) Start(protocol resp.Protocol, arguments [][]byte, hasRequestFo
 	// The tag has the index of the name of XREAD.
 	err := xreadSpec.Encode(&added.request, protocol, arguments)
 	if byteCount := len(tag) + len(added.request.Payload); err == nil && byteCount > maxTailBytes {
-		err = command.Errorf("ERR XTAIL of %d bytes exceeds the limit of %d", byteCount, maxTailBytes)
+		err = spec.Errorf("ERR XTAIL of %d bytes exceeds the limit of %d", byteCount, maxTailBytes)
 	}
 	if err == nil {
 		added.releaseMemory, err = s.set.ReserveWait(len(tag)+command.ComputeMaxResumedBytes(added.request.Payload), smallTailBytes)
