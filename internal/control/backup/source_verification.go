@@ -44,7 +44,8 @@ func (s *Service) serveSum(message peer.Message, reply func([]byte)) {
 		reply(nil)
 		return
 	}
-	if current.timer.Reset(sumTimeout); current.result.IsComplete {
+	current.timer.Reset(sumTimeout)
+	if current.result.IsComplete {
 		// If this reply is lost, the next request starts again.
 		current.timer.Stop()
 		delete(s.summations, request.SummationId)

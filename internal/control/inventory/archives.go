@@ -1,11 +1,11 @@
 package inventory
 
 import (
-	fmt "fmt"
+	"fmt"
 	"slices"
 
 	"sunkv/internal/control/operation"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 func FormatArchiveID(archiveID uint64) string {

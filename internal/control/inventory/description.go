@@ -1,13 +1,13 @@
 package inventory
 
 import (
-	fmt "fmt"
+	"fmt"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"sunkv/internal/adminapi"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 func (v Inventory) Describe(config *shard.Config) adminapi.Copies {

@@ -3,7 +3,7 @@ package inventory
 import (
 	"slices"
 
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 // A name can have data of other shards than the one in the catalog: the sources of an unfinished recovery, and shards
@@ -28,7 +28,8 @@ func (o *Operator) CollectNamed(current *shard.Config) (result Inventory, otherI
 	for _, answer := range result.ReplicaInfos {
 		otherIDs = append(otherIDs, answer.NamedIds...)
 	}
-	if slices.Sort(otherIDs); current.Id == 0 {
+	slices.Sort(otherIDs)
+	if current.Id == 0 {
 		result.ReplicaInfos = nil
 	}
 	return result, slices.DeleteFunc(slices.Compact(otherIDs), func(id uint64) bool { return id == current.Id }), err

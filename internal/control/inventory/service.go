@@ -4,7 +4,7 @@ package inventory
 
 import (
 	"sunkv/internal/control/catalog"
-	clusterstate "sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/eventloop"
@@ -12,7 +12,7 @@ import (
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/replication/staging"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )

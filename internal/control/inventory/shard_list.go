@@ -1,14 +1,14 @@
 package inventory
 
 import (
-	fmt "fmt"
+	"fmt"
 	"maps"
 	"slices"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/peer"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 

@@ -2,12 +2,12 @@ package inventory
 
 import (
 	"cmp"
-	fmt "fmt"
+	"fmt"
 	"slices"
 	"strings"
 
 	"sunkv/internal/control/operation"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 // markQuarantined sets IsQuarantined. Settings that are older than a replica's own may precede its rebuild.

@@ -77,7 +77,8 @@ func (f *fixture) expectListing(region string, expected ...string) {
 		}
 		cursor = next
 	}
-	if slices.Sort(names); !slices.Equal(names, expected) {
+	slices.Sort(names)
+	if !slices.Equal(names, expected) {
 		f.t.Fatalf("listed shards = %q, expected %q", names, expected)
 	}
 }
@@ -135,7 +136,8 @@ func TestCatalogRecoveryCorrectsAStaleCopy(t *testing.T) {
 				f.RunFor(10 * time.Second)
 			}
 			plan, err := f.forceRecovery(f.newOperator("virginia"))
-			if f.requireSuccess(err); len(plan.Shards) != len(replaced) {
+			f.requireSuccess(err)
+			if len(plan.Shards) != len(replaced) {
 				t.Fatalf("plan = %+v, expected all %d system shards", plan, len(replaced))
 			}
 			f.expectListing("oregon", "new", "old", "recreated")
@@ -221,7 +223,8 @@ func TestRecordShardIsRecoveredBesideAWorkingClusterShard(t *testing.T) {
 	_, err := operator.RecoverCatalog(adminapi.RecoverCatalog{})
 	f.requireError(err, operation.ErrConflict, "confirm it again")
 	plan, err := f.forceRecovery(operator)
-	if f.requireSuccess(err); len(plan.Shards) != 1 || plan.Shards[0].Name != string(recordShard.Name) {
+	f.requireSuccess(err)
+	if len(plan.Shards) != 1 || plan.Shards[0].Name != string(recordShard.Name) {
 		t.Fatalf("plan = %+v, expected only %q", plan, recordShard.Name)
 	}
 	f.restartLostVoters([]*shard.Config{recordShard}, outlyingRegions...)
@@ -247,11 +250,13 @@ func TestCatalogRecoveryAfterAllDisksAreRestoredFromDifferentMoments(t *testing.
 	f.RunFor(20 * time.Second)
 	operator := f.newOperator("tokyo")
 	clusterPlan, err := operator.PlanClusterRecovery()
-	if f.requireSuccess(err); !slices.Equal(clusterPlan.ShardNames, []string{"other", "s"}) {
+	f.requireSuccess(err)
+	if !slices.Equal(clusterPlan.ShardNames, []string{"other", "s"}) {
 		t.Fatalf("the plan of the cluster = %+v, expected both shards", clusterPlan)
 	}
 	plan, err := recoverCatalog(operator)
-	if f.requireSuccess(err); len(plan.JoiningNodes) < 2 {
+	f.requireSuccess(err)
+	if len(plan.JoiningNodes) < 2 {
 		t.Fatalf("plan = %+v, expected several nodes with a new id", plan)
 	}
 	for _, name := range clusterPlan.ShardNames {
@@ -312,7 +317,8 @@ func TestCatalogRecoverySelectsNoVoterWithoutWitnesses(t *testing.T) {
 	f.crashRegions("singapore-2", "oregon-2", "mumbai-2")
 	startedAt := f.Now()
 	_, err := confirmRecovery(f.newOperator("tokyo-1"), adminapi.RecoverCatalog{IsForced: true})
-	if f.requireSuccess(err); f.Now()-startedAt > 30*time.Second {
+	f.requireSuccess(err)
+	if f.Now()-startedAt > 30*time.Second {
 		t.Errorf("the recovery took %v, expected at most 30s", f.Now()-startedAt)
 	}
 	for _, config := range f.Node("tokyo-1").Membership.SystemShards() {

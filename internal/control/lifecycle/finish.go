@@ -34,7 +34,7 @@ func (s *Service) findUnfinished(id shard.ID) (config *shard.Config, isLeader bo
 
 // OnShardChange implements shard.Observer.
 func (s *Service) OnShardChange(id shard.ID) {
-	s.reconciler.UpdateLeadership(id)
+	s.Reconciliation.UpdateLeadership(id)
 	if config, isLeader := s.findUnfinished(id); isLeader {
 		s.unfinished.Add(id, 0)
 	} else if config != nil {

@@ -58,7 +58,8 @@ func TestDropDeletesOnlyConfirmedPredecessors(t *testing.T) {
 	otherID := f.createOutlyingShard("other")
 	f.dropShard("oregon", "s")
 	copies, err := operator.ListCopies("s")
-	if f.requireSuccess(err); len(copies.Copies) != 2 || copies.Copies[0].PredecessorID != id.FormatHex() {
+	f.requireSuccess(err)
+	if len(copies.Copies) != 2 || copies.Copies[0].PredecessorID != id.FormatHex() {
 		t.Fatalf("copies = %+v, expected two replicas of the predecessor", copies)
 	}
 	_, err = operator.Drop(adminapi.Drop{Name: "s", ID: copies.ID, PredecessorIDs: []string{id.FormatHex(), otherID.FormatHex()}})
@@ -111,7 +112,8 @@ func TestRestartGateKeepsSourceOfUnfinishedRecovery(t *testing.T) {
 			}
 			gate := f.Node("mumbai").RestartGate
 			gate.PollCause()
-			if f.RunFor(20 * time.Second); !strings.Contains(gate.PollCause(), "recover") {
+			f.RunFor(20 * time.Second)
+			if !strings.Contains(gate.PollCause(), "recover") {
 				t.Fatalf("the gate waits for %q, expected the recovery", gate.PollCause())
 			}
 			_, err := recoverShard(f.newOperator("tokyo"), "s")

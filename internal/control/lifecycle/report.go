@@ -7,9 +7,9 @@ import (
 
 // BuildReport returns the conditions on this node that need an operator.
 func (s *Service) BuildReport() adminapi.LifecycleReport {
-	report := adminapi.LifecycleReport{AwaitedNodes: s.reconciler.ListAwaitedNodes(), ForkCheckNodes: s.reconciler.ListForkCheckNodes(), ExcludedShards: s.redundancyChecker.SummarizeExcludedShards()}
+	report := adminapi.LifecycleReport{AwaitedNodes: s.Reconciliation.ListAwaitedNodes(), ForkCheckNodes: s.Reconciliation.ListForkCheckNodes(), ExcludedShards: s.Redundancy.SummarizeExcludedShards()}
 	if s.config.Topology.Health(s.config.Topology.Self().ID) == topology.Draining {
-		report.RemovalWait = s.redundancyChecker.DescribeRemovalWait()
+		report.RemovalWait = s.Redundancy.DescribeRemovalWait()
 	}
 	for _, config := range s.config.Host.ListFencedConfigs() {
 		if !s.notices.IsPurging(config.ShardID()) {

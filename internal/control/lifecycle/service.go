@@ -69,8 +69,8 @@ type Config struct {
 
 // Service is a node's part in all lifecycle operations. Its methods must be called on the event loop.
 type Service struct {
-	*reconciler
-	*redundancyChecker
+	Reconciliation *reconciliation.Service
+	Redundancy     *redundancy.Checker
 
 	config    Config
 	notices   *noticelog.Log
@@ -87,11 +87,6 @@ type Service struct {
 	archiveDeletions *peer.Method
 }
 
-type (
-	reconciler        = reconciliation.Service
-	redundancyChecker = redundancy.Checker
-)
-
 // New loads the stored notices and starts the Service.
 func New(config Config) (*Service, error) {
 	s := &Service{config: config, isFinishing: make(map[shard.ID]bool), erasures: make(map[shard.ID]bool)}
@@ -100,8 +95,8 @@ func New(config Config) (*Service, error) {
 	if err := s.createSubsystems(); err != nil {
 		return nil, err
 	}
-	reconciliation.StartLeaderSearcher(s.reconciler)
-	s.reconciler.FenceReplacedSystemShards()
+	reconciliation.StartLeaderSearcher(s.Reconciliation)
+	s.Reconciliation.FenceReplacedSystemShards()
 	return s, s.notices.Start(s)
 }
 
@@ -125,16 +120,16 @@ func (s *Service) createSubsystems() (err error) {
 		Loop: c.Loop, Network: relayNetwork, Engine: c.Engine, Topology: c.Topology, Catalog: c.Catalog, Staging: c.Staging,
 		Inventory: s.inventory, Commands: s.commands, Machine: c.Machine, Versions: c.Versions, FindHomeRegion: c.FindHomeRegion,
 	})
-	s.reconciler, err = reconciliation.New(reconciliation.Config{
+	s.Reconciliation, err = reconciliation.New(reconciliation.Config{
 		Loop: c.Loop, Network: c.Network, Engine: c.Engine, Topology: c.Topology, Detector: c.Detector, Store: c.Store, Catalog: c.Catalog,
 		Host: c.Host, Gate: c.Gate, Membership: c.Membership, Router: c.Router, Staging: c.Staging, Notices: s.notices, Inventory: s.inventory,
 	})
 	s.recovery = recovery.New(recovery.Config{
 		Network: c.Network, Loop: c.Loop, Topology: c.Topology, Liveness: c.Liveness, Detector: c.Detector, Catalog: c.Catalog, Membership: c.Membership,
-		Notices: s.notices, Inventory: s.inventory, Commands: s.commands, Reconciliation: s.reconciler, Backup: s.backup,
+		Notices: s.notices, Inventory: s.inventory, Commands: s.commands, Reconciliation: s.Reconciliation, Backup: s.backup,
 	})
 	s.archiveDeletions = peer.NewMethod(c.Loop, c.Network, operation.KindArchiveDeletion, s.serveArchiveDeletion)
-	s.redundancyChecker = redundancy.StartChecker(redundancy.Config{
+	s.Redundancy = redundancy.StartChecker(redundancy.Config{
 		Loop: c.Loop, Network: relayNetwork, Topology: c.Topology, Detector: c.Detector, Host: c.Host, Membership: c.Membership, Router: c.Router,
 		Staging: c.Staging, Notices: s.notices, MayLackQuorum: c.MayLackQuorum,
 	})
@@ -143,11 +138,11 @@ func (s *Service) createSubsystems() (err error) {
 
 // OnGossipInterval implements noticelog.Listener.
 func (s *Service) OnGossipInterval() {
-	s.reconciler.ReconcileRecords()
-	s.redundancyChecker.AbandonUnverifiableID()
-	s.reconciler.EnforceLateFence()
-	s.reconciler.ContinueForkScan()
+	s.Reconciliation.ReconcileRecords()
+	s.Redundancy.AbandonUnverifiableID()
+	s.Reconciliation.EnforceLateFence()
+	s.Reconciliation.ContinueForkScan()
 }
 
 // OnPositionStored implements noticelog.Listener.
-func (s *Service) OnPositionStored() { s.reconciler.ReconcileRecords() }
+func (s *Service) OnPositionStored() { s.Reconciliation.ReconcileRecords() }

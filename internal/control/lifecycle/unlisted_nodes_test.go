@@ -19,7 +19,8 @@ func TestRecoveryFindsNodesThatAskAnotherMemberToJoin(t *testing.T) {
 	}
 	f.replaceDisks(replaced...)
 	plan, err := recoverCatalog(f.newOperator("mumbai"))
-	if f.requireSuccess(err); !slices.Equal(slices.Sorted(slices.Values(plan.JoiningNodes)), replaced) {
+	f.requireSuccess(err)
+	if !slices.Equal(slices.Sorted(slices.Values(plan.JoiningNodes)), replaced) {
 		t.Fatalf("joining nodes = %q, expected %q", plan.JoiningNodes, replaced)
 	}
 }
@@ -30,7 +31,8 @@ func TestRecoveryIgnoresANodeOfAnUnknownRegion(t *testing.T) {
 	f.Boot(f.AddNode("oregon-1", "oregon", "tokyo-1"))
 	f.replaceDisks("singapore-1", "mumbai-1")
 	plan, err := recoverCatalog(f.newOperator("tokyo"))
-	if f.requireSuccess(err); slices.Contains(plan.JoiningNodes, "oregon-1") {
+	f.requireSuccess(err)
+	if slices.Contains(plan.JoiningNodes, "oregon-1") {
 		t.Fatalf("joining nodes = %q, expected none of the unknown region oregon", plan.JoiningNodes)
 	}
 }

@@ -3,8 +3,8 @@ package noticelog
 import (
 	"bytes"
 	"cmp"
-	binary "encoding/binary"
-	fmt "fmt"
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"time"

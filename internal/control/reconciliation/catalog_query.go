@@ -3,7 +3,7 @@ package reconciliation
 import (
 	"time"
 
-	noticelog "sunkv/internal/control/noticelog"
+	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"

@@ -2,7 +2,7 @@ package reconciliation
 
 import (
 	"sunkv/internal/control/catalog"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 

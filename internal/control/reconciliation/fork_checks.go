@@ -3,18 +3,18 @@ package reconciliation
 import (
 	"cmp"
 	"errors"
-	fmt "fmt"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	noticelog "sunkv/internal/control/noticelog"
+	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/rollback"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )

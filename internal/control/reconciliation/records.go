@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"sunkv/internal/control/catalog"
-	noticelog "sunkv/internal/control/noticelog"
+	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/inventory"
 	"sunkv/internal/control/operation"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 

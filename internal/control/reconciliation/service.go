@@ -5,14 +5,14 @@ package reconciliation
 import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/inventory"
-	noticelog "sunkv/internal/control/noticelog"
+	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/router"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )

@@ -6,7 +6,7 @@ import (
 	"sunkv/internal/control/inventory"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/router"
-	shard "sunkv/internal/shard"
+	"sunkv/internal/shard"
 )
 
 const (

@@ -181,9 +181,9 @@ func (s *Services) createMembership() (err error) {
 		Self: config.Self, BootID: config.BootID, JoinAddresses: config.JoinAddresses, RecordShardCount: config.CatalogShardCount,
 		InitialVersion:    config.Versions.Info().Supported.Max,
 		OnJoin:            func(node topology.NodeID) { s.Catalog.MarkStarting(node) },
-		OnCatalogRecovery: func() { s.Lifecycle.FenceReplacedSystemShards() },
+		OnCatalogRecovery: func() { s.Lifecycle.Reconciliation.FenceReplacedSystemShards() },
 		Abandon:           func(cause error) { s.Detector.Abandon(cause) }, Logger: config.Logger,
-		ReleaseCopies: func() int { return s.Lifecycle.ReleaseCopies() },
+		ReleaseCopies: func() int { return s.Lifecycle.Redundancy.ReleaseCopies() },
 		OrphanReplicas: func() int {
 			return s.Host.OrphanReplicas() + s.Host.OrphanCount()
 		},

@@ -64,7 +64,7 @@ func (s *simulation) checkDisksConfirmed() error {
 // checkCatalogReconciled returns nil if no accepted loss remains to be checked, which needs every member.
 func (s *simulation) checkCatalogReconciled() error {
 	for _, h := range s.hosts {
-		if h.process.IsRunning() && h.process.services.Lifecycle.IsReconciling() {
+		if h.process.IsRunning() && h.process.services.Lifecycle.Reconciliation.IsReconciling() {
 			return fmt.Errorf("catalog is not reconciled at %s", h)
 		}
 	}

@@ -164,7 +164,7 @@ func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []
 // Delayed nodes still answer, so they exempt no shard.
 func (s *simulation) waitsForReconciliation(name string, healthy []*host) bool {
 	return len(s.faults) > 0 && s.plan.PersistentFault != faultDelay && slices.ContainsFunc(healthy, func(h *host) bool {
-		return slices.ContainsFunc(h.process.services.Lifecycle.ListUnreconciledShards(), func(first *shard.Config) bool {
+		return slices.ContainsFunc(h.process.services.Lifecycle.Reconciliation.ListUnreconciledShards(), func(first *shard.Config) bool {
 			return string(first.Name) != topology.ClusterShardName && len(s.readFirstConfig(h, first.ShardID(), name).Members) == 0
 		})
 	})
@@ -175,7 +175,7 @@ func (s *simulation) listLearnersOfHeldReplicas() map[shard.ID][]topology.NodeID
 	learners := make(map[shard.ID][]topology.NodeID)
 	for _, h := range s.hosts {
 		for _, status := range h.process.listStatuses() {
-			if node := h.process.services; status.Leader == 0 && node.Lifecycle.IsReconciling() {
+			if node := h.process.services; status.Leader == 0 && node.Lifecycle.Reconciliation.IsReconciling() {
 				id := status.Config.ShardID()
 				learners[id] = append(learners[id], node.Host.ListLearnerNodes(id)...)
 			}
