@@ -107,9 +107,17 @@ func TestStoredFormats(t *testing.T) {
 			f.expectReply("3", "XLEN", "{acme}stream")
 		})
 	}
-	t.Run("backup", func(t *testing.T) {
-		f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
-		f.expectOutput("Restored 3 of 3", "restore", storedBackupPath)
-		f.checkSample()
-	})
+	// The releases with data formats 3 and 4 wrote the other two, which also have the types that those added.
+	for _, path := range []string{storedBackupPath, "testdata/data-v3.backup", "testdata/data-v4.backup"} {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
+			f.expectOutput("Restored 3 of 3", "restore", path)
+			f.checkSample()
+			if path != storedBackupPath {
+				f.expectReply("[member]", "SMEMBERS", "{acme}set")
+				f.expectReply("[a b]", "ZRANGE", "{acme}sorted", 0, -1)
+				f.expectReply("["+sampleExpiry+"]", "HPEXPIRETIME", "{acme}fields", "FIELDS", 1, "field")
+			}
+		})
+	}
 }
