@@ -41,8 +41,7 @@ func BenchmarkFlowControl(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/real=%v/configured=%v", scenario.name, link.mbitS, link.configuredMbitS), func(b *testing.B) {
 				sums, seedCount, worstBacklog := make(map[string]float64), uint64(0), time.Duration(0)
 				for ; b.Loop(); seedCount++ {
-					options := virtualcluster.Options{Seed: *flowFirstSeed + seedCount, LinkMbitS: link.mbitS, Settings: fmt.Sprintf(`{"link_mbit_s": %v}`, link.configuredMbitS)}
-					r := &flowRun{Cluster: virtualcluster.Start(b, options), bytesPerSecond: link.mbitS * 1e6 / 8, sums: sums}
+					r := startFlowRun(b, *flowFirstSeed+seedCount, link.mbitS, link.configuredMbitS, sums)
 					scenario.run(r)
 					sums["queue-ms"] += float64(r.maxBacklog.Milliseconds())
 					worstBacklog = max(worstBacklog, r.maxBacklog)
@@ -55,6 +54,11 @@ func BenchmarkFlowControl(b *testing.B) {
 			})
 		}
 	}
+}
+
+func startFlowRun(t testing.TB, seed uint64, mbitS, configuredMbitS float64, sums map[string]float64) *flowRun {
+	options := virtualcluster.Options{Seed: seed, LinkMbitS: mbitS, Settings: fmt.Sprintf(`{"link_mbit_s": %v}`, configuredMbitS)}
+	return &flowRun{Cluster: virtualcluster.Start(t, options), bytesPerSecond: mbitS * 1e6 / 8, sums: sums}
 }
 
 func (r *flowRun) sampleBacklog() {
