@@ -25,6 +25,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Cluster time and the retention of tokens](cluster-time.md) | Current |
 | [Routing](routing.md) | Partly superseded by [missing-shards](missing-shards.md): requests for missing shards |
 | [Peer transport](transport.md) | Current |
+| [Reads at a node without the replica](regional-routes.md) | Current |
+| [One replica state, and one gate](replica-state.md) | Current |
 
 ## Damaged disks and recovery
 
@@ -43,6 +45,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Moving a backup in and out](backup.md) | Partly superseded by [restore-speed](restore-speed.md) and [partial-backups](partial-backups.md): the pacing of restores, and damaged files |
 | [Backups and restores that are incomplete](partial-backups.md) | Current |
 | [Restoring faster](restore-speed.md) | Current |
+| [Record sums](record-sums.md) | Current |
 
 ## Membership and operation
 
@@ -55,6 +58,9 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Security and draining](security-and-draining.md) | Partly superseded by [client-changes](client-changes.md): password rotation |
 | [Dashboard data](dashboard.md) | Partly superseded by [status-conditions](status-conditions.md): handoff counts and failures |
 | [What makes the status degraded](status-conditions.md) | Current |
+| [Splitting the lifecycle package](lifecycle-packages.md) | Current |
+| [A restarting region must not block other regions](restart-scans.md) | Current |
+| [Rolling upgrades](rolling-upgrades.md) | Current |
 
 ## Placement
 
@@ -70,6 +76,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Pricing copies, sizing hints, and forgetting imports](copy-prices.md) | Current |
 | [Arrivals in a region without a copy](cold-arrivals.md) | Current |
 | [A limit on stored copies](copy-limit.md) | Current |
+| [Regions that are one location](colocated-regions.md) | Current |
+| [Time zones and unexpected input in imports](import-time-zones.md) | Current |
 
 ## Staging and storage
 
@@ -86,6 +94,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Records and engines](storage-engines.md) | Partly superseded by [change-index](change-index.md), [purge](purge.md) and [write-ahead-log](write-ahead-log.md): the layout, deleting a copy, and syncs |
 | [Deleted data must leave the files](purge.md) | Current |
 | [One write-ahead log of our own](write-ahead-log.md) | Partly superseded by [third-sync](third-sync.md): zero-filled pages |
+| [What the store assumes of Pebble](pebble-contracts.md) | Current |
+| [One record stream for staging, backups and recoveries](record-streams.md) | Current |
 
 ## Commands and clients
 
@@ -97,9 +107,12 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The stalls of 7 to 11 s](maintenance-stall.md) | Current |
 | [Exactly-once writes in the Go client](go-client.md) | Partly superseded by [client-repeats](client-repeats.md) and [shared-tails](shared-tails.md): connections and stream tails |
 | [Repeats, cancellation and trimmed entries in clients](client-repeats.md) | Current |
-| [Clients during changes of nodes and passwords](client-changes.md) | Current |
+| [Clients during changes of nodes and passwords](client-changes.md) | Partly superseded by [client-contract](client-contract.md): the slot map and WATCH |
 | [Many stream tails on one connection](shared-tails.md) | Current |
-| [Publish and subscribe](publish-subscribe.md) | Current |
+| [Publish and subscribe](publish-subscribe.md) | Partly superseded by [topic-order](topic-order.md): the order of requests |
+| [One table of client libraries](client-contract.md) | Current |
+| [Retransmission of published messages](message-retransmission.md) | Current |
+| [The order of publish and subscribe commands](topic-order.md) | Current |
 
 ## Load and processor time
 
@@ -123,6 +136,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Clock, event loop and garbage collection](clock-and-event-loop.md) | Current |
 | [CPU time of an idle node](idle-cpu.md) | Current |
 | [Background work during a scenario](background-cpu.md) | Current |
+| [One window type, and why its laws still differ](flow-control.md) | Current |
 
 ## Tests and tools
 

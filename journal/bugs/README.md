@@ -6,53 +6,17 @@
 
 | Area | Entry | Status |
 | --- | --- | --- |
-| blocking-reads | [A blocked read missed an entry that was added and deleted between two renewals](blocking-reads/blocked_read_misses_deleted_entry.md) | partly fixed |
 | blocking-reads | [Gigabytes of woken reads stall their shard's writes](blocking-reads/woken_reads_stall_shard_writes.md) | partly fixed |
-| checksums | [A move gave a damaged replica a second vote](checksums/move_gives_damaged_replica_second_vote.md) | partly fixed |
-| checksums | [The return of a voter reads the whole shard on every member](checksums/promotion_reads_whole_shard.md) | open |
-| checksums | [A repair made copied damage the trusted state](checksums/repair_verifies_copied_damage.md) | partly fixed |
-| checksums | [A retained copy keeps damage that a check has repaired](checksums/retained_copy_keeps_repaired_damage.md) | partly fixed |
-| checksums | [An unverified voter blocks the repair of another](checksums/unverified_voter_blocks_repair.md) | partly fixed |
-| clients | [A go-redis ClusterClient stays at a silent node for a minute](clients/go_redis_cluster_stays_at_dead_node.md) | open |
-| clients | [An idle ioredis Cluster fails its next commands after its master has restarted](clients/idle_ioredis_cluster_fails_after_planned_restart.md) | open |
-| clients | [Commands of ioredis 5 hang after a restart](clients/ioredis_5_commands_hang_after_planned_restart.md) | open |
-| clients | [An ioredis 5 Cluster gets retained shard messages twice](clients/ioredis_5_gets_retained_shard_messages_twice.md) | open |
-| clients | [An ioredis 5 Cluster misses shard messages when a node returns](clients/ioredis_5_misses_shard_messages_when_node_returns.md) | partly fixed |
-| clients | [An SSUBSCRIBE of ioredis 5 hangs long after a node has returned](clients/ioredis_5_subscribe_hangs_after_retention.md) | open |
-| clients | [An ioredis Cluster loses its WATCH after a late fetch of the map](clients/ioredis_cluster_loses_watch_after_late_map_refresh.md) | partly fixed |
-| clients | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](clients/ioredis_cluster_loses_watch_in_planned_restart.md) | partly fixed |
-| clients | [The UNWATCH of an ioredis Cluster misses its node](clients/ioredis_cluster_unwatch_misses_its_node.md) | open |
-| clients | [A misrouted WATCH refuses the blocks of standalone clients](clients/misrouted_watch_refuses_standalone_blocks.md) | partly fixed |
-| clients | [A redirected read ran after a later write](clients/moved_read_runs_after_later_write.md) | partly fixed |
-| clients | [A node-redis cluster misses shard messages when their slot moves](clients/node_redis_cluster_misses_shard_messages_when_node_returns.md) | open |
-| clients | [A second WATCH of node-redis hides a lost one](clients/node_redis_second_watch_hides_lost_watch.md) | partly fixed |
-| clients | [An open WATCH fails the first block of new cluster clients](clients/open_watch_fails_new_cluster_clients.md) | partly fixed |
-| clients | [A peer's restart refuses a standalone client's held writes](clients/peer_restart_refuses_held_standalone_writes.md) | open |
-| clients | [An ioredis Cluster that reconnects loses its WATCH](clients/reconnecting_ioredis_cluster_loses_watch.md) | partly fixed |
-| clients | [A redis-py cluster's blocks stay at a dead node](clients/redis_py_cluster_blocks_stay_at_dead_node.md) | open |
-| clients | [redis-py's cluster pipeline applies a write twice](clients/redis_py_cluster_pipeline_applies_write_twice.md) | partly fixed |
-| clients | [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](clients/scale_reads_overtake_writes_after_node_stops.md) | open |
-| clients | [Socket.IO lost a room that a user left and joined again at once](clients/socket_io_loses_room_after_quick_rejoin.md) | partly fixed |
-| clients | [A Socket.IO server exited during a failover](clients/socket_io_server_exits_in_failover.md) | partly fixed |
-| clients | [Socket.IO's Redis Streams adapter loses broadcasts](clients/socket_io_streams_adapter_loses_broadcasts.md) | partly fixed |
-| clients | [A stable cluster refuses a standalone client's held writes](clients/stable_cluster_refuses_held_standalone_writes.md) | open |
-| clients | [Standalone clients are delayed and refused when another node restarts](clients/standalone_clients_fail_when_peer_restarts.md) | open |
-| clients | [A standalone ioredis client is refused because of its own WATCH](clients/standalone_ioredis_refused_by_own_watch.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | open |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
+| overload | [A flood of forwarded reads succeeds at a fifth of the link's capacity](overload/forwarded_read_flood_wastes_link.md) | open |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
+| overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
-| pubsub | [Writes and messages that alternate between shards are delayed without bound](pubsub/alternating_publishes_delay_writes_without_bound.md) | partly fixed |
-| pubsub | [A cut link within a region loses published messages](pubsub/cut_link_within_region_loses_messages.md) | partly fixed |
-| pubsub | [A pipelined PUBLISH made later writes fail](pubsub/pipelined_publish_fails_later_writes.md) | partly fixed |
-| pubsub | [Reads between messages of two remote shards timed out](pubsub/reads_between_publishes_time_out.md) | open |
-| pubsub | [A connection that subscribes again after publishing to the channel falls behind](pubsub/resubscriptions_delay_connection_without_bound.md) | partly fixed |
-| pubsub | [UNSUBSCRIBE overtakes an earlier write](pubsub/unsubscribe_overtakes_earlier_write.md) | open |
 | recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | open |
 | recovery | [A new shard that loses two disks blocks its name](recovery/new_shard_loses_two_disks.md) | partly fixed |
-| recovery | [A retained copy behind a slow link delays a recovery](recovery/slow_retained_copy_delays_recovery.md) | partly fixed |
 | recovery | [Unreachable voters outlive a recovery](recovery/unreachable_voters_outlive_recovery.md) | partly fixed |
 | replication | [A delayed former leader serves its clients late](replication/delayed_former_leader_resumes_late.md) | partly fixed |
 | replication | [Voters with a slow link or slow disks elected no leader](replication/delayed_voter_elects_no_leader.md) | partly fixed |
@@ -101,6 +65,7 @@
 - [A blocked read let a write run that had waited in a pause](blocking-reads/blocked_read_clears_pause_mark.md)
 - [XREAD BLOCK failed in an ordinary failover](blocking-reads/blocked_read_fails_in_short_failover.md)
 - [A closed connection with a blocked read was never released](blocking-reads/blocked_read_leaks_connection.md)
+- [A blocked read missed an entry that was added and deleted between two renewals](blocking-reads/blocked_read_misses_deleted_entry.md)
 - [A blocked read outlasted the refusal of paused input](blocking-reads/blocked_read_outlasts_pause_window.md)
 - [A blocked read returned null although entries were acknowledged within its timeout](blocking-reads/blocked_read_returns_stale_null.md)
 - [Blocked reads took gigabytes outside the buffer budget](blocking-reads/blocked_reads_bypass_buffer_budget.md)
@@ -134,14 +99,19 @@
 - [A blocked rebuild was blamed on disk space](checksums/keep_blames_disk_for_silent_voter.md)
 - [`--keep` cannot replace a kept replica that is lost](checksums/keep_cannot_replace_lost_kept_replica.md)
 - [`shard check --keep` failed its second rebuild](checksums/keep_fails_second_rebuild.md)
+- [A move gave a damaged replica a second vote](checksums/move_gives_damaged_replica_second_vote.md)
 - [A new learner reverses `--keep`](checksums/new_learner_reverses_keep.md)
+- [The return of a voter reads the whole shard on every member](checksums/promotion_reads_whole_shard.md)
 - [A quarantined replica's id selected a replica of a later shard](checksums/quarantine_id_selects_later_incarnation.md)
 - [A quarantined replica became the leader, or the source of a running copy](checksums/quarantined_replica_leads_or_is_copied.md)
 - [A recovery accepted a tombstone that no entry explains](checksums/recovery_accepts_false_tombstone.md)
 - [A recovery preferred a damaged voter to an intact learner](checksums/recovery_copies_damage.md)
 - [Recovery built on a quarantined replica](checksums/recovery_reads_quarantined_replica.md)
+- [A repair made copied damage the trusted state](checksums/repair_verifies_copied_damage.md)
+- [A retained copy keeps damage that a check has repaired](checksums/retained_copy_keeps_repaired_damage.md)
 - [A returning voter reverses `shard check --keep`](checksums/returning_voter_reverses_keep.md)
 - [An outdated check quarantined a repaired shard](checksums/stale_check_quarantines_repaired_shard.md)
+- [An unverified voter blocks the repair of another](checksums/unverified_voter_blocks_repair.md)
 
 ### clients
 
@@ -172,39 +142,64 @@
 - [The Go client takes a timeout for a closed connection](clients/go_client_takes_timeout_for_disconnect.md)
 - [With TLS, the Go client lost a message after a node's restart](clients/go_client_with_tls_loses_message_after_restart.md)
 - [A publishing Go client stayed in an isolated region](clients/go_publish_keeps_client_in_isolated_region.md)
+- [A go-redis ClusterClient stays at a silent node for a minute](clients/go_redis_cluster_stays_at_dead_node.md)
 - [A subscription alternated between two paused nodes](clients/go_subscription_cycles_between_silent_nodes.md)
 - [A subscription lost messages without an error](clients/go_subscription_fails_over_without_error.md)
 - [A subscription lost all its channels at a failover](clients/go_subscription_loses_all_channels_at_failover.md)
 - [A subscription got messages twice after a failover](clients/go_subscription_repeats_messages_after_failover.md)
 - [A Go subscription stayed in an isolated region](clients/go_subscription_stays_in_isolated_region.md)
 - [Held writes were reordered across a slot change](clients/held_writes_reorder_across_slot_change.md)
+- [An idle ioredis Cluster fails its next commands after its master has restarted](clients/idle_ioredis_cluster_fails_after_planned_restart.md)
 - [ioredis overwrote a write after its idle connection was closed](clients/idle_watch_is_closed_and_ioredis_overwrites.md)
+- [Commands of ioredis 5 hang after a restart](clients/ioredis_5_commands_hang_after_planned_restart.md)
+- [An ioredis 5 Cluster gets retained shard messages twice](clients/ioredis_5_gets_retained_shard_messages_twice.md)
+- [An ioredis 5 Cluster misses shard messages when a node returns](clients/ioredis_5_misses_shard_messages_when_node_returns.md)
+- [An SSUBSCRIBE of ioredis 5 hangs long after a node has returned](clients/ioredis_5_subscribe_hangs_after_retention.md)
 - [Nodes refused an ioredis Cluster's awaited commands during a rolling restart](clients/ioredis_cluster_awaited_commands_refused_after_moved.md)
 - [An ioredis Cluster got shard messages twice](clients/ioredis_cluster_gets_shard_messages_twice.md)
 - [An ioredis Cluster could keep a stale slot map](clients/ioredis_cluster_keeps_stale_slot_map.md)
 - [An ioredis `Cluster` loses its `WATCH` if a crashed node restarts at once](clients/ioredis_cluster_loses_watch_after_fast_restart.md)
+- [An ioredis Cluster loses its WATCH after a late fetch of the map](clients/ioredis_cluster_loses_watch_after_late_map_refresh.md)
+- [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](clients/ioredis_cluster_loses_watch_in_planned_restart.md)
 - [A cluster client lost the WATCH of a key without a hash tag](clients/ioredis_cluster_loses_watch_of_untagged_key.md)
 - [A cluster client lost its WATCH when a node was added](clients/ioredis_cluster_loses_watch_when_node_is_added.md)
 - [An ioredis Cluster lost its WATCH when its region's only node restarted](clients/ioredis_cluster_loses_watch_when_only_node_restarts.md)
 - [An ioredis Cluster missed shard messages when a node was added](clients/ioredis_cluster_misses_shard_messages_when_node_is_added.md)
 - [An ioredis Cluster reordered writes after a node stopped](clients/ioredis_cluster_reorders_writes_after_node_stops.md)
 - [ioredis repeated a write after a later one](clients/ioredis_cluster_reorders_writes_after_tryagain.md)
+- [The UNWATCH of an ioredis Cluster misses its node](clients/ioredis_cluster_unwatch_misses_its_node.md)
 - [A quiet ioredis client's write survived a pause](clients/ioredis_quiet_cluster_write_survives_pause.md)
 - [An isolated node became the only node of cluster clients](clients/isolated_node_captures_cluster_clients.md)
 - [A leftover WATCH caused CROSSSLOT after a slot change](clients/leftover_watch_causes_crossslot.md)
+- [A misrouted WATCH refuses the blocks of standalone clients](clients/misrouted_watch_refuses_standalone_blocks.md)
+- [A redirected read ran after a later write](clients/moved_read_runs_after_later_write.md)
 - [New standalone connections could run no block for a minute](clients/new_standalone_connections_cannot_run_blocks.md)
 - [Adding a node failed the blocked reads of node-redis](clients/node_redis_blocked_read_fails_when_node_is_added.md)
 - [A node-redis cluster got messages twice after a pause of its node](clients/node_redis_cluster_gets_messages_twice_after_pause.md)
+- [A node-redis cluster misses shard messages when their slot moves](clients/node_redis_cluster_misses_shard_messages_when_node_returns.md)
 - [node-redis ignored a node's second failure](clients/node_redis_ignores_repeated_slot_change.md)
 - [A resumed node overwrote later writes of node-redis](clients/node_redis_reorders_writes_after_short_pause.md)
+- [A second WATCH of node-redis hides a lost one](clients/node_redis_second_watch_hides_lost_watch.md)
+- [An open WATCH fails the first block of new cluster clients](clients/open_watch_fails_new_cluster_clients.md)
+- [A peer's restart refuses a standalone client's held writes](clients/peer_restart_refuses_held_standalone_writes.md)
+- [An ioredis Cluster that reconnects loses its WATCH](clients/reconnecting_ioredis_cluster_loses_watch.md)
+- [A redis-py cluster's blocks stay at a dead node](clients/redis_py_cluster_blocks_stay_at_dead_node.md)
+- [redis-py's cluster pipeline applies a write twice](clients/redis_py_cluster_pipeline_applies_write_twice.md)
+- [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](clients/scale_reads_overtake_writes_after_node_stops.md)
 - [A second WATCH hides a lost one](clients/second_watch_hides_lost_watch.md)
 - [A pause of 0.8 s reordered the writes of an ioredis Cluster](clients/slot_map_names_substitute_before_pause_limit.md)
+- [Socket.IO lost a room that a user left and joined again at once](clients/socket_io_loses_room_after_quick_rejoin.md)
 - [Socket.IO lost the broadcasts to rooms with braces](clients/socket_io_loses_rooms_with_braces.md)
+- [A Socket.IO server exited during a failover](clients/socket_io_server_exits_in_failover.md)
+- [Socket.IO's Redis Streams adapter loses broadcasts](clients/socket_io_streams_adapter_loses_broadcasts.md)
 - [Socket.IO's Streams adapter missed its first broadcast](clients/socket_io_streams_adapter_loses_first_broadcast.md)
 - [A stream consumer that fell 8 MiB behind never continued](clients/socket_io_streams_adapter_stops_at_reply_limit.md)
+- [A stable cluster refuses a standalone client's held writes](clients/stable_cluster_refuses_held_standalone_writes.md)
+- [Standalone clients are delayed and refused when another node restarts](clients/standalone_clients_fail_when_peer_restarts.md)
 - [A standalone ioredis client got MOVED for WATCH](clients/standalone_ioredis_cannot_watch.md)
 - [A standalone ioredis client got MOVED after another node's restart](clients/standalone_ioredis_gets_moved_after_peer_restart.md)
 - [A standalone ioredis client with RESP2 got MOVED for WATCH](clients/standalone_ioredis_is_classified_as_cluster.md)
+- [A standalone ioredis client is refused because of its own WATCH](clients/standalone_ioredis_refused_by_own_watch.md)
 - [A suspended application applied a write twice](clients/suspended_go_client_applies_write_twice.md)
 - [An unavailable shard sent the Go client back to an isolated region](clients/unavailable_shard_returns_go_client_to_isolated_region.md)
 - [A shard refused every retry of a block for a minute](clients/watch_mark_refuses_blocks_for_a_minute.md)
@@ -279,6 +274,7 @@
 - [Init hung after a restart](operations/init_hangs_after_restart.md)
 - [An invalid cursor got status 503](operations/invalid_cursor_is_retryable.md)
 - [An isolated node reported that it served](operations/isolated_node_reports_serving.md)
+- [An isolated node returned to its load balancer](operations/isolated_node_returns_to_load_balancer.md)
 - [A removed node exited with the last copy of a write](operations/node_remove_discards_last_copy.md)
 - [`node remove` kept waiting after its removal was cancelled](operations/node_remove_hangs_after_new_id.md)
 - [The store's budget of open files left some out](operations/open_file_budget.md)
@@ -334,9 +330,11 @@
 
 ### pubsub
 
+- [Writes and messages that alternate between shards are delayed without bound](pubsub/alternating_publishes_delay_writes_without_bound.md)
 - [Commands overtook an earlier SUBSCRIBE](pubsub/commands_overtake_subscribe.md)
 - [A restarted node confirmed a subscription that got no messages](pubsub/confirmed_subscription_misses_messages_after_restart.md)
 - [A cut link lost the messages of a third region](pubsub/cut_link_loses_messages_of_third_region.md)
+- [A cut link within a region loses published messages](pubsub/cut_link_within_region_loses_messages.md)
 - [Four cut links lost the messages on the fifth](pubsub/four_cut_links_lose_messages_on_intact_link.md)
 - [A write overtook a PUBLISH that another shard delayed](pubsub/later_write_overtakes_publish.md)
 - [The bypass of a cut link within a region flooded the links between regions](pubsub/local_bypass_floods_links_between_regions.md)
@@ -344,18 +342,22 @@
 - [A node with many subscriptions stopped when another node restarted](pubsub/many_subscriptions_block_event_loop.md)
 - [A paused node published an outdated message](pubsub/paused_node_publishes_outdated_message.md)
 - [A peer's failure put a node with many subscriptions into a livelock](pubsub/peer_restart_stalls_subscriber_node.md)
+- [A pipelined PUBLISH made later writes fail](pubsub/pipelined_publish_fails_later_writes.md)
 - [A connection that publishes and unsubscribes gets ever later replies](pubsub/publish_and_unsubscribe_delay_connection_without_bound.md)
 - [PUBLISH discarded accepted messages on a slow link](pubsub/publish_drops_accepted_messages_on_slow_link.md)
 - [PUBLISH counted a subscriber that had just left](pubsub/publish_overtakes_unsubscribe.md)
 - [Messages were lost for as long as one link was cut](pubsub/published_messages_lost_while_one_link_is_cut.md)
 - [Publishers reached no remote subscriber after a region's only node restarted](pubsub/publishers_miss_subscribers_after_restart.md)
+- [Reads between messages of two remote shards timed out](pubsub/reads_between_publishes_time_out.md)
 - [RESET overtook a PUBLISH](pubsub/reset_overtakes_publish.md)
+- [A connection that subscribes again after publishing to the channel falls behind](pubsub/resubscriptions_delay_connection_without_bound.md)
 - [A connection that published to its rooms before leaving them got ever later replies](pubsub/room_changes_delay_connection_without_bound.md)
 - [An ioredis `Cluster` gets shard messages twice if a node stops just after a join](pubsub/stop_after_join_repeats_shard_messages.md)
 - [A connection that subscribed and published got ever later replies](pubsub/subscribe_and_publish_delay_connection_without_bound.md)
 - [A subscription waited behind a published message](pubsub/subscribe_waits_behind_published_message.md)
 - [A burst of subscriptions stalled its node](pubsub/subscription_burst_stalls_node.md)
 - [An ioredis `Cluster` misses shard messages while several nodes join](pubsub/successive_joins_lose_shard_messages.md)
+- [UNSUBSCRIBE overtakes an earlier write](pubsub/unsubscribe_overtakes_earlier_write.md)
 - [A write overtook a PUBLISH that waited for an unsubscription](pubsub/write_overtakes_publish_after_unsubscribe.md)
 
 ### recovery
@@ -365,6 +367,7 @@
 - [A catalog recovery ignored an old copy of a name that was once dropped](recovery/catalog_recovery_ignores_copy_of_format_3.md)
 - [A catalog recovery replayed a drop that an accepted loss had discarded](recovery/catalog_recovery_replays_discarded_drop.md)
 - [A catalog recovery selected a voter that could not take part](recovery/catalog_recovery_selects_waiting_voter.md)
+- [A catalog recovery skipped the unapplied entries of its source](recovery/catalog_recovery_skips_unapplied_entries.md)
 - [A catalog recovery stalled after its survivors had restarted](recovery/catalog_recovery_stalls_after_survivors_restart.md)
 - [Concurrent recoveries left fenced replicas of the cluster shard](recovery/concurrent_recoveries_leave_fenced_replicas.md)
 - [A failed recovery left an intact shard fenced](recovery/failed_recovery_leaves_shard_fenced.md)
@@ -391,6 +394,7 @@
 - [Restarted voters served a recovered shard](recovery/restarted_voters_serve_recovered_shard.md)
 - [A resumed load mixed a quarantined and an intact replica](recovery/resumed_recovery_mixes_sources.md)
 - [An interrupted recovery could not use a newer copy](recovery/resumed_recovery_refuses_newer_copy.md)
+- [A retained copy behind a slow link delays a recovery](recovery/slow_retained_copy_delays_recovery.md)
 - [An unfinished recovery hid an archive](recovery/unfinished_recovery_hides_archive.md)
 
 ### replication
@@ -416,6 +420,7 @@
 - [A slow leader with one cut link kept its role](replication/slow_leader_with_cut_link_keeps_role.md)
 - [No handoff crossed a slow link](replication/slow_link_blocks_handoff.md)
 - [Reads of a busy key failed behind a slow leader](replication/slow_reader_cannot_read_written_key.md)
+- [A stall of the machine closed healthy peer connections](replication/stall_consumes_ack_timeout.md)
 - [Writes resumed late after all links failed](replication/writes_resume_late_after_all_links_fail.md)
 
 ### rollback
@@ -508,6 +513,7 @@
 ### testing
 
 - [CI did not assert the 5 s bound on real processes](testing/ci_omits_failover_bound.md)
+- [The test of the client limits timed out on a busy machine](testing/client_limits_test_needs_fast_machine.md)
 - [Flaky and missing tests](testing/flaky_and_missing_tests.md)
 - [A scenario clock without origins broke the overview](testing/scenario_clock_without_origins_breaks_overview.md)
 - [Tests were made lighter after they failed](testing/tests_weakened_after_failures.md)

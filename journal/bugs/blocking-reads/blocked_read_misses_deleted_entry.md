@@ -1,6 +1,6 @@
 # A blocked read missed an entry that was added and deleted between two renewals
 
-Status: partly fixed
+Status: documented limit
 
 **Found by.** The developers (models). The reference listed it as a difference from Valkey.
 
