@@ -39,3 +39,5 @@ replication, routing and placement from depending on it. The reconciliation stil
 Each move left about 1,000 simulator fingerprints equal, except that the first two were compared on 366. Four of the five holds of the reconciliation got a mutant.
 Removing the hold for unread notices fails none of the lifecycle's tests of accepted losses, including the one that was written for it. The later drop check
 probably covers that schedule. The hold stays, because nothing shows that the drop check covers every schedule.
+
+After the changes of behavior here and in the [ledger](flow-control.md#the-ledger), 20,000 fresh seeds gave no wrong answer. Two missed the 5 s bound, 35012324 and 35015440, and both miss it without those changes too.
