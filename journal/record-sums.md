@@ -23,7 +23,7 @@ The price of the choice is that a replica serves its own damage until something 
 | A new copy, a full spool | The receiver adds up the received bytes in its cursor, and rejects the chunk that would complete a wrong state. |
 | A delta on a copy | The same, with one lookup per changed key for the replaced record. |
 | A delta on a replica | One scan of the spool with those lookups, before the installation. The replica can apply entries while the spool fills, so a running sum would be wrong. |
-| A retained copy | Its node scans it in the shard's weekly minute. |
+| A retained copy | Its node scans it in the shard's weekly minute, and from a minute after it has become a replica again. |
 | A backup, also of an archive | The source adds up what it sends, and fails instead of ending. |
 | A recovery | The source scans itself before the fence, and sends only the result. |
 
@@ -48,11 +48,18 @@ By calculation, a node with 2.4 TB needs about 28 hours, in which it reads 24 Mi
 
 ## What still needs a vote
 
-A wrong apply hashes its own wrong result. So members' sums are compared in every check, before a promotion and after a voter's catch-up, and a voter that has copied records outvotes nobody until then.
-That comparison reads no record. The voter now asks for it itself, which replaced the message that verified it.
+A wrong apply hashes its own wrong result. So does a write that reads a damaged record and writes another, as `REQUIRE` and `SUNIONSTORE` do: that replica still fails its sum, but a delta from it can match.
+So members' sums are compared in every check, before a promotion and after each installation, which reads no record. Until it has equaled independent voters, a copy neither outvotes a replica nor replaces a damaged one.
+Without such voters, a promotion scans all members, and the replaced voter is archived when it returns.
 
-The comparisons of archives, of spools and of a recovery's sources are deleted, with the announcement of repairs to all nodes and the evidence from record indexes.
-They also covered a wrong apply, and damage from before the sum, in records that no later entry had written. For those two kinds, nothing now compares a recovery's source with an older copy, or a replaced voter with its successors.
+An earlier state reveals these errors in the records that no later entry has written. Three comparators did that, for archives, spools and recoveries. One replaces them.
+
+| Option | Verdict |
+| --- | --- |
+| Transfer every key and value hash | A recovery took 100 s with a copy behind 1 Mbit/s. |
+| **The later state sends the sum of its unchanged records, and a hash of each changed key** | Chosen. It transfers 8 bytes per changed key. If tombstones were swept, it sends 8 bytes per unchanged record instead, and finds no lost record. |
+
+The announcement of repairs stays, because a retained copy with a wrong apply matches its sum. The evidence from record indexes, the ranges of a check and the message that verified a replica are deleted.
 
 ## Costs
 
@@ -70,6 +77,8 @@ An entry hashes each record that it looks up or writes, so an overwrite costs tw
 
 ## Wrong guesses
 
+- The first version deleted all comparisons with earlier states, and trusted any replica that matched its sum. An independent check lost data through [both](bugs/checksums/delta_spreads_derived_damage.md) [gaps](bugs/checksums/upgrade_spool_overwrites_intact_voter.md).
+  The model that preceded the design had only `SET`, `APPEND` and `DEL`, which write the key that they read.
 - The first version relied on the quarantine to stop a damaged replica. A damaged leader whose only follower rejects its records cannot commit that, and kept serving under its lease. A replica now stops by itself.
 - That shard could not be recovered either, because two voters answered. A damaged voter no longer counts for that.
 - Rebuilding at the first failed scan was the plan. A background check instead quarantines, and a second one rebuilds 10 s later. An existing fault script expects that state, and a transient error then costs no copy and no archive.
@@ -81,4 +90,4 @@ An entry hashes each record that it looks up or writes, so an overwrite costs tw
 - `TestOnlyOperatorResolvesAmbiguousDifference` became `TestIntactReplicaRepairsADamagedMajority` and `TestOnlyOperatorDecidesWithoutAMajority`. `TestCheckReportsAndRepairsReplicasThatDiffer` damages three voters instead of two.
 - The tests of copied damage, of spool comparisons and of uncompared voters became those of `catch_up_test.go`, `independence_test.go` and `establishment_test.go`.
 - `TestBusyShardIsComparedWholeBeforeAMove` became `TestMoveCopiesNoDamage`. A damaged older copy no longer needs the operator's choice, and `TestRecoveryComparesASourceThatReturnsDuringTheFence` expects the new message.
-- The tests of archive comparisons, repair announcements, superseded copies, range hashes, the resumed comparison and the verifying message are deleted with that code.
+- The tests of archive comparisons and repair announcements inject a wrong apply. Those of range hashes, the resumed comparison and the verifying message are deleted with that code.

@@ -33,7 +33,8 @@ type Copier interface {
 	CancelCatchUp(id ID)
 	// PrepareArchive precedes PrepareInstall, or a PrepareRetain that deletes, in the same batch. The replica's records,
 	// which are exactly state, are then copied to an archive before they change, unless the settings exclude this region.
-	PrepareArchive(state *State) func(storage.Batch)
+	// With isUncompared, checksums compare the archive with the shard.
+	PrepareArchive(state *State, isUncompared bool) func(storage.Batch)
 	// PrepareInstall hands the ready records to the replica, in the synced batch that stores its new State.
 	PrepareInstall(id ID) func(storage.Batch)
 	// FinishInstall is called once that batch is durable, and at startup if IsInstalling. It merges the spool, if any,

@@ -16,9 +16,12 @@ func (c *Config) IsUncompared(replicaID uint64) bool {
 	return slices.Contains(c.GetSettings().GetUncomparedReplicas(), replicaID)
 }
 
-// HasUncomparedFormerVoter reports whether an uncompared replica was replaced, so that all voters may have one source.
+// HasUncomparedFormerVoter reports whether an uncompared replica was replaced, so that all voters may have one source,
+// and no operator has confirmed them since.
 func (c *Config) HasUncomparedFormerVoter() bool {
-	return slices.ContainsFunc(c.GetSettings().GetUncomparedReplicas(), func(replicaID uint64) bool { return !c.FindReplica(replicaID).IsVoter() })
+	return slices.ContainsFunc(c.GetSettings().GetUncomparedReplicas(), func(replicaID uint64) bool {
+		return !c.FindReplica(replicaID).IsVoter() && !slices.Contains(c.Settings.OverruledReplicas, replicaID)
+	})
 }
 
 // IsNodeQuarantined is IsQuarantined for the member on node, if there is one.

@@ -361,20 +361,22 @@ type Settings struct {
 	KeptReplica uint64 `protobuf:"varint,42,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
 	// Increases with every change of quarantined_replicas or kept_replica. Checksums and copies of an earlier one are outdated.
 	QuarantineVersion uint64 `protobuf:"varint,43,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
-	// The ids of the voters that missed a comparison before a swap, in which there was no record sum and all answers may have had one source.
+	// The ids of the voters that missed a comparison before a swap, in which all answers may have had one source.
 	// They may hold the only intact records, and archive them when they are removed.
 	UncomparedReplicas []uint64 `protobuf:"varint,44,rep,packed,name=uncompared_replicas,json=uncomparedReplicas,proto3" json:"uncompared_replicas,omitempty"`
 	// The id of the archive of such a voter that contradicts the members, until an operator chooses a replica.
-	// No quarantine ends meanwhile. Only entries of data format 4 set this field and the next.
+	// No quarantine ends meanwhile.
 	ConflictingArchive uint64 `protobuf:"fixed64,45,opt,name=conflicting_archive,json=conflictingArchive,proto3" json:"conflicting_archive,omitempty"`
-	// All values that conflicting_archive has had.
+	// All values that conflicting_archive has had. Those archives are not compared again.
 	ReportedArchives []uint64 `protobuf:"fixed64,46,rep,packed,name=reported_archives,json=reportedArchives,proto3" json:"reported_archives,omitempty"`
 	// An increase sets State.record_sum to 0, and clears State.has_record_sum.
 	SumEpoch uint64 `protobuf:"varint,50,opt,name=sum_epoch,json=sumEpoch,proto3" json:"sum_epoch,omitempty"`
 	// The sum of the records' hashes at that entry, once the voters have agreed on it. It is then added to State.record_sum.
-	SumBase       *uint64 `protobuf:"fixed64,51,opt,name=sum_base,json=sumBase,proto3,oneof" json:"sum_base,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SumBase *uint64 `protobuf:"fixed64,51,opt,name=sum_base,json=sumBase,proto3,oneof" json:"sum_base,omitempty"`
+	// The former voters in uncompared_replicas against which an operator has confirmed the members.
+	OverruledReplicas []uint64 `protobuf:"varint,52,rep,packed,name=overruled_replicas,json=overruledReplicas,proto3" json:"overruled_replicas,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -552,6 +554,13 @@ func (x *Settings) GetSumBase() uint64 {
 		return *x.SumBase
 	}
 	return 0
+}
+
+func (x *Settings) GetOverruledReplicas() []uint64 {
+	if x != nil {
+		return x.OverruledReplicas
+	}
+	return nil
 }
 
 // Origin identifies the state of another shard from which a shard's first records came.
@@ -1029,7 +1038,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\n" +
 	" \x01(\rR\ttermEpoch\x12#\n" +
-	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\x93\a\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xc2\a\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -1051,7 +1060,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x13conflicting_archive\x18- \x01(\x06R\x12conflictingArchive\x12+\n" +
 	"\x11reported_archives\x18. \x03(\x06R\x10reportedArchives\x12\x1b\n" +
 	"\tsum_epoch\x182 \x01(\x04R\bsumEpoch\x12\x1e\n" +
-	"\bsum_base\x183 \x01(\x06H\x00R\asumBase\x88\x01\x01B\v\n" +
+	"\bsum_base\x183 \x01(\x06H\x00R\asumBase\x88\x01\x01\x12-\n" +
+	"\x12overruled_replicas\x184 \x03(\x04R\x11overruledReplicasB\v\n" +
 	"\t_sum_base\"\x8f\x01\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +

@@ -17,16 +17,25 @@ func init() {
 		{"sum_promotion", checksum + "TestMoveGivesAWrongApplyNoSecondVote", "modified", []patch{
 			{"replication/checksum/promotion.go", "return existing.isComplete &&", "return"},
 			{"replication/checksum/promotion.go", "v.startComparison(added)", "s.config.Loop.Defer(onComplete)"},
-			{"replication/checksum/schedule.go", "service.verifyCopiedVoter(status)", ""},
+			{"replication/checksum/schedule.go", "service.verifyCopiedReplica(status)", ""},
 		}},
 		{"sum_copied_vote", checksum + "TestCatchUpGivesAWrongApplyNoSecondVote", servedDamage, []patch{
 			{"replication/checksum/verdict.go", "agrees(digest) && !digest.IsUnverified", "agrees(digest)"},
 		}},
+		{"sum_copied_reference", checksum + "TestCopiedEffectOfDamageIsNoReference", servedDamage, []patch{
+			{"replication/checksum/verdict.go", "isTrusted := len", "isTrusted := true || len"},
+		}},
+		{"sum_overwritten_replica", checksum + "TestFullCatchUpArchivesAnIntactReplicaBeforeOverwritingIt", "has 0 archives", []patch{
+			{"replication/staging/range_summary.go", "return len(missingHashes) > 0 ||", "return"},
+		}},
+		{"sum_archive_comparison", checksum + "TestArchiveConflictsWithALostRecordInTheLastRange", "expected an error", []patch{
+			{"replication/staging/range_summary.go", "unchangedSum != s.UnchangedSum", "false"},
+		}},
 		{"sum_establishment", checksum + "TestEstablishmentGivesCopiedDamageNoSecondVote", "damage was accepted", []patch{
-			{"replication/checksum/establishment.go", "(c.comparison.hasIndependentVoters() ||", "(true ||"},
+			{"replication/checksum/establishment.go", "c.comparison.hasIndependentVoters() ||", "true ||"},
 		}},
 		{"sum_uncompared_voter", checksum + "TestVotersWithOneSourceGetARecordSumOnlyWithKeepNode", wrongResult, []patch{
-			{"replication/checksum/establishment.go", " && !c.Config.HasUncomparedFormerVoter()", ""},
+			{"replication/checksum/independence.go", " && !c.Config.HasUncomparedFormerVoter()", ""},
 		}},
 		{"sum_concurrent_writes", checksum + "TestRecordSumIsEstablishedUnderWrites", wrongResult, []patch{
 			{"shard/record_sum.go", "s.RecordSum+*settings.SumBase", "*settings.SumBase"},

@@ -44,6 +44,7 @@ type Service struct {
 	budgets    map[string]*bandwidth.Queue
 	permits    *peer.Method
 	summations map[uint64]*summation
+	comparer   *staging.Comparer
 	sums       *peer.Method
 }
 
@@ -57,6 +58,7 @@ func New(config Config) *Service {
 	})
 	s.permits = peer.NewMethod(config.Loop, config.Network, operation.KindPermit, s.servePermit)
 	s.sums = peer.NewMethod(config.Loop, config.Network, operation.KindSum, s.serveSum)
+	s.comparer = config.Staging.NewComparer(config.Network, operation.KindComparison)
 	return s
 }
 

@@ -1,143 +1,94 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	"sunkv/internal/control/inventory"
-	"sunkv/internal/control/operation"
-	"sunkv/internal/platform/eventloop"
-	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
 )
 
-const (
-	// A source is polled every sumPollInterval, and stops its scan sumTimeout after the last poll.
-	sumPollInterval   = 100 * time.Millisecond
-	sumTimeout        = 30 * time.Second
-	maxSummationCount = 256
-)
-
-// summation is a scan of a local source for another node. It sends no record, so a slow link does not delay it.
-type summation struct {
-	// reader belongs to the worker.
-	reader sourceReader
-	result *SumReply
-	timer  eventloop.Timer
-}
-
-func (s *Service) serveSum(message peer.Message, reply func([]byte)) {
-	request := &SumRequest{}
-	if request.UnmarshalVT(message.Payload) != nil {
-		return
-	}
-	current := s.summations[request.SummationId]
-	if current == nil && len(s.summations) < maxSummationCount {
-		current = &summation{reader: sourceReader{id: shard.ID(request.ShardId), archiveID: request.ArchiveId, versions: s.config.Versions}, result: &SumReply{}}
-		current.timer = s.config.Loop.NewTimer(func() { delete(s.summations, request.SummationId) })
-		s.summations[request.SummationId] = current
-		s.continueSummation(request.SummationId, current)
-	}
-	if current == nil {
-		reply(nil)
-		return
-	}
-	current.timer.Reset(sumTimeout)
-	if current.result.IsComplete {
-		// If this reply is lost, the next request starts again.
-		current.timer.Stop()
-		delete(s.summations, request.SummationId)
-	}
-	reply(peer.Marshal(current.result))
-}
-
-func (s *Service) continueSummation(id uint64, current *summation) {
-	reader, isAbandoned := &current.reader, s.summations[id] != current
-	var hasMore bool
-	s.config.Loop.Submit(eventloop.QueueScan, func() (err error) {
-		if reader.snapshot == nil {
-			err = reader.open(s.config.Engine, s.config.Machine, true)
-		}
-		if reader.state != nil && !isAbandoned {
-			err = reader.scanRecords(func([]byte, storage.Record) bool { return true })
-			hasMore = !reader.hasReadAll
-		}
-		if !hasMore {
-			reader.close()
-		}
-		return err
-	}, func() {
-		if hasMore {
-			s.continueSummation(id, current)
-			return
-		}
-		current.result = &SumReply{IsComplete: true, HasState: reader.state != nil, Sum: reader.sum, IsDamaged: reader.isDamaged()}
-		if reader.isDamaged() {
-			s.markDamaged(reader)
-		}
-	})
-}
-
-// SourceSums holds the results of one operation's scans, by inventory.Answer.FormatSelectionID and archive id.
-type SourceSums map[string]*SumReply
-
-// computeSum makes the node of source scan it, unless sums has the result, and sets source.IsDamaged.
-func (o *Operator) computeSum(source inventory.Answer, sums SourceSums) (uint64, error) {
-	s, key := o.service, source.FormatSelectionID()+inventory.FormatArchiveID(source.ArchiveId)
-	if sums[key] == nil {
-		result, err := operation.Await(o.caller, func(done func(*SumReply, error)) {
-			s.pollSum(source, &SumRequest{SummationId: s.config.Loop.Rand().Uint64(), ShardId: source.ShardId, ArchiveId: source.ArchiveId}, done)
-		})
-		if err == nil && !result.HasState {
-			err = errors.New("it holds no complete state of the shard")
-		}
-		if err != nil {
-			return 0, fmt.Errorf("verify the records on node %s: %w", source.Node.Name, err)
-		}
-		sums[key] = result
-	}
-	source.IsDamaged = source.IsDamaged || sums[key].IsDamaged
-	return sums[key].Sum, nil
-}
-
-func (s *Service) pollSum(source inventory.Answer, request *SumRequest, done func(*SumReply, error)) {
-	peer.RetryOnTimeout(s.config.Topology, source.Node.ID, operation.MaxAttemptCount, func(done func(*SumReply, error)) {
-		s.sums.Call(source.Node.ID, peer.ClassReplication, peer.Marshal(request), inventory.QueryTimeout, operation.DecodeReply(done))
-	}, func(result *SumReply, err error) {
-		if err != nil || result.IsComplete {
-			done(result, err)
-		} else {
-			s.config.Loop.NewTimer(func() { s.pollSum(source, request, done) }).Reset(sumPollInterval)
-		}
-	})
-}
-
-// VerifySource scans source, and the other members of candidates that end at the same entry. It returns the first of
-// them that matches its record sum, or else source with IsDamaged. different is one that matches its own sum too, but
-// has other records, or nil.
-func (o *Operator) VerifySource(source inventory.Answer, candidates []inventory.Answer, sums SourceSums) (verified inventory.Answer, different *inventory.Answer, err error) {
+// VerifySource scans source, and compares it with the other answers. If source does not match its record sum, an equally
+// new one that does replaces it, or else it is returned with IsDamaged. different contradicts the result, or is nil.
+func (o *Operator) VerifySource(source inventory.Answer, answers []inventory.Answer, sums SourceSums) (verified inventory.Answer, different *inventory.Answer, err error) {
 	if source.GetIndex() == 0 {
 		return source, nil, nil
 	}
-	sum, err := o.computeSum(source, sums)
-	if err != nil || source.MayBeDamaged() {
+	if _, err = o.computeSum(source, sums); err != nil || source.MayBeDamaged() {
+		return source, nil, err
+	}
+	candidates := slices.DeleteFunc(slices.Clone(answers), func(other inventory.Answer) bool {
+		return other.ShardId != source.ShardId || other.Index == 0 || other.MayBeDamaged() || other.IsInstalling
+	})
+	if source, err = o.replaceDamagedSource(source, candidates, sums); err != nil || source.IsDamaged {
 		return source, nil, err
 	}
 	for _, other := range candidates {
-		if other.ShardId != source.ShardId || other.Index != source.Index || other.Term != source.Term || other.MayBeDamaged() || other.IsInstalling {
+		if other.Node.ID == source.Node.ID || isSuperseded(other, candidates) {
 			continue
 		}
-		switch otherSum, err := o.computeSum(other, sums); {
-		case err != nil:
-			return source, nil, err
-		case other.IsDamaged:
-		case source.IsDamaged:
-			source, sum = other, otherSum
-		case otherSum != sum:
+		if isContradiction, err := o.contradicts(source, other, sums); err != nil {
+			return source, nil, fmt.Errorf("compare the copies on the nodes %s and %s: %w", source.Node.Name, other.Node.Name, err)
+		} else if isContradiction {
 			return source, &other, nil
 		}
 	}
 	return source, nil, nil
+}
+
+func isEquallyNew(a, b inventory.Answer) bool { return a.Index == b.Index && a.Term == b.Term }
+
+func (o *Operator) replaceDamagedSource(source inventory.Answer, candidates []inventory.Answer, sums SourceSums) (inventory.Answer, error) {
+	for _, other := range candidates {
+		if source.IsDamaged && isEquallyNew(source, other) {
+			if _, err := o.computeSum(other, sums); err != nil || !other.IsDamaged {
+				return other, err
+			}
+		}
+	}
+	return source, nil
+}
+
+// isSuperseded reports whether copied is a copy from before a quarantine that two verified replicas have applied.
+func isSuperseded(copied inventory.Answer, candidates []inventory.Answer) bool {
+	verifiedCount := 0
+	for _, other := range candidates {
+		if !other.IsUnverified && other.Config.GetSettings().GetQuarantineVersion() > copied.CopyQuarantineVersion {
+			verifiedCount++
+		}
+	}
+	return copied.Config == nil && verifiedCount >= 2
+}
+
+// contradicts reports whether other differs from the intact source. Damage of other explains a difference, unless other
+// is a replica from which source may have copied its effects.
+func (o *Operator) contradicts(source, other inventory.Answer, sums SourceSums) (bool, error) {
+	if !isEquallyNew(source, other) {
+		if isDifferent, err := o.compareUnchangedRecords(source, other, sums); !isDifferent {
+			return false, err
+		}
+	}
+	sourceSum, _ := o.computeSum(source, sums) // It is cached.
+	otherSum, err := o.computeSum(other, sums)
+	if other.IsDamaged {
+		return other.Config != nil && (source.IsUnverified || source.Config == nil), err
+	}
+	return otherSum != sourceSum || !isEquallyNew(source, other), err
+}
+
+func (o *Operator) compareUnchangedRecords(source, other inventory.Answer, sums SourceSums) (isDifferent bool, err error) {
+	key := [2]string{source.FormatSelectionID(), other.FormatSelectionID()}
+	if sums.comparisons[key] == nil {
+		sums.comparisons[key] = &staging.Comparison{
+			ShardID: shard.ID(source.ShardId), Earlier: staging.StateLocation{Node: other.Node.ID}, Later: staging.StateLocation{Node: source.Node.ID},
+		}
+	}
+	comparison := sums.comparisons[key]
+	for !comparison.IsComplete {
+		if err := o.caller.RunStep(func(done func(error)) { o.service.comparer.CompareRange(comparison, done) }); err != nil {
+			return false, err
+		}
+	}
+	return comparison.IsDifferent, nil
 }

@@ -183,7 +183,7 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 		Config: replica.Config, HasLease: replica.HasLease && !replica.IsFenced, IsOrphan: replica.OrphanOf != 0, Archives: s.DescribeArchives(id),
 		ReplicaId:   replica.Config.FindNode(cmp.Or(replica.OrphanOf, s.config.Topology.Self().ID)).GetReplicaId(),
 		CommitIndex: max(replica.CommitIndex, replica.AppliedIndex), LoggedSettings: s.config.Host.ComputeLoggedSettings(id),
-		IsDamaged: s.config.Staging.IsDamaged(id),
+		IsDamaged: s.config.Staging.IsDamaged(id), IsUnverified: s.config.Staging.IsUnverified(id), CopyQuarantineVersion: s.config.Staging.FindCopyQuarantineVersion(id),
 	}
 	if replicaInfo.UnlistedNodes = s.config.Membership.ListUnlistedCandidates(); query.ListsNamedIds {
 		replicaInfo.NamedIds = s.listNamedIDs(string(query.Name))

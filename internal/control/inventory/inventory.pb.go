@@ -133,9 +133,12 @@ type ReplicaInfo struct {
 	// The term epoch of an applied entry at which the replica had the members of config, or 0.
 	ConfigTermEpoch uint32 `protobuf:"varint,20,opt,name=config_term_epoch,json=configTermEpoch,proto3" json:"config_term_epoch,omitempty"`
 	// The records are known not to match their record sum.
-	IsDamaged     bool `protobuf:"varint,21,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDamaged bool `protobuf:"varint,21,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// The results of staging.Service.IsUnverified and staging.Service.FindCopyQuarantineVersion.
+	IsUnverified          bool   `protobuf:"varint,30,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	CopyQuarantineVersion uint64 `protobuf:"varint,31,opt,name=copy_quarantine_version,json=copyQuarantineVersion,proto3" json:"copy_quarantine_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReplicaInfo) Reset() {
@@ -315,6 +318,20 @@ func (x *ReplicaInfo) GetIsDamaged() bool {
 	return false
 }
 
+func (x *ReplicaInfo) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
+}
+
+func (x *ReplicaInfo) GetCopyQuarantineVersion() uint64 {
+	if x != nil {
+		return x.CopyQuarantineVersion
+	}
+	return 0
+}
+
 // ShardList lists the shards of which a node holds data.
 type ShardList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -395,7 +412,7 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12&\n" +
 	"\x0flists_named_ids\x18\x03 \x01(\bR\rlistsNamedIds\x124\n" +
-	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\x8b\x06\n" +
+	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\xe8\x06\n" +
 	"\vReplicaInfo\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -423,7 +440,9 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\ris_installing\x18\x13 \x01(\bR\fisInstalling\x12*\n" +
 	"\x11config_term_epoch\x18\x14 \x01(\rR\x0fconfigTermEpoch\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x15 \x01(\bR\tisDamaged\"\x8f\x01\n" +
+	"is_damaged\x18\x15 \x01(\bR\tisDamaged\x12#\n" +
+	"\ris_unverified\x18\x1e \x01(\bR\fisUnverified\x126\n" +
+	"\x17copy_quarantine_version\x18\x1f \x01(\x04R\x15copyQuarantineVersion\"\x8f\x01\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +

@@ -66,6 +66,8 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.IsInstalling = m.IsInstalling
 	r.ConfigTermEpoch = m.ConfigTermEpoch
 	r.IsDamaged = m.IsDamaged
+	r.IsUnverified = m.IsUnverified
+	r.CopyQuarantineVersion = m.CopyQuarantineVersion
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Config }); ok {
 			r.Config = vtpb.CloneVT()
@@ -262,6 +264,25 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CopyQuarantineVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyQuarantineVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.IsUnverified {
+		i--
+		if m.IsUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsDamaged {
 		i--
@@ -669,6 +690,12 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if m.IsDamaged {
 		n += 3
+	}
+	if m.IsUnverified {
+		n += 3
+	}
+	if m.CopyQuarantineVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyQuarantineVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1413,6 +1440,45 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDamaged = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnverified = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyQuarantineVersion", wireType)
+			}
+			m.CopyQuarantineVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyQuarantineVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,6 +50,13 @@ func TestRecoveryFindsDamageOfTheNewestReplica(t *testing.T) {
 			f.damageRecord(f.createOlderCopy(0), f.Node("virginia"), change)
 			f.expectSourceSelection("tokyo-1")
 		})
+		t.Run(name+" of a wrong apply", func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			id := f.createOlderCopy(0)
+			f.damageRecord(id, f.Node("virginia"), change)
+			f.updateRecordSum(id, f.Node("virginia"))
+			f.expectSourceSelection("tokyo-1")
+		})
 	}
 }
 
@@ -157,13 +164,18 @@ func TestRecoveryAcceptsConsistentOlderCopies(t *testing.T) {
 	}
 }
 
-func TestRecoveryReadsNoOlderCopy(t *testing.T) {
+func TestRecoveryTransfersNoKeysOfAnOlderCopy(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	id := f.createOlderCopy(1000)
+	id, holder, sentBytes := f.createOlderCopy(1000), f.Node("tokyo").ID(), 0
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
-		return packet.Class != peer.ClassBulk || packet.From != f.Node("tokyo").ID() || f.hasStoredFence("virginia", id)
+		if packet.Class == peer.ClassBulk && (packet.From == holder || packet.To == holder) && !f.hasStoredFence("virginia", id) {
+			sentBytes += len(packet.Payload)
+		}
+		return true
 	})
-	f.expectIntactRecovery()
+	if f.expectIntactRecovery(); sentBytes == 0 || sentBytes > 1000 {
+		t.Errorf("the node of the copy exchanged %d bytes before the fence, expected 1 to 1000", sentBytes)
+	}
 }
 
 func TestRecoveryUsesADamagedLastCopyOnlyOnRequest(t *testing.T) {

@@ -16,6 +16,7 @@ const (
 	KindArchiveDeletion
 	KindRelay
 	KindSum
+	KindComparison
 )
 
 // unmarshaler is a pointer to a generated protobuf message.

@@ -132,7 +132,7 @@ func (o *Operator) runRecovery(plan shardPlan, requestedRegions []string) (admin
 		err = o.waitForVerifiedQuorum(plan, creation.Voters)
 	}
 	if err == nil {
-		err = o.verifySource(&plan, backup.SourceSums{})
+		err = o.verifySource(&plan, backup.NewSourceSums())
 	}
 	if err != nil {
 		return adminapi.Restored{}, err

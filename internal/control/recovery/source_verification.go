@@ -25,7 +25,7 @@ func (o *Operator) verifySource(plan *shardPlan, sums backup.SourceSums) error {
 func (o *Operator) verifyCatalogSources(lostShards []lostSystemShard) error {
 	const advice = "stop the node whose copy must not be used, and run the recovery again"
 	for index, lost := range lostShards {
-		source, different, err := o.backup.VerifySource(lost.source, lost.replicaInfos, backup.SourceSums{})
+		source, different, err := o.backup.VerifySource(lost.source, lost.replicaInfos, backup.NewSourceSums())
 		switch lostShards[index].source = source; {
 		case err != nil:
 			return err

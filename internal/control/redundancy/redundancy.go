@@ -56,7 +56,7 @@ func StartChecker(config Config) *Checker {
 // An excluded or superseded copy always needs one: it is also deleted just after a start, when this node knows of no failure yet.
 func (c *Checker) isCopyRedundant(copied staging.Copy) bool {
 	isConfirmed, isKnown := c.copies[copied.ID]
-	if isConfirmed || !copied.IsExcluded && !copied.IsDamaged && !c.config.MayLackQuorum() {
+	if isConfirmed || !copied.IsExcluded && !copied.MayBeDamaged && !c.config.MayLackQuorum() {
 		return true
 	}
 	if !isKnown && len(c.copies) < maxCopyCount {

@@ -14,7 +14,7 @@ import (
 func (s *Services) createChecksum() {
 	config := s.config
 	s.Checksum = checksum.New(checksum.Config{
-		Loop: config.Loop, Network: config.Network, Topology: s.Topology, Liveness: s.Liveness,
+		Loop: config.Loop, Network: config.Network, Engine: s.Snapshots, Topology: s.Topology, Liveness: s.Liveness,
 		Host: s.Host, Copier: s.Staging, Logger: config.Logger,
 		Resolve: func(name string, forceRefresh bool, done func(shard.ID, topology.NodeID, error)) {
 			s.Router.Resolve(name, forceRefresh, func(location router.Location, err error) {

@@ -91,7 +91,7 @@ func (c *check) finishPass(comparison *Comparison) {
 func (c *check) finishEqualPass() {
 	s, comparison, kept := c.service, c.comparison, c.findRequestedDigest()
 	update, result, reason := &SettingsUpdate{}, adminapi.CheckEqual, ""
-	hasRecordSum := c.addSumBase(update)
+	isConfirmed := c.addSumBase(update)
 	missing := slices.DeleteFunc(comparison.listMissingMembers(), func(member *shard.Member) bool { return !member.IsVoter() && !s.divergent[c.request.Name] })
 	if len(missing) == 0 {
 		delete(s.divergent, c.request.Name)
@@ -107,9 +107,9 @@ func (c *check) finishEqualPass() {
 		result = adminapi.CheckRepaired
 	case c.request.KeepNode != "" && kept == nil:
 		result, reason = adminapi.CheckIncomplete, fmt.Sprintf("the replicas are equal, and the node to keep, %q, has none: see sunkv shard copies for its archives", c.request.KeepNode)
-	case !hasRecordSum:
+	case !isConfirmed:
 		s.schedule.unverifiableShards[c.id] = true
-		result, reason = adminapi.CheckUnverified, "the replicas agree, but may all be copies of one, because a silent voter was replaced before the shard had a record sum: --keep NODE confirms them"
+		result, reason = adminapi.CheckUnverified, "the replicas agree, but may all be copies of one, because a silent voter was replaced without a comparison: --keep NODE confirms them"
 	}
 	c.updateSettings(comparison, update, func(bool) { c.finish(result, reason) })
 }
@@ -139,7 +139,7 @@ func (c *check) quarantineAndRepair() {
 		reference, err = kept, nil
 	}
 	switch {
-	case errors.Is(err, errAllDamaged):
+	case errors.Is(err, errAllDamaged), errors.Is(err, errOnlyCopies):
 		update.QuarantinedReplicas = listReplicaIDs(comparison.Digests)
 	case err != nil:
 		update.QuarantinedReplicas = listReplicaIDs(comparison.Config.Members)

@@ -422,10 +422,12 @@ type SettingsUpdate struct {
 	// Replaces that of the settings, unless it is 0.
 	KeptReplica uint64 `protobuf:"varint,5,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
 	// Begins this epoch, unless it has begun. With sum_base, completes it instead.
-	SumEpoch      uint64  `protobuf:"varint,6,opt,name=sum_epoch,json=sumEpoch,proto3" json:"sum_epoch,omitempty"`
-	SumBase       *uint64 `protobuf:"fixed64,7,opt,name=sum_base,json=sumBase,proto3,oneof" json:"sum_base,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SumEpoch uint64  `protobuf:"varint,6,opt,name=sum_epoch,json=sumEpoch,proto3" json:"sum_epoch,omitempty"`
+	SumBase  *uint64 `protobuf:"fixed64,7,opt,name=sum_base,json=sumBase,proto3,oneof" json:"sum_base,omitempty"`
+	// Unless it is 0 or was reported before, quarantines all members, whatever base_version is.
+	ConflictingArchive uint64 `protobuf:"fixed64,8,opt,name=conflicting_archive,json=conflictingArchive,proto3" json:"conflicting_archive,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SettingsUpdate) Reset() {
@@ -503,6 +505,13 @@ func (x *SettingsUpdate) GetSumEpoch() uint64 {
 func (x *SettingsUpdate) GetSumBase() uint64 {
 	if x != nil && x.SumBase != nil {
 		return *x.SumBase
+	}
+	return 0
+}
+
+func (x *SettingsUpdate) GetConflictingArchive() uint64 {
+	if x != nil {
+		return x.ConflictingArchive
 	}
 	return 0
 }
@@ -601,7 +610,7 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\fis_requested\x18\x05 \x01(\bR\visRequested\"@\n" +
 	"\x06Permit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1b\n" +
-	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\x9b\x02\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xcc\x02\n" +
 	"\x0eSettingsUpdate\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x121\n" +
@@ -609,7 +618,8 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\x11released_replicas\x18\x04 \x03(\x04R\x10releasedReplicas\x12!\n" +
 	"\fkept_replica\x18\x05 \x01(\x04R\vkeptReplica\x12\x1b\n" +
 	"\tsum_epoch\x18\x06 \x01(\x04R\bsumEpoch\x12\x1e\n" +
-	"\bsum_base\x18\a \x01(\x06H\x00R\asumBase\x88\x01\x01B\v\n" +
+	"\bsum_base\x18\a \x01(\x06H\x00R\asumBase\x88\x01\x01\x12/\n" +
+	"\x13conflicting_archive\x18\b \x01(\x06R\x12conflictingArchiveB\v\n" +
 	"\t_sum_base\"O\n" +
 	"\rSettingsReply\x12\x1d\n" +
 	"\n" +

@@ -150,6 +150,7 @@ func (m *SettingsUpdate) CloneVT() *SettingsUpdate {
 	r.BaseVersion = m.BaseVersion
 	r.KeptReplica = m.KeptReplica
 	r.SumEpoch = m.SumEpoch
+	r.ConflictingArchive = m.ConflictingArchive
 	if rhs := m.QuarantinedReplicas; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -572,6 +573,12 @@ func (m *SettingsUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConflictingArchive != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConflictingArchive))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.SumBase != nil {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.SumBase))
@@ -860,6 +867,9 @@ func (m *SettingsUpdate) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SumEpoch))
 	}
 	if m.SumBase != nil {
+		n += 9
+	}
+	if m.ConflictingArchive != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1877,6 +1887,16 @@ func (m *SettingsUpdate) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.SumBase = &v
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictingArchive", wireType)
+			}
+			m.ConflictingArchive = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConflictingArchive = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

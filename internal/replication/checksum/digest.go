@@ -85,17 +85,21 @@ func (s *Service) serveDigest(message peer.Message, reply func([]byte)) {
 
 // computeDigest calls done once, with an encoded Digest or with nothing.
 func (s *Service) computeDigest(request *DigestRequest, done func([]byte)) {
-	if request.BytesPerSecond > 0 && len(s.scans) >= maxScanCount {
+	id := shard.ID(request.ShardId)
+	if s.awaitedShards[id] || request.BytesPerSecond > 0 && len(s.scans) >= maxScanCount {
 		done(nil)
 		return
 	}
+	s.awaitedShards[id] = true
 	var timer eventloop.Timer
-	cancel := s.config.Host.CallAtIndex(shard.ID(request.ShardId), request.Index, func() {
+	cancel := s.config.Host.CallAtIndex(id, request.Index, func() {
 		timer.Stop()
+		delete(s.awaitedShards, id)
 		s.startScan(request, done)
 	})
 	timer = s.config.Loop.NewTimer(func() {
 		cancel()
+		delete(s.awaitedShards, id)
 		done(nil)
 	})
 	timer.Reset(indexTimeout)

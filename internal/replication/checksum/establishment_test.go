@@ -161,15 +161,18 @@ func TestVotersWithOneSourceGetARecordSumOnlyWithKeepNode(t *testing.T) {
 	former := f.voters[1]
 	f.voters[1] = f.outsider
 	f.runCheck("", adminapi.CheckUnverified)
-	f.Boot(former)
 	f.RunFor(2 * time.Minute)
-	f.expectArchive(former, originalValue, false)
 	leader := f.FindLeader(f.id)
 	expected := leader.Checksum.Stats().CheckedBytes
 	if f.RunFor(5 * time.Minute); leader.Checksum.Stats().CheckedBytes != expected || !f.lacksRecordSum(leader) {
 		t.Errorf("the statistics are %+v, expected no record sum and CheckedBytes %d", leader.Checksum.Stats(), expected)
 	}
+	f.Boot(former)
+	f.RunFor(2 * time.Minute)
+	f.expectArchive(former, originalValue, false)
+	f.expectRefusedReads()
 	f.runCheck(f.voters[0].Self.Name, adminapi.CheckEqual)
+	f.WaitUntil("the new voter is verified", 10*time.Second, func() bool { return !f.outsider.Staging.IsUnverified(f.id) })
 	f.expectRecordSums()
 }
 
@@ -182,16 +185,6 @@ func TestUncomparedVoterIsArchivedWhenItsNodeIsAddedAgain(t *testing.T) {
 		return f.FindLeader(f.id).Host.Progress(f.id, f.voters[1].ID()).IsCaughtUp
 	})
 	f.expectArchive(f.voters[1], originalValue, false)
-}
-
-func TestSilentVoterOfAShardWithARecordSumLeavesNoArchive(t *testing.T) {
-	f := newCatchUpFixture(t)
-	f.catchUpWithoutSecondVoter()
-	f.replaceSecondVoter()
-	f.runCheck("", adminapi.CheckEqual)
-	f.Boot(f.voters[1])
-	f.WaitUntil("the former voter has a retained copy", time.Minute, func() bool { return f.voters[1].Staging.HasCopy(f.id) })
-	f.expectNoArchive(f.voters[1])
 }
 
 func TestKeepAcceptsRecordsThatDoNotMatchTheirSum(t *testing.T) {

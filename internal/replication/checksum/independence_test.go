@@ -1,6 +1,7 @@
 package checksum_test
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -89,4 +90,46 @@ func TestVoterIsVerifiedSoonAfterItsCatchUp(t *testing.T) {
 	f.applyWrongly(f.voters[1], "modified")
 	f.runCheck("", adminapi.CheckRepaired)
 	f.expectRepaired()
+}
+
+func TestFullCatchUpArchivesAnIntactReplicaBeforeOverwritingIt(t *testing.T) {
+	f := newFullCatchUpFixture(t)
+	f.copyWrongApply()
+	f.expectArchive(f.voters[2], originalValue, false)
+	f.RunFor(70 * time.Second)
+	f.expectNoDamagedReply(f.outsider)
+	f.Boot(f.voters[1])
+	f.RunFor(10 * time.Second)
+	f.expectOperatorDecision()
+}
+
+// The damaged voter skips a write, and its delta has neither that write nor the damaged record, so it matches.
+func TestCopiedEffectOfDamageIsNoReference(t *testing.T) {
+	f := newShortLogFixture(t)
+	f.MustRun(f.outsider, "SADD", "{a}set", "member")
+	f.RunFor(3 * time.Second)
+	f.Kill(f.voters[2])
+	batch := f.voters[0].Engine.NewBatch()
+	err := storage.ScanRecords(f.voters[0].Engine, uint64(f.id), nil, func(key []byte, _ storage.Record) bool {
+		if bytes.HasSuffix(key, []byte("set")) {
+			batch.Delete(storage.AppendShardKey(nil, storage.PrefixData, uint64(f.id), key))
+		}
+		return true
+	})
+	if err := errors.Join(err, batch.Commit(true)); err != nil {
+		t.Fatal(err)
+	}
+	f.MustRun(f.outsider, "SUNIONSTORE", "{a}union", "{a}set")
+	f.truncateLog("{a}other")
+	f.catchUpWithoutSecondVoter()
+	f.RunFor(2 * time.Minute)
+	if reply, err := f.Run(f.outsider, "SCARD", "{a}union"); err == nil {
+		t.Fatalf("damage was served: SCARD returned %q without the intact voter, expected an error", reply)
+	}
+	f.Boot(f.voters[1])
+	f.RunFor(10 * time.Second)
+	f.runCheck("", adminapi.CheckRepaired)
+	if reply := f.MustRun(f.outsider, "SCARD", "{a}union"); reply != ":1\r\n" {
+		t.Errorf("SCARD returned %q, expected 1", reply)
+	}
 }

@@ -13,12 +13,12 @@ import (
 const maxVerifierCheckCount = 16
 
 // verification compares a learner with the voters, at the leader. A learner's records are a copy of one member's, so
-// without it a wrong apply at that member could gain a majority. It reads no record if the shard has a record sum.
+// without it a wrong apply at that member could gain a majority. It reads no record if independent voters have its record sum.
 type verification struct {
-	id              shard.ID
-	term, replicaID uint64
-	isComplete      bool
-	onComplete      func()
+	id                      shard.ID
+	term, replicaID         uint64
+	isComplete, wasRepeated bool
+	onComplete              func()
 	// uncomparedIDs is the result of Comparison.listUncomparedVoters.
 	uncomparedIDs []uint64
 }
@@ -69,6 +69,7 @@ func (v *verifier) isActive(current *verification) bool {
 }
 
 func (v *verifier) repeatComparison(current *verification) {
+	current.wasRepeated = true
 	v.service.runAfter(retryInterval, func() { v.startComparison(current) })
 }
 
@@ -82,15 +83,21 @@ func (v *verifier) startComparison(current *verification) {
 	case leader.Config.IsQuarantined(current.replicaID) || !s.config.Host.Progress(current.id, learner.Node()).IsCaughtUp:
 		v.repeatComparison(current)
 	case leader.HasRecordSum:
-		s.collectDigests(leader, &DigestRequest{ShardId: uint64(current.id)}, func(comparison *Comparison) {
-			if serving := comparison.listDigests(comparison.isServing); len(serving) > 0 && !areEqual(serving) {
-				v.startCheck(current, leader.Config)
-			} else {
-				v.finishComparison(current, comparison)
-			}
-		})
+		s.collectDigests(leader, &DigestRequest{ShardId: uint64(current.id)}, func(comparison *Comparison) { v.receiveSums(current, comparison) })
 	default:
 		v.startCheck(current, leader.Config)
+	}
+}
+
+// receiveSums asks for a scan if the sums differ, or if the voters that have answered twice may have one damaged source.
+func (v *verifier) receiveSums(current *verification, comparison *Comparison) {
+	switch isIndependent := comparison.hasIndependentVoters(); {
+	case isIndependent && areEqual(comparison.listDigests(comparison.isServing)):
+		v.finishComparison(current, comparison)
+	case !isIndependent && !current.wasRepeated:
+		v.repeatComparison(current)
+	default:
+		v.startCheck(current, comparison.Config)
 	}
 }
 
@@ -117,7 +124,8 @@ func (v *verifier) finishComparison(current *verification, comparison *Compariso
 		digest := comparison.findDigest(member.GetReplicaId())
 		return digest != nil && comparison.isServing(digest)
 	}
-	if comparison == nil || !hasAnswered(comparison.Config.FindReplica(current.replicaID)) ||
+	status, _ := v.service.config.Host.Status(current.id)
+	if comparison == nil || status.Config.IsQuarantined(current.replicaID) || !hasAnswered(comparison.Config.FindReplica(current.replicaID)) ||
 		!v.hasEnoughAnswers(comparison.Config, hasAnswered) || !areEqual(comparison.listDigests(comparison.isServing)) {
 		v.repeatComparison(current)
 		return

@@ -2,6 +2,7 @@ package checksum_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"sunkv/internal/replication/checksum"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -118,4 +120,24 @@ func TestCopyVerifiesItselfWhenItIsDue(t *testing.T) {
 		t.Fatal("the copy was deleted before it was due")
 	}
 	f.WaitUntil("the damaged copy is deleted", 3*time.Minute, func() bool { return !f.outsider.Staging.HasCopy(f.id) })
+}
+
+func TestReturnedCopyVerifiesItselfSoon(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.stageFrom(f.voters[0])
+	f.replaceValue(f.outsider, "modified", 0)
+	f.Restart(f.outsider)
+	f.RunFor(5 * time.Second)
+	f.addLearner(f.outsider)
+	f.SetReaders(f.id, f.outsider)
+	f.RunFor(5 * time.Second)
+	reply := f.MustRun(f.outsider, "GET", "{a}key")
+	f.RunFor(time.Minute)
+	f.expectNoDamagedReply(f.outsider)
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/replica_serves_undetected_damage.md", func() error {
+		if !strings.Contains(reply, originalValue) {
+			return fmt.Errorf("GET returned %q before the first scan, expected %q", reply, originalValue)
+		}
+		return nil
+	})
 }

@@ -40,6 +40,7 @@ func (s *Service) quarantineIfDamaged(id shard.ID) {
 // has coordinated the repair.
 func (s *Service) trackQuarantine(id shard.ID) {
 	status, exists := s.config.Host.Status(id)
+	s.announceRepair(id, status)
 	if len(status.Config.GetSettings().GetQuarantinedReplicas()) > 0 {
 		s.quarantinedShards[id] = true
 		s.handOffIfQuarantined(id)

@@ -44,6 +44,8 @@ type schedule struct {
 	unsummedShards map[shard.ID]bool
 	// unverifiableShards holds those whose check has ended as adminapi.CheckUnverified, which a repetition cannot change.
 	unverifiableShards map[shard.ID]bool
+	// scannedShards holds the unverified replicas for which a check was queued.
+	scannedShards map[shard.ID]bool
 }
 
 func (s *schedule) start(service *Service) {
@@ -53,7 +55,7 @@ func (s *schedule) start(service *Service) {
 		periodic:       newCheckQueue(service, 1),
 		establishments: newCheckQueue(service, establishmentCount),
 		repairs:        newCheckQueue(service, 1),
-		changedShards:  map[shard.ID]bool{}, unsummedShards: map[shard.ID]bool{}, unverifiableShards: map[shard.ID]bool{},
+		changedShards:  map[shard.ID]bool{}, unsummedShards: map[shard.ID]bool{}, unverifiableShards: map[shard.ID]bool{}, scannedShards: map[shard.ID]bool{},
 	}
 	s.cursor = s.computeCursor()
 	s.timer.Reset(scanInterval)
@@ -98,8 +100,9 @@ func (s *schedule) queueDueShards() {
 			s.periodic.add(string(status.Config.Name))
 		}
 		s.trackShard(id)
+		s.service.announceRepair(id, status)
 		return true
-	}, func() {})
+	}, s.service.startArchiveComparisons)
 	for _, name := range slices.Sorted(maps.Keys(s.service.divergent)) {
 		s.repairs.add(name)
 	}
@@ -119,6 +122,7 @@ func (s *schedule) trackShard(id shard.ID) {
 		delete(s.unverifiableShards, id)
 	}
 	if !s.unsummedShards[id] && !s.service.config.Copier.IsUnverified(id) {
+		delete(s.scannedShards, id)
 		return
 	}
 	if len(s.changedShards) == 0 {
@@ -134,17 +138,17 @@ func (s *schedule) verifyChangedShards() {
 	eventloop.VisitInBatches(service.config.Loop, ids, func(id shard.ID) {
 		status, exists := service.config.Host.Status(id)
 		switch {
-		case !exists || status.Leader == 0 || service.quarantinedShards[id] || !service.areVotersUp(status.Config):
+		case !exists || status.Leader == 0 || service.quarantinedShards[id]:
 		case !status.HasRecordSum:
-			if status.IsLeader && !s.unverifiableShards[id] {
+			if status.IsLeader && !s.unverifiableShards[id] && service.areVotersUp(status.Config) {
 				s.establishments.add(string(status.Config.Name))
 			}
-		case !service.config.Copier.IsUnverified(id) || !status.Config.FindNode(service.config.Topology.Self().ID).IsVoter():
+		case !service.config.Copier.IsUnverified(id):
 		case startedCount >= maxVerificationCount:
 			s.trackShard(id)
 		default:
 			startedCount++
-			service.verifyCopiedVoter(status)
+			service.verifyCopiedReplica(status)
 		}
 	})
 }

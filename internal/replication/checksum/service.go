@@ -18,6 +18,7 @@ import (
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
+	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
 
@@ -29,6 +30,9 @@ const (
 	kindSettings
 	kindRelay
 	kindPoll
+	kindArchiveComparison
+	kindRepairAnnouncement
+	kindRepairConfirmation
 )
 
 // maxRequestedCount bounds the operators' checks that run, and maxReportCount those whose reports are kept.
@@ -52,6 +56,7 @@ type Host interface {
 type Config struct {
 	Loop     eventloop.Loop
 	Network  peer.Network
+	Engine   storage.Engine
 	Topology topology.Topology
 	Liveness *liveness.Monitor
 	Host     Host
@@ -67,6 +72,8 @@ type Service struct {
 	compare, digest, poll, rebuild, permit, settings *peer.Method
 	schedule                                         schedule
 	verifier                                         verifier
+	relayNetwork                                     peer.Network
+	comparer                                         *staging.Comparer
 	// scans holds the scans of local replicas by DigestRequest.ScanId.
 	scans    map[uint64]*memberScan
 	rebuilds map[shard.ID]*rebuild
@@ -74,6 +81,13 @@ type Service struct {
 	quarantinedShards map[shard.ID]bool
 	// These hold the shards for which handOffIfQuarantined or quarantineIfDamaged is scheduled.
 	pendingHandoffs, pendingQuarantines map[shard.ID]bool
+	// awaitedShards holds the replicas with a pending Host.CallAtIndex.
+	awaitedShards map[shard.ID]bool
+	// comparedArchives holds the ids of the archives whose comparison has ended, or is among the archiveComparisonCount running ones.
+	comparedArchives       map[uint64]bool
+	archiveComparisonCount int
+	// announcements holds the shards that this node leads, and whose quarantine has ended.
+	announcements map[shard.ID]*repairAnnouncement
 	// requested holds the last check that an operator started here, by shard name.
 	requested map[string]*check
 	// divergent holds the shards in which a check of this node found a difference, until a later one finds none.
@@ -86,7 +100,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, rebuilds: map[shard.ID]*rebuild{}, requested: map[string]*check{}, divergent: map[string]bool{},
 		quarantinedShards: map[shard.ID]bool{}, pendingHandoffs: map[shard.ID]bool{}, pendingQuarantines: map[shard.ID]bool{},
-		scans: map[uint64]*memberScan{},
+		scans: map[uint64]*memberScan{}, awaitedShards: map[shard.ID]bool{}, comparedArchives: map[uint64]bool{}, announcements: map[shard.ID]*repairAnnouncement{},
 	}
 	relayNetwork := peer.NewRelayNetwork(config.Network, config.Topology, kindRelay)
 	s.compare = peer.NewMethod(config.Loop, relayNetwork, kindCompare, s.serveComparison)
@@ -95,6 +109,9 @@ func New(config Config) *Service {
 	s.permit = peer.NewMethod(config.Loop, config.Network, kindPermit, s.servePermit)
 	s.settings = peer.NewMethod(config.Loop, relayNetwork, kindSettings, s.serveSettingsUpdate)
 	s.poll = peer.NewMethod(config.Loop, relayNetwork, kindPoll, s.servePoll)
+	s.relayNetwork, s.comparer = relayNetwork, config.Copier.NewComparer(relayNetwork, kindArchiveComparison)
+	relayNetwork.Handle(kindRepairAnnouncement, s.receiveRepairAnnouncement)
+	relayNetwork.Handle(kindRepairConfirmation, s.receiveRepairConfirmation)
 	config.Copier.OnDamageChange(s.quarantineIfDamaged)
 	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
 	config.Host.Observe(s)

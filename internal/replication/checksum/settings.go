@@ -54,6 +54,7 @@ func (s *Service) serveSettingsUpdate(message peer.Message, reply func([]byte)) 
 	}
 	current := cmp.Or(status.Config.Settings, &shard.Settings{})
 	next := current.CloneVT()
+	update.applyArchiveConflict(status.Config, next)
 	update.applyQuarantine(status.Config, next)
 	update.applySumEpoch(next)
 	isApplied := proto.Equal(next, current)
@@ -78,8 +79,20 @@ func (u *SettingsUpdate) applyQuarantine(config *shard.Config, settings *shard.S
 		settings.QuarantinedReplicas, settings.KeptReplica = ids, keptID
 		settings.QuarantineVersion++
 	}
+}
+
+// applyArchiveConflict makes u quarantine all members while an archive contradicts them, until an operator keeps one.
+func (u *SettingsUpdate) applyArchiveConflict(config *shard.Config, settings *shard.Settings) {
+	if u.ConflictingArchive != 0 {
+		if u.BaseVersion = settings.QuarantineVersion; !slices.Contains(settings.ReportedArchives, u.ConflictingArchive) {
+			settings.ConflictingArchive, settings.ReportedArchives = u.ConflictingArchive, append(settings.ReportedArchives, u.ConflictingArchive)
+		}
+	}
 	if u.KeptReplica != 0 {
 		settings.ConflictingArchive = 0
+		settings.OverruledReplicas = slices.DeleteFunc(slices.Clone(settings.UncomparedReplicas), func(id uint64) bool { return config.FindReplica(id).IsVoter() })
+	} else if settings.ConflictingArchive != 0 {
+		u.QuarantinedReplicas, u.ReleasedReplicas, settings.KeptReplica = listReplicaIDs(config.Members), nil, 0
 	}
 }
 

@@ -8,7 +8,10 @@ import (
 	"sunkv/internal/shard"
 )
 
-var errAllDamaged = errors.New("no replica that answered matches its record sum")
+var (
+	errAllDamaged = errors.New("no replica that answered matches its record sum")
+	errOnlyCopies = errors.New("every replica that matches its record sum has copied records, possibly from a damaged one")
+)
 
 // findDigest returns nil if the replica has not answered.
 func (c *Comparison) findDigest(replicaID uint64) *Digest {
@@ -87,10 +90,13 @@ func (c *Comparison) selectReference(formatNode func(*Digest) string) (reference
 	}
 	// An earlier check or an operator has decided against the quarantined replicas, so they cannot outvote the others.
 	serving := c.listDigests(func(digest *Digest) bool { return c.isIntact(digest) && c.isServing(digest) })
-	if areEqual(serving) && (areEqual(intact) || slices.ContainsFunc(serving, c.isVoter)) {
+	isTrusted := len(intact) == len(c.Digests) || slices.ContainsFunc(serving, (*Digest).isVerified)
+	if isTrusted && areEqual(serving) && (areEqual(intact) || slices.ContainsFunc(serving, c.isVoter)) {
 		return serving[0], areEqual(intact), nil
 	}
-	reference, err = c.selectMajority(intact, formatNode)
+	if reference, err = c.selectMajority(intact, formatNode); err != nil && areEqual(intact) && !slices.ContainsFunc(intact, (*Digest).isVerified) {
+		err = errOnlyCopies
+	}
 	return reference, areEqual(intact), err
 }
 
@@ -98,16 +104,15 @@ func (c *Comparison) selectReference(formatNode func(*Digest) string) (reference
 // predates the record sum. A voter with an unverified copy may have that from its source, and so outvotes nobody.
 func (c *Comparison) selectMajority(intact []*Digest, formatNode func(*Digest) string) (*Digest, error) {
 	for _, candidate := range intact {
-		// The record sum of a damaged voter still says what its records should be.
+		// A damaged voter with the same record sum has made the same writes.
 		agrees := func(digest *Digest) bool {
 			return digest.equals(candidate) || digest.HasRecordSum && digest.RecordSum == candidate.RecordSum
 		}
 		if !c.hasMajority(agrees) {
 			continue
 		}
-		isIndependent := c.hasMajority(func(digest *Digest) bool { return agrees(digest) && !digest.IsUnverified })
-		if index := slices.IndexFunc(intact, candidate.differsFrom); index >= 0 && !isIndependent {
-			return nil, fmt.Errorf("%s differs from a majority in which a voter has copied records, and may have copied damage", formatNode(intact[index]))
+		if !c.hasMajority(func(digest *Digest) bool { return agrees(digest) && !digest.IsUnverified }) {
+			return nil, fmt.Errorf("%s is in a majority in which a voter has copied records, and may have copied damage", formatNode(candidate))
 		}
 		return candidate, nil
 	}

@@ -236,7 +236,7 @@ func (h *Host) destroyGroup(g *group) {
 	if g.IsInitialized() {
 		isQuarantined, isUncompared := g.State().Config.IsQuarantined(g.ID()), g.BuildTombstone().Config.IsUncompared(g.ID())
 		if isQuarantined || g.disposal == archiveRecords || isUncompared {
-			job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(g.State()))
+			job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(g.State(), isUncompared && !isQuarantined))
 		}
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(h.findRetainedState(g)))
 	}

@@ -55,7 +55,7 @@ type logWriter struct {
 func (h *Host) queueLogWrite(g *group, write *replica.LogWrite) {
 	job := logJob{group: g, write: write}
 	if write.ArchivedState != nil {
-		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(write.ArchivedState))
+		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(write.ArchivedState, false))
 	}
 	if write.IsInstall {
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareInstall(g.id))

@@ -55,18 +55,18 @@ func (s *Service) setArchive(archive *Archive) {
 }
 
 // PrepareArchive implements shard.Copier.
-func (s *Service) PrepareArchive(state *shard.State) func(storage.Batch) {
+func (s *Service) PrepareArchive(state *shard.State, isUncompared bool) func(storage.Batch) {
 	config := state.Config
 	if config.Phase() != shard.Phase_PHASE_SERVING {
 		return func(storage.Batch) {}
 	}
 	archive := &Archive{
 		Id: s.config.Loop.Rand().Uint64()>>1 + 1, ShardId: config.Id, Name: config.Name, Index: state.Index, IndexOffset: state.TxnIndex() - state.Index,
-		TimestampMs: state.TimestampMs, AllowedRegions: config.GetSettings().GetAllowedRegions(),
+		TimestampMs: state.TimestampMs, AllowedRegions: config.GetSettings().GetAllowedRegions(), IsUncompared: isUncompared, TermEpoch: shard.ComputeTermEpoch(state.Term),
 		ExpectedSum: state.FindRecordSum(),
 	}
 	s.config.Logger.Warn("archiving the records of a replica that differs or was not compared",
-		"shard", string(config.Name), "archive", fmt.Sprintf("%016x", archive.Id))
+		"shard", string(config.Name), "archive", fmt.Sprintf("%016x", archive.Id), "needs_comparison", isUncompared)
 	s.setArchive(archive)
 	return func(batch storage.Batch) { batch.Put(encodeArchiveKey(archive.Id), peer.Marshal(archive)) }
 }

@@ -40,6 +40,10 @@ type Archive struct {
 	// Until is_complete, the records from next_key on are only under storage.PrefixData.
 	IsComplete bool   `protobuf:"varint,9,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	NextKey    []byte `protobuf:"bytes,10,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// The replica was in shard.Settings.uncompared_replicas, and not quarantined.
+	IsUncompared bool `protobuf:"varint,11,opt,name=is_uncompared,json=isUncompared,proto3" json:"is_uncompared,omitempty"`
+	// That of the entry at index.
+	TermEpoch uint32 `protobuf:"varint,12,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
 	// The sum of the hashes of the records that are archived so far, and the replica's record sum if that was established.
 	RecordSum     uint64  `protobuf:"fixed64,13,opt,name=record_sum,json=recordSum,proto3" json:"record_sum,omitempty"`
 	ExpectedSum   *uint64 `protobuf:"fixed64,14,opt,name=expected_sum,json=expectedSum,proto3,oneof" json:"expected_sum,omitempty"`
@@ -147,6 +151,20 @@ func (x *Archive) GetNextKey() []byte {
 	return nil
 }
 
+func (x *Archive) GetIsUncompared() bool {
+	if x != nil {
+		return x.IsUncompared
+	}
+	return false
+}
+
+func (x *Archive) GetTermEpoch() uint32 {
+	if x != nil {
+		return x.TermEpoch
+	}
+	return 0
+}
+
 func (x *Archive) GetRecordSum() uint64 {
 	if x != nil {
 		return x.RecordSum
@@ -165,7 +183,7 @@ var File_internal_replication_staging_archive_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_archive_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/archive.proto\x12\rsunkv.staging\"\x8c\x03\n" +
+	"*internal/replication/staging/archive.proto\x12\rsunkv.staging\"\xc4\x03\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12\x12\n" +
@@ -179,11 +197,14 @@ const file_internal_replication_staging_archive_proto_rawDesc = "" +
 	"\vis_complete\x18\t \x01(\bR\n" +
 	"isComplete\x12\x19\n" +
 	"\bnext_key\x18\n" +
-	" \x01(\fR\anextKey\x12\x1d\n" +
+	" \x01(\fR\anextKey\x12#\n" +
+	"\ris_uncompared\x18\v \x01(\bR\fisUncompared\x12\x1d\n" +
+	"\n" +
+	"term_epoch\x18\f \x01(\rR\ttermEpoch\x12\x1d\n" +
 	"\n" +
 	"record_sum\x18\r \x01(\x06R\trecordSum\x12&\n" +
 	"\fexpected_sum\x18\x0e \x01(\x06H\x00R\vexpectedSum\x88\x01\x01B\x0f\n" +
-	"\r_expected_sumJ\x04\b\v\x10\fJ\x04\b\f\x10\rB$Z\"sunkv/internal/replication/stagingb\x06proto3"
+	"\r_expected_sumB$Z\"sunkv/internal/replication/stagingb\x06proto3"
 
 var (
 	file_internal_replication_staging_archive_proto_rawDescOnce sync.Once

@@ -14,7 +14,7 @@ func startPartialArchive(t *testing.T) (*testShard, *testNode) {
 	c, sources, _ := startSlowCluster(t, Config{})
 	s, node := c.createShard(1, archivedRecordCount, 1000, sources...), sources[0]
 	batch := node.engine.NewBatch()
-	node.service.PrepareArchive(node.replicas[1])(batch)
+	node.service.PrepareArchive(node.replicas[1], true)(batch)
 	c.check(batch.Commit(true))
 	node.retain(s)
 	node.waitForArchiveBatch()

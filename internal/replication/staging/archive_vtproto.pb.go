@@ -32,6 +32,8 @@ func (m *Archive) CloneVT() *Archive {
 	r.TimestampMs = m.TimestampMs
 	r.SizeBytes = m.SizeBytes
 	r.IsComplete = m.IsComplete
+	r.IsUncompared = m.IsUncompared
+	r.TermEpoch = m.TermEpoch
 	r.RecordSum = m.RecordSum
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -104,6 +106,21 @@ func (m *Archive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecordSum))
 		i--
 		dAtA[i] = 0x69
+	}
+	if m.TermEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.IsUncompared {
+		i--
+		if m.IsUncompared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.NextKey) > 0 {
 		i -= len(m.NextKey)
@@ -213,6 +230,12 @@ func (m *Archive) SizeVT() (n int) {
 	l = len(m.NextKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUncompared {
+		n += 2
+	}
+	if m.TermEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
 	}
 	if m.RecordSum != 0 {
 		n += 9
@@ -469,6 +492,45 @@ func (m *Archive) UnmarshalVT(dAtA []byte) error {
 				m.NextKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUncompared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUncompared = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermEpoch", wireType)
+			}
+			m.TermEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 13:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordSum", wireType)

@@ -78,8 +78,12 @@ func (s *Service) describeCopy(t *transfer) Copy {
 	return Copy{
 		ID: t.id, Name: string(cursor.Name), SizeBytes: cursor.SizeBytes, BaseIndex: cursor.BaseIndex, Incarnation: cursor.Incarnation,
 		IsRecoverable: cursor.BaseIndex > 0 && cursor.isExact() && !cursor.IsLoading, IsRequested: t.isRequested(), IsExcluded: t.isExcluded || cursor.IsExcluded,
-		IsDamaged: s.IsDamaged(t.id),
+		MayBeDamaged: s.mayBeDamaged(t),
 	}
+}
+
+func (s *Service) mayBeDamaged(t *transfer) bool {
+	return t.copy.cursor != nil && s.IsDamaged(t.id) || t.isSuperseded()
 }
 
 // expireTransfers drops requests that were not repeated, spools that no catch-up resumed after a restart, and copies
@@ -94,8 +98,8 @@ func (s *Service) expireTransfers(transfers []*transfer) {
 		case t.isRequested() || t.isInstalling:
 		case t.copy.cursor != nil && (t.isExcluded || t.copy.cursor.IsExcluded):
 			s.ExcludeCopy(t.id)
-		case t.copy.cursor != nil && s.IsDamaged(t.id) && s.mayEvict(t):
-			s.config.Logger.Info("deleting a damaged copy", "shard", string(t.copy.cursor.Name))
+		case s.mayBeDamaged(t) && s.mayEvict(t):
+			s.config.Logger.Info("deleting a copy that is damaged or precedes a repair", "shard", string(t.copy.cursor.Name))
 			s.DeleteCopy(t.id)
 		case t.spool.cursor != nil && now.Sub(s.startTime) > RequestLifetime:
 			s.CancelCatchUp(t.id)

@@ -121,17 +121,21 @@ func deleteKeys(reader storage.Reader, batch storage.Batch, id shard.ID, prefixe
 
 // writeBatch commits what fill writes, without a sync, unless fill fails.
 func writeBatch(engine storage.Engine, fill func(storage.Batch) error) error {
+	return commitBatch(engine, false, fill)
+}
+
+func commitBatch(engine storage.Engine, needsSync bool, fill func(storage.Batch) error) error {
 	batch := engine.NewBatch()
 	if err := fill(batch); err != nil {
 		batch.Discard()
 		return err
 	}
-	return batch.Commit(false)
+	return batch.Commit(needsSync)
 }
 
 // deleteArea deletes a copy or a spool atomically.
-func deleteArea(engine storage.Engine, prefix byte, id shard.ID) error {
-	return writeBatch(engine, func(batch storage.Batch) error {
+func deleteArea(engine storage.Engine, prefix byte, id shard.ID, needsSync bool) error {
+	return commitBatch(engine, needsSync, func(batch storage.Batch) error {
 		batch.Delete(encodeProgressKey(id, prefix))
 		if prefix == storage.PrefixSpool {
 			return deleteKeys(engine, batch, id, prefix)

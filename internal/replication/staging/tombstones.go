@@ -93,3 +93,14 @@ func (s *Service) expireUnreliableTombstones() error {
 		return err
 	})
 }
+
+// loadTombstoneHorizon returns the index after which every deletion has its tombstone in snapshot. state is the result
+// of LoadExactState. The tombstones of a copy are not relied on.
+func loadTombstoneHorizon(snapshot storage.Reader, state *shard.State) (uint64, error) {
+	if len(state.Config.Members) == 0 {
+		return state.Index, nil
+	}
+	var tombstones Tombstones
+	err := loadMessage(snapshot, state.Config.ShardID(), suffixTombstones, &tombstones)
+	return tombstones.Horizon, err
+}

@@ -84,6 +84,8 @@ type transfer struct {
 	graceEndTime mono.Time
 	// isExcluded is set by ExcludeCopy.
 	isExcluded bool
+	// repairedVersion is the highest quarantineVersion of SupersedeCopy.
+	repairedVersion uint64
 	// isRetaining and isInstalling are set from the Prepare call until the operation has finished.
 	isRetaining, isInstalling bool
 	onInstalled               func()
@@ -112,6 +114,7 @@ type transfer struct {
 	space          spaceState
 	merge          mergeState
 	verification   verificationState
+	comparison     spoolComparison
 	// sourceRegions lists every region that has had a member. It never shrinks, since a stream can outlast its member.
 	sourceRegions []string
 }

@@ -1,7 +1,6 @@
 package staging
 
 import (
-	"fmt"
 	"time"
 
 	"sunkv/internal/shard"
@@ -26,6 +25,8 @@ type verificationState struct {
 	lastSource topology.NodeID
 	// deltaMismatchCount counts the spools of this catch-up that did not match together with the replica's records.
 	deltaMismatchCount int
+	// isNewCopy reports that this process has received all records of the copy.
+	isNewCopy bool
 }
 
 // hasWrongSum reports whether the records should be one state of the shard, and are known not to be.
@@ -98,19 +99,4 @@ func (s *Service) handleMismatch(t *transfer) {
 // isReplicaDifferent reports whether the records of the replica of t are no base for a spool.
 func (s *Service) isReplicaDifferent(t *transfer) bool {
 	return t.currentArea() == &t.spool && (t.verification.deltaMismatchCount >= maxDeltaMismatchCount || s.IsDamaged(t.id))
-}
-
-// archiveIfDifferent is PrepareArchive for such a replica. If a source has applied an entry wrongly, it may be the intact one.
-func (s *Service) archiveIfDifferent(t *transfer) func(storage.Batch) {
-	if !s.isReplicaDifferent(t) || t.openArchive != nil {
-		return func(storage.Batch) {}
-	}
-	state, err := shard.LoadState(s.config.Engine, t.id)
-	if err != nil {
-		s.config.Loop.Fail(fmt.Errorf("archive shard %x: %w", t.id, err))
-	}
-	if state == nil {
-		return func(storage.Batch) {}
-	}
-	return s.PrepareArchive(state)
 }

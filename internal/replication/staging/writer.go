@@ -58,7 +58,7 @@ func (s *Service) ensureCursor(t *transfer) {
 		index := t.catchUp.BaseIndex
 		area.cursor.OriginIndex, area.cursor.BaseIndex, area.cursor.HighIndex = index, index, index
 	} else {
-		area.cursor.RecordSum = new(uint64)
+		area.cursor.RecordSum, t.verification.isNewCopy = new(uint64), area == &t.copy
 	}
 }
 
@@ -90,6 +90,8 @@ func (s *Service) startJob(t *transfer) {
 		s.startBulkCommit(t)
 	case len(t.chunks) > 0:
 		s.startChunkWrite(t)
+	case t.needsSpoolComparison():
+		s.continueSpoolComparison(t)
 	}
 }
 
@@ -104,8 +106,9 @@ func (s *Service) submitJob(t *transfer, queue eventloop.Queue, work func() erro
 }
 
 func (s *Service) startDeletion(t *transfer, area *area) {
-	prefix := area.prefix
-	s.submitJob(t, eventloop.QueueBulk, func() error { return deleteArea(s.config.Engine, prefix, t.id) }, func() {
+	// A power loss must not bring back a copy whose absence SupersedeCopy has reported.
+	prefix, needsSync := area.prefix, t.repairedVersion > 0
+	s.submitJob(t, eventloop.QueueBulk, func() error { return deleteArea(s.config.Engine, prefix, t.id, needsSync) }, func() {
 		if area.needsDeletion = false; area == &t.copy {
 			s.forgetDamage(t.id)
 		}
@@ -182,7 +185,7 @@ func (s *Service) reportReadiness(t *transfer) {
 		request.isReady = true
 		s.announceReadiness(t)
 	}
-	if current := t.catchUp; current != nil && current.state != nil && current.ready != nil && !t.isBusy && t.verification.pendingState != current.state {
+	if current := t.catchUp; current != nil && current.state != nil && current.ready != nil && !t.isBusy && t.verification.pendingState != current.state && !t.needsSpoolComparison() {
 		ready := current.ready
 		current.ready = nil
 		s.config.Loop.Defer(func() {

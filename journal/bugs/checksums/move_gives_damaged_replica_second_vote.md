@@ -3,7 +3,7 @@
 Status: fixed
 
 **Final fix.** A copy, a delta and a recovery's source must now match the shard's [record sum](../../record-sums.md), which also reveals a record that was written since or lost.
-`TestDamageIsNotCopiedWhileTheIntactVoterIsDown`, `TestMoveCopiesNoDamage` and `TestRecoveryFindsDamageInARecordThatWasWrittenSince` cover that. That entry lists what a sum cannot show.
+`TestDamageIsNotCopiedWhileTheIntactVoterIsDown`, `TestMoveCopiesNoDamage` and `TestRecoveryFindsDamageInARecordThatWasWrittenSince` cover that. [Another entry](wrong_apply_is_copied.md) has what a sum cannot show.
 The rest of this entry describes the state before that.
 
 **Found by** the developer of [replica checksums](../../replica-checksums.md) (a model), who recorded it as a limit.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Final fix.** The source now verifies itself against its [record sum](../../record-sums.md), and no older copy is read. The script took 14 s, and `TestRecoveryReadsNoOlderCopy` replaces it.
+**Final fix.** The source now verifies itself against its [record sum](../../record-sums.md), and an older copy receives only hashes of the changed keys. `TestRecoveryTransfersNoKeysOfAnOlderCopy` replaces the script.
 The rest of this entry describes the state before that.
 
 **Found by** an independent check of the fixes (a model), on real processes. No release had this bug.

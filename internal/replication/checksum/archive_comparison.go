@@ -1,0 +1,60 @@
+package checksum
+
+import (
+	"fmt"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// The archive of an uncompared voter may be the only state that is independent of the current voters. If it contradicts
+// the leader, the shard refuses requests until an operator chooses a replica.
+
+// startArchiveComparisons starts up to maxRequestedCount comparisons. Its order is random, since some can keep failing.
+func (s *Service) startArchiveComparisons() {
+	archives := s.config.Copier.ListArchives()
+	for _, index := range s.config.Loop.Rand().Perm(len(archives)) {
+		archive := archives[index]
+		if !archive.IsComplete || !archive.IsUncompared || archive.IsDamaged() || s.comparedArchives[archive.Id] || s.archiveComparisonCount >= maxRequestedCount {
+			continue
+		}
+		s.comparedArchives[archive.Id] = true
+		s.archiveComparisonCount++
+		s.compareArchive(archive, &staging.Comparison{ShardID: shard.ID(archive.ShardId)}, func(isComplete bool) {
+			s.comparedArchives[archive.Id] = isComplete
+			s.archiveComparisonCount--
+		})
+	}
+}
+
+// compareArchive compares each remaining range with the node that leads then.
+func (s *Service) compareArchive(archive *staging.Archive, comparison *staging.Comparison, done func(isComplete bool)) {
+	s.config.Resolve(string(archive.Name), true, func(id shard.ID, leader topology.NodeID, err error) {
+		if err != nil || id != comparison.ShardID {
+			done(err == nil)
+			return
+		}
+		previousBytes := comparison.ScannedBytes
+		comparison.Earlier, comparison.Later = staging.StateLocation{Node: s.config.Topology.Self().ID, ArchiveID: archive.Id}, staging.StateLocation{Node: leader}
+		s.comparer.CompareRange(comparison, func(err error) {
+			scannedBytes := comparison.ScannedBytes - previousBytes
+			switch s.stats.CheckedBytes += scannedBytes; {
+			case comparison.IsDifferent:
+				s.reportConflict(archive, done)
+			case err != nil || comparison.IsComplete || comparison.Earlier.ArchiveID == 0:
+				done(comparison.IsComplete)
+			default:
+				s.runAfter(time.Duration(scannedBytes)*(time.Second/staging.BackgroundScanRate), func() { s.compareArchive(archive, comparison, done) })
+			}
+		})
+	})
+}
+
+func (s *Service) reportConflict(archive *staging.Archive, done func(isApplied bool)) {
+	s.config.Logger.Error("an archive contradicts the voters of its shard", "shard", string(archive.Name), "archive", fmt.Sprintf("%016x", archive.Id))
+	sender := &check{service: s, id: shard.ID(archive.ShardId), request: adminapi.CheckRequest{Name: string(archive.Name)}}
+	sender.updateSettings(&Comparison{}, &SettingsUpdate{ConflictingArchive: archive.Id}, done)
+}

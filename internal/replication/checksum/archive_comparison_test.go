@@ -1,0 +1,144 @@
+package checksum_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+func (f *fixture) expectRefusedReads() {
+	f.t.Helper()
+	for _, node := range f.Nodes {
+		if reply, err := f.Run(node, "GET", "{a}key"); err == nil {
+			f.t.Fatalf("GET at %s returned %q, expected an error", node.Self.Name, reply)
+		}
+	}
+}
+
+// copyWrongApply makes the last voter copy a wrong value of the first one, and leaves the intact second one stopped.
+func (f *fixture) copyWrongApply() {
+	f.applyWrongly(f.voters[0], "modified")
+	f.catchUpWithoutSecondVoter()
+}
+
+// addLastRecord is applyWrongly with an extra record after all others.
+func (f *fixture) addLastRecord(node *virtualcluster.Node) {
+	f.damageRecord(node, 0, func(writer *storage.ShardWriter, _, value []byte) { writer.Put([]byte("\xff\xff"), value) })
+	f.applyWrongly(node, originalValue)
+}
+
+func TestCopiedWrongApplyIsNotServedWhileTheIntactVoterIsDown(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.copyWrongApply()
+	f.replaceSecondVoter()
+	f.Kill(f.voters[0]) // Only the two copies of its records remain.
+	f.RunFor(2 * time.Minute)
+	const originalReply, damagedReply = "$8\r\n" + originalValue + "\r\n", "$8\r\nmodified\r\n"
+	reply, err := f.Run(f.outsider, "GET", "{a}key")
+	if err != nil && !errors.Is(err, kv.ErrUnavailable) || err == nil && reply != originalReply && reply != damagedReply {
+		t.Fatalf("GET returned %q and the error %v, expected a stored value or kv.ErrUnavailable", reply, err)
+	}
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/wrong_apply_is_copied.md", func() error {
+		if reply == damagedReply {
+			return fmt.Errorf("GET returned %q, expected %q or a refusal", reply, originalValue)
+		}
+		return nil
+	})
+}
+
+func TestConflictingArchiveStopsTheShardUntilKeepNode(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.copyWrongApply()
+	f.replaceSecondVoter()
+	f.RunMixedWrites(f.voters[0], "a", rand.New(rand.NewPCG(1, 0)), 100)
+	f.Boot(f.voters[1])
+	f.RunFor(3 * time.Minute)
+	archiveID := fmt.Sprintf("%016x", f.voters[1].Staging.ListArchives()[0].Id)
+	if report := f.runCheck("", adminapi.CheckDifferent); !strings.Contains(report.Reason, archiveID) {
+		t.Errorf("the reason is %q, expected the archive id %s", report.Reason, archiveID)
+	}
+	if stats := f.FindLeader(f.id).Checksum.Stats(); stats.DivergentName != "a" {
+		t.Errorf("the leader reports %+v, expected shard a as divergent", stats)
+	}
+	for _, node := range f.Nodes {
+		f.Restart(node)
+	}
+	f.RunFor(2 * time.Minute)
+	f.expectRefusedReads()
+
+	f.runCheck(f.voters[0].Self.Name, adminapi.CheckEqual)
+	f.Restart(f.voters[1])
+	f.RunFor(3 * time.Minute)
+	f.expectArchive(f.voters[1], originalValue, false)
+	f.MustRun(f.voters[0], "SET", "{a}key", originalValue)
+	f.runCheck("", adminapi.CheckEqual)
+}
+
+func TestArchiveConflictsWithAnExtraRecordInTheLastRange(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.addSeveralRanges()
+	f.addLastRecord(f.voters[0])
+	f.catchUpWithoutSecondVoter()
+	f.replaceSecondVoter()
+	f.Boot(f.voters[1])
+	f.RunFor(2 * time.Minute)
+	f.expectRefusedReads()
+}
+
+func TestArchiveConflictsWithALostRecordInTheLastRange(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.addSeveralRanges()
+	f.addLastRecord(f.voters[1])
+	f.catchUpWithoutSecondVoter()
+	f.replaceSecondVoter()
+	f.Boot(f.voters[1])
+	f.RunFor(2 * time.Minute)
+	f.expectRefusedReads()
+}
+
+func TestConsistentArchiveInterruptsNoWrite(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			f, random := newCatchUpFixture(t), rand.New(rand.NewPCG(seed, 0))
+			f.RunMixedWrites(f.voters[0], "a", random, 150)
+			f.catchUpWithoutSecondVoter()
+			f.replaceSecondVoter()
+			f.RunMixedWrites(f.voters[0], "a", random, 30*int(seed))
+			if seed >= 4 {
+				f.ForceTombstoneSweep(f.FindLeader(f.id), "a")
+			}
+			if seed%2 == 1 {
+				f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+					return leader.Host.AddLearner(f.id, f.voters[1].Self)
+				})
+			}
+			f.Boot(f.voters[1])
+			f.RunFor(55 * time.Second)
+			checkedBytes, stopWrites := f.voters[1].Checksum.Stats().CheckedBytes, f.startWrites()
+			f.RunFor(15 * time.Second)
+			stopWrites()
+			if f.voters[1].Checksum.Stats().CheckedBytes == checkedBytes {
+				t.Errorf("CheckedBytes is still %d, expected a comparison of the archive", checkedBytes)
+			}
+			f.expectArchive(f.voters[1], originalValue, false)
+			f.runCheck("", adminapi.CheckUnverified)
+		})
+	}
+}
+
+func (f *fixture) addSeveralRanges() {
+	for number := range 40 {
+		f.MustRun(f.voters[0], "SETRANGE", fmt.Sprint("{a}large", number), fmt.Sprint(900<<10), "x")
+	}
+	f.RunFor(3 * time.Second)
+}

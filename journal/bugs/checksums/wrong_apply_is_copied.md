@@ -1,0 +1,8 @@
+# A wrong result that matches the record sum can reach all nodes
+
+Status: open
+
+- **Symptom.** All nodes return a wrong value, after a voter has copied it while the only intact one was down, or after a recovery from the replica that had it.
+- **Cause.** A wrongly applied entry matches its own [record sum](../../record-sums.md). So does damage from before the shard had a sum, and a copy of a write that has read a damaged record. Only an independent state reveals those.
+- **Mitigation.** A replaced intact voter archives its records when it returns. That archive, and a recovery's older copies, are compared with the newer state. They reveal nothing in a record that was written after their index.
+- **Test.** `TestCopiedWrongApplyIsNotServedWhileTheIntactVoterIsDown`, which is expected to fail.
