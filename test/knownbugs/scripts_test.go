@@ -98,7 +98,7 @@ func TestKnownBugs(t *testing.T) {
 				t.Fatalf("the setup failed with exit status %d: %.500s", exitStatus, summary)
 			}
 			bugName, _, _ := strings.Cut(name, ".")
-			knownbug.ExpectFailure(t, findJournalEntry(t, bugName), func() error {
+			knownbug.ExpectIntermittentFailure(t, findJournalEntry(t, bugName), func() error {
 				if exitStatus == 1 {
 					return fmt.Errorf("%.500s", summary)
 				}

@@ -3,13 +3,24 @@ package knownbug
 
 import "testing"
 
-// ExpectFailure runs reproduce, which returns an error that describes the bug if it shows. Neither outcome fails the
-// test: `go test -v` prints it. journalPath names the bug's journal entry.
+// ExpectFailure runs reproduce, which must return an error that describes the bug. `go test -v` prints that error.
+// The test fails without one, because the bug is then fixed or no longer reproduced. journalPath names the bug's entry.
 func ExpectFailure(t testing.TB, journalPath string, reproduce func() error) {
 	t.Helper()
-	if err := reproduce(); err != nil {
-		t.Logf("EXPECTED FAILURE (%s): %v", journalPath, err)
-	} else {
-		t.Logf("UNEXPECTED PASS (%s): the bug did not show in this run", journalPath)
+	if !ExpectIntermittentFailure(t, journalPath, reproduce) {
+		t.Fail()
 	}
+}
+
+// ExpectIntermittentFailure is ExpectFailure for a bug that depends on real time or on the timing of one simulator seed.
+// It reports whether the bug has shown, and passes in either case.
+func ExpectIntermittentFailure(t testing.TB, journalPath string, reproduce func() error) (hasShown bool) {
+	t.Helper()
+	err := reproduce()
+	if err == nil {
+		t.Logf("UNEXPECTED PASS (%s): the bug did not show in this run", journalPath)
+		return false
+	}
+	t.Logf("EXPECTED FAILURE (%s): %v", journalPath, err)
+	return true
 }
