@@ -68,7 +68,7 @@ Measured on four cores of a shared Xeon under load.
 | | Before | After |
 | --- | --- | --- |
 | Bytes read for the return of 300 MB with 3 MB of changes | 1,253 MB | 4 MB |
-| Recovery with an older copy behind 1 Mbit/s | 100 s | 14 s |
+| Recovery with an older copy behind 1 Mbit/s | 100 s | 20 s |
 | Overwrite of 256 bytes in Pebble, median and range of five alternating runs | 6.5 µs (6.1 to 8.0) | 6.8 µs (6.7 to 6.9) |
 | The same with 4 KiB | 19.8 µs (18.3 to 30.0) | 20.5 µs (19.1 to 23.0) |
 
