@@ -12,6 +12,10 @@ func init() {
 		}},
 		{"separated_catalog", moveTest, colocated, []patch{{"control/membership/bootstrap/init.go", "<= topology.MaxLocalRoundTrip", "< 0"}}},
 		{"separated_creation", moveTest, colocated, []patch{{"control/catalog/voters.go", "if isSeparated &&", "if false && isSeparated &&"}}},
+		{"isolated_creation", controller + "TestIsolatedLocationCreatesNoColocatedVoters", colocated, []patch{{"control/catalog/voters.go", "substitutes == nil &&", "false &&"}}},
+		{"location_clocks", controller + "TestClocksOfOneLocationExpireNoKey", "clock step of tokyo", []patch{
+			{"replication/liveness/clock.go", "locationCount < minLocationCount", "true"},
+		}},
 		{"separated_plan", moveTest, colocated, []patch{{"placement/planner/voters.go", "p.separateVoters(plan)", ""}}},
 		{"separated_swap", moveTest, colocated, []patch{{"placement/controller/steps.go", "current.input.ListRemovals(&current.plan, addedRegion)", "current.plan.Removals"}}},
 		{"provisional_location", moveTest, colocated, []patch{{"control/membership/gossip/view.go", "s.estimateLocations(next)", "next.Locations"}}},

@@ -72,10 +72,26 @@ func chooseVoters(clusterView topology.Topology, slot uint16, homeRegion string,
 	if voters := selectSeparatedVoters(clusterView, live, failed); voters != nil {
 		return voters, nil
 	}
+	// A record with colocated voters could commit as a partition ends. Only a recovery may give up the silent locations.
+	if substitutes == nil && spansEnoughLocations(clusterView, slices.Concat(live, failed)) {
+		return nil, fmt.Errorf("%w: a new shard needs two live locations, but the %d live regions are in one", kv.ErrUnavailable, len(live))
+	}
 	if voters := append(live, failed...); 2*len(live) > shard.VoterCount && len(voters) >= shard.VoterCount {
 		return voters[:shard.VoterCount], nil
 	}
 	return nil, fmt.Errorf("%w: a new shard needs two live regions out of three, but %d of %d are live", kv.ErrUnavailable, len(live), len(regions))
+}
+
+// spansEnoughLocations reports whether some regions are colocated, and those of nodes that are not lost allow separated voters.
+func spansEnoughLocations(clusterView topology.Topology, nodes []topology.Node) bool {
+	var regions []string
+	for _, node := range nodes {
+		if clusterView.Health(node.ID) != topology.Lost {
+			regions = append(regions, node.Region)
+		}
+	}
+	locations, _ := clusterView.Locations()
+	return len(locations) > 0 && locations.Count(regions) >= shard.VoterCount
 }
 
 // selectSeparatedVoters returns voters in different locations, a quorum of them from live and the rest from those of

@@ -173,7 +173,11 @@ func (s *Services) createMembership() (err error) {
 			node, _ := s.Topology.Node(id)
 			return node.Region
 		},
-		CountRegions:     func() int { return len(s.Topology.Regions()) },
+		CountRegions: func() int { return len(s.Topology.Regions()) },
+		ReadLocations: func() topology.Locations {
+			confirmed, _ := s.Topology.Locations()
+			return confirmed
+		},
 		CountRegionNodes: func() int { return s.Membership.CountWorkingNodes(config.Self.Region) },
 	})
 	s.Membership, err = membership.New(membership.Config{

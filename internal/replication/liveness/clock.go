@@ -21,6 +21,8 @@ const (
 	maxInitialSpread = 2 * time.Second
 	// maxSlewRate exceeds the difference between the rates of two monotonic clocks, which are 0.95 to 1.05.
 	maxSlewRate = 0.125
+	// minLocationCount is the fewest locations of which a majority survives the failure of one.
+	minLocationCount = 3
 )
 
 // offsetRange bounds a clock's offset, which is its time in Unix nanoseconds less local monotonic time.
@@ -91,8 +93,8 @@ func (c *clusterClock) adoptOffset(offset int64) {
 }
 
 // collectRegionRanges returns one range for each region that is heard: the one that most of its reports support. own is
-// this node's report, or zero. The result is valid until the next call.
-func (m *Monitor) collectRegionRanges(now mono.Time, own offsetRange, selectRange func(*peerClocks) offsetRange) []offsetRange {
+// this node's report, or zero. Each group of locations counts as one region. The result is valid until the next call.
+func (m *Monitor) collectRegionRanges(now mono.Time, own offsetRange, locations topology.Locations, selectRange func(*peerClocks) offsetRange) []offsetRange {
 	c := &m.clock
 	c.samples = append(c.samples[:0], regionSample{m.config.Self.Region, own})
 	for _, state := range m.peerOrder {
@@ -101,6 +103,13 @@ func (m *Monitor) collectRegionRanges(now mono.Time, own offsetRange, selectRang
 		}
 	}
 	c.samples = slices.DeleteFunc(c.samples, func(sample regionSample) bool { return sample.offsetRange == offsetRange{} })
+	for _, group := range locations {
+		for index, sample := range c.samples {
+			if slices.Contains(group, sample.region) {
+				c.samples[index].region = group[0]
+			}
+		}
+	}
 	slices.SortFunc(c.samples, func(a, b regionSample) int { return cmp.Compare(a.region, b.region) })
 	c.ranges = c.ranges[:0]
 	regionCount := 0
@@ -115,6 +124,25 @@ func (m *Monitor) collectRegionRanges(now mono.Time, own offsetRange, selectRang
 	return c.ranges
 }
 
+// computeWallRange returns the range that a majority of regions requires, and from minLocationCount also one of locations.
+func (m *Monitor) computeWallRange(now mono.Time) (wall offsetRange, hasMajority bool) {
+	own, selectWall := m.clock.region.wall, func(clocks *peerClocks) offsetRange { return clocks.regionWall }
+	regionCount := m.config.CountRegions()
+	wall, hasMajority = computeMajorityRange(m.collectRegionRanges(now, own, nil, selectWall), regionCount)
+	if !hasMajority || m.config.ReadLocations == nil {
+		return wall, hasMajority
+	}
+	locations, locationCount := m.config.ReadLocations(), regionCount
+	for _, group := range locations {
+		locationCount -= len(group) - 1
+	}
+	if len(locations) == 0 || locationCount < minLocationCount {
+		return wall, true
+	}
+	byLocation, hasMajority := computeMajorityRange(m.collectRegionRanges(now, own, locations, selectWall), locationCount)
+	return offsetRange{low: min(wall.low, byLocation.low), high: max(wall.high, byLocation.high)}, hasMajority
+}
+
 func (m *Monitor) updateClock() {
 	c, now := &m.clock, m.config.Loop.Now()
 	wallOffset := m.config.Loop.WallTime().UnixNano() - int64(now)
@@ -123,8 +151,7 @@ func (m *Monitor) updateClock() {
 	// A node that has not joined knows no peer's region, and no count of regions or nodes.
 	if slices.ContainsFunc(m.peerOrder, func(state *peerState) bool { return m.config.FindRegion(state.id) != "" }) {
 		m.updateRegionClock(wallOffset, now)
-		ranges := m.collectRegionRanges(now, c.region.wall, func(clocks *peerClocks) offsetRange { return clocks.regionWall })
-		wall, hasMajority = computeMajorityRange(ranges, m.config.CountRegions())
+		wall, hasMajority = m.computeWallRange(now)
 	}
 	spread, elapsed := time.Duration(wall.high-wall.low), now.Sub(c.updatedAt)
 	isPrecise := hasMajority && spread <= 2*clockTolerance

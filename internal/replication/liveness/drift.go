@@ -48,7 +48,7 @@ func (m *Monitor) correctDrift(now mono.Time, elapsed time.Duration) int64 {
 	offset := m.clock.offset.Load()
 	own := peerClocks{clusterTime: newOffsetRange(offset, 0), isDrifting: m.clock.drift.isDrifting()}
 	computeTarget := func(start int64, selectRange func(*peerClocks) offsetRange) int64 {
-		if supported, hasMajority := computeMajorityRange(m.collectRegionRanges(now, selectRange(&own), selectRange), 0); hasMajority {
+		if supported, hasMajority := computeMajorityRange(m.collectRegionRanges(now, selectRange(&own), nil, selectRange), 0); hasMajority {
 			return supported.clampOffset(start)
 		}
 		return start

@@ -53,6 +53,8 @@ type Config struct {
 	FindRegion func(topology.NodeID) string
 	// CountRegions returns the number of regions in the cluster, including unreachable ones.
 	CountRegions func() int
+	// ReadLocations, if set, returns the groups of colocated regions.
+	ReadLocations func() topology.Locations
 	// CountRegionNodes returns the number of nodes in the region of Self, including unreachable ones. nil stands for 1.
 	CountRegionNodes func() int
 	// DiskSpace and Logger may be nil.

@@ -1,0 +1,76 @@
+package controller_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
+)
+
+// startMajorityLocationFixture returns a cluster of three locations, and the nodes of the one that has most of its regions.
+func startMajorityLocationFixture(t *testing.T) (f *fixture, zones []*virtualcluster.Node) {
+	f = startZonedFixture(t, "static", "tokyo", "tokyo.b", "tokyo.c", "singapore", "mumbai")
+	f.RunFor(10 * time.Second)
+	return f, f.Nodes[:3]
+}
+
+func TestIsolatedLocationCreatesNoColocatedVoters(t *testing.T) {
+	f, zones := startMajorityLocationFixture(t)
+	f.forbidColocatedVoters()
+	shardCount, successCount := 0, 0
+	f.repeat(50*time.Millisecond, func() bool {
+		shardCount++
+		zones[1].Executor.Submit(f.NewRequest(zones[1], "SET", fmt.Sprintf("{new%d}key", shardCount), "value"), func(response kv.Response) {
+			if response.Err == nil {
+				successCount++
+			}
+		})
+		return true
+	})
+	isInTokyo := func(id topology.NodeID) bool { return parseCity(f.FindNode(id).Self.Region) == "tokyo" }
+	f.SetFilter(func(packet *virtualtime.Packet) bool { return isInTokyo(packet.From) == isInTokyo(packet.To) })
+	f.RunFor(3 * time.Second)
+	f.SetFilter(nil)
+	successCount = 0
+	if f.RunFor(5 * time.Second); successCount == 0 {
+		t.Error("no shard was created after the partition")
+	}
+}
+
+func TestClocksOfOneLocationExpireNoKey(t *testing.T) {
+	f, zones := startMajorityLocationFixture(t)
+	f.MustRun(f.Node("singapore"), "SET", "{s}key", "value", "EX", "3600")
+	for _, step := range []struct {
+		nodes    []*virtualcluster.Node
+		expected string
+	}{{zones, ":1\r\n"}, {f.Nodes[3:4], ":0\r\n"}} {
+		for _, node := range step.nodes {
+			node.StepWallClock(2 * time.Hour)
+		}
+		f.RunFor(10 * time.Second)
+		if reply := f.MustRun(f.Node("singapore"), "EXISTS", "{s}key"); reply != step.expected {
+			t.Fatalf("EXISTS returned %q after the clock step of %s, expected %q", reply, step.nodes[0].Self.Region, step.expected)
+		}
+	}
+}
+
+func TestNodeRestartsWhileALocationWithMostRegionsIsDown(t *testing.T) {
+	f, zones := startMajorityLocationFixture(t)
+	node := f.Node("singapore")
+	f.CreateShard(node, "s")
+	f.CutPower(zones...)
+	f.RunFor(5 * time.Second)
+	f.MustRun(node, "SET", "{s}key", "value")
+	f.Kill(node)
+	f.Boot(node)
+	f.RunFor(15 * time.Second)
+	knownbug.ExpectFailure(t, "journal/bugs/rollback/witnesses_count_colocated_regions.md", func() error {
+		_, err := f.Run(node, "SET", "{s}key", "value")
+		return err
+	})
+}
