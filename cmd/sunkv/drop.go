@@ -140,6 +140,9 @@ func printRecoveryPlan(output io.Writer, plan adminapi.RecoveryPlan) {
 		return
 	}
 	fmt.Fprintf(output, "\nA new shard will start from the %s on %s, which ends at index %d. All other copies and archives are then deleted.\n", formatCopyKind(source), source.Node, source.Index)
+	if source.IsDamaged {
+		fmt.Fprintf(output, "Its records do not match their sum, so the recovery needs --archive %s.\n", source.ArchiveID)
+	}
 	fmt.Fprintf(output, "MAY BE LOST: every write that it lacks, even if it was acknowledged. Its last change: %s.\n", formatChangeTime(source))
 	for _, held := range plan.Copies.Copies {
 		if held.Kind == adminapi.CopyKindQuarantined && held.ArchiveID != source.ArchiveID {

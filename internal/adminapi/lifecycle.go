@@ -67,7 +67,7 @@ type Copy struct {
 	Node   string `json:"node"`
 	Region string `json:"region"`
 	Kind   string `json:"kind"`
-	// ArchiveID is set for CopyKindArchive and CopyKindQuarantined. It selects the copy as the source of a backup or a recovery.
+	// ArchiveID is set for CopyKindArchive, for CopyKindQuarantined and with IsDamaged. It selects the copy as the source of a backup or a recovery.
 	ArchiveID string `json:"archive_id,omitempty"`
 	// PredecessorID is set if the copy belongs to an earlier shard of the same name, and is the id of that shard.
 	PredecessorID string `json:"predecessor_id,omitempty"`

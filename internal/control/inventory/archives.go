@@ -46,10 +46,8 @@ func (v Inventory) FindSource(name, archiveID string) (Answer, error) {
 	}
 	for _, source := range slices.Concat(v.listArchives(), v.ReplicaInfos) {
 		source.AllowsDamage = source.IsDamaged || source.IsQuarantined
+		source.IsSelected = source.Index > 0 && source.FormatSelectionID() == archiveID
 		if source.Describe().ArchiveID == archiveID {
-			return source, nil
-		}
-		if source.IsSelected = source.Index > 0 && source.FormatSelectionID() == archiveID; source.IsSelected {
 			return source, nil
 		}
 	}

@@ -39,7 +39,7 @@ func (h Answer) Describe() adminapi.Copy {
 	} else if h.Index > 0 {
 		described.Kind = adminapi.CopyKindRetained
 	}
-	if h.IsSelected {
+	if h.IsSelected || h.IsDamaged && described.ArchiveID == "" {
 		described.ArchiveID = h.FormatSelectionID()
 	}
 	if h.TimestampMs != 0 {

@@ -22,7 +22,7 @@ func (s *Service) quarantineIfDamaged(id shard.ID) {
 		return
 	}
 	name := string(status.Config.Name)
-	if s.recordDifference(name, "node", s.config.Topology.Self().Name) {
+	if s.recordDifference(name) {
 		s.runAfter(confirmationDelay, func() { s.schedule.repairs.add(name) })
 	}
 	if status.Leader != 0 {
