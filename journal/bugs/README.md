@@ -7,6 +7,8 @@
 | Area | Entry | Status |
 | --- | --- | --- |
 | blocking-reads | [Gigabytes of woken reads stall their shard's writes](blocking-reads/woken_reads_stall_shard_writes.md) | partly fixed |
+| checksums | [A replica serves its own damage until something scans it](checksums/replica_serves_undetected_damage.md) | open |
+| checksums | [A wrong result that matches the record sum can reach all nodes](checksums/wrong_apply_is_copied.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | open |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
@@ -28,6 +30,7 @@
 | rollback | [Rollbacks that equal a restart](rollback/rollback_equals_restart.md) | open |
 | rollback | [Unnamed nodes served writes whose loss was accepted](rollback/unnamed_nodes_serve_after_accepted_loss.md) | partly fixed |
 | rollback | [In four regions, a restart waits without one region and one counterpart](rollback/weighted_witnesses_block_restart.md) | open |
+| rollback | [Witnesses count colocated regions separately](rollback/witnesses_count_colocated_regions.md) | open |
 | routing | [Concurrent creations miss the bound after the catalog's failover](routing/creations_queue_after_catalog_failover.md) | open |
 | routing | [No write of a forwarded flood succeeded](routing/forwarded_flood_fails_all_writes.md) | partly fixed |
 | routing | [A first write takes over 5 s if the catalog's leader keeps pausing](routing/pausing_catalog_leader_delays_first_write.md) | open |
@@ -95,6 +98,7 @@
 - [A check repairs nothing across a cut link](checksums/check_cannot_quarantine_across_cut_link.md)
 - [A repeated check forgot which replica was confirmed](checksums/check_quarantines_confirmed_voter.md)
 - [A damaged learner stopped three intact voters](checksums/damaged_learner_stops_intact_voters.md)
+- [A delta spread the effect of a damaged record](checksums/delta_spreads_derived_damage.md)
 - [An interrupted check could not be repeated](checksums/interrupted_check_cannot_be_repeated.md)
 - [A blocked rebuild was blamed on disk space](checksums/keep_blames_disk_for_silent_voter.md)
 - [`--keep` cannot replace a kept replica that is lost](checksums/keep_cannot_replace_lost_kept_replica.md)
@@ -112,6 +116,7 @@
 - [A returning voter reverses `shard check --keep`](checksums/returning_voter_reverses_keep.md)
 - [An outdated check quarantined a repaired shard](checksums/stale_check_quarantines_repaired_shard.md)
 - [An unverified voter blocks the repair of another](checksums/unverified_voter_blocks_repair.md)
+- [A full spool without a record sum overwrote the intact voter](checksums/upgrade_spool_overwrites_intact_voter.md)
 
 ### clients
 
@@ -209,6 +214,7 @@
 
 - [A cold start adopted the time of half of the regions](clocks/cold_start_adopts_time_of_half_the_regions.md)
 - [Wrong clocks on a few nodes moved cluster time](clocks/few_wrong_nodes_move_cluster_time.md)
+- [The clocks of one location moved cluster time](clocks/one_location_moves_cluster_time.md)
 - [One region and half of another set a wrong cluster time](clocks/one_wrong_region_sets_cluster_time.md)
 - [A recreated stream repeated its ids after a small correction](clocks/recreated_stream_repeats_ids_after_small_correction.md)
 - [A shard kept a future time after all clocks were corrected](clocks/shard_time_stays_ahead.md)
@@ -317,6 +323,7 @@
 - [A handoff discarded partial copies](placement/handoff_discards_partial_copies.md)
 - [A hint that was added during a partition had no effect](placement/hint_added_in_partition_is_ignored.md)
 - [Listing hints blocked the event loop](placement/hint_list_blocks_event_loop.md)
+- [An isolated location created a shard with colocated voters](placement/isolated_location_creates_colocated_voters.md)
 - [`max_copies` ignored existing learners](placement/max_copies_ignores_existing_learners.md)
 - [The member limit blocked the repair of the catalog](placement/member_limit_blocks_catalog_repair.md)
 - [A pin revoked the read lease of the region that was to lead](placement/pin_revokes_lease_of_next_leader.md)
