@@ -1,0 +1,23 @@
+# An ioredis Cluster without a library name keeps losing WATCH after a restart
+
+Status: open
+
+**Found by** an independent check of the client libraries (a model), on real processes.
+
+**Symptom.** 10 to 20 s after a planned restart, ioredis 5.7 ran 331 of 2,044 stale blocks. It ran 0 of 6,729 on Valkey, and 259 of 1,544 on the previous release.
+
+**Cause.** ioredis sends `LIB-NAME` only from version 5.8, so [the table](../../client-contract.md) misses earlier ones, and they get the exact map. Inferred: once a node's connection has closed,
+the client sends that node's commands to random nodes until a `MOVED` makes it fetch the map. Valkey sends one at once, but here every node serves every slot.
+
+**Options.**
+
+| Option | Verdict |
+| --- | --- |
+| `MOVED` for each foreign slot, or only for its `WATCH` | Not built. It fails the commands of standalone clients, which nothing distinguishes. |
+| The constant map for every client without a name | Not built. It takes the exact map from all other such clients. |
+| The constant map for a connection named `ioredis-cluster(refresher)` | 0 of 8,132 stale blocks ran, with ioredis 5.7 and iovalkey. Not adopted, because only `LIB-NAME` may select a behavior. |
+| A second port in the exact map, which sends `MOVED` as Valkey does | Not built. It is the only rule for all clients, and changes every firewall. |
+
+With `slotsRefreshInterval: 1000`, 0 of 1,030 stale blocks ran after the restart, against 165. Under every option, a reconnect still loses a `WATCH`.
+
+**Test.** `test/knownbugs/testdata/unnamed_ioredis_cluster_routes_randomly.py`, which is expected to fail.
