@@ -9,7 +9,7 @@ All others lost the messages before the detection, and some at each change of th
 | --- | --- |
 | Start heartbeats when a connection fails | Not built. It adds peers during failures, and still loses the first seconds. |
 | Acknowledgments from each subscriber's node | Not built. They would cross the link between regions once per node. |
-| **Acknowledge each hop, and probe forwarders when replies stop** | No accepted message was lost in 30 seeds of changing one-way and two-way cuts, nor in 30 of pauses beside a cut. |
+| **Acknowledge each hop, and probe forwarders when replies stop** | No accepted message was lost in 300 seeds of changing one-way and two-way cuts. One of 300 seeds with pauses lost one, which is fixed below. |
 
 ## Design
 
@@ -24,14 +24,33 @@ All others lost the messages before the detection, and some at each change of th
 - **A node that reaches only its region.** Forwarders came only from third regions. Now the regions of both ends supply them too. `TestNodeThatReachesOnlyItsRegionLosesNoMessage` covers it.
 - **Saturation.** Suspicion lost messages in three ways. A directory omitted the subscribers of a silent node, a change of relay reordered messages, and the second directory was the slot's substitute.
   That depends on whom a node suspects, so a publisher queried a node with which nobody had registered, and got "no subscribers". Now a silent node is only left out of the count, and the second directory is the next node of the region.
-  A node that replaces a failed directory is not trusted for 1.2 s. `TestPausesBesideACutLinkLoseNoMessage` uses pauses in place of saturation.
+  A node that replaces a failed directory is trusted only 1.2 s after both have failed. `TestPausesBesideACutLinkLoseNoMessage` uses pauses in place of saturation.
 
 Wrong guess: with retransmission alone, `TestChangingCutLinksLoseNoMessage` still lost up to 102 of 889 messages, and the rule about a node's boot was suspected. The cause was the substitute.
 
 A new path first waited for its probes even if its link was reported cut. `TestMessagesBypassACutLink` then measured 301.5 ms against its limit of 300. Such a path now starts with a forwarder that the reports suggest.
+
+Wrong guess: a replacement was first trusted 1.2 s after one directory had failed. Seed 154 lost a message when the other paused, since paused subscribers had not registered with the replacement.
+
+## Measured on real processes
+
+Six regions of two nodes shared 4 cores with 24 busy processes. Two publishers and six subscribers ran through twelve random cuts of 1 to 8 s between regions, in one or both directions. Each version ran once.
+
+| Version | Lost deliveries | Longest delay |
+| --- | --- | --- |
+| 3fe0432 | 1,156 of 51,288 | 0.6 s |
+| With retransmission | 0 of 56,688 | 2.4 s |
+
+Three messages of 1 MB on a link of 2 Mbit/s put 3.002 MB on it, and none on another link.
+
+An independent check (a model) then cut a whole region for 6 s, and lost 468 to 2,493 of about 127,000 deliveries. A sender still dropped what exceeded the window to a silent node.
+It now keeps that, and sends it a window at a time after the partition; three runs lost none. `TestRegionThatReturnsFromAPartitionLosesNoMessage` fails without that.
+Wrong guess: that segments behind a gap at a former relay overtook others. Discarding those changed nothing, but stays as a guard.
 
 ## Costs and limits
 
 - One acknowledgment per 10 ms or 8 KiB of a busy stream, and a copy of the messages in flight: up to 32 MiB per stream, and 256 MiB in all beyond 256 KiB each.
 - A path has at most one forwarder.
 - A relay that crashes loses the messages that it has acknowledged and not yet passed on.
+- A node that stops, also as planned, loses the messages that it keeps for an unreachable one.
+- Publishers wait while a returned node gets its backlog.

@@ -27,6 +27,7 @@ The subscription buffers messages from its start, or from when a later request o
 - A later write can commit before an earlier message is sent, or an earlier subscription has ended.
 - Another node counts a subscriber for up to a one-way delay after it has left.
 - A subscription between two pipelined requests can get a message from before the first. Excluding that needs a round trip per pair.
+- Messages stay in order behind one of an unconfirmed subscription. If a pipeline ends one subscription and starts another, a message of the first can therefore follow its end (reasoned).
 - A `SUBSCRIBE` behind a write is confirmed a round trip after the write's reply.
 
 ## Replaced tests

@@ -87,7 +87,11 @@ func (i *inbox) deliverSegments(stream *incomingStream) {
 	for first, exists := stream.buffered.Min(); exists && first.Sequence <= stream.nextSequence; first, exists = stream.buffered.Min() {
 		stream.buffered.DeleteMin()
 		stream.bufferedBytes -= len(first.Message)
-		stream.nextSequence = max(stream.nextSequence, first.Sequence+1)
+		if first.Sequence < stream.nextSequence {
+			// The sender may have given it to another relay, together with the gap before it, which it must not pass.
+			continue
+		}
+		stream.nextSequence++
 		if first.Sequence >= stream.bootSequence || !i.mayHaveReachedPreviousBoot(first) {
 			i.deliver(first.Message)
 		}

@@ -1,6 +1,7 @@
 package pubsub
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,9 @@ const (
 
 // retainedMessage is an encoded Message that awaits its acknowledgment.
 type retainedMessage struct {
-	data          []byte
+	data      []byte
+	queueTime mono.Time
+	// firstSendTime is 0 while the message waits for the window.
 	firstSendTime mono.Time
 }
 
@@ -32,6 +35,8 @@ type outgoingStream struct {
 	messages      []retainedMessage
 	firstSequence uint64
 	byteCount     int
+	// The first sentCount messages, with sentBytes, are in flight. The others wait for the window.
+	sentCount, sentBytes int
 	// timeout runs from progressTime: the last retransmission, or when messages[0] became the first.
 	timeout      time.Duration
 	progressTime mono.Time
@@ -47,12 +52,18 @@ type outbox struct {
 	streams      map[topology.NodeID]*outgoingStream
 	byteCount    int
 	timeouts     *eventloop.KeyedTimer[*outgoingStream]
+	// windows is indexed by next hop.
+	windows   map[topology.NodeID]*window
+	linkUsers *linkUsers
 	// onTimeout runs before a retransmission to destination, and may call transferMessages.
 	onTimeout func(destination topology.NodeID)
 }
 
 func newOutbox(config *Config, droppedCount *atomic.Uint64) *outbox {
-	o := &outbox{Config: config, droppedCount: droppedCount, streams: make(map[topology.NodeID]*outgoingStream)}
+	o := &outbox{
+		Config: config, droppedCount: droppedCount, streams: make(map[topology.NodeID]*outgoingStream),
+		windows: make(map[topology.NodeID]*window), linkUsers: newLinkUsers(config),
+	}
 	o.timeouts = eventloop.NewKeyedTimer(config.Loop, o.checkStream)
 	config.Network.Handle(kindAcknowledgment, o.receiveAcknowledgment)
 	config.routes.onBypass = func(destination topology.NodeID) {
@@ -68,6 +79,9 @@ func (o *outbox) removeFirst(stream *outgoingStream) retainedMessage {
 	stream.firstSequence++
 	stream.byteCount -= len(removed.data)
 	o.byteCount -= len(removed.data)
+	if stream.sentCount > 0 {
+		stream.sentCount, stream.sentBytes = stream.sentCount-1, stream.sentBytes-len(removed.data)
+	}
 	return removed
 }
 
@@ -92,10 +106,10 @@ func (o *outbox) sendMessage(destination topology.NodeID, data []byte) {
 	if len(stream.messages) == 0 {
 		o.startTimeout(stream, o.routes.computeReplyTimeout(destination))
 	}
-	stream.messages = append(stream.messages, retainedMessage{data: data, firstSendTime: o.Loop.Now()})
+	stream.messages = append(stream.messages, retainedMessage{data: data, queueTime: o.Loop.Now()})
 	stream.byteCount += len(data)
 	o.byteCount += len(data)
-	o.sendSegment(stream, len(stream.messages)-1, 0)
+	o.fillWindow(stream)
 }
 
 // isFull applies maxOutboxBytes only to a stream beyond burstBytes, so that silent nodes cannot displace the others.
@@ -113,11 +127,18 @@ func (o *outbox) transferMessages(from, to topology.NodeID) {
 	}
 }
 
-func (o *outbox) sendSegment(stream *outgoingStream, index int, age time.Duration) {
-	o.routes.sendRequest(stream.destination, peer.ClassPubSub, kindSegment, peer.Marshal(&Segment{
-		Boot: uint64(o.BootID), Sequence: stream.firstSequence + uint64(index), FirstSequence: stream.firstSequence,
-		AgeNanoseconds: int64(age), Message: stream.messages[index].data,
-	}))
+// fillWindow sends the waiting messages of stream until its window is full.
+func (o *outbox) fillWindow(stream *outgoingStream) {
+	for now := o.Loop.Now(); stream.sentCount < len(stream.messages) && !o.isWindowFull(stream.destination, stream.sentBytes); stream.sentCount++ {
+		message := &stream.messages[stream.sentCount]
+		message.firstSendTime = cmp.Or(message.firstSendTime, now)
+		stream.sentBytes += len(message.data)
+		o.windows[o.routes.findNextHop(stream.destination)].sampleBytes += len(message.data)
+		o.routes.sendRequest(stream.destination, peer.ClassPubSub, kindSegment, peer.Marshal(&Segment{
+			Boot: uint64(o.BootID), Sequence: stream.firstSequence + uint64(stream.sentCount), FirstSequence: stream.firstSequence,
+			AgeNanoseconds: int64(now.Sub(message.firstSendTime)), Message: message.data,
+		}))
+	}
 }
 
 func (o *outbox) startTimeout(stream *outgoingStream, timeout time.Duration) {
@@ -126,16 +147,14 @@ func (o *outbox) startTimeout(stream *outgoingStream, timeout time.Duration) {
 }
 
 func (o *outbox) retransmit(stream *outgoingStream, nextTimeout time.Duration) {
-	for index, message := range stream.messages {
-		o.sendSegment(stream, index, o.Loop.Now().Sub(message.firstSendTime))
-	}
-	stream.hasGap = false
+	stream.sentCount, stream.sentBytes, stream.hasGap = 0, 0, false
+	o.fillWindow(stream)
 	o.startTimeout(stream, nextTimeout)
 }
 
 func (o *outbox) checkStream(stream *outgoingStream) {
 	now := o.Loop.Now()
-	for len(stream.messages) > 0 && now.Sub(stream.messages[0].firstSendTime) >= retentionTime {
+	for len(stream.messages) > 0 && now.Sub(stream.messages[0].queueTime) >= retentionTime {
 		o.removeFirst(stream)
 		o.droppedCount.Add(1)
 	}
@@ -152,6 +171,7 @@ func (o *outbox) checkStream(stream *outgoingStream) {
 	if isLost && o.isWorking(stream.destination) {
 		o.retransmit(stream, min(2*stream.timeout, maxRetransmissionTimeout))
 	} else {
+		o.fillWindow(stream)
 		o.timeouts.Add(stream, replyMargin)
 	}
 }
@@ -169,4 +189,5 @@ func (o *outbox) receiveAcknowledgment(received peer.Message) {
 	for len(stream.messages) > 0 && stream.firstSequence < acknowledgment.NextSequence {
 		o.removeFirst(stream)
 	}
+	o.fillWindow(stream)
 }

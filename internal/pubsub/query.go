@@ -42,7 +42,7 @@ type querier struct {
 	recovery  *recovery
 	calls     *peer.Method
 	scheduler *queryScheduler
-	// replacementTimes holds, by slot owner, since when queries go to a replacement.
+	// replacementTimes holds, by slot owner, since when queries go only to replacements.
 	replacementTimes map[topology.NodeID]mono.Time
 	retries          *eventloop.KeyedTimer[*pendingQuery]
 }
@@ -104,14 +104,14 @@ func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Regi
 	self := q.Topology.Self()
 	slot := topology.ComputeSlot(request.Shard)
 	nodes, replacements := q.listSlotNodes(self.Region, slot)
-	isReplacementNew := q.recordReplacements(q.Topology.SlotOwner(self.Region, slot), replacements)
+	trustsReplacements := q.measureOutage(q.Topology.SlotOwner(self.Region, slot), len(replacements) == len(nodes)) >= replacementDelay
 	pending := &pendingQuery{request: request, deadline: deadline, missingCount: len(nodes), err: errNoDirectory, done: done}
 	if len(nodes) == 0 {
 		q.finishQuery(pending)
 	}
 	for _, node := range nodes {
 		addReply := func(reply *QueryReply) {
-			if reply != nil && isReplacementNew && slices.Contains(replacements, node) {
+			if reply != nil && !trustsReplacements && slices.Contains(replacements, node) {
 				reply.IsIncomplete = true
 			}
 			q.addReply(pending, reply)
@@ -130,14 +130,14 @@ func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Regi
 	}
 }
 
-// recordReplacements takes those of the directories of owner's slots, and reports whether they are newer than replacementDelay.
-func (q *querier) recordReplacements(owner topology.NodeID, replacements []topology.NodeID) bool {
-	if len(replacements) == 0 {
+// measureOutage returns for how long queries have found that all regular directories of owner's slots have failed.
+func (q *querier) measureOutage(owner topology.NodeID, haveAllFailed bool) time.Duration {
+	if !haveAllFailed {
 		delete(q.replacementTimes, owner)
-		return false
+		return 0
 	}
 	q.replacementTimes[owner] = cmp.Or(q.replacementTimes[owner], q.Loop.Now())
-	return q.Loop.Now().Sub(q.replacementTimes[owner]) < replacementDelay
+	return q.Loop.Now().Sub(q.replacementTimes[owner])
 }
 
 // addReply takes a nil reply for a call that failed.

@@ -255,6 +255,12 @@ func (n *routedNetwork) isReportedCut(node topology.NodeID) bool {
 	return n.isHeardElsewhere(node) && slices.Contains(n.cutRegions[node], n.config.Topology.Self().Region)
 }
 
+// isSilent reports whether destination has answered neither requests nor probes for bypassTimeout.
+func (n *routedNetwork) isSilent(destination topology.NodeID) bool {
+	p := n.paths[destination]
+	return p != nil && p.unansweredSince != 0 && n.config.Loop.Now().Sub(p.unansweredSince) >= bypassTimeout
+}
+
 // findNextHop returns the forwarder for destination, or destination if it has none.
 func (n *routedNetwork) findNextHop(destination topology.NodeID) topology.NodeID {
 	if p := n.paths[destination]; p != nil {

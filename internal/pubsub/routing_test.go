@@ -145,7 +145,9 @@ func TestNodeThatReachesOnlyItsRegionLosesNoMessage(t *testing.T) {
 
 // Pauses stand in for saturated processors, under which nodes suspect each other.
 func TestPausesBesideACutLinkLoseNoMessage(t *testing.T) {
-	for seed := range uint64(*cutSeedCount) {
+	// With firstSeed, one directory pauses while the other's replacement lacks the registrations of paused nodes.
+	const firstSeed = 154
+	for seed := uint64(firstSeed); seed < firstSeed+uint64(*cutSeedCount); seed++ {
 		f, random := newFixture(t, 0), rand.New(rand.NewPCG(seed, 0))
 		f.subscribeAll()
 		for _, name := range []string{"frankfurt-1", "frankfurt-2", "frankfurt-3"} {
@@ -162,6 +164,31 @@ func TestPausesBesideACutLinkLoseNoMessage(t *testing.T) {
 			f.publishFor(time.Duration(random.IntN(500)) * time.Millisecond)
 		}
 		f.expectAcceptedMessages(fmt.Sprint("seed ", seed), len(f.sendTimes)/2)
+	}
+}
+
+// The links return one by one, as connections do.
+func TestRegionThatReturnsFromAPartitionLosesNoMessage(t *testing.T) {
+	for seed := range uint64(*cutSeedCount) {
+		f, random := newFixture(t, 0), rand.New(rand.NewPCG(seed, 0))
+		// The messages of the partition exceed a window.
+		f.publisher, f.padding = f.Nodes[random.IntN(len(f.Nodes))], strings.Repeat(" ", 2000)
+		f.subscribeAll()
+		f.publishFor(time.Second)
+		for _, inside := range f.Nodes {
+			for _, outside := range f.Nodes {
+				setBlocked := func(isBlocked bool) {
+					f.SetBlocked(inside.ID(), outside.ID(), isBlocked)
+					f.SetBlocked(outside.ID(), inside.ID(), isBlocked)
+				}
+				if inside.Description.Region == "tokyo" && outside.Description.Region != "tokyo" {
+					setBlocked(true)
+					f.After(time.Duration(6000+random.IntN(1000))*time.Millisecond, func() { setBlocked(false) })
+				}
+			}
+		}
+		f.publishFor(10 * time.Second)
+		f.expectAcceptedMessages(fmt.Sprint("seed ", seed), len(f.sendTimes))
 	}
 }
 

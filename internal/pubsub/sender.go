@@ -43,9 +43,7 @@ type sender struct {
 	// queues holds each publisher's unsent messages. The callers of Publish bound it.
 	queues       map[int64][]*publication
 	retries      *eventloop.KeyedTimer[int64]
-	windows      map[topology.NodeID]*window
 	notices      *stopNotices
-	linkUsers    *linkUsers
 	relays       map[string]topology.NodeID
 	lastSequence uint64
 }
@@ -54,8 +52,8 @@ func newSender(queries *querier, local *receiver) *sender {
 	config := queries.Config
 	s := &sender{
 		Config: config, querier: queries, receiver: local, outbox: local.outbox,
-		queues: make(map[int64][]*publication), windows: make(map[topology.NodeID]*window),
-		notices: newStopNotices(config), linkUsers: newLinkUsers(config), relays: make(map[string]topology.NodeID),
+		queues:  make(map[int64][]*publication),
+		notices: newStopNotices(config), relays: make(map[string]topology.NodeID),
 	}
 	s.retries = eventloop.NewKeyedTimer(config.Loop, s.drainQueue)
 	s.outbox.onTimeout = s.checkRelay
@@ -92,6 +90,12 @@ func (s *sender) drainQueue(publisherID int64) {
 	if len(queue) == 0 {
 		delete(s.queues, publisherID)
 	}
+}
+
+// mustWait reports whether a publisher must wait for the window to next. It waits for no node that is failed or silent, whose
+// messages the outbox keeps instead.
+func (s *sender) mustWait(next hop) bool {
+	return s.outbox.isWindowFull(next.node, s.outbox.countBytes(next.node)) && s.isWorking(next.node) && !s.routes.isSilent(next.node)
 }
 
 // listHops returns the subscribers' nodes of this region, and the relay of each other region that has subscribers.
@@ -135,18 +139,12 @@ func (s *sender) sendMessage(sent *publication, hops []hop) {
 		for _, target := range next.targets {
 			message.UpdateSequences = append(message.UpdateSequences, updateSequences[target])
 		}
-		message.ConnectionId, message.CommandNumber = 0, 0
 		if next.node == s.Topology.Self().ID {
 			message.ConnectionId, message.CommandNumber = sent.publisher.ConnectionID, sent.publisher.CommandNumber
-		}
-		switch w, data := s.windows[s.routes.findNextHop(next.node)], peer.Marshal(message); {
-		case next.node == s.Topology.Self().ID:
-			s.receiver.receiveMessage(data)
-		case !s.isWorking(next.node) && s.isWindowFull(next):
-			s.outbox.droppedCount.Add(1)
-		default:
-			w.sampleBytes += len(data)
-			s.outbox.sendMessage(next.node, data)
+			s.receiver.receiveMessage(peer.Marshal(message))
+		} else {
+			message.ConnectionId, message.CommandNumber = 0, 0
+			s.outbox.sendMessage(next.node, peer.Marshal(message))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -43,25 +44,25 @@ func (w *window) updateLimit(now mono.Time, queuedBytes int, link flow.Link, isS
 	w.sampleBytes, w.sampleTime = queuedBytes, now
 }
 
-// mustWait reports whether a message must wait for the window to next. It skips a node that is reported as failed instead.
-func (s *sender) mustWait(next hop) bool { return s.isWindowFull(next) && s.isWorking(next.node) }
-
-func (s *sender) isWindowFull(next hop) bool {
-	queuedBytes := max(s.Network.QueuedBytes(next.node, peer.ClassPubSub), s.outbox.countBytes(next.node))
-	nextHop := s.routes.findNextHop(next.node)
-	now, w := s.Loop.Now(), s.windows[nextHop]
+// isWindowFull reports whether unacknowledgedBytes, or the bytes in the transport's queue, fill the window to destination.
+func (o *outbox) isWindowFull(destination topology.NodeID, unacknowledgedBytes int) bool {
+	queuedBytes := max(o.Network.QueuedBytes(destination, peer.ClassPubSub), unacknowledgedBytes)
+	nextHop := o.routes.findNextHop(destination)
+	now, w := o.Loop.Now(), o.windows[nextHop]
 	if w == nil {
 		w = &window{regionBytes: burstBytes}
-		s.windows[nextHop] = w
+		o.windows[nextHop] = w
 	}
+	target, _ := o.Topology.Node(destination)
+	region := target.Region
 	// The bypass of a cut link within this region uses the link to its forwarder.
-	if forwarder, isKnown := s.Topology.Node(nextHop); isKnown && next.region == s.Topology.Self().Region {
-		next.region = forwarder.Region
+	if forwarder, isKnown := o.Topology.Node(nextHop); isKnown && region == o.Topology.Self().Region {
+		region = forwarder.Region
 	}
 	limitBytes := maxWindowBytes
-	if next.region != s.Topology.Self().Region {
-		userCount := s.linkUsers.countUsers(next.region, queuedBytes)
-		w.updateLimit(now, queuedBytes, flow.EstimateLink(s.Topology, next.region), userCount > 1)
+	if region != o.Topology.Self().Region {
+		userCount := o.linkUsers.countUsers(region, queuedBytes)
+		w.updateLimit(now, queuedBytes, flow.EstimateLink(o.Topology, region), userCount > 1)
 		shareBytes := max(w.regionBytes, minWindowBytes)
 		if userCount > 1 {
 			shareBytes = max(shareBytes/(userCount+1), minSharedWindowBytes) // Each node can exceed its share by one message.

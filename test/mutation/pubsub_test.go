@@ -8,7 +8,7 @@ func init() {
 	)
 	mutations = append(mutations, []mutation{
 		{"message_retransmission", pubsub + "TestCutLinkWithoutHeartbeatsLosesNoMessage", "received .* of 24 messages", []patch{
-			{"pubsub/outbox.go", "for index, message := range stream.messages {", "for index, message := range stream.messages[:0] {"},
+			{"pubsub/outbox.go", "stream.sentCount, stream.sentBytes, stream.hasGap = 0, 0, false", ""},
 		}},
 		{"message_forwarder", pubsub + "TestNodeThatReachesOnlyItsRegionLosesNoMessage", wrongMessages, []patch{
 			{"pubsub/routing.go", "!isDirect && !p.needsForwarder", "!isDirect"},
@@ -18,6 +18,9 @@ func init() {
 		}},
 		{"message_for_silent_node", pubsub + "TestPausesBesideACutLinkLoseNoMessage", wrongMessages, []patch{
 			{"pubsub/directory.go", "isMatch && !entry.session.isEnded", "isMatch && d.isActive(entry.session)"},
+		}},
+		{"message_directory_replacement", pubsub + "TestPausesBesideACutLinkLoseNoMessage", wrongMessages, []patch{
+			{"pubsub/query.go", "reply.IsIncomplete = true", ""},
 		}},
 		{"message_of_previous_boot", pubsub + "TestRestartedNodeDeliversNoMessageOfItsPreviousBoot", wrongMessages, []patch{
 			{"pubsub/inbox.go", "!i.mayHaveReachedPreviousBoot(first)", "true"},
