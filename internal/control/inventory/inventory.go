@@ -155,8 +155,8 @@ func (s *Service) findLocalShard(name string) shard.ID {
 		return newest.ShardID()
 	}
 	var baseIndex uint64
-	for _, copied := range s.config.Staging.ListCopies() {
-		if copied.Name == name && copied.BaseIndex > baseIndex {
+	for _, copied := range s.config.Staging.ListNamedCopies(name) {
+		if copied.BaseIndex > baseIndex {
 			id, baseIndex = copied.ID, copied.BaseIndex
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -19,8 +20,12 @@ func (s *Service) serveShardList(_ peer.Message, reply func([]byte)) {
 		s.addReplicaName(list, config)
 		return true
 	}, func() {
-		s.addCopyNames(list)
-		reply(peer.Marshal(list))
+		eventloop.VisitInBatches(s.config.Loop, s.config.Staging.ListCopyIDs(), func(id shard.ID) { s.addCopyName(list, id) }, func() {
+			for _, archive := range s.config.Staging.ListArchives() {
+				list.Names = append(list.Names, archive.Name)
+			}
+			reply(peer.Marshal(list))
+		})
 	})
 }
 
@@ -37,12 +42,12 @@ func (s *Service) addReplicaName(list *ShardList, config *shard.Config) {
 	}
 }
 
-func (s *Service) addCopyNames(list *ShardList) {
-	for _, copied := range s.config.Staging.ListCopies() {
+// addCopyName also covers a copy that has become a replica since the scan of the replicas.
+func (s *Service) addCopyName(list *ShardList, id shard.ID) {
+	if copied, exists := s.config.Staging.FindCopy(id); exists {
 		list.Names = append(list.Names, []byte(copied.Name))
-	}
-	for _, archive := range s.config.Staging.ListArchives() {
-		list.Names = append(list.Names, archive.Name)
+	} else if replica, _ := s.config.Host.Inspect(id); replica.Config != nil {
+		s.addReplicaName(list, replica.Config)
 	}
 }
 

@@ -72,8 +72,9 @@ func TestConcurrentRecoveriesLeaveNoFencedReplica(t *testing.T) {
 			f.Restart(f.Node("tokyo"), f.Node("singapore"))
 			f.RunFor(30 * time.Second)
 			for _, node := range f.Nodes {
-				for _, config := range node.Host.ListFencedConfigs() {
-					t.Errorf("%s has a fenced replica of %q in %v", node.Self.Name, config.Name, config.Phase())
+				for _, id := range node.Host.ListFencedIDs() {
+					replica, _ := node.Host.Inspect(id)
+					t.Errorf("%s has a fenced replica of %q in %v", node.Self.Name, replica.Config.Name, replica.Config.Phase())
 				}
 			}
 		})

@@ -97,7 +97,7 @@ func TestRestartGateKeepsSourceOfUnfinishedRecovery(t *testing.T) {
 	for name, interruptRecovery := range map[string]func(f *fixture){
 		"while loading": func(f *fixture) { f.interruptRecovery() },
 		"after the fence": func(f *fixture) {
-			_, err := recoverShard(f.newInterruptedOperator("tokyo", func() bool { return len(f.Node("virginia").Host.ListFencedConfigs()) > 0 }), "s")
+			_, err := recoverShard(f.newInterruptedOperator("tokyo", func() bool { return len(f.Node("virginia").Host.ListFencedIDs()) > 0 }), "s")
 			f.requireError(err, errInterrupted, "")
 		},
 	} {

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/topology"
 )
 
@@ -11,9 +12,14 @@ func (s *Service) BuildReport() adminapi.LifecycleReport {
 	if s.config.Topology.Health(s.config.Topology.Self().ID) == topology.Draining {
 		report.RemovalWait = s.Redundancy.DescribeRemovalWait()
 	}
-	for _, config := range s.config.Host.ListFencedConfigs() {
-		if !s.notices.IsPurging(config.ShardID()) {
-			report.FencedShards.Count, report.FencedShards.Name = report.FencedShards.Count+1, string(config.Name)
+	// Only one batch is tested for a pending purge, so a larger count can include replicas that are about to be deleted.
+	ids := s.config.Host.ListFencedIDs()
+	count := max(len(ids)-eventloop.VisitBatchCount, 0)
+	for _, id := range ids[count:] {
+		if !s.notices.IsPurging(id) {
+			count++
+			replica, _ := s.config.Host.Inspect(id)
+			report.FencedShards.Count, report.FencedShards.Name = count, string(replica.Config.GetName())
 		}
 	}
 	return report

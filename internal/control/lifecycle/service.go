@@ -31,7 +31,7 @@ type Host interface {
 	inventory.Host
 	reconciliation.Host
 	redundancy.Host
-	ListFencedConfigs() []*shard.Config
+	ListFencedIDs() []shard.ID
 }
 
 // Membership is what this package needs of membership.Service.

@@ -2,11 +2,11 @@ package reconciliation
 
 import (
 	"cmp"
-	"slices"
 
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -28,22 +28,27 @@ func (s *Service) collectEvidence(recordShardIndex uint32, done func([]*shard.Co
 			ids = append(ids, config.ShardID())
 		}
 		return true
-	}, func() { done(s.listEvidence(recordShardIndex, ids)) })
+	}, func() {
+		var configs []*shard.Config
+		eventloop.VisitInBatches(s.config.Loop, append(ids, s.config.Staging.ListCopyIDs()...), func(id shard.ID) {
+			config := s.findEvidence(id)
+			name := string(config.GetName())
+			if name != "" && !topology.IsSystemShard(name) && s.findRecordShardIndex(name) == recordShardIndex && !s.config.Notices.IsPurging(id) {
+				configs = append(configs, config)
+			}
+		}, func() { done(configs) })
+	})
 }
 
-func (s *Service) listEvidence(recordShardIndex uint32, replicaIDs []shard.ID) (configs []*shard.Config) {
-	for _, id := range replicaIDs {
-		if replica, _ := s.config.Host.Inspect(id); replica.Config != nil {
-			configs = append(configs, replica.Config)
-		}
+// findEvidence describes the replica or the copy of id, since each can become the other between two batches. It may return nil.
+func (s *Service) findEvidence(id shard.ID) *shard.Config {
+	if replica, _ := s.config.Host.Inspect(id); replica.Config != nil {
+		return replica.Config
 	}
-	for _, copied := range s.config.Staging.ListCopies() {
-		configs = append(configs, &shard.Config{Id: uint64(copied.ID), Name: []byte(copied.Name), Incarnation: copied.Incarnation})
+	if copied, exists := s.config.Staging.FindCopy(id); exists {
+		return &shard.Config{Id: uint64(id), Name: []byte(copied.Name), Incarnation: copied.Incarnation}
 	}
-	return slices.DeleteFunc(configs, func(config *shard.Config) bool {
-		name := string(config.Name)
-		return name == "" || topology.IsSystemShard(name) || s.findRecordShardIndex(name) != recordShardIndex || s.config.Notices.IsPurging(config.ShardID())
-	})
+	return nil
 }
 
 // ReconcileRecords checks this node's shards against the next rebuilt record shard, which lacks those that only silent

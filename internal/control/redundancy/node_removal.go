@@ -1,10 +1,8 @@
 package redundancy
 
 import (
-	"slices"
-
 	"sunkv/internal/control/operation"
-	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
 )
 
 // copyRelease is the state of ReleaseCopies.
@@ -17,11 +15,16 @@ type copyRelease struct {
 // ReleaseCopies prepares this node's removal. It starts to delete each retained copy whose shard's leader confirms that
 // a quorum has its data, and returns the number of copies and archives that remain. Only an operator deletes an archive.
 func (c *Checker) ReleaseCopies() (remainingCount int) {
-	copies := slices.DeleteFunc(c.config.Staging.ListCopies(), func(copied staging.Copy) bool { return !copied.IsRecoverable })
+	ids := c.config.Staging.ListRecoverableCopyIDs()
 	if !c.release.isRunning {
 		c.release.isRunning = true
 		var next copyRelease
-		operation.RunInPages(copies, maxRedundancyCheckCount, func(copied staging.Copy, done func(error)) {
+		operation.RunInPages(ids, maxRedundancyCheckCount, func(id shard.ID, done func(error)) {
+			copied, _ := c.config.Staging.FindCopy(id)
+			if !copied.IsRecoverable {
+				done(nil)
+				return
+			}
 			c.sendCheck(copied.Name, &RedundancyCheck{ShardId: uint64(copied.ID), LastIndex: copied.BaseIndex}, func(reply *RedundancyCheckReply) {
 				if current, _ := c.config.Staging.FindCopy(copied.ID); !reply.IsRedundant {
 					next.unconfirmedName = copied.Name
@@ -32,7 +35,7 @@ func (c *Checker) ReleaseCopies() (remainingCount int) {
 			})
 		}, func(error) { c.release = next })
 	}
-	return len(copies) + len(c.config.Staging.ListArchives())
+	return len(ids) + len(c.config.Staging.ListArchives())
 }
 
 // DescribeRemovalWait returns why ReleaseCopies cannot finish, or "".

@@ -37,8 +37,9 @@ type Host interface {
 	Progress(id shard.ID, node topology.NodeID) shard.Progress
 	// OrphanCount returns the number of replicas that are out of service, and whose data no quorum is known to have.
 	OrphanCount() int
-	// ListFencedConfigs returns the configurations of the replicas that a recovery or a drop has stopped.
-	ListFencedConfigs() []*shard.Config
+	// ListFencedIDs returns the replicas that a recovery or a drop has stopped.
+	ListFencedIDs() []shard.ID
+	Inspect(id shard.ID) (shard.Inspection, bool)
 }
 
 // Config holds a Gate's dependencies.

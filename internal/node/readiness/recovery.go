@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -18,8 +19,7 @@ func (g *Gate) checkRecoveries(askerID topology.NodeID, result *survey, done fun
 		return
 	}
 	unfinished := result.recoveringConfig
-	fencedConfigs := g.config.Host.ListFencedConfigs()
-	pendingCount := len(fencedConfigs) + 1
+	pendingCount := 1
 	finishLookup := func() {
 		if pendingCount--; pendingCount == 0 && unfinished == nil {
 			done("")
@@ -27,13 +27,18 @@ func (g *Gate) checkRecoveries(askerID topology.NodeID, result *survey, done fun
 			done(fmt.Sprintf("the former data directory of node %s may hold the newest copy of shard %q: finish its recovery", asker.Name, unfinished.Name))
 		}
 	}
-	for _, fenced := range fencedConfigs {
+	eventloop.VisitInBatches(g.config.Loop, g.config.Host.ListFencedIDs(), func(id shard.ID) {
+		replica, _ := g.config.Host.Inspect(id)
+		if !replica.IsFenced || replica.Config == nil {
+			return
+		}
+		fenced := replica.Config
+		pendingCount++
 		g.config.Catalog.Lookup(string(fenced.Name), g.config.Loop.Now().Add(scanTimeout/2), func(current *shard.Config, err error) {
 			if current.GetId() == fenced.Id || err != nil && !errors.Is(err, shard.ErrReserved) {
 				unfinished = fenced
 			}
 			finishLookup()
 		})
-	}
-	finishLookup()
+	}, finishLookup)
 }

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -61,7 +60,7 @@ func (s *Service) requestReview() {
 func (s *Service) continueReview() {
 	r, now := &s.view.review, s.config.Loop.Now()
 	if len(r.remaining) == 0 {
-		r.remaining, r.isRequested = slices.Sorted(maps.Keys(s.shards)), false
+		r.remaining, r.isRequested = s.ledIDs.List(), false
 		r.startCount++
 		r.notBefore = now.Add(time.Duration(len(r.remaining)) * reviewPeriodPerShard)
 	}

@@ -97,6 +97,8 @@ type ledShard struct {
 	// isChanging reports that the shard counts against the node's limit, and isWaiting that it waits for it.
 	isChanging, isWaiting bool
 	waitingPriority       int
+
+	visitMark eventloop.VisitMark
 }
 
 func (l *ledShard) isSystem() bool { return topology.IsSystemShard(l.name) }
@@ -113,7 +115,9 @@ type Service struct {
 	// fullNodes holds the nodes that a plan has avoided because they are below their disk reserve.
 	fullNodes map[topology.NodeID]bool
 
-	shards   map[shard.ID]*ledShard
+	shards map[shard.ID]*ledShard
+	// ledIDs holds the keys of shards.
+	ledIDs   shard.IDSet
 	schedule *eventloop.KeyedTimer[shard.ID]
 	limiter  changeLimiter
 	moves    map[string]*adminapi.ShardMoves
@@ -189,6 +193,7 @@ func (s *Service) OnShardChange(id shard.ID) {
 		name := string(status.Config.Name)
 		led = &ledShard{id: id, name: name, slot: topology.ComputeSlot(name), term: status.Term}
 		s.shards[id] = led
+		s.ledIDs.Set(id, true)
 	}
 	s.schedule.Add(id, 0)
 }
@@ -206,6 +211,7 @@ func (s *Service) forgetShard(led *ledShard, successor topology.NodeID) {
 	s.ranking.removeShard(&led.ranks)
 	s.schedule.Remove(led.id)
 	delete(s.shards, led.id)
+	s.ledIDs.Set(led.id, false)
 	delete(s.blocked, led.id)
 }
 
@@ -237,11 +243,12 @@ func (s *Service) replanAll(resubscribe bool) {
 
 // visitLedShards calls visit, in batches, for each shard that this node leads both now and then.
 func (s *Service) visitLedShards(visit func(*ledShard)) {
-	eventloop.VisitInBatches(s.config.Loop, slices.Sorted(maps.Keys(s.shards)), func(id shard.ID) {
+	eventloop.VisitInBatches(s.config.Loop, s.ledIDs.List(), func(id shard.ID) {
 		if led := s.shards[id]; led != nil {
+			s.config.Loop.CountVisit(&led.visitMark)
 			visit(led)
 		}
-	})
+	}, func() {})
 }
 
 func (s *Service) findMoves(led *ledShard) *adminapi.ShardMoves {

@@ -129,11 +129,11 @@ func (s *Service) requestStage(led *ledShard, added replacement) {
 // expediteStageRequests repeats every request within minRequestInterval, because a node that failed has lost them.
 func (s *Service) expediteStageRequests() {
 	repeatAt := s.config.Loop.Now().Add(minRequestInterval)
-	for _, led := range s.shards {
+	s.visitLedShards(func(led *ledShard) {
 		for _, request := range led.stages {
 			request.repeatAt = min(request.repeatAt, repeatAt)
 		}
-	}
+	})
 }
 
 // purgeForbiddenCopies tells each region that the shard may not use to delete its copy, once it has no member there.

@@ -147,7 +147,7 @@ func (s *Service) requestNamedReports(names []string) {
 		if subscription := s.subscriptions[name]; subscription != nil {
 			s.RequestReports(subscription)
 		}
-	})
+	}, func() {})
 }
 
 // encodeSubscriptions leaves out a failed owner. RequestReports asks it again when it returns.

@@ -25,13 +25,16 @@ func (t *Task) Schedule() {
 	}
 }
 
-// VisitInBatches calls visit for each of items: for the first batch at once, and for the others in later callbacks.
-func VisitInBatches[Item any](loop Loop, items []Item, visit func(Item)) {
+// VisitInBatches calls visit for each of items: for the first batch at once, and for the others in later callbacks. It calls done
+// after the last batch, in the same callback.
+func VisitInBatches[Item any](loop Loop, items []Item, visit func(Item), done func()) {
 	count := min(len(items), VisitBatchCount)
 	for _, item := range items[:count] {
 		visit(item)
 	}
 	if count < len(items) {
-		loop.NewTimer(func() { VisitInBatches(loop, items[count:], visit) }).Reset(turnPause)
+		loop.NewTimer(func() { VisitInBatches(loop, items[count:], visit, done) }).Reset(turnPause)
+	} else {
+		done()
 	}
 }

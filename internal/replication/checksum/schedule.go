@@ -106,11 +106,11 @@ func (s *schedule) queueDueShards() {
 	for _, name := range slices.Sorted(maps.Keys(s.service.divergent)) {
 		s.repairs.add(name)
 	}
-	for _, copied := range config.Copier.ListCopies() {
-		if isDue(copied.ID, previous, s.cursor) {
-			config.Copier.VerifyRecords(copied.ID, staging.BackgroundScanRate)
+	eventloop.VisitInBatches(config.Loop, config.Copier.ListCopyIDs(), func(id shard.ID) {
+		if isDue(id, previous, s.cursor) {
+			config.Copier.VerifyRecords(id, staging.BackgroundScanRate)
 		}
-	}
+	}, func() {})
 }
 
 // trackShard follows a change of a local replica, such as an installation or an election.
@@ -150,5 +150,5 @@ func (s *schedule) verifyChangedShards() {
 			startedCount++
 			service.verifyCopiedReplica(status)
 		}
-	})
+	}, func() {})
 }

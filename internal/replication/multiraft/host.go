@@ -106,8 +106,7 @@ type Host struct {
 	// groupOrder lets the host visit the groups in a reproducible order.
 	groupOrder []*group
 	index      groupIndex
-	// fenced holds the fenced groups that are not orphans.
-	fenced map[shard.ID]*group
+	fencedIDs  shard.IDSet
 	// names maps a shard's name to its initialized group. Other goroutines read it.
 	names nameTable
 	// held has the groups that wait at the Gate, and those that were fenced while they waited.
@@ -151,7 +150,7 @@ func New(config Config) (*Host, error) {
 		IsLeaving:          config.IsLeaving,
 	}
 	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
-	h.index, h.fenced = newGroupIndex(), make(map[shard.ID]*group)
+	h.index = newGroupIndex()
 	h.holdCheck.task, h.orphanPass.task = eventloop.NewTask(config.Loop, h.continueHoldCheck), eventloop.NewTask(config.Loop, h.continueOrphanPass)
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
 	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)

@@ -1,11 +1,6 @@
 package multiraft
 
-import (
-	"maps"
-	"slices"
-
-	"sunkv/internal/shard"
-)
+import "sunkv/internal/shard"
 
 // ComputeLoggedSettings is replica.Replica.ComputeLoggedSettings. It returns nil if there is no replica of id.
 func (h *Host) ComputeLoggedSettings(id shard.ID) *shard.Settings {
@@ -15,12 +10,12 @@ func (h *Host) ComputeLoggedSettings(id shard.ID) *shard.Settings {
 	return nil
 }
 
-// ListFencedConfigs returns the configurations of the fenced replicas that are not orphans.
-func (h *Host) ListFencedConfigs() (configs []*shard.Config) {
-	for _, id := range slices.Sorted(maps.Keys(h.fenced)) {
-		if g := h.fenced[id]; g.IsInitialized() && !g.IsRemoved() {
-			configs = append(configs, g.State().Config)
-		}
+// ListFencedIDs returns the sorted ids of the fenced replicas that have records, and are neither removed nor orphans.
+func (h *Host) ListFencedIDs() []shard.ID { return h.fencedIDs.List() }
+
+// updateFencedIDs takes a fenced group.
+func (h *Host) updateFencedIDs(g *group) {
+	if h.groups[g.id] == g {
+		h.fencedIDs.Set(g.id, g.IsInitialized() && !g.IsRemoved() && h.orphans[g.id] == 0)
 	}
-	return configs
 }

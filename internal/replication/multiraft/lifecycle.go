@@ -249,7 +249,6 @@ func (h *Host) finishDestroy(g *group) {
 	h.groupOrder = slices.Delete(h.groupOrder, len(h.groupOrder)-1, len(h.groupOrder))
 	delete(h.groups, g.id)
 	delete(h.orphans, g.id)
-	delete(h.fenced, g.id)
 	h.index.tree.Delete(g)
 	if g.timer != nil {
 		g.timer.Stop()

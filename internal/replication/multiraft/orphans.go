@@ -30,7 +30,7 @@ func (h *Host) markOrphan(g *group) {
 	if node := g.FindMemberNode(); node != 0 {
 		h.orphans[g.id] = node
 		h.Fence(g.id)
-		delete(h.fenced, g.id)
+		h.updateFencedIDs(g)
 	}
 }
 

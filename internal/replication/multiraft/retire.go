@@ -26,7 +26,7 @@ func (h *Host) Fence(id shard.ID) {
 	if g := h.groups[id]; g != nil && !g.IsFenced() {
 		h.countVisit(g)
 		g.Fence()
-		h.fenced[id] = g
+		h.updateFencedIDs(g)
 		h.registerName(g)
 		h.markChanged(g)
 		h.markDirtyUnlessBusy(g)

@@ -117,6 +117,9 @@ func (h *Host) processDirty() {
 		if g.NeedsCampaignPermit() {
 			h.queueCampaign(g)
 		}
+		if g.IsFenced() {
+			h.updateFencedIDs(g)
+		}
 		h.totals.update(g)
 	}
 	s.spareDirty = emptyList(dirty)

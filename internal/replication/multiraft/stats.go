@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"sunkv/internal/shard"
@@ -35,7 +34,7 @@ type totals struct {
 	stats Stats
 	// ledCountByVoter counts the led shards, system shards included, that have a voter on each node.
 	ledCountByVoter map[topology.NodeID]int
-	withDeletions   map[shard.ID]struct{}
+	withDeletions   shard.IDSet
 	electionCounts  map[int64]int
 }
 
@@ -59,13 +58,8 @@ func (t *totals) update(g *group) {
 		return
 	}
 	g.counted = next
-	if next.hasDeletions && !previous.hasDeletions {
-		if t.withDeletions == nil {
-			t.withDeletions = make(map[shard.ID]struct{})
-		}
-		t.withDeletions[next.config.ShardID()] = struct{}{}
-	} else if previous.hasDeletions && !next.hasDeletions {
-		delete(t.withDeletions, previous.config.ShardID())
+	if next.hasDeletions != previous.hasDeletions {
+		t.withDeletions.Set(g.id, next.hasDeletions)
 	}
 	if next.isStopped && !previous.isStopped {
 		t.stats.StoppedCount++
@@ -141,7 +135,7 @@ func (h *Host) ReplicaBytes() uint64 { return h.totals.stats.ReplicaBytes }
 
 // ListShardsWithDeletions implements shard.Host.
 func (h *Host) ListShardsWithDeletions() []shard.ID {
-	return slices.Sorted(maps.Keys(h.totals.withDeletions))
+	return h.totals.withDeletions.List()
 }
 
 // CountLedVoters returns how many voters of the shards that this node leads, system shards included, are on a node that matches.

@@ -57,15 +57,6 @@ func (s *Service) isBulkOverdue(t *transfer) bool {
 	return t.bulk != nil && s.config.Loop.Now().Sub(t.bulk.openTime) > maxBulkAge
 }
 
-// commitOverdueBulks stores the chunks of the copies that have stalled or were cancelled.
-func (s *Service) commitOverdueBulks(transfers []*transfer) {
-	for _, t := range transfers {
-		if s.isBulkOverdue(t) {
-			s.advance(t)
-		}
-	}
-}
-
 func (s *Service) startBulkCommit(t *transfer) {
 	s.submitJob(t, eventloop.QueueBulk, s.takeBulk(t).Commit, func() {})
 }

@@ -152,6 +152,7 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 	if state.Index == 0 {
 		t.copy.discard()
 	}
+	s.copies.update(t)
 	// An empty value makes a restart repeat the deletion.
 	encoded := peer.Marshal(t.copy.cursor)
 	delete(s.unverifiedIndexes, id)

@@ -239,7 +239,8 @@ func TestEvictionKeepsTheMostUsefulCopies(t *testing.T) {
 	c.settings.RetainedShare, c.settings.RepairAfterSeconds = 0.35, 0
 	c.world.RunFor(2 * time.Second)
 	var keptIDs []shard.ID
-	for _, description := range target.service.ListCopies() {
+	for _, id := range target.service.ListCopyIDs() {
+		description, _ := target.service.FindCopy(id)
 		keptIDs = append(keptIDs, description.ID)
 	}
 	if fmt.Sprint(keptIDs) != "[2 4 6]" || target.countKeys(storage.PrefixData, 1) != 0 || target.service.HasCopy(1) {

@@ -3,7 +3,6 @@ package staging
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"sunkv/internal/platform/diskspace"
@@ -163,26 +162,31 @@ func (t *transfer) estimateOverflowBytes() uint64 {
 }
 
 // allocateDiskSpace gives the free space to the smallest catch-ups, and discards the transfers that have stalled.
-func (s *Service) allocateDiskSpace(transfers []*transfer) {
-	var catchUps []*transfer
-	for _, t := range transfers {
-		if !t.needsPass() || t.isInstalling || t.isRetaining {
-			t.space = spaceState{}
-			continue
-		}
-		s.discardIfStalled(t)
-		if t.space.precedingBytes = 0; t.catchUp != nil && t.shardBytes > 0 {
-			catchUps = append(catchUps, t)
-		}
-	}
-	slices.SortStableFunc(catchUps, func(a, b *transfer) int { return cmp.Compare(s.estimateDiskBytes(a), s.estimateDiskBytes(b)) })
+func (s *Service) allocateDiskSpace(done func()) {
+	var catchUpIDs []shard.ID
 	var allocatedBytes uint64
-	for _, t := range catchUps {
+	computeSizeKey := func(t *transfer) sortKey { return sortKey{value: float64(s.estimateDiskBytes(t)), id: t.id} }
+	allocateBytes := func(t *transfer) {
+		t.space.precedingBytes = allocatedBytes
 		// A catch-up whose sources fail must not hold back the others.
-		if t.space.precedingBytes = allocatedBytes; len(t.failures.sources) == 0 && s.hasDiskSpace(t) {
+		if t.catchUp != nil && len(t.failures.sources) == 0 && s.hasDiskSpace(t) {
 			allocatedBytes += s.estimateDiskBytes(t)
 		}
 	}
+	s.visitTransfers(s.transferIDs.List(), func(t *transfer) {
+		if !t.needsPass() || t.isInstalling || t.isRetaining {
+			t.space = spaceState{}
+			return
+		}
+		s.discardIfStalled(t)
+		if t.catchUp != nil && t.shardBytes > 0 {
+			catchUpIDs = append(catchUpIDs, t.id)
+		} else {
+			t.space.precedingBytes = 0
+		}
+	}, func() {
+		s.sortTransfers(catchUpIDs, computeSizeKey, func(ids []shard.ID) { s.visitTransfers(ids, allocateBytes, done) })
+	})
 }
 
 // discardIfStalled frees the space of a transfer that cannot finish. It would otherwise never receive the deletions that
@@ -252,12 +256,5 @@ func (s *Service) computeDiskDeficit() float64 {
 	return -float64(s.config.DiskSpace.ComputeHeadroom(diskspace.OptionalCopyFactor))
 }
 
-// CountOversizedCopies returns the number of required transfers that wait for disk space.
-func (s *Service) CountOversizedCopies() (count int) {
-	for _, t := range s.transfers {
-		if (t.catchUp != nil || t.request != nil && t.isExemptFromQuota()) && !s.hasDiskSpace(t) {
-			count++
-		}
-	}
-	return count
-}
+// CountOversizedCopies returns the number of required transfers that wait for disk space, as of the last maintenance round.
+func (s *Service) CountOversizedCopies() int { return s.oversizedCount }

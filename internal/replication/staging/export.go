@@ -42,10 +42,8 @@ func (s *Service) HasRecords(id shard.ID) bool { return s.transfers[id] != nil }
 
 // ListNamedIDs returns the shards with this name of which the node has a copy or an archive, in no particular order.
 func (s *Service) ListNamedIDs(name string) (ids []uint64) {
-	for id, t := range s.transfers {
-		if string(t.copy.cursor.GetName()) == name {
-			ids = append(ids, uint64(id))
-		}
+	for _, copied := range s.ListNamedCopies(name) {
+		ids = append(ids, uint64(copied.ID))
 	}
 	for _, archive := range s.archives {
 		if string(archive.Name) == name {

@@ -23,36 +23,44 @@ type learnerTimes struct{ addedAt, refusedAt mono.Time }
 
 type rankedLearner struct {
 	id                      shard.ID
+	times                   *learnerTimes
 	sizeBytes, readsPerByte float64
 }
 
 // refuseExcessLearners keeps the learners with the most reads per byte that fit the quota, and asks for the removal of the others.
-func (q *quota) refuseExcessLearners() {
-	s, now, freeBytes := q.service, q.service.config.Loop.Now(), q.limitBytes
+func (q *quota) refuseExcessLearners(done func()) {
+	s, now := q.service, q.service.config.Loop.Now()
 	var candidates []rankedLearner
 	var exemptBytes uint64
-	for id, times := range q.learners {
-		status, exists := s.host.Status(id)
+	q.visitLearners(func(status shard.Status, times *learnerTimes) {
+		id := status.Config.ShardID()
 		isKept := times.refusedAt != 0 && now.Sub(times.refusedAt) > learnerGrace && now.Sub(times.refusedAt) < refusalInterval
 		switch {
-		case !exists || now.Sub(times.addedAt) < learnerGrace:
+		case now.Sub(times.addedAt) < learnerGrace:
 		case isKept || status.UserBytes <= MaxExemptLearnerBytes:
 			exemptBytes += status.UserBytes
 		default:
-			candidate := rankedLearner{id: id, sizeBytes: float64(status.UserBytes)}
+			candidate := rankedLearner{id: id, times: times, sizeBytes: float64(status.UserBytes)}
 			if s.computeUsefulness != nil {
 				candidate.readsPerByte = s.computeUsefulness(Copy{ID: id, Name: string(status.Config.Name)}) / candidate.sizeBytes
 			}
 			candidates = append(candidates, candidate)
 		}
-	}
+	}, func() {
+		q.refuseLeastUseful(candidates, q.limitBytes-float64(exemptBytes))
+		done()
+	})
+}
+
+// refuseLeastUseful asks for the removal of the candidates that do not fit in freeBytes.
+func (q *quota) refuseLeastUseful(candidates []rankedLearner, freeBytes float64) {
+	s, now := q.service, q.service.config.Loop.Now()
 	slices.SortFunc(candidates, func(a, b rankedLearner) int {
 		return cmp.Or(cmp.Compare(b.readsPerByte, a.readsPerByte), cmp.Compare(a.id, b.id))
 	})
-	freeBytes -= float64(exemptBytes)
 	for _, candidate := range candidates {
 		// As in an admission, one shard may exceed the quota by itself.
-		if times := q.learners[candidate.id]; min(candidate.sizeBytes, idleQuotaShare*q.limitBytes) <= freeBytes {
+		if times := candidate.times; min(candidate.sizeBytes, idleQuotaShare*q.limitBytes) <= freeBytes {
 			freeBytes -= candidate.sizeBytes
 		} else if times.refusedAt == 0 || now.Sub(times.refusedAt) >= refusalInterval {
 			times.refusedAt = now

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/shard"
 )
 
@@ -16,9 +17,12 @@ const idleQuotaShare = 0.8
 type quota struct {
 	service *Service
 	// learners holds the replicas of user shards on this node that are not voters.
-	learners map[shard.ID]*learnerTimes
+	learners   map[shard.ID]*learnerTimes
+	learnerIDs shard.IDSet
 	// limitBytes is as of the last round. freeBytes is what that round left of it, less the admissions since.
 	limitBytes, freeBytes float64
+	// admittedBytes counts the admissions during a round, which may have visited their transfers already.
+	admittedBytes float64
 	// blocked is the most urgent copy that admit has refused. No other takes its capacity, and the next round evicts for it.
 	blocked *transfer
 }
@@ -34,6 +38,7 @@ func (q *quota) OnShardChange(id shard.ID) {
 	} else {
 		delete(q.learners, id)
 	}
+	q.learnerIDs.Set(id, q.learners[id] != nil)
 }
 
 func (q *quota) isEnabled() bool { return q.service.config.Topology.Settings().MaxCopies > 0 }
@@ -66,6 +71,11 @@ func (t *transfer) computeMissingBytes() float64 {
 	return t.computeFinalBytes() - float64(t.copy.cursor.GetSizeBytes())
 }
 
+// computeAdmittedBytes returns what t holds of the quota.
+func (t *transfer) computeAdmittedBytes() float64 {
+	return t.computeFinalBytes() - t.computeMissingBytes()
+}
+
 // computeNeededBytes returns the free bytes that the admission of t requires. A shard that exceeds the quota by itself
 // needs the whole idle share, so that it can still move.
 func (q *quota) computeNeededBytes(t *transfer) float64 {
@@ -85,6 +95,7 @@ func (q *quota) admit(t *transfer) bool {
 		return false
 	}
 	q.freeBytes -= t.computeMissingBytes()
+	q.admittedBytes += t.computeMissingBytes()
 	t.request.isAdmitted = true
 	return true
 }
@@ -108,44 +119,75 @@ func (q *quota) hasCapacity(t *transfer) bool {
 
 // enforce gives the capacity that learners and incoming voters leave to the idle copies with the most reads per byte, and
 // deletes the others.
-func (q *quota) enforce(transfers []*transfer) {
+func (q *quota) enforce(done func()) {
 	if !q.isEnabled() {
+		done()
 		return
 	}
 	s := q.service
-	learnerBytes := q.sumLearnerBytes()
-	q.limitBytes = (s.config.Topology.Settings().MaxCopies/shard.VoterCount - 1) * max(float64(s.host.ReplicaBytes())-learnerBytes, 0)
-	if q.freeBytes = q.limitBytes - learnerBytes; q.freeBytes < 0 && s.onRefusal != nil && !s.isEvictionSuspended() {
-		q.refuseExcessLearners()
-	}
-	var idle []*transfer
-	var idleBytes float64
-	for _, t := range transfers {
-		if !t.isIdle() {
-			q.freeBytes -= t.computeFinalBytes() - t.computeMissingBytes()
-		} else if t.copy.cursor != nil || t.request != nil {
-			idle, idleBytes = append(idle, t), idleBytes+t.computeFinalBytes()
+	learnerShare := s.config.Topology.Settings().MaxCopies/shard.VoterCount - 1
+	var learnerBytes float64
+	q.visitLearners(func(status shard.Status, _ *learnerTimes) { learnerBytes += float64(status.UserBytes) }, func() {
+		q.limitBytes = learnerShare * max(float64(s.host.ReplicaBytes())-learnerBytes, 0)
+		allocateRest := func() { q.allocateCapacity(q.limitBytes-learnerBytes, done) }
+		if learnerBytes > q.limitBytes && s.onRefusal != nil && !s.isEvictionSuspended() {
+			q.refuseExcessLearners(allocateRest)
+		} else {
+			allocateRest()
 		}
+	})
+}
+
+// allocateCapacity divides freeBytes among the transfers.
+func (q *quota) allocateCapacity(freeBytes float64, done func()) {
+	s := q.service
+	var idleIDs []shard.ID
+	var idleBytes, availableBytes float64
+	keepIdleCopies := func(ids []shard.ID) {
+		s.visitTransfers(ids, func(t *transfer) {
+			keptBytes := t.computeAdmittedBytes()
+			if t.isIdle() {
+				keptBytes = q.keepOrEvict(t, availableBytes)
+			}
+			availableBytes, freeBytes = availableBytes-keptBytes, freeBytes-keptBytes
+		}, func() {
+			q.finishRound(freeBytes)
+			done()
+		})
 	}
-	roomBytes := min(idleQuotaShare*q.limitBytes, q.freeBytes-q.computeNeededBytes(q.blocked))
-	if idleBytes > roomBytes {
-		s.sortByUsefulness(idle)
-		slices.Reverse(idle)
-	}
-	for _, t := range idle {
-		keptBytes := q.keepOrEvict(t, roomBytes)
-		roomBytes, q.freeBytes = roomBytes-keptBytes, q.freeBytes-keptBytes
-	}
+	q.admittedBytes = 0
+	s.visitTransfers(s.transferIDs.List(), func(t *transfer) {
+		if !t.isIdle() {
+			freeBytes -= t.computeAdmittedBytes()
+		} else if t.copy.cursor != nil || t.request != nil {
+			idleIDs, idleBytes = append(idleIDs, t.id), idleBytes+t.computeFinalBytes()
+		}
+	}, func() {
+		availableBytes = min(idleQuotaShare*q.limitBytes, freeBytes-q.computeNeededBytes(q.blocked))
+		if idleBytes <= availableBytes {
+			keepIdleCopies(idleIDs)
+			return
+		}
+		s.sortTransfers(idleIDs, s.computeUsefulnessKey, func(ids []shard.ID) {
+			slices.Reverse(ids)
+			keepIdleCopies(ids)
+		})
+	})
+}
+
+// finishRound offers freeBytes to the blocked copy, and then to the scheduler.
+func (q *quota) finishRound(freeBytes float64) {
+	q.freeBytes = freeBytes - q.admittedBytes
 	if blocked := q.blocked; blocked != nil && (blocked.isIdle() || q.admit(blocked)) {
 		q.blocked = nil
 	}
-	s.scheduler.wake()
+	q.service.scheduler.wake()
 }
 
-// keepOrEvict admits an idle copy if it fits in roomBytes, and returns the bytes that it holds from now on.
-func (q *quota) keepOrEvict(t *transfer, roomBytes float64) float64 {
+// keepOrEvict admits an idle copy if it fits in availableBytes, and returns the bytes that it holds from now on.
+func (q *quota) keepOrEvict(t *transfer, availableBytes float64) float64 {
 	s, sizeBytes := q.service, t.computeFinalBytes()
-	if sizeBytes <= roomBytes || t.copy.cursor.GetSizeBytes() > 0 && (s.isEvictionSuspended() || !s.mayEvict(t)) {
+	if sizeBytes <= availableBytes || t.copy.cursor.GetSizeBytes() > 0 && (s.isEvictionSuspended() || !s.mayEvict(t)) {
 		if t.request != nil {
 			t.request.isAdmitted = true
 		}
@@ -158,11 +200,11 @@ func (q *quota) keepOrEvict(t *transfer, roomBytes float64) float64 {
 	return 0
 }
 
-func (q *quota) sumLearnerBytes() float64 {
-	var totalBytes uint64
-	for id := range q.learners {
-		status, _ := q.service.host.Status(id)
-		totalBytes += status.UserBytes
-	}
-	return float64(totalBytes)
+// visitLearners is eventloop.VisitInBatches for the replicas that are learners both now and then.
+func (q *quota) visitLearners(visit func(shard.Status, *learnerTimes), done func()) {
+	eventloop.VisitInBatches(q.service.config.Loop, q.learnerIDs.List(), func(id shard.ID) {
+		if status, exists := q.service.host.Status(id); exists && q.learners[id] != nil {
+			visit(status, q.learners[id])
+		}
+	}, done)
 }

@@ -28,8 +28,8 @@ func (n *testNode) stageStandby(s *testShard) {
 func (n *testNode) requireCopies(expected string) {
 	n.cluster.t.Helper()
 	ids := []shard.ID{}
-	for _, description := range n.service.ListCopies() {
-		if description.SizeBytes > 0 {
+	for _, id := range n.service.ListCopyIDs() {
+		if description, _ := n.service.FindCopy(id); description.SizeBytes > 0 {
 			ids = append(ids, description.ID)
 		}
 	}

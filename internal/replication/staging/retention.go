@@ -1,8 +1,6 @@
 package staging
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"sunkv/internal/shard"
@@ -62,22 +60,12 @@ func (s *Service) FindCopy(id shard.ID) (Copy, bool) {
 	return Copy{}, false
 }
 
-// ListCopies returns all copies, sorted by ID.
-func (s *Service) ListCopies() []Copy {
-	var copies []Copy
-	for _, t := range s.listTransfers() {
-		if t.copy.cursor != nil {
-			copies = append(copies, s.describeCopy(t))
-		}
-	}
-	return copies
-}
-
 func (s *Service) describeCopy(t *transfer) Copy {
+	s.countVisit(t)
 	cursor := t.copy.cursor
 	return Copy{
 		ID: t.id, Name: string(cursor.Name), SizeBytes: cursor.SizeBytes, BaseIndex: cursor.BaseIndex, Incarnation: cursor.Incarnation,
-		IsRecoverable: cursor.BaseIndex > 0 && cursor.isExact() && !cursor.IsLoading, IsRequested: t.isRequested(), IsExcluded: t.isExcluded || cursor.IsExcluded,
+		IsRecoverable: cursor.isRecoverable(), IsRequested: t.isRequested(), IsExcluded: t.isExcluded || cursor.IsExcluded,
 		MayBeDamaged: s.mayBeDamaged(t),
 	}
 }
@@ -88,10 +76,10 @@ func (s *Service) mayBeDamaged(t *transfer) bool {
 
 // expireTransfers drops requests that were not repeated, spools that no catch-up resumed after a restart, and copies
 // that are excluded, damaged or older than any tombstone.
-func (s *Service) expireTransfers(transfers []*transfer) {
+func (s *Service) expireTransfers(done func()) {
 	now := s.config.Loop.Now()
 	oldestTime := s.config.Liveness.ClusterTime().Add(-2 * s.config.TombstoneLifetime).UnixMilli()
-	for _, t := range transfers {
+	s.visitTransfers(s.transferIDs.List(), func(t *transfer) {
 		switch {
 		case t.request != nil && now.Sub(t.request.renewalTime) > RequestLifetime:
 			s.CancelStage(t.id)
@@ -106,28 +94,19 @@ func (s *Service) expireTransfers(transfers []*transfer) {
 		case t.copy.cursor != nil && t.copy.cursor.UpdateTime < oldestTime && s.config.Liveness.IsClusterTimeAgreed() && s.mayEvict(t):
 			s.DeleteCopy(t.id)
 		}
-	}
+	}, done)
 }
 
 // evictCopies deletes unrequested copies until all copies fit topology.Settings.RetainedShare.
-func (s *Service) evictCopies(transfers []*transfer) {
-	var candidates []*transfer
+func (s *Service) evictCopies(done func()) {
+	var candidateIDs []shard.ID
 	var excessBytes float64
 	now, deficitBytes := s.config.Loop.Now(), s.computeDiskDeficit()
-	for _, t := range transfers {
-		excessBytes += float64(t.copy.cursor.GetSizeBytes())
-		if t.copy.cursor != nil && !t.isRequested() && (now >= t.graceEndTime || deficitBytes > 0) {
-			candidates = append(candidates, t)
-		}
+	isCandidate := func(t *transfer) bool {
+		return t.copy.cursor != nil && !t.isRequested() && (now >= t.graceEndTime || deficitBytes > 0)
 	}
-	excessBytes -= s.config.Topology.Settings().RetainedShare * float64(s.host.ReplicaBytes())
-	excessBytes = max(excessBytes, deficitBytes)
-	if excessBytes <= 0 || s.isEvictionSuspended() {
-		return
-	}
-	s.sortByUsefulness(candidates)
-	for _, t := range candidates {
-		if excessBytes <= 0 {
+	evictIfExcess := func(t *transfer) {
+		if excessBytes <= 0 || !isCandidate(t) {
 			return
 		}
 		excessBytes -= float64(t.copy.cursor.GetSizeBytes())
@@ -135,6 +114,20 @@ func (s *Service) evictCopies(transfers []*transfer) {
 			s.evictCopy(t)
 		}
 	}
+	s.visitTransfers(s.ListCopyIDs(), func(t *transfer) {
+		excessBytes += float64(t.copy.cursor.GetSizeBytes())
+		if isCandidate(t) {
+			candidateIDs = append(candidateIDs, t.id)
+		}
+	}, func() {
+		excessBytes -= s.config.Topology.Settings().RetainedShare * float64(s.host.ReplicaBytes())
+		excessBytes = max(excessBytes, deficitBytes)
+		if excessBytes <= 0 || s.isEvictionSuspended() {
+			done()
+			return
+		}
+		s.sortTransfers(candidateIDs, s.computeUsefulnessKey, func(ids []shard.ID) { s.visitTransfers(ids, evictIfExcess, done) })
+	})
 }
 
 // isEvictionSuspended protects a node that restarts on an old disk. It has only copies until repair has turned them
@@ -150,15 +143,11 @@ func (s *Service) evictCopy(t *transfer) {
 	s.DeleteCopy(t.id)
 }
 
-// sortByUsefulness puts the copy with the fewest expected reads per byte first.
-func (s *Service) sortByUsefulness(transfers []*transfer) {
-	densities := make(map[*transfer]float64, len(transfers))
-	for _, t := range transfers {
-		if s.computeUsefulness != nil && t.copy.cursor != nil {
-			densities[t] = s.computeUsefulness(s.describeCopy(t)) / max(t.computeFinalBytes(), 1)
-		}
+// computeUsefulnessKey puts the copy with the fewest expected reads per byte first.
+func (s *Service) computeUsefulnessKey(t *transfer) sortKey {
+	key := sortKey{updateTime: t.copy.cursor.GetUpdateTime(), id: t.id}
+	if s.computeUsefulness != nil && t.copy.cursor != nil {
+		key.value = s.computeUsefulness(s.describeCopy(t)) / max(t.computeFinalBytes(), 1)
 	}
-	slices.SortStableFunc(transfers, func(a, b *transfer) int {
-		return cmp.Or(cmp.Compare(densities[a], densities[b]), cmp.Compare(a.copy.cursor.GetUpdateTime(), b.copy.cursor.GetUpdateTime()))
-	})
+	return key
 }

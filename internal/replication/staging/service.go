@@ -27,9 +27,6 @@ const (
 	kindMismatch
 )
 
-// maintenanceInterval is the time between rounds of expiry, eviction and sweeping.
-const maintenanceInterval = time.Second
-
 // Config holds a Service's dependencies.
 type Config struct {
 	Loop     eventloop.Loop
@@ -56,6 +53,9 @@ type Service struct {
 	budget    *bandwidth.Budget
 	startTime mono.Time
 	transfers map[shard.ID]*transfer
+	// transferIDs holds the keys of transfers.
+	transferIDs shard.IDSet
+	copies      copyIndex
 	// tombstones holds the sweep state of the shards that have one. A change replaces the value.
 	tombstones map[shard.ID]*Tombstones
 	archives   map[uint64]*Archive
@@ -81,6 +81,8 @@ type Service struct {
 	isRedundant        func(Copy) bool
 	stats              Stats
 	maintenanceTimer   eventloop.Timer
+	isMaintaining      bool
+	oversizedCount     int
 }
 
 var _ shard.Copier = (*Service)(nil)
@@ -95,6 +97,7 @@ func New(config Config) (*Service, error) {
 		transfers: make(map[shard.ID]*transfer), tombstones: make(map[shard.ID]*Tombstones), archives: make(map[uint64]*Archive),
 		unverifiedIndexes: make(map[shard.ID]uint64), damagedEpochs: make(map[shard.ID]uint64), scanner: scanner{config: config},
 	}
+	s.copies.idsByName = make(map[string][]shard.ID)
 	s.scheduler.initialize(s)
 	s.receiver.initialize(s)
 	s.sender = recordstream.NewSender(config.Loop, config.Network, config.Topology)
@@ -120,23 +123,11 @@ func (s *Service) Start(host shard.Host) {
 	config.Network.Handle(kindFragment, s.receiver.receiveFragment)
 	s.maintenanceTimer = config.Loop.NewTimer(s.runMaintenance)
 	s.maintenanceTimer.Reset(eventloop.AlignDelay(s.config.Loop, maintenanceInterval))
-	for _, t := range s.listTransfers() {
+	s.visitTransfers(s.transferIDs.List(), func(t *transfer) {
 		if t.openArchive != nil {
 			s.advance(t)
 		}
-	}
-	s.scheduler.wake()
-}
-
-func (s *Service) runMaintenance() {
-	s.maintenanceTimer.Reset(eventloop.AlignDelay(s.config.Loop, maintenanceInterval))
-	transfers := s.listTransfers()
-	s.expireTransfers(transfers)
-	s.evictCopies(transfers)
-	s.allocateDiskSpace(transfers)
-	s.quota.enforce(transfers)
-	s.commitOverdueBulks(transfers)
-	s.sweeper.checkShards()
+	}, s.scheduler.wake)
 }
 
 // Stage starts or updates the staging of a shard to this node. It is idempotent and cheap.
@@ -238,11 +229,6 @@ func (s *Service) Backlog() Backlog { return s.scheduler.backlog }
 // Stats returns the counters.
 func (s *Service) Stats() Stats {
 	stats := s.stats
-	for _, t := range s.transfers {
-		if cursor := t.copy.cursor; cursor != nil && !isSystemShard(cursor.Name) {
-			stats.CopyCount++
-			stats.RetainedBytes += cursor.SizeBytes
-		}
-	}
+	stats.CopyCount, stats.RetainedBytes = s.copies.userCopyCount, s.copies.userBytes
 	return stats
 }

@@ -88,6 +88,7 @@ func (s *Service) restoreProgress(key, value []byte) error {
 	}
 	err := cursor.UnmarshalVT(value)
 	s.transfers[id].isInstalling = s.transfers[id].isInstalling || cursor.IsInstalling
+	s.copies.update(s.transfers[id])
 	return err
 }
 

@@ -1,11 +1,9 @@
 package staging
 
 import (
-	"cmp"
-	"maps"
-	"slices"
 	"time"
 
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -80,6 +78,9 @@ type transfer struct {
 	copy, spool area
 	request     *stageRequest
 	catchUp     *catchUp
+	// indexedCursor is the cursor of copy that Service.copies reflects.
+	indexedCursor *Cursor
+	visitMark     eventloop.VisitMark
 	// graceEndTime is when evictionGrace ends after the last withdrawal of a request.
 	graceEndTime mono.Time
 	// isExcluded is set by ExcludeCopy.
@@ -126,12 +127,9 @@ func (s *Service) ensureTransfer(id shard.ID) *transfer {
 	if t == nil {
 		t = &transfer{id: id, copy: area{prefix: storage.PrefixData}, spool: area{prefix: storage.PrefixSpool}}
 		s.transfers[id] = t
+		s.transferIDs.Set(id, true)
 	}
 	return t
-}
-
-func (s *Service) listTransfers() []*transfer {
-	return slices.SortedFunc(maps.Values(s.transfers), func(a, b *transfer) int { return cmp.Compare(a.id, b.id) })
 }
 
 func (t *transfer) hasCopy() bool { return !t.copy.isEmpty() || t.isRetaining }

@@ -30,8 +30,10 @@ func (s *Service) advance(t *transfer) {
 	}
 	s.reportReadiness(t)
 	s.scheduler.update(t)
+	s.copies.update(t)
 	if !t.isRequested() && !t.isBusy && !t.isInstalling && !t.hasCopy() && t.spool.isEmpty() && s.transfers[t.id] == t {
 		delete(s.transfers, t.id)
+		s.transferIDs.Set(t.id, false)
 	}
 }
 
