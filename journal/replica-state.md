@@ -39,5 +39,24 @@ replication, routing and placement from depending on it. The reconciliation stil
 Each move left about 1,000 simulator fingerprints equal, except that the first two were compared on 366. Four of the five holds of the reconciliation got a mutant.
 Removing the hold for unread notices fails none of the lifecycle's tests of accepted losses, including the one that was written for it. The later drop check
 probably covers that schedule. The hold stays, because nothing shows that the drop check covers every schedule.
+Its test and its mutant therefore check the rule itself: no replica is created while a notice is unread.
 
 After the changes of behavior here and in the [ledger](flow-control.md#the-ledger), 20,000 fresh seeds gave no wrong answer. Two missed the 5 s bound, 35012324 and 35015440, and both miss it without those changes too.
+
+## Transitions that the table lacks
+
+Such an event stops the node, so each call site was traced. None is reachable, for these reasons.
+
+| Event | Guard |
+| --- | --- |
+| Fence, remove, destroy, set and clear damage | The caller tests the state in the same callback. A held replica that is removed is not processed until its release or its fence. |
+| Hold, release | The predicates of the gate run between the test and the event. They only queue their checks, and must never fence a replica themselves. |
+| Begin and finish an installation | No catch-up begins during an installation, and each installation has one completion, also after a restart. |
+| Stop | No installation begins during an apply task, and neither an installing nor a stopped replica starts one. |
+
+Two other faults concerned orphans.
+
+- **A removed node could run for ever.** Each poll restarted the batched pass over its replicas, and counted those beyond the first batch as remaining. Uninitialized replicas
+  never become orphans, so more than a batch of them kept that count above 0. There is now one pass, and a replica that gets its records later becomes an orphan at once.
+- **A learner outlived its node id** (simulator seed 731005950 at e3d22a5e). Its prefetched state preceded its addition, so nothing on its disk named the former id.
+  It had no lease, but stayed until the leader removed that id. It now removes itself when a configuration shows its replica id on another node.

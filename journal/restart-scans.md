@@ -47,4 +47,17 @@ Those batches now hold at most 1,666 shards. Their effect on peak throughput was
 The pass over held replicas had been atomic for a reason: a waiver must list every peer that some replica awaits. The rollback detector therefore takes no step between two batches.
 Two thirds of the simulator's seeds use batches of one or two replicas.
 
-Only visits through `multiraft.Host` count. Still in one callback are: sorting the ids of led shards, clearing their request times, listing fenced replicas, and the staging service's maintenance and listing of its retained copies.
+## Retained copies
+
+The staging service sorted and visited all copies in one callback each second, and visited them again for each lookup by name and each report. Those visits now count, as do the planner's of its led shards.
+
+| Work | Now |
+| --- | --- |
+| Expiry, eviction, disk allocation and the quota | Steps of a round, in batches. Each tests a copy again before it acts, and the ranking is built by insertion into a tree. Up to 1,024 copies take one callback, as before. |
+| Lookups by name, totals, and the recoverable copies | An index that follows each change of a cursor |
+| The names and the evidence of all shards, and the checks of fenced replicas | Batches. They look for both a copy and a replica, because one can become the other meanwhile. |
+| The reported count of fenced replicas | Only 1,024 are tested for a pending purge, so a larger count is an upper bound. |
+
+A coroutine would have kept the round in one function, but a crashed simulated node would leak it. An admission during a round can count twice against the quota until the next round.
+
+Still in one callback, and not counted, are: copying the ids at the start of a pass, sorting the ids of orphans and of a class of voters, ranking the learners beyond the quota, and listing the archives.

@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
 )
 
 // The accepted loss includes the drop and the record of the later shard, whose nodes get no query or notice.
@@ -50,4 +52,31 @@ func TestNoticeAfterDropCheckDelaysNoElection(t *testing.T) {
 	first.Send(second.ID(), peer.ClassLiveness, kindPosition, position)
 	second.Send(first.ID(), peer.ClassLiveness, kindPosition, position)
 	f.WaitUntil("the shard has a leader", 3*time.Second, func() bool { return f.FindLeader(id) != nil })
+}
+
+// An unread notice may retire the shard, and an accepted loss may include the drop that it announces.
+func TestUnreadNoticeHoldsCreationAfterAcceptedLoss(t *testing.T) {
+	const kindPosition = peer.KindBaseLifecycle
+	f := newFixture(t, virtualcluster.Options{})
+	waived, sender, node := f.Node("tokyo"), f.Node("singapore"), f.Node("oregon")
+	f.CutPower(f.Nodes...)
+	f.Restart(slices.DeleteFunc(slices.Clone(f.Nodes), func(other *virtualcluster.Node) bool { return other == waived })...)
+	f.acceptLoss("tokyo-1")
+	f.RunFor(10 * time.Second)
+	createsReplica := func(id shard.ID, voter *virtualcluster.Node) bool {
+		node.Host.CreateShard(shard.NewConfig(id, fmt.Sprint("s", id), []topology.Node{node.Self, sender.Self, voter.Self}))
+		return node.Host.HasStarted(id)
+	}
+	if !createsReplica(1, waived) {
+		t.Fatal("a node that has read all notices created no replica")
+	}
+	// This position stands for a notice that cannot be read yet.
+	sender.Send(node.ID(), peer.ClassLiveness, kindPosition, peer.Marshal(&noticelog.Position{Sequence: 1 << 40}))
+	f.RunFor(time.Second)
+	if createsReplica(2, waived) {
+		t.Error("a replica with a waived voter was created before the notice was read")
+	}
+	if !createsReplica(3, f.Node("virginia")) {
+		t.Error("the unread notice held a shard without a waived voter")
+	}
 }

@@ -25,9 +25,9 @@ const (
 	archiveRecords
 )
 
-// markOrphan ignores a group that has no records yet, or has applied its own removal.
+// markOrphan ignores a group that has no records yet, has applied its own removal, or is destroyed.
 func (h *Host) markOrphan(g *group) {
-	if node := g.FindMemberNode(); node != 0 {
+	if node := g.FindMemberNode(); node != 0 && h.groups[g.id] == g {
 		h.orphans[g.id] = node
 		h.Fence(g.id)
 		h.updateFencedIDs(g)
@@ -36,15 +36,17 @@ func (h *Host) markOrphan(g *group) {
 
 // orphanPass holds the groups that OrphanReplicas has yet to visit.
 type orphanPass struct {
-	task      *eventloop.Task
-	remaining []*group
+	task       *eventloop.Task
+	remaining  []*group
+	hasStarted bool
 }
 
-// OrphanReplicas turns every replica into an orphan, because the node id was removed from the cluster. It returns the
-// number of replicas that later callbacks will visit.
+// OrphanReplicas turns every present and future replica into an orphan, because the node id was removed from the cluster. It
+// returns the number of replicas that later callbacks will visit.
 func (h *Host) OrphanReplicas() (remainingCount int) {
-	if pass := &h.orphanPass; len(pass.remaining) == 0 {
-		if pass.remaining = slices.Clone(h.groupOrder); h.continueOrphanPass() {
+	if pass := &h.orphanPass; !pass.hasStarted {
+		pass.hasStarted, pass.remaining = true, slices.Clone(h.groupOrder)
+		if h.continueOrphanPass() {
 			pass.task.Schedule()
 		}
 	}
@@ -56,9 +58,7 @@ func (h *Host) continueOrphanPass() (hasMoreWork bool) {
 	pass := &h.orphanPass
 	count := min(len(pass.remaining), h.scanBatchCount())
 	for _, g := range pass.remaining[:count] {
-		if h.groups[g.id] == g {
-			h.markOrphan(g)
-		}
+		h.markOrphan(g)
 	}
 	pass.remaining = pass.remaining[count:]
 	return len(pass.remaining) > 0

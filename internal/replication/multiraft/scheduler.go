@@ -108,6 +108,9 @@ func (h *Host) processDirty() {
 			s.callbacks = append(s.callbacks, output.Callbacks...)
 			h.env.Recycle(output)
 		}
+		if h.orphanPass.hasStarted {
+			h.markOrphan(g)
+		}
 		if g.wakeAt == 0 {
 			g.timer = nil // An idle group keeps no timer.
 		}

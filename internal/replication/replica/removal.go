@@ -86,7 +86,9 @@ func (r *Replica) learnConfig(config *shard.Config) {
 	r.newestConfig = config
 	// If a lost entry has added this replica, the later history may not have used its id yet, or have given it to another node.
 	isMemberOfEarlierEpoch := config.TermEpoch > r.appliedTermEpoch() && r.state.Config.FindReplica(r.id) != nil
-	if config.HasRemoved(r.id) || isMemberOfEarlierEpoch && config.FindReplica(r.id).Node() != r.env.Node {
+	// A prefetched state names no node for this learner, so its host cannot tell that it belongs to a former node id.
+	isUnnamedLearner := r.IsInitialized() && config.FindReplica(r.id) != nil && r.FindMemberNode() == 0
+	if config.HasRemoved(r.id) || (isMemberOfEarlierEpoch || isUnnamedLearner) && config.FindReplica(r.id).Node() != r.env.Node {
 		r.Remove()
 	}
 }
