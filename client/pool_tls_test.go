@@ -44,7 +44,8 @@ func TestPoolReplacesAClosedTLSConnectionBeforeARequest(t *testing.T) {
 	for closeCount := range 2 {
 		for range 2 {
 			ping := redis.NewStatusCmd(t.Context(), "ping")
-			if pool.sendRequest(t.Context(), newRequest(ping), ""); ping.Err() != nil || len(connections) != 1 {
+			pool.sendRequest(t.Context(), newRequest(ping), "")
+			if ping.Err() != nil || len(connections) != 1 {
 				t.Fatalf("PING after %d closes got %v with %d connections, expected no error with 1", closeCount, ping.Err(), len(connections))
 			}
 		}

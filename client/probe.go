@@ -67,7 +67,8 @@ func (s *nodeSet) startProbe(target *node) {
 func (s *nodeSet) probeAfterFailure(target *node, r *request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.startProbe(target); r.hasKey {
+	s.startProbe(target)
+	if r.hasKey {
 		s.startRegionProbe(r.key)
 	}
 }

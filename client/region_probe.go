@@ -84,7 +84,8 @@ func (s *nodeSet) watchRegion(ctx context.Context, watched *region, onIsolated f
 	// One probe can fail while a region's working nodes are marked unreachable.
 	const isolationTickCount = 3
 	for skippedCount := 0; skippedCount < isolationTickCount; {
-		if sleepWithContext(ctx, pingInterval); ctx.Err() != nil {
+		sleepWithContext(ctx, pingInterval)
+		if ctx.Err() != nil {
 			return
 		}
 		s.mutex.Lock()

@@ -67,7 +67,8 @@ func measureProduction(store *system) (measurement, error) {
 					if err := c.runCheckedRequest(&versions[key], key, isWrite); err != nil {
 						return err
 					}
-					if operationCount.Add(1); isWrite {
+					operationCount.Add(1)
+					if isWrite {
 						latencyMutex.Lock()
 						writeLatencies = append(writeLatencies, time.Since(start))
 						latencyMutex.Unlock()
@@ -82,7 +83,8 @@ func measureProduction(store *system) (measurement, error) {
 	if err = errors.Join(err, group.Wait()); err == nil && result.rate < minServedShare*(*readRate+*writeRate) {
 		err = fmt.Errorf("%.0f of %.0f requests a second were served", result.rate, *readRate+*writeRate)
 	}
-	if slices.Sort(writeLatencies); len(writeLatencies) > 0 {
+	slices.Sort(writeLatencies)
+	if len(writeLatencies) > 0 {
 		result.writeLatency = writeLatencies[len(writeLatencies)/2]
 	}
 	return result, err

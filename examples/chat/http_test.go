@@ -53,7 +53,8 @@ func TestInvalidUTF8IsRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if response.Body.Close(); response.StatusCode != http.StatusBadRequest {
+	response.Body.Close()
+	if response.StatusCode != http.StatusBadRequest {
 		t.Errorf("the status is %d, expected 400", response.StatusCode)
 	}
 }

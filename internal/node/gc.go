@@ -96,7 +96,8 @@ func (t *collectorTuner) adjustPercent() {
 		// The next call can be late, and until then the percentage also multiplies any growth of the live heap.
 		limitBytes = min(limitBytes, goalBytes+goalBytes/4)
 	}
-	if heaplimit.SetLimit(limitBytes); limitBytes != math.MaxInt64 {
+	heaplimit.SetLimit(limitBytes)
+	if limitBytes != math.MaxInt64 {
 		t.limitHeap(limitBytes)
 	}
 	t.idleTimer.Reset(idleCollectorDelay)

@@ -52,7 +52,8 @@ func TestHeapGrowthFollowsTheAllocationRate(t *testing.T) {
 		expectedMiB int64
 	}{{0, 128}, {targetCollectionInterval / 2, 256}, {0, 512}, {2 * targetCollectionInterval, 256}, {time.Hour, 128}} {
 		now = now.Add(step.interval)
-		if tuner.adjustGrowth(now, 0); tuner.growthBytes>>20 != step.expectedMiB {
+		tuner.adjustGrowth(now, 0)
+		if tuner.growthBytes>>20 != step.expectedMiB {
 			t.Errorf("growth after %v = %d MiB, expected %d", step.interval, tuner.growthBytes>>20, step.expectedMiB)
 		}
 	}
@@ -66,7 +67,8 @@ func TestOnlySteadyLoadExceedsTheGrowthOfABurst(t *testing.T) {
 		bufferedMiB, expectedMiB int64
 	}{{time.Second, 0, 512}, {10 * time.Second, 0, 1024}, {10 * time.Second, 100, 512}, {10 * time.Second, 1, 1024}, {time.Second, 0, 512}} {
 		now = now.Add(step.interval)
-		if tuner.adjustGrowth(now, step.bufferedMiB<<20); tuner.growthBytes>>20 != step.expectedMiB {
+		tuner.adjustGrowth(now, step.bufferedMiB<<20)
+		if tuner.growthBytes>>20 != step.expectedMiB {
 			t.Errorf("%+v: the growth is %d MiB", step, tuner.growthBytes>>20)
 		}
 	}
@@ -84,7 +86,8 @@ func TestClientBuffersCountAgainstHeapGrowth(t *testing.T) {
 func TestFirstCollectionOfABurstAllowsNoLargeGrowth(t *testing.T) {
 	now := time.Now()
 	tuner := &collectorTuner{growthBytes: minHeapGrowthBytes, maxGrowthBytes: maxHeapGrowthBytes, collectedAt: now}
-	if tuner.adjustGrowth(now.Add(minSteadyInterval), 0); tuner.growthBytes > maxBurstGrowthBytes {
+	tuner.adjustGrowth(now.Add(minSteadyInterval), 0)
+	if tuner.growthBytes > maxBurstGrowthBytes {
 		t.Errorf("the growth is %d bytes, expected at most %d", tuner.growthBytes, maxBurstGrowthBytes)
 	}
 }

@@ -152,7 +152,8 @@ func (b *boot) run(ctx context.Context) (err error) {
 	servers.Go(func() { b.maintainClientAccess(lifetime) })
 
 	err = runWithWatchdog(lifetime, b.loop)
-	if endLifetime(); errors.Is(err, errLoopBlocked) {
+	endLifetime()
+	if errors.Is(err, errLoopBlocked) {
 		return err // Stopping a server or a service can wait for the loop.
 	}
 	_ = b.redisServer.Shutdown(lifetime) // lifetime has ended, so this closes the remaining connections at once.

@@ -58,7 +58,8 @@ func TestConnectionsLeaveFilesToTheStore(t *testing.T) {
 		err := admin.Get(t.Context(), "/v1/stats", &stats)
 		return err == nil && stats.Resources.ClientConnectionCount == stats.Resources.MaxClientConnectionCount
 	}
-	if setUntilAcknowledged(t, client, "key", "value"); isAtLimit() {
+	setUntilAcknowledged(t, client, "key", "value")
+	if isAtLimit() {
 		t.Fatal("one client has reached the connection limit")
 	}
 	for _, address := range []string{node.ClientAddress, node.PeerAddress, node.AdminAddress} {

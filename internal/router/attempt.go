@@ -65,7 +65,7 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 	}
 	isQuiet := op.state.isQuiet()
 	if !op.state.isSystem && (r.isLinkFull(leader.nextHop, peer.ClassReplication, isQuiet) || r.isWriteWindowFull(leader.nextHop, isQuiet)) {
-		r.noteCongestion(op.state, errLinkFull)
+		r.recordCongestion(op.state, errLinkFull)
 		return false
 	}
 	r.stats.ForwardedWriteCount++
@@ -90,7 +90,8 @@ func (r *Router) sendRead(op *operation, holder path) bool {
 		r.config.Host.Read(shard.ID(op.state.route.ShardId), op.request, r.startLocalAttempt(op))
 		return true
 	}
-	if r.limitUnwatchedBlock(op, holder.target); op.isLongBlock() {
+	r.limitUnwatchedBlock(op, holder.target)
+	if op.isLongBlock() {
 		r.scheduleBlockCheck()
 	}
 	sent := &attempt{op: op, path: holder}
@@ -193,7 +194,7 @@ func (r *Router) handleOutcome(sent *attempt, outcome shard.Outcome, result []by
 	// A pipeline gets through the work window in several round trips, so its rest is shed only near the deadline.
 	isTooLate := outcome == shard.OutcomeWorkExceeded && op.deadline.Sub(r.loop.Now()) < minBurstTimeLeft
 	if outcome == shard.OutcomeOverloaded && op.isWrite || isTooLate {
-		r.noteCongestion(op.state, errReplicaOverloaded)
+		r.recordCongestion(op.state, errReplicaOverloaded)
 	} else if outcome == shard.OutcomeOverloaded || outcome == shard.OutcomeWorkExceeded {
 		op.state.lastError = errReplicaOverloaded
 	}

@@ -36,7 +36,8 @@ func (r *Router) checkLongBlocks() {
 			if !op.isLongBlock() || sent == nil || sent.id == 0 {
 				continue
 			}
-			if r.scheduleBlockCheck(); now < sent.timeoutAt.Add(-op.request.BlockFor) {
+			r.scheduleBlockCheck()
+			if now < sent.timeoutAt.Add(-op.request.BlockFor) {
 				continue // The attempt may still be on its way.
 			}
 			if idsByPath[sent.path] == nil {

@@ -10,7 +10,7 @@ const (
 	// minCongestedTimeLeft is the time to its deadline that a congested write needs for another attempt. It covers the
 	// leader's queue and a commit across the farthest regions.
 	minCongestedTimeLeft = 1250 * time.Millisecond
-	// minBurstTimeLeft replaces it for the first attempt of a write with few younger writes to make room for.
+	// minBurstTimeLeft replaces it for the first attempt of a write with few younger writes to free capacity for.
 	minBurstTimeLeft = minCongestedTimeLeft / 2
 	// Under a steady load, over one in burstDivisor of a shard's pending writes have minCongestedTimeLeft.
 	burstDivisor = 4
@@ -25,8 +25,8 @@ type congestion struct {
 
 func (op *operation) isCongested() bool { return op.sequence <= op.state.congestion.lastSequence }
 
-// noteCongestion records that a full queue holds up the pending operations of state.
-func (r *Router) noteCongestion(state *shardState, cause error) {
+// recordCongestion records that a full queue holds up the pending operations of state.
+func (r *Router) recordCongestion(state *shardState, cause error) {
 	state.congestion, state.lastError = congestion{lastSequence: r.lastSequence, cause: cause}, cause
 }
 

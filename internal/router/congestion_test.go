@@ -15,12 +15,14 @@ func TestOverloadIsReportedAndRefusedEarly(t *testing.T) {
 	delayed := f.submitWrites(5, "s", "a")[0]
 	f.requireSuccess(delayed)
 	later := f.submitWrites(5, "s", "b")[0]
-	if f.requireSuccess(later); !delayed.IsCongested || later.IsCongested {
+	f.requireSuccess(later)
+	if !delayed.IsCongested || later.IsCongested {
 		t.Errorf("IsCongested is %t for the delayed write and %t for a later one, expected true and false", delayed.IsCongested, later.IsCongested)
 	}
 	group.forcedOutcomes = slices.Repeat([]shard.Outcome{shard.OutcomeOverloaded}, 100)
 	refused := f.submitWrites(5, "s", "c")[0]
-	if f.waitForCalls(refused); !errors.Is(refused.Err, kv.ErrUnavailable) || !refused.IsCongested || refused.latency > clientDeadline*3/4 {
+	f.waitForCalls(refused)
+	if !errors.Is(refused.Err, kv.ErrUnavailable) || !refused.IsCongested || refused.latency > clientDeadline*3/4 {
 		t.Errorf("got %+v, expected ErrUnavailable and IsCongested well before the deadline", *refused)
 	}
 }

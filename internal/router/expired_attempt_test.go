@@ -12,7 +12,8 @@ func TestAttemptIsNotExecutedAfterItsDeadline(t *testing.T) {
 	f.world.RunFor(time.Second)
 	f.nodes[1].Resume()
 	f.world.RunFor(time.Second)
-	if f.requireApplied(group); len(group.readNodes) > 0 {
+	f.requireApplied(group)
+	if len(group.readNodes) > 0 {
 		t.Errorf("the read ran on the nodes %v, expected none", group.readNodes)
 	}
 }

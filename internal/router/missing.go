@@ -35,7 +35,8 @@ func (r *Router) answerMissingShard(state *shardState, lastSequence uint64) {
 	state.search.isCatalogPending = true
 	r.runOnEmptyShard(state, slices.Concat(state.writes, state.unsentReads), func() {
 		state.search.isCatalogPending = false
-		if r.markDirty(state); state.route == nil {
+		r.markDirty(state)
+		if state.route == nil {
 			r.finishDryRuns(state, lastSequence)
 		}
 	})

@@ -201,7 +201,8 @@ func (r *Router) finish(op *operation, response kv.Response) {
 	r.dequeue(op)
 	op.isFinished = true
 	r.usage.remove(op)
-	if state.usage.remove(op); state.usage.count == 0 {
+	state.usage.remove(op)
+	if state.usage.count == 0 {
 		r.deactivateShard(state)
 	}
 	response.IsCongested = op.isCongested()

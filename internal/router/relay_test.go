@@ -29,7 +29,8 @@ func TestExcessReadsAreRelayedThroughOtherRegions(t *testing.T) {
 	f := newFixture(t, 7)
 	// 2,000 reads a second need 16 Mbit/s.
 	calls, maxBacklog := floodShards(f, 2)
-	if f.requireSuccess(calls...); maxBacklog > 300*time.Millisecond {
+	f.requireSuccess(calls...)
+	if maxBacklog > 300*time.Millisecond {
 		t.Fatalf("the longest backlog of a relay's link is %v, expected at most 300 ms", maxBacklog)
 	}
 }

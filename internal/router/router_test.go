@@ -93,7 +93,8 @@ func TestRefusedWriteIsNotAppliedByDuplicate(t *testing.T) {
 		return true
 	})
 	refused := f.submitWrites(5, "s", "a")[0]
-	if f.waitForCalls(refused); !errors.Is(refused.Err, kv.ErrUnavailable) {
+	f.waitForCalls(refused)
+	if !errors.Is(refused.Err, kv.ErrUnavailable) {
 		t.Fatalf("error = %v, expected ErrUnavailable", refused.Err)
 	}
 	group.forcedOutcomes = nil
@@ -109,7 +110,8 @@ func TestUnansweredAttemptMakesOutcomeUnknown(t *testing.T) {
 	delayed := f.withholdFirst(kindAttempt)
 	f.world.After(100*time.Millisecond, func() { f.electLeader(group, 0) })
 	write := f.submitWrites(5, "s", "a")[0]
-	if f.waitForCalls(write); !errors.Is(write.Err, kv.ErrOutcomeUnknown) {
+	f.waitForCalls(write)
+	if !errors.Is(write.Err, kv.ErrOutcomeUnknown) {
 		t.Fatalf("error = %v, expected ErrOutcomeUnknown", write.Err)
 	}
 	f.electLeader(group, 1)
@@ -125,7 +127,8 @@ func TestBaseIndexIsNotRaisedAfterUncertainAttempt(t *testing.T) {
 	f.world.RunFor(300 * time.Millisecond)
 	clear(group.sessions)
 	group.evictedIndex = 100
-	if f.waitForCalls(write); !errors.Is(write.Err, kv.ErrOutcomeUnknown) {
+	f.waitForCalls(write)
+	if !errors.Is(write.Err, kv.ErrOutcomeUnknown) {
 		t.Fatalf("error = %v, expected ErrOutcomeUnknown", write.Err)
 	}
 	f.requireApplied(group, "a")
@@ -160,7 +163,8 @@ func TestProposedReadFailsAsRead(t *testing.T) {
 		return packet.Kind != kindReply || replyCount == 1
 	})
 	read := f.submit(5, &kv.Request{Shard: "s", Payload: []byte("expired")})
-	if f.waitForCalls(read); !errors.Is(read.Err, kv.ErrUnavailable) || errors.Is(read.Err, kv.ErrOutcomeUnknown) {
+	f.waitForCalls(read)
+	if !errors.Is(read.Err, kv.ErrUnavailable) || errors.Is(read.Err, kv.ErrOutcomeUnknown) {
 		t.Fatalf("error = %v, expected only ErrUnavailable", read.Err)
 	}
 	f.requireApplied(group, "expired")
@@ -181,7 +185,8 @@ func TestReadOfMissingShardNeedsLaterLookup(t *testing.T) {
 func TestBlockingReadOfMissingShardWaits(t *testing.T) {
 	f := newFixture(t, 0)
 	read := f.submit(5, &kv.Request{Shard: "s", BlockFor: time.Second})
-	if f.requireSuccess(read); !read.Empty || read.latency < 700*time.Millisecond || len(f.groups) != 0 {
+	f.requireSuccess(read)
+	if !read.Empty || read.latency < 700*time.Millisecond || len(f.groups) != 0 {
 		t.Fatalf("response = %+v after %v with %d shards, expected a delayed empty one and no shard", read.Response, read.latency, len(f.groups))
 	}
 }
@@ -191,7 +196,8 @@ func TestWriteStartsMissingOrUnstartedShard(t *testing.T) {
 	f.recordShard("recorded", 1, 2, 3)
 	for name, expectedLeader := range map[string]topology.NodeID{"missing": 4, "recorded": 1} {
 		f.requireSuccess(f.submitWrites(4, name, "a", "b")...)
-		if f.requireApplied(f.groups[name], "a", "b"); f.groups[name].leader != expectedLeader {
+		f.requireApplied(f.groups[name], "a", "b")
+		if f.groups[name].leader != expectedLeader {
 			t.Fatalf("node %d leads shard %q, expected node %d", f.groups[name].leader, name, expectedLeader)
 		}
 	}
@@ -251,7 +257,8 @@ func TestHotShardsDoNotStarveOthers(t *testing.T) {
 		t.Fatalf("%d bytes are pending, and the last write of a hot shard got %v", byteCount, hotCalls[99].Err)
 	}
 	f.requireSuccess(f.submitWrites(5, "s", "a")...)
-	if f.waitForCalls(hotCalls...); f.routers[5].usage != (usage{}) {
+	f.waitForCalls(hotCalls...)
+	if f.routers[5].usage != (usage{}) {
 		t.Fatalf("usage = %+v after all requests finished", f.routers[5].usage)
 	}
 }
@@ -337,7 +344,8 @@ func TestLongPipelineIsSentInParts(t *testing.T) {
 		payloads[index] = strconv.Itoa(index)
 	}
 	calls := f.submitWrites(5, "s", payloads...)
-	if f.world.RunFor(4 * regionSpacing); len(group.applied) != maxSentWriteCount {
+	f.world.RunFor(4 * regionSpacing)
+	if len(group.applied) != maxSentWriteCount {
 		t.Fatalf("%d writes were sent in the first round trip, expected %d", len(group.applied), maxSentWriteCount)
 	}
 	f.requireSuccess(calls...)

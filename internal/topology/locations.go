@@ -27,7 +27,8 @@ func GroupRegions(regions []string, areLinked func(a, b string) bool) (locations
 				}
 			}
 		}
-		if slices.Sort(group); len(group) > 1 {
+		slices.Sort(group)
+		if len(group) > 1 {
 			locations = append(locations, group)
 		}
 		remaining = slices.DeleteFunc(remaining, func(region string) bool { return slices.Contains(group, region) })

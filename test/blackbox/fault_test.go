@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// permanentFaultEnd is after the end of any run, and leaves room for additions.
+// permanentFaultEnd is after the end of any run, and allows for additions.
 const permanentFaultEnd = never / 2
 
 // repairDelay is the silence after which a node or a region is rebuilt.

@@ -91,7 +91,8 @@ func (r *run) watchAcrossDrop(random *rand.Rand) {
 	s, first, block := r.openSession(n), newWrite(), newWrite()
 	defer s.disconnect()
 	first.Commands = append(first.Commands, []string{"WATCH", key})
-	if s.execute(first); first.Outcome != succeeded {
+	s.execute(first)
+	if first.Outcome != succeeded {
 		return
 	}
 	if _, err := r.runAdminCommand(n, "shard", "drop", name, "--yes"); err != nil || !r.execute(choose(random, r.nodes), newWrite()) {

@@ -158,7 +158,8 @@ func (p *operator) expectRefusal(arguments ...string) {
 
 func (p *operator) waitForAllNodes() {
 	for _, n := range p.nodes {
-		if p.waitForReadiness(n); p.t.Failed() {
+		p.waitForReadiness(n)
+		if p.t.Failed() {
 			return
 		}
 	}

@@ -87,7 +87,8 @@ func (p *operator) truncateLogFiles() {
 	variant := p.random.Int64N(3)
 	for _, path := range paths {
 		info, err := os.Stat(path)
-		if p.requireSuccess(err); variant == 2 {
+		p.requireSuccess(err)
+		if variant == 2 {
 			p.requireSuccess(os.Remove(path))
 		} else {
 			p.requireSuccess(os.Truncate(path, info.Size()*variant/2))
@@ -96,7 +97,8 @@ func (p *operator) truncateLogFiles() {
 	ctx, cancel := context.WithTimeout(context.Background(), 6*time.Second)
 	defer cancel()
 	_, err := p.runCommandUntil(ctx, p.listNodeArguments(n, damaged)...)
-	if p.logf("variant %d: %v", variant, err); err != nil && strings.Contains(err.Error(), "exit status 2") {
+	p.logf("variant %d: %v", variant, err)
+	if err != nil && strings.Contains(err.Error(), "exit status 2") {
 		p.t.Errorf("the node panicked: %v", err)
 	}
 	p.startNodes(n)
@@ -190,7 +192,8 @@ func TestOperatorSchedules(t *testing.T) {
 			}
 			p.logf("schedule %s", name)
 			operatorSchedules[name](p)
-			if p.waitForAllNodes(); t.Failed() {
+			p.waitForAllNodes()
+			if t.Failed() {
 				return
 			}
 		}

@@ -167,7 +167,8 @@ func (w *shardWorkload) updateWithWatch(random *rand.Rand) {
 	defer s.release()
 	read := w.newGet(registerModel, "register")
 	read.Commands = append([][]string{{"WATCH", read.Object}}, read.Commands...)
-	if s.execute(read); read.Outcome != succeeded {
+	s.execute(read)
+	if read.Outcome != succeeded {
 		s.disconnect()
 		return
 	}

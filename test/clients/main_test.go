@@ -83,7 +83,8 @@ func runInBackground(t *testing.T, step func(ctx context.Context, number int) er
 	return func() int {
 		t.Helper()
 		requestStop()
-		if <-finished; err != nil {
+		<-finished
+		if err != nil {
 			t.Fatalf("step %d: %v", stepCount, err)
 		}
 		return stepCount

@@ -121,7 +121,7 @@ func (f *fixture) corruptFiles(pattern string) {
 func TestFailedWrite(t *testing.T) {
 	t.Parallel()
 	f := startDiskFixture(t, "")
-	// The limit must leave room for the node's log, which is shorter than the store's.
+	// The limit must leave space for the node's log, which is shorter than the store's.
 	log, err := os.Stat(filepath.Join(f.directory, victimName+".log"))
 	f.require(err)
 	limit := uint64(log.Size()) + 64<<10
@@ -171,7 +171,8 @@ func TestFullDisk(t *testing.T) {
 	for block := make([]byte, 1024); err == nil; {
 		_, err = filler.Write(block)
 	}
-	if filler.Close(); !errors.Is(err, syscall.ENOSPC) {
+	filler.Close()
+	if !errors.Is(err, syscall.ENOSPC) {
 		t.Fatal(err)
 	}
 	f.logEvent("the disk is full")

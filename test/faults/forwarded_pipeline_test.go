@@ -37,7 +37,8 @@ func TestForwardedPipelineIsNotRefusedOnIdleLink(t *testing.T) {
 			}
 		})
 	}
-	if c.RunFor(virtualcluster.RequestTimeout); successCount != writeCount {
+	c.RunFor(virtualcluster.RequestTimeout)
+	if successCount != writeCount {
 		t.Errorf("%d writes succeeded, expected %d", successCount, writeCount)
 	}
 }

@@ -39,7 +39,8 @@ func chooseShardCount(defaultCount int) int { return cmp.Or(*shardCount, default
 
 func expectAtMost[T cmp.Ordered](t *testing.T, description string, measured, limit T) {
 	t.Helper()
-	if t.Logf("%s: %v", description, measured); measured > limit {
+	t.Logf("%s: %v", description, measured)
+	if measured > limit {
 		t.Errorf("%s: expected at most %v", description, limit)
 	}
 }

@@ -104,7 +104,8 @@ func (f *fixture) runFlood(load flood) (outcomes *outcomeCounts, peakMiB float64
 				region = remote
 			}
 			err := copies[index].send(region)
-			if outcomes.add(!load.isRead, time.Since(start), err); err != nil {
+			outcomes.add(!load.isRead, time.Since(start), err)
+			if err != nil {
 				time.Sleep(100 * time.Millisecond)
 			}
 			return nil

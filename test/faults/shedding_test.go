@@ -108,7 +108,8 @@ func TestShedWritesAreNeverApplied(t *testing.T) {
 			codeCounts[code]++
 		}
 	}
-	if t.Logf("replies by error code: %v", codeCounts); codeCounts["UNAVAILABLE"] == 0 {
+	t.Logf("replies by error code: %v", codeCounts)
+	if codeCounts["UNAVAILABLE"] == 0 {
 		t.Error("no write was refused: the flood did not overload the shard")
 	}
 }

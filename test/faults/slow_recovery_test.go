@@ -105,7 +105,8 @@ func checkRestartWithDelayedRegion(t *testing.T, delay time.Duration) {
 		return !slices.ContainsFunc(writers, func(writer *virtualcluster.Node) bool { return !writer.IsReady() })
 	})
 	t.Logf("the nodes were ready after %v", c.Now()-startTime)
-	if expectWritesResume(t, c, writers, []string{"old", "new1", "new2", "new3", "new4"}); c.Now()-startTime > maxOutage {
+	expectWritesResume(t, c, writers, []string{"old", "new1", "new2", "new3", "new4"})
+	if c.Now()-startTime > maxOutage {
 		t.Errorf("writes resumed %v after the restart, expected at most %v", c.Now()-startTime, maxOutage)
 	}
 }

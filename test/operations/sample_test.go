@@ -51,7 +51,8 @@ func (f *fixture) checkSample() {
 	f.expectReply("[[1-1 [text first]] ["+sampleStreamID+" [text second]]]", "XRANGE", "{acme}stream", "-", "+")
 	f.expectReply("7258118400000-6", "XADD", "{acme}stream", "*", "text", "third")
 	var shard adminapi.Shard
-	if f.decodeOutput(&shard, "shard", "show", "resident"); !slices.Equal(shard.AllowedRegions, sampleRegions) {
+	f.decodeOutput(&shard, "shard", "show", "resident")
+	if !slices.Equal(shard.AllowedRegions, sampleRegions) {
 		f.t.Fatalf("allowed regions = %q, expected %q", shard.AllowedRegions, sampleRegions)
 	}
 }

@@ -23,7 +23,7 @@ const smallDiskBytes = 64 << 20
 // startSmallDisks starts three nodes whose disks hold their records. It fails the test if one is ever full.
 func startSmallDisks(t *testing.T) *virtualcluster.Cluster {
 	var c *virtualcluster.Cluster
-	// A disk of the documented minimum has room for the writes between two measurements. This one is measured in every round trip.
+	// A disk of the documented minimum has free space for the writes between two measurements. This one is measured in every round trip.
 	options := longLinks
 	options.Regions = []string{"tokyo", "singapore", "mumbai"}
 	options.Configure = func(config *services.Config) {
@@ -93,7 +93,7 @@ func TestReturningFollowerLogsOnlyWhatFits(t *testing.T) {
 			f.MustRun(f.a, words...)
 			f.restartAndJoin(f.c)
 			f.RunFor(recoveryTimeout)
-			f.require(f.readStatus(f.c).UserBytes < 64<<10, "the follower has stored %d bytes, more than its disk has room for", f.readStatus(f.c).UserBytes)
+			f.require(f.readStatus(f.c).UserBytes < 64<<10, "the follower has stored %d bytes, more than its disk has free space for", f.readStatus(f.c).UserBytes)
 			setAvailableBytes(f.c, diskBytes)
 		})
 	}
@@ -296,7 +296,8 @@ func TestShardsShareTheSpaceForRewrites(t *testing.T) {
 			}
 		})
 	}
-	if c.RunFor(longLinks.RoundTrip * 3 / 2); successCount < shardCount || successCount<<20 > smallDiskBytes/2 {
+	c.RunFor(longLinks.RoundTrip * 3 / 2)
+	if successCount < shardCount || successCount<<20 > smallDiskBytes/2 {
 		t.Errorf("one round trip has rewritten %d MiB, expected some of each shard and at most half of the disk", successCount)
 	}
 }
@@ -343,7 +344,8 @@ func TestStoresOfASmallShardReserveLittleSpace(t *testing.T) {
 			}
 		})
 	}
-	if c.RunFor(time.Second); successCount != 20 {
+	c.RunFor(time.Second)
+	if successCount != 20 {
 		t.Errorf("%d writes succeeded within 1s, expected 20", successCount)
 	}
 }
@@ -374,7 +376,8 @@ func TestReadAheadOmitsSkippedEntries(t *testing.T) {
 	}
 	c.RunFor(3 * time.Second)
 	c.Restart(follower)
-	if c.RunFor(recoveryTimeout); machine.callCount == 0 || machine.callCount > 20 {
+	c.RunFor(recoveryTimeout)
+	if machine.callCount == 0 || machine.callCount > 20 {
 		t.Errorf("%d entries were read ahead, expected 1 to 20", machine.callCount)
 	}
 }

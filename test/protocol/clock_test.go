@@ -101,7 +101,8 @@ func TestLeaderWithoutClusterTimeRefusesOnlyRelativeExpiry(t *testing.T) {
 		})
 	})
 	for index, node := range c.Nodes {
-		if c.Boot(node); index < 2 {
+		c.Boot(node)
+		if index < 2 {
 			node.StepWallClock(2 * time.Hour)
 		}
 	}

@@ -21,7 +21,8 @@ func (f *fixture) replaceVotersOfIsolatedLeader(removesLeader bool) {
 			f.WaitUntil("the successor starts a change", recoveryTimeout, func() bool { return change() == nil })
 		}
 	}
-	if replaceVoter(f.d, f.c); removesLeader {
+	replaceVoter(f.d, f.c)
+	if removesLeader {
 		replaceVoter(f.e, f.a)
 	}
 	f.RunFor(time.Second)

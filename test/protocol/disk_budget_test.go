@@ -26,7 +26,8 @@ func TestStoredRepliesOfASmallShardReserveLittleSpace(t *testing.T) {
 	c, successCount := startSmallDisks(t), 0
 	c.CreateShard(c.Nodes[0], "s")
 	submitOnceBlocks(t, c.Nodes[0], "HGETALL", "{s}hash", &successCount)
-	if c.RunFor(time.Second); successCount != 20 {
+	c.RunFor(time.Second)
+	if successCount != 20 {
 		t.Errorf("%d blocks succeeded within 1s, expected 20", successCount)
 	}
 }
@@ -41,7 +42,8 @@ func TestStoredRepliesOfUnappliedPaddingFillNoDisk(t *testing.T) {
 		client.Executor.Submit(c.NewRequest(client, "SETRANGE", "{"+name+"}key", "1000000", "x"), func(kv.Response) {})
 		submitOnceBlocks(t, client, "GET", "{"+name+"}key", &successCount)
 	}
-	if c.RunFor(10 * time.Second); successCount == 0 || successCount > 40 {
+	c.RunFor(10 * time.Second)
+	if successCount == 0 || successCount > 40 {
 		t.Errorf("%d blocks stored 1 MB each, expected 1 to 40", successCount)
 	}
 }
@@ -67,7 +69,8 @@ func TestSmallDiskDelaysOnlyItsOwnShards(t *testing.T) {
 		}
 		c.RunFor(10 * time.Millisecond)
 	}
-	if c.RunFor(300 * time.Millisecond); successCount != 30 {
+	c.RunFor(300 * time.Millisecond)
+	if successCount != 30 {
 		t.Errorf("%d writes of the other shard succeeded within 300ms, expected 30", successCount)
 	}
 }

@@ -81,7 +81,8 @@ func (f *fixture) verify() {
 	f.filters = nil
 	f.UnblockAll()
 	for _, n := range f.Nodes {
-		if n.Resume(); n.IsStopped() {
+		n.Resume()
+		if n.IsStopped() {
 			f.Restart(n)
 		}
 		for queue := range eventloop.QueueCount {

@@ -94,7 +94,8 @@ func TestPausingLeaderKeepsItsLeaseWithoutAThirdRegion(t *testing.T) {
 				leader.Resume()
 				isAcknowledged, runDuration := false, time.Duration(550+random.IntN(550))*time.Millisecond
 				client.Executor.Submit(c.NewRequest(client, "SET", "{paused}key", "value"), func(response kv.Response) { isAcknowledged = response.Err == nil })
-				if c.RunFor(runDuration); !isAcknowledged {
+				c.RunFor(runDuration)
+				if !isAcknowledged {
 					t.Errorf("no write was acknowledged in the %v after pause %d", runDuration, index)
 				}
 			}

@@ -39,14 +39,16 @@ func TestShardWithManyBlockedReadsServesAllRequests(t *testing.T) {
 	}
 	for index, declaresAllKeys := range []bool{false, true} {
 		addEntry(fmt.Sprint("{s}", index), declaresAllKeys)
-		if c.RunFor(time.Second); len(responses) != index+1 || responses[index].Result == nil || responses[index].Empty {
+		c.RunFor(time.Second)
+		if len(responses) != index+1 || responses[index].Result == nil || responses[index].Empty {
 			t.Fatalf("%d reads have ended after XADD %d, and its reader got %+v", len(responses), index+1, responses[index])
 		}
 	}
 	c.WaitUntil("all reads time out", blockDuration, func() bool { return len(responses) == readCount })
 	addEntry("{s}8", false)
 	submitRead(8)
-	if c.RunFor(time.Second); responses[8].Empty {
+	c.RunFor(time.Second)
+	if responses[8].Empty {
 		t.Error("the renewal has missed the entry since its previous request")
 	}
 }

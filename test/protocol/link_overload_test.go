@@ -57,7 +57,8 @@ func expectTimelyWrites(t *testing.T, c *virtualcluster.Cluster, client *node, d
 	t.Helper()
 	for endTime := c.Now() + duration; c.Now() < endTime; c.RunFor(50 * time.Millisecond) {
 		startTime := c.Now()
-		if c.MustRun(client, "SET", "{quiet}key", "1"); c.Now()-startTime > maxLatency {
+		c.MustRun(client, "SET", "{quiet}key", "1")
+		if c.Now()-startTime > maxLatency {
 			t.Fatalf("a write took %v, expected at most %v", c.Now()-startTime, maxLatency)
 		}
 	}
@@ -81,7 +82,8 @@ func TestLargeResultsOfWritesDelayNoOtherShard(t *testing.T) {
 		})
 	}
 	expectTimelyWrites(t, c, client, 3*time.Second, 500*time.Millisecond)
-	if c.MustRun(client, "GETEX", "{large}key"); successCount < 20 {
+	c.MustRun(client, "GETEX", "{large}key")
+	if successCount < 20 {
 		t.Errorf("%d results arrived, expected at least 20", successCount)
 	}
 }
@@ -134,7 +136,8 @@ func TestLargeEntryDelaysNoOtherShard(t *testing.T) {
 		return true
 	})
 	leader.Executor.Submit(c.NewRequest(leader, "MSET", "{large}1", value, "{large}2", value), func(response kv.Response) { isDone = response.Err == nil })
-	if expectTimelyWrites(t, c, leader, 4*time.Second, 200*time.Millisecond); !isDone || appendCount != 2 {
+	expectTimelyWrites(t, c, leader, 4*time.Second, 200*time.Millisecond)
+	if !isDone || appendCount != 2 {
 		t.Errorf("the large write succeeded: %v, and was sent %d times, expected once to each of 2 followers", isDone, appendCount)
 	}
 }
@@ -157,7 +160,8 @@ func TestLaterWritesFailNoForwardedPipeline(t *testing.T) {
 	}
 	c.RunFor(300 * time.Millisecond)
 	startLoad(c, client, 50*time.Millisecond, "SET", "{acme}small", "1")
-	if c.RunFor(2 * time.Second); successCount != writeCount {
+	c.RunFor(2 * time.Second)
+	if successCount != writeCount {
 		t.Errorf("%d writes of the pipeline succeeded, expected %d", successCount, writeCount)
 	}
 }

@@ -17,7 +17,8 @@ func TestLongBlockEndsSoonAfterItsReplicaIsCutOff(t *testing.T) {
 	for _, node := range c.Nodes {
 		startLongBlock(c, node, func() { endedCount++ })
 	}
-	if c.RunFor(20 * time.Second); endedCount != 0 {
+	c.RunFor(20 * time.Second)
+	if endedCount != 0 {
 		t.Fatalf("%d reads ended without a failure", endedCount)
 	}
 	c.Isolate(leader.ID())
@@ -58,7 +59,8 @@ func TestLongBlockEndsWhenItsReplicaLosesItsLease(t *testing.T) {
 	client, hasEnded := c.Node("frankfurt"), false
 	c.MustRun(client, "GET", "{acme}seed")
 	startLongBlock(c, client, func() { hasEnded = true })
-	if c.RunFor(recoveryTimeout); hasEnded {
+	c.RunFor(recoveryTimeout)
+	if hasEnded {
 		t.Fatal("the read ended without a failure")
 	}
 	c.SetBlocked(leader.ID(), reader.ID(), true)

@@ -24,7 +24,8 @@ func TestLongBlockedReadNoticesLostReply(t *testing.T) {
 	request, hasResponse := c.NewRequest(reader, "XREAD", "BLOCK", "0", "STREAMS", "{s}events", "0"), false
 	request.BlockFor, request.Deadline, request.WaitID = blockDuration, request.Deadline.Add(blockDuration), 1
 	reader.Executor.Submit(request, func(kv.Response) { hasResponse = true })
-	if c.RunFor(2 * time.Second); hasResponse {
+	c.RunFor(2 * time.Second)
+	if hasResponse {
 		t.Fatal("XREAD of an empty stream did not block")
 	}
 	c.SetFilter(func(packet *virtualtime.Packet) bool {
@@ -33,7 +34,8 @@ func TestLongBlockedReadNoticesLostReply(t *testing.T) {
 	c.After(time.Second, func() { c.SetFilter(nil) })
 	c.MustRun(leader, "XADD", "{s}events", "*", "type", "posted")
 	start := c.Now()
-	if c.RunUntil(2*blockDuration, func() bool { return hasResponse }); c.Now()-start > maxDelay {
+	c.RunUntil(2*blockDuration, func() bool { return hasResponse })
+	if c.Now()-start > maxDelay {
 		t.Errorf("the read ended %v after XADD, expected at most %v", c.Now()-start, maxDelay)
 	}
 }

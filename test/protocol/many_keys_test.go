@@ -36,7 +36,8 @@ func TestWriteOfManyKeysRepeatsNoUnrelatedBlockedRead(t *testing.T) {
 	for expectedCount, lastKey := range []string{"{acme}other", "{acme}events"} {
 		machine.readCount = 0
 		c.MustRun(leader, append(words, lastKey)...)
-		if c.RunFor(time.Second); machine.readCount != expectedCount {
+		c.RunFor(time.Second)
+		if machine.readCount != expectedCount {
 			t.Errorf("a write that ends with %s caused %d reads, expected %d", lastKey, machine.readCount, expectedCount)
 		}
 	}

@@ -36,7 +36,8 @@ func TestMissedWritesShareOneReadingOfTheFreeSpace(t *testing.T) {
 		return status.UserBytes
 	}
 	c.WaitUntil("the follower takes missed writes", 2*recoveryTimeout, func() bool { return readUserBytes() > 100_000 })
-	if c.RunFor(2 * time.Second); readUserBytes() > availableBytes/2 {
+	c.RunFor(2 * time.Second)
+	if readUserBytes() > availableBytes/2 {
 		t.Errorf("the follower took %d bytes, with %d available", readUserBytes(), availableBytes)
 	}
 	clear(usedBytes)
@@ -104,7 +105,8 @@ func TestFollowerLeavesSpaceForTheFlushUnlessAQuorumNeedsIt(t *testing.T) {
 	c.WaitUntil("the other follower has caught up", 2*recoveryTimeout, func() bool { return isCaughtUp(other) })
 	c.RunFor(3 * time.Second)
 	c.MustRun(leader, "DEL", "{acme}2")
-	if c.RunFor(20 * time.Second); isCaughtUp(follower) {
+	c.RunFor(20 * time.Second)
+	if isCaughtUp(follower) {
 		t.Error("the follower wrote to the space that its flush needs")
 	}
 	fullNodeName = ""

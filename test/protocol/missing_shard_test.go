@@ -22,10 +22,12 @@ func TestLargeRequestsForAMissingShardRunOnAWorker(t *testing.T) {
 	} {
 		node.Executor.Submit(c.NewRequest(node, words...), func(response kv.Response) { replies = append(replies, string(response.Result)) })
 	}
-	if c.RunFor(900 * time.Millisecond); len(replies) > 0 {
+	c.RunFor(900 * time.Millisecond)
+	if len(replies) > 0 {
 		t.Fatalf("got the replies %q while the workers were stalled", replies)
 	}
-	if c.RunFor(time.Second); !slices.Equal(replies, []string{":0\r\n", ":0\r\n"}) {
+	c.RunFor(time.Second)
+	if !slices.Equal(replies, []string{":0\r\n", ":0\r\n"}) {
 		t.Errorf("the replies are %q, expected 0 twice", replies)
 	}
 	if _, exists := node.Host.FindShard("missing"); exists {

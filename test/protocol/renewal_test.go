@@ -62,7 +62,8 @@ func TestUnrenewedReadsDoNotFillTheReplica(t *testing.T) {
 				}
 			})
 		}
-		if c.RunFor(1500 * time.Millisecond); emptyCount != round*maxShardRequestCount {
+		c.RunFor(1500 * time.Millisecond)
+		if emptyCount != round*maxShardRequestCount {
 			t.Fatalf("%d reads have an empty result after round %d, expected %d", emptyCount, round, round*maxShardRequestCount)
 		}
 	}

@@ -112,7 +112,8 @@ func startLatencyRun(b *testing.B, cacheMiB int) *latencyRun {
 }
 
 func (r *latencyRun) check(err error) {
-	if r.Helper(); err != nil {
+	r.Helper()
+	if err != nil {
 		r.Fatal(err)
 	}
 }

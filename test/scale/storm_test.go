@@ -127,7 +127,8 @@ func BenchmarkStorm(b *testing.B) {
 	}
 	expiredBefore := c.sumExpiredNodeLeases()
 	for index, linkMbitS := range capacities {
-		if capLink(linkMbitS); index == 0 {
+		capLink(linkMbitS)
+		if index == 0 {
 			c.pinToTarget(bulkNames...)
 		}
 		c.compareWithBaseline(linkMbitS, baselines[index], c.measureWrites(liveNames))

@@ -117,7 +117,8 @@ func overwriteRecords(pool *respclient.Pool, end, recordCount int, successCount 
 		if reply.Type == '-' {
 			continue
 		}
-		if successCount.Add(1); string(reply.Text) != computeUncachedValue(numbers[index], 0) {
+		successCount.Add(1)
+		if string(reply.Text) != computeUncachedValue(numbers[index], 0) {
 			return fmt.Errorf("record %d had the value %.20q", numbers[index], reply.Text)
 		}
 	}

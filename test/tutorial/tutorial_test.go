@@ -51,7 +51,8 @@ func TestSecuredClusterChatBackupAndRestore(t *testing.T) {
 	shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "PATH="+binaryDirectory+":"+os.Getenv("PATH"))
 	shell.SysProcAttr, shell.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
 	output, err := shell.CombinedOutput()
-	if t.Logf("output:\n%s", output); err != nil {
+	t.Logf("output:\n%s", output)
+	if err != nil {
 		if shell.Process != nil {
 			_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // The nodes are in the shell's process group.
 		}

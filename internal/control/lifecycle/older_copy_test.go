@@ -173,7 +173,8 @@ func TestRecoveryTransfersNoKeysOfAnOlderCopy(t *testing.T) {
 		}
 		return true
 	})
-	if f.expectIntactRecovery(); sentBytes == 0 || sentBytes > 1000 {
+	f.expectIntactRecovery()
+	if sentBytes == 0 || sentBytes > 1000 {
 		t.Errorf("the node of the copy exchanged %d bytes before the fence, expected 1 to 1000", sentBytes)
 	}
 }

@@ -59,7 +59,8 @@ func TestCreationAtAnyNodeLeavesTimeForGracefulStop(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2, EnablePlanner: true, Settings: `{"policy": "static"}`})
 	for index, node := range slices.Repeat(f.Nodes, 4) {
 		startTime := f.Now()
-		if f.MustRun(node, "SET", fmt.Sprintf("{%d}key", index), "value"); f.Now()-startTime > 800*time.Millisecond {
+		f.MustRun(node, "SET", fmt.Sprintf("{%d}key", index), "value")
+		if f.Now()-startTime > 800*time.Millisecond {
 			t.Errorf("a creation at %s took %v, expected at most 800ms", node.Self.Name, f.Now()-startTime)
 		}
 	}

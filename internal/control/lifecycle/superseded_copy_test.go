@@ -17,7 +17,8 @@ func (f *fixture) createCopyBeforeRepair(isCopyDamaged bool) shard.ID {
 	id := f.createOutlyingShard("s")
 	f.runUntilServed("frankfurt", "SET", "{s}value", "original")
 	f.addLearnerAndWait(id, f.Node("singapore"))
-	if f.createRetainedCopy(id, f.Node("tokyo")); isCopyDamaged {
+	f.createRetainedCopy(id, f.Node("tokyo"))
+	if isCopyDamaged {
 		f.damageValue(id, f.Node("tokyo"))
 	}
 	f.Kill(f.Node("tokyo"))
@@ -142,7 +143,8 @@ func TestReturningNodeDeletesItsCopyFromBeforeARepair(t *testing.T) {
 	f.WaitUntil("the copy is deleted", 70*time.Second, func() bool { return !holder.Staging.HasCopy(id) })
 	f.createRetainedCopy(id, holder)
 	f.Restart(f.FindLeader(id))
-	if f.RunFor(70 * time.Second); !holder.Staging.HasCopy(id) {
+	f.RunFor(70 * time.Second)
+	if !holder.Staging.HasCopy(id) {
 		t.Error("a copy from after the repair is deleted, expected it to stay")
 	}
 }
@@ -154,7 +156,8 @@ func TestSupersededCopyStaysWithoutAQuorum(t *testing.T) {
 	if !holder.Staging.SupersedeCopy(id, 2) {
 		t.Fatal("SupersedeCopy returned false for a copy of quarantine version 0")
 	}
-	if f.crashOutlyingVoters(); !holder.Staging.HasCopy(id) {
+	f.crashOutlyingVoters()
+	if !holder.Staging.HasCopy(id) {
 		t.Error("the copy is deleted, expected it to stay while no quorum confirms its data")
 	}
 }

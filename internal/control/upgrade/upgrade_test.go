@@ -91,7 +91,8 @@ func TestNodeThatReturnsToTheOldBinaryBlocksFinalizing(t *testing.T) {
 			t.Errorf("finalizing returned %v, expected an error that names oregon-1", err)
 		}
 	}
-	if f.RunFor(time.Second); f.Nodes[0].Versions.IsActive(nextVersion) {
+	f.RunFor(time.Second)
+	if f.Nodes[0].Versions.IsActive(nextVersion) {
 		t.Error("the next version is active")
 	}
 }
@@ -205,7 +206,8 @@ func TestLeaderRefusesUnknownWrite(t *testing.T) {
 	request.Payload[1] = 0xff
 	outcome := shard.OutcomeUnknown
 	leader.Host.Propose(id, &shard.Write{Payload: request.Payload}, func(result shard.Outcome, _ []byte) { outcome = result })
-	if f.RunFor(time.Second); outcome != shard.OutcomeRedirect || leader.Stats(false).StoppedReplicaCount > 0 {
+	f.RunFor(time.Second)
+	if outcome != shard.OutcomeRedirect || leader.Stats(false).StoppedReplicaCount > 0 {
 		t.Errorf("the write has the outcome %d, expected a refusal that stops no replica", outcome)
 	}
 }

@@ -129,7 +129,8 @@ func (e demandEndpoints) distributeHistory(ctx context.Context, rows iter.Seq2[d
 		if err != nil {
 			return err
 		}
-		if part.AddRow(row); part.RowCount() < demand.MaxImportRows {
+		part.AddRow(row)
+		if part.RowCount() < demand.MaxImportRows {
 			continue
 		}
 		if err := e.distributeImport(ctx, part, total); err != nil {

@@ -19,7 +19,7 @@ const (
 	hintQueryTimeout     = 10 * time.Second
 )
 
-// importHints stores no hint unless all are valid, and their owners have room for them.
+// importHints stores no hint unless all are valid, and their owners have capacity for them.
 func (e demandEndpoints) importHints(request *http.Request) (any, error) {
 	var hints []demandcsv.Hint
 	report := newImportReport(e.clock.Now())

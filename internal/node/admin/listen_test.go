@@ -56,7 +56,8 @@ func TestInsecureServerChecksTheHost(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if response.Body.Close(); response.StatusCode != expected {
+		response.Body.Close()
+		if response.StatusCode != expected {
 			t.Errorf("Host %s has status %d, expected %d", host, response.StatusCode, expected)
 		}
 	}

@@ -180,7 +180,8 @@ func (c *testCluster) waitForRepair(timeout time.Duration) {
 				observer.Topology.SlotOwner(member.Region, topology.ComputeSlot(name)) != member.Node()
 		}
 		for config := c.findConfig(name); config == nil || slices.ContainsFunc(config.Members, isMisplaced); config = c.findConfig(name) {
-			if c.RunFor(100 * time.Millisecond); c.Now()-start > timeout {
+			c.RunFor(100 * time.Millisecond)
+			if c.Now()-start > timeout {
 				c.t.Fatalf("after %v, shard %s has the configuration %v", timeout, name, config)
 			}
 		}
@@ -202,7 +203,8 @@ func TestReplicasFollowJoinAndRemove(t *testing.T) {
 	if ids := removed.Host.ListShards(); len(ids) > 0 {
 		t.Errorf("the node was removed with %d replicas", len(ids))
 	}
-	if c.RunFor(3 * time.Second); !errors.Is(removed.Failure, membership.ErrRemoved) {
+	c.RunFor(3 * time.Second)
+	if !errors.Is(removed.Failure, membership.ErrRemoved) {
 		t.Errorf("the removed node ended with %v", removed.Failure)
 	}
 	c.waitForRepair(time.Second)

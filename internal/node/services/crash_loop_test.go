@@ -63,7 +63,8 @@ func TestWaiverAfterCrashLoopChangesNoNodeID(t *testing.T) {
 	}
 	c.expectValue(recoveryTimeout, c.third, testShard, "old")
 	c.bootNodes(c.leader, learner)
-	if c.RunFor(recoveryTimeout); !slices.Equal(ids, c.listIDs(c.Nodes...)) {
+	c.RunFor(recoveryTimeout)
+	if !slices.Equal(ids, c.listIDs(c.Nodes...)) {
 		t.Error("a node id changed without a rollback")
 	}
 }
@@ -83,7 +84,8 @@ func TestWaiverAfterCrashLoopListsFirstBoot(t *testing.T) {
 		t.Fatalf("accept-loss has issued no waiver: error %v", err)
 	}
 	c.Boot(silent)
-	if c.RunFor(recoveryTimeout); silent.ID() != silentID {
+	c.RunFor(recoveryTimeout)
+	if silent.ID() != silentID {
 		t.Error("a node id changed without a rollback")
 	}
 }

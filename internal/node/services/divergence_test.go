@@ -78,7 +78,8 @@ func TestLearnerPromotedByLostEntriesServesNone(t *testing.T) {
 					f.Kill(f.learner)
 				}
 				f.acceptLossWithoutLearner()
-				if f.reuseIndexes(); isLate {
+				f.reuseIndexes()
+				if isLate {
 					f.Boot(f.learner)
 					f.RunFor(recoveryTimeout)
 				}
@@ -200,10 +201,12 @@ func TestAllNodesAgreeAfterLostChangesOfMembers(t *testing.T) {
 					change(f)
 					f.Kill(f.learner)
 				})
-				if f.acceptLossWithoutLearner(); !isLate {
+				f.acceptLossWithoutLearner()
+				if !isLate {
 					f.Boot(f.learner)
 				}
-				if f.reuseIndexes(); isLate {
+				f.reuseIndexes()
+				if isLate {
 					f.Boot(f.learner)
 				}
 				f.Boot(f.leader)

@@ -56,7 +56,8 @@ func (c *testCluster) waitForRestartGate(node *virtualcluster.Node) {
 func (c *testCluster) expectClosedRestartGate(node *virtualcluster.Node, expected string) {
 	c.t.Helper()
 	node.RestartGate.PollCause()
-	if c.RunFor(20 * time.Second); !node.IsReady() || !strings.Contains(node.RestartGate.PollCause(), expected) {
+	c.RunFor(20 * time.Second)
+	if !node.IsReady() || !strings.Contains(node.RestartGate.PollCause(), expected) {
 		c.t.Fatalf("unsafe restart gate: %s waits for %q, and its gate for %q, expected %q", node.Self.Name, node.UnreadyCause(), node.RestartGate.PollCause(), expected)
 	}
 }
@@ -215,7 +216,8 @@ func TestRestartGateWaitsForASilentNodeAndThenStaysOpen(t *testing.T) {
 	c.Boot(silent)
 	c.waitForRestartGate(node)
 	c.CutPower(silent)
-	if c.RunFor(5 * time.Second); node.RestartGate.PollCause() != "" {
+	c.RunFor(5 * time.Second)
+	if node.RestartGate.PollCause() != "" {
 		t.Fatalf("another node's failure closed the gate: %s", node.RestartGate.PollCause())
 	}
 }

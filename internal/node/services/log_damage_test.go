@@ -55,7 +55,8 @@ func startLogDamageCluster(t *testing.T, victimIndex int) *logDamageCluster {
 }
 
 func (c *logDamageCluster) requireSuccess(err error) {
-	if c.t.Helper(); err != nil {
+	c.t.Helper()
+	if err != nil {
 		c.t.Fatal(err)
 	}
 }
@@ -128,7 +129,8 @@ func (c *logDamageCluster) runLogDamage(outage string, delay time.Duration) {
 	if outage == "power loss of all nodes" {
 		stopped = c.Nodes
 	}
-	if c.Kill(stopped...); outage != "crash" {
+	c.Kill(stopped...)
+	if outage != "crash" {
 		c.CutPower(stopped...)
 	}
 	c.damageLastWrite()

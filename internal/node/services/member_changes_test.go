@@ -23,7 +23,8 @@ func TestLastNodeOfThirdRegionStaysListed(t *testing.T) {
 	}
 	misplaced := c.AddNode("c0", "a", "a0")
 	c.Boot(misplaced)
-	if c.RunFor(recoveryTimeout); !strings.Contains(misplaced.UnreadyCause(), "would leave 2 regions") {
+	c.RunFor(recoveryTimeout)
+	if !strings.Contains(misplaced.UnreadyCause(), "would leave 2 regions") {
 		t.Errorf("a successor in another region reports %q, expected a refusal", misplaced.UnreadyCause())
 	}
 	c.Kill(misplaced)

@@ -79,7 +79,8 @@ func (c *testCluster) restoreAllButNewLearner(isSilent bool) *virtualcluster.Nod
 	})
 	c.executeWithin(recoveryTimeout, voters[0], testShard, "new")
 	c.RunFor(3 * time.Second)
-	if c.CutPower(restored...); isSilent {
+	c.CutPower(restored...)
+	if isSilent {
 		c.CutPower(learner)
 	}
 	c.RunFor(time.Second)

@@ -132,7 +132,8 @@ func TestRestartGateStopsScanningWithoutPolls(t *testing.T) {
 		}
 		return true
 	})
-	if c.RunFor(10 * time.Second); scanCount > 0 {
+	c.RunFor(10 * time.Second)
+	if scanCount > 0 {
 		t.Errorf("%d messages of scans were sent without a poll, expected none", scanCount)
 	}
 	c.Boot(silent)

@@ -112,7 +112,8 @@ func TestDetectorWaitsBetweenBatchesOfHeldReplicas(t *testing.T) {
 	c.Restart(node)
 	c.RunFor(time.Microsecond)
 	node.Gate.SetRechecking(true)
-	if c.RunFor(recoveryTimeout); node.Detector.IsDiskVerified(nil) {
+	c.RunFor(recoveryTimeout)
+	if node.Detector.IsDiskVerified(nil) {
 		t.Fatal("early verification: the detector advanced before it had seen all held replicas")
 	}
 	node.Gate.SetRechecking(false)

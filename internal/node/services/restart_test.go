@@ -95,12 +95,14 @@ func TestRollingRebootKeepsShardAvailable(t *testing.T) {
 func TestAbsenceFollowedByCrashOfAnotherNode(t *testing.T) {
 	for _, isPause := range []bool{true, false} {
 		runWithRegionCounts(t, func(_ *testing.T, c rollbackCluster) {
-			if c.partition(c.leader); isPause {
+			c.partition(c.leader)
+			if isPause {
 				c.leader.Pause()
 			}
 			c.RunFor(3 * time.Second)
 			c.CutPower(c.follower)
-			if c.UnblockAll(); isPause {
+			c.UnblockAll()
+			if isPause {
 				c.leader.Resume()
 			}
 			c.executeWithin(recoveryTimeout, c.third, testShard, "new")

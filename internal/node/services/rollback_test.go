@@ -212,7 +212,8 @@ func TestRestartIsClearedWhileRegionIsDown(t *testing.T) {
 		c.RunFor(2 * time.Second)
 		for range 3 {
 			// In three regions, only a restart of the process is verified by one witness.
-			if c.Kill(c.follower); len(c.Nodes) > 3 {
+			c.Kill(c.follower)
+			if len(c.Nodes) > 3 {
 				c.CutPower(c.follower)
 			}
 			c.Boot(c.follower)
@@ -538,7 +539,8 @@ func TestWaitForVoterIsReported(t *testing.T) {
 		t.Errorf("a write at another node returned %v", err)
 	}
 	c.Boot(c.leader)
-	if c.RunFor(3 * time.Second); c.follower.Stats(false).DiskCheckWait != "" {
+	c.RunFor(3 * time.Second)
+	if c.follower.Stats(false).DiskCheckWait != "" {
 		t.Error("the wait is reported after its end")
 	}
 }

@@ -171,7 +171,8 @@ func TestOverloadOfAllNodesCausesLittleGossip(t *testing.T) {
 	})
 	c.RunFor(duration)
 	rate := float64(byteCount) / float64(len(c.Nodes)) / duration.Seconds()
-	if t.Logf("each node gossips %.0f B/s", rate); rate > 10_000 {
+	t.Logf("each node gossips %.0f B/s", rate)
+	if rate > 10_000 {
 		t.Error("expected at most 10000 B/s")
 	}
 }

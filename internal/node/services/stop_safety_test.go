@@ -61,7 +61,8 @@ func TestNoStopIsAllowedWhileVoterMergesItsSpool(t *testing.T) {
 	lagging.RestartGate.PollCause()
 	c.WaitUntil("the voter installs its catch-up", time.Minute, func() bool { return lagging.Staging.IsInstalling(id) })
 	lagging.StallQueue(eventloop.QueueBulk, 15*time.Second)
-	if c.RunFor(10 * time.Second); !strings.Contains(lagging.RestartGate.PollCause(), "yet to apply") {
+	c.RunFor(10 * time.Second)
+	if !strings.Contains(lagging.RestartGate.PollCause(), "yet to apply") {
 		t.Errorf("during the merge, the gate waits for %q, expected the merge", lagging.RestartGate.PollCause())
 	}
 	c.expectRefusedStop("singapore", "yet to apply")

@@ -19,7 +19,8 @@ func TestFormerDirectoryGetsWaiverThatAllMembersHadStored(t *testing.T) {
 	c.restartOn(c.leader, memstore.New())
 	c.RunFor(time.Minute)
 	c.restartOn(c.leader, formerDisk)
-	if c.RunFor(2 * recoveryTimeout); c.leader.ID() == leaderID || c.follower.ID() != issuerID {
+	c.RunFor(2 * recoveryTimeout)
+	if c.leader.ID() == leaderID || c.follower.ID() != issuerID {
 		t.Fatalf("node ids changed from %x and %x to %x, expected a change of only the first", leaderID, issuerID, c.listIDs(c.leader, c.follower))
 	}
 	c.expectValue(recoveryTimeout, c.third, testShard, "later")

@@ -37,7 +37,7 @@ func newLossFixture(t *testing.T, configure func(*services.Config)) *lossFixture
 			f.follower, f.third = node, f.follower
 		}
 	}
-	// A node without replicas has no room for a retained copy.
+	// A node without replicas has no capacity for a retained copy.
 	f.CreateShard(f.learner, "other")
 	f.addReader()
 	return f
@@ -196,7 +196,8 @@ func (f *lossFixture) startWaitForLeader() {
 
 func (f *lossFixture) expectSameID(node *virtualcluster.Node, oldID topology.NodeID) {
 	f.t.Helper()
-	if f.RunFor(recoveryTimeout); node.ID() != oldID {
+	f.RunFor(recoveryTimeout)
+	if node.ID() != oldID {
 		f.t.Fatalf("%s changed its node id without a rollback", node.Self.Name)
 	}
 }
@@ -230,7 +231,8 @@ func TestBeaconOfLaterBootOfIssuerChangesNoNodeID(t *testing.T) {
 	f.Restart(f.Nodes[:len(f.Nodes)-1]...)
 	f.RunFor(recoveryTimeout)
 	f.follower.Detector.AcceptLoss([]string{"joined"}, nil, func(_ rollback.Acceptance, err error) { f.requireSuccess(err) })
-	if f.RunFor(time.Second); !f.follower.Detector.HasWaivers() {
+	f.RunFor(time.Second)
+	if !f.follower.Detector.HasWaivers() {
 		t.Fatal("the follower has issued no waiver")
 	}
 	f.Restart(f.follower)

@@ -20,11 +20,13 @@ func TestOnlyLastingStallStopsNode(t *testing.T) {
 	node.Pause()
 	world.RunFor(time.Hour)
 	node.Resume()
-	if world.RunFor(time.Minute); failure != nil {
+	world.RunFor(time.Minute)
+	if failure != nil {
 		t.Fatalf("node stopped after a short stall and a pause: %v", failure)
 	}
 	node.StallQueue(eventloop.QueueLog, time.Hour)
-	if world.RunFor(MaxDiskStall + 2*watchdogInterval); !errors.Is(failure, ErrDiskStalled) {
+	world.RunFor(MaxDiskStall + 2*watchdogInterval)
+	if !errors.Is(failure, ErrDiskStalled) {
 		t.Fatalf("failure = %v, expected ErrDiskStalled", failure)
 	}
 }

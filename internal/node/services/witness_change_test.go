@@ -39,7 +39,8 @@ func TestWitnessChangeThatReplacedNodesBlockIsReported(t *testing.T) {
 	}
 	c.stopCleanly(node)
 	c.Boot(node)
-	if c.WaitUntil("the node is ready", recoveryTimeout, node.IsReady); node.ID() != id {
+	c.WaitUntil("the node is ready", recoveryTimeout, node.IsReady)
+	if node.ID() != id {
 		t.Error("the restarted node has a new id")
 	}
 }

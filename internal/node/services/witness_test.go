@@ -178,7 +178,8 @@ func TestThreeStoredWitnessesAreDroppedOnlyAfterTheyStoreTheChange(t *testing.T)
 	}
 	c.bootNodes(append(witnesses[2:], node)...)
 	c.RunFor(recoveryTimeout)
-	if expectSetSizes(3, 5); node.Detector.HasStarted() {
+	expectSetSizes(3, 5)
+	if node.Detector.HasStarted() {
 		t.Fatal("the node has started with one of its three stored witnesses")
 	}
 	c.Boot(witnesses[0])

@@ -98,7 +98,8 @@ func TestOverviewOfAThousandNodesIsBounded(t *testing.T) {
 		t.Errorf("sums are %s, expected %s", actual, expected)
 	}
 	c.world.RunFor(10 * time.Second)
-	if c.collectOverviews(0); c.reportCount != 2*len(c.nodes) {
+	c.collectOverviews(0)
+	if c.reportCount != 2*len(c.nodes) {
 		t.Errorf("%d reports after the cache expired, expected %d", c.reportCount, 2*len(c.nodes))
 	}
 }

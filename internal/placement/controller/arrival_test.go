@@ -54,7 +54,8 @@ func TestUnannouncedArrivalTakesLittleMoreThanItsCopy(t *testing.T) {
 				// Three links carry the copy, and bulk traffic gets over 70% of each.
 				limit := time.Second + time.Duration(float64(sizeBytes)*8/(3*0.7*arrivalLinkMbitS*1e6)*float64(time.Second))
 				duration := f.measureArrival(region, 0)
-				if t.Logf("%07d bytes to %s: %d ms", sizeBytes, region, duration.Milliseconds()); duration > limit {
+				t.Logf("%07d bytes to %s: %d ms", sizeBytes, region, duration.Milliseconds())
+				if duration > limit {
 					t.Errorf("reads are local after %v: expected at most %v", duration, limit)
 				}
 			})
@@ -82,7 +83,8 @@ func TestHintSoonAfterAnImportHasItsLeaseInRealTime(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{Seed: 19})
 	tokyo := f.findOwner("tokyo")
 	for index := range 20_000 {
-		if tokyo.Executor.Submit(f.NewRequest(tokyo, "SET", fmt.Sprint("{acme}", index), "value"), func(kv.Response) {}); index%200 == 0 {
+		tokyo.Executor.Submit(f.NewRequest(tokyo, "SET", fmt.Sprint("{acme}", index), "value"), func(kv.Response) {})
+		if index%200 == 0 {
 			f.RunFor(200 * time.Millisecond)
 		}
 	}
@@ -90,7 +92,8 @@ func TestHintSoonAfterAnImportHasItsLeaseInRealTime(t *testing.T) {
 	hints.AddHint(demandcsv.Hint{Shard: "acme", Region: "frankfurt", Start: start, End: start.Add(2 * time.Hour)})
 	f.mustAwait(func(done func(error)) { tokyo.Demand.Distribute(hints, done) })
 	for range 60 {
-		if f.RunFor(30 * time.Second); !f.hasLocalRead("frankfurt") {
+		f.RunFor(30 * time.Second)
+		if !f.hasLocalRead("frankfurt") {
 			t.Fatalf("frankfurt has no lease at %v: %+v", f.Now(), f.describe())
 		}
 	}

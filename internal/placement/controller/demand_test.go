@@ -62,7 +62,8 @@ func TestLeasesArriveBeforeTheirUsers(t *testing.T) {
 	f.mustAwait(func(done func(error)) { f.Node("oregon").Demand.Distribute(history, done) })
 	var previous string
 	for hour, expected := range []string{4: "tokyo", 12: "frankfurt", 20: "virginia", 28: "tokyo", 36: "frankfurt", 44: "virginia"} {
-		if f.RunFor(max(origin+time.Duration(hour)*scenarioHour-f.Now(), 0)); expected == "" {
+		f.RunFor(max(origin+time.Duration(hour)*scenarioHour-f.Now(), 0))
+		if expected == "" {
 			continue
 		}
 		if description := f.describe(); description.LeaderRegion != expected || slices.Contains(description.ReaderRegions, previous) || description.NextMove == nil {

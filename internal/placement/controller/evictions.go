@@ -10,7 +10,7 @@ import (
 // evictionLifetime lets a node delete the copy that its removed learner leaves. A later request then waits for its quota.
 const evictionLifetime = time.Minute
 
-// recordEviction notes that node has no room for its learner of the shard.
+// recordEviction records that node has no capacity for its learner of the shard.
 func (s *Service) recordEviction(led *ledShard, node topology.NodeID) {
 	led.state.Evictions = slices.DeleteFunc(led.state.Evictions, func(eviction *Eviction) bool { return eviction.Node == uint64(node) })
 	led.state.Evictions = append(led.state.Evictions, &Eviction{Node: uint64(node), TimestampMs: s.config.Clock.ClusterTime().UnixMilli()})

@@ -49,7 +49,8 @@ func TestSubstituteServesWhileOwnerIsSilent(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			f := startFixture(t, virtualcluster.Options{Seed: 21, NodesPerRegion: 3})
 			owner, substitute := f.findOwner(region), f.findSubstitute(region)
-			if f.startClient(owner, substitute); region != "tokyo" {
+			f.startClient(owner, substitute)
+			if region != "tokyo" {
 				f.pin("tokyo", "singapore", "oregon", "frankfurt")
 			}
 			f.RunFor(10 * time.Second)
@@ -136,7 +137,8 @@ func TestFlappingNodeGetsLeaseInsteadOfLeadership(t *testing.T) {
 		tokyo.Crash()
 		f.RunFor(5 * time.Second)
 		f.Restart(tokyo)
-		if f.RunFor(uptime); !f.hasLease(tokyo) {
+		f.RunFor(uptime)
+		if !f.hasLease(tokyo) {
 			t.Errorf("tokyo has no lease after restart %d", index)
 		}
 		if f.FindLeader(f.id) == tokyo {
@@ -157,7 +159,8 @@ func TestPinOverridesTheHoldDownOfAFlappingNode(t *testing.T) {
 		tokyo.Crash()
 		f.RunFor(5 * time.Second)
 		f.Restart(tokyo)
-		if f.RunFor(8 * time.Second); f.FindLeader(f.id) != tokyo {
+		f.RunFor(8 * time.Second)
+		if f.FindLeader(f.id) != tokyo {
 			t.Fatalf("the pinned region does not lead 8 s after restart %d", index)
 		}
 	}

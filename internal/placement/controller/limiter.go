@@ -62,7 +62,7 @@ func computePriority(current *reconcileState, next step) int {
 	return priority
 }
 
-// admitChange reports whether the node has room for another change. If not, the shard is checked again once it has.
+// admitChange reports whether the node has capacity for another change. If not, the shard is checked again once it has.
 func (s *Service) admitChange(current *reconcileState, next step) bool {
 	led, priority := current.led, computePriority(current, next)
 	if s.drain.isShuttingDown || slices.ContainsFunc(current.status.Config.GetSettings().GetReaderNodes(), func(node uint64) bool { return s.IsShuttingDown(topology.NodeID(node)) }) {
@@ -88,7 +88,7 @@ func (s *Service) releaseLimit(led *ledShard) {
 	}
 }
 
-// resumeWaitingShards checks up to count waiting shards for which there is room, highest priority first.
+// resumeWaitingShards checks up to count waiting shards for which there is capacity, highest priority first.
 func (s *Service) resumeWaitingShards(count int) {
 	limiter, resumedCount := &s.limiter, 0
 	for priority := priorityCount - 1; priority >= 0; priority-- {

@@ -64,13 +64,15 @@ func TestMaxCopiesRemovesExistingLearners(t *testing.T) {
 		}
 		return copyCount
 	}
-	if f.RunFor(30 * time.Second); measureCopies() < 5.5 {
+	f.RunFor(30 * time.Second)
+	if measureCopies() < 5.5 {
 		t.Fatalf("the cluster holds %.2f copies without a limit, expected a replica in nearly every region", measureCopies())
 	}
 	f.updateSettings(fmt.Sprintf(`{"max_copies": %v}`, maxCopies))
 	f.RunFor(30 * time.Second)
 	for range 30 {
-		if f.RunFor(5 * time.Second); measureCopies() > maxCopies || measureCopies() < 3.2 {
+		f.RunFor(5 * time.Second)
+		if measureCopies() > maxCopies || measureCopies() < 3.2 {
 			t.Fatalf("at %v, the cluster holds %.2f copies, expected 3.2 to %v", f.Now(), measureCopies(), maxCopies)
 		}
 	}

@@ -37,7 +37,8 @@ func TestIsolatedLocationCreatesNoColocatedVoters(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	f.SetFilter(nil)
 	successCount = 0
-	if f.RunFor(5 * time.Second); successCount == 0 {
+	f.RunFor(5 * time.Second)
+	if successCount == 0 {
 		t.Error("no shard was created after the partition")
 	}
 }

@@ -192,7 +192,8 @@ func TestRelocatedRegionLeavesItsLocation(t *testing.T) {
 	f.WaitUntil("the zones are grouped", 10*time.Second, isGrouped)
 	f.SetExtraDelay(func(_, _ topology.NodeID) time.Duration { return 10 * time.Millisecond })
 	f.Restart(f.Nodes...)
-	if f.RunFor(29 * time.Minute); !isGrouped() {
+	f.RunFor(29 * time.Minute)
+	if !isGrouped() {
 		t.Fatal("the location did not outlast a restart and 29 minutes of long round trips")
 	}
 	f.WaitUntil("the regions are separate", 2*time.Minute, func() bool { return !isGrouped() })

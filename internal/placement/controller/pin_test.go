@@ -62,7 +62,8 @@ func TestPinReplacesEveryVoterAndUnpinReturnsHome(t *testing.T) {
 	}
 	f.mustAwait(func(done func(error)) { f.Node("oregon").Placement.SetPin("acme", nil, done) })
 	f.WaitUntil("tokyo leads", 30*time.Second, func() bool { return f.FindLeader(f.id) == f.Node("tokyo") })
-	if f.RunFor(5 * time.Second); len(f.describe().ReaderRegions) > 0 {
+	f.RunFor(5 * time.Second)
+	if len(f.describe().ReaderRegions) > 0 {
 		t.Fatalf("read leases remain: %+v", f.describe())
 	}
 }

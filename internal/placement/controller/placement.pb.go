@@ -528,7 +528,7 @@ func (x *StageBatch) GetRequests() []*StageBatch_Request {
 type ReadyBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ShardIds []uint64               `protobuf:"fixed64,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
-	// The shards whose standby copies or learners the sender has no room for.
+	// The shards whose standby copies or learners the sender has no capacity for.
 	RefusedShardIds []uint64 `protobuf:"fixed64,2,rep,packed,name=refused_shard_ids,json=refusedShardIds,proto3" json:"refused_shard_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -100,7 +100,8 @@ type regionLoad struct {
 
 func (l *regionLoad) readConstantKey(ctx context.Context) error {
 	value, err := l.client.Get(ctx, "{acme}constant").Result()
-	if l.constantReadCount.Add(1); err == nil && value != "value" {
+	l.constantReadCount.Add(1)
+	if err == nil && value != "value" {
 		return fmt.Errorf("the constant key is %q", value)
 	}
 	return err

@@ -81,7 +81,8 @@ func TestDrainReleasesEveryLeaseUntilTheRestart(t *testing.T) {
 			t.Errorf("draining %s took %v", region, elapsed)
 		}
 		for range 2 {
-			if f.RunFor(time.Second); f.hasLocalRead(region) || node.Host.Stats().LeaderCount > 0 {
+			f.RunFor(time.Second)
+			if f.hasLocalRead(region) || node.Host.Stats().LeaderCount > 0 {
 				t.Fatalf("%s holds a lease after draining", region)
 			}
 			f.RunFor(10 * time.Second)

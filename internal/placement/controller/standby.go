@@ -36,7 +36,7 @@ func (s *Service) findCopyBudget(state *State, now time.Time) planner.CopyBudget
 	return planner.CopiesLimited
 }
 
-// recordRefusal notes that region has no room for a standby copy of the shard.
+// recordRefusal records that region has no capacity for a standby copy of the shard.
 func (s *Service) recordRefusal(led *ledShard, region string) {
 	led.state.Refusal = &Refusal{Minute: uint32(s.config.Clock.Now().Unix() / 60), MaxCopies: s.config.Topology.Settings().MaxCopies}
 	led.state.CopyRegions = slices.DeleteFunc(led.state.CopyRegions, func(name string) bool { return name == region })

@@ -22,7 +22,7 @@ func TestLimitBelowTheVotersIsRejected(t *testing.T) {
 	}
 }
 
-func TestShardWithoutRoomForCopiesKeepsItsUsersAsVoters(t *testing.T) {
+func TestShardWithoutCapacityForCopiesKeepsItsUsersAsVoters(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{Seed: 14, LinkMbitS: 5, Settings: `{"max_copies": 3.15, "repair_after_seconds": 5}`})
 	f.MustRun(f.Node("tokyo"), "SET", "{acme}document", strings.Repeat("x", 100_000))
 	origin, history, remoteReadCount := f.startScenario(), demand.NewImport(f.Node("oregon").Topology), 0

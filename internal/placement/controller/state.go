@@ -62,7 +62,8 @@ func (s *Service) recordMoves(led *ledShard, status shard.Status, now time.Time)
 	}
 	for _, region := range state.VoterRegions {
 		if !slices.Contains(voterRegions, region) {
-			if state.addCopyRegion(region); isCounted {
+			state.addCopyRegion(region)
+			if isCounted {
 				state.SwapMinutes = append(state.SwapMinutes, minute)
 			}
 		}

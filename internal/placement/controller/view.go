@@ -86,7 +86,7 @@ func (s *Service) pollCluster() {
 	}
 	s.expireStageRequesters(hasNewMembers)
 	s.pollRanking()
-	// A resumed shard that had nothing left to do leaves its room unused.
+	// A resumed shard that had nothing left to do leaves its capacity unused.
 	s.resumeWaitingShards(s.limiter.maxChangeCount)
 }
 

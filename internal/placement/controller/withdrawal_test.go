@@ -61,7 +61,8 @@ func TestLargeCopyContinuesThroughBriefSuspicions(t *testing.T) {
 				endSuspicion := f.Node(pair[0]).Placement.SuspectNode(f.Node(pair[1]).ID())
 				f.requireStagingFor(time.Second + f.RandomDuration(3*time.Second))
 				endSuspicion()
-				if f.requireStagingFor(20 * time.Second); strings.Contains(log.String(), "withdrew") {
+				f.requireStagingFor(20 * time.Second)
+				if strings.Contains(log.String(), "withdrew") {
 					t.Errorf("a withdrawal was logged:\n%s", log)
 				}
 			})

@@ -35,14 +35,16 @@ func TestSeriesEqualsTheSumOfAllPredictions(t *testing.T) {
 	f.importWorkdays()
 	for range 72 {
 		service.ObserveRequest("acme", 1, false, true)
-		if f.world.RunFor(time.Hour); f.checkForecastSum(service) == 0 {
+		f.world.RunFor(time.Hour)
+		if f.checkForecastSum(service) == 0 {
 			t.Fatal("no reads are forecast")
 		}
 	}
 	f.settings.ScenarioClock = topology.ScenarioClock{RealOrigin: virtualtime.WallOrigin.Add(f.world.Now()), ScenarioOrigin: virtualtime.WallOrigin, DaySeconds: 86400}
 	service.Reschedule()
 	f.world.RunFor(time.Second)
-	if f.checkForecastSum(service); slices.Max(service.BuildSeries().ActualReads) != 0 {
+	f.checkForecastSum(service)
+	if slices.Max(service.BuildSeries().ActualReads) != 0 {
 		t.Error("the history remains after the clock was set back")
 	}
 	service.Forget("acme", math.MaxInt64)

@@ -78,7 +78,8 @@ func (s *Service) scheduleCollection() {
 func (s *Service) collectPeriodically() {
 	previous := s.activity.totals
 	s.counter.hasLocal.Store(false)
-	if s.collectCounts(); s.activity.totals != previous {
+	s.collectCounts()
+	if s.activity.totals != previous {
 		s.counter.hasLocal.Store(true)
 		s.scheduleCollection()
 	}

@@ -109,7 +109,8 @@ func TestHintListAndRescheduleRunInSteps(t *testing.T) {
 	for _, r := range service.records {
 		service.updates.Remove(r)
 	}
-	if service.Reschedule(); service.updates.Len() > len(names)/4 {
+	service.Reschedule()
+	if service.updates.Len() > len(names)/4 {
 		t.Errorf("one callback rescheduled %d of %d records", service.updates.Len(), len(names))
 	}
 	f.waitUntil("all records are rescheduled", time.Second, func() bool { return service.updates.Len() == len(names) })

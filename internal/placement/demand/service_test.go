@@ -193,7 +193,8 @@ func TestRequestsThatAreNotDemandLeaveNoRecord(t *testing.T) {
 	f.world.RunFor(time.Second)
 	f.settings.ScenarioClock = topology.ScenarioClock{RealOrigin: virtualtime.WallOrigin.Add(time.Hour), ScenarioOrigin: virtualtime.WallOrigin, DaySeconds: 60}
 	service.ObserveRequest("acme", 1, true, true)
-	if f.world.RunFor(time.Second); len(service.records) > 0 {
+	f.world.RunFor(time.Second)
+	if len(service.records) > 0 {
 		t.Fatalf("records exist: %v", service.records)
 	}
 }
@@ -203,7 +204,8 @@ func TestStaticPolicySendsNothing(t *testing.T) {
 	f.settings.Policy = "static"
 	fingerprint := f.world.Fingerprint()
 	f.services[ownerB].ObserveRequest("acme", 1, false, false)
-	if f.world.RunFor(48 * time.Hour); f.world.Fingerprint() != fingerprint || len(f.services[ownerB].records) != 1 {
+	f.world.RunFor(48 * time.Hour)
+	if f.world.Fingerprint() != fingerprint || len(f.services[ownerB].records) != 1 {
 		t.Fatal("expected a record of the request, and no message")
 	}
 }
@@ -242,7 +244,8 @@ func TestReportWithAForecastAnswersASubscription(t *testing.T) {
 	f := newFixture(t)
 	f.world.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Kind != kindSubscriptions || packet.To != ownerB })
 	subscription := f.services[nodeA].Subscribe("acme", func(bool) {})
-	if f.world.RunFor(time.Second); f.services[nodeA].IsComplete(subscription) {
+	f.world.RunFor(time.Second)
+	if f.services[nodeA].IsComplete(subscription) {
 		t.Fatal("the subscription is complete without an answer of region b")
 	}
 	f.importWorkdays()

@@ -85,7 +85,8 @@ func TestPausesBetweenBurstsKeepTheReadRate(t *testing.T) {
 	driver := trackerDriver{now: time.Date(2027, 2, 1, 9, 0, 0, 0, time.UTC)}
 	for range 24 {
 		driver.run(time.Second, time.Second, 100, 0)
-		if driver.run(299*time.Second, time.Second, 0, 0); driver.reported.ReadsPerHour < 1000 {
+		driver.run(299*time.Second, time.Second, 0, 0)
+		if driver.reported.ReadsPerHour < 1000 {
 			t.Fatalf("1,200 reads an hour in bursts give a rate of %v", driver.reported.ReadsPerHour)
 		}
 	}

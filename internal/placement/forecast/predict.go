@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// minPresence is the probability of a visit at any time, and maxPresence leaves room for a day off.
+	// minPresence is the probability of a visit at any time, and maxPresence allows for a day off.
 	minPresence = 0.0005
 	maxPresence = 0.995
 	// maxRefreshSteps keeps the prediction at least 24 hours long.

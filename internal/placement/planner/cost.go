@@ -119,7 +119,8 @@ func (p *Planner) selectCandidates(demandRegions RegionSet) {
 	}
 	p.candidates = demandRegions
 	for region := range demandRegions.All() {
-		if p.projectDemand(region); !p.input.Members().Has(region) && !p.isCopyAmortized(region) {
+		p.projectDemand(region)
+		if !p.input.Members().Has(region) && !p.isCopyAmortized(region) {
 			p.candidates = p.candidates.Without(region)
 		}
 	}

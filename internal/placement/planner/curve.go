@@ -197,7 +197,8 @@ func (p *Planner) projectDemand(region int) {
 	curve.isAnnounced = hasUnsizedHint && prediction.MaxPresence() >= RegularPresence
 	if prediction != nil && live.RequestCount > 0 && curve.peakPresence < RegularPresence {
 		// The forecast takes any unexpected session for a short visit.
-		if p.fillCurve(&p.liveCurve, nil, live); p.liveCurve.totalValue > curve.totalValue {
+		p.fillCurve(&p.liveCurve, nil, live)
+		if p.liveCurve.totalValue > curve.totalValue {
 			p.liveCurve.isAnnounced, p.liveCurve.peakPresence = curve.isAnnounced, curve.peakPresence
 			*curve = p.liveCurve
 		}

@@ -360,7 +360,8 @@ func TestVotersDoNotAlternate(t *testing.T) {
 				input.Regions[region].Live.WritesPerHour = steady[region].Live.WritesPerHour * (0.7 + 0.6*random.Float64())
 			}
 			leader := input.Leader
-			if applyStep(input, computePlan(input)); input.Leader != leader {
+			applyStep(input, computePlan(input))
+			if input.Leader != leader {
 				input.LastHandoff = input.Now
 			}
 			input.Now, input.SwapCount, input.LearnerChangeCount = input.Now.Add(5*time.Second), 0, 0

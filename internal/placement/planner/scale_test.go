@@ -60,7 +60,8 @@ func TestOneRequestCopiesOnlyASmallShard(t *testing.T) {
 // findLeastCopiedRate returns the lowest rate of an unannounced session, within a factor of 1.2, that earns a copy.
 func findLeastCopiedRate(input *Input) (rate float64) {
 	for rate = 1e-3; rate < 1e9; rate *= 1.2 {
-		if addSession(input, frankfurt, time.Minute, rate); getsReplica(input, frankfurt) {
+		addSession(input, frankfurt, time.Minute, rate)
+		if getsReplica(input, frankfurt) {
 			break
 		}
 	}

@@ -42,7 +42,8 @@ func TestLongDelaysShareWakeUps(t *testing.T) {
 	for delay := 8 * eventloop.TimerResolution; delay < 16*eventloop.TimerResolution; delay += eventloop.TimerResolution / 10 {
 		s.Add(delay, delay)
 	}
-	if world.RunFor(time.Minute); s.Len() != 0 || len(runTimes) > 9 {
+	world.RunFor(time.Minute)
+	if s.Len() != 0 || len(runTimes) > 9 {
 		t.Fatalf("%d wake-ups left %d keys: expected at most 9 and none", len(runTimes), s.Len())
 	}
 }
@@ -54,10 +55,12 @@ func TestBurstYieldsToOtherEvents(t *testing.T) {
 	for key := range 10 * eventloop.MaxKeysPerTurn {
 		s.Add(key, 0)
 	}
-	if world.RunUntil(time.Second, func() bool { return runCount > 0 }); runCount != eventloop.MaxKeysPerTurn {
+	world.RunUntil(time.Second, func() bool { return runCount > 0 })
+	if runCount != eventloop.MaxKeysPerTurn {
 		t.Fatalf("the first turn ran %d keys: expected %d", runCount, eventloop.MaxKeysPerTurn)
 	}
-	if world.RunFor(time.Second); runCount != 10*eventloop.MaxKeysPerTurn {
+	world.RunFor(time.Second)
+	if runCount != 10*eventloop.MaxKeysPerTurn {
 		t.Fatalf("%d keys ran: expected all", runCount)
 	}
 }

@@ -19,7 +19,8 @@ func SetLimit(heapBytes int64) { limitBytes.Store(heapBytes) }
 func WaitForCapacity() {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	for start := time.Now(); limitBytes.Load() != 0 && time.Since(start) < maxWaitDuration; time.Sleep(pollInterval) {
-		if metrics.Read(samples); int64(samples[0].Value.Uint64()) <= limitBytes.Load() {
+		metrics.Read(samples)
+		if int64(samples[0].Value.Uint64()) <= limitBytes.Load() {
 			return
 		}
 	}

@@ -13,7 +13,8 @@ func TestWaitForCapacityWaitsOnlyAboveTheLimit(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			SetLimit(heapBytes)
 			start := time.Now()
-			if WaitForCapacity(); time.Since(start) != expected {
+			WaitForCapacity()
+			if time.Since(start) != expected {
 				t.Errorf("waited for %v with a limit of %d bytes, expected %v", time.Since(start), heapBytes, expected)
 			}
 		})

@@ -19,7 +19,8 @@ func TestBlockedOutputKeepsTheFirstRecordsInOrder(t *testing.T) {
 	}
 	lines := bufio.NewScanner(reader)
 	for index := range maxQueuedRecordCount {
-		if lines.Scan(); lines.Text() != fmt.Sprint(index) {
+		lines.Scan()
+		if lines.Text() != fmt.Sprint(index) {
 			t.Fatalf("record %d is %q", index, lines.Text())
 		}
 	}

@@ -42,7 +42,8 @@ func (f *callFixture) callAndRunFor(request string, duration time.Duration) {
 
 func (f *callFixture) requireServed(t *testing.T, expected ...string) {
 	t.Helper()
-	if f.RunFor(time.Second); !slices.Equal(f.served, expected) || !slices.Equal(f.answered, expected) {
+	f.RunFor(time.Second)
+	if !slices.Equal(f.served, expected) || !slices.Equal(f.answered, expected) {
 		t.Errorf("served %q and answered %q, expected %q", f.served, f.answered, expected)
 	}
 }
@@ -68,7 +69,8 @@ func TestRequestIsServedAfterCallersClockFellBehind(t *testing.T) {
 		return true
 	})
 	f.callAndRunFor("direct", time.Second)
-	if f.requireServed(t, "first", "repeated", "direct"); messageCount != 2 {
+	f.requireServed(t, "first", "repeated", "direct")
+	if messageCount != 2 {
 		t.Errorf("the last call took %d messages, expected 2", messageCount)
 	}
 }

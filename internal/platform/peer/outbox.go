@@ -14,7 +14,7 @@ import (
 const (
 	// flushDelay collects the keys of neighboring events into one batch.
 	flushDelay = 5 * time.Millisecond
-	// maxCallCount bounds the unanswered batches per peer. It leaves room for a batch per flushDelay on a long link.
+	// maxCallCount bounds the unanswered batches per peer. It allows for a batch per flushDelay on a long link.
 	maxCallCount = 64
 	// maxPendingBytes bounds the unanswered bytes per peer, so that a burst does not fill a slow link's queue.
 	maxPendingBytes = 16 << 10

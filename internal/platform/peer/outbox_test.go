@@ -42,7 +42,8 @@ func TestEveryKeyArrivesInBatchesDespiteLoss(t *testing.T) {
 		t.Fatalf("%d of %d keys arrived, in %d batches", len(received), keyCount, batchCount)
 	}
 	fingerprint := world.Fingerprint()
-	if world.RunFor(time.Minute); world.Fingerprint() != fingerprint {
+	world.RunFor(time.Minute)
+	if world.Fingerprint() != fingerprint {
 		t.Fatal("an empty outbox sent a message")
 	}
 }

@@ -19,7 +19,8 @@ func (n *testNode) sendBulkRange(t *testing.T, first, end uint32) {
 	n.runOnLoop(func() {
 		for number := first; number < end; number++ {
 			payload := make([]byte, bulkMessageBytes)
-			if binary.BigEndian.PutUint32(payload, number); !n.Send(2, peer.ClassBulk, testKind, payload) {
+			binary.BigEndian.PutUint32(payload, number)
+			if !n.Send(2, peer.ClassBulk, testKind, payload) {
 				t.Errorf("message %d was refused", number)
 			}
 		}

@@ -91,7 +91,8 @@ func (p *Pacer) waitForBacklog(deadline time.Time) {
 			continue
 		}
 		waitForPoll(deadline)
-		if runtime.Gosched(); time.Since(start) <= maxBacklog {
+		runtime.Gosched()
+		if time.Since(start) <= maxBacklog {
 			return
 		}
 	}

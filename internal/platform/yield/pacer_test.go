@@ -36,7 +36,8 @@ func TestPauseServesAReadyDescriptor(t *testing.T) {
 		if _, err := writer.Write([]byte{0}); err != nil {
 			t.Fatal(err)
 		}
-		if (&Pacer{MinShare: 0.1}).Yield(); readCount.Load() > index {
+		(&Pacer{MinShare: 0.1}).Yield()
+		if readCount.Load() > index {
 			servedCount++
 		}
 	}
@@ -81,7 +82,8 @@ func TestNoPauseUntilALatePauseIsMadeUpFor(t *testing.T) {
 func TestBackgroundSpendsItsBudgetWhileTheForegroundLags(t *testing.T) {
 	setProcessorCount(t, 1)
 	defer lagEnd.Store(0)
-	if (&Pacer{MinShare: 0.1, IsForeground: true}).Yield(); lagEnd.Load() == 0 {
+	(&Pacer{MinShare: 0.1, IsForeground: true}).Yield()
+	if lagEnd.Load() == 0 {
 		t.Fatal("a foreground pause long after StartSlice did not set lagEnd")
 	}
 	lagEnd.Add(int64(time.Hour))
@@ -96,7 +98,8 @@ func TestExpiredWaitLeavesThePipeUsable(t *testing.T) {
 	for micros := range 50 {
 		waitForPoll(time.Now().Add(time.Duration(micros) * time.Microsecond))
 		deadline := time.Now().Add(time.Minute)
-		if waitForPoll(deadline); !time.Now().Before(deadline) {
+		waitForPoll(deadline)
+		if !time.Now().Before(deadline) {
 			t.Fatalf("the wait after one with a timeout of %d µs ended only at its deadline", micros)
 		}
 	}

@@ -296,7 +296,7 @@ type Message struct {
 	WorkBytes uint64 `protobuf:"varint,25,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
 	// The term epoch of the sender's term, also in messages without a term.
 	TermEpoch uint32 `protobuf:"varint,31,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
-	// The responder's disk has no room for its next committed entry, so it asks for a KIND_SNAPSHOT.
+	// The responder's disk has no free space for its next committed entry, so it asks for a KIND_SNAPSHOT.
 	NeedsState    bool `protobuf:"varint,40,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -106,7 +106,8 @@ func (b *bulkBatch) Commit() error {
 		}
 		b.appendToTable([]byte(key), b.others[key])
 	}
-	if b.closeTable(); b.err == nil {
+	b.closeTable()
+	if b.err == nil {
 		b.err = b.ingestTables()
 	}
 	if b.err != nil {

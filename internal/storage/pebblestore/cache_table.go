@@ -139,7 +139,8 @@ func (t *cacheTable) set(hash uint64, generation uint32, key, value []byte, foun
 	defer p.mutex.Unlock()
 	set, entryBytes := p.findSet(hash), uint64(entryHeaderBytes+len(key)+len(value))
 	position := set.findPosition(hash)
-	if set.deleteTag(hash); set == nil || entryBytes > chunkBytes {
+	set.deleteTag(hash)
+	if set == nil || entryBytes > chunkBytes {
 		return
 	}
 	// A recent entry is overwritten, so that the versions of a busy key neither evict other keys nor touch new memory.

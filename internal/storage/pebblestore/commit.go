@@ -65,5 +65,5 @@ func (e *pebbleEngine) writeLog(end wal.Position, sync bool) {
 	if err := write(end); err != nil {
 		e.options.Logger.Fatalf("%v", err)
 	}
-	e.trimmer.noteSegment(end.Segment())
+	e.trimmer.recordSegment(end.Segment())
 }

@@ -63,7 +63,8 @@ func (w *causalWriters) commitNext(random *rand.Rand, writer int) error {
 		batch.Put(encodeLiveKey(writer, number, index), value)
 	}
 	err = errors.Join(err, batch.Commit(isSynced))
-	if w.committed[writer].Store(number); isSynced {
+	w.committed[writer].Store(number)
+	if isSynced {
 		w.synced[writer].Store(number)
 	}
 	return err

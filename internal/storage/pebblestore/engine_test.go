@@ -110,7 +110,8 @@ func (m *shardModel) applyEntry(t *rapid.T, engine storage.Engine, shardID, inde
 			writer.Put([]byte(key), []byte(m.values[key]))
 		case 1:
 			writer.Delete([]byte(key))
-			if delete(m.values, key); exists {
+			delete(m.values, key)
+			if exists {
 				m.indexes[key] = index
 				deletionCount++
 			}

@@ -34,7 +34,8 @@ func (t *incomingTable) Write(data []byte) error {
 		}
 		byteCount := min(len(data), tableBufferBytes-len(t.buffer))
 		if t.buffer, data = append(t.buffer, data[:byteCount]...), data[byteCount:]; len(t.buffer) == tableBufferBytes {
-			if t.writer.Wait(); t.err != nil {
+			t.writer.Wait()
+			if t.err != nil {
 				return t.err
 			}
 			full := t.buffer
@@ -57,7 +58,8 @@ func (t *incomingTable) writeBuffer(buffer []byte) (err error) {
 }
 
 func (t *incomingTable) Finish() error {
-	if t.writer.Wait(); t.err == nil && t.buffer != nil {
+	t.writer.Wait()
+	if t.err == nil && t.buffer != nil {
 		t.err = t.writeBuffer(t.buffer)
 	}
 	return errors.Join(cmp.Or(t.err, t.file.Sync()), t.file.Close())

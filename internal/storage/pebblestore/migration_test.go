@@ -204,7 +204,8 @@ func TestOnlyTombstonesThatFormat3MovedAreUnreliable(t *testing.T) {
 		for _, wasFormat3 := range []bool{false, true} {
 			engine := openTestStore(t, "store", fileSystem)
 			_, isMarked, err := engine.Get([]byte(storage.UnreliableTombstonesKey), nil)
-			if check(t, err); isMarked != (wasFormat2 && wasFormat3) {
+			check(t, err)
+			if isMarked != (wasFormat2 && wasFormat3) {
 				t.Errorf("with wasFormat2 %v and wasFormat3 %v, the presence of the mark is %v", wasFormat2, wasFormat3, isMarked)
 			}
 			put(t, engine, storage.FormatVersionKey, "3", true)

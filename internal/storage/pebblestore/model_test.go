@@ -181,7 +181,8 @@ func TestEngineAndItsSnapshotsMatchModel(t *testing.T) {
 					snapshots[engine.NewSnapshot()] = expected
 				}
 				for snapshot, expected := range snapshots {
-					if expected.checkReads(t, random, snapshot); random.IntN(12) == 0 {
+					expected.checkReads(t, random, snapshot)
+					if random.IntN(12) == 0 {
 						snapshot.Close()
 						delete(snapshots, snapshot)
 					}

@@ -106,10 +106,12 @@ func TestPurgeRemovesValuesFromEveryFile(t *testing.T) {
 						fillShard(t, engine, prefix, shardID, keyCount, 100)
 					}
 				}
-				if moveValues(t, engine); areValuesErased(t, fileSystem, 1, keyCount) {
+				moveValues(t, engine)
+				if areValuesErased(t, fileSystem, 1, keyCount) {
 					t.Fatal("the search finds no value before the deletion")
 				}
-				if deleteAndPurgeShard(t, engine, 1); restarts {
+				deleteAndPurgeShard(t, engine, 1)
+				if restarts {
 					check(t, engine.Close())
 					engine = openReclaimingStore(t, fileSystem, shortReclaimDelay)
 				}
@@ -131,7 +133,8 @@ func TestPurgeRemovesEntriesFromEveryFile(t *testing.T) {
 	defer engine.Close()
 	for index := range entryCount {
 		appendEntry(t, engine, 1, index, 100)
-		if appendEntry(t, engine, 2, index, 100); index == entryCount/2 {
+		appendEntry(t, engine, 2, index, 100)
+		if index == entryCount/2 {
 			check(t, FlushLog(engine))
 		}
 	}

@@ -102,7 +102,8 @@ func TestAnyMissingSegmentIsRefused(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	engine := openSegmentedStore(t, fileSystem)
 	for index := range 20 {
-		if appendEntry(t, engine, 1, index, 2000); index == 10 {
+		appendEntry(t, engine, 1, index, 2000)
+		if index == 10 {
 			check(t, errors.Join(engine.db.Flush(), engine.trimmer.trimFlushedSegments()))
 		}
 	}

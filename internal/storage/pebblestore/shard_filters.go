@@ -136,7 +136,8 @@ func (s *shardFilters) addBatch(batch *pebble.Batch) error {
 // replaceFilter frees the filter of shardID, and publishes filter unless it is nil.
 func (s *shardFilters) replaceFilter(shardID uint64, filter *shardFilter) {
 	filters := make(map[uint64]*shardFilter)
-	if maps.Copy(filters, s.loadFilters()); filters[shardID] != nil {
+	maps.Copy(filters, s.loadFilters())
+	if filters[shardID] != nil {
 		filters[shardID].releaseCache()
 	}
 	if filters[shardID] = filter; filter == nil {
@@ -144,7 +145,8 @@ func (s *shardFilters) replaceFilter(shardID uint64, filter *shardFilter) {
 	}
 	s.engine.commitMutex.Lock()
 	defer s.engine.commitMutex.Unlock()
-	if s.byShard.Store(&filters); len(filters) == 0 {
+	s.byShard.Store(&filters)
+	if len(filters) == 0 {
 		s.byShard.Store(nil)
 	}
 }

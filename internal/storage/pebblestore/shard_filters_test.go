@@ -89,7 +89,8 @@ func TestUnusedShardFilterIsFreed(t *testing.T) {
 	waitForFilter(t, engine)
 	engine.filters.stop()
 	engine.filters.misses[1] = shardMisses{}
-	if check(t, engine.filters.updateFilters(t.Context())); engine.filters.byShard.Load() != nil {
+	check(t, engine.filters.updateFilters(t.Context()))
+	if engine.filters.byShard.Load() != nil {
 		t.Error("a filter outlasts its last miss")
 	}
 }

@@ -73,8 +73,8 @@ func (t *logTrimmer) start(onError func(error)) {
 	})
 }
 
-// noteSegment follows each commit to segment.
-func (t *logTrimmer) noteSegment(segment uint32) {
+// recordSegment follows each commit to segment.
+func (t *logTrimmer) recordSegment(segment uint32) {
 	if t.isOversized() {
 		t.engine.fileSystem.committedBytes.Add(t.engine.fileSystem.urgentFlushBytes)
 		t.scheduleRound()

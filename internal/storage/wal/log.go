@@ -119,7 +119,8 @@ func (l *Log) writeRecords(records []byte, end Position, sync bool) error {
 	if err := l.writer.write(records, sync); err != nil {
 		return fmt.Errorf("write %s: %w", l.segments.formatPath(end.Segment()), err)
 	}
-	if l.written.Store(uint64(end)); sync {
+	l.written.Store(uint64(end))
+	if sync {
 		l.synced.Store(uint64(end))
 	}
 	return nil

@@ -117,7 +117,8 @@ func (s *simulation) restoreSnapshots(hosts []*host, snapshots []*volume) {
 	s.coverage["snapshot_restore"]++
 	rebootsAll := s.drawChance(0.5)
 	for index, h := range hosts {
-		if s.stopIfRunning(h); rebootsAll {
+		s.stopIfRunning(h)
+		if rebootsAll {
 			s.cluster.CutPower(h.machine)
 		}
 		h.volume = snapshots[index]

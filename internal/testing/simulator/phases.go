@@ -260,7 +260,8 @@ func (s *simulation) verifyReplicas(node *process) {
 	}
 	for _, id := range node.services.Host.ListShards() {
 		state, err := shard.LoadState(node.host.engine, id)
-		if s.require(err); state == nil || node.services.Staging.IsInstalling(id) {
+		s.require(err)
+		if state == nil || node.services.Staging.IsInstalling(id) {
 			continue
 		}
 		checksum, err := storage.ComputeRecordSum(node.host.engine, uint64(id))

@@ -150,7 +150,8 @@ func (s *simulation) configureBoot(config *services.Config) {
 // stopProcess kills the process of h, which keeps a random part of the unsynced writes. It usually cuts the power too.
 func (s *simulation) stopProcess(h *host) {
 	s.recordAppliedIndexes()
-	if h.process.Crash(); s.drawChance(0.7) {
+	h.process.Crash()
+	if s.drawChance(0.7) {
 		s.cluster.CutPower(h.machine)
 	}
 	h.volume.disk = h.volume.crashClone(s.random)

@@ -36,7 +36,8 @@ func (s *simulation) chooseOverlap() {
 	}
 	s.injectsFaults = false
 	s.endFaults(nil)
-	if s.runFor(3 * time.Second); len(s.damage.hosts) > 1 || s.hasCatalogLostQuorum() {
+	s.runFor(3 * time.Second)
+	if len(s.damage.hosts) > 1 || s.hasCatalogLostQuorum() {
 		return
 	}
 	s.waitUntil(convergenceTimeout, func() error {

@@ -215,7 +215,8 @@ func (s *simulation) observeApply(id shard.ID, write command, ordinal, index uin
 	}
 	s.observeAppliedIndex(id, index)
 	isFirst, err := s.oracle.observeApply(write, ordinal, index)
-	if s.require(err); isFirst {
+	s.require(err)
+	if isFirst {
 		s.world.After(0, func() { s.probeLocalReads(write.key) })
 	}
 }

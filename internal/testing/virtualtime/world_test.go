@@ -87,11 +87,13 @@ func TestPauseDelaysMessagesAndPartitionLosesThem(t *testing.T) {
 		world.SetBlocked(1, 2, index == 2)
 		sender.Send(2, peer.ClassRead, 0, []byte{index})
 	}
-	if world.RunFor(time.Second); len(*received) != 0 {
+	world.RunFor(time.Second)
+	if len(*received) != 0 {
 		t.Fatalf("paused node received %v", *received)
 	}
 	receiver.Resume()
-	if world.RunFor(0); !slices.Equal(*received, []byte{0, 1, 3}) {
+	world.RunFor(0)
+	if !slices.Equal(*received, []byte{0, 1, 3}) {
 		t.Fatalf("received %v, expected [0 1 3]", *received)
 	}
 }
@@ -105,7 +107,8 @@ func TestDuplicateNeverReachesLaterBoot(t *testing.T) {
 	world.RunFor(time.Second)
 	world.StartNode(receiver.Self).Handle(0, func(peer.Message) { t.Error("duplicate reached a later boot") })
 	world.Deliver(withheld)
-	if world.RunFor(time.Second); len(*received) != 1 {
+	world.RunFor(time.Second)
+	if len(*received) != 1 {
 		t.Fatalf("first boot received %v, expected one message", *received)
 	}
 }
@@ -119,10 +122,12 @@ func TestOrderedQueueStallsAndStopsAtFailure(t *testing.T) {
 	for index, err := range []error{nil, nil, nil, errDisk, nil} {
 		node.Submit(eventloop.QueueLog, func() error { return err }, func() { finished = append(finished, index) })
 	}
-	if world.RunFor(999 * time.Millisecond); len(finished) != 0 {
+	world.RunFor(999 * time.Millisecond)
+	if len(finished) != 0 {
 		t.Fatalf("jobs %v finished during the stall", finished)
 	}
-	if world.RunFor(time.Second); !slices.Equal(finished, []int{0, 1, 2}) || !errors.Is(failure, errDisk) {
+	world.RunFor(time.Second)
+	if !slices.Equal(finished, []int{0, 1, 2}) || !errors.Is(failure, errDisk) {
 		t.Fatalf("finished = %v and failure = %v, expected [0 1 2] and the disk error", finished, failure)
 	}
 }

@@ -12,6 +12,6 @@ func TestCandidatePortsAvoidTheEphemeralRange(t *testing.T) {
 		}
 	}
 	if chosen := chooseCandidatePorts(portRange{1024, 65535}, maxNodeCount*portsPerNode); chosen.countPorts() < maxNodeCount*portsPerNode {
-		t.Errorf("chose %v although all ports are ephemeral: expected room for %d nodes", chosen, maxNodeCount)
+		t.Errorf("chose %v although all ports are ephemeral: expected ports for %d nodes", chosen, maxNodeCount)
 	}
 }

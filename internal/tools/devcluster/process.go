@@ -134,7 +134,8 @@ func (s *supervisor) sendSignal(signal syscall.Signal) {
 
 func (s *supervisor) setProcess(current *process) {
 	s.process = current
-	if s.pid.Store(0); current != nil {
+	s.pid.Store(0)
+	if current != nil {
 		s.pid.Store(int64(current.command.Process.Pid))
 	}
 	s.onChange()

@@ -12,10 +12,12 @@ func TestPreloadWindowFollowsLatency(t *testing.T) {
 		first, second := w.acquire(40), w.acquire(40)
 		time.Sleep(targetPreloadLatency)
 		w.release(40, first)
-		if w.release(40, second); w.limit != 70 {
+		w.release(40, second)
+		if w.limit != 70 {
 			t.Errorf("the limit is %v after two slow requests of one round, expected 70", w.limit)
 		}
-		if w.release(1000, w.acquire(1000)); w.limit != 320 {
+		w.release(1000, w.acquire(1000))
+		if w.limit != 320 {
 			t.Errorf("the limit is %v after a fast request, expected 320", w.limit)
 		}
 	})

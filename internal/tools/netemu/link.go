@@ -41,7 +41,7 @@ func (l *link) setRate(mbitPerSecond float64) {
 type reservation struct {
 	byteCount int
 	arrival   time.Time
-	// resumeAt is when the queue has room for the sender's next segment.
+	// resumeAt is when the queue has capacity for the sender's next segment.
 	resumeAt time.Time
 }
 

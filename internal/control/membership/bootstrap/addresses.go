@@ -62,7 +62,8 @@ func (s *Service) receiveMovedNodes(message peer.Message) {
 		}
 		s.dialedAddresses[address] = true
 		s.config.Network.Discover(address, func(found topology.Node, _ uint64, err error) {
-			if delete(s.dialedAddresses, address); err == nil {
+			delete(s.dialedAddresses, address)
+			if err == nil {
 				s.recordAddress(found)
 			}
 		})

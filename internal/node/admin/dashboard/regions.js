@@ -77,7 +77,7 @@ function renderRegion(region, point, { center, radius, isNarrow }, demandShare, 
 export function renderRegions(regions) {
   const width = measureChartWidth("regions", MAX_WIDTH);
   const isNarrow = width < MIN_LANDSCAPE_WIDTH;
-  // The greatest distances of a region from the center leave room for its labels.
+  // The greatest distances of a region from the center leave space for its labels.
   const maxOffset = isNarrow ? { x: width / 2 - 52, y: Math.min(170, 32 * regions.length) } : { x: width / 2 - 90, y: 130 };
   const center = { x: width / 2, y: maxOffset.y + (isNarrow ? 100 : 85) };
   const layout = { center, isNarrow, radius: Math.min(40, 280 / regions.length) };

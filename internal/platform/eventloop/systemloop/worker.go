@@ -95,7 +95,8 @@ func (l *Loop) runWorker(pool *workerPool, isBackground bool) {
 		default:
 			l.postPriority(next.done) // A completion that waits for the loop would count as a stall.
 		}
-		if queue.finishJob(); isBackground {
+		queue.finishJob()
+		if isBackground {
 			pacer.Yield()
 		}
 	}
