@@ -57,7 +57,10 @@ func (s *nodeSet) startProbe(target *node) {
 		target.isProbing, target.nextProbe = false, time.Now().Add(pingInterval/2)
 		if _, isReply := errors.AsType[redis.Error](ping.Err()); isReply || ping.Err() == nil {
 			target.isUnreachable.Store(false)
-		} else if s.markUnreachable(target, ping.Err(), false); isTimeout(ping.Err()) {
+			return
+		}
+		s.markUnreachable(target, ping.Err(), false)
+		if isTimeout(ping.Err()) {
 			target.probeTimeoutCount.Add(1)
 		}
 	})
