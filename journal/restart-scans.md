@@ -45,6 +45,7 @@ With 6,000 shards and ten kinds of fault, that found four more cases: the timers
 Those batches now hold at most 1,666 shards. Their effect on peak throughput was not measured.
 
 The pass over held replicas had been atomic for a reason: a waiver must list every peer that some replica awaits. The rollback detector therefore takes no step between two batches.
+Its reset of the waits for abandoned ids was overlooked at first, and could hide a peer from a waiver at the end of a pass. It now precedes a whole pass.
 Two thirds of the simulator's seeds use batches of one or two replicas.
 
 ## Retained copies
@@ -60,4 +61,4 @@ The staging service sorted and visited all copies in one callback each second, a
 
 A coroutine would have kept the round in one function, but a crashed simulated node would leak it. An admission during a round can count twice against the quota until the next round.
 
-Still in one callback, and not counted, are: copying the ids at the start of a pass, sorting the ids of orphans and of a class of voters, ranking the learners beyond the quota, and listing the archives.
+Still in one callback, and not counted, are: copying the ids at the start of a pass, sorting the ids of orphans and of a class of voters, ranking the learners beyond the quota, pruning the learners' last entries after a reboot, and listing the archives.

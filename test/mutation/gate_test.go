@@ -12,5 +12,8 @@ func init() {
 		{"hold_drop_check", lifecycle + "TestUnansweredDropCheckRevivesNoShard", "the dropped shard has a leader", removeHold("needsDropCheck")},
 		{"hold_unreconciled_record", lifecycle + "TestReturningNodesRegisterTheShardsThatOnlyTheyKnew", "the replaced shard .* has a leader", removeHold("hasUnreconciledRecord")},
 		{"hold_unread_notices", lifecycle + "TestUnreadNoticeHoldsCreationAfterAcceptedLoss", "before the notice was read", removeHold("needsUnreadNotices")},
+		{"wait_reset_during_pass", "internal/replication/rollback:TestWaitResetHidesNoAwaitedPeerAtEndOfPass", "expected both", []patch{
+			{"replication/rollback/wait.go", "if d.config.Gate.IsRechecking() {", "if false {"},
+		}},
 	}...)
 }

@@ -83,16 +83,24 @@ func (d *Detector) needsReplacedWitness(set *WitnessSet, sequence uint64, countQ
 }
 
 // resetWaitsForAbandonedIDs forgets which abandoned ids are awaited, because a fence may have retired the shards that waited.
-// It clears no peer: a loaded replica renews its wait at once, and any other shard with its next message.
+// It clears no peer: a loaded replica renews its wait in the pass that this starts, and any other shard with its next message.
 func (d *Detector) resetWaitsForAbandonedIDs() {
 	if d.tickCount != d.waitResetTick {
 		return
 	}
-	for _, c := range slices.Clone(d.contactOrder) {
+	if d.config.Gate.IsRechecking() {
+		// The replicas of earlier batches would not renew their waits before the pass ends, when a waiver can follow.
+		d.waitResetTick++
+		return
+	}
+	hasReset := false
+	for _, c := range d.contactOrder {
 		if c.hasSuccessor && c.isAwaited() {
-			c.needsClearance, c.needsConfirmation = false, false
-			d.config.Gate.Release()
+			c.needsClearance, c.needsConfirmation, hasReset = false, false, true
 		}
+	}
+	if hasReset {
+		d.config.Gate.Release()
 	}
 }
 
