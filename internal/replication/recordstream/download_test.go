@@ -148,3 +148,12 @@ func TestDownloadRefusesTheFragmentOfASecondReader(t *testing.T) {
 	f.RunFor(time.Second)
 	f.expectError(ErrStreamLost)
 }
+
+func TestStalledStreamsDoNotBlockAnotherDownload(t *testing.T) {
+	f := startDownload(t, 0, 100)
+	// This is the effect of other streams that have read chunks, and get no credit for them.
+	f.endpoint.bufferedBytes += maxBufferedBytes
+	if chunks, err := f.takeChunks(); !errors.Is(err, io.EOF) || len(chunks) != 100 {
+		t.Errorf("%d chunks and error %v, expected 100 chunks and io.EOF", len(chunks), err)
+	}
+}

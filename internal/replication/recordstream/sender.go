@@ -13,7 +13,8 @@ const (
 	pollInterval  = 20 * time.Millisecond
 	maxBehindWait = 200 * time.Millisecond
 
-	// maxBufferedBytes bounds the chunks of one Endpoint that are being read or wait to be sent.
+	// maxBufferedBytes bounds the chunks of one Endpoint that are being read or wait to be sent. A reliable stream may always
+	// have one chunk, because those of a crashed receiver keep theirs for much longer than a Download waits.
 	maxBufferedBytes = 64 << 20
 	// maxMemoryBytes bounds the sum of ReadResult.MemoryBytes over the streams of one Endpoint.
 	maxMemoryBytes = 128 << 20
@@ -140,7 +141,7 @@ func (s *Sender) readAhead(stream *outgoingStream) {
 	if stream.isReading || stream.hasReadAll || len(stream.chunks) > 1 || stream.readOffset >= stream.limit {
 		return
 	}
-	if stream.endpoint.bufferedBytes >= maxBufferedBytes {
+	if stream.endpoint.bufferedBytes >= maxBufferedBytes && (len(stream.chunks) > 0 || !stream.endpoint.IsReliable) {
 		stream.timer.Reset(pollInterval)
 		return
 	}
