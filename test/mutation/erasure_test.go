@@ -34,6 +34,9 @@ func init() {
 		{"erasure_partial_hold_check", services + "TestDetectorWaitsBetweenBatchesOfHeldReplicas", "early verification", []patch{
 			{"replication/rollback/detector.go", "d.identity.IsAbandoned || d.config.Gate.IsRechecking()", "d.identity.IsAbandoned"},
 		}},
+		{"erasure_late_relayed_position", services + "TestRelayedPositionAppliesBetweenBatchesOfHeldReplicas", "early verification", []patch{
+			{"replication/rollback/relay.go", "&& !d.identity.IsAbandoned {", "&& !d.identity.IsAbandoned && !d.config.Gate.IsRechecking() {"},
+		}},
 		{"erasure_gate_repair", services + "TestRestartGateWaitsForRepair", "unsafe restart gate", []patch{
 			{"node/readiness/server.go", "g.advanceScan(scan, result)", `""`},
 		}},

@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
 )
 
 // isolateWriters lets the leader exchange packets with the follower and the learner, and drops all others of these three.
@@ -130,9 +131,9 @@ func TestCandidateFetchesEntriesForVoterBehindLearnerLog(t *testing.T) {
 	f.expectCount("51")
 }
 
-// Without a learner, no disk has the write. Only the leader's relays show the witnesses that the follower's disk is old.
-func TestRollbackOfPartitionedFollowerIsDetected(t *testing.T) {
-	f := newLossFixture(t, nil)
+// restorePartitionedFollower leaves no disk with the last write. Only the leader's relays show the witnesses that the
+// follower's disk is old.
+func (f *lossFixture) restorePartitionedFollower() {
 	f.removeReader()
 	f.Kill(f.third)
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
@@ -146,8 +147,28 @@ func TestRollbackOfPartitionedFollowerIsDetected(t *testing.T) {
 	f.RunFor(time.Second)
 	f.SetFilter(nil)
 	restoreDisks()
+}
+
+func TestRollbackOfPartitionedFollowerIsDetected(t *testing.T) {
+	f := newLossFixture(t, nil)
+	f.restorePartitionedFollower()
 	f.Restart(f.leader, f.follower, f.third)
 	f.expectRefusal()
+}
+
+func TestRelayedPositionAppliesBetweenBatchesOfHeldReplicas(t *testing.T) {
+	f := newLossFixture(t, nil)
+	voterIDs := []topology.NodeID{f.leader.ID(), f.third.ID()}
+	f.restorePartitionedFollower()
+	f.Restart(f.follower, f.third)
+	detector := f.follower.Detector
+	f.WaitUntil("the witnesses have verified the follower", recoveryTimeout, func() bool { return detector.IsDiskVerified(nil) })
+	f.RunFor(recoveryTimeout)
+	f.follower.Gate.SetRechecking(true)
+	f.Restart(f.leader)
+	if f.RunUntil(recoveryTimeout, func() bool { return detector.IsDiskVerified(voterIDs) }) {
+		t.Fatal("early verification: the next batch would start a replica whose disk lacks a relayed position")
+	}
 }
 
 // The third voter is a deposed leader with an uncommitted entry, and only it can fetch from the learner.

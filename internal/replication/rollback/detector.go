@@ -290,6 +290,8 @@ func (d *Detector) handleTick() {
 
 // advanceState takes every step that a reply, a durable write or the passage of time has made possible.
 func (d *Detector) advanceState() {
+	// This cannot wait for the end of a recheck, whose next batch starts the replicas of every verified peer.
+	d.abandonIfPositionIsMissing()
 	// A waiver must list every awaited peer, and the verification must follow the first SetUncomparedLearners.
 	if d.identity.IsAbandoned || d.config.Gate.IsRechecking() {
 		return
@@ -319,7 +321,7 @@ func (d *Detector) advanceState() {
 			d.finishComparison(c)
 			mayVerifyMore = true
 		}
-		d.resolveMissingPosition(c)
+		d.discardWaivedPosition(c)
 		if c.needsClearance && d.isCleared(c) {
 			c.needsClearance, mayVerifyMore = false, true
 		}
@@ -343,7 +345,12 @@ func (d *Detector) advanceState() {
 
 // isExcluded reports whether the peer has abandoned its id, or an operator has given it up. No duration of silence has that effect.
 func (d *Detector) isExcluded(c *contact) bool {
-	return c.hasSuccessor || c.isLossAccepted || d.config.Cluster.IsRetired(c.node)
+	return c.hasSuccessor || d.isWaivable(c)
+}
+
+// isWaivable reports whether an operator has accepted the loss of the peer, or its id is retired.
+func (d *Detector) isWaivable(c *contact) bool {
+	return c.isLossAccepted || d.config.Cluster.IsRetired(c.node)
 }
 
 func (d *Detector) deleteRetiredContacts() {

@@ -84,14 +84,19 @@ func (d *Detector) recordMissingPositions(relayedPositions []*Attestation) {
 	}
 }
 
-// resolveMissingPosition abandons the node id if anything but an operator has verified a peer with a missingPosition.
-func (d *Detector) resolveMissingPosition(c *contact) {
-	switch {
-	case c.missingPosition == nil || !c.isVerified:
-	case c.isLossAccepted || d.config.Cluster.IsRetired(c.node):
+// abandonIfPositionIsMissing abandons the node id if anything but an operator has verified a peer with a missingPosition.
+func (d *Detector) abandonIfPositionIsMissing() {
+	for _, c := range d.contactOrder {
+		if c.missingPosition != nil && c.isVerified && !d.isWaivable(c) && !d.identity.IsAbandoned {
+			d.abandonOldDisk(c.node, c.missingPosition)
+		}
+	}
+}
+
+// discardWaivedPosition forgets the missingPosition of a peer that an operator has verified.
+func (d *Detector) discardWaivedPosition(c *contact) {
+	if c.missingPosition != nil && c.isVerified && d.isWaivable(c) {
 		c.missingPosition = nil
 		d.markDirty(c)
-	default:
-		d.abandonOldDisk(c.node, c.missingPosition)
 	}
 }
