@@ -90,4 +90,4 @@ An entry hashes each record that it looks up or writes, so an overwrite costs tw
 - `TestOnlyOperatorResolvesAmbiguousDifference` became `TestIntactReplicaRepairsADamagedMajority` and `TestOnlyOperatorDecidesWithoutAMajority`. `TestCheckReportsAndRepairsReplicasThatDiffer` damages three voters instead of two.
 - The tests of copied damage, of spool comparisons and of uncompared voters became those of `catch_up_test.go`, `independence_test.go` and `establishment_test.go`.
 - `TestBusyShardIsComparedWholeBeforeAMove` became `TestMoveCopiesNoDamage`. A damaged older copy no longer needs the operator's choice, and `TestRecoveryComparesASourceThatReturnsDuringTheFence` expects the new message.
-- The tests of archive comparisons and repair announcements inject a wrong apply. Those of range hashes, the resumed comparison and the verifying message are deleted with that code.
+- The tests of archive comparisons and repair announcements inject a wrong apply. Those of range hashes and of the verifying message are deleted with that code.

@@ -199,3 +199,19 @@ func TestRecoveryUsesADamagedLastCopyOnlyOnRequest(t *testing.T) {
 	f.recoverFromSelectedSource("tokyo-1")
 	f.expectReply("oregon", formatBulk("modified"), "GET", "{s}value")
 }
+
+func TestComparisonContinuesAfterLostReplies(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.createOlderCopy(0)
+	replyCount := 0
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		if packet.Kind != operation.KindComparison || packet.From != f.Node("tokyo").ID() {
+			return true
+		}
+		replyCount++
+		return replyCount%2 == 0
+	})
+	if f.expectIntactRecovery(); replyCount < 4 {
+		t.Errorf("the node of the copy sent %d replies, expected two and their repetitions", replyCount)
+	}
+}

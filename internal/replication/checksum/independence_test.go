@@ -133,3 +133,33 @@ func TestCopiedEffectOfDamageIsNoReference(t *testing.T) {
 		t.Errorf("SCARD returned %q, expected 1", reply)
 	}
 }
+
+func TestVotersWithOneSourceAreVerifiedOnlyWithKeepNode(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.catchUpWithoutSecondVoter()
+	f.replaceSecondVoter()
+	expectUnverified := func(expected bool) {
+		t.Helper()
+		f.RunFor(2 * time.Minute)
+		for _, node := range []*virtualcluster.Node{f.voters[2], f.outsider} {
+			if actual := node.Staging.IsUnverified(f.id); actual != expected {
+				t.Fatalf("IsUnverified on %s is %t, expected %t", node.Self.Name, actual, expected)
+			}
+		}
+	}
+	f.runCheck("", adminapi.CheckUnverified)
+	expectUnverified(true)
+	f.runCheck(f.voters[0].Self.Name, adminapi.CheckEqual)
+	expectUnverified(false)
+
+	// A later catch-up needs no second confirmation.
+	f.Kill(f.voters[2])
+	f.truncateLog("{a}key")
+	f.outsider.Pause()
+	f.Boot(f.voters[2])
+	if f.RunFor(3 * time.Minute); !f.voters[2].Staging.IsUnverified(f.id) {
+		t.Fatal("the voter is verified while another is paused, expected it to be unverified")
+	}
+	f.outsider.Resume()
+	expectUnverified(false)
+}

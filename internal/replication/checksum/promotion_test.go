@@ -126,7 +126,7 @@ func TestReturnedCopyVerifiesItselfSoon(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	f.stageFrom(f.voters[0])
 	f.replaceValue(f.outsider, "modified", 0)
-	f.Restart(f.outsider)
+	f.outsider.Staging.CancelStage(f.id)
 	f.RunFor(5 * time.Second)
 	f.addLearner(f.outsider)
 	f.SetReaders(f.id, f.outsider)

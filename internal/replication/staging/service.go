@@ -219,6 +219,7 @@ func (s *Service) OnRefusal(callback func(shard.ID)) { s.onRefusal = callback }
 func (s *Service) CancelStage(id shard.ID) {
 	if t := s.transfers[id]; t != nil {
 		t.request, t.graceEndTime = nil, s.config.Loop.Now().Add(evictionGrace)
+		t.verification.isNewCopy = false
 		s.advance(t)
 	}
 }

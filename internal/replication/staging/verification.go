@@ -25,7 +25,7 @@ type verificationState struct {
 	lastSource topology.NodeID
 	// deltaMismatchCount counts the spools of this catch-up that did not match together with the replica's records.
 	deltaMismatchCount int
-	// isNewCopy reports that this process has received all records of the copy.
+	// isNewCopy reports that this process has received all records of the copy, and has not retained it since.
 	isNewCopy bool
 }
 
