@@ -76,7 +76,7 @@ a multiple of 32 deletes it. A lookup in every write would cost forever, and a d
 | The server's tests of lost watches and marks; the scripts `ioredis_cluster_loses_watch_in_planned_restart` and `ioredis_cluster_unwatch_misses_its_node`; the `WATCH` in `check_ioredis.js` | `TestWatchOfASharedConnectionIsRefused`, `TestOtherLibrariesMayWatch`, `TestSettingAllowsWatchOfASharedConnection`, and the refusal for the real libraries |
 | Its tests of redirects, roles, migration pushes, shard subscribers and retention; `TestEachSilenceHasItsOwnDigestInARegion` | `TestSharedConnectionGetsAConstantSlotMap`, `TestOtherLibrariesGetTheExactSlotMap`, `TestSeveralNodesNeedARegionalAddress` |
 | Its tests of slot-change delays, fenced connections and the pause limit of 1 s; `TestIoredisOptionsKeepOrderAfterANodeStops`; `TestIoredisClusterKeepsWatchAndOrderAfterALostConnection` | `TestClientsKeepOrderAndConditionsWhileNodesFail` |
-| The scripts `idle_ioredis_cluster_*`, `ioredis_5_*`, `moved_read_*`, `node_redis_cluster_*` and `scale_reads_*`. All eight passed behind HAProxy, one without its selection of channels by node. | The same test, which includes ioredis 5, `scaleReads`, an idle client and a late `SSUBSCRIBE` |
+| The scripts `idle_ioredis_cluster_*`, `ioredis_5_*`, `moved_read_*`, `node_redis_cluster_*` and `scale_reads_*`. All eight passed behind HAProxy, one without its selection of channels by node. | The same test, which includes ioredis 5, `scaleReads`, an idle client and a late `SSUBSCRIBE`. Its subscribers of ioredis 5 are [standalone](bugs/clients/ioredis_5_shard_subscriber_stops_after_address_outage.md). |
 | The scripts `peer_restart_*`, `stable_cluster_*` and `standalone_clients_*`. They passed, the last without its `WATCH`. | `TestSlotChangeDoesNotAffectASharedConnection` |
 | `TestLibrariesFollowAnAddedAndARemovedNode` expected the clients' maps to change, and no error. | It runs all libraries behind HAProxy. node-redis may repeat a command that crossed the removed node's close, and the counts must still be exact. |
 | `TestIsolatedNodeDoesNotAnnounceAllSlots` declared node-redis. | It declares no library. |

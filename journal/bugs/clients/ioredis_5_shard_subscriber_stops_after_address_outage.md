@@ -9,3 +9,5 @@ Status: documented limit
 **Cause.** The client's `isResetting` stays set. A Valkey of one master shows it in 12 of 12 too. The [constant map](../../client-contract.md) makes it more frequent, because each failed fetch of the map is a failure of all nodes.
 
 **Avoidance.** Version 6, standalone clients, and clients that were replaced on their `close` event all recovered. The clients guide names the standalone client.
+
+**Test.** `TestClientsKeepOrderAndConditionsWhileNodesFail` had passed with such a `Cluster`, but its pause can trigger this bug. It now follows the guide.

@@ -21,3 +21,5 @@ the client sends that node's commands to random nodes until a `MOVED` makes it f
 With `slotsRefreshInterval: 1000`, 0 of 1,030 stale blocks ran after the restart, against 165. Under every option, a reconnect still loses a `WATCH`.
 
 **Test.** `test/knownbugs/testdata/unnamed_ioredis_cluster_routes_randomly.py`, which is expected to fail.
+
+Versions 5.8.0 and 5.8.1 send the name only after their ready check, so 2 of 966 `WATCH` commands were accepted under faults. The guide therefore requires 5.8.2.

@@ -19,7 +19,9 @@ for (const name of process.argv.slice(4)) {
   constructors[`${name} standalone`] = () => new Redis(url, redisOptions);
   for (const scaleReads of ["master", "slave"]) {
     constructors[`${name} cluster, scaleReads ${scaleReads}`] = (shardedSubscribers) =>
-      new Redis.Cluster([url], { retryDelayOnFailover: 0, redisOptions, scaleReads, shardedSubscribers });
+      shardedSubscribers && name === "ioredis5"
+        ? new Redis(url, redisOptions)
+        : new Redis.Cluster([url], { retryDelayOnFailover: 0, redisOptions, scaleReads, shardedSubscribers });
   }
 }
 
