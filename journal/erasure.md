@@ -50,7 +50,7 @@ Without a catalog, nodes with new ids cannot join, so salvage and recovery also 
 | --- | --- |
 | Abandoning or removing a node id | Deletes nothing now. |
 | Removal of a replica | A quorum has committed the removal, and so has every earlier entry. The records become a retained copy. |
-| Eviction and expiry of a copy; restart of a copy whose sources are behind | The quorum that had the data may be gone since. On unmounted volumes, two of a shard's three surviving copies were retained ones. These paths now ask the leader, but only once nodes of two regions have failed or left, since no shard can lack a quorum before. |
+| Eviction and expiry of a copy; restart of a copy whose sources are behind | The quorum that had the data may be gone since. On unmounted volumes, two of a shard's three surviving copies were retained ones. These paths now always ask the leader. Asking only after known failures in two regions [lost writes](bugs/recovery/eviction_trusts_failure_view.md). |
 | Updating a copy; its restart because tombstones were swept | A leader asked for it, and the source is ahead. Until the pass ends, the copy is no source. |
 | Installing a snapshot | The complete spool is durable first. |
 | Sweeping tombstones, truncating a log | Delete no live record, and no unapplied committed entry. |

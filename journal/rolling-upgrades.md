@@ -34,7 +34,7 @@ An old binary that peers refuse keeps running, so that `status` can say why. It 
   Six nodes took 181 s with the builds, so the test uses four.
 - `TestUpgradeAfterCrash` passed three times from each of 0cdcc34, 50749f6 and 3fe0432, once before and twice after the record sums were added.
 - At b02e58ec, one of 10,000 seeds with mixed versions failed, 7208705, for a cause outside this mechanism. Six of seven nodes were restored from snapshots, so only a retained copy had the last two writes.
-  That copy expired, after the seed's 4 s instead of 8 days, just as its node rejoined the others. Why its redundancy check passed was not established.
+  That copy expired, after the seed's 4 s instead of 8 days, just as its node rejoined the others. Its node [had skipped the redundancy check](bugs/recovery/eviction_trusts_failure_view.md).
 - 4,000 entries that each of those releases recorded give the same replies and records today. They execute 58% of the state machine's statements.
 
 ## Wrong guesses

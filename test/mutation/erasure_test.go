@@ -25,6 +25,18 @@ func init() {
 		{"erasure_quota", lifecycle + "TestRetainedCopyIsNotEvictedWhileItsShardHasNoQuorum", "erasure: ", []patch{
 			{"replication/staging/quota.go", " || !s.mayEvict(t)", ""},
 		}},
+		{"erasure_trusts_failure_view", lifecycle + "TestLastCopyDoesNotExpireBeforeFailuresAreKnown", "erasure: ", []patch{
+			{"control/redundancy/redundancy.go", "if now < expiryTime {", `failedCount := 0
+	for _, node := range c.config.Topology.Nodes() {
+		if c.config.Topology.Health(node.ID) != c.config.Topology.Health(c.config.Topology.Self().ID) {
+			failedCount++
+		}
+	}
+	if now < expiryTime || failedCount < 2 {`},
+		}},
+		{"erasure_stale_confirmation", lifecycle + "TestLastCopyDoesNotExpireWithConfirmationFromBeforePause", "erasure: ", []patch{
+			{"control/redundancy/redundancy.go", "if now < expiryTime {", "if expiryTime != 0 {"},
+		}},
 		{"erasure_address", services + "TestReusedAddressReplacesNoNode", "health of", []patch{
 			{"control/membership/clusterstate/edit.go", "other.Name == node.Name &&", "(other.Name == node.Name || other.PeerAddress == node.PeerAddress) &&"},
 		}},

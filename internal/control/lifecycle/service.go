@@ -63,7 +63,6 @@ type Config struct {
 	FindHomeRegion    func(*shard.Config) string
 	ListPinnedRegions func(*shard.Config) []string
 	FindUnlistedNodes func(done func([]topology.Node))
-	MayLackQuorum     func() bool
 	ForgetDemand      func(shardName string, dropTimestampMs int64)
 }
 
@@ -131,7 +130,7 @@ func (s *Service) createSubsystems() (err error) {
 	s.archiveDeletions = peer.NewMethod(c.Loop, c.Network, operation.KindArchiveDeletion, s.serveArchiveDeletion)
 	s.Redundancy = redundancy.StartChecker(redundancy.Config{
 		Loop: c.Loop, Network: relayNetwork, Topology: c.Topology, Detector: c.Detector, Host: c.Host, Membership: c.Membership, Router: c.Router,
-		Staging: c.Staging, Notices: s.notices, MayLackQuorum: c.MayLackQuorum,
+		Staging: c.Staging, Notices: s.notices,
 	})
 	return err
 }

@@ -140,12 +140,6 @@ func (s *Service) IsReplaced(id topology.NodeID) bool {
 	return s.gossip.View().State.FindMember(id).GetStatus() == clusterstate.Status_STATUS_REPLACED
 }
 
-// MayLackQuorum reports whether some shard may have lost two voters: nodes of two regions are silent or have left, or
-// this node gets no failure reports.
-func (s *Service) MayLackQuorum() bool {
-	return !s.self.IsWorking() || s.gossip.View().FailedRegionCount >= 2
-}
-
 // ListPredecessors implements rollback.Cluster.
 func (s *Service) ListPredecessors(id topology.NodeID) (nodes []topology.NodeID) {
 	state := s.layout.State

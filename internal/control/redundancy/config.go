@@ -47,6 +47,4 @@ type Config struct {
 	Router     *router.Router
 	Staging    *staging.Service
 	Notices    *noticelog.Log
-	// MayLackQuorum reports whether enough nodes have failed for some shard to be without a quorum.
-	MayLackQuorum func() bool
 }

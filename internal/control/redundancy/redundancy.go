@@ -6,6 +6,7 @@ import (
 	"sunkv/internal/control/inventory"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/router"
@@ -17,9 +18,11 @@ const (
 	orphanRoundInterval = 200 * time.Millisecond
 	// maxRedundancyCheckCount bounds the unanswered checks of orphans.
 	maxRedundancyCheckCount = 512
-	// confirmationLifetime is how long a check lets staging evict a copy, and maxCopyCount bounds those copies.
-	confirmationLifetime = 3 * time.Second
-	maxCopyCount         = 4096
+	// confirmationLifetime is how long a check lets staging evict a copy. It counts from the request, so a pause cannot extend it.
+	confirmationLifetime = 5 * time.Second
+	// copyCheckInterval separates a reply from the next check of its copy, and maxCopyCount bounds Checker.copies.
+	copyCheckInterval = 3 * time.Second
+	maxCopyCount      = 4096
 )
 
 // Checker deletes an orphaned replica, and lets staging evict a copy, once the shard's leader has confirmed
@@ -33,8 +36,8 @@ type Checker struct {
 	// unchecked is the rest of the current round.
 	unchecked    []shard.ID
 	pendingCount int
-	// copies holds the copies that are being checked, as false, and those confirmed within confirmationLifetime.
-	copies map[shard.ID]bool
+	// copies holds, for each pending or recent check, the time at which its confirmation expires, or 0 without one.
+	copies map[shard.ID]mono.Time
 	// failedCheckCounts holds the consecutive failed checks of each excluded copy.
 	failedCheckCounts map[shard.ID]int
 	// isCheckingAbandonment is set while AbandonUnverifiableID waits for leaders.
@@ -44,7 +47,7 @@ type Checker struct {
 
 // StartChecker starts a Checker, whose methods must be called on the event loop.
 func StartChecker(config Config) *Checker {
-	c := &Checker{config: config, copies: make(map[shard.ID]bool), failedCheckCounts: make(map[shard.ID]int)}
+	c := &Checker{config: config, copies: make(map[shard.ID]mono.Time), failedCheckCounts: make(map[shard.ID]int)}
 	c.method = peer.NewMethod(config.Loop, config.Network, operation.KindRedundancyCheck, c.serveCheck)
 	c.timer = config.Loop.NewTimer(c.startRound)
 	config.Host.Observe(c)
@@ -52,22 +55,24 @@ func StartChecker(config Config) *Checker {
 	return c
 }
 
-// isCopyRedundant needs no message while every shard has a quorum, because a copy holds only committed entries.
-// An excluded or superseded copy always needs one: it is also deleted just after a start, when this node knows of no failure yet.
+// isCopyRedundant always asks the leader. This node's view of failures proves no quorum: it is incomplete after a start or a
+// partition, and a voter on an old disk answers heartbeats.
 func (c *Checker) isCopyRedundant(copied staging.Copy) bool {
-	isConfirmed, isKnown := c.copies[copied.ID]
-	if isConfirmed || !copied.IsExcluded && !copied.MayBeDamaged && !c.config.MayLackQuorum() {
+	now := c.config.Loop.Now()
+	expiryTime, isKnown := c.copies[copied.ID]
+	if now < expiryTime {
 		return true
 	}
 	if !isKnown && len(c.copies) < maxCopyCount {
-		c.copies[copied.ID] = false
+		c.copies[copied.ID] = 0
 		c.sendCheck(copied.Name, &RedundancyCheck{ShardId: uint64(copied.ID), LastIndex: copied.BaseIndex}, func(reply *RedundancyCheckReply) {
-			if c.copies[copied.ID] = reply.IsRedundant; reply.IsRedundant {
+			if reply.IsRedundant {
+				c.copies[copied.ID] = now.Add(confirmationLifetime)
 				delete(c.failedCheckCounts, copied.ID)
 			} else if copied.IsExcluded {
 				c.failedCheckCounts[copied.ID]++
 			}
-			c.config.Loop.NewTimer(func() { delete(c.copies, copied.ID) }).Reset(confirmationLifetime)
+			c.config.Loop.NewTimer(func() { delete(c.copies, copied.ID) }).Reset(copyCheckInterval)
 		})
 	}
 	return false

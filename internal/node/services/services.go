@@ -281,7 +281,6 @@ func (s *Services) createLifecycle() (err error) {
 		Store: s.store, Catalog: s.Catalog, Host: s.Host, Gate: &s.Gate, Router: s.Router, Staging: s.Staging, Machine: config.Machine, Versions: config.Versions, Membership: s.Membership,
 		FindHomeRegion:    func(config *shard.Config) string { return controller.DecodeState(config).HomeRegion },
 		ListPinnedRegions: controller.ListPinnedRegions, ForgetDemand: forgetDemand, FindUnlistedNodes: s.Membership.FindUnlistedNodes,
-		MayLackQuorum: s.Membership.MayLackQuorum,
 	})
 	return err
 }

@@ -85,8 +85,6 @@ type Copy struct {
 	IsRequested bool
 	// IsExcluded reports that the shard does not allow this region, so that the copy stays only while it may be the last one.
 	IsExcluded bool
-	// MayBeDamaged reports that the copy does not match its record sum, or precedes a repair. It too stays only while it may be the last one.
-	MayBeDamaged bool
 }
 
 // Backlog summarizes this node's unfinished copies.

@@ -66,7 +66,6 @@ func (s *Service) describeCopy(t *transfer) Copy {
 	return Copy{
 		ID: t.id, Name: string(cursor.Name), SizeBytes: cursor.SizeBytes, BaseIndex: cursor.BaseIndex, Incarnation: cursor.Incarnation,
 		IsRecoverable: cursor.isRecoverable(), IsRequested: t.isRequested(), IsExcluded: t.isExcluded || cursor.IsExcluded,
-		MayBeDamaged: s.mayBeDamaged(t),
 	}
 }
 

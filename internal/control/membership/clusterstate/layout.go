@@ -219,14 +219,3 @@ func (l *Layout) ListNeighbors(self *Member) []topology.NodeID {
 	slices.Sort(neighbors)
 	return slices.Compact(neighbors)
 }
-
-// CountFailedRegions returns the number of regions with a member that is in suspects or not working.
-func (l *Layout) CountFailedRegions(suspects map[topology.NodeID]bool) int {
-	regions := make(map[string]bool)
-	for _, member := range l.State.Members {
-		if !member.IsWorking() || suspects[member.NodeID()] {
-			regions[member.Region] = true
-		}
-	}
-	return len(regions)
-}

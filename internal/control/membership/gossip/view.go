@@ -21,8 +21,6 @@ type View struct {
 	BrokenPaths   []topology.BrokenPath
 	// ProvisionalLocations is the second result of topology.Topology.Locations.
 	ProvisionalLocations topology.Locations
-	// FailedRegionCount counts the regions with a member that is suspect or not working.
-	FailedRegionCount int
 	// HasRoundTrips stays set once every live region has reported its round trips.
 	HasRoundTrips bool
 	// HasNoResponsivePeer is set if some node is suspect, and no peer responds. Suspects then lacks the nodes that are not peers.
@@ -66,7 +64,7 @@ func (s *Service) publishView() {
 	if isSameHealth && previous.HasRoundTrips == next.HasRoundTrips && maps.Equal(previous.roundTrips, next.roundTrips) {
 		return
 	}
-	next.ServingRanges, next.FailedRegionCount = s.computeServingRanges(next.Suspects), s.layout.CountFailedRegions(next.Suspects)
+	next.ServingRanges = s.computeServingRanges(next.Suspects)
 	next.ProvisionalLocations = s.estimateLocations(next)
 	if previous != nil {
 		next.Sequence = previous.Sequence + 1
