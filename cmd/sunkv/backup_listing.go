@@ -18,7 +18,7 @@ import (
 // listNames asks the catalog, and also the nodes themselves for a salvage or if the catalog is unavailable. If shards
 // may be missing from the result, it records that in the file.
 func (j *backupJob) listNames(ctx context.Context) (names []string, err error) {
-	catalogErr := visitShards(ctx, j.client, func(shard adminapi.ListedShard) error { names = append(names, shard.Name); return nil })
+	catalogErr := visitShards(ctx, j.client, true, func(shard adminapi.ListedShard) error { names = append(names, shard.Name); return nil })
 	if isUnavailable := adminapi.HasStatus(catalogErr, http.StatusServiceUnavailable); !isUnavailable && (catalogErr != nil || !j.isSalvage) {
 		return names, catalogErr
 	}

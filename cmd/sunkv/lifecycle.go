@@ -28,10 +28,11 @@ func (f *adminFlags) runWithClient(run func(command *cobra.Command, client *admi
 }
 
 // visitShards calls visit for each shard that exists throughout the listing, in no particular order.
-func visitShards(ctx context.Context, client *adminapi.Client, visit func(adminapi.ListedShard) error) error {
+func visitShards(ctx context.Context, client *adminapi.Client, verifiesCatalog bool, visit func(adminapi.ListedShard) error) error {
 	for cursor := ""; ; {
 		var page adminapi.ShardPage
-		if err := retryTemporary(ctx, func() error { return client.Get(ctx, "/v1/shards?cursor="+url.QueryEscape(cursor), &page) }); err != nil {
+		path := fmt.Sprintf("/v1/shards?verify=%t&cursor=%s", verifiesCatalog, url.QueryEscape(cursor))
+		if err := retryTemporary(ctx, func() error { return client.Get(ctx, path, &page) }); err != nil {
 			return fmt.Errorf("list the shards: %w", err)
 		}
 		for _, shard := range page.Shards {
@@ -52,7 +53,7 @@ func newShardListCommand(admin *adminFlags, output *outputFlags) *cobra.Command 
 		Example: "  sunkv shard list --json",
 		Args:    cobra.NoArgs,
 		RunE: admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, _ []string) error {
-			return visitShards(command.Context(), client, func(shard adminapi.ListedShard) error {
+			return visitShards(command.Context(), client, false, func(shard adminapi.ListedShard) error {
 				if output.isJSON {
 					return json.NewEncoder(command.OutOrStdout()).Encode(shard)
 				}

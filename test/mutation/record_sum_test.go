@@ -43,6 +43,9 @@ func init() {
 		{"sum_of_backup", lifecycle + "TestBackupOfADamagedReplicaFailsAndItsRetryReadsAnother", "damage was saved", []patch{
 			{"control/backup/source_reader.go", "r.hasReadAll && r.state.HasRecordSum", "false && r.state.HasRecordSum"},
 		}},
+		{"sum_of_catalog", lifecycle + "TestListingAfterVerifyCatalogOmitsNoShard", servedDamage, []patch{
+			{"control/lifecycle/operator.go", "VerifyMembers(o.service.config.Membership.SystemShards(),", "VerifyMembers(nil,"},
+		}},
 		{"sum_of_recovery", lifecycle + "TestRecoveryFindsDamageInARecordThatWasWrittenSince", "for node tokyo-1", []patch{
 			{"control/backup/source_reader.go", "r.hasReadAll && r.state.HasRecordSum", "false && r.state.HasRecordSum"},
 		}},

@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -97,7 +98,7 @@ func (o *Operator) computeSum(source inventory.Answer, sums SourceSums) (uint64,
 	s, key := o.service, source.FormatSelectionID()+inventory.FormatArchiveID(source.ArchiveId)
 	if sums.replies[key] == nil {
 		result, err := operation.Await(o.caller, func(done func(*SumReply, error)) {
-			s.pollSum(source, &SumRequest{SummationId: s.config.Loop.Rand().Uint64(), ShardId: source.ShardId, ArchiveId: source.ArchiveId}, done)
+			s.pollSum(source.Node.ID, &SumRequest{SummationId: s.config.Loop.Rand().Uint64(), ShardId: source.ShardId, ArchiveId: source.ArchiveId}, done)
 		})
 		if err == nil && !result.HasState {
 			err = errors.New("it holds no complete state of the shard")
@@ -111,14 +112,14 @@ func (o *Operator) computeSum(source inventory.Answer, sums SourceSums) (uint64,
 	return sums.replies[key].Sum, nil
 }
 
-func (s *Service) pollSum(source inventory.Answer, request *SumRequest, done func(*SumReply, error)) {
-	peer.RetryOnTimeout(s.config.Topology, source.Node.ID, operation.MaxAttemptCount, func(done func(*SumReply, error)) {
-		s.sums.Call(source.Node.ID, peer.ClassReplication, peer.Marshal(request), inventory.QueryTimeout, operation.DecodeReply(done))
+func (s *Service) pollSum(node topology.NodeID, request *SumRequest, done func(*SumReply, error)) {
+	peer.RetryOnTimeout(s.config.Topology, node, operation.MaxAttemptCount, func(done func(*SumReply, error)) {
+		s.sums.Call(node, peer.ClassReplication, peer.Marshal(request), inventory.QueryTimeout, operation.DecodeReply(done))
 	}, func(result *SumReply, err error) {
 		if err != nil || result.IsComplete {
 			done(result, err)
 		} else {
-			s.config.Loop.NewTimer(func() { s.pollSum(source, request, done) }).Reset(sumPollInterval)
+			s.config.Loop.NewTimer(func() { s.pollSum(node, request, done) }).Reset(sumPollInterval)
 		}
 	})
 }

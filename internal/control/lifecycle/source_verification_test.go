@@ -10,6 +10,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backup"
+	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/node/services"
 	"sunkv/internal/shard"
@@ -219,4 +220,52 @@ func TestDamagedAndLaggingVotersAreNoQuorumForARecovery(t *testing.T) {
 	f.RunFor(20 * time.Second)
 	f.writeBackup(f.newOperator("oregon").SalvageArchive("s", f.findQuarantinedID()))
 	f.expectIntactRecovery()
+}
+
+func TestListingAfterVerifyCatalogOmitsNoShard(t *testing.T) {
+	for _, region := range catalogRegions {
+		t.Run(region, func(t *testing.T) {
+			const name = "tenant"
+			f := newFixture(t, virtualcluster.Options{})
+			f.createOutlyingShard(name)
+			f.RunFor(3 * time.Second)
+			node, operator := f.Node(region), f.newOperator(region)
+			batch := node.Engine.NewBatch()
+			for _, config := range node.Membership.SystemShards() {
+				f.requireSuccess(storage.ScanRecords(node.Engine, config.Id, nil, func(key []byte, _ storage.Record) bool {
+					if bytes.Contains(key, []byte(name)) {
+						batch.Delete(storage.AppendShardKey(nil, storage.PrefixData, config.Id, key))
+					}
+					return true
+				}))
+			}
+			f.requireSuccess(batch.Commit(true))
+			f.requireSuccess(operator.VerifyCatalog())
+			shardCount := 0
+			for cursor := (&catalog.Cursor{}); cursor != nil; {
+				shards, next, err := operator.List(*cursor)
+				f.requireSuccess(err)
+				shardCount, cursor = shardCount+len(shards), next
+			}
+			if shardCount != 1 {
+				t.Errorf("damage was served: %d shards are listed, expected 1", shardCount)
+			}
+		})
+	}
+}
+
+func TestIntactCopyIsNotEvictedWhileAllVotersAreDamaged(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{Settings: `{"repair_after_seconds": 60, "retained_share": 0}`})
+	id, holder := f.createOutlyingShard("s"), f.Node("tokyo")
+	f.runUntilServed("frankfurt", "SET", "{s}value", "original")
+	f.createRetainedCopy(id, holder)
+	for _, region := range []string{"frankfurt", "mumbai", "virginia"} {
+		f.damageValue(id, f.Node(region))
+	}
+	holder.Checksum.StartCheck(adminapi.CheckRequest{Name: "s"}, func(err error) { f.requireSuccess(err) })
+	if f.RunFor(4 * time.Minute); !holder.Staging.HasCopy(id) {
+		t.Fatal("erasure: the only intact copy was evicted")
+	}
+	holder.Checksum.StartCheck(adminapi.CheckRequest{Name: "s", KeepNode: "mumbai-1"}, func(err error) { f.requireSuccess(err) })
+	f.WaitUntil("the copy is evicted", time.Minute, func() bool { return !holder.Staging.HasCopy(id) })
 }

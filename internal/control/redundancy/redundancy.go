@@ -158,7 +158,7 @@ func (c *Checker) serveCheck(message peer.Message, reply func([]byte)) {
 	leader, _ := host.Inspect(id)
 	hasEntries := func(member *shard.Member) bool {
 		progress := host.Progress(id, member.Node())
-		if leader.Config.IsQuarantined(member.ReplicaId) {
+		if leader.Config.IsQuarantined(member.ReplicaId) || member.Node() == leader.Leader && c.config.Staging.IsDamaged(id) {
 			return false
 		}
 		return member.Node() == leader.Leader ||
