@@ -113,6 +113,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [One table of client libraries](client-contract.md) | Current |
 | [Retransmission of published messages](message-retransmission.md) | Current |
 | [The order of publish and subscribe commands](topic-order.md) | Current |
+| [The packages of the Redis server](redis-server-packages.md) | Current |
 
 ## Load and processor time
 
@@ -169,6 +170,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Runs behind the figures of `0395596`](final-runs.md) | Current |
 | [What the fixes after `50749f6` cost together](fix-costs.md) | Current |
 | [Leads from the checks of `50749f6`](unreproduced-leads.md) | Current |
+| [What record sums, entry versions and the split packages cost together](format-5-costs.md) | Current |
 
 ## Bugs
 

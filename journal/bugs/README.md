@@ -9,6 +9,7 @@
 | blocking-reads | [Gigabytes of woken reads stall their shard's writes](blocking-reads/woken_reads_stall_shard_writes.md) | partly fixed |
 | checksums | [A replica serves its own damage until something scans it](checksums/replica_serves_undetected_damage.md) | open |
 | checksums | [A wrong result that matches the record sum can reach all nodes](checksums/wrong_apply_is_copied.md) | open |
+| clients | [An ioredis Cluster without a library name keeps losing WATCH after a restart](clients/unnamed_ioredis_cluster_routes_randomly.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | open |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
@@ -62,6 +63,7 @@
 - [A salvage could not save a shard that was being written](backup/salvage_omits_written_shard.md)
 - [A salvage replaced a backup by a dropped shard](backup/salvage_replaces_backup_with_dropped_shard.md)
 - [A salvage replaced a complete backup by a subset](backup/salvage_replaces_complete_backup.md)
+- [An interrupted backup blocked its source's other exports](backup/stalled_backup_blocks_other_exports.md)
 
 ### blocking-reads
 
@@ -94,6 +96,7 @@
 ### checksums
 
 - [A background check reverses `--keep` of a learner](checksums/background_check_reverses_kept_learner.md)
+- [A backup omitted a shard that a damaged catalog replica had lost](checksums/backup_omits_shards_of_damaged_catalog.md)
 - [A catch-up gave a damaged replica a second vote](checksums/catch_up_copies_damage.md)
 - [A check repairs nothing across a cut link](checksums/check_cannot_quarantine_across_cut_link.md)
 - [A repeated check forgot which replica was confirmed](checksums/check_quarantines_confirmed_voter.md)
@@ -159,6 +162,7 @@
 - [Commands of ioredis 5 hang after a restart](clients/ioredis_5_commands_hang_after_planned_restart.md)
 - [An ioredis 5 Cluster gets retained shard messages twice](clients/ioredis_5_gets_retained_shard_messages_twice.md)
 - [An ioredis 5 Cluster misses shard messages when a node returns](clients/ioredis_5_misses_shard_messages_when_node_returns.md)
+- [An ioredis 5 Cluster gets no shard message after its only address was unreachable](clients/ioredis_5_shard_subscriber_stops_after_address_outage.md)
 - [An SSUBSCRIBE of ioredis 5 hangs long after a node has returned](clients/ioredis_5_subscribe_hangs_after_retention.md)
 - [Nodes refused an ioredis Cluster's awaited commands during a rolling restart](clients/ioredis_cluster_awaited_commands_refused_after_moved.md)
 - [An ioredis Cluster got shard messages twice](clients/ioredis_cluster_gets_shard_messages_twice.md)
@@ -377,6 +381,7 @@
 - [A catalog recovery skipped the unapplied entries of its source](recovery/catalog_recovery_skips_unapplied_entries.md)
 - [A catalog recovery stalled after its survivors had restarted](recovery/catalog_recovery_stalls_after_survivors_restart.md)
 - [Concurrent recoveries left fenced replicas of the cluster shard](recovery/concurrent_recoveries_leave_fenced_replicas.md)
+- [The last copy of a write expired before its node knew of any failure](recovery/eviction_trusts_failure_view.md)
 - [A failed recovery left an intact shard fenced](recovery/failed_recovery_leaves_shard_fenced.md)
 - [No command showed or deleted a superseded shard](recovery/fenced_replica_becomes_permanent_orphan.md)
 - [One full node stalled the recovery of other shards](recovery/full_node_stalls_other_recoveries.md)
@@ -435,6 +440,7 @@
 - [Accept-loss was advised for running nodes](rollback/accept_loss_advised_for_running_nodes.md)
 - [`accept-loss` at a replacement node denied the silent peer](rollback/accept_loss_at_replacement_denies_silent_peer.md)
 - [An accepted loss hid an intact shard](rollback/accept_loss_hides_intact_shard.md)
+- [A batched start ignored a relayed position](rollback/batched_start_ignores_relayed_position.md)
 - [A closed contact dropped a delayed leader's release](rollback/closed_contact_drops_release.md)
 - [A crash loop hid a rollback](rollback/crash_loop_hides_rollback.md)
 - [A delayed voter never resumed contact](rollback/delayed_voter_never_resumes_contact.md)
