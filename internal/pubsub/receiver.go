@@ -1,6 +1,8 @@
 package pubsub
 
 import (
+	"cmp"
+
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
@@ -69,4 +71,9 @@ func (r *receiver) advanceClientEpoch(clientID, epoch uint64) bool {
 // A subscriber that has come from another node may have got an earlier one there.
 func (m *Message) FollowsSubscription(updateSequence uint64) bool {
 	return m.UpdateSequences[0] > updateSequence
+}
+
+// PublisherKey is equal for all messages of one publisher. The connections of another node share one unless they have a ClientID.
+func (m *Message) PublisherKey() uint64 {
+	return cmp.Or(m.ClientId, m.OriginBoot+uint64(m.ConnectionId))
 }

@@ -37,5 +37,8 @@ func init() {
 		{"subscription_skips_own_message", server + "TestSubscriptionGetsTheMessageThatALaterWriteCauses", `"own"`, []patch{
 			{"redis/subscription/fanout.go", "message.CommandNumber < start.commandNumber", "false"},
 		}},
+		{"subscription_end_releases_messages", server + "TestNoMessageFollowsTheEndOfItsSubscription", `second`, []patch{
+			{"redis/subscription/fanout.go", "p.releaseEarlierMessages(target, lastCommandNumber)", ""},
+		}},
 	}...)
 }

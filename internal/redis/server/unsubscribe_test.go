@@ -157,6 +157,38 @@ func TestEarlyUnsubscriptionIsConfirmedWithItsSubscription(t *testing.T) {
 	})
 }
 
+func TestEarlyUnsubscriptionIsConfirmedWithTheWriteBeforeIt(t *testing.T) {
+	for _, latency := range []time.Duration{time.Second, 1500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			client := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return latency }).dial("node-redis")
+			client.Send("SUBSCRIBE c", "SET k v", "PUBSUB NUMSUB c", "UNSUBSCRIBE c")
+			client.ExpectReplies(`>["subscribe" "c" :1]`)
+			start := time.Now()
+			client.ExpectReplies("+OK", `["c" :1]`, `>["unsubscribe" "c" :0]`)
+			if gap := time.Since(start); gap.Round(time.Millisecond) != latency {
+				t.Errorf("the confirmations are %v apart, expected the write's latency of %v", gap, latency)
+			}
+		})
+	}
+}
+
+func TestNoMessageFollowsTheEndOfItsSubscription(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return time.Second })
+		client, first, second := s.dial(""), s.dial(""), s.dial("")
+		client.Call("SUBSCRIBE", "old")
+		client.Call("SUBSCRIBE", "kept")
+		client.Send("SET k 1", "UNSUBSCRIBE old", "SUBSCRIBE new", "SET k 2")
+		time.Sleep(100 * time.Millisecond)
+		for index, channel := range []string{"old", "new", "old", "kept"} {
+			first.Call("PUBLISH", channel, fmt.Sprint(index))
+		}
+		second.Call("PUBLISH", "old", "second")
+		client.ExpectReplies(`>["message" "old" "0"]`, `>["message" "old" "second"]`, "+OK", `>["unsubscribe" "old" :1]`,
+			`>["subscribe" "new" :2]`, `>["message" "new" "1"]`, `>["message" "kept" "3"]`, "+OK")
+	})
+}
+
 const directoryRoundTrip = 190 * time.Millisecond
 
 func startServerWithRemoteDirectory(t *testing.T) *virtualServer {

@@ -46,8 +46,12 @@ type subscriptionStart struct {
 
 type unsentMessage struct {
 	// data is shared between subscribers.
-	data          []byte
+	data []byte
+	// topic and commandNumber identify the subscription.
+	topic         pubsub.Topic
 	commandNumber uint64
+	// publisherKey is equal for all messages of one publisher.
+	publisherKey uint64
 }
 
 // partition delivers messages to a share of the connections. A write per subscriber is most of the cost, so each
@@ -139,7 +143,7 @@ func (p *partition) addMessage(topic pubsub.Topic, message *pubsub.Message) {
 			encoded[start.protocol] = encodeMessage(start.protocol, topic, message)
 		}
 		data := encoded[start.protocol]
-		target.unsent = append(target.unsent, unsentMessage{data: data, commandNumber: start.commandNumber})
+		target.unsent = append(target.unsent, unsentMessage{data: data, topic: topic, commandNumber: start.commandNumber, publisherKey: message.PublisherKey()})
 		target.unsentBytes += len(data)
 		if target.unsentBytes >= budget.FlushBytes {
 			p.writeUnsent(target)
@@ -210,7 +214,8 @@ func (p *partition) confirmSubscriptions(target *subscriber, commandNumber uint6
 	p.writeUnsent(target)
 }
 
-func (p *partition) removeSubscriptions(target *subscriber, topics []pubsub.Topic) {
+// removeSubscriptions runs an unsubscribe command that follows the commands up to lastCommandNumber.
+func (p *partition) removeSubscriptions(target *subscriber, topics []pubsub.Topic, lastCommandNumber uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, topic := range topics {
@@ -224,6 +229,26 @@ func (p *partition) removeSubscriptions(target *subscriber, topics []pubsub.Topi
 			p.changeShardCount(topic.Shard, -1)
 		}
 	}
+	if len(target.unsent) > 0 {
+		p.releaseEarlierMessages(target, lastCommandNumber)
+	}
+}
+
+// releaseEarlierMessages moves the messages of the subscriptions up to lastCommandNumber ahead of those of later ones, so that
+// they precede the reply to an unsubscribe command. A message cannot pass one of its own publisher. If its subscription has
+// ended, it is then discarded, since that publisher has already reached a subscription that follows the end.
+func (p *partition) releaseEarlierMessages(target *subscriber, lastCommandNumber uint64) {
+	var released, held []unsentMessage
+	hasHeldMessage := make(map[uint64]bool)
+	for _, message := range target.unsent {
+		if message.commandNumber <= lastCommandNumber && !hasHeldMessage[message.publisherKey] {
+			released = append(released, message)
+		} else if starts := p.subscriptions[message.topic][target]; len(starts) > 0 && starts[0].commandNumber <= message.commandNumber {
+			held, hasHeldMessage[message.publisherKey] = append(held, message), true
+		}
+	}
+	target.unsent = slices.Concat(released, held)
+	p.writeUnsent(target)
 }
 
 func (p *partition) changeShardCount(shard string, difference int) {

@@ -187,9 +187,10 @@ func (s *Session) endSubscriptions(topics []pubsub.Topic, reply []byte) {
 		s.connection.AppendReply(reply)
 		return
 	}
+	lastCommandNumber := s.commandCount
 	s.connection.QueueTopicCommand(pipeline.TopicCommand{Kind: pipeline.TopicUnsubscribe, Shards: listShards(topics), ByteCount: len(reply), Start: func(started *pipeline.TopicOperation) {
 		s.partition.deliverBatch()
-		s.partition.removeSubscriptions(&s.subscriber, topics)
+		s.partition.removeSubscriptions(&s.subscriber, topics, lastCommandNumber)
 		s.hub.subscriptionMemory.Add(-measureTopics(topics))
 		s.hub.service.ChangeCounts(pubsub.CountChange{Topics: topics, SubscriberDelta: -1, OnApplied: func() { started.Complete(reply) }})
 	}})
