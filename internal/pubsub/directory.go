@@ -117,7 +117,8 @@ func (d *directory) answerQuery(query *Query) (reply *QueryReply, work int) {
 		if isMatch && !entry.session.isEnded {
 			work += topicWork + len(name)
 			reply.Registrations = append(reply.Registrations, &Registration{
-				Kind: entry.Kind, Name: name, SubscriberCount: d.countSubscribers(entry), Node: uint64(entry.session.node), UpdateSequence: entry.session.lastSequence,
+				Kind: entry.Kind, Name: name, SubscriberCount: d.countSubscribers(entry),
+				Node: uint64(entry.session.node), Boot: uint64(entry.session.boot), UpdateSequence: entry.session.lastSequence,
 			})
 		}
 		return work <= maxQueryWork

@@ -1,13 +1,11 @@
 package pubsub
 
 import (
-	"math"
 	"time"
 
 	"github.com/google/btree"
 
 	"sunkv/internal/platform/eventloop"
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
@@ -16,8 +14,6 @@ const (
 	// Segments are acknowledged after acknowledgmentDelay, or at once from acknowledgmentBytes on.
 	acknowledgmentDelay = 10 * time.Millisecond
 	acknowledgmentBytes = 8 << 10
-	// maxTransitTime is added to the age of a retransmitted Segment to decide whether it is older than this boot.
-	maxTransitTime = 2 * time.Second
 )
 
 type streamID struct {
@@ -31,8 +27,6 @@ type incomingStream struct {
 	// previousHop is the node from which the last Segment arrived.
 	previousHop  topology.NodeID
 	nextSequence uint64
-	// bootSequence is the lowest sequence whose first transmission has reached this boot.
-	bootSequence uint64
 	// buffered holds the segments that follow a gap.
 	buffered                           *btree.BTreeG[*Segment]
 	bufferedBytes, unacknowledgedBytes int
@@ -42,13 +36,12 @@ type incomingStream struct {
 type inbox struct {
 	*Config
 	deliver         func(message []byte)
-	startTime       mono.Time
 	streams         map[streamID]*incomingStream
 	acknowledgments *eventloop.KeyedTimer[*incomingStream]
 }
 
 func startInbox(config *Config, deliver func(message []byte)) {
-	i := &inbox{Config: config, deliver: deliver, startTime: config.Loop.Now(), streams: make(map[streamID]*incomingStream)}
+	i := &inbox{Config: config, deliver: deliver, streams: make(map[streamID]*incomingStream)}
 	i.acknowledgments = eventloop.NewKeyedTimer(config.Loop, i.sendAcknowledgment)
 	config.Network.Handle(kindSegment, i.receiveSegment)
 }
@@ -61,13 +54,10 @@ func (i *inbox) receiveSegment(received peer.Message) {
 	id := streamID{source: received.From, boot: segment.Boot}
 	stream := i.streams[id]
 	if stream == nil {
-		stream = &incomingStream{streamID: id, bootSequence: math.MaxUint64, buffered: btree.NewG(treeDegree, func(a, b *Segment) bool { return a.Sequence < b.Sequence })}
+		stream = &incomingStream{streamID: id, buffered: btree.NewG(treeDegree, func(a, b *Segment) bool { return a.Sequence < b.Sequence })}
 		i.streams[id] = stream
 	}
 	stream.previousHop, stream.nextSequence = i.routes.previousHop, max(stream.nextSequence, segment.FirstSequence)
-	if segment.AgeNanoseconds == 0 {
-		stream.bootSequence = min(stream.bootSequence, segment.Sequence)
-	}
 	isAccepted := segment.Sequence == stream.nextSequence || segment.Sequence > stream.nextSequence && stream.bufferedBytes < maxStreamBytes
 	if isAccepted && !stream.buffered.Has(segment) {
 		stream.buffered.ReplaceOrInsert(segment)
@@ -92,15 +82,8 @@ func (i *inbox) deliverSegments(stream *incomingStream) {
 			continue
 		}
 		stream.nextSequence++
-		if first.Sequence >= stream.bootSequence || !i.mayHaveReachedPreviousBoot(first) {
-			i.deliver(first.Message)
-		}
+		i.deliver(first.Message)
 	}
-}
-
-// mayHaveReachedPreviousBoot reports whether a client that has subscribed again after this node's restart may have the message.
-func (i *inbox) mayHaveReachedPreviousBoot(segment *Segment) bool {
-	return i.Loop.Now().Sub(i.startTime) < time.Duration(segment.AgeNanoseconds)+maxTransitTime && !i.IsInitialBoot()
 }
 
 func (i *inbox) sendAcknowledgment(stream *incomingStream) {

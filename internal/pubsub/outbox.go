@@ -1,7 +1,6 @@
 package pubsub
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 )
 
 const (
-	// retentionTime is how long an unacknowledged message is retransmitted.
+	// retentionTime is how long a message is kept while its stream has no message acknowledged.
 	retentionTime = 10 * time.Second
 	// maxStreamBytes limits the messages that each end of a stream holds, and maxOutboxBytes those of all outgoing streams.
 	maxStreamBytes, maxOutboxBytes = 32 << 20, 256 << 20
@@ -24,8 +23,6 @@ const (
 type retainedMessage struct {
 	data      []byte
 	queueTime mono.Time
-	// firstSendTime is 0 while the message waits for the window.
-	firstSendTime mono.Time
 }
 
 // outgoingStream numbers the messages to one node. It is never deleted, so that its numbers are unique within this boot.
@@ -40,6 +37,8 @@ type outgoingStream struct {
 	// timeout runs from progressTime: the last retransmission, or when messages[0] became the first.
 	timeout      time.Duration
 	progressTime mono.Time
+	// acknowledgmentTime is when a message was last acknowledged.
+	acknowledgmentTime mono.Time
 	// hasGap is that of the last Acknowledgment.
 	hasGap bool
 }
@@ -129,14 +128,12 @@ func (o *outbox) transferMessages(from, to topology.NodeID) {
 
 // fillWindow sends the waiting messages of stream until its window is full.
 func (o *outbox) fillWindow(stream *outgoingStream) {
-	for now := o.Loop.Now(); stream.sentCount < len(stream.messages) && !o.isWindowFull(stream.destination, stream.sentBytes); stream.sentCount++ {
+	for ; stream.sentCount < len(stream.messages) && !o.isWindowFull(stream.destination, stream.sentBytes); stream.sentCount++ {
 		message := &stream.messages[stream.sentCount]
-		message.firstSendTime = cmp.Or(message.firstSendTime, now)
 		stream.sentBytes += len(message.data)
 		o.windows[o.routes.findNextHop(stream.destination)].sampleBytes += len(message.data)
 		o.routes.sendRequest(stream.destination, peer.ClassPubSub, kindSegment, peer.Marshal(&Segment{
-			Boot: uint64(o.BootID), Sequence: stream.firstSequence + uint64(stream.sentCount), FirstSequence: stream.firstSequence,
-			AgeNanoseconds: int64(now.Sub(message.firstSendTime)), Message: message.data,
+			Boot: uint64(o.BootID), Sequence: stream.firstSequence + uint64(stream.sentCount), FirstSequence: stream.firstSequence, Message: message.data,
 		}))
 	}
 }
@@ -154,7 +151,7 @@ func (o *outbox) retransmit(stream *outgoingStream, nextTimeout time.Duration) {
 
 func (o *outbox) checkStream(stream *outgoingStream) {
 	now := o.Loop.Now()
-	for len(stream.messages) > 0 && now.Sub(stream.messages[0].queueTime) >= retentionTime {
+	for len(stream.messages) > 0 && now.Sub(max(stream.messages[0].queueTime, stream.acknowledgmentTime)) >= retentionTime {
 		o.removeFirst(stream)
 		o.droppedCount.Add(1)
 	}
@@ -184,6 +181,7 @@ func (o *outbox) receiveAcknowledgment(received peer.Message) {
 	}
 	stream.hasGap = acknowledgment.HasGap
 	if acknowledgment.NextSequence > stream.firstSequence {
+		stream.acknowledgmentTime = o.Loop.Now()
 		o.startTimeout(stream, o.routes.computeReplyTimeout(stream.destination))
 	}
 	for len(stream.messages) > 0 && stream.firstSequence < acknowledgment.NextSequence {

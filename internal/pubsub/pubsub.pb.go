@@ -81,8 +81,9 @@ type Registration struct {
 	Kind            Kind                   `protobuf:"varint,2,opt,name=kind,proto3,enum=sunkv.pubsub.Kind" json:"kind,omitempty"`
 	Name            []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	SubscriberCount uint32                 `protobuf:"varint,4,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
-	// Set only in a QueryReply: the node, and the sequence of its last Update that the directory has applied.
+	// Set only in a QueryReply: the node, its boot, and the sequence of its last Update that the directory has applied.
 	Node           uint64 `protobuf:"fixed64,5,opt,name=node,proto3" json:"node,omitempty"`
+	Boot           uint64 `protobuf:"fixed64,8,opt,name=boot,proto3" json:"boot,omitempty"`
 	UpdateSequence uint64 `protobuf:"varint,6,opt,name=update_sequence,json=updateSequence,proto3" json:"update_sequence,omitempty"`
 	// Set only in an Update: the node needs the messages even if subscriber_count is 0.
 	IsReserved    bool `protobuf:"varint,7,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
@@ -151,6 +152,13 @@ func (x *Registration) GetSubscriberCount() uint32 {
 func (x *Registration) GetNode() uint64 {
 	if x != nil {
 		return x.Node
+	}
+	return 0
+}
+
+func (x *Registration) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
 	}
 	return 0
 }
@@ -637,11 +645,9 @@ type Segment struct {
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The sender retransmits no earlier segment.
 	FirstSequence uint64 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
-	// In a retransmission, the time since the first transmission.
-	AgeNanoseconds int64  `protobuf:"varint,4,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
-	Message        []byte `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Message       []byte `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -691,13 +697,6 @@ func (x *Segment) GetSequence() uint64 {
 func (x *Segment) GetFirstSequence() uint64 {
 	if x != nil {
 		return x.FirstSequence
-	}
-	return 0
-}
-
-func (x *Segment) GetAgeNanoseconds() int64 {
-	if x != nil {
-		return x.AgeNanoseconds
 	}
 	return 0
 }
@@ -793,6 +792,9 @@ type Message struct {
 	// Those of Publisher, set only for its own node.
 	ConnectionId  int64  `protobuf:"varint,12,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
 	CommandNumber uint64 `protobuf:"varint,13,opt,name=command_number,json=commandNumber,proto3" json:"command_number,omitempty"`
+	// The Registration.boot of each of targets. Another boot discards the message, which a reconnected client may have.
+	// A node is a target twice if the directories differ about its boot.
+	TargetBoots   []uint64 `protobuf:"fixed64,14,rep,packed,name=target_boots,json=targetBoots,proto3" json:"target_boots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,17 +920,25 @@ func (x *Message) GetCommandNumber() uint64 {
 	return 0
 }
 
+func (x *Message) GetTargetBoots() []uint64 {
+	if x != nil {
+		return x.TargetBoots
+	}
+	return nil
+}
+
 var File_internal_pubsub_pubsub_proto protoreflect.FileDescriptor
 
 const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/pubsub/pubsub.proto\x12\fsunkv.pubsub\"\xe9\x01\n" +
+	"\x1cinternal/pubsub/pubsub.proto\x12\fsunkv.pubsub\"\xfd\x01\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.sunkv.pubsub.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12)\n" +
 	"\x10subscriber_count\x18\x04 \x01(\rR\x0fsubscriberCount\x12\x12\n" +
-	"\x04node\x18\x05 \x01(\x06R\x04node\x12'\n" +
+	"\x04node\x18\x05 \x01(\x06R\x04node\x12\x12\n" +
+	"\x04boot\x18\b \x01(\x06R\x04boot\x12'\n" +
 	"\x0fupdate_sequence\x18\x06 \x01(\x04R\x0eupdateSequence\x12\x1f\n" +
 	"\vis_reserved\x18\a \x01(\bR\n" +
 	"isReserved\"\xb9\x01\n" +
@@ -967,17 +977,16 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\rregistrations\x18\x01 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12,\n" +
 	"\x12exceeds_work_limit\x18\x02 \x01(\bR\x10exceedsWorkLimit\x12#\n" +
 	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12#\n" +
-	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"\xa3\x01\n" +
+	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"z\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
-	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12'\n" +
-	"\x0fage_nanoseconds\x18\x04 \x01(\x03R\x0eageNanoseconds\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\fR\amessage\"b\n" +
+	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\fR\amessage\"b\n" +
 	"\x0eAcknowledgment\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12\x17\n" +
-	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\"\xa5\x03\n" +
+	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\"\xc8\x03\n" +
 	"\aMessage\x12\x1f\n" +
 	"\vorigin_boot\x18\x01 \x01(\x06R\n" +
 	"originBoot\x12\x1a\n" +
@@ -993,7 +1002,8 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	" \x01(\x04R\vclientEpoch\x12)\n" +
 	"\x10update_sequences\x18\v \x03(\x04R\x0fupdateSequences\x12#\n" +
 	"\rconnection_id\x18\f \x01(\x03R\fconnectionId\x12%\n" +
-	"\x0ecommand_number\x18\r \x01(\x04R\rcommandNumber*B\n" +
+	"\x0ecommand_number\x18\r \x01(\x04R\rcommandNumber\x12!\n" +
+	"\ftarget_boots\x18\x0e \x03(\x06R\vtargetBoots*B\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANNEL\x10\x00\x12\x16\n" +
 	"\x12KIND_SHARD_CHANNEL\x10\x01\x12\x10\n" +

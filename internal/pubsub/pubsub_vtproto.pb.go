@@ -29,6 +29,7 @@ func (m *Registration) CloneVT() *Registration {
 	r.Kind = m.Kind
 	r.SubscriberCount = m.SubscriberCount
 	r.Node = m.Node
+	r.Boot = m.Boot
 	r.UpdateSequence = m.UpdateSequence
 	r.IsReserved = m.IsReserved
 	if rhs := m.Name; rhs != nil {
@@ -211,7 +212,6 @@ func (m *Segment) CloneVT() *Segment {
 	r.Boot = m.Boot
 	r.Sequence = m.Sequence
 	r.FirstSequence = m.FirstSequence
-	r.AgeNanoseconds = m.AgeNanoseconds
 	if rhs := m.Message; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -289,6 +289,11 @@ func (m *Message) CloneVT() *Message {
 		copy(tmpContainer, rhs)
 		r.UpdateSequences = tmpContainer
 	}
+	if rhs := m.TargetBoots; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TargetBoots = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -329,6 +334,12 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Boot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.IsReserved {
 		i--
@@ -830,12 +841,7 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.Message)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Message)))
 		i--
-		dAtA[i] = 0x2a
-	}
-	if m.AgeNanoseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeNanoseconds))
-		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x22
 	}
 	if m.FirstSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSequence))
@@ -939,6 +945,15 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TargetBoots) > 0 {
+		for iNdEx := len(m.TargetBoots) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TargetBoots[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TargetBoots)*8))
+		i--
+		dAtA[i] = 0x72
 	}
 	if m.CommandNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommandNumber))
@@ -1067,6 +1082,9 @@ func (m *Registration) SizeVT() (n int) {
 	}
 	if m.IsReserved {
 		n += 2
+	}
+	if m.Boot != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1238,9 +1256,6 @@ func (m *Segment) SizeVT() (n int) {
 	if m.FirstSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstSequence))
 	}
-	if m.AgeNanoseconds != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeNanoseconds))
-	}
 	l = len(m.Message)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1322,6 +1337,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.CommandNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommandNumber))
+	}
+	if len(m.TargetBoots) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.TargetBoots)*8)) + len(m.TargetBoots)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1509,6 +1527,16 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReserved = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+			}
+			m.Boot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2449,25 +2477,6 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AgeNanoseconds", wireType)
-			}
-			m.AgeNanoseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AgeNanoseconds |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Message", wireType)
 			}
@@ -3026,6 +3035,58 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 14:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.TargetBoots = append(m.TargetBoots, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.TargetBoots) == 0 {
+					m.TargetBoots = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.TargetBoots = append(m.TargetBoots, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetBoots", wireType)
 			}
 		default:
 			iNdEx = preIndex

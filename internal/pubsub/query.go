@@ -190,5 +190,5 @@ func (q *querier) finishQuery(pending *pendingQuery) {
 }
 
 func compareRegistrations(a, b *Registration) int {
-	return cmp.Or(cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.Name, b.Name), cmp.Compare(a.Node, b.Node))
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.Name, b.Name), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Boot, b.Boot))
 }

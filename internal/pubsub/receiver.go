@@ -29,16 +29,16 @@ func newReceiver(outbox *outbox) *receiver {
 
 func (r *receiver) receiveMessage(data []byte) {
 	message := new(Message)
-	if message.UnmarshalVT(data) != nil || len(message.UpdateSequences) != len(message.Targets) {
+	if message.UnmarshalVT(data) != nil || len(message.UpdateSequences) != len(message.Targets) || len(message.TargetBoots) != len(message.Targets) {
 		return
 	}
-	ownIndex, updateSequences := -1, message.UpdateSequences
+	ownIndex, boots, updateSequences := -1, message.TargetBoots, message.UpdateSequences
 	for index, target := range message.Targets {
-		message.Targets, message.UpdateSequences = []uint64{target}, updateSequences[index:index+1]
-		if topology.NodeID(target) == r.Topology.Self().ID {
-			ownIndex = index
-		} else {
+		message.Targets, message.TargetBoots, message.UpdateSequences = []uint64{target}, boots[index:index+1], updateSequences[index:index+1]
+		if topology.NodeID(target) != r.Topology.Self().ID {
 			r.outbox.sendMessage(topology.NodeID(target), peer.Marshal(message))
+		} else if boots[index] == uint64(r.BootID) {
+			ownIndex = index
 		}
 	}
 	if ownIndex < 0 {

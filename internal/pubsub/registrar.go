@@ -178,7 +178,11 @@ func (r *registrar) changeCounts(topic Topic, subscriberDelta, reservationDelta 
 // correctOwnCounts replaces this node's counts in the result of a query of shard, since directories learn of a change later.
 func (r *registrar) correctOwnCounts(shard string, found []*Registration) {
 	for _, registration := range found {
-		if registration.Node == uint64(r.Topology.Self().ID) {
+		if registration.Node != uint64(r.Topology.Self().ID) {
+			continue
+		}
+		registration.SubscriberCount = 0
+		if registration.Boot == uint64(r.BootID) {
 			registration.SubscriberCount = uint32(r.counts[Topic{Shard: shard, Kind: registration.Kind, Name: string(registration.Name)}].subscriberCount)
 		}
 	}

@@ -192,6 +192,19 @@ func TestRegionThatReturnsFromAPartitionLosesNoMessage(t *testing.T) {
 	}
 }
 
+func TestBacklogOnASlowLinkOutlastsTheRetentionTime(t *testing.T) {
+	f := newFixture(t, 3)
+	f.padding = strings.Repeat(" ", 10_000)
+	f.subscribe("frankfurt-1")
+	for _, name := range []string{"frankfurt-1", "frankfurt-2", "frankfurt-3"} {
+		f.Isolate(f.Node(name).ID())
+	}
+	f.publishFor(6 * time.Second)
+	f.UnblockAll()
+	f.RunFor(30 * time.Second)
+	f.expectAcceptedMessages("backlog", 500)
+}
+
 func TestFailedRelayLosesNoMessageThatItHasNotReceived(t *testing.T) {
 	for failedName, subscriberName := range map[string]string{"frankfurt-1": "frankfurt-2", "frankfurt-2": "frankfurt-3", "frankfurt-3": "frankfurt-1"} {
 		f := newFixture(t, 0)
@@ -217,6 +230,23 @@ func TestRestartedNodeDeliversNoMessageOfItsPreviousBoot(t *testing.T) {
 	subscriber.PubSub.SetHandler(func(*pubsub.Message) { f.received["tokyo-2"] = append(f.received["tokyo-2"], 0) })
 	isRestarted = true
 	f.expectAcceptedMessages("restart", 1)
+}
+
+// Messages beyond the window are first transmitted after the restart.
+func TestRestartedNodeDeliversNoBacklogOfItsPreviousBoot(t *testing.T) {
+	for _, name := range []string{"frankfurt-1", "frankfurt-2", "frankfurt-3"} {
+		f := newFixture(t, 0)
+		f.padding = strings.Repeat(" ", 100_000)
+		f.subscribe(name)
+		f.Kill(f.Node(name))
+		f.publish(120, 30*time.Millisecond)
+		f.Restart(f.Node(name))
+		f.subscribe(name)
+		f.RunFor(5 * time.Second)
+		if count := len(f.received[name]); count > 0 || len(f.accepted) < 100 {
+			t.Errorf("%s received %d of %d messages from before its restart, expected 0 of at least 100", name, count, len(f.accepted))
+		}
+	}
 }
 
 func (f *fixture) subscribeAll() {

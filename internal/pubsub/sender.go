@@ -2,6 +2,7 @@ package pubsub
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,8 +32,13 @@ type publication struct {
 type hop struct {
 	node    topology.NodeID
 	region  string
-	targets []uint64
+	targets []nodeBoot
 }
+
+// nodeBoot identifies the process that made a Registration.
+type nodeBoot struct{ node, boot uint64 }
+
+func (r *Registration) toNodeBoot() nodeBoot { return nodeBoot{node: r.Node, boot: r.Boot} }
 
 // sender sends the messages of this node's publishers.
 type sender struct {
@@ -100,21 +106,21 @@ func (s *sender) mustWait(next hop) bool {
 
 // listHops returns the subscribers' nodes of this region, and the relay of each other region that has subscribers.
 func (s *sender) listHops(registrations []*Registration) (hops []hop) {
-	targets := make([]uint64, len(registrations))
+	targets := make([]nodeBoot, len(registrations))
 	for index, registration := range registrations {
-		targets[index] = registration.Node
+		targets[index] = registration.toNodeBoot()
 	}
-	slices.Sort(targets)
+	slices.SortFunc(targets, func(a, b nodeBoot) int { return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.boot, b.boot)) })
 	self := s.Topology.Self()
 	for _, target := range slices.Compact(targets) {
-		member, isKnown := s.Topology.Node(topology.NodeID(target))
+		member, isKnown := s.Topology.Node(topology.NodeID(target.node))
 		index := slices.IndexFunc(hops, func(other hop) bool { return other.region == member.Region })
 		if member.Region == self.Region || !isKnown {
-			hops = append(hops, hop{node: topology.NodeID(target), region: member.Region, targets: []uint64{target}})
+			hops = append(hops, hop{node: topology.NodeID(target.node), region: member.Region, targets: []nodeBoot{target}})
 		} else if index >= 0 {
 			hops[index].targets = append(hops[index].targets, target)
 		} else {
-			hops = append(hops, hop{node: s.chooseRelay(member), region: member.Region, targets: []uint64{target}})
+			hops = append(hops, hop{node: s.chooseRelay(member), region: member.Region, targets: []nodeBoot{target}})
 		}
 	}
 	return hops
@@ -126,17 +132,19 @@ func (s *sender) sendMessage(sent *publication, hops []hop) {
 		OriginBoot: uint64(s.BootID), Sequence: s.lastSequence, ClientId: sent.publisher.ClientID, ClientEpoch: sent.publisher.ClientEpoch,
 		Shard: sent.channel.Shard, Kind: sent.channel.Kind, Channel: []byte(sent.channel.Name), Payload: sent.payload,
 	}
-	updateSequences := make(map[uint64]uint64)
+	updateSequences := make(map[nodeBoot]uint64)
 	for _, registration := range sent.registrations {
-		updateSequences[registration.Node] = max(updateSequences[registration.Node], registration.UpdateSequence)
+		target := registration.toNodeBoot()
+		updateSequences[target] = max(updateSequences[target], registration.UpdateSequence)
 		if registration.Kind == Kind_KIND_PATTERN {
 			message.Patterns = append(message.Patterns, registration.Name)
 		}
 	}
 	message.Patterns = slices.CompactFunc(message.Patterns, bytes.Equal)
 	for _, next := range hops {
-		message.Targets, message.UpdateSequences = next.targets, message.UpdateSequences[:0]
+		message.Targets, message.TargetBoots, message.UpdateSequences = message.Targets[:0], message.TargetBoots[:0], message.UpdateSequences[:0]
 		for _, target := range next.targets {
+			message.Targets, message.TargetBoots = append(message.Targets, target.node), append(message.TargetBoots, target.boot)
 			message.UpdateSequences = append(message.UpdateSequences, updateSequences[target])
 		}
 		if next.node == s.Topology.Self().ID {

@@ -23,7 +23,10 @@ func init() {
 			{"pubsub/query.go", "reply.IsIncomplete = true", ""},
 		}},
 		{"message_of_previous_boot", pubsub + "TestRestartedNodeDeliversNoMessageOfItsPreviousBoot", wrongMessages, []patch{
-			{"pubsub/inbox.go", "!i.mayHaveReachedPreviousBoot(first)", "true"},
+			{"pubsub/receiver.go", "boots[index] == uint64(r.BootID)", "true"},
+		}},
+		{"message_backlog_retention", pubsub + "TestBacklogOnASlowLinkOutlastsTheRetentionTime", wrongMessages, []patch{
+			{"pubsub/outbox.go", "stream.acknowledgmentTime = o.Loop.Now()", ""},
 		}},
 		{"subscription_follows_write", server + "TestUnsubscribeFollowsAnEarlierWriteOfItsShard", "before DEL", []patch{
 			{orderFile, "(queue.hasRequestBefore(sequence)", "(isQuery && queue.hasRequestBefore(sequence)"},
