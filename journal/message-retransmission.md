@@ -13,11 +13,11 @@ All others lost the messages before the detection, and some at each change of th
 
 ## Design
 
-- Each node numbers its messages to another, and keeps them until they are acknowledged, for up to 10 s. The receiver restores their order. Paths can then change freely, so the pause at each change and the delay of 2 s within a region are gone.
+- Each node numbers its messages to another, and keeps them until they are acknowledged, or none has been for 10 s. The receiver restores their order. Paths can then change freely, so the pause at each change and the delay of 2 s within a region are gone.
 - A path is probed after its round trip plus 150 ms without a reply, and after twice that also through one node of each region. The first to answer becomes the forwarder. Replies return on the path of their request.
 - A timeout retransmits only if the transport's queue is empty or the receiver reports a gap, since a slow link would otherwise carry each message twice.
 - A new relay gets the unacknowledged messages of its predecessor.
-- A node discards a retransmission that may be older than its boot, because a client that has reconnected may have it.
+- A message names the boot that registered each subscription. Another boot discards it, because a client that has reconnected may have it.
 
 ## The two unexplained losses
 
@@ -47,7 +47,28 @@ An independent check (a model) then cut a whole region for 6 s, and lost 468 to 
 It now keeps that, and sends it a window at a time after the partition; three runs lost none. `TestRegionThatReturnsFromAPartitionLosesNoMessage` fails without that.
 Wrong guess: that segments behind a gap at a former relay overtook others. Discarding those changed nothing, but stays as a guard.
 
+A second independent check (a model) found two more faults. The first result column has two runs, and the second one.
+
+| Case | Before | Now |
+| --- | --- | --- |
+| 8 MB are published during a partition of 6 s, and drain at 10 Mbit/s. | 558 and 561 of 800 messages expired, 10 s after their publication. | None, since acknowledgments extend the retention. A write and a remote read on that link take a median of 397 ms, against 386 ms when it is idle. |
+| A subscriber's node restarts eight times, after 0.05 or 1 s. | 2 and 1 duplicates, among 294 and 322 messages from before the new `SUBSCRIBE`. | None in 24,071 deliveries. |
+
+Wrong guess: that the age of a segment identifies the messages of a previous boot. A new relay and a full window both sent old messages with an age of 0. The boot in the message replaces that rule.
+
+In a region of seven nodes, four cuts of one link and two of all links from one node to other regions, of 14 s each, lost none of 271,458 deliveries.
+
 ## Costs and limits
+
+A message costs about a quarter more CPU time. The table gives microseconds of all nodes per published message, less their idle rate. One publisher in `sunkv dev` sent 100 bytes to a subscriber in each of three regions.
+The versions ran alternately on 4 cores of a busy machine, with 7% steal time. The cause has not been profiled.
+
+| Offered load | 3fe0432 | With retransmission | Ratio of medians |
+| --- | --- | --- | --- |
+| 4,000 single messages in 8 s | 460, 462, 445 | 555, 505, 595 | 1.21 |
+| 1,600 pipelines of 100 in 8 s | 41.2, 41.8, 39.9 | 52.1, 44.9, 52.5 | 1.26 |
+
+The pipelines took 8.8 to 10.1 s, against 8.2 s with 3fe0432.
 
 - One acknowledgment per 10 ms or 8 KiB of a busy stream, and a copy of the messages in flight: up to 32 MiB per stream, and 256 MiB in all beyond 256 KiB each.
 - A path has at most one forwarder.

@@ -22,12 +22,17 @@ Every wait between regions therefore begins on receipt, and none follows another
 
 The subscription buffers messages from its start, or from when a later request of its shard is submitted, since that request could cause one. It skips its own connection's earlier messages by their command number.
 
+Messages wait in order behind one of an unconfirmed subscription. With `SET`, `UNSUBSCRIBE`, `SUBSCRIBE` and `SET` for a remote shard, a message therefore followed its unsubscribe reply in 20 of 20 rounds on real processes, and in none on Valkey.
+Sending such messages first would reorder a publisher's messages, and delaying the second `SET` would cost a round trip per change. They now pass only the messages of other publishers, and are otherwise discarded: 0 of 20, with none reordered.
+The connections of another node count as one publisher unless they send `CLIENT PUBLISHER`.
+
 ## Costs
 
 - A later write can commit before an earlier message is sent, or an earlier subscription has ended.
 - Another node counts a subscriber for up to a one-way delay after it has left.
-- A subscription between two pipelined requests can get a message from before the first. Excluding that needs a round trip per pair.
-- Messages stay in order behind one of an unconfirmed subscription. If a pipeline ends one subscription and starts another, a message of the first can therefore follow its end (reasoned).
+- A subscription between two pipelined requests can get a message from before the first: 20 of those 20 rounds, and none on Valkey. Excluding that needs a round trip per pair.
+- `WATCH` and `XREAD BLOCK` still wait for an earlier `PUBLISH`. They read outside the pipeline and rely on its being empty. Their replies must follow that of the `PUBLISH` anyway. Unless a link is full, the wait is a round trip within the region.
+- A write between `SUBSCRIBE` and `UNSUBSCRIBE` separates their confirmations by its latency, and node-redis loses a subscription that starts between the two (reasoned). Holding the first confirmation would hold its messages too.
 - A `SUBSCRIBE` behind a write is confirmed a round trip after the write's reply.
 
 ## Replaced tests
@@ -46,6 +51,6 @@ These asserted the previous contract. `TestPipelinedTopicCommandsMatchSequential
 | `TestPublishWaitsOnlyForTheEndOfASubscriptionThatItCounts` | `TestPublishAfterAnUnsubscriptionWaitsForNoDirectory`: exact counts, without a wait. |
 | `TestEndOfASubscriptionIsConfirmedAfterItsDirectoriesKnowIt` | Renamed to `TestEndOfASubscriptionIsConfirmedOnceItsNodeNoLongerCountsIt`. |
 | `TestQueryOfAnyRegionFollowsAConfirmedUnsubscribe` | `TestQueryOfAnyRegionFollowsAnUnsubscribeWithinARoundTrip` |
-| `TestEarlyUnsubscriptionIsConfirmedWithItsSubscription` | Its write precedes the pair. A write between the two now separates their replies, as their order requires. |
+| `TestEarlyUnsubscriptionIsConfirmedWithItsSubscription` | Its write precedes the pair. `TestEarlyUnsubscriptionIsConfirmedWithTheWriteBeforeIt` has the original pipeline, and expects a gap of exactly the write's latency. |
 | `TestPublishWaitsWithoutStoppingItsConnection` | Its third write is submitted at once. |
 | `resubscriptions_delay_connection_without_bound.py`, `socket_io_loses_room_after_quick_rejoin.py` | Both passed. `TestSustainedResubscriptionsGetEveryMessageInTime` and `TestUnsubscriptionWaitsForNoDirectory` replace them. |
