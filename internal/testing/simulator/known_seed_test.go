@@ -18,16 +18,6 @@ func TestFirstWriteAfterIsolationWithPausingRegion(t *testing.T) {
 	}
 }
 
-func TestFirstWriteAfterAcceptedLossWithDelayedNode(t *testing.T) {
-	for _, seed := range []uint64{8500007331, 9400001626} {
-		knownbug.ExpectIntermittentFailure(t, "journal/bugs/recovery/delayed_node_prolongs_reconciliation.md", func() error { return Run(Options{Seed: seed}).Err })
-	}
-}
-
-func TestManyFirstWritesAfterCatalogFailover(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "journal/bugs/routing/creations_queue_after_catalog_failover.md", func() error { return Run(Options{Seed: 8500002469}).Err })
-}
-
 func TestWriteAfterFailoverFromStalledLog(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "journal/bugs/replication/write_is_refused_beside_stalled_log.md", func() error { return Run(Options{Seed: 8500054839}).Err })
 }

@@ -11,7 +11,7 @@ That sweep had two other failures, [a late creation](../routing/creations_queue_
 
 **Fix.** None was attempted. That node cannot be skipped, since it may have the only replica of the name.
 
-**Test.** `TestFirstWriteAfterAcceptedLossWithDelayedNode` is expected to fail.
+**Test.** `TestFirstWriteAfterAcceptedLossWithDelayedNode` is expected to fail. In its scripted schedule, the write takes 7.9 s with a delay of 0.7 s, and 2.5 s without one.
 
 **Variant.** In seed 714000950 at `1cd023cc`, a node crashed 1.6 s after an accepted loss, and an existing shard had no leader 5 s later. Its errors still advised `node accept-loss`.
 The lost node had voted in `}cluster`, in the catalog shard and in that shard, which resume in this order. The catalog shard's election began 2.8 s after `}cluster` served,

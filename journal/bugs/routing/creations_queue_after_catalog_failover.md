@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was attempted.
 
-**Test.** `TestManyFirstWritesAfterCatalogFailover` is expected to fail.
+**Test.** `TestManyFirstWritesAfterCatalogFailover` is expected to fail. Its 320 creations take 5.7 s with a write window of 1 KiB, or 4.4 s if no leader fails. With the default window and the failover, they take 2.1 s.

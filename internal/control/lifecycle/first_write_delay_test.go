@@ -1,0 +1,69 @@
+package lifecycle_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/node/services"
+	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/topology"
+)
+
+// checkFirstWriteTime writes to shardCount new shards from node, and repeats each write every 500 ms until one succeeds.
+// It returns an error if the last success takes over 5 s.
+func (f *fixture) checkFirstWriteTime(node *virtualcluster.Node, shardCount int) error {
+	const maxRecoveryTime, retryInterval = 5 * time.Second, 500 * time.Millisecond
+	startTime, isWritten := f.Now(), make(map[int]bool)
+	for len(isWritten) < shardCount {
+		if f.Now()-startTime > waitTimeout {
+			f.t.Fatalf("only %d of %d shards accepted a write within %v", len(isWritten), shardCount, waitTimeout)
+		}
+		for index := range shardCount {
+			if isWritten[index] {
+				continue
+			}
+			node.Executor.Submit(f.NewRequest(node, "SET", fmt.Sprintf("{new%d}key", index), "value"), func(response kv.Response) {
+				if response.Err == nil {
+					isWritten[index] = true
+				}
+			})
+		}
+		f.RunUntil(retryInterval, func() bool { return len(isWritten) == shardCount })
+	}
+	if elapsed := f.Now() - startTime; elapsed > maxRecoveryTime {
+		return fmt.Errorf("the first writes took %v, expected at most %v", elapsed, maxRecoveryTime)
+	}
+	return nil
+}
+
+func TestFirstWriteAfterAcceptedLossWithDelayedNode(t *testing.T) {
+	const maxDelay = 700 * time.Millisecond
+	f := newFixture(t, virtualcluster.Options{})
+	f.rollBackCatalog(func() {})
+	delayedID, startTime := f.Node("mumbai").ID(), f.Now()
+	f.SetExtraDelay(func(from, to topology.NodeID) time.Duration {
+		if (from == delayedID) == (to == delayedID) {
+			return 0
+		}
+		// A gradual increase leaves no gap between heartbeats.
+		return min((f.Now()-startTime)/10, maxDelay)
+	})
+	f.acceptLoss("tokyo-1")
+	f.waitForCatalogLeaders()
+	knownbug.ExpectFailure(t, "journal/bugs/recovery/delayed_node_prolongs_reconciliation.md", func() error {
+		return f.checkFirstWriteTime(f.Node("oregon"), 1)
+	})
+}
+
+func TestManyFirstWritesAfterCatalogFailover(t *testing.T) {
+	const shardCount = 320
+	f := newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) { config.MaxWriteWindowBytes = 1 << 10 }})
+	writer := f.Node("frankfurt")
+	f.FindLeader(writer.Membership.SystemShards()[1].ShardID()).Crash()
+	knownbug.ExpectFailure(t, "journal/bugs/routing/creations_queue_after_catalog_failover.md", func() error {
+		return f.checkFirstWriteTime(writer, shardCount)
+	})
+}
