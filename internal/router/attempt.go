@@ -27,6 +27,8 @@ type attempt struct {
 	windowBytes int
 	// writeBytes is the attempt's part of Router.writeBytes.
 	writeBytes writeBytes
+	// isRemoteWrite reports that writeBytes went to another region.
+	isRemoteWrite bool
 }
 
 func (r *Router) recordAttempt(sent *attempt) {
@@ -75,6 +77,7 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 		if sent.writeBytes.total = len(write.Payload) + attemptOverheadBytes; isQuiet {
 			sent.writeBytes.quiet = sent.writeBytes.total
 		}
+		sent.isRemoteWrite = !r.isInOwnRegion(leader.nextHop)
 		r.addWriteBytes(sent, 1)
 	}
 	return isSent

@@ -53,6 +53,8 @@ type fixture struct {
 	members     []topology.Node
 	lookupCount int
 	demand      []demandRecord
+	// forwardedBytes is the sum of all routers' calls of Config.AddForwardedBytes.
+	forwardedBytes int
 }
 
 type demandRecord struct {
@@ -78,7 +80,8 @@ func newFixture(t testing.TB, linkMbitS float64) *fixture {
 		}
 		f.nodes[id], f.routers[id] = node, New(Config{
 			Loop: node, Network: node, Host: services, Topology: services, Liveness: monitor, BootID: node.Boot, Demand: f,
-			SelectMachine: func(string) kv.StateMachine { return missingKeyMachine{} },
+			SelectMachine:     func(string) kv.StateMachine { return missingKeyMachine{} },
+			AddForwardedBytes: func(byteCount int) { f.forwardedBytes += byteCount },
 		})
 		f.routers[id].SetCatalog(services)
 	}

@@ -64,6 +64,8 @@ type Config struct {
 	SelectMachine func(shardName string) kv.StateMachine
 	// DescribeWait, if set, returns why the local replica with this configuration waits for another node, or "".
 	DescribeWait func(*shard.Config) string
+	// AddForwardedBytes receives each change of the size of the unanswered writes to other regions.
+	AddForwardedBytes func(byteCount int)
 	// Demand may be nil.
 	Demand DemandObserver
 }

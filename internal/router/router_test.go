@@ -47,6 +47,19 @@ func TestPipelinedWritesTakeOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestForwardedBytesAreReportedUntilTheWriteEnds(t *testing.T) {
+	f, _ := newWarmFixture(t, 0)
+	f.withholdFirst(kindReply)
+	calls := f.submitWrites(5, "s", "a")
+	f.world.RunFor(regionSpacing)
+	if expected := len("a") + attemptOverheadBytes; f.forwardedBytes != expected {
+		t.Errorf("forwardedBytes is %d during the write, expected %d", f.forwardedBytes, expected)
+	}
+	if f.requireSuccess(calls...); f.forwardedBytes != 0 {
+		t.Errorf("forwardedBytes is %d after a lost reply and a second attempt, expected 0", f.forwardedBytes)
+	}
+}
+
 func TestWritesStayOrderedAndApplyOnce(t *testing.T) {
 	for name, inject := range map[string]func(*fixture, *fakeGroup){
 		"redirect":                      func(f *fixture, group *fakeGroup) { f.electLeader(group, 3) },

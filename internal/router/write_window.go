@@ -68,6 +68,9 @@ func (r *Router) adjustWriteQueueLimit(node topology.NodeID, roundTrip time.Dura
 
 // addWriteBytes adds the bytes of sent to Router.writeBytes if sign is 1, and subtracts them if it is -1.
 func (r *Router) addWriteBytes(sent *attempt, sign int) {
+	if sent.isRemoteWrite {
+		r.config.AddForwardedBytes(sign * sent.writeBytes.total)
+	}
 	sum := r.writeBytes[sent.nextHop]
 	sum.total += sign * sent.writeBytes.total
 	sum.quiet += sign * sent.writeBytes.quiet

@@ -242,6 +242,7 @@ func (s *Services) createRouter() {
 		Versions: s.config.Versions,
 		Loop:     s.config.Loop, Network: s.config.Network, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
 		BootID: s.config.BootID, SelectMachine: s.selectMachine, DescribeWait: s.describeWait,
+		AddForwardedBytes: s.Host.AddForwardedBytes,
 	}
 	if s.Demand != nil {
 		config.Demand = s.Demand

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"sunkv/internal/platform/mono"
 )
 
 var testLaw = Law{MinLimit: 100, MaxLimit: 4000, Decrease: 0.5, Increase: 2}
@@ -64,6 +66,22 @@ func TestFairQueueGrantsInOrderAndSkipsCanceledWaiters(t *testing.T) {
 	q.GrantWaiters()
 	if expected := []uint64{0, 2}; !slices.Equal(grantedIDs, expected) || q.Used != 1200 {
 		t.Errorf("the shards %v were granted %d bytes, expected %v and 1200", grantedIDs, q.Used, expected)
+	}
+}
+
+func TestForwardedBytesLowerTheMinimumWriteLimitOfASlowLink(t *testing.T) {
+	for _, test := range []struct{ shardWindowBytes, forwardedBytes, expectedLimit int }{
+		{80_000, 0, 40_000}, {80_000, 20_000, 30_000}, {80_000, 900_000, 10_000}, {800_000, 900_000, 400_000},
+	} {
+		w := NewWriteWindow(nil)
+		w.ForwardedBytes = test.forwardedBytes
+		w.AddBytes(Quiet, test.shardWindowBytes)
+		for now := mono.Time(0); now < mono.Time(time.Minute); now = now.Add(time.Second) {
+			w.RecordWrite(100, test.shardWindowBytes, now, now.Add(time.Second), 100*time.Millisecond)
+		}
+		if w.Limit() != test.expectedLimit {
+			t.Errorf("the limit is %d after a minute of late writes, expected %+v", w.Limit(), test)
+		}
 	}
 }
 

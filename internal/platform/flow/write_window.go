@@ -16,6 +16,8 @@ const (
 	maxWriteDelay = 300 * time.Millisecond
 	// maxLinkDelay replaces it on a link that is slower than any disk. A creation crosses that queue four times.
 	maxLinkDelay = 150 * time.Millisecond
+	// Beside any amount of forwarded writes, the leaders keep one in leaderShareDivisor of the bytes that fill a slow link.
+	leaderShareDivisor = 4
 )
 
 // WriteWindow bounds the writes in flight of all leaders of a node by the delay that they cause. That covers a disk or
@@ -24,6 +26,8 @@ type WriteWindow struct {
 	FairQueue
 	// ActiveShardCount is the number of shards with writes in flight, which they maintain.
 	ActiveShardCount int
+	// ForwardedBytes is the size of the node's unanswered writes to leaders in other regions, which the router maintains.
+	ForwardedBytes int
 }
 
 // NewWriteWindow returns an unused WriteWindow. onGrant is FairQueue.OnGrant.
@@ -38,19 +42,19 @@ func IsSlowLinkWindow(shardWindowBytes int) bool {
 }
 
 // RecordWrite adapts the limit to the duration of a write of byteCount. At the lowest limit, both classes together still
-// have shardWindowBytes, which fills a link.
+// have shardWindowBytes, which fills a link. On a slow link that includes ForwardedBytes, or the two would keep a queue.
 func (w *WriteWindow) RecordWrite(byteCount, shardWindowBytes int, proposedAt, now mono.Time, roundTrip time.Duration) {
 	effectiveBytes := min(w.limit, ShardWindowCount*shardWindowBytes)
 	if w.Used < effectiveBytes/2 {
 		return
 	}
-	maxDelay := maxWriteDelay
+	maxDelay, minBytes := maxWriteDelay, shardWindowBytes
 	if IsSlowLinkWindow(shardWindowBytes) {
-		maxDelay = maxLinkDelay
+		maxDelay, minBytes = maxLinkDelay, max(shardWindowBytes-w.ForwardedBytes, shardWindowBytes/leaderShareDivisor)
 	}
 	if now.Sub(proposedAt) < roundTrip+maxDelay {
 		w.Grow(byteCount)
 	} else if w.ShrinkOnce(effectiveBytes, proposedAt, now) {
-		w.SetLimit(max(w.limit, min(minNodeWriteBytes, shardWindowBytes/2)))
+		w.SetLimit(max(w.limit, min(minNodeWriteBytes, minBytes/2)))
 	}
 }

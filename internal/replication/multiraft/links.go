@@ -105,6 +105,9 @@ func (h *Host) IsDelivered(node topology.NodeID, sentAt mono.Time) bool {
 // ReadLinkRate implements replica.Host.
 func (h *Host) ReadLinkRate() flow.Rate { return flow.ReadLinkRate(h.config.Topology) }
 
+// AddForwardedBytes adds byteCount, which may be negative, to flow.WriteWindow.ForwardedBytes.
+func (h *Host) AddForwardedBytes(byteCount int) { h.env.WriteWindow.ForwardedBytes += byteCount }
+
 // ConfirmLink implements shard.Host.
 func (h *Host) ConfirmLink(node topology.NodeID, sentAt mono.Time) bool {
 	h.readClock()
