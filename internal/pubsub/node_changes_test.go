@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"sunkv/internal/pubsub"
 )
 
 // expectNoLoss publishes a message every millisecond for duration, and calls step before each.
@@ -76,4 +78,20 @@ func TestAddedAndRemovedNodesLoseNoMessage(t *testing.T) {
 			t.Fatalf("%d nodes remain", len(f.publisher.Topology.Nodes()))
 		}
 	}
+}
+
+func TestSubscriberOfAJoiningNodeLosesNoMessage(t *testing.T) {
+	f := newFixture(t, 0)
+	f.Boot(f.AddNode("frankfurt-4", "frankfurt", "virginia-1"))
+	f.subscribe("frankfurt-4")
+	f.expectDelivery(24)
+}
+
+func TestNodeThatCannotJoinConfirmsSubscriptions(t *testing.T) {
+	f := newFixture(t, 0)
+	f.Kill(f.Node("virginia-1"))
+	added, isConfirmed := f.AddNode("frankfurt-4", "frankfurt", "virginia-1"), false
+	f.Boot(added)
+	added.PubSub.ChangeCounts(pubsub.CountChange{Topics: f.channels, SubscriberDelta: 1, OnConfirmed: func() { isConfirmed = true }})
+	f.WaitUntil("frankfurt-4 has subscribed", 6*time.Second, func() bool { return isConfirmed })
 }

@@ -11,11 +11,16 @@ import (
 	"github.com/google/btree"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
 
-const checkInterval = 250 * time.Millisecond
+const (
+	checkInterval = 250 * time.Millisecond
+	// joinTimeout is how long after its start a node that knows no region, and so no directory, defers its changes.
+	joinTimeout = 5 * time.Second
+)
 
 // waiter is a call that waits for acknowledgements.
 type waiter struct {
@@ -94,8 +99,9 @@ type registrar struct {
 	flushes      *eventloop.KeyedTimer[*remoteDirectory]
 	lastSequence atomic.Uint64
 
-	changes    []*pendingChange
-	changeTask *eventloop.Task
+	changes      []*pendingChange
+	changeTask   *eventloop.Task
+	joinDeadline mono.Time
 
 	viewVersion uint64
 	// epoch increases whenever the directories of a slot may have changed. staleSlots have not been reviewed since.
@@ -107,7 +113,7 @@ type registrar struct {
 func newRegistrar(config *Config, local *directory) *registrar {
 	r := &registrar{
 		Config: config, counts: make(map[Topic]topicCounts), slots: make(map[uint16]*slotState),
-		directories: make(map[topology.NodeID]*remoteDirectory), epoch: 1,
+		directories: make(map[topology.NodeID]*remoteDirectory), epoch: 1, joinDeadline: config.Loop.Now().Add(joinTimeout),
 	}
 	r.timer = config.Loop.NewTimer(r.checkDirectories)
 	r.updates = peer.NewMethod(config.Loop, config.Network, kindUpdate, local.applyUpdate)
@@ -131,6 +137,10 @@ func (r *registrar) submitChange(change *pendingChange) {
 }
 
 func (r *registrar) applyChanges() (hasMoreWork bool) {
+	if len(r.Topology.Regions()) == 0 && r.Loop.Now() < r.joinDeadline {
+		r.scheduleCheck()
+		return false
+	}
 	r.pollView()
 	for count := 0; count < itemsPerStep && len(r.changes) > 0; count++ {
 		if change := r.changes[0]; len(change.Topics) > 0 {
@@ -263,7 +273,7 @@ func (r *registrar) verifyRegistration(node topology.NodeID, boot topology.BootI
 }
 
 func (r *registrar) scheduleCheck() {
-	if !r.isScheduled && len(r.counts)+len(r.directories) > 0 {
+	if !r.isScheduled && len(r.counts)+len(r.directories)+len(r.changes) > 0 {
 		r.isScheduled = true
 		r.timer.Reset(eventloop.AlignDelay(r.Loop, checkInterval))
 	}
@@ -287,6 +297,9 @@ func (r *registrar) checkDirectories() {
 	}
 	if hasExpiredSession {
 		r.invalidateAssignments()
+	}
+	if len(r.changes) > 0 {
+		r.changeTask.Schedule()
 	}
 	r.isScheduled = false
 	r.scheduleCheck()

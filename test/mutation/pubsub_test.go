@@ -25,6 +25,9 @@ func init() {
 		{"message_of_previous_boot", pubsub + "TestRestartedNodeDeliversNoMessageOfItsPreviousBoot", wrongMessages, []patch{
 			{"pubsub/receiver.go", "boots[index] == uint64(r.BootID)", "true"},
 		}},
+		{"subscription_before_join", pubsub + "TestSubscriberOfAJoiningNodeLosesNoMessage", "of 24 messages", []patch{
+			{"pubsub/registrar.go", "r.Loop.Now() < r.joinDeadline", "false"},
+		}},
 		{"message_backlog_retention", pubsub + "TestBacklogOnASlowLinkOutlastsTheRetentionTime", wrongMessages, []patch{
 			{"pubsub/outbox.go", "stream.acknowledgmentTime = o.Loop.Now()", ""},
 		}},
