@@ -44,7 +44,10 @@ func init() {
 			{"control/backup/source_reader.go", "r.hasReadAll && r.state.HasRecordSum", "false && r.state.HasRecordSum"},
 		}},
 		{"sum_of_catalog", lifecycle + "TestListingAfterVerifyCatalogOmitsNoShard", servedDamage, []patch{
-			{"control/lifecycle/operator.go", "VerifyMembers(o.service.config.Membership.SystemShards(),", "VerifyMembers(nil,"},
+			{"control/lifecycle/operator.go", "VerifyMembers(shards[min(1, len(shards)):],", "VerifyMembers(shards[:0],"},
+		}},
+		{"sum_of_leaderless_catalog", lifecycle + "TestVerifyCatalogFailsWithoutALeader", "expected ErrUnavailable", []patch{
+			{"control/backup/member_verification.go", "if err != nil {", "if false {"},
 		}},
 		{"sum_of_recovery", lifecycle + "TestRecoveryFindsDamageInARecordThatWasWrittenSince", "for node tokyo-1", []patch{
 			{"control/backup/source_reader.go", "r.hasReadAll && r.state.HasRecordSum", "false && r.state.HasRecordSum"},

@@ -1,22 +1,29 @@
 package backup
 
 import (
+	"fmt"
+
 	"sunkv/internal/control/leadercommand"
+	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 )
 
 // VerifyMembers makes the members of each of shards scan their records, and then calls done. A damaged one has stopped
-// serving by then. It skips a shard without a leader and a member that does not answer, which serve no read either.
-func (s *Service) VerifyMembers(shards []*shard.Config, done func()) {
+// serving by then. It skips a member that does not answer. A shard without a leader is an error, since it can elect one before the next read.
+func (s *Service) VerifyMembers(shards []*shard.Config, done func(error)) {
+	var lastErr error
 	pendingCount := len(shards) + 1
 	finishStep := func() {
 		if pendingCount--; pendingCount == 0 {
-			done()
+			done(lastErr)
 		}
 	}
 	for _, config := range shards {
 		barrier := &leadercommand.Command{Action: leadercommand.Command_ACTION_BARRIER}
-		s.config.Commands.Run(string(config.Name), barrier, barrierTimeout, func(leader *leadercommand.CommandReply, _ error) {
+		s.config.Commands.Run(string(config.Name), barrier, barrierTimeout, func(leader *leadercommand.CommandReply, err error) {
+			if err != nil {
+				lastErr = fmt.Errorf("%w: verify catalog shard %q: %s", kv.ErrUnavailable, config.Name, err.Error())
+			}
 			for _, member := range leader.GetConfig().GetMembers() {
 				if !s.config.Topology.Health(member.Node()).IsSilent() {
 					pendingCount++

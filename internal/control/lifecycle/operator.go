@@ -46,7 +46,9 @@ func (o *Operator) ListHeldNames() (adminapi.HeldShards, error) { return o.inven
 // VerifyCatalog stops damaged replicas of the catalog from serving, so that a following List omits no shard.
 func (o *Operator) VerifyCatalog() error {
 	return o.caller.RunStep(func(done func(error)) {
-		o.service.backup.VerifyMembers(o.service.config.Membership.SystemShards(), func() { done(nil) })
+		// The first system shard holds no record of a shard, so a listing does not need its quorum.
+		shards := o.service.config.Membership.SystemShards()
+		o.service.backup.VerifyMembers(shards[min(1, len(shards)):], done)
 	})
 }
 

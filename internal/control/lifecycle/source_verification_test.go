@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/control/backup"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/kv"
 	"sunkv/internal/node/services"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -251,6 +252,16 @@ func TestListingAfterVerifyCatalogOmitsNoShard(t *testing.T) {
 				t.Errorf("damage was served: %d shards are listed, expected 1", shardCount)
 			}
 		})
+	}
+}
+
+func TestVerifyCatalogFailsWithoutALeader(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	operator := f.newOperator(catalogRegions[0])
+	f.Kill(f.Node(catalogRegions[1]), f.Node(catalogRegions[2]))
+	f.RunFor(5 * time.Second)
+	if err := operator.VerifyCatalog(); !errors.Is(err, kv.ErrUnavailable) {
+		t.Fatalf("VerifyCatalog returned %v, expected ErrUnavailable", err)
 	}
 }
 

@@ -6,4 +6,5 @@ Status: fixed
 - **Symptom.** `sunkv backup` saved 39 of 40 shards, and exited with 0.
 - **Cause.** It listed the shards with ordinary reads, which verify nothing.
 - **Fix.** Before the listing, every responding member of the catalog scans itself, and a damaged one stops serving. Adding the names that nodes hold would not suffice, because the damaged replica also reports such a name as dropped.
-- **Test.** `TestListingAfterVerifyCatalogOmitsNoShard`.
+  A catalog shard without a leader fails the attempt. Skipping it let the listing succeed unverified just after an election.
+- **Tests.** `TestListingAfterVerifyCatalogOmitsNoShard` and `TestVerifyCatalogFailsWithoutALeader`.
