@@ -1,5 +1,11 @@
 package mutation
 
+// These also remove a second guard of the term epochs: a delta onto lost writes has a wrong record sum.
+var (
+	ignoreSumOfSpool = patch{"replication/staging/writer.go", "s.scanIfSumIsUnknown(t)", ""}
+	ignoreSumOfCopy  = patch{"replication/staging/chunk_write.go", "case w.next.hasWrongSum():", "case false:"}
+)
+
 func init() {
 	const checksum, lifecycle = "internal/replication/checksum:", "internal/control/lifecycle:"
 	const writerTest, catchUpTest = "internal/storage:TestWritesKeepTheDifferenceBetweenRecordSumAndScan", checksum + "TestDamageIsNotCopiedWhileTheIntactVoterIsDown"
@@ -7,8 +13,8 @@ func init() {
 	// journal/record-sums.md explains these rules.
 	mutations = append(mutations, []mutation{
 		{"sum_replaced_record", writerTest, "wrong record sum", []patch{{"storage/shard_writer.go", "hash - cached.hash", "hash"}}},
-		{"sum_of_copy", catchUpTest, "0 copies were rejected", []patch{{"replication/staging/chunk_write.go", "case w.next.hasWrongSum():", "case false:"}}},
-		{"sum_of_spool", catchUpTest, "0 copies were rejected", []patch{{"replication/staging/writer.go", "s.scanIfSumIsUnknown(t)", ""}}},
+		{"sum_of_copy", catchUpTest, "0 copies were rejected", []patch{ignoreSumOfCopy}},
+		{"sum_of_spool", catchUpTest, "0 copies were rejected", []patch{ignoreSumOfSpool}},
 		{"sum_of_source", catchUpTest, servedDamage, []patch{{"replication/staging/verification.go", "s.reportMismatch(config)", ""}}},
 		{"sum_damaged_leader", catchUpTest, servedDamage, []patch{{"replication/checksum/quarantine.go", "s.config.Host.SetDamaged(id, isDamaged)", ""}}},
 		{"sum_before_majority", checksum + "TestIntactReplicaRepairsADamagedMajority", "replicas have the checksums", []patch{

@@ -44,12 +44,12 @@ func init() {
 		{"waiver_before_beacon", services + "TestBeaconOfLaterBootOfIssuerChangesNoNodeID", newID, []patch{{"replication/rollback/beacon.go", "d.hasSharedWaivers(c)", "true"}}},
 		{"waiver_learner", copyTest, "still a member", []patch{{divergenceFile, "message.TermEpoch == 0", "true"}}},
 		{"waiver_promoted_learner", promotedTest, "serves no read", []patch{{divergenceFile, "g.MatchSuspect(message)", "g.MatchSuspect(message) || true"}}},
-		{"waiver_full_catch_up", promotedTest, wrongReply, []patch{{"replication/replica/term_epoch.go", "request.BaseIndex = 0", ""}}},
+		{"waiver_full_catch_up", promotedTest, wrongReply, []patch{{"replication/replica/term_epoch.go", "request.BaseIndex = 0", ""}, ignoreSumOfSpool}},
 		{"waiver_voter", services + "TestVoterWithLostEntriesTakesANewNodeID", "has a new node id", []patch{{divergenceFile, "Reject: !isMatch", "Reject: false"}}},
 		{"waiver_deposed_leader", services + "TestDeposedLeaderWithLostEntriesServesNone", wrongReply + "|serves no read", []patch{
 			{"replication/replica/term_epoch.go", "r.CommitTerm()", "r.lastTerm"},
 		}},
-		{"waiver_copy", copyTest, wrongReply, []patch{{"replication/staging/writer.go", "area.cursor.TermEpoch < t.findTermEpoch()", "false"}}},
-		{"waiver_copy_source", services + "TestNewLearnerCopiesNoLostWrite", wrongReply, []patch{{"replication/staging/receiver.go", "pass.MinTermEpoch = cursor.TermEpoch", ""}}},
+		{"waiver_copy", copyTest, wrongReply, []patch{{"replication/staging/writer.go", "area.cursor.TermEpoch < t.findTermEpoch()", "false"}, ignoreSumOfCopy}},
+		{"waiver_copy_source", services + "TestNewLearnerCopiesNoLostWrite", wrongReply, []patch{{"replication/staging/receiver.go", "pass.MinTermEpoch = cursor.TermEpoch", ""}, ignoreSumOfCopy}},
 	}...)
 }
