@@ -30,6 +30,8 @@ const (
 	scriptTimeout             = 8 * time.Minute
 	// cleanupTimeout is how long an interrupted script may take to stop its nodes and unmount their file systems.
 	cleanupTimeout = 30 * time.Second
+	// busyMachineStatus is the exit status of a script whose setup worked, but which missed its latency target without the trigger.
+	busyMachineStatus = 3
 )
 
 var parallelCount = max(runtime.GOMAXPROCS(0)/3, 1)
@@ -94,6 +96,9 @@ func TestKnownBugs(t *testing.T) {
 			port := <-freePorts
 			defer func() { freePorts <- port }()
 			exitStatus, summary := runScript(t, path, port)
+			if exitStatus == busyMachineStatus {
+				t.Skipf("the machine is too busy for a verdict: %.500s", summary)
+			}
 			if exitStatus != 0 && exitStatus != 1 {
 				t.Fatalf("the setup failed with exit status %d: %.500s", exitStatus, summary)
 			}

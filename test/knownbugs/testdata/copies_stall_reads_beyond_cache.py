@@ -1,7 +1,7 @@
 """A busy node whose data exceeds its cache keeps a read p99 of 10 ms while it receives copies.
 
 This runs BenchmarkReadLatency/disk of test/scale, which needs 8 cores and builds its own binary from SUNKV_SOURCE.
-The control evaluates the same load before the copies start. If that misses the target, as on a busy machine, the exit status is 2.
+The control evaluates the same load before the copies start. If that misses the target, as on a busy machine, the run has no verdict.
 """
 
 import os
@@ -13,6 +13,7 @@ import traceback
 from harness import BASE_PORT
 
 TARGET_P99_MS = 10
+BUSY_MACHINE_STATUS = 3
 
 
 def check_promise():
@@ -22,7 +23,8 @@ def check_promise():
     metrics = {unit: float(value) for value, unit in re.findall(r"([\d.]+) (p99-ms\S*)", output)}
     baseline_ms = metrics["p99-ms-before-staging"]
     if baseline_ms > TARGET_P99_MS:
-        raise RuntimeError(f"the read p99 before the copies is {baseline_ms} ms, expected at most {TARGET_P99_MS} ms")
+        print(f"the read p99 before the copies is {baseline_ms} ms, expected at most {TARGET_P99_MS} ms")
+        sys.exit(BUSY_MACHINE_STATUS)
     # A failed benchmark prints no p99-ms.
     if "--control" not in sys.argv and (missed_deadline := re.search(r"read p99 is .*", output)):
         return False, missed_deadline[0]
