@@ -347,6 +347,7 @@
 - [A cut link lost the messages of a third region](pubsub/cut_link_loses_messages_of_third_region.md)
 - [A cut link within a region loses published messages](pubsub/cut_link_within_region_loses_messages.md)
 - [Four cut links lost the messages on the fifth](pubsub/four_cut_links_lose_messages_on_intact_link.md)
+- [A node confirmed subscriptions before it had joined](pubsub/joining_node_confirms_subscription.md)
 - [A write overtook a PUBLISH that another shard delayed](pubsub/later_write_overtakes_publish.md)
 - [The bypass of a cut link within a region flooded the links between regions](pubsub/local_bypass_floods_links_between_regions.md)
 - [A long burst of writes and messages was held for over 4.5 s](pubsub/long_publish_burst_exceeds_hold_limit.md)
