@@ -38,7 +38,7 @@ Charging the slack on arrival stopped all copies for 19 s in virtual time, so it
 
 **Test.** `TestCopiesAdvanceSteadilyAtTheEnginesRateLimit` fails if staging ignores the limit, and `TestUncachedReadsLimitCopiesBeforeLevel0StopsThem` covers the store's side.
 The benchmark failed in 4 of 4 runs before. It now also fails if read p99 exceeds the command deadline, and `scripts/test-bounds.sh` runs it.
-`test/knownbugs/testdata/R13.py` runs it against the target of 10 ms, and is expected to fail. On a busy machine, p99 was 640 and 22 ms, against 2 and 28 ms before the copies,
+`test/knownbugs/testdata/copies_stall_reads_beyond_cache.py` runs it against the target of 10 ms, and is expected to fail. On a busy machine, p99 was 640 and 22 ms, against 2 and 28 ms before the copies,
 so copies are not the only cause of a miss. No test shows reads of seconds reliably. Virtual time cannot, because it models neither processors nor compactions.
 
 **Cost.** On such a node, the other copies run at about 2 MB/s instead of 3 to 7. Forecast copies are planned without the limit, and can be late.
