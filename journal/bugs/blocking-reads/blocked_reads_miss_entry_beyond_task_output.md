@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** An apply task repeats blocked reads only until its output reaches 4 MiB. The others ran again as ordinary reads, while the replica applied the deletion.
 
 **Fix.** Those reads start at once on the read workers, which limit their memory, and the next entry that changes their keys waits for them.
-A read that is between two renewals at that moment is still limited by the 2 MiB of kept results in [R7](blocked_read_misses_deleted_entry.md).
+A read that is between two renewals at that moment is still limited by the 2 MiB of kept results in ["A blocked read missed an entry that was added and deleted between two renewals"](blocked_read_misses_deleted_entry.md).
 
 **Rejected.** Sharing equal results within the task would only raise the threshold.
 

@@ -6,7 +6,7 @@ Status: fixed
 `TestDamageIsNotCopiedWhileTheIntactVoterIsDown` covers that.
 The rest of this entry describes the state before that.
 
-- **Found by** an independent check of the fix for [R5](move_gives_damaged_replica_second_vote.md) (a model), on real processes.
+- **Found by** an independent check of the fix for ["A move gave a damaged replica a second vote"](move_gives_damaged_replica_second_vote.md) (a model), on real processes.
 - **Symptom.** A voter caught up from a silently damaged one while the intact voter was down, and a repair replaced the intact one. After its return, `shard check` reported `equal`,
   and all five nodes returned the damaged value.
 - **Cause.** Three voters with one source counted as independent, and the replaced voter's records were deleted without a comparison.

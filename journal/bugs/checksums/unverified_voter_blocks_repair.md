@@ -5,7 +5,7 @@ Status: fixed
 **Final fix.** A damaged voter now fails its own [record sum](../../record-sums.md), so no vote is needed. `TestVoterThatHasCopiedRecordsBlocksNoRepair` covers that.
 The rest of this entry describes the state before that.
 
-- **Found by** seeds 5063 and 5161 of `TestRandomOperations`. It is a regression of the fix for [R5](move_gives_damaged_replica_second_vote.md).
+- **Found by** seeds 5063 and 5161 of `TestRandomOperations`. It is a regression of the fix for ["A move gave a damaged replica a second vote"](move_gives_damaged_replica_second_vote.md).
 - **Symptom.** Damage on one voter stopped the shard until `shard check --keep`, although the other two were intact.
 - **Cause.** One of them had copied its records, and stayed unverified until its node's next scan, up to a minute later.
   In seed 5161, it had just caught up. In seed 5063, it had been rebuilt and compared, but the message that verifies it was lost.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** the control run of the test for [R20](../operations/graceful_stop_fails_creation.md) (a model).
+- **Found by** the control run of the test for ["A graceful stop failed a request that created a shard"](../operations/graceful_stop_fails_creation.md) (a model).
 - **Symptom.** Without any fault, about half of mumbai's writes failed if it had a route to a dropped shard of that name in oregon. `50749f6` did the same.
 - **Cause.** The attempt, two rounds of probes and the creation ran in sequence, and exceeded the deadline of 1.8 s.
 - **Fix.** If no known member answers with a replica, the router asks the catalog beside the second round. The margin is small: a graceful stop can still fail such a write.

@@ -14,7 +14,7 @@ sends the usual inquiry there. Only the reply decides about a removal, by the ex
 copy.
 
 **Test.** `TestReturningReplicaLearnsOfRemovalAfterItsPeersWereReplaced`, for a voter and a learner.
-Of the 20,000 simulator seeds from 1731160001, at `ab5ed5f`, none showed a loss or a wrong answer. Eight missed the recovery bound, which is the rate of [R11](../routing/first_write_exceeds_bound.md), and six of those also fail without this change.
+Of the 20,000 simulator seeds from 1731160001, at `ab5ed5f`, none showed a loss or a wrong answer. Eight missed the recovery bound, which is the rate of ["A first write took over 5 s"](../routing/first_write_exceeds_bound.md), and six of those also fail without this change.
 
 **Cost.** Up to 32 concurrent searches on a node with leaderless replicas. They clear about 50 stale replicas a second (reasoned). A failed search no longer
 counts toward `requests_timing_out`.

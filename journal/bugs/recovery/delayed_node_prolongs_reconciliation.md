@@ -16,3 +16,5 @@ That sweep had two other failures, [a late creation](../routing/creations_queue_
 **Variant.** In seed 714000950 at `1cd023cc`, a node crashed 1.6 s after an accepted loss, and an existing shard had no leader 5 s later. Its errors still advised `node accept-loss`.
 The lost node had voted in `}cluster`, in the catalog shard and in that shard, which resume in this order. The catalog shard's election began 2.8 s after `}cluster` served,
 probably because `restoreNotices` waited 2 s for the crashed node. A scripted schedule took at most 3.8 s, so this variant has no test.
+
+**Frequency.** It was the only failure in two sweeps of 20,000 simulator seeds: 5100000360 at `7651476`, and 5200009680 at `246b15e`.

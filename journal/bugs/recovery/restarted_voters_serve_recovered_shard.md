@@ -13,7 +13,7 @@ Status: fixed
 
 **A variant.** The four replaced nodes of two regions were a majority of each other's witnesses, and knew no address of their successors. Once a cluster has had a recovery, each successor now dials
 its predecessors' last addresses four times a second, until another node answers there, and sends them the fence sequence. A boot waits 1.25 s for that if a witness is silent and all others have just restarted.
-Old nodes that neither a survivor nor a successor reaches in that time are behind a partition, which is [R4](unreachable_voters_outlive_recovery.md), and [stop when it ends](late_fence_announcement_is_ignored.md).
+Old nodes that neither a survivor nor a successor reaches in that time are behind a partition, which is ["Unreachable voters outlive a recovery"](unreachable_voters_outlive_recovery.md), and [stop when it ends](late_fence_announcement_is_ignored.md).
 
 **Tests.** `TestRestartedWitnessesDoNotVerifyEachOther`, `TestRestartedWitnessRelaysFence` and `TestReplacedNodesServeNoRecoveredShard`.
 

@@ -36,7 +36,7 @@ Without the first, every member that was not given up has also stored the fence 
 **The same mistake in the cluster state.** A version that only silent nodes knew was written again with other content, and those nodes kept theirs when they returned. The reconciliation of the
 cluster shard now skips 2²⁰ versions, and every node takes that state whole (`TestAcceptedLossReusesNoVersionOfClusterState`).
 
-**Limit.** Former data directories are not members. A shard that only they and the given-up disks know is as undiscoverable as in [R4](../recovery/unreachable_voters_outlive_recovery.md).
+**Limit.** Former data directories are not members. A shard that only they and the given-up disks know is as undiscoverable as in ["Unreachable voters outlive a recovery"](../recovery/unreachable_voters_outlive_recovery.md).
 
 **Sweep.** Of the 20,000 seeds from 1600000001 at 0639958, none lost a write or gave a wrong answer, and 12 missed the 5 s bound. Eleven of those run no
 reconciliation, and all 12 also fail without the refusals.

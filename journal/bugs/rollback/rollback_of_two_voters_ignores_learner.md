@@ -22,7 +22,7 @@ Taking a new id when a learner is ahead would do so after ordinary power losses.
 elected two leaders in one term (`TestFetchedEntriesCarryCommitIndex`). It also took any new memory id of another voter for a joint reboot, and so waited needlessly for a stopped learner,
 as an independent check (a model) showed. Now that voter must also report that its disk may lack this node's sequence (`TestSeparateRebootsWaitForNoLearner`).
 
-**Limit.** A learner that the old disks do not list is not asked: see [R2](rollback_equals_restart.md).
+**Limit.** A learner that the old disks do not list is not asked: see ["Rollbacks that equal a restart"](rollback_equals_restart.md).
 
 **Tests.** `TestVotersFetchEntriesThatOnlyLearnerHas`, `TestCandidateFetchesEntriesForVoterBehindLearnerLog`, `TestShardRefusesRequestsIfLearnerHasTruncatedLostEntries` and `TestNoRestartEndsWaitForLearnerLog`.
 

@@ -37,7 +37,7 @@ The single waits have schedules in `test/protocol`: `TestRouterFindsTheSuccessor
 | `fe79334` | 2014000001 | Run only up to the recovery, and without the Pebble seeds. 2 missed the bound. |
 | `834d158` before its rebase | 2014100001 | Stopped after over 10,000. 3 missed the bound. |
 | `84698d8` | 2014200001 | Stopped after over 12,000. 5 missed the bound, because the persistent fault began before the catalog was reconciled. In 2014205163 an intact node took a new id, and 2014212135 was never reconciled; see below. |
-| `7b3cc16` | 2014300001 | None missed the bound. 2 failed on regressions of [R6](../clocks/wrong_clock_behind_delayed_link.md) and [R9](../replication/writes_resume_late_after_all_links_fail.md), which are fixed. |
+| `7b3cc16` | 2014300001 | None missed the bound. 2 failed on regressions of ["A wrong clock behind a delayed link started up to 1 s off"](../clocks/wrong_clock_behind_delayed_link.md) and ["Writes resumed late after all links failed"](../replication/writes_resume_late_after_all_links_fail.md), which are fixed. |
 | `bdfe3be` before its rebase | 2014400001 | 1 missed the bound, and no other failed. |
 | `3660818` | 3100000001 | All passed. |
 | `627649b` | 8100000001 | 1 missed the bound, which is [fixed](../operations/delayed_region_delays_readiness.md). |

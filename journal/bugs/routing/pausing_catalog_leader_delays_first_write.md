@@ -7,7 +7,7 @@ Status: open
 **Symptom.** In three regions, both nodes of the catalog leader's region began to pause repeatedly. A write that created a shard had not succeeded 5 s later. Nothing was lost.
 
 **Cause.** The leader's node leases ended 2.6 s after the first pause began, against 1.5 s after a crash. The catalog's election and write then took 1.8 s, and the new shard's election and write 0.8 s.
-As in [R11](first_write_exceeds_bound.md), those steps leave no room for a late start.
+As in ["A first write took over 5 s"](first_write_exceeds_bound.md), those steps leave no room for a late start.
 
 The first pause of 1.1 s looks like a single one, so the node renews its leases when it resumes, and withholds renewal only after the second. No peer needed it for a quorum, so the third-region rule
 had no part. The election also lost 0.25 s to a pre-vote that arrived just before the voter's node lease ended, and 0.2 s to a rejected first append.

@@ -6,7 +6,7 @@ Status: fixed
 
 **Symptom.** These changes could hide a defect:
 
-- Functional process tests used caches of 64 MiB, which hid [R16](../storage/default_cache_stalls_new_node.md).
+- Functional process tests used caches of 64 MiB, which hid ["A new node with the default cache stalled replies"](../storage/default_cache_stalls_new_node.md).
 - Fewer fault clusters ran at once, and two client tests ran without the network emulator.
 - `test/operations` repeated writes after `UNKNOWN`.
 - The race run skipped `TestOverload` and the `AtPeak` tests.
