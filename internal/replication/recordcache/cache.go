@@ -1,0 +1,221 @@
+// Package recordcache holds the content of leased caches: parts of shards' records, in memory.
+//
+// Within its covered key intervals, a Cache equals its shard at the cache's log index, and a covered key without a record
+// is absent. A Fill adds intervals, Effects advance the index, and a Pool evicts. Whether a cache may answer a read is
+// decided by its lease, outside this package.
+package recordcache
+
+import (
+	"bytes"
+	"container/list"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"sunkv/internal/platform/mono"
+)
+
+const (
+	// effectRetention and maxRecentEffectBytes bound the effects that a cache keeps for fills that are behind it.
+	effectRetention      = 3 * time.Second
+	maxRecentEffectBytes = 2 << 20
+	// maxPendingFillBytes bounds the fills that are ahead of a cache.
+	maxPendingFillBytes = 2 << 20
+	// bufferOverheadBytes estimates the memory of a recentEffects or a pendingFill, without its data.
+	bufferOverheadBytes = 64
+)
+
+// recentEffects lead to index from the index of their predecessor.
+type recentEffects struct {
+	index     uint64
+	appliedAt mono.Time
+	effects   Effects
+}
+
+type pendingFill struct {
+	index uint64
+	fill  Fill
+}
+
+// Cache is a part of one shard's records. NewReader may be called from any goroutine, and the other methods only from
+// that of the Pool. All indexes must belong to one history of the shard: after a recovery, create another Cache.
+type Cache struct {
+	pool *Pool
+	// element is the cache's entry in pool.caches, or nil after Close.
+	element        *list.Element
+	published      atomic.Pointer[view]
+	tree           pageTree
+	shardID, index uint64
+	// recent holds all effects after recentBaseIndex.
+	recent                    []recentEffects
+	recentBaseIndex           uint64
+	pending                   []pendingFill
+	recentBytes, pendingBytes int
+	// chargedBytes is the cache's part of pool.sizeBytes.
+	chargedBytes int
+}
+
+// NewReader returns a Reader of the current content. The caller must release it.
+func (c *Cache) NewReader() *Reader { return newReader(c.published.Load()) }
+
+// Index returns the log index of the content.
+func (c *Cache) Index() uint64 { return c.index }
+
+// SizeBytes returns the memory that c uses.
+func (c *Cache) SizeBytes() int { return c.tree.sizeBytes + c.recentBytes + c.pendingBytes }
+
+// Apply advances c to index. effects are those of all entries after c.Index() up to index, and are copied. After an error,
+// c is empty at index.
+func (c *Cache) Apply(index uint64, effects Effects) error {
+	if c.element == nil {
+		return nil
+	}
+	if len(effects) > 0 {
+		c.recent = append(c.recent, recentEffects{index, c.pool.clock.Now(), bytes.Clone(effects)})
+		c.recentBytes += len(effects) + bufferOverheadBytes
+	}
+	return c.advanceTo(index, effects)
+}
+
+// Resume advances c to index, where a new subscription starts. changes holds the state at index of every record that was
+// written or deleted after c.Index(). After an error, c is empty at index.
+func (c *Cache) Resume(index uint64, changes Effects) error {
+	if c.element == nil {
+		return nil
+	}
+	c.clearRecent(index)
+	return c.advanceTo(index, changes)
+}
+
+func (c *Cache) advanceTo(index uint64, effects Effects) error {
+	defer c.finishUpdate()
+	entries, err := effects.appendEntries(c.pool.takeEntries())
+	if err == nil && index < c.index {
+		err = fmt.Errorf("the cache is already at index %d", c.index)
+	}
+	if c.index = index; err != nil {
+		c.clearContent()
+		return fmt.Errorf("apply effects up to index %d to the cache of shard %x: %w", index, c.shardID, err)
+	}
+	c.tree.mergeOverlay(sortKeepingLast(entries), overlayEffects, false, &c.pool.scratch)
+	c.pool.recycleEntries(entries)
+	c.pending = slices.DeleteFunc(c.pending, func(waiting pendingFill) bool {
+		if waiting.index > index {
+			return false
+		}
+		entries, _ := waiting.fill.appendEntries(c.pool.takeEntries())
+		c.installEntries(waiting.index, entries)
+		c.pool.recycleEntries(entries)
+		c.pendingBytes -= len(waiting.fill) + bufferOverheadBytes
+		return true
+	})
+	c.trimRecent()
+	return nil
+}
+
+// Install adds fill, which was recorded at index, and is copied. A fill that is ahead of c waits for its effects. One that
+// is behind is rolled forward, or discarded if c no longer has the effects.
+func (c *Cache) Install(index uint64, fill Fill) error {
+	if c.element == nil {
+		return nil
+	}
+	entries, err := fill.appendEntries(c.pool.takeEntries())
+	switch {
+	case err != nil:
+		return fmt.Errorf("install a fill of index %d in the cache of shard %x: %w", index, c.shardID, err)
+	case index <= c.index:
+		c.installEntries(index, entries)
+	case c.pendingBytes+len(fill) <= maxPendingFillBytes:
+		c.pending = append(c.pending, pendingFill{index, bytes.Clone(fill)})
+		c.pendingBytes += len(fill) + bufferOverheadBytes
+	default:
+		c.pool.statistics.DiscardedFillCount++
+	}
+	c.pool.recycleEntries(entries)
+	c.finishUpdate()
+	return nil
+}
+
+// installEntries adds the entries of a fill whose index is not above that of c.
+func (c *Cache) installEntries(index uint64, entries []entry) {
+	if index < c.recentBaseIndex {
+		c.pool.statistics.DiscardedFillCount++
+		return
+	}
+	c.pool.statistics.InstalledFillCount++
+	c.tree.mergeOverlay(c.rollForward(index, entries), overlayFill, false, &c.pool.scratch)
+}
+
+// rollForward returns the entries of a fill of index as of c.index. Effects that the fill already has are harmless,
+// because each key ends with its last effect.
+func (c *Cache) rollForward(index uint64, entries []entry) []entry {
+	start := len(c.recent)
+	for start > 0 && c.recent[start-1].index > index {
+		start--
+	}
+	var changes []entry
+	for _, batch := range c.recent[start:] {
+		for rest := []byte(batch.effects); len(rest) > 0; {
+			var effect entry
+			if rest, _ = effect.decodeFrom(rest); isKeyCovered(entries, effect.key) {
+				changes = append(changes, effect)
+			}
+		}
+	}
+	if len(changes) == 0 {
+		return entries
+	}
+	return appendMerged(make([]entry, 0, len(entries)+len(changes)), entries, 0, sortKeepingLast(changes), overlayEffects)
+}
+
+func isKeyCovered(entries []entry, key []byte) bool {
+	index := countBelow(entries, key)
+	if index < len(entries) && bytes.Equal(entries[index].key, key) {
+		return entries[index].flags&flagCovered != 0
+	}
+	return index > 0 && entries[index-1].flags&flagGapCovered != 0
+}
+
+func (c *Cache) trimRecent() {
+	now := c.pool.clock.Now()
+	for len(c.recent) > 0 && (c.recentBytes > maxRecentEffectBytes || now.Sub(c.recent[0].appliedAt) > effectRetention) {
+		c.recentBaseIndex, c.recentBytes = c.recent[0].index, c.recentBytes-len(c.recent[0].effects)-bufferOverheadBytes
+		c.recent[0], c.recent = recentEffects{}, c.recent[1:]
+	}
+}
+
+func (c *Cache) clearRecent(baseIndex uint64) {
+	c.recent, c.recentBytes, c.recentBaseIndex = nil, 0, baseIndex
+}
+
+func (c *Cache) clearBuffers() {
+	c.clearRecent(c.index)
+	c.pending, c.pendingBytes = nil, 0
+}
+
+func (c *Cache) clearContent() {
+	c.tree = newPageTree()
+	c.clearBuffers()
+}
+
+// Close erases c. New readers miss on every key, and later updates have no effect.
+func (c *Cache) Close() {
+	if c.element != nil {
+		c.clearContent()
+		c.publishView()
+		c.pool.removeCache(c)
+	}
+}
+
+func (c *Cache) publishView() {
+	c.published.Store(&view{tree: pageTree{pages: c.tree.pages.Clone()}, shardID: c.shardID, index: c.index})
+	c.pool.sizeBytes += c.SizeBytes() - c.chargedBytes
+	c.chargedBytes = c.SizeBytes()
+}
+
+func (c *Cache) finishUpdate() {
+	addedBytes := c.SizeBytes() - c.chargedBytes
+	c.publishView()
+	c.pool.evictExcess(addedBytes)
+}

@@ -1,0 +1,33 @@
+package recordcache
+
+// MaxEffectValueBytes is the largest value that Effects carry. A put of a larger one uncovers its key.
+const MaxEffectValueBytes = 16 << 10
+
+// Effects is the wire format of puts and deletions of records, in the order in which they happened. The concatenation of
+// two is valid.
+type Effects []byte
+
+// AppendPut appends a put of key, whose arguments it copies.
+func (e Effects) AppendPut(key, value []byte) Effects {
+	if len(value) > MaxEffectValueBytes {
+		return appendEntry(e, entry{key: key})
+	}
+	return appendEntry(e, entry{key: key, value: value, flags: recordFlags})
+}
+
+// AppendDelete appends a deletion of key.
+func (e Effects) AppendDelete(key []byte) Effects {
+	return appendEntry(e, entry{key: key, flags: flagCovered})
+}
+
+// appendEntries appends one entry per effect.
+func (e Effects) appendEntries(entries []entry) ([]entry, error) {
+	start := len(entries)
+	entries, err := appendDecoded(entries, e)
+	for _, effect := range entries[start:] {
+		if effect.flags&flagGapCovered != 0 {
+			return entries, ErrMalformed
+		}
+	}
+	return entries, err
+}

@@ -1,0 +1,30 @@
+package recordcache
+
+import "bytes"
+
+// Fill is the wire format of key intervals of a shard, with their records. A Recorder produces it.
+type Fill []byte
+
+// appendEntries appends the sorted entries of f.
+func (f Fill) appendEntries(entries []entry) ([]entry, error) {
+	start := len(entries)
+	entries, err := appendDecoded(entries, f)
+	for index := start + 1; index < len(entries); index++ {
+		if bytes.Compare(entries[index-1].key, entries[index].key) >= 0 {
+			return entries, ErrMalformed
+		}
+	}
+	return entries, err
+}
+
+// NewReader returns a Reader of f alone, on which the receiver of a fill can repeat the read that produced it. It may be
+// called from any goroutine.
+func (f Fill) NewReader(shardID uint64) (*Reader, error) {
+	entries, err := f.appendEntries(nil)
+	if err != nil {
+		return nil, err
+	}
+	content := &view{tree: newPageTree(), shardID: shardID}
+	content.tree.mergeOverlay(entries, overlayFill, false, &mergeScratch{})
+	return newReader(content), nil
+}

@@ -1,0 +1,118 @@
+package recordcache
+
+import (
+	"container/list"
+
+	"sunkv/internal/platform/mono"
+)
+
+const (
+	// maxSparedPageCount bounds the referenced pages that one eviction passes. It evicts later ones regardless.
+	maxSparedPageCount = 2048
+	// maxShrinkBytes bounds what one eviction frees beyond the growth that caused it, after the limit was lowered.
+	maxShrinkBytes = 4 << 20
+)
+
+// Statistics describes a Pool. The counts of fills and EvictedBytes only increase.
+type Statistics struct {
+	CacheCount, SizeBytes, LimitBytes                    int
+	InstalledFillCount, DiscardedFillCount, EvictedBytes uint64
+}
+
+// Pool holds the caches of a node to one memory limit, by CLOCK eviction over all their pages. It belongs to one goroutine.
+type Pool struct {
+	clock                 mono.Clock
+	sizeBytes, limitBytes int
+	// Eviction continues in the first of caches, at the first page from handKey.
+	caches     list.List
+	handKey    []byte
+	statistics Statistics
+	scratch    mergeScratch
+	entries    []entry
+}
+
+// NewPool returns a Pool without caches.
+func NewPool(clock mono.Clock, limitBytes int) *Pool {
+	return &Pool{clock: clock, limitBytes: limitBytes}
+}
+
+// NewCache returns an empty cache of a shard at a log index. The caller must close it.
+func (p *Pool) NewCache(shardID, index uint64) *Cache {
+	created := &Cache{pool: p, tree: newPageTree(), shardID: shardID, index: index, recentBaseIndex: index}
+	created.element = p.caches.PushBack(created)
+	created.publishView()
+	return created
+}
+
+// SetLimit replaces the memory limit. A large excess is evicted over several later updates.
+func (p *Pool) SetLimit(limitBytes int) {
+	p.limitBytes = limitBytes
+	p.evictExcess(0)
+}
+
+// Statistics returns the current statistics.
+func (p *Pool) Statistics() Statistics {
+	p.statistics.CacheCount, p.statistics.SizeBytes, p.statistics.LimitBytes = p.caches.Len(), p.sizeBytes, p.limitBytes
+	return p.statistics
+}
+
+func (p *Pool) removeCache(removed *Cache) {
+	if p.caches.Front() == removed.element {
+		p.handKey = p.handKey[:0]
+	}
+	p.caches.Remove(removed.element)
+	removed.element = nil
+}
+
+// takeEntries returns an empty buffer, which recycleEntries can return to p.
+func (p *Pool) takeEntries() (entries []entry) {
+	entries, p.entries = p.entries, nil
+	return entries
+}
+
+func (p *Pool) recycleEntries(entries []entry) {
+	clear(entries)
+	p.entries = entries[:0]
+}
+
+// evictExcess follows an update that has added addedBytes.
+func (p *Pool) evictExcess(addedBytes int) {
+	targetBytes := max(p.limitBytes, p.sizeBytes-max(addedBytes, 0)-maxShrinkBytes, 0)
+	for sparedCount := 0; p.sizeBytes > targetBytes; {
+		victim := p.caches.Front().Value.(*Cache)
+		formerBytes := victim.SizeBytes()
+		keptBytes := formerBytes - (p.sizeBytes - targetBytes)
+		for victim.trimRecent(); victim.SizeBytes() > keptBytes; {
+			current, found := p.advanceHand(victim)
+			if !found {
+				if sparedCount++; sparedCount > maxSparedPageCount {
+					victim.clearBuffers()
+				}
+				break
+			}
+			if sparedCount < maxSparedPageCount && current.referenceFlag().Swap(0) != 0 {
+				sparedCount++
+			} else {
+				victim.tree.evictPage(current)
+			}
+		}
+		if formerBytes > 0 {
+			p.statistics.EvictedBytes += uint64(formerBytes - victim.SizeBytes())
+			victim.publishView()
+		}
+	}
+}
+
+// advanceHand returns the next page of victim, which is the first cache. After its last page, it makes victim the last cache.
+func (p *Pool) advanceHand(victim *Cache) (current page, found bool) {
+	victim.tree.pages.AscendGreaterOrEqual(newPivot(p.handKey), func(candidate page) bool {
+		current, found = candidate, true
+		return false
+	})
+	if p.handKey = p.handKey[:0]; found {
+		p.handKey = append(append(p.handKey, current.firstKey...), 0)
+	} else {
+		p.caches.MoveToBack(victim.element)
+	}
+	return current, found
+}
