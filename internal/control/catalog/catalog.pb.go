@@ -32,7 +32,9 @@ type Record struct {
 	// regions of its dropped shard, if it had one.
 	Placeholder []byte `protobuf:"bytes,3,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
 	// The name has no shard yet, and only a restore may create one.
-	IsReserved    bool `protobuf:"varint,4,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
+	IsReserved bool `protobuf:"varint,4,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
+	// The changes since value, one per version. The last one leads to version.
+	Differences   [][]byte `protobuf:"bytes,5,rep,name=differences,proto3" json:"differences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,10 +97,18 @@ func (x *Record) GetIsReserved() bool {
 	return false
 }
 
+func (x *Record) GetDifferences() [][]byte {
+	if x != nil {
+		return x.Differences
+	}
+	return nil
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// For a write: replaces the stored record if that has a lower version.
+	// For a write: replaces the stored record if that has a lower version. One with differences extends the stored
+	// record, if they begin at its version.
 	Record *Record `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	// For a read: if not 0, lists up to this many records from key on, instead of reading key.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -123,8 +133,10 @@ type Request struct {
 	ReadsLastKey bool `protobuf:"varint,13,opt,name=reads_last_key,json=readsLastKey,proto3" json:"reads_last_key,omitempty"`
 	// With lists_creations: omits the creations before this index.
 	FirstCreationIndex uint64 `protobuf:"varint,14,opt,name=first_creation_index,json=firstCreationIndex,proto3" json:"first_creation_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If not 0, the result omits the value and the differences up to this version of the record.
+	KnownVersion  uint64 `protobuf:"varint,15,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -251,6 +263,13 @@ func (x *Request) GetReadsLastKey() bool {
 func (x *Request) GetFirstCreationIndex() uint64 {
 	if x != nil {
 		return x.FirstCreationIndex
+	}
+	return 0
+}
+
+func (x *Request) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
 	}
 	return 0
 }
@@ -431,13 +450,14 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\rsunkv.catalog\"{\n" +
+	"&internal/control/catalog/catalog.proto\x12\rsunkv.catalog\"\x9d\x01\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12 \n" +
 	"\vplaceholder\x18\x03 \x01(\fR\vplaceholder\x12\x1f\n" +
 	"\vis_reserved\x18\x04 \x01(\bR\n" +
-	"isReserved\"\xfb\x03\n" +
+	"isReserved\x12 \n" +
+	"\vdifferences\x18\x05 \x03(\fR\vdifferences\"\xa0\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x15.sunkv.catalog.RecordR\x06record\x12\x14\n" +
@@ -456,7 +476,8 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x11is_reconciliation\x18\v \x01(\bR\x10isReconciliation\x12\x1b\n" +
 	"\tis_append\x18\f \x01(\bR\bisAppend\x12$\n" +
 	"\x0ereads_last_key\x18\r \x01(\bR\freadsLastKey\x120\n" +
-	"\x14first_creation_index\x18\x0e \x01(\x04R\x12firstCreationIndex\"\xbe\x01\n" +
+	"\x14first_creation_index\x18\x0e \x01(\x04R\x12firstCreationIndex\x12#\n" +
+	"\rknown_version\x18\x0f \x01(\x04R\fknownVersion\"\xbe\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.sunkv.catalog.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +

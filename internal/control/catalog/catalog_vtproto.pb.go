@@ -37,6 +37,15 @@ func (m *Record) CloneVT() *Record {
 		copy(tmpBytes, rhs)
 		r.Placeholder = tmpBytes
 	}
+	if rhs := m.Differences; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Differences = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -65,6 +74,7 @@ func (m *Request) CloneVT() *Request {
 	r.IsAppend = m.IsAppend
 	r.ReadsLastKey = m.ReadsLastKey
 	r.FirstCreationIndex = m.FirstCreationIndex
+	r.KnownVersion = m.KnownVersion
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -201,6 +211,15 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Differences) > 0 {
+		for iNdEx := len(m.Differences) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Differences[iNdEx])
+			copy(dAtA[i:], m.Differences[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Differences[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.IsReserved {
 		i--
 		if m.IsReserved {
@@ -262,6 +281,11 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnownVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownVersion))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.FirstCreationIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstCreationIndex))
@@ -573,6 +597,12 @@ func (m *Record) SizeVT() (n int) {
 	if m.IsReserved {
 		n += 2
 	}
+	if len(m.Differences) > 0 {
+		for _, b := range m.Differences {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -629,6 +659,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.FirstCreationIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstCreationIndex))
+	}
+	if m.KnownVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -832,6 +865,38 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReserved = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Differences", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Differences = append(m.Differences, make([]byte, postIndex-iNdEx))
+			copy(m.Differences[len(m.Differences)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1187,6 +1252,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstCreationIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownVersion", wireType)
+			}
+			m.KnownVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -45,15 +45,15 @@ func (m *Machine) Apply(txn kv.Txn, payload []byte) []byte {
 	if request.IsCreation && request.TermEpoch != 0 {
 		raiseIncarnation(request.Record, record, request.TermEpoch)
 	}
-	if record.Version < request.Record.Version {
-		updateReservedCount(txn, record.IsReserved, request.Record.IsReserved)
-		record = request.Record
+	if merged := mergeRecord(record, request.Record); merged != nil {
+		updateReservedCount(txn, record.IsReserved, merged.IsReserved)
+		record = merged
 		txn.Put(request.Key, peer.Marshal(record))
 		if request.IsCreation {
 			txn.Put(encodeCreationKey(txn.Index()), request.Key)
 		}
 	}
-	return peer.Marshal(&Result{Records: []*Record{record}})
+	return peer.Marshal(&Result{Records: []*Record{omitKnownVersions(record, request.KnownVersion)}})
 }
 
 // FindMinVersion implements kv.VersionChecker.
@@ -130,7 +130,7 @@ func readKey(reader kv.Reader, request *Request) []byte {
 	if len(record.Value) == 0 && isUnreconciled(reader, request) {
 		return encodeRefusal()
 	}
-	return peer.Marshal(&Result{Records: []*Record{record}})
+	return peer.Marshal(&Result{Records: []*Record{omitKnownVersions(record, request.KnownVersion)}})
 }
 
 // PlanMaintenance is never called, because Apply sets no maintenance timestamp.

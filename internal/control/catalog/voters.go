@@ -63,8 +63,12 @@ func chooseVoters(clusterView topology.Topology, slot uint16, homeRegion string,
 		isLive := func(node topology.Node) bool {
 			return node.Region == region && clusterView.Health(node.ID) == topology.Live
 		}
-		if index := slices.IndexFunc(nodes, isLive); index >= 0 {
-			live = append(live, nodes[index])
+		candidates := nodes
+		if clusterView.SlotOwner(region, slot) == 0 {
+			candidates = substitutes // The first node of a returning region must not get every new shard.
+		}
+		if index := slices.IndexFunc(candidates, isLive); index >= 0 {
+			live = append(live, candidates[index])
 		} else if nodes[0].ID != 0 {
 			failed = append(failed, nodes[0])
 		}

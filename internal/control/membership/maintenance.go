@@ -42,16 +42,17 @@ func (s *Service) maintainState() {
 	if edit == nil && isLeader {
 		edit = s.planLocations()
 	}
-	if edit == nil {
-		edit = s.planReactivation()
-	}
 	if edit != nil {
-		s.submitMaintenance(edit)
+		m.isWaiting = true
+		s.submitUpdate(edit, s.finishMaintenance)
+	} else if s.self.Status == clusterstate.Status_STATUS_LOST && s.reachesMostRegions() {
+		m.isWaiting = true
+		s.SubmitEdit(s.layout.State.NewEdit(s.config.Self.ID, &clusterstate.Edit_HasReturned{HasReturned: true}), s.finishMaintenance)
 	} else if s.isDrainCheckDue() {
 		s.startDrainCheck()
 	} else if isLeader && now >= m.nextRefresh {
 		m.isWaiting, m.nextRefresh = true, now.Add(refreshInterval)
-		s.config.Store.Get(topology.ClusterShardName, catalog.StateKey, now.Add(catalogTimeout), func(record *catalog.Record, err error) {
+		s.config.Store.GetChanges(topology.ClusterShardName, catalog.StateKey, s.layout.State.Version, now.Add(catalogTimeout), func(record *catalog.Record, err error) {
 			m.isWaiting = false
 			if err := s.adoptRecord(record, err); err != nil {
 				s.config.Logger.Debug("cannot read the cluster state", "error", err)
@@ -96,23 +97,9 @@ func (s *Service) listDueNodes() []topology.NodeID {
 	return due
 }
 
-func (s *Service) submitMaintenance(edit func(*clusterstate.Editor) error) {
-	s.maintenance.isWaiting = true
-	s.submitUpdate(edit, func(err error) {
-		if s.maintenance.isWaiting = false; err != nil {
-			s.config.Logger.Warn("cannot update the cluster state", "error", err)
-		}
-	})
-}
-
-// planReactivation returns nil unless this node is lost, and can become active again.
-func (s *Service) planReactivation() func(*clusterstate.Editor) error {
-	if s.self.Status != clusterstate.Status_STATUS_LOST || !s.reachesMostRegions() {
-		return nil
-	}
-	return func(e *clusterstate.Editor) error {
-		e.ChangeStatus(s.config.Self.ID, clusterstate.Status_STATUS_LOST, clusterstate.Status_STATUS_ACTIVE)
-		return nil
+func (s *Service) finishMaintenance(err error) {
+	if s.maintenance.isWaiting = false; err != nil {
+		s.config.Logger.Warn("cannot update the cluster state", "error", err)
 	}
 }
 
@@ -139,13 +126,8 @@ func (s *Service) startDrainCheck() {
 			m.nextDrainCheck = s.config.Loop.Now().Add(releaseCheckInterval)
 			return
 		}
-		s.submitMaintenance(func(e *clusterstate.Editor) error {
-			if e.Next.FindMember(self.NodeID()).Version == self.Version {
-				e.EditMember(self.NodeID()).EarlierSlots = nil
-				e.ChangeStatus(self.NodeID(), clusterstate.Status_STATUS_DRAINING, clusterstate.Status_STATUS_REMOVED)
-			}
-			return nil
-		})
+		m.isWaiting = true
+		s.SubmitEdit(s.layout.State.NewEdit(self.NodeID(), &clusterstate.Edit_IsDrained{IsDrained: true}), s.finishMaintenance)
 	})
 }
 

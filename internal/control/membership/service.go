@@ -1,7 +1,7 @@
 // Package membership maintains a node's view of the cluster: members, slot map, settings, health and round trips.
 //
-// Members and settings are one versioned record in the catalog. A node changes it by compare-and-set, and neighbors
-// gossip each new version. Every node stores a copy, so it can restart and serve while the catalog is unavailable.
+// Members and settings are one versioned record in the catalog. It changes by compare-and-set, mostly at the leader of
+// the cluster shard, and neighbors gossip each new version. Every node stores a copy, so it can restart and serve while the catalog is unavailable.
 package membership
 
 import (
@@ -58,6 +58,8 @@ type Config struct {
 	RecordShardCount int
 	// InitialVersion is the cluster version if this node initializes the cluster.
 	InitialVersion version.Number
+	// ResolveLeader finds the leader of the cluster shard, in a cache unless forceRefresh is set.
+	ResolveLeader func(forceRefresh bool, done func(topology.NodeID, error))
 	// Abandon gives up the node id. It is called if this disk belongs to a superseded one.
 	Abandon func(cause error)
 	// OrphanReplicas takes the replicas of a removed node out of service, and returns how many are not deleted yet.
@@ -90,6 +92,7 @@ type Service struct {
 
 	gossip      *gossip.Service
 	bootstrap   *bootstrap.Service
+	editMethod  *peer.Method
 	updates     updates
 	maintenance maintenance
 }
@@ -117,12 +120,13 @@ func New(config Config) (*Service, error) {
 	s.bootstrap, err = bootstrap.New(bootstrap.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Gossip: s.gossip, Self: config.Self, BootID: config.BootID,
 		JoinAddresses: config.JoinAddresses, RecordShardCount: config.RecordShardCount, InitialVersion: config.InitialVersion,
-		AdoptState: s.mergeState, SubmitUpdate: s.submitUpdate, StoreMessage: s.storeMessage, Logger: config.Logger,
+		AdoptState: s.mergeState, SubmitEdit: s.SubmitEdit, StoreMessage: s.storeMessage, Logger: config.Logger,
 		CountOrphans: func() int { return s.host.OrphanCount() }, CountRemainingCopies: func() int { return s.remainingCopyCount },
 	})
 	if err != nil {
 		return nil, err
 	}
+	s.editMethod = peer.NewMethod(config.Loop, peer.NewRelayNetwork(config.Network, s, kindRelayedEdit), kindEdit, s.serveEdit)
 	s.tickTimer = config.Loop.NewTimer(s.tick)
 	s.storedVersion = state.Version
 	s.setLayout(loaded)

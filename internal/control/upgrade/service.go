@@ -28,6 +28,8 @@ type Membership interface {
 	State() *clusterstate.State
 	// SubmitUpdate commits an idempotent edit.
 	SubmitUpdate(edit func(*clusterstate.Editor) error, done func(error))
+	// SubmitEdit commits an edit that many nodes may make at once.
+	SubmitEdit(edit *clusterstate.Edit, done func(error))
 	// ObserveState calls observer after each change of State.
 	ObserveState(observer func())
 }
@@ -140,13 +142,8 @@ func (s *Service) reportVersions(state *clusterstate.State) {
 		return
 	}
 	s.isReporting = true
-	s.config.Membership.SubmitUpdate(func(e *clusterstate.Editor) error {
-		e.Next.ClusterVersion = max(e.Next.ClusterVersion, uint32(s.formatVersion))
-		if e.Next.FindMember(s.config.Self) != nil { // An accepted loss can undo an admission.
-			e.EditMember(s.config.Self).MaxVersion = uint32(s.supported.Max)
-		}
-		return nil
-	}, func(err error) {
+	report := &clusterstate.VersionReport{MaxVersion: uint32(s.supported.Max), FormatVersion: uint32(s.formatVersion)}
+	s.config.Membership.SubmitEdit(state.NewEdit(s.config.Self, &clusterstate.Edit_Versions{Versions: report}), func(err error) {
 		if err != nil {
 			s.config.Logger.Warn("cannot record this binary's version in the cluster state", "error", err)
 		}

@@ -183,7 +183,10 @@ func (s *Services) createMembership() (err error) {
 	s.Membership, err = membership.New(membership.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Store: s.store,
 		Self: config.Self, BootID: config.BootID, JoinAddresses: config.JoinAddresses, RecordShardCount: config.CatalogShardCount,
-		InitialVersion:    config.Versions.Info().Supported.Max,
+		InitialVersion: config.Versions.Info().Supported.Max,
+		ResolveLeader: func(forceRefresh bool, done func(topology.NodeID, error)) {
+			s.Router.Resolve(topology.ClusterShardName, forceRefresh, func(location router.Location, err error) { done(location.Leader, err) })
+		},
 		OnJoin:            func(node topology.NodeID) { s.Catalog.MarkStarting(node) },
 		OnCatalogRecovery: func() { s.Lifecycle.Reconciliation.FenceReplacedSystemShards() },
 		Abandon:           func(cause error) { s.Detector.Abandon(cause) }, Logger: config.Logger,

@@ -204,14 +204,12 @@ func (s *Service) serveJoin(message peer.Message, reply func([]byte)) {
 	case err != nil, s.layout().State.Version == 0, known.IsRetired(), !known.IsUnlisted() && known.ToNode() == node:
 		answer(err)
 	default:
-		edit := func(e *clusterstate.Editor) error {
-			return e.AdmitBoot(node, request.Node.AdmittedBootId, s.config.Gossip.IsAlive)
-		}
+		edit := s.layout().State.NewEdit(node.ID, &clusterstate.Edit_Admission{Admission: request.Node})
 		// The trial keeps a node that is refused on every attempt from writing to the catalog each time.
-		if err := edit(clusterstate.NewEditor(s.layout())); err != nil {
+		if err := clusterstate.NewEditor(s.layout()).Apply(edit, s.config.Gossip.IsAlive); err != nil {
 			answer(err)
 		} else {
-			s.config.SubmitUpdate(edit, answer)
+			s.config.SubmitEdit(edit, answer)
 		}
 	}
 }

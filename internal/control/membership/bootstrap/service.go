@@ -37,8 +37,8 @@ type Config struct {
 	InitialVersion   version.Number
 	// AdoptState takes a committed State, or a difference to one. It ignores nil.
 	AdoptState func(*clusterstate.State)
-	// SubmitUpdate commits an idempotent edit of the State.
-	SubmitUpdate func(edit func(*clusterstate.Editor) error, done func(error))
+	// SubmitEdit commits an edit, and adopts the resulting State.
+	SubmitEdit func(edit *clusterstate.Edit, done func(error))
 	// StoreMessage durably writes a message that nobody modifies afterwards.
 	StoreMessage func(key string, message interface{ MarshalVT() ([]byte, error) }, done func())
 	// CountOrphans returns the number of orphaned replicas on this node.

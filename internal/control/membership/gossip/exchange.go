@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
@@ -21,6 +22,11 @@ const (
 	// A neighbor gets reports in reportBurstCount exchanges in a row, and then once per TickInterval. In a large cluster
 	// under load, some report is always changing.
 	reportBurstCount = 8
+	// A node gets an unrequested difference from most of its neighbors. If its size times the number of nodes exceeds
+	// maxPushedBytes, they therefore announce only the version, and the node requests it from one of them.
+	maxPushedBytes = 100_000
+	// stateRequestInterval is how long a node waits for a requested State before it asks another neighbor.
+	stateRequestInterval = 500 * time.Millisecond
 )
 
 // gossip floods new versions of the State and new reports over the neighbor graph. An exchange is repeated until it is
@@ -34,6 +40,8 @@ type gossip struct {
 	reportOrder []*storedReport
 	// lastChange counts the reports that this node has stored.
 	lastChange uint64
+	// nextStateRequest is in the future while a request for the State is outstanding.
+	nextStateRequest mono.Time
 }
 
 type storedReport struct {
@@ -49,6 +57,8 @@ type neighbor struct {
 	boot uint64
 	// version is the State that the neighbor is known to have, if boot is set.
 	version uint64
+	// announcedVersion is the latest State of this node that the neighbor can request.
+	announcedVersion uint64
 	// acknowledgedChange is the change up to which the neighbor has all reports.
 	acknowledgedChange uint64
 	isCalling          bool
@@ -97,11 +107,29 @@ func (s *Service) spreadGossip() {
 	now := s.config.Loop.Now()
 	for _, n := range s.gossip.neighbors {
 		areReportsDue := n.acknowledgedChange < s.gossip.lastChange && n.reportExchangeCount < reportBurstCount
-		isDue := n.boot == 0 || n.version != s.layout.State.Version || areReportsDue || now.Sub(n.lastExchange) >= s.selectIdleInterval()
+		isDue := n.boot == 0 || s.isStateDue(n) || areReportsDue || now.Sub(n.lastExchange) >= s.selectIdleInterval()
 		if isDue && !n.isCalling {
 			s.exchangeGossip(n)
 		}
 	}
+}
+
+// isStateDue reports whether n must learn of this node's version, or this node must request that of n.
+func (s *Service) isStateDue(n *neighbor) bool {
+	return max(n.version, n.announcedVersion) < s.layout.State.Version || s.mayRequestState(n)
+}
+
+func (s *Service) mayRequestState(n *neighbor) bool {
+	return n.version > s.layout.State.Version && s.config.Loop.Now() >= s.gossip.nextStateRequest
+}
+
+// selectState returns what a node with version lacks, or nil if it must request that. A node without a State has no neighbor to ask.
+func (s *Service) selectState(version uint64, isRequested bool) *clusterstate.State {
+	difference := s.layout.State.Subtract(version)
+	if isRequested || version == 0 || difference.SizeVT()*len(s.layout.Nodes) <= maxPushedBytes {
+		return difference
+	}
+	return nil
 }
 
 func (s *Service) selectIdleInterval() time.Duration {
@@ -117,8 +145,8 @@ func (s *Service) exchangeGossip(n *neighbor) {
 	request := &Gossip{Version: s.layout.State.Version, BootId: uint64(s.config.BootID)}
 	change, boot := n.acknowledgedChange, n.boot
 	if boot != 0 && s.config.Liveness.SilentFor(n.id) == 0 {
-		request.State, request.Reports, change = s.layout.State.Subtract(n.version), s.listReportsFor(n), s.gossip.lastChange
-		if len(request.Reports) == 0 && n.version == request.Version && s.config.Loop.Now().Sub(n.lastExchange) < s.selectIdleInterval() {
+		request.State, request.Reports, change = s.selectState(n.version, false), s.listReportsFor(n), s.gossip.lastChange
+		if len(request.Reports) == 0 && !s.isStateDue(n) && s.config.Loop.Now().Sub(n.lastExchange) < s.selectIdleInterval() {
 			n.acknowledgedChange = change
 			return
 		}
@@ -126,6 +154,10 @@ func (s *Service) exchangeGossip(n *neighbor) {
 	if len(request.Reports) > 0 {
 		n.reportExchangeCount = min(n.reportExchangeCount+1, reportBurstCount)
 	}
+	if request.RequestsState = s.mayRequestState(n); request.RequestsState {
+		s.gossip.nextStateRequest = s.config.Loop.Now().Add(stateRequestInterval)
+	}
+	isAnnouncement := boot != 0 && s.config.Liveness.SilentFor(n.id) == 0 && request.State == nil
 	n.isCalling = true
 	s.gossip.method.Call(n.id, peer.ClassReplication, peer.Marshal(request), gossipTimeout, func(payload []byte, err error) {
 		n.isCalling = false
@@ -135,7 +167,12 @@ func (s *Service) exchangeGossip(n *neighbor) {
 		}
 		n.lastExchange = s.config.Loop.Now()
 		if reply.BootId == boot && n.boot == boot {
-			n.acknowledgedChange = change
+			if n.acknowledgedChange = change; isAnnouncement {
+				n.announcedVersion = request.Version
+			}
+		}
+		if request.RequestsState {
+			s.gossip.nextStateRequest = 0
 		}
 		s.receiveGossip(n.id, &reply)
 		if s.config.Liveness.SilentFor(n.id) == 0 && (reply.Version >= request.Version || request.State == nil) {
@@ -166,7 +203,7 @@ func (s *Service) serveGossip(message peer.Message, reply func([]byte)) {
 	isNewBoot := n != nil && n.boot != request.BootId
 	s.receiveGossip(message.From, &request)
 	state := s.layout.State
-	result := &Gossip{Version: state.Version, State: state.Subtract(request.Version), BootId: uint64(s.config.BootID)}
+	result := &Gossip{Version: state.Version, State: s.selectState(request.Version, request.RequestsState), BootId: uint64(s.config.BootID)}
 	// A lost node is nobody's neighbor until the catalog has recorded its return, and needs the reports to serve.
 	sender := state.FindMember(message.From)
 	isLost := sender != nil && !sender.IsWorking()
@@ -186,10 +223,12 @@ func (s *Service) receiveGossip(from topology.NodeID, received *Gossip) {
 	}
 	if n := s.findNeighbor(from); n != nil {
 		if n.boot != received.BootId {
-			n.boot, n.version, n.acknowledgedChange = received.BootId, 0, 0
+			n.boot, n.version, n.announcedVersion, n.acknowledgedChange = received.BootId, 0, 0, 0
 			s.ScheduleExchange()
 		}
-		n.version = max(n.version, received.Version)
+		if n.version = max(n.version, received.Version); s.mayRequestState(n) {
+			s.ScheduleExchange()
+		}
 	}
 	for _, report := range received.Reports {
 		s.receiveReport(&storedReport{Report: report, source: from, sourceBoot: received.BootId})

@@ -151,10 +151,12 @@ type Gossip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the sender's State.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// Set if the receiver is known to be behind.
-	State         *clusterstate.State `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	Reports       []*Report           `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
-	BootId        uint64              `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// Set if the receiver is known to be behind, unless the difference is large and was not requested.
+	State   *clusterstate.State `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Reports []*Report           `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	BootId  uint64              `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// In a request: the reply must have the state, whatever its size.
+	RequestsState bool `protobuf:"varint,5,opt,name=requests_state,json=requestsState,proto3" json:"requests_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *Gossip) GetBootId() uint64 {
 	return 0
 }
 
+func (x *Gossip) GetRequestsState() bool {
+	if x != nil {
+		return x.RequestsState
+	}
+	return false
+}
+
 var File_internal_control_membership_gossip_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_control_membership_gossip_gossip_proto_rawDesc = "" +
@@ -230,12 +239,13 @@ const file_internal_control_membership_gossip_gossip_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
 	"\fsilent_nodes\x18\x03 \x03(\x06R\vsilentNodes\x128\n" +
 	"\vround_trips\x18\x04 \x03(\v2\x17.sunkv.gossip.RoundTripR\n" +
-	"roundTrips\"\x9c\x01\n" +
+	"roundTrips\"\xc3\x01\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\x05state\x18\x02 \x01(\v2\x19.sunkv.clusterstate.StateR\x05state\x12.\n" +
 	"\areports\x18\x03 \x03(\v2\x14.sunkv.gossip.ReportR\areports\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootIdB*Z(sunkv/internal/control/membership/gossipb\x06proto3"
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12%\n" +
+	"\x0erequests_state\x18\x05 \x01(\bR\rrequestsStateB*Z(sunkv/internal/control/membership/gossipb\x06proto3"
 
 var (
 	file_internal_control_membership_gossip_gossip_proto_rawDescOnce sync.Once

@@ -76,6 +76,7 @@ func (m *Gossip) CloneVT() *Gossip {
 	r := new(Gossip)
 	r.Version = m.Version
 	r.BootId = m.BootId
+	r.RequestsState = m.RequestsState
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterstate.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -241,6 +242,16 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestsState {
+		i--
+		if m.RequestsState {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.BootId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
@@ -358,6 +369,9 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.BootId != 0 {
 		n += 9
+	}
+	if m.RequestsState {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -767,6 +781,26 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsState", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsState = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
