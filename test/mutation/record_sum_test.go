@@ -49,11 +49,8 @@ func init() {
 		{"sum_of_backup", lifecycle + "TestBackupOfADamagedReplicaFailsAndItsRetryReadsAnother", "damage was saved", []patch{
 			{"control/backup/source_reader.go", "r.hasReadAll && r.state.HasRecordSum", "false && r.state.HasRecordSum"},
 		}},
-		{"sum_of_catalog", lifecycle + "TestListingAfterVerifyCatalogOmitsNoShard", servedDamage, []patch{
-			{"control/lifecycle/operator.go", "VerifyMembers(shards[min(1, len(shards)):],", "VerifyMembers(shards[:0],"},
-		}},
-		{"sum_of_leaderless_catalog", lifecycle + "TestVerifyCatalogFailsWithoutALeader", "expected ErrUnavailable", []patch{
-			{"control/backup/member_verification.go", "if err != nil {", "if false {"},
+		{"sum_of_catalog", lifecycle + "TestVerifiedListingOmitsNoShard", servedDamage, []patch{
+			{"control/backup/source_reader.go", "r.hasReadAll && r.state.HasRecordSum", "false && r.state.HasRecordSum"},
 		}},
 		{"sum_of_recovery", lifecycle + "TestRecoveryFindsDamageInARecordThatWasWrittenSince", "for node tokyo-1", []patch{
 			{"control/backup/source_reader.go", "r.hasReadAll && r.state.HasRecordSum", "false && r.state.HasRecordSum"},

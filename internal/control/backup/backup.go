@@ -25,6 +25,11 @@ func (o *Operator) Backup(name string) (*Download, error) {
 	if err := operation.ValidateName(name); err != nil {
 		return nil, err
 	}
+	return o.Export(name)
+}
+
+// Export is Backup for any shard, including a system shard.
+func (o *Operator) Export(name string) (*Download, error) {
 	leader, err := operation.Await(o.caller, func(done func(*leadercommand.CommandReply, error)) {
 		o.service.config.Commands.Run(name, &leadercommand.Command{Action: leadercommand.Command_ACTION_BARRIER}, barrierTimeout, done)
 	})

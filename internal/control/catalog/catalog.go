@@ -128,11 +128,8 @@ func (c *Catalog) List(cursor Cursor, limit int, deadline mono.Time, done func([
 		var configs []*shard.Config
 		for _, record := range result.Records {
 			var config *shard.Config
-			if config, err = decodeConfig(record, err); config != nil {
+			if config, err = decodeListedConfig(record, err); config != nil {
 				configs = append(configs, config)
-			} else if err == nil && record.IsReserved {
-				config, err = unmarshalConfig(record.Placeholder)
-				configs = append(configs, &shard.Config{Name: config.GetName()})
 			}
 		}
 		switch {

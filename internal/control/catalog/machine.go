@@ -103,7 +103,7 @@ func (m *Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byt
 	}
 	result := &Result{}
 	reader.Scan(request.Key, nil, false, func(key, value []byte) bool {
-		if bytes.HasPrefix(key, confirmedIndexKey) || bytes.Equal(key, reservedCountKey) || string(key) == ReconciledKey {
+		if !isNameKey(key) {
 			return true
 		}
 		if len(result.Records) == int(min(request.Limit, MaxPageSize)) {

@@ -43,15 +43,6 @@ func (s *Service) NewOperator(runner operation.Runner) *Operator {
 // ListHeldNames is inventory.Operator.ListHeldNames.
 func (o *Operator) ListHeldNames() (adminapi.HeldShards, error) { return o.inventory.ListHeldNames() }
 
-// VerifyCatalog stops damaged replicas of the catalog from serving, so that a following List omits no shard.
-func (o *Operator) VerifyCatalog() error {
-	return o.caller.RunStep(func(done func(error)) {
-		// The first system shard holds no record of a shard, so a listing does not need its quorum.
-		shards := o.service.config.Membership.SystemShards()
-		o.service.backup.VerifyMembers(shards[min(1, len(shards)):], done)
-	})
-}
-
 // Create creates an empty shard, in the allowed regions of request or else in those of the name's dropped shard. If
 // the shard exists, it must have the requested allowed regions, if request has any.
 func (o *Operator) Create(request adminapi.Residency) error {

@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backup"
 	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/node/services"
@@ -223,14 +224,31 @@ func TestDamagedAndLaggingVotersAreNoQuorumForARecovery(t *testing.T) {
 	f.expectIntactRecovery()
 }
 
-func TestListingAfterVerifyCatalogOmitsNoShard(t *testing.T) {
+// countVerifiedShards returns the length of a verified listing, and retries it once, as a backup does.
+func (f *fixture) countVerifiedShards(operator *lifecycle.Operator) (shardCount int, err error) {
+	for range 2 {
+		shardCount, err = 0, nil
+		for cursor := (&catalog.Cursor{}); cursor != nil; {
+			var shards []*shard.Config
+			shards, cursor, err = operator.ListVerified(*cursor)
+			shardCount += len(shards)
+		}
+		if err == nil {
+			break
+		}
+		f.RunFor(3 * time.Second)
+	}
+	return shardCount, err
+}
+
+func TestVerifiedListingOmitsNoShard(t *testing.T) {
 	for _, region := range catalogRegions {
 		t.Run(region, func(t *testing.T) {
 			const name = "tenant"
 			f := newFixture(t, virtualcluster.Options{})
 			f.createOutlyingShard(name)
 			f.RunFor(3 * time.Second)
-			node, operator := f.Node(region), f.newOperator(region)
+			node := f.Node(region)
 			batch := node.Engine.NewBatch()
 			for _, config := range node.Membership.SystemShards() {
 				f.requireSuccess(storage.ScanRecords(node.Engine, config.Id, nil, func(key []byte, _ storage.Record) bool {
@@ -241,27 +259,23 @@ func TestListingAfterVerifyCatalogOmitsNoShard(t *testing.T) {
 				}))
 			}
 			f.requireSuccess(batch.Commit(true))
-			f.requireSuccess(operator.VerifyCatalog())
-			shardCount := 0
-			for cursor := (&catalog.Cursor{}); cursor != nil; {
-				shards, next, err := operator.List(*cursor)
-				f.requireSuccess(err)
-				shardCount, cursor = shardCount+len(shards), next
-			}
-			if shardCount != 1 {
+			shardCount, err := f.countVerifiedShards(f.newOperator(region))
+			if f.requireSuccess(err); shardCount != 1 {
 				t.Errorf("damage was served: %d shards are listed, expected 1", shardCount)
 			}
 		})
 	}
 }
 
-func TestVerifyCatalogFailsWithoutALeader(t *testing.T) {
+func TestVerifiedListingFailsWithoutALeader(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	operator := f.newOperator(catalogRegions[0])
-	f.Kill(f.Node(catalogRegions[1]), f.Node(catalogRegions[2]))
+	for _, region := range catalogRegions[1:] {
+		f.Kill(f.Node(region))
+	}
 	f.RunFor(5 * time.Second)
-	if err := operator.VerifyCatalog(); !errors.Is(err, kv.ErrUnavailable) {
-		t.Fatalf("VerifyCatalog returned %v, expected ErrUnavailable", err)
+	if _, err := f.countVerifiedShards(operator); !errors.Is(err, kv.ErrUnavailable) {
+		t.Fatalf("ListVerified returned %v, expected ErrUnavailable", err)
 	}
 }
 

@@ -132,12 +132,12 @@ func listShards(operator *lifecycle.Operator, request *http.Request) (any, error
 		if encoded, err := base64.RawURLEncoding.DecodeString(text); err != nil || json.Unmarshal(encoded, &cursor) != nil {
 			return nil, adminapi.Errorf(http.StatusBadRequest, "cursor is %.200q: expected the next_cursor of a page", text)
 		}
-	} else if request.URL.Query().Get("verify") == "true" {
-		if err := operator.VerifyCatalog(); err != nil {
-			return nil, err
-		}
 	}
-	configs, next, err := operator.List(cursor)
+	listPage := operator.List
+	if request.URL.Query().Get("verify") == "true" {
+		listPage = operator.ListVerified
+	}
+	configs, next, err := listPage(cursor)
 	if err != nil {
 		return nil, err
 	}
