@@ -29,6 +29,8 @@ type Settings struct {
 	// AllowSharedWatch lets ioredis and node-redis use WATCH, so that existing programs run unchanged. It is off because they
 	// lose a WATCH at each reconnect. Turn it on only if a lost update is acceptable: see journal/client-contract.md.
 	AllowSharedWatch bool `json:"allow_shared_watch"`
+	// PauseBalancing keeps slots from moving for disk use, space or load. They still move when nodes join, leave or fail.
+	PauseBalancing bool `json:"pause_balancing"`
 	// ScenarioClock compresses time for forecast and placement. Its zero value is real time.
 	ScenarioClock ScenarioClock `json:"scenario_clock"`
 }

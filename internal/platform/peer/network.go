@@ -64,6 +64,7 @@ const (
 	KindBaseReadiness
 	KindBasePubSub
 	KindBaseUpgrade
+	KindBaseBalancing
 )
 
 // MaxPayloadBytes limits one message. A restore sends a record whole, and one of data format 3 can have 28 MiB.
