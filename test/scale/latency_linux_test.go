@@ -147,7 +147,7 @@ func (r *latencyRun) sampleServer(start time.Time, window time.Duration) (sample
 	for elapsed := time.Duration(0); elapsed <= window && err == nil; elapsed += time.Second {
 		time.Sleep(time.Until(start.Add(elapsed)))
 		var sample metrics
-		sample, err = readNodeMetrics(r.Context(), r.cluster.NewAdminClient(r.server), false)
+		sample, err = processcluster.ReadMetrics(r.Context(), r.cluster.NewAdminClient(r.server), false)
 		samples = append(samples, sample)
 	}
 	return samples, err

@@ -2,15 +2,11 @@
 package scale
 
 import (
-	"context"
 	"flag"
 	"fmt"
-	"io"
-	"net/http"
 	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -46,39 +42,7 @@ const (
 
 func TestMain(m *testing.M) { processcluster.Main(m) }
 
-// metrics holds the Prometheus series of one node. A name without labels stands for the sum of its series, and
-// NAME/VALUE for the sum of those whose first label has that value.
-type metrics map[string]float64
-
-func readNodeMetrics(ctx context.Context, admin *adminapi.Client, collectGarbage bool) (metrics, error) {
-	paths := []string{"/metrics"}
-	if collectGarbage {
-		paths = []string{"/debug/pprof/heap?gc=1", "/metrics"}
-	}
-	var body []byte
-	for _, path := range paths {
-		stream, err := admin.Stream(ctx, http.MethodGet, path, "", nil)
-		if err == nil {
-			body, err = io.ReadAll(stream)
-			stream.Close()
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	sums := metrics{"time": float64(time.Now().UnixMilli()) / 1000}
-	for line := range strings.Lines(string(body)) {
-		series, text, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if value, err := strconv.ParseFloat(text, 64); err == nil {
-			name, labels, _ := strings.Cut(series, "{")
-			sums[name] += value
-			if parts := strings.Split(labels, `"`); len(parts) > 1 {
-				sums[name+"/"+parts[1]] += value
-			}
-		}
-	}
-	return sums, nil
-}
+type metrics = processcluster.Metrics
 
 // readMetrics returns the metrics of each node. With collectGarbage, each node collects first.
 func readMetrics(b *testing.B, cluster *devcluster.Cluster, collectGarbage bool) []metrics {
@@ -88,7 +52,7 @@ func readMetrics(b *testing.B, cluster *devcluster.Cluster, collectGarbage bool)
 	group.SetLimit(creatorCount)
 	for index, node := range nodes {
 		group.Go(func() (err error) {
-			samples[index], err = readNodeMetrics(b.Context(), cluster.NewAdminClient(node), collectGarbage)
+			samples[index], err = processcluster.ReadMetrics(b.Context(), cluster.NewAdminClient(node), collectGarbage)
 			return err
 		})
 	}

@@ -43,7 +43,9 @@ func (c *Cluster) initialize(ctx context.Context) error {
 		return err
 	}
 	err = c.retryUntilSuccess(ctx, "store the settings", func(ctx context.Context) error {
-		settings["regional_addresses"] = c.listActiveRegionalAddresses()
+		if len(c.RegionalAddresses()) > 0 {
+			settings["regional_addresses"] = c.listActiveRegionalAddresses()
+		}
 		return c.newAnyAdminClient().Patch(ctx, "/v1/settings", settings, nil)
 	})
 	if err != nil {

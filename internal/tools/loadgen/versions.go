@@ -38,15 +38,30 @@ type KeyVersions struct{ sent, acknowledged atomic.Uint32 }
 
 // TryWrite calls write with the next version, unless the last write has not succeeded.
 func (v *KeyVersions) TryWrite(write func(version uint32) error) (isSent bool, err error) {
-	version := v.acknowledged.Load() + 1
-	if !v.sent.CompareAndSwap(version-1, version) {
+	version, ok := v.TryStartWrite()
+	if !ok {
 		return false, nil
 	}
 	if err = write(version); err == nil {
-		v.acknowledged.Store(version)
+		v.AcknowledgeWrite(version)
 	}
 	return true, err
 }
+
+// TryStartWrite returns the next version, unless the last write has not succeeded.
+func (v *KeyVersions) TryStartWrite() (version uint32, ok bool) {
+	version = v.acknowledged.Load() + 1
+	return version, v.sent.CompareAndSwap(version-1, version)
+}
+
+// AcknowledgeWrite records the success of the write of version.
+func (v *KeyVersions) AcknowledgeWrite(version uint32) { v.acknowledged.Store(version) }
+
+// Acknowledged returns the lowest version that a read which starts now may return.
+func (v *KeyVersions) Acknowledged() uint32 { return v.acknowledged.Load() }
+
+// Sent returns the highest version that a read which has ended may have returned.
+func (v *KeyVersions) Sent() uint32 { return v.sent.Load() }
 
 // IsWriteInFlight reports whether the last write has not succeeded.
 func (v *KeyVersions) IsWriteInFlight() bool { return v.acknowledged.Load() < v.sent.Load() }
