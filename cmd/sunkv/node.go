@@ -55,6 +55,7 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 	hostName, _ := os.Hostname() // Without one, validation asks for --name.
 	flags := command.Flags()
 	flags.StringVar(&config.Region, "region", "", "`name` of this node's region (required)")
+	flags.StringVar(&config.Zone, "zone", "", "`name` of this node's failure domain within its region, such as an availability zone or a rack")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of this node's data (required)")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "peer `addresses` of some other nodes, separated by commas")
 	flags.StringVar(&config.Name, "name", "", "`name` of this node, unique in the cluster (default: REGION-"+hostName+")")

@@ -53,9 +53,10 @@ type NodeReport struct {
 	// NotReadyReason is empty while the node serves.
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
 	// ClockOffsetSeconds is the node's wall clock minus cluster time.
-	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
-	Stats              Stats   `json:"stats"`
-	Staging            Backlog `json:"staging"`
+	ClockOffsetSeconds float64     `json:"clock_offset_seconds"`
+	Stats              Stats       `json:"stats"`
+	Staging            Backlog     `json:"staging"`
+	Slots              SlotSummary `json:"slots"`
 	// SentMbitS holds the recent traffic to each other region.
 	SentMbitS map[string]ClassRates `json:"sent_mbit_s"`
 	// Blocked holds the shards led here by the operation that they cannot finish. System shards count too.
@@ -123,7 +124,18 @@ type Backlog struct {
 	EstimatedSeconds float64 `json:"estimated_seconds"`
 }
 
-// RemoveNode is the body of POST /v1/node/remove.
+// RemoveNode is the body of POST /v1/node/remove and /v1/node/cancel-removal. It names one node or several.
 type RemoveNode struct {
-	Name string `json:"name"`
+	Name  string   `json:"name,omitempty"`
+	Names []string `json:"names,omitempty"`
+}
+
+// SlotSummary describes a node's share of its region.
+type SlotSummary struct {
+	// OwnedCount includes the IncomingCount slots whose replicas are moving to the node. Those of OutgoingCount slots are leaving it.
+	OwnedCount    int `json:"owned_count"`
+	IncomingCount int `json:"incoming_count"`
+	OutgoingCount int `json:"outgoing_count"`
+	// CapacityBytes is the user data that the node's replicas can hold.
+	CapacityBytes int64 `json:"capacity_bytes"`
 }

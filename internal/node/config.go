@@ -18,7 +18,9 @@ import (
 
 // Config holds the flags of `sunkv node`, which its errors name.
 type Config struct {
-	Name, Region  string
+	Name, Region string
+	// Zone is that of topology.Node.
+	Zone          string
 	DataDirectory string
 	// JoinAddresses are peer addresses of the cluster's first nodes, or of any members.
 	JoinAddresses []string
@@ -52,6 +54,9 @@ func (c *Config) validate() error {
 		c.checkListenAddress("--client-address", c.ClientAddress),
 		c.checkListenAddress("--admin-address", c.AdminAddress),
 		c.checkListenAddress("--peer-address", c.PeerAddress),
+	}
+	if c.Zone != "" {
+		problems = append(problems, topology.ValidateName("--zone", c.Zone))
 	}
 	reject := func(flag string, value any, expected string) {
 		problems = append(problems, fmt.Errorf("%s is %#v: expected %s", flag, value, expected))
@@ -125,7 +130,7 @@ func (c *Config) openListeners() (opened listeners, self topology.Node, err erro
 		}
 		return listener, net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
 	}
-	self = topology.Node{Name: c.Name, Region: c.Region}
+	self = topology.Node{Name: c.Name, Region: c.Region, Zone: c.Zone}
 	opened.client, self.ClientAddress = listen("--client-address", c.ClientAddress)
 	opened.admin, self.AdminAddress = listen("--admin-address", c.AdminAddress)
 	opened.peer, self.PeerAddress = listen("--peer-address", c.PeerAddress)

@@ -14,9 +14,11 @@ type BootID uint64
 
 // Node describes a member of the cluster.
 type Node struct {
-	ID            NodeID `json:"id,string"`
-	Name          string `json:"name"`
-	Region        string `json:"region"`
+	ID     NodeID `json:"id,string"`
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	// Zone is empty, or names the nodes of Region that can fail together.
+	Zone          string `json:"zone,omitempty"`
 	PeerAddress   string `json:"peer_address"`
 	ClientAddress string `json:"client_address"`
 	AdminAddress  string `json:"admin_address"`

@@ -89,6 +89,9 @@ type recordVersion struct {
 
 // Service is a node's demand service. Except for ObserveRequest, its methods must be called on the event loop.
 type Service struct {
+	// OnRequests, if set, receives this region's client commands for the shards whose demand this node tracks.
+	OnRequests func(shardName string, readCount, writeCount uint32)
+
 	config Config
 	self   topology.Node
 
@@ -247,6 +250,9 @@ func (s *Service) deleteRecord(r *record) {
 func (s *Service) recordRequests(name string, now time.Time, reads, writes uint32) {
 	if reads == 0 && writes == 0 {
 		return
+	}
+	if s.OnRequests != nil {
+		s.OnRequests(name, reads, writes)
 	}
 	if r := s.ensureRecord(name); r != nil && r.Observe(now, int(reads), int(writes)) {
 		s.updateRecord(r, now)

@@ -145,7 +145,7 @@ type Member struct {
 	PeerAddress   string                 `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	ClientAddress string                 `protobuf:"bytes,5,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	AdminAddress  string                 `protobuf:"bytes,6,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
-	// Determines the node's slots. It is unique among the nodes of a region that are active, draining or lost.
+	// Determines the node's neighbors and heirs. It is unique among the nodes of a region that are active, draining or lost.
 	Position uint32 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	Status   Status `protobuf:"varint,8,opt,name=status,proto3,enum=sunkv.clusterstate.Status" json:"status,omitempty"`
 	// The slots that the node no longer owns, and of which it may still hold replicas.
@@ -157,7 +157,12 @@ type Member struct {
 	// The id that this one replaced when it was first admitted, or 0.
 	PredecessorId uint64 `protobuf:"fixed64,12,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
 	// The highest version of the binary that the node last ran. It is current only if it is above the cluster version.
-	MaxVersion    uint32 `protobuf:"varint,13,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	MaxVersion uint32 `protobuf:"varint,13,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	Zone       string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The slots that the node owns. In a region whose members have neither these nor claimed_slots, the positions determine both.
+	Slots []*SlotSpan `protobuf:"bytes,14,rep,name=slots,proto3" json:"slots,omitempty"`
+	// The slots that the node gets back once it is active again.
+	ClaimedSlots  []*SlotSpan `protobuf:"bytes,15,rep,name=claimed_slots,json=claimedSlots,proto3" json:"claimed_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +286,27 @@ func (x *Member) GetMaxVersion() uint32 {
 		return x.MaxVersion
 	}
 	return 0
+}
+
+func (x *Member) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Member) GetSlots() []*SlotSpan {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *Member) GetClaimedSlots() []*SlotSpan {
+	if x != nil {
+		return x.ClaimedSlots
+	}
+	return nil
 }
 
 // State is the record in the catalog's cluster shard, of which every node stores a copy. Version 1 is the init record.
@@ -522,7 +548,7 @@ const file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc =
 	";internal/control/membership/clusterstate/clusterstate.proto\x12\x12sunkv.clusterstate\"4\n" +
 	"\bSlotSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\rR\x04last\"\xd2\x03\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\"\xdd\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -538,7 +564,10 @@ const file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc =
 	"\x10admitted_boot_id\x18\v \x01(\x06R\x0eadmittedBootId\x12%\n" +
 	"\x0epredecessor_id\x18\f \x01(\x06R\rpredecessorId\x12\x1f\n" +
 	"\vmax_version\x18\r \x01(\rR\n" +
-	"maxVersion\"\xe1\x03\n" +
+	"maxVersion\x12\x12\n" +
+	"\x04zone\x18\x14 \x01(\tR\x04zone\x122\n" +
+	"\x05slots\x18\x0e \x03(\v2\x1c.sunkv.clusterstate.SlotSpanR\x05slots\x12A\n" +
+	"\rclaimed_slots\x18\x0f \x03(\v2\x1c.sunkv.clusterstate.SlotSpanR\fclaimedSlots\"\xe1\x03\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -591,14 +620,16 @@ var file_internal_control_membership_clusterstate_clusterstate_proto_goTypes = [
 var file_internal_control_membership_clusterstate_clusterstate_proto_depIdxs = []int32{
 	0, // 0: sunkv.clusterstate.Member.status:type_name -> sunkv.clusterstate.Status
 	1, // 1: sunkv.clusterstate.Member.earlier_slots:type_name -> sunkv.clusterstate.SlotSpan
-	2, // 2: sunkv.clusterstate.State.members:type_name -> sunkv.clusterstate.Member
-	5, // 3: sunkv.clusterstate.State.initial_regions:type_name -> sunkv.clusterstate.InitialRegion
-	4, // 4: sunkv.clusterstate.State.measured_locations:type_name -> sunkv.clusterstate.Location
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 2: sunkv.clusterstate.Member.slots:type_name -> sunkv.clusterstate.SlotSpan
+	1, // 3: sunkv.clusterstate.Member.claimed_slots:type_name -> sunkv.clusterstate.SlotSpan
+	2, // 4: sunkv.clusterstate.State.members:type_name -> sunkv.clusterstate.Member
+	5, // 5: sunkv.clusterstate.State.initial_regions:type_name -> sunkv.clusterstate.InitialRegion
+	4, // 6: sunkv.clusterstate.State.measured_locations:type_name -> sunkv.clusterstate.Location
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_membership_clusterstate_clusterstate_proto_init() }

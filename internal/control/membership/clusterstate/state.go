@@ -16,7 +16,7 @@ var ErrInvalid = errors.New("invalid request")
 // NewMember returns an active member at position 0.
 func NewMember(node topology.Node) *Member {
 	return &Member{
-		Id: uint64(node.ID), Name: node.Name, Region: node.Region,
+		Id: uint64(node.ID), Name: node.Name, Region: node.Region, Zone: node.Zone,
 		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, AdminAddress: node.AdminAddress,
 	}
 }
@@ -27,7 +27,7 @@ func (m *Member) NodeID() topology.NodeID { return topology.NodeID(m.GetId()) }
 // ToNode returns the zero Node if m is nil.
 func (m *Member) ToNode() topology.Node {
 	return topology.Node{
-		ID: m.NodeID(), Name: m.GetName(), Region: m.GetRegion(),
+		ID: m.NodeID(), Name: m.GetName(), Region: m.GetRegion(), Zone: m.GetZone(),
 		PeerAddress: m.GetPeerAddress(), ClientAddress: m.GetClientAddress(), AdminAddress: m.GetAdminAddress(),
 	}
 }
