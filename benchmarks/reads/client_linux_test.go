@@ -41,7 +41,9 @@ func newDataset(prefix string, shardCount, stringCount, streamCount int) *datase
 	return d
 }
 
-func (d *dataset) computeKey(shard, index int) int { return shard*(d.stringCount+d.streamCount) + index }
+func (d *dataset) computeKey(shard, index int) int {
+	return shard*(d.stringCount+d.streamCount) + index
+}
 
 func (d *dataset) formatShard(shard int) string { return d.prefix + strconv.Itoa(shard) }
 

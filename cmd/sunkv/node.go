@@ -46,7 +46,7 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 			if isSupervised {
 				config.Clock = node.NewSupervisedClock(command.InOrStdin(), func() { os.Exit(1) })
 			}
-			node.TuneGarbageCollector(int64(config.CacheMiB) << 20)
+			node.LimitMemory()
 			mono.CoalesceTimers()
 			context.AfterFunc(command.Context(), func() { signal.Reset(os.Interrupt, syscall.SIGTERM) })
 			return node.Run(command.Context(), config)

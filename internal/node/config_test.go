@@ -2,6 +2,7 @@ package node
 
 import (
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"strings"
 	"testing"
@@ -45,7 +46,8 @@ func TestGCPercentFollowsLiveHeap(t *testing.T) {
 		return
 	}
 	t.Setenv("GOGC", "")
-	TuneGarbageCollector(0)
+	debug.SetMemoryLimit(1 << 30)
+	LimitMemory()
 	collectAndReadPercent := func() uint64 {
 		runtime.GC()
 		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}

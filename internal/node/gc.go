@@ -12,15 +12,17 @@ import (
 	"time"
 
 	"sunkv/internal/platform/heaplimit"
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/redis/server"
 )
 
 const (
+	// runtimeLimitPercent leaves memory for the storage cache and the executable, which the runtime does not count.
+	runtimeLimitPercent = 80
 	// minHeapGrowthBytes is the allocation between two garbage collections of a small heap. With the default of
 	// GOGC=100, a node with little state would collect many times a second, and each cycle delays some requests.
 	minHeapGrowthBytes = 128 << 20
-	maxHeapGrowthBytes = 2 << 30
-	// maxBurstGrowthBytes replaces that maximum while collections are less than minSteadyInterval apart, or the clients'
+	// maxBurstGrowthBytes limits the growth while collections are less than minSteadyInterval apart, or the clients'
 	// buffers exceed maxSteadyBufferedBytes. More memory would then not make collections rare.
 	maxBurstGrowthBytes    = 512 << 20
 	minSteadyInterval      = 5 * time.Second
@@ -45,7 +47,7 @@ var clientServer atomic.Pointer[server.Server]
 // collectorTuner sets the trigger of the next garbage collection after each one.
 type collectorTuner struct {
 	mutex sync.Mutex
-	// configuredLimit is GOMEMLIMIT.
+	// configuredLimit is the highest memory limit of the runtime.
 	configuredLimit int64
 	idleTimer       *time.Timer
 	// growthBytes is the least allocation from the collection at collectedAt to the next.
@@ -55,12 +57,15 @@ type collectorTuner struct {
 	rapidSamples []int64
 }
 
-// TuneGarbageCollector lets the heap of this process grow by its live size between collections, but at least by
-// 128 MiB, however long that takes. While collections are frequent, that minimum rises up to maxGrowthBytes or 2 GiB. It does
-// nothing if GOGC is set.
-func TuneGarbageCollector(maxGrowthBytes int64) {
+// LimitMemory derives the memory budgets of this process from its limit, and keeps the Go runtime within runtimeLimitPercent of
+// that. Unless GOGC is set, the heap grows by its live size between collections, but at least by 128 MiB, however long that
+// takes. While collections are frequent, that minimum rises up to memorybudget.HeapGrowth.
+func LimitMemory() {
+	memorybudget.SetLimit(memorybudget.DetectLimit())
+	runtimeLimitBytes := memorybudget.LimitBytes() / 100 * runtimeLimitPercent
+	debug.SetMemoryLimit(runtimeLimitBytes)
 	if os.Getenv("GOGC") == "" {
-		tuner := &collectorTuner{configuredLimit: debug.SetMemoryLimit(-1), maxGrowthBytes: min(maxGrowthBytes, maxHeapGrowthBytes)}
+		tuner := &collectorTuner{configuredLimit: runtimeLimitBytes, maxGrowthBytes: int64(memorybudget.HeapGrowth.Bytes())}
 		tuner.idleTimer = time.AfterFunc(idleCollectorDelay, tuner.stopPeriodicCollections)
 		tuner.adjustPercent()
 	}

@@ -85,7 +85,7 @@ func TestClientBuffersCountAgainstHeapGrowth(t *testing.T) {
 
 func TestFirstCollectionOfABurstAllowsNoLargeGrowth(t *testing.T) {
 	now := time.Now()
-	tuner := &collectorTuner{growthBytes: minHeapGrowthBytes, maxGrowthBytes: maxHeapGrowthBytes, collectedAt: now}
+	tuner := &collectorTuner{growthBytes: minHeapGrowthBytes, maxGrowthBytes: 1 << 30, collectedAt: now}
 	tuner.adjustGrowth(now.Add(minSteadyInterval), 0)
 	if tuner.growthBytes > maxBurstGrowthBytes {
 		t.Errorf("the growth is %d bytes, expected at most %d", tuner.growthBytes, maxBurstGrowthBytes)

@@ -6,16 +6,12 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/storage"
 	"sunkv/internal/storage/pebblestore"
 )
-
-// cacheMemoryDivisor is the inverse of the default cache's share of the memory. The page cache uses most of the rest.
-const cacheMemoryDivisor = 8
 
 // The store and the accepted connections get the inverse of these divisors of the open-file limit, and outgoing
 // connections the rest.
@@ -31,11 +27,7 @@ type connectionLimits struct{ client, peer, admin int }
 
 // ComputeDefaultCacheMiB returns the default of Config.CacheMiB for each of nodeCount nodes on this machine.
 func ComputeDefaultCacheMiB(nodeCount int) int {
-	memoryBytes, _ := memlimit.FromSystem() // After a failure, the minimum applies.
-	if limitBytes, err := memlimit.FromCgroup(); err == nil {
-		memoryBytes = min(memoryBytes, limitBytes)
-	}
-	return max(int(memoryBytes>>20)/cacheMemoryDivisor/nodeCount, minCacheMiB)
+	return memorybudget.StorageCache.ComputeBytes(memorybudget.DetectLimit()/int64(nodeCount)) >> 20
 }
 
 func readOpenFileLimit() (int, error) {

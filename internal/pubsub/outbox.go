@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
@@ -13,8 +14,8 @@ import (
 const (
 	// retentionTime is how long a message is kept while its stream has no message acknowledged.
 	retentionTime = 10 * time.Second
-	// maxStreamBytes limits the messages that each end of a stream holds, and maxOutboxBytes those of all outgoing streams.
-	maxStreamBytes, maxOutboxBytes = 32 << 20, 256 << 20
+	// maxStreamBytes limits the messages that each end of a stream holds.
+	maxStreamBytes = 32 << 20
 	// maxRetransmissionTimeout ends the doubling of outgoingStream.timeout.
 	maxRetransmissionTimeout = 2 * time.Second
 )
@@ -111,12 +112,12 @@ func (o *outbox) sendMessage(destination topology.NodeID, data []byte) {
 	o.fillWindow(stream)
 }
 
-// isFull applies maxOutboxBytes only to a stream beyond burstBytes, so that silent nodes cannot displace the others.
+// isFull applies the node's budget only to a stream beyond burstBytes, so that silent nodes cannot displace the others.
 func (o *outbox) isFull(stream *outgoingStream) bool {
 	if stream.byteCount < burstBytes {
 		return false
 	}
-	return stream.byteCount >= maxStreamBytes || o.byteCount >= maxOutboxBytes
+	return stream.byteCount >= maxStreamBytes || o.byteCount >= memorybudget.OutgoingMessages.Bytes()
 }
 
 // transferMessages sends the unacknowledged messages of one relay to its successor.

@@ -21,7 +21,7 @@ type inbox struct {
 func (b *inbox) push(op *operation) (isAdmitted, isFirst bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.usage.isBelow(nodeLimit) && !topology.IsSystemShard(op.request.Shard) {
+	if !b.usage.isBelow(computeNodeLimit()) && !topology.IsSystemShard(op.request.Shard) {
 		return false, false
 	}
 	b.operations = append(b.operations, op)

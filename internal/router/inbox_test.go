@@ -12,7 +12,7 @@ func TestInboxAdmitsABurstInPartsUpToTheNodeLimit(t *testing.T) {
 		isAdmitted, _ := box.push(&operation{request: &kv.Request{Shard: shardName}, sequence: uint64(sequence)})
 		return isAdmitted
 	}
-	burstCount := nodeLimit.count
+	burstCount := computeNodeLimit().count
 	for sequence := range burstCount {
 		if !push("s", sequence) {
 			t.Fatalf("operation %d of a burst was refused", sequence)

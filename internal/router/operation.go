@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
@@ -18,14 +19,17 @@ type usage struct {
 }
 
 var (
-	nodeLimit  = usage{count: 1 << 17, byteCount: 256 << 20}
 	shardLimit = usage{count: 1 << 14, byteCount: 32 << 20}
-	// From busyNodeUsage on, a shard is held to busyShardLimit, which leaves the rest of nodeLimit to the other shards.
-	busyNodeUsage  = usage{count: nodeLimit.count / 2, byteCount: nodeLimit.byteCount / 2}
+	// From half of the node's limit on, a shard is held to busyShardLimit, which leaves the rest to the other shards.
 	busyShardLimit = usage{count: 64, byteCount: 256 << 10}
-	// Reads with a BlockFor count only against waitLimit, since the write that ends them must be admitted.
-	waitLimit = nodeLimit
 )
+
+// computeNodeLimit applies separately to the reads with a BlockFor, since the write that ends them must be admitted.
+func computeNodeLimit() usage {
+	const bytesPerRequest = 2 << 10
+	byteCount := memorybudget.RoutedRequests.Bytes()
+	return usage{count: byteCount / bytesPerRequest, byteCount: byteCount}
+}
 
 var (
 	errNodeOverloaded  = fmt.Errorf("%w: too many requests are pending on this node", kv.ErrUnavailable)
@@ -139,9 +143,10 @@ func (r *Router) admit(state *shardState, op *operation) {
 func (r *Router) checkLimits(state *shardState, op *operation) error {
 	waits, nodeUsage := r.usage.splitWaits()
 	_, shardUsage := state.usage.splitWaits()
-	isNodeBusy := !state.isSystem && !nodeUsage.isBelow(busyNodeUsage)
+	nodeLimit := computeNodeLimit()
+	isNodeBusy := !state.isSystem && !nodeUsage.isBelow(usage{count: nodeLimit.count / 2, byteCount: nodeLimit.byteCount / 2})
 	switch {
-	case op.request.BlockFor > 0 && !waits.isBelow(waitLimit):
+	case op.request.BlockFor > 0 && !waits.isBelow(nodeLimit):
 		return errTooManyWaits
 	case op.request.BlockFor > 0:
 	case isNodeBusy && !nodeUsage.isBelow(nodeLimit):

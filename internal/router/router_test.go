@@ -266,7 +266,7 @@ func TestHotShardsDoNotStarveOthers(t *testing.T) {
 		hotCalls = append(hotCalls, f.submitWrites(5, name, slices.Repeat([]string{payload}, 100)...)...)
 		f.world.RunFor(time.Millisecond)
 	}
-	if byteCount := f.routers[5].usage.byteCount; byteCount > nodeLimit.byteCount || !errors.Is(hotCalls[99].Err, errShardOverloaded) {
+	if byteCount := f.routers[5].usage.byteCount; byteCount > computeNodeLimit().byteCount || !errors.Is(hotCalls[99].Err, errShardOverloaded) {
 		t.Fatalf("%d bytes are pending, and the last write of a hot shard got %v", byteCount, hotCalls[99].Err)
 	}
 	f.requireSuccess(f.submitWrites(5, "s", "a")...)

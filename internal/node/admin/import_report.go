@@ -11,14 +11,15 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/csvtable"
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/shard"
 )
 
 const (
-	// The distinct shard names of an import take at most maxCheckedNameBytes, with nameOverheadBytes for each.
-	maxCheckedNameBytes, nameOverheadBytes = 256 << 20, 80
-	lookupBatchCount                       = 256
-	lookupTimeout                          = 2500 * time.Millisecond
+	// nameOverheadBytes is the memory of each distinct shard name of an import, beside its text.
+	nameOverheadBytes = 80
+	lookupBatchCount  = 256
+	lookupTimeout     = 2500 * time.Millisecond
 )
 
 // importReport collects what a valid file has that its author may not expect.
@@ -54,7 +55,7 @@ func (r *importReport) observeRow(record *csvtable.Record, shardName string, end
 		r.result.PastRows.Add(describeRow(), 1)
 	case isKnown:
 		r.shards[index].rowCount++
-	case r.nameBytes < maxCheckedNameBytes:
+	case r.nameBytes < memorybudget.ImportedNames.Bytes():
 		first := describeRow()
 		r.shardIndexes[first.Shard] = len(r.shards)
 		r.shards = append(r.shards, shardRows{first: first, rowCount: 1})

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/backend"
@@ -33,7 +34,6 @@ const (
 	// DefaultDeadline is below the 2 s after which JedisCluster resends a command, and the 3 s of go-redis.
 	DefaultDeadline       = 1800 * time.Millisecond
 	DefaultMaxConnections = 10_000
-	DefaultMaxBufferBytes = 512 << 20
 )
 
 // acceptRetryDelay is the pause after a failed accept, for example when file descriptors run out.
@@ -95,7 +95,7 @@ type Server struct {
 func NewServer(config Config) *Server {
 	config.Deadline = cmp.Or(config.Deadline, DefaultDeadline)
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
-	config.MaxBufferBytes = cmp.Or(config.MaxBufferBytes, DefaultMaxBufferBytes)
+	config.MaxBufferBytes = cmp.Or(config.MaxBufferBytes, int64(memorybudget.ClientBuffers.Bytes()))
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Timers = cmp.Or[mono.Timers](config.Timers, mono.SystemTimers{})
 	shared := backend.New(backend.Config{

@@ -20,15 +20,16 @@ func TestPausedConnectionIsReportedBelowTheThreshold(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := &Server{backend: backend.New(backend.Config{MaxBufferBytes: DefaultMaxBufferBytes})}
+	const maxBufferBytes = 512 << 20
+	server := &Server{backend: backend.New(backend.Config{MaxBufferBytes: maxBufferBytes})}
 	unread := server.newSocket(connection)
 	if _, err := unread.Write(make([]byte, 2*budget.MaxBacklogBytes)); err != nil {
 		t.Fatal(err)
 	}
-	server.backend.Memory.Add(DefaultMaxBufferBytes)
+	server.backend.Memory.Add(maxBufferBytes)
 	go unread.waitForCapacity()
 	testwait.Until(t, "the connection is paused", func() bool { return server.pausedConnectionCount.Load() == 1 })
-	server.backend.Memory.Add(-DefaultMaxBufferBytes)
+	server.backend.Memory.Add(-maxBufferBytes)
 	if server.backend.Memory.IsScarce() || !server.IsMemoryScarce() {
 		t.Fatalf("IsMemoryScarce is %v with %d buffered bytes: expected true below the threshold", server.IsMemoryScarce(), server.BufferedBytes())
 	}

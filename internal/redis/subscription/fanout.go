@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/yield"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/backend"
@@ -17,8 +18,6 @@ const (
 	// scarce, that is scarceSubscriberBacklogBytes.
 	maxSubscriberBacklogBytes    = 32 << 20
 	scarceSubscriberBacklogBytes = 64 << 10
-	// maxPartitionQueueBytes limits the messages that wait for a partition, each counted with budget.ItemOverheadBytes.
-	maxPartitionQueueBytes = 64 << 20
 	// Linux can queue a woken thread behind its waker, where a partition would wait for all writes of another. A long
 	// batch therefore yields at its start, but only maxYieldCount times, since each can cost a time slice on a busy machine.
 	writesPerYield, maxYieldCount = 16, 4
@@ -81,7 +80,7 @@ func (p *partition) queueMessage(message *pubsub.Message) {
 	if p.shardCounts[message.Shard] == 0 {
 		return
 	}
-	if p.queueBytes >= maxPartitionQueueBytes {
+	if p.queueBytes >= memorybudget.IncomingMessages.Bytes() { // The partitions share the memory of a message.
 		p.hub.droppedMessageCount.Add(1)
 		return
 	}

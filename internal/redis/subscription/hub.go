@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/backend"
 	"sunkv/internal/redis/budget"
@@ -25,7 +26,7 @@ type Hub struct {
 
 // NewHub returns a Hub that gets the messages of service, and registers its metrics.
 func NewHub(shared *backend.Backend, service *pubsub.Service) *Hub {
-	h := &Hub{Backend: shared, service: service, subscriptionMemory: budget.NewMemory(maxSubscriptionBytes)}
+	h := &Hub{Backend: shared, service: service, subscriptionMemory: budget.NewMemory(int64(memorybudget.Subscriptions.Bytes()))}
 	for range runtime.GOMAXPROCS(0) {
 		h.partitions = append(h.partitions, &partition{hub: h, subscriptions: make(map[pubsub.Topic]map[*subscriber][]subscriptionStart), shardCounts: make(map[string]int)})
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/backend"
 	"sunkv/internal/redis/pipeline"
@@ -14,8 +15,6 @@ import (
 const (
 	// subscriptionOverheadBytes approximates the memory of a subscription beside its name, including its registrations.
 	subscriptionOverheadBytes = 1 << 10
-	// maxSubscriptionBytes limits the subscriptions of all connections together.
-	maxSubscriptionBytes = 1 << 30
 )
 
 // topicKinds holds the prefix of each kind's commands and messages, and the function that finds a name's shard.
@@ -108,7 +107,7 @@ func (s *Session) Subscribe(kind pubsub.Kind, names [][]byte) error {
 		return err
 	}
 	if !s.hub.subscriptionMemory.Reserve(measureTopics(topics)) {
-		return spec.Errorf("ERR the node's subscriptions exceed the limit of %d bytes, at %d bytes each plus their names", maxSubscriptionBytes, subscriptionOverheadBytes)
+		return spec.Errorf("ERR the node's subscriptions exceed the limit of %d bytes, at %d bytes each plus their names", memorybudget.Subscriptions.Bytes(), subscriptionOverheadBytes)
 	}
 	if s.topicsByKind[kind] == nil {
 		s.topicsByKind[kind] = make(map[pubsub.Topic]struct{})

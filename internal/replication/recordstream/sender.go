@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
@@ -16,8 +17,6 @@ const (
 	// maxBufferedBytes bounds the chunks of one Endpoint that are being read or wait to be sent. A reliable stream may always
 	// have one chunk, because those of a crashed receiver keep theirs for much longer than a Download waits.
 	maxBufferedBytes = 64 << 20
-	// maxMemoryBytes bounds the sum of ReadResult.MemoryBytes over the streams of one Endpoint.
-	maxMemoryBytes = 128 << 20
 	// A chunk holds about chunkDuration of the stream's rate.
 	chunkDuration = 50 * time.Millisecond
 	// MinChunkTargetBytes and MaxChunkTargetBytes bound ReadOptions.TargetBytes.
@@ -151,7 +150,7 @@ func (s *Sender) readAhead(stream *outgoingStream) {
 	stream.endpoint.bufferedBytes += int(targetBytes)
 	options := ReadOptions{
 		TargetBytes: int(targetBytes), Rate: stream.rate(), Now: s.loop.Now(),
-		MaxMemoryBytes: maxMemoryBytes - stream.endpoint.memoryBytes + stream.memoryBytes,
+		MaxMemoryBytes: memorybudget.ChangeLists.Bytes() - stream.endpoint.memoryBytes + stream.memoryBytes,
 	}
 	var result ReadResult
 	s.loop.Submit(eventloop.QueueScan, func() (err error) {

@@ -180,7 +180,7 @@ func (c *Cluster) newSupervisor(nodeIndex int) *supervisor {
 		node: node, dataDirectory: dataDirectory, logPath: dataDirectory + ".log", killCount: 1,
 		onChange: c.updateManifest, onCrash: c.recordCrash,
 		commandLine: slices.Concat(prefix, []string{
-			options.Binary, "node", "--supervised", "--name", node.Name, "--region", region, "--data-dir", dataDirectory,
+			"env", options.formatMemoryLimit(), options.Binary, "node", "--supervised", "--name", node.Name, "--region", region, "--data-dir", dataDirectory,
 			"--client-address", node.ClientAddress, "--admin-address", node.AdminAddress, "--peer-address", getAddress(peerPortOffset),
 			"--peer-proxy", proxyURL, "--join", strings.Join(joinAddresses, ","), "--cache-mib", options.computeCacheMiB(),
 		}, options.NodeFlags),

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/node"
+	"sunkv/internal/platform/memorybudget"
 
 	"sunkv/internal/tools/netemu"
 )
@@ -86,4 +87,11 @@ func (o *Options) getRoundTrip(from, to string) time.Duration {
 // computeCacheMiB divides the default cache of one node among all of them.
 func (o *Options) computeCacheMiB() string {
 	return strconv.Itoa(node.ComputeDefaultCacheMiB(len(o.Regions) * o.NodesPerRegion))
+}
+
+// formatMemoryLimit returns the environment variable that gives each node its share of the memory. The shares of a large
+// cluster overlap, since its nodes are unevenly loaded.
+func (o *Options) formatMemoryLimit() string {
+	const minLimitBytes = 2 << 30
+	return fmt.Sprint("GOMEMLIMIT=", max(memorybudget.DetectLimit()/int64(o.nodeCount()), minLimitBytes))
 }
