@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/memorybudget"
+	"sunkv/internal/redis/command"
 	"sunkv/internal/storage"
 	"sunkv/internal/storage/pebblestore"
 )
@@ -48,7 +49,9 @@ func (c *Config) openStore() (storage.Engine, error) {
 	if err := pebblestore.RestrictPermissions(c.DataDirectory); err != nil {
 		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
-	return pebblestore.Open(c.DataDirectory, pebblestore.Options{CacheBytes: int64(c.CacheMiB) << 20, MaxOpenFiles: fileCount / storeFileDivisor, Logger: c.Logger})
+	return pebblestore.Open(c.DataDirectory, pebblestore.Options{
+		CacheBytes: int64(c.CacheMiB) << 20, MeasureCollectionPrefix: command.MeasureCollectionPrefix, MaxOpenFiles: fileCount / storeFileDivisor, Logger: c.Logger,
+	})
 }
 
 func (c *Config) computeConnectionLimits() (connectionLimits, error) {

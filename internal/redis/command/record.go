@@ -173,6 +173,16 @@ func appendCollectionPrefix(buffer []byte, collectionID uint64) []byte {
 	return binary.AppendUvarint(append(buffer, prefixElement), collectionID)
 }
 
+// MeasureCollectionPrefix returns the length of the result of appendCollectionPrefix with which key starts, or 0.
+func MeasureCollectionPrefix(key []byte) int {
+	if len(key) > 0 && key[0] == prefixElement {
+		if _, idBytes := binary.Uvarint(key[1:]); idBytes > 0 {
+			return 1 + idBytes
+		}
+	}
+	return 0
+}
+
 // computePrefixEnd returns a bound above every key that starts with prefix, whose last byte is below 0xff.
 func computePrefixEnd(prefix []byte) []byte {
 	end := append([]byte(nil), prefix...)

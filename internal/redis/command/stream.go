@@ -80,6 +80,11 @@ func (e *execution) scanEntries(s *stream, first, last streamID, reverse bool, v
 	}
 	e.lowerBound = appendEntryKey(e.lowerBound[:0], s.id, first)
 	e.upperBound = appendKeyAfterEntry(e.upperBound[:0], s.id, last)
+	if reverse && last == s.last && e.txn == nil {
+		// No record follows the last entry, and the store caches scans from the end of a collection.
+		e.upperBound = appendCollectionPrefix(e.upperBound[:0], s.id)
+		e.upperBound[len(e.upperBound)-1]++
+	}
 	e.scanRecords(e.lowerBound, e.upperBound, reverse, func(key, value []byte) bool {
 		return visit(decodeEntryKey(key), value)
 	})

@@ -26,12 +26,14 @@ type cacheStripe struct {
 	soleWriter *pebble.Batch
 }
 
-// recordCache holds recently used records, and the absence of records. A key is in the cache only while no commit
-// that changes it is in progress, so a hit always equals what Pebble would return.
+// recordCache holds recently used records and pages, and the absence of records. A key is in the cache only while no
+// commit that changes it is in progress, so a hit always equals what Pebble would return.
 type recordCache struct {
 	entries     *cacheTable
 	stripes     [cacheStripeCount]cacheStripe
 	generations cacheGenerations
+	// measureCollectionPrefix is Options.MeasureCollectionPrefix.
+	measureCollectionPrefix func(key []byte) int
 }
 
 func isCacheable(key []byte) bool { return len(key) > 0 && key[0] == storage.PrefixData }
@@ -45,9 +47,7 @@ func (c *recordCache) get(source *shardFilters, key, buffer []byte) (value []byt
 		return value, found, nil
 	}
 	stripe := c.findStripe(hash)
-	stripe.mutex.Lock()
-	version, isQuiet := stripe.version, stripe.writerCount == 0
-	stripe.mutex.Unlock()
+	version, isQuiet := stripe.readVersion()
 	if value, found, err = source.Get(key, buffer); err != nil || !isQuiet {
 		return value, found, err
 	}
@@ -66,6 +66,13 @@ func (c *recordCache) store(hash uint64, generation uint32, key, value []byte, f
 	if len(value) <= maxCachedValueBytes && isGenerationStable(generation) {
 		c.entries.set(hash, generation, key, value, found)
 	}
+}
+
+// readVersion also reports whether no commit is in progress. What is read afterwards may then be cached while version lasts.
+func (s *cacheStripe) readVersion() (version uint64, isQuiet bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version, s.writerCount == 0
 }
 
 // begin announces the commit of one write of batch.
@@ -91,7 +98,7 @@ type cacheWrite struct {
 var cacheWritesPool = sync.Pool{New: func() any { return new([maxPooledWriteCount]cacheWrite) }}
 
 // commit runs commitBatch, during which the keys of batch are out of the cache. If keepValues is set, it then caches
-// their new values, and batch must not write a key twice.
+// their new values, and the keys of batch must strictly ascend.
 func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch func() error) error {
 	buffer := cacheWritesPool.Get().(*[maxPooledWriteCount]cacheWrite)
 	defer cacheWritesPool.Put(buffer)
@@ -104,8 +111,15 @@ func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch f
 		c.findStripe(write.hash).begin(batch)
 		c.entries.delete(write.hash)
 	}
+	var scratch *page
+	if keepValues {
+		scratch = pagePool.Get().(*page)
+		defer scratch.release()
+	}
+	updates := c.evictPages(make([]pageUpdate, 0, 32), batch, writes, scratch)
 	// Pebble takes the memory of a large batch, but does not modify it, so writes stays valid.
 	err = c.commitRanges(deletedRanges, commitBatch)
+	c.updatePages(updates, batch, err == nil, scratch)
 	for _, write := range writes {
 		stripe := c.findStripe(write.hash)
 		stripe.mutex.Lock()

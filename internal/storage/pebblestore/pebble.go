@@ -51,6 +51,7 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	if engine.cache.entries, err = newCacheTable(options.CacheBytes / recordCacheDivisor); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	engine.cache.measureCollectionPrefix = options.MeasureCollectionPrefix
 	engine.filters.start(engine, pebbleOptions.EventListener.BackgroundError)
 	if err := engine.recoverWrites(wal.Options{FileSystem: fs.FS, Directory: directory, SegmentBytes: segmentBytes}); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), engine.Close())
@@ -172,6 +173,13 @@ func (e *pebbleEngine) Get(key, buffer []byte) ([]byte, bool, error) {
 		return e.cache.get(&e.filters, key, buffer)
 	}
 	return e.pebbleReader.Get(key, buffer)
+}
+
+func (e *pebbleEngine) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+	if collection := e.cache.findCollection(lower); reverse && isPrefixEnd(collection, upper) {
+		return e.cache.scanPage(e.pebbleReader, collection, lower, upper, visit)
+	}
+	return e.pebbleReader.Scan(lower, upper, reverse, visit)
 }
 
 func (e *pebbleEngine) NewSnapshot() storage.Snapshot {
