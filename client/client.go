@@ -45,6 +45,8 @@ type Options struct {
 	// PoolSize limits the connections to each node. Each command in progress uses one. All tails share one more,
 	// and so do the probes of a node that is slow or has a blocked read.
 	PoolSize int
+	// DisableDemand is for indexers and workers. Their commands then move no lease, cache or leader, and enter no forecast.
+	DisableDemand bool
 }
 
 func (o *Options) validate() error {

@@ -27,6 +27,11 @@ func newConnection(options *Options, address string) *redis.Client {
 		}
 		return connection, err
 	}
+	if options.DisableDemand {
+		converted.OnConnect = func(ctx context.Context, connection *redis.Conn) error {
+			return connection.Do(ctx, "client", "demand", "off").Err()
+		}
+	}
 	return redis.NewClient(converted)
 }
 

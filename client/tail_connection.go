@@ -46,6 +46,9 @@ func openTailConnection(options *Options, address string) *tailConnection {
 	if options.Password != "" {
 		t.queueCommand("auth", "default", options.Password)
 	}
+	if options.DisableDemand {
+		t.queueCommand("client", "demand", "off")
+	}
 	go func() {
 		connection, err := redis.NewDialer(&redis.Options{TLSConfig: options.TLS, DialTimeout: options.AttemptTimeout})(t.lifetime, "tcp", address)
 		if err == nil {

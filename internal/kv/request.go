@@ -49,10 +49,17 @@ type Request struct {
 	// MergedReadCount is the number of a client's reads that share this request, or 0 if it is not merged.
 	// RepeatedReadCount is the number of its reads that an earlier request has included.
 	MergedReadCount, RepeatedReadCount uint32
+	// IsBackground marks the request of an indexer or a worker, which is no demand and changes no placement.
+	IsBackground bool
 }
 
 // CountNewCommands returns what the request adds to its shard's demand.
-func (r *Request) CountNewCommands() uint32 { return max(r.MergedReadCount, 1) - r.RepeatedReadCount }
+func (r *Request) CountNewCommands() uint32 {
+	if r.IsBackground {
+		return 0
+	}
+	return max(r.MergedReadCount, 1) - r.RepeatedReadCount
+}
 
 // Response is the outcome of a Request.
 type Response struct {

@@ -166,7 +166,7 @@ func (r *Router) Stats() Stats {
 // TryRead implements kv.Executor.
 func (r *Router) TryRead(request *kv.Request, buffer []byte) (result []byte, ok bool) {
 	result, ok = r.config.Host.TryRead(request, buffer)
-	if ok && r.config.Demand != nil && !topology.IsSystemShard(request.Shard) {
+	if ok && !request.IsBackground && r.config.Demand != nil && !topology.IsSystemShard(request.Shard) {
 		r.config.Demand.ObserveRequest(request.Shard, 1, false, true)
 	}
 	return result, ok

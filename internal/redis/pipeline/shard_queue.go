@@ -83,7 +83,7 @@ func (q *shardQueue) countMergeableReads() int {
 	byteCount := 0
 	for index, read := range q.waiting {
 		byteCount += len(read.request.Payload)
-		if byteCount > maxMergedReadBytes || !q.passSubscriptions(read.sequence) {
+		if byteCount > maxMergedReadBytes || read.request.IsBackground != q.waiting[0].request.IsBackground || !q.passSubscriptions(read.sequence) {
 			return max(index, 1)
 		}
 	}
@@ -127,7 +127,7 @@ func (s *sequencer) submit(queue *shardQueue, operations []*operation, asWrite b
 			reads[index] = &read.request.Request
 		}
 		request = command.MergeReads(reads, queue.resultBytes)
-		request.MergedReadCount = uint32(len(reads))
+		request.MergedReadCount, request.IsBackground = uint32(len(reads)), reads[0].IsBackground
 	}
 	for _, submitted := range operations {
 		if submitted.sequence < queue.firstUnsubmittedSequence {

@@ -34,6 +34,7 @@ func (c *connection) readNow(request kv.Request) kv.Response {
 	if c.lacksReplyMemory() {
 		return kv.Response{Err: budget.ErrNoMemory}
 	}
+	request.IsBackground = c.session.isBackground
 	response := c.backend.AwaitRead(request, c.choosePolicy())
 	c.recordReservation(response)
 	return response.Response

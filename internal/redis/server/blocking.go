@@ -50,7 +50,7 @@ func (r *blockingRead) isInterrupted() bool {
 
 // readAcrossShards serves an XREAD BLOCK whose keys are in several shards.
 func readAcrossShards(c *connection, words [][]byte, timeout time.Duration) error {
-	merged, err := c.server.tails.NewMergedRead(c.session.protocol, words)
+	merged, err := c.server.tails.NewMergedRead(c.session.protocol, words, c.session.isBackground)
 	if err != nil {
 		return err
 	}

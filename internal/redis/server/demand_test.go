@@ -1,6 +1,10 @@
 package server_test
 
-import "testing"
+import (
+	"testing"
+
+	"sunkv/internal/testing/testwait"
+)
 
 func TestMergedReadsCountOnceEach(t *testing.T) {
 	f := newFixture(t)
@@ -15,4 +19,47 @@ func TestMergedReadsCountOnceEach(t *testing.T) {
 		f.execute(merged)
 	}
 	f.client.ExpectReplies(`"\x00...`, `"\x00...`, `"\x00...`, ":600001")
+}
+
+func TestClientDemandOffMarksEveryKindOfRequest(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"read":                        {"GET k"},
+		"merged reads":                {"GET k", "STRLEN k"},
+		"write":                       {"SET k v"},
+		"block":                       {"MULTI", "SET k v", "EXEC"},
+		"watch":                       {"WATCH k"},
+		"blocking read":               {"XREAD BLOCK 0 STREAMS {a}s 0"},
+		"blocking read across shards": {"XREAD BLOCK 0 STREAMS {a}s {b}s 0 0"},
+		"tail":                        {"XTAIL tag BLOCK 0 STREAMS {a}s 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.applyCommand("XADD {a}s 1-0 f v")
+			f.client.Send(append([]string{"CLIENT DEMAND OFF"}, commands...)...)
+			taken := testwait.Receive(t, f.submissions)
+			if count := taken.request.CountNewCommands(); count != 0 {
+				t.Errorf("the request counts %d commands, expected 0", count)
+			}
+			f.execute(taken)
+			f.executeLaterSubmissions()
+			for range 1 + len(commands) {
+				f.client.Receive()
+			}
+		})
+	}
+}
+
+func TestClientDemandAppliesToLaterCommandsOnly(t *testing.T) {
+	f := newFixture(t)
+	f.client.Send("GET k", "CLIENT DEMAND OFF", "GET k", "CLIENT DEMAND 1", "GET k", "CLIENT DEMAND ON", "GET k", "CLIENT DEMAND OFF", "RESET", "GET k")
+	var submittedCount, demandCount uint32
+	for submittedCount < 5 {
+		taken := f.takeSubmission(false)
+		submittedCount, demandCount = submittedCount+max(taken.request.MergedReadCount, 1), demandCount+taken.request.CountNewCommands()
+		f.execute(taken)
+	}
+	if demandCount != 3 {
+		t.Errorf("%d reads count as demand, expected 3", demandCount)
+	}
+	f.client.ExpectReplies("$nil", "+OK", "$nil", "-ERR CLIENT DEMAND got '1', expected ON or OFF", "$nil", "+OK", "$nil", "+OK", "+RESET", "$nil")
 }

@@ -146,6 +146,8 @@ func runClient(c *connection, arguments [][]byte) error {
 			c.session.sharingLibrary = findSharedConnectionLibrary(arguments[2])
 		}
 		return c.replyOK()
+	case command.IsSubcommand(arguments, "demand", 1):
+		return c.setReplies(resp.AppendOK(c.replies), c.session.setDemand(arguments[1]))
 	case command.IsSubcommand(arguments, "publisher", 2):
 		return c.subscriptions.SetPublisher(arguments[1], arguments[2])
 	case spec.IsKeyword(subcommand, "tracking"):
@@ -189,7 +191,7 @@ func runCluster(c *connection, arguments [][]byte) error {
 func runPubSub(c *connection, arguments [][]byte) error { return c.subscriptions.RunPubSub(arguments) }
 
 func runXTail(c *connection, arguments [][]byte) error {
-	reply, firstRead := c.tails.Start(c.session.protocol, arguments, c.pipeline.HasRequestFor)
+	reply, firstRead := c.tails.Start(c.session.protocol, arguments, c.session.isBackground, c.pipeline.HasRequestFor)
 	if firstRead == nil {
 		c.AppendReply(reply)
 		return nil

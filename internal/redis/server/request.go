@@ -15,6 +15,7 @@ func (c *connection) computeDeadline() mono.Time { return c.receiptTime.Add(c.ba
 
 // execute serves a read on this goroutine if it can, and otherwise queues a copy of request.
 func (c *connection) execute(request *kv.Request, isAlone bool) error {
+	request.IsBackground = c.session.isBackground
 	if request.Write {
 		if err := c.checkPause(request); err != nil {
 			return err

@@ -18,12 +18,15 @@ type session struct {
 	name            string
 	// sharingLibrary is the declared element of sharedConnectionLibraries, or "".
 	sharingLibrary string
+	// isBackground is kv.Request.IsBackground of the connection's requests.
+	isBackground bool
 	// stopTimer stops the timer that closes an unauthenticated connection. It is nil while none runs.
 	stopTimer func() bool
 }
 
 func (s *session) reset() {
 	s.protocol, s.name, s.isAuthenticated = resp.RESP2, "", s.config.CheckPassword == nil
+	s.isBackground = false
 }
 
 // updateAuthenticationTimer closes socket unless the client authenticates within stallTimeout, whatever it sends meanwhile.
@@ -128,5 +131,14 @@ func (s *session) setName(name []byte) error {
 		return spec.Errorf("ERR Client names cannot contain spaces, newlines or special characters, or exceed %d bytes.", spec.MaxKeyBytes)
 	}
 	s.name = string(name)
+	return nil
+}
+
+// setDemand applies the argument of CLIENT DEMAND.
+func (s *session) setDemand(mode []byte) error {
+	if !spec.IsKeyword(mode, "on") && !spec.IsKeyword(mode, "off") {
+		return spec.Errorf("ERR CLIENT DEMAND got '%.32s', expected ON or OFF", mode)
+	}
+	s.isBackground = spec.IsKeyword(mode, "off")
 	return nil
 }

@@ -14,9 +14,15 @@ import (
 // Digest identifies the arguments of a read.
 type Digest = [sha256.Size]byte
 
+// groupKey identifies the tails that can share a request.
+type groupKey struct {
+	digest       Digest
+	isBackground bool
+}
+
 // tailGroup is one waiting request, and the tails that share it.
 type tailGroup struct {
-	key     Digest
+	key     groupKey
 	request *kv.Request
 	members map[*tail]struct{}
 }
@@ -29,7 +35,7 @@ type Set struct {
 	canceler kv.ReadCanceler
 
 	mutex  sync.Mutex
-	groups map[Digest]*tailGroup
+	groups map[groupKey]*tailGroup
 	// unused holds the groups whose tails have all ended. A client that repeats its wait joins one again.
 	unused map[*tailGroup]struct{}
 }
@@ -37,12 +43,12 @@ type Set struct {
 // NewSet returns the Set of a node.
 func NewSet(shared *backend.Backend) *Set {
 	canceler, _ := shared.Executor.(kv.ReadCanceler)
-	return &Set{Backend: shared, canceler: canceler, groups: make(map[Digest]*tailGroup), unused: make(map[*tailGroup]struct{})}
+	return &Set{Backend: shared, canceler: canceler, groups: make(map[groupKey]*tailGroup), unused: make(map[*tailGroup]struct{})}
 }
 
 // joinGroup returns a group if it is new, so that the caller must submit request.
 func (s *Set) joinGroup(request *kv.Request, member *tail) (created *tailGroup, err error) {
-	key := sha256.Sum256(request.Payload)
+	key := groupKey{sha256.Sum256(request.Payload), request.IsBackground}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if member.isEnded.Load() {

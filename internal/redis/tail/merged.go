@@ -60,7 +60,7 @@ type MergedRead struct {
 }
 
 // NewMergedRead encodes the words of a valid XREAD BLOCK.
-func (s *Set) NewMergedRead(protocol resp.Protocol, words [][]byte) (*MergedRead, error) {
+func (s *Set) NewMergedRead(protocol resp.Protocol, words [][]byte, isBackground bool) (*MergedRead, error) {
 	tails, err := s.splitRead(protocol, words)
 	if err != nil {
 		return nil, err
@@ -68,6 +68,7 @@ func (s *Set) NewMergedRead(protocol resp.Protocol, words [][]byte) (*MergedRead
 	m := &MergedRead{set: s, protocol: protocol, tails: tails, replies: make([][]byte, len(tails)), hasReply: make(chan struct{})}
 	hash := sha256.New()
 	for _, counted := range tails {
+		counted.request.IsBackground = isBackground
 		m.RequestBytes += command.ComputeMaxResumedBytes(counted.request.Payload)
 		hash.Write(resp.AppendBulk(nil, counted.request.Payload))
 	}

@@ -65,7 +65,7 @@ func (s *Session) Reset() {
 
 // Start runs XTAIL: an XREAD that does not block the connection, and whose reply or error arrives as a push with the tag. It
 // returns the reply to the command, or the first read, which the caller must give a deadline and add to the connection's pipeline.
-func (s *Session) Start(protocol resp.Protocol, arguments [][]byte, hasRequestFor func(shard string) bool) (reply []byte, firstRead *pipeline.Request) {
+func (s *Session) Start(protocol resp.Protocol, arguments [][]byte, isBackground bool, hasRequestFor func(shard string) bool) (reply []byte, firstRead *pipeline.Request) {
 	tag, added := string(arguments[0]), &taggedTail{tail: tail{set: s.set}}
 	timeout := xreadSpec.BlockTimeout(arguments)
 	added.onBlocked = func() {
@@ -85,6 +85,7 @@ func (s *Session) Start(protocol resp.Protocol, arguments [][]byte, hasRequestFo
 	}
 	// The tag has the index of the name of XREAD.
 	err := xreadSpec.Encode(&added.request, protocol, arguments)
+	added.request.IsBackground = isBackground
 	if byteCount := len(tag) + len(added.request.Payload); err == nil && byteCount > maxTailBytes {
 		err = spec.Errorf("ERR XTAIL of %d bytes exceeds the limit of %d", byteCount, maxTailBytes)
 	}

@@ -161,6 +161,7 @@ func chooseRetryDelay() time.Duration { return MinBlockInterval + rand.N(4*MinBl
 func (t *tail) finishAtTimeout(emptyReply []byte) {
 	for failingSince := mono.Time(0); !t.isEnded.Load(); {
 		request := kv.Request{Shard: t.request.Shard, Keys: t.request.Keys, Payload: t.resolvedPayload, Deadline: t.set.Clock.Now().Add(t.set.Deadline)}
+		request.IsBackground = t.request.IsBackground
 		response := t.set.AwaitRead(request, budget.SoleReplyPolicy)
 		if response.Err == nil {
 			_, reply := command.SplitBlockedResult(response.Result)
