@@ -28,6 +28,8 @@ type ShardReader struct {
 	arena          []byte
 	operationCount int
 	err            error
+	// firstPrefix and lastPrefix are those of the keys of the first and the last Get.
+	firstPrefix, lastPrefix kv.KeyPrefix
 }
 
 // NewShardReader returns a reader of the records of shardID. Values that it returns are valid until Release.
@@ -59,6 +61,11 @@ func (r *ShardReader) ShardID() uint64 { return r.shardID }
 // OperationCount returns the number of Get and Scan calls.
 func (r *ShardReader) OperationCount() int { return r.operationCount }
 
+// LookedUpPrefixes describes the keys of the first and the last Get. Both are 0 if there was none.
+func (r *ShardReader) LookedUpPrefixes() (first, last kv.KeyPrefix) {
+	return r.firstPrefix, r.lastPrefix
+}
+
 // AdmitLargeRead implements kv.LargeReadLimiter. A refusal sets Err.
 func (r *ShardReader) AdmitLargeRead() bool {
 	if r.Limiter != nil && !r.Limiter.AdmitLargeRead() {
@@ -85,6 +92,9 @@ func (r *ShardReader) encodeKey(key []byte) []byte {
 // Get implements kv.Reader.
 func (r *ShardReader) Get(key []byte) (value []byte, found bool) {
 	r.operationCount++
+	if r.lastPrefix = kv.NewKeyPrefix(key); r.firstPrefix == 0 {
+		r.firstPrefix = r.lastPrefix
+	}
 	return r.getLive(r.encodeKey(key))
 }
 

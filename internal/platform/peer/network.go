@@ -65,6 +65,7 @@ const (
 	KindBasePubSub
 	KindBaseUpgrade
 	KindBaseBalancing
+	KindBasePrefill
 )
 
 // MaxPayloadBytes limits one message. A restore sends a record whole, and one of data format 3 can have 28 MiB.

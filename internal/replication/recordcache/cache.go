@@ -38,6 +38,12 @@ type pendingFill struct {
 	fill  Fill
 }
 
+// ReadObserver learns of the reads of a Cache.
+type ReadObserver interface {
+	// ObserveRead is called by NewReader, on its goroutine.
+	ObserveRead()
+}
+
 // Cache is a part of one shard's records. NewReader may be called from any goroutine, and the other methods only from
 // that of the Pool. All indexes must belong to one history of the shard: after a recovery, create another Cache.
 type Cache struct {
@@ -45,6 +51,7 @@ type Cache struct {
 	// element is the cache's entry in pool.caches, or nil after Close.
 	element        *list.Element
 	published      atomic.Pointer[view]
+	observer       atomic.Pointer[ReadObserver]
 	tree           pageTree
 	shardID, index uint64
 	// recent holds all effects after recentBaseIndex.
@@ -57,7 +64,38 @@ type Cache struct {
 }
 
 // NewReader returns a Reader of the current content. The caller must release it.
-func (c *Cache) NewReader() *Reader { return newReader(c.published.Load()) }
+func (c *Cache) NewReader() *Reader {
+	if observer := c.observer.Load(); observer != nil {
+		(*observer).ObserveRead()
+	}
+	return c.NewUnobservedReader()
+}
+
+// NewUnobservedReader is NewReader for a read that no client has requested.
+func (c *Cache) NewUnobservedReader() *Reader { return newReader(c.published.Load()) }
+
+// SetObserver replaces the ReadObserver of c.
+func (c *Cache) SetObserver(observer ReadObserver) { c.observer.Store(&observer) }
+
+// ShardID returns the id of the cached shard.
+func (c *Cache) ShardID() uint64 { return c.shardID }
+
+// AcceptsFill reports whether Install would now keep fill, which was recorded at index.
+func (c *Cache) AcceptsFill(index uint64, fill Fill) bool {
+	if index > c.index {
+		return c.pendingBytes+len(fill) <= maxPendingFillBytes
+	}
+	return index >= c.recentBaseIndex
+}
+
+// ComputeFairShareBytes returns an equal share of the Pool's limit.
+func (c *Cache) ComputeFairShareBytes() int { return c.pool.limitBytes / max(c.pool.caches.Len(), 1) }
+
+// HasSpareCapacity reports whether c may take records that no read has needed yet: while the Pool is far from its limit, or
+// c has less than half of its fair share.
+func (c *Cache) HasSpareCapacity() bool {
+	return c.pool.sizeBytes < c.pool.limitBytes/4*3 || c.SizeBytes() < c.ComputeFairShareBytes()/2
+}
 
 // Index returns the log index of the content.
 func (c *Cache) Index() uint64 { return c.index }
@@ -104,9 +142,11 @@ func (c *Cache) advanceTo(index uint64, effects Effects) error {
 		if waiting.index > index {
 			return false
 		}
-		entries, _ := waiting.fill.appendEntries(c.pool.takeEntries())
-		c.installEntries(waiting.index, entries)
-		c.pool.recycleEntries(entries)
+		if c.AcceptsFill(waiting.index, waiting.fill) {
+			entries, _ := waiting.fill.appendEntries(c.pool.takeEntries())
+			c.installEntries(waiting.index, entries)
+			c.pool.recycleEntries(entries)
+		}
 		c.pendingBytes -= len(waiting.fill) + bufferOverheadBytes
 		return true
 	})
@@ -124,13 +164,13 @@ func (c *Cache) Install(index uint64, fill Fill) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("install a fill of index %d in the cache of shard %x: %w", index, c.shardID, err)
+	case !c.AcceptsFill(index, fill):
+		c.pool.statistics.DiscardedFillCount++
 	case index <= c.index:
 		c.installEntries(index, entries)
-	case c.pendingBytes+len(fill) <= maxPendingFillBytes:
+	default:
 		c.pending = append(c.pending, pendingFill{index, bytes.Clone(fill)})
 		c.pendingBytes += len(fill) + bufferOverheadBytes
-	default:
-		c.pool.statistics.DiscardedFillCount++
 	}
 	c.pool.recycleEntries(entries)
 	c.finishUpdate()
@@ -139,10 +179,6 @@ func (c *Cache) Install(index uint64, fill Fill) error {
 
 // installEntries adds the entries of a fill whose index is not above that of c.
 func (c *Cache) installEntries(index uint64, entries []entry) {
-	if index < c.recentBaseIndex {
-		c.pool.statistics.DiscardedFillCount++
-		return
-	}
 	c.pool.statistics.InstalledFillCount++
 	c.tree.mergeOverlay(c.rollForward(index, entries), overlayFill, false, &c.pool.scratch)
 }

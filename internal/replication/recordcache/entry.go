@@ -119,7 +119,9 @@ type overlayKind uint8
 const (
 	// overlayFill leaves the key as it is.
 	overlayFill overlayKind = iota
-	// overlayEffects uncovers the key.
+	// overlayPoints uncovers the key.
+	overlayPoints
+	// overlayEffects uncovers the key, and also a deleted key whose neighbors are not covered.
 	overlayEffects
 )
 
@@ -140,12 +142,12 @@ func appendMerged(merged, base []entry, baseGap entryFlags, overlay []entry, kin
 		if order >= 0 {
 			upper, lower.key, overlay, overlayGap = overlay[0], overlay[0].key, overlay[1:], overlay[0].flags.computeGapFlags()
 		}
-		isEffect, result := order >= 0 && kind == overlayEffects, lower
-		if isEffect || upper.flags&flagCovered != 0 {
+		result := lower
+		if order >= 0 && kind != overlayFill || upper.flags&flagCovered != 0 {
 			result = upper
 		}
 		result.flags = result.flags&recordFlags | (baseGap|overlayGap)&flagGapCovered
-		if isEffect && result.flags == flagCovered && precedingGap == 0 {
+		if order >= 0 && kind == overlayEffects && result.flags == flagCovered && precedingGap == 0 {
 			continue // Deleted keys outside covered intervals would accumulate.
 		}
 		if result.flags != precedingGap {

@@ -1,6 +1,9 @@
 package recordcache
 
-import "bytes"
+import (
+	"bytes"
+	"iter"
+)
 
 // Fill is the wire format of key intervals of a shard, with their records. A Recorder produces it.
 type Fill []byte
@@ -15,6 +18,19 @@ func (f Fill) appendEntries(entries []entry) ([]entry, error) {
 		}
 	}
 	return entries, err
+}
+
+// Records returns the records of f in key order, up to the first malformed one. They share its memory.
+func (f Fill) Records() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for rest := []byte(f); len(rest) > 0; {
+			var current entry
+			var isValid bool
+			if rest, isValid = current.decodeFrom(rest); !isValid || current.flags&flagRecord != 0 && !yield(current.key, current.value) {
+				return
+			}
+		}
+	}
 }
 
 // NewReader returns a Reader of f alone, on which the receiver of a fill can repeat the read that produced it. It may be

@@ -2,7 +2,9 @@ package recordcache
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,11 +15,23 @@ import (
 	"sunkv/internal/platform/mono"
 )
 
-// ManualClock is a mono.Clock that tests advance.
-type ManualClock struct{ Time mono.Time }
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of the model tests")
+	seedCount = flag.Uint64("seed-count", 25, "number of seeds of the model tests")
+)
 
-func (c *ManualClock) Now() mono.Time      { return c.Time }
-func (c *ManualClock) WallTime() time.Time { return time.Unix(0, int64(c.Time)) }
+func listSeeds() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for index := uint64(0); index < *seedCount && yield(*firstSeed+index); index++ {
+		}
+	}
+}
+
+// manualClock is a mono.Clock that tests advance.
+type manualClock struct{ Time mono.Time }
+
+func (c *manualClock) Now() mono.Time      { return c.Time }
+func (c *manualClock) WallTime() time.Time { return time.Unix(0, int64(c.Time)) }
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
@@ -80,8 +94,8 @@ func writeRandomRecords(random *rand.Rand, state *kvtest.Shard) (effects Effects
 func TestHitsEqualTheShardForArbitraryKeysAndBounds(t *testing.T) {
 	t.Parallel()
 	hitCount, readCount := 0, 0
-	for seed := range uint64(40) {
-		random, clock := rand.New(rand.NewPCG(seed, 0)), &ManualClock{}
+	for seed := range listSeeds() {
+		random, clock := rand.New(rand.NewPCG(seed, 0)), &manualClock{}
 		limitBytes := 64 << 10 << (seed % 8)
 		pool := NewPool(clock, limitBytes)
 		cache := pool.NewCache(1, 0)
@@ -108,7 +122,14 @@ func TestHitsEqualTheShardForArbitraryKeysAndBounds(t *testing.T) {
 				}
 				index := max(len(states)-1-random.IntN(14), 0)
 				recorder := NewRecorder(states[index], 100<<random.IntN(14))
-				expected = access(recorder)
+				if expected = access(recorder); random.IntN(4) == 0 {
+					recorder.Scan(drawKey(random), drawKey(random), random.IntN(2) == 0, func(_, value []byte) bool {
+						if len(value) > 1000 {
+							recorder.OmitRecord()
+						}
+						return random.IntN(20) > 0
+					})
+				}
 				fill := recorder.EncodeFill()
 				reader, err := fill.NewReader(1)
 				requireNoError(t, err)

@@ -20,12 +20,16 @@ type Recorder struct {
 	// isTruncated reports that a record exceeded limitBytes. Nothing is recorded afterwards.
 	isTruncated bool
 	// points has an entry for each key that Get has read, and for every record in intervals.
-	points    []entry
-	intervals []interval
-	arena     []byte
+	points []entry
+	// omittedPoints has those of the records for which a visitor has set isOmitted.
+	omittedPoints []entry
+	isOmitted     bool
+	omittedBytes  int
+	intervals     []interval
+	arena         []byte
 }
 
-var _ kv.Reader = (*Recorder)(nil)
+var _ kv.PartReader = (*Recorder)(nil)
 
 // NewRecorder returns a Recorder that records about limitBytes at most. source must not change, and an error of it
 // invalidates the Fill.
@@ -35,6 +39,18 @@ func NewRecorder(source kv.Reader, limitBytes int) *Recorder {
 
 // IsComplete reports whether the Fill has all that was read. If not, it is still valid, but the same read would miss on it.
 func (r *Recorder) IsComplete() bool { return !r.isTruncated }
+
+// SizeBytes estimates the size of the Fill.
+func (r *Recorder) SizeBytes() int { return r.sizeBytes }
+
+// OmittedBytes returns the size of the values for which OmitRecord was called.
+func (r *Recorder) OmittedBytes() int { return r.omittedBytes }
+
+// OmitRecord implements kv.PartReader.
+func (r *Recorder) OmitRecord() { r.isOmitted = true }
+
+// IsMiss implements kv.PartReader.
+func (r *Recorder) IsMiss() bool { return false }
 
 // ShardID implements kv.Reader.
 func (r *Recorder) ShardID() uint64 { return r.source.ShardID() }
@@ -66,8 +82,11 @@ func (r *Recorder) addPoint(key, value []byte, flags entryFlags) []byte {
 	if !r.reserveBytes(len(key) + len(value)) {
 		return nil
 	}
-	key = r.copyBytes(key)
-	r.points = append(r.points, entry{key: key, value: r.copyBytes(value), flags: flags})
+	if key = r.copyBytes(key); flags == 0 {
+		r.omittedPoints = append(r.omittedPoints, entry{key: key})
+	} else {
+		r.points = append(r.points, entry{key: key, value: r.copyBytes(value), flags: flags})
+	}
 	return key
 }
 
@@ -83,7 +102,9 @@ func (r *Recorder) Get(key []byte) (value []byte, found bool) {
 
 // Scan implements kv.Reader.
 func (r *Recorder) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) {
-	if !isBelow(lower, upper) || !r.reserveBytes(len(lower)+len(upper)) {
+	if !isBelow(lower, upper) {
+		return
+	} else if !r.reserveBytes(len(lower) + len(upper)) {
 		r.source.Scan(lower, upper, reverse, visit)
 		return
 	}
@@ -91,10 +112,14 @@ func (r *Recorder) Scan(lower, upper []byte, reverse bool, visit func(key, value
 	var lastKey []byte
 	isStopped := false
 	r.source.Scan(lower, upper, reverse, func(key, value []byte) bool {
-		if recordedKey := r.addPoint(key, value, recordFlags); recordedKey != nil {
+		flags := recordFlags
+		if isStopped = !visit(key, value); r.isOmitted {
+			r.omittedBytes += len(value)
+			value, flags, r.isOmitted = nil, 0, false
+		}
+		if recordedKey := r.addPoint(key, value, flags); recordedKey != nil {
 			lastKey = recordedKey
 		}
-		isStopped = !visit(key, value)
 		return !isStopped
 	})
 	isPartial := isStopped || r.isTruncated
@@ -107,14 +132,14 @@ func (r *Recorder) Scan(lower, upper []byte, reverse bool, visit func(key, value
 	default:
 		passed.upper = append(lastKey, 0)
 	}
-	if passed.upper != nil && (reverse || !isPartial) {
+	if passed.upper != nil && (reverse || !isPartial && bytes.HasSuffix(passed.upper, []byte{0})) {
 		passed.upper = r.findNextKey(passed.upper)
 	}
 	r.intervals = append(r.intervals, passed)
 }
 
-// findNextKey returns the key of the first record from lower, or nil. A scan is extended to it, because its bound often is
-// a collection's last element, and the scans after an append would miss on the gap before the new element.
+// findNextKey returns the key of the first record from lower, or nil. A scan that is descending, or whose bound directly follows
+// a key, is extended to it. That key often is a collection's last element, and later scans would miss on the gap before an appended one.
 func (r *Recorder) findNextKey(lower []byte) (nextKey []byte) {
 	r.source.Scan(lower, nil, false, func(key, _ []byte) bool {
 		nextKey, r.sizeBytes = r.copyBytes(key), r.sizeBytes+len(key)
@@ -138,9 +163,9 @@ func (r *Recorder) EncodeFill() Fill {
 			bounds = append(bounds, entry{key: union.upper})
 		}
 	}
-	r.points = sortKeepingLast(r.points)
+	points := sortKeepingLast(slices.Concat(r.omittedPoints, r.points))
 	fill := make(Fill, 0, r.sizeBytes)
-	for _, current := range appendMerged(make([]entry, 0, len(bounds)+len(r.points)), bounds, 0, r.points, overlayFill) {
+	for _, current := range appendMerged(make([]entry, 0, len(bounds)+len(points)), bounds, 0, points, overlayPoints) {
 		fill = appendEntry(fill, current)
 	}
 	return fill
