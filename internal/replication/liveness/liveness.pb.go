@@ -260,9 +260,12 @@ type HeartbeatResponse struct {
 	// The sender's Monitor.IsClusterTimePrecise.
 	IsClusterTimePrecise bool `protobuf:"varint,9,opt,name=is_cluster_time_precise,json=isClusterTimePrecise,proto3" json:"is_cluster_time_precise,omitempty"`
 	// Reports that the sender's monotonic clock has recently run at a wrong rate.
-	IsDrifting    bool `protobuf:"varint,10,opt,name=is_drifting,json=isDrifting,proto3" json:"is_drifting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDrifting bool `protobuf:"varint,10,opt,name=is_drifting,json=isDrifting,proto3" json:"is_drifting,omitempty"`
+	// The claim of the sender's bounded clock when it received the heartbeat, or 0.
+	EarliestTimeNs int64 `protobuf:"fixed64,11,opt,name=earliest_time_ns,json=earliestTimeNs,proto3" json:"earliest_time_ns,omitempty"`
+	TimeRangeNs    int64 `protobuf:"varint,12,opt,name=time_range_ns,json=timeRangeNs,proto3" json:"time_range_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -365,6 +368,20 @@ func (x *HeartbeatResponse) GetIsDrifting() bool {
 	return false
 }
 
+func (x *HeartbeatResponse) GetEarliestTimeNs() int64 {
+	if x != nil {
+		return x.EarliestTimeNs
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetTimeRangeNs() int64 {
+	if x != nil {
+		return x.TimeRangeNs
+	}
+	return 0
+}
+
 // ClockReading is a range of times, in microseconds after HeartbeatResponse.wall_time_ms.
 type ClockReading struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -458,7 +475,7 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\x120\n" +
 	"\x14disk_available_bytes\x18\r \x01(\x03R\x12diskAvailableBytes\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\x12&\n" +
-	"\x0fsync_latency_ms\x18\x0f \x01(\rR\rsyncLatencyMs\"\xb2\x03\n" +
+	"\x0fsync_latency_ms\x18\x0f \x01(\rR\rsyncLatencyMs\"\x80\x04\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +
@@ -472,7 +489,9 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\x17is_cluster_time_precise\x18\t \x01(\bR\x14isClusterTimePrecise\x12\x1f\n" +
 	"\vis_drifting\x18\n" +
 	" \x01(\bR\n" +
-	"isDrifting\"x\n" +
+	"isDrifting\x12(\n" +
+	"\x10earliest_time_ns\x18\v \x01(\x10R\x0eearliestTimeNs\x12\"\n" +
+	"\rtime_range_ns\x18\f \x01(\x03R\vtimeRangeNs\"x\n" +
 	"\fClockReading\x12\x15\n" +
 	"\x06low_us\x18\x01 \x01(\x12R\x05lowUs\x12\x17\n" +
 	"\ahigh_us\x18\x02 \x01(\x12R\x06highUs\x12\x17\n" +

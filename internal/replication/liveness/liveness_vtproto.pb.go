@@ -69,6 +69,8 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.RegionClock = m.RegionClock.CloneVT()
 	r.IsClusterTimePrecise = m.IsClusterTimePrecise
 	r.IsDrifting = m.IsDrifting
+	r.EarliestTimeNs = m.EarliestTimeNs
+	r.TimeRangeNs = m.TimeRangeNs
 	if rhs := m.RelayedClocks; rhs != nil {
 		tmpContainer := make([]*ClockReading, len(rhs))
 		for k, v := range rhs {
@@ -283,6 +285,17 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeRangeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeRangeNs))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.EarliestTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarliestTimeNs))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.IsDrifting {
 		i--
@@ -509,6 +522,12 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.IsDrifting {
 		n += 2
+	}
+	if m.EarliestTimeNs != 0 {
+		n += 9
+	}
+	if m.TimeRangeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeRangeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1147,6 +1166,35 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDrifting = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestTimeNs", wireType)
+			}
+			m.EarliestTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarliestTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeRangeNs", wireType)
+			}
+			m.TimeRangeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeRangeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sunkv/internal/platform/boundedclock"
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
@@ -152,7 +153,8 @@ type Monitor struct {
 	// recoveryEnd is when IsRecovering ends.
 	recoveryEnd mono.Time
 	// idleAt is when this node starts to pair its heartbeats.
-	idleAt mono.Time
+	idleAt       mono.Time
+	boundedClock boundedclock.Clock
 }
 
 // NewMonitor starts a Monitor.
@@ -367,6 +369,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 		m.updateClock() // The sender refuses some requests meanwhile, so it does not wait for the next round.
 	}
 	m.reportClocks(state, response, now)
+	m.reportBoundedClock(response, now)
 	isLeaseChanged := false
 	if heartbeat.Renew && !m.IsDegraded(message.From) {
 		response.Epoch, isLeaseChanged = m.renewNodeLease(state, message.FromBoot, now)
@@ -396,6 +399,7 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 	}
 	state.lastResponse, state.silenceStart, state.answeredAt = now, now, sendTime
 	m.observeClocks(state, &response, now)
+	m.checkBoundedClock(message.From, &response, now)
 	m.scheduleExpiry(now.Add(SilenceTimeout))
 	isChanged := response.Epoch != 0 && m.extendHeldLease(state, response.Epoch, sendTime, now)
 	isChanged = state.updateSlowness(now) || isChanged

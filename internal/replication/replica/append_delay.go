@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"time"
 
 	"sunkv/internal/platform/mono"
@@ -24,22 +23,20 @@ type delayedAppend struct {
 	isPaced bool
 }
 
-// computeAppendDelay returns how long a new entry for peer can wait without delaying its commit.
-func (l *leadership) computeAppendDelay(peer *peerState) time.Duration {
+// computeAppendDelay returns how long the entries of message can wait without delaying their commit.
+func (l *leadership) computeAppendDelay(peer *peerState, message *Message) time.Duration {
 	if l.handoff != nil || peer.follower.ack.Index == 0 || !l.leases.grantor.HasReader(peer.Replica) {
 		return 0
 	}
-	farthestHolder, nearestVoter := time.Duration(0), time.Duration(math.MaxInt64)
-	for _, other := range l.peers {
-		roundTrip := l.env.Liveness.BaseRoundTrip(other.Node)
-		if l.leases.grantor.HasReader(other.Replica) {
-			farthestHolder = max(farthestHolder, roundTrip)
-		}
-		if l.state.Config.FindReplica(other.Replica).IsVoter() {
-			nearestVoter = min(nearestVoter, roundTrip)
-		}
+	if l.visibility.lastIndex > message.Index {
+		return 0 // The entry blocks no read before its visibility time.
 	}
-	delay := max(farthestHolder, nearestVoter) - l.env.Liveness.BaseRoundTrip(peer.Node) - ackMargin
+	times := l.predictCommitTimes()
+	ackTime := times.commit
+	if l.conditional.requestedIndex > message.Index {
+		ackTime = times.conditionalCommit
+	}
+	delay := ackTime - l.env.Liveness.BaseRoundTrip(peer.Node) - ackMargin
 	if delay < minAppendDelay {
 		return 0
 	}
@@ -60,10 +57,14 @@ func (l *leadership) delayAppend(peer *peerState, message *Message) bool {
 		l.queueBacklog(peer, message)
 		return true
 	}
-	if f.appendDelay = l.computeAppendDelay(peer); f.appendDelay == 0 && len(f.delayed) == 0 {
+	if f.appendDelay = l.computeAppendDelay(peer, message); f.appendDelay == 0 && len(f.delayed) == 0 {
 		return false
 	}
-	f.delayed = append(f.delayed, delayedAppend{message: message, sendAt: l.env.Now.Add(f.appendDelay)})
+	sendAt := l.env.Now.Add(f.appendDelay)
+	for position := len(f.delayed) - 1; position >= 0 && f.delayed[position].sendAt > sendAt; position-- {
+		f.delayed[position].sendAt = sendAt
+	}
+	f.delayed = append(f.delayed, delayedAppend{message: message, sendAt: sendAt})
 	l.scheduleWakeup(f.delayed[0].sendAt)
 	return true
 }

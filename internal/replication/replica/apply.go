@@ -255,7 +255,10 @@ func (r *Replica) countApplicable() int {
 
 func (r *Replica) startApply() {
 	applicableCount := r.requests.countUnblockedEntries(r.unapplied[:r.limitApplyCount(r.countApplicable())])
-	if r.io.isApplying || applicableCount == 0 {
+	if r.io.isApplying {
+		return
+	}
+	if applicableCount = r.countVisibleEntries(r.unapplied[:applicableCount]); applicableCount == 0 {
 		return
 	}
 	loadCount, isDeferred := r.planLoadTask(applicableCount)
@@ -315,6 +318,7 @@ func (r *Replica) finishEntry(entry *entry, result entryResult) {
 		switch result.outcome {
 		case shard.OutcomeDone:
 			r.env.Results.add(write, result.result)
+			r.reportOwnWrite(write, result.result)
 		case shard.OutcomeResultLost:
 			if stored, found := r.env.Results.find(write); found {
 				result = entryResult{outcome: shard.OutcomeDone, result: stored}

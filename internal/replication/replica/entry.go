@@ -3,19 +3,22 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/replication/lease"
 	"sunkv/internal/shard"
 	"sunkv/internal/version"
 )
 
-// entry is a decoded log entry. It is never modified.
+// entry is a decoded log entry. It is never modified once it is in the log.
 type entry struct {
 	index, term uint64
 	command     Command
+	visibility  lease.Visibility
 	// change and members are set for a membership entry.
 	change  *raftpb.ConfChangeV2
 	members *shard.Config
@@ -94,6 +97,9 @@ func (r *Replica) appendUnapplied(entries []*raftpb.Entry) (err error) {
 	}
 	for _, added := range r.unapplied[oldCount:] {
 		r.leases.needsEvaluation = r.leases.needsEvaluation || added.members != nil
+		if command := &added.command; command.VisibleAtNs != 0 {
+			added.visibility = lease.NewVisibility(command.VisibleAtNs, time.Duration(command.VisibilityDelayUs)*time.Microsecond, r.env.Now)
+		}
 		if !added.mayBeBatched() {
 			r.io.unbatchedIndex = added.index
 		}

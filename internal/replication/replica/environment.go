@@ -79,5 +79,8 @@ type Environment struct {
 	FailoverCount  int
 	LastFailoverAt mono.Time
 
+	SessionObserver SessionObserver
+	HotKeys         HotKeyStats
+
 	buffers
 }

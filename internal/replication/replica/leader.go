@@ -81,7 +81,9 @@ type leadership struct {
 	// lastTimestampMs is the shard's timestamp after the last entry of the log.
 	lastTimestampMs int64
 	// resetIndex is the last entry with Command.ResetsTime that may be unapplied.
-	resetIndex uint64
+	resetIndex  uint64
+	conditional conditionalCommits
+	visibility  visibilityTimes
 }
 
 // follower is what a leader knows of a peer in its term.
@@ -93,6 +95,8 @@ type follower struct {
 	// delayed holds the appends that wait for appendDelay, in order.
 	delayed     []delayedAppend
 	appendDelay time.Duration
+	// sentIndex is the last entry of the last append that has left that queue.
+	sentIndex uint64
 	// tailIndex is the last entry that sendLogTail has sent, or 0 once Raft has taken over.
 	tailIndex       uint64
 	commit, applied uint64
@@ -151,6 +155,8 @@ func (l *leadership) replicateLog() {
 		}
 	}
 	l.replicatedIndex = max(l.replicatedIndex, replicatedIndex)
+	l.sendConditionalCommit()
+	l.adjustVisibilitySlack()
 	l.scheduleMaintenance()
 }
 
@@ -161,6 +167,9 @@ func (l *leadership) stepResponse(peer *peerState, message *Message) {
 	l.isSuspended = l.isSuspended && !l.hasResponsiveQuorum()
 	if !message.IsCatchingUp {
 		f.unansweredCount = 0
+	}
+	if message.HasReadConflict {
+		l.recordReadConflict()
 	}
 	// A restarted follower has a lower commit index than before, and no reader list.
 	f.listVersion, f.needsResponse = message.ListVersion, false
@@ -279,6 +288,9 @@ func (l *leadership) sendHeartbeat(peer *peerState) {
 
 func (l *leadership) sendToFollower(peer *peerState, message *Message) {
 	peer.follower.lastSent, peer.follower.needsContact = l.env.Now, false
+	if len(message.Entries) > 0 {
+		peer.follower.sentIndex = message.Index + uint64(len(message.Entries))
+	}
 	message.ReplicationLag = message.Commit - min(l.replicatedIndex, message.Commit)
 	if peer.follower.ack.Index < l.changeIndex {
 		l.nameVoters(peer, message)

@@ -23,8 +23,8 @@ func (q *requests) queryCommitIndex(waitIndex uint64, input *readInput) (queryID
 func (r *Replica) answerCommitIndex(from lease.Peer, query *Message) {
 	r.leases.evaluate()
 	if r.leadership != nil && r.leases.hasLease() {
-		visibleLimit := lease.ComputeVisibleLimit(r.commit, r.leadership.firstIndex)
-		r.send(from, &Message{Kind: Kind_KIND_READ_INDEX_RESPONSE, Sequence: query.Sequence, Index: visibleLimit})
+		r.leadership.recordBlockedReads(from.Replica, 1)
+		r.send(from, &Message{Kind: Kind_KIND_READ_INDEX_RESPONSE, Sequence: query.Sequence, Index: r.leadership.computeVisibleLimit()})
 	}
 }
 

@@ -3,8 +3,10 @@ package replica
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/boundedclock"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
@@ -33,6 +35,9 @@ type View struct {
 type ReadState struct {
 	mutex sync.Mutex
 	view  View
+	clock *boundedclock.Clock
+	// hasConflict is set when a read ignores an entry by rule V3, and cleared when the leader is told.
+	hasConflict atomic.Bool
 }
 
 // View returns the current view.
@@ -49,11 +54,27 @@ func (s *ReadState) Admit(clock mono.Clock, keys kv.Keys, tester kv.ConflictTest
 	view = s.View()
 	now = clock.Now()
 	isAdmitted = view.soleNodeLease != nil && view.soleNodeLease.IsValid(now) || view.lease.IsValid(now)
-	if waitIndex := view.findWaitIndex(keys); isAdmitted && waitIndex != 0 {
+	if waitIndex := s.findWaitIndex(&view, keys, now); isAdmitted && waitIndex != 0 {
 		pending, isAdmitted = view.listPendingWrites(keys, waitIndex, tester)
 	}
 	return view, now, pending, isAdmitted
 }
+
+// findWaitIndex returns the index that a read of keys waits for if it has arrived by now, or 0.
+func (s *ReadState) findWaitIndex(view *View, keys kv.Keys, now mono.Time) uint64 {
+	waitIndex := view.findWaitIndex(keys)
+	if waitIndex == 0 {
+		return 0
+	}
+	if limited := *view; limited.hidePendingEntries(s.clock, now, waitIndex) {
+		s.hasConflict.Store(true)
+		return limited.findWaitIndex(keys)
+	}
+	return waitIndex
+}
+
+// takeConflict returns and clears hasConflict.
+func (s *ReadState) takeConflict() bool { return s.hasConflict.Load() && s.hasConflict.Swap(false) }
 
 // listPendingWrites returns the unapplied writes up to waitIndex that overlap keys, unless a read must wait for one.
 func (v *View) listPendingWrites(keys kv.Keys, waitIndex uint64, tester kv.ConflictTester) (pending []kv.PendingWrite, isTestable bool) {
@@ -72,7 +93,7 @@ func (v *View) listPendingWrites(keys kv.Keys, waitIndex uint64, tester kv.Confl
 	return pending, true
 }
 
-// findWaitIndex returns the index that a read of keys waits for, or 0.
+// findWaitIndex returns the index that a read of keys waits for without visibility times, or 0.
 func (v *View) findWaitIndex(keys kv.Keys) uint64 {
 	return lease.FindWaitIndex(v.appliedIndex, v.visibleLimit, func() uint64 { return v.findLastOverlap(keys) })
 }
@@ -85,8 +106,9 @@ func (v *View) findBarrierIndex() uint64 {
 	return lease.FindWaitIndex(v.appliedIndex, v.visibleLimit, func() uint64 { return v.unapplied[len(v.unapplied)-1].index })
 }
 
+// findLastOverlap ignores the entries beyond the visible limit, which must exceed the applied index.
 func (v *View) findLastOverlap(keys kv.Keys) uint64 {
-	for position := len(v.unapplied) - 1; position >= 0; position-- {
+	for position := int(min(uint64(len(v.unapplied)), v.visibleLimit-v.appliedIndex)) - 1; position >= 0; position-- {
 		if v.unapplied[position].overlaps(keys) {
 			return v.unapplied[position].index
 		}
@@ -114,7 +136,7 @@ func (r *Replica) buildView() View {
 		view.soleNodeLease = view.lease[0][0]
 	}
 	if r.leadership != nil {
-		view.visibleLimit = lease.ComputeVisibleLimit(r.commit, r.leadership.firstIndex)
+		view.visibleLimit = r.leadership.computeVisibleLimit()
 	}
 	return view
 }

@@ -63,6 +63,8 @@ type Read struct {
 	awaitsRenewal bool
 	// isPlain reports that the request has no BlockFor.
 	isPlain bool
+	// hasWaited reports that the read was counted in readInput.blockedCount.
+	hasWaited bool
 	// idleSequence orders the items of idleReads.
 	idleSequence uint64
 }
@@ -74,12 +76,15 @@ func (c *core) endRead(read *Read, outcome shard.Outcome, result []byte) {
 
 // readInput is what waiting reads depend on, besides the core.
 type readInput struct {
+	state    *ReadState
 	view     View
 	hasLease bool
 	// canQueueWrites reports that the replica leads or is about to, so that there is nowhere to forward a read.
 	canQueueWrites bool
 	// queryID is shared by the reads that begin to wait in this pass.
 	queryID uint64
+	// blockedCount is the number of clients' reads that have found in this pass that they must wait for an entry.
+	blockedCount int
 }
 
 func (q *requests) processReads(input *readInput) {
@@ -116,7 +121,7 @@ func (q *requests) advanceRead(read *Read, input *readInput) {
 	isTestable := false
 	if read.phase == awaitingLease {
 		if input.hasLease {
-			read.phase, read.waitIndex = awaitingIndex, input.view.findWaitIndex(read.Request.Keys)
+			read.phase, read.waitIndex = awaitingIndex, input.state.findWaitIndex(&input.view, read.Request.Keys, q.env.Now)
 			isBarrier := len(read.Request.Payload) == 0
 			if isBarrier {
 				// A barrier has no reply for a tester to compare. Its caller uses the applied index and the settings.
@@ -134,6 +139,10 @@ func (q *requests) advanceRead(read *Read, input *readInput) {
 		read.phase, read.View, read.isStale = running, input.view, false
 		output := q.ensureOutput()
 		output.Reads = append(output.Reads, read)
+	}
+	if read.phase == awaitingIndex && !read.hasWaited && read.isPlain && len(read.Request.Payload) > 0 {
+		read.hasWaited = true
+		input.blockedCount++
 	}
 	timeout := readTimeout
 	if input.canQueueWrites {

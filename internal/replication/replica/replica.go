@@ -72,6 +72,7 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 		term: stored.HardState.Term, vote: stored.HardState.Vote, ReplicaState: loadedState,
 	}}
 	r.leases, r.election = leases{core: &r.core, needsEvaluation: true, joinDeadline: env.Now.Add(joinTimeout)}, election{core: &r.core, formerLeader: r.vote}
+	r.readState.clock = env.Liveness.BoundedClock()
 	if r.state == nil {
 		r.state = &shard.State{}
 	}

@@ -162,6 +162,10 @@ type Command struct {
 	AmplifiedBytes uint64 `protobuf:"varint,5,opt,name=amplified_bytes,json=amplifiedBytes,proto3" json:"amplified_bytes,omitempty"`
 	// The write is that of kv.TimeResetter. After it, the shard's timestamp is timestamp_ms.
 	ResetsTime bool `protobuf:"varint,6,opt,name=resets_time,json=resetsTime,proto3" json:"resets_time,omitempty"`
+	// If not 0, the true Unix time before which no replica applies the entry.
+	VisibleAtNs int64 `protobuf:"fixed64,7,opt,name=visible_at_ns,json=visibleAtNs,proto3" json:"visible_at_ns,omitempty"`
+	// The most by which that time can have been ahead when the entry was proposed.
+	VisibilityDelayUs uint32 `protobuf:"varint,8,opt,name=visibility_delay_us,json=visibilityDelayUs,proto3" json:"visibility_delay_us,omitempty"`
 	// The version that a binary must support to apply the entry. It is 0 before version 5.
 	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -247,6 +251,20 @@ func (x *Command) GetResetsTime() bool {
 	return false
 }
 
+func (x *Command) GetVisibleAtNs() int64 {
+	if x != nil {
+		return x.VisibleAtNs
+	}
+	return 0
+}
+
+func (x *Command) GetVisibilityDelayUs() uint32 {
+	if x != nil {
+		return x.VisibilityDelayUs
+	}
+	return 0
+}
+
 func (x *Command) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
@@ -294,6 +312,8 @@ type Message struct {
 	ListVersion uint64 `protobuf:"varint,24,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
 	// The responder's State.work_bytes.
 	WorkBytes uint64 `protobuf:"varint,25,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
+	// Since the responder's last response, one of its reads has ignored an entry because of its visibility time.
+	HasReadConflict bool `protobuf:"varint,26,opt,name=has_read_conflict,json=hasReadConflict,proto3" json:"has_read_conflict,omitempty"`
 	// The term epoch of the sender's term, also in messages without a term.
 	TermEpoch uint32 `protobuf:"varint,31,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
 	// The responder's disk has no free space for its next committed entry, so it asks for a KIND_SNAPSHOT.
@@ -507,6 +527,13 @@ func (x *Message) GetWorkBytes() uint64 {
 	return 0
 }
 
+func (x *Message) GetHasReadConflict() bool {
+	if x != nil {
+		return x.HasReadConflict
+	}
+	return false
+}
+
 func (x *Message) GetTermEpoch() uint32 {
 	if x != nil {
 		return x.TermEpoch
@@ -658,7 +685,7 @@ var File_internal_replication_replica_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/shard.proto\"\xab\x02\n" +
+	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/shard.proto\"\xff\x02\n" +
 	"\aCommand\x12!\n" +
 	"\ftimestamp_ms\x18\x01 \x01(\x03R\vtimestampMs\x12(\n" +
 	"\x05write\x18\x02 \x01(\v2\x12.sunkv.shard.WriteR\x05write\x121\n" +
@@ -669,8 +696,10 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"work_limit\x18\x04 \x01(\x04R\tworkLimit\x12'\n" +
 	"\x0famplified_bytes\x18\x05 \x01(\x04R\x0eamplifiedBytes\x12\x1f\n" +
 	"\vresets_time\x18\x06 \x01(\bR\n" +
-	"resetsTime\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xc8\x06\n" +
+	"resetsTime\x12\"\n" +
+	"\rvisible_at_ns\x18\a \x01(\x10R\vvisibleAtNs\x12.\n" +
+	"\x13visibility_delay_us\x18\b \x01(\rR\x11visibilityDelayUs\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xf4\x06\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -702,7 +731,8 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\aholders\x18\x17 \x03(\x04R\aholders\x12!\n" +
 	"\flist_version\x18\x18 \x01(\x04R\vlistVersion\x12\x1d\n" +
 	"\n" +
-	"work_bytes\x18\x19 \x01(\x04R\tworkBytes\x12\x1d\n" +
+	"work_bytes\x18\x19 \x01(\x04R\tworkBytes\x12*\n" +
+	"\x11has_read_conflict\x18\x1a \x01(\bR\x0fhasReadConflict\x12\x1d\n" +
 	"\n" +
 	"term_epoch\x18\x1f \x01(\rR\ttermEpoch\x12\x1f\n" +
 	"\vneeds_state\x18( \x01(\bR\n" +

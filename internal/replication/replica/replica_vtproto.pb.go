@@ -32,6 +32,8 @@ func (m *Command) CloneVT() *Command {
 	r.WorkLimit = m.WorkLimit
 	r.AmplifiedBytes = m.AmplifiedBytes
 	r.ResetsTime = m.ResetsTime
+	r.VisibleAtNs = m.VisibleAtNs
+	r.VisibilityDelayUs = m.VisibilityDelayUs
 	r.Version = m.Version
 	if rhs := m.Write; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Write }); ok {
@@ -84,6 +86,7 @@ func (m *Message) CloneVT() *Message {
 	r.MemberTerm = m.MemberTerm
 	r.ListVersion = m.ListVersion
 	r.WorkBytes = m.WorkBytes
+	r.HasReadConflict = m.HasReadConflict
 	r.TermEpoch = m.TermEpoch
 	r.NeedsState = m.NeedsState
 	if rhs := m.Entries; rhs != nil {
@@ -216,6 +219,17 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.VisibilityDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VisibilityDelayUs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.VisibleAtNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VisibleAtNs))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.ResetsTime {
 		i--
 		if m.ResetsTime {
@@ -336,6 +350,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.HasReadConflict {
+		i--
+		if m.HasReadConflict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.WorkBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkBytes))
@@ -730,6 +756,12 @@ func (m *Command) SizeVT() (n int) {
 	if m.ResetsTime {
 		n += 2
 	}
+	if m.VisibleAtNs != 0 {
+		n += 9
+	}
+	if m.VisibilityDelayUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VisibilityDelayUs))
+	}
 	if m.ElapsedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
 	}
@@ -840,6 +872,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.WorkBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WorkBytes))
+	}
+	if m.HasReadConflict {
+		n += 3
 	}
 	if m.TermEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
@@ -1096,6 +1131,35 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResetsTime = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VisibleAtNs", wireType)
+			}
+			m.VisibleAtNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VisibleAtNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VisibilityDelayUs", wireType)
+			}
+			m.VisibilityDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VisibilityDelayUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
@@ -1784,6 +1848,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReadConflict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReadConflict = bool(v != 0)
 		case 31:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TermEpoch", wireType)

@@ -115,6 +115,7 @@ type proposalBuffer struct {
 
 func (q *requests) stepProposals(l *leadership, proposals []proposal, timestampMs int64) error {
 	buffer, command := &q.env.proposed, &Command{TimestampMs: timestampMs, ElapsedMs: l.takeElapsedMs(), Version: l.computeEntryVersion()}
+	l.planCommit(command, proposals)
 	for position, p := range proposals {
 		if position == len(buffer.entries) {
 			buffer.entries = append(buffer.entries, &raftpb.Entry{})

@@ -92,6 +92,9 @@ func (r *Replica) FinishRead(read *Read) {
 
 // proposeQueued appends the queued writes to the leader's log, unless a handoff holds them back.
 func (r *Replica) proposeQueued() {
+	if r.readState.takeConflict() {
+		r.leadership.recordReadConflict()
+	}
 	if l := r.leadership; r.hasQueuedWrites() && !l.isTransferring() && !r.isUnableToServe() && r.requests.proposeQueued(l) {
 		r.drainReady()
 		l.extendFirstAppend()
@@ -124,7 +127,11 @@ func (r *Replica) processRequests() {
 		l.abandonedIndex = max(l.abandonedIndex, expiredIndex)
 	}
 	if r.hasWaitingReads() {
-		q.processReads(&readInput{view: r.buildView(), hasLease: r.leases.hasLease(), canQueueWrites: r.canQueueWrites()})
+		input := readInput{state: &r.readState, view: r.buildView(), hasLease: r.leases.hasLease(), canQueueWrites: r.canQueueWrites()}
+		q.processReads(&input)
+		if r.env.HotKeys.BlockedReadCount += uint64(input.blockedCount); input.blockedCount > 0 && r.leadership != nil {
+			r.leadership.recordBlockedReads(r.id, input.blockedCount)
+		}
 	}
 	if len(q.queued)+len(q.proposed) == 0 && !r.hasWaitingReads() && (r.leader != raft.None || !q.hasRecentRefusal()) {
 		*q = requests{queued: recycleList(q.queued), proposed: recycleList(q.proposed)}

@@ -192,6 +192,7 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 		return
 	case Kind_KIND_APPEND_RESPONSE, Kind_KIND_HEARTBEAT_RESPONSE:
 		message.Commit, message.ApplyLag, message.WorkBytes = r.commit, r.commit-r.findReadableIndex(), r.state.WorkBytes
+		message.HasReadConflict = r.readState.takeConflict()
 		// An earlier leader may have asked for an index that this one cannot reach without this replica.
 		message.IsCatchingUp, message.NeedsState = r.catchUp != nil && r.catchUp.term == r.term, r.needsState()
 		if message.ListVersion = r.leases.list.findVersion(message.Term); kind == Kind_KIND_APPEND_RESPONSE && !message.Reject {
