@@ -31,6 +31,10 @@ type Settings struct {
 	AllowSharedWatch bool `json:"allow_shared_watch"`
 	// PauseBalancing keeps slots from moving for disk use, space or load. They still move when nodes join, leave or fail.
 	PauseBalancing bool `json:"pause_balancing"`
+	// BoundedClocks gives writes to hot keys a visibility time, so that their reads wait about 2 ms instead of a round trip. It is
+	// off because a clock beyond its error bound can then cause a stale read. Turn it on if every node runs chrony with an
+	// error below 5 ms: see journal/visibility-times.md.
+	BoundedClocks bool `json:"bounded_clocks"`
 	// ScenarioClock compresses time for forecast and placement. Its zero value is real time.
 	ScenarioClock ScenarioClock `json:"scenario_clock"`
 }

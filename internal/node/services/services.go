@@ -20,6 +20,7 @@ import (
 	"sunkv/internal/node/readiness"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/placement/demand"
+	"sunkv/internal/platform/boundedclock"
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
@@ -28,6 +29,7 @@ import (
 	"sunkv/internal/replication/checksum"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/multiraft"
+	"sunkv/internal/replication/replica"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/router"
@@ -81,6 +83,8 @@ type Config struct {
 	MinBulkBytes int
 	// MeasureDisk is diskspace.Config.Measure.
 	MeasureDisk func() (diskspace.Usage, error)
+	// TimeSource bounds the error of the wall clock, if the settings ask for that. It may be nil.
+	TimeSource boundedclock.Source
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -154,6 +158,7 @@ func New(config Config) (*Services, error) {
 	watchQueue(config.Loop, eventloop.QueueLog)
 	watchQueue(config.Loop, eventloop.QueueApply)
 	s.watchDiskSpace()
+	s.watchTimeSource()
 	s.readinessTimer = config.Loop.NewTimer(s.updateReadiness)
 	s.updateReadiness()
 	s.RestartGate = readiness.NewGate(readiness.Config{
@@ -252,6 +257,7 @@ func (s *Services) createRouter() {
 	}
 	s.Router = router.New(config)
 	s.Router.SetCatalog(s.Catalog)
+	s.Host.ObserveSession(replica.SessionObserver{Session: uint64(config.BootID), OnApply: s.Router.FinishAppliedWrite})
 	s.Executor, s.store.Executor = s.Router, s.Router
 }
 

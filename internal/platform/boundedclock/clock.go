@@ -3,6 +3,7 @@
 package boundedclock
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -138,7 +139,7 @@ func (c *Clock) Update(local mono.Clock, source Source) {
 		c.steps.observeClocks(before)
 		c.steps.observeClocks(after)
 		if err == nil {
-			err = errors.Join(c.steps.checkReport(report), report.checkWidth())
+			err = cmp.Or(c.steps.checkReport(report), report.checkWidth())
 		}
 		if err == nil {
 			next.adopt(report.buildAnchor(before, after))
