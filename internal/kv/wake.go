@@ -2,6 +2,6 @@ package kv
 
 // WakeLister is implemented by a ConflictTester that can narrow Keys.All for blocked reads.
 type WakeLister interface {
-	// ListWokenKeys returns HashKey of each key whose reads may stop being ReadEmpty when payload is applied.
-	ListWokenKeys(payload []byte) (hashes []uint64)
+	// ListWokenKeys returns the keys whose reads may stop being ReadEmpty when payload is applied.
+	ListWokenKeys(payload []byte) Keys
 }

@@ -8,6 +8,12 @@ type WorkEstimator interface {
 	EstimateGrowth(payload []byte) Growth
 }
 
+// ProgramDetector is implemented by a StateMachine whose payloads can contain programs.
+type ProgramDetector interface {
+	// RunsProgram reports whether payload can take long even without records.
+	RunsProgram(payload []byte) bool
+}
+
 // Growth describes what a write can add to the records of its shard.
 type Growth struct {
 	// AddsData reports that the write can store new user data, or a copy of some.

@@ -10,7 +10,7 @@ import (
 )
 
 // maxInlineDryRunBytes is the total size of the payloads up to which dry runs use the event loop. Without records, their
-// time depends only on that size.
+// time depends only on that size, unless they run programs.
 const maxInlineDryRunBytes = 2 << 10
 
 // errShardModified is the panic with which emptyShard ends a call of Apply.
@@ -70,15 +70,17 @@ func (op *operation) needsShard() bool { return op.dryRun != nil && op.dryRun.ne
 // one that needs the shard.
 func (r *Router) runOnEmptyShard(state *shardState, operations []*operation, done func()) {
 	var runs []*dryRun
-	byteCount, needsShard := 0, false
+	byteCount, needsShard, runsProgram := 0, false, false
+	machine, monitor := r.config.SelectMachine(state.name), r.config.Liveness
+	detector, hasPrograms := machine.(kv.ProgramDetector)
 	for _, op := range operations {
 		needsShard = needsShard || op.needsShard()
 		if op.dryRun == nil && !op.isResolve && !op.isFinished && (!op.isWrite || !needsShard) {
 			runs = append(runs, &dryRun{op: op, payload: op.request.Payload, isWrite: op.isWrite, deadline: op.deadline})
 			byteCount += len(op.request.Payload)
+			runsProgram = runsProgram || hasPrograms && byteCount <= maxInlineDryRunBytes && detector.RunsProgram(op.request.Payload)
 		}
 	}
-	machine, monitor := r.config.SelectMachine(state.name), r.config.Liveness
 	txn, readTimestampMs := emptyShard{monitor.ClusterTimeMs(r.loop.Now()), r.config.Versions.Current()}, monitor.ClusterTime().UnixMilli()
 	work := func() error {
 		skipsWrites := false
@@ -98,7 +100,7 @@ func (r *Router) runOnEmptyShard(state *shardState, operations []*operation, don
 		}
 		done()
 	}
-	if byteCount > maxInlineDryRunBytes {
+	if byteCount > maxInlineDryRunBytes || runsProgram {
 		r.loop.Submit(eventloop.QueueLongApply, work, storeResults)
 		return
 	}

@@ -55,7 +55,7 @@ func (e *execution) runOnce(checks, commands [][]byte, canRun func() bool) {
 		}
 		return
 	}
-	if !canRun() {
+	if !canRun() || !e.requireScripts(commands, token) {
 		return
 	}
 	start := len(e.reply)

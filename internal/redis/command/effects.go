@@ -64,7 +64,7 @@ func summarizeWrites(writes []kv.PendingWrite, now int64) *pendingEffects {
 	argumentCount := 0
 	for _, write := range writes {
 		if (Machine{}).FindMinVersion(write.Payload) > version.Max || containsCommand(write.Payload, func(spec *Spec, arguments [][]byte) bool {
-			if argumentCount += len(arguments); argumentCount > maxPendingArgumentCount {
+			if argumentCount += len(arguments); argumentCount > maxPendingArgumentCount || spec.mayChangeAnyKey(arguments) {
 				return true
 			}
 			e.spec, e.now, e.pending = spec, write.TimestampMs, pending

@@ -35,6 +35,9 @@ const internalResultMarker = 0
 // versionedResultMarker starts a result that has a ReadVersion as a chunk, and then a reply or an internal result.
 const versionedResultMarker = 1
 
+// messagesResultMarker starts a result that has published messages as a chunk, and then a reply.
+const messagesResultMarker = 2
+
 func appendChunk[Text string | []byte](buffer []byte, data Text) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
 }

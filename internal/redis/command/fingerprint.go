@@ -32,6 +32,10 @@ func (e *execution) computeFingerprint(commands [][]byte, isLegacy bool) []byte 
 // take them from maps, whose order can differ in a repeated call.
 func (e *execution) cutPairs(encoded []byte) (rest []byte, pairsHash uint64) {
 	arguments, _ := e.decodeCommand(encoded)
+	if e.spec.IsScript() {
+		// Only the digest of a script is the same at every node and in every form of the command.
+		return encoded[len(encoded)-countChunkBytes(arguments[1:]):], decodeScriptEnvelope(arguments[0]).digestHash
+	}
 	var pairs [][]byte
 	step := 2
 	switch e.spec.Name {

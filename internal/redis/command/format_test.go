@@ -2,7 +2,6 @@ package command
 
 import (
 	"bytes"
-	_ "embed"
 	"flag"
 	"fmt"
 	"os"
@@ -17,9 +16,6 @@ import (
 )
 
 var updatesGolden = flag.Bool("update", false, "rewrite testdata/format_4.txt")
-
-//go:embed testdata/format.txt
-var legacyFormat string
 
 var sampleCommands = []string{
 	"SET {a}text value PX 5000",
@@ -56,9 +52,13 @@ func TestLegacyPayloadsKeepTheirRecords(t *testing.T) {
 func checkStoredFormat(t *testing.T, path string, formatVersion int) {
 	h, isLegacy := newHarness(t), formatVersion == 2
 	h.isLegacy, h.isFormat3 = isLegacy, formatVersion == 3
+	expected, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
 	var lines []string
 	for _, spec := range ListSpecs() {
-		if line := fmt.Sprintf("opcode %d %s", spec.opcode, spec.Name); !isLegacy || strings.Contains(legacyFormat, line+"\n") {
+		if line := fmt.Sprintf("opcode %d %s", spec.opcode, spec.Name); formatVersion == 4 || strings.Contains(string(expected), line+"\n") {
 			lines = append(lines, line)
 		}
 		if specsByOpcode[spec.opcode] != spec {
@@ -79,10 +79,7 @@ func checkStoredFormat(t *testing.T, path string, formatVersion int) {
 		if err := os.WriteFile(path, []byte(actual), 0o644); err != nil {
 			t.Fatal(err)
 		}
-	}
-	expected, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
+		return
 	}
 	if difference := cmp.Diff(string(expected), actual); difference != "" {
 		t.Errorf("the stored format changed (-expected +actual):\n%s", difference)

@@ -71,10 +71,10 @@ type execution struct {
 	// txn is nil in a read.
 	txn kv.Txn
 	// now is the cluster time in Unix milliseconds.
-	now      int64
-	status   kv.ReadStatus
-	protocol resp.Protocol
-	inBlock  bool
+	now               int64
+	status            kv.ReadStatus
+	protocol          resp.Protocol
+	inBlock, inScript bool
 	// entryVersion is kv.Txn.Version, or version.Max in a read. version is that of the running payload. A change of an
 	// effect or a reply must depend on it, because other replicas apply the same entry with other binaries.
 	entryVersion, version version.Number
@@ -86,6 +86,11 @@ type execution struct {
 	spec *Spec
 	// pending is nil outside ReadBefore.
 	pending *pendingEffects
+	// messages holds those that the payload has published.
+	messages []Message
+	// scriptStepCount and compiledScripts cover the scripts that have run.
+	scriptStepCount int
+	compiledScripts []uint64
 
 	reply []byte
 	// omitsValues makes replyBulk append empty strings, because the reply and the writes are discarded.
@@ -124,6 +129,7 @@ func (e *execution) release() {
 	}
 	clear(e.arguments)
 	e.reader, e.txn, e.reply, e.scanCache, e.pending = nil, nil, nil, nil, nil
+	e.messages, e.compiledScripts, e.scriptStepCount, e.inScript = nil, nil, 0, false
 	executionPool.Put(e)
 }
 
@@ -132,7 +138,7 @@ func (e *execution) runPayload(payload []byte) {
 		e.replyError(errMalformedPayload)
 		return
 	}
-	header, body := payload[0], payload[1:]
+	header, body, start := payload[0], payload[1:], len(e.reply)
 	e.protocol, e.version = decodeProtocol(header), decodeVersion(header, e.entryVersion)
 	e.replyLimit, e.hasRefusedWork = len(e.reply)+spec.MaxReplyBytes, false
 	e.inBlock, e.isResumed = header&payloadKindMask == payloadBlock, header&payloadResumed != 0
@@ -155,6 +161,9 @@ func (e *execution) runPayload(payload []byte) {
 		}
 	default:
 		e.replyError(errMalformedPayload)
+	}
+	if len(e.messages) > 0 {
+		e.insertMessages(start)
 	}
 }
 
@@ -190,7 +199,7 @@ func (e *execution) runBatch(resultBytes int, body []byte) {
 			}
 			continue
 		}
-		if earlierWorkBytes += e.workBytes(); earlierWorkBytes > readBatchWorkBytes || e.skippingScanCount > 0 {
+		if earlierWorkBytes += e.workBytes(); earlierWorkBytes > readBatchWorkBytes || e.skippingScanCount > 0 || e.scriptStepCount > maxReadStepCount/2 {
 			return
 		}
 		// Each read has the whole work limit.
@@ -219,11 +228,18 @@ func (e *execution) decodeCommand(encoded []byte) (arguments [][]byte, ok bool) 
 
 // runCommand appends exactly one reply. A handler that returns an error has changed nothing that clients can read.
 func (e *execution) runCommand(encoded []byte) {
-	start := len(e.reply)
 	arguments, ok := e.decodeCommand(encoded)
-	var err error
+	if !ok {
+		e.spec = nil
+	}
+	_ = e.runHandler(arguments)
+}
+
+// runHandler is runCommand for e.spec. It returns the error that it has replied with.
+func (e *execution) runHandler(arguments [][]byte) (err error) {
+	start := len(e.reply)
 	switch {
-	case !ok:
+	case e.spec == nil:
 		err = errMalformedPayload
 	case e.exceedsWorkLimit() || e.hasRefusedWork:
 		err = errTooMuchWork
@@ -236,6 +252,7 @@ func (e *execution) runCommand(encoded []byte) {
 		e.reply = e.reply[:start]
 		e.failCommand(err)
 	}
+	return err
 }
 
 // failCommand appends the error reply of the running command.

@@ -23,6 +23,9 @@ func (s *Spec) Encode(request *kv.Request, protocol resp.Protocol, words [][]byt
 	if s.opcode == opcodeOnce || s.opcode == opcodeRequire {
 		return spec.Errorf("ERR '%s' is allowed only between MULTI and EXEC", s.Name)
 	}
+	if request.Shard == "" {
+		request.Shard = spec.DefaultShard
+	}
 	request.Payload = appendChunks(append(request.Payload, encodeHeader(payloadSingle, protocol), s.opcode), words[1:])
 	return spec.CheckLength("command", len(request.Payload), spec.MaxRequestBytes)
 }
@@ -33,6 +36,11 @@ func (s *Spec) declare(request *kv.Request, words [][]byte) error {
 		return spec.NewArityError(s.Name)
 	}
 	request.Write = request.Write || s.Write
+	if s.IsScript() {
+		if err := declareScript(request, decodeScriptEnvelope(words[1])); err != nil {
+			return err
+		}
+	}
 	if s.opcode == opcodeScan {
 		tag, err := spec.FindScanShard(words[1:])
 		if err != nil {

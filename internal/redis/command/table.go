@@ -41,6 +41,10 @@ const (
 	opcodeMarkWatch      = 8
 	opcodeCheckWatchMark = 9
 	opcodeXAdd           = 112
+	opcodeEval           = 240
+	opcodeEvalReadOnly   = 241
+	opcodePublish        = 244
+	opcodeShardPublish   = 245
 )
 
 // newSpec binds a command of package spec to its handler.
@@ -210,6 +214,12 @@ var publicSpecs = []*Spec{
 	newSpec(185, "zunionstore", newSortedStoreHandler(operationUnion)).markScanning(),
 	newSpec(186, "zinterstore", newSortedStoreHandler(operationIntersection)).markScanning(),
 	newSpec(187, "zdiffstore", newSortedStoreHandler(operationDifference)).markScanning(),
+
+	newSpec(opcodeEval, "eval", nil).markScanning(),
+	newSpec(opcodeEvalReadOnly, "eval_ro", nil).markScanning(),
+	newSpec(242, "evalsha", nil).markScanning(),
+	newSpec(243, "evalsha_ro", nil).markScanning(),
+	newSpec(246, "time", runTime),
 }
 
 var internalSpecs = []*Spec{
@@ -217,6 +227,7 @@ var internalSpecs = []*Spec{
 	newInternalSpec(opcodeLiteral, spec.Command{Name: "literal", Arity: 2}, runLiteral),
 	newInternalSpec(opcodeMarkWatch, spec.Command{Name: "mark watch", Arity: -1, Write: true}, runMarkWatch).markNonGrowing(),
 	newInternalSpec(opcodeCheckWatchMark, spec.Command{Name: "check watch mark", Arity: -1}, runCondition),
+	publishSpec, shardPublishSpec,
 }
 
 var specsByOpcode, specsByName = indexSpecs()

@@ -13,6 +13,8 @@ import (
 type Transaction struct {
 	request                  kv.Request
 	watchCount, commandCount int
+	// needsShard reports that a command must run in a shard, even if the block has no key.
+	needsShard bool
 }
 
 // Size returns the number of bytes collected.
@@ -59,7 +61,7 @@ func (t *Transaction) AddCommand(added *Spec, words [][]byte) error {
 	if err != nil {
 		return err
 	}
-	t.commandCount++
+	t.commandCount, t.needsShard = t.commandCount+1, t.needsShard || !IsPublish(&added.Command)
 	return t.appendCommand(added.opcode, words[1:]...)
 }
 
@@ -106,6 +108,9 @@ func (t *Transaction) reserveHeader() {
 // Finish returns the block's request. If its Shard is empty, the block has no key, and Machine.Read needs no reader.
 func (t *Transaction) Finish(protocol resp.Protocol) kv.Request {
 	t.reserveHeader()
+	if t.needsShard && t.request.Shard == "" {
+		t.request.Shard = spec.DefaultShard
+	}
 	t.request.Payload[0] = encodeHeader(payloadBlock, protocol)
 	return t.request
 }

@@ -35,6 +35,8 @@ type Request struct {
 	Reservation budget.Reservation
 	// OnResult, unless it is nil, receives the request's result or error reply, and the client's reply is OK.
 	OnResult func(result []byte)
+	// FilterReply, unless it is nil, converts the request's result or error reply to the client's reply.
+	FilterReply func(result []byte) (reply []byte)
 }
 
 // operation is a request in a pipeline, or only replies that must wait for earlier ones.
@@ -236,6 +238,9 @@ func (s *sequencer) finish(finished *operation, reply []byte) {
 	if finished.request.OnResult != nil {
 		finished.request.OnResult(reply)
 		reply = resp.AppendOK(nil)
+	}
+	if finished.request.FilterReply != nil {
+		reply = finished.request.FilterReply(reply)
 	}
 	finished.isDone, finished.reply = true, reply
 	histogram := s.readSeconds

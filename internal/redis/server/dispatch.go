@@ -15,7 +15,7 @@ import (
 const errNoAuth = spec.Error("NOAUTH Authentication required.")
 
 // dispatch handles one command. If it returns an error, that is the command's reply.
-func (c *connection) dispatch(words [][]byte) error {
+func (c *connection) dispatch(words [][]byte) (err error) {
 	commandSpec := command.FindSpec(words[0])
 	switch {
 	case commandSpec == nil:
@@ -26,6 +26,12 @@ func (c *connection) dispatch(words [][]byte) error {
 		return newSubscribedModeError(commandSpec.Name)
 	case commandSpec.MinVersion != 0 && !c.server.config.Versions.IsActive(commandSpec.MinVersion):
 		return spec.Errorf("ERR %v", version.NewInactiveError("the command '"+commandSpec.Name+"'", commandSpec.MinVersion))
+	case commandSpec.IsScript():
+		if commandSpec, err = c.resolveScript(commandSpec, words); err != nil {
+			return err
+		}
+	}
+	switch {
 	case c.transaction.isOpen:
 		return queueInBlock(c, c.transaction.block.AddCommand(commandSpec, words))
 	case commandSpec.IsWatch():
@@ -46,6 +52,9 @@ func (c *connection) dispatch(words [][]byte) error {
 	routed := cluster.Request{Shard: c.request.Shard, ReceiptTime: c.receiptTime, IsWrite: commandSpec.Write, IsOrdered: !isAlone || c.transaction.block.Size() > 0}
 	if err := c.routing.Route(routed); err != nil {
 		return err
+	}
+	if commandSpec.IsScript() && command.MayPublish(c.request.Payload) {
+		return c.executeAndPublish(&c.request, isAlone)
 	}
 	return c.execute(&c.request, isAlone)
 }
@@ -70,6 +79,8 @@ func (c *connection) dispatchLocal(words [][]byte) error {
 		return c.backend.Failures.Refuse(budget.ErrNoMemory)
 	case !c.transaction.isOpen || local.inBlock == runsInBlock:
 		return local.run(c, words[1:])
+	case command.IsPublish(&local.Command):
+		return queueInBlock(c, c.transaction.block.AddMessage(words))
 	case local.inBlock == refusedInBlock:
 		return command.NewNotInBlockError(local.Name)
 	}

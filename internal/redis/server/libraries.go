@@ -29,6 +29,6 @@ func (s *session) checkWatchAllowed() error {
 	if !s.isShared() || s.config.Topology.Settings().AllowSharedWatch {
 		return nil
 	}
-	return spec.Errorf("ERR WATCH is refused, because %s loses it when it reconnects: put REQUIRE in the MULTI block instead, "+
+	return spec.Errorf("ERR WATCH is refused, because %s loses it when it reconnects: use a script with EVAL or put REQUIRE in the MULTI block instead, "+
 		"or accept lost updates with `sunkv settings --allow-shared-watch`", s.sharingLibrary)
 }

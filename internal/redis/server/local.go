@@ -18,7 +18,7 @@ type blockRule uint8
 
 const (
 	refusedInBlock blockRule = iota
-	// queuedInBlock commands have no effect. They run at once, and their reply becomes part of that of EXEC.
+	// queuedInBlock commands change no key. They run at once, and their reply becomes part of that of EXEC.
 	queuedInBlock
 	runsInBlock
 )
@@ -53,6 +53,7 @@ func init() {
 	add("ping", -1, queuedInBlock, runPing)
 	add("echo", 2, queuedInBlock, runEcho)
 	add("select", 2, queuedInBlock, runSelect)
+	add("script", -2, queuedInBlock, runScript)
 	add("client", -2, refusedInBlock, runClient)
 	add("cluster", -2, refusedInBlock, runCluster)
 	add("command", -1, refusedInBlock, runCommand)
@@ -106,10 +107,7 @@ func runEcho(c *connection, arguments [][]byte) error {
 }
 
 func runSelect(c *connection, arguments [][]byte) error {
-	if string(arguments[0]) != "0" {
-		return spec.Errorf("ERR DB index is out of range: got %.32q, and only database 0 exists", arguments[0])
-	}
-	return c.replyOK()
+	return c.setReplies(resp.AppendOK(c.replies), command.CheckDatabase(arguments[0]))
 }
 
 func runReadMode(c *connection, _ [][]byte) error { return c.replyOK() }

@@ -21,6 +21,7 @@ import (
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/backend"
 	"sunkv/internal/redis/cluster"
+	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/pipeline"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/subscription"
@@ -73,6 +74,7 @@ type Server struct {
 	subscriptions *subscription.Hub
 	tails         *tail.Set
 	cluster       *cluster.View
+	scripts       *command.ScriptRegistry
 
 	metrics      *metrics
 	startTime    mono.Time
@@ -105,6 +107,7 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config: config, backend: shared, pipelines: pipeline.NewEnvironment(shared), subscriptions: subscription.NewHub(shared, config.PubSub), tails: tail.NewSet(shared),
 		cluster:   cluster.NewView(cluster.Config{Topology: config.Topology, HasNoResponsivePeer: config.HasNoResponsivePeer, Failures: shared.Failures, Logger: config.Logger}),
+		scripts:   command.NewScriptRegistry(),
 		startTime: config.Clock.Now(), drained: make(chan struct{}), connections: make(map[*connection]struct{}),
 	}
 	s.metrics, s.pauses = newMetrics(s), newPauseDetector(config.Clock, s.markPausedInput)

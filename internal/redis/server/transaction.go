@@ -149,6 +149,7 @@ func runExec(c *connection, _ [][]byte) error {
 	state := c.transaction
 	c.transaction.reset()
 	request := state.block.Finish(c.session.protocol)
+	request.Deadline = c.computeDeadline()
 	if state.failedShards != nil && request.Shard != "" && !slices.Contains(state.failedShards, maphash.String(nameSeed, request.Shard)) {
 		state.watchErr = nil
 	}
@@ -161,10 +162,11 @@ func runExec(c *connection, _ [][]byte) error {
 		return c.backend.Failures.Refuse(errWatchFailed)
 	case state.watchErr != nil:
 		return spec.Errorf("EXECABORT Transaction discarded because WATCH failed: %v", state.watchErr)
+	case command.MayPublish(request.Payload):
+		return c.executeAndPublish(&request, false)
 	case request.Shard == "":
 		c.replies, _ = command.Machine{}.Read(nil, 0, request.Payload, c.replies)
 	default:
-		request.Deadline = c.computeDeadline()
 		return c.execute(&request, false)
 	}
 	return nil

@@ -18,6 +18,7 @@ type Command struct {
 
 	// hasKeyCount reports that the number of source keys precedes them, and follows the target key of a write.
 	hasKeyCount bool
+	isScript    bool
 }
 
 // AcceptsCount reports whether wordCount, which includes the name, satisfies the arity.

@@ -41,6 +41,11 @@ var Commands = []*Command{
 	newRead("watch", -2, allKeys),
 	newRead("scan", -2, noFixedKey),
 	newRead("xread", -4, noFixedKey),
+	newRead("time", 1, noFixedKey),
+	newWrite("eval", -3, noFixedKey).markScript(),
+	newWrite("evalsha", -3, noFixedKey).markScript(),
+	newRead("eval_ro", -3, noFixedKey).markScript(),
+	newRead("evalsha_ro", -3, noFixedKey).markScript(),
 
 	newWrite("del", -2, allKeys),
 	newWrite("unlink", -2, allKeys),

@@ -126,14 +126,15 @@ func (q *requests) resumeOverlappingReads(overlapping *entry) {
 		return
 	}
 	write := overlapping.command.Write
-	hashes := write.GetKeyHashes()
+	woken := kv.Keys{Hashes: write.GetKeyHashes(), All: overlapping.overlaps(kv.Keys{})}
 	if write.GetAllKeys() && !write.IsLoad && q.idle.wakeLister != nil {
-		hashes = q.idle.wakeLister.ListWokenKeys(write.Payload)
-	} else if overlapping.overlaps(kv.Keys{}) {
+		woken = q.idle.wakeLister.ListWokenKeys(write.Payload)
+	}
+	if woken.All {
 		q.resumeAllReads()
 		return
 	}
-	for _, hash := range hashes {
+	for _, hash := range woken.Hashes {
 		q.resumeMatchingReads(hash)
 	}
 }

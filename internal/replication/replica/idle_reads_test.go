@@ -10,7 +10,9 @@ import (
 // firstByteLister wakes the key whose hash is the first byte of a payload.
 type firstByteLister struct{ kv.ConflictTester }
 
-func (firstByteLister) ListWokenKeys(payload []byte) []uint64 { return []uint64{uint64(payload[0])} }
+func (firstByteLister) ListWokenKeys(payload []byte) kv.Keys {
+	return kv.Keys{Hashes: []uint64{uint64(payload[0])}}
+}
 
 func TestWriteOfAllKeysResumesOnlyTheReadsThatItCanWake(t *testing.T) {
 	q := new(requests)

@@ -122,11 +122,11 @@ func (c *Call) readToken(reader *bufio.Reader) (Token, error) {
 	}
 	token, content := Token{Type: line[0]}, line[1:len(line)-2]
 	switch token.Type {
-	case '$', '*', '%', '~', '>':
+	case '$', '=', '*', '%', '~', '>':
 		if token.Number, err = strconv.ParseInt(string(content), 10, 64); err != nil || token.Number > maxBulkBytes {
 			break
 		}
-		if token.Type == '$' && token.Number >= 0 {
+		if (token.Type == '$' || token.Type == '=') && token.Number >= 0 {
 			token.Text, err = c.readBulk(reader, int(token.Number))
 		}
 		return token, err
@@ -138,7 +138,7 @@ func (c *Call) readToken(reader *bufio.Reader) (Token, error) {
 			break
 		}
 		fallthrough
-	case '+', '-', ',':
+	case '+', '-', ',', '#', '(':
 		c.text = append(c.text, content...)
 		token.Text = c.text[len(c.text)-len(content):]
 		return token, nil

@@ -1,0 +1,167 @@
+// Package script runs Lua 5.1 scripts deterministically, within limits on steps and memory.
+//
+// The parser, compiler and virtual machine are those of gopher-lua. This package replaces each operation whose cost or
+// result that engine does not control by a call of an intrinsic function, and supplies all libraries.
+package script
+
+import (
+	"runtime"
+	"strings"
+	"sync"
+
+	lua "github.com/yuin/gopher-lua"
+
+	"sunkv/internal/redis/resp"
+)
+
+// Host is a script's only access to anything outside itself. An error from one of its methods aborts the run.
+type Host interface {
+	// Call runs a command. words starts with its name. The reply, which may be an error reply, is valid until the next call.
+	Call(words [][]byte, protocol resp.Protocol) (reply []byte, err error)
+	// CheckProgress is called about once a millisecond, with the steps so far.
+	CheckProgress(stepCount int) error
+	// AppendNumber appends a number that is an argument of a command.
+	AppendNumber(buffer []byte, number float64) []byte
+}
+
+// Invocation holds all inputs of a run.
+type Invocation struct {
+	Host            Host
+	Keys, Arguments [][]byte
+	// Seed determines math.random until the script calls math.randomseed.
+	Seed uint64
+	// Protocol and MaxReplyBytes apply to the script's own reply.
+	Protocol      resp.Protocol
+	MaxReplyBytes int
+}
+
+// run is the state of one execution of a Program.
+type run struct {
+	Invocation
+	stepCount, stepThreshold, memoryBytes, threadCount int
+
+	keyTable, argumentTable *lua.LTable
+	// callProtocol is the protocol of the replies to the script's commands.
+	callProtocol resp.Protocol
+	randomState  uint64
+	isInHost     bool
+	// words and wordData are scratch space for the arguments of a command.
+	words    [][]byte
+	wordData []byte
+	// lastConcatenation holds the last long result of the operator "..".
+	lastConcatenation     strings.Builder
+	concatenationCapacity int
+	// capturedCount is the number of upvalues in all closures so far.
+	capturedCount int
+	keyOrders     map[*lua.LTable]*keyOrder
+	coroutines    coroutineSet
+	// objectIDs replaces addresses in the results of tostring.
+	objectIDs map[lua.LValue]int
+	json      jsonSettings
+}
+
+// Run returns the script's reply, which is an error reply if the script raised an error. If err is not nil, the run was
+// aborted, and the caller must undo its commands.
+func (p *Program) Run(invocation Invocation) (reply []byte, stepCount int, err error) {
+	r := &run{Invocation: invocation, stepThreshold: ProgressStepCount, callProtocol: resp.RESP2, randomState: invocation.Seed, json: defaultJSONSettings}
+	defer func() {
+		cause := recover()
+		stepCount = min(r.stepCount, MaxStepCount)
+		r.coroutines.stopAll()
+		if aborted, isAbort := cause.(abort); isAbort {
+			err = aborted.err
+		} else if _, isRuntimeError := cause.(runtime.Error); isRuntimeError && !r.isInHost {
+			err = errEngineFailed
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	r.words, r.wordData = make([][]byte, 0, 6), make([]byte, 0, 96)
+	r.keyTable, r.argumentTable = r.newStringArray(r.Keys), r.newStringArray(r.Arguments)
+	results, raised := r.callProtected(p.newFunction(), r.keyTable, r.argumentTable)
+	switch {
+	case raised != nil:
+		return r.encodeUncaughtError(raised), 0, nil
+	case len(results) == 0:
+		return r.Protocol.AppendNull(nil), 0, nil
+	}
+	return r.appendReply(nil, results[0], 0), 0, nil
+}
+
+// raisedError is the panic of a Lua error.
+type raisedError struct {
+	value lua.LValue
+	// line is that of the innermost Lua function.
+	line int
+}
+
+const initialStackSlotCount = 128
+
+// threadPool holds threads with empty stacks. All other state of a script is in its run, or is immutable.
+var threadPool sync.Pool
+
+func acquireThread() *lua.LState {
+	if thread, isPooled := threadPool.Get().(*lua.LState); isPooled {
+		return thread
+	}
+	thread := lua.NewState(lua.Options{
+		SkipOpenLibs: true, CallStackSize: maxCallDepth,
+		RegistrySize: initialStackSlotCount, RegistryMaxSize: maxStackSlotCount, RegistryGrowStep: maxStackSlotCount / 16,
+	})
+	thread.Panic = func(failed *lua.LState) {
+		raised := &raisedError{value: failed.Get(-1)}
+		for level := 0; level < 4 && raised.line == 0; level++ {
+			raised.line = findLine(failed, level)
+		}
+		panic(raised)
+	}
+	for _, sample := range []lua.LValue{lua.LNil, lua.LTrue, lua.LNumber(0), &lua.LFunction{}, thread} {
+		thread.SetMetatable(sample, primitiveMetatable)
+	}
+	thread.SetMetatable(lua.LString(""), stringMetatable)
+	return thread
+}
+
+// findLine returns the current line of the function at a level of the call stack, or 0 if that is not a Lua function.
+func findLine(thread *lua.LState, level int) int {
+	frame, found := thread.GetStack(level)
+	if !found {
+		return 0
+	}
+	_, _ = thread.GetInfo("l", frame, lua.LNil)
+	return max(frame.CurrentLine, 0)
+}
+
+// callProtected calls function on a thread of its own, which it discards after an error. The engine's protected call
+// would disconnect the callers' closures from their local variables, and would let a script catch an abort.
+func (r *run) callProtected(function lua.LValue, arguments ...lua.LValue) (results []lua.LValue, raised *raisedError) {
+	if r.threadCount == maxThreadCount {
+		return nil, &raisedError{value: lua.LString("stack overflow (too many protected calls and coroutines)")}
+	}
+	r.chargeSteps(threadSteps + len(arguments))
+	r.threadCount++
+	defer func() {
+		r.threadCount--
+		if cause := recover(); cause != nil {
+			if raised, _ = cause.(*raisedError); raised == nil {
+				panic(cause)
+			}
+			r.chargeSteps(errorSteps)
+		}
+	}()
+	thread := acquireThread()
+	thread.SetContext(r)
+	thread.Push(function)
+	for _, argument := range arguments {
+		thread.Push(argument)
+	}
+	thread.Call(len(arguments), lua.MultRet)
+	results = call{run: r, thread: thread}.listArguments(1)
+	thread.SetTop(initialStackSlotCount) // This clears the slots above the top.
+	thread.SetTop(0)
+	thread.RemoveContext()
+	if r.stepCount <= ProgressStepCount { // A longer run may have left references to much memory in further slots.
+		threadPool.Put(thread)
+	}
+	return results, nil
+}

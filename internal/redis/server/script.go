@@ -1,0 +1,64 @@
+package server
+
+import (
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/pipeline"
+	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/spec"
+	"sunkv/internal/redis/subscription"
+)
+
+// resolveScript is command.ScriptRegistry.Resolve for the connection's current command.
+func (c *connection) resolveScript(sent *command.Spec, words [][]byte) (*command.Spec, error) {
+	if c.transaction.isOpen {
+		return c.server.scripts.Resolve(sent, words, &c.transaction.block)
+	}
+	return c.server.scripts.Resolve(sent, words, nil)
+}
+
+// runScript runs SCRIPT, which concerns only this node.
+func runScript(c *connection, arguments [][]byte) error {
+	switch scripts, operands := c.server.scripts, arguments[1:]; {
+	case command.IsSubcommand(arguments, "load", 1):
+		digest, err := scripts.Load(operands[0])
+		return c.setReplies(resp.AppendBulk(c.replies, digest), err)
+	case spec.IsKeyword(arguments[0], "exists") && len(operands) > 0:
+		c.replies = resp.AppendArray(c.replies, len(operands))
+		for _, digest := range operands {
+			var count int64
+			if scripts.Contains(digest) {
+				count = 1
+			}
+			c.replies = resp.AppendInteger(c.replies, count)
+		}
+		return nil
+	case spec.IsKeyword(arguments[0], "flush") && c.transaction.isOpen:
+		return command.NewNotInBlockError("script flush")
+	case spec.IsKeyword(arguments[0], "flush"):
+		if len(operands) > 0 && !command.IsSubcommand(operands, "sync", 0) && !command.IsSubcommand(operands, "async", 0) {
+			return spec.Error("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
+		}
+		scripts.Clear()
+		return c.replyOK()
+	case command.IsSubcommand(arguments, "kill", 0):
+		return spec.Error("NOTBUSY No scripts in execution right now.")
+	}
+	return command.NewSubcommandError("script", arguments)
+}
+
+// executeAndPublish queues a request whose result can have messages.
+func (c *connection) executeAndPublish(request *kv.Request, isAlone bool) error {
+	held := new(subscription.ResultMessages)
+	if request.Shard == "" {
+		result, _ := command.Machine{}.Read(nil, 0, request.Payload, nil)
+		c.replies = append(c.replies, held.TakeResult(result)...)
+	} else if err := c.checkPause(request); err != nil {
+		return err
+	} else if err := c.queueRequest(&pipeline.Request{Request: *request, IsAlone: isAlone, FilterReply: held.TakeResult}); err != nil {
+		return err
+	}
+	// The messages of a write that commits just before its deadline still get some time.
+	c.subscriptions.PublishResult(held, request.Shard, c.computeDeadline().Add(c.backend.Deadline/10))
+	return nil
+}
