@@ -12,16 +12,29 @@ import (
 
 func TestFirstWriteWithLongPausesOfCatalogLeader(t *testing.T) {
 	t.Parallel()
+	// The delay depends on when the first pause begins between two heartbeats.
+	var maxDelay time.Duration
+	for offset := time.Second; offset < 1250*time.Millisecond; offset += 25 * time.Millisecond {
+		maxDelay = max(maxDelay, measureFirstWriteDuringPauses(t, offset))
+	}
+	knownbug.ExpectFailure(t, "journal/bugs/routing/pausing_catalog_leader_delays_first_write.md", func() error {
+		if maxDelay > recoveryTimeout {
+			return fmt.Errorf("the first write took %v", maxDelay)
+		}
+		return nil
+	})
+}
+
+func measureFirstWriteDuringPauses(t *testing.T, firstPauseOffset time.Duration) time.Duration {
 	f := &fixture{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{
 		Seed: 2, Regions: []string{"virginia", "singapore", "frankfurt"}, RoundTrip: 320 * time.Millisecond,
 	})}
 	f.CreateShard(f.Nodes[0], "existing")
-	f.RunFor(1050 * time.Millisecond)
-	catalogID, _ := f.Nodes[0].Host.FindShard("}catalog-0")
-	leader, client := f.FindLeader(catalogID), f.Nodes[0]
-	if client == leader {
-		client = f.Nodes[2]
+	leader, client := f.Nodes[2], f.Nodes[0]
+	if catalogID := client.Catalog.FindRecordShardID("created"); f.FindLeader(catalogID) != leader {
+		f.TransferLeader(catalogID, leader)
 	}
+	f.RunFor(firstPauseOffset)
 	startedAt, isAcknowledged := f.Now(), false
 	f.startPauseCycle(1300*time.Millisecond, 200*time.Millisecond, leader)
 	for offset := time.Duration(0); offset < 2*recoveryTimeout; offset += 500 * time.Millisecond {
@@ -32,10 +45,5 @@ func TestFirstWriteWithLongPausesOfCatalogLeader(t *testing.T) {
 		})
 	}
 	f.WaitUntil("the first write is acknowledged", 2*recoveryTimeout, func() bool { return isAcknowledged })
-	knownbug.ExpectFailure(t, "journal/bugs/routing/pausing_catalog_leader_delays_first_write.md", func() error {
-		if elapsed := f.Now() - startedAt; elapsed > recoveryTimeout {
-			return fmt.Errorf("the first write took %v", elapsed)
-		}
-		return nil
-	})
+	return f.Now() - startedAt
 }
