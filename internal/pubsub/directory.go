@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// sessionTimeout is how long a directory keeps the registrations of a node that sends no Update.
+	// sessionTimeout is how long a directory keeps the registrations of a node that sends no Update. A longer idle interval extends it.
 	sessionTimeout = 10 * time.Second
 	// contactTimeout is how long an Update overrules the topology, which reports a restarted node as live only later.
 	contactTimeout = 2 * renewalInterval
@@ -61,7 +61,7 @@ func (d *directory) applyUpdate(request peer.Message, reply func([]byte)) {
 	}
 	current.updateTime = d.Loop.Now()
 	d.expiry.Remove(node)
-	d.expiry.Add(node, sessionTimeout)
+	d.expiry.Add(node, sessionTimeout+d.computeIdleInterval()-renewalInterval)
 	result := &UpdateReply{Session: current.id, Boot: uint64(d.BootID)}
 	if update.Sequence >= current.lastSequence {
 		current.lastSequence, current.isPartial, result.Sequence = update.Sequence, update.IsPartial, update.Sequence

@@ -40,10 +40,20 @@ type inbox struct {
 	acknowledgments *eventloop.KeyedTimer[*incomingStream]
 }
 
-func startInbox(config *Config, deliver func(message []byte)) {
+func startInbox(config *Config, deliver func(message []byte)) *inbox {
 	i := &inbox{Config: config, deliver: deliver, streams: make(map[streamID]*incomingStream)}
 	i.acknowledgments = eventloop.NewKeyedTimer(config.Loop, i.sendAcknowledgment)
 	config.Network.Handle(kindSegment, i.receiveSegment)
+	return i
+}
+
+// collectSources returns the nodes that have sent a message to this boot.
+func (i *inbox) collectSources() map[topology.NodeID]bool {
+	sources := make(map[topology.NodeID]bool)
+	for id := range i.streams {
+		sources[id.source] = true
+	}
+	return sources
 }
 
 func (i *inbox) receiveSegment(received peer.Message) {

@@ -75,10 +75,16 @@ func (r *recovery) pollNodes() {
 			delete(r.pendingNodes, node)
 			continue
 		}
-		r.polls.Call(node, peer.ClassReplication, request, callTimeout, func(payload []byte, err error) {
-			if reply := new(PollReply); err == nil && reply.UnmarshalVT(payload) == nil && reply.IsRegistered {
-				delete(r.pendingNodes, node)
-			}
+		var gateway topology.NodeID
+		if r.Loop.Now().Sub(r.pollStartTime) < silenceTimeout {
+			gateway = r.routes.findGateway(node)
+		}
+		r.routes.useGateway(gateway, func() {
+			r.polls.Call(node, peer.ClassReplication, request, callTimeout, func(payload []byte, err error) {
+				if reply := new(PollReply); err == nil && reply.UnmarshalVT(payload) == nil && reply.IsRegistered {
+					delete(r.pendingNodes, node)
+				}
+			})
 		})
 	}
 	r.timer.Reset(pollInterval)

@@ -34,11 +34,13 @@ func newStopNotices(config *Config) *stopNotices {
 	return n
 }
 
-// announceStop uses the class of messages, so that each reply follows the last message that its node relays here.
-func (n *stopNotices) announceStop(done func()) {
+// announceStop tells sources, and the nodes that would choose this one as their next relay.
+// It uses the class of messages, so that each reply follows the last message that its node relays here.
+func (n *stopNotices) announceStop(sources map[topology.NodeID]bool, done func()) {
 	replies := &waiter{missingCount: 1, done: func() { n.Loop.NewTimer(done).Reset(forwardingTime) }}
+	self := n.Topology.Self()
 	for _, node := range n.Topology.Nodes() {
-		if n.isWorking(node.ID) {
+		if n.isWorking(node.ID) && (node.ID == self.ID || sources[node.ID] || slices.Contains(n.listPreferredRelays(node, self.Region), self.ID)) {
 			replies.missingCount++
 			n.calls.Call(node.ID, peer.ClassPubSub, nil, StopNoticeTimeout, func([]byte, error) { replies.acknowledge() })
 		}
@@ -52,6 +54,11 @@ func (n *stopNotices) canRelay(node topology.NodeID) bool {
 	return n.isWorking(node) && n.Topology.Health(node) != topology.Draining && !n.isStopping(node)
 }
 
+func (c *Config) listPreferredRelays(source topology.Node, region string) []topology.NodeID {
+	nodes, _ := c.listSlotNodes(region, topology.ComputeSlot(source.Name))
+	return nodes
+}
+
 // chooseRelay returns the node through which this one sends to the region of target. It changes only if the current one fails,
 // stops or is being removed. Its successor then gets the unacknowledged messages, and receivers discard the duplicates.
 func (s *sender) chooseRelay(target topology.Node) topology.NodeID {
@@ -59,8 +66,7 @@ func (s *sender) chooseRelay(target topology.Node) topology.NodeID {
 	if current != 0 && s.notices.canRelay(current) {
 		return current
 	}
-	candidates, _ := s.listSlotNodes(target.Region, topology.ComputeSlot(s.Topology.Self().Name))
-	candidates = append(candidates, s.routes.listRegionNodes(target.Region)...)
+	candidates := append(s.listPreferredRelays(s.Topology.Self(), target.Region), s.routes.listRegionNodes(target.Region)...)
 	chosen := target.ID
 	if index := slices.IndexFunc(candidates, s.notices.canRelay); index >= 0 {
 		chosen = candidates[index]

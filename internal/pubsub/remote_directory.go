@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// renewalInterval is the longest time between two Updates to a directory, however many topics it has.
+	// renewalInterval is the longest time between two Updates to a silent directory, however many topics it has.
 	renewalInterval = time.Second
 	// resendTimeout is the age from which a check repeats an unacknowledged batch.
 	resendTimeout = 200 * time.Millisecond
@@ -70,6 +70,11 @@ type remoteDirectory struct {
 	sendTime               mono.Time
 	// unansweredSince is when the first Update after the last reply was sent, or 0.
 	unansweredSince mono.Time
+	// wasPartial is Update.IsPartial of the last Update.
+	wasPartial bool
+	// gateway is that of the last Update, or 0. None is used before directUntil.
+	gateway     topology.NodeID
+	directUntil mono.Time
 
 	// changes holds the topics whose new counts are unsent, and isQueued the same as a set.
 	changes  []Topic
@@ -104,7 +109,8 @@ func (d *remoteDirectory) isSilentFor(duration time.Duration) bool {
 // isAwaited reports whether subscribers wait for the directory's acknowledgments.
 func (d *remoteDirectory) isAwaited() bool {
 	r := d.registrar
-	return !d.isDiscarded() && r.isWorking(d.node) && (!d.isSilentFor(silenceTimeout) || !d.isSilentFor(bypassTimeout) && r.routes.isHeardElsewhere(d.node))
+	return !d.isDiscarded() && r.isWorking(d.node) &&
+		(d.gateway != 0 || !d.isSilentFor(silenceTimeout) || !d.isSilentFor(bypassTimeout) && r.routes.isHeardElsewhere(d.node))
 }
 
 // isPartial reports whether the directory may lack a confirmed subscription.
@@ -219,6 +225,7 @@ func (d *remoteDirectory) sendUpdate(batch *updateBatch) {
 	r := d.registrar
 	sequence := r.lastSequence.Add(1)
 	update := &Update{Sequence: sequence, Boot: uint64(r.BootID), Generation: d.generation, IsPartial: d.isPartial()}
+	d.wasPartial = update.IsPartial
 	for _, topic := range batch.topics {
 		registration := &Registration{Shard: topic.Shard, Kind: topic.Kind, Name: []byte(topic.Name)}
 		if d.slots[topology.ComputeSlot(topic.Shard)] {
@@ -227,12 +234,16 @@ func (d *remoteDirectory) sendUpdate(batch *updateBatch) {
 		}
 		update.Registrations = append(update.Registrations, registration)
 	}
-	d.sendTime = r.Loop.Now()
+	if d.sendTime, d.gateway = r.Loop.Now(), 0; d.sendTime >= d.directUntil {
+		d.gateway = r.routes.findGateway(d.node)
+	}
 	d.unansweredSince, batch.sendTime, batch.sequence = cmp.Or(d.unansweredSince, d.sendTime), d.sendTime, sequence
-	r.updates.Call(d.node, peer.ClassSubscription, peer.Marshal(update), callTimeout, func(payload []byte, err error) {
-		if reply := new(UpdateReply); err == nil && !d.isDiscarded() && reply.UnmarshalVT(payload) == nil {
-			d.handleReply(batch, sequence, reply)
-		}
+	r.routes.useGateway(d.gateway, func() {
+		r.updates.Call(d.node, peer.ClassSubscription, peer.Marshal(update), callTimeout, func(payload []byte, err error) {
+			if reply := new(UpdateReply); err == nil && !d.isDiscarded() && reply.UnmarshalVT(payload) == nil {
+				d.handleReply(batch, sequence, reply)
+			}
+		})
 	})
 }
 
@@ -260,9 +271,12 @@ func (d *remoteDirectory) handleReply(batch *updateBatch, sequence uint64, reply
 // renewSession repeats the oldest unacknowledged batches, or sends an empty Update if one is due.
 func (d *remoteDirectory) renewSession() {
 	r := d.registrar
-	now, timeout := r.Loop.Now(), resendTimeout
+	d.bypassSilentGateway()
+	now, timeout, interval := r.Loop.Now(), resendTimeout, renewalInterval
 	if !r.isWorking(d.node) {
 		timeout = renewalInterval
+	} else if d.unansweredSince == 0 && !d.wasPartial {
+		interval = r.computeIdleInterval()
 	}
 	if r.Network.QueuedBytes(d.node, peer.ClassSubscription) < minWindowBytes {
 		sentBytes := 0
@@ -276,7 +290,7 @@ func (d *remoteDirectory) renewSession() {
 		// The Updates wait behind earlier ones. If the connection fails, QueuedBytes falls to 0.
 		d.unansweredSince = now
 	}
-	if now.Sub(d.sendTime) > renewalInterval-checkInterval {
+	if now.Sub(d.sendTime) > interval-checkInterval {
 		d.sendUpdate(new(updateBatch))
 	}
 }

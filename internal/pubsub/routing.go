@@ -52,6 +52,8 @@ type routedNetwork struct {
 	onBypass func(destination topology.NodeID)
 	// source and previousHop are those of the message whose handler is running, or 0.
 	source, previousHop topology.NodeID
+	// gateway is the argument of the running useGateway, or 0.
+	gateway topology.NodeID
 
 	// cutRegions holds the result of Config.FindCutRegions until expiryTime.
 	cutRegions map[topology.NodeID][]string
@@ -95,6 +97,9 @@ func (n *routedNetwork) runHandler(kind peer.Kind, message peer.Message, previou
 func (n *routedNetwork) Send(to topology.NodeID, class peer.Class, kind peer.Kind, payload []byte) bool {
 	if to == n.source {
 		return n.sendThrough(n.previousHop, to, class, kind, payload)
+	}
+	if n.gateway != 0 {
+		return n.sendThrough(n.gateway, to, class, kind, payload)
 	}
 	return n.sendRequest(to, class, kind, payload)
 }

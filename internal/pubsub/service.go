@@ -87,6 +87,7 @@ type Service struct {
 	registrar *registrar
 	sender    *sender
 	receiver  *receiver
+	inbox     *inbox
 	// droppedCount counts the copies of messages that a full queue, retentionTime or a later message made this node discard.
 	droppedCount atomic.Uint64
 }
@@ -110,7 +111,7 @@ func New(config Config) *Service {
 	s.querier = newQuerier(&config, local, newRecovery(&config, local, s.registrar))
 	s.receiver = newReceiver(newOutbox(&config, &s.droppedCount))
 	s.sender = newSender(s.querier, s.receiver)
-	startInbox(&config, s.receiver.receiveMessage)
+	s.inbox = startInbox(&config, s.receiver.receiveMessage)
 	return s
 }
 
@@ -166,10 +167,10 @@ func (s *Service) ListChannels(filter Topic, done func(names []string, err error
 	})
 }
 
-// AnnounceStop makes all nodes choose another relay. done runs once this node can exit without losing a message for the
+// AnnounceStop makes the nodes that use this one as a relay choose another. done runs once this node can exit without losing a message for the
 // subscribers of other nodes.
 func (s *Service) AnnounceStop(done func()) {
-	s.loop.Post(func() { s.sender.notices.announceStop(done) })
+	s.loop.Post(func() { s.sender.notices.announceStop(s.inbox.collectSources(), done) })
 }
 
 // DroppedCount returns how many copies of messages this node has discarded.

@@ -37,11 +37,13 @@ type server struct {
 	// longBlocks holds the unanswered reads whose BlockFor exceeds maxUnwatchedBlock.
 	longBlocks map[attemptKey]struct{}
 	delays     peer.DelayEstimator
+	// callers holds the nodes that have sent an attempt or a probe, and so may have a cached route to this one.
+	callers map[topology.NodeID]bool
 }
 
 func newServer(router *Router) *server {
 	return &server{
-		router: router, host: router.config.Host, longBlocks: make(map[attemptKey]struct{}),
+		router: router, host: router.config.Host, longBlocks: make(map[attemptKey]struct{}), callers: make(map[topology.NodeID]bool),
 		lastWriteAttempts: make(map[topology.BootID]uint64), delayedProbes: make(map[shard.ID][]*delayedProbe),
 	}
 }
@@ -63,6 +65,7 @@ func (s *server) receiveAttempt(message peer.Message) {
 	if received.UnmarshalVT(message.Payload) != nil || (received.Write == nil) == (received.Read == nil && received.BlockedIdDeltas == nil) {
 		return
 	}
+	s.callers[message.From] = true
 	boot := message.FromBoot
 	if received.OriginNode != 0 {
 		boot = topology.BootID(received.OriginBoot)
@@ -170,6 +173,7 @@ func (s *server) receiveProbe(message peer.Message, reply func([]byte)) {
 	if probe.UnmarshalVT(message.Payload) != nil {
 		return
 	}
+	s.callers[message.From] = true
 	if probe.RelayTo != 0 {
 		s.relayProbe(&probe, reply)
 		return

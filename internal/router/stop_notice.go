@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/platform/peer"
@@ -13,11 +14,13 @@ const (
 	stopNoticeLifetime = 3 * time.Second
 )
 
-// AnnounceStop makes all other nodes treat this one as silent until it has stopped. Call it once this node holds no
-// lease. Any node can have a cached route to it, and would otherwise lose an attempt's or a probe's timeout.
+// AnnounceStop makes the nodes that may route to this one treat it as silent until it has stopped: its callers, its peers
+// and those of its region. They would otherwise lose an attempt's or a probe's timeout. Call it once this node holds no lease.
 func (r *Router) AnnounceStop() {
+	region, peers := r.config.Topology.Self().Region, r.config.Liveness.Peers()
 	for _, node := range r.config.Topology.Nodes() {
-		if node.ID != r.self && !r.isKnownSilent(node.ID) {
+		mayRouteHere := r.server.callers[node.ID] || node.Region == region || slices.Contains(peers, node.ID)
+		if mayRouteHere && node.ID != r.self && !r.isKnownSilent(node.ID) {
 			r.config.Network.Send(node.ID, peer.ClassReplication, kindStopNotice, nil)
 		}
 	}
