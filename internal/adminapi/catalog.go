@@ -33,4 +33,6 @@ type CatalogVoters struct {
 	LeaderCount int `json:"leader_count"`
 	// Indexes lists those of which the node has a voter that is not being recovered.
 	Indexes []int `json:"indexes,omitempty"`
+	// QuorumSizes holds the number of voters that a quorum of each of Indexes needs.
+	QuorumSizes []int `json:"quorum_sizes,omitempty"`
 }

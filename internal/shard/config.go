@@ -16,8 +16,8 @@ type ID uint64
 // FormatHex returns the id as the admin API shows it.
 func (id ID) FormatHex() string { return fmt.Sprintf("%016x", uint64(id)) }
 
-// VoterCount is the number of voters in each half of a configuration.
-const VoterCount = 3
+// VoterCount is the number of voters in each half of a configuration. A system shard can grow to SystemVoterCount.
+const VoterCount, SystemVoterCount = 3, 5
 
 // MaxMemberCount allows two replicas in each of six regions.
 const MaxMemberCount = 12
@@ -94,7 +94,14 @@ func (c *Config) HasRemoved(replicaID uint64) bool {
 
 // IsJoint reports whether a voter swap has begun and not ended.
 func (c *Config) IsJoint() bool {
-	return c.findMember(func(member *Member) bool { return member.Role == Role_ROLE_INCOMING }) != nil
+	return c.findMember(func(member *Member) bool {
+		return member.Role == Role_ROLE_INCOMING || member.Role == Role_ROLE_OUTGOING
+	}) != nil
+}
+
+// AllowsVoterCount reports whether a half of the shard's configuration may have voterCount voters.
+func (c *Config) AllowsVoterCount(voterCount int) bool {
+	return voterCount == VoterCount || voterCount > VoterCount && voterCount <= SystemVoterCount && topology.IsSystemShard(string(c.GetName()))
 }
 
 // IsReader reports whether the settings give node a read lease.

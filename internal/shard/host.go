@@ -160,7 +160,7 @@ type Host interface {
 	AddLearner(id ID, node topology.Node) error
 	RemoveLearner(id ID, node topology.NodeID) error
 	// SwapVoter makes the caught-up learner on incoming a voter, and the voter on outgoing, which is not the leader, a
-	// learner. Any leader finishes the joint configuration by itself.
+	// learner. Any leader finishes the joint configuration by itself. For a system shard, either node may be 0.
 	SwapVoter(id ID, incoming, outgoing topology.NodeID) error
 	// TransferLeader hands the shard to the voter on node. Every reader, this node included, keeps its lease.
 	TransferLeader(id ID, node topology.NodeID) error

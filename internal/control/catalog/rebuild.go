@@ -120,6 +120,10 @@ func (c *Catalog) DescribeVoters(host shard.Host) adminapi.CatalogVoters {
 		status, _ := host.Status(first.ShardID())
 		if status.Config.FindNode(c.cluster.Self().ID).IsVoter() && status.Config.Phase() == shard.Phase_PHASE_SERVING {
 			voters.Indexes = append(voters.Indexes, index)
+			remaining := slices.DeleteFunc(slices.Clone(status.Config.Members), func(member *shard.Member) bool {
+				return !member.IsVoter() || member.Role == shard.Role_ROLE_OUTGOING
+			})
+			voters.QuorumSizes = append(voters.QuorumSizes, len(remaining)/2+1)
 			if status.IsLeader && status.HasLease {
 				voters.LeaderCount++
 			}

@@ -277,7 +277,8 @@ func TestPartlyRestoredShardIsReported(t *testing.T) {
 }
 
 func TestNodesThatCannotJoinAreReportedWithTheirOrphans(t *testing.T) {
-	f := startFixture(t, virtualcluster.Options{})
+	// In four regions, the catalog has three voters.
+	f := startFixture(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "oregon", "frankfurt"}})
 	singapore, oregon := f.Node("singapore"), f.Node("oregon")
 	f.Kill(singapore)
 	oregon.Detector.Abandon(fmt.Errorf("the disk of %s is old", oregon.Self.Name))

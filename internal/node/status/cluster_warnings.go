@@ -13,7 +13,9 @@ import (
 // clusterTotals sums the parts of reports from which only the whole cluster's warnings follow.
 type clusterTotals struct {
 	// CatalogVoterCounts holds the voters that answered for each shard of the catalog.
-	CatalogVoterCounts []int                  `json:"catalog_voter_counts"`
+	CatalogVoterCounts []int `json:"catalog_voter_counts"`
+	// CatalogQuorumSizes holds the largest quorum that one of those voters has reported.
+	CatalogQuorumSizes []int                  `json:"catalog_quorum_sizes"`
 	JoiningNodes       []adminapi.JoiningNode `json:"joining_nodes"`
 	// HasIncompatibility reports that a node without a report may be running.
 	HasIncompatibility bool `json:"has_incompatibility"`
@@ -22,11 +24,15 @@ type clusterTotals struct {
 func sumClusterTotals(nodes []adminapi.NodeStatus) (totals clusterTotals) {
 	for _, node := range nodes {
 		if report := node.Report; report != nil {
-			voterCounts := make([]int, report.Stats.Catalog.ShardCount)
-			for _, index := range report.Stats.Catalog.Indexes {
+			voters := report.Stats.Catalog
+			voterCounts, quorumSizes := make([]int, voters.ShardCount), make([]int, voters.ShardCount)
+			for _, index := range voters.Indexes {
 				voterCounts[index] = 1
 			}
-			totals.add(clusterTotals{voterCounts, report.JoiningNodes, report.Incompatibility != ""})
+			for position, quorumSize := range voters.QuorumSizes {
+				quorumSizes[voters.Indexes[position]] = quorumSize
+			}
+			totals.add(clusterTotals{voterCounts, quorumSizes, report.JoiningNodes, report.Incompatibility != ""})
 		}
 	}
 	return totals
@@ -35,6 +41,7 @@ func sumClusterTotals(nodes []adminapi.NodeStatus) (totals clusterTotals) {
 func (t *clusterTotals) add(other clusterTotals) {
 	t.HasIncompatibility = t.HasIncompatibility || other.HasIncompatibility
 	t.CatalogVoterCounts = addElements(t.CatalogVoterCounts, other.CatalogVoterCounts, func(a, b int) int { return a + b })
+	t.CatalogQuorumSizes = addElements(t.CatalogQuorumSizes, other.CatalogQuorumSizes, func(a, b int) int { return max(a, b) })
 	for _, node := range other.JoiningNodes {
 		isSame := func(known adminapi.JoiningNode) bool { return known.PeerAddress == node.PeerAddress }
 		if len(t.JoiningNodes) < adminapi.MaxJoiningNodeCount && !slices.ContainsFunc(t.JoiningNodes, isSame) {
@@ -57,8 +64,8 @@ func findLocationWarnings(clusterView topology.Topology) (warnings []adminapi.Wa
 func (t *clusterTotals) findWarnings(clusterView topology.Topology) []adminapi.Warning {
 	warnings := findLocationWarnings(clusterView)
 	failedCount := 0
-	for _, voterCount := range t.CatalogVoterCounts {
-		if voterCount <= shard.VoterCount/2 {
+	for index, voterCount := range t.CatalogVoterCounts {
+		if voterCount < max(t.CatalogQuorumSizes[index], shard.VoterCount/2+1) {
 			failedCount++
 		}
 	}

@@ -114,7 +114,7 @@ func (f *fixture) sumMoves() (handoffCount, voterChangeCount int) {
 }
 
 // listMisplacedReplicas names the replicas, of any shard, that are not on their slot's owner or not among three voters. A
-// record shard has a member in every live region instead.
+// system shard has five voters in five regions, and a record shard a member in every live region.
 func (f *fixture) listMisplacedReplicas() (misplaced []string) {
 	for _, node := range f.Nodes {
 		if !node.IsRunning() {
@@ -122,11 +122,16 @@ func (f *fixture) listMisplacedReplicas() (misplaced []string) {
 		}
 		for _, id := range node.Host.ListShards() {
 			status, _ := node.Host.Status(id)
-			name, expectedCount := string(status.Config.Name), shard.VoterCount
-			if topology.IsSystemShard(name) && name != topology.ClusterShardName {
-				expectedCount = len(slices.DeleteFunc(slices.Clone(node.Topology.Regions()), func(region string) bool { return node.Topology.RegionHealth(region) != topology.Live }))
+			name, expectedVoterCount := string(status.Config.Name), shard.VoterCount
+			liveRegionCount := len(slices.DeleteFunc(slices.Clone(node.Topology.Regions()), func(region string) bool { return node.Topology.RegionHealth(region) != topology.Live }))
+			if topology.IsSystemShard(name) && liveRegionCount >= shard.SystemVoterCount {
+				expectedVoterCount = shard.SystemVoterCount
 			}
-			hasExpectedMembers := len(status.Config.Members) == expectedCount && len(status.Config.ListVoterNodes(0)) == shard.VoterCount
+			expectedCount := expectedVoterCount
+			if topology.IsSystemShard(name) && name != topology.ClusterShardName {
+				expectedCount = liveRegionCount
+			}
+			hasExpectedMembers := len(status.Config.Members) == expectedCount && len(status.Config.ListVoterNodes(0)) == expectedVoterCount
 			for _, member := range status.Config.Members {
 				isOwner := node.Topology.SlotOwner(member.Region, topology.ComputeSlot(name)) == member.Node()
 				if !isOwner || node.Topology.Health(member.Node()) != topology.Live || !hasExpectedMembers {

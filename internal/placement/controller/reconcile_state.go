@@ -83,6 +83,7 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *reconcileState 
 	s.describeMembers(current)
 	s.describeRegions(current)
 	s.describeLocations(current)
+	s.describeVoterCount(current)
 	s.preferRegionsWithSpace(current)
 	s.describeRecentHolders(current)
 	s.planner.SetTuning(tuning)

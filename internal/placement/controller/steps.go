@@ -92,7 +92,7 @@ func (s *Service) isTransferDue(current *reconcileState, successor topology.Node
 
 // awaitsVerification reports whether the incoming voter of swap has yet to be compared with the present voters.
 func (s *Service) awaitsVerification(led *ledShard, swap step) bool {
-	if swap.kind == stepNone || s.VerifyLearner(led.id, swap.node, func() { s.schedule.Add(led.id, 0) }) {
+	if swap.node == 0 || s.VerifyLearner(led.id, swap.node, func() { s.schedule.Add(led.id, 0) }) {
 		led.verifyingSince = 0
 		return false
 	}
@@ -166,7 +166,7 @@ func (s *Service) canSkipStaging(current *reconcileState, added replacement) boo
 	return added.priority == staging.PriorityDemand && !added.isSubstitute && (float64(sizeBytes) <= limitBytes || hasCopy && sizeBytes <= maxUnstagedRetainedBytes)
 }
 
-// chooseSwap pairs a caught-up learner with a voter other than the leader.
+// chooseSwap pairs a caught-up learner with a voter other than the leader, or with none if the shard has too few.
 func (s *Service) chooseSwap(current *reconcileState) step {
 	config := current.status.Config
 	for _, added := range current.replacements {
@@ -174,7 +174,7 @@ func (s *Service) chooseSwap(current *reconcileState) step {
 			continue
 		}
 		candidates := []topology.NodeID{added.outgoing}
-		if added.outgoing == 0 {
+		if added.outgoing == 0 && current.countMissingVoters() <= 0 {
 			candidates = s.listRemovableVoters(current, s.view.findRegion(config.FindNode(added.node).Region))
 		}
 		for _, outgoing := range candidates {
@@ -183,7 +183,7 @@ func (s *Service) chooseSwap(current *reconcileState) step {
 			}
 		}
 	}
-	return step{}
+	return s.chooseDemotion(current)
 }
 
 // listRemovableVoters returns the voters in regions that have left the cluster, and then the plan's removals for addedRegion.
@@ -235,7 +235,7 @@ func (s *Service) startStep(current *reconcileState, next step) error {
 	case stepTransfer:
 		return host.TransferLeader(led.id, next.node)
 	case stepSwap:
-		if s.awaitsLinkConfirmation(led, config.FindNode(next.node)) {
+		if next.node != 0 && s.awaitsLinkConfirmation(led, config.FindNode(next.node)) {
 			return shard.ErrBusy
 		}
 		return host.SwapVoter(led.id, next.node, next.outgoing)

@@ -3,7 +3,6 @@ package planner
 import (
 	"slices"
 
-	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -34,7 +33,7 @@ func (input *Input) FindColocatedVoters(voters RegionSet) (colocated RegionSet) 
 
 // CanSeparateVoters reports whether the eligible regions have a location for each voter.
 func (input *Input) CanSeparateVoters() bool {
-	_, isSeparated := topology.SelectVoters(slices.Collect(input.Eligible.All()), shard.VoterCount, input.areColocated)
+	_, isSeparated := topology.SelectVoters(slices.Collect(input.Eligible.All()), input.VoterCount(), input.areColocated)
 	return isSeparated
 }
 
@@ -68,7 +67,7 @@ func (p *Planner) separateVoters(plan *Plan) {
 	if !p.separatesVoters || input.FindColocatedVoters(plan.Voters) == 0 {
 		return
 	}
-	voters, _ := topology.SelectVoters(p.rankVoterCandidates(plan), shard.VoterCount, func(a, b Requirement) bool {
+	voters, _ := topology.SelectVoters(p.rankVoterCandidates(plan), input.VoterCount(), func(a, b Requirement) bool {
 		return input.areColocated(a.Region, b.Region)
 	})
 	plan.Voters, plan.Additions = 0, nil
@@ -78,7 +77,7 @@ func (p *Planner) separateVoters(plan *Plan) {
 		}
 	}
 	for region := range (input.Voters & input.Eligible).All() {
-		if plan.Voters.Len() < shard.VoterCount && input.findColocated(region, plan.Voters&^input.Voters) == 0 {
+		if plan.Voters.Len() < input.VoterCount() && input.findColocated(region, plan.Voters&^input.Voters) == 0 {
 			plan.Voters = plan.Voters.With(region)
 		}
 	}

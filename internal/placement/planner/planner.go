@@ -169,6 +169,8 @@ type Input struct {
 	SizeBytes  uint64
 	Home       int
 	Pin        *Pin
+	// ExtraVoterCount is the number of voters that the shard should have beyond shard.VoterCount.
+	ExtraVoterCount int
 	// IsHeld keeps the current placement, except for repair. A Pin overrides it.
 	IsHeld bool
 	// These count the moves within the last MoveWindow.
@@ -178,6 +180,9 @@ type Input struct {
 	// LastHandoff is when the leader took over, or the zero value if that was long ago.
 	LastHandoff time.Time
 }
+
+// VoterCount returns the number of voters that the shard should have.
+func (input *Input) VoterCount() int { return shard.VoterCount + input.ExtraVoterCount }
 
 // Members returns the regions with a replica.
 func (input *Input) Members() RegionSet { return input.Voters | input.Learners }

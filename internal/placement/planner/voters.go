@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"sunkv/internal/shard"
 )
 
 const (
@@ -147,7 +145,7 @@ func (p *Planner) chooseVoters(plan *Plan, allowance *moveAllowance) {
 	for _, required := range p.requirements {
 		switch region := required.Region; {
 		case !input.Voters.Has(region) && len(plan.Additions) >= allowance.swapCount:
-		case plan.Voters.Len() < shard.VoterCount:
+		case plan.Voters.Len() < input.VoterCount():
 			if allowance.admitReplica(input, region) {
 				p.addVoter(plan, required.Requirement)
 			}
@@ -156,7 +154,7 @@ func (p *Planner) chooseVoters(plan *Plan, allowance *moveAllowance) {
 		}
 	}
 	for _, source := range []RegionSet{keptVoters & RegionSet(0).With(input.Leader), keptVoters, input.Learners & input.Available, input.Available} {
-		for plan.Voters.Len() < shard.VoterCount && source&^plan.Voters != 0 {
+		for plan.Voters.Len() < input.VoterCount() && source&^plan.Voters != 0 {
 			p.addVoter(plan, p.requireRepair(plan, source&^plan.Voters))
 		}
 	}

@@ -64,6 +64,8 @@ type election struct {
 	// successorUntil is how long the candidate of a handoff is reported as the leader.
 	successorUntil mono.Time
 	permit         campaignPermit
+	// transferRequest is set while a vote grant delays the answer to it.
+	transferRequest *transferRequest
 	// isFirst marks the voter that starts a new shard's first election.
 	isFirst bool
 	// yieldsToFirst marks the other voters of a new shard, while they leave the election to that one.

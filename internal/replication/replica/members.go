@@ -43,7 +43,7 @@ func validateMembers(current, next *shard.Config) error {
 			}
 			regions = append(regions, member.Region)
 		}
-		if len(regions) != shard.VoterCount {
+		if !current.AllowsVoterCount(len(regions)) {
 			return fmt.Errorf("a configuration needs %d voters, not %d", shard.VoterCount, len(regions))
 		}
 	}
@@ -136,21 +136,26 @@ func (r *Replica) SwapVoter(incomingNode, outgoingNode topology.NodeID) error {
 	}
 	next := r.copyMembers()
 	incoming, outgoing := next.FindNode(incomingNode), next.FindNode(outgoingNode)
-	if incoming == nil || incoming.IsVoter() {
-		return fmt.Errorf("node %x holds no learner of the shard", incomingNode)
-	}
-	if !outgoing.IsVoter() || outgoing.ReplicaId == r.id {
-		return fmt.Errorf("node %x holds no voter of the shard, or its leader", outgoingNode)
-	}
-	incoming.Role, outgoing.Role = shard.Role_ROLE_INCOMING, shard.Role_ROLE_OUTGOING
 	isReady := func(member *shard.Member) bool {
 		return member.ReplicaId == r.id || r.Progress(member.Node()).IsCaughtUp
 	}
-	if !isReady(incoming) || !next.HasQuorum(isReady) {
+	var changes []*raftpb.ConfChangeSingle
+	if incomingNode != 0 || outgoingNode == 0 {
+		if incoming == nil || incoming.IsVoter() {
+			return fmt.Errorf("node %x holds no learner of the shard", incomingNode)
+		}
+		incoming.Role, changes = shard.Role_ROLE_INCOMING, append(changes, newChange(raftpb.ConfChangeAddNode, incoming.ReplicaId))
+	}
+	if outgoingNode != 0 {
+		if !outgoing.IsVoter() || outgoing.ReplicaId == r.id {
+			return fmt.Errorf("node %x holds no voter of the shard, or its leader", outgoingNode)
+		}
+		outgoing.Role, changes = shard.Role_ROLE_OUTGOING, append(changes, newChange(raftpb.ConfChangeAddLearnerNode, outgoing.ReplicaId))
+	}
+	if incoming != nil && !isReady(incoming) || !next.HasQuorum(isReady) {
 		return shard.ErrBusy
 	}
-	return r.leadership.proposeMembers(next,
-		newChange(raftpb.ConfChangeAddNode, incoming.ReplicaId), newChange(raftpb.ConfChangeAddLearnerNode, outgoing.ReplicaId))
+	return r.leadership.proposeMembers(next, changes...)
 }
 
 // leaveJoint proposes the second half of a voter swap.

@@ -5,8 +5,10 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/shard"
 )
 
 // IsLeaderOverdue reports whether the replica has known no leader for longer than a handoff takes.
@@ -25,6 +27,7 @@ func (r *Replica) PermitCampaign() bool { return r.election.grantPermit() }
 
 // processElection makes a replica that does not lead forget a leader without a grant, and campaign when that is due.
 func (r *Replica) processElection() {
+	r.retryTransferRequest()
 	env := &r.leases
 	if leader := r.leader; leader != raft.None {
 		// Rules 19 and 20.
@@ -102,6 +105,25 @@ func (r *Replica) stepTimeoutNow(message *Message) {
 	}
 }
 
+// transferRequest is the vote request of a handoff's target. With more than three voters it needs the vote of a
+// follower, which its grant binds until the former leader has stepped down (rule 25).
+type transferRequest struct {
+	from     lease.Peer
+	message  *Message
+	deadline mono.Time
+}
+
+// retryTransferRequest handles the request again, like a delayed message, once no grant forbids the vote.
+func (r *Replica) retryTransferRequest() {
+	request := r.election.transferRequest
+	if request == nil || !r.leases.grantor.MayVoteFor(request.from.Replica) {
+		return
+	}
+	if r.election.transferRequest = nil; r.env.Now < request.deadline {
+		r.Step(request.from.Node, request.message)
+	}
+}
+
 func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 	r.leases.revokeSupersededVotes(message.LogTerm)
 	if r.leadership != nil && message.LogTerm > r.term {
@@ -122,6 +144,10 @@ func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 		r.forgetUnboundLeader()
 	}
 	r.stepCommitHint(message)
+	needsFollowerVote := message.IsTransfer && len(r.state.Config.ListVoterNodes(0)) > shard.VoterCount
+	if needsFollowerVote && !r.leases.grantor.MayVoteFor(from.Replica) {
+		e.transferRequest = &transferRequest{from: from, message: message.CloneVT(), deadline: now.Add(transferTimeout)}
+	}
 	if !r.leases.grantor.MayVoteFor(from.Replica) || e.breakTie(message) {
 		return
 	}
@@ -130,6 +156,9 @@ func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 	if message.Kind == Kind_KIND_VOTE && r.role == raft.StatePreCandidate && r.vote == from.Replica {
 		// The answers to this replica's own pre-vote would make it depose the candidate that it has just voted for.
 		e.deferUntil = now.Add(campaignBackoff)
+	}
+	if needsFollowerVote && r.vote == from.Replica {
+		r.leases.holder.ReleaseVoteGrants(&r.leases)
 	}
 	if wasLeader && message.IsTransfer && r.vote == from.Replica {
 		// Requests can travel to the successor right behind the vote that elects it.

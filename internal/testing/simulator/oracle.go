@@ -152,7 +152,7 @@ func (o *oracle) observeStatus(status shard.Status) error {
 	return checkVoterRegions(config)
 }
 
-// checkVoterRegions checks that each half of config has shard.VoterCount voters, in different regions.
+// checkVoterRegions checks that each half of config has shard.VoterCount voters, or more in a system shard, in different regions.
 func checkVoterRegions(config *shard.Config) error {
 	for _, otherHalf := range []shard.Role{shard.Role_ROLE_INCOMING, shard.Role_ROLE_OUTGOING} {
 		regions, voterCount := make(map[string]bool), 0
@@ -162,7 +162,7 @@ func checkVoterRegions(config *shard.Config) error {
 				voterCount++
 			}
 		}
-		if voterCount != shard.VoterCount || len(regions) != voterCount {
+		if voterCount < shard.VoterCount || voterCount > shard.VoterCount && !isSystemShard(config) || len(regions) != voterCount {
 			return fmt.Errorf("shard %s has %d voters in %d regions: %v", config.Name, voterCount, len(regions), config.Members)
 		}
 	}

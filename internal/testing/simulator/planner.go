@@ -101,6 +101,11 @@ func (s *simulation) requestRemoval(node *process, status shard.Status) (string,
 func (s *simulation) requestSwap(node *process, status shard.Status) (string, error) {
 	incoming := s.drawMember(status.Config, isLearner)
 	outgoing := s.drawMember(status.Config, func(member *shard.Member) bool { return member.IsVoter() && member.Node() != status.Leader })
+	if isSystemShard(status.Config) && s.drawChance(0.5) {
+		outgoing = 0
+	} else if isSystemShard(status.Config) && s.drawChance(0.3) {
+		incoming = 0
+	}
 	return fmt.Sprintf("swap %s in for %s", s.formatNode(incoming), s.formatNode(outgoing)), node.services.Host.SwapVoter(status.Config.ShardID(), incoming, outgoing)
 }
 
