@@ -80,6 +80,10 @@ func (r hashedRange) readPart(reader kv.PartReader, part kv.Part, limitBytes int
 	if len(r.prefix) == 0 || r.start >= r.end || r.end > positionLimit {
 		return nil, true
 	}
+	isSingleKey := r.end == r.start+1
+	if isSingleKey && part.SizeBytes > float64(max(maxValueFactor*limitBytes, maxSmallValueBytes)) {
+		return nil, true
+	}
 	rest := hashedRange{r.prefix, r.end, r.end}
 	var recordCount, includedCount, costBytes, totalBytes int
 	reader.Scan(r.encodeBound(r.start), r.encodeBound(r.end), false, func(key, value []byte) bool {
@@ -90,14 +94,13 @@ func (r hashedRange) readPart(reader kv.PartReader, part kv.Part, limitBytes int
 			return false
 		}
 		recordCount, totalBytes = recordCount+1, totalBytes+len(key)+len(value)
-		partCount, isExpected := len(parts), r.end == r.start+1 && float64(len(value)) <= 2*part.SizeBytes
-		if len(value) <= maxSmallValueBytes || isExpected && len(value) <= maxValueFactor*limitBytes {
+		partCount, isExpected := len(parts), isSingleKey && float64(len(value)) <= part.SizeBytes
+		if len(value) <= maxSmallValueBytes || isExpected {
 			includedCount, costBytes = includedCount+1, costBytes+len(key)+len(value)
 		} else {
 			reader.OmitRecord()
-			if costBytes += len(key) + len(value)/kv.OmittedCostDivisor; !isExpected {
-				parts = append(parts, hashedRange{r.prefix, position, position + 1}.buildPart(1, float64(len(value))))
-			}
+			costBytes += len(key) + len(value)/kv.OmittedCostDivisor
+			parts = append(parts, hashedRange{r.prefix, position, position + 1}.buildPart(1, float64(len(value))))
 		}
 		parts = appendElementParts(parts, decodeObjectRecord(key, value), 2)
 		for _, added := range parts[partCount:] {

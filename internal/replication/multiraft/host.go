@@ -18,6 +18,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/prefill"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -80,6 +81,8 @@ type group struct {
 	counted  summary
 	barrier  *applyBarrier
 	readJobs readJobs
+	// recentReads tells a new cache which keys to fetch first.
+	recentReads prefill.RecentReads
 	// isCached reports that the group's last short apply task did not wait for the disk.
 	isCached bool
 	// readAheadCount is the number of the group's next entries whose records were read ahead.

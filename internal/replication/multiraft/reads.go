@@ -13,7 +13,9 @@ type readResult struct {
 	status kv.ReadStatus
 	// isAtomic reports that the read made a single storage call, which is consistent by itself.
 	isAtomic bool
-	err      error
+	// firstPrefix and lastPrefix are the result of storage.ShardReader.LookedUpPrefixes.
+	firstPrefix, lastPrefix kv.KeyPrefix
+	err                     error
 }
 
 func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.Reader, limiter kv.LargeReadLimiter, timestampMs int64, payload, buffer []byte) readResult {
@@ -27,6 +29,7 @@ func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.R
 		read.result, read.status = g.conflictTester.ReadBefore(pending, reader, timestampMs, payload, buffer)
 	}
 	read.isAtomic, read.err = reader.OperationCount() <= 1, reader.Err()
+	read.firstPrefix, read.lastPrefix = reader.LookedUpPrefixes()
 	return read
 }
 
@@ -69,5 +72,6 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 		// The slow path repeats the read, and reports a storage error.
 		return buffer, false
 	}
+	g.recentReads.RecordRead(now, read.firstPrefix, read.lastPrefix)
 	return read.result, true
 }

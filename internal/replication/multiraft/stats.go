@@ -58,6 +58,7 @@ func (t *totals) update(g *group) {
 		return
 	}
 	g.counted = next
+	g.recentReads.SetShardBytes(next.userBytes)
 	if next.hasDeletions != previous.hasDeletions {
 		t.withDeletions.Set(g.id, next.hasDeletions)
 	}

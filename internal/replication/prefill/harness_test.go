@@ -127,7 +127,8 @@ func (s *testShard) sampleRead(arguments ...any) {
 	defer reader.Release()
 	command.Machine{}.Read(reader, testTimestampMs, encodeCommand(arguments...), nil)
 	first, last := reader.LookedUpPrefixes()
-	s.recentReads.RecordRead(mono.Time(s.recentReads.totalCount)*mono.Time(time.Second), s.sizeBytes, first, last)
+	s.recentReads.SetShardBytes(s.sizeBytes)
+	s.recentReads.RecordRead(mono.Time(s.recentReads.totalCount)*mono.Time(time.Second), first, last)
 }
 
 type testTopology struct {

@@ -24,23 +24,30 @@ const (
 // RecentReads holds a sample of the record keys that one replica has recently read. It is safe for concurrent use. The zero
 // value is ready, and its memory grows with the reads.
 type RecentReads struct {
-	pausedUntil atomic.Int64
-	mutex       sync.Mutex
-	burstStart  mono.Time
+	pausedUntil, maxCount atomic.Int64
+	mutex                 sync.Mutex
+	burstStart            mono.Time
 	// samples is a ring whose oldest sample is at oldestIndex. totalCount includes those that it has dropped.
 	samples     []kv.KeyPrefix
 	oldestIndex int
 	totalCount  uint64
 }
 
-// RecordRead samples a read at now of a shard of shardBytes. first and last are the keys of its first and last lookup, which
+// SetShardBytes sets the size of the shard, which bounds the samples.
+func (r *RecentReads) SetShardBytes(shardBytes uint64) {
+	if maxCount := int64(min(shardBytes/shardBytesPerSample, maxSampleCount)); maxCount != r.maxCount.Load() {
+		r.maxCount.Store(maxCount)
+	}
+}
+
+// RecordRead samples a read at now. first and last are the keys of its first and last lookup, which
 // are a user's key and possibly one of its elements.
-func (r *RecentReads) RecordRead(now mono.Time, shardBytes uint64, first, last kv.KeyPrefix) {
-	if shardBytes < minSampledShardBytes || int64(now) < r.pausedUntil.Load() || !r.mutex.TryLock() {
+func (r *RecentReads) RecordRead(now mono.Time, first, last kv.KeyPrefix) {
+	maxCount := int(r.maxCount.Load())
+	if maxCount < minSampledShardBytes/shardBytesPerSample || int64(now) < r.pausedUntil.Load() || !r.mutex.TryLock() {
 		return
 	}
 	defer r.mutex.Unlock()
-	maxCount := int(min(shardBytes/shardBytesPerSample, maxSampleCount))
 	if r.addSample(now, maxCount, first); last != first {
 		r.addSample(now, maxCount, last)
 	}

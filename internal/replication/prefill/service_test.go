@@ -138,8 +138,9 @@ func TestPrefillEndsBeforeItEvicts(t *testing.T) {
 
 func TestRecentReadsKeepsABoundedSampleOfTheNewest(t *testing.T) {
 	var reads RecentReads
+	reads.SetShardBytes(minSampledShardBytes)
 	for number := range kv.KeyPrefix(100_000) {
-		reads.RecordRead(mono.Time(number)*mono.Time(10*time.Microsecond), minSampledShardBytes, number, number)
+		reads.RecordRead(mono.Time(number)*mono.Time(10*time.Microsecond), number, number)
 	}
 	var samples []kv.KeyPrefix
 	for limit := uint64(math.MaxUint64); limit != 0; {
