@@ -69,7 +69,8 @@ func (m mixCase) runBenchmark(b *testing.B) {
 		b.Cleanup(evictor.Wait)
 	}
 
-	mix := load{data: served, mix: productionMix, connectionCount: 3000, pipelineDepth: 1, warmUp: 2 * time.Second, duration: *peakWindow}
+	// The warm-up outlasts the first plans of the new shards.
+	mix := load{data: served, mix: productionMix, connectionCount: 3000, pipelineDepth: 1, warmUp: 10 * time.Second, duration: *peakWindow}
 	peak := node.runLoad(b, mix)
 	peakRate := float64(peak.completedCount) / peakWindow.Seconds()
 	b.ReportMetric(peakRate, "peak-ops/s")
@@ -80,7 +81,7 @@ func (m mixCase) runBenchmark(b *testing.B) {
 		return
 	}
 
-	if mix.rate, mix.duration = *requestRate, *latencyWindow; mix.rate == 0 {
+	if mix.rate, mix.warmUp, mix.duration = *requestRate, 2*time.Second, *latencyWindow; mix.rate == 0 {
 		mix.rate = peakRate / 2
 	}
 	mix.observeWindow = func() error { return node.requestCopies(b, copied, copyInterval) }

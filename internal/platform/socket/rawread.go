@@ -14,6 +14,8 @@ type rawReader struct {
 	buffer     []byte
 	byteCount  int
 	readErr    error
+	// isDrained is set if the last read succeeded without filling its buffer.
+	isDrained bool
 }
 
 func (r *rawReader) fillBuffer(descriptor uintptr) (isDone bool) {
@@ -30,7 +32,7 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	s.buffer = buffer
 	waitErr := s.raw.Read(s.readBuffer)
 	byteCount, err := s.byteCount, s.readErr
-	s.buffer = nil
+	s.buffer, s.isDrained = nil, waitErr == nil && err == nil && byteCount > 0 && byteCount < len(buffer)
 	switch {
 	case waitErr != nil:
 		return 0, waitErr

@@ -26,6 +26,8 @@ type Socket struct {
 	countBacklog func(byteCount int)
 	// raw is nil if Conn has no file descriptor. Every write then goes through the backlog.
 	raw syscall.RawConn
+	// polled is Conn, or nil if the Socket cannot be suspended.
+	polled *polledConn
 	// writeUnsent is bound once, so that a write allocates nothing. It sends a prefix of unsent.
 	writeUnsent func(descriptor uintptr) bool
 	unsent      []byte

@@ -37,8 +37,8 @@ func NewEnvironment(shared *backend.Backend) *Environment {
 	}
 }
 
-// Pipeline drives the sequencer of one connection. The connection's goroutine calls its methods, and a second goroutine exists
-// while there are completions to handle. A permanent one would double the stacks that each garbage collection scans.
+// Pipeline drives the sequencer of one connection. The connection's goroutine calls its methods, and a second one runs
+// while there are completions to handle.
 type Pipeline struct {
 	// Permit is the connection's permit for large input. The pipeline releases it at each Flush and before it waits.
 	Permit budget.Permit
@@ -52,12 +52,15 @@ type Pipeline struct {
 	// spareCompletions is the buffer that replaces completions while they are handled.
 	completions, spareCompletions []completion
 	isHandlingCompletions         bool
+	startHandler                  func()
 }
 
-// New returns a Pipeline that writes replies to output, which must never block.
-func New(environment *Environment, output io.Writer) *Pipeline {
+// New returns a Pipeline that writes replies to output, which must never block. startTask must run its argument concurrently.
+func New(environment *Environment, output io.Writer, startTask func(func())) *Pipeline {
 	p := &Pipeline{Permit: budget.Permit{Semaphore: environment.permits}, state: sequencer{Environment: environment, output: output}}
 	p.progress.L, p.state.post = &p.mutex, p.postCompletion
+	handleCompletions := p.handleCompletions
+	p.startHandler = func() { startTask(handleCompletions) }
 	return p
 }
 
@@ -151,7 +154,7 @@ func (p *Pipeline) postCompletion(completed completion) {
 	p.completions = append(p.completions, completed)
 	if !p.isHandlingCompletions {
 		p.isHandlingCompletions = true
-		go p.handleCompletions()
+		p.startHandler()
 	}
 }
 

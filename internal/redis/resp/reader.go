@@ -72,6 +72,9 @@ func NewReader(source io.Reader, limits Limits, memory Memory) *Reader {
 	return &Reader{source: source, limits: limits, memory: memory, base: base, buffer: base}
 }
 
+// Attach gives a Reader without input or reserved memory to another user.
+func (r *Reader) Attach(source io.Reader, memory Memory) { r.source, r.memory = source, memory }
+
 // Buffered returns the number of received bytes that follow the last command.
 func (r *Reader) Buffered() int { return r.end - r.position }
 

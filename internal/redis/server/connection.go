@@ -43,6 +43,14 @@ type connection struct {
 	stream   net.Conn
 	reader   *resp.Reader
 	pipeline *pipeline.Pipeline
+	// workspace is the source of reader, replies and request. All four are zero while the connection is suspended.
+	workspace *workspace
+	// resume is resumeServing, bound once.
+	resume func()
+	// isBetweenCommands is set until the first byte of the next command. It stays set during a suspension.
+	isBetweenCommands bool
+	// hasReceivedInput implies that a TLS handshake has ended, which cannot be suspended.
+	hasReceivedInput bool
 
 	// replies holds the encoded replies that follow those in pipeline. The memory budget counts reservedBytes for them.
 	replies       []byte
@@ -82,8 +90,9 @@ func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 	if server.config.TLS != nil {
 		c.stream = tls.Server(c.socket, server.config.TLS)
 	}
-	c.reader = resp.NewReader(c, commandLimits, c)
-	c.pipeline = pipeline.New(server.pipelines, c.stream)
+	c.acquireWorkspace()
+	c.resume = c.resumeServing
+	c.pipeline = pipeline.New(server.pipelines, c.stream, c.socket.StartTask)
 	pushes := pushOutput{Socket: c.socket.Socket, stream: c.stream}
 	c.subscriptions, c.tails = server.subscriptions.NewSession(id, c, pushes), server.tails.NewSession(pushes)
 	c.directRead.Store(new(directRead))
@@ -93,26 +102,36 @@ func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 
 // run defers nothing, because its goroutine can exit in readDirectly while the connection continues.
 func (c *connection) run() {
-	c.serve()
-	c.close()
-	c.server.removeConnection(c)
+	if isSuspended := c.serve(); !isSuspended {
+		c.close()
+		c.server.removeConnection(c)
+	}
 }
 
-func (c *connection) serve() {
-	for !c.isClosing {
-		c.session.updateAuthenticationTimer(c.socket)
-		if c.transaction.reservedBytes > budget.SmallItemBytes && c.transaction.block.HasWatches() && c.reader.Buffered() == 0 {
-			expireIdleWatches(c)
-		}
-		if c.isClosing || c.reader.Buffered() == 0 && c.backend.IsDraining() && !c.transaction.isOpen {
-			return
-		}
+// prepareForCommand reports whether the connection takes another command.
+func (c *connection) prepareForCommand() bool {
+	c.session.updateAuthenticationTimer(c.socket)
+	if c.transaction.reservedBytes > budget.SmallItemBytes && c.transaction.block.HasWatches() && c.reader.Buffered() == 0 {
+		expireIdleWatches(c)
+	}
+	c.isBetweenCommands = c.reader.Buffered() == 0
+	return !c.isClosing && (!c.isBetweenCommands || !c.backend.IsDraining() || c.transaction.isOpen)
+}
+
+func (c *connection) serve() (isSuspended bool) {
+	for !c.isClosing && (c.isBetweenCommands || c.prepareForCommand()) {
 		words, err := c.reader.ReadCommand()
+		if errors.Is(err, errIdle) {
+			if c.trySuspend() {
+				return true
+			}
+			continue
+		}
 		c.commandCount++
 		if err == nil {
 			err = c.dispatch(words)
 		} else if err = c.classifyReadError(err); err == nil {
-			return
+			break
 		}
 		if err != nil {
 			c.replies = resp.AppendError(c.replies, err.Error())
@@ -126,6 +145,7 @@ func (c *connection) serve() {
 			c.flush()
 		}
 	}
+	return false
 }
 
 // classifyReadError returns the reply to input that could not be decoded, or nil if the connection has ended.
@@ -166,9 +186,14 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.socket.limitReadTime(drainReadTimeout)
 	}
 	c.socket.hasBufferedCommands = c.inputTimeout > 0 && c.reader.Buffered() > 0
+	c.socket.mayReportIdle = c.isBetweenCommands && c.hasReceivedInput
 	byteCount, err := c.stream.Read(buffer)
+	if byteCount == 0 && errors.Is(err, errIdle) {
+		return 0, err
+	}
 	c.recordRead(byteCount, len(buffer))
 	if byteCount > 0 {
+		c.isBetweenCommands, c.hasReceivedInput = false, true
 		c.pipeline.RecordInput()
 	}
 	return byteCount, err

@@ -26,10 +26,12 @@ type clientSocket struct {
 	isReading   atomic.Bool
 	// hasBufferedCommands keeps pausedInput during a read that precedes the commands of earlier input.
 	hasBufferedCommands bool
+	// mayReportIdle lets Read return errIdle. isReading then stays set.
+	mayReportIdle bool
 }
 
 func (s *Server) newSocket(accepted net.Conn) *clientSocket {
-	return &clientSocket{Socket: socket.New(accepted, s.backend.Memory.Add), backend: s.backend, pausedCount: &s.pausedConnectionCount}
+	return &clientSocket{Socket: socket.NewSuspendable(accepted, s.backend.Memory.Add), backend: s.backend, pausedCount: &s.pausedConnectionCount}
 }
 
 // pushOutput is the backend.Output of a socket whose data passes stream.
@@ -47,11 +49,13 @@ func (s *clientSocket) limitReadTime(timeout time.Duration) {
 
 // Read lets the commands that it returns be preempted.
 func (s *clientSocket) Read(buffer []byte) (int, error) {
-	defer socket.WakeMonitor()
 	if !s.hasBufferedCommands {
 		s.updatePausedInput()
 	}
-	s.isReading.Store(true)
+	if s.isReading.Store(true); s.mayReportIdle && s.IsIdle() {
+		return 0, errIdle
+	}
+	defer socket.WakeMonitor()
 	defer s.isReading.Store(false)
 	byteCount, err := s.Socket.Read(buffer)
 	s.readBytes.Add(int64(byteCount))
