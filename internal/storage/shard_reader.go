@@ -28,6 +28,8 @@ type ShardReader struct {
 	arena          []byte
 	operationCount int
 	err            error
+	// visit is that of the innermost Scan. visitRecord is bound once, so that a scan allocates nothing.
+	visit, boundVisitRecord func(key, value []byte) bool
 	// firstPrefix and lastPrefix are those of the keys of the first and the last Get.
 	firstPrefix, lastPrefix kv.KeyPrefix
 }
@@ -41,7 +43,7 @@ func NewShardReader(reader Reader, shardID uint64) *ShardReader {
 
 // Release returns r and its buffers to a pool.
 func (r *ShardReader) Release() {
-	*r = ShardReader{arena: recycleBuffer(r.arena)}
+	*r = ShardReader{arena: recycleBuffer(r.arena), boundVisitRecord: r.boundVisitRecord}
 	shardReaderPool.Put(r)
 }
 
@@ -125,9 +127,17 @@ func (r *ShardReader) Scan(lower, upper []byte, reverse bool, visit func(key, va
 		r.arena = AppendShardLimit(r.arena, PrefixData, r.shardID)
 		upper = r.arena[start:]
 	}
-	r.recordError(r.reader.Scan(lower, upper, reverse, func(key, value []byte) bool {
-		record, err := DecodeRecord(value)
-		r.recordError(err)
-		return err == nil && (record.IsTombstone || visit(key[ShardPrefixBytes:], record.Value))
-	}))
+	if r.boundVisitRecord == nil {
+		r.boundVisitRecord = r.visitRecord
+	}
+	outerVisit := r.visit
+	r.visit = visit
+	r.recordError(r.reader.Scan(lower, upper, reverse, r.boundVisitRecord))
+	r.visit = outerVisit
+}
+
+func (r *ShardReader) visitRecord(key, value []byte) bool {
+	record, err := DecodeRecord(value)
+	r.recordError(err)
+	return err == nil && (record.IsTombstone || r.visit(key[ShardPrefixBytes:], record.Value))
 }

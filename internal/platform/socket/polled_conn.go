@@ -104,7 +104,8 @@ func (c *polledConn) Read(buffer []byte) (int, error) { return New(c, nil).Read(
 
 func (c *polledConn) Write(data []byte) (writtenBytes int, err error) {
 	waitErr := c.repeatCall(&c.output, func(descriptor uintptr) bool {
-		for byteCount := 0; writtenBytes < len(data); writtenBytes += byteCount {
+		var byteCount int
+		for ; writtenBytes < len(data); writtenBytes += byteCount {
 			if byteCount, err = writeDescriptor(descriptor, data[writtenBytes:]); err != nil {
 				return !errors.Is(err, syscall.EAGAIN)
 			}

@@ -76,15 +76,14 @@ func TestEveryEndOfInputResumesASocket(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, client := connectSuspendable(t)
-			ended := make(chan error, 1)
+			resumed, ended := make(chan struct{}, 1), make(chan error, 1)
 			testwait.Until(t, "the socket is suspended", func() bool {
 				_, _ = client.Write([]byte("a"))
 				_, _ = s.Read(make([]byte, 100))
-				return s.Suspend(func() { ended <- nil })
+				return s.Suspend(func() { resumed <- struct{}{} })
 			})
 			test.endInput(s, client)
-			testwait.Until(t, "the socket is resumed", func() bool { return len(ended) == 1 })
-			<-ended
+			testwait.Until(t, "the socket is resumed", func() bool { return len(resumed) == 1 })
 			go echoInput(s, ended)
 			testwait.Until(t, "a read has failed", func() bool { return len(ended) == 1 })
 			if err := <-ended; !errors.Is(err, test.expectedErr) {

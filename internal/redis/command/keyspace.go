@@ -30,11 +30,17 @@ func (e *execution) deleteRecord(key []byte) {
 
 // scanRecords is kv.Reader.Scan for bounds that are not nil.
 func (e *execution) scanRecords(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) {
-	e.charge(seekChargeBytes)
-	countAndVisit := func(key, value []byte) bool {
-		e.countAccess(len(key)+len(value), stepChargeBytes)
+	e.scanUncounted(lower, upper, reverse, func(key, value []byte) bool {
+		e.countStep(key, value)
 		return visit(key, value)
-	}
+	})
+}
+
+func (e *execution) countStep(key, value []byte) { e.countAccess(len(key)+len(value), stepChargeBytes) }
+
+// scanUncounted is scanRecords for a visitor that calls countStep itself.
+func (e *execution) scanUncounted(lower, upper []byte, reverse bool, countAndVisit func(key, value []byte) bool) {
+	e.charge(seekChargeBytes)
 	if e.scanCount++; e.scanCount <= uncachedScanCount {
 		e.reader.Scan(lower, upper, reverse, countAndVisit)
 		return

@@ -2,8 +2,6 @@ package command
 
 import (
 	"encoding/binary"
-
-	"sunkv/internal/redis/resp"
 )
 
 // maxDirectTrimCount is the most entries that a trim deletes itself. It leaves more to maintenance.
@@ -69,6 +67,13 @@ func (e *execution) saveStream(s *stream) {
 
 // scanEntries visits the entries from first to last inclusive, until visit returns false.
 func (e *execution) scanEntries(s *stream, first, last streamID, reverse bool, visit func(id streamID, fields []byte) bool) {
+	if e.setEntryBounds(s, first, last, reverse) {
+		e.scanRecords(e.lowerBound, e.upperBound, reverse, func(key, value []byte) bool { return visit(decodeEntryKey(key), value) })
+	}
+}
+
+// setEntryBounds sets the bounds of a scan from first to last inclusive, and reports whether any entry can be within them.
+func (e *execution) setEntryBounds(s *stream, first, last streamID, reverse bool) bool {
 	if first.isBefore(s.first) {
 		first = s.first
 	}
@@ -76,7 +81,7 @@ func (e *execution) scanEntries(s *stream, first, last streamID, reverse bool, v
 		last = s.last
 	}
 	if s.entryCount == 0 || last.isBefore(first) {
-		return
+		return false
 	}
 	e.lowerBound = appendEntryKey(e.lowerBound[:0], s.id, first)
 	e.upperBound = appendKeyAfterEntry(e.upperBound[:0], s.id, last)
@@ -85,9 +90,7 @@ func (e *execution) scanEntries(s *stream, first, last streamID, reverse bool, v
 		e.upperBound = appendCollectionPrefix(e.upperBound[:0], s.id)
 		e.upperBound[len(e.upperBound)-1]++
 	}
-	e.scanRecords(e.lowerBound, e.upperBound, reverse, func(key, value []byte) bool {
-		return visit(decodeEntryKey(key), value)
-	})
+	return true
 }
 
 // findEntry returns the id of the entry that is skipCount entries from the oldest, or from the newest if reverse is set.
@@ -99,63 +102,6 @@ func (e *execution) findEntry(s *stream, skipCount int64, reverse bool, workLimi
 		return skippedCount < skipCount && e.isWithinWork(workLimit)
 	})
 	return found, skippedCount
-}
-
-// replyEntries replies with an array of at most limit entries, and returns their number.
-func (e *execution) replyEntries(s *stream, first, last streamID, reverse bool, limit int64) (entryCount int, err error) {
-	return e.replyEntriesWithin(s, first, last, reverse, limit, 0)
-}
-
-// replyEntriesWithin is replyEntries. Unless quotaBytes is 0, the entries after the first end where they would exceed it.
-func (e *execution) replyEntriesWithin(s *stream, first, last streamID, reverse bool, limit int64, quotaBytes int) (entryCount int, err error) {
-	mayGrow := e.mayAppendUpTo(s, last)
-	if mayGrow && (reverse || limit > s.entryCount) {
-		return 0, errConflict
-	}
-	start := len(e.reply)
-	var oldest, newest streamID
-	e.scanEntries(s, first, last, reverse, func(id streamID, fields []byte) bool {
-		if entryCount == 0 || reverse {
-			oldest = id
-		}
-		if entryCount == 0 || !reverse {
-			newest = id
-		}
-		entryStart := len(e.reply)
-		if err = e.replyEntry(id, fields); quotaBytes > 0 && entryCount > 0 && (err != nil || len(e.reply)-start > quotaBytes) {
-			e.reply, err = e.reply[:entryStart], nil
-			return false
-		}
-		entryCount++
-		return err == nil && int64(entryCount) < limit
-	})
-	e.reportConflictIf(mayGrow && int64(entryCount) < max(limit, 1))
-	if entryCount > 0 {
-		e.observePage(s, oldest, newest)
-	}
-	e.reply = resp.InsertArray(e.reply, start, entryCount)
-	return entryCount, err
-}
-
-func (e *execution) replyStreamID(id streamID) {
-	var text [maxStreamIDTextBytes]byte
-	e.reply = resp.AppendBulk(e.reply, id.appendText(text[:0]))
-}
-
-func (e *execution) replyEntry(id streamID, fields []byte) error {
-	e.reply = resp.AppendArray(e.reply, 2)
-	e.replyStreamID(id)
-	chunkCount := 0
-	for input := (decoder{data: fields}); input.hasMore(); input.readChunk() {
-		chunkCount++
-	}
-	e.reply = resp.AppendArray(e.reply, chunkCount)
-	for input := (decoder{data: fields}); input.hasMore(); {
-		if err := e.replyBulk(input.readChunk()); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (e *execution) addEntry(s *stream, id streamID, fields [][]byte) {

@@ -14,6 +14,9 @@ import (
 // assumedRecordBytes stands for the size of a deleted record that the caller does not know.
 const assumedRecordBytes = 4 << 10
 
+// retainBatchBuffer lets Pebble reuse the memory of a copy's batches, which it would otherwise grow anew from 1 KiB.
+var retainBatchBuffer = pebble.WithMaxRetainedSizeBytes(8 << 20)
+
 type pebbleBatch struct {
 	engine *pebbleEngine
 	batch  *pebble.Batch
@@ -32,7 +35,7 @@ type pebbleBatch struct {
 }
 
 func (e *pebbleEngine) newBatch(keepValues bool) *pebbleBatch {
-	return &pebbleBatch{engine: e, batch: e.db.NewBatch(), keepValues: keepValues}
+	return &pebbleBatch{engine: e, batch: e.db.NewBatch(retainBatchBuffer), keepValues: keepValues}
 }
 
 func (e *pebbleEngine) NewBatch() storage.Batch {

@@ -95,15 +95,21 @@ type cacheWrite struct {
 	generation uint32
 }
 
-var cacheWritesPool = sync.Pool{New: func() any { return new([maxPooledWriteCount]cacheWrite) }}
+// maxPooledCacheWriteCount covers the batches of a copy.
+const maxPooledCacheWriteCount = 32 << 10
+
+var cacheWritesPool = sync.Pool{New: func() any { return new([]cacheWrite) }}
 
 // commit runs commitBatch, during which the keys of batch are out of the cache. If keepValues is set, it then caches
 // their new values, and the keys of batch must strictly ascend.
 func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch func() error) error {
-	buffer := cacheWritesPool.Get().(*[maxPooledWriteCount]cacheWrite)
+	buffer := cacheWritesPool.Get().(*[]cacheWrite)
 	defer cacheWritesPool.Put(buffer)
-	writes, deletedRanges, err := c.listWrites(batch, buffer[:0])
-	defer clear(buffer[:min(len(writes), len(buffer))])
+	writes, deletedRanges, err := c.listWrites(batch, *buffer)
+	defer clear(writes)
+	if writes != nil && cap(writes) <= maxPooledCacheWriteCount {
+		*buffer = writes[:0]
+	}
 	if err != nil {
 		return err
 	}
