@@ -17,6 +17,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"sunkv/internal/platform/boundedcache"
 	"sunkv/internal/redis/spec"
 	"sunkv/internal/topology"
 )
@@ -89,6 +90,8 @@ type Client struct {
 	// publishSlot selects the one node that gets all messages, which keeps them in order.
 	publishSlot uint16
 	publisher   publisher
+	// scripts holds sources by their digests.
+	scripts boundedcache.Cache[string]
 }
 
 // New returns a client. It connects when a command needs a connection.
@@ -100,7 +103,7 @@ func New(options Options) (*Client, error) {
 		return nil, fmt.Errorf("sunkv: %w", err)
 	}
 	c := &Client{facade: newConnection(&options, options.Regions[0][0]), options: options, tailStarts: make(chan struct{}, max(options.PoolSize/2, 1))}
-	c.Cmdable, c.nodes = c.facade, newNodeSet(&c.options)
+	c.Cmdable, c.nodes, c.scripts.MaxBytes = c.facade, newNodeSet(&c.options), maxScriptBytes
 	c.publishSlot, c.publisher.id = rand.N[uint16](topology.SlotCount), rand.Uint64()|1
 	c.facade.AddHook(interceptor{c})
 	subscriberOptions := convertOptions(&options, options.Regions[0][0])

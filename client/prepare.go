@@ -18,7 +18,7 @@ var sessionCommands = []string{
 }
 
 // runPrepared calls run unless one of commands cannot be sent, and returns their first error.
-func runPrepared(commands []redis.Cmder, run func(prepared []redis.Cmder)) error {
+func (c *Client) runPrepared(commands []redis.Cmder, run func(prepared []redis.Cmder)) error {
 	prepared := slices.Clone(commands)
 	for index, original := range commands {
 		// The arguments of Do are the caller's own slice, which must not change.
@@ -29,6 +29,7 @@ func runPrepared(commands []redis.Cmder, run func(prepared []redis.Cmder)) error
 			(&request{commands: commands}).setError(err)
 			return err
 		}
+		prepared[index] = c.inlineScript(prepared[index])
 	}
 	run(prepared)
 	for index, original := range commands {

@@ -23,7 +23,7 @@ const (
 )
 
 // keylessCommands take arguments, and a node answers them without a shard.
-var keylessCommands = []string{"ping", "echo", "select", "client", "cluster", "command", "info", "pubsub", "publish", "spublish"}
+var keylessCommands = []string{"ping", "echo", "select", "client", "cluster", "command", "info", "pubsub", "publish", "spublish", "script"}
 
 type tokenContextKey struct{}
 
@@ -47,7 +47,7 @@ type request struct {
 	commands []redis.Cmder
 	isBlock  bool
 	isWrite  bool
-	// isPublish is set for PUBLISH and SPUBLISH, which have no token and are not repeated once they may have run.
+	// isPublish is set for PUBLISH and SPUBLISH without a write, which have no token and are not repeated once they may have run.
 	isPublish bool
 	// These are the arguments of CLIENT PUBLISHER for the current attempt.
 	publisherID, publisherEpoch uint64
@@ -93,7 +93,7 @@ func newRequest(commands ...redis.Cmder) *request {
 			r.inspectOptions(known, added)
 		}
 	}
-	r.isBlock = r.isBlock || r.isWrite
+	r.isBlock, r.isPublish = r.isBlock || r.isWrite, r.isPublish && !r.isWrite
 	return r
 }
 
@@ -122,12 +122,14 @@ func (r *request) inspectOptions(known *spec.Command, added redis.Cmder) {
 		words[index] = []byte(formatArgument(argument))
 	}
 	key, isValid := known.FindRoutingKey(words)
+	keys, _, err := known.FindKeys(words)
 	if !isValid {
-		r.addLikelyKey(added)
+		if isKeylessScript := known.IsScript() && err == nil; !isKeylessScript {
+			r.addLikelyKey(added)
+		}
 		return
 	}
 	r.addKey(key)
-	keys, _, _ := known.FindKeys(words)
 	r.blockTimeout = known.BlockTimeout(words)
 	r.dependsOnStart = r.blockTimeout > 0 && slices.ContainsFunc(words[len(words)-len(keys):], func(id []byte) bool {
 		return string(id) == "$" || string(id) == "+"
@@ -196,18 +198,18 @@ func findFirstError(commands []redis.Cmder) error {
 }
 
 func (c *Client) runCommand(ctx context.Context, single redis.Cmder) error {
-	return runPrepared([]redis.Cmder{single}, func(prepared []redis.Cmder) { c.runWithRetries(ctx, newRequest(prepared...)) })
+	return c.runPrepared([]redis.Cmder{single}, func(prepared []redis.Cmder) { c.runWithRetries(ctx, newRequest(prepared...)) })
 }
 
 func (c *Client) runPipeline(ctx context.Context, commands []redis.Cmder) error {
 	if len(commands) <= 2 || commands[0].Name() != "multi" || commands[len(commands)-1].Name() != "exec" {
-		err := runPrepared(commands, func(prepared []redis.Cmder) { c.runByShard(ctx, prepared) })
+		err := c.runPrepared(commands, func(prepared []redis.Cmder) { c.runByShard(ctx, prepared) })
 		if errors.Is(err, ErrUnavailable) && slices.ContainsFunc(commands, mayHaveTakenEffect) {
 			return fmt.Errorf("%w: only a part of the pipeline failed with %q", ErrOutcomeUnknown, err.Error())
 		}
 		return err
 	}
-	return runPrepared(commands[1:len(commands)-1], func(prepared []redis.Cmder) {
+	return c.runPrepared(commands[1:len(commands)-1], func(prepared []redis.Cmder) {
 		block := newRequest(prepared...)
 		block.isBlock = true
 		c.runWithRetries(ctx, block)

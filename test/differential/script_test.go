@@ -112,7 +112,7 @@ func TestRandomNumberFormatsMatchValkey(t *testing.T) {
 		return {{pcall(string.format, ARGV[1], x)}, x .. '', x % y .. '', cjson.encode(x), cmsgpack.pack(x), bit.tobit(x), struct.pack('fd>i3', x, x * y + 0.3, x)}`
 	forEachSeed(t, func(pair *clientPair, g *generator) {
 		generateNumber := func() string {
-			return g.pick("", "-") + g.pick("0", "1", "2.5", "255", "0.1", "99999.95", fmt.Sprint(g.random.Float64())) + g.pick("", "", "", "e-7", "e3", "e9", "e13", "e30")
+			return g.pick("", "-") + g.pick("0", "1", "2.5", "255", "0.1", "99999.95", fmt.Sprintf("%.17f", g.random.Float64())) + g.pick("", "", "", "e-7", "e3", "e9", "e13", "e30")
 		}
 		format := "%" + g.joinPicks(2, "-", "+", " ", "#", "0") + g.pick("", "", "3", "12") + g.pick("", "", ".", ".0", ".2", ".17") + g.pick(strings.Split("diouxXeEfgGs", "")...)
 		pair.compareScript(source, format, generateNumber(), generateNumber())

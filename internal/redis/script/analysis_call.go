@@ -18,7 +18,7 @@ func (a *analysis) findBuiltin(name string) originSet {
 	case "_G", "load", "loadstring", "setmetatable", "rawset", "xpcall", "coroutine", "table.foreach", "table.foreachi":
 		panic(unboundedAccess{})
 	case "redis", "redis.call", "redis.pcall", "server", "server.call", "server.pcall", "table", "table.insert", "table.remove",
-		"pairs", "ipairs", "next", "rawget", "unpack", "select", "assert", "tostring", "pcall", "error":
+		"pairs", "ipairs", "next", "rawget", "unpack", "select", "assert", "pcall", "error":
 	default:
 		return originSet{a.data}
 	}
@@ -80,10 +80,6 @@ func (a *analysis) callOrigin(called *origin, arguments valueList, expressions [
 		return valueList{rest: a.mergeValues(arguments)}
 	case "assert":
 		return arguments
-	case "tostring":
-		if a.isDeclaredKey(first) {
-			return valueList{fixed: []originSet{first}}
-		}
 	case "error":
 		a.assignValue(&a.raised, first)
 	case "pcall":

@@ -38,18 +38,11 @@ func listIntrinsics() library {
 			return 1
 		},
 		"chargeValues": func(c call) int {
-			c.chargeSteps(c.argumentCount())
+			c.chargeSteps(2 * c.argumentCount())
 			return c.argumentCount()
 		},
 		"chargeClosure": func(c call) int {
-			upvalueCount := len(c.argument(1).(*lua.LFunction).Upvalues)
-			c.chargeMemory(functionBytes + upvalueBytes*upvalueCount)
-			// For each upvalue, the engine searches a list of the captured variables of all callers.
-			c.capturedCount += upvalueCount
-			if _, isDeep := c.thread.GetStack(shallowCallDepth); isDeep {
-				c.chargeScan(upvalueCount * min(c.capturedCount, maxStackSlotCount))
-			}
-			c.chargeSteps(upvalueCount * (1 + upvalueCount/scannedBytesPerStep))
+			c.chargeClosure(c.argument(1).(*lua.LFunction))
 			return 1
 		},
 	}

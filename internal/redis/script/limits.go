@@ -1,7 +1,10 @@
 package script
 
 import (
+	"slices"
 	"time"
+
+	lua "github.com/yuin/gopher-lua"
 
 	"sunkv/internal/redis/spec"
 )
@@ -20,8 +23,6 @@ const (
 
 	// maxCallDepth and maxStackSlotCount limit the stack of one thread.
 	maxCallDepth, maxStackSlotCount = 1000, 1 << 16
-	// shallowCallDepth is the depth up to which the stack adds nothing to the cost of a closure.
-	shallowCallDepth = 8
 	// maxThreadCount limits the protected calls and coroutines that are in progress.
 	maxThreadCount = 64
 	// maxResultCount limits the results of a library function.
@@ -32,7 +33,9 @@ const (
 	// copiedBytesPerStep is for copying or hashing, and scannedBytesPerStep for a loop over single bytes.
 	copiedBytesPerStep, scannedBytesPerStep = 64, 8
 	libraryCallSteps, commandSteps          = 2, 50
-	threadSteps, errorSteps                 = 30, 2000
+	threadSteps, errorSteps                 = 30, 4000
+	// upvaluesPerStep open upvalues add a step to each instruction, because the engine visits all of them at each return.
+	upvaluesPerStep = 32
 	// numberTextSteps is for converting a number to or from text, and longNumberSteps for one that needs long arithmetic.
 	numberTextSteps, longNumberSteps = 8, 2500
 
@@ -66,6 +69,7 @@ func (r *run) passStepThreshold() {
 	if r.stepCount > MaxStepCount {
 		panic(abort{errTooManySteps})
 	}
+	r.dropClosedUpvalues()
 	r.stepThreshold = min(r.stepCount+ProgressStepCount, MaxStepCount)
 	abortOnError(r.Host.CheckProgress(r.stepCount))
 }
@@ -80,9 +84,23 @@ func (r *run) chargeMemory(byteCount int) {
 
 func (r *run) chargeScan(byteCount int) { r.chargeSteps(byteCount / scannedBytesPerStep) }
 
+func (r *run) chargeClosure(closure *lua.LFunction) {
+	r.chargeMemory(functionBytes + upvalueBytes*len(closure.Upvalues))
+	r.dropClosedUpvalues()
+	for _, upvalue := range closure.Upvalues {
+		if r.chargeScan(len(r.openUpvalues)); !upvalue.IsClosed() && !slices.Contains(r.openUpvalues, upvalue) {
+			r.openUpvalues = append(r.openUpvalues, upvalue)
+		}
+	}
+}
+
+func (r *run) dropClosedUpvalues() {
+	r.openUpvalues = slices.DeleteFunc(r.openUpvalues, (*lua.Upvalue).IsClosed)
+}
+
 // Done counts a step. A run is the context.Context of its threads, and the engine calls Done before each instruction.
 func (r *run) Done() <-chan struct{} {
-	r.chargeSteps(1)
+	r.chargeSteps(1 + len(r.openUpvalues)/upvaluesPerStep)
 	return nil
 }
 

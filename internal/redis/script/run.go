@@ -51,10 +51,11 @@ type run struct {
 	// lastConcatenation holds the last long result of the operator "..".
 	lastConcatenation     strings.Builder
 	concatenationCapacity int
-	// capturedCount is the number of upvalues in all closures so far.
-	capturedCount int
-	keyOrders     map[*lua.LTable]*keyOrder
-	coroutines    coroutineSet
+	// openUpvalues includes all captured variables that are still on a stack.
+	openUpvalues []*lua.Upvalue
+	idleThreads  []*lua.LState
+	keyOrders    map[*lua.LTable]*keyOrder
+	coroutines   coroutineSet
 	// objectIDs replaces addresses in the results of tostring.
 	objectIDs map[lua.LValue]int
 	json      jsonSettings
@@ -68,6 +69,7 @@ func (p *Program) Run(invocation Invocation) (reply []byte, stepCount int, err e
 		cause := recover()
 		stepCount = min(r.stepCount, MaxStepCount)
 		r.coroutines.stopAll()
+		r.releaseThreads()
 		if aborted, isAbort := cause.(abort); isAbort {
 			err = aborted.err
 		} else if _, isRuntimeError := cause.(runtime.Error); isRuntimeError && !r.isInHost {
@@ -106,7 +108,7 @@ func acquireThread() *lua.LState {
 	}
 	thread := lua.NewState(lua.Options{
 		SkipOpenLibs: true, CallStackSize: maxCallDepth,
-		RegistrySize: initialStackSlotCount, RegistryMaxSize: maxStackSlotCount, RegistryGrowStep: maxStackSlotCount / 16,
+		RegistrySize: initialStackSlotCount, RegistryMaxSize: maxStackSlotCount, RegistryGrowStep: maxStackSlotCount / 8,
 	})
 	thread.Panic = func(failed *lua.LState) {
 		raised := &raisedError{value: failed.Get(-1)}
@@ -120,6 +122,26 @@ func acquireThread() *lua.LState {
 	}
 	thread.SetMetatable(lua.LString(""), stringMetatable)
 	return thread
+}
+
+func (r *run) takeThread() (thread *lua.LState) {
+	if last := len(r.idleThreads) - 1; last >= 0 {
+		thread, r.idleThreads = r.idleThreads[last], r.idleThreads[:last]
+		return thread
+	}
+	thread = acquireThread()
+	thread.SetContext(r)
+	return thread
+}
+
+// releaseThreads discards the threads of a long run, whose unused slots can refer to much memory.
+func (r *run) releaseThreads() {
+	for _, thread := range r.idleThreads {
+		if r.stepCount <= ProgressStepCount {
+			thread.RemoveContext()
+			threadPool.Put(thread)
+		}
+	}
 }
 
 // findLine returns the current line of the function at a level of the call stack, or 0 if that is not a Lua function.
@@ -149,19 +171,14 @@ func (r *run) callProtected(function lua.LValue, arguments ...lua.LValue) (resul
 			r.chargeSteps(errorSteps)
 		}
 	}()
-	thread := acquireThread()
-	thread.SetContext(r)
+	thread := r.takeThread()
 	thread.Push(function)
 	for _, argument := range arguments {
 		thread.Push(argument)
 	}
 	thread.Call(len(arguments), lua.MultRet)
 	results = call{run: r, thread: thread}.listArguments(1)
-	thread.SetTop(initialStackSlotCount) // This clears the slots above the top.
 	thread.SetTop(0)
-	thread.RemoveContext()
-	if r.stepCount <= ProgressStepCount { // A longer run may have left references to much memory in further slots.
-		threadPool.Put(thread)
-	}
+	r.idleThreads = append(r.idleThreads, thread)
 	return results, nil
 }

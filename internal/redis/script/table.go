@@ -192,6 +192,7 @@ func (c call) findNextEntry(table *lua.LTable, previous lua.LValue) (key, value 
 		orderIndex = order.indexes[previous] + 1
 	}
 	for _, key := range order.keys[orderIndex:] {
+		c.chargeSteps(libraryCallSteps)
 		if value := c.getEntry(table, key); value != lua.LNil {
 			return key, value
 		}

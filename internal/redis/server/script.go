@@ -50,7 +50,7 @@ func runScript(c *connection, arguments [][]byte) error {
 // executeAndPublish queues a request whose result can have messages.
 func (c *connection) executeAndPublish(request *kv.Request, isAlone bool) error {
 	held := new(subscription.ResultMessages)
-	if request.Shard == "" {
+	if request.IsBackground = c.session.isBackground; request.Shard == "" {
 		result, _ := command.Machine{}.Read(nil, 0, request.Payload, nil)
 		c.replies = append(c.replies, held.TakeResult(result)...)
 	} else if err := c.checkPause(request); err != nil {
