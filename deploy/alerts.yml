@@ -89,6 +89,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has little free disk space. Its shards will soon refuse growth."}
+      - alert: SunkvClockUnbounded
+        expr: sunkv_warning{code="clock_unbounded"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} uses no clock error bound, so reads of hot keys wait. See clock_unbounded in sunkv status."}
       - alert: SunkvNodeAtLimit
         expr: sunkv_warning{code=~"disk_full|apply_stalled|replicas_stopped|version_incompatible|connections_exhausted|client_buffers_full"} == 1
         for: 1m

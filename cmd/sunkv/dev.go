@@ -59,6 +59,7 @@ Once the cluster serves, DIR/cluster.json lists its nodes. Starting again on the
 	flags.BoolVar(&hasNoLatency, "no-latency", false, "add no delay between regions")
 	flags.BoolVar(&hasNoPacing, "no-pacing", false, "pass --no-pacing to the nodes")
 	flags.StringVar(&options.Policy, "policy", "", "placement `policy`: predictive, reactive, static or static-readers (a new cluster is predictive)")
+	flags.BoolVar(&options.BoundedClocks, "bounded-clocks", false, "turn on that setting, with this machine's clock as the time source and an error bound of 1 ms")
 	flags.StringVar(&options.CertsDirectory, "certs-dir", "", "secure the cluster with the `directory` that sunkv certs wrote")
 	flags.StringArrayVar(&options.NodeFlags, "node-flag", nil, "`flag` for every node, such as --node-flag=--log-level=debug; can be repeated")
 	command.AddCommand(newDevFaultCommand())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/netip"
 	"os"
 	"os/signal"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/node"
+	"sunkv/internal/platform/boundedclock"
 	"sunkv/internal/platform/logqueue"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/server"
@@ -22,7 +24,7 @@ func init() { commandConstructors = append(commandConstructors, newNodeCommand) 
 
 func newNodeCommand() *cobra.Command {
 	var config node.Config
-	var logFormat, logLevel string
+	var logFormat, logLevel, chronyAddress string
 	var isSupervised bool
 	command := &cobra.Command{
 		Use:   "node",
@@ -45,6 +47,12 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 			slog.SetDefault(config.Logger)
 			if isSupervised {
 				config.Clock = node.NewSupervisedClock(command.InOrStdin(), func() { os.Exit(1) })
+			}
+			if config.TimeSource, err = newChronySource(chronyAddress); err != nil {
+				return err
+			}
+			if isSupervised && !command.Flags().Changed("chrony-address") {
+				config.TimeSource = boundedclock.MachineSource{Local: config.Clock}
 			}
 			node.LimitMemory()
 			mono.CoalesceTimers()
@@ -70,6 +78,7 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit of client connections")
 	flags.DurationVar(&config.CommandDeadline, "command-deadline", server.DefaultDeadline, "time after which a client's command fails; keep it below the clients' timeouts")
 	flags.BoolVar(&config.DisablePacing, "no-pacing", false, "copy shards without the link budget; for experiments, because it delays live traffic")
+	flags.StringVar(&chronyAddress, "chrony-address", boundedclock.DefaultChronyAddress, "loopback `address` of chronyd's command port, which is used only with the setting bounded-clocks")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	// Only sunkv dev passes this flag: it lets standard input falsify the clocks. See journal/network-emulator.md.
@@ -84,6 +93,15 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 	}
 	command.AddCommand(newNodeListCommand(), newNodeRemoveCommand(), newNodeAcceptLossCommand())
 	return command
+}
+
+// newChronySource accepts only loopback, because another machine's chronyd knows nothing of this machine's clock.
+func newChronySource(address string) (boundedclock.Source, error) {
+	parsed, err := netip.ParseAddrPort(address)
+	if err != nil || !parsed.Addr().IsLoopback() || parsed.Port() == 0 {
+		return nil, fmt.Errorf("--chrony-address is %q: expected a loopback IP:PORT, such as %s", address, boundedclock.DefaultChronyAddress)
+	}
+	return boundedclock.ChronySource{Address: parsed}, nil
 }
 
 func newLogger(output io.Writer, format, levelName string) (*slog.Logger, error) {

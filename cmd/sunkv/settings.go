@@ -33,6 +33,7 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 		"region-repair-after": flags.Duration("region-repair-after", 0, "how long a region is silent before its replicas are rebuilt"),
 	}
 	allowSharedWatch := flags.Bool("allow-shared-watch", false, "let ioredis and node-redis use WATCH, which they lose at each reconnect")
+	boundedClocks := flags.Bool("bounded-clocks", false, "keep reads of hot keys from waiting for writes; a clock beyond chrony's error bound can then cause a stale read")
 	return func() map[string]any {
 		patch := map[string]any{}
 		addIfChanged := func(flagName, fieldSuffix string, value any) {
@@ -43,6 +44,7 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 		addIfChanged("policy", "", *policy)
 		addIfChanged("max-concurrent-changes", "", *maxChanges)
 		addIfChanged("allow-shared-watch", "", *allowSharedWatch)
+		addIfChanged("bounded-clocks", "", *boundedClocks)
 		for name, number := range numbers {
 			addIfChanged(name, "", *number)
 		}
@@ -84,7 +86,7 @@ func newSettingsCommand() *cobra.Command {
 			fmt.Fprintf(table, "policy\t%s\nlink-mbit-s\t%v\nretained-share\t%v\nmax-copies\t%v\nrepair-after\t%vs\nregion-repair-after\t%vs\n",
 				settings.Policy, settings.LinkMbitS, settings.RetainedShare, settings.MaxCopies, settings.RepairAfterSeconds, settings.RegionRepairAfterSeconds)
 			fmt.Fprintf(table, "second-holder-share\t%v\nmax-concurrent-changes\t%d\n", settings.SecondHolderShare, settings.MaxConcurrentChanges)
-			fmt.Fprintf(table, "allow-shared-watch\t%t\n", settings.AllowSharedWatch)
+			fmt.Fprintf(table, "allow-shared-watch\t%t\nbounded-clocks\t%t\n", settings.AllowSharedWatch, settings.BoundedClocks)
 			for _, region := range slices.Sorted(maps.Keys(settings.RegionalAddresses)) {
 				fmt.Fprintf(table, "regional-address\t%s=%s\n", region, settings.RegionalAddresses[region])
 			}

@@ -57,6 +57,8 @@ type NodeReport struct {
 	Stats              Stats       `json:"stats"`
 	Staging            Backlog     `json:"staging"`
 	Slots              SlotSummary `json:"slots"`
+	// BoundedClock is absent unless the setting bounded_clocks is on.
+	BoundedClock BoundedClock `json:"bounded_clock,omitzero"`
 	// SentMbitS holds the recent traffic to each other region.
 	SentMbitS map[string]ClassRates `json:"sent_mbit_s"`
 	// Blocked holds the shards led here by the operation that they cannot finish. System shards count too.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sunkv/internal/node/admin"
+	"sunkv/internal/platform/boundedclock"
 	"sunkv/internal/platform/logqueue"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
@@ -39,8 +40,9 @@ type Config struct {
 	CommandDeadline time.Duration
 	DisablePacing   bool
 
-	Clock  mono.Clock
-	Logger *slog.Logger
+	Clock      mono.Clock
+	TimeSource boundedclock.Source
+	Logger     *slog.Logger
 	// LogOutput is the output of Logger, or nil.
 	LogOutput *logqueue.Writer
 }

@@ -95,6 +95,7 @@ func (c nodeCollector) sampleShards(s *samples) {
 	s.add(gauge, "staging_shards", "Unfinished copies to this node.", float64(backlog.ShardCount))
 	s.add(gauge, "staging_remaining_bytes", "Estimated bytes that unfinished copies lack.", float64(backlog.RemainingBytes))
 	s.add(gauge, "staging_late_shards", "Copies that are expected to miss their deadline.", float64(backlog.LateShardCount))
+	s.add(gauge, "clock_error_seconds", "Error bound of the clock, or 0 if none is used.", report.BoundedClock.ErrorSeconds)
 	s.add(gauge, "clock_offset_seconds", "Wall clock minus cluster time.", report.ClockOffsetSeconds)
 }
 
@@ -115,6 +116,10 @@ func (c nodeCollector) sampleRequests(s *samples) {
 	s.add(gauge, "peers", "Nodes with which heartbeats are exchanged.", float64(len(c.services.Liveness.Peers())))
 	s.add(counter, "catalog_operations_total", "Reads and writes that this node's catalog replicas executed.", float64(c.services.CatalogMachine.OperationCount()))
 	s.add(counter, "link_budget_messages_total", "Received reports and allocations of the link budget.", float64(c.services.Staging.BudgetMessageCount()))
+	hotKeys := c.services.Host.HotKeyStats()
+	s.add(counter, "waiting_reads_total", "Reads under a lease that waited for a write in flight.", float64(hotKeys.BlockedReadCount))
+	s.add(counter, "conditional_commits_total", "Commits that were announced early to the farthest lease holder.", float64(hotKeys.ConditionalCommitCount))
+	s.add(counter, "timed_writes_total", "Writes that were proposed with a visibility time.", float64(hotKeys.TimedWriteCount))
 	stats := c.services.Router.Stats()
 	for requestType, count := range map[string]uint64{"read": stats.ForwardedReadCount, "write": stats.ForwardedWriteCount} {
 		s.add(counter, "forwarded_requests_total", "Requests sent to another node.", float64(count), "type", requestType)

@@ -188,6 +188,7 @@ func (b *boot) createServices() (err error) {
 	b.services, err = services.New(services.Config{
 		Loop: b.loop, Network: b.transport, Engine: b.engine, BootID: b.bootID, Self: b.self, Volatile: b.openVolatileStore(),
 		Versions: versions, JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, MeasureDisk: b.measureDisk, Logger: config.Logger,
+		TimeSource: config.TimeSource,
 	})
 	if err != nil {
 		return err

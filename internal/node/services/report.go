@@ -7,7 +7,7 @@ func (s *Services) BuildReport() adminapi.NodeReport {
 	backlog := s.Staging.Backlog()
 	blocked, blockedCopies := s.Placement.SummarizeBlocked()
 	return adminapi.NodeReport{
-		Versions: s.config.Versions.Info(), Incompatibility: s.describeIncompatibility(),
+		Versions: s.config.Versions.Info(), Incompatibility: s.describeIncompatibility(), BoundedClock: s.DescribeBoundedClock(),
 		NotReadyReason: s.UnreadyCause(), Stats: s.Stats(false), Lifecycle: s.Lifecycle.BuildReport(),
 		Staging: adminapi.Backlog{
 			ShardCount: backlog.ShardCount + blockedCopies.Count, RemainingBytes: backlog.RemainingBytes + blockedCopies.Bytes,

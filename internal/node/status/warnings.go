@@ -152,6 +152,10 @@ var nodeChecks = []nodeCheck{
 		return formatIf(r.Stats.Resources.AreClientBuffersScarce, "buffers %s for its clients, and pauses those that do not read their replies",
 			humanize.Bytes(uint64(r.Stats.Resources.ClientBufferBytes)))
 	}},
+	{"clock_unbounded", func(r *adminapi.NodeReport) string {
+		cause := r.BoundedClock.FallbackCause
+		return formatIf(cause != "", "uses no clock error bound, so reads of hot keys wait for writes: %s", cause)
+	}},
 	{"clock_offset", func(r *adminapi.NodeReport) string {
 		return formatIf(math.Abs(r.ClockOffsetSeconds) > maxClockOffsetSeconds && isServing(r), "has a wall clock that is %+.0f s from cluster time", r.ClockOffsetSeconds)
 	}},

@@ -110,7 +110,7 @@ func (c *Clock) Contradict(now mono.Time, cause error) {
 
 // Disable removes the bound until the next Update.
 func (c *Clock) Disable() {
-	c.change(func(next *bound) { next.sourceError, c.steps = ErrDisabled, stepDetector{} })
+	c.change(func(next *bound) { next.sourceError = ErrDisabled })
 }
 
 func (b *bound) suspend(until mono.Time, cause error) {

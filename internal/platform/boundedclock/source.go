@@ -30,9 +30,9 @@ func (r Report) checkWidth() error {
 	return nil
 }
 
-// buildAnchor takes the readings around the query.
+// buildAnchor takes the readings around the query. The interval also covers a step that is too small to be detected.
 func (r Report) buildAnchor(before, after reading) anchor {
 	center := int64(after.at) + after.wallOffset + int64(r.Correction)
-	radius := int64(r.MaxError+after.duration) + int64(float64(after.at.Sub(before.at))*r.MaxDrift)
+	radius := int64(r.MaxError+after.duration+minStep) + int64(float64(after.at.Sub(before.at))*r.MaxDrift)
 	return anchor{interval: Interval{Earliest: center - radius, Latest: center + radius}, at: after.at, maxDrift: r.MaxDrift}
 }

@@ -27,6 +27,7 @@ func (s *simulation) formCluster() {
 	s.runFor(time.Second)
 	settings := fmt.Sprintf(`{"link_mbit_s": %g, "repair_after_seconds": %d, "region_repair_after_seconds": %d, "max_concurrent_changes": %d, "retained_share": %g`,
 		s.plan.LinkMbitS, s.plan.RepairAfterSeconds, 2*s.plan.RepairAfterSeconds, s.plan.MaxConcurrentChanges, s.plan.RetainedShare)
+	settings += fmt.Sprintf(`, "bounded_clocks": %t`, s.plan.MaxClockError != 0)
 	if s.plan.Policy != "" {
 		origin := s.hosts[0].process.WallTime().UTC().Format(time.RFC3339)
 		settings += fmt.Sprintf(`, "policy": %q, "scenario_clock": {"real_origin": %q, "scenario_origin": %[2]q, "day_seconds": 120}`, s.plan.Policy, origin)
@@ -83,6 +84,7 @@ func (s *simulation) injectFaults() {
 	s.repeat(s.plan.InterceptionInterval, func() { s.injectFault(faultInterception, []*host{pickRandom(s, s.hosts)}) })
 	s.acceptWipedVolumes()
 	s.startUpgrade()
+	s.startTimeSourceFaults()
 	// Most runs create their busiest shards without faults.
 	s.runFor(pickFrom(s.random, 0, 3*time.Second, 3*time.Second))
 	s.injectsFaults = true
@@ -327,6 +329,9 @@ func (s *simulation) countCoverage() {
 		s.coverage["compared_byte"] += int(h.process.services.Checksum.Stats().CheckedBytes)
 		s.coverage["retried_attempt"] += int(stats.RetryCount)
 		s.coverage["relayed_attempt"] += int(stats.RelayCount)
+		hotKeys := h.process.services.Host.HotKeyStats()
+		s.coverage["conditional_commit"] += int(hotKeys.ConditionalCommitCount)
+		s.coverage["timed_write"] += int(hotKeys.TimedWriteCount)
 		for _, region := range s.regions {
 			_, receivedBytes := h.process.Traffic(region, peer.ClassBulk)
 			s.coverage["bulk_byte"] += int(receivedBytes)

@@ -41,6 +41,8 @@ type Plan struct {
 	TriggerShare float64
 	// HasSkewedClocks starts every clock at one of the two extreme rates.
 	HasSkewedClocks bool
+	// MaxClockError is the error bound of the time sources, or 0 if bounded clocks are off.
+	MaxClockError time.Duration
 	// WrongClockRegionCount is the number of regions whose wall clocks may step.
 	WrongClockRegionCount int
 	// MaxDamageCount limits the wipes and rollbacks. If they hit several hosts, a shard need not have a quorum.

@@ -31,6 +31,8 @@ type host struct {
 	process   *process
 	clockRate float64
 	wallStep  time.Duration
+	// timeSource belongs to the current process, or is nil.
+	timeSource *virtualtime.TimeSource
 	// lastResume is when the last pause ended.
 	lastResume time.Duration
 	// unwitnessedID is the last node id that restarted before it had stored any witnesses, or 0.
@@ -130,6 +132,7 @@ func (s *simulation) configureBoot(config *services.Config) {
 	s.hostsByNode[config.Self.ID], h.volume.nodeIDs = h, append(h.volume.nodeIDs, config.Self.ID)
 	h.machine.SetClockRate(h.clockRate)
 	h.machine.StepWallClock(h.wallStep)
+	config.TimeSource = s.createTimeSource(h)
 	config.Machine, config.Logger = machine{simulation: s, isOldBinary: h.runsOldBinary()}, s.createLogger(h)
 	config.CatalogShardCount, config.MaxLogEntryCount, config.MaxLogBytes = 1, s.plan.MaxLogEntryCount, s.plan.MaxLogBytes
 	config.MaxWriteWindowBytes, config.TombstoneLifetime = s.plan.MaxWriteWindowBytes, s.plan.TombstoneLifetime

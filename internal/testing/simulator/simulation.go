@@ -110,6 +110,7 @@ func newSimulation(options Options) *simulation {
 		hostsByNode: make(map[topology.NodeID]*host), oracle: newOracle(), coverage: make(Coverage),
 		highestIndexes: make(map[shard.ID]uint64), durableIndexes: make(map[shard.ID]uint64),
 	}
+	s.plan.MaxClockError = drawClockError(options.Seed)
 	if options.MixesVersions {
 		// The Pebble engine of this binary refuses the next format.
 		s.plan.UsesPebble, s.plan.Faults = false, append(s.plan.Faults, faultCrash)

@@ -30,6 +30,9 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	settings := map[string]any{
 		"link_mbit_s": c.options.LinkMbitS, "repair_after_seconds": repairAfterSeconds, "region_repair_after_seconds": regionRepairAfterSeconds,
 	}
+	if c.options.BoundedClocks {
+		settings["bounded_clocks"] = true
+	}
 	if c.options.Policy != "" {
 		settings["policy"] = c.options.Policy
 	}

@@ -34,6 +34,8 @@ type Options struct {
 	DisableEmulator bool
 	// Policy is the placement policy. If it is empty, the cluster's setting is not changed.
 	Policy string
+	// BoundedClocks turns on that setting. If it is false, the cluster's setting is not changed.
+	BoundedClocks bool
 	// CertsDirectory, if set, is a directory that `sunkv certs` wrote. All nodes then require TLS and passwords.
 	CertsDirectory string
 	// NodeFlags are appended to the command line of every node.
