@@ -60,12 +60,16 @@ func (f *benchFlags) loadInputs(command *cobra.Command, scenarioDirectory string
 	if err != nil || f.clusterPath == "" {
 		return workload, nil, err
 	}
+	target, err := f.loadTarget()
+	return workload, target, err
+}
+
+func (f *benchFlags) loadTarget() (*bench.Target, error) {
 	target, err := bench.LoadTarget(f.clusterPath)
-	if err != nil {
-		return nil, nil, err
+	if err == nil {
+		target.HasManualFaults = f.hasManualFaults
 	}
-	target.HasManualFaults = f.hasManualFaults
-	return workload, target, nil
+	return target, err
 }
 
 func (f *benchFlags) validate(command *cobra.Command) error {
@@ -91,7 +95,7 @@ func (f *benchFlags) writeReport(command *cobra.Command, report *bench.Report) e
 	return errors.Join(report.Print(command.OutOrStdout()), f.writeJSON(report))
 }
 
-func (f *benchFlags) writeJSON(report *bench.Report) error {
+func (f *benchFlags) writeJSON(report any) error {
 	if f.jsonPath == "" {
 		return nil
 	}
@@ -109,13 +113,13 @@ func addLocalClusterFlags(command *cobra.Command) *bench.LocalOptions {
 	return local
 }
 
-// runOnLocalCluster starts the nodes from this executable.
-func runOnLocalCluster(command *cobra.Command, workload *bench.Workload, local bench.LocalOptions, options bench.Options) (*bench.Report, error) {
-	var err error
-	if local.Binary, err = os.Executable(); err != nil {
-		return nil, err
+// addNodeFlags adds the flags of the nodes' command line, after addClusterFlag and addLocalClusterFlags.
+func addNodeFlags(command *cobra.Command, local *bench.LocalOptions) {
+	command.Flags().StringVar(&local.Binary, "binary", "", "`file` from which the nodes start, to measure another version (default this program)")
+	command.Flags().StringArrayVar(&local.NodeFlags, "node-flag", nil, "add this `flag` to every node's command line; repeatable")
+	for _, name := range []string{"port", "dir", "binary", "node-flag"} {
+		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
-	return bench.RunLocal(command.Context(), workload, local, options)
 }
 
 func newBenchCommand() *cobra.Command {
@@ -138,10 +142,7 @@ The subcommands divide such a run among machines. The exit status is 1 unless al
 	flags.addCheckFlag(command)
 	local := addLocalClusterFlags(command)
 	command.Flags().Float64Var(&flags.options.MaxCopies, "max-copies", 0, maxCopiesUsage)
-	command.Flags().StringArrayVar(&local.NodeFlags, "node-flag", nil, "add this `flag` to every node's command line; repeatable")
-	for _, name := range []string{"port", "dir", "node-flag"} {
-		command.MarkFlagsMutuallyExclusive("cluster", name)
-	}
+	addNodeFlags(command, local)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		workload, target, err := flags.loadInputs(command, arguments[0])
 		if err != nil {
@@ -149,7 +150,7 @@ The subcommands divide such a run among machines. The exit status is 1 unless al
 		}
 		var report *bench.Report
 		if target == nil {
-			report, err = runOnLocalCluster(command, workload, *local, flags.options)
+			report, err = bench.RunLocal(command.Context(), workload, *local, flags.options)
 		} else if report, err = bench.Run(command.Context(), workload, target, flags.options); err == nil {
 			err = report.Err()
 		}
@@ -158,6 +159,6 @@ The subcommands divide such a run among machines. The exit status is 1 unless al
 		}
 		return errors.Join(flags.writeReport(command, report), err)
 	}
-	command.AddCommand(newBenchPackCommand(), newBenchPrepareCommand(), newBenchCoordinateCommand(), newBenchLoadCommand(), newBenchReportCommand(), newBenchResetCommand())
+	command.AddCommand(newBenchChatCommand(), newBenchPackCommand(), newBenchPrepareCommand(), newBenchCoordinateCommand(), newBenchLoadCommand(), newBenchReportCommand(), newBenchResetCommand())
 	return command
 }

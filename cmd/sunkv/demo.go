@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"sunkv/internal/tools/bench"
 	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/tools/scenario"
 )
@@ -49,7 +50,7 @@ func newDemoCommand() *cobra.Command {
 		workload.ReduceCanaries() // The nodes, the emulator and the load must fit in 2 cores.
 		fmt.Fprintf(command.OutOrStdout(), demoIntroduction, len(workload.Shards), workload.DaySeconds)
 		flags.options.Progress = loadgen.NewProgress(command.OutOrStdout())
-		report, err := runOnLocalCluster(command, workload, *local, flags.options)
+		report, err := bench.RunLocal(command.Context(), workload, *local, flags.options)
 		if report == nil {
 			return err
 		}

@@ -20,13 +20,13 @@ func newClient(w *Workload, nodes [][]Node) *client {
 }
 
 func connectClient(w *Workload, target *Target) (*client, error) {
-	nodes, err := target.groupByRegion(w.Regions)
+	nodes, err := target.GroupByRegion(w.Regions)
 	if err != nil {
 		return nil, err
 	}
 	c := newClient(w, nodes)
 	for region, regionNodes := range nodes {
-		c.Regions[region] = respclient.Connect(listClientAddresses(regionNodes))
+		c.Regions[region] = respclient.Connect(ListClientAddresses(regionNodes))
 	}
 	return c, nil
 }
@@ -37,7 +37,7 @@ func connectShareClient(w *Workload, target *Target, share Share, isNeeded func(
 	if share.Slots == nil {
 		return connectClient(w, target)
 	}
-	nodes, err := target.groupByRegion(w.Regions)
+	nodes, err := target.GroupByRegion(w.Regions)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func connectShareClient(w *Workload, target *Target, share Share, isNeeded func(
 	var connectors sync.WaitGroup
 	defer connectors.Wait()
 	for region, name := range w.Regions {
-		addresses := listClientAddresses(nodes[region])
+		addresses := ListClientAddresses(nodes[region])
 		refresh := respclient.Refresh{SourceIndex: share.PartIndex * len(addresses) / share.PartCount, Interval: endOfTime, MinInterval: time.Second}
 		if name == share.Region {
 			refresh.Interval = nodeRefreshInterval

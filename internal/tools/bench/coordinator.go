@@ -48,7 +48,7 @@ func (t *Target) callAdmin(ctx context.Context, description string, call func(co
 	return nil
 }
 
-func (t *Target) patchSettings(ctx context.Context, settings map[string]any) error {
+func (t *Target) PatchSettings(ctx context.Context, settings map[string]any) error {
 	return t.callAdmin(ctx, "change the settings", func(ctx context.Context, admin *adminapi.Client) error {
 		return admin.Patch(ctx, "/v1/settings", settings, nil)
 	})
@@ -75,7 +75,7 @@ func startCoordinator(ctx context.Context, w *Workload, target *Target, policy s
 	}
 	c.origin = time.Now().Add(startDelay)
 	c.record.RunID = c.origin.UnixNano()
-	if err := target.patchSettings(ctx, map[string]any{"link_mbit_s": w.LinkMbitS, "scenario_clock": w.newScenarioClock(c.origin)}); err != nil {
+	if err := target.PatchSettings(ctx, map[string]any{"link_mbit_s": w.LinkMbitS, "scenario_clock": w.newScenarioClock(c.origin)}); err != nil {
 		return nil, err
 	}
 	if lateness := time.Since(c.origin); lateness > 0 {
@@ -98,13 +98,13 @@ func (c *coordinator) run(ctx context.Context) error {
 	}
 	c.takeBaseline(ctx)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.target.patchSettings(ctx, map[string]any{"policy": c.record.Policy}) })
+	group.Go(func() error { return c.target.PatchSettings(ctx, map[string]any{"policy": c.record.Policy}) })
 	group.Go(func() error { return c.sampleUntilEnd(ctx) })
 	for index, fault := range c.workload.Faults {
 		if fault.Time.Before(c.workload.ReplayEnd) {
 			group.Go(func() error {
 				offset := c.workload.ToRealOffset(fault.Time)
-				err := c.target.injectFault(ctx, c.origin, offset, fault, c.progress)
+				err := c.target.InjectFault(ctx, c.origin, offset, fault, c.progress)
 				c.record.FaultDelays[index] = time.Since(c.origin) - offset
 				return err
 			})

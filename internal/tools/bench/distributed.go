@@ -20,7 +20,7 @@ import (
 // Coordinate starts the replay on a prepared cluster after startDelay, serves the replay's clock to load processes on
 // listener, and samples the nodes. It stores its own record and theirs in recordDirectory.
 func Coordinate(ctx context.Context, w *Workload, target *Target, listener net.Listener, startDelay time.Duration, recordDirectory string, options Options) error {
-	if err := target.checkFaultSupport(w); err != nil {
+	if err := target.CheckFaultSupport(len(w.Faults)); err != nil {
 		return err
 	}
 	if paths, _ := listRecords(recordDirectory); len(paths) > 1 {

@@ -17,7 +17,7 @@ import (
 
 // LocalOptions configure the cluster that RunLocal starts.
 type LocalOptions struct {
-	// Binary is the path of the sunkv executable.
+	// Binary is the path of the sunkv executable, and defaults to this one.
 	Binary string
 	// Directory must be empty or absent, and keeps the nodes' logs. If it is not set, a temporary directory is used,
 	// and removed unless the run fails. The nodes' data is always removed.
@@ -30,12 +30,30 @@ type LocalOptions struct {
 // RunLocal calls Run on a new cluster of processes behind an emulated network. It returns a report whenever the run
 // finished. The error also covers Report.Err and any node that exited without a fault.
 func RunLocal(ctx context.Context, w *Workload, local LocalOptions, options Options) (report *Report, err error) {
+	shape := devcluster.Options{Regions: w.Regions, RTTMillis: w.RTTMillis, NodesPerRegion: w.NodesPerRegion, Policy: preloadPolicy}
+	err = RunOnNewCluster(ctx, local, shape, options.Progress, func(target *Target) (err error) {
+		if report, err = Run(ctx, w, target, options); err != nil {
+			return err
+		}
+		return report.Err()
+	})
+	return report, err
+}
+
+// RunOnNewCluster calls run while a cluster runs whose options are shape, completed from local. The error also covers any
+// node that exited without a fault.
+func RunOnNewCluster(ctx context.Context, local LocalOptions, shape devcluster.Options, progress *loadgen.Progress, run func(*Target) error) (err error) {
+	if local.Binary == "" {
+		if local.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
 	directory, err := createRunDirectory(local.Directory)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() {
-		removeNodeData(w, directory)
+		removeNodeData(shape.Regions, directory)
 		logs, _ := filepath.Glob(filepath.Join(directory, "*.log"))
 		if err != nil && ctx.Err() == nil && len(logs) > 0 {
 			err = fmt.Errorf("%w\nthe nodes' logs are in %s", err, directory)
@@ -43,25 +61,20 @@ func RunLocal(ctx context.Context, w *Workload, local LocalOptions, options Opti
 			err = errors.Join(err, os.RemoveAll(directory))
 		}
 	}()
-	options.Progress.Printf("starting %d nodes in %d regions", w.NodesPerRegion*len(w.Regions), len(w.Regions))
-	running, err := devcluster.Start(ctx, devcluster.Options{
-		Binary: local.Binary, Directory: directory, Regions: w.Regions, RTTMillis: w.RTTMillis, NodesPerRegion: w.NodesPerRegion,
-		BasePort: local.BasePort, Policy: preloadPolicy, NodeFlags: local.NodeFlags,
-	})
+	progress.Printf("starting %d nodes in %d regions", shape.NodesPerRegion*len(shape.Regions), len(shape.Regions))
+	shape.Binary, shape.Directory, shape.BasePort, shape.NodeFlags = local.Binary, directory, local.BasePort, local.NodeFlags
+	running, err := devcluster.Start(ctx, shape)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer running.Stop()
 	target := &Target{Nodes: running.Nodes(), local: running}
 	target.sendFault = func(_ context.Context, fault devcluster.Fault) error { return running.StartFault(fault) }
-	options.Progress.Printf("dashboard: http://%s/", target.Nodes[0].AdminAddress)
+	progress.Printf("dashboard: http://%s/", target.Nodes[0].AdminAddress)
 	runCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go reportFirstCrash(runCtx, running, options.Progress)
-	if report, err = Run(ctx, w, target, options); err != nil {
-		return nil, errors.Join(err, running.Err())
-	}
-	return report, errors.Join(report.Err(), running.Err())
+	go reportFirstCrash(runCtx, running, progress)
+	return errors.Join(run(target), running.Err())
 }
 
 func reportFirstCrash(ctx context.Context, running *devcluster.Cluster, progress *loadgen.Progress) {
@@ -83,13 +96,13 @@ func createRunDirectory(directory string) (string, error) {
 	return directory, os.MkdirAll(directory, 0o700)
 }
 
-// removeNodeData removes the data directories of the workload's nodes, and the copies that rollbacks left.
-func removeNodeData(w *Workload, directory string) {
+// removeNodeData removes the data directories of the nodes of regions, and the copies that rollbacks left.
+func removeNodeData(regions []string, directory string) {
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
 		name, _, _ := strings.Cut(entry.Name(), ".rollback-")
 		index := strings.LastIndexByte(name, '-')
-		if _, err := strconv.Atoi(name[index+1:]); err == nil && index > 0 && slices.Contains(w.Regions, name[:index]) {
+		if _, err := strconv.Atoi(name[index+1:]); err == nil && index > 0 && slices.Contains(regions, name[:index]) {
 			_ = os.RemoveAll(filepath.Join(directory, entry.Name())) // A failure costs only disk space.
 		}
 	}

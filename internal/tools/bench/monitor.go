@@ -80,7 +80,7 @@ func newMonitor(w *Workload, target *Target, policy string) monitor {
 }
 
 func (m *monitor) describeProgress() string {
-	text := fmt.Sprintf("  handoffs %d  staged %s", m.liveHandoffs.Load(), formatMegabytes(uint64(m.liveStagedBytes.Load())))
+	text := fmt.Sprintf("  handoffs %d  staged %s", m.liveHandoffs.Load(), FormatMegabytes(uint64(m.liveStagedBytes.Load())))
 	if expiredCount, silentCount := m.liveExpiredNodeLeases.Load(), m.liveSilentNodes.Load(); expiredCount+silentCount > 0 {
 		text += fmt.Sprintf("  expired promises %d  silent nodes %d", expiredCount, silentCount)
 	}

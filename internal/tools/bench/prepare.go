@@ -81,7 +81,7 @@ func Prepare(ctx context.Context, w *Workload, target *Target, share Share, opti
 // stopClock changes the settings if share is the first one. Any other share waits until its node has that change.
 func stopClock(ctx context.Context, w *Workload, target *Target, share Share) error {
 	if share.includesRegion(w.Regions[0]) && share.PartIndex == 0 {
-		return target.patchSettings(ctx, map[string]any{"policy": preloadPolicy, "scenario_clock": w.newScenarioClock(time.Now().AddDate(10, 0, 0))})
+		return target.PatchSettings(ctx, map[string]any{"policy": preloadPolicy, "scenario_clock": w.newScenarioClock(time.Now().AddDate(10, 0, 0))})
 	}
 	return target.callAdmin(ctx, "wait for the preparation of the first node of "+w.Regions[0], func(ctx context.Context, admin *adminapi.Client) error {
 		var settings topology.Settings
@@ -100,7 +100,7 @@ func importHistory(ctx context.Context, w *Workload, target *Target, share Share
 	var chunk []demandcsv.Row
 	importedCount := 0
 	uploadChunk := func() error {
-		err := target.uploadCSV(ctx, "/v1/demand", func(output io.Writer) error { return demandcsv.WriteRows(output, slices.Values(chunk)) })
+		err := target.UploadCSV(ctx, "/v1/demand", func(output io.Writer) error { return demandcsv.WriteRows(output, slices.Values(chunk)) })
 		importedCount, chunk = importedCount+len(chunk), chunk[:0]
 		if err == nil {
 			progress.Printf("importing history: %d rows", importedCount)
@@ -128,11 +128,11 @@ func importHints(ctx context.Context, w *Workload, target *Target, share Share) 
 	if len(hints) == 0 {
 		return nil
 	}
-	return target.uploadCSV(ctx, "/v1/hints", func(output io.Writer) error { return demandcsv.WriteHints(output, slices.Values(hints)) })
+	return target.UploadCSV(ctx, "/v1/hints", func(output io.Writer) error { return demandcsv.WriteHints(output, slices.Values(hints)) })
 }
 
-// uploadCSV can retry, because a node ignores the rows that it has already imported.
-func (t *Target) uploadCSV(ctx context.Context, path string, write func(io.Writer) error) error {
+// UploadCSV can retry, because a node ignores the rows that it has already imported.
+func (t *Target) UploadCSV(ctx context.Context, path string, write func(io.Writer) error) error {
 	var body bytes.Buffer
 	err := write(&body)
 	if err == nil {

@@ -10,9 +10,11 @@ import (
 // maxPrintedRows limits each list of errors or findings. The JSON report has more.
 const maxPrintedRows = 12
 
-func formatPercent(share float64) string { return fmt.Sprintf("%.3f%%", 100*share) }
+// FormatPercent formats share with three decimals.
+func FormatPercent(share float64) string { return fmt.Sprintf("%.3f%%", 100*share) }
 
-func formatMegabytes(bytes uint64) string { return fmt.Sprintf("%.1f MB", float64(bytes)/1e6) }
+// FormatMegabytes formats bytes with one decimal.
+func FormatMegabytes(bytes uint64) string { return fmt.Sprintf("%.1f MB", float64(bytes)/1e6) }
 
 func (p Percentiles) String() string {
 	return fmt.Sprintf("%.1f / %.1f / %.0f / %.0f", p.P50, p.P99, p.P999, p.Max)
@@ -22,12 +24,12 @@ func (p Percentiles) String() string {
 func (m *Metrics) formatRows() [][2]string {
 	wanBytes := "not measured"
 	if m.WANBytes != nil {
-		wanBytes = formatMegabytes(*m.WANBytes)
+		wanBytes = FormatMegabytes(*m.WANBytes)
 	}
 	return [][2]string{
-		{"slow_arrival_read_share", formatPercent(m.SlowArrivalReadShare)},
-		{"slow_read_share", formatPercent(m.SlowReadShare)},
-		{"ready_share", formatPercent(m.ReadyShare)},
+		{"slow_arrival_read_share", FormatPercent(m.SlowArrivalReadShare)},
+		{"slow_read_share", FormatPercent(m.SlowReadShare)},
+		{"ready_share", FormatPercent(m.ReadyShare)},
 		{"read_ms (p50 / p99 / p999 / max)", m.ReadMs.String()},
 		{"arrival_read_ms", m.ArrivalReadMs.String()},
 		{"write_ms", m.WriteMs.String()},
@@ -35,7 +37,7 @@ func (m *Metrics) formatRows() [][2]string {
 		{"write_ratio", fmt.Sprintf("%.3f", m.WriteRatio)},
 		{"multi_region_write_ratio", fmt.Sprintf("%.3f", m.MultiRegionWriteRatio)},
 		{"wan_bytes", wanBytes},
-		{"staged_bytes", formatMegabytes(m.StagedBytes)},
+		{"staged_bytes", FormatMegabytes(m.StagedBytes)},
 		{"stored_copies", fmt.Sprintf("%.3f", m.StoredCopies)},
 		{"handoff_count", fmt.Sprint(m.HandoffCount)},
 		{"voter_change_count", fmt.Sprint(m.VoterChangeCount)},
@@ -57,7 +59,7 @@ func (m *Metrics) formatRows() [][2]string {
 // Print writes the metrics, the causes of slow reads, the errors and the result of the check as tables.
 func (r *Report) Print(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
-	fmt.Fprintf(table, "\nScenario %s, seed %d, %s of data, policy %s\n\n", r.Scenario, r.Seed, formatMegabytes(uint64(r.DataBytes)), r.Policy)
+	fmt.Fprintf(table, "\nScenario %s, seed %d, %s of data, policy %s\n\n", r.Scenario, r.Seed, FormatMegabytes(uint64(r.DataBytes)), r.Policy)
 	header, rows := "metric\ttotal", r.formatRows()
 	addColumn := func(title string, metrics *Metrics) {
 		header += "\t" + title
@@ -136,7 +138,7 @@ func (r *Report) printErrors(table io.Writer) {
 }
 
 func (r *Report) printLagWarning(output io.Writer) {
-	if lag := r.SchedulingLagMs.P999; lag >= toMillis(slowThreshold) {
+	if lag := r.SchedulingLagMs.P999; lag >= toMillis(SlowThreshold) {
 		fmt.Fprintf(output, "\nThe machine was short of CPU: 0.1%% of requests were sent %.1f ms late or more, which adds to the slow reads.\n", lag)
 	}
 }
@@ -165,7 +167,7 @@ func (r *Report) PrintSummary(output io.Writer) error {
 		fmt.Sprintf("All reads under 10 ms\t%s of %d (median %.1f ms)", fastShare(r.SlowReadShare), r.ReadCount, r.ReadMs.P50),
 		fmt.Sprintf("Write latency over one round trip to the nearest region\t%.2f times (median %.0f ms)", r.WriteRatio, r.WriteMs.P50),
 		fmt.Sprintf("Leader handoffs, voter swaps\t%d, %d", r.HandoffCount, r.VoterChangeCount),
-		fmt.Sprintf("Copied between regions\t%s (the data is %s)", formatMegabytes(r.StagedBytes), formatMegabytes(uint64(r.DataBytes))),
+		fmt.Sprintf("Copied between regions\t%s (the data is %s)", FormatMegabytes(r.StagedBytes), FormatMegabytes(uint64(r.DataBytes))),
 		fmt.Sprintf("Stored copies, at the peak\t%.2f", r.StoredCopies),
 		fmt.Sprintf("Failed requests\t%d", r.ErrorCount),
 	}

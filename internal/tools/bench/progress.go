@@ -44,8 +44,8 @@ func (c *counters) describeRequests() string {
 }
 
 func (c *counters) describeHeadline() string {
-	return fmt.Sprintf("slow arrival reads %s of %d  ready %s  errors %d", formatPercent(divide(c[slowArrivalReadCounter], c[arrivalReadCounter])),
-		c[arrivalReadCounter], formatPercent(divide(c[readyArrivalCounter], c[arrivalCounter])), c[errorCounter])
+	return fmt.Sprintf("slow arrival reads %s of %d  ready %s  errors %d", FormatPercent(divide(c[slowArrivalReadCounter], c[arrivalReadCounter])),
+		c[arrivalReadCounter], FormatPercent(divide(c[readyArrivalCounter], c[arrivalCounter])), c[errorCounter])
 }
 
 // reportReplay prints the load of the last interval until the returned function is called.

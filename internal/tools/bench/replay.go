@@ -12,8 +12,8 @@ import (
 	"sunkv/internal/tools/loadgen"
 )
 
-// slowThreshold is the latency from which a read is slow.
-const slowThreshold = 10 * time.Millisecond
+// SlowThreshold is the latency from which a read is slow.
+const SlowThreshold = 10 * time.Millisecond
 
 // generator replays one share.
 type generator struct {
@@ -75,7 +75,7 @@ func (g *generator) sendRequest(scheduled *request) {
 	}
 }
 
-func (r *request) isSlow() bool { return r.errorNumber != 0 || r.latency() >= slowThreshold }
+func (r *request) isSlow() bool { return r.errorNumber != 0 || r.latency() >= SlowThreshold }
 
 // yieldOffsets is the plan's loadgen.Schedule.
 func (p *plan) yieldOffsets(yield func(time.Duration) bool) {

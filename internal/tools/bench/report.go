@@ -176,6 +176,15 @@ func divide[T int64 | uint64](numerator, denominator T) float64 {
 	return float64(numerator) / float64(denominator)
 }
 
+// SummarizeLatencies returns the Percentiles of latenciesMs.
+func SummarizeLatencies(latenciesMs []float64) Percentiles {
+	histogram := newHistogram()
+	for _, latencyMs := range latenciesMs {
+		_ = histogram.RecordValue(min(int64(1000*latencyMs), maxHistogramValue.Microseconds())) // The value is in range.
+	}
+	return computePercentiles(histogram.Export())
+}
+
 func computePercentiles(snapshot *hdrhistogram.Snapshot) Percentiles {
 	histogram := hdrhistogram.Import(snapshot)
 	find := func(percentile float64) float64 { return divide(histogram.ValueAtPercentile(percentile), 1000) }

@@ -31,7 +31,7 @@ func Reset(ctx context.Context, w *Workload, target *Target, changedShare float6
 		return err
 	}
 	defer c.Close()
-	if err := target.patchSettings(ctx, map[string]any{"policy": preloadPolicy}); err != nil {
+	if err := target.PatchSettings(ctx, map[string]any{"policy": preloadPolicy}); err != nil {
 		return err
 	}
 	changes := loadgen.Changes{SizeShare: changedShare, StreamShare: w.StreamWriteShare, Keys: newZipfTable(w), Seed: uint64(w.ReplayStart.Unix())}

@@ -53,7 +53,7 @@ type loadRecord struct {
 // Run prepares target, replays all of the workload from this process, and checks it. An error means that the run
 // could not finish; Report.Err tells whether its answers were right.
 func Run(ctx context.Context, w *Workload, target *Target, options Options) (*Report, error) {
-	if err := target.checkFaultSupport(w); err != nil {
+	if err := target.CheckFaultSupport(len(w.Faults)); err != nil {
 		return nil, err
 	}
 	w, err := w.selectSlots(nil)
@@ -65,7 +65,7 @@ func Run(ctx context.Context, w *Workload, target *Target, options Options) (*Re
 		return nil, err
 	}
 	if options.MaxCopies != 0 {
-		if err := target.patchSettings(ctx, map[string]any{"max_copies": options.MaxCopies}); err != nil {
+		if err := target.PatchSettings(ctx, map[string]any{"max_copies": options.MaxCopies}); err != nil {
 			return nil, err
 		}
 	}

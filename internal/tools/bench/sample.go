@@ -56,7 +56,7 @@ func (s *sample) classifySlowRead(w *Workload) string {
 	switch {
 	case s.errorNumber != 0:
 		return "error"
-	case s.latency()-s.lag() < slowThreshold:
+	case s.latency()-s.lag() < SlowThreshold:
 		return "load generator lag"
 	case s.hasWriteRace:
 		return "write to the key in flight"

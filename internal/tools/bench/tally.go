@@ -170,7 +170,7 @@ func (s *sample) countedLatency() time.Duration {
 	case s.kind.IsWrite():
 		return max(s.latency(), s.floor)
 	}
-	return max(s.latency(), slowThreshold)
+	return max(s.latency(), SlowThreshold)
 }
 
 func (s *sample) count() (counts counters) {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -58,8 +59,8 @@ func LoadTarget(path string) (*Target, error) {
 	return target, nil
 }
 
-// groupByRegion returns the nodes of each of regions, which must be exactly the cluster's regions.
-func (t *Target) groupByRegion(regions []string) ([][]Node, error) {
+// GroupByRegion returns the nodes of each of regions, which must be exactly the cluster's regions.
+func (t *Target) GroupByRegion(regions []string) ([][]Node, error) {
 	groups := make([][]Node, len(regions))
 	for _, node := range t.Nodes {
 		index := slices.Index(regions, node.Region)
@@ -80,7 +81,8 @@ func (t *Target) listRegionNodes(region string) []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return node.Region != region })
 }
 
-func listClientAddresses(nodes []Node) (addresses []string) {
+// ListClientAddresses returns the client address of each of nodes.
+func ListClientAddresses(nodes []Node) (addresses []string) {
 	for _, node := range nodes {
 		addresses = append(addresses, node.ClientAddress)
 	}
@@ -99,16 +101,32 @@ func (t *Target) newAdminClient(nodeIndex int) *adminapi.Client {
 	return adminapi.NewClient(t.Nodes[nodeIndex%len(t.Nodes)].AdminAddress)
 }
 
-// checkFaultSupport refuses to leave out the requests of faults that nobody injects.
-func (t *Target) checkFaultSupport(w *Workload) error {
-	if len(w.Faults) > 0 && t.sendFault == nil && !t.HasManualFaults {
-		return fmt.Errorf("the scenario has %d faults, which only `sunkv dev` can inject: inject them yourself and pass --manual-faults", len(w.Faults))
+// CheckFaultSupport refuses to leave out the requests of faults that nobody injects.
+func (t *Target) CheckFaultSupport(faultCount int) error {
+	if faultCount > 0 && t.sendFault == nil && !t.HasManualFaults {
+		return fmt.Errorf("the scenario has %d faults, which only `sunkv dev` can inject: inject them yourself and pass --manual-faults", faultCount)
 	}
 	return nil
 }
 
-// injectFault starts a fault at offset from origin, or tells the operator to.
-func (t *Target) injectFault(ctx context.Context, origin time.Time, offset time.Duration, fault scenario.Fault, progress *loadgen.Progress) error {
+// CapLinks tells the cluster the capacity of its links, and caps them if they are emulated.
+func (t *Target) CapLinks(ctx context.Context, mbitS float64) error {
+	err := t.PatchSettings(ctx, map[string]any{"link_mbit_s": mbitS})
+	var regions []string
+	for _, node := range t.Nodes {
+		if t.sendFault == nil || slices.Contains(regions, node.Region) {
+			continue
+		}
+		for _, earlier := range regions {
+			err = cmp.Or(err, t.sendFault(ctx, devcluster.Fault{Action: "cap", Target: earlier + "/" + node.Region, Value: mbitS}))
+		}
+		regions = append(regions, node.Region)
+	}
+	return err
+}
+
+// InjectFault starts a fault at offset from origin, or tells the operator to.
+func (t *Target) InjectFault(ctx context.Context, origin time.Time, offset time.Duration, fault scenario.Fault, progress *loadgen.Progress) error {
 	if err := loadgen.SleepUntil(ctx, origin.Add(offset)); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"time"
 )
 
 const maxBulkBytes = 512 << 20
@@ -45,6 +46,9 @@ func (e ServerError) Error() string { return string(e) }
 type Call struct {
 	// Tokens holds all replies in order. It is valid until Reset.
 	Tokens []Token
+	// ReplyTimes holds when each reply was complete, if RecordsReplyTimes is set.
+	ReplyTimes        []time.Time
+	RecordsReplyTimes bool
 
 	request      []byte
 	commandCount int
@@ -97,14 +101,19 @@ func ReadReply(reader *bufio.Reader) ([]Token, error) {
 
 // readReplies fills c.Tokens with one reply per command.
 func (c *Call) readReplies(reader *bufio.Reader) error {
-	c.Tokens, c.text = c.Tokens[:0], c.text[:0]
-	for pendingCount := int64(c.commandCount); pendingCount > 0; pendingCount-- {
-		token, err := c.readToken(reader)
-		if err != nil {
-			return err
+	c.Tokens, c.ReplyTimes, c.text = c.Tokens[:0], c.ReplyTimes[:0], c.text[:0]
+	for range c.commandCount {
+		for pendingCount := int64(1); pendingCount > 0; pendingCount-- {
+			token, err := c.readToken(reader)
+			if err != nil {
+				return err
+			}
+			pendingCount += token.CountElements()
+			c.Tokens = append(c.Tokens, token)
 		}
-		pendingCount += token.CountElements()
-		c.Tokens = append(c.Tokens, token)
+		if c.RecordsReplyTimes {
+			c.ReplyTimes = append(c.ReplyTimes, time.Now())
+		}
 	}
 	return nil
 }

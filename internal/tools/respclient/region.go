@@ -102,6 +102,9 @@ func (r *Region) Do(slot uint16, call *Call) (nodeIndex int, err error) {
 	return nodePool.nodeIndex, err
 }
 
+// DoAtNode is Do for the node with nodeIndex in the addresses given to Connect, whatever its slots.
+func (r *Region) DoAtNode(nodeIndex int, call *Call) error { return r.seedPools[nodeIndex].Do(call) }
+
 // NodeCount returns the number of addresses given to Connect.
 func (r *Region) NodeCount() int { return len(r.addresses) }
 
