@@ -19,7 +19,7 @@ Five configurations of their cluster clients sent pairs of `SET` and `GET`, whil
 No map makes `WATCH` safe: standalone clients of both libraries ran 5 of 5 stale blocks after a reconnect, on Valkey too. It is therefore refused, unless `allow_shared_watch` is set.
 
 The constant map and the refusal could apply to all clients. But a forwarded `GET` costs the nodes about 3.2 times the CPU time, and pooling libraries keep a `WATCH` on its connection.
-So a table names the two libraries, and only their declared `LIB-NAME` selects them.
+So a table names the two libraries, and only their declared `LIB-NAME` selects them, with [one exception](bugs/clients/unnamed_ioredis_cluster_routes_randomly.md).
 
 Two earlier rules needed only that name, and use the table too. For all clients, each would be a regression, and deleting it would restore a bug:
 

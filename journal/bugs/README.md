@@ -9,7 +9,6 @@
 | blocking-reads | [Gigabytes of woken reads stall their shard's writes](blocking-reads/woken_reads_stall_shard_writes.md) | partly fixed |
 | checksums | [A replica serves its own damage until something scans it](checksums/replica_serves_undetected_damage.md) | open |
 | checksums | [A wrong result that matches the record sum can reach all nodes](checksums/wrong_apply_is_copied.md) | open |
-| clients | [An ioredis Cluster without a library name keeps losing WATCH after a restart](clients/unnamed_ioredis_cluster_routes_randomly.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | open |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
@@ -211,6 +210,7 @@
 - [A standalone ioredis client is refused because of its own WATCH](clients/standalone_ioredis_refused_by_own_watch.md)
 - [A suspended application applied a write twice](clients/suspended_go_client_applies_write_twice.md)
 - [An unavailable shard sent the Go client back to an isolated region](clients/unavailable_shard_returns_go_client_to_isolated_region.md)
+- [An ioredis Cluster without a library name keeps losing WATCH after a restart](clients/unnamed_ioredis_cluster_routes_randomly.md)
 - [A shard refused every retry of a block for a minute](clients/watch_mark_refuses_blocks_for_a_minute.md)
 - [WATCH missed a key that was deleted and created again](clients/watch_misses_recreated_key.md)
 

@@ -59,6 +59,17 @@ func TestClientsKeepOrderAndConditionsWhileNodesFail(t *testing.T) {
 	}
 }
 
+func TestClusterWithoutLibraryNameKeepsWatchAfterARestart(t *testing.T) {
+	t.Parallel()
+	requireLibraries(t)
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 3})
+	runScriptDuring(t, func() {
+		if err := cluster.RestartNode(t.Context(), "tokyo-2"); err != nil {
+			t.Fatal(err)
+		}
+	}, "node", "testdata/check_unnamed_cluster.js", listAddresses(cluster, "tokyo")[0])
+}
+
 // checkClientsDuring runs all libraries in tokyo, whose regional address is address, while change runs.
 func checkClientsDuring(t *testing.T, cluster *devcluster.Cluster, address string, change func()) {
 	writerAddress := listAddresses(cluster, "frankfurt")[0]

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"sunkv/internal/redis/spec"
 )
@@ -19,6 +20,18 @@ func findSharedConnectionLibrary(libraryName []byte) string {
 		return string(name)
 	}
 	return ""
+}
+
+// ioredisSlotMapConnection starts the name of the connection on which an ioredis Cluster fetches its slot map. Versions before
+// 5.8.2 declare themselves only by that name. With the exact map, they route at random after a node's restart, and lose each WATCH.
+const ioredisSlotMapConnection = "ioredis-cluster(refresher)"
+
+// findSlotMapLibrary returns the element of sharedConnectionLibraries for which the connection fetches slot maps, or "".
+func (s *session) findSlotMapLibrary() string {
+	if strings.HasPrefix(s.name, ioredisSlotMapConnection) {
+		return "ioredis"
+	}
+	return s.sharingLibrary
 }
 
 // isShared reports whether the connection has declared one of sharedConnectionLibraries.

@@ -183,7 +183,7 @@ func runHello(c *connection, arguments [][]byte) error {
 }
 
 func runCluster(c *connection, arguments [][]byte) error {
-	return c.setReplies(c.routing.RunCommand(c.replies, arguments, c.session.sharingLibrary, c.receiptTime))
+	return c.setReplies(c.routing.RunCommand(c.replies, arguments, c.session.findSlotMapLibrary(), c.receiptTime))
 }
 
 func runPubSub(c *connection, arguments [][]byte) error { return c.subscriptions.RunPubSub(arguments) }
