@@ -83,6 +83,7 @@ func TestConditionalCommitHasNoEffectWithoutItsEntry(t *testing.T) {
 	f.waitForCapture(f.record(f.a, f.e, carriesCommit(index)))
 	f.RunFor(300 * time.Millisecond)
 	f.require(f.readStatus(f.e).CommitIndex < index, "the receiver has committed entry %d, which it lacks", index)
+	f.await(f.readAtReplica(f.e))
 }
 
 // An entry of an earlier term can be replaced although a quorum has it, as in figure 8 of the Raft paper.
