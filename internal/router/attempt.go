@@ -29,6 +29,8 @@ type attempt struct {
 	writeBytes writeBytes
 	// isRemoteWrite reports that writeBytes went to another region.
 	isRemoteWrite bool
+	// isFillOnly reports that a blocking read was sent without its BlockFor, in order to wait at this node's cache.
+	isFillOnly bool
 }
 
 func (r *Router) recordAttempt(sent *attempt) {
@@ -111,10 +113,12 @@ func (r *Router) sendRead(op *operation, holder path) bool {
 func (r *Router) forwardRead(sent *attempt) bool {
 	request := sent.op.request
 	r.stats.ForwardedReadCount++
-	return r.forward(sent, peer.ClassRead, &Attempt{Read: &Read{
+	read := &Read{
 		KeyHashes: request.Keys.Hashes, AllKeys: request.Keys.All, Payload: request.Payload, WaitId: request.WaitID,
 		TimeoutMs: r.computeTimeoutMs(sent.op), BlockForMs: uint32(request.BlockFor.Milliseconds()),
-	}})
+	}
+	r.prepareCacheFields(sent, read)
+	return r.forward(sent, peer.ClassRead, &Attempt{Read: read})
 }
 
 func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool {
@@ -183,7 +187,9 @@ func (r *Router) receiveReply(message peer.Message) {
 			delete(r.relays, leader)
 		}
 	}
-	r.handleOutcome(sent, outcome, reply.Result)
+	if !r.handleFill(sent, &reply) {
+		r.handleOutcome(sent, outcome, reply.Result)
+	}
 }
 
 func (r *Router) handleOutcome(sent *attempt, outcome shard.Outcome, result []byte) {

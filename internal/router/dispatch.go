@@ -106,8 +106,9 @@ func (r *Router) sendReads(state *shardState, leader, reader path) (needsProbe b
 		if chosen.nextHop != chosen.target && r.config.Liveness.IsResponsive(chosen.target) && r.config.Liveness.IsDegraded(chosen.target) {
 			chosen.nextHop = chosen.target // A relay takes the delay of a degraded leader for congestion, and refuses reads.
 		}
-		switch {
+		switch chosen = r.preferRegionalCache(op, chosen); {
 		case op.isFinished || op.isWrite || op.emptyResponse != nil:
+		case chosen.target != r.self && r.sendCacheRead(op):
 		case !op.isResolve && !r.isInOwnRegion(chosen.target) && r.pollRegionalProbe(state):
 			return false
 		case chosen.target == 0, chosen.target != r.self && state.search.confirmedAt < op.confirmAfter:

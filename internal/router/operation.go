@@ -102,6 +102,9 @@ type operation struct {
 	isApplied bool
 	baseIndex uint64
 
+	cacheStep cacheStep
+	// isFromRegion marks a read that another node of this region has sent to this node's cache.
+	isFromRegion bool
 	// readIndex is a read's index in shardState.reads.
 	readIndex int
 	// prefersLeader records that the read's last attempt, at a node other than the leader, failed.

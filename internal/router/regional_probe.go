@@ -21,6 +21,9 @@ const (
 type regionalProbe struct {
 	pendingCount int
 	nextProbeAt  mono.Time
+	// cacheNode has reported a cache with a lease, or is 0. remoteReadCount is that of the next Probe.
+	cacheNode       topology.NodeID
+	remoteReadCount uint32
 }
 
 func (r *Router) isInOwnRegion(id topology.NodeID) bool {
@@ -35,11 +38,19 @@ func (r *Router) pollRegionalProbe(state *shardState) (isPending bool) {
 		return probe.pendingCount > 0
 	}
 	probe.nextProbeAt = now.Add(regionalProbeInterval)
+	request := &Probe{Name: []byte(state.name), RemoteReadCount: probe.remoteReadCount}
+	if probe.remoteReadCount > 0 {
+		request.Route, probe.remoteReadCount = state.route, 0
+	}
 	for _, node := range r.listRegionalCandidates(state.name) {
 		probe.pendingCount++
-		r.probes.Call(node, peer.ClassRead, peer.Marshal(&Probe{Name: []byte(state.name)}), regionalProbeTimeout, func(reply []byte, err error) {
-			if route := new(Route); err == nil && route.UnmarshalVT(reply) == nil && route.Leader != 0 {
+		r.probes.Call(node, peer.ClassRead, peer.Marshal(request), regionalProbeTimeout, func(reply []byte, err error) {
+			route := new(Route)
+			if err == nil && route.UnmarshalVT(reply) == nil && route.Leader != 0 {
 				r.mergeRoute(state, route)
+			}
+			if route.HasCache {
+				probe.cacheNode = node
 			}
 			probe.pendingCount--
 			r.markDirty(state)
@@ -48,15 +59,22 @@ func (r *Router) pollRegionalProbe(state *shardState) (isPending bool) {
 	return probe.pendingCount > 0
 }
 
-// listRegionalCandidates returns the other nodes of this region that can hold a replica of the shard and are not silent.
-func (r *Router) listRegionalCandidates(name string) []topology.NodeID {
+// findRegionalOwner returns the slot's owner in this region, or its substitute if it is silent.
+func (r *Router) findRegionalOwner(name string) topology.NodeID {
 	clusterView := r.config.Topology
 	region, slot := clusterView.Self().Region, topology.ComputeSlot(name)
 	owner := clusterView.SlotOwner(region, slot)
 	if owner != 0 && owner != r.self && r.isKnownSilent(owner) {
-		owner = clusterView.SlotSubstitute(region, slot)
+		return clusterView.SlotSubstitute(region, slot)
 	}
-	return slices.DeleteFunc(append([]topology.NodeID{owner}, clusterView.EarlierOwners(region, slot)...), func(node topology.NodeID) bool {
+	return owner
+}
+
+// listRegionalCandidates returns the other nodes of this region that can hold a replica of the shard and are not silent.
+func (r *Router) listRegionalCandidates(name string) []topology.NodeID {
+	clusterView := r.config.Topology
+	region, slot := clusterView.Self().Region, topology.ComputeSlot(name)
+	return slices.DeleteFunc(append([]topology.NodeID{r.findRegionalOwner(name)}, clusterView.EarlierOwners(region, slot)...), func(node topology.NodeID) bool {
 		return node == 0 || node == r.self || r.isKnownSilent(node)
 	})
 }

@@ -66,7 +66,8 @@ type Config struct {
 	DescribeWait func(*shard.Config) string
 	// AddForwardedBytes receives each change of the size of the unanswered writes to other regions.
 	AddForwardedBytes func(byteCount int)
-	// Demand may be nil.
+	// Caches and Demand may be nil.
+	Caches shard.CacheHost
 	Demand DemandObserver
 }
 

@@ -42,6 +42,8 @@ type Route struct {
 	IsLeaderResponsive bool `protobuf:"varint,9,opt,name=is_leader_responsive,json=isLeaderResponsive,proto3" json:"is_leader_responsive,omitempty"`
 	// In the reply to a probe: why the replica waits for another node, if it does.
 	WaitCause string `protobuf:"bytes,10,opt,name=wait_cause,json=waitCause,proto3" json:"wait_cause,omitempty"`
+	// In the reply to a regional probe: the sender has a cache with a lease. The other fields may then be unset.
+	HasCache bool `protobuf:"varint,11,opt,name=has_cache,json=hasCache,proto3" json:"has_cache,omitempty"`
 	// That of shard.Config.
 	Incarnation   uint64 `protobuf:"varint,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -148,6 +150,13 @@ func (x *Route) GetWaitCause() string {
 	return ""
 }
 
+func (x *Route) GetHasCache() bool {
+	if x != nil {
+		return x.HasCache
+	}
+	return false
+}
+
 func (x *Route) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
@@ -156,13 +165,17 @@ func (x *Route) GetIncarnation() uint64 {
 }
 
 type Read struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KeyHashes     []uint64               `protobuf:"fixed64,1,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
-	AllKeys       bool                   `protobuf:"varint,2,opt,name=all_keys,json=allKeys,proto3" json:"all_keys,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
-	TimeoutMs     uint32                 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	BlockForMs    uint32                 `protobuf:"varint,5,opt,name=block_for_ms,json=blockForMs,proto3" json:"block_for_ms,omitempty"`
-	WaitId        uint64                 `protobuf:"fixed64,6,opt,name=wait_id,json=waitId,proto3" json:"wait_id,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	KeyHashes  []uint64               `protobuf:"fixed64,1,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	AllKeys    bool                   `protobuf:"varint,2,opt,name=all_keys,json=allKeys,proto3" json:"all_keys,omitempty"`
+	Payload    []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	TimeoutMs  uint32                 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	BlockForMs uint32                 `protobuf:"varint,5,opt,name=block_for_ms,json=blockForMs,proto3" json:"block_for_ms,omitempty"`
+	WaitId     uint64                 `protobuf:"fixed64,6,opt,name=wait_id,json=waitId,proto3" json:"wait_id,omitempty"`
+	// Asks for Reply.fill.
+	NeedsFill bool `protobuf:"varint,7,opt,name=needs_fill,json=needsFill,proto3" json:"needs_fill,omitempty"`
+	// If set, the name of a shard of which the receiver has a cache. It forwards a miss itself.
+	CacheShard    []byte `protobuf:"bytes,8,opt,name=cache_shard,json=cacheShard,proto3" json:"cache_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +250,20 @@ func (x *Read) GetWaitId() uint64 {
 		return x.WaitId
 	}
 	return 0
+}
+
+func (x *Read) GetNeedsFill() bool {
+	if x != nil {
+		return x.NeedsFill
+	}
+	return false
+}
+
+func (x *Read) GetCacheShard() []byte {
+	if x != nil {
+		return x.CacheShard
+	}
+	return nil
 }
 
 // Attempt asks a node to execute a read or a write on its own replica.
@@ -391,6 +418,9 @@ type Reply struct {
 	Route        *Route `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
 	// If set, the receiver passes the reply on to this node.
 	RelayTo uint64 `protobuf:"fixed64,6,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	// The records that a read has accessed, as a recordcache.Fill, and their state.
+	Fill       []byte            `protobuf:"bytes,7,opt,name=fill,proto3" json:"fill,omitempty"`
+	FillOrigin *shard.FillOrigin `protobuf:"bytes,8,opt,name=fill_origin,json=fillOrigin,proto3" json:"fill_origin,omitempty"`
 	// Whether the attempt was refused because its deadline seemed to have passed.
 	IsExpired     bool `protobuf:"varint,14,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -469,6 +499,20 @@ func (x *Reply) GetRelayTo() uint64 {
 	return 0
 }
 
+func (x *Reply) GetFill() []byte {
+	if x != nil {
+		return x.Fill
+	}
+	return nil
+}
+
+func (x *Reply) GetFillOrigin() *shard.FillOrigin {
+	if x != nil {
+		return x.FillOrigin
+	}
+	return nil
+}
+
 func (x *Reply) GetIsExpired() bool {
 	if x != nil {
 		return x.IsExpired
@@ -485,9 +529,12 @@ type Probe struct {
 	// A committed first configuration, whose replica the receiver starts unless it exists or has existed.
 	FirstConfig *shard.Config `protobuf:"bytes,3,opt,name=first_config,json=firstConfig,proto3" json:"first_config,omitempty"`
 	// If set, the receiver passes the probe on to this node and returns its reply, unless that node is silent or slow.
-	RelayTo       uint64 `protobuf:"fixed64,4,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelayTo uint64 `protobuf:"fixed64,4,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	// In a regional probe: the reads that the sender has sent to other regions since its last one, and its route.
+	RemoteReadCount uint32 `protobuf:"varint,5,opt,name=remote_read_count,json=remoteReadCount,proto3" json:"remote_read_count,omitempty"`
+	Route           *Route `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -548,11 +595,25 @@ func (x *Probe) GetRelayTo() uint64 {
 	return 0
 }
 
+func (x *Probe) GetRemoteReadCount() uint32 {
+	if x != nil {
+		return x.RemoteReadCount
+	}
+	return 0
+}
+
+func (x *Probe) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
 var File_internal_router_router_proto protoreflect.FileDescriptor
 
 const file_internal_router_router_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/router/router.proto\x12\fsunkv.router\x1a\x1ainternal/shard/shard.proto\"\xe5\x02\n" +
+	"\x1cinternal/router/router.proto\x12\fsunkv.router\x1a\x1ainternal/shard/cache.proto\x1a\x1ainternal/shard/shard.proto\"\x82\x03\n" +
 	"\x05Route\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x12\n" +
@@ -567,8 +628,9 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\x14is_leader_responsive\x18\t \x01(\bR\x12isLeaderResponsive\x12\x1d\n" +
 	"\n" +
 	"wait_cause\x18\n" +
-	" \x01(\tR\twaitCause\x12 \n" +
-	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xb4\x01\n" +
+	" \x01(\tR\twaitCause\x12\x1b\n" +
+	"\thas_cache\x18\v \x01(\bR\bhasCache\x12 \n" +
+	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xf4\x01\n" +
 	"\x04Read\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x01 \x03(\x06R\tkeyHashes\x12\x19\n" +
@@ -578,7 +640,11 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12 \n" +
 	"\fblock_for_ms\x18\x05 \x01(\rR\n" +
 	"blockForMs\x12\x17\n" +
-	"\await_id\x18\x06 \x01(\x06R\x06waitId\"\xa3\x03\n" +
+	"\await_id\x18\x06 \x01(\x06R\x06waitId\x12\x1d\n" +
+	"\n" +
+	"needs_fill\x18\a \x01(\bR\tneedsFill\x12\x1f\n" +
+	"\vcache_shard\x18\b \x01(\fR\n" +
+	"cacheShard\"\xa3\x03\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12#\n" +
@@ -594,21 +660,26 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\fsend_time_ms\x18\r \x01(\x04R\n" +
 	"sendTimeMs\x12!\n" +
 	"\fresets_delay\x18\x0e \x01(\bR\vresetsDelay\x12*\n" +
-	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\"\xd3\x01\n" +
+	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\"\xa1\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12)\n" +
 	"\x05route\x18\x05 \x01(\v2\x13.sunkv.router.RouteR\x05route\x12\x19\n" +
-	"\brelay_to\x18\x06 \x01(\x06R\arelayTo\x12\x1d\n" +
+	"\brelay_to\x18\x06 \x01(\x06R\arelayTo\x12\x12\n" +
+	"\x04fill\x18\a \x01(\fR\x04fill\x128\n" +
+	"\vfill_origin\x18\b \x01(\v2\x17.sunkv.shard.FillOriginR\n" +
+	"fillOrigin\x12\x1d\n" +
 	"\n" +
-	"is_expired\x18\x0e \x01(\bR\tisExpired\"\x89\x01\n" +
+	"is_expired\x18\x0e \x01(\bR\tisExpired\"\xe0\x01\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x126\n" +
 	"\ffirst_config\x18\x03 \x01(\v2\x13.sunkv.shard.ConfigR\vfirstConfig\x12\x19\n" +
-	"\brelay_to\x18\x04 \x01(\x06R\arelayToB\x17Z\x15sunkv/internal/routerb\x06proto3"
+	"\brelay_to\x18\x04 \x01(\x06R\arelayTo\x12*\n" +
+	"\x11remote_read_count\x18\x05 \x01(\rR\x0fremoteReadCount\x12)\n" +
+	"\x05route\x18\x06 \x01(\v2\x13.sunkv.router.RouteR\x05routeB\x17Z\x15sunkv/internal/routerb\x06proto3"
 
 var (
 	file_internal_router_router_proto_rawDescOnce sync.Once
@@ -624,24 +695,27 @@ func file_internal_router_router_proto_rawDescGZIP() []byte {
 
 var file_internal_router_router_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_router_router_proto_goTypes = []any{
-	(*Route)(nil),        // 0: sunkv.router.Route
-	(*Read)(nil),         // 1: sunkv.router.Read
-	(*Attempt)(nil),      // 2: sunkv.router.Attempt
-	(*Reply)(nil),        // 3: sunkv.router.Reply
-	(*Probe)(nil),        // 4: sunkv.router.Probe
-	(*shard.Write)(nil),  // 5: sunkv.shard.Write
-	(*shard.Config)(nil), // 6: sunkv.shard.Config
+	(*Route)(nil),            // 0: sunkv.router.Route
+	(*Read)(nil),             // 1: sunkv.router.Read
+	(*Attempt)(nil),          // 2: sunkv.router.Attempt
+	(*Reply)(nil),            // 3: sunkv.router.Reply
+	(*Probe)(nil),            // 4: sunkv.router.Probe
+	(*shard.Write)(nil),      // 5: sunkv.shard.Write
+	(*shard.FillOrigin)(nil), // 6: sunkv.shard.FillOrigin
+	(*shard.Config)(nil),     // 7: sunkv.shard.Config
 }
 var file_internal_router_router_proto_depIdxs = []int32{
 	5, // 0: sunkv.router.Attempt.write:type_name -> sunkv.shard.Write
 	1, // 1: sunkv.router.Attempt.read:type_name -> sunkv.router.Read
 	0, // 2: sunkv.router.Reply.route:type_name -> sunkv.router.Route
-	6, // 3: sunkv.router.Probe.first_config:type_name -> sunkv.shard.Config
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 3: sunkv.router.Reply.fill_origin:type_name -> sunkv.shard.FillOrigin
+	7, // 4: sunkv.router.Probe.first_config:type_name -> sunkv.shard.Config
+	0, // 5: sunkv.router.Probe.route:type_name -> sunkv.router.Route
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_router_router_proto_init() }

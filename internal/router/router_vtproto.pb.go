@@ -34,6 +34,7 @@ func (m *Route) CloneVT() *Route {
 	r.AppliedIndex = m.AppliedIndex
 	r.IsLeaderResponsive = m.IsLeaderResponsive
 	r.WaitCause = m.WaitCause
+	r.HasCache = m.HasCache
 	r.Incarnation = m.Incarnation
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -65,6 +66,7 @@ func (m *Read) CloneVT() *Read {
 	r.TimeoutMs = m.TimeoutMs
 	r.BlockForMs = m.BlockForMs
 	r.WaitId = m.WaitId
+	r.NeedsFill = m.NeedsFill
 	if rhs := m.KeyHashes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -74,6 +76,11 @@ func (m *Read) CloneVT() *Read {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Payload = tmpBytes
+	}
+	if rhs := m.CacheShard; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CacheShard = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -140,6 +147,18 @@ func (m *Reply) CloneVT() *Reply {
 		copy(tmpBytes, rhs)
 		r.Result = tmpBytes
 	}
+	if rhs := m.Fill; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Fill = tmpBytes
+	}
+	if rhs := m.FillOrigin; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.FillOrigin }); ok {
+			r.FillOrigin = vtpb.CloneVT()
+		} else {
+			r.FillOrigin = proto.Clone(rhs).(*shard.FillOrigin)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -158,6 +177,8 @@ func (m *Probe) CloneVT() *Probe {
 	r := new(Probe)
 	r.MinTerm = m.MinTerm
 	r.RelayTo = m.RelayTo
+	r.RemoteReadCount = m.RemoteReadCount
+	r.Route = m.Route.CloneVT()
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -215,6 +236,16 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.HasCache {
+		i--
+		if m.HasCache {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.WaitCause) > 0 {
 		i -= len(m.WaitCause)
@@ -315,6 +346,23 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CacheShard) > 0 {
+		i -= len(m.CacheShard)
+		copy(dAtA[i:], m.CacheShard)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CacheShard)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.NeedsFill {
+		i--
+		if m.NeedsFill {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.WaitId != 0 {
 		i -= 8
@@ -541,6 +589,35 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.FillOrigin != nil {
+		if vtmsg, ok := interface{}(m.FillOrigin).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.FillOrigin)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x42
+	}
+	if len(m.Fill) > 0 {
+		i -= len(m.Fill)
+		copy(dAtA[i:], m.Fill)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fill)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.RelayTo != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RelayTo))
@@ -612,6 +689,21 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Route != nil {
+		size, err := m.Route.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.RemoteReadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoteReadCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RelayTo != 0 {
 		i -= 8
@@ -693,6 +785,9 @@ func (m *Route) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasCache {
+		n += 2
+	}
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
@@ -724,6 +819,13 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.WaitId != 0 {
 		n += 9
+	}
+	if m.NeedsFill {
+		n += 2
+	}
+	l = len(m.CacheShard)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -813,6 +915,20 @@ func (m *Reply) SizeVT() (n int) {
 	if m.RelayTo != 0 {
 		n += 9
 	}
+	l = len(m.Fill)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FillOrigin != nil {
+		if size, ok := interface{}(m.FillOrigin).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.FillOrigin)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.IsExpired {
 		n += 2
 	}
@@ -845,6 +961,13 @@ func (m *Probe) SizeVT() (n int) {
 	}
 	if m.RelayTo != 0 {
 		n += 9
+	}
+	if m.RemoteReadCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoteReadCount))
+	}
+	if m.Route != nil {
+		l = m.Route.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1131,6 +1254,26 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WaitCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCache", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCache = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
@@ -1355,6 +1498,60 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WaitId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsFill", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsFill = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheShard", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CacheShard = append(m.CacheShard[:0], dAtA[iNdEx:postIndex]...)
+			if m.CacheShard == nil {
+				m.CacheShard = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1868,6 +2065,84 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RelayTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fill", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fill = append(m.Fill[:0], dAtA[iNdEx:postIndex]...)
+			if m.Fill == nil {
+				m.Fill = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FillOrigin", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FillOrigin == nil {
+				m.FillOrigin = &shard.FillOrigin{}
+			}
+			if unmarshal, ok := interface{}(m.FillOrigin).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FillOrigin); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsExpired", wireType)
@@ -2046,6 +2321,61 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RelayTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteReadCount", wireType)
+			}
+			m.RemoteReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemoteReadCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Route", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Route == nil {
+				m.Route = &Route{}
+			}
+			if err := m.Route.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,6 +58,9 @@ type replyAddress struct {
 	routeVersion uint64
 	// deadline is that of a write.
 	deadline mono.Time
+	// fill is for the sender's cache, unless fillOrigin is nil.
+	fill       []byte
+	fillOrigin *shard.FillOrigin
 }
 
 func (s *server) receiveAttempt(message peer.Message) {
@@ -86,6 +89,9 @@ func (s *server) receiveAttempt(message peer.Message) {
 		deadline: s.router.loop.Now().Add(time.Duration(received.WriteTimeoutMs) * time.Millisecond),
 	}
 	done := func(outcome shard.Outcome, result []byte) { s.sendReply(address, outcome, result) }
+	if read := received.Read; read.GetNeedsFill() && s.router.config.Caches != nil {
+		done = func(outcome shard.Outcome, result []byte) { s.replyWithFill(address, read, outcome, result) }
+	}
 	switch {
 	case received.RelayTo != 0 && received.Read != nil && s.router.isRelayCongested(topology.NodeID(received.RelayTo)):
 		address.shardID = 0
@@ -111,15 +117,23 @@ func (s *server) receiveAttempt(message peer.Message) {
 
 func (s *server) executeRead(id shard.ID, read *Read, done func(shard.Outcome, []byte)) {
 	status, hasReplica := s.host.Status(id)
+	if len(read.CacheShard) > 0 && !status.HasLease {
+		s.executeCacheRead(read, done)
+		return
+	}
 	if !hasReplica {
 		done(shard.OutcomeRedirect, nil)
 		return
 	}
-	s.host.Read(id, &kv.Request{
-		Shard: string(status.Config.Name), Keys: kv.Keys{Hashes: read.KeyHashes, All: read.AllKeys}, Payload: read.Payload,
+	s.host.Read(id, s.buildRequest(string(status.Config.Name), read), done)
+}
+
+func (s *server) buildRequest(name string, read *Read) *kv.Request {
+	return &kv.Request{
+		Shard: name, Keys: kv.Keys{Hashes: read.KeyHashes, All: read.AllKeys}, Payload: read.Payload,
 		Deadline: s.router.loop.Now().Add(time.Duration(read.TimeoutMs) * time.Millisecond),
 		BlockFor: time.Duration(read.BlockForMs) * time.Millisecond, WaitID: read.WaitId,
-	}, done)
+	}
 }
 
 func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result []byte) {
@@ -134,7 +148,7 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 			outcome, result = shard.OutcomeResultLost, nil
 		}
 	}
-	reply := &Reply{Id: address.id, Outcome: uint32(outcome), Result: result, RelayTo: address.relayTo}
+	reply := &Reply{Id: address.id, Outcome: uint32(outcome), Result: result, RelayTo: address.relayTo, Fill: address.fill, FillOrigin: address.fillOrigin}
 	if status, hasReplica := s.host.Status(address.shardID); hasReplica {
 		reply.AppliedIndex = status.AppliedIndex
 		if outcome == shard.OutcomeRedirect || computeStatusVersion(status) > address.routeVersion {
@@ -177,6 +191,9 @@ func (s *server) receiveProbe(message peer.Message, reply func([]byte)) {
 	if probe.RelayTo != 0 {
 		s.relayProbe(&probe, reply)
 		return
+	}
+	if probe.MinTerm == 0 {
+		reply = s.serveCacheProbe(&probe, reply)
 	}
 	id, isExpected := s.host.FindShard(string(probe.Name))
 	if first := probe.FirstConfig; (!isExpected || id != first.ShardID()) && len(first.GetMembers()) == shard.VoterCount && first.FindNode(s.router.self) != nil {

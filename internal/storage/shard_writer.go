@@ -28,6 +28,7 @@ type ShardWriter struct {
 	summaries       [summaryCacheLength]recordSummary
 	nextSlot        int
 	recordSum       *uint64
+	observer        WriteObserver
 	byteDelta       int64
 	deletionCount   uint64
 	deletedKeyBytes uint64
@@ -44,6 +45,15 @@ func NewShardWriter(batch RecordBatch, shardID uint64) *ShardWriter {
 // TrackSum makes each write add the hash of its record to *recordSum, and subtract that of the replaced record's stored
 // bytes. So the difference that a damaged record causes between *recordSum and ComputeRecordSum outlasts that record.
 func (w *ShardWriter) TrackSum(recordSum *uint64) { w.recordSum = recordSum }
+
+// WriteObserver is told of each change of a record. Its arguments are valid only during the call.
+type WriteObserver interface {
+	ObservePut(key, value []byte)
+	ObserveDelete(key []byte)
+}
+
+// ObserveWrites reports the later puts and deletions to observer.
+func (w *ShardWriter) ObserveWrites(observer WriteObserver) { w.observer = observer }
 
 // AllowKeyScan lets w scan the whole shard once, instead of looking up many absent keys.
 func (w *ShardWriter) AllowKeyScan() {
@@ -111,6 +121,9 @@ func (w *ShardWriter) Put(key, value []byte) {
 	w.replaceSummary(cached, len(value), HashRecord(key, value))
 	w.writer.WriteRecord(key, Record{Index: w.index, Value: value}, SizeUnknown)
 	w.filter.addKey(cached.engineKey)
+	if w.observer != nil {
+		w.observer.ObservePut(key, value)
+	}
 }
 
 // Insert implements kv.Txn.
@@ -132,6 +145,9 @@ func (w *ShardWriter) Delete(key []byte) {
 	w.deletedKeyBytes += uint64(len(key))
 	w.writer.WriteRecord(key, Record{Index: w.index, IsTombstone: true}, cached.size)
 	w.replaceSummary(cached, SizeAbsent, 0)
+	if w.observer != nil {
+		w.observer.ObserveDelete(key)
+	}
 }
 
 func (w *ShardWriter) replaceSummary(cached *recordSummary, size int, hash uint64) {

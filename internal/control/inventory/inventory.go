@@ -179,7 +179,7 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 	}
 	replica, hasReplica := s.config.Host.Inspect(id)
 	replicaInfo := &ReplicaInfo{
-		ShardId: uint64(id), HasData: hasReplica || s.config.Staging.HasRecords(id) || s.config.Notices.IsPurging(id),
+		ShardId: uint64(id), HasData: hasReplica || s.config.Host.HasCachedRecords(id) || s.config.Staging.HasRecords(id) || s.config.Notices.IsPurging(id),
 		Config: replica.Config, HasLease: replica.HasLease && !replica.IsFenced, IsOrphan: replica.OrphanOf != 0, Archives: s.DescribeArchives(id),
 		ReplicaId:   replica.Config.FindNode(cmp.Or(replica.OrphanOf, s.config.Topology.Self().ID)).GetReplicaId(),
 		CommitIndex: max(replica.CommitIndex, replica.AppliedIndex), LoggedSettings: s.config.Host.ComputeLoggedSettings(id),
@@ -203,6 +203,8 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 		return err
 	}, func() {
 		replicaInfo.IsRetired = replicaInfo.IsRetired && !isStoring && !s.config.Notices.IsStoring()
+		// A cache on a node that has not read the notice would go on answering under this node's grant.
+		replicaInfo.IsRetired = replicaInfo.IsRetired && !s.config.Host.HasCacheGrants(id)
 		replicaInfo.Index, replicaInfo.Term = state.GetIndex(), state.GetTerm()
 		if replica.Config != nil && state.GetConfig().GetGeneration() == replica.Config.Generation && state.GetIndex() <= replica.CommitIndex {
 			replicaInfo.ConfigTermEpoch = shard.ComputeTermEpoch(state.GetTerm())

@@ -23,6 +23,8 @@ type Host interface {
 	Inspect(id shard.ID) (shard.Inspection, bool)
 	ListNamedConfigs(name string) []*shard.Config
 	ComputeLoggedSettings(id shard.ID) *shard.Settings
+	HasCacheGrants(id shard.ID) bool
+	HasCachedRecords(id shard.ID) bool
 }
 
 // Membership is what this package needs of membership.Service.

@@ -85,6 +85,7 @@ func (l *Log) advanceDeletion(id shard.ID, notice *Notice) (isComplete bool) {
 	if !l.excludesNode(notice) {
 		return true
 	}
+	l.config.Host.EraseCache(id)
 	if _, exists := l.config.Host.Inspect(id); exists {
 		if notice.Purges {
 			l.config.Host.Purge(id)

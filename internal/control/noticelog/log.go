@@ -20,6 +20,7 @@ type Host interface {
 	ComputeLoggedSettings(id shard.ID) *shard.Settings
 	Fence(id shard.ID)
 	Purge(id shard.ID)
+	EraseCache(id shard.ID)
 }
 
 // Membership is what this package needs of membership.Service.

@@ -223,7 +223,7 @@ func (s *Services) createHost() (err error) {
 			Versions: config.Versions,
 			Loop:     config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Topology: s.Topology, DiskSpace: &s.DiskSpace, Self: config.Self,
 			Copier: s.Staging, Detector: s.Detector, Gate: &s.Gate, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
-			ScanBatchCount:   config.ScanBatchCount,
+			ScanBatchCount: config.ScanBatchCount, LoadTombstoneHorizon: staging.LoadTombstoneHorizon,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 			MaxWorkWindowBytes: config.MaxWorkWindowBytes,
 			MinBulkBytes:       cmp.Or(config.MinBulkBytes, staging.DefaultMinBulkBytes),
@@ -250,7 +250,7 @@ func (s *Services) createRouter() {
 		Versions: s.config.Versions,
 		Loop:     s.config.Loop, Network: s.config.Network, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
 		BootID: s.config.BootID, SelectMachine: s.selectMachine, DescribeWait: s.describeWait,
-		AddForwardedBytes: s.Host.AddForwardedBytes,
+		AddForwardedBytes: s.Host.AddForwardedBytes, Caches: s.Host,
 	}
 	if s.Demand != nil {
 		config.Demand = s.Demand

@@ -155,6 +155,11 @@ func (g *Grantor) IsBoundTo(class Class, holder uint64) bool {
 	})
 }
 
+// IsBoundToAny reports whether a grant, even a revoked one, binds this replica to a holder that matches.
+func (g *Grantor) IsBoundToAny(matches func(Peer) bool) bool {
+	return g.contains(func(grant *issuedGrant) bool { return matches(grant.holder) && grant.isBinding() })
+}
+
 // HasReader reports whether a read grant that is not revoked binds this replica to the replica holder.
 func (g *Grantor) HasReader(holder uint64) bool {
 	return g.contains(func(grant *issuedGrant) bool { return grant.holder.Replica == holder && grant.isActive(ReadGrant) })

@@ -57,6 +57,8 @@ type Config struct {
 	MaxLogBytes      int
 	// ScanBatchCount is the number of replicas that one callback of a pass over all of them visits. 0 selects the default.
 	ScanBatchCount int
+	// LoadTombstoneHorizon returns the index after which every deletion has its tombstone in snapshot, whose applied state is state.
+	LoadTombstoneHorizon func(snapshot storage.Reader, state *shard.State) (uint64, error)
 	// These limits are those of replica.Environment.
 	MaxWriteWindowBytes, MinBulkBytes int
 	MaxWorkWindowBytes                uint64
@@ -131,6 +133,7 @@ type Host struct {
 	maintenance maintenanceQueue
 	readMemory  *readMemory
 	limiters    growthLimiters
+	caches      cacheSet
 }
 
 var _ shard.Host = (*Host)(nil)
@@ -161,6 +164,7 @@ func New(config Config) (*Host, error) {
 	h.scheduler.flush, h.limiters = h.flush, newGrowthLimiters()
 	h.links.byNode = make(map[topology.NodeID]*link)
 	h.totals.ledCountByVoter = make(map[topology.NodeID]int)
+	h.startCaches()
 	if err := h.loadGroups(); err != nil {
 		return nil, err
 	}

@@ -155,6 +155,9 @@ func (h *Host) startGroup(id shard.ID, created *replica.Replica, err error) *gro
 // dispatch hands a message to its replica. It creates one that a leader or a candidate expects, and answers for one
 // that was removed.
 func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
+	if h.dispatchCacheMessage(from, message) {
+		return
+	}
 	if message.Kind.IsVoteRequest() {
 		h.countElection()
 	}

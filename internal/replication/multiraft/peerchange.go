@@ -32,6 +32,7 @@ func (h *Host) IsRecovering() bool { return h.config.Liveness.IsRecovering() }
 // OnPeerChange implements liveness.Observer.
 func (h *Host) OnPeerChange(node topology.NodeID) {
 	h.cancelResync(node)
+	h.notifyCaches(node)
 	n := &h.notifier
 	if index := slices.IndexFunc(n.passes, func(pass peerPass) bool { return pass.node == node }); index >= 0 {
 		n.passes[index].mustRepeat = true

@@ -18,14 +18,27 @@ const (
 	readJobResultBytes = 1 << 20
 )
 
-// readJobs runs the reads of one group that were not served at once.
+// readJobs runs the reads of one readSource that were not served at once.
 type readJobs struct {
 	queued       []*replica.Read
 	runningCount int
 }
 
-func (h *Host) startReads(g *group, added []*replica.Read) {
-	jobs := &g.readJobs
+// readSource is a group or a Cache.
+type readSource interface {
+	// runRead runs on a worker, and finishReads afterwards on the event loop.
+	runRead(h *Host, read *replica.Read, memory *readJobMemory) (isFinished bool, err error)
+	finishReads(h *Host, reads []*replica.Read)
+}
+
+func (g *group) finishReads(h *Host, reads []*replica.Read) {
+	for _, read := range reads {
+		g.FinishRead(read)
+	}
+	h.markDirty(g)
+}
+
+func (h *Host) startReads(source readSource, jobs *readJobs, added []*replica.Read) {
 	if jobs.queued = append(jobs.queued, added...); len(jobs.queued) == 0 || jobs.runningCount == maxShardReadJobCount {
 		return
 	}
@@ -33,22 +46,19 @@ func (h *Host) startReads(g *group, added []*replica.Read) {
 	jobs.queued = nil
 	jobs.runningCount++
 	h.config.Loop.Submit(eventloop.QueueRead, func() (err error) {
-		finishedCount, err = h.runReads(g, reads, memory)
+		finishedCount, err = h.runReads(source, reads, memory)
 		return err
 	}, func() {
 		memory.releaseResults()
-		for _, read := range reads[:finishedCount] {
-			g.FinishRead(read)
-		}
-		h.markDirty(g)
+		source.finishReads(h, reads[:finishedCount])
 		jobs.runningCount--
 		jobs.queued = slices.Concat(reads[finishedCount:], jobs.queued)
-		h.startReads(g, nil)
+		h.startReads(source, jobs, nil)
 	})
 }
 
 // runReads runs on a worker, and finishes a prefix of reads. That can be empty while earlier results wait for the loop.
-func (h *Host) runReads(g *group, reads []*replica.Read, memory *readJobMemory) (finishedCount int, err error) {
+func (h *Host) runReads(source readSource, reads []*replica.Read, memory *readJobMemory) (finishedCount int, err error) {
 	now := h.config.Loop.Now()
 	for endTime := now.Add(readJobSlice); finishedCount < len(reads) && now < endTime; now = h.config.Loop.Now() {
 		if memory.resultBytes >= readJobResultBytes || !memory.hasCapacity() {
@@ -56,7 +66,7 @@ func (h *Host) runReads(g *group, reads []*replica.Read, memory *readJobMemory) 
 		}
 		read := reads[finishedCount]
 		if read.IsExpired = now > read.Request.Deadline; !read.IsExpired {
-			if isFinished, err := h.runRead(g, read, memory); !isFinished {
+			if isFinished, err := source.runRead(h, read, memory); !isFinished {
 				return finishedCount, err
 			}
 		}
@@ -65,7 +75,7 @@ func (h *Host) runReads(g *group, reads []*replica.Read, memory *readJobMemory) 
 	return finishedCount, nil
 }
 
-func (h *Host) runRead(g *group, read *replica.Read, memory *readJobMemory) (isFinished bool, err error) {
+func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory) (isFinished bool, err error) {
 	outcome := h.readSnapshot(g, read.Pending, memory, read.View.TimestampMs, read.Request.Payload, nil)
 	if errors.Is(outcome.err, storage.ErrLargeReadRefused) {
 		memory.endRead(nil)

@@ -18,6 +18,11 @@ type readResult struct {
 	err                     error
 }
 
+// isFinal reports whether the result answers request.
+func (r *readResult) isFinal(request *kv.Request) bool {
+	return r.status == kv.ReadDone || r.status == kv.ReadEmpty && request.BlockFor == 0
+}
+
 func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.Reader, limiter kv.LargeReadLimiter, timestampMs int64, payload, buffer []byte) readResult {
 	reader := storage.NewShardReader(source, uint64(g.id))
 	defer reader.Release()
@@ -49,11 +54,11 @@ func (h *Host) computeTimestamp(now mono.Time, lastTimestampMs int64) int64 {
 func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 	g := h.findName(request.Shard)
 	if g == nil {
-		return buffer, false
+		return h.tryCacheRead(request, buffer)
 	}
 	before, now, pending, ok := g.ReadState().Admit(h.config.Loop, request.Keys, g.conflictTester)
 	if !ok {
-		return buffer, false
+		return h.tryCacheRead(request, buffer)
 	}
 	var records storage.Reader = h.config.Engine
 	if len(pending) > 0 {
@@ -67,8 +72,7 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 		read = h.readSnapshot(g, nil, request.Limiter, after.TimestampMs, request.Payload, buffer)
 		after = g.ReadState().View()
 	}
-	isFinal := read.status == kv.ReadDone || read.status == kv.ReadEmpty && request.BlockFor == 0
-	if read.err != nil || !isFinal || !after.HasSameRecords(&before) {
+	if read.err != nil || !read.isFinal(request) || !after.HasSameRecords(&before) {
 		// The slow path repeats the read, and reports a storage error.
 		return buffer, false
 	}

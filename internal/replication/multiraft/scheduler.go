@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
@@ -123,8 +124,11 @@ func (h *Host) processDirty() {
 		if g.IsFenced() {
 			h.updateFencedIDs(g)
 		}
-		h.totals.update(g)
+		if h.totals.update(g); g.counted.hasLease && len(h.caches.order) > 0 && g.CanRead() {
+			h.EraseCache(g.id)
+		}
 	}
+	h.processDirtyCaches()
 	s.spareDirty = emptyList(dirty)
 }
 
@@ -166,7 +170,7 @@ func emptyList[T any](list []T) []T {
 func (h *Host) perform(g *group, output *replica.Output) {
 	h.registerName(g)
 	if g.IsFenced() {
-		output.Messages = nil
+		output.Messages = slices.DeleteFunc(output.Messages, func(envelope replica.Envelope) bool { return !replica.IsCacheID(envelope.Message.To) })
 	}
 	for _, envelope := range output.Messages {
 		if h.admitVoteRequest(g, h.config.Self.ID, envelope.Message) {
@@ -189,7 +193,10 @@ func (h *Host) perform(g *group, output *replica.Output) {
 		h.queueApply(g, output.Apply)
 	}
 	if len(output.Reads) > 0 {
-		h.startReads(g, output.Reads)
+		h.startReads(g, &g.readJobs, output.Reads)
+	}
+	for _, scan := range output.ChangeScans {
+		h.startChangeScan(g, scan)
 	}
 	if output.PlanMaintenance {
 		h.queueMaintenance(g)

@@ -78,7 +78,7 @@ func (l *leadership) findAcked(replica uint64) uint64 {
 	if peer := l.findPeer(replica); peer != nil {
 		return peer.follower.ack.Index
 	}
-	return 0
+	return l.findCacheAcked(replica)
 }
 
 // computeAckLimit returns the index up to which rules 6 and 10 let the acknowledgement of peer count. The limit spares

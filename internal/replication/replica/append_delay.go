@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/lease"
 )
 
 // An entry blocks a holder's reads of its keys from its arrival until the holder hears of its commit. The commit waits
@@ -25,15 +26,23 @@ type delayedAppend struct {
 
 // computeAppendDelay returns how long the entries of message can wait without delaying their commit.
 func (l *leadership) computeAppendDelay(peer *peerState, message *Message) time.Duration {
-	if l.handoff != nil || peer.follower.ack.Index == 0 || !l.leases.grantor.HasReader(peer.Replica) {
+	if peer.follower.ack.Index == 0 {
 		return 0
 	}
-	if l.visibility.lastIndex > message.Index {
+	return l.computeHolderDelay(peer.Peer, message.Index)
+}
+
+// computeHolderDelay is computeAppendDelay for the entries after previousIndex, and for a member or a cache.
+func (l *leadership) computeHolderDelay(peer lease.Peer, previousIndex uint64) time.Duration {
+	if l.handoff != nil || !l.leases.grantor.HasReader(peer.Replica) {
+		return 0
+	}
+	if l.visibility.lastIndex > previousIndex {
 		return 0 // The entry blocks no read before its visibility time.
 	}
 	times := l.predictCommitTimes()
 	ackTime := times.commit
-	if l.conditional.requestedIndex > message.Index {
+	if l.conditional.requestedIndex > previousIndex {
 		ackTime = times.conditionalCommit
 	}
 	delay := ackTime - l.env.Liveness.BaseRoundTrip(peer.Node) - ackMargin

@@ -54,6 +54,8 @@ type ApplyTask struct {
 	results     []entryResult
 	watches     []*watch
 	resultBytes int
+	// effects is nil unless a cache needs them.
+	effects *effectCapture
 	// minBulkBytes is that of the Environment if the entries are loads that may be ingested, and otherwise 0.
 	minBulkBytes int
 	isIngestion  bool
@@ -110,6 +112,9 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 	t.state.Sessions = slices.Clone(t.state.Sessions)
 	update := &txn{ShardWriter: t.state.BeginWrites(batch), state: t.state}
 	defer update.Release()
+	if t.effects != nil {
+		update.ObserveWrites(t.effects)
+	}
 	if t.state.UserBytes+t.state.DeletionCount*tombstoneBytes <= maxKeyScanFactor*uint64(t.sizeBytes) {
 		update.AllowKeyScan()
 	}
@@ -131,6 +136,7 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 			*result = applyWrite(update, machine, entry.command.Write)
 		}
 		t.state.TimestampMs = entry.command.advanceTimestamp(t.state.TimestampMs)
+		t.effects.finishEntry()
 		t.resultBytes += t.runWatches(update, machine, entry, maxTaskOutputBytes-t.resultBytes)
 		if t.resultBytes += len(result.result); !mayContinue() || !t.isIngestion && batch.SizeBytes()-initialBatchBytes+t.resultBytes >= maxTaskOutputBytes {
 			t.Truncate(position + 1)
@@ -274,11 +280,15 @@ func (r *Replica) startApply() {
 	}
 	task.entries, task.state, task.maxVersion = r.unapplied[:count], r.state, r.findMaxVersion()
 	r.requests.addWatches(task)
+	task.effects = r.leadership.newEffectCapture()
 	r.io.isApplying, r.ensureOutput().Apply = true, task
 }
 
 // FinishApply reports that the batch of task is committed, and takes the memory of task back.
 func (r *Replica) FinishApply(task *ApplyTask) {
+	if task.effects != nil && r.leadership != nil {
+		r.leadership.publishEffects(task)
+	}
 	oldConfig := r.state.Config
 	r.io.isApplying, r.state = false, task.state
 	if task.isStopped {

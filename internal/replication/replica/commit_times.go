@@ -16,6 +16,7 @@ type commitTimes struct {
 }
 
 func (l *leadership) predictCommitTimes() (times commitTimes) {
+	times.otherRoundTrip = l.findCacheRoundTrip()
 	for _, peer := range l.peers {
 		if !l.leases.grantor.HasReader(peer.Replica) {
 			continue

@@ -96,10 +96,7 @@ func (r *Replica) appendUnapplied(entries []*raftpb.Entry) (err error) {
 		return fmt.Errorf("log of shard %x: %w", r.shardID, err)
 	}
 	for _, added := range r.unapplied[oldCount:] {
-		r.leases.needsEvaluation = r.leases.needsEvaluation || added.members != nil
-		if command := &added.command; command.VisibleAtNs != 0 {
-			added.visibility = lease.NewVisibility(command.VisibleAtNs, time.Duration(command.VisibilityDelayUs)*time.Microsecond, r.env.Now)
-		}
+		r.adoptEntry(added)
 		if !added.mayBeBatched() {
 			r.io.unbatchedIndex = added.index
 		}
@@ -108,6 +105,14 @@ func (r *Replica) appendUnapplied(entries []*raftpb.Entry) (err error) {
 		}
 	}
 	return nil
+}
+
+// adoptEntry completes an entry or a notice that has just been appended, before readers see it.
+func (r *Replica) adoptEntry(added *entry) {
+	r.leases.needsEvaluation = r.leases.needsEvaluation || added.members != nil
+	if command := &added.command; command.VisibleAtNs != 0 {
+		added.visibility = lease.NewVisibility(command.VisibleAtNs, time.Duration(command.VisibilityDelayUs)*time.Microsecond, r.env.Now)
+	}
 }
 
 // findUnapplied returns the unapplied entry at index, or nil.

@@ -84,6 +84,8 @@ type leadership struct {
 	resetIndex  uint64
 	conditional conditionalCommits
 	visibility  visibilityTimes
+	// subscriptions holds the caches, and those that were closed recently.
+	subscriptions []*subscription
 }
 
 // follower is what a leader knows of a peer in its term.
@@ -132,6 +134,9 @@ func (l *leadership) extendFirstAppend() {
 func (l *leadership) process() {
 	if !l.isSuspended || l.hasResponsiveQuorum() {
 		l.replicateLog()
+	} else {
+		l.closeSubscriptions(func(*subscription) bool { return true }, false)
+		l.leases.grantor.Revoke(l.leases, lease.ReadGrant, isCache)
 	}
 	if l.isUnableToApply() || l.isIsolated() || l.isTooSlow() {
 		l.resignLeadership()
@@ -145,6 +150,7 @@ func (l *leadership) replicateLog() {
 	l.driver.proposeQueued()
 	l.processHandoff()
 	l.handOffIfUnableToServe()
+	l.processSubscriptions()
 	l.updateGrants()
 	l.stepWithheldAcks()
 	replicatedIndex := cmp.Or(l.prefetchIndex, l.commit)
@@ -296,7 +302,7 @@ func (l *leadership) sendToFollower(peer *peerState, message *Message) {
 		l.nameVoters(peer, message)
 	}
 	if list := &l.leases.list; list.term == message.Term && (peer.follower.listVersion < list.version || message.Kind == Kind_KIND_HEARTBEAT) {
-		message.ListVersion, message.Holders = list.version, list.replicas
+		message.ListVersion, message.Holders, message.Caches = list.version, list.replicas, list.caches
 	}
 	l.send(peer.Peer, message)
 }

@@ -122,6 +122,7 @@ func (s *leases) process() {
 	s.evaluate()
 	if s.role != raft.StateLeader {
 		s.followReaderList()
+		s.followCacheList()
 	}
 	s.grantor.Resend(s)
 	s.holder.Resend(s)
@@ -185,6 +186,10 @@ func (s *leases) hasLease() bool { return s.findLease().IsValid(s.env.Now) }
 func (s *leases) processRemoval() {
 	s.holder.Release(s, func(lease.Peer, lease.Class) bool { return true })
 	s.holder.Resend(s)
+	if s.grantor.IsBoundToAny(isCache) {
+		s.grantor.Revoke(s, lease.ReadGrant, isCache)
+		s.grantor.Resend(s)
+	}
 	if s.mayBindGrantor() {
 		s.scheduleWakeup(s.env.Now.Add(resendInterval))
 	}

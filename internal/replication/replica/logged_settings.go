@@ -9,11 +9,16 @@ func (c *core) ComputeLoggedSettings() *shard.Settings {
 	}
 	state := c.state.CopyShallow()
 	for _, entry := range c.unapplied {
-		if entry.members != nil {
-			applyMembers(state, entry)
-		} else if entry.command.Settings != nil {
-			applySettings(state, entry.command.Settings)
-		}
+		entry.applyToConfig(state)
 	}
 	return state.Config.Settings
+}
+
+// applyToConfig applies the entry to state if it changes the members or the settings.
+func (e *entry) applyToConfig(state *shard.State) {
+	if e.members != nil {
+		applyMembers(state, e)
+	} else if e.command.Settings != nil {
+		applySettings(state, e.command.Settings)
+	}
 }

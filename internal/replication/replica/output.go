@@ -32,6 +32,8 @@ type Output struct {
 	Apply *ApplyTask
 	// Reads must be run, and each then passed to FinishRead.
 	Reads []*Read
+	// ChangeScans must be run.
+	ChangeScans []*ChangeScan
 	// Callbacks report the outcomes of requests, and must be called in order.
 	Callbacks []Callback
 	// CatchUp, if set, must be passed to the Copier, and its result to OfferState.

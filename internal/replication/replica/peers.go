@@ -116,7 +116,7 @@ func (r *Replica) NotifyPeerChange(node topology.NodeID) bool {
 		}
 	}
 	// A grant or its release can outlive the membership of the other party.
-	isPeer = isPeer || r.leases.grantor.Involves(node) || r.leases.holder.Involves(node)
+	isPeer = isPeer || r.leases.grantor.Involves(node) || r.leases.holder.Involves(node) || r.hasCacheOn(node)
 	r.leases.needsEvaluation = r.leases.needsEvaluation || isPeer
 	return isPeer
 }

@@ -13,14 +13,15 @@ import (
 type readerList struct {
 	// version increases within term. It is 0 until the leader has published a list.
 	term, version uint64
-	// replicas is never modified, because messages share it.
+	// replicas and caches are never modified, because messages share them.
 	replicas []uint64
+	caches   []*CacheHolder
 }
 
 // adopt keeps the newer of this list and the one in a leader's message.
 func (l *readerList) adopt(message *Message) {
 	if message.ListVersion != 0 && (message.Term > l.term || message.Term == l.term && message.ListVersion > l.version) {
-		*l = readerList{term: message.Term, version: message.ListVersion, replicas: message.Holders}
+		*l = readerList{term: message.Term, version: message.ListVersion, replicas: message.Holders, caches: message.Caches}
 	}
 }
 
@@ -41,7 +42,7 @@ func (s *leases) followReaderList() {
 	if !s.mayVote {
 		listed = nil
 	}
-	s.grantor.Revoke(s, lease.ReadGrant, func(holder lease.Peer) bool { return !slices.Contains(listed, holder.Replica) })
+	s.grantor.Revoke(s, lease.ReadGrant, func(holder lease.Peer) bool { return !isCache(holder) && !slices.Contains(listed, holder.Replica) })
 	for _, replica := range listed {
 		if reader := s.findPeer(replica); reader != nil {
 			s.grantRead(reader)
@@ -72,6 +73,9 @@ func (l *leadership) mayGrant(peer *peerState) bool {
 func (l *leadership) updateGrants() {
 	l.leases.grantor.Revoke(l.leases, lease.VoteGrant, func(lease.Peer) bool { return true })
 	l.leases.grantor.Revoke(l.leases, lease.ReadGrant, func(holder lease.Peer) bool {
+		if isCache(holder) {
+			return l.findSubscription(holder.Replica) == nil
+		}
 		peer := l.findPeer(holder.Replica)
 		if peer == nil || !l.mayGrant(peer) {
 			return true
@@ -100,7 +104,7 @@ func (l *leadership) updateReaderList() {
 	if l.isReader(l.env.Node) {
 		replicas = append(replicas, l.id)
 	}
-	expiredCount := 0
+	caches, expiredCount := l.listGrantedCaches()
 	for _, peer := range l.peers {
 		switch {
 		case !peer.isMember || !l.isReader(peer.Node):
@@ -113,12 +117,13 @@ func (l *leadership) updateReaderList() {
 			expiredCount++
 		}
 	}
-	if !isFirst && slices.Equal(replicas, list.replicas) {
+	if !isFirst && slices.Equal(replicas, list.replicas) && slices.Equal(caches, list.caches) {
 		return
 	}
 	// When a node fails, its grants from the other voters expire too. Telling them would wake every idle shard.
-	hasOnlyExpiries := !isFirst && len(replicas)+expiredCount == len(list.replicas) && isSubset(replicas, list.replicas)
-	*list = readerList{term: l.term, version: list.findVersion(l.term) + 1, replicas: append([]uint64(nil), replicas...)}
+	hasOnlyExpiries := !isFirst && len(replicas)+len(caches)+expiredCount == len(list.replicas)+len(list.caches) && isSubset(replicas, list.replicas) &&
+		!slices.ContainsFunc(caches, func(cache *CacheHolder) bool { return !containsCache(list.caches, cache.Id) })
+	*list = readerList{term: l.term, version: list.findVersion(l.term) + 1, replicas: append([]uint64(nil), replicas...), caches: caches}
 	if hasOnlyExpiries {
 		return
 	}

@@ -43,6 +43,8 @@ type Read struct {
 	Status kv.ReadStatus
 	// IsExpired is set by the host instead, if the deadline passed before a worker was free.
 	IsExpired bool
+	// IsMiss is set instead if a cache lacks a record.
+	IsMiss bool
 
 	done func(shard.Outcome, []byte)
 	// tester is nil once the read has had a conflict.

@@ -311,6 +311,7 @@ func (r *Replica) beginLeadership() {
 }
 
 func (r *Replica) endLeadership(isSameTerm bool) {
+	r.leadership.closeSubscriptions(func(*subscription) bool { return true }, false)
 	r.leadership = nil
 	for _, peer := range r.peers {
 		peer.follower = nil

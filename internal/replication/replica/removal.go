@@ -110,7 +110,8 @@ func (r *Replica) Remove() {
 // CanDestroy reports whether the replica is removed and has no work outstanding. A fenced replica cannot release
 // its grants, and its shard never commits again.
 func (r *Replica) CanDestroy() bool {
-	return r.IsRemoved() && !r.IsDestroying() && r.io.pendingWriteCount == 0 && !r.io.isApplying && !r.isInstalling() && (r.IsFenced() || !r.leases.mayBindGrantor())
+	return r.IsRemoved() && !r.IsDestroying() && r.io.pendingWriteCount == 0 && !r.io.isApplying && !r.isInstalling() && !r.HasCacheGrants() &&
+		(r.IsFenced() || !r.leases.mayBindGrantor())
 }
 
 // BuildTombstone returns what remains of a removed replica.

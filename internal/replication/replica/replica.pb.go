@@ -61,6 +61,17 @@ const (
 	// index, and has reject set for a voter that has diverged.
 	Kind_KIND_SUSPECT Kind = 60
 	Kind_KIND_VERDICT Kind = 61
+	// A cache asks the leader for a subscription, whose id is in from.
+	Kind_KIND_SUBSCRIBE Kind = 64
+	// These two carry the notices after index as entries, and effects that lead to the state at commit.
+	Kind_KIND_OPEN   Kind = 65
+	Kind_KIND_UPDATE Kind = 66
+	// Names the cache's last notice in index, and its applied index in commit.
+	Kind_KIND_UPDATE_ACK Kind = 67
+	// Ends a subscription, in either direction. With reject, the leader's policy has decided against the cache.
+	Kind_KIND_CLOSE Kind = 68
+	// Asks a node to subscribe. config has only the name.
+	Kind_KIND_INVITE Kind = 69
 )
 
 // Enum value maps for Kind.
@@ -90,6 +101,12 @@ var (
 		53: "KIND_READ_INDEX_RESPONSE",
 		60: "KIND_SUSPECT",
 		61: "KIND_VERDICT",
+		64: "KIND_SUBSCRIBE",
+		65: "KIND_OPEN",
+		66: "KIND_UPDATE",
+		67: "KIND_UPDATE_ACK",
+		68: "KIND_CLOSE",
+		69: "KIND_INVITE",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -116,6 +133,12 @@ var (
 		"KIND_READ_INDEX_RESPONSE": 53,
 		"KIND_SUSPECT":             60,
 		"KIND_VERDICT":             61,
+		"KIND_SUBSCRIBE":           64,
+		"KIND_OPEN":                65,
+		"KIND_UPDATE":              66,
+		"KIND_UPDATE_ACK":          67,
+		"KIND_CLOSE":               68,
+		"KIND_INVITE":              69,
 	}
 )
 
@@ -317,7 +340,10 @@ type Message struct {
 	// The term epoch of the sender's term, also in messages without a term.
 	TermEpoch uint32 `protobuf:"varint,31,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
 	// The responder's disk has no free space for its next committed entry, so it asks for a KIND_SNAPSHOT.
-	NeedsState    bool `protobuf:"varint,40,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
+	NeedsState   bool              `protobuf:"varint,40,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
+	Subscription *SubscriptionData `protobuf:"bytes,50,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// The caches of a leader's reader list.
+	Caches        []*CacheHolder `protobuf:"bytes,51,rep,name=caches,proto3" json:"caches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +574,153 @@ func (x *Message) GetNeedsState() bool {
 	return false
 }
 
+func (x *Message) GetSubscription() *SubscriptionData {
+	if x != nil {
+		return x.Subscription
+	}
+	return nil
+}
+
+func (x *Message) GetCaches() []*CacheHolder {
+	if x != nil {
+		return x.Caches
+	}
+	return nil
+}
+
+type CacheHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Node          uint64                 `protobuf:"fixed64,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheHolder) Reset() {
+	*x = CacheHolder{}
+	mi := &file_internal_replication_replica_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheHolder) ProtoMessage() {}
+
+func (x *CacheHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replica_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheHolder.ProtoReflect.Descriptor instead.
+func (*CacheHolder) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replica_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CacheHolder) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CacheHolder) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+// SubscriptionData holds the fields that only the messages of subscriptions have.
+type SubscriptionData struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of shard.CacheRequest.
+	IsResumption       bool   `protobuf:"varint,1,opt,name=is_resumption,json=isResumption,proto3" json:"is_resumption,omitempty"`
+	ForwardedReadCount uint32 `protobuf:"varint,2,opt,name=forwarded_read_count,json=forwardedReadCount,proto3" json:"forwarded_read_count,omitempty"`
+	// The state of the records that a subscriber has. KIND_OPEN repeats it if its effects start there.
+	Base *shard.FillOrigin `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
+	// In KIND_OPEN, the parts of the leader's applied state that reads need.
+	State *shard.State `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// Each is a recordcache.Effects. KIND_UPDATE has one per entry.
+	Effects       [][]byte `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscriptionData) Reset() {
+	*x = SubscriptionData{}
+	mi := &file_internal_replication_replica_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscriptionData) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscriptionData) ProtoMessage() {}
+
+func (x *SubscriptionData) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replica_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscriptionData.ProtoReflect.Descriptor instead.
+func (*SubscriptionData) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replica_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SubscriptionData) GetIsResumption() bool {
+	if x != nil {
+		return x.IsResumption
+	}
+	return false
+}
+
+func (x *SubscriptionData) GetForwardedReadCount() uint32 {
+	if x != nil {
+		return x.ForwardedReadCount
+	}
+	return 0
+}
+
+func (x *SubscriptionData) GetBase() *shard.FillOrigin {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *SubscriptionData) GetState() *shard.State {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *SubscriptionData) GetEffects() [][]byte {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
 // Batch holds the messages of many shards from one node to another.
 type Batch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -564,7 +737,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_replication_replica_replica_proto_msgTypes[2]
+	mi := &file_internal_replication_replica_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +749,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replica_replica_proto_msgTypes[2]
+	mi := &file_internal_replication_replica_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +762,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replica_replica_proto_rawDescGZIP(), []int{2}
+	return file_internal_replication_replica_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Batch) GetMessages() []*Message {
@@ -639,7 +812,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_replication_replica_replica_proto_msgTypes[3]
+	mi := &file_internal_replication_replica_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +824,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replica_replica_proto_msgTypes[3]
+	mi := &file_internal_replication_replica_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +837,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replica_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_replica_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tombstone) GetReplicaId() uint64 {
@@ -685,7 +858,7 @@ var File_internal_replication_replica_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/shard.proto\"\xff\x02\n" +
+	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/cache.proto\x1a\x1ainternal/shard/shard.proto\"\xff\x02\n" +
 	"\aCommand\x12!\n" +
 	"\ftimestamp_ms\x18\x01 \x01(\x03R\vtimestampMs\x12(\n" +
 	"\x05write\x18\x02 \x01(\v2\x12.sunkv.shard.WriteR\x05write\x121\n" +
@@ -699,7 +872,7 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"resetsTime\x12\"\n" +
 	"\rvisible_at_ns\x18\a \x01(\x10R\vvisibleAtNs\x12.\n" +
 	"\x13visibility_delay_us\x18\b \x01(\rR\x11visibilityDelayUs\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xf4\x06\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xed\a\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -736,7 +909,18 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\x1f \x01(\rR\ttermEpoch\x12\x1f\n" +
 	"\vneeds_state\x18( \x01(\bR\n" +
-	"needsState\"\xbf\x01\n" +
+	"needsState\x12C\n" +
+	"\fsubscription\x182 \x01(\v2\x1f.sunkv.replica.SubscriptionDataR\fsubscription\x122\n" +
+	"\x06caches\x183 \x03(\v2\x1a.sunkv.replica.CacheHolderR\x06caches\"1\n" +
+	"\vCacheHolder\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\x06R\x04node\"\xda\x01\n" +
+	"\x10SubscriptionData\x12#\n" +
+	"\ris_resumption\x18\x01 \x01(\bR\fisResumption\x120\n" +
+	"\x14forwarded_read_count\x18\x02 \x01(\rR\x12forwardedReadCount\x12+\n" +
+	"\x04base\x18\x03 \x01(\v2\x17.sunkv.shard.FillOriginR\x04base\x12(\n" +
+	"\x05state\x18\x04 \x01(\v2\x12.sunkv.shard.StateR\x05state\x12\x18\n" +
+	"\aeffects\x18\x05 \x03(\fR\aeffects\"\xbf\x01\n" +
 	"\x05Batch\x122\n" +
 	"\bmessages\x18\x01 \x03(\v2\x16.sunkv.replica.MessageR\bmessages\x12)\n" +
 	"\x10durable_sequence\x18\x02 \x01(\x04R\x0fdurableSequence\x12\x1b\n" +
@@ -747,7 +931,7 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12+\n" +
-	"\x06config\x18\x02 \x01(\v2\x13.sunkv.shard.ConfigR\x06config*\xf3\x03\n" +
+	"\x06config\x18\x02 \x01(\v2\x13.sunkv.shard.ConfigR\x06config*\xdd\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_APPEND\x10\x03\x12\x18\n" +
@@ -773,7 +957,14 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\x0fKIND_READ_INDEX\x104\x12\x1c\n" +
 	"\x18KIND_READ_INDEX_RESPONSE\x105\x12\x10\n" +
 	"\fKIND_SUSPECT\x10<\x12\x10\n" +
-	"\fKIND_VERDICT\x10=B$Z\"sunkv/internal/replication/replicab\x06proto3"
+	"\fKIND_VERDICT\x10=\x12\x12\n" +
+	"\x0eKIND_SUBSCRIBE\x10@\x12\r\n" +
+	"\tKIND_OPEN\x10A\x12\x0f\n" +
+	"\vKIND_UPDATE\x10B\x12\x13\n" +
+	"\x0fKIND_UPDATE_ACK\x10C\x12\x0e\n" +
+	"\n" +
+	"KIND_CLOSE\x10D\x12\x0f\n" +
+	"\vKIND_INVITE\x10EB$Z\"sunkv/internal/replication/replicab\x06proto3"
 
 var (
 	file_internal_replication_replica_replica_proto_rawDescOnce sync.Once
@@ -788,31 +979,39 @@ func file_internal_replication_replica_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_replication_replica_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_replication_replica_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_replication_replica_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_replication_replica_replica_proto_goTypes = []any{
-	(Kind)(0),              // 0: sunkv.replica.Kind
-	(*Command)(nil),        // 1: sunkv.replica.Command
-	(*Message)(nil),        // 2: sunkv.replica.Message
-	(*Batch)(nil),          // 3: sunkv.replica.Batch
-	(*Tombstone)(nil),      // 4: sunkv.replica.Tombstone
-	(*shard.Write)(nil),    // 5: sunkv.shard.Write
-	(*shard.Settings)(nil), // 6: sunkv.shard.Settings
-	(*raftlog.Entry)(nil),  // 7: sunkv.raftlog.Entry
-	(*shard.Config)(nil),   // 8: sunkv.shard.Config
+	(Kind)(0),                // 0: sunkv.replica.Kind
+	(*Command)(nil),          // 1: sunkv.replica.Command
+	(*Message)(nil),          // 2: sunkv.replica.Message
+	(*CacheHolder)(nil),      // 3: sunkv.replica.CacheHolder
+	(*SubscriptionData)(nil), // 4: sunkv.replica.SubscriptionData
+	(*Batch)(nil),            // 5: sunkv.replica.Batch
+	(*Tombstone)(nil),        // 6: sunkv.replica.Tombstone
+	(*shard.Write)(nil),      // 7: sunkv.shard.Write
+	(*shard.Settings)(nil),   // 8: sunkv.shard.Settings
+	(*raftlog.Entry)(nil),    // 9: sunkv.raftlog.Entry
+	(*shard.Config)(nil),     // 10: sunkv.shard.Config
+	(*shard.FillOrigin)(nil), // 11: sunkv.shard.FillOrigin
+	(*shard.State)(nil),      // 12: sunkv.shard.State
 }
 var file_internal_replication_replica_replica_proto_depIdxs = []int32{
-	5, // 0: sunkv.replica.Command.write:type_name -> sunkv.shard.Write
-	6, // 1: sunkv.replica.Command.settings:type_name -> sunkv.shard.Settings
-	0, // 2: sunkv.replica.Message.kind:type_name -> sunkv.replica.Kind
-	7, // 3: sunkv.replica.Message.entries:type_name -> sunkv.raftlog.Entry
-	8, // 4: sunkv.replica.Message.config:type_name -> sunkv.shard.Config
-	2, // 5: sunkv.replica.Batch.messages:type_name -> sunkv.replica.Message
-	8, // 6: sunkv.replica.Tombstone.config:type_name -> sunkv.shard.Config
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7,  // 0: sunkv.replica.Command.write:type_name -> sunkv.shard.Write
+	8,  // 1: sunkv.replica.Command.settings:type_name -> sunkv.shard.Settings
+	0,  // 2: sunkv.replica.Message.kind:type_name -> sunkv.replica.Kind
+	9,  // 3: sunkv.replica.Message.entries:type_name -> sunkv.raftlog.Entry
+	10, // 4: sunkv.replica.Message.config:type_name -> sunkv.shard.Config
+	4,  // 5: sunkv.replica.Message.subscription:type_name -> sunkv.replica.SubscriptionData
+	3,  // 6: sunkv.replica.Message.caches:type_name -> sunkv.replica.CacheHolder
+	11, // 7: sunkv.replica.SubscriptionData.base:type_name -> sunkv.shard.FillOrigin
+	12, // 8: sunkv.replica.SubscriptionData.state:type_name -> sunkv.shard.State
+	2,  // 9: sunkv.replica.Batch.messages:type_name -> sunkv.replica.Message
+	10, // 10: sunkv.replica.Tombstone.config:type_name -> sunkv.shard.Config
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replica_replica_proto_init() }
@@ -826,7 +1025,7 @@ func file_internal_replication_replica_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replica_replica_proto_rawDesc), len(file_internal_replication_replica_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -125,7 +125,7 @@ func (r *ComparisonReply) readRange(snapshot storage.Reader, request *Comparison
 		r.IsDifferent, err = summary.contradicts(scan)
 	default:
 		var horizon uint64
-		if horizon, err = loadTombstoneHorizon(snapshot, state); err == nil {
+		if horizon, err = LoadTombstoneHorizon(snapshot, state); err == nil {
 			r.Summary, summary.AllowsExtraRecords = summary, summary.AllowsExtraRecords || horizon > summary.BaseIndex
 			r.ScannedBytes, err = summary.addRecords(scan)
 		}

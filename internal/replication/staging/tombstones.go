@@ -94,9 +94,9 @@ func (s *Service) expireUnreliableTombstones() error {
 	})
 }
 
-// loadTombstoneHorizon returns the index after which every deletion has its tombstone in snapshot. state is the result
+// LoadTombstoneHorizon returns the index after which every deletion has its tombstone in snapshot. state is the result
 // of LoadExactState. The tombstones of a copy are not relied on.
-func loadTombstoneHorizon(snapshot storage.Reader, state *shard.State) (uint64, error) {
+func LoadTombstoneHorizon(snapshot storage.Reader, state *shard.State) (uint64, error) {
 	if len(state.Config.Members) == 0 {
 		return state.Index, nil
 	}
