@@ -29,6 +29,10 @@ func (f *fixture) startMoves() {
 		random := f.newRandom()
 		f.workers.Go(func() { f.moveShard(shard, random) })
 	}
+	f.startCountingMoves()
+}
+
+func (f *fixture) startCountingMoves() {
 	for _, node := range f.nodes {
 		f.workers.Go(func() {
 			for f.sleep(time.Second) {
@@ -86,11 +90,16 @@ func (f *fixture) startActivity() {
 	f.createShards()
 	f.startLoad()
 	f.startMoves()
+	f.waitForHandoff()
+	f.waitForWrites(1)
+}
+
+func (f *fixture) waitForHandoff() {
+	f.Helper()
 	f.require(f.retryUntilSuccess(func() error {
 		if handoffCount, _ := f.moves.sumMoves(); handoffCount == 0 {
 			return errors.New("no handoff has completed")
 		}
 		return nil
 	}))
-	f.waitForWrites(1)
 }
