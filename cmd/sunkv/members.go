@@ -1,12 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"syscall"
 	"time"
 
@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/topology"
 )
 
 const progressPollInterval = 500 * time.Millisecond
@@ -93,108 +92,14 @@ func newNodeListCommand() *cobra.Command {
 func printNodes(output io.Writer, list *adminapi.NodeList) {
 	table := newTable(output)
 	defer table.Flush()
-	fmt.Fprintln(table, "NAME\tREGION\tHEALTH\tCLIENT ADDRESS\tADMIN ADDRESS\tLEADERS\tREPLICAS\tDATA\tVERSION")
+	fmt.Fprintln(table, "NAME\tREGION\tZONE\tHEALTH\tCLIENT ADDRESS\tADMIN ADDRESS\tLEADERS\tREPLICAS\tDATA\tCAPACITY\tSLOTS\tMOVING IN/OUT\tVERSION")
 	for _, node := range list.Nodes {
-		details := "-\t-\t-\t-"
+		details := "-\t-\t-\t-\t-\t-\t-"
 		if report := node.Report; report != nil {
-			details = fmt.Sprintf("%d\t%d\t%s\t%s", report.Stats.LeaderCount, report.Stats.ReplicaCount, humanize.Bytes(report.Stats.ReplicaBytes), report.Version)
+			stats, slots := &report.Stats, report.Slots
+			details = fmt.Sprintf("%d\t%d\t%s\t%s\t%d\t%d/%d\t%s", stats.LeaderCount, stats.ReplicaCount, humanize.Bytes(stats.ReplicaBytes),
+				humanize.Bytes(uint64(slots.CapacityBytes)), slots.OwnedCount, slots.IncomingCount, slots.OutgoingCount, report.Version)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Region, node.Health, node.ClientAddress, node.AdminAddress, details)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Region, cmp.Or(node.Zone, "-"), node.Health, node.ClientAddress, node.AdminAddress, details)
 	}
-}
-
-func newNodeRemoveCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "remove NAME",
-		Short: "Move a node's replicas away and remove it from the cluster",
-		Long: `Move a node's replicas to other nodes, and wait until it has left the cluster. Its process then exits.
-The removal continues if this command is interrupted, and is cancelled if the node is declared lost meanwhile.
-Removing a node that does not answer gives up its disk, as sunkv node accept-loss does.`,
-		Example: "  sunkv node remove tokyo-2",
-		Args:    cobra.ExactArgs(1),
-	}
-	admin := addAdminFlags(command)
-	skipsWait := command.Flags().Bool("no-wait", false, "return once the removal has started")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		client, err := admin.newClient()
-		if err != nil {
-			return err
-		}
-		ctx, name := command.Context(), arguments[0]
-		id, err := findRemovalTarget(ctx, client, name)
-		if err != nil {
-			return err
-		}
-		if err := client.Post(ctx, "/v1/node/remove", adminapi.RemoveNode{Name: name}, nil); err != nil || *skipsWait {
-			return err
-		}
-		if err := waitForRemoval(ctx, command.ErrOrStderr(), admin, name, id); errors.Is(err, errLostWhileDraining) || errors.Is(err, errRemovalCancelled) {
-			return fmt.Errorf("node %s %w", name, err)
-		} else if err != nil {
-			return fmt.Errorf("the removal of %s continues, and sunkv node list shows it: %w", name, err)
-		}
-		fmt.Fprintf(command.OutOrStdout(), "Node %s has left the cluster.\n", name)
-		return nil
-	}
-	return command
-}
-
-var (
-	errLostWhileDraining = errors.New("failed before its replicas had moved, and was not removed: start it, or repeat this command to give up its disk")
-	errRemovalCancelled  = errors.New("failed or took a new node id before its replicas had moved, and is an active member again: repeat this command to remove it")
-)
-
-// findRemovalTarget returns the id of the member with this name, or 0. It fails if that member runs under another name.
-func findRemovalTarget(ctx context.Context, client *adminapi.Client, name string) (topology.NodeID, error) {
-	var status adminapi.Status
-	err := client.Get(ctx, "/v1/status", &status)
-	index := slices.IndexFunc(status.Nodes, func(node adminapi.NodeStatus) bool { return node.Name == name })
-	if err != nil || index < 0 {
-		return 0, err
-	}
-	if report := status.Nodes[index].Report; report != nil && report.Stats.Node != name {
-		return 0, fmt.Errorf("the data directory of node %s is used by the process named %s: first start each node on its own directory", name, report.Stats.Node)
-	}
-	return status.Nodes[index].ID, nil
-}
-
-// waitForRemoval polls the member list. If admin names the node that leaves, it changes admin to another member.
-func waitForRemoval(ctx context.Context, output io.Writer, admin *adminFlags, name string, id topology.NodeID) error {
-	// The node at informedAddress is known to have heard of the removal.
-	hasAnswered, informedAddress := false, admin.address
-	return pollWithProgress(ctx, output, func() (string, error) {
-		client, err := admin.newClient()
-		if err != nil {
-			return "", err
-		}
-		var status adminapi.Status
-		if err := client.Get(ctx, "/v1/status", &status); err != nil {
-			return "", err
-		}
-		progress, address := "", admin.address
-		for _, node := range status.Nodes {
-			if node.ID == id && node.Health == "draining" {
-				informedAddress = address
-			}
-			switch {
-			case node.Name == name && (node.ID != id || node.Health == "live" && address == informedAddress):
-				return "", errRemovalCancelled
-			case node.Name == name && node.Health == "lost" && hasAnswered:
-				return "", errLostWhileDraining
-			case node.Name == name && node.Health == "lost":
-				return "removing " + name, client.Post(ctx, "/v1/node/remove", adminapi.RemoveNode{Name: name}, nil)
-			case node.Name == name && node.Report != nil:
-				hasAnswered = true
-				progress = fmt.Sprintf("%s holds %d replicas", name, node.Report.Stats.ReplicaCount)
-				if wait := node.Report.Lifecycle.RemovalWait; wait != "" {
-					progress += ", and " + wait
-				}
-			case node.Name == name:
-				progress = name + " does not answer, and leaves after the repair delay"
-			case status.Node == name && node.Report != nil:
-				admin.address = node.AdminAddress
-			}
-		}
-		return progress, nil
-	})
 }

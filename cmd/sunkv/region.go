@@ -16,20 +16,18 @@ func init() { commandConstructors = append(commandConstructors, newRegionCommand
 func newRegionCommand() *cobra.Command {
 	command := &cobra.Command{Use: "region", Short: "Add, list or remove regions"}
 	command.AddCommand(
-		newRegionChangeCommand("/v1/region/add", &cobra.Command{
-			Use: "add NAME", Short: "Create a region, so that nodes can join it", Example: "  sunkv region add frankfurt",
-			Long: `Create a region. The cluster refuses a node until its --region exists, and then admits it without a restart.
-A name that differs from another region's only in case or spacing is refused.`,
-		}),
+		newRegionAddCommand(),
 		newQueryCommand(&cobra.Command{Use: "list", Short: "List the cluster's regions", Example: "  sunkv region list"}, "/v1/regions", printRegionList),
-		newRegionChangeCommand("/v1/region/remove", &cobra.Command{
-			Use: "remove NAME", Short: "Remove a region that has no nodes", Example: "  sunkv region remove frankfurt",
-		}))
+		newRegionRemoveCommand())
 	return command
 }
 
-// newRegionChangeCommand makes command post its argument to path, and print the resulting regions.
-func newRegionChangeCommand(path string, command *cobra.Command) *cobra.Command {
+func newRegionAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "add NAME", Short: "Create a region, so that nodes can join it", Example: "  sunkv region add frankfurt",
+		Long: `Create a region. The cluster refuses a node until its --region exists, and then admits it without a restart.
+A name that differs from another region's only in case or spacing is refused.`,
+	}
 	admin, output := addAdminFlags(command), addOutputFlags(command)
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -38,7 +36,7 @@ func newRegionChangeCommand(path string, command *cobra.Command) *cobra.Command 
 			return err
 		}
 		var list adminapi.RegionList
-		if err := client.Post(command.Context(), path, adminapi.RegionChange{Name: arguments[0]}, &list); err != nil {
+		if err := client.Post(command.Context(), "/v1/region/add", adminapi.RegionChange{Name: arguments[0]}, &list); err != nil {
 			return err
 		}
 		return output.printResult(command, list, func(writer io.Writer) { printRegionList(writer, &list) })

@@ -34,6 +34,7 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 	}
 	allowSharedWatch := flags.Bool("allow-shared-watch", false, "let ioredis and node-redis use WATCH, which they lose at each reconnect")
 	boundedClocks := flags.Bool("bounded-clocks", false, "keep reads of hot keys from waiting for writes; a clock beyond chrony's error bound can then cause a stale read")
+	pauseBalancing := flags.Bool("pause-balancing", false, "move no slots for disk use, space or load")
 	return func() map[string]any {
 		patch := map[string]any{}
 		addIfChanged := func(flagName, fieldSuffix string, value any) {
@@ -45,6 +46,7 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 		addIfChanged("max-concurrent-changes", "", *maxChanges)
 		addIfChanged("allow-shared-watch", "", *allowSharedWatch)
 		addIfChanged("bounded-clocks", "", *boundedClocks)
+		addIfChanged("pause-balancing", "", *pauseBalancing)
 		for name, number := range numbers {
 			addIfChanged(name, "", *number)
 		}
@@ -87,6 +89,7 @@ func newSettingsCommand() *cobra.Command {
 				settings.Policy, settings.LinkMbitS, settings.RetainedShare, settings.MaxCopies, settings.RepairAfterSeconds, settings.RegionRepairAfterSeconds)
 			fmt.Fprintf(table, "second-holder-share\t%v\nmax-concurrent-changes\t%d\n", settings.SecondHolderShare, settings.MaxConcurrentChanges)
 			fmt.Fprintf(table, "allow-shared-watch\t%t\nbounded-clocks\t%t\n", settings.AllowSharedWatch, settings.BoundedClocks)
+			fmt.Fprintf(table, "pause-balancing\t%t\n", settings.PauseBalancing)
 			for _, region := range slices.Sorted(maps.Keys(settings.RegionalAddresses)) {
 				fmt.Fprintf(table, "regional-address\t%s=%s\n", region, settings.RegionalAddresses[region])
 			}

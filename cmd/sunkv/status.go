@@ -1,8 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -60,23 +64,41 @@ func printStatus(output io.Writer, summary *adminapi.Status) {
 func printRegions(output io.Writer, nodes []adminapi.NodeStatus) {
 	table := newTable(output)
 	defer table.Flush()
-	fmt.Fprintln(table, "REGION\tNODES UP\tLEADERS\tREPLICAS\tREPLICA DATA\tRETAINED DATA")
+	fmt.Fprintln(table, "REGION\tNODES UP\tLEADERS\tREPLICAS\tREPLICA DATA\tRETAINED DATA\tMOVING SLOTS\tZONES")
 	for len(nodes) > 0 {
 		region, nodeCount, answerCount := nodes[0].Region, 0, 0
 		var sum adminapi.Stats
+		regionNodes, movingCount := nodes, 0
 		for ; len(nodes) > 0 && nodes[0].Region == region; nodes = nodes[1:] {
 			nodeCount++
 			if report := nodes[0].Report; report != nil {
 				answerCount++
+				movingCount += report.Slots.OutgoingCount
 				sum.LeaderCount += report.Stats.LeaderCount
 				sum.ReplicaCount += report.Stats.ReplicaCount
 				sum.ReplicaBytes += report.Stats.ReplicaBytes
 				sum.RetainedBytes += report.Stats.RetainedBytes
 			}
 		}
-		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%d\t%s\t%s\n", region, answerCount, nodeCount,
-			sum.LeaderCount, sum.ReplicaCount, humanize.Bytes(sum.ReplicaBytes), humanize.Bytes(sum.RetainedBytes))
+		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%d\t%s\t%s\t%d\t%s\n", region, answerCount, nodeCount,
+			sum.LeaderCount, sum.ReplicaCount, humanize.Bytes(sum.ReplicaBytes), humanize.Bytes(sum.RetainedBytes), movingCount, describeZones(regionNodes[:nodeCount]))
 	}
+}
+
+// describeZones returns each zone of nodes, with the number of its nodes that have answered.
+func describeZones(nodes []adminapi.NodeStatus) string {
+	nodeCounts, answerCounts := make(map[string]int), make(map[string]int)
+	for _, node := range nodes {
+		if nodeCounts[node.Zone]++; node.Report != nil {
+			answerCounts[node.Zone]++
+		}
+	}
+	delete(nodeCounts, "")
+	var descriptions []string
+	for _, zone := range slices.Sorted(maps.Keys(nodeCounts)) {
+		descriptions = append(descriptions, fmt.Sprintf("%s %d/%d", zone, answerCounts[zone], nodeCounts[zone]))
+	}
+	return cmp.Or(strings.Join(descriptions, ", "), "-")
 }
 
 // printLinks prints one row per region pair, with the rates of both directions.

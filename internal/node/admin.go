@@ -46,7 +46,8 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.Handle("GET /v1/regions", e.listRegions)
 	server.Handle("POST /v1/region/add", e.newRegionHandler(b.services.Membership.AddRegion))
 	server.Handle("POST /v1/region/remove", e.newRegionHandler(b.services.Membership.RemoveRegion))
-	server.Handle("POST /v1/node/remove", e.removeNode)
+	server.Handle("POST /v1/node/remove", e.newRemovalHandler(b.services.Balancing.RemoveNodes))
+	server.Handle("POST /v1/node/cancel-removal", e.newRemovalHandler(b.services.Balancing.CancelRemoval))
 	server.Handle("POST /v1/node/accept-loss", e.acceptLoss)
 	server.Handle("GET /v1/upgrade", e.getUpgradeStatus)
 	server.Handle("POST /v1/upgrade/finalize", e.finalizeUpgrade)
@@ -190,12 +191,18 @@ func (e endpoints) initializeCluster(request *http.Request) (any, error) {
 	})
 }
 
-func (e endpoints) removeNode(request *http.Request) (any, error) {
-	var body adminapi.RemoveNode
-	if err := admin.DecodeJSON(request, &body); err != nil {
-		return nil, err
+// newRemovalHandler returns a handler that applies change to the nodes in the request's body.
+func (e endpoints) newRemovalHandler(change func(names []string, done func(error))) func(*http.Request) (any, error) {
+	return func(request *http.Request) (any, error) {
+		var body adminapi.RemoveNode
+		if err := admin.DecodeJSON(request, &body); err != nil {
+			return nil, err
+		}
+		if body.Name != "" {
+			body.Names = append(body.Names, body.Name)
+		}
+		return nil, e.changeMembership(request.Context(), func(done func(error)) { change(body.Names, done) })
 	}
-	return nil, e.changeMembership(request.Context(), func(done func(error)) { e.services.RemoveNode(body.Name, done) })
 }
 
 func (e endpoints) listRegions(*http.Request) (any, error) {

@@ -2,24 +2,22 @@ package topology
 
 import (
 	"cmp"
-	"encoding/binary"
+	"iter"
 	"slices"
 	"sort"
-
-	"github.com/cespare/xxhash/v2"
 )
 
-// A slot map assigns a region's hash slots to its nodes. Each node has a position, a small integer that is unique
-// in its region, and the map is a pure function of the positions and of their initial count. Each initial position
-// owns one range, which overlaps few ranges of a region of any size. A node that joins or leaves moves only its own
-// slots. Every node computes the map by itself, so changing this function changes the cluster's format.
+// A slot map assigns a region's hash slots to its nodes. Each node has a position, a small integer that is unique in its
+// region. A node's peers are the owners of its slots in other regions, so each range adds peers (journal/slot-map.md).
 
 const (
 	// MaxPositionCount limits the nodes of one region.
 	MaxPositionCount = 1024
-	// fanOut is the number of positions from which a new one takes its slots, and among which a vacant one's slots are
-	// divided. A larger value balances better, and gives each node more peers (journal/slot-map.md).
-	fanOut = 12
+	// NoPosition is the owner of a slot that has none.
+	NoPosition = -1
+	// An initial position has one range per positionsPerRange positions of its region, and at most maxInitialRangeCount.
+	// That many nodes of each other region are the sources of its repair (journal/repair-spread.md).
+	positionsPerRange, maxInitialRangeCount = 4, 4
 )
 
 // PositionRange assigns the slots First to Last, inclusive, to a position.
@@ -28,47 +26,116 @@ type PositionRange struct {
 	Position    int
 }
 
-func (r PositionRange) countSlots() int { return int(r.Last-r.First) + 1 }
+func (r PositionRange) countSlots() int { return int(r.Last) - int(r.First) + 1 }
 
-// SlotMap is a sorted list of ranges. It covers every slot, unless it is empty.
+// SlotMap is an immutable, sorted list of disjoint ranges.
 type SlotMap []PositionRange
 
-// Find returns the position that owns slot, or -1 if the map is empty.
-func (m SlotMap) Find(slot uint16) int {
-	if index := sort.Search(len(m), func(index int) bool { return m[index].Last >= slot }); index < len(m) {
-		return m[index].Position
-	}
-	return -1
-}
-
-// ComputeSlotMap returns the map of a region that began with initialCount positions, at least 1, and in which position p may
-// own slots if isEligible[p].
-func ComputeSlotMap(initialCount int, isEligible []bool) SlotMap {
-	isEligible = slices.Concat(isEligible, make([]bool, max(initialCount-len(isEligible), 0)))
-	var eligible []int
-	for position, ok := range isEligible {
-		if ok {
-			eligible = append(eligible, position)
-		}
-	}
-	if len(eligible) == 0 {
+// NewSlotMap sorts and merges ranges, whose memory it reuses. Of overlapping ranges, the one that starts first prevails.
+func NewSlotMap(ranges []PositionRange) SlotMap {
+	if len(ranges) == 0 {
 		return nil
 	}
-	var ranges SlotMap
-	for position, owned := range divideSlots(initialCount, len(isEligible)) {
-		if isEligible[position] {
-			ranges = append(ranges, owned.ranges...)
-			continue
-		}
-		for partsLeft := min(fanOut, len(isEligible)-1); partsLeft > 0; partsLeft-- {
-			recipient := (position + partsLeft) % len(isEligible)
-			if !isEligible[recipient] {
-				recipient = hashToPosition(position, partsLeft, eligible)
-			}
-			ranges = append(ranges, owned.take(owned.slotCount/partsLeft, recipient)...)
+	slices.SortStableFunc(ranges, func(a, b PositionRange) int { return cmp.Compare(a.First, b.First) })
+	merged := ranges[:1]
+	for _, next := range ranges[1:] {
+		last := &merged[len(merged)-1]
+		switch next.First = max(next.First, last.Last+1); {
+		case next.First > next.Last:
+		case next.First == last.Last+1 && next.Position == last.Position:
+			last.Last = next.Last
+		default:
+			merged = append(merged, next)
 		}
 	}
-	return sortAndMerge(ranges)
+	return merged
+}
+
+// All yields each slot that has an owner, with its position.
+func (m SlotMap) All() iter.Seq2[uint16, int] {
+	return func(yield func(uint16, int) bool) {
+		for _, r := range m {
+			for slot := r.First; slot <= r.Last; slot++ {
+				if !yield(slot, r.Position) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// search returns the index of the first range that ends at or after slot.
+func (m SlotMap) search(slot uint16) int {
+	return sort.Search(len(m), func(index int) bool { return m[index].Last >= slot })
+}
+
+// Find returns the position that owns slot, or NoPosition.
+func (m SlotMap) Find(slot uint16) int {
+	position, _ := m.findRun(slot)
+	return position
+}
+
+// findRun returns the result of Find for slot, and the last slot of that range or gap.
+func (m SlotMap) findRun(slot uint16) (position int, last uint16) {
+	index := m.search(slot)
+	switch {
+	case index == len(m):
+		return NoPosition, SlotCount - 1
+	case m[index].First > slot:
+		return NoPosition, m[index].First - 1
+	}
+	return m[index].Position, m[index].Last
+}
+
+// Combine returns the map in which each slot has the position that choose selects from its positions in m and in other. Any of
+// the three can be NoPosition.
+func (m SlotMap) Combine(other SlotMap, choose func(position, otherPosition int) int) SlotMap {
+	var ranges []PositionRange
+	for first := uint16(0); first < SlotCount; {
+		position, last := m.findRun(first)
+		otherPosition, otherLast := other.findRun(first)
+		if chosen := choose(position, otherPosition); chosen != NoPosition {
+			ranges = append(ranges, PositionRange{First: first, Last: min(last, otherLast), Position: chosen})
+		}
+		first = min(last, otherLast) + 1
+	}
+	return NewSlotMap(ranges)
+}
+
+// Overlay returns m with the slots of other reassigned to their positions there.
+func (m SlotMap) Overlay(other SlotMap) SlotMap {
+	if len(other) == 0 {
+		return m
+	}
+	return m.Combine(other, func(position, otherPosition int) int {
+		if otherPosition == NoPosition {
+			return position
+		}
+		return otherPosition
+	})
+}
+
+// Filter returns the ranges of the positions that isIncluded accepts.
+func (m SlotMap) Filter(isIncluded func(position int) bool) SlotMap {
+	return slices.DeleteFunc(slices.Clone(m), func(r PositionRange) bool { return !isIncluded(r.Position) })
+}
+
+// CountSlots returns the number of slots of each position that has any.
+func (m SlotMap) CountSlots() map[int]int {
+	slotCounts := make(map[int]int)
+	for _, r := range m {
+		slotCounts[r.Position] += r.countSlots()
+	}
+	return slotCounts
+}
+
+// splitShares returns the share of each position up to the highest one in m.
+func (m SlotMap) splitShares() (shares []share) {
+	for _, r := range m {
+		shares = append(shares, make([]share, max(r.Position+1-len(shares), 0))...)
+		shares[r.Position] = share{ranges: append(shares[r.Position].ranges, r), slotCount: shares[r.Position].slotCount + r.countSlots()}
+	}
+	return shares
 }
 
 // share is the slots of one position.
@@ -105,51 +172,20 @@ func computeFirstSlot(index, rangeCount int) int {
 	return (index*SlotCount + rangeCount - 1) / rangeCount
 }
 
-// divideSlots starts from initialCount equal ranges. Each further position levels its share with the fanOut largest ones.
-func divideSlots(initialCount, positionCount int) []*share {
-	shares := make([]*share, initialCount)
-	for position := range shares {
-		first, end := computeFirstSlot(position, initialCount), computeFirstSlot(position+1, initialCount)
-		shares[position] = &share{ranges: []PositionRange{{First: uint16(first), Last: uint16(end - 1), Position: position}}, slotCount: end - first}
-	}
-	largestFirst := slices.Clone(shares)
-	for position := initialCount; position < positionCount; position++ {
-		slices.SortStableFunc(largestFirst, func(a, b *share) int { return cmp.Compare(b.slotCount, a.slotCount) })
-		sources := largestFirst[:min(fanOut, position)]
-		total := 0
-		for _, source := range sources {
-			total += source.slotCount
-		}
-		added, level := &share{}, (total+len(sources)/2)/(len(sources)+1)
-		for _, source := range sources {
-			count := max(source.slotCount-level, 0)
-			added.ranges = append(added.ranges, source.take(count, position)...)
-			added.slotCount += count
-		}
-		shares, largestFirst = append(shares, added), append(largestFirst, added)
-	}
-	return shares
+// ChooseInitialRangeCount returns the number of ranges of each position in a region that begins with positionCount.
+func ChooseInitialRangeCount(positionCount int) int {
+	return min(max(positionCount/positionsPerRange, 1), maxInitialRangeCount)
 }
 
-// hashToPosition picks one of eligible by rendezvous hashing, so that the choice changes only if that position leaves.
-func hashToPosition(vacant, part int, eligible []int) int {
-	score := func(position int) uint64 {
-		var key [8]byte
-		binary.LittleEndian.PutUint64(key[:], uint64(vacant)<<32|uint64(part)<<16|uint64(position))
-		return xxhash.Sum64(key[:])
-	}
-	return slices.MaxFunc(eligible, func(a, b int) int { return cmp.Compare(score(a), score(b)) })
-}
-
-func sortAndMerge(ranges SlotMap) SlotMap {
-	slices.SortFunc(ranges, func(a, b PositionRange) int { return cmp.Compare(a.First, b.First) })
-	merged := ranges[:1]
-	for _, next := range ranges[1:] {
-		if last := &merged[len(merged)-1]; last.Position == next.Position {
-			last.Last = next.Last
-		} else {
-			merged = append(merged, next)
+// NewInitialSlotMap gives each of positionCount positions rangeCount equal ranges. In the map of another regionIndex, those
+// ranges belong to different positions, of which one is the same position.
+func NewInitialSlotMap(positionCount, rangeCount, regionIndex int) SlotMap {
+	ranges := make([]PositionRange, positionCount*rangeCount)
+	for index := range ranges {
+		ranges[index] = PositionRange{
+			First: uint16(computeFirstSlot(index, len(ranges))), Last: uint16(computeFirstSlot(index+1, len(ranges)) - 1),
+			Position: (index/rangeCount + index%rangeCount*regionIndex) % positionCount,
 		}
 	}
-	return merged
+	return NewSlotMap(ranges)
 }

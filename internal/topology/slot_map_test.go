@@ -1,14 +1,16 @@
 package topology
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 )
 
-func computeFull(initialCount, positionCount int) SlotMap {
-	return ComputeSlotMap(initialCount, slices.Repeat([]bool{true}, positionCount))
+func newInitialMap(positionCount, regionIndex int) SlotMap {
+	return NewInitialSlotMap(positionCount, ChooseInitialRangeCount(positionCount), regionIndex)
 }
 
 // listOwners also checks that the ranges cover every slot once.
@@ -32,10 +34,30 @@ func TestAddedPositionTakesOnlyItsShare(t *testing.T) {
 	}
 }
 
+func TestDoubledRegionsKeepFewPeersAndSpreadThem(t *testing.T) {
+	const initialCount, count = 40, 80
+	var added []int
+	for position := initialCount; position < count; position++ {
+		added = append(added, position)
+	}
+	first := newInitialMap(initialCount, 0).AddPositions(added, []SlotMap{newInitialMap(initialCount, 1)})
+	second, sharedCounts := newInitialMap(initialCount, 1).AddPositions(added, []SlotMap{first}), make(map[[2]int]int)
+	for slot, position := range second.All() {
+		sharedCounts[[2]int{position, first.Find(slot)}]++
+	}
+	for pair, sharedCount := range sharedCounts {
+		if pair[0] >= initialCount && sharedCount > SlotCount/count/2 || len(sharedCounts) > 6*count {
+			t.Fatalf("there are %d pairs, and the positions %v share %d slots", len(sharedCounts), pair, sharedCount)
+		}
+	}
+}
+
 func checkGrowth(t *testing.T, initialCount int) {
-	previous := listOwners(t, computeFull(initialCount, initialCount))
+	m := newInitialMap(initialCount, 1)
+	previous := listOwners(t, m)
 	for count := initialCount + 1; count <= 200; count++ {
-		owners, slotCounts := listOwners(t, computeFull(initialCount, count)), make([]int, count)
+		m = m.AddPositions([]int{count - 1}, []SlotMap{newInitialMap(initialCount, 0), nil})
+		owners, slotCounts := listOwners(t, m), make([]int, count)
 		for slot, owner := range owners {
 			if slotCounts[owner]++; owner != previous[slot] && owner != count-1 {
 				t.Fatalf("adding position %d moved slot %d from %d to %d", count-1, slot, previous[slot], owner)
@@ -46,44 +68,71 @@ func checkGrowth(t *testing.T, initialCount int) {
 		}
 		previous = owners
 	}
-	listOwners(t, computeFull(initialCount, MaxPositionCount))
 }
 
-func TestIneligiblePositionGivesUpOnlyItsSlots(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		isEligible := rapid.SliceOfN(rapid.Bool(), 2, 60).Draw(t, "isEligible")
-		leaving := rapid.IntRange(0, len(isEligible)-1).Draw(t, "leaving")
-		initialCount := rapid.IntRange(1, 70).Draw(t, "initialCount")
-		isEligible[leaving] = true
-		before := listOwners(t, ComputeSlotMap(initialCount, isEligible))
-		if isEligible[leaving] = false; !slices.Contains(isEligible, true) {
-			if m := ComputeSlotMap(initialCount, isEligible); m.Find(0) != -1 {
-				t.Fatalf("a region without eligible positions has the map %v", m)
+func TestInitialPositionsHaveEqualSharesAndFourPeersPerRegion(t *testing.T) {
+	for _, count := range []int{16, 167, MaxPositionCount} {
+		for regionIndex := 1; regionIndex < 6; regionIndex++ {
+			m, pairs := newInitialMap(count, regionIndex), make(map[[2]int]bool)
+			for slot, owner := range listOwners(t, newInitialMap(count, 0)) {
+				pairs[[2]int{owner, m.Find(uint16(slot))}] = true
 			}
-			return
-		}
-		for slot, owner := range listOwners(t, ComputeSlotMap(initialCount, isEligible)) {
-			if !isEligible[owner] || owner != before[slot] && before[slot] != leaving {
-				t.Fatalf("slot %d went from %d to %d", slot, before[slot], owner)
-			}
-		}
-	})
-}
-
-func TestInitialPositionsOwnEqualRanges(t *testing.T) {
-	for _, count := range []int{1, 7, 160, MaxPositionCount} {
-		for slot, owner := range listOwners(t, computeFull(count, count)) {
-			if expected := FindEqualRange(uint16(slot), count); owner != expected {
-				t.Fatalf("slot %d belongs to position %d of %d, expected %d", slot, owner, count, expected)
+			slotCounts := slices.Collect(maps.Values(m.CountSlots()))
+			if len(pairs) != maxInitialRangeCount*count || slices.Max(slotCounts)-slices.Min(slotCounts) > maxInitialRangeCount {
+				t.Errorf("%d positions of region %d are in %d pairs, and own %d to %d slots", count, regionIndex, len(pairs), slices.Min(slotCounts), slices.Max(slotCounts))
 			}
 		}
 	}
 }
 
-// Every node computes the map by itself, so versions of the program must agree on it.
-func TestMapIsStable(t *testing.T) {
-	expected := SlotMap{{0, 0xfff, 0}, {0x1000, 0x1aaa, 3}, {0x1aab, 0x2555, 0}, {0x2556, 0x2aaa, 3}, {0x2aab, 0x2fff, 0}, {0x3000, 0x3fff, 3}}
-	if m := ComputeSlotMap(1, []bool{true, false, false, true}); !slices.Equal(m, expected) {
-		t.Errorf("the map is %#v", m)
+func TestHeirsTakeOnlyIneligibleSlotsAndAreInAnotherZone(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		holders := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) SlotHolder {
+			state := rapid.IntRange(0, 3).Draw(t, "state")
+			return SlotHolder{IsMember: state > 0, IsEligible: state > 1, Zone: rapid.SampledFrom([]string{"", "a", "b", "c"}).Draw(t, "zone")}
+		}), 1, 60).Draw(t, "holders")
+		before := newInitialMap(rapid.IntRange(1, 70).Draw(t, "initialCount"), 1)
+		after := before.ReplaceIneligible(holders)
+		if !slices.ContainsFunc(holders, func(holder SlotHolder) bool { return holder.IsEligible }) {
+			if after != nil {
+				t.Fatalf("a region without eligible positions has the map %v", after)
+			}
+			return
+		}
+		holders = append(holders, make([]SlotHolder, 70)...)
+		listOwners(t, after)
+		before.Combine(after, func(owner, heir int) int {
+			zone := holders[owner].Zone
+			hasOtherZone := slices.ContainsFunc(holders, func(holder SlotHolder) bool { return holder.IsEligible && holder.Zone != zone })
+			if !holders[heir].IsEligible || heir != owner && (holders[owner].IsEligible || zone != "" && holders[heir].Zone == zone && hasOtherZone) {
+				t.Fatalf("slots went from position %d to %d", owner, heir)
+			}
+			return heir
+		})
+	})
+}
+
+func TestFailedPositionsLoadTheOthersEvenly(t *testing.T) {
+	const count = 167
+	for _, test := range []struct{ zoneCount, adjacentCount int }{{0, 1}, {0, 10}, {0, 20}, {0, 83}, {0, 150}, {2, 0}, {3, 0}, {16, 0}} {
+		holders := make([]SlotHolder, count)
+		for position := range holders {
+			holders[position] = SlotHolder{IsMember: true, IsEligible: position >= test.adjacentCount}
+			if test.zoneCount > 0 {
+				holders[position].Zone, holders[position].IsEligible = fmt.Sprint(position%test.zoneCount), position%test.zoneCount > 0
+			}
+		}
+		slotCounts := newInitialMap(count, 1).ReplaceIneligible(holders).CountSlots()
+		largest, even := float64(slices.Max(slices.Collect(maps.Values(slotCounts))))*count/SlotCount, count/float64(len(slotCounts))
+		if t.Logf("%+v: the largest share is %.2f times the normal one, and an even one %.2f", test, largest, even); largest > 1.1*even {
+			t.Error("expected at most 10% more")
+		}
+	}
+}
+
+func TestOverlayKeepsGapsAndPrefersTheFirstOfOverlappingRanges(t *testing.T) {
+	m := SlotMap{{0, 9, 1}, {20, 29, 1}}.Overlay(NewSlotMap([]PositionRange{{8, 14, 3}, {5, 11, 2}, {6, 7, 4}, {19, 19, 1}}))
+	if expected := (SlotMap{{0, 4, 1}, {5, 11, 2}, {12, 14, 3}, {19, 29, 1}}); !slices.Equal(m, expected) || m.Find(15) != NoPosition || m.Find(30) != NoPosition {
+		t.Errorf("the map is %v, expected %v", m, expected)
 	}
 }

@@ -7,16 +7,10 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
 const (
-	// drainCheckInterval is the time between two scans of the replicas. It is also how long a node waits after it gave
-	// up slots, for replicas that were being created on it under the earlier map.
-	drainCheckInterval = 5 * time.Second
-	// releaseCheckInterval replaces it once a draining node holds only copies and archives.
-	releaseCheckInterval = time.Second
 	// refreshInterval is how often the leader of the cluster shard reads the State. That finds a version whose writer
 	// failed before it could gossip.
 	refreshInterval = 2 * time.Second
@@ -101,34 +95,6 @@ func (s *Service) finishMaintenance(err error) {
 	if s.maintenance.isWaiting = false; err != nil {
 		s.config.Logger.Warn("cannot update the cluster state", "error", err)
 	}
-}
-
-func (s *Service) isDrainCheckDue() bool {
-	status, now := s.self.Status, s.config.Loop.Now()
-	return (status == clusterstate.Status_STATUS_DRAINING || status != clusterstate.Status_STATUS_LOST && len(s.self.EarlierSlots) > 0) &&
-		now >= s.maintenance.nextDrainCheck && now.Sub(s.selfChanged) >= drainCheckInterval
-}
-
-// startDrainCheck edits this node's own entry if all replicas that must leave it have left.
-func (s *Service) startDrainCheck() {
-	m, self := &s.maintenance, s.self
-	m.isWaiting, m.nextDrainCheck = true, s.config.Loop.Now().Add(drainCheckInterval)
-	isDraining, isDrained := self.Status == clusterstate.Status_STATUS_DRAINING, true
-	s.host.ScanReplicas(func(config *shard.Config) bool {
-		_, isInService := s.host.Status(config.ShardID())
-		isDrained = !isInService || !isDraining && !self.HasEarlierSlot(topology.ComputeSlot(string(config.Name)))
-		return isDrained
-	}, func() {
-		if m.isWaiting = false; !isDrained || s.self.GetVersion() != self.Version {
-			return
-		}
-		if isDraining && s.config.ReleaseCopies() > 0 {
-			m.nextDrainCheck = s.config.Loop.Now().Add(releaseCheckInterval)
-			return
-		}
-		m.isWaiting = true
-		s.SubmitEdit(s.layout.State.NewEdit(self.NodeID(), &clusterstate.Edit_IsDrained{IsDrained: true}), s.finishMaintenance)
-	})
 }
 
 // reachesMostRegions reports whether this node and its responsive counterparts span a majority of the regions.

@@ -107,7 +107,7 @@ func New(config Config) (*Service, error) {
 	if err := storage.LoadMessage(config.Engine, stateKey, state); err != nil {
 		return nil, err
 	}
-	loaded, err := clusterstate.NewLayout(state, nil)
+	loaded, err := clusterstate.NewLayout(state)
 	if err != nil {
 		return nil, err
 	}
@@ -218,7 +218,7 @@ func (s *Service) mergeState(update *clusterstate.State) {
 	if merged == nil {
 		return
 	}
-	next, err := clusterstate.NewLayout(merged, s.layout)
+	next, err := clusterstate.NewLayout(merged)
 	if err != nil {
 		s.config.Logger.Error("ignoring a cluster state", "error", err)
 		return

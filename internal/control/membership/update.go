@@ -53,12 +53,6 @@ func (s *Service) UpdateSettings(patch []byte, done func(topology.Settings, erro
 	s.submitUpdate(func(e *clusterstate.Editor) error { return e.PatchSettings(patch) }, func(err error) { done(s.layout.Settings, err) })
 }
 
-// RemoveNode makes the node with this name Draining. It leaves Nodes once it holds no replica, unless it is declared
-// Lost first, which cancels the removal. A node that is already Lost leaves at once.
-func (s *Service) RemoveNode(name string, done func(error)) {
-	s.submitUpdate(func(e *clusterstate.Editor) error { return e.RemoveNode(name) }, done)
-}
-
 func (s *Service) submitUpdate(edit func(*clusterstate.Editor) error, done func(error)) {
 	switch u := &s.updates; {
 	case s.self == nil:

@@ -111,9 +111,10 @@ func TestSilentNodeIsSubstitutedThenLostThenRestored(t *testing.T) {
 	}
 	c.Boot(node)
 	c.waitForHealth(node.Self.ID, topology.Live, 5*time.Second)
-	if !slices.Equal(listOwners(clusterView, "e"), before) || !isServing(c.Node("e0"), node) {
+	if !slices.Equal(listOwners(clusterView, "e"), before) {
 		t.Fatal("the node did not get its slots back")
 	}
+	c.WaitUntil("its heirs have released them", 7*time.Second, func() bool { return isServing(c.Node("e0"), node) })
 }
 
 func TestRegionIsLostOnlyAfterRegionRepairTime(t *testing.T) {

@@ -8,7 +8,7 @@ func (s *Services) BuildReport() adminapi.NodeReport {
 	blocked, blockedCopies := s.Placement.SummarizeBlocked()
 	return adminapi.NodeReport{
 		Versions: s.config.Versions.Info(), Incompatibility: s.describeIncompatibility(), BoundedClock: s.DescribeBoundedClock(),
-		NotReadyReason: s.UnreadyCause(), Stats: s.Stats(false), Lifecycle: s.Lifecycle.BuildReport(),
+		NotReadyReason: s.UnreadyCause(), Stats: s.Stats(false), Lifecycle: s.Lifecycle.BuildReport(), Slots: s.Balancing.DescribeSlots(),
 		Staging: adminapi.Backlog{
 			ShardCount: backlog.ShardCount + blockedCopies.Count, RemainingBytes: backlog.RemainingBytes + blockedCopies.Bytes,
 			BlockedShardCount: blockedCopies.Count, LateShardCount: backlog.LateShardCount, FirstLateSeconds: backlog.FirstLateSeconds,

@@ -96,7 +96,7 @@ func (c *testCluster) writeAll(timeout time.Duration, shardCount int, findRegion
 }
 
 func TestLoadPerNodeInRegionsOfUnequalSize(t *testing.T) {
-	const contactLimit, peerLimit = 56, 24
+	const contactLimit, peerLimit = 56, 40
 	c := newTestCluster(t, 1)
 	c.hasPlanner, c.catalogShardCount = true, 0
 	counter := startTrafficCounter(c)

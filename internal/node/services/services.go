@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/balancing"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/control/membership"
@@ -109,6 +110,7 @@ type Services struct {
 	Lifecycle  *lifecycle.Service
 	Checksum   *checksum.Service
 	PubSub     *pubsub.Service
+	Balancing  *balancing.Service
 	// RestartGate reports when the next node of a rolling restart may stop.
 	RestartGate *readiness.Gate
 	DiskSpace   diskspace.Ledger
@@ -140,6 +142,7 @@ func New(config Config) (*Services, error) {
 	}
 	s.createRouter()
 	s.createPlacement()
+	s.createBalancing()
 	if err := s.createLifecycle(); err != nil {
 		return nil, err
 	}
@@ -325,9 +328,6 @@ func (s *Services) Init(settingsPatch []byte, done func(error)) {
 func (s *Services) UpdateSettings(patch []byte, done func(topology.Settings, error)) {
 	s.Membership.UpdateSettings(patch, done)
 }
-
-// RemoveNode is membership.Service.RemoveNode.
-func (s *Services) RemoveNode(name string, done func(error)) { s.Membership.RemoveNode(name, done) }
 
 // IsReady reports whether the node has finished starting and can serve clients. It is safe for concurrent use.
 func (s *Services) IsReady() bool { return s.UnreadyCause() == "" }

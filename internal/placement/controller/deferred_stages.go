@@ -19,7 +19,7 @@ func (s *Service) resumeStage(id shard.ID) {
 		return
 	}
 	delete(s.deferredStages, id)
-	if _, isReady := s.startStaging(deferred.leader, deferred.request); isReady {
+	if _, progress := s.startStaging(deferred.leader, deferred.request); progress.IsReady {
 		s.readyNotices.Add(deferred.leader, stageOutcome{id: id})
 	}
 }

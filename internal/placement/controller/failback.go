@@ -40,6 +40,7 @@ func (s *Service) computePlan(current *reconcileState) {
 	s.avoidBrokenPaths(current)
 	s.applyHoldDown(current)
 	s.avoidUnviableSuccessor(current)
+	s.keepLeaseDuringMove(current)
 }
 
 // avoidUnviableSuccessor hands off through the third voter if the link to the planned one is slow, since writes would miss

@@ -167,7 +167,7 @@ func TestPinOverridesTheHoldDownOfAFlappingNode(t *testing.T) {
 }
 
 func TestSecondHolderServesThroughItsOwnersFailure(t *testing.T) {
-	f := startFixture(t, virtualcluster.Options{Seed: 26, NodesPerRegion: 2, Settings: `{"second_holder_share": 0.3}`})
+	f := startFixture(t, virtualcluster.Options{Seed: 26, NodesPerRegion: 2, Settings: `{"second_holder_share": 0.3, "pause_balancing": true}`})
 	owner, substitute := f.findOwner("tokyo"), f.findSubstitute("tokyo")
 	f.fillShard(1 << 20)
 	for index, idleCount := 0, 0; idleCount < 12; index++ {

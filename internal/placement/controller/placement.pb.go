@@ -530,8 +530,10 @@ type ReadyBatch struct {
 	ShardIds []uint64               `protobuf:"fixed64,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
 	// The shards whose standby copies or learners the sender has no capacity for.
 	RefusedShardIds []uint64 `protobuf:"fixed64,2,rep,packed,name=refused_shard_ids,json=refusedShardIds,proto3" json:"refused_shard_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The requested shards whose copies do not fit on the sender's disk.
+	OversizedShardIds []uint64 `protobuf:"fixed64,3,rep,packed,name=oversized_shard_ids,json=oversizedShardIds,proto3" json:"oversized_shard_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadyBatch) Reset() {
@@ -574,6 +576,13 @@ func (x *ReadyBatch) GetShardIds() []uint64 {
 func (x *ReadyBatch) GetRefusedShardIds() []uint64 {
 	if x != nil {
 		return x.RefusedShardIds
+	}
+	return nil
+}
+
+func (x *ReadyBatch) GetOversizedShardIds() []uint64 {
+	if x != nil {
+		return x.OversizedShardIds
 	}
 	return nil
 }
@@ -871,11 +880,12 @@ const file_internal_placement_controller_placement_proto_rawDesc = "" +
 	"\n" +
 	"is_standby\x18\t \x01(\bR\tisStandby\x12\x1b\n" +
 	"\tis_pinned\x18\n" +
-	" \x01(\bR\bisPinned\"U\n" +
+	" \x01(\bR\bisPinned\"\x85\x01\n" +
 	"\n" +
 	"ReadyBatch\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\x06R\bshardIds\x12*\n" +
-	"\x11refused_shard_ids\x18\x02 \x03(\x06R\x0frefusedShardIds\"\xb3\x01\n" +
+	"\x11refused_shard_ids\x18\x02 \x03(\x06R\x0frefusedShardIds\x12.\n" +
+	"\x13oversized_shard_ids\x18\x03 \x03(\x06R\x11oversizedShardIds\"\xb3\x01\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x127\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1f.sunkv.placement.Command.ActionR\x06action\x12&\n" +

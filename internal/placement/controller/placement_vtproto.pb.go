@@ -226,6 +226,11 @@ func (m *ReadyBatch) CloneVT() *ReadyBatch {
 		copy(tmpContainer, rhs)
 		r.RefusedShardIds = tmpContainer
 	}
+	if rhs := m.OversizedShardIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OversizedShardIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -820,6 +825,15 @@ func (m *ReadyBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OversizedShardIds) > 0 {
+		for iNdEx := len(m.OversizedShardIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OversizedShardIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OversizedShardIds)*8))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.RefusedShardIds) > 0 {
 		for iNdEx := len(m.RefusedShardIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1168,6 +1182,9 @@ func (m *ReadyBatch) SizeVT() (n int) {
 	}
 	if len(m.RefusedShardIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedShardIds)*8)) + len(m.RefusedShardIds)*8
+	}
+	if len(m.OversizedShardIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OversizedShardIds)*8)) + len(m.OversizedShardIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2649,6 +2666,58 @@ func (m *ReadyBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedShardIds", wireType)
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OversizedShardIds = append(m.OversizedShardIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OversizedShardIds) == 0 {
+					m.OversizedShardIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OversizedShardIds = append(m.OversizedShardIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OversizedShardIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

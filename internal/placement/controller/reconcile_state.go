@@ -156,7 +156,7 @@ func (s *Service) describeRegions(current *reconcileState) {
 		if voter := members.voter.Node(); voter != 0 {
 			// A leader cannot replace itself.
 			isLeaving := voter == s.self.ID && members.isLeaving(config)
-			isAvailable = regionHealth == topology.Live && s.readHealth(voter) == topology.Live && !isLeaving
+			isAvailable = regionHealth == topology.Live && s.canServe(voter, members) && !isLeaving
 		}
 		if isAvailable {
 			input.Available = input.Available.With(region)

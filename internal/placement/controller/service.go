@@ -88,6 +88,7 @@ type ledShard struct {
 	// purgedRegions lists the forbidden regions that were told to delete their copy.
 	purgedRegions []string
 	ranks         shardRanks
+	fullTarget    fullTarget
 
 	// lastStep is the last step that the Host accepted, and repeatCount how often it was started again in a row.
 	lastStep    step

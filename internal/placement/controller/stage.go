@@ -189,8 +189,10 @@ func (s *Service) serveStageRequests(from topology.NodeID, payload []byte) []byt
 	for _, request := range batch.Requests {
 		switch id := shard.ID(request.ShardId); request.Action {
 		case StageAction_STAGE_ACTION_STAGE:
-			if id, isReady := s.startStaging(from, request); isReady {
+			if id, progress := s.startStaging(from, request); progress.IsReady {
 				ready.ShardIds = append(ready.ShardIds, uint64(id))
+			} else if progress.IsOversized {
+				ready.OversizedShardIds = append(ready.OversizedShardIds, uint64(id))
 			}
 		case StageAction_STAGE_ACTION_CANCEL:
 			if s.deferredStages[id].leader == from {
@@ -207,10 +209,10 @@ func (s *Service) serveStageRequests(from topology.NodeID, payload []byte) []byt
 	return peer.Marshal(ready)
 }
 
-func (s *Service) startStaging(leader topology.NodeID, request *StageBatch_Request) (id shard.ID, isReady bool) {
+func (s *Service) startStaging(leader topology.NodeID, request *StageBatch_Request) (shard.ID, staging.Progress) {
 	config, now := &shard.Config{}, s.config.Loop.Now()
 	if config.UnmarshalVT(request.Config) != nil {
-		return 0, false
+		return 0, staging.Progress{}
 	}
 	s.recordCopyValue(config.ShardID(), float64(request.ExpectedReads))
 	progress, err := s.config.Stager.Stage(staging.Request{
@@ -224,12 +226,12 @@ func (s *Service) startStaging(leader topology.NodeID, request *StageBatch_Reque
 	}
 	if err != nil {
 		// A replica that has not heard of its removal yet becomes a retained copy when its successor is added.
-		return config.ShardID(), errors.Is(err, staging.ErrHasReplica)
+		return config.ShardID(), staging.Progress{IsReady: errors.Is(err, staging.ErrHasReplica)}
 	}
 	if !progress.IsReady {
 		s.stageRequesters[config.ShardID()] = stageRequester{node: leader, expiresAt: now.Add(staging.RequestLifetime)}
 	}
-	return config.ShardID(), progress.IsReady
+	return config.ShardID(), progress
 }
 
 func (s *Service) announceOutcome(outcome stageOutcome) {
@@ -289,6 +291,11 @@ func (s *Service) serveReadyNotices(from topology.NodeID, payload []byte) []byte
 			led.findStage(from).readyAt = s.config.Loop.Now()
 			led.state.addCopyRegion(sender.Region)
 			s.schedule.Add(led.id, 0)
+		}
+	}
+	for _, id := range batch.OversizedShardIds {
+		if led := s.shards[shard.ID(id)]; led != nil && led.findStage(from) != nil && led.findStage(from).outgoing != 0 {
+			s.recordFullTarget(led, from)
 		}
 	}
 	for _, id := range batch.RefusedShardIds {

@@ -15,7 +15,9 @@ import (
 const (
 	// OptionalCopyFactor is for copies that only speed depends on.
 	OptionalCopyFactor = 1.25
-	// GrowthFactor is for clients' writes that add data, and for required copies.
+	// RepairFactor is for the copies of new voters, which would otherwise stop the growth of all shards on their node.
+	RepairFactor = 1.125
+	// GrowthFactor is for clients' writes that add data, and for other required copies.
 	GrowthFactor = 1.0
 	// CatchUpFactor is for the catch-up of a voter, or of a learner with records, which gets deletions in no other way.
 	CatchUpFactor = 0.5
@@ -89,10 +91,10 @@ func (l *Ledger) ComputeHeadroom(reserveFactor float64) int64 {
 	return l.usage.AvailableBytes - keptBytes - l.chargedBytes[0] - l.chargedBytes[1]
 }
 
-// ComputeCopyHeadroom is ComputeHeadroom for the rest of a copy. Above GrowthFactor, it also leaves the space of all Reservations.
+// ComputeCopyHeadroom is ComputeHeadroom for the rest of a copy. Above RepairFactor, it also leaves the space of all Reservations.
 // A required copy does not, because the entries behind a Reservation may be waiting for it. l may be nil.
 func (l *Ledger) ComputeCopyHeadroom(reserveFactor float64) int64 {
-	if l == nil || reserveFactor <= GrowthFactor {
+	if l == nil || reserveFactor <= RepairFactor {
 		return l.ComputeHeadroom(reserveFactor)
 	}
 	return l.ComputeHeadroom(reserveFactor) - StoredCopyCount*int64(l.totalBytes)

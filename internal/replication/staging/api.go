@@ -67,6 +67,8 @@ type Progress struct {
 	EstimatedWait time.Duration
 	// IsLate reports that the copy is expected to miss its deadline.
 	IsLate bool
+	// IsOversized reports that the rest of the copy does not fit on the disk.
+	IsOversized bool
 }
 
 // Copy describes a retained, staged or partly staged copy on this node.

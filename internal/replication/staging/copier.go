@@ -135,7 +135,7 @@ func (s *Service) IsInstalling(id shard.ID) bool {
 func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 	id := state.Config.ShardID()
 	t := s.ensureTransfer(id)
-	t.isRetaining = true
+	t.isRetaining, t.isVacated = true, s.hasSlotMoved(state.Config)
 	if t.catchUp != nil && t.catchUp.IsInitialized {
 		s.CancelCatchUp(id)
 	}

@@ -126,10 +126,17 @@ func (s *Service) canWriteLocalCopy(t *transfer) bool {
 	return disk.ComputeHeadroom(diskspace.MergeFactor) >= 0 || t.openArchive == nil && spoolBytes > 0 && diskspace.StoredCopyCount*spoolBytes <= disk.ComputeQuorumHeadroom()
 }
 
+// isRepairCopy reports whether t is staged to replace a voter of a user shard.
+func (t *transfer) isRepairCopy() bool {
+	return t.catchUp == nil && t.isExemptFromQuota() && !t.request.IsPinned && !isSystemShard(t.request.Config.Name)
+}
+
 func (s *Service) findReserveFactor(t *transfer) float64 {
 	switch {
 	case t.catchUp != nil && (t.catchUp.IsInitialized || t.catchUp.isVoter):
 		return diskspace.CatchUpFactor
+	case t.isRepairCopy():
+		return diskspace.RepairFactor
 	case t.catchUp != nil || t.isExemptFromQuota():
 		return diskspace.GrowthFactor
 	}

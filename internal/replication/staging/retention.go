@@ -1,9 +1,11 @@
 package staging
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // evictionGrace is how long a copy whose request was withdrawn is evicted only for disk space or for the quota. Every
@@ -69,12 +71,21 @@ func (s *Service) describeCopy(t *transfer) Copy {
 	}
 }
 
+// hasSlotMoved reports whether this node has given the shard's slot to another member, so that no plan will use its copy.
+func (s *Service) hasSlotMoved(config *shard.Config) bool {
+	clusterView, slot := s.config.Topology, topology.ComputeSlot(string(config.Name))
+	self := clusterView.Self()
+	return slices.ContainsFunc(config.Members, func(member *shard.Member) bool {
+		return member.Region == self.Region && member.Node() != self.ID && member.Node() == clusterView.SlotOwner(self.Region, slot)
+	}) && clusterView.Health(self.ID) == topology.Live && slices.Contains(clusterView.EarlierOwners(self.Region, slot), self.ID)
+}
+
 func (s *Service) mayBeDamaged(t *transfer) bool {
 	return t.copy.cursor != nil && s.IsDamaged(t.id) || t.isSuperseded()
 }
 
 // expireTransfers drops requests that were not repeated, spools that no catch-up resumed after a restart, and copies
-// that are excluded, damaged or older than any tombstone.
+// that are excluded, vacated, damaged or older than any tombstone.
 func (s *Service) expireTransfers(done func()) {
 	now := s.config.Loop.Now()
 	oldestTime := s.config.Liveness.ClusterTime().Add(-2 * s.config.TombstoneLifetime).UnixMilli()
@@ -85,6 +96,8 @@ func (s *Service) expireTransfers(done func()) {
 		case t.isRequested() || t.isInstalling:
 		case t.copy.cursor != nil && (t.isExcluded || t.copy.cursor.IsExcluded):
 			s.ExcludeCopy(t.id)
+		case t.isVacated && t.copy.cursor != nil && s.mayEvict(t):
+			s.DeleteCopy(t.id)
 		case s.mayBeDamaged(t) && s.mayEvict(t):
 			s.config.Logger.Info("deleting a copy that is damaged or precedes a repair", "shard", string(t.copy.cursor.Name))
 			s.DeleteCopy(t.id)

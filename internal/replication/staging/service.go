@@ -201,7 +201,7 @@ func (s *Service) Progress(id shard.ID) (Progress, bool) {
 	progress := Progress{IsReady: t.request.isReady, CopiedBytes: t.request.copiedBytes}
 	if !progress.IsReady {
 		now := s.config.Loop.Now()
-		progress.RemainingBytes = t.estimateRemainingBytes()
+		progress.RemainingBytes, progress.IsOversized = t.estimateRemainingBytes(), !s.hasDiskSpace(t)
 		progress.EstimatedWait = s.scheduler.estimateWait(t, now)
 		progress.IsLate = t.request.Deadline != 0 && now.Add(progress.EstimatedWait) > t.request.Deadline
 	}

@@ -85,6 +85,8 @@ type transfer struct {
 	graceEndTime mono.Time
 	// isExcluded is set by ExcludeCopy.
 	isExcluded bool
+	// isVacated is the result of hasSlotMoved when the copy was retained.
+	isVacated bool
 	// repairedVersion is the highest quarantineVersion of SupersedeCopy.
 	repairedVersion uint64
 	// isRetaining and isInstalling are set from the Prepare call until the operation has finished.
@@ -225,7 +227,7 @@ func subtractSaturating(a, b uint64) uint64 { return a - min(a, b) }
 // setRequest installs or renews a Request, and decides whether it needs a pass.
 func (t *transfer) setRequest(request Request, now mono.Time) {
 	if t.request == nil {
-		t.request = &stageRequest{needsPass: true, startTime: now}
+		t.request, t.isVacated = &stageRequest{needsPass: true, startTime: now}, false
 	}
 	t.request.Request, t.request.renewalTime, t.shardBytes = request, now, request.SizeBytes
 	// An early announcement may have gone to an earlier leader.

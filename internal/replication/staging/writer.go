@@ -160,7 +160,7 @@ func (s *Service) finishChunkWrite(t *transfer, area *area, write *chunkWrite) {
 		}
 		return
 	}
-	if write.limit != nil {
+	if write.limit != nil || t.isRepairCopy() {
 		s.chargeRecords(write.next.WrittenBytes - write.cursor.WrittenBytes)
 	}
 	area.cursor, t.shardBytes, t.failures = write.next, write.shardBytes, sourceFailures{}

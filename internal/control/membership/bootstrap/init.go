@@ -225,8 +225,9 @@ func (s *Service) buildInitRecord(candidates []*clusterstate.Member, settings []
 		}
 	}
 	e.Next.InitialRegions = countRegionNodes(e.Next.Members)
+	e.AssignInitialSlots()
 	// Version 0 has no system shards to validate.
-	first, err := clusterstate.NewLayout(&clusterstate.State{Members: e.Next.Members, InitialRegions: e.Next.InitialRegions}, nil)
+	first, err := clusterstate.NewLayout(&clusterstate.State{Members: e.Next.Members, InitialRegions: e.Next.InitialRegions})
 	if err != nil {
 		return nil, err
 	}

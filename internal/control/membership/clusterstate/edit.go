@@ -17,7 +17,8 @@ const maxFieldBytes = 255
 type Editor struct {
 	base *Layout
 	// Next is the version that is being built.
-	Next *State
+	Next  *State
+	moves []SlotMove
 }
 
 // NewEditor starts the version after that of base.
@@ -51,7 +52,7 @@ func ValidateNode(node topology.Node) error {
 	if node.ID == 0 || node.Name == "" || node.Region == "" || node.PeerAddress == "" {
 		return fmt.Errorf("%w: a node needs an id, a name, a region and a peer address, but has %+v", ErrInvalid, node)
 	}
-	for _, field := range []string{node.Name, node.Region, node.PeerAddress, node.ClientAddress, node.AdminAddress} {
+	for _, field := range []string{node.Name, node.Region, node.Zone, node.PeerAddress, node.ClientAddress, node.AdminAddress} {
 		if len(field) > maxFieldBytes {
 			return fmt.Errorf("%w: %.40q... is longer than %d bytes", ErrInvalid, field, maxFieldBytes)
 		}
@@ -140,38 +141,6 @@ func (e *Editor) choosePosition(region string, predecessor *Member) uint32 {
 	return uint32(slices.Index(isTaken[:], false))
 }
 
-// RemoveNode starts to drain the node with this name, or removes it at once if it is lost.
-func (e *Editor) RemoveNode(name string) error {
-	var target *Member
-	var otherRegions []string
-	wasRemoved := false
-	for _, member := range e.Next.Members {
-		switch {
-		case member.Name == name && member.IsUnlisted():
-			wasRemoved = true
-		case member.Name == name:
-			target = member
-		case IsActive(member) && !slices.Contains(otherRegions, member.Region):
-			otherRegions = append(otherRegions, member.Region)
-		}
-	}
-	switch {
-	case target == nil && wasRemoved:
-		return nil
-	case target == nil:
-		return fmt.Errorf("%w: no node is named %q", ErrInvalid, name)
-	case IsActive(target) && len(otherRegions) < shard.VoterCount:
-		return fmt.Errorf("%w: removing node %q would leave %d regions, and a shard needs %d", ErrInvalid, name, len(otherRegions), shard.VoterCount)
-	case target.Status == Status_STATUS_LOST:
-		if err := e.requireRemainingRegions(target); err != nil {
-			return err
-		}
-	}
-	e.ChangeStatus(target.NodeID(), Status_STATUS_ACTIVE, Status_STATUS_DRAINING)
-	e.ChangeStatus(target.NodeID(), Status_STATUS_LOST, Status_STATUS_REMOVED)
-	return nil
-}
-
 // requireRemainingRegions returns an ErrInvalid if leaving is the last member of its region that is not draining, and the
 // other regions, including lost ones and addedRegions, are too few for the voters of a new shard.
 func (e *Editor) requireRemainingRegions(leaving *Member, addedRegions ...string) error {
@@ -188,56 +157,16 @@ func (e *Editor) requireRemainingRegions(leaving *Member, addedRegions ...string
 		ErrInvalid, leaving.Name, len(regions), shard.VoterCount, leaving.Region)
 }
 
-// BuildState records which slots each node has given up, and returns the next version.
+// BuildState reassigns the slots, and returns the next version.
 func (e *Editor) BuildState() (*State, error) {
-	next, err := NewLayout(e.Next, e.base)
+	next, err := NewLayout(e.Next)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range e.base.RegionNames {
-		before, after := e.base.Regions[name], next.Regions[name]
-		if after != nil && !before.hasSameOwners(after) {
-			e.recordEarlierSlots(before, after)
-		}
+	for _, name := range next.RegionNames {
+		e.reassignSlots(name, next)
 	}
 	return e.Next, nil
-}
-
-func (e *Editor) recordEarlierSlots(before, after *Region) {
-	spans := make(map[topology.NodeID][]*SlotSpan)
-	addSlot := func(member *Member, slot uint16) {
-		id := member.NodeID()
-		if member == nil || id == after.FindOwner(slot).NodeID() {
-			return
-		}
-		if count := len(spans[id]); count > 0 && spans[id][count-1].Last+1 >= uint32(slot) {
-			spans[id][count-1].Last = uint32(slot)
-		} else {
-			spans[id] = append(spans[id], &SlotSpan{First: uint32(slot), Last: uint32(slot)})
-		}
-	}
-	earlierOwners := make([][]*Member, topology.SlotCount)
-	for _, member := range after.EarlierOwners {
-		for _, span := range member.EarlierSlots {
-			for slot := span.First; slot <= min(span.Last, topology.SlotCount-1); slot++ {
-				earlierOwners[slot] = append(earlierOwners[slot], member)
-			}
-		}
-	}
-	for slot, members := range earlierOwners {
-		for _, member := range append(members, before.FindOwner(uint16(slot))) {
-			addSlot(member, uint16(slot))
-		}
-	}
-	for _, member := range after.ByPosition {
-		if member != nil && !hasSameSpans(member.EarlierSlots, spans[member.NodeID()]) {
-			e.EditMember(member.NodeID()).EarlierSlots = spans[member.NodeID()]
-		}
-	}
-}
-
-func hasSameSpans(a, b []*SlotSpan) bool {
-	return slices.EqualFunc(a, b, func(a, b *SlotSpan) bool { return a.First == b.First && a.Last == b.Last })
 }
 
 // ReplaceSystemShard puts successor in the place of an older incarnation of its name.

@@ -23,8 +23,9 @@ func (e *Editor) Apply(edit *Edit, isAlive func(topology.NodeID) bool) error {
 		return e.AdmitBoot(change.Admission.ToNode(), change.Admission.GetAdmittedBootId(), isAlive)
 	case *Edit_HasReturned:
 		e.ChangeStatus(id, Status_STATUS_LOST, Status_STATUS_ACTIVE)
+	case *Edit_Release:
+		return e.releaseSlots(id, change.Release.GetRemainingSlots())
 	case *Edit_IsDrained:
-		e.EditMember(id).EarlierSlots = nil
 		e.ChangeStatus(id, Status_STATUS_DRAINING, Status_STATUS_REMOVED)
 	case *Edit_Versions:
 		e.Next.ClusterVersion = max(e.Next.ClusterVersion, change.Versions.GetFormatVersion())

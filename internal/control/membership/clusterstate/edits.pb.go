@@ -35,6 +35,7 @@ type Edit struct {
 	//	*Edit_HasReturned
 	//	*Edit_IsDrained
 	//	*Edit_Versions
+	//	*Edit_Release
 	Change        isEdit_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -127,6 +128,15 @@ func (x *Edit) GetVersions() *VersionReport {
 	return nil
 }
 
+func (x *Edit) GetRelease() *SlotRelease {
+	if x != nil {
+		if x, ok := x.Change.(*Edit_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
 type isEdit_Change interface {
 	isEdit_Change()
 }
@@ -142,12 +152,16 @@ type Edit_HasReturned struct {
 }
 
 type Edit_IsDrained struct {
-	// The member holds no replica in its earlier slots, and none at all if it is draining.
+	// The member is draining, and holds no replica.
 	IsDrained bool `protobuf:"varint,5,opt,name=is_drained,json=isDrained,proto3,oneof"`
 }
 
 type Edit_Versions struct {
 	Versions *VersionReport `protobuf:"bytes,6,opt,name=versions,proto3,oneof"`
+}
+
+type Edit_Release struct {
+	Release *SlotRelease `protobuf:"bytes,10,opt,name=release,proto3,oneof"`
 }
 
 func (*Edit_Admission) isEdit_Change() {}
@@ -157,6 +171,53 @@ func (*Edit_HasReturned) isEdit_Change() {}
 func (*Edit_IsDrained) isEdit_Change() {}
 
 func (*Edit_Versions) isEdit_Change() {}
+
+func (*Edit_Release) isEdit_Change() {}
+
+type SlotRelease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The earlier slots in which the member still holds replicas.
+	RemainingSlots []*SlotSpan `protobuf:"bytes,1,rep,name=remaining_slots,json=remainingSlots,proto3" json:"remaining_slots,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SlotRelease) Reset() {
+	*x = SlotRelease{}
+	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotRelease) ProtoMessage() {}
+
+func (x *SlotRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotRelease.ProtoReflect.Descriptor instead.
+func (*SlotRelease) Descriptor() ([]byte, []int) {
+	return file_internal_control_membership_clusterstate_edits_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SlotRelease) GetRemainingSlots() []*SlotSpan {
+	if x != nil {
+		return x.RemainingSlots
+	}
+	return nil
+}
 
 type VersionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -170,7 +231,7 @@ type VersionReport struct {
 
 func (x *VersionReport) Reset() {
 	*x = VersionReport{}
-	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[1]
+	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -182,7 +243,7 @@ func (x *VersionReport) String() string {
 func (*VersionReport) ProtoMessage() {}
 
 func (x *VersionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[1]
+	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -195,7 +256,7 @@ func (x *VersionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReport.ProtoReflect.Descriptor instead.
 func (*VersionReport) Descriptor() ([]byte, []int) {
-	return file_internal_control_membership_clusterstate_edits_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_membership_clusterstate_edits_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *VersionReport) GetMaxVersion() uint32 {
@@ -223,7 +284,7 @@ type EditRequest struct {
 
 func (x *EditRequest) Reset() {
 	*x = EditRequest{}
-	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[2]
+	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +296,7 @@ func (x *EditRequest) String() string {
 func (*EditRequest) ProtoMessage() {}
 
 func (x *EditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[2]
+	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +309,7 @@ func (x *EditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditRequest.ProtoReflect.Descriptor instead.
 func (*EditRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_membership_clusterstate_edits_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_membership_clusterstate_edits_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EditRequest) GetEdit() *Edit {
@@ -278,7 +339,7 @@ type EditReply struct {
 
 func (x *EditReply) Reset() {
 	*x = EditReply{}
-	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[3]
+	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +351,7 @@ func (x *EditReply) String() string {
 func (*EditReply) ProtoMessage() {}
 
 func (x *EditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[3]
+	mi := &file_internal_control_membership_clusterstate_edits_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +364,7 @@ func (x *EditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditReply.ProtoReflect.Descriptor instead.
 func (*EditReply) Descriptor() ([]byte, []int) {
-	return file_internal_control_membership_clusterstate_edits_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_membership_clusterstate_edits_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EditReply) GetState() *State {
@@ -331,7 +392,7 @@ var File_internal_control_membership_clusterstate_edits_proto protoreflect.FileD
 
 const file_internal_control_membership_clusterstate_edits_proto_rawDesc = "" +
 	"\n" +
-	"4internal/control/membership/clusterstate/edits.proto\x12\x12sunkv.clusterstate\x1a;internal/control/membership/clusterstate/clusterstate.proto\"\x97\x02\n" +
+	"4internal/control/membership/clusterstate/edits.proto\x12\x12sunkv.clusterstate\x1a;internal/control/membership/clusterstate/clusterstate.proto\"\xd4\x02\n" +
 	"\x04Edit\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12%\n" +
 	"\x0emember_version\x18\x02 \x01(\x04R\rmemberVersion\x12:\n" +
@@ -339,8 +400,12 @@ const file_internal_control_membership_clusterstate_edits_proto_rawDesc = "" +
 	"\fhas_returned\x18\x04 \x01(\bH\x00R\vhasReturned\x12\x1f\n" +
 	"\n" +
 	"is_drained\x18\x05 \x01(\bH\x00R\tisDrained\x12?\n" +
-	"\bversions\x18\x06 \x01(\v2!.sunkv.clusterstate.VersionReportH\x00R\bversionsB\b\n" +
-	"\x06change\"W\n" +
+	"\bversions\x18\x06 \x01(\v2!.sunkv.clusterstate.VersionReportH\x00R\bversions\x12;\n" +
+	"\arelease\x18\n" +
+	" \x01(\v2\x1f.sunkv.clusterstate.SlotReleaseH\x00R\areleaseB\b\n" +
+	"\x06change\"T\n" +
+	"\vSlotRelease\x12E\n" +
+	"\x0fremaining_slots\x18\x01 \x03(\v2\x1c.sunkv.clusterstate.SlotSpanR\x0eremainingSlots\"W\n" +
 	"\rVersionReport\x12\x1f\n" +
 	"\vmax_version\x18\x01 \x01(\rR\n" +
 	"maxVersion\x12%\n" +
@@ -366,25 +431,29 @@ func file_internal_control_membership_clusterstate_edits_proto_rawDescGZIP() []b
 	return file_internal_control_membership_clusterstate_edits_proto_rawDescData
 }
 
-var file_internal_control_membership_clusterstate_edits_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_control_membership_clusterstate_edits_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_control_membership_clusterstate_edits_proto_goTypes = []any{
 	(*Edit)(nil),          // 0: sunkv.clusterstate.Edit
-	(*VersionReport)(nil), // 1: sunkv.clusterstate.VersionReport
-	(*EditRequest)(nil),   // 2: sunkv.clusterstate.EditRequest
-	(*EditReply)(nil),     // 3: sunkv.clusterstate.EditReply
-	(*Member)(nil),        // 4: sunkv.clusterstate.Member
-	(*State)(nil),         // 5: sunkv.clusterstate.State
+	(*SlotRelease)(nil),   // 1: sunkv.clusterstate.SlotRelease
+	(*VersionReport)(nil), // 2: sunkv.clusterstate.VersionReport
+	(*EditRequest)(nil),   // 3: sunkv.clusterstate.EditRequest
+	(*EditReply)(nil),     // 4: sunkv.clusterstate.EditReply
+	(*Member)(nil),        // 5: sunkv.clusterstate.Member
+	(*SlotSpan)(nil),      // 6: sunkv.clusterstate.SlotSpan
+	(*State)(nil),         // 7: sunkv.clusterstate.State
 }
 var file_internal_control_membership_clusterstate_edits_proto_depIdxs = []int32{
-	4, // 0: sunkv.clusterstate.Edit.admission:type_name -> sunkv.clusterstate.Member
-	1, // 1: sunkv.clusterstate.Edit.versions:type_name -> sunkv.clusterstate.VersionReport
-	0, // 2: sunkv.clusterstate.EditRequest.edit:type_name -> sunkv.clusterstate.Edit
-	5, // 3: sunkv.clusterstate.EditReply.state:type_name -> sunkv.clusterstate.State
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: sunkv.clusterstate.Edit.admission:type_name -> sunkv.clusterstate.Member
+	2, // 1: sunkv.clusterstate.Edit.versions:type_name -> sunkv.clusterstate.VersionReport
+	1, // 2: sunkv.clusterstate.Edit.release:type_name -> sunkv.clusterstate.SlotRelease
+	6, // 3: sunkv.clusterstate.SlotRelease.remaining_slots:type_name -> sunkv.clusterstate.SlotSpan
+	0, // 4: sunkv.clusterstate.EditRequest.edit:type_name -> sunkv.clusterstate.Edit
+	7, // 5: sunkv.clusterstate.EditReply.state:type_name -> sunkv.clusterstate.State
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_membership_clusterstate_edits_proto_init() }
@@ -398,6 +467,7 @@ func file_internal_control_membership_clusterstate_edits_proto_init() {
 		(*Edit_HasReturned)(nil),
 		(*Edit_IsDrained)(nil),
 		(*Edit_Versions)(nil),
+		(*Edit_Release)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -405,7 +475,7 @@ func file_internal_control_membership_clusterstate_edits_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_membership_clusterstate_edits_proto_rawDesc), len(file_internal_control_membership_clusterstate_edits_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,16 +32,19 @@ type Layout struct {
 type Region struct {
 	// ByPosition has nil for a vacant position.
 	ByPosition []*Member
-	// initialCount is that of topology.ComputeSlotMap.
+	// initialCount is the result of State.findInitialCount.
 	initialCount int
 	// Working is sorted by position.
-	Working       []*Member
-	Slots         topology.SlotMap
-	EarlierOwners []*Member
+	Working []*Member
+	// Slots covers every slot, unless it is empty. claims holds the members' ClaimedSlots.
+	Slots, claims topology.SlotMap
+	// hasPositionalSlots reports that the members store neither.
+	hasPositionalSlots bool
+	EarlierOwners      []*Member
 }
 
-// NewLayout validates and indexes state. It takes the slot maps that are unchanged from previous, which may be nil.
-func NewLayout(state *State, previous *Layout) (*Layout, error) {
+// NewLayout validates and indexes state.
+func NewLayout(state *State) (*Layout, error) {
 	l := &Layout{State: state, Settings: DefaultSettings(), Regions: make(map[string]*Region)}
 	if err := l.decodeState(); err != nil {
 		return nil, fmt.Errorf("version %d of the cluster state is corrupt: %w", state.Version, err)
@@ -56,32 +59,16 @@ func NewLayout(state *State, previous *Layout) (*Layout, error) {
 	slices.SortFunc(l.Nodes, func(a, b topology.Node) int {
 		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Name, b.Name))
 	})
-	var computed []*Region
-	for _, name := range previous.listRegionNames() {
-		computed = append(computed, previous.Regions[name])
-	}
 	for _, name := range l.RegionNames {
 		r := l.Regions[name]
 		r.Working = slices.DeleteFunc(slices.Clone(r.ByPosition), func(member *Member) bool { return !member.IsWorking() })
-		if index := slices.IndexFunc(computed, r.hasSameOwners); index >= 0 {
-			r.Slots = computed[index].Slots
-		} else {
-			r.Slots = r.ComputeSlots(IsActive)
-		}
-		computed = append(computed, r)
+		r.indexSlots()
 	}
 	return l, nil
 }
 
 // IsActive reports whether member exists and may own slots.
 func IsActive(member *Member) bool { return member != nil && member.Status == Status_STATUS_ACTIVE }
-
-func (l *Layout) listRegionNames() []string {
-	if l == nil {
-		return nil
-	}
-	return l.RegionNames
-}
 
 func (l *Layout) decodeState() error {
 	if l.State.Version == 0 {
@@ -90,6 +77,9 @@ func (l *Layout) decodeState() error {
 	for _, member := range l.State.Members {
 		if member.Position >= topology.MaxPositionCount {
 			return fmt.Errorf("node %q has position %d", member.Name, member.Position)
+		}
+		if err := cmp.Or(validateSpans(member.Slots), validateSpans(member.ClaimedSlots), validateSpans(member.EarlierSlots)); err != nil {
+			return fmt.Errorf("node %q: %w", member.Name, err)
 		}
 	}
 	for _, initial := range l.State.InitialRegions {
@@ -127,26 +117,14 @@ func (l *Layout) addMember(member *Member) {
 	l.Nodes = append(l.Nodes, member.ToNode())
 }
 
-func (r *Region) hasSameOwners(other *Region) bool {
-	return r.initialCount == other.initialCount &&
-		slices.EqualFunc(r.ByPosition, other.ByPosition, func(a, b *Member) bool { return IsActive(a) == IsActive(b) })
-}
-
-// ComputeSlots returns the slot map among the members that mayOwn accepts. It passes nil for a vacant position.
-func (r *Region) ComputeSlots(mayOwn func(*Member) bool) topology.SlotMap {
-	isEligible := make([]bool, len(r.ByPosition))
-	for position, member := range r.ByPosition {
-		isEligible[position] = mayOwn(member)
-	}
-	return topology.ComputeSlotMap(r.initialCount, isEligible)
-}
-
 // FindOwner returns the owner of slot, or nil. r may be nil.
 func (r *Region) FindOwner(slot uint16) *Member {
-	if r == nil || len(r.Slots) == 0 {
-		return nil
+	if r != nil {
+		if position := r.Slots.Find(slot); position != topology.NoPosition {
+			return r.ByPosition[position]
+		}
 	}
-	return r.ByPosition[r.Slots.Find(slot)]
+	return nil
 }
 
 // FindCounterpart returns the working node that corresponds to homePosition of the region home, or else a substitute,

@@ -15,7 +15,7 @@ func newFormat4Layout(t *testing.T, regions ...string) *Layout {
 	for index, region := range regions {
 		state.Members = append(state.Members, &Member{Id: uint64(index + 1), Name: region + "-1", Region: region})
 	}
-	layout, err := NewLayout(state, nil)
+	layout, err := NewLayout(state)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -20,7 +20,7 @@ func (v *View) FindSubstitute(regionName string, slot uint16) topology.NodeID {
 	slots, ok := v.substitutes.Load(owner)
 	if !ok {
 		slots = region.ComputeSlots(func(member *clusterstate.Member) bool {
-			return member != owner && clusterstate.IsActive(member) && !v.Suspects[member.NodeID()]
+			return member != owner && !v.Suspects[member.NodeID()]
 		})
 		v.substitutes.Store(owner, slots)
 	}

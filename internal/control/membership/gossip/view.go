@@ -90,23 +90,18 @@ func assessHealth(r *clusterstate.Region, suspects map[topology.NodeID]bool) top
 	return topology.Live
 }
 
-// computeServingRanges gives a silent node's slots to the nodes that will own them if it is lost.
+// computeServingRanges gives this node the slots that no other serves.
 func (s *Service) computeServingRanges(suspects map[topology.NodeID]bool) []topology.SlotRange {
-	var ranges []topology.SlotRange
-	if home := s.layout.Regions[s.config.Self.Region]; home != nil {
-		slots := home.Slots
-		if slices.ContainsFunc(home.Working, func(member *clusterstate.Member) bool { return suspects[member.NodeID()] }) {
-			slots = home.ComputeSlots(func(member *clusterstate.Member) bool {
-				return clusterstate.IsActive(member) && !suspects[member.NodeID()]
-			})
-		}
-		ranges = make([]topology.SlotRange, len(slots))
-		for index, owned := range slots {
-			ranges[index] = topology.SlotRange{First: owned.First, Last: owned.Last, Node: home.ByPosition[owned.Position].ToNode()}
-		}
+	const selfPosition = topology.MaxPositionCount
+	home, slots := s.layout.Regions[s.config.Self.Region], topology.SlotMap{{Last: topology.SlotCount - 1, Position: selfPosition}}
+	if home != nil {
+		slots = slots.Overlay(home.ComputeServingSlots(suspects))
 	}
-	if len(ranges) == 0 {
-		return []topology.SlotRange{{Last: topology.SlotCount - 1, Node: s.config.Self}}
+	ranges := make([]topology.SlotRange, len(slots))
+	for index, served := range slots {
+		if ranges[index] = (topology.SlotRange{First: served.First, Last: served.Last, Node: s.config.Self}); served.Position != selfPosition {
+			ranges[index].Node = home.ByPosition[served.Position].ToNode()
+		}
 	}
 	return ranges
 }

@@ -1,0 +1,119 @@
+package balancing
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"sunkv/internal/control/membership/clusterstate"
+)
+
+// RemoveNodes starts to drain the nodes with these names, or none of them if the other nodes lack the space for their data.
+// A node leaves once it holds no replica, unless it is declared lost first. A node that is already lost leaves at once.
+func (s *Service) RemoveNodes(names []string, done func(error)) {
+	submitRemoval := func(moves []move) {
+		s.config.Membership.SubmitUpdate(func(e *clusterstate.Editor) error {
+			err := e.RemoveNodes(names)
+			if err == nil {
+				e.MoveSlots(convertMoves(moves))
+			}
+			return err
+		}, done)
+	}
+	layout := s.config.Membership.Layout()
+	shrinking, closing := classifyRegions(layout, names)
+	if len(shrinking)+len(closing) == 0 || clusterstate.NewEditor(layout).RemoveNodes(names) != nil {
+		submitRemoval(nil)
+		return
+	}
+	var members []*clusterstate.Member
+	for _, name := range layout.RegionNames {
+		if len(closing) > 0 || slices.Contains(shrinking, name) {
+			members = append(members, layout.Regions[name].Working...)
+		}
+	}
+	s.collectReports(members, func(reports reportSet) {
+		var moves []move
+		err := checkOtherRegions(layout, closing, names, reports)
+		for _, name := range shrinking {
+			model := s.buildModel(layout.Regions[name], reports, names)
+			err = errors.Join(err, planRemoval(layout, model, names))
+			moves = append(moves, model.moves...)
+		}
+		if err != nil {
+			done(fmt.Errorf("%w: %w: add nodes or disk space first", clusterstate.ErrInvalid, err))
+		} else {
+			submitRemoval(moves)
+		}
+	})
+}
+
+// CancelRemoval makes the draining nodes with these names active again.
+func (s *Service) CancelRemoval(names []string, done func(error)) {
+	s.config.Membership.SubmitUpdate(func(e *clusterstate.Editor) error { return e.CancelRemoval(names) }, done)
+}
+
+// classifyRegions returns the regions that lose some of their active nodes with leavingNames, and those that lose all.
+func classifyRegions(layout *clusterstate.Layout, leavingNames []string) (shrinking, closing []string) {
+	for _, name := range layout.RegionNames {
+		hasActiveNode := func(isLeaving bool) bool {
+			return slices.ContainsFunc(layout.Regions[name].Working, func(member *clusterstate.Member) bool {
+				return clusterstate.IsActive(member) && slices.Contains(leavingNames, member.Name) == isLeaving
+			})
+		}
+		if hasActiveNode(true) && hasActiveNode(false) {
+			shrinking = append(shrinking, name)
+		} else if hasActiveNode(true) {
+			closing = append(closing, name)
+		}
+	}
+	return shrinking, closing
+}
+
+// planRemoval moves all slots of the nodes in leavingNames, and fails if one fits nowhere.
+func planRemoval(layout *clusterstate.Layout, model *regionModel, leavingNames []string) error {
+	for _, node := range model.nodes {
+		member := layout.State.FindMember(node.id)
+		if !slices.Contains(leavingNames, member.Name) {
+			continue
+		}
+		if model.freeSpace(node); len(node.slots) > 0 {
+			return fmt.Errorf("%s of node %q do not fit on the remaining nodes of region %q that answer", humanize.Bytes(uint64(node.bytes)), member.Name, member.Region)
+		}
+	}
+	return nil
+}
+
+// checkOtherRegions fails if the voters of the closing regions cannot fit into the others. A region can take only those
+// whose shards have no voter there.
+func checkOtherRegions(layout *clusterstate.Layout, closing, leavingNames []string, reports reportSet) error {
+	var neededBytes, availableBytes int64
+	sharedBytes, freeBytes := make(map[string]int64), make(map[string]int64)
+	for id, report := range reports {
+		member := layout.State.FindMember(id)
+		if clusterstate.IsActive(member) && !slices.Contains(leavingNames, member.Name) {
+			freeBytes[member.Region] += int64(maxFillShare * float64(report.CapacityBytes))
+		}
+		for _, usage := range report.Slots {
+			freeBytes[member.Region] -= usage.Bytes
+		}
+		if !slices.Contains(closing, member.Region) {
+			continue
+		}
+		for _, shared := range report.VoterBytes {
+			if sharedBytes[shared.Region] += shared.Bytes; shared.Region == member.Region {
+				neededBytes += shared.Bytes
+			}
+		}
+	}
+	for region, regionBytes := range freeBytes {
+		availableBytes += min(max(regionBytes, 0), neededBytes-sharedBytes[region])
+	}
+	if availableBytes < neededBytes {
+		return fmt.Errorf("the voters in %q hold %s, and the nodes of other regions that answer have space for %s of them",
+			closing, humanize.Bytes(uint64(neededBytes)), humanize.Bytes(uint64(max(availableBytes, 0))))
+	}
+	return nil
+}

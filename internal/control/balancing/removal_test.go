@@ -1,0 +1,104 @@
+package balancing_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/topology"
+)
+
+func (f *fixture) removeNodes(names ...string) error {
+	return f.awaitResult(func(done func(error)) { f.findAdmin().Balancing.RemoveNodes(names, done) })
+}
+
+func (f *fixture) requireRefusedRemoval(expectedCause string, names ...string) {
+	f.t.Helper()
+	if err := f.removeNodes(names...); !errors.Is(err, clusterstate.ErrInvalid) || !strings.Contains(err.Error(), expectedCause) {
+		f.t.Fatalf("removal of %q: %v, expected %q", names, err, expectedCause)
+	}
+	if slices.ContainsFunc(f.Nodes, func(n *node) bool { return f.findAdmin().Topology.Health(n.ID()) == topology.Draining }) {
+		f.t.Fatalf("a node drains after the refused removal of %q", names)
+	}
+}
+
+func (f *fixture) requireRemoval(names ...string) {
+	f.t.Helper()
+	if err := f.removeNodes(names...); err != nil {
+		f.t.Fatal(err)
+	}
+	f.pollUntil("the nodes have exited", settleTimeout, func() bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return f.Node(name).IsRunning() })
+	})
+}
+
+func TestRemovalNeedsSpaceAndFillsNoDisk(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, options{nodeCounts: []int{4, 1, 1}})
+	for _, n := range f.listRunningNodes("tokyo") {
+		f.limitCapacity(n.Self.Name, 6<<20)
+		f.createShards("tokyo", f.chooseShardNames(8, n), returnCount(32))
+	}
+	l := f.startLoad("tokyo")
+	f.requireRefusedRemoval("do not fit on the remaining nodes", "tokyo-1", "tokyo-2")
+	f.requireRefusedRemoval(`no node is named "tokyo-9"`, "tokyo-1", "tokyo-9")
+	f.requireRefusedRemoval("would leave 2 regions", "tokyo-1", "singapore-1")
+	f.requireRefusedRemoval("0 nodes are named")
+	f.limitCapacity("tokyo-4", 14<<20)
+	f.RunFor(3 * time.Second)
+	f.requireRemoval("tokyo-1", "tokyo-2")
+	if storedBytes := countStoredBytes(f.Node("tokyo-3")); storedBytes > 6<<20 {
+		t.Errorf("tokyo-3 stores %d bytes, which exceed its capacity", storedBytes)
+	}
+	f.requireNoLowDisk()
+	l.requireUndisturbed()
+}
+
+func TestCanceledRemovalRestoresSlots(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][]string{{"tokyo-2"}, {"tokyo-1", "tokyo-2", "tokyo-3"}} {
+		f := startFixture(t, options{nodeCounts: []int{3, 1, 1, 1}, diskBytes: 1 << 40})
+		f.createShards("tokyo", f.chooseShardNames(20, nil), returnCount(4))
+		readSlots := func() topology.SlotMap { return f.findAdmin().Membership.Layout().Regions["tokyo"].Slots }
+		l, expected := f.startLoad("tokyo"), readSlots()
+		if err := f.removeNodes(names...); err != nil || slices.Equal(readSlots(), expected) {
+			t.Fatalf("the removal of %q moved no slot: %v", names, err)
+		}
+		f.RunFor(time.Second)
+		f.requireSuccess(func(done func(error)) { f.findAdmin().Balancing.CancelRemoval(names, done) })
+		f.RunFor(20 * time.Second)
+		if f.waitUntilSettled(); !slices.Equal(readSlots(), expected) || len(f.listRunningNodes("tokyo")) != 3 {
+			t.Errorf("after %q, the slot map is %v, expected %v", names, readSlots(), expected)
+		}
+		l.checkHistory()
+	}
+}
+
+func TestRegionDrainsDirectlyIntoRegionsWithSpace(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, options{nodeCounts: []int{3, 1, 1, 1}, policy: "static"})
+	var names []string
+	for _, n := range f.listRunningNodes("tokyo") {
+		f.createShards("singapore", f.chooseShardNames(8, n), returnCount(16))
+		names = append(names, n.Self.Name)
+	}
+	f.limitCapacity("frankfurt-1", 4<<20)
+	l := f.startLoad("singapore")
+	f.requireRefusedRemoval("nodes of other regions that answer have space for", names...)
+	f.limitCapacity("frankfurt-1", 8<<20)
+	f.RunFor(3 * time.Second)
+	l.repeatAction(pollInterval, func() {
+		for _, n := range f.listRunningNodes("tokyo") {
+			if replicaCount := n.Host.Stats().ReplicaCount; replicaCount > 8 {
+				t.Fatalf("%s has %d replicas while its region drains", n.Self.Name, replicaCount)
+			}
+		}
+	})
+	f.requireRemoval(names...)
+	f.requireSuccess(func(done func(error)) { f.findAdmin().Membership.RemoveRegion("tokyo", done) })
+	f.requireNoLowDisk()
+	l.requireUndisturbed()
+}
