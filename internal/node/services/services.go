@@ -154,6 +154,9 @@ func New(config Config) (*Services, error) {
 		IsInitialBoot: func() bool { return isUninitialized && s.Membership.IsInitialMember() },
 	})
 	s.Staging.Start(s.Host)
+	if workingSet, hasWorkingSet := config.Machine.(kv.WorkingSet); hasWorkingSet {
+		s.Host.StartPrefill(workingSet, s.Staging.Link)
+	}
 	s.Membership.Start(s.Host)
 	s.Catalog.FinishCreations(config.Network, s.Host)
 	s.Catalog.AnnounceStart(config.Network, s.Detector.HasStarted)

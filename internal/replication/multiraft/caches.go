@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/prefill"
 	"sunkv/internal/replication/recordcache"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
@@ -36,6 +37,8 @@ type Cache struct {
 	reportedID uint64
 	isDirty    bool
 	readJobs   readJobs
+	// prefill is nil before the first subscription, and without StartPrefill.
+	prefill *prefill.Transfer
 }
 
 // cacheSet holds the caches of a node.
@@ -47,6 +50,8 @@ type cacheSet struct {
 	names sync.Map
 	dirty []*Cache
 	pool  *recordcache.Pool
+	// prefill is nil without StartPrefill.
+	prefill *prefill.Service
 	// policy may be nil.
 	policy        func(shard.CacheRequest) bool
 	observers     []func(cache *Cache, isOpen bool)
@@ -75,6 +80,7 @@ type CacheStats struct {
 	SubscriptionCount, ResumptionCount uint64
 	OpenCount                          int
 	Contents                           recordcache.Statistics
+	Prefill                            prefill.Statistics
 }
 
 func (h *Host) startCaches() {
@@ -87,6 +93,9 @@ func (h *Host) startCaches() {
 func (h *Host) CacheStats() CacheStats {
 	stats := h.caches.stats
 	stats.HitCount, stats.Contents = h.caches.hitCount.Load(), h.caches.pool.Statistics()
+	if h.caches.prefill != nil {
+		stats.Prefill = h.caches.prefill.Statistics()
+	}
 	return stats
 }
 

@@ -14,6 +14,7 @@ import (
 	"sunkv/internal/replication/bandwidth"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/recordcache"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
@@ -145,14 +146,14 @@ func (v testTopology) Settings() topology.Settings                   { return to
 func (v testTopology) Node(id topology.NodeID) (topology.Node, bool) { return testNodes[id-1], true }
 func (v testTopology) RoundTrip(from, to string) time.Duration       { return findTestRoundTrip(from, to) }
 
-// countingSnapshot counts the bytes that scans pass.
-type countingSnapshot struct {
-	storage.Snapshot
+// countingReader counts the bytes that scans pass.
+type countingReader struct {
+	storage.Reader
 	scannedBytes *int
 }
 
-func (s countingSnapshot) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
-	return s.Snapshot.Scan(lower, upper, reverse, func(key, value []byte) bool {
+func (s countingReader) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+	return s.Reader.Scan(lower, upper, reverse, func(key, value []byte) bool {
 		*s.scannedBytes += len(key) + len(value)
 		return visit(key, value)
 	})
@@ -191,16 +192,11 @@ func newTestCluster(t testing.TB, linkMbitS float64, workingSet kv.WorkingSet) *
 	return c
 }
 
-func (c *testCluster) openSource(_ topology.NodeID, shardID uint64, history []byte) (Source, bool) {
-	source := c.shards[shardID]
-	if source == nil || string(history) != "history" {
-		return Source{}, false
-	}
-	index := source.index
-	return Source{
-		Snapshot: countingSnapshot{source.engine.NewSnapshot(), &c.scannedBytes}, RecentReads: source.recentReads,
-		LoadIndex: func() (uint64, bool, error) { return index, true, nil },
-	}, true
+func (c *testCluster) openSource(id shard.ID, _ topology.NodeID) (Source, bool) {
+	source := c.shards[uint64(id)]
+	return Source{RecentReads: source.recentReads, Read: func(read func(storage.Reader, *shard.State) error) (*shard.FillOrigin, bool) {
+		return &shard.FillOrigin{Index: source.index}, read(countingReader{source.engine, &c.scannedBytes}, nil) == nil
+	}}, true
 }
 
 // testCache is a cache on the first node.
@@ -215,7 +211,10 @@ type testCache struct {
 func (c *testCluster) startCache(source *testShard) *testCache {
 	c.shards[source.id] = source
 	cache := c.pool.NewCache(source.id, source.index)
-	transfer := c.service.Start(Target{Cache: cache, History: []byte("history"), ListSources: func() []topology.NodeID { return []topology.NodeID{3, 2} }})
+	installFill := func(origin *shard.FillOrigin, fill recordcache.Fill) bool {
+		return cache.Install(origin.Index, fill) == nil
+	}
+	transfer := c.service.Start(Target{Cache: cache, InstallFill: installFill, ListSources: func() []topology.NodeID { return []topology.NodeID{3, 2} }})
 	return &testCache{Cache: cache, cluster: c, shard: source, transfer: transfer}
 }
 

@@ -52,7 +52,7 @@ func listRootKeyLists() (parts []kv.Part) {
 }
 
 // readKeyList is kv.WorkingSet.ReadPart for a key list.
-func (s *Source) readKeyList(workingSet kv.WorkingSet, shardID uint64, part kv.Part, limitBytes int) (parts []kv.Part, err error) {
+func (s *Source) readKeyList(snapshot storage.Reader, workingSet kv.WorkingSet, shardID uint64, part kv.Part, limitBytes int) (parts []kv.Part, err error) {
 	var list keyList
 	if decodedBytes, _ := binary.Decode(part.Spec, binary.BigEndian, &list); decodedBytes == 0 || int(list.Kind) >= len(listReadShares) {
 		return nil, nil
@@ -75,7 +75,7 @@ func (s *Source) readKeyList(workingSet kv.WorkingSet, shardID uint64, part kv.P
 	if list.Kind == listRecentReads {
 		list.Cursor = s.RecentReads.scanBelow(list.Cursor, countAccess)
 	} else {
-		list.Cursor, err = storage.ScanRecentChanges(s.Snapshot, shardID, list.Cursor, func(key []byte) bool { return countAccess(kv.NewKeyPrefix(key)) })
+		list.Cursor, err = storage.ScanRecentChanges(snapshot, shardID, list.Cursor, func(key []byte) bool { return countAccess(kv.NewKeyPrefix(key)) })
 	}
 	minReadsPerByte := computeReadsPerByte(part)
 	for _, prefix := range slices.Sorted(maps.Keys(counts)) {

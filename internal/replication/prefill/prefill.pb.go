@@ -12,6 +12,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
+	shard "sunkv/internal/shard"
 	sync "sync"
 	unsafe "unsafe"
 )
@@ -87,11 +88,9 @@ func (x *Part) GetSizeBytes() float32 {
 type Request struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	// Identifies the history of the shard to which the cache's log indexes belong.
-	History []byte `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
 	// The source reads the first part, and further ones until the reply has about limit_bytes.
-	Parts         []*Part `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
-	LimitBytes    uint32  `protobuf:"varint,4,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	Parts         []*Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	LimitBytes    uint32  `protobuf:"varint,3,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,13 +132,6 @@ func (x *Request) GetShardId() uint64 {
 	return 0
 }
 
-func (x *Request) GetHistory() []byte {
-	if x != nil {
-		return x.History
-	}
-	return nil
-}
-
 func (x *Request) GetParts() []*Part {
 	if x != nil {
 		return x.Parts
@@ -158,10 +150,10 @@ type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of parts that were read. It is 0 if the source has refused the request.
 	DoneCount uint32 `protobuf:"varint,1,opt,name=done_count,json=doneCount,proto3" json:"done_count,omitempty"`
-	// A recordcache.Fill, and the log index at which it was recorded.
-	Fill      []byte  `protobuf:"bytes,2,opt,name=fill,proto3" json:"fill,omitempty"`
-	Index     uint64  `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	NextParts []*Part `protobuf:"bytes,4,rep,name=next_parts,json=nextParts,proto3" json:"next_parts,omitempty"`
+	// A recordcache.Fill, and the state in which it was recorded.
+	Fill      []byte            `protobuf:"bytes,2,opt,name=fill,proto3" json:"fill,omitempty"`
+	Origin    *shard.FillOrigin `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	NextParts []*Part           `protobuf:"bytes,4,rep,name=next_parts,json=nextParts,proto3" json:"next_parts,omitempty"`
 	// The size of the values that the source has read and left out.
 	OmittedBytes  uint32 `protobuf:"varint,5,opt,name=omitted_bytes,json=omittedBytes,proto3" json:"omitted_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -212,11 +204,11 @@ func (x *Reply) GetFill() []byte {
 	return nil
 }
 
-func (x *Reply) GetIndex() uint64 {
+func (x *Reply) GetOrigin() *shard.FillOrigin {
 	if x != nil {
-		return x.Index
+		return x.Origin
 	}
-	return 0
+	return nil
 }
 
 func (x *Reply) GetNextParts() []*Part {
@@ -237,24 +229,23 @@ var File_internal_replication_prefill_prefill_proto protoreflect.FileDescriptor
 
 const file_internal_replication_prefill_prefill_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/prefill/prefill.proto\x12\rsunkv.prefill\"X\n" +
+	"*internal/replication/prefill/prefill.proto\x12\rsunkv.prefill\x1a\x1ainternal/shard/cache.proto\"X\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04spec\x18\x01 \x01(\fR\x04spec\x12\x1d\n" +
 	"\n" +
 	"read_share\x18\x02 \x01(\x02R\treadShare\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x02R\tsizeBytes\"\x8a\x01\n" +
+	"size_bytes\x18\x03 \x01(\x02R\tsizeBytes\"p\n" +
 	"\aRequest\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x18\n" +
-	"\ahistory\x18\x02 \x01(\fR\ahistory\x12)\n" +
-	"\x05parts\x18\x03 \x03(\v2\x13.sunkv.prefill.PartR\x05parts\x12\x1f\n" +
-	"\vlimit_bytes\x18\x04 \x01(\rR\n" +
-	"limitBytes\"\xa9\x01\n" +
+	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12)\n" +
+	"\x05parts\x18\x02 \x03(\v2\x13.sunkv.prefill.PartR\x05parts\x12\x1f\n" +
+	"\vlimit_bytes\x18\x03 \x01(\rR\n" +
+	"limitBytes\"\xc4\x01\n" +
 	"\x05Reply\x12\x1d\n" +
 	"\n" +
 	"done_count\x18\x01 \x01(\rR\tdoneCount\x12\x12\n" +
-	"\x04fill\x18\x02 \x01(\fR\x04fill\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x122\n" +
+	"\x04fill\x18\x02 \x01(\fR\x04fill\x12/\n" +
+	"\x06origin\x18\x03 \x01(\v2\x17.sunkv.shard.FillOriginR\x06origin\x122\n" +
 	"\n" +
 	"next_parts\x18\x04 \x03(\v2\x13.sunkv.prefill.PartR\tnextParts\x12#\n" +
 	"\romitted_bytes\x18\x05 \x01(\rR\fomittedBytesB$Z\"sunkv/internal/replication/prefillb\x06proto3"
@@ -273,18 +264,20 @@ func file_internal_replication_prefill_prefill_proto_rawDescGZIP() []byte {
 
 var file_internal_replication_prefill_prefill_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_replication_prefill_prefill_proto_goTypes = []any{
-	(*Part)(nil),    // 0: sunkv.prefill.Part
-	(*Request)(nil), // 1: sunkv.prefill.Request
-	(*Reply)(nil),   // 2: sunkv.prefill.Reply
+	(*Part)(nil),             // 0: sunkv.prefill.Part
+	(*Request)(nil),          // 1: sunkv.prefill.Request
+	(*Reply)(nil),            // 2: sunkv.prefill.Reply
+	(*shard.FillOrigin)(nil), // 3: sunkv.shard.FillOrigin
 }
 var file_internal_replication_prefill_prefill_proto_depIdxs = []int32{
 	0, // 0: sunkv.prefill.Request.parts:type_name -> sunkv.prefill.Part
-	0, // 1: sunkv.prefill.Reply.next_parts:type_name -> sunkv.prefill.Part
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: sunkv.prefill.Reply.origin:type_name -> sunkv.shard.FillOrigin
+	0, // 2: sunkv.prefill.Reply.next_parts:type_name -> sunkv.prefill.Part
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_prefill_prefill_proto_init() }

@@ -68,11 +68,8 @@ func (r *RecentReads) addSample(now mono.Time, maxCount int, prefix kv.KeyPrefix
 }
 
 // scanBelow visits the samples whose number is below limit, newest first, until visit returns false. It returns the limit of the
-// remaining ones, or 0 if there is none. r may be nil.
+// remaining ones, or 0 if there is none.
 func (r *RecentReads) scanBelow(limit uint64, visit func(prefix kv.KeyPrefix) bool) (nextLimit uint64) {
-	if r == nil {
-		return 0
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	droppedCount := r.totalCount - uint64(len(r.samples))

@@ -92,7 +92,7 @@ func (t *Transfer) sendRequest(limitBytes int) (workBytes int) {
 	// Unused budget is not returned, because it would be spent a round trip later, in addition to the full rate.
 	t.source.scheduler.pacer.Charge(sent.limitBytes)
 	t.service.statistics.RequestCount++
-	payload := peer.Marshal(&Request{ShardId: t.target.Cache.ShardID(), History: t.target.History, Parts: encodeParts(sent.parts), LimitBytes: uint32(sent.limitBytes)})
+	payload := peer.Marshal(&Request{ShardId: t.target.Cache.ShardID(), Parts: encodeParts(sent.parts), LimitBytes: uint32(sent.limitBytes)})
 	t.service.method.Call(t.source.node, peer.ClassBulk, payload, requestTimeout, func(encoded []byte, err error) {
 		reply := &Reply{}
 		if err != nil || reply.UnmarshalVT(encoded) != nil || int(reply.DoneCount) > len(sent.parts) {
@@ -124,9 +124,7 @@ func (t *Transfer) finishRequest(sent *request, reply *Reply, replyBytes int) {
 	source.scheduler.pacer.Charge(max(replyBytes-sent.limitBytes, 0))
 	source.scheduler.setTimer(0)
 	t.service.statistics.ReceivedBytes += uint64(replyBytes)
-	if t.costBytes += replyBytes + int(reply.OmittedBytes)/kv.OmittedCostDivisor; t.isStopped {
-		return
-	}
+	t.costBytes += replyBytes + int(reply.OmittedBytes)/kv.OmittedCostDivisor
 	for _, missHash := range sent.missHashes {
 		delete(t.requestsByMiss, missHash)
 	}
@@ -134,7 +132,7 @@ func (t *Transfer) finishRequest(sent *request, reply *Reply, replyBytes int) {
 		t.requestsByMiss = nil
 	}
 	t.addParts(sent.deferredParts...)
-	if reply.DoneCount > 0 && cache.AcceptsFill(reply.Index, reply.Fill) && cache.Install(reply.Index, reply.Fill) == nil {
+	if reply.DoneCount > 0 && cache.AcceptsFill(reply.Origin.GetIndex(), reply.Fill) && t.target.InstallFill(reply.Origin, reply.Fill) {
 		t.failureCount = 0
 		t.addParts(sent.parts[reply.DoneCount:]...)
 		for _, part := range reply.NextParts {

@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/bandwidth"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -29,8 +30,8 @@ type Config struct {
 	WorkingSet kv.WorkingSet
 	// FindLink returns the budget of the link from region.
 	FindLink func(region string) *bandwidth.Link
-	// OpenSource returns this node's replica of a shard, if it has Target.History and requester may cache its records.
-	OpenSource func(requester topology.NodeID, shardID uint64, history []byte) (source Source, ok bool)
+	// OpenSource returns this node's replica of a shard, if requester may cache its records.
+	OpenSource func(id shard.ID, requester topology.NodeID) (source Source, ok bool)
 }
 
 // Statistics holds the totals of a Service's requests.

@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/replication/bandwidth"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -50,7 +51,7 @@ func TestPrefillLowersTheMissesOfEveryWorkload(t *testing.T) {
 			for index, isStopped := range []bool{true, false} {
 				cache := newTestCluster(t, 100, command.Machine{}).startCache(source)
 				if isStopped {
-					cache.transfer.Stop()
+					cache.transfer.Pause()
 				}
 				cache.measureMissShare(runAction, 10, 5*time.Second)
 				missShares[index] = cache.measureMissShare(runAction, 10, 20*time.Second)
@@ -117,14 +118,18 @@ func TestPrefillSurvivesFaults(t *testing.T) {
 	}
 }
 
-func TestStoppedTransferInstallsNothing(t *testing.T) {
+func TestPausedTransferSendsNothingUntilItResumes(t *testing.T) {
 	c := newTestCluster(t, 100, command.Machine{})
 	cache := c.startChatCache(1, 1e6, 100)
 	c.RunFor(testRoundTrip / 2)
-	cache.transfer.Stop()
-	if c.RunFor(time.Second); cache.SizeBytes() != 0 || c.service.Statistics().ReceivedBytes == 0 {
-		t.Errorf("the cache has %d bytes after %+v, expected a reply that is discarded", cache.SizeBytes(), c.service.Statistics())
+	cache.transfer.Pause()
+	requestCount := c.service.Statistics().RequestCount
+	cache.runRead("xlen", formatKey("channel", 0))
+	if c.RunFor(time.Minute); c.service.Statistics().RequestCount != requestCount {
+		t.Errorf("a paused transfer has %+v, expected %d requests", c.service.Statistics(), requestCount)
 	}
+	cache.transfer.Resume()
+	c.waitUntil("newest pages", time.Second, cache.hasNewestPages)
 }
 
 func TestPrefillEndsBeforeItEvicts(t *testing.T) {
@@ -168,10 +173,10 @@ func FuzzSourceToleratesAnyPart(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, spec []byte, sizeBytes float32, limitBytes uint32) {
 		for _, source := range shards {
-			opened, _ := c.openSource(1, source.id, []byte("history"))
-			reply, err := opened.readParts(command.Machine{}, &Request{ShardId: source.id, Parts: []*Part{{Spec: spec, SizeBytes: sizeBytes}}, LimitBytes: limitBytes})
-			if err != nil || reply.SizeVT() > 2*maxReplyBytes {
-				t.Fatalf("the reply has %d bytes and the error %v", reply.SizeVT(), err)
+			opened, _ := c.openSource(shard.ID(source.id), 1)
+			reply := opened.buildReply(command.Machine{}, &Request{ShardId: source.id, Parts: []*Part{{Spec: spec, SizeBytes: sizeBytes}}, LimitBytes: limitBytes})
+			if reply.DoneCount != 1 || reply.SizeVT() > 2*maxReplyBytes {
+				t.Fatalf("the reply has %d bytes for %d parts, expected 1 part within the limit", reply.SizeVT(), reply.DoneCount)
 			}
 		}
 	})

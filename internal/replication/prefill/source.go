@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/recordcache"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
 
@@ -15,11 +16,8 @@ const maxServedCount = 256
 
 // Source is a replica's state for one request.
 type Source struct {
-	// Snapshot has the replica's records. The Service closes it.
-	Snapshot storage.Snapshot
-	// LoadIndex returns the log index of the records in Snapshot. If ok is false, they must not be used. It runs on a worker.
-	LoadIndex func() (index uint64, ok bool, err error)
-	// RecentReads may be nil.
+	// Read calls read with a snapshot, on a worker. If ok is false, what was read must be discarded.
+	Read        func(read func(snapshot storage.Reader, state *shard.State) error) (origin *shard.FillOrigin, ok bool)
 	RecentReads *RecentReads
 }
 
@@ -29,7 +27,7 @@ func (s *Service) serveRequest(message peer.Message, sendReply func(payload []by
 		sendReply(nil)
 		return
 	}
-	source, ok := s.config.OpenSource(message.From, received.ShardId, received.History)
+	source, ok := s.config.OpenSource(shard.ID(received.ShardId), message.From)
 	if !ok {
 		sendReply(nil)
 		return
@@ -37,25 +35,30 @@ func (s *Service) serveRequest(message peer.Message, sendReply func(payload []by
 	s.servedCount++
 	var payload []byte
 	s.config.Loop.Submit(eventloop.QueueScan, func() error {
-		defer source.Snapshot.Close()
-		reply, err := source.readParts(s.config.WorkingSet, received)
-		payload = peer.Marshal(reply)
-		return err
+		payload = peer.Marshal(source.buildReply(s.config.WorkingSet, received))
+		return nil
 	}, func() {
 		s.servedCount--
 		sendReply(payload)
 	})
 }
 
-func (s *Source) readParts(workingSet kv.WorkingSet, received *Request) (*Reply, error) {
-	index, ok, err := s.LoadIndex()
-	if !ok || err != nil {
-		return &Reply{}, err
+func (s *Source) buildReply(workingSet kv.WorkingSet, received *Request) *Reply {
+	reply := &Reply{}
+	origin, ok := s.Read(func(snapshot storage.Reader, _ *shard.State) error {
+		return s.readParts(snapshot, workingSet, received, reply)
+	})
+	if reply.Origin = origin; !ok {
+		reply.Reset()
 	}
-	records := storage.NewShardReader(s.Snapshot, received.ShardId)
+	return reply
+}
+
+func (s *Source) readParts(snapshot storage.Reader, workingSet kv.WorkingSet, received *Request, reply *Reply) (err error) {
+	records := storage.NewShardReader(snapshot, received.ShardId)
 	defer records.Release()
 	limitBytes := int(min(max(received.LimitBytes, minReplyBytes), maxReplyBytes))
-	recorder, reply := recordcache.NewRecorder(records, 8*maxReplyBytes), &Reply{Index: index}
+	recorder := recordcache.NewRecorder(records, 8*maxReplyBytes)
 	var listedBytes, readBytes int
 	for _, encoded := range received.Parts {
 		part, remainingBytes := decodePart(encoded), limitBytes-readBytes
@@ -64,7 +67,7 @@ func (s *Source) readParts(workingSet kv.WorkingSet, received *Request) (*Reply,
 		}
 		var nextParts []kv.Part
 		if isKeyList(part) {
-			nextParts, err = s.readKeyList(workingSet, received.ShardId, part, remainingBytes)
+			nextParts, err = s.readKeyList(snapshot, workingSet, received.ShardId, part, remainingBytes)
 		} else {
 			nextParts, _ = workingSet.ReadPart(recorder, part, remainingBytes)
 		}
@@ -75,5 +78,5 @@ func (s *Source) readParts(workingSet kv.WorkingSet, received *Request) (*Reply,
 		readBytes = recorder.SizeBytes() + listedBytes + recorder.OmittedBytes()/kv.OmittedCostDivisor
 	}
 	reply.Fill, reply.OmittedBytes = recorder.EncodeFill(), uint32(recorder.OmittedBytes())
-	return reply, cmp.Or(err, records.Err())
+	return cmp.Or(err, records.Err())
 }

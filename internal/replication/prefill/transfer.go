@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/replication/recordcache"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -15,7 +16,7 @@ import (
 const (
 	// A cache expects as many further reads as it has had, and initialReadCount more. It counts up to maxReadCount, and looks
 	// for parts that have become worthwhile after every readCountStep.
-	initialReadCount, maxReadCount, readCountStep = 8, 1 << 16, 8
+	initialReadCount, maxReadCount, readCountStep = 32, 1 << 16, 8
 	// Saving one remote read is worth linkDurationPerRead of the link's budget, and at most maxBytesPerRead.
 	linkDurationPerRead = 100 * time.Millisecond
 	maxBytesPerRead     = 256 << 10
@@ -33,8 +34,8 @@ const (
 // Target describes the cache that a Transfer fills.
 type Target struct {
 	Cache *recordcache.Cache
-	// History is the argument of Config.OpenSource at the source.
-	History []byte
+	// InstallFill passes fill to Cache, unless origin belongs to another history of the shard.
+	InstallFill func(origin *shard.FillOrigin, fill recordcache.Fill) (isInstalled bool)
 	// ListSources returns the nodes with a replica that serves reads, in a slice that the caller may modify.
 	ListSources func() []topology.NodeID
 }
@@ -49,15 +50,14 @@ type Transfer struct {
 	requestsByMiss map[uint64]*request
 	// costBytes counts the replies, and a part of the values that the source has omitted.
 	costBytes int
-	// source is nil while the transfer waits for a retry, and after Stop.
+	// source is nil while the transfer waits for a retry, and while it is paused.
 	source       *sourceQueue
 	failureCount int
-	isStopped    bool
 	// scheduled is the transfer's entry in source.transfers, if its field transfer is set.
 	scheduled scheduledTransfer
 }
 
-// Start starts the prefill of a cache. The caller must stop it when it closes the cache.
+// Start starts the prefill of a cache. The caller must pause it when the cache's subscription ends.
 func (s *Service) Start(target Target) *Transfer {
 	t := &Transfer{service: s, target: target, queue: newPartQueue()}
 	t.readCount.Store(initialReadCount)
@@ -68,12 +68,19 @@ func (s *Service) Start(target Target) *Transfer {
 	return t
 }
 
-// Stop ends t. It installs no further fill.
-func (t *Transfer) Stop() {
-	t.isStopped = true
+// Cache returns that of the Target.
+func (t *Transfer) Cache() *recordcache.Cache { return t.target.Cache }
+
+// Resume continues a paused transfer.
+func (t *Transfer) Resume() {
+	t.failureCount = 0
+	t.selectSource()
+}
+
+// Pause stops the requests of t. After their replies, the Service has no reference to it.
+func (t *Transfer) Pause() {
 	t.clearSource()
 	t.service.retryTimer.Remove(t)
-	t.queue.Clear(false)
 }
 
 // ObserveRead implements recordcache.ReadObserver. Unlike the other methods, it may be called from any goroutine.
@@ -85,11 +92,9 @@ func (t *Transfer) ObserveRead() {
 
 // ObserveMiss queues the neighbors of fill, which answered a forwarded read and has been passed to the cache.
 func (t *Transfer) ObserveMiss(fill recordcache.Fill) {
-	if !t.isStopped {
-		t.ObserveRead()
-		t.addParts(t.service.config.WorkingSet.ListNeighborParts(fill.Records(), 1/float64(t.readCount.Load()))...)
-		t.updateSchedule()
-	}
+	t.ObserveRead()
+	t.addParts(t.service.config.WorkingSet.ListNeighborParts(fill.Records(), 1/float64(t.readCount.Load()))...)
+	t.updateSchedule()
 }
 
 func (t *Transfer) addParts(parts ...kv.Part) {

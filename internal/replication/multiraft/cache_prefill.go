@@ -1,0 +1,50 @@
+package multiraft
+
+import (
+	"sunkv/internal/kv"
+	"sunkv/internal/replication/bandwidth"
+	"sunkv/internal/replication/prefill"
+	"sunkv/internal/replication/recordcache"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// StartPrefill makes this node's caches fetch their working sets, and its replicas serve those of other nodes.
+func (h *Host) StartPrefill(workingSet kv.WorkingSet, findLink func(region string) *bandwidth.Link) {
+	h.caches.prefill = prefill.New(prefill.Config{
+		Loop: h.config.Loop, Network: h.config.Network, Topology: h.config.Topology, WorkingSet: workingSet, FindLink: findLink, OpenSource: h.openPrefillSource,
+	})
+	h.ObserveCaches(func(c *Cache, isOpen bool) {
+		switch {
+		case !isOpen:
+			c.prefill.Pause()
+		case c.prefill != nil && c.prefill.Cache() == c.Records():
+			c.prefill.Resume()
+		default:
+			c.prefill = h.caches.prefill.Start(prefill.Target{Cache: c.Records(), InstallFill: c.InstallFill, ListSources: c.listSources})
+		}
+	})
+	h.ObserveFills(func(c *Cache, fill recordcache.Fill) {
+		if c.prefill != nil {
+			c.prefill.ObserveMiss(fill)
+		}
+	})
+}
+
+func (h *Host) openPrefillSource(id shard.ID, requester topology.NodeID) (prefill.Source, bool) {
+	source, ok := h.BeginFill(id, requester)
+	if !ok || topology.IsSystemShard(source.group.name) {
+		return prefill.Source{}, false
+	}
+	return prefill.Source{Read: source.Read, RecentReads: &source.group.recentReads}, true
+}
+
+// listSources returns the leader and the readers. Only they know which keys are being read.
+func (c *Cache) listSources() (nodes []topology.NodeID) {
+	for _, member := range c.Config().Members {
+		if node := topology.NodeID(member.NodeId); node == c.Leader() || c.Config().IsReader(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
