@@ -236,8 +236,14 @@ func (c *Cluster) NewRequest(node *Node, words ...string) *kv.Request {
 	for index, word := range words {
 		arguments[index] = []byte(word)
 	}
-	request := &kv.Request{}
-	if err := command.FindSpec(arguments[0]).Encode(request, resp.RESP2, arguments); err != nil {
+	request, sent, err := &kv.Request{}, command.FindSpec(arguments[0]), error(nil)
+	if sent.IsScript() {
+		sent, err = command.NewScriptRegistry().Resolve(sent, arguments, nil)
+	}
+	if err == nil {
+		err = sent.Encode(request, resp.RESP2, arguments)
+	}
+	if err != nil {
 		c.t.Fatalf("encode %q: %v", words, err)
 	}
 	request.Deadline = node.Now().Add(RequestTimeout)
