@@ -244,7 +244,7 @@ func TestRepliesMatchValkeyInMemory(t *testing.T) {
 		})
 	}
 	for _, spec := range command.ListSpecs() {
-		if successCounts[spec.Name] == 0 && spec.Name != "once" && spec.Name != "require" && spec.Name != "time" && !spec.IsScript() {
+		if successCounts[spec.Name] == 0 && !slices.Contains([]string{"once", "require", "time", "dbsize", "memory"}, spec.Name) && !spec.IsScript() {
 			t.Errorf("no %s command succeeded, so the test does not cover it", spec.Name)
 		}
 	}

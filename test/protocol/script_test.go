@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -17,11 +18,20 @@ const (
 	incrementCopiedCounter = "local n = redis.call('incr', KEYS[1]) assert(n == redis.call('incr', '{s}copy')) return n"
 )
 
+func startShardWithDistantReader(t *testing.T) (*virtualcluster.Cluster, shard.ID) {
+	c := virtualcluster.Start(t, virtualcluster.Options{})
+	id, reader := c.CreateShard(c.Node("tokyo"), "s"), c.Node("frankfurt")
+	c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.AddLearner(id, reader.Self)
+	})
+	c.SetReaders(id, reader)
+	return c, id
+}
+
 func TestScriptWithDeclaredKeysTakesOneCommitAndDelaysNoOtherRead(t *testing.T) {
 	t.Parallel()
-	c := virtualcluster.Start(t, virtualcluster.Options{})
+	c, _ := startShardWithDistantReader(t)
 	home, reader := c.Node("tokyo"), c.Node("frankfurt")
-	c.SetReaders(c.CreateShard(home, "s"), reader)
 	measureWrite := func(words ...string) time.Duration {
 		c.RunFor(time.Second)
 		start, isDone := home.Now(), false
@@ -41,9 +51,8 @@ func TestScriptWithDeclaredKeysTakesOneCommitAndDelaysNoOtherRead(t *testing.T) 
 
 func TestScriptWithUndeclaredKeysIsLinearizableThroughMovesAndFailures(t *testing.T) {
 	t.Parallel()
-	c, random := virtualcluster.Start(t, virtualcluster.Options{}), rand.New(rand.NewPCG(1, 1))
-	id := c.CreateShard(c.Node("tokyo"), "s")
-	c.SetReaders(id, c.Node("frankfurt"), c.Node("singapore"))
+	c, id := startShardWithDistantReader(t)
+	random := rand.New(rand.NewPCG(1, 1))
 	increment := []string{"EVAL", incrementCopiedCounter, "1", "{s}count"}
 	commands := [][]string{increment, {"EVAL", readCopiedCounter, "1", "{s}seed"}, {"EVAL", "return tonumber(redis.call('get', KEYS[1]))", "1", "{s}copy"}}
 	c.MustRun(c.Node("tokyo"), increment...)

@@ -41,8 +41,8 @@ func (s *Spec) declare(request *kv.Request, words [][]byte) error {
 			return err
 		}
 	}
-	if s.opcode == opcodeScan {
-		tag, err := spec.FindScanShard(words[1:])
+	if s.ReadsAllKeys() {
+		tag, err := s.FindCoveredShard(words[1:])
 		if err != nil {
 			return err
 		}

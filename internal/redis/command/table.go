@@ -220,6 +220,8 @@ var publicSpecs = []*Spec{
 	newSpec(242, "evalsha", nil).markScanning(),
 	newSpec(243, "evalsha_ro", nil).markScanning(),
 	newSpec(246, "time", runTime),
+	newSpec(247, "dbsize", runDBSize).markScanning().withScope(scopeExistence),
+	newSpec(248, "memory", runMemory).markScanning(),
 }
 
 var internalSpecs = []*Spec{

@@ -79,6 +79,10 @@ type connection struct {
 	lastPoll      streamPoll
 	subscriptions *subscription.Session
 	tails         *tail.Session
+
+	// Any goroutine may read these.
+	acceptTime mono.Time
+	summary    atomic.Pointer[connectionSummary]
 }
 
 func newConnection(server *Server, accepted net.Conn, id int64) *connection {
@@ -97,6 +101,8 @@ func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 	c.subscriptions, c.tails = server.subscriptions.NewSession(id, c, pushes), server.tails.NewSession(pushes)
 	c.directRead.Store(new(directRead))
 	c.session.reset()
+	c.acceptTime = c.backend.Clock.Now()
+	c.storeSummary()
 	return c
 }
 

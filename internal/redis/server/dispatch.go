@@ -19,7 +19,9 @@ func (c *connection) dispatch(words [][]byte) (err error) {
 	commandSpec := command.FindSpec(words[0])
 	switch {
 	case commandSpec == nil:
-		return c.dispatchLocal(words)
+		err = c.dispatchLocal(words)
+		c.storeSummary()
+		return err
 	case !c.session.isAuthenticated:
 		return errNoAuth
 	case c.isInSubscribedMode():

@@ -148,6 +148,12 @@ func runClient(c *connection, arguments [][]byte) error {
 		return c.setReplies(resp.AppendOK(c.replies), c.session.setDemand(arguments[1]))
 	case command.IsSubcommand(arguments, "publisher", 2):
 		return c.subscriptions.SetPublisher(arguments[1], arguments[2])
+	case command.IsSubcommand(arguments, "info", 0):
+		return c.replyConnections(c)
+	case spec.IsKeyword(subcommand, "list"):
+		return runClientList(c, arguments[1:])
+	case spec.IsKeyword(subcommand, "kill") && len(arguments) > 1:
+		return runClientKill(c, arguments[1:])
 	case spec.IsKeyword(subcommand, "tracking"):
 		return runClientTracking(c, arguments)
 	case spec.IsKeyword(subcommand, "caching"):
@@ -183,6 +189,9 @@ func runHello(c *connection, arguments [][]byte) error {
 }
 
 func runCluster(c *connection, arguments [][]byte) error {
+	if command.IsSubcommand(arguments, "shards", 0) {
+		return c.setReplies(c.routing.AppendShards(c.replies, c.session.protocol, c.session.sharingLibrary, c.receiptTime))
+	}
 	return c.setReplies(c.routing.RunCommand(c.replies, arguments, c.session.findSlotMapLibrary(), c.receiptTime))
 }
 

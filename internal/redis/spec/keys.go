@@ -48,13 +48,29 @@ func (c *Command) CutCountedKeys(arguments [][]byte) (keys, options [][]byte, er
 	return nil, nil, err
 }
 
+// ReadsAllKeys reports whether the command covers a shard instead of naming keys.
+func (c *Command) ReadsAllKeys() bool { return c.Name == "scan" || c.Name == "dbsize" }
+
+// FindCoveredShard returns the shard that the arguments of such a command select.
+func (c *Command) FindCoveredShard(arguments [][]byte) ([]byte, error) {
+	switch {
+	case c.Name == "scan":
+		return FindScanShard(arguments)
+	case len(arguments) == 0:
+		return []byte(DefaultShard), nil
+	case len(arguments) == 2 && IsKeyword(arguments[0], "shard") && len(arguments[1]) > 0:
+		return FindScanShard([][]byte{[]byte("0"), arguments[0], arguments[1]})
+	}
+	return nil, Error("ERR syntax error, expected DBSIZE [SHARD name]")
+}
+
 // FindRoutingKey returns a key in the shard of a command, unless the command is invalid. words starts with its name.
 func (c *Command) FindRoutingKey(words [][]byte) (key string, found bool) {
 	if !c.AcceptsCount(len(words)) {
 		return "", false
 	}
-	if c.Name == "scan" {
-		tag, err := FindScanShard(words[1:])
+	if c.ReadsAllKeys() {
+		tag, err := c.FindCoveredShard(words[1:])
 		return "{" + string(tag) + "}", err == nil
 	}
 	keys, _, err := c.FindKeys(words)

@@ -11,9 +11,6 @@ func (c *Command) markScript() *Command {
 // IsScript reports whether the command is EVAL, EVALSHA or one of their read-only forms.
 func (c *Command) IsScript() bool { return c.isScript }
 
-// ReadsAllKeys reports whether the command covers a shard instead of naming keys.
-func (c *Command) ReadsAllKeys() bool { return c.Name == "scan" }
-
 // CutScriptKeys splits the arguments that follow a script into its KEYS and ARGV.
 func CutScriptKeys(arguments [][]byte) (keys, values [][]byte, err error) {
 	keyCount, err := ParseInteger(arguments[0])

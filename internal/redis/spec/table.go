@@ -41,6 +41,8 @@ var Commands = []*Command{
 	newRead("watch", -2, allKeys),
 	newRead("scan", -2, noFixedKey),
 	newRead("xread", -4, noFixedKey),
+	newRead("dbsize", -1, noFixedKey),
+	newRead("memory", -3, keyLayout{2, 2, 1}),
 	newRead("time", 1, noFixedKey),
 	newWrite("eval", -3, noFixedKey).markScript(),
 	newWrite("evalsha", -3, noFixedKey).markScript(),
