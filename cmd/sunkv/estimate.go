@@ -17,7 +17,7 @@ func init() { commandConstructors = append(commandConstructors, newEstimateComma
 
 func newEstimateCommand() *cobra.Command {
 	var policy, tuning string
-	var discardCopies bool
+	var discardCopies, hasBoundedClocks bool
 	command := &cobra.Command{
 		Use:   "estimate DIR",
 		Short: "Estimate a scenario's metrics offline, with the real forecaster and planner",
@@ -28,7 +28,7 @@ func newEstimateCommand() *cobra.Command {
 	}
 	output := addOutputFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		options := estimate.Options{Policy: planner.Policy(policy), Tuning: planner.DefaultTuning(planner.Policy(policy)), DiscardCopies: discardCopies}
+		options := estimate.Options{Policy: planner.Policy(policy), Tuning: planner.DefaultTuning(planner.Policy(policy)), DiscardCopies: discardCopies, HasBoundedClocks: hasBoundedClocks}
 		if !slices.Contains(planner.Policies, options.Policy) {
 			return fmt.Errorf("--policy is %q: expected one of %v", policy, planner.Policies)
 		}
@@ -50,5 +50,6 @@ func newEstimateCommand() *cobra.Command {
 	command.Flags().StringVar(&policy, "policy", string(planner.Predictive), "predictive, reactive, static or static-readers")
 	command.Flags().StringVar(&tuning, "tuning", "{}", "JSON object that overrides the planner's weights")
 	command.Flags().BoolVar(&discardCopies, "discard-copies", false, "estimate without retained copies")
+	command.Flags().BoolVar(&hasBoundedClocks, "bounded-clocks", false, "estimate with visibility times for all writes of shards with readers")
 	return command
 }

@@ -156,6 +156,7 @@ func printShard(output io.Writer, shard adminapi.Shard) {
 	fmt.Fprintf(table, "name\t%q\nsize_bytes\t%d\nhome_region\t%s\nleader_region\t%s\n", shard.Name, shard.SizeBytes, shard.HomeRegion, shard.LeaderRegion)
 	fmt.Fprintf(table, "reader_regions\t%s\nvoter_regions\t%s\n", formatRegions(shard.ReaderRegions), formatRegions(shard.VoterRegions))
 	fmt.Fprintf(table, "learner_regions\t%s\nretained_regions\t%s\n", formatRegions(shard.LearnerRegions), formatRegions(shard.RetainedRegions))
+	fmt.Fprintf(table, "cache_regions\t%s\n", formatRegions(shard.CacheRegions))
 	fmt.Fprintf(table, "allowed_regions\t%s\nid\t%s\n", cmp.Or(strings.Join(shard.AllowedRegions, ", "), "any"), shard.ID)
 	if shard.IsLoading {
 		fmt.Fprintln(table, "is_loading\ttrue: it serves nothing until sunkv restore or sunkv shard recover has completed it")

@@ -10,6 +10,7 @@ type Shard struct {
 	ReaderRegions   []string `json:"reader_regions"`
 	VoterRegions    []string `json:"voter_regions"`
 	LearnerRegions  []string `json:"learner_regions"`
+	CacheRegions    []string `json:"cache_regions"`
 	RetainedRegions []string `json:"retained_regions"`
 	// ID differs between two shards of one name. IsLoading reports an unfinished restore or recovery.
 	ID        string `json:"id"`

@@ -95,7 +95,7 @@ func (s *Service) describePlacement(current *reconcileState) adminapi.Shard {
 	description := adminapi.Shard{
 		Name: led.name, SizeBytes: current.status.UserBytes, LeaderRegion: s.self.Region, HomeRegion: led.state.HomeRegion,
 		ReaderRegions: []string{}, VoterRegions: []string{}, LearnerRegions: []string{}, RetainedRegions: []string{},
-		VoterNodes: []string{}, LostVoterNodes: []string{}, Forecast: describeForecasts(input),
+		CacheRegions: []string{}, VoterNodes: []string{}, LostVoterNodes: []string{}, Forecast: describeForecasts(input),
 		Reason: planner.Explain(input, plan), HandoffCount: input.HandoffCount, VoterChangeCount: input.SwapCount,
 		LearnerChangeCount: input.LearnerChangeCount, RecentReads: map[string]float64{},
 		Blocked: append([]adminapi.BlockedOperation{}, s.findBlocked(current).operations...),
@@ -151,7 +151,10 @@ func (s *Service) describeConfig(current *reconcileState, description *adminapi.
 			description.LostVoterNodes = append(description.LostVoterNodes, node.Name)
 		}
 	}
-	for _, names := range [][]string{description.ReaderRegions, description.VoterRegions, description.LearnerRegions, description.VoterNodes} {
+	for _, cache := range current.caches {
+		description.CacheRegions = append(description.CacheRegions, cache.Region)
+	}
+	for _, names := range [][]string{description.CacheRegions, description.ReaderRegions, description.VoterRegions, description.LearnerRegions, description.VoterNodes} {
 		slices.Sort(names)
 	}
 }

@@ -37,6 +37,7 @@ type replacement struct {
 type reconcileState struct {
 	led    *ledShard
 	status shard.Status
+	caches []shard.CacheInfo
 	// regions is indexed like clusterView.regions.
 	regions []regionMembers
 	input   planner.Input
@@ -60,7 +61,7 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *reconcileState 
 	s.recordMoves(led, status, now)
 	current := &reconcileState{led: led, status: status, regions: make([]regionMembers, len(s.view.regions))}
 	current.input = planner.Input{
-		Now: now, Speed: s.config.Clock.Speed(), Policy: s.view.policy, RoundTripMs: s.view.roundTripMs,
+		Now: now, Speed: s.config.Clock.Speed(), Policy: s.view.policy, RoundTripMs: s.view.roundTripMs, HasBoundedClocks: s.config.Topology.Settings().BoundedClocks,
 		Leader: s.view.findRegion(s.self.Region), Home: s.view.findRegion(led.state.HomeRegion),
 		Copies: s.view.findRegions(led.state.CopyRegions), CopyBudget: s.findCopyBudget(led.state, now), SizeBytes: status.UserBytes,
 		HandoffCount: len(led.state.HandoffMinutes), SwapCount: len(led.state.SwapMinutes), LearnerChangeCount: len(led.state.LearnerMinutes),

@@ -43,6 +43,7 @@ func (s *Service) planSubstitutes(current *reconcileState) {
 	}
 	input, config := &current.input, current.status.Config
 	degraded, busiest := s.planDegradedLeases(current), s.selectSecondHolders(current)
+	current.listsLeader = input.Caches.Without(input.Leader).Has(current.plan.Leader)
 	for region := range ((input.Members() | degraded) & input.Eligible).All() {
 		if !(degraded | busiest).Has(region) && len(config.Members) == shard.VoterCount {
 			continue
@@ -96,6 +97,7 @@ func (s *Service) planDegradedLeases(current *reconcileState) (degraded planner.
 		healthyInput := *input
 		healthyInput.Available |= unserved
 		healthyPlan := s.planner.ComputePlan(&healthyInput)
+		plan.Caches |= unserved & healthyPlan.Caches
 		unserved &= healthyPlan.Readers.With(healthyPlan.Leader)
 	}
 	if unserved&input.Voters != 0 {
@@ -103,6 +105,7 @@ func (s *Service) planDegradedLeases(current *reconcileState) (degraded planner.
 		plan.Readers |= input.Voters & input.Available
 	}
 	plan.Readers = (plan.Readers | degraded | unserved).Without(plan.Leader)
+	plan.Caches |= degraded | unserved
 	return degraded | unserved
 }
 
@@ -123,11 +126,8 @@ func (s *Service) isOwnerServing(current *reconcileState, region int) bool {
 // listCopySources returns the members from which a copy on target may fetch. One in its own region spares the links.
 func (s *Service) listCopySources(id shard.ID, members []*shard.Member, target topology.NodeID) []*shard.Member {
 	node, _ := s.config.Topology.Node(target)
-	isCaughtUp := func(member *shard.Member) bool {
-		return member.Node() == s.self.ID || s.config.Host.Progress(id, member.Node()).IsCaughtUp
-	}
-	hasLocalSource := slices.ContainsFunc(members, func(member *shard.Member) bool { return member.Region == node.Region && isCaughtUp(member) })
+	hasLocalSource := slices.ContainsFunc(members, func(member *shard.Member) bool { return member.Region == node.Region && s.isCaughtUp(id, member) })
 	return slices.DeleteFunc(members, func(member *shard.Member) bool {
-		return hasLocalSource && member.Region != node.Region || !member.IsVoter() && !isCaughtUp(member)
+		return hasLocalSource && member.Region != node.Region || !member.IsVoter() && !s.isCaughtUp(id, member)
 	})
 }

@@ -131,6 +131,9 @@ func (s *Service) collectCounts() {
 			name, owner := count.name, s.findTracker(s.self.Region, count.name)
 			s.countRequests(&count.requestCounts)
 			if owner == s.self.ID {
+				if r := s.records[name]; r != nil {
+					r.ObserveMisses(now, int(count.reads), int(count.forwardedReads))
+				}
 				s.recordRequests(name, now, count.reads, count.writes)
 				if r := s.records[name]; r != nil && s.subscriptions[name] == nil {
 					r.ObserveWaits(int(count.reads-count.forwardedReads), int(count.waitingReads))

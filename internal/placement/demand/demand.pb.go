@@ -77,6 +77,7 @@ type LiveReport struct {
 	ReadsPerHour   float32                `protobuf:"fixed32,4,opt,name=reads_per_hour,json=readsPerHour,proto3" json:"reads_per_hour,omitempty"`
 	WritesPerHour  float32                `protobuf:"fixed32,5,opt,name=writes_per_hour,json=writesPerHour,proto3" json:"writes_per_hour,omitempty"`
 	WaitShare      float32                `protobuf:"fixed32,6,opt,name=wait_share,json=waitShare,proto3" json:"wait_share,omitempty"`
+	MissShare      float32                `protobuf:"fixed32,7,opt,name=miss_share,json=missShare,proto3" json:"miss_share,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -149,6 +150,13 @@ func (x *LiveReport) GetWritesPerHour() float32 {
 func (x *LiveReport) GetWaitShare() float32 {
 	if x != nil {
 		return x.WaitShare
+	}
+	return 0
+}
+
+func (x *LiveReport) GetMissShare() float32 {
+	if x != nil {
+		return x.MissShare
 	}
 	return 0
 }
@@ -1041,7 +1049,7 @@ const file_internal_placement_demand_demand_proto_rawDesc = "" +
 	"\x05Count\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\rR\x05reads\x12\x16\n" +
-	"\x06writes\x18\x03 \x01(\rR\x06writes\"\xe5\x01\n" +
+	"\x06writes\x18\x03 \x01(\rR\x06writes\"\x84\x02\n" +
 	"\n" +
 	"LiveReport\x12\x1b\n" +
 	"\tstart_age\x18\x01 \x01(\rR\bstartAge\x12(\n" +
@@ -1050,7 +1058,9 @@ const file_internal_placement_demand_demand_proto_rawDesc = "" +
 	"\x0ereads_per_hour\x18\x04 \x01(\x02R\freadsPerHour\x12&\n" +
 	"\x0fwrites_per_hour\x18\x05 \x01(\x02R\rwritesPerHour\x12\x1d\n" +
 	"\n" +
-	"wait_share\x18\x06 \x01(\x02R\twaitShare\"l\n" +
+	"wait_share\x18\x06 \x01(\x02R\twaitShare\x12\x1d\n" +
+	"\n" +
+	"miss_share\x18\a \x01(\x02R\tmissShare\"l\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x1e\n" +
 	"\n" +

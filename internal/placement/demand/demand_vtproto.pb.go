@@ -78,6 +78,7 @@ func (m *LiveReport) CloneVT() *LiveReport {
 	r.ReadsPerHour = m.ReadsPerHour
 	r.WritesPerHour = m.WritesPerHour
 	r.WaitShare = m.WaitShare
+	r.MissShare = m.MissShare
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -553,6 +554,12 @@ func (m *LiveReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MissShare != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.MissShare))))
+		i--
+		dAtA[i] = 0x3d
 	}
 	if m.WaitShare != 0 {
 		i -= 4
@@ -1402,6 +1409,9 @@ func (m *LiveReport) SizeVT() (n int) {
 	if m.WaitShare != 0 {
 		n += 5
 	}
+	if m.MissShare != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2019,6 +2029,17 @@ func (m *LiveReport) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.WaitShare = float32(math.Float32frombits(v))
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.MissShare = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

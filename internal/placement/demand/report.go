@@ -68,7 +68,7 @@ func (s *Service) takeReport(r *record) *Report {
 		report.Live = &LiveReport{
 			StartAge: computeAge(now, live.Start), LastRequestAge: computeAge(now, live.LastRequest),
 			RequestCount: uint32(live.RequestCount), ReadsPerHour: float32(live.ReadsPerHour), WritesPerHour: float32(live.WritesPerHour),
-			WaitShare: float32(live.WaitShare),
+			WaitShare: float32(live.WaitShare), MissShare: float32(live.MissShare),
 		}
 	}
 	r.unsent = Changes{}

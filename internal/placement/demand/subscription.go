@@ -220,7 +220,7 @@ func (s *Service) applyReport(subscription *Subscription, regionName string, rep
 			SilenceKnownAt: now.Add(ComputeReportDelay(s.config.Clock.Speed())),
 			RequestCount:   int(live.RequestCount),
 			ReadsPerHour:   sanitizeRate(live.ReadsPerHour), WritesPerHour: sanitizeRate(live.WritesPerHour),
-			WaitShare: min(sanitizeRate(live.WaitShare), 1),
+			WaitShare: min(sanitizeRate(live.WaitShare), 1), MissShare: min(sanitizeRate(live.MissShare), 1),
 		}
 	}
 	if s.IsComplete(subscription) {

@@ -14,9 +14,12 @@ const (
 	reportInterval = 10 * time.Minute
 	// reportGrowth is the factor by which a session's requests must grow to be reported sooner.
 	reportGrowth = 1.3
-	// waitMemory is the number of reads over which their share of waits is averaged. It is reported from minHolderReads on.
+	// shareMemory is the number of reads over which their shares of waits and misses are averaged. That of waits is reported
+	// from minHolderReads on.
 	minHolderReads = 100
-	waitMemory     = 500
+	shareMemory    = 500
+	// cacheWarmup is the start of a session in which forwarded reads say nothing of what its cache will miss.
+	cacheWarmup = 10 * time.Second
 	// livePredictionInterval is the shortest time between two predictions that live demand causes.
 	livePredictionInterval = 2 * time.Hour
 	// Requests at a time with at least expectedPresence confirm the prediction, which then stands until minSilence after them.
@@ -24,6 +27,16 @@ const (
 	minSilence        = 30 * time.Minute
 	minSampleDuration = time.Minute
 )
+
+// readShare is a moving average of the share of reads with some property.
+type readShare struct{ readCount, matchCount float64 }
+
+func (s *readShare) add(readCount, matchCount int) {
+	decay := math.Exp(-float64(readCount) / shareMemory)
+	s.readCount, s.matchCount = s.readCount*decay+float64(readCount), s.matchCount*decay+float64(matchCount)
+}
+
+func (s *readShare) value() float64 { return s.matchCount / max(s.readCount, 1) }
 
 // Tracker turns the requests for one shard in one region into the forecast and the live session that its leader
 // plans with. It has no clock: every time is a parameter, on the scenario's clock. The zero value is ready to use.
@@ -43,8 +56,8 @@ type Tracker struct {
 	reads, writes rateEstimator
 	// hasEndedRate reports that one of them has restarted since the last report.
 	hasEndedRate bool
-	// holderReads and waitingReads are the decayed counts of ObserveWaits. They outlive the session.
-	holderReads, waitingReads float64
+	// waits outlives the session, and misses does not.
+	waits, misses readShare
 
 	// unreported holds the requests since the last report.
 	unreported    forecast.Sample
@@ -59,6 +72,7 @@ func (t *Tracker) Observe(now time.Time, reads, writes int) (needsUpdate bool) {
 	silence := now.Sub(t.lastRequest)
 	if t.requestCount == 0 || silence.Abs() > planner.SessionGap {
 		t.sessionStart, t.requestCount, t.reportedCount, t.reads, t.writes = now, 0, 0, rateEstimator{}, rateEstimator{}
+		t.misses = readShare{}
 		t.isUnexpected = max(t.prediction.At(now).Presence, t.prediction.At(now.Add(time.Hour)).Presence) < expectedPresence
 	}
 	t.detectEndedRates(now)
@@ -82,9 +96,13 @@ func (t *Tracker) Observe(now time.Time, reads, writes int) (needsUpdate bool) {
 }
 
 // ObserveWaits records that waitCount of readCount reads at a lease holder other than the leader waited for a write.
-func (t *Tracker) ObserveWaits(readCount, waitCount int) {
-	decay := math.Exp(-float64(readCount) / waitMemory)
-	t.holderReads, t.waitingReads = t.holderReads*decay+float64(readCount), t.waitingReads*decay+float64(waitCount)
+func (t *Tracker) ObserveWaits(readCount, waitCount int) { t.waits.add(readCount, waitCount) }
+
+// ObserveMisses records that missCount of readCount reads at now were forwarded. Call it before their Observe.
+func (t *Tracker) ObserveMisses(now time.Time, readCount, missCount int) {
+	if now.Sub(t.sessionStart) >= cacheWarmup {
+		t.misses.add(readCount, missCount)
+	}
 }
 
 func (t *Tracker) sumWeights() float64 { return t.reads.count + t.writes.count }
@@ -179,9 +197,9 @@ func (t *Tracker) Live(now time.Time) planner.Live {
 	if t.requestCount == 0 || now.Sub(t.lastRequest).Abs() > planner.SessionGap {
 		return planner.Live{}
 	}
-	live := planner.Live{Start: t.sessionStart, LastRequest: t.lastRequest, RequestCount: t.requestCount}
-	if t.holderReads >= minHolderReads {
-		live.WaitShare = max(t.waitingReads/t.holderReads, planner.MinWaitShare)
+	live := planner.Live{Start: t.sessionStart, LastRequest: t.lastRequest, RequestCount: t.requestCount, MissShare: t.misses.value()}
+	if t.waits.readCount >= minHolderReads {
+		live.WaitShare = max(t.waits.value(), planner.MinWaitShare)
 	}
 	live.ReadsPerHour, live.WritesPerHour = t.estimateRates()
 	return live

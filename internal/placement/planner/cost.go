@@ -120,7 +120,12 @@ func (p *Planner) selectCandidates(demandRegions RegionSet) {
 	p.candidates = demandRegions
 	for region := range demandRegions.All() {
 		p.projectDemand(region)
-		if !p.input.Members().Has(region) && !p.isCopyAmortized(region) {
+		if p.input.Members().Has(region) || p.isCopyAmortized(region) {
+			continue
+		}
+		if _, live := p.selectDemand(region); live.RequestCount > 0 {
+			p.cacheOnly = p.cacheOnly.With(region)
+		} else {
 			p.candidates = p.candidates.Without(region)
 		}
 	}

@@ -129,8 +129,10 @@ func readForecast(prediction *forecast.Prediction, instant time.Time) forecast.P
 }
 
 // blendRates returns the reads and writes per hour while users are present, hours after the last live request.
-func blendRates(point forecast.Point, live *Live, hours float64) (reads, writes float64) {
+func (p *Planner) blendRates(point forecast.Point, live *Live, hours float64) (reads, writes float64) {
 	liveWeight := min(float64(live.RequestCount), 4*forecastRequestWeight) / (1 + hours*hours)
+	age := max(live.LastRequest.Sub(live.Start), time.Second).Hours()
+	liveWeight *= age / (age + p.tuning.RateCredibilityHours)
 	totalWeight := liveWeight + forecastRequestWeight*point.Presence
 	if totalWeight == 0 {
 		return 0, 0
@@ -174,7 +176,7 @@ func (p *Planner) estimatePresence(prediction *forecast.Prediction, live *Live) 
 		instant = instant.Add(duration)
 		point := readForecast(prediction, instant)
 		if isSilent || !instant.After(live.ReportedAt) {
-			reads, writes := blendRates(point, live, 0)
+			reads, writes := p.blendRates(point, live, 0)
 			filter.observeSilence((reads + writes) * duration.Hours() * p.tuning.SilenceWeight)
 		}
 		filter.advance(point.Presence, duration.Hours(), p.tuning.SessionHours)
@@ -234,7 +236,7 @@ func (p *Planner) fillCurve(curve *demandCurve, prediction *forecast.Prediction,
 		before := filter
 		filter.advance(point.Presence, hours, p.tuning.SessionHours)
 		present, arriving := (before.present+filter.present)/2, (before.arriving+filter.arriving)/2
-		reads, writes := blendRates(point, &live, stepEndHours[step])
+		reads, writes := p.blendRates(point, &live, stepEndHours[step])
 		curve.leaseValue[step] = present*reads + arriving*p.tuning.ArrivalWeight*(reads+min(p.tuning.ArrivalRateFloor, 20*reads))
 		curve.writesPerHour[step] = present * writes
 		curve.totalValue += curve.leaseValue[step] * hours

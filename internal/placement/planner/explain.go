@@ -30,6 +30,9 @@ func Explain(input *Input, plan *Plan) string {
 			clauses = append(clauses, explainDemand(input, region))
 		}
 	}
+	for region := range (plan.Caches &^ plan.Readers &^ input.Members()).All() {
+		clauses = append(clauses, explainDemand(input, region)+", which repays a cache but no copy yet")
+	}
 	for region := range (input.Voters &^ input.Eligible).All() {
 		clauses = append(clauses, fmt.Sprintf("the voter in %s must be replaced, because that region is lost or not allowed", input.Regions[region].Name))
 	}

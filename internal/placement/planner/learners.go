@@ -19,7 +19,7 @@ const reserveHysteresis = 3
 // idle leader as early as it can, so the deadline is not that move but the arrival of the users.
 func (p *Planner) listHolders() {
 	lead := p.computeSwapLead()
-	var seen RegionSet
+	seen := p.cacheOnly
 	for step, choice := range p.path {
 		for region := range (choice.holders() &^ seen).All() {
 			holder := requirement{Requirement{Region: region, Urgency: UrgencyForecast}, stepOffsets[step] - lead}

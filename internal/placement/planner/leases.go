@@ -33,8 +33,8 @@ func (c leaseChoice) holders() RegionSet { return c.readers.With(c.leader) }
 // leaderOption is one row of the dynamic program: the best choices in each step, given that region leads in it.
 type leaderOption struct {
 	region int
-	// quorumMs is the round trip to the nearest region that could be the second voter.
-	quorumMs float64
+	// path has the nearest regions that could be voters, and no readers.
+	path WritePath
 	// others holds the otherCount other candidates, nearest first.
 	others     [maxCandidateCount]int
 	otherCount int
@@ -52,8 +52,9 @@ func (p *Planner) planFromDemand() Plan {
 		return Plan{Leader: input.Leader, IgnoresLeaderDemand: true}
 	}
 	p.selectCandidates(demandRegions)
+	p.selectCacheOnlyRegions()
 	p.selectKeptLearners()
-	leaders := p.candidates
+	leaders := p.candidates &^ p.cacheOnly
 	if input.Available.Has(input.Leader) {
 		// A region in the location of the leader could vote only by replacing it, and a read lease serves it as well.
 		leaders = leaders.With(input.Leader) &^ p.findExcluded(input.Leader)
@@ -124,9 +125,7 @@ func (p *Planner) addOption(leader int) {
 	input, roundTrips := p.input, p.input.RoundTripMs[leader]
 	p.options = append(p.options, leaderOption{region: leader})
 	option := &p.options[len(p.options)-1]
-	if partner := p.findNearestPartner(leader, input.Available); partner != NoRegion {
-		option.quorumMs = roundTrips[partner]
-	}
+	option.path = input.NewWritePath(leader, input.Available&^p.findExcluded(leader), 0)
 	for region := range p.candidates.Without(leader).All() {
 		option.others[option.otherCount] = region
 		option.otherCount++
@@ -187,40 +186,61 @@ func (p *Planner) computeHandoffCost(from, to, step int) float64 {
 	return escalateCost(cost, p.input.HandoffCount, MaxHandoffCount) + p.computeSwapCost(to) + earlyHandoffDiscount*float64(step)
 }
 
-// chooseReaders stores the option's best readers in step, and returns the cost per hour of that choice. A write
-// travels to the leader, and then waits for the quorum and for the farthest reader. A reader's reads of its
-// keys wait for one round trip to the leader, and the leader's not at all.
+// chooseReaders stores the option's best readers in step, and returns the cost per hour of that choice. Writes wait for
+// the farthest reader, so it compares the sets of all regions within some distance.
 func (p *Planner) chooseReaders(option *leaderOption, step int) float64 {
-	roundTrips := p.input.RoundTripMs[option.region]
-	writeCostPerMs := p.writesPerHour[step] * p.tuning.WriteCostPerMs
-	writesPerMs := p.writesPerHour[step] * p.input.Speed * (1 / float64(time.Hour/time.Millisecond))
-	var baseCost, savedValue float64
-	var readers RegionSet
-	bestCost := writeCostPerMs * option.quorumMs
+	path := option.path
+	var remoteCost, savedValue float64
+	bestCost := p.computeWriteCost(&path, step)
 	option.readers[step] = 0
 	for _, region := range option.others[:option.otherCount] {
 		value := p.computeLeaseValue(region, step)
-		baseCost += value + p.curves[region].writesPerHour[step]*p.tuning.WriteCostPerMs*roundTrips[region]
-		inFlightCount := writesPerMs * roundTrips[region]
-		waitShare := min(p.curves[region].waitShare, inFlightCount)
-		if waitShare == 0 {
-			waitShare = min(inFlightCount*p.tuning.ConflictShare, maxAssumedWaitShare)
-		}
-		if value = value*(1-waitShare) - p.tuning.LeaseCostPerHour; value <= 0 {
+		if remoteCost += value; value <= p.tuning.LeaseCostPerHour {
 			continue
 		}
-		readers, savedValue = readers.With(region), savedValue+value
-		if cost := writeCostPerMs*max(roundTrips[region], option.quorumMs) - savedValue; cost < bestCost {
-			bestCost, option.readers[step] = cost, readers
+		path.addReader(region)
+		savedValue += value - p.tuning.LeaseCostPerHour
+		if cost := p.computeWriteCost(&path, step) - savedValue; cost < bestCost {
+			if cost += p.computeWaitCost(&path, step); cost < bestCost {
+				bestCost, option.readers[step] = cost, path.holders.Without(option.region)
+			}
 		}
 	}
-	return baseCost + bestCost
+	return remoteCost + bestCost
+}
+
+// computeWriteCost returns the cost per hour of the latency of all writes in step.
+func (p *Planner) computeWriteCost(path *WritePath, step int) (cost float64) {
+	for writer := range p.candidates.All() {
+		cost += p.curves[writer].writesPerHour[step] * path.WriteMs(writer)
+	}
+	return cost * p.tuning.WriteCostPerMs
+}
+
+// computeWaitCost returns the cost per hour of the holders' reads that wait for a write in step.
+func (p *Planner) computeWaitCost(path *WritePath, step int) (cost float64) {
+	hoursPerMs := p.input.Speed / float64(time.Hour/time.Millisecond)
+	for reader := range (path.holders & p.candidates).All() {
+		var inFlightCount float64
+		for writer := range p.candidates.All() {
+			inFlightCount += p.curves[writer].writesPerHour[step] * hoursPerMs * path.WaitMs(reader, writer)
+		}
+		waitShare := min(inFlightCount*p.tuning.ConflictShare, maxAssumedWaitShare)
+		// A leader suspends conditional commits if many of its reads wait, so a measured share does not apply to it.
+		if measured := p.curves[reader].waitShare; measured > 0 && reader != path.leader {
+			waitShare = min(measured, inFlightCount)
+		} else if measured > 0 {
+			waitShare = min(waitShare, measured*p.curves[path.farthest].writesPerHour[step]/max(p.writesPerHour[step], tieBreakCost))
+		}
+		cost += waitShare * p.curves[reader].leaseValue[step]
+	}
+	return cost
 }
 
 // computeLeaseValue returns the value per hour of a lease in step, with hysteresis for the lease holders of now.
 func (p *Planner) computeLeaseValue(region, step int) float64 {
 	values := &p.curves[region].leaseValue
-	if step > 0 || !p.input.Readers.With(p.input.Leader).Has(region) {
+	if step > 0 || !(p.input.Readers | p.input.Caches).With(p.input.Leader).Has(region) {
 		return values[step]
 	}
 	return max(values[0], values[findStep(leaseDwell)]) * p.tuning.LeaseHysteresis

@@ -99,6 +99,8 @@ type Live struct {
 	// WaitShare is the share of the region's reads that wait for a write while another region leads. It is 0 until it
 	// has been measured, and then at least MinWaitShare.
 	WaitShare float64
+	// MissShare is the share of the session's recent reads that left the region, apart from those of its first seconds.
+	MissShare float64
 }
 
 // Region is the demand for a shard in one region.
@@ -152,6 +154,8 @@ type Input struct {
 	RoundTripMs [][]float64
 	// Locations holds the groups of regions of which at most one should have a voter.
 	Locations topology.Locations
+	// HasBoundedClocks reports that writes get visibility times, so that no read waits for them.
+	HasBoundedClocks bool
 	// Eligible regions may keep a voter. Available ones can also take a lease or a new voter at the moment.
 	Eligible, Available RegionSet
 
@@ -159,6 +163,8 @@ type Input struct {
 	Readers, Voters RegionSet
 	// Learners are the regions with a learner and no voter.
 	Learners RegionSet
+	// Caches are the regions with a leased cache.
+	Caches RegionSet
 	// RecentHolders are the regions that held a lease within MoveWindow. They keep their learners.
 	RecentHolders RegionSet
 	// Copies are the regions with a retained or staged copy.
@@ -219,6 +225,8 @@ type Move struct {
 type Plan struct {
 	Leader  int
 	Readers RegionSet
+	// Caches are the regions that should hold their lease in a cache for as long as no replica there can.
+	Caches RegionSet
 	// Voters is the desired configuration. Additions lists those of them that are not voters yet, and Removals the
 	// voters that they replace, both in the order in which to swap.
 	Voters    RegionSet
@@ -243,6 +251,8 @@ type Planner struct {
 	// candidates are the regions whose demand may earn a lease. curves is indexed by region, and valid for them.
 	candidates RegionSet
 	curves     []demandCurve
+	// cacheOnly are the candidates that get no replica.
+	cacheOnly RegionSet
 	// writesPerHour and totalWrites are sums over the candidates.
 	writesPerHour [stepCount]float64
 	totalWrites   float64
@@ -268,7 +278,7 @@ func (p *Planner) SetTuning(tuning Tuning) { p.tuning = tuning }
 
 // ComputePlan returns the desired placement for input.
 func (p *Planner) ComputePlan(input *Input) Plan {
-	p.input, p.holders, p.requirements, p.keptLearners = input, p.holders[:0], p.requirements[:0], 0
+	p.input, p.holders, p.requirements, p.keptLearners, p.cacheOnly = input, p.holders[:0], p.requirements[:0], 0, 0
 	p.separatesVoters = len(input.Locations) > 0 && input.CanSeparateVoters()
 	var plan Plan
 	allowance := moveAllowance{swapCount: shard.VoterCount, learnerCount: MaxRegionCount}
@@ -291,8 +301,10 @@ func (p *Planner) ComputePlan(input *Input) Plan {
 		plan = p.planFromDemand()
 		allowance = moveAllowance{min(MaxSwapCount-input.SwapCount, shard.VoterCount-input.BurstSwapCount), MaxLearnerChangeCount - input.LearnerChangeCount}
 	}
+	holders := plan.Readers.With(plan.Leader)
 	p.chooseVoters(&plan, &allowance)
 	p.chooseLearners(&plan, &allowance)
+	p.chooseCaches(&plan, holders)
 	p.transferLeadership(&plan)
 	return plan
 }

@@ -197,7 +197,8 @@ func TestSpikeIsCopiedAndTravellerIsNot(t *testing.T) {
 		t.Fatalf("a traveller caused a copy: %+v", plan)
 	}
 	addSession(input, frankfurt, 3*time.Minute, 120)
-	if plan := computePlan(input); len(plan.Additions) == 0 || plan.Additions[0].Region != frankfurt || plan.Additions[0].Urgency != UrgencyPresent {
+	plan := computePlan(input)
+	if added := slices.Concat(plan.Additions, plan.Learners); len(added) == 0 || added[0].Region != frankfurt || added[0].Urgency != UrgencyPresent {
 		t.Fatalf("a spike caused no urgent copy: %+v", plan)
 	}
 }

@@ -34,17 +34,52 @@ func getsReplica(input *Input, region int) bool {
 func TestUnannouncedTeamGetsALeaseAtEveryScale(t *testing.T) {
 	forEachScale(t, func(t *testing.T, input *Input, teamRate float64) {
 		addSession(input, frankfurt, 10*time.Second, teamRate/10)
-		requireHolders(t, computePlan(input), tokyo, setOf(frankfurt))
+		plan, isSmall := computePlan(input), input.SizeBytes < 1e6
+		if plan.Readers.Has(frankfurt) != isSmall || plan.Caches.Has(frankfurt) == isSmall || getsReplica(input, frankfurt) != isSmall {
+			t.Errorf("expected only a copy of a small shard, and only a cache of a large one: %+v", plan)
+		}
 	})
 }
 
-func TestFiveReadsASecondAreCopiedOnIdleLinks(t *testing.T) {
-	forEachScale(t, func(t *testing.T, input *Input, _ float64) {
-		addSession(input, frankfurt, 10*time.Second, 5*3600)
-		if !getsReplica(input, frankfurt) {
-			t.Error("frankfurt gets no replica")
+// findAgeOfCopy returns the age, within a factor of 1.2, at which an unannounced session in frankfurt earns a copy.
+func findAgeOfCopy(input *Input, readsPerHour, writesPerHour, missShare float64) (age time.Duration) {
+	for age = time.Second; age < 24*time.Hour; age += age / 5 {
+		addSession(input, frankfurt, age, readsPerHour)
+		input.Regions[frankfurt].Live.WritesPerHour, input.Regions[frankfurt].Live.MissShare = writesPerHour, missShare
+		if getsReplica(input, frankfurt) {
+			break
+		}
+	}
+	return age
+}
+
+func TestMissesWritesOrALongVisitEarnACopy(t *testing.T) {
+	input := newInput(3)
+	input.SizeBytes = 300e6
+	const readsPerHour = 3600
+	quietAge := findAgeOfCopy(input, readsPerHour, 0, 0)
+	missingAge, writingAge := findAgeOfCopy(input, readsPerHour, 0, 0.5), findAgeOfCopy(input, readsPerHour, readsPerHour, 0)
+	if quietAge < time.Hour || quietAge > 12*time.Hour || max(missingAge, writingAge) > 30*time.Second {
+		t.Errorf("the copy starts after %v, after %v with misses and after %v with writes", quietAge, missingAge, writingAge)
+	}
+}
+
+func TestStrayReadsGetNoCacheBesideManyWrites(t *testing.T) {
+	forEachScale(t, func(t *testing.T, input *Input, teamRate float64) {
+		addSession(input, frankfurt, 0, teamRate/1000)
+		if plan := computePlan(input); plan.Caches.Has(frankfurt) {
+			t.Errorf("frankfurt gets a cache: %+v", plan)
 		}
 	})
+}
+
+func TestLateForecastCopyGetsACacheMeanwhile(t *testing.T) {
+	input := newInput(3)
+	input.SizeBytes = 300e6
+	addTeam(input, frankfurt, 3, 11, 10_000)
+	if plan := computePlan(input); !plan.Caches.Has(frankfurt) || !getsReplica(input, frankfurt) {
+		t.Errorf("expected a cache and a replica in frankfurt: %+v", plan)
+	}
 }
 
 func TestOneRequestCopiesOnlyASmallShard(t *testing.T) {
@@ -60,7 +95,8 @@ func TestOneRequestCopiesOnlyASmallShard(t *testing.T) {
 // findLeastCopiedRate returns the lowest rate of an unannounced session, within a factor of 1.2, that earns a copy.
 func findLeastCopiedRate(input *Input) (rate float64) {
 	for rate = 1e-3; rate < 1e9; rate *= 1.2 {
-		addSession(input, frankfurt, time.Minute, rate)
+		addSession(input, frankfurt, 10*time.Hour, rate)
+		input.Regions[frankfurt].Live.MissShare = 1
 		if getsReplica(input, frankfurt) {
 			break
 		}
@@ -79,7 +115,7 @@ func TestLoadRaisesTheDemandThatACopyNeeds(t *testing.T) {
 		} {
 			load.BytesPerSecond = 1e9
 			input.Regions[frankfurt].Load = load
-			if rate := findLeastCopiedRate(input); rate < 3*idleRate || rate > teamRate {
+			if rate := findLeastCopiedRate(input); rate < 3*idleRate || rate > 2*teamRate {
 				t.Errorf("%s: a copy needs %v reads an hour, against %v when idle and a team's %v", name, rate, idleRate, teamRate)
 			}
 		}

@@ -38,30 +38,39 @@ type Tuning struct {
 	// NewTeamProbability is the probability that a shard with teams in several regions gains one in a given other
 	// region, within the lifetime of a copy.
 	NewTeamProbability float64
+	// WorkingSetBytes is about what a cache fetches. Unannounced demand gets a smaller copy at once.
+	WorkingSetBytes float64
+	// MinCachedCopySeconds is the real duration of a copy from which a cache serves the region meanwhile.
+	MinCachedCopySeconds float64
+	// RateCredibilityHours is the age at which a session's rates count half against a forecast, because requests come in bursts.
+	RateCredibilityHours float64
 }
 
 // DefaultTuning returns the weights that a node uses under policy.
 func DefaultTuning(policy Policy) Tuning {
 	tuning := Tuning{
-		ArrivalWeight:       10,
-		ArrivalRateFloor:    5,
-		WriteCostPerMs:      0.03,
-		LeaseCostPerHour:    0.3,
-		LeaseHysteresis:     1.5,
-		HandoffCost:         3,
-		SwapCost:            5,
-		SwapHysteresisMs:    50,
-		LearnerCost:         1,
-		LearnerCostPerWrite: 0.01,
-		ConflictShare:       0.03,
-		LinkCostPerSecond:   2,
-		CopiedBytesPerRead:  3e6,
-		MinCopyPresence:     0.1,
-		NewTeamProbability:  0.02,
-		SessionHours:        2.5,
-		SilenceWeight:       0.7,
-		LeaseLeadSeconds:    0.6,
-		SwapLeadSeconds:     3,
+		ArrivalWeight:        10,
+		ArrivalRateFloor:     5,
+		WriteCostPerMs:       0.03,
+		LeaseCostPerHour:     0.3,
+		LeaseHysteresis:      1.5,
+		HandoffCost:          3,
+		SwapCost:             5,
+		SwapHysteresisMs:     50,
+		LearnerCost:          1,
+		LearnerCostPerWrite:  0.01,
+		ConflictShare:        0.03,
+		LinkCostPerSecond:    2,
+		CopiedBytesPerRead:   3e6,
+		MinCopyPresence:      0.1,
+		NewTeamProbability:   0.02,
+		SessionHours:         2.5,
+		SilenceWeight:        0.7,
+		LeaseLeadSeconds:     0.6,
+		SwapLeadSeconds:      3,
+		WorkingSetBytes:      4e6,
+		MinCachedCopySeconds: 0.3,
+		RateCredibilityHours: 0.25,
 	}
 	if policy == Reactive {
 		// Without a forecast, any request may start a daily session, and what is given up must be fetched while users wait.

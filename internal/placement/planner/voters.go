@@ -76,19 +76,22 @@ func (p *Planner) computeSwapLead() time.Duration {
 }
 
 // requireQuorumPartner requires the second voter that makes the writes of the steps from first to end cheapest. A
-// partner that is nearer than the farthest reader gains nothing.
+// partner that is nearer than the farthest reader gains only for that reader's writes.
 func (p *Planner) requireQuorumPartner(first, end int, holders RegionSet) {
 	input, leader := p.input, p.path[first].leader
-	var readerMs [stepCount]float64
-	for step := first; step < end; step++ {
-		for reader := range p.path[step].readers.All() {
-			readerMs[step] = max(readerMs[step], input.RoundTripMs[leader][reader])
-		}
-	}
 	// sumDelay returns the cost of waiting for partner, and the step in which that exceeds limit.
 	sumDelay := func(partner int, limit float64) (cost float64, step int) {
+		var delayMs [MaxRegionCount]float64
 		for step = first; step < end; step++ {
-			cost += p.writesPerHour[step] * stepHours[step] * p.tuning.WriteCostPerMs * max(input.RoundTripMs[leader][partner]-readerMs[step], 0)
+			if readers := p.path[step].readers; step == first || readers != p.path[step-1].readers {
+				path, idealPath := input.NewWritePath(leader, RegionSet(0).With(partner), readers), input.NewWritePath(leader, 0, readers)
+				for writer := range p.candidates.All() {
+					delayMs[writer] = path.WriteMs(writer) - idealPath.WriteMs(writer)
+				}
+			}
+			for writer := range p.candidates.All() {
+				cost += p.curves[writer].writesPerHour[step] * stepHours[step] * p.tuning.WriteCostPerMs * delayMs[writer]
+			}
 			if cost > limit {
 				break
 			}

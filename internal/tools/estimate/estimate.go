@@ -25,6 +25,8 @@ const partitionCount = 4
 type Options struct {
 	Policy planner.Policy
 	Tuning planner.Tuning
+	// HasBoundedClocks is the cluster setting that gives writes visibility times.
+	HasBoundedClocks bool
 	// DiscardCopies deletes the data of a removed voter, to show what retained copies gain. journal/planner.md has
 	// the result.
 	DiscardCopies bool

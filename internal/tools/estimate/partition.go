@@ -73,6 +73,11 @@ func (p *partition) addRealMs(milliseconds float64) time.Time {
 	return p.now.Add(time.Duration(milliseconds * p.speed * float64(time.Millisecond)))
 }
 
+// toRealMs converts a duration on the scenario's clock.
+func (p *partition) toRealMs(duration time.Duration) float64 {
+	return float64(duration) / p.speed / float64(time.Millisecond)
+}
+
 func (p *partition) replay(ctx context.Context) error {
 	sortRequests(p.requests)
 	for _, shard := range p.shards {

@@ -11,26 +11,6 @@ import (
 	"sunkv/internal/tools/scenario"
 )
 
-// conflictShare is the probability that a read and a write have the same key, at a Zipf exponent of 0.99.
-const conflictShare = 0.02
-
-// cause says why a read was slow.
-type cause int
-
-const (
-	causeNoCopyPlanned cause = iota
-	causeUnforecastCopyLate
-	causeForecastCopyLate
-	causeLeaseLate
-	causeNoLeasePlanned
-	causeWriteWait
-	causeCount
-)
-
-var causeNames = [causeCount]string{
-	"no copy planned", "copy late, not forecast", "copy late, forecast", "lease late", "replica without a planned lease", "wait for a write",
-}
-
 type dayTotals struct {
 	handoffCount, swapCount, learnerCount int
 	stagedBytes                           float64
@@ -51,24 +31,24 @@ func (t *shardTotals) findDay(day int) *dayTotals {
 	return &t.days[day]
 }
 
-func (s *shardState) measureRequest(next request) {
-	p, input, totals, region := s.partition, &s.input, &s.totals, int(next.region)
+func (s *shardState) measureRequest(next request, outcome cause) {
+	p, totals, region := s.partition, &s.totals, int(next.region)
 	totals.demandRegions = totals.demandRegions.With(region)
 	if next.isWrite {
-		pauseMs := float64(max(s.pausedUntil.Sub(p.now), 0)) / p.speed / float64(time.Millisecond)
-		totals.writeMs += pauseMs + input.RoundTripMs[region][input.Leader] + s.computeCommitMs()
+		pauseMs := p.toRealMs(max(s.pausedUntil.Sub(p.now), 0))
+		totals.writeMs += pauseMs + s.buildWritePath().WriteMs(region)
 		totals.writeFloorMs += p.nearestMs[region]
 		return
 	}
-	isLocal := region == input.Leader || input.Readers.Has(region) && !s.drawConflict()
+	isLocal := outcome == causeNone
 	if totals.readCount++; !isLocal {
-		totals.slowReadCounts[s.classifySlowRead(region)]++
+		totals.slowReadCounts[outcome]++
 	}
 	if next.arrivalNumber == 0 {
 		return
 	}
 	if totals.arrivalReadCount++; !isLocal {
-		totals.slowArrivalReadCounts[s.classifySlowRead(region)]++
+		totals.slowArrivalReadCounts[outcome]++
 	}
 	if state := &s.regions[region]; state.lastArrivalNumber != next.arrivalNumber {
 		state.lastArrivalNumber = next.arrivalNumber
@@ -76,31 +56,6 @@ func (s *shardState) measureRequest(next request) {
 			totals.readyCount++
 		}
 	}
-}
-
-// drawConflict reports whether a read's key is that of a write in flight.
-func (s *shardState) drawConflict() bool {
-	p := s.partition
-	s.commitTimes = slices.DeleteFunc(s.commitTimes, p.now.After)
-	return len(s.commitTimes) > 0 && p.random.Float64() < conflictShare*float64(len(s.commitTimes))
-}
-
-func (s *shardState) classifySlowRead(region int) cause {
-	prediction := s.input.Regions[region].Prediction
-	isPlanned := s.plan.Readers.With(s.plan.Leader).Has(region)
-	switch {
-	case s.input.Readers.Has(region):
-		return causeWriteWait
-	case s.input.Members().Has(region) && isPlanned:
-		return causeLeaseLate
-	case s.input.Members().Has(region):
-		return causeNoLeasePlanned
-	case !isPlanned && !s.input.Staging.Has(region):
-		return causeNoCopyPlanned
-	case prediction == nil || prediction.At(s.partition.now.Add(time.Hour)).Presence < planner.RegularPresence:
-		return causeUnforecastCopyLate
-	}
-	return causeForecastCopyLate
 }
 
 // Cause is the part of the slow read shares that has one cause.

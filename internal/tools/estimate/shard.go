@@ -34,6 +34,8 @@ type regionState struct {
 	leaseAt time.Time
 	// stagedAt is when the copy that is being staged is ready, or the zero value.
 	stagedAt time.Time
+	// cachedAt is when the region's cache got or gets its lease.
+	cachedAt time.Time
 	// copiedWriteCount is the shard's writeCount that the region's copy includes.
 	copiedWriteCount int
 	// lastArrivalNumber is that of the last arrival read.
@@ -51,10 +53,10 @@ type shardState struct {
 
 	wakeAt, busyUntil, pausedUntil        time.Time
 	handoffTimes, swapTimes, learnerTimes []time.Time
-	// commitTimes holds when the writes in flight commit.
-	commitTimes []time.Time
-	writeCount  int
-	totals      shardTotals
+	// recentWrites holds the writes that may still block reads.
+	recentWrites []request
+	writeCount   int
+	totals       shardTotals
 }
 
 func (p *partition) addShard(definition scenario.Shard) *shardState {
@@ -62,7 +64,8 @@ func (p *partition) addShard(definition scenario.Shard) *shardState {
 	s := &shardState{partition: p, name: definition.Name, regions: make([]regionState, len(p.source.Regions))}
 	s.input = planner.Input{
 		Speed: p.speed, Policy: p.options.Policy, RoundTripMs: p.source.RTTMillis, Eligible: p.allRegions, Available: p.allRegions,
-		Leader: home, Home: home, SizeBytes: uint64(definition.SizeBytes), Regions: make([]planner.Region, len(p.source.Regions)),
+		HasBoundedClocks: p.options.HasBoundedClocks,
+		Leader:           home, Home: home, SizeBytes: uint64(definition.SizeBytes), Regions: make([]planner.Region, len(p.source.Regions)),
 	}
 	for _, region := range p.sortByRoundTrip(home)[:shard.VoterCount] {
 		s.input.Voters = s.input.Voters.With(region)
@@ -93,19 +96,33 @@ func (s *shardState) start() {
 
 func (s *shardState) serveRequest(next request) {
 	p, region := s.partition, int(next.region)
+	tracker, outcome := s.ensureTracker(region), causeNone
 	if next.isWrite {
-		s.writeCount++
-		s.commitTimes = append(slices.DeleteFunc(s.commitTimes, p.now.After), p.addRealMs(s.computeCommitMs()))
+		s.writeCount, s.recentWrites = s.writeCount+1, append(s.recentWrites, next)
+		tracker.Observe(p.now, 0, 1)
+	} else {
+		outcome = s.classifyRead(next)
+		s.observeRead(region, outcome)
 	}
 	if !p.now.Before(p.source.MeasureStart) {
-		s.measureRequest(next)
-	}
-	if next.isWrite {
-		s.ensureTracker(region).Observe(p.now, 0, 1)
-	} else {
-		s.ensureTracker(region).Observe(p.now, 1, 0)
+		s.measureRequest(next, outcome)
 	}
 	s.updateTracker(region)
+}
+
+func (s *shardState) observeRead(region int, outcome cause) {
+	now, tracker := s.partition.now, s.regions[region].tracker
+	var waitCount, missCount int
+	if outcome == causeWriteWait {
+		waitCount = 1
+	} else if outcome != causeNone {
+		missCount = 1
+	}
+	tracker.ObserveMisses(now, 1, missCount)
+	tracker.Observe(now, 1, 0)
+	if region != s.input.Leader {
+		tracker.ObserveWaits(1-missCount, waitCount)
+	}
 }
 
 // updateTracker does what the region's demand service does.
@@ -185,6 +202,7 @@ func (s *shardState) reconcile() {
 	if !plan.WakeAt.IsZero() {
 		s.scheduleWake(plan.WakeAt)
 	}
+	s.updateCaches()
 	learners := s.updateStages()
 	readers := plan.Readers & (input.Voters | learners)
 	if readers != 0 || input.Readers.Has(plan.Leader) {
@@ -204,11 +222,11 @@ func (s *shardState) reconcile() {
 // changeMembers changes the readers and the learners. A new reader's lease does not wait for the commit.
 func (s *shardState) changeMembers(readers, learners planner.RegionSet) {
 	p, input := s.partition, &s.input
-	realMs := s.computeCommitMs()
+	realMs := s.buildWritePath().CommitMs()
 	for region := range (readers &^ input.Readers).All() {
 		leaseMs := s.computeGrantMs(region)
 		if !input.Members().Has(region) {
-			leaseMs = max(s.computeCommitMs()+leaseMs, learnerRoundTrips*input.RoundTripMs[input.Leader][region])
+			leaseMs = max(s.buildWritePath().CommitMs()+leaseMs, learnerRoundTrips*input.RoundTripMs[input.Leader][region])
 		}
 		realMs = max(realMs, leaseMs)
 		p.schedule(p.addRealMs(leaseMs), func() { input.Readers = input.Readers.With(region) })
@@ -256,7 +274,7 @@ func (s *shardState) transferLeader(plan planner.Plan) {
 
 func (s *shardState) swapVoter(incoming, outgoing int) {
 	p, input := s.partition, &s.input
-	s.startStep(s.computeCommitMs()+swapRoundTrips*input.RoundTripMs[input.Leader][incoming], func() {
+	s.startStep(s.buildWritePath().CommitMs()+swapRoundTrips*input.RoundTripMs[input.Leader][incoming], func() {
 		input.Voters, input.Learners = input.Voters.Without(outgoing).With(incoming), input.Learners.Without(incoming).With(outgoing)
 		s.swapTimes = append(s.swapTimes, p.now)
 		s.totals.findDay(p.findDay()).swapCount++
@@ -307,11 +325,6 @@ func (s *shardState) findFarthestMs(regions planner.RegionSet) (roundTripMs floa
 	return roundTripMs
 }
 
-// computeCommitMs returns the leader's wait for the quorum and for every reader.
-func (s *shardState) computeCommitMs() float64 {
-	quorumMs := s.findFarthestMs(s.input.Voters)
-	for region := range s.input.Voters.Without(s.input.Leader).All() {
-		quorumMs = min(quorumMs, s.input.RoundTripMs[s.input.Leader][region])
-	}
-	return max(quorumMs, s.findFarthestMs(s.input.Readers))
+func (s *shardState) buildWritePath() *planner.WritePath {
+	return new(s.input.NewWritePath(s.input.Leader, s.input.Voters, s.input.Readers|s.input.Caches))
 }

@@ -1,0 +1,128 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/placement/planner"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const (
+	// burstWindow is the mean age of the reads in shard.CacheRequest.ForwardedReadCount.
+	burstWindow = 15 * time.Second
+	// cacheTrialDuration is the scenario time for which a new cache stays open whatever the plan. Demand reports then
+	// show whether its first reads were the start of a session.
+	cacheTrialDuration = 10 * time.Second
+	// cacheTrialInterval is the scenario time after the plan has closed a cache in which a burst of reads opens none.
+	cacheTrialInterval = 10 * time.Minute
+	// recentRequestAge is the real time after a region's last request in which its node is invited to open a cache.
+	recentRequestAge = 2 * time.Second
+	// invitationInterval is below the time after which a cache without reads closes.
+	invitationInterval = 30 * time.Second
+	// invitationPresence is the forecast presence from which a region has a cache before its first read.
+	invitationPresence = 0.5
+)
+
+// CacheHost is the part of multiraft.Host that controls the leased caches of the shards that this node leads.
+type CacheHost interface {
+	SetCachePolicy(func(shard.CacheRequest) bool)
+	ListCaches(shard.ID) []shard.CacheInfo
+	CloseCache(shard.ID, topology.NodeID)
+	InviteCache(shard.ID, topology.NodeID)
+}
+
+// describeCaches fills in the regions with a cache.
+func (s *Service) describeCaches(current *reconcileState) {
+	current.caches = s.config.Caches.ListCaches(current.led.id)
+	for _, cache := range current.caches {
+		current.input.Caches = current.input.Caches.With(s.view.findRegion(cache.Region))
+	}
+}
+
+// admitCache decides a node's request for a cache, which precedes the demand report of its first reads.
+func (s *Service) admitCache(request shard.CacheRequest) bool {
+	if request.IsResumption {
+		return true
+	}
+	led, region := s.shards[request.ID], s.view.findRegion(request.Region)
+	status, ok := s.config.Host.Status(request.ID)
+	if led == nil || !ok || status.Term != led.term || status.Config.IsJoint() || led.isSystem() || region == planner.NoRegion {
+		return false
+	}
+	current := s.planShard(led, status)
+	if current == nil || s.hasCaughtUpMember(current, region) {
+		return false
+	}
+	return current.plan.Caches.Has(region) || s.admitsTrial(current, region, request.ForwardedReadCount)
+}
+
+// admitsTrial reports whether region would hold a lease if it kept the rate of its last readCount reads. A single read has no rate.
+func (s *Service) admitsTrial(current *reconcileState, region int, readCount uint32) bool {
+	input := current.input
+	if input.Now.Sub(time.Unix(current.led.cacheClosedSecond, 0)).Abs() < cacheTrialInterval {
+		return false
+	}
+	// The region's forecast is on the leader that has failed.
+	if current.led.state.FailbackRegion == s.view.regions[region] {
+		return true
+	}
+	input.Regions, input.Available, input.IsHeld = slices.Clone(input.Regions), input.Available.With(region)&input.Eligible, false
+	live := &input.Regions[region].Live
+	if input.Now.Sub(live.LastRequest).Abs() > planner.SessionGap {
+		*live = planner.Live{Start: input.Now}
+	}
+	live.LastRequest, live.RequestCount = input.Now, max(live.RequestCount, int(readCount))
+	live.ReadsPerHour = max(live.ReadsPerHour, (float64(readCount)-1)/burstWindow.Hours()/input.Speed)
+	return s.planner.ComputePlan(&input).Caches.Has(region)
+}
+
+// hasCaughtUpMember reports whether a replica in region could get a lease as soon as a cache.
+func (s *Service) hasCaughtUpMember(current *reconcileState, region int) bool {
+	return slices.ContainsFunc(current.status.Config.Members, func(member *shard.Member) bool {
+		return member.Region == s.view.regions[region] && s.isCaughtUp(current.led.id, member)
+	})
+}
+
+func (s *Service) isCaughtUp(id shard.ID, member *shard.Member) bool {
+	return member.Node() == s.self.ID || s.config.Host.Progress(id, member.Node()).IsCaughtUp
+}
+
+// updateCaches closes the caches that the plan has no use for, and invites those that it lacks.
+func (s *Service) updateCaches(current *reconcileState) {
+	led, input := current.led, &current.input
+	for _, cache := range current.caches {
+		if input.IsHeld || current.plan.Caches.With(input.Leader).Has(s.view.findRegion(cache.Region)) {
+			continue
+		}
+		if remaining := s.computeRealDelay(input.Now.Add(cacheTrialDuration)) - cache.Age; remaining > 0 {
+			s.schedule.Add(led.id, remaining)
+			continue
+		}
+		led.cacheClosedSecond = input.Now.Unix()
+		s.config.Caches.CloseCache(led.id, cache.Node)
+	}
+	for region := range (current.plan.Caches &^ input.Caches).Without(input.Leader).All() {
+		if !led.isSystem() && input.Now.Sub(input.Regions[region].Live.LastRequest).Seconds() < recentRequestAge.Seconds()*input.Speed {
+			s.inviteCache(current, region)
+		}
+	}
+	for region := range (current.plan.Caches & input.Available &^ input.Members()).All() {
+		if prediction := input.Regions[region].Prediction; prediction != nil && prediction.At(input.Now.Add(presentWindow)).Presence >= invitationPresence {
+			s.inviteCache(current, region)
+			s.schedule.Add(led.id, invitationInterval)
+		}
+	}
+}
+
+// inviteCache asks the node that takes the region's clients to open a cache, unless a replica can serve them.
+func (s *Service) inviteCache(current *reconcileState, region int) {
+	node := current.regions[region].target
+	if s.readHealth(node) != topology.Live {
+		node = s.config.Topology.SlotSubstitute(s.view.regions[region], current.led.slot)
+	}
+	if node != 0 && !s.hasCaughtUpMember(current, region) {
+		s.config.Caches.InviteCache(current.led.id, node)
+	}
+}
