@@ -278,7 +278,7 @@ func (s *Services) describeWait(config *shard.Config) string {
 func (s *Services) createPlacement() {
 	if config := s.config; !config.DisablePlanner {
 		s.Placement = controller.New(controller.Config{
-			Loop: config.Loop, Network: config.Network, Topology: s.Topology, Clock: s.ScenarioClock(), Host: s.Host, Stager: s.Staging,
+			Loop: config.Loop, Network: config.Network, Topology: s.Topology, Clock: s.ScenarioClock(), Host: s.Host, Caches: s.Host, Stager: s.Staging,
 			Demand: s.Demand, ListPeers: s.Liveness.Peers, ReadTopologyVersion: s.Membership.Version,
 			ResolveLeader: s.resolveLeader, ComputeDiskHeadroom: s.Liveness.ComputeDiskHeadroom, Logger: config.Logger,
 		})

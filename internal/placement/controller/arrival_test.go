@@ -27,11 +27,11 @@ func (f *fixture) fillShard(sizeBytes int) {
 	}
 }
 
-// measureArrival returns the time from the first request in region until its reads are local, beside 2 writes a second.
+// measureArrival returns the time from the first request in region until its replica has a lease, beside 2 writes a second.
 // Besides 100 small reads a second, the region reads values at readShare of a link's rate.
 func (f *fixture) measureArrival(region string, readShare float64) time.Duration {
 	node, start := f.findOwner(region), f.Now()
-	for index := 1; !f.hasLocalRead(region) && f.Now() < start+time.Minute; index++ {
+	for index := 1; !f.hasLease(node) && f.Now() < start+time.Minute; index++ {
 		node.Executor.Submit(f.NewRequest(node, "GET", "{acme}seed"), func(kv.Response) {})
 		for range int(readShare * arrivalLinkMbitS * 1e6 / 8 / 330 / 100) {
 			node.Executor.Submit(f.NewRequest(node, "GET", "{acme}1"), func(kv.Response) {})

@@ -39,6 +39,7 @@ func (s *Service) reconcile(id shard.ID) {
 	}
 	s.planCatalogReaders(current)
 	led.ignoresLocalDemand = current.plan.IgnoresLeaderDemand && len(current.replacements) == 0
+	s.updateCaches(current)
 	s.updateStages(current)
 	s.purgeForbiddenCopies(current)
 	s.recordBlocked(current)

@@ -82,6 +82,7 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *reconcileState 
 		current.input.Pin = &planner.Pin{Leader: s.view.findRegion(pin.LeaderRegion), Readers: s.view.findRegions(pin.ReaderRegions)}
 	}
 	s.describeMembers(current)
+	s.describeCaches(current)
 	s.describeRegions(current)
 	s.describeLocations(current)
 	s.describeVoterCount(current)

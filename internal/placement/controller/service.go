@@ -50,6 +50,7 @@ type Config struct {
 	Topology topology.Topology
 	Clock    topology.Clock
 	Host     shard.Host
+	Caches   CacheHost
 	Stager   Stager
 	Demand   *demand.Service
 	// ReadTopologyVersion returns a number that changes whenever the slot map does.
@@ -85,6 +86,8 @@ type ledShard struct {
 	confirmingSince mono.Time
 	// nextReplicaID is that of the configuration whose learners have been counted.
 	nextReplicaID uint64
+	// cacheClosedSecond is the Unix time on the scenario's clock at which the plan last closed a cache.
+	cacheClosedSecond int64
 	// purgedRegions lists the forbidden regions that were told to delete their copy.
 	purgedRegions []string
 	ranks         shardRanks
@@ -166,6 +169,7 @@ func New(config Config) *Service {
 	config.Stager.OnRefusal(func(id shard.ID) { s.announceOutcome(stageOutcome{id: id, isRefused: true}) })
 	config.Stager.SetUsefulness(s.computeUsefulness)
 	config.Host.Observe(s)
+	config.Caches.SetCachePolicy(s.admitCache)
 	s.view.timer = loop.NewTimer(s.pollCluster)
 	s.view.timer.Reset(0)
 	return s

@@ -48,11 +48,11 @@ func (p *Planner) estimateReplicaSeconds(region int) float64 {
 	return max(p.estimateCopySeconds(region, byteCount), byteCount/maxCopyBytesPerSecond)
 }
 
-// chooseCaches sets plan.Caches to holders, without those whose copy ends before a cache would serve many reads.
+// chooseCaches sets plan.Caches to holders, without those whose copy is no larger than the cache that would delay it.
 func (p *Planner) chooseCaches(plan *Plan, holders RegionSet) {
 	plan.Caches = holders
 	for region := range (plan.Caches & plan.Readers &^ p.input.Members() &^ p.input.Caches).All() {
-		if p.estimateReplicaSeconds(region) < p.tuning.MinCachedCopySeconds && p.input.Regions[region].Load.Backlog < maxIgnoredBacklog {
+		if p.estimateMissingBytes(region) <= p.tuning.WorkingSetBytes && p.input.Regions[region].Load.Backlog < maxIgnoredBacklog {
 			plan.Caches = plan.Caches.Without(region)
 		}
 	}

@@ -129,10 +129,8 @@ func readForecast(prediction *forecast.Prediction, instant time.Time) forecast.P
 }
 
 // blendRates returns the reads and writes per hour while users are present, hours after the last live request.
-func (p *Planner) blendRates(point forecast.Point, live *Live, hours float64) (reads, writes float64) {
-	liveWeight := min(float64(live.RequestCount), 4*forecastRequestWeight) / (1 + hours*hours)
-	age := max(live.LastRequest.Sub(live.Start), time.Second).Hours()
-	liveWeight *= age / (age + p.tuning.RateCredibilityHours)
+func blendRates(point forecast.Point, live *Live, liveWeight, hours float64) (reads, writes float64) {
+	liveWeight /= 1 + hours*hours
 	totalWeight := liveWeight + forecastRequestWeight*point.Presence
 	if totalWeight == 0 {
 		return 0, 0
@@ -157,7 +155,7 @@ func (p *Planner) selectDemand(region int) (*forecast.Prediction, Live) {
 }
 
 // estimatePresence runs the filter over the recent past, up to Input.Now.
-func (p *Planner) estimatePresence(prediction *forecast.Prediction, live *Live) presenceFilter {
+func (p *Planner) estimatePresence(prediction *forecast.Prediction, live *Live, liveWeight float64) presenceFilter {
 	now := p.input.Now
 	instant, isSilent := live.LastRequest, now.After(live.SilenceKnownAt)
 	if live.RequestCount == 0 {
@@ -176,7 +174,7 @@ func (p *Planner) estimatePresence(prediction *forecast.Prediction, live *Live) 
 		instant = instant.Add(duration)
 		point := readForecast(prediction, instant)
 		if isSilent || !instant.After(live.ReportedAt) {
-			reads, writes := p.blendRates(point, live, 0)
+			reads, writes := blendRates(point, live, liveWeight, 0)
 			filter.observeSilence((reads + writes) * duration.Hours() * p.tuning.SilenceWeight)
 		}
 		filter.advance(point.Presence, duration.Hours(), p.tuning.SessionHours)
@@ -221,30 +219,35 @@ func (input *Input) FindPeakReadRate() (rate float64) {
 // fillCurve projects one region's demand. prediction may be nil.
 func (p *Planner) fillCurve(curve *demandCurve, prediction *forecast.Prediction, live Live) {
 	*curve = demandCurve{}
-	filter := p.estimatePresence(prediction, &live)
 	var sessionEnd time.Duration
 	if live.RequestCount > 0 {
 		sessionEnd = min(minSessionForecast+2*live.LastRequest.Sub(live.Start), maxSessionForecast)
 	}
-	if prediction == nil {
-		prediction = &forecast.Prediction{}
+	var points [stepCount]forecast.Point
+	if prediction != nil {
+		nowPosition := prediction.ComputePosition(p.input.Now)
+		for step := range points {
+			points[step] = prediction.AtPosition(max(nowPosition+stepEndHours[step]*float64(time.Hour/forecast.Step), 0))
+			if curve.peakRate = max(curve.peakRate, points[step].ReadsPerHour); stepOffsets[step+1] >= sessionEnd {
+				curve.peakPresence = max(curve.peakPresence, points[step].Presence)
+			}
+		}
 	}
-	nowPosition := prediction.ComputePosition(p.input.Now)
-	for step := range stepCount {
-		hours, end := stepHours[step], stepOffsets[step+1]
-		point := prediction.AtPosition(max(nowPosition+stepEndHours[step]*float64(time.Hour/forecast.Step), 0))
-		before := filter
+	liveWeight := min(float64(live.RequestCount), 4*forecastRequestWeight)
+	if curve.peakPresence >= RegularPresence {
+		ageHours := max(live.LastRequest.Sub(live.Start), time.Second).Hours()
+		liveWeight *= ageHours / (ageHours + p.tuning.RateCredibilityHours)
+	}
+	filter := p.estimatePresence(prediction, &live, liveWeight)
+	for step, point := range &points {
+		hours, before := stepHours[step], filter
 		filter.advance(point.Presence, hours, p.tuning.SessionHours)
 		present, arriving := (before.present+filter.present)/2, (before.arriving+filter.arriving)/2
-		reads, writes := p.blendRates(point, &live, stepEndHours[step])
+		reads, writes := blendRates(point, &live, liveWeight, stepEndHours[step])
 		curve.leaseValue[step] = present*reads + arriving*p.tuning.ArrivalWeight*(reads+min(p.tuning.ArrivalRateFloor, 20*reads))
 		curve.writesPerHour[step] = present * writes
 		curve.totalValue += curve.leaseValue[step] * hours
 		curve.totalReads += present * reads * hours
-		curve.peakRate = max(curve.peakRate, point.ReadsPerHour)
-		if point.Presence > curve.peakPresence && end >= sessionEnd {
-			curve.peakPresence = point.Presence
-		}
 	}
 	p.applyLeaseLead(curve)
 }

@@ -40,9 +40,7 @@ type Tuning struct {
 	NewTeamProbability float64
 	// WorkingSetBytes is about what a cache fetches. Unannounced demand gets a smaller copy at once.
 	WorkingSetBytes float64
-	// MinCachedCopySeconds is the real duration of a copy from which a cache serves the region meanwhile.
-	MinCachedCopySeconds float64
-	// RateCredibilityHours is the age at which a session's rates count half against a forecast, because requests come in bursts.
+	// RateCredibilityHours is the age at which a session's rates have half their weight against a habit, because requests come in bursts.
 	RateCredibilityHours float64
 }
 
@@ -69,7 +67,6 @@ func DefaultTuning(policy Policy) Tuning {
 		LeaseLeadSeconds:     0.6,
 		SwapLeadSeconds:      3,
 		WorkingSetBytes:      4e6,
-		MinCachedCopySeconds: 0.3,
 		RateCredibilityHours: 0.25,
 	}
 	if policy == Reactive {
