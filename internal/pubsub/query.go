@@ -109,8 +109,14 @@ func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Regi
 	if len(nodes) == 0 {
 		q.finishQuery(pending)
 	}
-	for _, node := range nodes {
+	incompleteCount := 0
+	for index, node := range nodes {
 		addReply := func(reply *QueryReply) {
+			if index < directoryCount && reply.GetIsIncomplete() {
+				if incompleteCount++; incompleteCount == directoryCount && len(nodes) > directoryCount && !request.IsRetry {
+					q.requestPolling(nodes[0])
+				}
+			}
 			if reply != nil && !trustsReplacements && slices.Contains(replacements, node) {
 				reply.IsIncomplete = true
 			}
@@ -128,6 +134,11 @@ func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Regi
 			addReply(reply)
 		})
 	}
+}
+
+// requestPolling makes node complete its directory while an earlier owner still answers, so that no query waits once that releases the slot.
+func (q *querier) requestPolling(node topology.NodeID) {
+	q.calls.Call(node, peer.ClassReplication, peer.Marshal(&Query{IsRetry: true}), queryTimeout, func([]byte, error) {})
 }
 
 // measureOutage returns for how long queries have found that all regular directories of owner's slots have failed.
