@@ -91,7 +91,7 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 			config.Name = fmt.Sprintf("%.63s", config.Region+"-"+hostName)
 		}
 	}
-	command.AddCommand(newNodeListCommand(), newNodeRemoveCommand(), newNodeAcceptLossCommand())
+	command.AddCommand(newNodeListCommand(), newNodeRemoveCommand(), newNodeAcceptLossCommand(), newNodeReserveCommand(), newNodeReleaseCommand())
 	return command
 }
 

@@ -56,6 +56,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.HandleHTTP("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	server.HandleHTTP("GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 	admin.AddDashboard(server)
+	admin.AddStopReservationEndpoints(server, b.services.StopReservations)
 	admin.AddCheckEndpoints(server, b.services.Checksum)
 	admin.AddShardEndpoints(server, b.services.Placement)
 	admin.AddLifecycleEndpoints(server, b.services.Lifecycle)

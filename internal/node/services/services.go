@@ -16,6 +16,7 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/control/membership"
+	"sunkv/internal/control/stopreservation"
 	"sunkv/internal/control/upgrade"
 	"sunkv/internal/kv"
 	"sunkv/internal/node/readiness"
@@ -112,8 +113,9 @@ type Services struct {
 	PubSub     *pubsub.Service
 	Balancing  *balancing.Service
 	// RestartGate reports when the next node of a rolling restart may stop.
-	RestartGate *readiness.Gate
-	DiskSpace   diskspace.Ledger
+	RestartGate      *readiness.Gate
+	StopReservations *stopreservation.Service
+	DiskSpace        diskspace.Ledger
 	// CatalogMachine is the state machine of this node's replicas of system shards.
 	CatalogMachine catalog.Machine
 	// Demand and Placement are nil if Config.DisablePlanner is set.
@@ -172,6 +174,9 @@ func New(config Config) (*Services, error) {
 		Cluster: s.Membership, Catalog: s.Catalog, IsInstalling: s.Staging.IsInstalling,
 		ListWitnesses: s.Membership.ListWitnesses, LacksWitnesses: s.Detector.LacksWitnesses,
 		IsShuttingDown: func(node topology.NodeID) bool { return s.Placement != nil && s.Placement.IsShuttingDown(node) },
+	})
+	s.StopReservations = stopreservation.New(stopreservation.Config{
+		Loop: config.Loop, Network: config.Network, Topology: s.Topology, Store: s.store, ReadClusterTime: s.Liveness.ClusterTime, CheckStop: s.RestartGate.CheckStop,
 	})
 	return s, nil
 }
