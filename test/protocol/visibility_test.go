@@ -130,7 +130,9 @@ func TestWallClockStepCausesNoStaleRead(t *testing.T) {
 	f := startWithVisibilityTimes(t, virtualcluster.Options{}, setExtremeErrors)
 	f.sources["frankfurt"].MeasurementInterval = 2 * time.Second
 	f.e.StepWallClock(8 * time.Millisecond)
-	f.require(f.writeWithProbes() && f.writeWithProbes(), "a write got no visibility time")
+	for range 2 {
+		f.require(f.writeWithProbes(), "a write got no visibility time")
+	}
 	f.expectFallback(f.e, "has stepped by 8ms")
 	f.RunFor(12 * time.Second)
 	f.expectFallback(f.e, "")

@@ -16,7 +16,7 @@ import (
 )
 
 // BenchmarkHotStream measures one stream that is led from tokyo, with and without bounded clocks. It reports the median of single
-// writes from frankfurt, and then each lease holder's share of tail reads of 10 ms or more at 50 writes a second.
+// writes from frankfurt, which also reads, and then each lease holder's share of tail reads of 10 ms or more at 50 writes a second.
 func BenchmarkHotStream(b *testing.B) {
 	const key, writeRate, readRate, loadDuration = "{hot}stream", 50, 100, 20 * time.Second
 	holders := []string{"tokyo", "frankfurt", "virginia", "singapore"}
@@ -31,6 +31,7 @@ func BenchmarkHotStream(b *testing.B) {
 			appendEntry := func(region string) error {
 				return clients[region].Do(b.Context(), "XADD", key, "*", "text", "hello").Err()
 			}
+			readTail := func(region string) error { return clients[region].XRevRangeN(b.Context(), key, "+", "-", 50).Err() }
 			pinReaders := func(readers []string) {
 				arguments := []string{"shard", "pin", "hot", "--wait", "--leader=tokyo", "--readers=" + strings.Join(readers, ","), "--admin=" + cluster.Nodes()[0].AdminAddress}
 				if _, err := processcluster.RunCommand(b, arguments...); err != nil {
@@ -41,14 +42,15 @@ func BenchmarkHotStream(b *testing.B) {
 				b.Fatal(err)
 			}
 			pinReaders(holders[1:2])
+			var load sync.WaitGroup
+			load.Go(func() { measureLatencies(b, 10, loadDuration/3, func() error { return readTail("frankfurt") }) })
 			singleWrites := measureLatencies(b, 2, loadDuration/3, func() error { return appendEntry("frankfurt") })
 			b.ReportMetric(singleWrites[len(singleWrites)/2].Seconds()*1000, "frankfurt-write-ms")
 			pinReaders(holders[1:])
-			var load sync.WaitGroup
 			reads := make([][]time.Duration, len(holders))
 			for index, region := range holders {
 				load.Go(func() {
-					reads[index] = measureLatencies(b, readRate, loadDuration, func() error { return clients[region].XRevRangeN(b.Context(), key, "+", "-", 50).Err() })
+					reads[index] = measureLatencies(b, readRate, loadDuration, func() error { return readTail(region) })
 				})
 			}
 			writes := measureLatencies(b, writeRate, loadDuration, func() error { return appendEntry(holders[rand.IntN(len(holders))]) })

@@ -9,14 +9,14 @@ import (
 type commitTimes struct {
 	// farthest is the member with a read grant that has the longest round trip, or nil.
 	farthest *peerState
-	// farthestRoundTrip is its round trip, and otherRoundTrip the longest one of any other holder.
+	// farthestRoundTrip is its round trip, and otherRoundTrip the longest one of any other such member.
 	farthestRoundTrip, otherRoundTrip time.Duration
 	// commit is the time from the proposal to the commit, and conditionalCommit that to the conditional commit for farthest.
 	commit, conditionalCommit time.Duration
 }
 
+// predictCommitTimes returns the zero value if no other node holds a read grant.
 func (l *leadership) predictCommitTimes() (times commitTimes) {
-	times.otherRoundTrip = l.findCacheRoundTrip()
 	for _, peer := range l.peers {
 		if !l.leases.grantor.HasReader(peer.Replica) {
 			continue
@@ -27,8 +27,12 @@ func (l *leadership) predictCommitTimes() (times commitTimes) {
 			times.farthest, times.farthestRoundTrip = peer, roundTrip
 		}
 	}
-	times.commit = max(times.farthestRoundTrip, times.otherRoundTrip, l.findQuorumRoundTrip(nil))
-	times.conditionalCommit = min(max(times.otherRoundTrip, l.findQuorumRoundTrip(times.farthest)), times.commit)
+	cacheRoundTrip := l.findCacheRoundTrip()
+	if times.farthest == nil && cacheRoundTrip == 0 {
+		return times
+	}
+	times.commit = max(times.farthestRoundTrip, cacheRoundTrip, l.findQuorumRoundTrip(nil))
+	times.conditionalCommit = min(max(times.otherRoundTrip, cacheRoundTrip, l.findQuorumRoundTrip(times.farthest)), times.commit)
 	return times
 }
 
@@ -46,7 +50,8 @@ func (l *leadership) findQuorumRoundTrip(excluded *peerState) time.Duration {
 // computeSaving returns how much earlier a conditional commit lets the farthest holder apply an entry.
 func (t *commitTimes) computeSaving() time.Duration { return t.commit - t.conditionalCommit }
 
-// computeLastNotice returns the time from the proposal until every holder may apply the entry.
+// computeLastNotice returns the time from the proposal until every member with a lease may apply the entry. A cache
+// waits for the effects of the leader, so a later time would not help it.
 func (t *commitTimes) computeLastNotice() time.Duration {
 	return max(t.commit+t.otherRoundTrip/2, t.conditionalCommit+t.farthestRoundTrip/2)
 }

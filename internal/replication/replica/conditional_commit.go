@@ -37,16 +37,15 @@ type conditionalCommits struct {
 
 // planCommit decides how proposals, which are about to be appended with command, reach the lease holders.
 func (l *leadership) planCommit(command *Command, proposals []proposal) {
-	if !l.summary.hasReaders || topology.IsSystemShard(string(l.state.Config.Name)) {
-		return
-	}
 	times := l.predictCommitTimes()
-	if times.farthest == nil {
+	if times.commit == 0 || topology.IsSystemShard(string(l.state.Config.Name)) {
 		return
 	}
-	l.stampVisibility(command, &times, proposals[len(proposals)-1].index)
+	if l.stampVisibility(command, &times, proposals); times.computeSaving() == 0 {
+		return
+	}
 	issuedLease := l.env.Liveness.FindIssuedNodeLease(times.farthest.Node)
-	if issuedLease == nil || times.computeSaving() == 0 {
+	if issuedLease == nil {
 		return
 	}
 	c := &l.conditional

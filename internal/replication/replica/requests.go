@@ -34,6 +34,8 @@ type proposal struct {
 	isMaintenance  bool
 	// timerCount is the write's term of TakeTimerEstimate.
 	timerCount int
+	// minDuration is the part of the delay until the write's visibility time that no queue has caused, or 0.
+	minDuration time.Duration
 	// index is 0, and class unset, until the write is in the log.
 	index uint64
 	class flow.Class

@@ -42,16 +42,19 @@ func (l *leadership) recordReadConflict() {
 	l.visibility.endTime, l.visibility.endIndex = l.env.Now.Add(conflictMemory), l.lastIndex+conflictMemoryEntryCount
 }
 
-// stampVisibility implements rule V1 for the new entries up to lastIndex, which share command.
-func (l *leadership) stampVisibility(command *Command, times *commitTimes, lastIndex uint64) {
-	v := &l.visibility
+// stampVisibility implements rule V1 for proposals, which share command.
+func (l *leadership) stampVisibility(command *Command, times *commitTimes, proposals []proposal) {
+	v, lastIndex := &l.visibility, proposals[len(proposals)-1].index
 	interval, err := l.env.Liveness.BoundedClock().Read(l.env.Now)
 	if err != nil || l.env.Now >= v.endTime && l.lastIndex >= v.endIndex {
 		return
 	}
 	delay := min(times.computeLastNotice()+v.slack, lease.MaxVisibilityDelay).Truncate(time.Microsecond)
 	command.VisibleAtNs, command.VisibilityDelayUs = interval.Earliest+int64(delay), uint32(delay.Microseconds())
-	l.env.HotKeys.TimedWriteCount += lastIndex - l.lastIndex
+	for position := range proposals {
+		proposals[position].minDuration = delay - v.slack
+	}
+	l.env.HotKeys.TimedWriteCount += uint64(len(proposals))
 	if v.lastIndex = lastIndex; v.sampleIndex == 0 {
 		v.sampleIndex, v.sampleDeadline = lastIndex, l.env.Now.Add(times.commit+v.slack)
 	}

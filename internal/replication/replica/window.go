@@ -127,7 +127,7 @@ func (q *requests) releaseWriteWindow(p *proposal) {
 				roundTrip = max(roundTrip, q.env.Liveness.EstimatePathRoundTrip(peer.Node))
 			}
 		}
-		w.RecordWrite(p.estimateLinkBytes(), windowBytes, proposedAt, q.env.Now, roundTrip)
+		w.RecordWrite(p.estimateLinkBytes(), windowBytes, proposedAt, q.env.Now, max(roundTrip, p.minDuration))
 	}
 	q.addProposedBytes(p.class, -p.estimateLinkBytes())
 	q.env.WriteWindow.GrantWaiters()
