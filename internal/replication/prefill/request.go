@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maxRequestPartCount = 512
+	maxRequestPartCount = 256
 	// The sizes of parts are estimates, so the limit of a request differs from them by up to packingFactor.
 	packingFactor = 3
 	// accessWorkBytes is the work of one lookup in a cache, or of passing one record.
@@ -64,7 +64,7 @@ type request struct {
 func (t *Transfer) sendRequest(limitBytes int) (workBytes int) {
 	sent, probe, estimatedBytes := &request{source: t.source}, &cacheProbe{workBytes: accessWorkBytes}, 0.0
 	// On an idle link, a part that does not fit costs a round trip. On a busy one, a short reply wastes budget.
-	utilization := t.source.scheduler.computeUtilization()
+	utilization := t.source.computeUtilization()
 	packedBytes := float64(limitBytes) * math.Pow(packingFactor, 2*utilization*utilization-1)
 	for len(sent.parts) < maxRequestPartCount && estimatedBytes < packedBytes && probe.workBytes < maxStepWorkBytes {
 		part, found := t.findWorthwhilePart()

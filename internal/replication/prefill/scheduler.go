@@ -89,13 +89,14 @@ func (s *scheduler) setTimer(delay time.Duration) {
 	}
 }
 
-// computeUtilization returns the share of the last round trip's budget that is in flight, up to 1.
-func (s *scheduler) computeUtilization() float64 {
-	inFlightBytes := 0
+// computeUtilization returns the share of a round trip's budget that is in flight, or that of the requests that q may have, up to 1.
+func (q *sourceQueue) computeUtilization() float64 {
+	s, inFlightBytes := q.scheduler, 0
 	for _, source := range s.sources {
 		inFlightBytes += source.inFlightBytes
 	}
-	return min(float64(inFlightBytes)/(s.pacer.Rate()*s.link.RoundTrip().Seconds()+1), 1)
+	linkShare := float64(inFlightBytes)/(s.pacer.Rate()*s.link.RoundTrip().Seconds()+1)
+	return min(max(linkShare, float64(q.requestCount)/maxSourceRequestCount), 1)
 }
 
 // findNextTransfer returns the first transfer of the sources whose window is open, or nil.

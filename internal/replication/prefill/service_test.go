@@ -181,3 +181,23 @@ func FuzzSourceToleratesAnyPart(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkManyCaches starts 2,000 caches at once on a link of 10 Gbit/s, as the substitute of a failed machine does.
+func BenchmarkManyCaches(b *testing.B) {
+	source, _ := loadShard(b, memstore.New(), 1, loadChat, 10e6)
+	for b.Loop() {
+		c := newTestCluster(b, 10_000, command.Machine{})
+		c.pool.SetLimit(8 << 30)
+		start, caches := c.Now(), make([]*testCache, 2000)
+		for index := range caches {
+			caches[index] = c.startCache(source)
+		}
+		for _, cache := range caches {
+			for !cache.hasNewestPages() {
+				c.RunFor(100 * time.Millisecond)
+			}
+		}
+		b.ReportMetric((c.Now() - start).Seconds(), "virtual-s")
+		b.ReportMetric(float64(c.service.Statistics().ReceivedBytes)/1e6, "MB")
+	}
+}

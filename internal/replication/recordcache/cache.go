@@ -17,11 +17,15 @@ import (
 )
 
 const (
-	// effectRetention and maxRecentEffectBytes bound the effects that a cache keeps for fills that are behind it.
-	effectRetention      = 3 * time.Second
-	maxRecentEffectBytes = 2 << 20
-	// maxPendingFillBytes bounds the fills that are ahead of a cache.
-	maxPendingFillBytes = 2 << 20
+	// effectRetention and maxRecentEffectBytes bound the effects that a cache keeps for fills that are behind it. They
+	// also take at most a quarter of its fair share of memory, unless that is below minRecentEffectBytes.
+	effectRetention                            = 3 * time.Second
+	minRecentEffectBytes, maxRecentEffectBytes = 32 << 10, 2 << 20
+	// These bound the fills that are ahead of a cache.
+	maxPendingFillBytes, maxPendingFillCount = 2 << 20, 512
+	// maxUpdateWorkBytes bounds the pages that one update copies and the effects that it searches, and so its time, to about 3 ms.
+	// Beyond it, fills are discarded, and effects evict their pages.
+	maxUpdateWorkBytes = 4 << 20
 	// bufferOverheadBytes estimates the memory of a recentEffects or a pendingFill, without its data.
 	bufferOverheadBytes = 64
 )
@@ -83,7 +87,7 @@ func (c *Cache) ShardID() uint64 { return c.shardID }
 // AcceptsFill reports whether Install would now keep fill, which was recorded at index.
 func (c *Cache) AcceptsFill(index uint64, fill Fill) bool {
 	if index > c.index {
-		return c.pendingBytes+len(fill) <= maxPendingFillBytes
+		return c.pendingBytes+len(fill) <= maxPendingFillBytes && len(c.pending) < maxPendingFillCount
 	}
 	return index >= c.recentBaseIndex
 }
@@ -136,13 +140,15 @@ func (c *Cache) advanceTo(index uint64, effects Effects) error {
 		c.clearContent()
 		return fmt.Errorf("apply effects up to index %d to the cache of shard %x: %w", index, c.shardID, err)
 	}
-	c.tree.mergeOverlay(sortKeepingLast(entries), overlayEffects, false, &c.pool.scratch)
+	c.tree.mergeOverlay(sortKeepingLast(entries), overlayEffects, &c.pool.scratch)
 	c.pool.recycleEntries(entries)
 	c.pending = slices.DeleteFunc(c.pending, func(waiting pendingFill) bool {
 		if waiting.index > index {
 			return false
 		}
-		if c.AcceptsFill(waiting.index, waiting.fill) {
+		if !c.AcceptsFill(waiting.index, waiting.fill) || c.pool.scratch.workBytes > maxUpdateWorkBytes {
+			c.pool.statistics.DiscardedFillCount++
+		} else {
 			entries, _ := waiting.fill.appendEntries(c.pool.takeEntries())
 			c.installEntries(waiting.index, entries)
 			c.pool.recycleEntries(entries)
@@ -180,7 +186,7 @@ func (c *Cache) Install(index uint64, fill Fill) error {
 // installEntries adds the entries of a fill whose index is not above that of c.
 func (c *Cache) installEntries(index uint64, entries []entry) {
 	c.pool.statistics.InstalledFillCount++
-	c.tree.mergeOverlay(c.rollForward(index, entries), overlayFill, false, &c.pool.scratch)
+	c.tree.mergeOverlay(c.rollForward(index, entries), overlayFill, &c.pool.scratch)
 }
 
 // rollForward returns the entries of a fill of index as of c.index. Effects that the fill already has are harmless,
@@ -192,6 +198,7 @@ func (c *Cache) rollForward(index uint64, entries []entry) []entry {
 	}
 	var changes []entry
 	for _, batch := range c.recent[start:] {
+		c.pool.scratch.workBytes += len(batch.effects)
 		for rest := []byte(batch.effects); len(rest) > 0; {
 			var effect entry
 			if rest, _ = effect.decodeFrom(rest); isKeyCovered(entries, effect.key) {
@@ -214,8 +221,8 @@ func isKeyCovered(entries []entry, key []byte) bool {
 }
 
 func (c *Cache) trimRecent() {
-	now := c.pool.clock.Now()
-	for len(c.recent) > 0 && (c.recentBytes > maxRecentEffectBytes || now.Sub(c.recent[0].appliedAt) > effectRetention) {
+	now, limitBytes := c.pool.clock.Now(), min(max(c.ComputeFairShareBytes()/4, minRecentEffectBytes), maxRecentEffectBytes)
+	for len(c.recent) > 0 && (c.recentBytes > limitBytes || now.Sub(c.recent[0].appliedAt) > effectRetention) {
 		c.recentBaseIndex, c.recentBytes = c.recent[0].index, c.recentBytes-len(c.recent[0].effects)-bufferOverheadBytes
 		c.recent[0], c.recent = recentEffects{}, c.recent[1:]
 	}
@@ -251,7 +258,7 @@ func (c *Cache) publishView() {
 }
 
 func (c *Cache) finishUpdate() {
-	addedBytes := c.SizeBytes() - c.chargedBytes
+	c.pool.scratch.workBytes = 0
 	c.publishView()
-	c.pool.evictExcess(addedBytes)
+	c.pool.evictExcess()
 }

@@ -92,8 +92,8 @@ func TestScatteredEffectsEvictInsteadOfCopyingEveryPage(t *testing.T) {
 		effects = effects.AppendPut(appendNumberedKey(nil, number), []byte("changed"))
 	}
 	requireNoError(t, cache.Apply(1, effects))
-	if cache.SizeBytes() < maxRewriteBytes || cache.SizeBytes() > maxRewriteBytes*5/4 {
-		t.Errorf("the cache has %d bytes, expected about %d", cache.SizeBytes(), maxRewriteBytes)
+	if cache.SizeBytes() < maxUpdateWorkBytes || cache.SizeBytes() > maxUpdateWorkBytes*5/4 {
+		t.Errorf("the cache has %d bytes, expected about %d", cache.SizeBytes(), maxUpdateWorkBytes)
 	}
 	for number := 0; number < recordCount; number += step {
 		reader := cache.NewReader()

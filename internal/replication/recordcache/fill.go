@@ -32,15 +32,3 @@ func (f Fill) Records() iter.Seq2[[]byte, []byte] {
 		}
 	}
 }
-
-// NewReader returns a Reader of f alone, on which the receiver of a fill can repeat the read that produced it. It may be
-// called from any goroutine.
-func (f Fill) NewReader(shardID uint64) (*Reader, error) {
-	entries, err := f.appendEntries(nil)
-	if err != nil {
-		return nil, err
-	}
-	content := &view{tree: newPageTree(), shardID: shardID}
-	content.tree.mergeOverlay(entries, overlayFill, false, &mergeScratch{})
-	return newReader(content), nil
-}

@@ -131,8 +131,9 @@ func TestHitsEqualTheShardForArbitraryKeysAndBounds(t *testing.T) {
 					})
 				}
 				fill := recorder.EncodeFill()
-				reader, err := fill.NewReader(1)
-				requireNoError(t, err)
+				fillOnly := NewPool(clock, 1<<30).NewCache(1, 0)
+				requireNoError(t, fillOnly.Install(0, fill))
+				reader = fillOnly.NewReader()
 				if actual = access(reader); reader.IsMiss() && recorder.IsComplete() || !reader.IsMiss() && !bytes.Equal(actual, expected) {
 					t.Fatalf("seed %d: the fill returned %q with IsMiss %t, expected %q", seed, actual, reader.IsMiss(), expected)
 				}

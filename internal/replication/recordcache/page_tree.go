@@ -6,11 +6,7 @@ import (
 	"github.com/google/btree"
 )
 
-const (
-	treeDegree = 6
-	// maxRewriteBytes bounds the pages that the effects of one call copy, and so its time. They evict further pages.
-	maxRewriteBytes = 4 << 20
-)
+const treeDegree = 6
 
 // pageTree is a sorted list of entries. A clone shares its memory, and can be read concurrently with changes to the original.
 type pageTree struct {
@@ -78,19 +74,21 @@ func (t *pageTree) evictPage(evicted page) {
 type mergeScratch struct {
 	pages        []page
 	base, merged []entry
+	// workBytes is what the running update counts against maxUpdateWorkBytes.
+	workBytes int
 }
 
-// mergeOverlay replaces what the sorted overlay covers. New pages get the reference flag if isReferenced is set.
-func (t *pageTree) mergeOverlay(overlay []entry, kind overlayKind, isReferenced bool, scratch *mergeScratch) {
-	for rewrittenBytes := 0; len(overlay) > 0; {
+// mergeOverlay replaces what the sorted overlay covers.
+func (t *pageTree) mergeOverlay(overlay []entry, kind overlayKind, scratch *mergeScratch) {
+	for len(overlay) > 0 {
 		var entryCount int
 		scratch.pages, entryCount = t.appendAffectedPages(scratch.pages[:0], overlay)
-		if kind == overlayEffects && rewrittenBytes > maxRewriteBytes {
+		if scratch.workBytes <= maxUpdateWorkBytes {
+			scratch.workBytes += t.rewritePages(overlay[:entryCount], kind, scratch)
+		} else if kind == overlayEffects {
 			for _, affected := range scratch.pages {
 				t.evictPage(affected)
 			}
-		} else {
-			rewrittenBytes += t.rewritePages(overlay[:entryCount], kind, isReferenced, scratch)
 		}
 		overlay = overlay[entryCount:]
 		clear(scratch.pages)
@@ -115,8 +113,8 @@ func (t *pageTree) appendAffectedPages(pages []page, overlay []entry) (_ []page,
 }
 
 // rewritePages merges overlay into scratch.pages, and returns their former size.
-func (t *pageTree) rewritePages(overlay []entry, kind overlayKind, isReferenced bool, scratch *mergeScratch) (formerBytes int) {
-	base, former := scratch.base[:0], scratch.pages
+func (t *pageTree) rewritePages(overlay []entry, kind overlayKind, scratch *mergeScratch) (formerBytes int) {
+	base, former, isReferenced := scratch.base[:0], scratch.pages, false
 	var baseGap entryFlags
 	if len(former) > 0 {
 		baseGap = t.findGapBefore(former[0])

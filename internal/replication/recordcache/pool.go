@@ -9,8 +9,6 @@ import (
 const (
 	// maxSparedPageCount bounds the referenced pages that one eviction passes. It evicts later ones regardless.
 	maxSparedPageCount = 2048
-	// maxShrinkBytes bounds what one eviction frees beyond the growth that caused it, after the limit was lowered.
-	maxShrinkBytes = 4 << 20
 )
 
 // Statistics describes a Pool. The counts of fills and EvictedBytes only increase.
@@ -44,10 +42,10 @@ func (p *Pool) NewCache(shardID, index uint64) *Cache {
 	return created
 }
 
-// SetLimit replaces the memory limit. A large excess is evicted over several later updates.
+// SetLimit replaces the memory limit, and evicts any excess at once.
 func (p *Pool) SetLimit(limitBytes int) {
 	p.limitBytes = limitBytes
-	p.evictExcess(0)
+	p.evictExcess()
 }
 
 // Statistics returns the current statistics.
@@ -75,13 +73,12 @@ func (p *Pool) recycleEntries(entries []entry) {
 	p.entries = entries[:0]
 }
 
-// evictExcess follows an update that has added addedBytes.
-func (p *Pool) evictExcess(addedBytes int) {
-	targetBytes := max(p.limitBytes, p.sizeBytes-max(addedBytes, 0)-maxShrinkBytes, 0)
-	for sparedCount := 0; p.sizeBytes > targetBytes; {
+// evictExcess follows each update, so it frees no more than that has added.
+func (p *Pool) evictExcess() {
+	for sparedCount := 0; p.sizeBytes > p.limitBytes; {
 		victim := p.caches.Front().Value.(*Cache)
 		formerBytes := victim.SizeBytes()
-		keptBytes := formerBytes - (p.sizeBytes - targetBytes)
+		keptBytes := formerBytes - (p.sizeBytes - p.limitBytes)
 		for victim.trimRecent(); victim.SizeBytes() > keptBytes; {
 			current, found := p.advanceHand(victim)
 			if !found {
