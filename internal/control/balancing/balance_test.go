@@ -24,7 +24,7 @@ func TestSkewedRegionEndsInBalanceWithoutSlowReads(t *testing.T) {
 func TestHeavyTailedRegionEndsInBalanceAfterGrowth(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, options{nodeCounts: []int{3, 1, 1}, diskBytes: 256 << 20})
-	f.createShards("tokyo", f.chooseShardNames(150, nil), func() int { return 1 + int(min(math.Exp(2*f.Rand().NormFloat64()), 80)) })
+	f.createShards("tokyo", f.chooseShardNames(150, f.Node("tokyo-1")), func() int { return 1 + int(min(math.Exp(2*f.Rand().NormFloat64()), 80)) })
 	f.requireStableBalance("tokyo")
 	for range 3 {
 		f.addNode("tokyo")

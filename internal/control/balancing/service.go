@@ -96,6 +96,9 @@ func (s *Service) runRound() {
 	s.collectReports(region.Working, func(reports reportSet) {
 		now := s.config.Loop.Now()
 		for id, report := range reports {
+			if _, isKnown := s.lastReports[id]; !isKnown {
+				s.planner.moveTimes = nil // An added node changes every target.
+			}
 			s.lastReports[id] = timedReport{report, now}
 		}
 		model := s.buildModel(s.config.Membership.Layout().Regions[regionName], reports, nil)

@@ -70,6 +70,8 @@ type ledShard struct {
 	name string
 	slot uint16
 	term uint64
+	// ownerSum is the sum of the ids of the slot's owners at the last call of replanMovedShards.
+	ownerSum topology.NodeID
 	// subscription is nil for a system shard, and while the policy ignores demand.
 	subscription *demand.Subscription
 	// ignoresLocalDemand reports that neither the last plan nor the order of a repair depends on this region's demand.

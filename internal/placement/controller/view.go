@@ -42,6 +42,7 @@ type clusterView struct {
 	clusterTime      time.Time
 	readAt           mono.Time
 	version          uint64
+	settings         topology.Settings
 	review           review
 	hasSecondHolders bool
 	brokenPaths      map[topology.BrokenPath]brokenPathState
@@ -79,7 +80,11 @@ func (s *Service) pollCluster() {
 	if hasNewClock || hasNewOwners {
 		s.config.Demand.Reschedule()
 	}
-	if hasNewPolicy || hasNewClock || hasNewOwners || hasNewDrains {
+	hasNewSettings := hasNewOwners && s.pollAllSettings()
+	if hasNewOwners {
+		s.replanMovedShards()
+	}
+	if hasNewPolicy || hasNewClock || hasNewSettings || hasNewOwners && hasNewMembers || hasNewDrains {
 		s.replanAll(hasNewPolicy || hasNewClock)
 	} else if hasNewHealth || hasNewRoundTrips || hasNewPaths || hasNewLocations {
 		s.requestReview()
