@@ -13,7 +13,7 @@ A compare-and-set on one key also stopped at 13 writes a second, because each su
 | The leader runs it and logs its effects | Not built. The leader would have to apply all earlier entries first, which is 14 scripts a second per shard at 72 ms, or keep a speculative state. |
 
 Each entry carries the deflated source. Storing scripts in shards would save those bytes, but a shard that lacks one would need a second attempt, which
-reorders a pipeline. The cost is the size of the source in every entry, which matters for scripts of tens of kilobytes.
+reorders a pipeline. The cost is the size of the source in every entry: the largest of 64 scripts of BullMQ has 40 KB, and 9.4 KB deflated. Loading one takes up to 18 ms.
 
 ## Undeclared keys
 
@@ -43,14 +43,15 @@ The rewrite of the syntax tree avoids these faults of version 1.1.2. Random prog
 
 One fault remains: the engine turns a result of -0 into 0.
 
-A limit on instructions alone does not limit time. `BenchmarkUnboundedScripts` runs 54 endless scripts, and its first run found two that we had not priced:
+A limit on instructions alone does not limit time. `BenchmarkUnboundedScripts` runs 55 endless scripts, and its first run found two that we had not priced:
 
 | Script | Time until the limit | Cause and fix |
 | --- | --- | --- |
 | Calls below 900 frames with captured variables | 6.1 s | Each return visits all open upvalues. They now add to the cost of an instruction. |
 | `pcall` in a loop | 9.4 s, and 21 GB of garbage | A long run did not reuse its threads. It now does. |
 
-The other 52 took at most 0.85 s, and most under 0.3 s.
+The slowest now takes 0.34 s, and the median 0.11 s. With ten clients running endless scripts in three shards, a scripted write in a fourth
+took 73 ms in the median and at most 84 ms, against 72 and 78 ms without them (one run).
 
 Package `math` gives different last bits on different processors, so powers and other functions use series in `big.Float`. A power takes about 40 µs, unless it is exact.
 The recorded results and step counts are identical on amd64, on amd64 with fused multiply-add (`GOAMD64=v3`), and on arm64 under QEMU. Only Go 1.26 was compared.
@@ -70,3 +71,18 @@ On `sunkv dev` with its delays, from the leader's region, with `valkey-benchmark
 | 1 | 13.9 | 14.0 |
 | 50 | 686, 693, 682 | 686 |
 | 1, with 50 in its pipeline | 683 | |
+
+`benchmarks/scripts/run.sh` compares processor time, with 200 requests in flight. Each server had one core, on a machine with a load average of 40 to 100.
+sunkv ran without delays, and also replicated and synced its writes, with its followers on other cores. Valkey and Kvrocks did neither.
+
+| Thousands a second, three runs | sunkv | Valkey 9.1 | Kvrocks 2.14 |
+| --- | --- | --- | --- |
+| One `GET` | 76, 71, 90 | 169, 152, 263 | 98, 82, 112 |
+| Counter | 24, 24, 23 | 117, 115, 186 | 80, 55, 74 |
+| Rate limiter | 27, 23, 22 | 152, 89, 100 | 43, 50, 53 |
+| JSON of 20 objects | 7.6, 11.9, 11.0 | 26, 45, 27 | 23, 39, 23 |
+| Two loops over 1,000 elements | 1.5, 1.8, 1.8 | 9.4, 15.6, 9.8 | 9.4, 13.2, 9.8 |
+
+This misses the aim of twice the best peer. An instruction takes about 30 ns with its step count, and an intrinsic several instructions, so only another engine would close the gap of the last row.
+Reusing a run's state and scratch space lowered the engine's time for one `GET` from 2.4, 2.7 and 2.9 µs to 1.9, 2.3 and 2.3 µs. That is below the noise of the table: an earlier
+series without it, at half the load, reached 79 to 126 thousand for `GET`, and 27 to 36 thousand for the counter.

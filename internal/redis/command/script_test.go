@@ -175,3 +175,22 @@ func TestTokenCoversEveryFormOfAScript(t *testing.T) {
 		h.expectReply(h.encodeScripts(step.registry, "ONCE|{a}|"+step.token, "INCR|{a}other", step.command), step.expected)
 	}
 }
+
+func BenchmarkScriptFromCommandToReply(b *testing.B) {
+	for name, source := range map[string]string{"read": "return redis.call('get', KEYS[1])", "write": incrementSource} {
+		b.Run(name, func(b *testing.B) {
+			h, registry := newHarness(b), NewScriptRegistry()
+			h.call("SET {a}k 1")
+			digest, _ := registry.Load([]byte(source))
+			words, request := splitWords("EVALSHA digest 1 {a}k"), kv.Request{}
+			b.ReportAllocs()
+			for b.Loop() {
+				words[1] = digest
+				sent, _ := registry.Resolve(FindSpec(words[0]), words, nil)
+				if err := sent.Encode(&request, resp.RESP2, words); err != nil || h.execute(request)[0] == '-' {
+					b.Fatalf("the script failed, and its encoding has the error %v", err)
+				}
+			}
+		})
+	}
+}

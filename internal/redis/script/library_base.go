@@ -225,5 +225,5 @@ func (c call) loadSource(source string) int {
 		return c.returnValues(lua.LNil, lua.LString(err.Error()))
 	}
 	c.chargeSteps(program.CompileStepCount)
-	return c.returnValues(program.newFunction())
+	return c.returnValues(program.function)
 }

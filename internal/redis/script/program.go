@@ -22,7 +22,7 @@ const programBytesFactor, prototypeBytes, maxFunctionCount = 16, 16 << 10, 1000
 
 // Program is a compiled script. It is immutable.
 type Program struct {
-	prototype *lua.FunctionProto
+	function *lua.LFunction
 	// CompileStepCount is the cost of the compilation, and SizeBytes estimates the memory of its result.
 	CompileStepCount, SizeBytes int
 }
@@ -73,7 +73,7 @@ func compileFunction(source string, parameters ...string) (program *Program, err
 	}
 	linkIntrinsics(chunk, w.intrinsicPrefix)
 	return &Program{
-		prototype: chunk.FunctionPrototypes[0], CompileStepCount: len(source) + w.comparisonCount/comparisonsPerStep,
+		function: &lua.LFunction{Env: globals, Proto: chunk.FunctionPrototypes[0]}, CompileStepCount: len(source) + w.comparisonCount/comparisonsPerStep,
 		SizeBytes: programBytesFactor*len(source) + prototypeBytes*(1+w.functionCount),
 	}, nil
 }
@@ -102,8 +102,4 @@ func linkIntrinsics(prototype *lua.FunctionProto, prefix string) {
 	for _, nested := range prototype.FunctionPrototypes {
 		linkIntrinsics(nested, prefix)
 	}
-}
-
-func (p *Program) newFunction() *lua.LFunction {
-	return &lua.LFunction{Env: globals, Proto: p.prototype}
 }

@@ -61,15 +61,30 @@ type run struct {
 	json      jsonSettings
 }
 
+const initialStackSlotCount, initialReplyBytes = 128, 32
+
+// A pooled run keeps up to retainedThreadCount threads with empty stacks, and retainedScratchBytes. It has no other state.
+const retainedThreadCount, retainedScratchBytes = 2, 16 << 10
+
+var runPool = sync.Pool{New: func() any { return new(run) }}
+
+func (r *run) release() {
+	if r.stepCount <= ProgressStepCount && cap(r.idleThreads) <= retainedThreadCount && cap(r.wordData) <= retainedScratchBytes {
+		*r = run{idleThreads: r.idleThreads, words: r.words, wordData: r.wordData}
+		runPool.Put(r)
+	}
+}
+
 // Run returns the script's reply, which is an error reply if the script raised an error. If err is not nil, the run was
 // aborted, and the caller must undo its commands.
 func (p *Program) Run(invocation Invocation) (reply []byte, stepCount int, err error) {
-	r := &run{Invocation: invocation, stepThreshold: ProgressStepCount, callProtocol: resp.RESP2, randomState: invocation.Seed, json: defaultJSONSettings}
+	r := runPool.Get().(*run)
+	r.Invocation, r.stepThreshold, r.callProtocol, r.randomState, r.json = invocation, ProgressStepCount, resp.RESP2, invocation.Seed, defaultJSONSettings
+	defer r.release()
 	defer func() {
 		cause := recover()
 		stepCount = min(r.stepCount, MaxStepCount)
 		r.coroutines.stopAll()
-		r.releaseThreads()
 		if aborted, isAbort := cause.(abort); isAbort {
 			err = aborted.err
 		} else if _, isRuntimeError := cause.(runtime.Error); isRuntimeError && !r.isInHost {
@@ -78,16 +93,15 @@ func (p *Program) Run(invocation Invocation) (reply []byte, stepCount int, err e
 			panic(cause)
 		}
 	}()
-	r.words, r.wordData = make([][]byte, 0, 6), make([]byte, 0, 96)
 	r.keyTable, r.argumentTable = r.newStringArray(r.Keys), r.newStringArray(r.Arguments)
-	results, raised := r.callProtected(p.newFunction(), r.keyTable, r.argumentTable)
+	results, raised := r.callProtected(p.function, r.keyTable, r.argumentTable)
 	switch {
 	case raised != nil:
 		return r.encodeUncaughtError(raised), 0, nil
 	case len(results) == 0:
 		return r.Protocol.AppendNull(nil), 0, nil
 	}
-	return r.appendReply(nil, results[0], 0), 0, nil
+	return r.appendReply(make([]byte, 0, initialReplyBytes), results[0], 0), 0, nil
 }
 
 // raisedError is the panic of a Lua error.
@@ -97,15 +111,7 @@ type raisedError struct {
 	line int
 }
 
-const initialStackSlotCount = 128
-
-// threadPool holds threads with empty stacks. All other state of a script is in its run, or is immutable.
-var threadPool sync.Pool
-
-func acquireThread() *lua.LState {
-	if thread, isPooled := threadPool.Get().(*lua.LState); isPooled {
-		return thread
-	}
+func newThread() *lua.LState {
 	thread := lua.NewState(lua.Options{
 		SkipOpenLibs: true, CallStackSize: maxCallDepth,
 		RegistrySize: initialStackSlotCount, RegistryMaxSize: maxStackSlotCount, RegistryGrowStep: maxStackSlotCount / 8,
@@ -129,19 +135,9 @@ func (r *run) takeThread() (thread *lua.LState) {
 		thread, r.idleThreads = r.idleThreads[last], r.idleThreads[:last]
 		return thread
 	}
-	thread = acquireThread()
+	thread = newThread()
 	thread.SetContext(r)
 	return thread
-}
-
-// releaseThreads discards the threads of a long run, whose unused slots can refer to much memory.
-func (r *run) releaseThreads() {
-	for _, thread := range r.idleThreads {
-		if r.stepCount <= ProgressStepCount {
-			thread.RemoveContext()
-			threadPool.Put(thread)
-		}
-	}
 }
 
 // findLine returns the current line of the function at a level of the call stack, or 0 if that is not a Lua function.
