@@ -95,7 +95,7 @@ func (q *sourceQueue) computeUtilization() float64 {
 	for _, source := range s.sources {
 		inFlightBytes += source.inFlightBytes
 	}
-	linkShare := float64(inFlightBytes)/(s.pacer.Rate()*s.link.RoundTrip().Seconds()+1)
+	linkShare := float64(inFlightBytes) / (s.pacer.Rate()*s.link.RoundTrip().Seconds() + 1)
 	return min(max(linkShare, float64(q.requestCount)/maxSourceRequestCount), 1)
 }
 
