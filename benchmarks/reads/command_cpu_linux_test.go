@@ -35,7 +35,7 @@ func startValkey(b *testing.B, core string) endpoint {
 
 // BenchmarkCommandCPU measures the CPU time per read of sunkv and Valkey, alternately on the same core. It reports the medians.
 func BenchmarkCommandCPU(b *testing.B) {
-	const roundCount = 3
+	const roundCount = 9
 	processcluster.RequireProgram(b, "valkey-server", "--version")
 	core, _, _ := strings.Cut(*serverCores, ",")
 	servers := [...]endpoint{startMeasuredNode(b, core, 4096, newDataset("c", 0, 0, 0)).endpoint, startValkey(b, core)}
@@ -44,10 +44,11 @@ func BenchmarkCommandCPU(b *testing.B) {
 		datasets[index] = newDataset("s", 2100, 200, 8)
 		server.preloadDataset(b, datasets[index])
 	}
+	servers[0].runLoad(b, load{data: datasets[0], mix: []commandKind{{}, {isStream: true}}, connectionCount: 192, pipelineDepth: 16, warmUp: settleDelay})
 	for index, name := range []string{"GET", "XREVRANGE"} {
 		for _, depth := range []int{1, 16} {
 			b.Run(fmt.Sprint(name, "x", depth), func(b *testing.B) {
-				reads := load{mix: []commandKind{{isStream: index == 1}}, connectionCount: 192, pipelineDepth: depth, warmUp: time.Second / 2, duration: *peakWindow / roundCount}
+				reads := load{mix: []commandKind{{isStream: index == 1}}, connectionCount: 192, pipelineDepth: depth, warmUp: time.Second / 10, duration: *peakWindow / roundCount}
 				var micros [len(servers)][]float64
 				for run := range roundCount * len(servers) {
 					server := run % len(servers)

@@ -28,11 +28,12 @@ var (
 	usesTLS        = flag.Bool("tls", false, "secure the cluster and its clients with TLS")
 	requestRate    = flag.Float64("rate", 16_500, "requests a second of the latency measurement; 0 is half of the peak")
 	latencyWindow  = flag.Duration("duration", 45*time.Second, "length of the latency measurement; 0 omits it")
+	copiedShardMB  = flag.Int("copied-shard-mb", 3, "size of each copied shard; below 5, a copy is compacted and not ingested")
 	peakWindow     = flag.Duration("peak-duration", 8*time.Second, "length of each closed loop")
 )
 
-// copiedStringCount gives a copied shard 3 MB, which is too small for ingestion and so has to be compacted.
-const copiedStringCount = 10_000
+// settleDelay outlasts the first plans of new shards.
+const settleDelay = 10 * time.Second
 
 var productionMix = append(slices.Repeat([]commandKind{{}, {isStream: true}}, 10), commandKind{isWrite: true}, commandKind{isStream: true, isWrite: true})
 
@@ -57,7 +58,8 @@ func BenchmarkMix(b *testing.B) {
 }
 
 func (m mixCase) runBenchmark(b *testing.B) {
-	copyInterval := time.Duration(copiedStringCount * loadgen.ValueBytes / m.copiedBytesPerSecond * float64(time.Second))
+	copiedStringCount := *copiedShardMB * 1e6 / loadgen.ValueBytes
+	copyInterval := time.Duration(float64(*copiedShardMB) * 1e6 / m.copiedBytesPerSecond * float64(time.Second))
 	served, copied := newDataset("s", m.shardCount, m.stringCount, m.streamCount), newDataset("c", int(*latencyWindow/copyInterval), copiedStringCount, 0)
 	node := startMeasuredNode(b, *serverCores, m.cacheMiB, copied)
 	node.preloadDataset(b, served)
@@ -69,8 +71,7 @@ func (m mixCase) runBenchmark(b *testing.B) {
 		b.Cleanup(evictor.Wait)
 	}
 
-	// The warm-up outlasts the first plans of the new shards.
-	mix := load{data: served, mix: productionMix, connectionCount: 3000, pipelineDepth: 1, warmUp: 10 * time.Second, duration: *peakWindow}
+	mix := load{data: served, mix: productionMix, connectionCount: 3000, pipelineDepth: 1, warmUp: settleDelay, duration: *peakWindow}
 	peak := node.runLoad(b, mix)
 	peakRate := float64(peak.completedCount) / peakWindow.Seconds()
 	b.ReportMetric(peakRate, "peak-ops/s")
