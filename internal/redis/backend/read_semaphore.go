@@ -7,7 +7,7 @@ import (
 	"sunkv/internal/platform/mono"
 )
 
-// readPermitTimeout is the wait for a permit after which the disk counts as stalled.
+// readPermitTimeout is the time without a release after which the disk counts as stalled.
 const readPermitTimeout = 250 * time.Millisecond
 
 // readSemaphore has maxDirectReadCount permits. A burst of reads from the disk takes them all, and further reads wait:
@@ -17,7 +17,8 @@ type readSemaphore struct {
 	// heldCount includes the waiters, so that no release misses one.
 	heldCount atomic.Int32
 	// released is unbuffered, and passes a permit to the first waiter.
-	released chan struct{}
+	released      chan struct{}
+	handoverCount atomic.Uint64
 	// isStalled is set from a timeout until the next release, so that reads can be forwarded or fail without waiting.
 	isStalled atomic.Bool
 }
@@ -31,12 +32,15 @@ func (s *readSemaphore) acquire() bool {
 	if s.heldCount.Add(1) <= maxDirectReadCount {
 		return true
 	}
-	if !s.isStalled.Load() {
+	for !s.isStalled.Load() {
+		handoverCount := s.handoverCount.Load()
 		select {
 		case <-s.released:
 			return true
 		case <-s.timers.After(readPermitTimeout):
-			s.isStalled.Store(true)
+			if s.handoverCount.Load() == handoverCount {
+				s.isStalled.Store(true)
+			}
 		}
 	}
 	for count := s.heldCount.Load(); count > maxDirectReadCount; count = s.heldCount.Load() {
@@ -53,6 +57,7 @@ func (s *readSemaphore) release() {
 		s.isStalled.Store(false)
 	}
 	if s.heldCount.Add(-1) >= maxDirectReadCount {
+		s.handoverCount.Add(1)
 		s.released <- struct{}{}
 	}
 }

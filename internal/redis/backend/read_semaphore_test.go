@@ -61,3 +61,21 @@ func TestWaitingReadMissesNoRelease(t *testing.T) {
 		}
 	})
 }
+
+func TestLongQueueOfReadsIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore := newReadSemaphore(mono.SystemTimers{})
+		var readers sync.WaitGroup
+		for index := range 10 * maxDirectReadCount {
+			readers.Go(func() {
+				if !semaphore.acquire() {
+					t.Errorf("read %d got no permit, although earlier reads were ending", index)
+					return
+				}
+				time.Sleep(readPermitTimeout / 3)
+				semaphore.release()
+			})
+		}
+		readers.Wait()
+	})
+}
