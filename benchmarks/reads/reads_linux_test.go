@@ -7,9 +7,13 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -66,6 +70,10 @@ func (m mixCase) runBenchmark(b *testing.B) {
 	if m.evictsTables {
 		var evictor sync.WaitGroup
 		evictor.Go(func() {
+			runtime.LockOSThread() // On the generator's cores, evictions would delay requests by milliseconds.
+			if err := exec.Command("taskset", "-p", "-c", *followerCores, strconv.Itoa(syscall.Gettid())).Run(); err != nil {
+				b.Error(err)
+			}
 			processcluster.EvictFilesRepeatedly(b.Context(), filepath.Join(node.dataDirectory, "*.sst"), 250*time.Millisecond)
 		})
 		b.Cleanup(evictor.Wait)
