@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/storage"
 )
 
@@ -199,15 +200,19 @@ func (o Options) newDamageError(position Position) error {
 	return fmt.Errorf("%w: %s is damaged at offset %d", storage.ErrCorruptStore, o.formatPath(position.Segment()), position.offset())
 }
 
+// scannedRecordBytes holds the record of a copied chunk.
+const scannedRecordBytes = 2 << 20
+
 // ScanSegment visits the records of a segment, which must be sealed unless nothing was appended since Open.
 func (l *Log) ScanSegment(segment uint32, visit Visitor) error {
 	reader := bufio.NewReaderSize(io.NewSectionReader(l.segments.findFile(segment), 0, math.MaxInt64), scanBufferBytes)
-	var data bytes.Buffer
+	data := bytes.NewBuffer(bufferpool.Take(scannedRecordBytes))
+	defer func() { bufferpool.Release(data.Bytes()) }()
 	for position, end := computeStart(segment), l.End(); position != end; position += Position(data.Len()) {
 		data.Reset()
-		_, err := io.CopyN(&data, reader, headerBytes)
+		_, err := io.CopyN(data, reader, headerBytes)
 		if err == nil {
-			_, err = io.CopyN(&data, reader, decodePayloadLength(data.Bytes()))
+			_, err = io.CopyN(data, reader, decodePayloadLength(data.Bytes()))
 		}
 		next, isValid := decodeRecord(data.Bytes(), l.segments.Salt, position)
 		switch {
