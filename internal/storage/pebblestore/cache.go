@@ -53,7 +53,7 @@ func (c *recordCache) get(source *shardFilters, key, buffer []byte) (value []byt
 	}
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
-	if stripe.version == version {
+	if stripe.version == version && c.entries.admit(hash) {
 		c.store(hash, generation, key, value[len(buffer):], found)
 	}
 	return value, found, nil

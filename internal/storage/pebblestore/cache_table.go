@@ -99,6 +99,10 @@ func (p *partition) findSet(hash uint64) *slotSet {
 
 func hasTag(slot, hash uint64) bool { return (slot^hash)>>slotPositionBits == 0 }
 
+func encodeSlot(hash, position uint64) uint64 {
+	return hash>>slotPositionBits<<slotPositionBits | position/entryAlignment
+}
+
 func decodePosition(slot uint64) uint64 { return slot * entryAlignment % maxPosition }
 
 // findEntry returns the memory from position up to the end of its chunk, in the partition of hash.
@@ -132,6 +136,20 @@ func (t *cacheTable) get(hash uint64, generation uint32, key, buffer []byte) (va
 	return buffer, false, false
 }
 
+// admit reports whether a miss of hash is worth an entry. Once the ring is full, a first miss leaves only a slot with the
+// key's tag, as an eviction does. A later miss that finds such a slot is admitted. See journal/page-cache.md.
+func (t *cacheTable) admit(hash uint64) bool {
+	p := &t.partitions[hash%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	set := p.findSet(hash)
+	if set == nil || p.tail == t.ringBytes || set.findPosition(hash) != 0 {
+		return true
+	}
+	*set.findOldest() = encodeSlot(hash, p.tail-entryAlignment)
+	return false
+}
+
 // set replaces the entry of key. It only deletes the entry if the new one exceeds chunkBytes.
 func (t *cacheTable) set(hash uint64, generation uint32, key, value []byte, found bool) {
 	p := &t.partitions[hash%partitionCount]
@@ -159,7 +177,7 @@ func (t *cacheTable) set(hash uint64, generation uint32, key, value []byte, foun
 		entry[4] = entryFound
 	}
 	copy(entry[entryHeaderBytes+copy(entry[entryHeaderBytes:], key):], value)
-	*set.findOldest() = hash>>slotPositionBits<<slotPositionBits | position/entryAlignment
+	*set.findOldest() = encodeSlot(hash, position)
 }
 
 func measureEntry(entry []byte) uint64 {

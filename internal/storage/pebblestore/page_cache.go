@@ -165,7 +165,7 @@ func (c *recordCache) scanPage(source pebbleReader, collection, lower, upper []b
 	}
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
-	if stripe.version == version {
+	if stripe.version == version && c.entries.admit(hash) {
 		c.storePage(hash, generation, collection, p)
 	}
 	return nil
