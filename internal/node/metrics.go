@@ -62,6 +62,7 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	collected, err := admin.Call(ctx, c.server, func() (collected samples) {
 		c.sampleShards(&collected)
 		c.sampleRequests(&collected)
+		c.sampleCaches(&collected)
 		isServing.Store(c.findServingBlocker() == "")
 		return collected
 	})

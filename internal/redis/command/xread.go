@@ -130,6 +130,7 @@ func (e *execution) readStreamsWithinQuota(options xreadOptions, streamCount int
 // replyEntriesAfter appends one stream's part of the reply to XREAD, or nothing if it has no entry after position.
 func (e *execution) replyEntriesAfter(s *stream, position streamID, options *xreadOptions) (hasEntries bool, err error) {
 	if !position.isBefore(s.last) {
+		e.requireStreamEnd(s)
 		return false, nil
 	}
 	start := len(e.reply)
@@ -142,6 +143,14 @@ func (e *execution) replyEntriesAfter(s *stream, position streamID, options *xre
 		e.reply = e.reply[:start]
 	}
 	return entryCount > 0, err
+}
+
+// requireStreamEnd makes a cache hold the range of the future entries of s.
+func (e *execution) requireStreamEnd(s *stream) {
+	if partial, isPartial := e.reader.(kv.PartialReader); isPartial && s.object.exists() {
+		e.lowerBound, e.upperBound = appendKeyAfterEntry(e.lowerBound[:0], s.id, s.last), appendKeyAfterEntry(e.upperBound[:0], s.id, maxStreamID)
+		partial.RequireRange(e.lowerBound, e.upperBound)
+	}
 }
 
 // replyBlocked returns the resolved ids to ResumeBlockedRead.

@@ -23,6 +23,7 @@ var interceptedKinds = [][]replica.Kind{
 	{replica.Kind_KIND_VOTE}, {replica.Kind_KIND_VOTE_RESPONSE}, {replica.Kind_KIND_PRE_VOTE}, {replica.Kind_KIND_TIMEOUT_NOW},
 	{replica.Kind_KIND_GRANT}, {replica.Kind_KIND_GRANT_ACK}, {replica.Kind_KIND_REVOKE}, {replica.Kind_KIND_RELEASE},
 	{replica.Kind_KIND_MEMBERS},
+	{replica.Kind_KIND_SUBSCRIBE, replica.Kind_KIND_OPEN}, {replica.Kind_KIND_UPDATE}, {replica.Kind_KIND_UPDATE_ACK}, {replica.Kind_KIND_CLOSE},
 }
 
 // triggerKinds mark the moments at which leases and leaders change hands.

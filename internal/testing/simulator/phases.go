@@ -82,6 +82,7 @@ func (s *simulation) injectFaults() {
 	s.repeat(time.Second, func() { s.verifyReplicas(pickRandom(s, s.hosts).process) })
 	s.repeat(s.plan.FaultInterval, s.injectRandomFault)
 	s.repeat(s.plan.InterceptionInterval, func() { s.injectFault(faultInterception, []*host{pickRandom(s, s.hosts)}) })
+	s.startCacheOperations()
 	s.acceptWipedVolumes()
 	s.startUpgrade()
 	s.startTimeSourceFaults()
@@ -327,6 +328,7 @@ func (s *simulation) countCoverage() {
 	for _, h := range s.hosts {
 		stats := h.process.services.Router.Stats()
 		s.coverage["compared_byte"] += int(h.process.services.Checksum.Stats().CheckedBytes)
+		h.process.countCacheCoverage()
 		s.coverage["retried_attempt"] += int(stats.RetryCount)
 		s.coverage["relayed_attempt"] += int(stats.RelayCount)
 		hotKeys := h.process.services.Host.HotKeyStats()

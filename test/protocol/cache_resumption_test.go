@@ -1,0 +1,120 @@
+package protocol
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/node/services"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+const nilReply = "$-1\r\n"
+
+// cacheStrings writes three strings, and makes d cache them.
+func (f *fixture) cacheStrings() {
+	f.t.Helper()
+	f.MustRun(f.a, "MSET", "{s0}kept", "old", "{s0}changed", "old", "{s0}deleted", "old")
+	f.fillCache(f.d, "MGET", "{s0}kept", "{s0}changed", "{s0}deleted")
+}
+
+func (f *fixture) changeStrings(n *node) {
+	f.MustRun(n, "SET", "{s0}changed", "new")
+	f.MustRun(n, "DEL", "{s0}deleted")
+}
+
+func TestCacheResumesWithTheChangesThatItHasMissed(t *testing.T) {
+	for name, interrupt := range map[string]func(*fixture){
+		"closed":  func(f *fixture) { f.closeCache(f.d) },
+		"handoff": func(f *fixture) { f.TransferLeader(f.id, f.b) },
+		"failover": func(f *fixture) {
+			f.a.Crash()
+			f.RunFor(recoveryTimeout)
+		},
+	} {
+		// Only the large shard has an index of changes.
+		for size, paddingBytes := range map[string]int{"small": 1, "large": 3 << 20} {
+			t.Run(name+" "+size, func(t *testing.T) {
+				f := startFixture(t, shortLinks)
+				f.proposePadding(f.a, f.id, 0, paddingBytes)
+				f.RunFor(recoveryTimeout)
+				f.enableCaches()
+				f.cacheStrings()
+				requests := f.drop(f.d, nil, isSubscribe)
+				interrupt(f)
+				f.changeStrings(f.b)
+				f.removeFilters(requests)
+				f.fillCache(f.d)
+				f.require(f.d.Host.CacheStats().ResumptionCount == 1, "needless work: the cache has discarded its records")
+				f.expectCachedReply(f.d, "$3\r\nold\r\n", "GET", "{s0}kept")
+				f.expectCachedReply(f.d, "$3\r\nnew\r\n", "GET", "{s0}changed")
+				f.require(f.fillCache(f.d, "GET", "{s0}deleted") == nilReply, "wrong hit: the cache has kept a deleted key")
+			})
+		}
+	}
+}
+
+func TestCacheStartsEmptyAfterASweepOfTombstones(t *testing.T) {
+	options := shortLinks
+	options.Configure = func(config *services.Config) { config.TombstoneLifetime = time.Second }
+	f := startWithCache(t, options)
+	f.cacheStrings()
+	f.closeCache(f.d)
+	f.changeStrings(f.a)
+	f.RunFor(25 * time.Second)
+	f.require(f.d.Host.HasCachedRecords(f.id), "the cache has discarded its records before the resumption")
+	f.fillCache(f.d)
+	f.require(f.fillCache(f.d, "GET", "{s0}deleted") == nilReply, "wrong hit: the cache has kept a deleted key")
+}
+
+func TestResumptionIncludesTheWritesDuringItsScan(t *testing.T) {
+	f := startWithCache(t, shortLinks)
+	f.closeCache(f.d)
+	f.commit(f.a)
+	f.a.SetQueueLatency(eventloop.QueueRead, 400*time.Millisecond)
+	f.a.Host.InviteCache(f.id, f.d.ID())
+	f.RunFor(250 * time.Millisecond)
+	f.commit(f.a)
+	f.require(!f.hasLocalRead(f.d), "the scan has ended before the write")
+	f.RunFor(time.Second)
+	f.require(f.hasLocalRead(f.d), "needless work: the cache has discarded its records")
+}
+
+// A cache may have got its records from the replica that a quarantine then finds to be wrong.
+func TestCacheDiscardsItsRecordsAfterAQuarantine(t *testing.T) {
+	for name, isClosed := range map[string]bool{"subscribed": false, "closed": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, shortLinks)
+			f.MustRun(f.a, "SET", "{s0}key", "intact")
+			f.replaceStoredSuffix(f.a, "intact", "broken")
+			f.enableCaches()
+			f.require(f.fillCache(f.d, "GET", "{s0}key") == "$6\r\nbroken\r\n", "the cache lacks the damaged record")
+			if f.replaceStoredSuffix(f.a, "broken", "intact"); isClosed {
+				f.closeCache(f.d)
+			}
+			f.Change(f.id, func(leader *node, config *shard.Config) error {
+				settings := config.Settings.CloneVT()
+				settings.QuarantineVersion++
+				return leader.Host.UpdateSettings(f.id, settings)
+			})
+			f.RunFor(time.Second)
+			f.fillCache(f.d)
+			f.require(f.fillCache(f.d, "GET", "{s0}key") == "$6\r\nintact\r\n", "wrong hit: the cache has kept the damaged record")
+		})
+	}
+}
+
+// replaceStoredSuffix changes the end of the values of the records on n that end with suffix.
+func (f *fixture) replaceStoredSuffix(n *node, suffix, replacement string) {
+	batch := n.Engine.NewBatch()
+	lower, upper := storage.AppendShardKey(nil, storage.PrefixData, uint64(f.id), nil), storage.AppendShardLimit(nil, storage.PrefixData, uint64(f.id))
+	err := n.Engine.Scan(lower, upper, false, func(key, value []byte) bool {
+		if prefix, hasSuffix := strings.CutSuffix(string(value), suffix); hasSuffix {
+			batch.Put(key, []byte(prefix+replacement))
+		}
+		return true
+	})
+	f.require(err == nil && batch.Commit(true) == nil, "the store of %s has failed", n.Self.Name)
+}
