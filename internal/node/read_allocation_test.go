@@ -44,7 +44,7 @@ func TestCachedReadsAllocateNothing(t *testing.T) {
 	if err := batch.Commit(false); err != nil {
 		t.Fatal(err)
 	}
-	for _, line := range []string{"GET text", "XREVRANGE stream + - COUNT 10"} {
+	for _, line := range []string{"GET text", "XREVRANGE stream + - COUNT 10", "XRANGE stream - +"} {
 		payload, reply := encodePayload(line), []byte(nil)
 		allocationCount := testing.AllocsPerRun(1000, func() {
 			reader := storage.NewShardReader(engine, 1)

@@ -67,13 +67,13 @@ func (e *execution) saveStream(s *stream) {
 
 // scanEntries visits the entries from first to last inclusive, until visit returns false.
 func (e *execution) scanEntries(s *stream, first, last streamID, reverse bool, visit func(id streamID, fields []byte) bool) {
-	if e.setEntryBounds(s, first, last, reverse) {
+	if e.setEntryBounds(s, first, last) {
 		e.scanRecords(e.lowerBound, e.upperBound, reverse, func(key, value []byte) bool { return visit(decodeEntryKey(key), value) })
 	}
 }
 
 // setEntryBounds sets the bounds of a scan from first to last inclusive, and reports whether any entry can be within them.
-func (e *execution) setEntryBounds(s *stream, first, last streamID, reverse bool) bool {
+func (e *execution) setEntryBounds(s *stream, first, last streamID) bool {
 	if first.isBefore(s.first) {
 		first = s.first
 	}
@@ -85,8 +85,8 @@ func (e *execution) setEntryBounds(s *stream, first, last streamID, reverse bool
 	}
 	e.lowerBound = appendEntryKey(e.lowerBound[:0], s.id, first)
 	e.upperBound = appendKeyAfterEntry(e.upperBound[:0], s.id, last)
-	if reverse && last == s.last && e.txn == nil {
-		// No record follows the last entry, and the store caches scans from the end of a collection.
+	if last == s.last && e.txn == nil {
+		// No record follows the last entry, and the store caches scans up to the end of a collection.
 		e.upperBound = appendCollectionPrefix(e.upperBound[:0], s.id)
 		e.upperBound[len(e.upperBound)-1]++
 	}

@@ -57,7 +57,7 @@ func (e *execution) replyEntriesWithin(s *stream, first, last streamID, reverse 
 	page := pageReplyPool.Get().(*pageReply)
 	defer pageReplyPool.Put(page)
 	*page = pageReply{e: e, visit: page.visit, limit: limit, quotaBytes: quotaBytes, start: len(e.reply)}
-	if e.setEntryBounds(s, first, last, reverse) {
+	if e.setEntryBounds(s, first, last) {
 		e.scanUncounted(e.lowerBound, e.upperBound, reverse, page.visit)
 	}
 	entryCount = page.entryCount

@@ -41,8 +41,8 @@ type Options struct {
 	// CacheBytes limits the record cache and the block cache, which includes the memtables.
 	CacheBytes int64
 	// MeasureCollectionPrefix, unless it is nil, returns the length of the prefix that a shard's key shares with the rest of
-	// its collection, or 0. All keys with that prefix must give the same length. Descending scans from the end of a collection
-	// are then cached. Unlike other scans, such a scan can see a part of a concurrent batch.
+	// its collection, or 0. All keys with that prefix must give the same length. Scans up to the end of a collection are
+	// then cached. Unlike other scans, a descending one can see a part of a concurrent batch.
 	MeasureCollectionPrefix func(key []byte) int
 	// MaxOpenFiles defaults to 1,000, and holds only from about 180 on. A store of 2 TB has up to 60,000 tables.
 	MaxOpenFiles int

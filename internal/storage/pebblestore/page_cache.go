@@ -15,7 +15,7 @@ import (
 const (
 	// maxPageBytes fits a page of 100 short chat messages into a chunk of the cacheTable.
 	maxPageBytes = 31 << 10
-	// spareRecordCount is the number of records by which a page can grow if its scan reached the lower bound.
+	// spareRecordCount is the number of records by which a page can grow if its scan has passed its whole range.
 	spareRecordCount = 16
 	// maxUpdatedPageBytes bounds the pages that one commit copies in order to update them. It only evicts further ones.
 	maxUpdatedPageBytes = 1 << 20
@@ -135,33 +135,55 @@ func isPrefixEnd(prefix, bound []byte) bool {
 	return last >= 0 && len(bound) == len(prefix) && int(bound[last]) == int(prefix[last])+1 && bytes.Equal(prefix[:last], bound[:last])
 }
 
-// scanPage visits the records of collection from its end down to lower. Those that the cached page lacks come from source,
-// and so possibly from a later time. It then caches the visited ones, unless a commit interfered.
-func (c *recordCache) scanPage(source pebbleReader, collection, lower, upper []byte, visit func(key, value []byte) bool) error {
+// visitCached reports whether the page has completed a scan from lower to the end of its collection. If not, it has visited all
+// of its records for a descending scan, and none for an ascending one.
+func (p *page) visitCached(lower []byte, reverse bool, visit func(key, value []byte) bool) bool {
+	isCovered, records := bytes.Compare(p.lower, lower) <= 0, p.records
+	for isCovered && len(records) > 0 && bytes.Compare(records[len(records)-1].key, lower) < 0 {
+		records = records[:len(records)-1]
+	}
+	switch {
+	case reverse:
+		p.visitedKey = p.lower
+	case isCovered:
+		slices.Reverse(records)
+	default:
+		return false
+	}
+	for _, record := range records {
+		if !visit(record.key, record.value) {
+			return true
+		}
+	}
+	return isCovered
+}
+
+// scanPage visits the records from lower to upper, which is the end of collection. Those that the cached page lacks come from
+// source, and so possibly from a later time. If the visited ones include the last, it caches them, unless a commit interfered.
+func (c *recordCache) scanPage(source pebbleReader, collection, lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
 	p := pagePool.Get().(*page)
 	defer p.release()
 	hash, generation := hashCollection(collection), c.generations.load(collection)
 	var isHit bool
 	p.visitedKey = upper
 	if p.arena, _, isHit = c.entries.get(hash, generation, collection, p.arena); isHit {
-		p.decode(p.arena)
-		for _, record := range p.records {
-			if bytes.Compare(record.key, lower) < 0 || !visit(record.key, record.value) {
-				return nil
-			}
-		}
-		if p.visitedKey = p.lower; bytes.Compare(p.lower, lower) <= 0 {
+		if p.decode(p.arena); p.visitCached(lower, reverse, visit) {
 			return nil
 		}
 	}
 	stripe := c.findStripe(hash)
 	version, isQuiet := stripe.readVersion()
 	p.lower, p.records, p.maxRecordCount, p.visit, p.freeBytes = lower, p.records[:0], 0, visit, maxPageBytes-len(lower)
-	if err := source.Scan(lower, upper, true, p.collectRecord); err != nil || !isQuiet || p.freeBytes < 0 {
+	err := source.Scan(lower, upper, reverse, p.collectRecord)
+	isStopped := p.maxRecordCount != 0
+	if err != nil || !isQuiet || p.freeBytes < 0 || isStopped && !reverse {
 		return err
 	}
-	if p.maxRecordCount == 0 {
+	if !isStopped {
 		p.maxRecordCount = len(p.records) + spareRecordCount
+	}
+	if !reverse {
+		slices.Reverse(p.records)
 	}
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()

@@ -3,6 +3,7 @@ package pebblestore
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,7 @@ import (
 )
 
 // openPagedEngine returns a store in which the first byte of a shard's key names its collection.
-func openPagedEngine(t *testing.T) *pebbleEngine {
+func openPagedEngine(t testing.TB) *pebbleEngine {
 	engine, err := Open("store", Options{FileSystem: vfs.NewMem(), CacheBytes: 64 << 20, MeasureCollectionPrefix: func([]byte) int { return 1 }})
 	if err != nil {
 		t.Fatal(err)
@@ -28,11 +29,11 @@ func encodeElementKey(shardID uint64, collection byte, element int) []byte {
 	return binary.BigEndian.AppendUint32(storage.AppendShardKey(nil, storage.PrefixData, shardID, []byte{collection}), uint32(element))
 }
 
-// scanNewest returns the keys and values of up to limit records, from the end of lower's collection.
-func scanNewest(reader storage.Reader, lower []byte, limit int) (records []string, err error) {
+// scanToEnd returns the keys and values of up to limit records, between lower and the end of its collection.
+func scanToEnd(reader storage.Reader, lower []byte, reverse bool, limit int) (records []string, err error) {
 	upper := bytes.Clone(lower[:storage.ShardPrefixBytes+1])
 	upper[storage.ShardPrefixBytes]++
-	err = reader.Scan(lower, upper, true, func(key, value []byte) bool {
+	err = reader.Scan(lower, upper, reverse, func(key, value []byte) bool {
 		records = append(records, string(key), string(value))
 		return len(records) < 2*limit
 	})
@@ -68,9 +69,9 @@ func TestPagesEqualUncachedScans(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				for range 3 {
-					lower, limit := drawKey(t), rapid.IntRange(1, 12).Draw(t, "limit")
-					expected, _ := scanNewest(engine.pebbleReader, lower, limit)
-					if records, err := scanNewest(engine, lower, limit); err != nil || !slices.Equal(records, expected) {
+					lower, reverse, limit := drawKey(t), rapid.Bool().Draw(t, "reverse"), rapid.IntRange(1, 12).Draw(t, "limit")
+					expected, _ := scanToEnd(engine.pebbleReader, lower, reverse, limit)
+					if records, err := scanToEnd(engine, lower, reverse, limit); err != nil || !slices.Equal(records, expected) {
 						t.Fatalf("the scan from %q returned %.20q and %v, expected %.20q", lower, records, err, expected)
 					}
 				}
@@ -79,8 +80,8 @@ func TestPagesEqualUncachedScans(t *testing.T) {
 	})
 }
 
-func appendElement(t *testing.T, batch storage.Batch, element int) {
-	batch.Put(encodeElementKey(1, 0, element), []byte("value"))
+func appendElement(t testing.TB, batch storage.Batch, element int) {
+	batch.Put(encodeElementKey(1, 0, element), make([]byte, 300))
 	if err := batch.Commit(false); err != nil {
 		t.Error(err)
 	}
@@ -88,7 +89,7 @@ func appendElement(t *testing.T, batch storage.Batch, element int) {
 
 func TestPageStaysCachedAcrossAppends(t *testing.T) {
 	engine, lower := openPagedEngine(t), encodeElementKey(1, 0, 0)
-	if _, err := scanNewest(engine, lower, 10); err != nil {
+	if _, err := scanToEnd(engine, lower, true, 10); err != nil {
 		t.Fatal(err)
 	}
 	collection, upper := lower[:storage.ShardPrefixBytes+1], storage.AppendShardKey(nil, storage.PrefixData, 1, []byte{1})
@@ -96,7 +97,7 @@ func TestPageStaysCachedAcrossAppends(t *testing.T) {
 		appendElement(t, engine.NewIndexedBatch(), element)
 		visitedCount := 0
 		// A miss would panic, because there is no source.
-		err := engine.cache.scanPage(pebbleReader{}, collection, lower, upper, func(key, _ []byte) bool {
+		err := engine.cache.scanPage(pebbleReader{}, collection, lower, upper, true, func(key, _ []byte) bool {
 			if expected := encodeElementKey(1, 0, element-visitedCount); !bytes.Equal(key, expected) {
 				t.Errorf("record %d has the key %q, expected %q", visitedCount, key, expected)
 			}
@@ -122,7 +123,7 @@ func TestPagesAreLinearizableDuringAppends(t *testing.T) {
 		readers.Go(func() {
 			for !isDone.Load() && !t.Failed() {
 				minElement := newestElement.Load()
-				records, err := scanNewest(engine, lower, limit)
+				records, err := scanToEnd(engine, lower, true, limit)
 				if err != nil || len(records) != 2*limit {
 					t.Errorf("a scan of %d records returned %q and %v", limit, records, err)
 					return
@@ -145,4 +146,24 @@ func TestPagesAreLinearizableDuringAppends(t *testing.T) {
 	}
 	isDone.Store(true)
 	readers.Wait()
+}
+
+func BenchmarkScanOfTenRecords(b *testing.B) {
+	const elementCount = 10_000
+	engine := openPagedEngine(b)
+	for element := range elementCount {
+		appendElement(b, engine.NewBatch(), element)
+	}
+	lower, upper := encodeElementKey(1, 0, elementCount-10), storage.AppendShardKey(nil, storage.PrefixData, 1, []byte{1})
+	for _, reverse := range []bool{false, true} {
+		for index, reader := range []storage.Reader{engine.pebbleReader, engine} {
+			b.Run(fmt.Sprintf("reverse=%v/cached=%v", reverse, index == 1), func(b *testing.B) {
+				for b.Loop() {
+					if err := reader.Scan(lower, upper, reverse, func(_, _ []byte) bool { return true }); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
+	}
 }

@@ -176,8 +176,8 @@ func (e *pebbleEngine) Get(key, buffer []byte) ([]byte, bool, error) {
 }
 
 func (e *pebbleEngine) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
-	if collection := e.cache.findCollection(lower); reverse && isPrefixEnd(collection, upper) {
-		return e.cache.scanPage(e.pebbleReader, collection, lower, upper, visit)
+	if collection := e.cache.findCollection(lower); isPrefixEnd(collection, upper) {
+		return e.cache.scanPage(e.pebbleReader, collection, lower, upper, reverse, visit)
 	}
 	return e.pebbleReader.Scan(lower, upper, reverse, visit)
 }
