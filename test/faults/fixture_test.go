@@ -204,7 +204,7 @@ func (f *fixture) sumStats(nodes []devcluster.Node) (sum adminapi.Stats, err err
 	return sum, err
 }
 
-// waitForVoters waits until every shard, the catalog included, has three voters on the given nodes.
+// waitForVoters waits until every shard, the catalog included, has three voters on the given nodes. A system shard may have five.
 func (f *fixture) waitForVoters(nodes []devcluster.Node) error {
 	names := slices.Concat(f.shardNames, catalog.ListSystemShardNames(catalog.MinRecordShardCount))
 	isMissing := func(name string) bool {
@@ -215,7 +215,8 @@ func (f *fixture) waitForVoters(nodes []devcluster.Node) error {
 		if err := f.callAdmin(nodes[rand.IntN(len(nodes))], "/v1/shard?name="+url.QueryEscape(names[index]), &shard); err != nil {
 			return err
 		}
-		if len(shard.VoterNodes) != 3 || len(shard.LostVoterNodes) > 0 || slices.ContainsFunc(shard.VoterNodes, isMissing) {
+		if voterCount := len(shard.VoterNodes); voterCount != 3 && (voterCount != 5 || index < len(f.shardNames)) ||
+			len(shard.LostVoterNodes) > 0 || slices.ContainsFunc(shard.VoterNodes, isMissing) {
 			return fmt.Errorf("expected three voters on running nodes: %+v", shard)
 		}
 		return nil

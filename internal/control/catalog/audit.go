@@ -17,8 +17,11 @@ const maxSuspectCount = 1024
 
 // auditResult is the result of one audit of a record shard.
 type auditResult struct {
-	// lostNodes is Cluster.ListLostNodes, and silentNodes the suspect members, as of the start of the audit.
-	lostNodes, silentNodes []topology.Node
+	// silentNodes holds the suspect members as of the start of the audit.
+	silentNodes []topology.Node
+	// holders are the nodes on which the audit may have found a voter, or that may have got one since. The result
+	// stays valid until one of them fails.
+	holders map[topology.NodeID]bool
 	// suspects names the shards without a voter. missing names those that the previous audit suspected too, which
 	// leaves out a shard that is being created or dropped.
 	suspects, missing []string
@@ -41,8 +44,8 @@ type auditor struct {
 	suspectSince map[topology.NodeID]mono.Time
 }
 
-// StartAudits makes the leader of each record shard look for the voters of its records whenever a node fails, once
-// nodes of three regions are lost or silent.
+// StartAudits makes the leader of each record shard look for the voters of its records whenever a node with its
+// slots fails, once nodes of three regions are lost or silent.
 func (c *Catalog) StartAudits(network peer.Network, host shard.Host) {
 	a := &auditor{catalog: c, host: host}
 	c.auditor, c.auditResults = a, make(map[int]*auditResult)
@@ -75,11 +78,11 @@ func (c *Catalog) sumAudits(hadSilentNodes bool) (shards adminapi.AffectedShards
 // ListAuditedShards returns the positions in Cluster.SystemShards of the record shards in which this node has found a voter
 // for each record, on a node that is neither lost now nor in silentNodes. It starts the audits that are missing for that.
 func (c *Catalog) ListAuditedShards(silentNodes []uint64) (positions []uint32) {
-	lostNodes := c.cluster.ListLostNodes()
+	isSilent := func(id topology.NodeID) bool { return slices.Contains(silentNodes, uint64(id)) }
 	for position, config := range c.cluster.SystemShards() {
 		switch result := c.auditResults[position]; {
 		case position == 0 || !isLeader(c.auditor.host, config):
-		case !result.excludesNodes(lostNodes, silentNodes):
+		case c.isOutdated(result, isSilent):
 			if c.auditor.current == nil {
 				c.auditor.timer.Reset(0)
 			}
@@ -90,11 +93,17 @@ func (c *Catalog) ListAuditedShards(silentNodes []uint64) (positions []uint32) {
 	return positions
 }
 
-// excludesNodes reports whether r exists, and has counted no voter on one of these nodes.
-func (r *auditResult) excludesNodes(lostNodes []topology.Node, silentNodes []uint64) bool {
-	return r != nil && slices.Equal(r.lostNodes, lostNodes) && !slices.ContainsFunc(silentNodes, func(id uint64) bool {
-		return !slices.ContainsFunc(r.silentNodes, func(node topology.Node) bool { return uint64(node.ID) == id })
-	})
+// isOutdated reports whether result is nil, or may have counted a voter on a node that is lost or silent now.
+func (c *Catalog) isOutdated(result *auditResult, isSilent func(topology.NodeID) bool) bool {
+	if result == nil {
+		return true
+	}
+	for id := range result.holders {
+		if c.cluster.Health(id) == topology.Lost || isSilent(id) {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *auditor) continueAudit() {
@@ -139,14 +148,26 @@ func (a *auditor) beginNextAudit() bool {
 	for _, node := range slices.Concat(lostNodes, silentNodes) {
 		regions[node.Region] = true
 	}
+	isSilent := func(id topology.NodeID) bool {
+		return slices.ContainsFunc(silentNodes, func(node topology.Node) bool { return node.ID == id })
+	}
+	addHolders := func(result *auditResult) {
+		for _, id := range c.ListRecordHolders(a.position) {
+			if c.cluster.Health(id) != topology.Lost && !isSilent(id) {
+				result.holders[id] = true
+			}
+		}
+	}
 	for a.position++; a.position < len(systemShards); a.position++ {
-		previous := c.auditResults[a.position]
-		if len(regions) < shard.VoterCount || !isLeader(a.host, systemShards[a.position]) {
+		switch previous := c.auditResults[a.position]; {
+		case len(regions) < shard.VoterCount || !isLeader(a.host, systemShards[a.position]):
 			delete(c.auditResults, a.position)
-		} else if previous == nil || previous.isIncomplete || len(previous.suspects) > 0 ||
-			!slices.Equal(previous.lostNodes, lostNodes) || !slices.Equal(previous.silentNodes, silentNodes) {
-			a.current = &auditResult{lostNodes: lostNodes, silentNodes: silentNodes}
+		case c.isOutdated(previous, isSilent) || previous.isIncomplete || len(previous.suspects) > 0:
+			a.current = &auditResult{silentNodes: silentNodes, holders: make(map[topology.NodeID]bool)}
+			addHolders(a.current)
 			return true
+		default:
+			addHolders(previous)
 		}
 	}
 	return false
@@ -163,6 +184,7 @@ func (a *auditor) auditPage(records []*Record, done func()) {
 			for _, region := range clusterView.Regions() {
 				if owner := clusterView.SlotOwner(region, topology.ComputeSlot(names[position])); clusterView.Health(owner) == topology.Live {
 					owners.addQuery(owner, position)
+					a.current.holders[owner] = true
 				}
 			}
 		}
@@ -177,6 +199,7 @@ func (a *auditor) auditPage(records []*Record, done func()) {
 			for _, node := range clusterView.Nodes() {
 				if clusterView.Health(node.ID) != topology.Lost && !slices.Contains(a.current.silentNodes, node) {
 					allNodes.addQuery(node.ID, position)
+					a.current.holders[node.ID] = true
 				}
 			}
 		}

@@ -5,6 +5,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"sort"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
@@ -33,6 +34,8 @@ type Cluster interface {
 	IsHeardByPeer(node topology.NodeID) bool
 	// ListLostNodes returns the nodes that are lost, removed or superseded, sorted by id.
 	ListLostNodes() []topology.Node
+	// ListSlotHolders returns the sorted nodes that own one of the slots first to last, or may still hold replicas of one.
+	ListSlotHolders(first, last uint16) []topology.NodeID
 }
 
 // Catalog looks up, creates and lists shards. The comment on Store applies to its methods too.
@@ -165,7 +168,20 @@ func (c *Catalog) findRecordShard(name string, done func(*shard.Config, error)) 
 
 // FindRecordShardIndex returns the index in systemShards of the one that holds the record of a user shard's name.
 func FindRecordShardIndex(systemShards []*shard.Config, name string) int {
-	return 1 + topology.FindEqualRange(topology.ComputeSlot(name), len(systemShards)-1)
+	return FindSlotIndex(systemShards, topology.ComputeSlot(name))
+}
+
+// FindSlotIndex is FindRecordShardIndex for the names of slot.
+func FindSlotIndex(systemShards []*shard.Config, slot uint16) int {
+	return 1 + topology.FindEqualRange(slot, len(systemShards)-1)
+}
+
+// ListRecordHolders is Cluster.ListSlotHolders for the slots whose records are in the system shard with index.
+func (c *Catalog) ListRecordHolders(index int) []topology.NodeID {
+	findFirstSlot := func(index int) int {
+		return sort.Search(topology.SlotCount, func(slot int) bool { return FindSlotIndex(c.cluster.SystemShards(), uint16(slot)) >= index })
+	}
+	return c.cluster.ListSlotHolders(uint16(findFirstSlot(index)), uint16(findFirstSlot(index+1)-1))
 }
 
 // FindRecordShardID implements router.Catalog.

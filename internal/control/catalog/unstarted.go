@@ -23,16 +23,16 @@ type VoterSelector func(first *shard.Config) []topology.NodeID
 
 // StartQueuedShards starts the shards in all queues of creations on the voters from selectVoters. done gets the name of
 // a shard that one of them had not started before, or "". Each read of a queue must finish by deadline.
-func (c *Catalog) StartQueuedShards(selectVoters VoterSelector, deadline mono.Time, done func(unstartedName string, err error)) {
+func (c *Catalog) StartQueuedShards(recordShardIndexes []uint32, selectVoters VoterSelector, deadline mono.Time, done func(unstartedName string, err error)) {
 	systemShards, firstName, firstErr := c.cluster.SystemShards(), "", error(nil)
-	pendingCount := max(len(systemShards), 1)
+	pendingCount := len(recordShardIndexes) + 1
 	finish := func(name string, err error) {
 		firstName, firstErr = cmp.Or(firstName, name), cmp.Or(firstErr, err)
 		if pendingCount--; pendingCount == 0 {
 			done(firstName, firstErr)
 		}
 	}
-	for index := 1; index < len(systemShards); index++ {
+	for _, index := range recordShardIndexes {
 		c.startQueueFrom(string(systemShards[index].Name), 0, selectVoters, deadline, finish)
 	}
 	finish("", nil)

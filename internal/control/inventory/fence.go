@@ -34,9 +34,27 @@ func (s *Service) RequireMajority(result Inventory) error {
 }
 
 // WaitForNodes returns the first inventory in which every node that answers satisfies isDone.
-func (o *Operator) WaitForNodes(id shard.ID, goal string, isDone func(*ReplicaInfo) bool) (result Inventory, err error) {
+func (o *Operator) WaitForNodes(id shard.ID, goal string, isDone func(*ReplicaInfo) bool) (Inventory, error) {
+	return o.pollNodes(o.Collect, id, goal, isDone)
+}
+
+// WaitForRunningNodes is WaitForNodes for a result that is only reported. It lists a node as silent without asking it, if no peer hears it.
+func (o *Operator) WaitForRunningNodes(id shard.ID, goal string, isDone func(*ReplicaInfo) bool) (Inventory, error) {
+	return o.pollNodes(o.collectFromRunningNodes, id, goal, isDone)
+}
+
+func (o *Operator) collectFromRunningNodes(query *Query) (Inventory, error) {
+	config := o.service.config
+	return operation.Await(o.caller, func(done func(Inventory, error)) {
+		o.service.queryNodesExcept(config.Topology.Nodes(), func(node topology.NodeID) bool {
+			return config.Topology.Health(node).IsSilent() && !config.Liveness.IsResponsive(node) && !config.Membership.IsHeardByPeer(node) && node != config.Topology.Self().ID
+		}, query, done)
+	})
+}
+
+func (o *Operator) pollNodes(collect func(*Query) (Inventory, error), id shard.ID, goal string, isDone func(*ReplicaInfo) bool) (result Inventory, err error) {
 	err = o.caller.Poll(leadercommand.CommandTimeout, func() (reason string, err error) {
-		result, err = o.Collect(&Query{ShardId: uint64(id)})
+		result, err = collect(&Query{ShardId: uint64(id)})
 		for _, replicaInfo := range result.ReplicaInfos {
 			if !isDone(replicaInfo.ReplicaInfo) {
 				reason = fmt.Sprintf("node %s has not %s", replicaInfo.Node.Name, goal)

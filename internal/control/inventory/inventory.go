@@ -16,7 +16,7 @@ import (
 const (
 	QueryTimeout = 2 * time.Second
 	// maxQueryCount bounds the unanswered queries of one inventory.
-	maxQueryCount = 256
+	maxQueryCount = 1024
 )
 
 // Answer is one node's answer to a Query.
@@ -104,12 +104,19 @@ func (s *Service) QueryNode(node topology.NodeID, query *Query, done func(*Repli
 
 // QueryNodes is Collect for nodes.
 func (s *Service) QueryNodes(nodes []topology.Node, query *Query, done func(Inventory, error)) {
+	s.queryNodesExcept(nodes, func(topology.NodeID) bool { return false }, query, done)
+}
+
+func (s *Service) queryNodesExcept(nodes []topology.Node, isSilent func(topology.NodeID) bool, query *Query, done func(Inventory, error)) {
 	replicaInfos := make([]*ReplicaInfo, len(nodes))
 	nextIndex, pendingCount := 0, 0
 	var sendQueries func()
 	sendQueries = func() {
 		for ; nextIndex < len(nodes) && pendingCount < maxQueryCount; nextIndex++ {
 			index := nextIndex
+			if isSilent(nodes[index].ID) {
+				continue
+			}
 			pendingCount++
 			s.config.Notices.SendPosition(nodes[index].ID)
 			s.QueryNode(nodes[index].ID, query, func(replicaInfo *ReplicaInfo, err error) {

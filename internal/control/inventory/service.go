@@ -30,6 +30,7 @@ type Host interface {
 // Membership is what this package needs of membership.Service.
 type Membership interface {
 	IsReplaced(topology.NodeID) bool
+	IsHeardByPeer(topology.NodeID) bool
 	ListUnlistedCandidates() []*clusterstate.Member
 }
 

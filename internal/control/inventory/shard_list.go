@@ -13,6 +13,9 @@ import (
 	"sunkv/internal/topology"
 )
 
+// maxShardListCount bounds the lists that one operation requests at a time.
+const maxShardListCount = 64
+
 // serveShardList replies with the names of this node's replicas, orphans, copies and archives. 100,000 of them fit in one message.
 func (s *Service) serveShardList(_ peer.Message, reply func([]byte)) {
 	list := &ShardList{AwaitedNodeNames: s.listAwaitedNodeNames()}
@@ -83,23 +86,37 @@ func (o *Operator) VisitShardLists(visit func(*ShardList)) error {
 
 // visitShardListsOf adds each node that has become silent since its answer to sources.SilentNodes.
 func (o *Operator) visitShardListsOf(sources *Inventory, visit func(*ShardList)) error {
-	s := o.service
-	for _, answer := range sources.ReplicaInfos {
-		node := answer.Node
-		list, err := operation.Await(o.caller, func(done func(*ShardList, error)) {
-			peer.RetryOnTimeout(s.config.Topology, node.ID, operation.MaxAttemptCount, func(done func([]byte, error)) {
-				s.shardLists.Call(node.ID, peer.ClassBulk, nil, operation.LargeReplyTimeout, done)
-			}, operation.DecodeReply(done))
+	for page := range slices.Chunk(sources.ReplicaInfos, maxShardListCount) {
+		lists, listErrors := make([]*ShardList, len(page)), make([]error, len(page))
+		err := o.caller.RunStep(func(done func(error)) {
+			operation.RunConcurrently(len(page), func(index int, done func(error)) {
+				o.service.requestShardList(page[index].Node.ID, func(list *ShardList, err error) {
+					lists[index], listErrors[index] = list, err
+					done(nil)
+				})
+			}, done)
 		})
-		if err == nil {
-			visit(list)
-		} else if s.config.Topology.Health(node.ID).IsSilent() {
-			sources.SilentNodes = append(sources.SilentNodes, node)
-		} else {
-			return fmt.Errorf("list the shards of node %s: %w", node.Name, err)
+		if err != nil {
+			return err
+		}
+		for index, answer := range page {
+			switch {
+			case listErrors[index] == nil:
+				visit(lists[index])
+			case o.service.config.Topology.Health(answer.Node.ID).IsSilent():
+				sources.SilentNodes = append(sources.SilentNodes, answer.Node)
+			default:
+				return fmt.Errorf("list the shards of node %s: %w", answer.Node.Name, listErrors[index])
+			}
 		}
 	}
 	return nil
+}
+
+func (s *Service) requestShardList(node topology.NodeID, done func(*ShardList, error)) {
+	peer.RetryOnTimeout(s.config.Topology, node, operation.MaxAttemptCount, func(done func([]byte, error)) {
+		s.shardLists.Call(node, peer.ClassBulk, nil, operation.LargeReplyTimeout, done)
+	}, operation.DecodeReply(done))
 }
 
 // listAwaitedNodeNames returns the nodes for whose former data directory this one waits. It omits a directory that

@@ -102,7 +102,7 @@ func (o *Operator) dropWithoutQuorum(config *shard.Config) error {
 }
 
 func (o *Operator) waitForDeletion(id shard.ID) (inventory.Inventory, error) {
-	return o.inventory.WaitForNodes(id, "deleted its data", func(replicaInfo *inventory.ReplicaInfo) bool { return replicaInfo.IsRetired && !replicaInfo.HasData })
+	return o.inventory.WaitForRunningNodes(id, "deleted its data", func(replicaInfo *inventory.ReplicaInfo) bool { return replicaInfo.IsRetired && !replicaInfo.HasData })
 }
 
 // CancelRestore drops the shard of request if its restore is unfinished, and otherwise changes nothing.

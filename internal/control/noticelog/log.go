@@ -26,6 +26,8 @@ type Host interface {
 // Membership is what this package needs of membership.Service.
 type Membership interface {
 	IsRetired(topology.NodeID) bool
+	// KeepsAllNotices reports whether this node is a keeper, of which each region has a few.
+	KeepsAllNotices() bool
 }
 
 // Detector is what this package needs of rollback.Detector.
@@ -71,6 +73,8 @@ type Log struct {
 
 	stored        *Position
 	knownSequence uint64
+	// refilledSequence is the progress of refillNotices.
+	refilledSequence uint64
 	// isFetching is set from the read of a page until it is durable, and isStoring while it is being written.
 	isFetching, isStoring bool
 	gossipCount           int

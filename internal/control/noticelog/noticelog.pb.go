@@ -181,6 +181,8 @@ type Position struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The last of them with is_forced.
 	FenceSequence uint64 `protobuf:"varint,2,opt,name=fence_sequence,json=fenceSequence,proto3" json:"fence_sequence,omitempty"`
+	// The node has deleted its copies of the notices up to this one.
+	CollectedSequence uint64 `protobuf:"varint,3,opt,name=collected_sequence,json=collectedSequence,proto3" json:"collected_sequence,omitempty"`
 	// The rebuilt record shards against which the node has not checked its own shards yet.
 	UnreconciledIndexes []uint32 `protobuf:"varint,20,rep,packed,name=unreconciled_indexes,json=unreconciledIndexes,proto3" json:"unreconciled_indexes,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -231,6 +233,13 @@ func (x *Position) GetFenceSequence() uint64 {
 	return 0
 }
 
+func (x *Position) GetCollectedSequence() uint64 {
+	if x != nil {
+		return x.CollectedSequence
+	}
+	return 0
+}
+
 func (x *Position) GetUnreconciledIndexes() []uint32 {
 	if x != nil {
 		return x.UnreconciledIndexes
@@ -257,10 +266,11 @@ const file_internal_control_noticelog_noticelog_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\x17 \x01(\rR\ttermEpoch\x12*\n" +
 	"\x11drop_timestamp_ms\x18\x18 \x01(\x03R\x0fdropTimestampMs\x12,\n" +
-	"\x12fence_timestamp_ms\x18\x19 \x01(\x03R\x10fenceTimestampMs\"\x80\x01\n" +
+	"\x12fence_timestamp_ms\x18\x19 \x01(\x03R\x10fenceTimestampMs\"\xaf\x01\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
-	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequence\x121\n" +
+	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequence\x12-\n" +
+	"\x12collected_sequence\x18\x03 \x01(\x04R\x11collectedSequence\x121\n" +
 	"\x14unreconciled_indexes\x18\x14 \x03(\rR\x13unreconciledIndexesB\"Z sunkv/internal/control/noticelogb\x06proto3"
 
 var (

@@ -64,6 +64,7 @@ func (m *Position) CloneVT() *Position {
 	r := new(Position)
 	r.Sequence = m.Sequence
 	r.FenceSequence = m.FenceSequence
+	r.CollectedSequence = m.CollectedSequence
 	if rhs := m.UnreconciledIndexes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -264,6 +265,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.CollectedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectedSequence))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.FenceSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceSequence))
 		i--
@@ -341,6 +347,9 @@ func (m *Position) SizeVT() (n int) {
 	}
 	if m.FenceSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceSequence))
+	}
+	if m.CollectedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CollectedSequence))
 	}
 	if len(m.UnreconciledIndexes) > 0 {
 		l = 0
@@ -736,6 +745,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FenceSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectedSequence", wireType)
+			}
+			m.CollectedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CollectedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

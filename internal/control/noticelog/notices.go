@@ -92,6 +92,7 @@ func (l *Log) gossipPosition() {
 		l.SendPosition(peers[l.gossipCount%len(peers)])
 	}
 	l.fetchNotices()
+	l.refillNotices()
 	l.listener.OnGossipInterval()
 }
 
@@ -146,7 +147,12 @@ func (l *Log) fetchNotices() {
 		return
 	}
 	l.isFetching = true
-	l.config.Store.List(topology.ClusterShardName, EncodeKey(l.stored.Sequence+1), operation.ComputeCatalogDeadline(l.config.Loop), func(page *catalog.Result, err error) {
+	l.readPage(l.stored.Sequence+1, func(notices []*Notice) { l.storeNotices(l.stored.CloneVT(), notices) })
+}
+
+// readPage gives store the catalog's notices from firstSequence on. If it gets none, it clears isFetching instead.
+func (l *Log) readPage(firstSequence uint64, store func([]*Notice)) {
+	l.config.Store.List(topology.ClusterShardName, EncodeKey(firstSequence), operation.ComputeCatalogDeadline(l.config.Loop), func(page *catalog.Result, err error) {
 		if err != nil || len(page.Records) == 0 {
 			l.isFetching = false
 			return
@@ -154,7 +160,7 @@ func (l *Log) fetchNotices() {
 		if notices, err := DecodeNotices(page.Records); err != nil {
 			l.config.Loop.Fail(err)
 		} else {
-			l.storeNotices(l.stored.CloneVT(), notices)
+			store(notices)
 		}
 	})
 }
@@ -163,6 +169,11 @@ func (l *Log) fetchNotices() {
 func (l *Log) storeNotices(position *Position, notices []*Notice) {
 	batch := l.config.Engine.NewBatch()
 	l.isStoring = true
+	if !l.config.Membership.KeepsAllNotices() {
+		if err := collectNotices(l.config.Engine, batch, position); err != nil {
+			l.config.Loop.Fail(err)
+		}
+	}
 	for _, notice := range notices {
 		position.Sequence = max(position.Sequence+1, notice.Sequence)
 		notice.Sequence = position.Sequence
@@ -174,7 +185,7 @@ func (l *Log) storeNotices(position *Position, notices []*Notice) {
 			position.FenceSequence = position.Sequence
 		}
 		if notice.Retires {
-			batch.Put(shard.EncodeReplicaKey(shard.ID(notice.ShardId), shard.SuffixRetired), nil)
+			l.putRetiredMark(batch, notice)
 		}
 		l.recordDeletion(batch, notice)
 	}

@@ -1,6 +1,8 @@
 package reconciliation
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"sunkv/internal/control/noticelog"
@@ -31,7 +33,7 @@ func (s *Service) answerCatalogQuery(query *CatalogQuery, evidence []*shard.Conf
 	reply.HasOrphans = s.config.Host.OrphanCount() > 0
 	s.reportRollbackWait(reply, query)
 	reply.UnreconciledIndexes, reply.WaivedNodes = s.config.Notices.StoredPosition().UnreconciledIndexes, s.config.Detector.ListWaivedNodes()
-	reply.Evidence = evidence
+	reply.Evidence, reply.CollectedSequence = evidence, s.config.Notices.StoredPosition().CollectedSequence
 	s.config.Loop.Submit(eventloop.QueueRead, func() (err error) {
 		if query.FirstSequence != 0 {
 			reply.Notices, err = noticelog.LoadPage(s.config.Engine, query.FirstSequence)
@@ -62,4 +64,16 @@ func (s *Service) reportRollbackWait(reply *CatalogReply, query *CatalogQuery) {
 // QueryCatalog sends query to node. The reply is never nil.
 func (s *Service) QueryCatalog(node topology.NodeID, query *CatalogQuery, timeout time.Duration, done func(*CatalogReply, error)) {
 	s.catalogQueries.Call(node, peer.ClassReplication, peer.Marshal(query), timeout, operation.DecodeReply(done))
+}
+
+// ChooseNoticeSource returns the index of the reply whose node has deleted the fewest notices from firstSequence on, and
+// among those has stored the most. It returns -1 if no node has any.
+func ChooseNoticeSource(replies []*CatalogReply, firstSequence uint64) int {
+	candidates := slices.DeleteFunc(slices.Clone(replies), func(reply *CatalogReply) bool { return reply.StoredSequence < firstSequence })
+	if len(candidates) == 0 {
+		return -1
+	}
+	return slices.Index(replies, slices.MaxFunc(candidates, func(a, b *CatalogReply) int {
+		return cmp.Or(cmp.Compare(max(b.CollectedSequence+1, firstSequence), max(a.CollectedSequence+1, firstSequence)), cmp.Compare(a.StoredSequence, b.StoredSequence))
+	}))
 }

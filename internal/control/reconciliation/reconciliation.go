@@ -153,8 +153,8 @@ func (r *reconciliation) requestChecks(done func(error)) {
 	})
 }
 
-// requireChecks needs every member that was not given up. Any of them may have the only replica of a shard, or one
-// that has missed the fence of a forced drop.
+// requireChecks needs every holder of the record shard's slots that was not given up. Any of them may have the only
+// replica of a shard, or one that has missed the fence of a forced drop.
 func (r *reconciliation) requireChecks(done func(error)) {
 	r.queryMembers(func(responding []topology.Node, replies []*CatalogReply) {
 		for index, reply := range replies {
@@ -164,6 +164,7 @@ func (r *reconciliation) requireChecks(done func(error)) {
 		}
 		isChecked := func(node topology.Node) bool { return r.checkedNodes[node.ID] }
 		r.silentNodes = slices.DeleteFunc(r.silentNodes, isChecked)
+		r.omitUnrelatedNodes()
 		if len(r.silentNodes)+len(slices.DeleteFunc(responding, isChecked)) > 0 {
 			done(errNodesPending)
 		} else {
@@ -193,28 +194,26 @@ func (r *reconciliation) restoreNotices(done func(error)) {
 			return
 		}
 		r.silentNodes = nil
-		newest := slices.MaxFunc(replies, func(a, b *CatalogReply) int { return cmp.Compare(a.StoredSequence, b.StoredSequence) })
 		r.store.GetLastKey(topology.ClusterShardName, operation.ComputeCatalogDeadline(s.config.Loop), func(key string, err error) {
 			if err != nil {
 				done(err)
 			} else {
-				r.copyNotices(responding[slices.Index(replies, newest)].ID, noticelog.DecodeKey(key), newest.StoredSequence, done)
+				r.copyNotices(responding, replies, noticelog.DecodeKey(key), done)
 			}
 		})
 	})
 }
 
-// copyNotices commits the notices of source after lastSequence, in order and at least up to storedSequence, and then one
-// after sequenceGap.
-func (r *reconciliation) copyNotices(source topology.NodeID, lastSequence, storedSequence uint64, done func(error)) {
-	s := r.service
-	if lastSequence >= storedSequence {
+// copyNotices commits the notices after lastSequence that nodes have reported in replies, in order, and then one after sequenceGap.
+func (r *reconciliation) copyNotices(nodes []topology.Node, replies []*CatalogReply, lastSequence uint64, done func(error)) {
+	s, sourceIndex := r.service, ChooseNoticeSource(replies, lastSequence+1)
+	if sourceIndex < 0 {
 		r.putNotices([]*noticelog.Notice{{ShardId: r.config.Id, Sequence: lastSequence + sequenceGap, TermEpoch: r.termEpoch}}, done)
 		return
 	}
 	query := &CatalogQuery{StateVersion: s.config.Membership.Version(), FirstSequence: lastSequence + 1}
-	s.QueryCatalog(source, query, operation.LargeReplyTimeout, func(reply *CatalogReply, err error) {
-		if err != nil || len(reply.Notices) == 0 {
+	s.QueryCatalog(nodes[sourceIndex].ID, query, operation.LargeReplyTimeout, func(reply *CatalogReply, err error) {
+		if err != nil || len(reply.Notices) == 0 || reply.CollectedSequence > max(lastSequence, replies[sourceIndex].CollectedSequence) {
 			done(cmp.Or(err, errNodesPending))
 			return
 		}
@@ -222,7 +221,7 @@ func (r *reconciliation) copyNotices(source topology.NodeID, lastSequence, store
 			func(done func(error)) { s.VoidDiscardedDrops(reply.Notices, s.config.Topology.Nodes(), nil, done) },
 			func(done func(error)) { r.putNotices(reply.Notices, done) },
 			func(done func(error)) {
-				r.copyNotices(source, reply.Notices[len(reply.Notices)-1].Sequence, storedSequence, done)
+				r.copyNotices(nodes, replies, reply.Notices[len(reply.Notices)-1].Sequence, done)
 			},
 		}, done)
 	})

@@ -121,9 +121,11 @@ type CatalogReply struct {
 	StoredVersion uint64 `protobuf:"varint,1,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"`
 	State         []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// The sequence of the node's last durable notice.
-	StoredSequence uint64              `protobuf:"varint,3,opt,name=stored_sequence,json=storedSequence,proto3" json:"stored_sequence,omitempty"`
-	Notices        []*noticelog.Notice `protobuf:"bytes,4,rep,name=notices,proto3" json:"notices,omitempty"`
-	Evidence       []*shard.Config     `protobuf:"bytes,5,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	StoredSequence uint64 `protobuf:"varint,3,opt,name=stored_sequence,json=storedSequence,proto3" json:"stored_sequence,omitempty"`
+	// The node may have deleted the notices up to this sequence.
+	CollectedSequence uint64              `protobuf:"varint,30,opt,name=collected_sequence,json=collectedSequence,proto3" json:"collected_sequence,omitempty"`
+	Notices           []*noticelog.Notice `protobuf:"bytes,4,rep,name=notices,proto3" json:"notices,omitempty"`
+	Evidence          []*shard.Config     `protobuf:"bytes,5,rep,name=evidence,proto3" json:"evidence,omitempty"`
 	// The node's disk holds replicas of its former id.
 	HasOrphans bool `protobuf:"varint,6,opt,name=has_orphans,json=hasOrphans,proto3" json:"has_orphans,omitempty"`
 	// That of the node's durable Position.
@@ -186,6 +188,13 @@ func (x *CatalogReply) GetState() []byte {
 func (x *CatalogReply) GetStoredSequence() uint64 {
 	if x != nil {
 		return x.StoredSequence
+	}
+	return 0
+}
+
+func (x *CatalogReply) GetCollectedSequence() uint64 {
+	if x != nil {
+		return x.CollectedSequence
 	}
 	return 0
 }
@@ -258,11 +267,12 @@ const file_internal_control_reconciliation_reconciliation_proto_rawDesc = "" +
 	"\x12record_shard_index\x18\x04 \x01(\rR\x10recordShardIndex\x12\x1f\n" +
 	"\vvoter_nodes\x18\x05 \x03(\x06R\n" +
 	"voterNodes\x12(\n" +
-	"\x10is_planned_shard\x18\x06 \x01(\bR\x0eisPlannedShard\"\xcb\x03\n" +
+	"\x10is_planned_shard\x18\x06 \x01(\bR\x0eisPlannedShard\"\xfa\x03\n" +
 	"\fCatalogReply\x12%\n" +
 	"\x0estored_version\x18\x01 \x01(\x04R\rstoredVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12'\n" +
-	"\x0fstored_sequence\x18\x03 \x01(\x04R\x0estoredSequence\x121\n" +
+	"\x0fstored_sequence\x18\x03 \x01(\x04R\x0estoredSequence\x12-\n" +
+	"\x12collected_sequence\x18\x1e \x01(\x04R\x11collectedSequence\x121\n" +
 	"\anotices\x18\x04 \x03(\v2\x17.sunkv.noticelog.NoticeR\anotices\x12/\n" +
 	"\bevidence\x18\x05 \x03(\v2\x13.sunkv.shard.ConfigR\bevidence\x12\x1f\n" +
 	"\vhas_orphans\x18\x06 \x01(\bR\n" +

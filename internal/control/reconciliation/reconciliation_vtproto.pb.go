@@ -59,6 +59,7 @@ func (m *CatalogReply) CloneVT() *CatalogReply {
 	r := new(CatalogReply)
 	r.StoredVersion = m.StoredVersion
 	r.StoredSequence = m.StoredSequence
+	r.CollectedSequence = m.CollectedSequence
 	r.HasOrphans = m.HasOrphans
 	r.LacksWitnesses = m.LacksWitnesses
 	r.RollbackWait = m.RollbackWait
@@ -218,6 +219,13 @@ func (m *CatalogReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CollectedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectedSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.AwaitedNodeNames) > 0 {
 		for iNdEx := len(m.AwaitedNodeNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -446,6 +454,9 @@ func (m *CatalogReply) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CollectedSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CollectedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1082,6 +1093,25 @@ func (m *CatalogReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AwaitedNodeNames = append(m.AwaitedNodeNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectedSequence", wireType)
+			}
+			m.CollectedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CollectedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

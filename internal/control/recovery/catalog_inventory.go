@@ -163,7 +163,14 @@ func (o *Operator) collectCatalogInventory() (*catalogInventory, error) {
 	for start := 0; start < len(systemShards) && err == nil; start += inventory.MaxQueriedShardCount {
 		err = o.caller.RunStep(func(done func(error)) {
 			operation.RunConcurrently(min(inventory.MaxQueriedShardCount, len(systemShards)-start), func(offset int, done func(error)) {
-				s.inspectSystemShard(collected, lostSystemShard{index: start + offset, first: systemShards[start+offset]}, done)
+				candidate := lostSystemShard{index: start + offset, first: systemShards[start+offset]}
+				s.findLeaseAtSlotHolders(collected, candidate.first, func(isServing bool) {
+					if isServing {
+						done(nil)
+					} else {
+						s.inspectSystemShard(collected, candidate, done)
+					}
+				})
 			}, done)
 		})
 	}
@@ -172,6 +179,17 @@ func (o *Operator) collectCatalogInventory() (*catalogInventory, error) {
 	}
 	slices.SortFunc(collected.lostShards, func(a, b lostSystemShard) int { return a.index - b.index })
 	return collected, o.requireRespondingMajority(collected)
+}
+
+// findLeaseAtSlotHolders spares the other nodes a query about a system shard that serves.
+func (s *Service) findLeaseAtSlotHolders(collected *catalogInventory, first *shard.Config, done func(isServing bool)) {
+	slot := topology.ComputeSlot(string(first.Name))
+	// This node may know of a fence that the holders have missed.
+	ids := append(s.config.Membership.ListSlotHolders(slot, slot), s.config.Topology.Self().ID)
+	nodes := slices.DeleteFunc(slices.Clone(collected.nodes), func(node topology.Node) bool { return !slices.Contains(ids, node.ID) })
+	s.config.Inventory.QueryNodes(nodes, &inventory.Query{ShardId: first.Id}, func(result inventory.Inventory, _ error) {
+		done(first.Phase() == shard.Phase_PHASE_SERVING && result.HasQuorum(first) && slices.ContainsFunc(result.ReplicaInfos, inventory.Answer.GetHasLease))
+	})
 }
 
 // inspectSystemShard adds candidate to the lost shards of collected, unless it can serve.

@@ -144,16 +144,17 @@ func (o *Operator) acceptReplacedDisks(collected *catalogInventory) error {
 	})
 }
 
-// rebuildClusterRecords completes the newest copy of the cluster shard with the notices of the node that has the most.
+// rebuildClusterRecords completes the newest copy of the cluster shard with the notices that nodes have stored.
 func (o *Operator) rebuildClusterRecords(collected *catalogInventory, lost lostSystemShard) (noticelog.RecordSet, error) {
 	records, err := o.readRecords(lost.source)
 	if err != nil {
 		return nil, err
 	}
-	newest := slices.MaxFunc(collected.replies, func(a, b *reconciliation.CatalogReply) int { return cmp.Compare(a.StoredSequence, b.StoredSequence) })
-	source := collected.nodes[slices.Index(collected.replies, newest)]
-	for query := (&reconciliation.CatalogQuery{FirstSequence: 1}); ; {
-		replies, err := o.queryCatalog([]topology.Node{source}, nil, query)
+	for query, sourceIndex := (&reconciliation.CatalogQuery{FirstSequence: 1}), 0; ; {
+		if index := reconciliation.ChooseNoticeSource(collected.replies, query.FirstSequence); index >= 0 {
+			sourceIndex = index
+		}
+		replies, err := o.queryCatalog(collected.nodes[sourceIndex:sourceIndex+1], nil, query)
 		if err != nil || len(replies[0].Notices) == 0 {
 			return records, err
 		}

@@ -1,6 +1,8 @@
 package readiness
 
 import (
+	"slices"
+
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -10,6 +12,8 @@ type Cluster interface {
 	// ListLostNodes includes the node ids that were replaced or retired.
 	ListLostNodes() []topology.Node
 	SystemShards() []*shard.Config
+	ListHeldSlots() []topology.SlotRange
+	ListSlotHolders(first, last uint16) []topology.NodeID
 }
 
 // mayMissShards reports whether all voters of a shard can be on node ids that are lost, replaced or silent.
@@ -25,7 +29,7 @@ func (g *Gate) mayMissShards() bool {
 	return len(regions) >= shard.VoterCount
 }
 
-// checkAudits returns "" if the complete scans cover every record shard. Otherwise it makes the pass ask each node again.
+// checkAudits returns "" if the complete scans cover the record shards of the scope. Otherwise it makes the pass ask each node again.
 func (g *Gate) checkAudits() (cause string) {
 	isAudited := make(map[uint32]bool)
 	for _, scan := range g.pass.scans {
@@ -35,7 +39,7 @@ func (g *Gate) checkAudits() (cause string) {
 			}
 		}
 	}
-	if recordShardCount := len(g.config.Cluster.SystemShards()) - 1; len(isAudited) == recordShardCount {
+	if !slices.ContainsFunc(g.pass.scope.recordShards, func(position uint32) bool { return !isAudited[position] }) {
 		return ""
 	}
 	cause = "nodes of three regions were lost, replaced or silent, and the catalog has not found a voter of every shard since: " +

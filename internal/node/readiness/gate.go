@@ -65,8 +65,8 @@ type Config struct {
 	IsShuttingDown func(topology.NodeID) bool
 }
 
-// Gate opens once each shard of the cluster has been seen with a leader and all its voters caught up, so that any node
-// may stop. It then stays open, so that the failure of one node does not make all others unready.
+// Gate opens once each shard in this node's scope has been seen with a leader and all its voters caught up, so that its
+// restart keeps no other node from stopping. It then stays open, so that the failure of one node does not make all others unready.
 type Gate struct {
 	config Config
 	method *peer.Method
@@ -90,6 +90,7 @@ type pass struct {
 	silentNodes  []uint64
 	stoppingNode topology.NodeID
 	needsAudit   bool
+	scope        scope
 	// scans holds the last reply of each node.
 	scans map[topology.NodeID]*Scan
 }
@@ -163,9 +164,10 @@ func (g *Gate) runRound() {
 		g.finishRound(*g.cause.Load())
 		return
 	}
-	cause := g.updateFailedNodes()
+	nodes := g.updateScope()
+	cause := g.updateFailedNodes(nodes)
 	g.skipCreationsIfSafe(&g.pass)
-	nodes := slices.DeleteFunc(slices.Clone(clusterView.Nodes()), func(node topology.Node) bool { return g.failedNodes[node.ID] || g.pass.isComplete(node) })
+	nodes = slices.DeleteFunc(nodes, func(node topology.Node) bool { return g.failedNodes[node.ID] || g.pass.isComplete(node) })
 	if g.pass.needsAudit = g.pass.phase == Scan_PHASE_REPLICAS && g.mayMissShards(); g.pass.needsAudit && cause == "" && len(nodes) == 0 {
 		cause = g.checkAudits()
 	}
@@ -184,11 +186,11 @@ func (g *Gate) runRound() {
 
 // updateFailedNodes starts the pass again after a failure, because the failed node's shards may have been visited. Their
 // other voters report them, which needs the silent nodes to be in one region. It returns a cause if they are not.
-func (g *Gate) updateFailedNodes() (cause string) {
+func (g *Gate) updateFailedNodes(nodes []topology.Node) (cause string) {
 	now, previousSince, previousFailed := g.config.Loop.Now(), g.suspectSince, g.failedNodes
 	g.suspectSince, g.failedNodes, g.pass.silentNodes = make(map[topology.NodeID]mono.Time), make(map[topology.NodeID]bool), nil
 	var firstSilent topology.Node
-	for _, node := range g.config.Topology.Nodes() {
+	for _, node := range nodes {
 		health := g.config.Topology.Health(node.ID)
 		if health != topology.Suspect && health != topology.Lost {
 			continue
@@ -245,7 +247,7 @@ func (g *Gate) isSilent(node topology.NodeID) bool {
 func (g *Gate) requestScan(p *pass, node topology.Node, done func(cause string)) {
 	previous, request := p.scans[node.ID], p.buildRequest()
 	request.PendingIds, request.NextId, request.HasVisitedAll = previous.GetPendingIds(), previous.GetNextId(), previous.GetHasVisitedAll()
-	request.Version = g.config.ReadVersion()
+	request.Version, request.StartingName, request.ScopeNodes = g.config.ReadVersion(), g.config.Topology.Self().Name, p.scope.nodes
 	g.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), scanTimeout, func(payload []byte, err error) {
 		scan := &Scan{}
 		if err != nil || scan.UnmarshalVT(payload) != nil {
