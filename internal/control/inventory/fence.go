@@ -7,7 +7,9 @@ import (
 
 	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/noticelog"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // RetireShard commits notice, and returns once every node that answers has stored it. Those nodes must span a majority
@@ -44,12 +46,16 @@ func (o *Operator) WaitForRunningNodes(id shard.ID, goal string, isDone func(*Re
 }
 
 func (o *Operator) collectFromRunningNodes(query *Query) (Inventory, error) {
-	config := o.service.config
+	s := o.service
 	return operation.Await(o.caller, func(done func(Inventory, error)) {
-		o.service.queryNodesExcept(config.Topology.Nodes(), func(node topology.NodeID) bool {
-			return config.Topology.Health(node).IsSilent() && !config.Liveness.IsResponsive(node) && !config.Membership.IsHeardByPeer(node) && node != config.Topology.Self().ID
-		}, query, done)
+		s.queryNodesExcept(s.config.Topology.Nodes(), s.IsUnheard, query, done)
 	})
+}
+
+// IsUnheard reports whether neither this node nor a responsive peer gets heartbeats from node.
+func (s *Service) IsUnheard(node topology.NodeID) bool {
+	config := s.config
+	return config.Topology.Health(node).IsSilent() && !config.Liveness.IsResponsive(node) && !config.Membership.IsHeardByPeer(node) && node != config.Topology.Self().ID
 }
 
 func (o *Operator) pollNodes(collect func(*Query) (Inventory, error), id shard.ID, goal string, isDone func(*ReplicaInfo) bool) (result Inventory, err error) {

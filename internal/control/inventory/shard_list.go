@@ -75,11 +75,11 @@ func (o *Operator) ListHeldNames() (adminapi.HeldShards, error) {
 	return held, err
 }
 
-func (o *Operator) VisitShardLists(visit func(*ShardList)) error {
-	// A node that is not a member knows no other node's health, so a query finds the nodes that answer.
-	sources, err := o.CollectSources(&Query{})
-	if err != nil {
-		return err
+// VisitShardLists visits the list of each of nodes that has not become silent.
+func (o *Operator) VisitShardLists(nodes []topology.Node, visit func(*ShardList)) error {
+	var sources Inventory
+	for _, node := range nodes {
+		sources.ReplicaInfos = append(sources.ReplicaInfos, Answer{Node: node})
 	}
 	return o.visitShardListsOf(&sources, visit)
 }

@@ -127,7 +127,16 @@ func (o *Operator) findRespondingNodes() (*catalogInventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes := slices.Concat(members, slices.DeleteFunc(unlisted, func(node topology.Node) bool { return slices.Contains(members, node) }))
+	unlisted = slices.DeleteFunc(unlisted, func(node topology.Node) bool { return slices.Contains(members, node) })
+	// A member that has missed that query, and that no peer hears, is not awaited a second time.
+	unheard, err := operation.Await(o.caller, func(done func([]topology.Node, error)) {
+		done(slices.DeleteFunc(answers.SilentNodes, func(node topology.Node) bool { return !config.Inventory.IsUnheard(node.ID) }), nil)
+	})
+	if err != nil {
+		return nil, err
+	}
+	members = slices.DeleteFunc(slices.Clone(members), func(node topology.Node) bool { return slices.Contains(unheard, node) })
+	nodes := slices.Concat(members, unlisted)
 	replies, err := o.queryCatalog(nodes, nil, &reconciliation.CatalogQuery{})
 	if replies == nil {
 		return nil, err
@@ -135,7 +144,7 @@ func (o *Operator) findRespondingNodes() (*catalogInventory, error) {
 	if config.Membership.Version() != version {
 		return o.findRespondingNodes()
 	}
-	collected := &catalogInventory{}
+	collected := &catalogInventory{silent: unheard}
 	for index, node := range nodes {
 		isMember := index < len(members)
 		if replies[index] == nil && isMember {

@@ -28,7 +28,7 @@ func (o *Operator) PlanClusterRecovery() (plan adminapi.ClusterPlan, err error) 
 		return plan, err
 	}
 	isServing, awaitedNames := make(map[string]bool), make(map[string]bool)
-	err = o.inventory.VisitShardLists(func(list *inventory.ShardList) {
+	err = o.inventory.VisitShardLists(collected.nodes, func(list *inventory.ShardList) {
 		for _, name := range slices.Concat(list.Names, list.FencedNames) {
 			if !isServing[string(name)] {
 				isServing[string(name)] = topology.IsSystemShard(string(name))

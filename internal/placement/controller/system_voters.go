@@ -8,6 +8,7 @@ func (s *Service) describeVoterCount(current *reconcileState) {
 	case !current.led.isSystem() || input.Locations.Count(input.ListNames(input.Eligible)) < shard.SystemVoterCount:
 	case input.Voters.Len() <= shard.VoterCount && s.lacksRoundTrips():
 		s.schedule.Add(current.led.id, busyRetryDelay)
+	case input.Voters.Len() <= shard.VoterCount && s.view.provisionalLocations.Count(input.ListNames(input.Eligible)) < shard.SystemVoterCount:
 	default:
 		input.ExtraVoterCount = shard.SystemVoterCount - shard.VoterCount
 	}

@@ -42,6 +42,8 @@ type gossip struct {
 	lastChange uint64
 	// nextStateRequest is in the future while a request for the State is outstanding.
 	nextStateRequest mono.Time
+	// divergentVersion is the last State of this node that has failed as a dictionary.
+	divergentVersion uint64
 }
 
 type storedReport struct {
@@ -143,7 +145,7 @@ func (s *Service) selectIdleInterval() time.Duration {
 // exchangeGossip sends a silent neighbor only the version. One that does not know of this node yet is silent too.
 func (s *Service) exchangeGossip(n *neighbor) {
 	request := &Gossip{Version: s.layout.State.Version, BootId: uint64(s.config.BootID)}
-	change, boot := n.acknowledgedChange, n.boot
+	change, boot, base := n.acknowledgedChange, n.boot, s.layout.State
 	if boot != 0 && s.config.Liveness.SilentFor(n.id) == 0 {
 		request.State, request.Reports, change = s.selectState(n.version, false), s.listReportsFor(n), s.gossip.lastChange
 		if len(request.Reports) == 0 && !s.isStateDue(n) && s.config.Loop.Now().Sub(n.lastExchange) < s.selectIdleInterval() {
@@ -156,6 +158,7 @@ func (s *Service) exchangeGossip(n *neighbor) {
 	}
 	if request.RequestsState = s.mayRequestState(n); request.RequestsState {
 		s.gossip.nextStateRequest = s.config.Loop.Now().Add(stateRequestInterval)
+		request.AcceptsCompression = request.Version != s.gossip.divergentVersion
 	}
 	isAnnouncement := boot != 0 && s.config.Liveness.SilentFor(n.id) == 0 && request.State == nil
 	n.isCalling = true
@@ -173,6 +176,11 @@ func (s *Service) exchangeGossip(n *neighbor) {
 		}
 		if request.RequestsState {
 			s.gossip.nextStateRequest = 0
+		}
+		if len(reply.CompressedState) > 0 {
+			if reply.State, err = decompressDifference(reply.CompressedState, base); err != nil {
+				s.gossip.divergentVersion = base.Version
+			}
 		}
 		s.receiveGossip(n.id, &reply)
 		if s.config.Liveness.SilentFor(n.id) == 0 && (reply.Version >= request.Version || request.State == nil) {
@@ -204,6 +212,11 @@ func (s *Service) serveGossip(message peer.Message, reply func([]byte)) {
 	s.receiveGossip(message.From, &request)
 	state := s.layout.State
 	result := &Gossip{Version: state.Version, State: s.selectState(request.Version, request.RequestsState), BootId: uint64(s.config.BootID)}
+	if request.AcceptsCompression {
+		if result.CompressedState = s.compression.compressDifference(result.State); result.CompressedState != nil {
+			result.State = nil
+		}
+	}
 	// A lost node is nobody's neighbor until the catalog has recorded its return, and needs the reports to serve.
 	sender := state.FindMember(message.From)
 	isLost := sender != nil && !sender.IsWorking()

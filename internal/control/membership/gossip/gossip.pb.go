@@ -157,8 +157,11 @@ type Gossip struct {
 	BootId  uint64              `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// In a request: the reply must have the state, whatever its size.
 	RequestsState bool `protobuf:"varint,5,opt,name=requests_state,json=requestsState,proto3" json:"requests_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a request: the reply may have compressed_state instead of state, with the State of version as its dictionary.
+	AcceptsCompression bool   `protobuf:"varint,6,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
+	CompressedState    []byte `protobuf:"bytes,7,opt,name=compressed_state,json=compressedState,proto3" json:"compressed_state,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -226,6 +229,20 @@ func (x *Gossip) GetRequestsState() bool {
 	return false
 }
 
+func (x *Gossip) GetAcceptsCompression() bool {
+	if x != nil {
+		return x.AcceptsCompression
+	}
+	return false
+}
+
+func (x *Gossip) GetCompressedState() []byte {
+	if x != nil {
+		return x.CompressedState
+	}
+	return nil
+}
+
 var File_internal_control_membership_gossip_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_control_membership_gossip_gossip_proto_rawDesc = "" +
@@ -239,13 +256,15 @@ const file_internal_control_membership_gossip_gossip_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
 	"\fsilent_nodes\x18\x03 \x03(\x06R\vsilentNodes\x128\n" +
 	"\vround_trips\x18\x04 \x03(\v2\x17.sunkv.gossip.RoundTripR\n" +
-	"roundTrips\"\xc3\x01\n" +
+	"roundTrips\"\x9f\x02\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\x05state\x18\x02 \x01(\v2\x19.sunkv.clusterstate.StateR\x05state\x12.\n" +
 	"\areports\x18\x03 \x03(\v2\x14.sunkv.gossip.ReportR\areports\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12%\n" +
-	"\x0erequests_state\x18\x05 \x01(\bR\rrequestsStateB*Z(sunkv/internal/control/membership/gossipb\x06proto3"
+	"\x0erequests_state\x18\x05 \x01(\bR\rrequestsState\x12/\n" +
+	"\x13accepts_compression\x18\x06 \x01(\bR\x12acceptsCompression\x12)\n" +
+	"\x10compressed_state\x18\a \x01(\fR\x0fcompressedStateB*Z(sunkv/internal/control/membership/gossipb\x06proto3"
 
 var (
 	file_internal_control_membership_gossip_gossip_proto_rawDescOnce sync.Once

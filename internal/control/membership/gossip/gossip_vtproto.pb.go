@@ -77,6 +77,7 @@ func (m *Gossip) CloneVT() *Gossip {
 	r.Version = m.Version
 	r.BootId = m.BootId
 	r.RequestsState = m.RequestsState
+	r.AcceptsCompression = m.AcceptsCompression
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterstate.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -90,6 +91,11 @@ func (m *Gossip) CloneVT() *Gossip {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Reports = tmpContainer
+	}
+	if rhs := m.CompressedState; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CompressedState = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -242,6 +248,23 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CompressedState) > 0 {
+		i -= len(m.CompressedState)
+		copy(dAtA[i:], m.CompressedState)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompressedState)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.AcceptsCompression {
+		i--
+		if m.AcceptsCompression {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RequestsState {
 		i--
 		if m.RequestsState {
@@ -372,6 +395,13 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.RequestsState {
 		n += 2
+	}
+	if m.AcceptsCompression {
+		n += 2
+	}
+	l = len(m.CompressedState)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -801,6 +831,60 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequestsState = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCompression", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsCompression = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompressedState", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompressedState = append(m.CompressedState[:0], dAtA[iNdEx:postIndex]...)
+			if m.CompressedState == nil {
+				m.CompressedState = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,7 @@ type Service struct {
 	self *clusterstate.Member
 
 	gossip        gossip
+	compression   compression
 	health        health
 	roundTrips    roundTrips
 	pairHistories map[regionPair]pairHistory
@@ -68,6 +69,7 @@ func New(config Config) *Service {
 // SetLayout updates the neighbors and the View for a new version of the State.
 func (s *Service) SetLayout(next *clusterstate.Layout) {
 	s.layout, s.self = next, next.State.FindMember(s.config.Self.ID)
+	s.compression.addState(next.State)
 	s.setNeighbors(next.ListNeighbors(s.self))
 	s.publishView()
 }
