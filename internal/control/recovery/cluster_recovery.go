@@ -27,8 +27,29 @@ func (o *Operator) PlanClusterRecovery() (plan adminapi.ClusterPlan, err error) 
 	if plan.CatalogWait, err = o.describeCatalogWait(collected); err != nil {
 		return plan, err
 	}
+	if err := o.addAffectedShards(collected, &plan); err != nil || !slices.ContainsFunc(plan.ReplacedNodes, collected.hasOrphans) {
+		return plan, err
+	}
+	// A directory that has just started under a new id may not have answered for its former one yet.
+	if err := o.caller.RunStep(func(done func(error)) {
+		operation.RunAfter(o.service.config.Loop, inventory.QueryTimeout, func() { done(nil) })
+	}); err != nil {
+		return plan, err
+	}
+	err = o.addAffectedShards(collected, &plan)
+	return plan, err
+}
+
+// hasOrphans reports whether a responding node with nodeName holds replicas of a former id.
+func (v *catalogInventory) hasOrphans(nodeName string) bool {
+	index := slices.IndexFunc(v.nodes, func(node topology.Node) bool { return node.Name == nodeName })
+	return index >= 0 && v.replies[index].HasOrphans
+}
+
+// addAffectedShards sets ShardNames and ReplacedNodes of plan.
+func (o *Operator) addAffectedShards(collected *catalogInventory, plan *adminapi.ClusterPlan) error {
 	isServing, awaitedNames := make(map[string]bool), make(map[string]bool)
-	err = o.inventory.VisitShardLists(collected.nodes, func(list *inventory.ShardList) {
+	err := o.inventory.VisitShardLists(collected.nodes, func(list *inventory.ShardList) {
 		for _, name := range slices.Concat(list.Names, list.FencedNames) {
 			if !isServing[string(name)] {
 				isServing[string(name)] = topology.IsSystemShard(string(name))
@@ -44,7 +65,7 @@ func (o *Operator) PlanClusterRecovery() (plan adminapi.ClusterPlan, err error) 
 	maps.DeleteFunc(isServing, func(_ string, isServing bool) bool { return isServing })
 	plan.ShardNames = append([]string{}, slices.Sorted(maps.Keys(isServing))...)
 	plan.ReplacedNodes = append([]string{}, slices.Sorted(maps.Keys(awaitedNames))...)
-	return plan, err
+	return err
 }
 
 // describeCatalogWait is describeQuorumWait for the first system shard that has such a wait.

@@ -64,16 +64,19 @@ func TestRestartGateOpensAlthoughSomeNodeIsAlwaysSuspect(t *testing.T) {
 }
 
 func TestRestartGateScansAgainAfterAScannedNodeFails(t *testing.T) {
-	c := startPopulatedCluster(t)
-	node := c.Node("b1")
+	c := &testCluster{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{EnablePlanner: true})}
+	node := c.Node("singapore")
+	c.CreateShard(node, "own")
+	c.CreateShard(c.Node("virginia"), "other")
+	c.RunFor(5 * time.Second)
 	c.blockCopying()
 	c.restartOn(node, memstore.New())
-	c.expectClosedRestartGate(node, "its voter on node b1")
-	c.CutPower(c.Node("c0"))
+	c.expectClosedRestartGate(node, "its voter on node singapore-1")
+	c.CutPower(c.Node("frankfurt"))
 	c.RunFor(5 * time.Second)
 	c.SetFilter(nil)
 	for range 3 {
-		c.expectClosedRestartGate(node, "its voter on node c0")
+		c.expectClosedRestartGate(node, "its voter on node frankfurt-1")
 	}
 }
 
