@@ -100,7 +100,10 @@ func (p *pass) isComplete(node topology.Node) bool {
 }
 
 func (p *pass) buildRequest() *Scan {
-	return &Scan{Phase: p.phase, SilentNodes: p.silentNodes, StoppingNode: uint64(p.stoppingNode), NeedsAudit: p.needsAudit}
+	return &Scan{
+		Phase: p.phase, SilentNodes: p.silentNodes, StoppingNode: uint64(p.stoppingNode), NeedsAudit: p.needsAudit,
+		StartingName: p.scope.nodeName, ScopeNodes: p.scope.nodes,
+	}
 }
 
 // NewGate returns a closed Gate, which answers the Gates of other nodes. Call it before the loop runs.
@@ -247,7 +250,7 @@ func (g *Gate) isSilent(node topology.NodeID) bool {
 func (g *Gate) requestScan(p *pass, node topology.Node, done func(cause string)) {
 	previous, request := p.scans[node.ID], p.buildRequest()
 	request.PendingIds, request.NextId, request.HasVisitedAll = previous.GetPendingIds(), previous.GetNextId(), previous.GetHasVisitedAll()
-	request.Version, request.StartingName, request.ScopeNodes = g.config.ReadVersion(), g.config.Topology.Self().Name, p.scope.nodes
+	request.Version = g.config.ReadVersion()
 	g.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), scanTimeout, func(payload []byte, err error) {
 		scan := &Scan{}
 		if err != nil || scan.UnmarshalVT(payload) != nil {

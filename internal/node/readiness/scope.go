@@ -10,6 +10,7 @@ import (
 
 // scope is the part of the cluster that concerns this node, so that a failure elsewhere delays nothing.
 type scope struct {
+	nodeName string
 	// nodes holds the sorted ids of those that share a slot or a shard with this one.
 	nodes []uint64
 	// recordShards holds the sorted positions in Cluster.SystemShards of those with the records of this node's slots.
@@ -17,6 +18,7 @@ type scope struct {
 }
 
 func (g *Gate) computeScope() (result scope) {
+	result.nodeName = g.config.Topology.Self().Name
 	cluster, systemShards := g.config.Cluster, g.config.Cluster.SystemShards()
 	nodes := append([]topology.NodeID{g.config.Topology.Self().ID}, g.surveyor.coVoters...)
 	for _, held := range cluster.ListHeldSlots() {
