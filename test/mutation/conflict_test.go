@@ -8,7 +8,7 @@ func init() {
 	)
 	// journal/hot-keys.md explains these parts of rule 12.
 	mutations = append(mutations, []mutation{
-		{"12_conflict_append", property, wrongReply, []patch{{"redis/command/stream.go", "mayGrow && int64(entryCount) < max(limit, 1)", "false"}}},
+		{"12_conflict_append", property, wrongReply, []patch{{"redis/command/stream_reply.go", "mayGrow && int64(entryCount) < max(limit, 1)", "false"}}},
 		{"12_conflict_trim", property, wrongReply, []patch{{conflict, "s.entryCount + effects.appendCount", "s.entryCount"}}},
 		{"12_conflict_min_id", property, wrongReply, []patch{{conflict, "oldest.isBefore(effects.minID)", "false"}}},
 		{"12_conflict_element", property, wrongReply, []patch{{conflict, "effects.elements[string(name)] != 0", "false"}}},
