@@ -140,6 +140,9 @@ func (s *Service) collectCounts() {
 				}
 				continue
 			}
+			if s.transferRecord(name, owner, now, count.requestCounts) {
+				continue
+			}
 			if batches[owner] == nil {
 				batches[owner] = &CountBatch{}
 			}

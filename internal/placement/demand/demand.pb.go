@@ -781,6 +781,91 @@ func (x *ModelBatch) GetModels() []*ModelBatch_Model {
 	return nil
 }
 
+// Session holds the fields of a Tracker that describe its current session. Ages are in scenario time.
+type Session struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	StartAgeNs       int64                  `protobuf:"varint,1,opt,name=start_age_ns,json=startAgeNs,proto3" json:"start_age_ns,omitempty"`
+	LastRequestAgeNs int64                  `protobuf:"varint,2,opt,name=last_request_age_ns,json=lastRequestAgeNs,proto3" json:"last_request_age_ns,omitempty"`
+	RequestCount     int32                  `protobuf:"varint,3,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	IsUnexpected     bool                   `protobuf:"varint,4,opt,name=is_unexpected,json=isUnexpected,proto3" json:"is_unexpected,omitempty"`
+	Reads            *Session_Rate          `protobuf:"bytes,5,opt,name=reads,proto3" json:"reads,omitempty"`
+	Writes           *Session_Rate          `protobuf:"bytes,6,opt,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Session) Reset() {
+	*x = Session{}
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Session) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Session) ProtoMessage() {}
+
+func (x *Session) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Session.ProtoReflect.Descriptor instead.
+func (*Session) Descriptor() ([]byte, []int) {
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Session) GetStartAgeNs() int64 {
+	if x != nil {
+		return x.StartAgeNs
+	}
+	return 0
+}
+
+func (x *Session) GetLastRequestAgeNs() int64 {
+	if x != nil {
+		return x.LastRequestAgeNs
+	}
+	return 0
+}
+
+func (x *Session) GetRequestCount() int32 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *Session) GetIsUnexpected() bool {
+	if x != nil {
+		return x.IsUnexpected
+	}
+	return false
+}
+
+func (x *Session) GetReads() *Session_Rate {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *Session) GetWrites() *Session_Rate {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 type CountBatch_Count struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         []byte                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -792,7 +877,7 @@ type CountBatch_Count struct {
 
 func (x *CountBatch_Count) Reset() {
 	*x = CountBatch_Count{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[13]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +889,7 @@ func (x *CountBatch_Count) String() string {
 func (*CountBatch_Count) ProtoMessage() {}
 
 func (x *CountBatch_Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[13]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +939,7 @@ type ImportBatch_Row struct {
 
 func (x *ImportBatch_Row) Reset() {
 	*x = ImportBatch_Row{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[14]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +951,7 @@ func (x *ImportBatch_Row) String() string {
 func (*ImportBatch_Row) ProtoMessage() {}
 
 func (x *ImportBatch_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[14]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1013,7 @@ type ShardHints_Hint struct {
 
 func (x *ShardHints_Hint) Reset() {
 	*x = ShardHints_Hint{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[15]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1025,7 @@ func (x *ShardHints_Hint) String() string {
 func (*ShardHints_Hint) ProtoMessage() {}
 
 func (x *ShardHints_Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[15]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,14 +1067,15 @@ type ModelBatch_Model struct {
 	Shard []byte                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	State []byte                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// The cluster time of the model's creation or last import.
-	TimestampMs   int64 `protobuf:"varint,3,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	TimestampMs   int64    `protobuf:"varint,3,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	Session       *Session `protobuf:"bytes,4,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ModelBatch_Model) Reset() {
 	*x = ModelBatch_Model{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[16]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1087,7 @@ func (x *ModelBatch_Model) String() string {
 func (*ModelBatch_Model) ProtoMessage() {}
 
 func (x *ModelBatch_Model) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[16]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,6 +1120,82 @@ func (x *ModelBatch_Model) GetState() []byte {
 func (x *ModelBatch_Model) GetTimestampMs() int64 {
 	if x != nil {
 		return x.TimestampMs
+	}
+	return 0
+}
+
+func (x *ModelBatch_Model) GetSession() *Session {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
+// Rate holds the fields of a rateEstimator.
+type Session_Rate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         float32                `protobuf:"fixed32,1,opt,name=count,proto3" json:"count,omitempty"`
+	StartNs       int64                  `protobuf:"varint,2,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"`
+	BlockCount    float32                `protobuf:"fixed32,3,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	BlockStartNs  int64                  `protobuf:"varint,4,opt,name=block_start_ns,json=blockStartNs,proto3" json:"block_start_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Session_Rate) Reset() {
+	*x = Session_Rate{}
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Session_Rate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Session_Rate) ProtoMessage() {}
+
+func (x *Session_Rate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Session_Rate.ProtoReflect.Descriptor instead.
+func (*Session_Rate) Descriptor() ([]byte, []int) {
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *Session_Rate) GetCount() float32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Session_Rate) GetStartNs() int64 {
+	if x != nil {
+		return x.StartNs
+	}
+	return 0
+}
+
+func (x *Session_Rate) GetBlockCount() float32 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *Session_Rate) GetBlockStartNs() int64 {
+	if x != nil {
+		return x.BlockStartNs
 	}
 	return 0
 }
@@ -1114,14 +1276,29 @@ const file_internal_placement_demand_demand_proto_rawDesc = "" +
 	"\vImportReply\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12!\n" +
 	"\fstored_count\x18\x02 \x01(\rR\vstoredCount\x12#\n" +
-	"\rrefused_count\x18\x03 \x01(\rR\frefusedCount\"\x9c\x01\n" +
+	"\rrefused_count\x18\x03 \x01(\rR\frefusedCount\"\xce\x01\n" +
 	"\n" +
 	"ModelBatch\x126\n" +
-	"\x06models\x18\x01 \x03(\v2\x1e.sunkv.demand.ModelBatch.ModelR\x06models\x1aV\n" +
+	"\x06models\x18\x01 \x03(\v2\x1e.sunkv.demand.ModelBatch.ModelR\x06models\x1a\x87\x01\n" +
 	"\x05Model\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12!\n" +
-	"\ftimestamp_ms\x18\x03 \x01(\x03R\vtimestampMsB!Z\x1fsunkv/internal/placement/demandb\x06proto3"
+	"\ftimestamp_ms\x18\x03 \x01(\x03R\vtimestampMs\x12/\n" +
+	"\asession\x18\x04 \x01(\v2\x15.sunkv.demand.SessionR\asession\"\x8a\x03\n" +
+	"\aSession\x12 \n" +
+	"\fstart_age_ns\x18\x01 \x01(\x03R\n" +
+	"startAgeNs\x12-\n" +
+	"\x13last_request_age_ns\x18\x02 \x01(\x03R\x10lastRequestAgeNs\x12#\n" +
+	"\rrequest_count\x18\x03 \x01(\x05R\frequestCount\x12#\n" +
+	"\ris_unexpected\x18\x04 \x01(\bR\fisUnexpected\x120\n" +
+	"\x05reads\x18\x05 \x01(\v2\x1a.sunkv.demand.Session.RateR\x05reads\x122\n" +
+	"\x06writes\x18\x06 \x01(\v2\x1a.sunkv.demand.Session.RateR\x06writes\x1a~\n" +
+	"\x04Rate\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x02R\x05count\x12\x19\n" +
+	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x1f\n" +
+	"\vblock_count\x18\x03 \x01(\x02R\n" +
+	"blockCount\x12$\n" +
+	"\x0eblock_start_ns\x18\x04 \x01(\x03R\fblockStartNsB!Z\x1fsunkv/internal/placement/demandb\x06proto3"
 
 var (
 	file_internal_placement_demand_demand_proto_rawDescOnce sync.Once
@@ -1135,7 +1312,7 @@ func file_internal_placement_demand_demand_proto_rawDescGZIP() []byte {
 	return file_internal_placement_demand_demand_proto_rawDescData
 }
 
-var file_internal_placement_demand_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_placement_demand_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_placement_demand_demand_proto_goTypes = []any{
 	(*CountBatch)(nil),        // 0: sunkv.demand.CountBatch
 	(*LiveReport)(nil),        // 1: sunkv.demand.LiveReport
@@ -1150,26 +1327,31 @@ var file_internal_placement_demand_demand_proto_goTypes = []any{
 	(*HintReply)(nil),         // 10: sunkv.demand.HintReply
 	(*ImportReply)(nil),       // 11: sunkv.demand.ImportReply
 	(*ModelBatch)(nil),        // 12: sunkv.demand.ModelBatch
-	(*CountBatch_Count)(nil),  // 13: sunkv.demand.CountBatch.Count
-	(*ImportBatch_Row)(nil),   // 14: sunkv.demand.ImportBatch.Row
-	(*ShardHints_Hint)(nil),   // 15: sunkv.demand.ShardHints.Hint
-	(*ModelBatch_Model)(nil),  // 16: sunkv.demand.ModelBatch.Model
+	(*Session)(nil),           // 13: sunkv.demand.Session
+	(*CountBatch_Count)(nil),  // 14: sunkv.demand.CountBatch.Count
+	(*ImportBatch_Row)(nil),   // 15: sunkv.demand.ImportBatch.Row
+	(*ShardHints_Hint)(nil),   // 16: sunkv.demand.ShardHints.Hint
+	(*ModelBatch_Model)(nil),  // 17: sunkv.demand.ModelBatch.Model
+	(*Session_Rate)(nil),      // 18: sunkv.demand.Session.Rate
 }
 var file_internal_placement_demand_demand_proto_depIdxs = []int32{
-	13, // 0: sunkv.demand.CountBatch.counts:type_name -> sunkv.demand.CountBatch.Count
+	14, // 0: sunkv.demand.CountBatch.counts:type_name -> sunkv.demand.CountBatch.Count
 	1,  // 1: sunkv.demand.Report.live:type_name -> sunkv.demand.LiveReport
 	2,  // 2: sunkv.demand.ReportBatch.reports:type_name -> sunkv.demand.Report
 	4,  // 3: sunkv.demand.ReportBatch.load:type_name -> sunkv.demand.LoadReport
-	14, // 4: sunkv.demand.ImportBatch.rows:type_name -> sunkv.demand.ImportBatch.Row
+	15, // 4: sunkv.demand.ImportBatch.rows:type_name -> sunkv.demand.ImportBatch.Row
 	8,  // 5: sunkv.demand.ImportBatch.hints:type_name -> sunkv.demand.ShardHints
-	15, // 6: sunkv.demand.ShardHints.hints:type_name -> sunkv.demand.ShardHints.Hint
+	16, // 6: sunkv.demand.ShardHints.hints:type_name -> sunkv.demand.ShardHints.Hint
 	8,  // 7: sunkv.demand.HintReply.hints:type_name -> sunkv.demand.ShardHints
-	16, // 8: sunkv.demand.ModelBatch.models:type_name -> sunkv.demand.ModelBatch.Model
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	17, // 8: sunkv.demand.ModelBatch.models:type_name -> sunkv.demand.ModelBatch.Model
+	18, // 9: sunkv.demand.Session.reads:type_name -> sunkv.demand.Session.Rate
+	18, // 10: sunkv.demand.Session.writes:type_name -> sunkv.demand.Session.Rate
+	13, // 11: sunkv.demand.ModelBatch.Model.session:type_name -> sunkv.demand.Session
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_demand_demand_proto_init() }
@@ -1184,7 +1366,7 @@ func file_internal_placement_demand_demand_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_demand_demand_proto_rawDesc), len(file_internal_placement_demand_demand_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

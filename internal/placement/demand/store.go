@@ -148,7 +148,9 @@ func (s *Service) encodeModels(to topology.NodeID, versions []recordVersion) ([]
 	for _, version := range versions {
 		r := version.record
 		state, _ := r.Model.MarshalBinary() // Encoding forecast state cannot fail.
-		batch.Models = append(batch.Models, &ModelBatch_Model{Shard: []byte(r.name), State: state, TimestampMs: r.timestampMs})
+		batch.Models = append(batch.Models, &ModelBatch_Model{
+			Shard: []byte(r.name), State: state, TimestampMs: r.timestampMs, Session: r.encodeSession(s.config.Clock.Now()),
+		})
 	}
 	return peer.Marshal(batch), versions
 }
@@ -182,6 +184,7 @@ func (s *Service) serveModels(_ topology.NodeID, payload []byte) []byte {
 				r.Model = received.Model
 			}
 			r.Model.AddHints(now, hints...)
+			r.resumeSession(now, model.Session)
 			s.finishModelChange(r, 0)
 		} else {
 			reply.RejectedIndexes = append(reply.RejectedIndexes, uint32(index))
