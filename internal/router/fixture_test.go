@@ -90,6 +90,7 @@ func newFixture(t testing.TB, linkMbitS float64) *fixture {
 }
 
 func (*fixture) ObserveWait(string, uint32) {}
+func (*fixture) ObserveMiss(string, uint32) {}
 
 func (f *fixture) ObserveRequest(name string, _ uint32, isWrite, isLocal bool) {
 	f.demand = append(f.demand, demandRecord{name, isWrite, isLocal})

@@ -49,6 +49,8 @@ type DemandObserver interface {
 	ObserveRequest(shardName string, commandCount uint32, isWrite, isLocal bool)
 	// ObserveWait follows ObserveRequest for a read that a lease holder other than the leader could not serve at once.
 	ObserveWait(shardName string, commandCount uint32)
+	// ObserveMiss is called for each attempt of a read that leaves the region.
+	ObserveMiss(shardName string, commandCount uint32)
 }
 
 // Config holds a Router's dependencies.

@@ -62,6 +62,24 @@ func TestShortVisitGetsACacheAndNoCopy(t *testing.T) {
 	}
 }
 
+func TestOnlyMissesEarnACopy(t *testing.T) {
+	// A cache holds no value of the size of large0.
+	for key, isCopyExpected := range map[string]bool{"{acme}seed": false, "{acme}large0": true} {
+		t.Run(key, func(t *testing.T) {
+			f := startLargeFixture(t, virtualcluster.Options{Seed: 46, NodesPerRegion: 2, Settings: `{"link_mbit_s": 5, "pause_balancing": true}`})
+			owner, other := f.findOwner("frankfurt"), f.findSubstitute("frankfurt")
+			f.RunFor(time.Minute)
+			f.repeat(500*time.Millisecond, func() bool {
+				other.Executor.Submit(f.NewRequest(other, "STRLEN", key), func(kv.Response) {})
+				return true
+			})
+			if isCopied := f.RunUntil(time.Minute, func() bool { return f.hasLease(owner) }); isCopied != isCopyExpected || !isCopied && !f.hasCache(owner) {
+				t.Errorf("frankfurt has a replica: %t, expected %t or else a cache: %+v", isCopied, isCopyExpected, f.describe())
+			}
+		})
+	}
+}
+
 func TestSparseBurstsOpenACacheOnlyOnce(t *testing.T) {
 	f := startLargeFixture(t, virtualcluster.Options{Seed: 42})
 	frankfurt, cachedSeconds := f.findOwner("frankfurt"), 0

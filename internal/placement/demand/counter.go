@@ -24,7 +24,7 @@ const (
 	forwardedCollectDelay = 10 * time.Millisecond
 )
 
-type requestCounts struct{ reads, forwardedReads, waitingReads, writes uint32 }
+type requestCounts struct{ reads, forwardedReads, waitingReads, missedReads, writes uint32 }
 
 // counterStripe is padded to a cache line.
 type counterStripe struct {
@@ -51,22 +51,36 @@ func (s *Service) ObserveRequest(shardName string, commandCount uint32, isWrite,
 	hash := xxhash.Sum64String(shardName)
 	s.counter.stripes[hash%stripeCount].add(hash/stripeCount, shardName, commandCount, isWrite, isLocal)
 	if !isLocal && !isWrite {
-		if !s.counter.hasForwarded.Load() && s.counter.hasForwarded.CompareAndSwap(false, true) {
-			s.config.Loop.Post(func() { s.forwardedTimer.Reset(forwardedCollectDelay) })
-		}
+		s.scheduleForwardedCollection()
 	} else if !s.counter.hasLocal.Load() && s.counter.hasLocal.CompareAndSwap(false, true) {
 		s.config.Loop.Post(s.scheduleCollection)
 	}
 }
 
+func (s *Service) scheduleForwardedCollection() {
+	if !s.counter.hasForwarded.Load() && s.counter.hasForwarded.CompareAndSwap(false, true) {
+		s.config.Loop.Post(func() { s.forwardedTimer.Reset(forwardedCollectDelay) })
+	}
+}
+
 // ObserveWait counts reads that this node has a lease for, but could not serve at once. It is safe for concurrent use.
 func (s *Service) ObserveWait(shardName string, commandCount uint32) {
+	s.updateCounts(shardName, func(counts *requestCounts) { counts.waitingReads += commandCount })
+}
+
+// ObserveMiss counts reads that this node sends to another region. It is safe for concurrent use.
+func (s *Service) ObserveMiss(shardName string, commandCount uint32) {
+	s.updateCounts(shardName, func(counts *requestCounts) { counts.missedReads += commandCount })
+	s.scheduleForwardedCollection()
+}
+
+func (s *Service) updateCounts(shardName string, update func(*requestCounts)) {
 	hash := xxhash.Sum64String(shardName)
 	stripe := &s.counter.stripes[hash%stripeCount]
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	if counts := stripe.counts.ensureCounts(hash/stripeCount, shardName); counts != nil {
-		counts.waitingReads += commandCount
+		update(counts)
 	}
 }
 
@@ -131,12 +145,10 @@ func (s *Service) collectCounts() {
 			name, owner := count.name, s.findTracker(s.self.Region, count.name)
 			s.countRequests(&count.requestCounts)
 			if owner == s.self.ID {
-				if r := s.records[name]; r != nil {
-					r.ObserveMisses(now, int(count.reads), int(count.forwardedReads))
-				}
 				s.recordRequests(name, now, count.reads, count.writes)
 				if r := s.records[name]; r != nil && s.subscriptions[name] == nil {
 					r.ObserveWaits(int(count.reads-count.forwardedReads), int(count.waitingReads))
+					r.ObserveMisses(int(count.missedReads))
 				}
 				continue
 			}

@@ -18,7 +18,7 @@ const (
 	// from minHolderReads on.
 	minHolderReads = 100
 	shareMemory    = 500
-	// cacheWarmup is the start of a session in which forwarded reads say nothing of what its cache will miss.
+	// cacheWarmup is the time after a region starts or resumes reading in which its cache is still being filled.
 	cacheWarmup = 10 * time.Second
 	// livePredictionInterval is the shortest time between two predictions that live demand causes.
 	livePredictionInterval = 2 * time.Hour
@@ -86,6 +86,7 @@ func (t *Tracker) Observe(now time.Time, reads, writes int) (needsUpdate bool) {
 	t.reads.add(decay, reads)
 	t.writes.add(decay, writes)
 	t.lastRequest, t.requestCount = now, min(t.requestCount+reads+writes, math.MaxInt32)
+	t.addMisses(reads, 0)
 	if !t.hasUnreportedRequests() {
 		t.unreported.Start, needsUpdate = now, true
 	}
@@ -98,9 +99,11 @@ func (t *Tracker) Observe(now time.Time, reads, writes int) (needsUpdate bool) {
 // ObserveWaits records that waitCount of readCount reads at a lease holder other than the leader waited for a write.
 func (t *Tracker) ObserveWaits(readCount, waitCount int) { t.waits.add(readCount, waitCount) }
 
-// ObserveMisses records that missCount of readCount reads at now were forwarded. Call it before their Observe.
-func (t *Tracker) ObserveMisses(now time.Time, readCount, missCount int) {
-	if now.Sub(t.sessionStart) >= cacheWarmup {
+// ObserveMisses records that missCount of the observed reads have left the region.
+func (t *Tracker) ObserveMisses(missCount int) { t.addMisses(0, missCount) }
+
+func (t *Tracker) addMisses(readCount, missCount int) {
+	if t.lastRequest.Sub(t.sessionStart)-t.reads.start >= cacheWarmup {
 		t.misses.add(readCount, missCount)
 	}
 }

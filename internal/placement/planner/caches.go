@@ -27,9 +27,11 @@ func (p *Planner) selectCacheOnlyRegions() {
 		if live.RequestCount == 0 || !p.mayDeferCopy(region) {
 			continue
 		}
-		remaining := live.LastRequest.Sub(live.Start) - p.toScenarioDuration(fromSeconds(p.estimateReplicaSeconds(region)))
+		// A session can include long pauses.
+		activeHours := min(live.LastRequest.Sub(live.Start).Hours(), float64(live.RequestCount)/(live.ReadsPerHour+live.WritesPerHour))
+		remainingHours := activeHours - p.toScenarioDuration(fromSeconds(p.estimateReplicaSeconds(region))).Hours()
 		leaderSaving := max(p.estimateLeaderCost(input.Leader)-p.estimateLeaderCost(region), 0)
-		if (max(live.MissShare, minMissShare)*p.curves[region].leaseValue[0]+leaderSaving)*remaining.Hours() < p.computeReplicaCost(region) {
+		if (max(live.MissShare, minMissShare)*p.curves[region].leaseValue[0]+leaderSaving)*remainingHours < p.computeReplicaCost(region) {
 			p.cacheOnly = p.cacheOnly.With(region)
 		}
 	}

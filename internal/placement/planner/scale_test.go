@@ -45,7 +45,8 @@ func TestUnannouncedTeamGetsALeaseAtEveryScale(t *testing.T) {
 func findAgeOfCopy(input *Input, readsPerHour, writesPerHour, missShare float64) (age time.Duration) {
 	for age = time.Second; age < 24*time.Hour; age += age / 5 {
 		addSession(input, frankfurt, age, readsPerHour)
-		input.Regions[frankfurt].Live.WritesPerHour, input.Regions[frankfurt].Live.MissShare = writesPerHour, missShare
+		live := &input.Regions[frankfurt].Live
+		live.WritesPerHour, live.MissShare, live.RequestCount = writesPerHour, missShare, live.RequestCount+int(age.Hours()*writesPerHour)
 		if getsReplica(input, frankfurt) {
 			break
 		}

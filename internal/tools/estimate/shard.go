@@ -118,8 +118,8 @@ func (s *shardState) observeRead(region int, outcome cause) {
 	} else if outcome != causeNone {
 		missCount = 1
 	}
-	tracker.ObserveMisses(now, 1, missCount)
 	tracker.Observe(now, 1, 0)
+	tracker.ObserveMisses(missCount)
 	if region != s.input.Leader {
 		tracker.ObserveWaits(1-missCount, waitCount)
 	}
