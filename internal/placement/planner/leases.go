@@ -227,10 +227,8 @@ func (p *Planner) computeWaitCost(path *WritePath, step int) (cost float64) {
 		}
 		waitShare := min(inFlightCount*p.tuning.ConflictShare, maxAssumedWaitShare)
 		// A leader suspends conditional commits if many of its reads wait, so a measured share does not apply to it.
-		if measured := p.curves[reader].waitShare; measured > 0 && reader != path.leader {
-			waitShare = min(measured, inFlightCount)
-		} else if measured > 0 {
-			waitShare = min(waitShare, measured*p.curves[path.farthest].writesPerHour[step]/max(p.writesPerHour[step], tieBreakCost))
+		if reader != path.leader {
+			waitShare = max(waitShare, min(p.curves[reader].waitShare, inFlightCount))
 		}
 		cost += waitShare * p.curves[reader].leaseValue[step]
 	}

@@ -15,7 +15,8 @@ type Tuning struct {
 	LeaseCostPerHour float64
 	// LeaseHysteresis multiplies the value of a read lease that is already held.
 	LeaseHysteresis float64
-	// ConflictShare is the assumed probability that a given write changes the reply to a given read, until waits are measured.
+	// ConflictShare is the assumed probability that a given write changes the reply to a given read. Measured waits
+	// only raise it, because a region may have been measured while nobody else wrote.
 	ConflictShare float64
 	// These are the costs of a shard's first moves of a day. They rise toward the daily limits.
 	HandoffCost, SwapCost, LearnerCost float64
