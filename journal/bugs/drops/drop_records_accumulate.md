@@ -16,7 +16,8 @@ Status: partly fixed
 
 ## Open
 
-Notices, retired marks, waivers, and the tombstones of existing shards (at most one per node and shard) are never deleted. A drop leaves about 100 bytes on each node.
+A drop leaves about 100 bytes in the catalog and on two nodes of each region, and a mark of about 10 bytes on the nodes that held its shard or slot. All other nodes [delete both](../../large-clusters.md#notices).
+Waivers, and the tombstones of existing shards (at most one per node and shard), are never deleted.
 `TestTombstoneOfDroppedShardIsCollected/notice` in `internal/control/lifecycle` is expected to fail.
 
 **Failed attempt.** A prototype withheld each drop notice 10 minutes after all nodes had stored it. `TestRestoredDiskLearnsOfDropThatAllNodesHadStored` then failed: a disk

@@ -20,5 +20,5 @@ had no part. The election also lost 0.25 s to a pre-vote that arrived just befor
 Withholding renewal after the first pause was not tried: it would turn every single pause of about 1 s into a failover.
 
 **Tests.** `TestFirstWriteWithPausingCatalogLeader` runs that seed, which now takes 4.7 s; the change that did this was not traced. It keeps its mark, because the seed uses Pebble and is not deterministic.
-`TestFirstWriteWithLongPausesOfCatalogLeader` in `test/protocol` is expected to fail, and takes 5.15 s, with pauses of 1.3 s and round trips of 320 ms.
+`TestFirstWriteWithLongPausesOfCatalogLeader` in `test/protocol` is expected to fail, and takes up to 5.25 s in ten schedules, with pauses of 1.3 s and round trips of 320 ms.
 It took 5.4 s while a new shard [waited for earlier probes](first_write_after_isolation_is_late.md).
