@@ -55,6 +55,7 @@
  * @property {string[]} reader_regions
  * @property {string[]} voter_regions
  * @property {string[]} learner_regions
+ * @property {string[]} cache_regions
  * @property {string[]} retained_regions
  * @property {string[]} allowed_regions
  * @property {string[]} voter_nodes

@@ -10,6 +10,7 @@ import { orderRegions } from "./regions.js";
 function findRole(shard, region) {
   if (shard.leader_region === region) return ["leader", "leader"];
   if (shard.reader_regions.includes(region)) return ["reader", `read lease, ${shard.voter_regions.includes(region) ? "voter" : "learner"}`];
+  if (shard.cache_regions.includes(region)) return ["reader", "read lease, cache"];
   if (shard.voter_regions.includes(region)) return ["", "voter"];
   if (shard.learner_regions.includes(region)) return ["", "learner"];
   if (shard.retained_regions.includes(region)) return ["", "retained copy"];
