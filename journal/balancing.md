@@ -64,7 +64,8 @@ On a disk of 1 GiB with a reserve of 512 MiB, a repair that did not fit left at 
 
 ## Wrong guesses
 
-- The cooldown kept five nodes at 14 to 36 MB, because two had joined a minute after a balancing. An added node now ends it.
+- A fixed cooldown of 30 minutes kept five nodes at 14 to 36 MB, because two had joined a minute after a balancing. It also kept a node 16% above the mean after a load that outlasted the first moves.
+  It now starts at 30 s and grows with each move, and an added node ends it.
 - An empty slot first weighed nothing in the design. A full node would then keep those slots and refuse their new shards, so each has a small weight.
 - A release can leave a slot with two directories of subscriptions that have both just started. The next publication waited 520 ms for their poll, which now begins earlier.
 

@@ -14,8 +14,10 @@ import (
 const (
 	// A node must lack space, be out of balance or be overloaded for this long before a slot moves.
 	spaceDelay, bytesDelay, loadDelay = 5 * time.Second, 30 * time.Second, 45 * time.Second
-	// slotCooldown is how long after a move a slot is frozen.
-	slotCooldown = 30 * time.Minute
+	// After a move, a slot is frozen for minCooldown. Each further move within moveLifetime multiplies that by cooldownFactor.
+	minCooldown, maxCooldown = 30 * time.Second, 30 * time.Minute
+	cooldownFactor           = 4
+	moveLifetime             = 2 * maxCooldown
 	// maxMoveCount limits the moves of one plan, other than those for space.
 	maxMoveCount = 128
 	// maxPartnerCount limits the nodes that are tried for one move.
@@ -39,19 +41,24 @@ type condition struct {
 	cause cause
 }
 
+type lastMove struct {
+	commitTime mono.Time
+	cooldown   time.Duration
+}
+
 // planner chooses the moves of one region. Each move for disk use lowers the squared deviations and overloads no node, and
 // each move for load lowers the squared loads, so constant weights lead to a constant map.
 type planner struct {
 	// startTimes holds since when each condition has been found in every plan.
 	startTimes map[condition]mono.Time
-	moveTimes  map[uint16]mono.Time
+	lastMoves  map[uint16]lastMove
 }
 
 // plan appends to r.moves.
 func (p *planner) plan(r *regionModel, now mono.Time) {
-	maps.DeleteFunc(p.moveTimes, func(_ uint16, moveTime mono.Time) bool { return now.Sub(moveTime) >= slotCooldown })
-	for slot := range p.moveTimes {
-		r.slots[slot].isFrozen = true
+	maps.DeleteFunc(p.lastMoves, func(_ uint16, last lastMove) bool { return now.Sub(last.commitTime) >= moveLifetime })
+	for slot, last := range p.lastMoves {
+		r.slots[slot].isFrozen = r.slots[slot].isFrozen || now.Sub(last.commitTime) < last.cooldown
 	}
 	previousTimes := p.startTimes
 	p.startTimes = make(map[condition]mono.Time)
@@ -86,12 +93,12 @@ func (p *planner) plan(r *regionModel, now mono.Time) {
 
 // recordMoves starts the cooldown of the slots of committed moves.
 func (p *planner) recordMoves(moves []move, now mono.Time) {
-	if p.moveTimes == nil {
-		p.moveTimes = make(map[uint16]mono.Time)
+	if p.lastMoves == nil {
+		p.lastMoves = make(map[uint16]lastMove)
 	}
 	for _, moved := range moves {
 		for slot := moved.first; slot <= moved.last; slot++ {
-			p.moveTimes[slot] = now
+			p.lastMoves[slot] = lastMove{now, min(max(cooldownFactor*p.lastMoves[slot].cooldown, minCooldown), maxCooldown)}
 		}
 	}
 }

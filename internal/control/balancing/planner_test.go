@@ -92,7 +92,7 @@ func (r *testRegion) converge(t rapid.TB) {
 	t.Helper()
 	const maxRoundCount = 40
 	for roundCount, idleCount := 0, 0; idleCount < 2; roundCount++ {
-		if idleCount++; r.runRound(slotCooldown) > 0 {
+		if idleCount++; r.runRound(maxCooldown) > 0 {
 			idleCount = 0
 		}
 		if roundCount == maxRoundCount {
@@ -172,7 +172,7 @@ func TestGrowthEndsWithinTolerance(t *testing.T) {
 	r.requireBalance(t)
 }
 
-func TestNodeWithoutCapacityLosesAllSlotsAndRegainsThem(t *testing.T) {
+func TestNodeWithoutCapacityLosesAllSlotsAndRegainsThemEverLater(t *testing.T) {
 	r := newTestRegion(2, 0)
 	r.weights[0].bytes, r.capacities[0] = 1e3, 0
 	if r.runRound(0) > 0 {
@@ -181,13 +181,17 @@ func TestNodeWithoutCapacityLosesAllSlotsAndRegainsThem(t *testing.T) {
 	if r.runRound(spaceDelay); r.slotMap.CountSlots()[0] > 0 {
 		t.Fatalf("the map is %v", r.slotMap)
 	}
-	r.capacities[0] = productionCapacityBytes
-	r.runRound(bytesDelay)
-	r.runRound(bytesDelay)
-	for slot := range uint16(topology.SlotCount / 2) {
-		if r.slotMap.Find(slot) == 0 {
-			t.Fatalf("slot %d has returned within its cooldown", slot)
+	// For an hour, the disk is full in one minute of three.
+	returnCount := 0
+	for round := range 360 {
+		r.capacities[0] = productionCapacityBytes * int64(min(round/6%3, 1))
+		previousOwner := r.slotMap.Find(0)
+		if r.runRound(roundInterval); previousOwner != 0 && r.slotMap.Find(0) == 0 {
+			returnCount++
 		}
+	}
+	if returnCount == 0 || returnCount > 4 {
+		t.Errorf("slot 0 has returned %d times in 20 cycles", returnCount)
 	}
 	if r.converge(t); r.slotMap.CountSlots()[0] < topology.SlotCount/4 {
 		t.Errorf("the map is %v", r.slotMap)
@@ -311,7 +315,7 @@ func BenchmarkPlan(b *testing.B) {
 	initial.runRound(0)
 	for b.Loop() {
 		r := *initial
-		r.planner.moveTimes = nil
+		r.planner.lastMoves = nil
 		r.runRound(bytesDelay)
 	}
 }

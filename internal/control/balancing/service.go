@@ -97,7 +97,7 @@ func (s *Service) runRound() {
 		now := s.config.Loop.Now()
 		for id, report := range reports {
 			if _, isKnown := s.lastReports[id]; !isKnown {
-				s.planner.moveTimes = nil // An added node changes every target.
+				s.planner.lastMoves = nil // An added node changes every target.
 			}
 			s.lastReports[id] = timedReport{report, now}
 		}
