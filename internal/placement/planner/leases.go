@@ -18,6 +18,9 @@ const (
 	maxWakeInterval = displacementLead / 2
 	// maxAssumedWaitShare bounds the waits that follow from Tuning.ConflictShare. Larger shares are measured quickly.
 	maxAssumedWaitShare = 0.05
+	// A measured share of waits counts from minLastingWaitShare. A burst of edits to one document causes a smaller one, and
+	// ends long before leaderDwell.
+	minLastingWaitShare = 0.25
 	// earlyHandoffDiscount breaks ties toward the earliest handoff, which leaves the most slack.
 	earlyHandoffDiscount = 1e-4
 )
@@ -227,8 +230,8 @@ func (p *Planner) computeWaitCost(path *WritePath, step int) (cost float64) {
 		}
 		waitShare := min(inFlightCount*p.tuning.ConflictShare, maxAssumedWaitShare)
 		// A leader suspends conditional commits if many of its reads wait, so a measured share does not apply to it.
-		if reader != path.leader {
-			waitShare = max(waitShare, min(p.curves[reader].waitShare, inFlightCount))
+		if measured := p.curves[reader].waitShare; measured >= minLastingWaitShare && reader != path.leader {
+			waitShare = max(waitShare, min(measured, inFlightCount))
 		}
 		cost += waitShare * p.curves[reader].leaseValue[step]
 	}

@@ -177,7 +177,7 @@ func TestLeaderMovesToTheRegionWhoseReadsWait(t *testing.T) {
 		addSession(input, tokyo, 3*time.Hour, 5*writesPerHour)
 		addSession(input, oregon, 3*time.Hour, 20*writesPerHour)
 		input.Regions[tokyo].Live.WritesPerHour, input.Regions[oregon].Live.WritesPerHour = writesPerHour, 0
-		for waitShare, expectedLeader := range map[float64]int{MinWaitShare: tokyo, 0.3: oregon} {
+		for waitShare, expectedLeader := range map[float64]int{MinWaitShare: tokyo, 0.2: tokyo, 0.3: oregon} {
 			input.Regions[oregon].Live.WaitShare = waitShare
 			if plan := computePlan(input); plan.Leader != expectedLeader {
 				t.Errorf("wait share %v: leader %d, expected %d", waitShare, plan.Leader, expectedLeader)
