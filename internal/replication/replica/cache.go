@@ -38,9 +38,10 @@ type Cache struct {
 	wasRead    atomic.Bool
 	lastReadAt mono.Time
 
-	// leaderNode got the last KIND_SUBSCRIBE, at requestedAt.
-	leaderNode  topology.NodeID
-	requestedAt mono.Time
+	// leaderNode got the last KIND_SUBSCRIBE, at requestedAt and with requestedReadCount.
+	leaderNode         topology.NodeID
+	requestedReadCount uint32
+	requestedAt        mono.Time
 	// termEpoch is the highest of any message to the subscription.
 	termEpoch uint32
 	// isResumed reports that the open subscription has kept the records of an earlier one.
@@ -99,9 +100,19 @@ func (c *Cache) Subscribe(leader topology.NodeID, term uint64, readCount uint32)
 	}
 	if c.isOpen || leader != c.leaderNode {
 		c.unsubscribe()
-	} else if now < c.requestedAt.Add(resendInterval+r.env.Liveness.RoundTrip(leader)) && (r.id != 0 || c.wasRefused) {
+	} else if now < c.requestedAt.Add(resendInterval+r.env.Liveness.RoundTrip(leader)) && (r.id != 0 || c.wasRefused && !c.hasReadCountDoubled()) {
 		return
 	}
+	c.requestSubscription(leader)
+}
+
+// hasReadCountDoubled reports whether a leader that has refused the last request could decide differently at once.
+func (c *Cache) hasReadCountDoubled() bool {
+	return c.forwardedReadCount >= 2*float64(max(c.requestedReadCount, 1))
+}
+
+func (c *Cache) requestSubscription(leader topology.NodeID) {
+	r := &c.base
 	if !r.env.Host.MaySend(leader) {
 		return
 	}
@@ -112,7 +123,7 @@ func (c *Cache) Subscribe(leader topology.NodeID, term uint64, readCount uint32)
 	if c.Records() != nil {
 		data.Base = r.state.FillOrigin()
 	}
-	c.leaderNode, c.requestedAt = leader, now
+	c.leaderNode, c.requestedAt, c.requestedReadCount = leader, r.env.Now, data.ForwardedReadCount
 	r.send(lease.Peer{Node: leader}, &Message{Kind: Kind_KIND_SUBSCRIBE, Subscription: data})
 }
 
@@ -132,6 +143,9 @@ func (c *Cache) Step(node topology.NodeID, message *Message) {
 	case Kind_KIND_CLOSE:
 		c.endSubscription()
 		c.isInterrupted = c.isInterrupted && !message.Reject
+		if message.Reject && c.wasRefused && c.hasReadCountDoubled() {
+			c.requestSubscription(c.leaderNode)
+		}
 	default:
 	}
 	if c.isOpen && c.termEpoch > r.appliedTermEpoch() {
