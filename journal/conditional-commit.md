@@ -41,3 +41,16 @@ The planner chose other leaders in each run. On the three seeds where "off" and 
 the p99 by 180 ms and late deliveries from 3.4% to 0.4%, and slow actions went from 3.1% to 3.0%. A single write from frankfurt took 325 to 326 ms, against 320 ms of round trips.
 
 Where tokyo has most of the users, the moved window can cost reads: those workspaces' slow actions rose from 1.5% to 2.4% and from 1.8% to 2.9% on two seeds, and by at most 0.4 points on the others.
+
+## The remaining cause
+
+Every run that missed a write ratio of 2.5 had led a workspace from a distant region: the one with four regions had a ratio of 3.9 to 4.4 instead of 3.1. With bounded clocks, where the planner
+prices no waits, that never happened. A region's measured share of waiting reads covers only its recent reads, so one editing session set it, and the planner extended it over the day.
+It now counts only from 25%.
+
+At 630d09ca, on an oversubscribed machine that added about 0.13 to every write ratio:
+
+| Seed | Slow actions without local delay | Write ratio | Write p99 | Deliveries of 500 ms or more |
+| --- | --- | --- | --- | --- |
+| 6401 | 3.5% | 2.47 | 344 ms | 0.8% |
+| 6404 | 4.0% | 2.47 | 345 ms | 1.1% |
