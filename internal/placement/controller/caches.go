@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// burstWindow is the mean age of the reads in shard.CacheRequest.ForwardedReadCount.
-	burstWindow = 15 * time.Second
+	// burstWindow is the mean age of the reads in shard.CacheRequest.ForwardedReadCount. Those of a younger session count as
+	// spread over its age, and at least minBurstWindow.
+	burstWindow, minBurstWindow = 15 * time.Second, time.Second
 	// cacheTrialDuration is the scenario time for which a new cache stays open whatever the plan. Demand reports then
 	// show whether its first reads were the start of a session.
 	cacheTrialDuration = 10 * time.Second
@@ -74,7 +75,8 @@ func (s *Service) admitsTrial(current *reconcileState, region int, readCount uin
 		*live = planner.Live{Start: input.Now}
 	}
 	live.LastRequest, live.RequestCount = input.Now, max(live.RequestCount, int(readCount))
-	live.ReadsPerHour = max(live.ReadsPerHour, (float64(readCount)-1)/burstWindow.Hours()/input.Speed)
+	windowHours := min(max(input.Now.Sub(live.Start).Hours()/input.Speed, minBurstWindow.Hours()), burstWindow.Hours())
+	live.ReadsPerHour = max(live.ReadsPerHour, (float64(readCount)-1)/windowHours/input.Speed)
 	return s.planner.ComputePlan(&input).Caches.Has(region)
 }
 
