@@ -63,8 +63,10 @@ type neighbor struct {
 	announcedVersion uint64
 	// acknowledgedChange is the change up to which the neighbor has all reports.
 	acknowledgedChange uint64
-	isCalling          bool
-	lastExchange       mono.Time
+	// receivedChange is Gossip.LastChange of the last reply of boot.
+	receivedChange uint64
+	isCalling      bool
+	lastExchange   mono.Time
 	// reportExchangeCount counts the exchanges with reports, less one per TickInterval.
 	reportExchangeCount int
 }
@@ -161,6 +163,9 @@ func (s *Service) exchangeGossip(n *neighbor) {
 		request.AcceptsCompression = request.Version != s.gossip.divergentVersion
 	}
 	isAnnouncement := boot != 0 && s.config.Liveness.SilentFor(n.id) == 0 && request.State == nil
+	if n.receivedChange != 0 {
+		request.LastChange, request.LastChangeBoot = n.receivedChange, boot
+	}
 	n.isCalling = true
 	s.gossip.method.Call(n.id, peer.ClassReplication, peer.Marshal(request), gossipTimeout, func(payload []byte, err error) {
 		n.isCalling = false
@@ -183,6 +188,7 @@ func (s *Service) exchangeGossip(n *neighbor) {
 			}
 		}
 		s.receiveGossip(n.id, &reply)
+		n.receivedChange = reply.LastChange
 		if s.config.Liveness.SilentFor(n.id) == 0 && (reply.Version >= request.Version || request.State == nil) {
 			s.ScheduleExchange()
 		}
@@ -220,9 +226,13 @@ func (s *Service) serveGossip(message peer.Message, reply func([]byte)) {
 	// A lost node is nobody's neighbor until the catalog has recorded its return, and needs the reports to serve.
 	sender := state.FindMember(message.From)
 	isLost := sender != nil && !sender.IsWorking()
+	if isLost {
+		result.LastChange = s.gossip.lastChange
+	}
 	for _, stored := range s.gossip.reportOrder {
+		isReceived := request.LastChangeBoot == result.BootId && stored.change <= request.LastChange
 		// A new boot needs the round trips before this node's call to the previous one has timed out.
-		if isLost || isNewBoot && len(stored.RoundTrips) > 0 {
+		if isLost && !isReceived || isNewBoot && len(stored.RoundTrips) > 0 {
 			result.Reports = append(result.Reports, stored.Report)
 		}
 	}
@@ -236,7 +246,7 @@ func (s *Service) receiveGossip(from topology.NodeID, received *Gossip) {
 	}
 	if n := s.findNeighbor(from); n != nil {
 		if n.boot != received.BootId {
-			n.boot, n.version, n.announcedVersion, n.acknowledgedChange = received.BootId, 0, 0, 0
+			n.boot, n.version, n.announcedVersion, n.acknowledgedChange, n.receivedChange = received.BootId, 0, 0, 0, 0
 			s.ScheduleExchange()
 		}
 		if n.version = max(n.version, received.Version); s.mayRequestState(n) {

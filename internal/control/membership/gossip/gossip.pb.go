@@ -160,8 +160,12 @@ type Gossip struct {
 	// In a request: the reply may have compressed_state instead of state, with the State of version as its dictionary.
 	AcceptsCompression bool   `protobuf:"varint,6,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
 	CompressedState    []byte `protobuf:"bytes,7,opt,name=compressed_state,json=compressedState,proto3" json:"compressed_state,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In a reply to a lost node: the number of reports that the sender's boot has stored. The next request repeats it with
+	// that boot, and then gets only later reports.
+	LastChange     uint64 `protobuf:"varint,8,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	LastChangeBoot uint64 `protobuf:"fixed64,9,opt,name=last_change_boot,json=lastChangeBoot,proto3" json:"last_change_boot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -243,6 +247,20 @@ func (x *Gossip) GetCompressedState() []byte {
 	return nil
 }
 
+func (x *Gossip) GetLastChange() uint64 {
+	if x != nil {
+		return x.LastChange
+	}
+	return 0
+}
+
+func (x *Gossip) GetLastChangeBoot() uint64 {
+	if x != nil {
+		return x.LastChangeBoot
+	}
+	return 0
+}
+
 var File_internal_control_membership_gossip_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_control_membership_gossip_gossip_proto_rawDesc = "" +
@@ -256,7 +274,7 @@ const file_internal_control_membership_gossip_gossip_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
 	"\fsilent_nodes\x18\x03 \x03(\x06R\vsilentNodes\x128\n" +
 	"\vround_trips\x18\x04 \x03(\v2\x17.sunkv.gossip.RoundTripR\n" +
-	"roundTrips\"\x9f\x02\n" +
+	"roundTrips\"\xea\x02\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\x05state\x18\x02 \x01(\v2\x19.sunkv.clusterstate.StateR\x05state\x12.\n" +
@@ -264,7 +282,10 @@ const file_internal_control_membership_gossip_gossip_proto_rawDesc = "" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12%\n" +
 	"\x0erequests_state\x18\x05 \x01(\bR\rrequestsState\x12/\n" +
 	"\x13accepts_compression\x18\x06 \x01(\bR\x12acceptsCompression\x12)\n" +
-	"\x10compressed_state\x18\a \x01(\fR\x0fcompressedStateB*Z(sunkv/internal/control/membership/gossipb\x06proto3"
+	"\x10compressed_state\x18\a \x01(\fR\x0fcompressedState\x12\x1f\n" +
+	"\vlast_change\x18\b \x01(\x04R\n" +
+	"lastChange\x12(\n" +
+	"\x10last_change_boot\x18\t \x01(\x06R\x0elastChangeBootB*Z(sunkv/internal/control/membership/gossipb\x06proto3"
 
 var (
 	file_internal_control_membership_gossip_gossip_proto_rawDescOnce sync.Once

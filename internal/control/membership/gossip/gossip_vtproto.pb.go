@@ -78,6 +78,8 @@ func (m *Gossip) CloneVT() *Gossip {
 	r.BootId = m.BootId
 	r.RequestsState = m.RequestsState
 	r.AcceptsCompression = m.AcceptsCompression
+	r.LastChange = m.LastChange
+	r.LastChangeBoot = m.LastChangeBoot
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterstate.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -248,6 +250,17 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastChangeBoot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastChangeBoot))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.LastChange != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastChange))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.CompressedState) > 0 {
 		i -= len(m.CompressedState)
 		copy(dAtA[i:], m.CompressedState)
@@ -402,6 +415,12 @@ func (m *Gossip) SizeVT() (n int) {
 	l = len(m.CompressedState)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastChange != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastChange))
+	}
+	if m.LastChangeBoot != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -885,6 +904,35 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				m.CompressedState = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastChange", wireType)
+			}
+			m.LastChange = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastChange |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastChangeBoot", wireType)
+			}
+			m.LastChangeBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastChangeBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
