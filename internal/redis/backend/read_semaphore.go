@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,11 @@ type readSemaphore struct {
 	handoverCount atomic.Uint64
 	// isStalled is set from a timeout until the next release, so that reads can be forwarded or fail without waiting.
 	isStalled atomic.Bool
+
+	mutex       sync.Mutex
+	waiterCount int
+	// detector is nil without waiters.
+	detector *stallDetector
 }
 
 func newReadSemaphore(timers mono.Timers) *readSemaphore {
@@ -32,16 +38,8 @@ func (s *readSemaphore) acquire() bool {
 	if s.heldCount.Add(1) <= maxDirectReadCount {
 		return true
 	}
-	for !s.isStalled.Load() {
-		handoverCount := s.handoverCount.Load()
-		select {
-		case <-s.released:
-			return true
-		case <-s.timers.After(readPermitTimeout):
-			if s.handoverCount.Load() == handoverCount {
-				s.isStalled.Store(true)
-			}
-		}
+	if !s.isStalled.Load() && s.waitForHandover() {
+		return true
 	}
 	for count := s.heldCount.Load(); count > maxDirectReadCount; count = s.heldCount.Load() {
 		if s.heldCount.CompareAndSwap(count, count-1) {
@@ -50,6 +48,54 @@ func (s *readSemaphore) acquire() bool {
 	}
 	<-s.released // A release has already counted on this waiter.
 	return true
+}
+
+// waitForHandover keeps the caller's position in the queue for as long as other reads end.
+func (s *readSemaphore) waitForHandover() bool {
+	s.mutex.Lock()
+	if s.waiterCount++; s.detector == nil {
+		s.detector = &stallDetector{stalled: make(chan struct{}), stopped: make(chan struct{})}
+		go s.detectStall(s.detector)
+	}
+	detector := s.detector
+	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.waiterCount--; s.waiterCount == 0 && s.detector != nil {
+			close(s.detector.stopped)
+			s.detector = nil
+		}
+	}()
+	select {
+	case <-s.released:
+		return true
+	case <-detector.stalled:
+		return false
+	}
+}
+
+// stallDetector holds the channels of one call of detectStall.
+type stallDetector struct{ stalled, stopped chan struct{} }
+
+// detectStall ends all waits after a readPermitTimeout without a handover.
+func (s *readSemaphore) detectStall(detector *stallDetector) {
+	for isAdvancing := true; isAdvancing; {
+		handoverCount := s.handoverCount.Load()
+		select {
+		case <-detector.stopped:
+			return
+		case <-s.timers.After(readPermitTimeout):
+			isAdvancing = s.handoverCount.Load() != handoverCount
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.detector == detector {
+		s.detector = nil
+		s.isStalled.Store(true)
+		close(detector.stalled)
+	}
 }
 
 func (s *readSemaphore) release() {

@@ -64,7 +64,8 @@ func TestWaitingReadMissesNoRelease(t *testing.T) {
 
 func TestLongQueueOfReadsIsNoStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		semaphore := newReadSemaphore(mono.SystemTimers{})
+		const readDuration = readPermitTimeout / 3
+		semaphore, start := newReadSemaphore(mono.SystemTimers{}), time.Now()
 		var readers sync.WaitGroup
 		for index := range 10 * maxDirectReadCount {
 			readers.Go(func() {
@@ -72,9 +73,13 @@ func TestLongQueueOfReadsIsNoStall(t *testing.T) {
 					t.Errorf("read %d got no permit, although earlier reads were ending", index)
 					return
 				}
-				time.Sleep(readPermitTimeout / 3)
+				if elapsed, limit := time.Since(start), time.Duration(index/maxDirectReadCount)*readDuration; elapsed > limit {
+					t.Errorf("read %d waited for %v, expected at most %v", index, elapsed, limit)
+				}
+				time.Sleep(readDuration)
 				semaphore.release()
 			})
+			synctest.Wait()
 		}
 		readers.Wait()
 	})
