@@ -41,7 +41,8 @@ func isCacheable(key []byte) bool { return len(key) > 0 && key[0] == storage.Pre
 func (c *recordCache) findStripe(hash uint64) *cacheStripe { return &c.stripes[hash%cacheStripeCount] }
 
 // get appends the value of key to buffer. On a miss it reads source, and keeps the result unless a commit interfered.
-func (c *recordCache) get(source *shardFilters, key, buffer []byte) (value []byte, found bool, err error) {
+// With isAdmitted, it does so even for a first miss.
+func (c *recordCache) get(source *shardFilters, key, buffer []byte, isAdmitted bool) (value []byte, found bool, err error) {
 	hash, generation := xxhash.Sum64(key), c.generations.load(key)
 	if value, found, isHit := c.entries.get(hash, generation, key, buffer); isHit {
 		return value, found, nil
@@ -53,7 +54,7 @@ func (c *recordCache) get(source *shardFilters, key, buffer []byte) (value []byt
 	}
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
-	if stripe.version == version && c.entries.admit(hash) {
+	if stripe.version == version && (isAdmitted || c.entries.admit(hash)) {
 		c.store(hash, generation, key, value[len(buffer):], found)
 	}
 	return value, found, nil

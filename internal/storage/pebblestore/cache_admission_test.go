@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"sunkv/internal/storage"
+
 	"github.com/cespare/xxhash/v2"
 )
 
@@ -31,5 +33,21 @@ func TestRarelyReadRecordsDoNotDisplaceBusyOnes(t *testing.T) {
 	// A cache that admits every miss reaches 0.34.
 	if hitShare := float64(hitCount) / readCount; hitShare < 0.42 {
 		t.Errorf("the share of hits is %.2f, expected at least 0.42", hitShare)
+	}
+}
+
+func TestFullCacheKeepsTheFirstReadOfABatch(t *testing.T) {
+	engine := openPagedEngine(t)
+	for range 10_000 {
+		engine.cache.entries.set(rand.Uint64(), 0, nil, make([]byte, 4000), true)
+	}
+	batch := engine.NewIndexedBatch()
+	defer batch.Discard()
+	for element, reader := range []storage.Reader{engine, batch} {
+		key := encodeElementKey(1, 0, element)
+		_, _, err := reader.Get(key, nil)
+		if _, _, isHit := engine.cache.entries.get(xxhash.Sum64(key), engine.cache.generations.load(key), key, nil); err != nil || isHit != (reader == batch) {
+			t.Errorf("after a read of %T with the error %v, isHit is %v", reader, err, isHit)
+		}
 	}
 }

@@ -96,7 +96,8 @@ func (b *indexedBatch) Get(key, buffer []byte) ([]byte, bool, error) {
 	if index, exists := b.latest[string(key)]; exists {
 		return append(buffer, b.writes[index].value...), !b.writes[index].isDeletion, nil
 	}
-	return b.engine.Get(key, buffer)
+	// A batch that reads ahead for a write must leave its records in the cache, or that write waits for the disk again.
+	return b.engine.getRecord(key, buffer, true)
 }
 
 func (b *indexedBatch) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {

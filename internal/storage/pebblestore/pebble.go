@@ -169,8 +169,12 @@ func (e *pebbleEngine) isCompactingAtDepth(sublevelCount int32) bool {
 }
 
 func (e *pebbleEngine) Get(key, buffer []byte) ([]byte, bool, error) {
+	return e.getRecord(key, buffer, false)
+}
+
+func (e *pebbleEngine) getRecord(key, buffer []byte, isAdmitted bool) ([]byte, bool, error) {
 	if isCacheable(key) {
-		return e.cache.get(&e.filters, key, buffer)
+		return e.cache.get(&e.filters, key, buffer, isAdmitted)
 	}
 	return e.pebbleReader.Get(key, buffer)
 }
