@@ -19,8 +19,12 @@ The bytes are those of all messages, until every node sees all started nodes as 
 | --- | --- | --- | --- |
 | 102 nodes join, with batched edits | 1.6 s | 112 MB | 78 MB |
 | The same with stored slots, and differences compressed against their base | 1.7 s | 81 MB | 27 MB |
+| A lost region of 167 nodes returns | 2.1 s | 131 MB | 95 MB |
+| The same, and a lost node gets each failure report once per neighbor | 2.1 s | 99.8 MB | 64 MB |
 
-Nearly every member gives up slots then. Omitting only names and addresses was not built, because stored slots would have remained the larger part.
+The return has no margin to its target of 100 MB. At 240 nodes, about half of the remaining gossip is empty failure reports, which each returning node gets from every neighbor.
+
+When nodes join, nearly every member gives up slots. Omitting only names and addresses was not built, because stored slots would have remained the larger part.
 
 A node has 11 neighbors, and most of them sent it each difference. They now announce a large one, and the node requests it once. That was built together with the batching, and not measured alone.
 
@@ -59,6 +63,8 @@ A session now lasts up to 17 s without an update, so a restarted node's former s
 | Plan of `recover` | Asked nodes in turn, and waited three times for a silent one. Asking 64 at a time left 11.4 s at 48 nodes. | 3.7 s with one wait. |
 | Stop notices | All nodes. | The node's region, its peers, its callers, and the nodes that relay through it. |
 | Reconciliation | Waited for every member. | Waits for the holders of its slots, and for all if holders of two regions are missing. |
+
+At 1,002 nodes with one down, `/readyz` asked 35 nodes and opened after 2.2 s, a drop took 2.0 s, and the plan 6.8 s. The queries of one outage's audits took 92 KB.
 
 The faster plan exposed a race: it proposed to give up a directory that had just started under a new id, and had not answered for its former one. The plan now asks again in that case.
 
