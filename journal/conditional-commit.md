@@ -48,9 +48,13 @@ Every run that missed a write ratio of 2.5 had led a workspace from a distant re
 prices no waits, that never happened. A region's measured share of waiting reads covers only its recent reads, so one editing session set it, and the planner extended it over the day.
 It now counts only from 25%.
 
-At 630d09ca, on an oversubscribed machine that added about 0.13 to every write ratio:
+At 630d09ca, on an oversubscribed machine, which raises the write ratio:
 
 | Seed | Slow actions without local delay | Write ratio | Write p99 | Deliveries of 500 ms or more |
 | --- | --- | --- | --- | --- |
 | 6401 | 3.5% | 2.47 | 344 ms | 0.8% |
+| 6402 | 2.9% | 2.30 | 330 ms | 0.5% |
+| 6403 | 2.6% | 2.44 | 333 ms | 0.5% |
 | 6404 | 4.0% | 2.47 | 345 ms | 1.1% |
+| 6405 | 4.1% | 2.42 | 331 ms | 0.8% |
+| 6406 | 3.5% | 2.54 | 335 ms | 0.6% |
