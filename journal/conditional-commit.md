@@ -58,3 +58,5 @@ At 630d09ca, on an oversubscribed machine, which raises the write ratio:
 | 6404 | 4.0% | 2.47 | 345 ms | 1.1% |
 | 6405 | 4.1% | 2.42 | 331 ms | 0.8% |
 | 6406 | 3.5% | 2.54 | 335 ms | 0.6% |
+
+Seed 6406 still misses 2.5. Two workspaces with three regions were led from oregon instead of virginia, for a reason that was not traced.
