@@ -27,6 +27,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Peer transport](transport.md) | Current |
 | [Reads at a node without the replica](regional-routes.md) | Current |
 | [One replica state, and one gate](replica-state.md) | Current |
+| [Conditional commits](conditional-commit.md) | Current |
+| [Visibility times](visibility-times.md) | Current |
 
 ## Damaged disks and recovery
 
@@ -52,7 +54,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | Entry | Status |
 | --- | --- |
 | [Spreading members, settings and health](gossip.md) | Current |
-| [The slot map as a function of positions](slot-map.md) | Current |
+| [The slot map as a function of positions](slot-map.md) | Superseded by [balancing](balancing.md) and [repair-spread](repair-spread.md) |
 | [Creating a shard with one catalog write](catalog-creation.md) | Partly superseded by [missing-shards](missing-shards.md): the probes before a lookup |
 | [Requests for a shard that does not exist](missing-shards.md) | Current |
 | [Security and draining](security-and-draining.md) | Partly superseded by [client-changes](client-changes.md): password rotation |
@@ -61,6 +63,10 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Splitting the lifecycle package](lifecycle-packages.md) | Current |
 | [A restarting region must not block other regions](restart-scans.md) | Current |
 | [Rolling upgrades](rolling-upgrades.md) | Current |
+| [Reservations for stopping nodes](stop-reservations.md) | Current |
+| [Balancing with a stored slot map](balancing.md) | Current |
+| [How many nodes repair a failed one](repair-spread.md) | Current |
+| [Routine events in a cluster of 1,000 nodes](large-clusters.md) | Current |
 
 ## Placement
 
@@ -114,6 +120,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Retransmission of published messages](message-retransmission.md) | Current |
 | [The order of publish and subscribe commands](topic-order.md) | Current |
 | [The packages of the Redis server](redis-server-packages.md) | Current |
+| [Lua scripts](scripts.md) | Current |
 
 ## Load and processor time
 
