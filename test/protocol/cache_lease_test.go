@@ -117,3 +117,13 @@ func TestFailoverEndsTheGrantsOfACacheThatReceivesNoShardMessage(t *testing.T) {
 	f.a.Crash()
 	f.expectRecovery(f.b)
 }
+
+func TestCleanStopOfACacheDelaysNoWrite(t *testing.T) {
+	f := startWithCache(t, shortLinks)
+	f.d.Host.StopCaches()
+	f.RunFor(100 * time.Millisecond)
+	f.await(f.read(f.d))
+	f.RunFor(100 * time.Millisecond)
+	f.d.Crash()
+	f.runWriter(f.a, 2*time.Second, 200*time.Millisecond)
+}

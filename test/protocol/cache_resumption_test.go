@@ -118,3 +118,26 @@ func (f *fixture) replaceStoredSuffix(n *node, suffix, replacement string) {
 	})
 	f.require(err == nil && batch.Commit(true) == nil, "the store of %s has failed", n.Self.Name)
 }
+
+func TestCacheInUseResumesWithoutAForwardedRead(t *testing.T) {
+	for name, change := range map[string]struct {
+		start       func(*fixture)
+		maxDuration time.Duration
+	}{
+		"handoff":  {func(f *fixture) { f.mustStart(f.a.Host.TransferLeader(f.id, f.b.ID())) }, time.Second},
+		"failover": {func(f *fixture) { f.a.Crash() }, 1500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startWithCache(t, longLinks)
+			change.start(f)
+			var duration time.Duration
+			for range recoveryTimeout / probeInterval {
+				if f.RunFor(probeInterval); !f.hasLocalRead(f.d) {
+					duration += probeInterval
+				}
+			}
+			t.Logf("the cache had no lease for %v", duration)
+			f.require(f.FindLeader(f.id) != f.a && duration <= change.maxDuration, "outage: expected a new leader, and at most %v", change.maxDuration)
+		})
+	}
+}

@@ -48,6 +48,11 @@ func (h *Host) dispatchCacheMessage(from topology.NodeID, message *replica.Messa
 		h.dispatchToCache(from, message)
 	case replica.IsCacheID(message.From):
 		h.dispatchFromCache(from, message)
+	case message.Kind == replica.Kind_KIND_INVITE && message.Config == nil:
+		if c := h.caches.byID[id]; c != nil {
+			c.FollowLeader(from, message.Term)
+			h.markCacheDirty(c)
+		}
 	case message.Kind == replica.Kind_KIND_INVITE:
 		if status, _ := h.Status(id); !status.HasLease {
 			h.SubscribeCache(shard.CacheTarget{ID: id, Name: string(message.Config.GetName()), Leader: from, Term: message.Term}, 0)

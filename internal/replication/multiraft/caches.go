@@ -59,6 +59,7 @@ type cacheSet struct {
 	peerPass      cachePeerPass
 	stats         CacheStats
 	hitCount      atomic.Uint64
+	isStopped     bool
 	fillJobCount  int
 }
 
@@ -130,7 +131,7 @@ func (h *Host) SubscribeCache(target shard.CacheTarget, readCount uint32) (needs
 // ensureCache returns nil if this node must not or cannot subscribe to target.
 func (h *Host) ensureCache(target shard.CacheTarget) *Cache {
 	s := &h.caches
-	if s.policy == nil || target.Leader == 0 || target.Leader == h.config.Self.ID || h.orphanPass.hasStarted || topology.IsSystemShard(target.Name) {
+	if s.policy == nil || target.Leader == 0 || target.Leader == h.config.Self.ID || h.mustReleaseCaches() || topology.IsSystemShard(target.Name) {
 		return nil
 	}
 	if c := s.byID[target.ID]; c != nil || len(s.order) >= maxCacheCount {
@@ -157,6 +158,23 @@ func (h *Host) EraseCache(id shard.ID) {
 		h.markCacheDirty(c)
 		h.removeCache(c)
 	}
+}
+
+// mustReleaseCaches reports whether this node will stop soon. Writes would then wait for the leases of its caches to expire.
+func (h *Host) mustReleaseCaches() bool {
+	return h.caches.isStopped || h.orphanPass.hasStarted || h.config.IsLeaving != nil && h.config.IsLeaving()
+}
+
+// StopCaches erases all caches of this node, in batches, and lets it open no other.
+func (h *Host) StopCaches() {
+	s := &h.caches
+	s.isStopped = true
+	eventloop.NewTask(h.config.Loop, func() (hasMoreWork bool) {
+		for range min(len(s.order), h.scanBatchCount()) {
+			h.EraseCache(s.order[0].id)
+		}
+		return len(s.order) > 0
+	}).Schedule()
 }
 
 // HasCachedRecords reports whether this node's cache of the shard may hold records.
@@ -187,7 +205,9 @@ func (h *Host) processDirtyCaches() {
 	dirty := h.caches.dirty
 	h.caches.dirty = nil
 	for _, c := range dirty {
-		c.isDirty = false
+		if c.isDirty = false; c.IsOpen() && h.mustReleaseCaches() {
+			c.Erase()
+		}
 		if output := c.Process(); output != nil {
 			h.performCacheOutput(c, output)
 			h.env.Recycle(output)

@@ -91,10 +91,25 @@ func (c *Cache) Records() *recordcache.Cache { return c.records.Load() }
 // Subscribe reports readCount forwarded reads, and asks leader, which is believed to lead in term, for a subscription
 // unless the cache has one or has just asked.
 func (c *Cache) Subscribe(leader topology.NodeID, term uint64, readCount uint32) {
-	r := &c.base
-	now := r.env.Now
+	now := c.base.env.Now
 	c.forwardedReadCount = c.forwardedReadCount*math.Exp2(-now.Sub(c.forwardedAt).Seconds()/forwardedReadHalfLife.Seconds()) + float64(readCount)
 	c.forwardedAt, c.lastReadAt = now, now
+	c.subscribeIfDue(leader, term)
+}
+
+// FollowLeader subscribes at the new leader of term, if the cache has answered a read recently.
+func (c *Cache) FollowLeader(leader topology.NodeID, term uint64) {
+	if (c.isOpen || c.isInterrupted) && (c.wasRead.Load() || c.base.env.Now.Sub(c.lastReadAt) < activeDuration) {
+		if c.base.id == 0 {
+			c.wasRefused = false // The node may have refused as a candidate.
+		}
+		c.subscribeIfDue(leader, term)
+	}
+}
+
+func (c *Cache) subscribeIfDue(leader topology.NodeID, term uint64) {
+	r := &c.base
+	now := r.env.Now
 	if c.isOpen && term <= r.term {
 		return
 	}

@@ -41,7 +41,18 @@ func (s *leases) followCacheList() {
 	}
 	s.grantor.Revoke(s, lease.ReadGrant, func(holder lease.Peer) bool { return isCache(holder) && !containsCache(listed, holder.Replica) })
 	for _, cache := range listed {
-		s.grantToCache(cache.peer())
+		if !slices.Contains(s.list.endedCaches, cache.Id) {
+			s.grantToCache(cache.peer())
+		}
+	}
+}
+
+// inviteListedCaches lets the caches of a new leader's predecessor resume before a forwarded read has found this leader.
+func (s *leases) inviteListedCaches() {
+	for _, cache := range s.list.caches {
+		if node := cache.peer().Node; node != s.env.Node && s.env.Liveness.IsResponsive(node) {
+			s.send(lease.Peer{Node: node}, &Message{Kind: Kind_KIND_INVITE, Term: s.term})
+		}
 	}
 }
 
@@ -65,7 +76,7 @@ func (r *Replica) StepFromCache(node topology.NodeID, message *Message) {
 		r.stepLease(from, message)
 		if list := &r.leases.list; r.leadership == nil && hadGrant && !r.leases.grantor.HasReader(from.Replica) {
 			// A cache refuses a grant only after its subscription has ended.
-			list.caches = slices.DeleteFunc(slices.Clone(list.caches), func(cache *CacheHolder) bool { return cache.Id == from.Replica })
+			list.endedCaches = append(list.endedCaches, from.Replica)
 		}
 	case Kind_KIND_READ_INDEX:
 		if r.IsInService() {

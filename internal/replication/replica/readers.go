@@ -16,6 +16,8 @@ type readerList struct {
 	// replicas and caches are never modified, because messages share them.
 	replicas []uint64
 	caches   []*CacheHolder
+	// endedCaches holds the ids in caches whose subscription a follower knows to have ended.
+	endedCaches []uint64
 }
 
 // adopt keeps the newer of this list and the one in a leader's message.

@@ -300,6 +300,7 @@ func (r *Replica) beginLeadership() {
 	for _, peer := range r.peers {
 		peer.follower, peer.noGrantUntil = &follower{}, 0
 	}
+	r.leases.inviteListedCaches()
 	r.leadership.lastTimestampMs = r.state.TimestampMs
 	for _, entry := range r.unapplied {
 		r.leadership.lastTimestampMs = entry.command.advanceTimestamp(r.leadership.lastTimestampMs)

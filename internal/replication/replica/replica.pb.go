@@ -70,7 +70,7 @@ const (
 	Kind_KIND_UPDATE_ACK Kind = 67
 	// Ends a subscription, in either direction. With reject, the leader's policy has decided against the cache.
 	Kind_KIND_CLOSE Kind = 68
-	// Asks a node to subscribe. config has only the name.
+	// Asks a node to subscribe. config has only the name. Without config, a new leader lets a cache in use resume.
 	Kind_KIND_INVITE Kind = 69
 )
 
