@@ -33,6 +33,8 @@ func init() {
 			[]patch{{"control/noticelog/deletion.go", "l.config.Host.EraseCache(id)", ""}}},
 		{"cache_resumes_another_history", "TestCacheDiscardsItsRecordsAfterAQuarantine", wrongHit,
 			[]patch{{"shard/cache.go", "origin.QuarantineVersion == s.Config.GetSettings().GetQuarantineVersion()", "true"}}},
+		{"cache_resumes_lost_history", "internal/control/lifecycle:TestCacheDiscardsAWriteWhoseLossWasAccepted", `nlost`,
+			[]patch{{"shard/cache.go", "ComputeTermEpoch(origin.Term) == ComputeTermEpoch(s.Term)", "true"}}},
 		{"cache_resumes_without_deletions", "TestCacheResumesWithTheChangesThatItHasMissed", wrongHit, []patch{{fillFile, "changes = changes.AppendDelete(key)", ""}}},
 		{"cache_resumes_after_sweep", "TestCacheStartsEmptyAfterASweepOfTombstones", wrongHit, []patch{{fillFile, "horizon > baseIndex", "horizon > state.Index"}}},
 		{"cache_resumes_without_later_effects", "TestResumptionIncludesTheWritesDuringItsScan", staleRead,

@@ -18,9 +18,7 @@ func startWithCaches(t *testing.T, regions ...string) (*fixture, shard.ID) {
 	id := f.CreateShard(f.Node("singapore"), "s")
 	f.waitForHolders(id, asianRegions...)
 	f.MustRun(f.Node("singapore"), "SET", "{s}key", "original")
-	for _, node := range f.Nodes {
-		node.Host.SetCachePolicy(func(shard.CacheRequest) bool { return true })
-	}
+	f.admitAllCaches()
 	for _, region := range regions {
 		f.expectCachedValue(region, "original")
 	}
@@ -116,4 +114,39 @@ func TestFenceIsCompleteOnlyWhenNoCacheAnswers(t *testing.T) {
 	if reply, isLocal := f.TryRead(cache, "GET", "{s}key"); isLocal {
 		t.Fatalf("stale read: the cache of a fenced shard returned %q", reply)
 	}
+}
+
+// The new history reuses the log indexes of the lost one, so an index alone would let the cache resume.
+func TestCacheDiscardsAWriteWhoseLossWasAccepted(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, cache := f.CreateShard(f.Node("tokyo"), "s"), f.Node("virginia")
+	f.MustRun(f.Node("tokyo"), "SET", "{s}key", "original")
+	f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Kind&^0xff != peer.KindBasePrefill })
+	f.rollBackCatalog(func() {
+		f.admitAllCaches()
+		f.MustRun(f.Node("tokyo"), "SET", "{s}key", "lost")
+		f.readRepeatedly("virginia", "lost")
+	})
+	f.acceptLoss("tokyo-1")
+	f.expectFirstReply("oregon", formatBulk("original"), "GET", "{s}key")
+	f.admitAllCaches()
+	f.runUntilServed("oregon", "SET", "{s}other", "value")
+	if !cache.Host.HasCachedRecords(id) {
+		t.Fatal("the cache has discarded its records before the resumption")
+	}
+	f.FindLeader(id).Host.InviteCache(id, cache.ID())
+	f.WaitUntil("the cache has a lease", waitTimeout, func() bool { return cache.Host.HasCacheLease("s") })
+	f.expectCachedValue("virginia", "original")
+}
+
+func (f *fixture) admitAllCaches() {
+	for _, node := range f.Nodes {
+		node.Host.SetCachePolicy(func(shard.CacheRequest) bool { return true })
+	}
+}
+
+// keepAdmittingAllCaches also covers the nodes that restart later.
+func (f *fixture) keepAdmittingAllCaches() {
+	f.admitAllCaches()
+	f.After(time.Second, f.keepAdmittingAllCaches)
 }

@@ -35,6 +35,9 @@ func TestRandomOperations(t *testing.T) {
 			s := &operationSchedule{setWorkload: &setWorkload{fixture: f}, allowedRegions: slices.Concat(asianRegions, westernRegions)}
 			s.MustRun(s.chooseNode(), "SET", "{s}key", "original")
 			s.fillShard("tokyo", "s", 100_000)
+			if seed%2 == 0 {
+				s.keepAdmittingAllCaches() // The planner would copy so small a shard.
+			}
 			s.sendRequests()
 			operations := []func(){s.restrictShard, s.replaceWithBackup, s.recoverLostQuorum, s.damageReplica}
 			for range 4 {
