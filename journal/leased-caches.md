@@ -37,11 +37,11 @@ No run had an error or a violation.
 
 **Writes pay for it.** Tokyo's writes now wait for frankfurt, 250 ms away, from the first seconds of the visit instead of from the end of the copy.
 
-| `machine-failure`, by seed | 613 | 615 |
-| --- | --- | --- |
-| Frankfurt's remote reads in the first 10 s | 8.5% | 8.0% |
-| The same until the node returns | 0.03% | 0.06% |
-| Write ratio | 1.74 | 1.64 |
+| `machine-failure`, by seed | 613 | 615 | 617, a later commit |
+| --- | --- | --- | --- |
+| Frankfurt's remote reads in the first 10 s | 8.5% | 8.0% | 9.2% |
+| The same until the node returns | 0.03% | 0.06% | 0.07% |
+| Write ratio | 1.74 | 1.64 | 1.68 |
 
 With 20,000 subscriptions to 6,667 shards, in virtual time, every shard has applied a write 2.8 s after the failure of the leaders' region, 1.6 s after that of a region with caches,
 and 3.1 s after both. 20,000 simulator seeds had 2.8 million cache hits, 144,000 subscriptions and 45,000 resumptions, and no failure.
