@@ -145,9 +145,12 @@ func NewRedisClient(t testing.TB, node devcluster.Node) *redis.Client {
 }
 
 // RequireProgram skips the test unless the program runs successfully with arguments.
+// With SUNKV_REQUIRE_PROGRAMS=1, which CI sets, the test fails instead.
 func RequireProgram(t testing.TB, name string, arguments ...string) {
 	t.Helper()
-	if err := exec.Command(name, arguments...).Run(); err != nil {
+	if err := exec.Command(name, arguments...).Run(); err != nil && os.Getenv("SUNKV_REQUIRE_PROGRAMS") == "1" {
+		t.Fatalf("%s %q: %v", name, arguments, err)
+	} else if err != nil {
 		t.Skipf("%s %q: %v", name, arguments, err)
 	}
 }
