@@ -270,6 +270,7 @@
 - [A restriction deleted the last copy of a write](drops/restrict_deletes_last_copy.md)
 - [`shard restrict --wait` waited for a superseded shard](drops/restrict_waits_for_superseded_shard.md)
 - [A returning node kept its replica of a restricted shard](drops/restriction_misses_returning_replica.md)
+- [Busy caches kept a drop or a restriction from committing](drops/resubscriptions_block_drop_and_restriction.md)
 - [A retained copy revived a dropped name](drops/retained_copy_revives_dropped_name.md)
 - [A reused notice sequence hid a drop](drops/reused_notice_sequence_hides_drop.md)
 - [An unanswered drop check revived a dropped shard](drops/unanswered_drop_check_revives_shard.md)

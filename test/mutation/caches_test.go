@@ -28,7 +28,7 @@ func init() {
 		{"cache_L6_fence", "internal/control/lifecycle:TestFenceIsCompleteOnlyWhenNoCacheAnswers", "stale read",
 			[]patch{{"control/inventory/inventory.go", " && !s.config.Host.HasCacheGrants(id)", " && true"}}},
 		{"cache_L7_quarantine", "TestCacheDiscardsItsRecordsAfterAQuarantine", wrongHit,
-			[]patch{{cacheUpdateFile, "settings.QuarantineVersion == r.state.Config.Settings.GetQuarantineVersion()", "true"}}},
+			[]patch{{cacheUpdateFile, "settings.QuarantineVersion == c.state.Config.Settings.GetQuarantineVersion()", "true"}}},
 		{"cache_L7_restriction", "internal/control/lifecycle:TestRestrictionErasesCaches", "has cached records",
 			[]patch{{"control/noticelog/deletion.go", "l.config.Host.EraseCache(id)", ""}}},
 		{"cache_resumes_another_history", "TestCacheDiscardsItsRecordsAfterAQuarantine", wrongHit,

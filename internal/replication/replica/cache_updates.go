@@ -63,8 +63,13 @@ func (c *Cache) mayHoldRecords(settings *shard.Settings, entryVersion uint32) bo
 	if version.Number(entryVersion) > r.findMaxVersion() {
 		return false
 	}
-	return settings == nil || settings.Phase == shard.Phase_PHASE_SERVING && (&shard.Config{Settings: settings}).AllowsRegion(c.region) &&
-		settings.QuarantineVersion == r.state.Config.Settings.GetQuarantineVersion()
+	return r.keepsCache(settings, c.region)
+}
+
+// keepsCache reports whether an unapplied entry with settings, which may be nil, leaves a cache in region intact (rule L7).
+func (c *core) keepsCache(settings *shard.Settings, region string) bool {
+	return settings == nil || settings.Phase == shard.Phase_PHASE_SERVING && (&shard.Config{Settings: settings}).AllowsRegion(region) &&
+		settings.QuarantineVersion == c.state.Config.Settings.GetQuarantineVersion()
 }
 
 // appendNotices returns false if the cache must erase itself. That precedes the commit of a drop, a restriction or a quarantine.

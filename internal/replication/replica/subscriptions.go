@@ -68,6 +68,9 @@ func (r *Replica) AcceptSubscription(node topology.NodeID, region string, messag
 	switch {
 	case l == nil || !l.mayServeCache(node, region) || len(l.subscriptions) >= maxSubscriptionCount || slices.ContainsFunc(l.subscriptions, isPenalized):
 		r.send(from, &Message{Kind: Kind_KIND_CLOSE})
+	case !l.keepsCache(l.proposedSettings, region):
+		// The cache would not acknowledge that entry, so each new subscription's grants would delay its commit again.
+		r.send(from, &Message{Kind: Kind_KIND_CLOSE})
 	case !admit(shard.CacheRequest{ID: r.shardID, Node: node, Region: region, IsResumption: data.GetIsResumption(), ForwardedReadCount: data.GetForwardedReadCount()}):
 		r.send(from, &Message{Kind: Kind_KIND_CLOSE, Reject: true})
 	default:
