@@ -29,6 +29,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [One replica state, and one gate](replica-state.md) | Current |
 | [Conditional commits](conditional-commit.md) | Current |
 | [Visibility times](visibility-times.md) | Current |
+| [The protocol of leased caches](leased-caches.md) | Current |
+| [The memory layout of a leased cache](cache-pages.md) | Current |
 
 ## Damaged disks and recovery
 
@@ -84,6 +86,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A limit on stored copies](copy-limit.md) | Current |
 | [Regions that are one location](colocated-regions.md) | Current |
 | [Time zones and unexpected input in imports](import-time-zones.md) | Current |
+| [What a new cache fetches first](working-set.md) | Current |
 
 ## Staging and storage
 
@@ -145,6 +148,9 @@ Figures, package names and test names are those of the entry's time, and older e
 | [CPU time of an idle node](idle-cpu.md) | Current |
 | [Background work during a scenario](background-cpu.md) | Current |
 | [One window type, and why its laws still differ](flow-control.md) | Current |
+| [A cache of each stream's newest entries](page-cache.md) | Current |
+| [Workers in place of a goroutine per connection, and reads without garbage](reader-pool.md) | Current |
+| [Memory budgets that follow one limit](memory-budgets.md) | Current |
 
 ## Tests and tools
 
