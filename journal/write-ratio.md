@@ -70,3 +70,32 @@ On a quarter of seed 1, halving `ArrivalWeight` gained 0.003, and nothing else o
 machine's other 12 cores during day 1, which gave 1.191, with a median write of 76.3 ms and a median read of 0.9 ms. Day 2 had
 lighter neighbors, and gave 1.143, 70.8 ms and 0.6 ms. That points to the machine, and `large` gave 1.141 on machines of its own. But
 the loop's pauses for reads and the longer hold of proposals are new, so a regression is not excluded. It needs a run on an idle machine.
+
+## The gap to the estimate
+
+Measured ratios seemed to exceed `sunkv estimate` by 0.16 to 0.24, but those figures came from different scenarios and commits. On equal seeds of `small-irregular` (6301 to 6303, at 34ca632a), the
+multi-region ratio was 1.563, 1.669 and 1.592, against estimates of 1.476, 1.578 and 1.518. Single-region writes took 5.1 to 5.3 ms over their floor.
+
+| Part of the gap of 0.07 to 0.09 | Ratio | Method |
+| --- | --- | --- |
+| Syncs | 0.03 | Seed 6301 on a memory file system gave 1.531, and 3.1 ms instead of 5.3. |
+| Processing, sockets and transmission at 6 Mbit/s | 0.04 | The remaining 3.1 ms, which [the flat part](#the-flat-part) divides further. |
+| Placement beyond the estimate, and queues | Up to 0.02 | By subtraction. |
+
+A lack of CPU explains larger gaps: seed 1 at bd3778b was 0.17 over its estimate on a busy machine. I removed none of these parts, since the next section had five times as much to gain.
+
+## Leaders chosen by noise
+
+`overlap` had a write ratio of 2.72 on seed 11. By calculation, its best leaders give 2.42, and 2.25 with conditional commits. The workspace with four regions was led from virginia, at 4.23
+where frankfurt gives 3.0, and one with three regions from frankfurt instead of virginia. The search was right, and its inputs were wrong in two ways. A wrong handoff then stood for 30 minutes.
+
+- From 24 requests on, a session's rates had four times the weight of two weeks of history. One edited document decided the leader. Against a habit, that weight now grows with the session's age,
+  and is half at 15 minutes.
+- That left wrong leaders in half of six runs, because one edited document also gave its region a measured share of waits of 5% to 10%. Only shares from 25% on count now.
+
+The planner and the estimator also share one model of writes, `planner.WritePath`. With it, a shard with teams in virginia and frankfurt takes oregon as its third voter instead of mumbai, which saves
+frankfurt's writes 25 ms through conditional commits.
+
+On seeds 6321 to 6324, the ratio fell from 2.68, 2.83, 2.63 and 2.56 at bd3778b to 2.36, 2.30, 2.34 and 2.29 at 34ca632a, with conditional commits. All 64 leaders were the best among their teams' regions, against 59 before.
+
+A leader without users can be better still: singapore gives both tokyo and frankfurt writes of 230 ms, and the workload a ratio of 2.17. By calculation it lengthens those workspaces' waits by a third, so I left it out.
