@@ -87,6 +87,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Regions that are one location](colocated-regions.md) | Current |
 | [Time zones and unexpected input in imports](import-time-zones.md) | Current |
 | [What a new cache fetches first](working-set.md) | Current |
+| [Who gets a cache, and who a copy](cache-policy.md) | Current |
 
 ## Staging and storage
 
