@@ -57,7 +57,7 @@ In `surprise`, over nine tenths of the remote reads are in an arrival's first 5 
 In `machine-failure`, nearly all remote reads are in the first 5 s, which include the elections.
 
 Two other runs preceded the next section's changes. One shard of 3,000 MB on 10 Mbit/s had 8.2% slow reads, of which 2.9 points were remote, and 7 MB of traffic. With 100 users arriving within 2 s, beside a team of 300,
-10.4% of the reads were slow and 6.4% remote, almost all in the first 5 s.
+10.4% of the reads were slow and 6.4% remote, almost all in the first 5 s. After them, the shard of 3,000 MB had 2.3% slow reads on another seed, and no remote read after the first minute. The other workload was not repeated.
 
 ## The first second
 
