@@ -44,6 +44,9 @@ type Cache struct {
 // cacheSet holds the caches of a node.
 type cacheSet struct {
 	byID map[shard.ID]*Cache
+	// retired includes every shard with a retired mark. The others get a cache without a read of the disk, which would block the
+	// event loop, and with it all deadlines, while that is stalled.
+	retired shardIDFilter
 	// order lets the host visit the caches in a reproducible order.
 	order []*Cache
 	// names maps the shard names of the open subscriptions to their *Cache. Other goroutines read it.
@@ -137,8 +140,10 @@ func (h *Host) ensureCache(target shard.CacheTarget) *Cache {
 	if c := s.byID[target.ID]; c != nil || len(s.order) >= maxCacheCount {
 		return c
 	}
-	if _, mayStart := h.findTombstone(target.ID); !mayStart {
-		return nil
+	if s.retired.mayContain(target.ID) {
+		if _, mayStart := h.findTombstone(target.ID); !mayStart {
+			return nil
+		}
 	}
 	c := &Cache{id: target.ID, name: target.Name, machine: h.config.SelectMachine(target.Name), position: len(s.order)}
 	c.Cache = replica.NewCache(&h.env, c.id, h.config.Self.Region, c.machine, s.pool)

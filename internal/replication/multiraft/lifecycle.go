@@ -17,8 +17,11 @@ import (
 func (h *Host) loadGroups() error {
 	var ids []shard.ID
 	err := h.config.Engine.Scan([]byte{storage.PrefixReplica}, []byte{storage.PrefixReplica + 1}, false, func(key, _ []byte) bool {
-		if key[len(key)-1] == shard.SuffixHardState {
-			ids = append(ids, shard.ID(binary.BigEndian.Uint64(key[1:])))
+		switch id := shard.ID(binary.BigEndian.Uint64(key[1:])); key[len(key)-1] {
+		case shard.SuffixHardState:
+			ids = append(ids, id)
+		case shard.SuffixRetired:
+			h.caches.retired.add(id)
 		}
 		return true
 	})
