@@ -309,6 +309,7 @@
 
 - [The pacing of a backlog delayed a failover](overload/backlog_pacing_delays_failover.md)
 - [STORE commands of busy shards starved other shards](overload/busy_stores_starve_other_shards.md)
+- [The updates of leased caches saturated a link](overload/cache_updates_saturate_link.md)
 - [One pipeline of costly commands stopped its shard's writes for minutes](overload/costly_entries_outlast_their_load.md)
 - [Pipelined SUNIONSTORE commands blocked a shard for minutes](overload/costly_writes_block_shard_for_minutes.md)
 - [A flood hid the leader of a quiet shard](overload/flood_hides_leader_of_quiet_shard.md)

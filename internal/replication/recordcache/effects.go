@@ -20,6 +20,18 @@ func (e Effects) AppendDelete(key []byte) Effects {
 	return appendEntry(e, entry{key: key, flags: flagCovered})
 }
 
+// OmitValuesAbove returns a copy of e in which each put of a value above maxValueBytes uncovers its key. e must be well-formed.
+func (e Effects) OmitValuesAbove(maxValueBytes int) (reduced Effects) {
+	for rest := []byte(e); len(rest) > 0; {
+		var effect entry
+		if rest, _ = effect.decodeFrom(rest); len(effect.value) > maxValueBytes {
+			effect = entry{key: effect.key}
+		}
+		reduced = appendEntry(reduced, effect)
+	}
+	return reduced
+}
+
 // appendEntries appends one entry per effect.
 func (e Effects) appendEntries(entries []entry) ([]entry, error) {
 	start := len(entries)

@@ -82,5 +82,7 @@ type Environment struct {
 	SessionObserver SessionObserver
 	HotKeys         HotKeyStats
 
+	// effectEndTimes holds, for each region, when its budget will have covered the effects that were sent there.
+	effectEndTimes map[string]mono.Time
 	buffers
 }

@@ -122,8 +122,11 @@ func (l *leadership) publishEffects(task *ApplyTask) {
 		case s.phase == subscriptionResuming:
 			s.effects, s.unackedBytes = append(s.effects, task.effects.finished...), s.unackedBytes+task.effects.sizeBytes
 		default:
-			update := &Message{Kind: Kind_KIND_UPDATE, Subscription: &SubscriptionData{Effects: task.effects.finished}}
-			l.sendUpdate(s, update, task.state.Index, task.state.Index)
+			if effects, canSend := l.limitEffects(s, task); canSend {
+				l.sendUpdate(s, &Message{Kind: Kind_KIND_UPDATE, Subscription: &SubscriptionData{Effects: effects}}, task.state.Index, task.state.Index)
+			} else {
+				l.penalizeSubscription(s)
+			}
 		}
 	}
 }
