@@ -91,7 +91,9 @@ func RunCommand(t testing.TB, arguments ...string) (string, error) {
 // the cluster, fails the test if a node crashed, and prints the end of each node's log if the test failed.
 func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	t.Helper()
-	options.Binary = BuildBinary(t)
+	if options.Binary == "" {
+		options.Binary = BuildBinary(t)
+	}
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
