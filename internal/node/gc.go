@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/heaplimit"
+	"sunkv/internal/platform/hugepages"
 	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/redis/server"
 )
@@ -19,6 +20,8 @@ import (
 const (
 	// runtimeLimitPercent leaves memory for the storage cache and the executable, which the runtime does not count.
 	runtimeLimitPercent = 80
+	// maxHugePageHeapBytes bounds the part of the heap that uses huge pages. Its metadata takes 0.1% of that from the start.
+	maxHugePageHeapBytes = 4 << 30
 	// minHeapGrowthBytes is the allocation between two garbage collections of a small heap. With the default of
 	// GOGC=100, a node with little state would collect many times a second, and each cycle delays some requests.
 	minHeapGrowthBytes = 128 << 20
@@ -62,6 +65,7 @@ type collectorTuner struct {
 // takes. While collections are frequent, that minimum rises up to memorybudget.HeapGrowth.
 func LimitMemory() {
 	memorybudget.SetLimit(memorybudget.DetectLimit())
+	hugepages.AdviseHeap(int(min(memorybudget.LimitBytes()/4, maxHugePageHeapBytes)))
 	runtimeLimitBytes := memorybudget.LimitBytes() / 100 * runtimeLimitPercent
 	debug.SetMemoryLimit(runtimeLimitBytes)
 	if os.Getenv("GOGC") == "" {
