@@ -51,7 +51,11 @@ func (h *Host) dispatchRedundantAcks() {
 	if count < 0 {
 		count = len(w.deferredAcks)
 	}
-	handleInChunks(h, w.takeAcks(count), h.dispatchDeferredAck)
+	h.dispatchDeferredAcks(w.takeAcks(count))
+}
+
+func (h *Host) dispatchDeferredAcks(acks []deferredAck) {
+	handleInChunks(h, acks, func(ack deferredAck) *group { return h.findReceiver(ack.message) }, h.dispatchDeferredAck)
 }
 
 // takeAcks removes one batch from the oldest maxCount deferred acknowledgments.
