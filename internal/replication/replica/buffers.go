@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxSpareCount and maxSpareListLength bound the memory that is kept for reuse.
-	maxSpareCount      = 1024
+	maxSpareCount      = 4096
 	maxSpareListLength = 64
 )
 

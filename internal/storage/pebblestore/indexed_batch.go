@@ -10,8 +10,12 @@ import (
 	"sunkv/internal/storage"
 )
 
-// These limit the writeSet that returns to its pool. Clearing a map takes time in proportion to its largest size.
-const maxPooledWriteCount, maxPooledBatchBytes = 2048, 2 << 20
+const (
+	// These limit the writeSet that returns to its pool. They cover the batches of a saturated applier.
+	maxPooledWriteCount, maxPooledBatchBytes = 16 << 10, 2 << 20
+	// Deleting one key from a map takes as long as clearing slotsPerDeletion of its slots.
+	slotsPerDeletion = 32
+)
 
 type pendingWrite struct {
 	key, value []byte
@@ -38,6 +42,19 @@ type writeSet struct {
 	latest map[string]int
 	// arena holds the most recent keys and values. Its bytes never change while the batch is open.
 	arena []byte
+}
+
+// reset takes time in proportion to the current writes, and not to the most that s has ever held.
+func (s *writeSet) reset() {
+	if len(s.writes) < cap(s.writes)/slotsPerDeletion {
+		for _, write := range s.writes {
+			delete(s.latest, string(write.key))
+		}
+	} else {
+		clear(s.latest)
+	}
+	clear(s.writes)
+	s.writes, s.arena = s.writes[:0], s.arena[:0]
 }
 
 var writeSetPool = sync.Pool{New: func() any { return &writeSet{latest: make(map[string]int)} }}
@@ -126,9 +143,7 @@ func (b *indexedBatch) Commit(sync bool) error {
 
 func (b *indexedBatch) Discard() {
 	if set := b.writeSet; set != nil && len(set.writes) <= maxPooledWriteCount && cap(set.arena) <= maxPooledBatchBytes {
-		clear(set.latest)
-		clear(set.writes)
-		set.writes, set.arena = set.writes[:0], set.arena[:0]
+		set.reset()
 		writeSetPool.Put(set)
 	}
 	if b.writeSet = nil; b.sorted != nil {
