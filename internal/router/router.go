@@ -66,6 +66,8 @@ type Config struct {
 	SelectMachine func(shardName string) kv.StateMachine
 	// DescribeWait, if set, returns why the local replica with this configuration waits for another node, or "".
 	DescribeWait func(*shard.Config) string
+	// PreloadReplicas, if set, brings the local replicas of a few shards into the CPU's cache.
+	PreloadReplicas func([]shard.ID)
 	// AddForwardedBytes receives each change of the size of the unanswered writes to other regions.
 	AddForwardedBytes func(byteCount int)
 	// Caches and Demand may be nil.
@@ -100,6 +102,8 @@ type Router struct {
 
 	inbox      inbox
 	spareInbox []*operation
+	// preloadedIDs is the buffer of preloadShards.
+	preloadedIDs [preloadCount]shard.ID
 
 	lastSequence  uint64
 	lastAttemptID uint64
@@ -207,6 +211,11 @@ func (r *Router) drainInbox() {
 func (r *Router) observeDemand(state *shardState, op *operation) {
 	commandCount := op.request.CountNewCommands()
 	if r.config.Demand == nil || state.isSystem || commandCount == 0 {
+		return
+	}
+	if op.isWrite && state.route != nil {
+		op.isUncounted = false
+		r.config.Demand.ObserveRequest(state.name, commandCount, true, state.route.leaderNode() == r.self)
 		return
 	}
 	status, hasReplica := r.findLocalStatus(state)

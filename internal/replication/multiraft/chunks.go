@@ -43,6 +43,11 @@ func preloadGroups[Event any](chunk []Event, findGroup func(Event) *group) {
 	replica.Preload(replicas)
 }
 
+// PreloadReplicas brings the replicas of a few shards into the CPU's cache. It ignores the ids without one.
+func (h *Host) PreloadReplicas(ids []shard.ID) {
+	preloadGroups(ids, func(id shard.ID) *group { return h.groups[id] })
+}
+
 // findReceiver returns the group that message is for, or nil.
 func (h *Host) findReceiver(message *replica.Message) *group { return h.groups[shard.ID(message.ShardId)] }
 
