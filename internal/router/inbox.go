@@ -10,6 +10,9 @@ import (
 // of a flood of new ones.
 var intakeLimit = usage{count: 1024, byteCount: 4 << 20}
 
+// maxIntakeCount is how many times intakeLimit one iteration takes, if those operations concern few shards.
+const maxIntakeCount = 4
+
 // inbox holds the submitted operations that the loop has not seen. It is safe for concurrent use.
 type inbox struct {
 	mutex      sync.Mutex

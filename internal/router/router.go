@@ -193,11 +193,21 @@ func (r *Router) Submit(request *kv.Request, done func(kv.Response)) {
 	}
 }
 
+// drainInbox takes more than intakeLimit while the operations concern few shards. The writes of a shard then share a round of Raft,
+// which is most of their cost.
 func (r *Router) drainInbox() {
-	operations, hasMore := r.inbox.take(r.spareInbox)
-	if hasMore {
-		r.loop.Post(r.drainInbox)
+	initialBytes := r.usage.byteCount
+	for count := 1; r.admitSubmitted(); count++ {
+		if count == maxIntakeCount || len(r.dirtyShards) >= intakeLimit.count || r.usage.byteCount-initialBytes >= intakeLimit.byteCount/2 {
+			r.loop.Post(r.drainInbox)
+			return
+		}
 	}
+}
+
+// admitSubmitted takes the oldest operations from the inbox.
+func (r *Router) admitSubmitted() (hasMore bool) {
+	operations, hasMore := r.inbox.take(r.spareInbox)
 	for _, op := range operations {
 		state := r.ensureShard(op.request.Shard)
 		r.observeDemand(state, op)
@@ -205,6 +215,7 @@ func (r *Router) drainInbox() {
 	}
 	clear(operations)
 	r.spareInbox = operations[:0]
+	return hasMore
 }
 
 // observeDemand counts op once its shard is known to exist. Each counted name takes kilobytes of memory.
