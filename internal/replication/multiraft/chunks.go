@@ -49,7 +49,9 @@ func (h *Host) PreloadReplicas(ids []shard.ID) {
 }
 
 // findReceiver returns the group that message is for, or nil.
-func (h *Host) findReceiver(message *replica.Message) *group { return h.groups[shard.ID(message.ShardId)] }
+func (h *Host) findReceiver(message *replica.Message) *group {
+	return h.groups[shard.ID(message.ShardId)]
+}
 
 // maxBatchShardCount bounds the shards of a batch of jobs, acknowledgments or notifications. One callback can finish three batches.
 const maxBatchShardCount = eventloop.MaxVisitCount / 3
