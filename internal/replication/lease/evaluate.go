@@ -13,11 +13,18 @@ const maxUsableGrantCount = 6
 
 // Lease lists the combinations of node leases that each let a replica read. It is never modified, and heartbeats
 // extend it without involving the replica, so any goroutine can check it.
-type Lease [][]*liveness.HeldNodeLease
+type Lease struct {
+	combinations [][]*liveness.HeldNodeLease
+	// soleNodeLease is nil, or the only element of the first combination. It saves IsValid two cache misses.
+	soleNodeLease *liveness.HeldNodeLease
+}
 
 // IsValid reports whether the replica holds a lease at now.
 func (l Lease) IsValid(now mono.Time) bool {
-	for _, nodeLeases := range l {
+	if l.soleNodeLease != nil && l.soleNodeLease.IsValid(now) {
+		return true
+	}
+	for _, nodeLeases := range l.combinations {
 		if !slices.ContainsFunc(nodeLeases, func(held *liveness.HeldNodeLease) bool { return !held.IsValid(now) }) {
 			return true
 		}
@@ -66,14 +73,17 @@ func (h *Holder) Evaluate(env Environment, state *HolderState) (evaluation Evalu
 			}
 		}
 		combinations := listSufficientCombinations(env, state, usable)
-		evaluation.lease = append(evaluation.lease, combinations...)
+		evaluation.lease.combinations = append(evaluation.lease.combinations, combinations...)
 		evaluation.HasReadLease = class == ReadGrant && len(combinations) > 0
+	}
+	if all := evaluation.lease.combinations; len(all) > 0 && len(all[0]) == 1 {
+		evaluation.lease.soleNodeLease = all[0][0]
 	}
 	return evaluation
 }
 
 // listSufficientCombinations returns the node leases of each minimal subset of usable that is a lease.
-func listSufficientCombinations(env Environment, state *HolderState, usable []heldGrant) (combinations Lease) {
+func listSufficientCombinations(env Environment, state *HolderState, usable []heldGrant) (combinations [][]*liveness.HeldNodeLease) {
 	var minimalMasks []uint
 	for mask := uint(1); mask < 1<<len(usable); mask++ {
 		if slices.ContainsFunc(minimalMasks, func(minimal uint) bool { return mask&minimal == minimal }) {

@@ -129,7 +129,7 @@ func isSufficient(state *HolderState, grants []heldGrant) bool {
 // in its log before its records.
 func (e *Evaluation) FindLease(isInstalling bool) Lease {
 	if isInstalling {
-		return nil
+		return Lease{}
 	}
 	return e.lease
 }

@@ -40,6 +40,9 @@ func (g *group) estimateGrowth(write *shard.Write) kv.Growth {
 // findFullMember returns the node of a member whose disk is too full for growth, or 0 if the leader of g admits it.
 func (h *Host) findFullMember(g *group, growth kv.Growth) topology.NodeID {
 	monitor, now := h.config.Liveness, time.Unix(0, int64(h.env.Now))
+	if !g.HasNode(monitor.IsDiskLow) {
+		return 0 // Each member would cost a cache miss.
+	}
 	for _, member := range g.counted.config.GetMembers() {
 		switch node := member.Node(); {
 		case !g.counted.isLeader || !monitor.IsDiskLow(node):

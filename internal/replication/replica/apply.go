@@ -294,7 +294,7 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 	if task.isStopped {
 		r.applyEvent(eventStop)
 	}
-	reportApplied(r.raw, &task.state.Index)
+	r.reportAppliedIndex()
 	if r.state.Config != oldConfig {
 		r.summarizeConfig()
 	}

@@ -36,7 +36,7 @@ func (r *Replica) measureLoads(applicableCount, limitBytes int) (count, sizeByte
 // finishCommittedLoads ends the proposals of loads before they are applied. Their outcome depends only on the phase, which
 // no entry before them changes.
 func (r *Replica) finishCommittedLoads() {
-	if q := r.requests; q != nil && len(q.proposed) > 0 && q.proposed[0].write.IsLoad {
+	if q := r.requests; q != nil && q.hasHadLoad && len(q.proposed) > 0 && q.proposed[0].write.IsLoad {
 		count, _ := r.measureLoads(r.countApplicable(), r.computeLoadBacklogLimit())
 		for len(q.proposed) > 0 && q.proposed[0].index <= r.state.Index+uint64(count) {
 			q.finishProposals(&q.proposed, 1, shard.OutcomeDone)

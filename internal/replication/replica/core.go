@@ -14,7 +14,7 @@ type core struct {
 	env     *Environment
 	shardID shard.ID
 	id      uint64
-	raw     *raft.RawNode
+	raw     raft.RawNode
 	log     raftlog.Log
 	// state is the applied state. Its Config is nil until the replica is initialized.
 	state   *shard.State
@@ -23,6 +23,9 @@ type core struct {
 	newestConfig *shard.Config
 	// peers holds the other members, and replicas that sent a message but are not in the applied configuration.
 	peers []*peerState
+	// inlinePeerList and inlinePeers are the memory of a usual number of peers. Each separate object would cost every event a cache miss.
+	inlinePeerList [2 * inlinePeerCount]*peerState
+	inlinePeers    [inlinePeerCount]peerState
 
 	// These mirror the RawNode. Every call that can change it is followed by drainReady.
 	role                raft.StateType
@@ -38,6 +41,8 @@ type core struct {
 	replicatedIndex uint64
 	lastActive      mono.Time
 	ReplicaState
+	// hasHadVisibilityTime reports that an entry with a visibility time was ever appended.
+	hasHadVisibilityTime bool
 
 	// windowWaiter is nil unless the replica waits for the node's write window. It outlives writes that were refused meanwhile, so
 	// that their next attempts keep its position. Once granted, it lasts until the end of the next Process.

@@ -111,6 +111,7 @@ func (r *Replica) appendUnapplied(entries []*raftpb.Entry) (err error) {
 func (r *Replica) adoptEntry(added *entry) {
 	r.leases.needsEvaluation = r.leases.needsEvaluation || added.members != nil
 	if command := &added.command; command.VisibleAtNs != 0 {
+		r.hasHadVisibilityTime = true
 		added.visibility = lease.NewVisibility(command.VisibleAtNs, time.Duration(command.VisibilityDelayUs)*time.Microsecond, r.env.Now)
 	}
 }

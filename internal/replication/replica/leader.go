@@ -86,6 +86,17 @@ type leadership struct {
 	visibility  visibilityTimes
 	// subscriptions holds the caches, and those that were closed recently.
 	subscriptions []*subscription
+	// The first usedFollowerCount of inlineFollowers are those of the peers at the start of the term.
+	usedFollowerCount int
+	inlineFollowers   [inlinePeerCount]follower
+}
+
+func (l *leadership) allocateFollower() *follower {
+	if l.usedFollowerCount == inlinePeerCount {
+		return &follower{}
+	}
+	l.usedFollowerCount++
+	return &l.inlineFollowers[l.usedFollowerCount-1]
 }
 
 // follower is what a leader knows of a peer in its term.

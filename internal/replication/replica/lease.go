@@ -175,7 +175,7 @@ func (s *leases) evaluate() {
 // findLease returns the lease as of the last evaluation.
 func (s *leases) findLease() lease.Lease {
 	if s.IsRemoved() || s.lacksPreciseTime() {
-		return nil
+		return lease.Lease{}
 	}
 	return s.evaluation.FindLease(s.isInstalling())
 }

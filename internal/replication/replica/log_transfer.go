@@ -53,7 +53,7 @@ func (r *Replica) ReadLogSuffix(query *Message) *Message {
 		}
 		maxBytes += uint64(r.log.SizeBytesAfter(suffix.Index) - r.log.SizeBytesAfter(query.Index))
 	}
-	entries, err := raftStorage{Log: &r.log, replica: r}.Entries(suffix.Index+1, r.LastDurableEntry().Index+1, maxBytes)
+	entries, err := raftStorage{r}.Entries(suffix.Index+1, r.LastDurableEntry().Index+1, maxBytes)
 	if err != nil || len(entries) == 0 {
 		return nil
 	}

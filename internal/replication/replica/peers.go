@@ -15,6 +15,8 @@ import (
 const (
 	// maxPeerCount bounds the peers that are remembered beyond the members.
 	maxPeerCount = maxMemberCount + 5
+	// inlinePeerCount is the number of peers in a shard of three voters.
+	inlinePeerCount = 2
 	// resendInterval is how long after a round trip an unanswered message is repeated (rule 15).
 	resendInterval = 250 * time.Millisecond
 	// Retries are due at multiples of retryGranularity, so that those of many shards share a packet. Most of them only
@@ -62,13 +64,24 @@ func (c *core) ensurePeer(peer lease.Peer) *peerState {
 			return !old.isMember && old.Replica != c.leader
 		})
 	}
-	state = &peerState{Peer: peer, isMember: c.state.Config.FindReplica(peer.Replica) != nil}
+	state = c.allocatePeer()
+	*state = peerState{Peer: peer, isMember: c.state.Config.FindReplica(peer.Replica) != nil}
 	if c.role == raft.StateLeader {
 		state.follower = &follower{}
 	}
 	c.peers = append(c.peers, state)
 	c.env.Liveness.Watch(peer.Node)
 	return state
+}
+
+// allocatePeer returns memory that no element of peers uses.
+func (c *core) allocatePeer() *peerState {
+	for index := range c.inlinePeers {
+		if inline := &c.inlinePeers[index]; !slices.Contains(c.peers, inline) {
+			return inline
+		}
+	}
+	return new(peerState)
 }
 
 func (c *core) removePeers(matches func(*peerState) bool) {
@@ -105,6 +118,11 @@ func (c *core) ListVoterNodes() []topology.NodeID {
 		}
 	}
 	return nodes
+}
+
+// HasNode reports whether this node or that of any peer matches. The peers include all other members.
+func (c *core) HasNode(matches func(topology.NodeID) bool) bool {
+	return matches(c.env.Node) || slices.ContainsFunc(c.peers, func(peer *peerState) bool { return matches(peer.Node) })
 }
 
 // NotifyPeerChange tells the replica of a liveness event, and reports whether that concerns it.

@@ -9,7 +9,6 @@ import (
 	"sunkv/internal/platform/boundedclock"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
-	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
 	"sunkv/internal/version"
 )
@@ -19,11 +18,9 @@ type View struct {
 	// TimestampMs is the timestamp of the last applied entry.
 	TimestampMs int64
 
-	lease lease.Lease
-	// soleNodeLease is nil, or makes lease valid by itself. It saves a read two cache misses.
-	soleNodeLease *liveness.HeldNodeLease
-	unapplied     []*entry
-	appliedIndex  uint64
+	lease        lease.Lease
+	unapplied    []*entry
+	appliedIndex uint64
 	// visibleLimit is the highest index that any replica may have applied.
 	visibleLimit uint64
 	installCount uint32
@@ -53,7 +50,7 @@ func (s *ReadState) View() View {
 func (s *ReadState) Admit(clock mono.Clock, keys kv.Keys, tester kv.ConflictTester) (view View, now mono.Time, pending []kv.PendingWrite, isAdmitted bool) {
 	view = s.View()
 	now = clock.Now()
-	isAdmitted = view.soleNodeLease != nil && view.soleNodeLease.IsValid(now) || view.lease.IsValid(now)
+	isAdmitted = view.lease.IsValid(now)
 	if waitIndex := s.findWaitIndex(&view, keys, now); isAdmitted && waitIndex != 0 {
 		pending, isAdmitted = view.listPendingWrites(keys, waitIndex, tester)
 	}
@@ -130,10 +127,7 @@ func (r *Replica) buildView() View {
 		visibleLimit: math.MaxUint64, installCount: r.io.installCount, version: version.Number(r.state.Version),
 	}
 	if r.summary.phase != shard.Phase_PHASE_SERVING || !r.CanRead() {
-		view.lease = nil
-	}
-	if len(view.lease) > 0 && len(view.lease[0]) == 1 {
-		view.soleNodeLease = view.lease[0][0]
+		view.lease = lease.Lease{}
 	}
 	if r.leadership != nil {
 		view.visibleLimit = r.leadership.computeVisibleLimit()

@@ -261,11 +261,12 @@ func (c *core) findQueuedAppend() *LogWrite {
 	return nil
 }
 
-// raftStorage adds the replica's state to its log.
-type raftStorage struct {
-	*raftlog.Log
-	replica *Replica
-}
+// raftStorage adds the replica's state to its log. As a single pointer, it fits in an interface value.
+type raftStorage struct{ replica *Replica }
+
+func (s raftStorage) FirstIndex() (uint64, error)       { return s.replica.log.FirstIndex() }
+func (s raftStorage) LastIndex() (uint64, error)        { return s.replica.log.LastIndex() }
+func (s raftStorage) Term(index uint64) (uint64, error) { return s.replica.log.Term(index) }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	r := s.replica
@@ -274,7 +275,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // Entries reports unreadable entries as compacted, because the library panics on any other error. The node stops.
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.Log.Entries(low, high, maxBytes)
+	entries, err := s.replica.log.Entries(low, high, maxBytes)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		s.replica.failLogRead(err)
 		return nil, raft.ErrCompacted
@@ -298,7 +299,7 @@ func buildSnapshot(state *shard.State) *raftpb.Snapshot {
 func (r *Replica) beginLeadership() {
 	r.leadership = &leadership{core: &r.core, leases: &r.leases, driver: r, firstIndex: r.lastIndex, changeIndex: r.lastIndex, countedUntil: r.env.Now}
 	for _, peer := range r.peers {
-		peer.follower, peer.noGrantUntil = &follower{}, 0
+		peer.follower, peer.noGrantUntil = r.leadership.allocateFollower(), 0
 	}
 	r.leases.inviteListedCaches()
 	r.leadership.lastTimestampMs = r.state.TimestampMs

@@ -93,11 +93,11 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 	if err := r.appendUnapplied(r.log.Cached()); err != nil {
 		return nil, err
 	}
-	var err error
-	r.raw, err = newRawNode(r.id, raftStorage{Log: &r.log, replica: r}, r.state.Index)
+	raw, err := newRawNode(r.id, raftStorage{r}, r.state.Index)
 	if err != nil {
 		return nil, err
 	}
+	r.raw, r.peers = *raw, r.inlinePeerList[:0]
 	r.summarizeConfig()
 	r.updatePeers()
 	if contact := stored.HardState.ContactReplica; contact != 0 && !r.IsInitialized() {

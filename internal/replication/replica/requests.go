@@ -48,7 +48,9 @@ type requests struct {
 	queued, proposed []proposal
 	// writeBytes covers both lists, and proposedBytes is what the second takes on a link.
 	writeBytes, proposedBytes int
-	reads                     []*Read
+	// hasHadLoad reports that a load was ever queued.
+	hasHadLoad bool
+	reads      []*Read
 	// idle holds further blocked reads, or is nil. plainReadCount counts the reads without a BlockFor.
 	idle           *idleReads
 	plainReadCount int
@@ -71,7 +73,7 @@ func (q *requests) hasRecentRefusal() bool {
 func (q *requests) queueWrite(write *shard.Write, growth kv.Growth, done func(shard.Outcome, []byte)) {
 	maxBytes := maxShardWriteBytes
 	if write.IsLoad {
-		maxBytes = shard.MaxLoadBytes
+		maxBytes, q.hasHadLoad = shard.MaxLoadBytes, true
 	}
 	if q.writeBytes > maxBytes || len(q.queued)+len(q.unapplied) >= maxShardRequestCount {
 		q.reply(done, shard.OutcomeOverloaded, nil)

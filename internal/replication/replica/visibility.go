@@ -75,6 +75,9 @@ func (l *leadership) adjustVisibilitySlack() {
 // countVisibleEntries returns the length of the prefix of entries that rule V2 lets the replica apply, and schedules a
 // wakeup for the next one.
 func (c *core) countVisibleEntries(entries []*entry) int {
+	if !c.hasHadVisibilityTime {
+		return len(entries)
+	}
 	for position, entry := range entries {
 		if wait := entry.visibility.ComputeWait(c.env.Liveness.BoundedClock(), c.env.Now); wait > 0 {
 			c.scheduleWakeup(c.env.Now.Add(max(wait, minVisibilityWait)))
