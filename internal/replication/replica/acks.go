@@ -92,7 +92,7 @@ func (l *leadership) computeAckLimit(peer *peerState) uint64 {
 func (l *leadership) stepWithheldAcks() {
 	for _, peer := range l.peers {
 		f := peer.follower
-		if f.stepped == f.ack.Index {
+		if f.stepped == f.ack.Index || l.isSettled(peer) {
 			continue
 		}
 		if index := l.computeAckLimit(peer); index > f.stepped {

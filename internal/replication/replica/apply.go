@@ -289,12 +289,14 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 	if task.effects != nil && r.leadership != nil {
 		r.leadership.publishEffects(task)
 	}
-	oldConfig := r.state.Config
+	oldConfig, hasOnlyWrites := r.state.Config, r.io.unbatchedIndex <= r.state.Index
 	r.io.isApplying, r.state = false, task.state
 	if task.isStopped {
 		r.applyEvent(eventStop)
 	}
-	r.reportAppliedIndex()
+	if !hasOnlyWrites {
+		r.reportAppliedIndex()
+	}
 	if r.state.Config != oldConfig {
 		r.summarizeConfig()
 	}

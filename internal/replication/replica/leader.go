@@ -119,7 +119,9 @@ type follower struct {
 	awaitedIndex uint64
 	awaitedSince mono.Time
 	// wasTimely reports that the previous awaitedIndex was acknowledged in time.
-	wasTimely    bool
+	wasTimely bool
+	// isPipelined reports that Raft has got an acknowledgement of the whole log since its last repair, so its next append waits for none.
+	isPipelined  bool
 	wasCaughtUp  bool
 	needsContact bool
 	// needsResponse reports that the peer has refused a read grant since its last response.
@@ -191,6 +193,9 @@ func (l *leadership) stepResponse(peer *peerState, message *Message) {
 	// A restarted follower has a lower commit index than before, and no reader list.
 	f.listVersion, f.needsResponse = message.ListVersion, false
 	f.commit, f.applied, f.workBytes = message.Commit, message.Commit-min(message.ApplyLag, message.Commit), message.WorkBytes
+	if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE && l.isSettled(peer) {
+		return
+	}
 	if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE || message.Reject {
 		if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE && !message.IsCatchingUp {
 			// If Raft waits for a snapshot, the request or the acknowledgement was lost.
@@ -205,14 +210,17 @@ func (l *leadership) stepResponse(peer *peerState, message *Message) {
 		return
 	}
 	l.recordAck(peer, message)
+	if l.isSettled(peer) {
+		return
+	}
 	message.Index = min(message.Index, l.computeAckLimit(peer))
-	f.stepped = max(f.stepped, message.Index)
+	f.stepped, f.isPipelined = max(f.stepped, message.Index), f.isPipelined || message.Index == l.lastIndex
 	l.driver.stepRaft(decodeMessageInto(&l.env.stepped, message))
 }
 
 // stepRepair steps a response after which even an empty append probes for lost entries.
 func (l *leadership) stepRepair(response *Message) {
-	l.isRepairing = true
+	l.isRepairing, l.findPeer(response.From).follower.isPipelined = true, false
 	l.driver.stepRaft(decodeMessage(response))
 	l.isRepairing = false
 }

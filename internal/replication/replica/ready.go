@@ -243,6 +243,7 @@ func (r *Replica) truncateLog() {
 	default:
 		return
 	}
+	r.reportAppliedIndex()
 	if write := r.log.Truncate(index); queuedAppend != nil {
 		queuedAppend.DeleteFrom, queuedAppend.DeleteTo, queuedAppend.Start = write.DeleteFrom, write.DeleteTo, write.Start
 	} else {

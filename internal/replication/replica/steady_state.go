@@ -6,7 +6,8 @@ package replica
 // isSettled reports whether peer has acknowledged the whole log, all of which is committed, and needs no announcement of that.
 // Raft then gets its acknowledgement from stepWithheldAcks once this no longer holds, and does not get its heartbeat responses.
 func (l *leadership) isSettled(peer *peerState) bool {
-	return peer.follower.ack.Index == l.lastIndex && l.commit == l.lastIndex && !l.needsCommitIndex(peer)
+	f := peer.follower
+	return f.isPipelined && f.ack.Index == l.lastIndex && l.commit == l.lastIndex && !l.needsCommitIndex(peer)
 }
 
 // reportAppliedIndex tells Raft the applied index. Raft needs it to campaign and to change the members, and the log must reach it.

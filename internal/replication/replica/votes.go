@@ -82,6 +82,7 @@ func (r *Replica) forgetLeader() {
 func (r *Replica) campaign() {
 	e := &r.election
 	e.recordCampaign(r.requests.hasRecentRefusal())
+	r.reportAppliedIndex()
 	switch {
 	case r.env.Host.MeasureApplyStall(r.shardID) >= liveness.SilenceTimeout:
 		// It could not serve, and the term of a lost election would delay the other voters.
@@ -101,6 +102,7 @@ func (r *Replica) stepTimeoutNow(message *Message) {
 		r.election.handoffTerm = message.Term + 1
 	}
 	if !message.Reject || r.env.Host.MeasureApplyStall(r.shardID) < liveness.SilenceTimeout {
+		r.reportAppliedIndex()
 		r.stepRaft(decodeMessage(message))
 	}
 }
