@@ -28,10 +28,8 @@ type Log struct {
 	shard  shard.ID
 
 	startIndex, startTerm uint64
-	// The entries from lastTermIndex on have lastTerm, so Term rarely reads summaries.
-	lastTermIndex, lastTerm uint64
-	summaries               []entrySummary
-	sizeBytes               int
+	summaries             []entrySummary
+	sizeBytes             int
 	// cache is a suffix of the log.
 	cache []*raftpb.Entry
 }
@@ -68,9 +66,6 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 		l.cache = slices.Clip(l.cache[:max(len(l.cache)-replacedCount, 0)])
 	}
 	for _, entry := range entries {
-		if entry.GetTerm() != l.lastTerm || entry.GetIndex() < l.lastTermIndex {
-			l.lastTermIndex, l.lastTerm = entry.GetIndex(), entry.GetTerm()
-		}
 		l.summaries = append(l.summaries, entrySummary{term: entry.GetTerm(), sizeBytes: len(entry.Data)})
 		l.sizeBytes += len(entry.Data)
 	}
@@ -126,8 +121,6 @@ func (l *Log) Term(index uint64) (uint64, error) {
 		return l.startTerm, nil
 	case index > l.lastIndex():
 		return 0, raft.ErrUnavailable
-	case index >= l.lastTermIndex:
-		return l.lastTerm, nil
 	}
 	return l.summaries[index-l.startIndex-1].term, nil
 }

@@ -24,7 +24,7 @@ type core struct {
 	// peers holds the other members, and replicas that sent a message but are not in the applied configuration.
 	peers []*peerState
 	// inlinePeerList and inlinePeers are the memory of a usual number of peers. Each separate object would cost every event a cache miss.
-	inlinePeerList [2 * inlinePeerCount]*peerState
+	inlinePeerList [inlinePeerCount]*peerState
 	inlinePeers    [inlinePeerCount]peerState
 
 	// These mirror the RawNode. Every call that can change it is followed by drainReady.

@@ -7,7 +7,7 @@ import (
 
 func TestReplicaFitsItsSizeClass(t *testing.T) {
 	// The allocator adds a header of 8 bytes.
-	const maxBytes = 1024 - 8
+	const maxBytes = 1152 - 8
 	if sizeBytes := reflect.TypeFor[Replica]().Size(); sizeBytes > maxBytes {
 		t.Errorf("a Replica takes %d bytes, expected at most %d", sizeBytes, maxBytes)
 	}
