@@ -1,0 +1,37 @@
+# The writes that one node leads
+
+**Goal.** Twice the writes a second of 3fe0432 over 2,100 shards, and 0.3 to 0.4 of etcd's CPU time per SET.
+
+**Problem.** The event loop took 70% of a saturated leader, and its top entries were first accesses to objects. Each of the five to seven
+events of a round of Raft reads about 20 objects of the replica, and about 17 of the library. On this KVM guest, a chain of pointers through
+240 MB took 400 and 413 ns a step on small pages, and 194 and 195 ns on huge pages.
+
+## Each change on a busy host
+
+`BenchmarkWrites` of `benchmarks/reads` runs several executables at once, and gives them the load in turn. These figures are medians of 3 to 6 turns
+of 1.5 to 3 s, with 256 pipelines of 32 SETs, two shared cores for the leader, stores in memory, and no cgo. The load average was 60 to 220, and
+one executable varied by 30%. **Differences under 10% are not resolved**, and only the figures of one row are comparable.
+
+| Change | Leader's µs per SET, before and after | SETs a second | Kept |
+| --- | --- | --- | --- |
+| The heap on huge pages | 76 to 67 | 12,600 to 14,300 | yes |
+| Peers, followers, the `RawNode` and the usual node lease inside their owners | 54 to 51 | 16,800 to 17,700 | yes |
+| No call of Raft for a settled follower, or for the applied index after plain writes | 51 to 48 | 17,700 to 19,200 | yes |
+| Preloading the replicas of a chunk | 48 to 48 | 19,200 to 18,100 | yes |
+| Reusing the large batches of the applier | 51 to 49, and 7.0 to 5.9 KB allocated | 20,200 to 20,200 | yes |
+| Preloading in the router, and no lookup of the replica to count a write | 49 to 48 | 20,200 to 21,100 | yes |
+| An intake of up to 4,096 writes, while they concern fewer than 1,024 shards | 48 to 44 | 21,100 to 23,600 | yes |
+| A fixed intake of 8,192 | 79 to 73 | 11,100 to 12,000 | no: one iteration could visit 8,192 shards |
+| A shard of a busy node proposes nothing while an entry is in flight | 79 to 76 | 11,100 to 10,600 | no: 2,236 writes failed |
+
+- **Huge pages** had [gained nothing](write-cost.md) before. The runtime maps each growth of the heap anew, which probably discarded that advice. The node now
+  allocates, advises and frees one large block at its start, whose addresses the heap then uses.
+- **I expected the flat state and the skipped calls to save a third of the loop.** Many misses only moved: `finishCommittedLoads` left the profile, and `expireProposals` entered it.
+- **A replica takes no more memory.** It grew from 1,024 to 1,152 bytes, and no longer has five objects of 192 bytes together. A cached last term did not fit.
+
+## What remains
+
+The loop is now 58% of the leader. Within it, the Raft library takes 30%, preloading 10%, allocation 9% and the router 19%; these overlap.
+The library keeps a map and three objects for each follower, clones each proposed entry by reflection, and builds two appends per commit that sunkv drops.
+Delaying the leader's own acknowledgement until the first follower's would save one more visit of that state. It was not built.
+Nothing here addresses the wake-ups at [low rates](production-rate.md).
