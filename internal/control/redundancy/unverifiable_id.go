@@ -19,7 +19,7 @@ var (
 // it. Unlike an accepted loss, that risks no write: a new id needs no verification, and the replicas stay as orphans.
 func (c *Checker) AbandonUnverifiableID() {
 	config := c.config
-	if c.isCheckingAbandonment || !config.Detector.IsUnverifiable(func(node topology.NodeID) bool { return config.Topology.Health(node) == topology.Lost }) {
+	if c.isCheckingAbandonment || !c.isUnverifiable() {
 		return
 	}
 	c.isCheckingAbandonment = true
@@ -31,6 +31,10 @@ func (c *Checker) AbandonUnverifiableID() {
 		// The cluster shard must admit the new id.
 		c.abandonIfRedundant(append(shards, config.Membership.SystemShards()[0]))
 	})
+}
+
+func (c *Checker) isUnverifiable() bool {
+	return c.config.Detector.IsUnverifiable(func(node topology.NodeID) bool { return c.config.Topology.Health(node) == topology.Lost })
 }
 
 func (c *Checker) abandonIfRedundant(shards []*shard.Config) {
@@ -50,7 +54,8 @@ func (c *Checker) abandonIfRedundant(shards []*shard.Config) {
 			}
 		})
 	}, func(err error) {
-		if c.isCheckingAbandonment = false; err == nil {
+		// An accepted loss or a returning node can end the wait during the checks.
+		if c.isCheckingAbandonment = false; err == nil && c.isUnverifiable() {
 			config.Detector.Abandon(ErrUnverifiableID)
 		}
 	})

@@ -48,7 +48,8 @@ func TestNodesOnSwappedDisksAreNotReady(t *testing.T) {
 	}
 }
 
-func TestNodeReturnsAfterMostWitnessesWereReplaced(t *testing.T) {
+// startClusterWithReplacedWitnesses also returns a stopped node, of whose witnesses b1, c1 and b0 have new disks.
+func startClusterWithReplacedWitnesses(t *testing.T) (*testCluster, *virtualcluster.Node) {
 	c := startPopulatedCluster(t)
 	if err := c.updateSettings(c.Nodes[0], testSettings); err != nil {
 		t.Fatal(err)
@@ -62,6 +63,11 @@ func TestNodeReturnsAfterMostWitnessesWereReplaced(t *testing.T) {
 		c.Node(name).RestartGate.PollCause()
 		c.waitForRestartGate(c.Node(name))
 	}
+	return c, returning
+}
+
+func TestNodeReturnsAfterMostWitnessesWereReplaced(t *testing.T) {
+	c, returning := startClusterWithReplacedWitnesses(t)
 	c.Boot(returning)
 	c.WaitUntil("the returning node is ready", 4*recoveryTimeout, func() bool { return returning.IsReady() })
 	c.expectAllShardsServe()
