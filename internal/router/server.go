@@ -151,13 +151,13 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 	reply := &Reply{Id: address.id, Outcome: uint32(outcome), Result: result, RelayTo: address.relayTo, Fill: address.fill, FillOrigin: address.fillOrigin}
 	if status, hasReplica := s.host.Status(address.shardID); hasReplica {
 		reply.AppliedIndex = status.AppliedIndex
-		if outcome == shard.OutcomeRedirect || computeStatusVersion(status) > address.routeVersion {
-			reply.Route = buildRoute(status)
-		}
-		if status.IsLeader && !status.HasLease && (outcome == shard.OutcomeOverloaded || outcome == shard.OutcomeRedirect && s.router.config.Liveness.IsIsolated()) {
-			// It may have been deposed, which fills its queue and which an isolated node cannot learn. A route without a
-			// leader makes the sender search.
+		// A leader without a lease may have been deposed, which fills its queue and which an isolated node cannot learn. A route
+		// without a leader makes the sender search. The status of a suspended leader or a candidate already names none.
+		mayBeDeposed := !status.HasLease && (outcome == shard.OutcomeOverloaded || outcome == shard.OutcomeRedirect && s.router.config.Liveness.IsIsolated())
+		if mayBeDeposed && status.IsLeader {
 			status.Leader = 0
+		}
+		if mayBeDeposed || outcome == shard.OutcomeRedirect || computeStatusVersion(status) > address.routeVersion {
 			reply.Route = buildRoute(status)
 		}
 	}

@@ -38,3 +38,22 @@ func TestWritesLeaveAnOverloadedLeaderWithoutALease(t *testing.T) {
 		})
 	}
 }
+
+// An isolated leader suspends itself, and its status then names no leader. With a stalled log, it stays so after its return.
+func TestWritesLeaveAnOverloadedSuspendedLeader(t *testing.T) {
+	t.Parallel()
+	c := virtualcluster.Start(t, virtualcluster.Options{})
+	leader, sender := c.Node("tokyo"), c.Node("frankfurt")
+	c.CreateShard(leader, "a")
+	c.MustRun(sender, "SET", "{a}key", "value")
+	c.SetFilter(func(packet *virtualtime.Packet) bool { return (packet.From == leader.ID()) == (packet.To == leader.ID()) })
+	leader.Executor.Submit(c.NewRequest(leader, "SET", "{a}key", "uncommitted"), func(kv.Response) {})
+	c.RunFor(13 * time.Second)
+	leader.StallQueue(eventloop.QueueLog, time.Minute)
+	// It does not hear of its successor.
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.To != leader.ID() || packet.Kind != peer.KindBaseMultiraft
+	})
+	c.RunFor(2 * time.Second)
+	c.MustRun(sender, "SET", "{a}key", "value")
+}

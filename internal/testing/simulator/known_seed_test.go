@@ -19,5 +19,7 @@ func TestFirstWriteAfterIsolationWithPausingRegion(t *testing.T) {
 }
 
 func TestWriteAfterFailoverFromStalledLog(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "journal/bugs/replication/write_is_refused_beside_stalled_log.md", func() error { return Run(Options{Seed: 8500054839}).Err })
+	if err := Run(Options{Seed: 8500054839}).Err; err != nil {
+		t.Fatal(err)
+	}
 }
