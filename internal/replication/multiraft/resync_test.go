@@ -5,28 +5,35 @@ import (
 	"testing"
 	"time"
 
-	"fmt"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
+
+const resyncValueBytes = 100_000
 
 // measureResyncOutage kills a voter just after another has returned that lacks missedBytes. It returns the longest time
 // without a successful write, and the longest queue on the link to the returned voter.
 func measureResyncOutage(t *testing.T, linkMbitS float64, missedBytes int) (gap, maxBacklog time.Duration) {
 	t.Helper()
-	const valueBytes = 100_000
+	return measureFilteredResyncOutage(t, linkMbitS, missedBytes, nil)
+}
+
+// measureFilteredResyncOutage also applies filter from the failure on.
+func measureFilteredResyncOutage(t *testing.T, linkMbitS float64, missedBytes int, filter func(*virtualtime.Packet) bool) (gap, maxBacklog time.Duration) {
+	t.Helper()
 	c := virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "frankfurt"}, LinkMbitS: linkMbitS})
 	leader, returning := c.Node("tokyo"), c.Node("frankfurt")
 	c.CreateShard(leader, "a")
 	c.RunFor(2 * time.Second)
 	c.Kill(returning)
-	for range missedBytes / valueBytes {
-		c.MustRun(leader, "SET", "{a}key", strings.Repeat("x", valueBytes))
+	for range missedBytes / resyncValueBytes {
+		c.MustRun(leader, "SET", "{a}key", strings.Repeat("x", resyncValueBytes))
 	}
 	c.RunFor(2 * time.Second)
 	c.Restart(returning)
 	c.WaitUntil("the returned voter is ready", time.Minute, returning.IsReady)
 	c.Kill(c.Node("singapore"))
+	c.SetFilter(filter)
 	var sampleBacklog func()
 	sampleBacklog = func() {
 		maxBacklog = max(maxBacklog, c.LinkBacklog("tokyo", "frankfurt"))
@@ -56,11 +63,22 @@ func TestResyncThatBlocksCommitsKeepsLinkQueueShort(t *testing.T) {
 
 func TestQuorumWithReturnedVoterResumesWritesOnSlowLink(t *testing.T) {
 	t.Parallel()
-	gap, _ := measureResyncOutage(t, 10, 2.5e6)
-	knownbug.ExpectFailure(t, "journal/bugs/replication/returned_voter_resync_blocks_writes.md", func() error {
-		if gap > 5*time.Second {
-			return fmt.Errorf("no write succeeded for %v, expected at most 5s", gap)
+	if gap, _ := measureResyncOutage(t, 10, 2.5e6); gap > 5*time.Second {
+		t.Errorf("no write succeeded for %v, expected at most 5s", gap)
+	}
+}
+
+func TestOverlappingResyncRoundsRecoverFromALostAppend(t *testing.T) {
+	t.Parallel()
+	appendCount := 0
+	gap, _ := measureFilteredResyncOutage(t, 100, 4e6, func(packet *virtualtime.Packet) bool {
+		if len(packet.Payload) < resyncValueBytes {
+			return true
 		}
-		return nil
+		appendCount++
+		return appendCount != 3
 	})
+	if gap > 5*time.Second || appendCount <= 3 {
+		t.Errorf("no write succeeded for %v after %d appends, expected at most 5s and over 3", gap, appendCount)
+	}
 }

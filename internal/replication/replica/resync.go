@@ -27,8 +27,10 @@ const (
 type ResyncPriority uint8
 
 const (
-	// resyncAwaited is a follower that a request, a read lease or a handoff waits for.
-	resyncAwaited ResyncPriority = iota
+	// ResyncBlocksCommits is a voter that lacks entries, and without which its shard commits nothing.
+	ResyncBlocksCommits ResyncPriority = iota
+	// resyncAwaited is any other follower that a request, a read lease or a handoff waits for.
+	resyncAwaited
 	// ResyncRemoteReads lacks entries of a shard whose reads are forwarded, perhaps from the follower's region.
 	ResyncRemoteReads
 	// resyncContact needs only a heartbeat for now, without which it would campaign.
@@ -53,31 +55,58 @@ type resync struct {
 	priority ResyncPriority
 	// sentIndex is the last entry that Resync has sent and the follower has not acknowledged, or 0.
 	sentIndex uint64
-	// That call sent sentBytes at sentAt. sentBytes is 0 after a repeat, whose acknowledgement could be the original's.
-	sentBytes int
+	// appends holds the unacknowledged appends since the last repeat, in order.
+	appends []resyncAppend
+}
+
+// resyncAppend is an append of missed entries. Its byteCount is 0 for a repeat, whose acknowledgement could be the original's.
+type resyncAppend struct {
+	lastIndex uint64
+	byteCount int
 	sentAt    mono.Time
 }
 
 // pauseIfSilent stops the appends to a follower that is missing them, and records when it is ready for Resync.
 func (l *leadership) pauseIfSilent(peer *peerState) {
 	f := peer.follower
+	for ; len(f.resync.appends) > 0 && f.ack.Index >= f.resync.appends[0].lastIndex; f.resync.appends = f.resync.appends[1:] {
+		l.raiseResyncBudget(peer, f.resync.appends[0])
+	}
 	if f.resync.sentIndex != 0 && f.ack.Index >= f.resync.sentIndex {
-		l.raiseResyncBudget(peer)
-		f.resync.hasAnswered, f.resync.sentIndex = true, 0
+		f.resync.hasAnswered, f.resync.sentIndex, f.resync.appends = true, 0, nil
 	}
 	if f.ack.Index < l.lastIndex && l.env.Liveness.SilentFor(peer.Node) > 0 {
 		f.resync.isPaused, f.resync.hasAnswered = true, false
 	}
+	if l.canPipelineResync(peer) {
+		l.requestResync(peer)
+	}
+}
+
+// canPipelineResync reports whether the next missed entries may follow unacknowledged ones. After a lost append, it becomes
+// false within ackTimeout, and a heartbeat then leads to a repeat.
+func (l *leadership) canPipelineResync(peer *peerState) bool {
+	state, ackIndex := &peer.follower.resync, peer.follower.ack.Index
+	if len(state.appends) == 0 || state.hasAnswered || ackIndex == 0 || !l.isBlockingCommits(peer) {
+		return false
+	}
+	inFlightBytes := 0
+	for _, sent := range state.appends {
+		inFlightBytes += sent.byteCount
+	}
+	firstIndex, _ := l.log.FirstIndex()
+	durableIndex, _ := l.log.LastIndex()
+	return firstIndex <= state.sentIndex+1 && state.sentIndex < durableIndex && inFlightBytes < maxInflightBytes &&
+		l.env.Now.Sub(state.appends[0].sentAt) < l.env.Liveness.BaseRoundTrip(peer.Node)+ackTimeout
 }
 
 // raiseResyncBudget measures the acknowledged append of peer. The echo that sizes a round cannot justify as fast a growth,
 // because it can be that of an earlier batch of the same millisecond.
-func (l *leadership) raiseResyncBudget(peer *peerState) {
-	state := &peer.follower.resync
-	if peer.follower.ack.Index == state.sentIndex && l.isBlockingCommits(peer) {
-		delay := max(l.env.Now.Sub(state.sentAt)-l.env.Liveness.BaseRoundTrip(peer.Node), 1)
+func (l *leadership) raiseResyncBudget(peer *peerState, acknowledged resyncAppend) {
+	if peer.follower.ack.Index == acknowledged.lastIndex && l.isBlockingCommits(peer) {
+		delay := max(l.env.Now.Sub(acknowledged.sentAt)-l.env.Liveness.BaseRoundTrip(peer.Node), 1)
 		growth := min(float64(maxRaisedBudgetDelay)/float64(delay), maxBudgetGrowth)
-		l.env.Host.RaiseResyncBudget(peer.Node, min(int(growth*float64(state.sentBytes)), maxInflightBytes))
+		l.env.Host.RaiseResyncBudget(peer.Node, min(int(growth*float64(acknowledged.byteCount)), maxInflightBytes))
 	}
 }
 
@@ -98,6 +127,8 @@ func (l *leadership) requestResync(peer *peerState) {
 func (l *leadership) rankResync(peer *peerState) ResyncPriority {
 	state := &peer.follower.resync
 	switch state.hasRemoteReads = state.isPaused && (state.hasRemoteReads || l.driver.hasWaitingReads()); {
+	case l.IsActive() && l.isBlockingCommits(peer):
+		return ResyncBlocksCommits
 	case l.isGrantee(peer), l.IsActive() && !l.hasQuorumWithout(peer):
 		return resyncAwaited
 	case state.hasRemoteReads:
@@ -119,23 +150,21 @@ func (r *Replica) Resync(node topology.NodeID, budgetBytes int) (byteCount int) 
 
 func (l *leadership) resyncFollower(peer *peerState, budgetBytes int) (byteCount int) {
 	state := &peer.follower.resync
-	if state.isQueued = false; !state.isPaused || !state.hasAnswered {
+	budgetBytes = max(budgetBytes, minResyncBytes)
+	if state.isQueued = false; l.canPipelineResync(peer) {
+		return heartbeatBytes + l.sendMissedEntries(peer, state.sentIndex, budgetBytes)
+	}
+	if !state.isPaused || !state.hasAnswered {
 		l.contactFollower(peer)
 		return heartbeatBytes
 	}
 	previous := cmp.Or(peer.follower.ack.Index, l.firstIndex-1)
-	missedBytes, budgetBytes := l.log.SizeBytesAfter(previous), max(budgetBytes, minResyncBytes)
+	missedBytes := l.log.SizeBytesAfter(previous)
 	// If a first attempt has failed, Raft must search for the entry at which the logs agree.
 	if isGuessWrong := peer.follower.ack.Index == 0 && state.sentIndex != 0; missedBytes > budgetBytes && !isGuessWrong {
-		// A budget grows by at most half of what was sent. If it were rounded down to whole entries, it would never pass one.
-		meanEntryBytes := missedBytes / int(l.lastIndex-previous)
-		maxBytes := maxResyncBytes
-		if l.isBlockingCommits(peer) {
-			maxBytes = maxInflightBytes
-		}
-		return heartbeatBytes + l.sendMissedEntries(peer, previous, min(budgetBytes+meanEntryBytes*2/3, maxBytes))
+		return heartbeatBytes + l.sendMissedEntries(peer, previous, budgetBytes)
 	}
-	state.isPaused, state.sentIndex = false, 0
+	state.isPaused, state.sentIndex, state.appends = false, 0, nil
 	// Raft takes the dropped appends for sent. This makes it continue after the last acknowledged entry.
 	l.raw.ReportUnreachable(peer.Replica)
 	l.stepRepair(&Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE, From: peer.Replica, To: l.id, Term: l.term})
@@ -144,19 +173,27 @@ func (l *leadership) resyncFollower(peer *peerState, budgetBytes int) (byteCount
 
 // sendMissedEntries sends one append of the durable entries after previous, and leaves the follower paused. Raft would
 // send up to maxInflightBytes once the first append is acknowledged.
-func (l *leadership) sendMissedEntries(peer *peerState, previous uint64, maxBytes int) (byteCount int) {
-	message := l.buildAppend(peer, previous, maxBytes)
+func (l *leadership) sendMissedEntries(peer *peerState, previous uint64, budgetBytes int) (byteCount int) {
+	// A budget grows by at most half of what was sent. If it were rounded down to whole entries, it would never pass one.
+	meanEntryBytes := l.log.SizeBytesAfter(previous) / int(l.lastIndex-previous)
+	maxBytes := maxResyncBytes
+	if l.isBlockingCommits(peer) {
+		maxBytes = maxInflightBytes
+	}
+	message := l.buildAppend(peer, previous, min(budgetBytes+meanEntryBytes*2/3, maxBytes))
 	if message == nil {
 		return 0
 	}
 	l.driver.sendRaft(message)
 	state := &peer.follower.resync
-	isRepeat := state.sentIndex != 0
+	isRepeat := state.sentIndex > previous
 	state.hasAnswered, state.sentIndex = false, previous+uint64(len(message.Entries))
 	byteCount = l.log.SizeBytesAfter(previous) - l.log.SizeBytesAfter(state.sentIndex)
-	if state.sentBytes, state.sentAt = byteCount, l.env.Now; isRepeat {
-		state.sentBytes = 0
+	sent := resyncAppend{lastIndex: state.sentIndex, byteCount: byteCount, sentAt: l.env.Now}
+	if isRepeat {
+		sent.byteCount, state.appends = 0, nil
 	}
+	state.appends = append(state.appends, sent)
 	return byteCount
 }
 
