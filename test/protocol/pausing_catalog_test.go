@@ -17,6 +17,7 @@ func TestFirstWriteWithLongPausesOfCatalogLeader(t *testing.T) {
 	for offset := time.Second; offset < 1250*time.Millisecond; offset += 25 * time.Millisecond {
 		maxDelay = max(maxDelay, measureFirstWriteDuringPauses(t, offset))
 	}
+	t.Logf("the first write took up to %v", maxDelay)
 	knownbug.ExpectFailure(t, "journal/bugs/routing/pausing_catalog_leader_delays_first_write.md", func() error {
 		if maxDelay > recoveryTimeout {
 			return fmt.Errorf("the first write took %v", maxDelay)
