@@ -57,6 +57,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "More than 0.1% of commands fail."}
+      - alert: SunkvReadsSlow
+        expr: 1 - sum(rate(sunkv_read_seconds_bucket{le="0.01"}[5m])) / sum(rate(sunkv_read_seconds_count[5m])) > 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "More than 5% of reads fail or take over 10 ms. See the label cause of sunkv_read_seconds."}
       - alert: SunkvReplicasDiffer
         expr: sunkv_divergent_shards > 0
         for: 15m

@@ -51,6 +51,8 @@ type Request struct {
 	MergedReadCount, RepeatedReadCount uint32
 	// IsBackground marks the request of an indexer or a worker, which is no demand and changes no placement.
 	IsBackground bool
+	// DirectCause is an output of TryRead, which sets it to CauseCache if a leased cache has answered.
+	DirectCause ReadCause
 }
 
 // CountNewCommands returns what the request adds to its shard's demand.
@@ -68,6 +70,8 @@ type Response struct {
 	Empty bool
 	// IsCongested reports that a full queue delayed or refused the request, so that its sender should send less.
 	IsCongested bool
+	// Cause classifies a read, also a failed one.
+	Cause ReadCause
 	// Err is nil, or wraps ErrUnavailable or ErrOutcomeUnknown and names the cause.
 	Err error
 }

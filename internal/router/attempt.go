@@ -91,6 +91,7 @@ func (r *Router) computeTimeoutMs(op *operation) uint32 {
 
 // sendRead returns false if the read still needs an attempt.
 func (r *Router) sendRead(op *operation, holder path) bool {
+	r.recordReadTarget(op, holder.target)
 	if holder.target == r.self {
 		r.config.Host.Read(shard.ID(op.state.route.ShardId), op.request, r.startLocalAttempt(op))
 		return true
@@ -167,6 +168,9 @@ func (r *Router) receiveReply(message peer.Message) {
 		return
 	}
 	state, outcome := sent.op.state, shard.Outcome(reply.Outcome)
+	if reply.IsRemote {
+		sent.op.cause = kv.CauseRemote
+	}
 	if reply.IsExpired {
 		r.needsDelayReset[message.From] = true
 	}

@@ -29,6 +29,7 @@ func (r *Router) sendCacheRead(op *operation) bool {
 		return false
 	}
 	op.cacheStep++
+	r.recordReadTarget(op, r.self)
 	sent := &attempt{op: op, path: path{target: r.self, nextHop: r.self}}
 	op.current, op.unanswered = sent, append(op.unanswered, sent)
 	r.config.Caches.ReadCache(op.request, func(outcome shard.Outcome, result []byte) {
@@ -139,13 +140,15 @@ func (s *server) serveCacheProbe(probe *Probe, reply func([]byte)) func([]byte) 
 }
 
 // executeCacheRead runs the read of another node of this region as one of this node, so that a miss fills the cache.
-func (s *server) executeCacheRead(read *Read, done func(shard.Outcome, []byte)) {
+// It sets isRemote before it calls done.
+func (s *server) executeCacheRead(read *Read, isRemote *bool, done func(shard.Outcome, []byte)) {
 	r, request := s.router, s.buildRequest(string(read.CacheShard), read)
 	if !r.hasCacheLease(request.Shard) {
 		done(shard.OutcomeRedirect, nil)
 		return
 	}
 	r.admit(r.ensureShard(request.Shard), &operation{request: request, deadline: request.Deadline, isFromRegion: true, done: func(response kv.Response) {
+		*isRemote = response.Cause == kv.CauseRemote
 		switch {
 		case response.Err != nil:
 			done(shard.OutcomeOverloaded, nil)

@@ -102,6 +102,8 @@ type operation struct {
 	isApplied bool
 	baseIndex uint64
 
+	// cause is the greatest of a read's attempts.
+	cause     kv.ReadCause
 	cacheStep cacheStep
 	// isFromRegion marks a read that another node of this region has sent to this node's cache.
 	isFromRegion bool
@@ -213,7 +215,7 @@ func (r *Router) finish(op *operation, response kv.Response) {
 	if state.usage.count == 0 {
 		r.deactivateShard(state)
 	}
-	response.IsCongested = op.isCongested()
+	response.IsCongested, response.Cause = op.isCongested(), op.chooseCause()
 	op.done(response)
 }
 

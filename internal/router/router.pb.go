@@ -421,6 +421,8 @@ type Reply struct {
 	// The records that a read has accessed, as a recordcache.Fill, and their state.
 	Fill       []byte            `protobuf:"bytes,7,opt,name=fill,proto3" json:"fill,omitempty"`
 	FillOrigin *shard.FillOrigin `protobuf:"bytes,8,opt,name=fill_origin,json=fillOrigin,proto3" json:"fill_origin,omitempty"`
+	// Whether the read missed the cache of the replying node, which sent it to another region.
+	IsRemote bool `protobuf:"varint,13,opt,name=is_remote,json=isRemote,proto3" json:"is_remote,omitempty"`
 	// Whether the attempt was refused because its deadline seemed to have passed.
 	IsExpired     bool `protobuf:"varint,14,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -511,6 +513,13 @@ func (x *Reply) GetFillOrigin() *shard.FillOrigin {
 		return x.FillOrigin
 	}
 	return nil
+}
+
+func (x *Reply) GetIsRemote() bool {
+	if x != nil {
+		return x.IsRemote
+	}
+	return false
 }
 
 func (x *Reply) GetIsExpired() bool {
@@ -660,7 +669,7 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\fsend_time_ms\x18\r \x01(\x04R\n" +
 	"sendTimeMs\x12!\n" +
 	"\fresets_delay\x18\x0e \x01(\bR\vresetsDelay\x12*\n" +
-	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\"\xa1\x02\n" +
+	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\"\xbe\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x12\x16\n" +
@@ -670,7 +679,8 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\brelay_to\x18\x06 \x01(\x06R\arelayTo\x12\x12\n" +
 	"\x04fill\x18\a \x01(\fR\x04fill\x128\n" +
 	"\vfill_origin\x18\b \x01(\v2\x17.sunkv.shard.FillOriginR\n" +
-	"fillOrigin\x12\x1d\n" +
+	"fillOrigin\x12\x1b\n" +
+	"\tis_remote\x18\r \x01(\bR\bisRemote\x12\x1d\n" +
 	"\n" +
 	"is_expired\x18\x0e \x01(\bR\tisExpired\"\xe0\x01\n" +
 	"\x05Probe\x12\x12\n" +

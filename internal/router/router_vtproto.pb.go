@@ -141,6 +141,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.AppliedIndex = m.AppliedIndex
 	r.Route = m.Route.CloneVT()
 	r.RelayTo = m.RelayTo
+	r.IsRemote = m.IsRemote
 	r.IsExpired = m.IsExpired
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -589,6 +590,16 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.IsRemote {
+		i--
+		if m.IsRemote {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.FillOrigin != nil {
 		if vtmsg, ok := interface{}(m.FillOrigin).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -928,6 +939,9 @@ func (m *Reply) SizeVT() (n int) {
 			l = proto.Size(m.FillOrigin)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRemote {
+		n += 2
 	}
 	if m.IsExpired {
 		n += 2
@@ -2143,6 +2157,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemote", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemote = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsExpired", wireType)

@@ -61,6 +61,8 @@ type replyAddress struct {
 	// fill is for the sender's cache, unless fillOrigin is nil.
 	fill       []byte
 	fillOrigin *shard.FillOrigin
+	// isRemote becomes Reply.IsRemote.
+	isRemote bool
 }
 
 func (s *server) receiveAttempt(message peer.Message) {
@@ -111,14 +113,14 @@ func (s *server) receiveAttempt(message peer.Message) {
 		// Earlier results were much larger than the sender expected.
 		done(shard.OutcomeOverloaded, nil)
 	default:
-		s.executeRead(shard.ID(received.ShardId), received.Read, s.trackLongBlock(attemptKey{boot, received.Id}, received.Read, done))
+		s.executeRead(shard.ID(received.ShardId), received.Read, &address.isRemote, s.trackLongBlock(attemptKey{boot, received.Id}, received.Read, done))
 	}
 }
 
-func (s *server) executeRead(id shard.ID, read *Read, done func(shard.Outcome, []byte)) {
+func (s *server) executeRead(id shard.ID, read *Read, isRemote *bool, done func(shard.Outcome, []byte)) {
 	status, hasReplica := s.host.Status(id)
 	if len(read.CacheShard) > 0 && !status.HasLease {
-		s.executeCacheRead(read, done)
+		s.executeCacheRead(read, isRemote, done)
 		return
 	}
 	if !hasReplica {
@@ -148,7 +150,7 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 			outcome, result = shard.OutcomeResultLost, nil
 		}
 	}
-	reply := &Reply{Id: address.id, Outcome: uint32(outcome), Result: result, RelayTo: address.relayTo, Fill: address.fill, FillOrigin: address.fillOrigin}
+	reply := &Reply{Id: address.id, Outcome: uint32(outcome), Result: result, RelayTo: address.relayTo, Fill: address.fill, FillOrigin: address.fillOrigin, IsRemote: address.isRemote}
 	if status, hasReplica := s.host.Status(address.shardID); hasReplica {
 		reply.AppliedIndex = status.AppliedIndex
 		// A leader without a lease may have been deposed, which fills its queue and which an isolated node cannot learn. A route
@@ -209,7 +211,7 @@ func (s *server) receiveProbe(message peer.Message, reply func([]byte)) {
 		return
 	}
 	// A replica with a waiting request elects first.
-	s.executeRead(id, &Read{TimeoutMs: uint32(maxProbeDelay.Milliseconds())}, func(shard.Outcome, []byte) {})
+	s.executeRead(id, &Read{TimeoutMs: uint32(maxProbeDelay.Milliseconds())}, new(bool), func(shard.Outcome, []byte) {})
 	s.delayProbe(id, &delayedProbe{minTerm: probe.MinTerm, reply: reply})
 }
 

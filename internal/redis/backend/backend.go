@@ -50,14 +50,20 @@ type Backend struct {
 	largeReads  budget.Semaphore
 	draining    chan struct{}
 	isDraining  atomic.Bool
+	readSeconds *readHistogram
 }
 
 // New returns a Backend.
 func New(config Config) *Backend {
+	readSeconds := new(readHistogram)
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(readSeconds)
+	}
 	return &Backend{
 		Config: config, Memory: budget.NewMemory(config.MaxBufferBytes), Admission: budget.NewAdmission(config.Clock, config.Timers),
 		Failures: failure.NewCounter(config.Registerer), waitMemory: budget.NewMemory(config.MaxBufferBytes / waitMemoryDivisor),
 		directReads: newReadSemaphore(config.Timers), largeReads: make(budget.Semaphore, maxLargeReadCount), draining: make(chan struct{}),
+		readSeconds: readSeconds,
 	}
 }
 

@@ -25,6 +25,7 @@ func (b *Backend) TryRead(request *kv.Request, buffer []byte, policy budget.Repl
 		response.Result, ok = b.Executor.TryRead(request, buffer)
 		if ok {
 			response = b.Memory.ReserveResponse(response.Response, len(response.Result)-len(buffer), policy)
+			response.Cause = request.DirectCause
 		}
 		request.Limiter = nil
 		largeRead.permit.Release()

@@ -250,6 +250,13 @@ func (s *sequencer) finish(finished *operation, reply []byte) {
 	histogram.Observe(max(s.Deadline-finished.request.Deadline.Sub(s.Clock.Now()), 0).Seconds())
 }
 
+// observeRead records the end of ended in the read histogram, unless it is a write.
+func (s *sequencer) observeRead(ended *operation, cause kv.ReadCause, err error) {
+	if !ended.request.Write {
+		s.ObserveRead(cause, ended.request.Deadline.Add(-s.Deadline), err)
+	}
+}
+
 func (s *sequencer) fail(failed *operation, cause error) {
 	code := failure.Classify(cause, failed.request.Write)
 	if code == failure.Unavailable && failed.request.AllowsTryAgain && !s.hasLaterInput.Load() && s.IsAtDeadline(failed.request.Deadline) {

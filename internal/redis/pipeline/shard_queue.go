@@ -104,6 +104,7 @@ func (s *sequencer) submitReady(queue *shardQueue) {
 		case next.request.Deadline <= now:
 			queue.takeOperations(1)
 			s.Admission.Release(next.request.Reservation, kv.Response{Err: errQueuedTooLong})
+			s.observeRead(next, kv.CauseWriteWait, errQueuedTooLong)
 			s.fail(next, errQueuedTooLong)
 		case queue.waitingWriteCount == 0 && queue.writesInFlight > 0, !queue.passSubscriptions(next.sequence):
 			return
@@ -187,10 +188,12 @@ func (s *sequencer) applyCompletion(completed *completion) {
 		// A merged request has the deadline of its first read. If it timed out, later reads still have time.
 		timedOut := s.IsAtDeadline(operations[0].request.Deadline)
 		for len(operations) > 0 && (!timedOut || s.IsAtDeadline(operations[0].request.Deadline)) {
+			s.observeRead(operations[0], response.Cause, response.Err)
 			s.fail(operations[0], response.Err)
 			operations = operations[1:]
 		}
 	case len(operations) == 1:
+		s.observeRead(operations[0], response.Cause, nil)
 		s.finish(operations[0], response.Result)
 		s.chargeResult(operations[0], response)
 		return
@@ -202,6 +205,7 @@ func (s *sequencer) applyCompletion(completed *completion) {
 			queue.resultBytes = chooseResultBytes(len(response.Result), float64(remainingCount)/float64(count), now.Sub(queue.readTime), operations[count].request.Deadline.Sub(now))
 		}
 		for ; len(replies) > 0 && len(operations) > 0; replies, operations = replies[1:], operations[1:] {
+			s.observeRead(operations[0], response.Cause, nil)
 			s.finish(operations[0], replies[0])
 		}
 	}

@@ -87,6 +87,9 @@ func readBlocking(c *connection, timeout time.Duration) error {
 		}
 		request.Deadline = start.Add(request.BlockFor + deadline)
 		response := readSincePoll(c, request, polledPayload)
+		if isFirst {
+			c.backend.ObserveRead(response.Cause, start, response.Err)
+		}
 		now := clock.Now()
 		if response.Err == nil && response.Result != nil {
 			if _, reply := command.SplitBlockedResult(response.Result); reply != nil {
@@ -103,6 +106,7 @@ func readBlocking(c *connection, timeout time.Duration) error {
 		if response.Err != nil && (isFirst || now > retryEnd || isFinal && read.isInterrupted()) {
 			if !isFirst {
 				polledPayload = request.Payload
+				c.backend.ObserveRead(response.Cause, now, response.Err)
 			}
 			read.recordPoll(polledPayload)
 			return c.backend.Failures.Refuse(response.Err)

@@ -82,6 +82,6 @@ func (c *connection) checkDirectRead() {
 	}
 	c.directRead.Store(new(directRead))
 	c.request, c.startsBatch = kv.Request{}, false
-	c.replies = resp.AppendError(slices.Clone(c.replies), c.backend.Failures.Refuse(errReadStalled).Error())
+	c.replies = resp.AppendError(slices.Clone(c.replies), c.refuseRequest(&c.request, errReadStalled).Error())
 	go c.run()
 }

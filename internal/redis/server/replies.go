@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 
+	"sunkv/internal/redis/backend"
 	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/resp"
 )
@@ -45,6 +46,10 @@ func (c *connection) flush() {
 	if c.commandCount > 0 {
 		c.server.metrics.commands.Add(float64(c.commandCount))
 		c.commandCount = 0
+	}
+	if c.directReadCounts != (backend.ReadCounts{}) {
+		c.backend.ObserveReads(c.workspace.id, &c.directReadCounts, c.receiptTime)
+		c.directReadCounts = backend.ReadCounts{}
 	}
 	if c.pipeline.Flush(c.replies, c.reservedBytes) != nil {
 		c.isClosing = true

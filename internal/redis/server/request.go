@@ -22,20 +22,29 @@ func (c *connection) execute(request *kv.Request, isAlone bool) error {
 		}
 	} else if !c.pipeline.HasRequestFor(request.Shard) {
 		if c.lacksReplyMemory() {
-			return c.backend.Failures.Refuse(budget.ErrNoMemory)
+			return c.refuseRequest(request, budget.ErrNoMemory)
 		}
 		c.submitOverdueRequests()
 		if response, ok := c.readDirectly(request); ok {
 			c.recordReservation(response)
 			if response.Err != nil {
-				return c.backend.Failures.Refuse(response.Err)
+				return c.refuseRequest(request, response.Err)
 			}
 			c.replies = response.Result
+			c.directReadCounts[response.Cause]++
 			return nil
 		}
 	}
 	// A shared connection carries later commands while its library delays the retry after TRYAGAIN.
 	return c.queueRequest(&pipeline.Request{Request: *request, IsAlone: isAlone, AllowsTryAgain: isAlone && !c.session.isShared()})
+}
+
+// refuseRequest returns the error reply to a request that fails on this node, and records the failure.
+func (c *connection) refuseRequest(request *kv.Request, err error) error {
+	if !request.Write {
+		c.backend.ObserveRead(kv.CauseLocal, c.receiptTime, err)
+	}
+	return c.backend.Failures.Refuse(err)
 }
 
 // choosePolicy returns the policy for the reply of a read that this goroutine runs or waits for.
@@ -60,7 +69,7 @@ func (c *connection) queueRequest(added *pipeline.Request) (err error) {
 	added.Request = c.detachRequest(&added.Request)
 	if err := c.pipeline.Enqueue(c.replies, added); err != nil {
 		c.backend.Admission.Release(added.Reservation, kv.Response{Err: err})
-		return c.backend.Failures.Refuse(err)
+		return c.refuseRequest(&added.Request, err)
 	}
 	c.replies = c.replies[:0]
 	return nil

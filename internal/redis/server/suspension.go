@@ -3,6 +3,7 @@ package server
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"sunkv/internal/kv"
@@ -19,9 +20,15 @@ type workspace struct {
 	reader  *resp.Reader
 	replies []byte
 	request kv.Request
+	// id selects a stripe of the read histogram, which thus stays with one processor too.
+	id uint32
 }
 
-var workspacePool = sync.Pool{New: func() any { return &workspace{reader: resp.NewReader(nil, commandLimits, nil)} }}
+var lastWorkspaceID atomic.Uint32
+
+var workspacePool = sync.Pool{New: func() any {
+	return &workspace{id: lastWorkspaceID.Add(1), reader: resp.NewReader(nil, commandLimits, nil)}
+}}
 
 func (c *connection) acquireWorkspace() {
 	w := workspacePool.Get().(*workspace)

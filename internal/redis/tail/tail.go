@@ -51,6 +51,8 @@ type tail struct {
 	// interval is 0 until a request has succeeded.
 	interval, pause         time.Duration
 	startTime, failingSince mono.Time
+	// receiptTime is the time of register.
+	receiptTime mono.Time
 	// firstVersion is the state that the first request read.
 	firstVersion command.ReadVersion
 	waitID       uint64
@@ -67,8 +69,9 @@ func (t *tail) start() {
 
 // register counts a new tail. It finishes the tail and returns false if the node has too many.
 func (t *tail) register() bool {
+	t.receiptTime = t.set.Clock.Now()
 	if t.set.count.Add(1) > maxTailCount {
-		t.handleFailure(errTooManyTails)
+		t.handleFailure(kv.CauseLocal, errTooManyTails)
 		return false
 	}
 	return true
@@ -113,7 +116,7 @@ func (t *tail) submit() {
 	}
 	request.WaitID = t.waitID
 	if created, err := set.joinGroup(&request, t); err != nil {
-		t.handleFailure(err)
+		t.handleFailure(kv.CauseLocal, err)
 	} else if created != nil {
 		t.set.SubmitRead(&request, budget.SoleReplyPolicy, func(response budget.Response) {
 			go func() { t.answerMembers(response, set.takeMembers(created, t)...) }()
@@ -129,8 +132,11 @@ func (t *tail) answerMembers(response budget.Response, members ...*tail) {
 	for _, member := range members {
 		switch {
 		case response.Err != nil:
-			member.handleFailure(response.Err)
+			member.handleFailure(response.Cause, response.Err)
 		case member == t || reply == nil || version.IsAfter(member.firstVersion):
+			if member.resolvedPayload == nil {
+				t.set.ObserveRead(response.Cause, member.receiptTime, nil)
+			}
 			member.handleResult(response.Result)
 		default:
 			member.request.BlockFor = 0
@@ -139,9 +145,10 @@ func (t *tail) answerMembers(response budget.Response, members ...*tail) {
 	}
 }
 
-func (t *tail) handleFailure(err error) {
+func (t *tail) handleFailure(cause kv.ReadCause, err error) {
 	t.failingSince = cmp.Or(t.failingSince, t.set.Clock.Now())
 	if t.interval == 0 || t.hasFailedTooLong(t.failingSince) {
+		t.set.ObserveRead(cause, t.set.Clock.Now(), err)
 		t.finish(t.set.Failures.ChooseReply(nil, err))
 		return
 	}
@@ -170,6 +177,7 @@ func (t *tail) finishAtTimeout(emptyReply []byte) {
 			}
 			t.finish(reply)
 		} else if failingSince = cmp.Or(failingSince, t.set.Clock.Now()); t.hasFailedTooLong(failingSince) || t.set.IsDraining() {
+			t.set.ObserveRead(response.Cause, t.set.Clock.Now(), response.Err)
 			t.finish(t.set.Failures.ChooseReply(nil, response.Err))
 		} else {
 			<-t.set.Timers.After(chooseRetryDelay())

@@ -45,6 +45,7 @@ func (h *Host) tryCacheRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 	}
 	c.RecordRead(request)
 	h.caches.hitCount.Add(1)
+	request.DirectCause = kv.CauseCache
 	return read.result, true
 }
 

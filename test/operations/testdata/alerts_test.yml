@@ -44,3 +44,18 @@ tests:
           - {labels: '{alertname="SunkvDiskFilling"}', value: 1}
           - {labels: '{alertname="SunkvNodeAtLimit"}', value: 1}
           - {labels: '{alertname="SunkvOperationBlocked"}', value: 1}
+
+  - name: The share of slow reads covers all causes.
+    interval: 1m
+    input_series:
+      - {series: 'sunkv_read_seconds_bucket{cause="local", le="0.01"}', values: 0+100x60}
+      - {series: 'sunkv_read_seconds_count{cause="local"}', values: 0+100x60}
+      - {series: 'sunkv_read_seconds_bucket{cause="remote", le="0.01"}', values: 0x60}
+      - {series: 'sunkv_read_seconds_count{cause="remote"}', values: 0+4x30 130+10x29}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: SunkvReadsSlow, exp_alerts: []}
+      - eval_time: 55m
+        alertname: SunkvReadsSlow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: More than 5% of reads fail or take over 10 ms. See the label cause of sunkv_read_seconds.}
