@@ -33,9 +33,6 @@ func (r *Router) markDirty(state *shardState) {
 
 func (r *Router) advanceDirtyShards() {
 	for index := 0; index < len(r.dirtyShards); index++ {
-		if index%preloadCount == 0 {
-			r.preloadShards(r.dirtyShards[index:min(index+preloadCount, len(r.dirtyShards))])
-		}
 		state := r.dirtyShards[index]
 		state.isDirty = false
 		r.advance(state)

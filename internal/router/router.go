@@ -66,8 +66,6 @@ type Config struct {
 	SelectMachine func(shardName string) kv.StateMachine
 	// DescribeWait, if set, returns why the local replica with this configuration waits for another node, or "".
 	DescribeWait func(*shard.Config) string
-	// PreloadReplicas, if set, brings the local replicas of a few shards into the CPU's cache.
-	PreloadReplicas func([]shard.ID)
 	// AddForwardedBytes receives each change of the size of the unanswered writes to other regions.
 	AddForwardedBytes func(byteCount int)
 	// Caches and Demand may be nil.
@@ -102,8 +100,6 @@ type Router struct {
 
 	inbox      inbox
 	spareInbox []*operation
-	// preloadedIDs is the buffer of preloadShards.
-	preloadedIDs [preloadCount]shard.ID
 
 	lastSequence  uint64
 	lastAttemptID uint64

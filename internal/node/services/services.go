@@ -261,7 +261,7 @@ func (s *Services) createRouter() {
 		Versions: s.config.Versions,
 		Loop:     s.config.Loop, Network: s.config.Network, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
 		BootID: s.config.BootID, SelectMachine: s.selectMachine, DescribeWait: s.describeWait,
-		PreloadReplicas: s.Host.PreloadReplicas, AddForwardedBytes: s.Host.AddForwardedBytes, Caches: s.Host,
+		AddForwardedBytes: s.Host.AddForwardedBytes, Caches: s.Host,
 	}
 	if s.Demand != nil {
 		config.Demand = s.Demand

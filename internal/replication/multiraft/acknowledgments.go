@@ -51,11 +51,7 @@ func (h *Host) dispatchRedundantAcks() {
 	if count < 0 {
 		count = len(w.deferredAcks)
 	}
-	h.dispatchDeferredAcks(w.takeAcks(count))
-}
-
-func (h *Host) dispatchDeferredAcks(acks []deferredAck) {
-	handleInChunks(h, acks, func(ack deferredAck) *group { return h.findReceiver(ack.message) }, h.dispatchDeferredAck)
+	handleInChunks(h, w.takeAcks(count), h.dispatchDeferredAck)
 }
 
 // takeAcks removes one batch from the oldest maxCount deferred acknowledgments.

@@ -100,10 +100,7 @@ func (h *Host) processDirty() {
 	s.dirty = s.spareDirty
 	// A lease check must use a time after the arrival of every read that it admits.
 	h.readClock()
-	for index, g := range dirty {
-		if len(dirty) > chunkLength && index%chunkLength == 0 { // handleInChunks has just used the groups of a shorter list.
-			preloadGroups(dirty[index:min(index+chunkLength, len(dirty))], func(g *group) *group { return g })
-		}
+	for _, g := range dirty {
 		h.countVisit(g)
 		g.isDirty = false
 		g.passBarrier()

@@ -117,7 +117,7 @@ func (h *Host) startLogWrite() {
 		}
 		onDurable()
 		h.finishLogJobs(jobs)
-		h.dispatchDeferredAcks(acks)
+		handleInChunks(h, acks, h.dispatchDeferredAck)
 		h.dispatchRedundantAcks()
 		w.endBatch(jobs)
 	})
@@ -126,7 +126,7 @@ func (h *Host) startLogWrite() {
 func (h *Host) finishLogJobs(jobs []logJob) {
 	h.readClock()
 	h.scheduleFlush()
-	handleInChunks(h, jobs, func(job logJob) *group { return job.group }, h.finishLogJob)
+	handleInChunks(h, jobs, h.finishLogJob)
 }
 
 func (h *Host) finishLogJob(job logJob) {
