@@ -65,6 +65,21 @@ func TestWriteIsAppliedOnceDespiteFaults(t *testing.T) {
 	}
 }
 
+func TestListCommandsAreAppliedOnceDespiteLostReplies(t *testing.T) {
+	c, near, far := startRegions(t, client.Options{RetryTimeout: time.Minute})
+	ctx := t.Context()
+	loseReplies := func() { near.lostReplyCount.Store(1); far.lostReplyCount.Store(1) }
+	loseReplies()
+	expectResult(t, c.RPush(ctx, "{a}queue", "x", "y", "z"), 3)
+	loseReplies()
+	expectResult(t, c.RPopLPush(ctx, "{a}queue", "{a}active"), "z")
+	loseReplies()
+	if key, values, err := c.LMPop(ctx, "left", 1, "{a}missing", "{a}queue").Result(); key != "{a}queue" || len(values) != 1 || values[0] != "x" {
+		t.Fatalf("LMPOP returned %q, %q and error %v, expected x from {a}queue", key, values, err)
+	}
+	expectResult(t, c.LLen(ctx, "{a}queue"), 1)
+}
+
 func TestPipelineKeepsItsOrderInEachShard(t *testing.T) {
 	c, near, _ := startRegions(t, client.Options{})
 	ctx := t.Context()
@@ -114,7 +129,7 @@ func TestFinalErrorsAreNotRetried(t *testing.T) {
 	for expected, err := range map[string]error{
 		"redis: nil":               c.Get(ctx, "missing").Err(),
 		"CROSSSLOT":                crossErr,
-		"ERR unknown command":      c.LPush(ctx, "k", "v").Err(),
+		"ERR unknown command":      c.PFAdd(ctx, "k", "v").Err(),
 		"ERR command is too large": c.Set(ctx, "k", make([]byte, spec.MaxValueBytes+1), 0).Err(),
 		"ERR ONCE token of":        c.Incr(client.WithToken(ctx, strings.Repeat("t", 200)), "k").Err(),
 		"can't marshal":            c.Set(ctx, "k", struct{}{}, 0).Err(),

@@ -38,7 +38,7 @@ func TestPipelineRunsAllCommandsOfAShardInOneBlock(t *testing.T) {
 func TestInvalidCommandAbortsTheOthersOfItsShard(t *testing.T) {
 	c, _, _ := startRegions(t, client.Options{})
 	ctx := t.Context()
-	for _, invalid := range [][]any{{"sadd", "{a}set"}, {"lpush", "{a}list", 1}, {"xread", "count", "x", "streams", "{a}stream", 0}, {"scan", 0, "match", "{a}*", "count"}} {
+	for _, invalid := range [][]any{{"sadd", "{a}set"}, {"pfadd", "{a}visitors", 1}, {"xread", "count", "x", "streams", "{a}stream", 0}, {"scan", 0, "match", "{a}*", "count"}} {
 		pipeline := c.Pipeline()
 		pipeline.Do(ctx, invalid...)
 		aborted, other, echo := pipeline.Set(ctx, "{a}key", 1, 0), pipeline.Set(ctx, "{b}key", 1, 0), pipeline.Echo(ctx, "{a}text")

@@ -164,10 +164,11 @@ func sortGroups(reply resptest.Reply, groupSize int) (groups []string) {
 // compareBlock runs a MULTI block, perhaps after WATCH and a command of another connection.
 func (p *clientPair) compareBlock(g *generator, other *clientPair) {
 	if g.isOneIn(2) {
-		key := g.generateKey(g.pick("S", "H", "X", "M", "Z")[0])
+		key := g.generateKey(g.pick("S", "H", "X", "M", "Z", "L")[0])
 		p.compare("WATCH", key)
 		template := g.pick("GET key", "SET key value NX", "DEL key", "HSET key field value", "HDEL key field", "PERSIST key",
 			"EXPIRE key seconds", "XADD key new-id field value", "XDEL key id", "XTRIM key trim", "INCR key",
+			"LPUSHX key field", "LPOP key length", "LREM key 0 value", "LTRIM key 0 integer", "LSET key list-index value",
 			"SADD key field", "SREM key field", "ZADD key score field", "ZREM key field", "HEXPIRE key seconds fields", "HPERSIST key fields")
 		words := g.expandTemplate(template, 'S')
 		words[1] = key

@@ -47,6 +47,11 @@ var commandTemplates = []string{
 	"ZREVRANGEBYLEX {t}names name-bound name-bound limit?", "ZLEXCOUNT {t}names name-bound name-bound", "ZREMRANGEBYLEX {t}names name-bound name-bound",
 	"ZSCAN {t}names 0 COUNT 1000",
 
+	"LPUSH key field value?", "RPUSH key value field?", "LPUSH key many-members", "RPUSH key many-fields many-members", "LPUSHX key field field?", "RPUSHX key value",
+	"LPOP key length?", "RPOP key integer?", "LMPOP counted-keys list-end count?", "LLEN key", "LRANGE key integer integer", "LRANGE key 0 -1", "LINDEX key integer",
+	"LSET key list-index value", "LINSERT key pivot-side element value", "LREM key integer element", "LTRIM key integer integer",
+	"LPOS key element lpos-option? lpos-option? lpos-option?", "LMOVE key key list-end list-end", "RPOPLPUSH key key",
+
 	"XINFO STREAM key", "XINFO STREAM key FULL count?", "XINFO GROUPS key",
 	"XADD key new-id field value", "XADD key new-id field value", "XADD key new-id field value field value",
 	"XADD key NOMKSTREAM? trim? new-id field value", "XRANGE key bound bound count?", "XREVRANGE key bound bound count?",
@@ -76,10 +81,12 @@ var (
 	untruncatedCommands = regexp.MustCompile(`SCAN|XREAD|XINFO|SPOP|SRANDMEMBER`)
 )
 
-// findGroup returns M for the commands of sets, and otherwise the command's first letter.
+// findGroup returns M for the commands of sets, L for those of lists, and otherwise the command's first letter.
 func findGroup(template string) byte {
 	if setCommands.MatchString(template) {
 		return 'M'
+	} else if strings.HasPrefix(template, "RP") {
+		return 'L'
 	}
 	return template[0]
 }
@@ -118,11 +125,11 @@ func (g *generator) expandTemplate(template string, group byte) (words []string)
 
 func (g *generator) generateKey(group byte) string {
 	prefix := string(group)
-	if !strings.Contains("HXMZ", prefix) {
+	if !strings.Contains("HXMZL", prefix) {
 		prefix = "S"
 	}
 	if g.isOneIn(12) {
-		prefix = g.pick("H", "X", "S", "M", "Z")
+		prefix = g.pick("H", "X", "S", "M", "Z", "L")
 	}
 	return "{t}" + prefix + g.pick("1", "2", "3")
 }
@@ -156,6 +163,14 @@ func (g *generator) chooseOption(name string) (template string, found bool) {
 		return g.pick("1 key", "2 key key", "2 key key", "2 key {t}M1", "3 key key key", "0 key", "20 key", "X key"), true
 	case "algebra-option":
 		return g.pick("WEIGHTS 2 -0.5", "WEIGHTS 0 X", "AGGREGATE MIN", "AGGREGATE MAX", "WEIGHTS 0 1 AGGREGATE SUM", "AGGREGATE X", "WITHSCORES"), true
+	case "list-end":
+		return g.pick("LEFT", "RIGHT", "LEFT", "RIGHT", "Left", "X"), true
+	case "pivot-side":
+		return g.pick("BEFORE", "AFTER", "BEFORE", "After", "X"), true
+	case "element":
+		return g.pick("value", "rare-field"), true
+	case "lpos-option":
+		return g.pick("RANK integer", "COUNT length", "MAXLEN integer"), true
 	case "zadd-option":
 		return g.pick("NX", "XX", "GT", "LT", "CH", "INCR"), true
 	case "limit":
@@ -182,6 +197,9 @@ func (g *generator) generateWord(name string) string {
 			strings.Repeat("v", 1500))
 	case "integer":
 		return g.pick("0", "1", "2", "5", "-1", "-3", "-100", "100", "+1", "x", "9223372036854775807", "-9223372036854775808")
+	case "list-index":
+		// In one of its encodings of lists, Valkey truncates the index of LSET to 32 bits.
+		return g.pick("0", "1", "40", "100", "-1", "-3", "-100", "+1", "x", "2147483647", "-2147483648")
 	case "float":
 		return g.pick("0.1", "-2.5", "3", "1e3", "1.0e-5", ".5", "123456789.123456789", "inf", "nan", "x", "")
 	case "valid-score":

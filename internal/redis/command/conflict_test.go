@@ -14,7 +14,7 @@ import (
 var (
 	conflictPlaceholders = map[string]string{
 		"name": "a|b|c|d", "number": "0|1|2|3|5|9", "id": "1|2|3|4|5|6|7|8|9|10|11|12", "ms": "-1|5|20|40|100000|100000",
-		"hash": "h|h|h|h|h|x|k", "stream": "x|x|x|x|x|x|x|h|k", "key": "h|h|x|k|s|z", "set": "s|s|s|s|h", "zset": "z|z|z|z|s",
+		"hash": "h|h|h|h|h|x|k", "stream": "x|x|x|x|x|x|x|h|k", "key": "h|h|x|k|s|z|l", "list": "l|l|l|l|s", "set": "s|s|s|s|h", "zset": "z|z|z|z|s",
 	}
 	conflictWrites = []string{
 		"XADD stream * f v", "XADD stream id f v", "XADD stream MAXLEN =|~ number *|id f v", "XADD stream MAXLEN ~ number LIMIT number * f v",
@@ -25,6 +25,8 @@ var (
 		"HPEXPIRE hash ms FIELDS 2 name name", "HSETEX hash PX ms FIELDS 1 name number", "HGETEX hash PX ms FIELDS 1 name", "HPERSIST|HGETDEL hash FIELDS 1 name",
 		"SADD|SADD|SREM set name name", "SADD|SREM set name", "SMOVE set set name", "ZADD zset GT|CH number name", "ZINCRBY zset 1 name", "ZREM zset name name",
 		"ZUNIONSTORE key 2 set zset",
+		"LPUSH|RPUSH|RPUSHX list name name", "LPOP|RPOP list number", "LSET|LREM list number name", "LINSERT list AFTER name name",
+		"LTRIM list number number", "RPOPLPUSH list list", "LMPOP 2 list list LEFT",
 	}
 	conflictReads = []string{
 		"XRANGE stream -|id +|id", "XRANGE stream -|id +|id COUNT number", "XREVRANGE stream +|id|id -|id COUNT number", "XLEN stream",
@@ -33,6 +35,7 @@ var (
 		"HSCAN hash 0 MATCH name COUNT 1|9", "HSCAN hash 0 NOVALUES", "SSCAN set 0 MATCH name", "SINTER|SUNION|SDIFF set set", "SINTERCARD 2 set key",
 		"SCAN 0 SHARD default COUNT 1|9 TYPE set|zset|string", "REQUIRE hash FIELD name EQ number",
 		"GET|EXISTS|TYPE|PTTL|STRLEN key", "MGET|EXISTS key key", "SCAN 0 SHARD default", "WATCH key", "REQUIRE hash FIELD name ABSENT",
+		"LLEN list", "LRANGE list 0 number", "LINDEX list number", "LPOS list name",
 		"HPTTL hash FIELDS 1 name", "SISMEMBER|SMISMEMBER set name", "SCARD|SMEMBERS|SINTER set", "ZSCORE|ZMSCORE|ZRANK zset name", "ZCARD zset", "XINFO STREAM stream",
 	}
 )

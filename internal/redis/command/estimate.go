@@ -57,6 +57,9 @@ func containsChunk(data []byte, matches func(chunk []byte) bool) bool {
 }
 
 func (s *Spec) mayScanFar(arguments [][]byte) bool {
+	if s.Name == "lpop" || s.Name == "rpop" {
+		return len(arguments) > 1
+	}
 	if s.opcode != opcodeXAdd {
 		return s.isScanning
 	}

@@ -38,6 +38,13 @@ var collectionCommands = []string{
 	"XADD {a}log 1 f v; XADD {a}log 2 f v; XDEL {a}log 1",
 }
 
+// listCommands have no payloads before format 4.
+var listCommands = []string{
+	"RPUSH {a}list" + strings.Repeat(" v", maxListNodeItemCount+1),
+	"LPUSH {a}list " + strings.Repeat("x", maxInlineElementBytes+1),
+	"LMOVE {a}list {a}short RIGHT LEFT",
+}
+
 // Logs and data directories of earlier releases must stay readable, so a change of this file needs a new format version.
 func TestStoredFormat(t *testing.T) { checkStoredFormat(t, "testdata/format_4.txt", 4) }
 
@@ -69,6 +76,9 @@ func checkStoredFormat(t *testing.T, path string, formatVersion int) {
 	if !isLegacy {
 		texts = slices.Concat(texts, collectionCommands)
 	}
+	if formatVersion >= 4 {
+		texts = slices.Concat(texts, listCommands)
+	}
 	for _, text := range texts {
 		request := h.encode(text)
 		h.execute(request)
@@ -97,7 +107,7 @@ func TestEveryCommandHasAHandler(t *testing.T) {
 // FuzzMachine checks that no payload panics, that a finished read agrees with its execution as a write, and that two
 // replicas agree.
 func FuzzMachine(f *testing.F) {
-	for _, text := range append(slices.Concat(sampleCommands, collectionCommands), "XTRIM {a}stream MINID 5", "HSCAN {a}large 0 MATCH [a-f]*", "INCRBYFLOAT {a}count 1e3") {
+	for _, text := range append(slices.Concat(sampleCommands, collectionCommands, listCommands), "XTRIM {a}stream MINID 5", "HSCAN {a}large 0 MATCH [a-f]*", "INCRBYFLOAT {a}count 1e3") {
 		request, _ := encodeRequest(text)
 		f.Add(request.Payload)
 		f.Add(MergeReads([]*kv.Request{&request, &request}, 0).Payload)
@@ -106,7 +116,7 @@ func FuzzMachine(f *testing.F) {
 	f.Add([]byte{payloadMaintenance})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		first, second := newHarness(t), newHarness(t)
-		for _, text := range slices.Concat(sampleCommands, collectionCommands) {
+		for _, text := range slices.Concat(sampleCommands, collectionCommands, listCommands) {
 			first.execute(first.encode(text))
 			second.execute(second.encode(text))
 		}

@@ -67,7 +67,7 @@ func (s *Spec) estimateAmplifiedBytes(arguments [][]byte) int {
 // estimateCopiedBytes bounds the data in a command's reply, unless the command is a deletion.
 func (s *Spec) estimateCopiedBytes(arguments [][]byte) int {
 	switch s.Name {
-	case "get", "getex", "getrange", "getset", "hget":
+	case "get", "getex", "getrange", "getset", "hget", "lindex", "lmove", "rpoplpush":
 		return spec.MaxValueBytes
 	case "mget", "hmget", "hgetex":
 		return len(arguments) * spec.MaxValueBytes
@@ -97,20 +97,27 @@ func (s *Spec) countMaxRepetitions(arguments [][]byte) int {
 func (s *Spec) estimateRewrittenBytes(arguments [][]byte, storesReply bool) int {
 	deletedBytes := 0
 	switch s.Name {
-	case "expire", "pexpire", "expireat", "pexpireat", "persist", "getex", "append", "setrange", "rename", "renamenx":
+	case "expire", "pexpire", "expireat", "pexpireat", "persist", "getex", "append", "setrange", "rename", "renamenx", "lmove", "rpoplpush", "ltrim":
 		return spec.MaxValueBytes
 	case "getdel":
 		deletedBytes = spec.MaxValueBytes
 	case "hgetdel":
 		deletedBytes = len(arguments[3:]) * spec.MaxValueBytes
 	case "spop", "zpopmin", "zpopmax":
-		count, _ := spec.ParseInteger(arguments[len(arguments)-1])
-		deletedBytes = int(min(max(count, 1), spec.MaxReplyBytes)) * spec.MaxKeyBytes
+		deletedBytes = estimatePopCount(arguments) * spec.MaxKeyBytes
+	case "lpop", "rpop", "lmpop":
+		deletedBytes = estimatePopCount(arguments) * spec.MaxValueBytes
 	}
 	if !storesReply {
 		return 0
 	}
 	return min(deletedBytes, spec.MaxReplyBytes)
+}
+
+// estimatePopCount bounds the elements that a pop returns. Its count, if it has one, is its last argument.
+func estimatePopCount(arguments [][]byte) int {
+	count, _ := spec.ParseInteger(arguments[len(arguments)-1])
+	return int(min(max(count, 1), spec.MaxReplyBytes))
 }
 
 // storesMetadata reports whether a command that adds no data can add a token, a timer, an expiry or a placeholder.

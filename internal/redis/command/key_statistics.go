@@ -10,6 +10,9 @@ import (
 // minUsageSampleCount is the least number of element records from which MEMORY USAGE extrapolates.
 const minUsageSampleCount = 256
 
+// maxListSampleCount bounds the work of MEMORY USAGE for a list.
+const maxListSampleCount = 10_000
+
 var errTooManyKeys = spec.Errorf("ERR DBSIZE reads more than the limit of %d bytes; count the keys with SCAN", maxWorkBytes)
 
 // runDBSize visits all keys, since a shard does not count them.
@@ -61,6 +64,9 @@ func runMemory(e *execution, arguments [][]byte) (err error) {
 		return e.replyNull()
 	}
 	sizeBytes := int64(len(current.key)+len(current.body)) + e.estimateElementBytes(current, max(sampleCount, minUsageSampleCount))
+	if current.kind == typeList && e.exceedsWorkLimit() {
+		return errTooMuchWork
+	}
 	return e.replyInteger(sizeBytes)
 }
 
@@ -76,6 +82,10 @@ func (e *execution) estimateElementBytes(current object, sampleCount int64) int6
 	case typeStream:
 		s := decodeStream(current)
 		lower, recordCount = appendEntryKey(nil, id, s.first), s.entryCount
+	case typeList:
+		l := e.decodeList(current)
+		sampleCount = min(sampleCount, maxListSampleCount, int64(l.countElements()))
+		return int64(l.sumValueBytes(0, int(sampleCount))) / sampleCount * int64(l.countElements())
 	case typeSortedSet:
 		// The rank tree holds each member a second time.
 		index := e.decodeScoreIndex(current.body)

@@ -44,7 +44,7 @@ func runType(e *execution, arguments [][]byte) error {
 func (e *execution) renameKey(from, to []byte, overwrite bool) (bool, error) {
 	source := e.loadObject(from)
 	if !source.exists() {
-		return false, spec.Error("ERR no such key")
+		return false, errNoSuchKey
 	}
 	target := e.loadObject(to)
 	if bytes.Equal(from, to) || target.exists() && !overwrite {

@@ -15,6 +15,7 @@ import (
 //	e id m position member  the score of a member of a scoreIndex
 //	e id n node             a node of a rankTree
 //	e id milliseconds seq   the fields and values of a stream entry, as chunks
+//	e id record             a node of a listTree, or the value of a large element
 //	f                       the lowest milliseconds of a new stream's generated id
 //	k position key          an object: its type, version, expiry and body
 //	m                       the key of the first timer that maintenance has not passed
@@ -62,6 +63,8 @@ const (
 	typeSortedSet
 	// typeExpiringHash has an expiringHashBody.
 	typeExpiringHash
+	// typeList has the collection id and the last record id as varints, and the root node.
+	typeList
 
 	objectHasExpiry = 0x80
 )
@@ -80,6 +83,8 @@ func (t objectType) String() string {
 		return "zset"
 	case typeStream:
 		return "stream"
+	case typeList:
+		return "list"
 	}
 	return "unknown"
 }

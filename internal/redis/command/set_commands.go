@@ -150,7 +150,7 @@ func runSRandMember(e *execution, arguments [][]byte) (err error) {
 		if count, err = spec.ParseInteger(arguments[1]); err != nil {
 			return err
 		} else if count == math.MinInt64 {
-			return spec.Errorf("ERR value is out of range, value must between %d and %d", -math.MaxInt64, math.MaxInt64)
+			return errNotNegatable
 		}
 	}
 	set, err := e.loadTable(arguments[0], typeSet)

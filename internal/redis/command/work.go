@@ -25,6 +25,8 @@ const (
 	// seekChargeBytes is for starting a scan, and stepChargeBytes for each record that it visits.
 	seekChargeBytes = 1024
 	stepChargeBytes = 64
+	// listItemChargeBytes is for each item of a decoded listNode.
+	listItemChargeBytes = 16
 	// floatDigitChargeBytes is for each character of a float, and each unit of its binary exponent.
 	floatDigitChargeBytes = 32
 	// scoreExponentChargeBytes is for each unit of the binary exponent of a subnormal score, or of one with excess digits.

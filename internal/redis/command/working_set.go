@@ -36,6 +36,8 @@ func appendElementParts(parts []kv.Part, current object, readShare float64) []kv
 	case typeSortedSet:
 		parts = appendScoreIndexParts(parts, current.body, readShare/4)
 		return append(parts, rankPage{current.key, true, 0}.buildPart(readShare/2), rankPage{current.key, false, 0}.buildPart(readShare/4))
+	case typeList:
+		return append(parts, rankPage{current.key, false, 0}.buildPart(readShare/2), rankPage{current.key, true, 0}.buildPart(readShare/2))
 	case typeStream:
 		s := decodeStream(current)
 		newest := recordPage{keyRange{appendEntryKey(nil, id, s.first), computePrefixEnd(prefix)}, true, 0}
@@ -81,8 +83,8 @@ func (Machine) FindKeyPart(keyPrefix kv.KeyPrefix, readShare float64) (part kv.P
 		return part, false
 	}
 	position := decodePosition(key[prefixBytes:])
-	if isStreamEntry := key[0] == prefixElement && position < 1<<16; isStreamEntry {
-		return part, false // The part of its stream's key leads to the newest page.
+	if isSequential := key[0] == prefixElement && position < 1<<16; isSequential {
+		return part, false // The part of its key leads to the newest page of a stream, and to both ends of a list.
 	}
 	unknownBytes := max(prefixBytes+positionBytes-len(key), 0)
 	return hashedRange{key[:prefixBytes], position, position + 1<<(8*unknownBytes)}.buildPart(readShare, estimatedRecordBytes), true

@@ -42,7 +42,7 @@ func (Machine) ReadPart(reader kv.PartReader, part kv.Part, limitBytes int) (nex
 	case partRankPage:
 		key := input.readChunk()
 		isReverse, depth := decodePageStart(&input)
-		return rankPage{key, isReverse, depth}.readPart(reader, part.ReadShare)
+		return rankPage{key, isReverse, depth}.readPart(reader, part.ReadShare, limitBytes)
 	}
 	return nil, true
 }
@@ -198,6 +198,7 @@ func (p recordPage) readPart(reader kv.PartReader, readShare float64, limitBytes
 }
 
 // rankPage is the nodes with a page of the sorted set at key, depth members from its lowest score, or its highest if isReverse is set.
+// For a list, depth counts elements from its head or its tail.
 type rankPage struct {
 	key       []byte
 	isReverse bool
@@ -209,7 +210,7 @@ func (p rankPage) buildPart(readShare float64) kv.Part {
 	return kv.Part{Spec: spec, ReadShare: readShare, SizeBytes: pageRankCount * estimatedMemberBytes}
 }
 
-func (p rankPage) readPart(reader kv.PartReader, readShare float64) (parts []kv.Part, isDone bool) {
+func (p rankPage) readPart(reader kv.PartReader, readShare float64, limitBytes int) (parts []kv.Part, isDone bool) {
 	e := acquireExecution(reader, 0, nil)
 	defer e.release()
 	record, _ := e.getRecord(appendObjectKey(nil, p.key))
@@ -222,6 +223,34 @@ func (p rankPage) readPart(reader kv.PartReader, readShare float64) (parts []kv.
 		if _, err := index.listRange(start, start+pageRankCount); err == nil && p.depth < index.countMembers() {
 			parts = append(parts, p.buildPart(computeNextPageShare(readShare, p.depth/pageRankCount)))
 		}
+	} else if current.kind == typeList {
+		parts = p.readListPage(e.decodeList(current), readShare, limitBytes)
 	}
 	return parts, !reader.IsMiss()
+}
+
+// readListPage reads nodes and small values up to the end of the page or limitBytes, and returns the following part.
+func (p rankPage) readListPage(l *list, readShare float64, limitBytes int) []kv.Part {
+	start, count := p.depth, pageRankCount-p.depth%pageRankCount
+	if p.isReverse {
+		start = l.countElements() - p.depth - count
+	}
+	firstDepth := p.depth
+	for element := range l.iterateRange(start, start+count, listEnd(p.isReverse)) {
+		if element.size <= maxSmallValueBytes {
+			l.loadValue(element)
+		}
+		if p.depth++; l.e.accessedBytes >= limitBytes {
+			break
+		}
+	}
+	if p.depth == firstDepth || p.depth >= l.countElements() {
+		return nil
+	}
+	if p.depth%pageRankCount == 0 {
+		readShare = computeNextPageShare(readShare, p.depth/pageRankCount)
+	}
+	next := p.buildPart(readShare)
+	next.SizeBytes = float64(l.e.accessedBytes * (pageRankCount - p.depth%pageRankCount) / (p.depth - firstDepth))
+	return []kv.Part{next}
 }

@@ -23,7 +23,7 @@ func runXInfo(e *execution, arguments [][]byte) error {
 	case err != nil:
 		return err
 	case !s.object.exists():
-		return spec.Error("ERR no such key")
+		return errNoSuchKey
 	case isGroups:
 		e.reply = resp.AppendArray(e.reply, 0)
 		return nil

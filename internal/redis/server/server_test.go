@@ -50,7 +50,7 @@ func TestConnectionCommands(t *testing.T) {
 		{"COMMAND GETKEYS XREAD COUNT 1 STREAMS a b 0 0", `["a" "b"]`},
 		{"COMMAND GETKEYS MSET a 1 b 2", `["a" "b"]`},
 		{"SELECT 1", "-ERR DB index is out of range..."},
-		{"LPUSH k 1 m", "-ERR unknown command 'LPUSH'..."},
+		{"PFADD k 1 m", "-ERR unknown command 'PFADD'..."},
 		{"CLIENT TRACKING ON", "-ERR client-side caching is not supported"},
 		{"CLIENT TRACKING ON OPTIN", "+OK"},
 		{"CLIENT CACHING YES", "-ERR client-side caching is not supported"},

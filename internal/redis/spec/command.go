@@ -16,7 +16,7 @@ type Command struct {
 	// MinVersion is the cluster version from which clients may send the command, or 0 if it predates version 6.
 	MinVersion version.Number
 
-	// hasKeyCount reports that the number of source keys precedes them, and follows the target key of a write.
+	// hasKeyCount reports that the number of source keys precedes them, and follows the target key of a STORE command.
 	hasKeyCount bool
 	isScript    bool
 }

@@ -2,6 +2,7 @@ package spec
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -15,7 +16,7 @@ func (c *Command) FindKeys(words [][]byte) (keys [][]byte, step int, err error) 
 	case c.isScript:
 		keys, _, err = CutScriptKeys(words[2:])
 		return keys, 1, err
-	case c.hasKeyCount && c.Write:
+	case c.hasKeyCount && strings.HasSuffix(c.Name, "store"):
 		keys, _, err = c.CutCountedKeys(words[2:])
 		return slices.Concat(words[1:2], keys), 1, err
 	case c.hasKeyCount:
@@ -33,7 +34,7 @@ func (c *Command) FindKeys(words [][]byte) (keys [][]byte, step int, err error) 
 func (c *Command) CutCountedKeys(arguments [][]byte) (keys, options [][]byte, err error) {
 	keyCount, err := ParseInteger(arguments[0])
 	switch isCardinality := c.Name == "sintercard"; {
-	case isCardinality && keyCount < 1:
+	case (isCardinality || c.Name == "lmpop") && keyCount < 1:
 		err = Error("ERR numkeys should be greater than 0")
 	case err != nil:
 	case keyCount < 1:
