@@ -1,12 +1,10 @@
 package protocol
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -18,12 +16,9 @@ func TestFirstWriteWithLongPausesOfCatalogLeader(t *testing.T) {
 		maxDelay = max(maxDelay, measureFirstWriteDuringPauses(t, offset))
 	}
 	t.Logf("the first write took up to %v", maxDelay)
-	knownbug.ExpectFailure(t, "journal/bugs/routing/pausing_catalog_leader_delays_first_write.md", func() error {
-		if maxDelay > recoveryTimeout {
-			return fmt.Errorf("the first write took %v", maxDelay)
-		}
-		return nil
-	})
+	if maxDelay > recoveryTimeout {
+		t.Errorf("the first write took %v, expected at most %v", maxDelay, recoveryTimeout)
+	}
 }
 
 func measureFirstWriteDuringPauses(t *testing.T, firstPauseOffset time.Duration) time.Duration {

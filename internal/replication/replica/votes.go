@@ -162,7 +162,9 @@ func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 	if needsFollowerVote && r.vote == from.Replica {
 		r.leases.holder.ReleaseVoteGrants(&r.leases)
 	}
-	if wasLeader && message.IsTransfer && r.vote == from.Replica {
+	isDecidingVote := message.Kind == Kind_KIND_VOTE && message.Term == r.term && r.leader == raft.None &&
+		r.state.Config.HasQuorum(func(member *shard.Member) bool { return member.ReplicaId == r.id || member.ReplicaId == from.Replica })
+	if (isDecidingVote || wasLeader && message.IsTransfer) && r.vote == from.Replica {
 		// Requests can travel to the successor right behind the vote that elects it.
 		e.successorUntil = now.Add(leaderlessTimeout)
 	}
