@@ -17,7 +17,7 @@
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
-| recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | open |
+| recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | partly fixed |
 | recovery | [A new shard that loses two disks blocks its name](recovery/new_shard_loses_two_disks.md) | partly fixed |
 | recovery | [Unreachable voters outlive a recovery](recovery/unreachable_voters_outlive_recovery.md) | partly fixed |
 | replication | [A delayed former leader serves its clients late](replication/delayed_former_leader_resumes_late.md) | partly fixed |
@@ -25,7 +25,6 @@
 | replication | [Without each region's second node, no first node can restart](replication/failed_second_nodes_block_restart_of_first_nodes.md) | partly fixed |
 | replication | [Writes wait over 5 s for the resync of a returned voter](replication/returned_voter_resync_blocks_writes.md) | partly fixed |
 | replication | [A split during a voter swap stops the shard](replication/split_during_voter_swap_stops_shard.md) | partly fixed |
-| replication | [One node's writes are refused beside a voter with a stalled log](replication/write_is_refused_beside_stalled_log.md) | open |
 | rollback | [Two intact voters wait for a silent node](rollback/intact_voters_wait_for_silent_node.md) | open |
 | rollback | [Rollbacks that equal a restart](rollback/rollback_equals_restart.md) | open |
 | rollback | [Unnamed nodes served writes whose loss was accepted](rollback/unnamed_nodes_serve_after_accepted_loss.md) | partly fixed |
@@ -33,7 +32,7 @@
 | rollback | [Witnesses count colocated regions separately](rollback/witnesses_count_colocated_regions.md) | open |
 | routing | [Concurrent creations miss the bound after the catalog's failover](routing/creations_queue_after_catalog_failover.md) | open |
 | routing | [No write of a forwarded flood succeeded](routing/forwarded_flood_fails_all_writes.md) | partly fixed |
-| routing | [A first write takes over 5 s if the catalog's leader keeps pausing](routing/pausing_catalog_leader_delays_first_write.md) | open |
+| routing | [A first write takes over 5 s if the catalog's leader keeps pausing](routing/pausing_catalog_leader_delays_first_write.md) | partly fixed |
 | storage | [Copies stalled and reads took seconds beyond the cache](storage/copies_stall_reads_beyond_cache.md) | partly fixed |
 | storage | [Large writes delay small ones in a mass expiry](storage/large_writes_stall_writes_in_mass_expiry.md) | open |
 
@@ -436,6 +435,7 @@
 - [No handoff crossed a slow link](replication/slow_link_blocks_handoff.md)
 - [Reads of a busy key failed behind a slow leader](replication/slow_reader_cannot_read_written_key.md)
 - [A stall of the machine closed healthy peer connections](replication/stall_consumes_ack_timeout.md)
+- [One node's writes are refused beside a voter with a stalled log](replication/write_is_refused_beside_stalled_log.md)
 - [Writes resumed late after all links failed](replication/writes_resume_late_after_all_links_fail.md)
 
 ### rollback
@@ -470,6 +470,7 @@
 - [Two silent witnesses stopped shards with a quorum](rollback/two_silent_witnesses_stop_quorum.md)
 - [A voter that had never been checked counted as rebooted](rollback/unchecked_voter_counts_as_rebooted.md)
 - [Four regions of unequal size blocked a reboot](rollback/uneven_regions_still_block_reboot.md)
+- [A node gave up an id that had just been verified](rollback/verified_node_gives_up_id.md)
 - [A waiver after a crash loop made an intact node take a new id](rollback/waiver_after_crash_loop_abandons_intact_node.md)
 - [A write that only a learner had was lost](rollback/write_only_on_learner_is_lost.md)
 

@@ -46,7 +46,9 @@ func TestWritesLeaveAnOverloadedSuspendedLeader(t *testing.T) {
 	leader, sender := c.Node("tokyo"), c.Node("frankfurt")
 	c.CreateShard(leader, "a")
 	c.MustRun(sender, "SET", "{a}key", "value")
-	c.SetFilter(func(packet *virtualtime.Packet) bool { return (packet.From == leader.ID()) == (packet.To == leader.ID()) })
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		return (packet.From == leader.ID()) == (packet.To == leader.ID())
+	})
 	leader.Executor.Submit(c.NewRequest(leader, "SET", "{a}key", "uncommitted"), func(kv.Response) {})
 	c.RunFor(13 * time.Second)
 	leader.StallQueue(eventloop.QueueLog, time.Minute)
