@@ -57,14 +57,14 @@ A session now lasts up to 17 s without an update, so a restarted node's former s
 
 | Operation | Before | Now |
 | --- | --- | --- |
-| `/readyz` | Asked all nodes, and stayed closed while any was down. | Asks the holders of its slots. A rolling restart that relies on it alone can therefore stop the second voter of a failed node's shards; `/readyz/stop` refuses that. |
+| `/readyz` | Asked all nodes, and stayed closed while any was down. | Unchanged. Asking only the holders of its slots (35 of 1,002 nodes, 2.2 s) [let a rolling restart end quorums](bugs/operations/readyz_ignores_failed_node.md). Routine restarts use reservations, which ignore unrelated failures. |
 | Audit | The whole catalog, twice per outage. | The record shards with a voter on the failed node, once. A new leader still audits its own. |
 | Drop | 2 s per poll for a silent node. | Skips nodes that no peer hears. A fence still waits for them. |
 | Plan of `recover` | Asked nodes in turn, and waited three times for a silent one. Asking 64 at a time left 11.4 s at 48 nodes. | 3.7 s with one wait. |
 | Stop notices | All nodes. | The node's region, its peers, its callers, and the nodes that relay through it. |
 | Reconciliation | Waited for every member. | Waits for the holders of its slots, and for all if holders of two regions are missing. |
 
-At 1,002 nodes with one down, `/readyz` asked 35 nodes and opened after 2.2 s, a drop took 2.0 s, and the plan 6.8 s. The queries of one outage's audits took 92 KB.
+At 1,002 nodes with one down, a drop took 2.0 s, and the plan 6.8 s. The queries of one outage's audits took 92 KB.
 
 The faster plan exposed a race: it proposed to give up a directory that had just started under a new id, and had not answered for its former one. The plan now asks again in that case.
 

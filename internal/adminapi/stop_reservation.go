@@ -7,6 +7,8 @@ type StopRequest struct {
 	Names  []string `json:"names,omitempty"`
 	Region string   `json:"region,omitempty"`
 	Zone   string   `json:"zone,omitempty"`
+	// Owner names the tool. A release ends only the reservations with the same Owner.
+	Owner string `json:"owner"`
 	// Seconds is the duration of a reservation.
 	Seconds float64 `json:"seconds,omitempty"`
 }

@@ -289,11 +289,14 @@
 - [`node remove` kept waiting after its removal was cancelled](operations/node_remove_hangs_after_new_id.md)
 - [The store's budget of open files left some out](operations/open_file_budget.md)
 - [With one cut link, backup and drop failed for shards that the same node served](operations/operator_commands_fail_on_one_cut_link.md)
+- [A paused node was reserved without a check](operations/paused_node_gets_reservation.md)
 - [A stopping leader made no handoff to followers with slow disks](operations/planned_stop_skips_handoff_to_slow_disks.md)
 - [The probes allowed the stop of the last serving voter](operations/probes_allow_stop_of_last_serving_voter.md)
+- [`/readyz` ignored the shards of a failed node](operations/readyz_ignores_failed_node.md)
 - [`/readyz` ignored a voter that still merged its spool](operations/readyz_ignores_spool_merge.md)
 - [`/readyz` missed shards in creation](operations/readyz_misses_shards_in_creation.md)
 - [/readyz released the last copy of a shard](operations/readyz_releases_last_copy.md)
+- [A release ended another tool's reservation](operations/release_ends_other_reservation.md)
 - [Removing a lost node left two regions](operations/remove_lost_node_leaves_two_regions.md)
 - [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md)
 - [A restarted removed node did not exit after a recovery](operations/restarted_removed_node_never_exits.md)

@@ -1,6 +1,7 @@
 package largecluster_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -55,26 +56,45 @@ func (c *cluster) waitForGate(n *node) time.Duration {
 	return c.pollUntil("the restart gate is open", 20*time.Second, func() bool { return n.RestartGate.PollCause() == "" })
 }
 
+func TestRestartGateWaitsForShardsOfAnUnrelatedFailedNode(t *testing.T) {
+	c := startCluster(t)
+	restarted := c.findOwner("mumbai", topology.SlotCount/2)
+	failed := c.findUnrelatedNode(restarted, "tokyo")
+	shardName := "s"
+	for index := 0; c.findOwner("tokyo", topology.ComputeSlot(shardName)) != failed; index++ {
+		shardName = fmt.Sprint("s", index)
+	}
+	c.CreateShard(failed, shardName)
+	c.Kill(failed)
+	c.RunFor(5 * time.Second)
+	c.Kill(restarted)
+	c.Boot(restarted)
+	for range 10 {
+		if c.RunFor(time.Second); restarted.RestartGate.PollCause() == "" {
+			t.Fatalf("the gate is open, although shard %q lacks its voter on node %s", shardName, failed.Self.Name)
+		}
+	}
+	c.Boot(failed)
+	c.waitForGate(restarted)
+}
+
 func TestRoutineOperationsIgnoreUnrelatedFailures(t *testing.T) {
 	c := startCluster(t)
 	restarted := c.findOwner("mumbai", topology.SlotCount/2)
 	c.CutPower(c.findUnrelatedNode(restarted, "tokyo"))
 	c.RunFor(5 * time.Second)
 
+	c.resetTraffic()
 	var stopCause *string
 	restarted.RestartGate.CheckStop(func(cause string) { stopCause = &cause })
 	if c.pollUntil("the stop check ends", 10*time.Second, func() bool { return stopCause != nil }); *stopCause != "" {
 		t.Errorf("the stop check returned %q, expected no cause", *stopCause)
 	}
-	c.Kill(restarted)
-	c.resetTraffic()
-	c.Boot(restarted)
-	elapsed := c.waitForGate(restarted)
 	pairs, related := c.sumTraffic(peer.KindBaseReadiness).pairs, listRelatedNodes(restarted)
-	t.Logf("the gate opened %v after the start, and asked %d nodes", elapsed, len(pairs)/2)
+	t.Logf("the stop check asked %d nodes", len(pairs)/2)
 	for pair := range pairs {
 		if !slices.Contains(related, pair.to) {
-			t.Errorf("the gate asked the unrelated node %s", c.findNode(pair.to).Self.Name)
+			t.Errorf("the stop check asked the unrelated node %s", c.findNode(pair.to).Self.Name)
 		}
 	}
 

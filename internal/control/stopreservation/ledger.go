@@ -14,7 +14,15 @@ const (
 	// MaxDuration limits one reservation.
 	MaxDuration         = time.Hour
 	maxReservationCount = 512
+	maxOwnerLength      = 128
 )
+
+func validateOwner(owner string) error {
+	if owner == "" || len(owner) > maxOwnerLength {
+		return operation.NewError(operation.ErrInvalid, "the owner has %d bytes: expected a name of 1 to %d bytes that no other tool uses", len(owner), maxOwnerLength)
+	}
+	return nil
+}
 
 // selectNodes returns the nodes of request, which are all in one region.
 func selectNodes(clusterView topology.Topology, request adminapi.StopRequest) (nodes []topology.Node, err error) {
@@ -67,16 +75,17 @@ func (l *Ledger) addReservation(added *Reservation, clusterView topology.Topolog
 		return operation.NewError(operation.ErrInvalid, "%d nodes would stop at once: expected those of one zone, or at most %d of the %d nodes of region %s",
 			len(reserved), maxNodeCount, len(regionNodes), added.Region)
 	case exceedsLimit || oldest.Region != added.Region:
-		return fmt.Errorf("node %s is reserved for another %v, or until `sunkv node release`", oldest.NodeNames[0], (time.Duration(oldest.ExpiryMs-nowMs) * time.Millisecond).Round(10*time.Second))
+		return fmt.Errorf("node %s is reserved by %q for another %v, or until `sunkv node release`",
+			oldest.NodeNames[0], oldest.Owner, (time.Duration(oldest.ExpiryMs-nowMs) * time.Millisecond).Round(10*time.Second))
 	case len(l.Reservations) > maxReservationCount:
 		return fmt.Errorf("%d reservations have not expired, which is the limit", maxReservationCount)
 	}
 	return nil
 }
 
-func (l *Ledger) releaseNodes(names []string) {
+func (l *Ledger) releaseNodes(owner string, names []string) {
 	l.deleteReservations(func(held *Reservation) bool {
-		held.NodeNames = slices.DeleteFunc(held.NodeNames, func(name string) bool { return slices.Contains(names, name) })
+		held.NodeNames = slices.DeleteFunc(held.NodeNames, func(name string) bool { return held.Owner == owner && slices.Contains(names, name) })
 		return len(held.NodeNames) == 0
 	})
 }

@@ -31,7 +31,9 @@ type Reservation struct {
 	NodeNames []string `protobuf:"bytes,2,rep,name=node_names,json=nodeNames,proto3" json:"node_names,omitempty"`
 	Region    string   `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	// Cluster time in Unix milliseconds.
-	ExpiryMs      int64 `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	ExpiryMs int64 `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	// The tool that may release it.
+	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +96,13 @@ func (x *Reservation) GetExpiryMs() int64 {
 	return 0
 }
 
+func (x *Reservation) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 // Ledger is one record of the cluster shard.
 type Ledger struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -143,13 +152,14 @@ var File_internal_control_stopreservation_reservation_proto protoreflect.FileDes
 
 const file_internal_control_stopreservation_reservation_proto_rawDesc = "" +
 	"\n" +
-	"2internal/control/stopreservation/reservation.proto\x12\x15sunkv.stopreservation\"q\n" +
+	"2internal/control/stopreservation/reservation.proto\x12\x15sunkv.stopreservation\"\x87\x01\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
 	"node_names\x18\x02 \x03(\tR\tnodeNames\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12\x1b\n" +
-	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\"P\n" +
+	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"P\n" +
 	"\x06Ledger\x12F\n" +
 	"\freservations\x18\x01 \x03(\v2\".sunkv.stopreservation.ReservationR\freservationsB(Z&sunkv/internal/control/stopreservationb\x06proto3"
 

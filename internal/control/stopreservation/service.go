@@ -56,11 +56,11 @@ func (s *Service) Reserve(request adminapi.StopRequest, done func(adminapi.StopR
 	if request.Seconds < 1 || request.Seconds > MaxDuration.Seconds() {
 		err = cmp.Or(err, operation.NewError(operation.ErrInvalid, "the duration is %g s: expected 1 to %g", request.Seconds, MaxDuration.Seconds()))
 	}
-	if err != nil {
+	if err = cmp.Or(err, validateOwner(request.Owner)); err != nil {
 		done(adminapi.StopReservation{}, err)
 		return
 	}
-	added := &Reservation{Id: s.config.Loop.Rand().Uint64(), NodeNames: listNames(nodes), Region: nodes[0].Region}
+	added := &Reservation{Id: s.config.Loop.Rand().Uint64(), NodeNames: listNames(nodes), Region: nodes[0].Region, Owner: request.Owner}
 	mayBeStored := false
 	store := func(done func(error)) {
 		s.updateLedger(func(ledger *Ledger, nowMs int64) error {
@@ -84,24 +84,38 @@ func (s *Service) Reserve(request adminapi.StopRequest, done func(adminapi.StopR
 	})
 }
 
-// Release ends all reservations of the nodes of request. It accepts the names of nodes that have been removed since.
+// Release ends the reservations that request.Owner has of the nodes of request. It accepts the names of nodes that have been removed since.
 func (s *Service) Release(request adminapi.StopRequest, done func(error)) {
+	if err := validateOwner(request.Owner); err != nil {
+		done(err)
+		return
+	}
 	s.updateLedger(func(ledger *Ledger, _ int64) error {
 		nodes, err := selectNodes(s.config.Topology, request)
 		previousSize := ledger.SizeVT()
-		if ledger.releaseNodes(append(listNames(nodes), request.Names...)); ledger.SizeVT() < previousSize {
+		if ledger.releaseNodes(request.Owner, append(listNames(nodes), request.Names...)); ledger.SizeVT() < previousSize {
 			return nil
 		}
 		return err
 	}, done)
 }
 
-// checkNodes omits silent nodes, on which no quorum depends.
+// checkSilentNode fails if another region has a silent node too. node cannot report its shards, and may return before its
+// stop, when their quorums would depend on it.
+func (s *Service) checkSilentNode(node topology.Node) error {
+	for _, other := range s.config.Topology.Nodes() {
+		if other.Region != node.Region && s.config.Topology.Health(other.ID).IsSilent() {
+			return fmt.Errorf("node %s cannot stop yet: it does not answer, and may share a shard with the silent node %s", node.Name, other.Name)
+		}
+	}
+	return nil
+}
+
 func (s *Service) checkNodes(nodes []topology.Node, done func(error)) {
 	operation.RunConcurrently(len(nodes), func(index int, done func(error)) {
 		node := nodes[index]
 		if s.config.Topology.Health(node.ID).IsSilent() {
-			done(nil)
+			done(s.checkSilentNode(node))
 			return
 		}
 		s.checkMethod.Call(node.ID, peer.ClassReplication, nil, checkTimeout, func(cause []byte, err error) {

@@ -37,7 +37,7 @@ func reserve(c *virtualcluster.Cluster, request adminapi.StopRequest) (err error
 
 func expectReservation(t *testing.T, c *virtualcluster.Cluster, expectedError string, names ...string) {
 	t.Helper()
-	if err := reserve(c, adminapi.StopRequest{Names: names, Seconds: 60}); (err == nil) != (expectedError == "") || !strings.Contains(fmt.Sprint(err), expectedError) {
+	if err := reserve(c, adminapi.StopRequest{Owner: "upgrade", Names: names, Seconds: 60}); (err == nil) != (expectedError == "") || !strings.Contains(fmt.Sprint(err), expectedError) {
 		t.Fatalf("the reservation of %v returned %v, expected the error %q", names, err, expectedError)
 	}
 }
@@ -48,7 +48,7 @@ func TestReservationExcludesOtherRegionsUntilItsReleaseOrExpiry(t *testing.T) {
 	expectReservation(t, c, "tokyo-2 is reserved", "mumbai-2")
 	expectReservation(t, c, "", "tokyo-3")
 	expectReservation(t, c, "tokyo-2 is reserved", "tokyo-4")
-	c.Node("mumbai").StopReservations.Release(adminapi.StopRequest{Names: []string{"tokyo-2", "tokyo-3"}}, func(error) {})
+	c.Node("mumbai").StopReservations.Release(adminapi.StopRequest{Owner: "upgrade", Names: []string{"tokyo-2", "tokyo-3"}}, func(error) {})
 	c.RunFor(2 * time.Second)
 	expectReservation(t, c, "", "mumbai-2")
 	c.RunFor(time.Minute)
@@ -66,6 +66,27 @@ func TestFailedVoterBlocksOnlyItsCounterpartsAndLeavesNoReservation(t *testing.T
 	expectReservation(t, c, "", "mumbai-1")
 }
 
+func TestReleaseKeepsTheReservationOfAnotherOwner(t *testing.T) {
+	c := startCluster(t, threeRegions, 1)
+	expectReservation(t, c, "", "tokyo-1")
+	request := adminapi.StopRequest{Owner: "kernel", Names: []string{"tokyo-1"}, Seconds: 60}
+	if err := reserve(c, request); err != nil {
+		t.Fatal(err)
+	}
+	isReleased := false
+	c.Nodes[0].StopReservations.Release(request, func(err error) { isReleased = err == nil })
+	c.WaitUntil("the node is released", time.Minute, func() bool { return isReleased })
+	expectReservation(t, c, `tokyo-1 is reserved by "upgrade"`, "singapore-1")
+}
+
+func TestSilentNodeIsRefusedBesideAFailureInAnotherRegion(t *testing.T) {
+	c := startCluster(t, nil, 1)
+	c.RunFor(2 * time.Minute) // The catalog grows to five voters.
+	c.Kill(c.Node("mumbai"), c.Node("singapore"))
+	c.RunFor(10 * time.Second)
+	expectReservation(t, c, "the silent node mumbai-1", "singapore-1")
+}
+
 func TestInvalidRequestNamesTheCause(t *testing.T) {
 	c := startCluster(t, threeRegions, 3)
 	for expected, request := range map[string]adminapi.StopRequest{
@@ -73,7 +94,8 @@ func TestInvalidRequestNamesTheCause(t *testing.T) {
 		`named "paris-1"`:   {Names: []string{"paris-1"}, Seconds: 1},
 		`zone "x"`:          {Region: "tokyo", Zone: "x", Seconds: 1},
 		"different regions": {Names: []string{"tokyo-1", "mumbai-1"}, Seconds: 1},
-		"at most 1 of":      {Names: []string{"tokyo-1", "tokyo-2"}, Seconds: 1},
+		"at most 1 of":      {Owner: "upgrade", Names: []string{"tokyo-1", "tokyo-2"}, Seconds: 1},
+		"owner has 0 bytes": {Names: []string{"tokyo-1"}, Seconds: 1},
 		"duration is 4000":  {Names: []string{"tokyo-1"}, Seconds: 4000},
 	} {
 		if err := reserve(c, request); !errors.Is(err, operation.ErrInvalid) || !strings.Contains(err.Error(), expected) {
@@ -96,7 +118,7 @@ func TestConcurrentToolsRestartAllZones(t *testing.T) {
 	var waiting []adminapi.StopRequest
 	for _, region := range c.Nodes[0].Topology.Regions() {
 		for zone := range 3 {
-			waiting = append(waiting, adminapi.StopRequest{Region: region, Zone: fmt.Sprint(zone), Seconds: 300})
+			waiting = append(waiting, adminapi.StopRequest{Owner: "upgrade", Region: region, Zone: fmt.Sprint(zone), Seconds: 300})
 		}
 	}
 	start := c.Now()
@@ -141,6 +163,6 @@ func restartNodes(c *virtualcluster.Cluster, names []string, runWhileStopped fun
 	for _, node := range nodes {
 		c.WaitUntil("the node serves", time.Minute, node.IsReady)
 	}
-	nodes[0].StopReservations.Release(adminapi.StopRequest{Names: names}, func(err error) { isReleased = err == nil })
+	nodes[0].StopReservations.Release(adminapi.StopRequest{Owner: "upgrade", Names: names}, func(err error) { isReleased = err == nil })
 	c.WaitUntil("the nodes are released", time.Minute, func() bool { return isReleased })
 }

@@ -13,7 +13,6 @@ type Cluster interface {
 	ListLostNodes() []topology.Node
 	SystemShards() []*shard.Config
 	ListHeldSlots() []topology.SlotRange
-	ListSlotHolders(first, last uint16) []topology.NodeID
 }
 
 // mayMissShards reports whether all voters of a shard can be on node ids that are lost, replaced or silent.
@@ -29,7 +28,7 @@ func (g *Gate) mayMissShards() bool {
 	return len(regions) >= shard.VoterCount
 }
 
-// checkAudits returns "" if the complete scans cover the record shards of the scope. Otherwise it makes the pass ask each node again.
+// checkAudits returns "" if the complete scans cover all record shards. Otherwise it makes the pass ask each node again.
 func (g *Gate) checkAudits() (cause string) {
 	isAudited := make(map[uint32]bool)
 	for _, scan := range g.pass.scans {
@@ -39,7 +38,7 @@ func (g *Gate) checkAudits() (cause string) {
 			}
 		}
 	}
-	if !slices.ContainsFunc(g.pass.scope.recordShards, func(position uint32) bool { return !isAudited[position] }) {
+	if !slices.ContainsFunc(g.pass.recordShards, func(position uint32) bool { return !isAudited[position] }) {
 		return ""
 	}
 	cause = "nodes of three regions were lost, replaced or silent, and the catalog has not found a voter of every shard since: " +

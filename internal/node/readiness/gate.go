@@ -65,8 +65,8 @@ type Config struct {
 	IsShuttingDown func(topology.NodeID) bool
 }
 
-// Gate opens once each shard in this node's scope has been seen with a leader and all its voters caught up, so that its
-// restart keeps no other node from stopping. It then stays open, so that the failure of one node does not make all others unready.
+// Gate opens once each shard of the cluster has been seen with a leader and all its voters caught up, so that any node
+// may stop. It then stays open, so that the failure of one node does not make all others unready.
 type Gate struct {
 	config Config
 	method *peer.Method
@@ -90,7 +90,8 @@ type pass struct {
 	silentNodes  []uint64
 	stoppingNode topology.NodeID
 	needsAudit   bool
-	scope        scope
+	// recordShards holds the positions in Cluster.SystemShards of those whose records concern the pass.
+	recordShards []uint32
 	// scans holds the last reply of each node.
 	scans map[topology.NodeID]*Scan
 }
@@ -100,10 +101,7 @@ func (p *pass) isComplete(node topology.Node) bool {
 }
 
 func (p *pass) buildRequest() *Scan {
-	return &Scan{
-		Phase: p.phase, SilentNodes: p.silentNodes, StoppingNode: uint64(p.stoppingNode), NeedsAudit: p.needsAudit,
-		StartingName: p.scope.nodeName, ScopeNodes: p.scope.nodes,
-	}
+	return &Scan{Phase: p.phase, SilentNodes: p.silentNodes, StoppingNode: uint64(p.stoppingNode), NeedsAudit: p.needsAudit}
 }
 
 // NewGate returns a closed Gate, which answers the Gates of other nodes. Call it before the loop runs.
@@ -167,7 +165,8 @@ func (g *Gate) runRound() {
 		g.finishRound(*g.cause.Load())
 		return
 	}
-	nodes := g.updateScope()
+	g.pass.recordShards = g.listRecordShards(topology.SlotRange{Last: topology.SlotCount - 1})
+	nodes := slices.Clone(clusterView.Nodes())
 	cause := g.updateFailedNodes(nodes)
 	g.skipCreationsIfSafe(&g.pass)
 	nodes = slices.DeleteFunc(nodes, func(node topology.Node) bool { return g.failedNodes[node.ID] || g.pass.isComplete(node) })

@@ -52,7 +52,7 @@ func (g *Gate) advancePhase(p *pass, done func(cause string)) {
 		}
 		return slices.DeleteFunc(first.ListVoterNodes(0), func(voter topology.NodeID) bool { return g.isAbsent(request, voter) })
 	}
-	g.config.Catalog.StartQueuedShards(p.scope.recordShards, selectVoters, g.config.Loop.Now().Add(queueTimeout), func(unstartedName string, err error) {
+	g.config.Catalog.StartQueuedShards(p.recordShards, selectVoters, g.config.Loop.Now().Add(queueTimeout), func(unstartedName string, err error) {
 		switch {
 		case unstartedName != "":
 			done(describeCreation(unstartedName))
@@ -67,7 +67,7 @@ func (g *Gate) advancePhase(p *pass, done func(cause string)) {
 // lacksVoter reports whether the new shard with the configuration first concerns scan, and has an absent voter.
 func (g *Gate) lacksVoter(scan *Scan, first *shard.Config) bool {
 	stopping := topology.NodeID(scan.StoppingNode)
-	return g.concernsShard(scan, first) &&
+	return scan.concernsShard(first) &&
 		slices.ContainsFunc(first.ListVoterNodes(stopping), func(voter topology.NodeID) bool { return g.isAbsent(scan, voter) })
 }
 

@@ -23,7 +23,7 @@ func (g *Gate) serveScan(message peer.Message, reply func([]byte)) {
 		return
 	}
 	sendReply := func(cause string) {
-		scan.Cause, scan.ScopeNodes = cause, nil
+		scan.Cause = cause
 		reply(peer.Marshal(scan))
 	}
 	switch self, orphanCount := g.config.Topology.Self(), g.config.Host.OrphanCount(); {
@@ -103,7 +103,7 @@ func (g *Gate) advanceScan(scan *Scan, result *survey) (firstCause string) {
 
 // describeMissingVoter returns "" unless state shows that its shard might not survive another failure.
 func (g *Gate) describeMissingVoter(scan *Scan, state *voterState) string {
-	if !g.concernsShard(scan, state.config) {
+	if !scan.concernsShard(state.config) {
 		return ""
 	}
 	if !state.hasLeader {
@@ -128,7 +128,7 @@ func (g *Gate) describeApplyBacklog(scan *Scan, result *survey) string {
 		return ""
 	}
 	for _, class := range result.classes {
-		if class.backlogConfig != nil && g.concernsShard(scan, class.backlogConfig) {
+		if class.backlogConfig != nil && scan.concernsShard(class.backlogConfig) {
 			return fmt.Sprintf("shard %q has yet to apply the catch-up of its voter on node %s", class.backlogConfig.Name, self.Name)
 		}
 	}

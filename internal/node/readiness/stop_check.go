@@ -39,7 +39,7 @@ func (g *Gate) startStopCheck() {
 	if g.stopCheck = (stopCheck{isActive: len(waiters) > 0}); !g.stopCheck.isActive {
 		return
 	}
-	p := &pass{scope: g.computeScope(), stoppingNode: g.config.Topology.Self().ID, scans: make(map[topology.NodeID]*Scan)}
+	p := &pass{recordShards: g.listRecordShards(g.config.Cluster.ListHeldSlots()...), stoppingNode: g.config.Topology.Self().ID, scans: make(map[topology.NodeID]*Scan)}
 	g.surveyor.requestSurvey(func(*survey) {
 		g.continueStopCheck(p, g.config.Loop.Now().Add(stopCheckTimeout), func(cause string) {
 			for _, done := range waiters {
