@@ -1,10 +1,13 @@
 package protocol
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+	"sunkv/internal/testing/virtualcluster"
 )
 
 // expectReadCause runs a GET of key as a client's connection does.
@@ -32,4 +35,29 @@ func TestReadCauses(t *testing.T) {
 	f.expectReadCause(f.d, key, kv.CauseCache)
 	f.closeCache(f.d)
 	f.expectReadCause(f.d, key, kv.CauseRemote)
+}
+
+func TestMissAtARegionalCacheHasTheCauseRemote(t *testing.T) {
+	f := &fixture{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{NodesPerRegion: 2})}
+	writer := f.Node("tokyo")
+	f.MustRun(writer, "SET", "{s}cached", "1")
+	for _, member := range f.Nodes {
+		member.Host.SetCachePolicy(func(shard.CacheRequest) bool { return true })
+	}
+	readers := slices.DeleteFunc(slices.Clone(f.Nodes), func(member *node) bool { return member.Self.Region != "frankfurt" })
+	for index := range 40 {
+		f.MustRun(readers[index%2], "GET", "{s}cached")
+		f.RunFor(200 * time.Millisecond)
+	}
+	if readers[0].Host.HasCacheLease("s") {
+		slices.Reverse(readers)
+	}
+	f.expectReadCause(readers[0], "{s}cached", kv.CauseForwarded)
+	f.MustRun(writer, "SET", "{s}large", string(make([]byte, 900<<10)))
+	f.RunFor(500 * time.Millisecond)
+	forwardedCount := readers[1].Router.Stats().ForwardedReadCount
+	f.expectReadCause(readers[0], "{s}large", kv.CauseRemote)
+	if readers[1].Router.Stats().ForwardedReadCount == forwardedCount {
+		t.Error("the node with the cache forwarded no read, expected the miss")
+	}
 }
