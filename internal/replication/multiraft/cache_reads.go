@@ -75,7 +75,7 @@ func (h *Host) ReadCache(request *kv.Request, done func(shard.Outcome, []byte)) 
 }
 
 // runRead implements readSource.
-func (c *Cache) runRead(h *Host, read *replica.Read, memory *readJobMemory) (isFinished bool, err error) {
+func (c *Cache) runRead(h *Host, read *replica.Read, memory *readJobMemory, _ *jobSnapshot) (isFinished bool, err error) {
 	outcome, isHit := c.readRecords(read.Pending, memory, h.computeTimestamp(h.config.Loop.Now(), read.View.TimestampMs), read.Request.Payload, nil)
 	if read.IsMiss = !isHit; isHit {
 		read.Result, read.Status = outcome.result, outcome.status

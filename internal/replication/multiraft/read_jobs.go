@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/storage"
 )
@@ -24,10 +25,22 @@ type readJobs struct {
 	runningCount int
 }
 
+// jobSnapshot serves all reads of a job, which were admitted before it started. records is nil until the first one needs it.
+type jobSnapshot struct {
+	records storage.Snapshot
+	takenAt mono.Time
+}
+
+func (s *jobSnapshot) close() {
+	if s.records != nil {
+		s.records.Close()
+	}
+}
+
 // readSource is a group or a Cache.
 type readSource interface {
 	// runRead runs on a worker, and finishReads afterwards on the event loop.
-	runRead(h *Host, read *replica.Read, memory *readJobMemory) (isFinished bool, err error)
+	runRead(h *Host, read *replica.Read, memory *readJobMemory, snapshot *jobSnapshot) (isFinished bool, err error)
 	finishReads(h *Host, reads []*replica.Read)
 }
 
@@ -59,6 +72,8 @@ func (h *Host) startReads(source readSource, jobs *readJobs, added []*replica.Re
 
 // runReads runs on a worker, and finishes a prefix of reads. That can be empty while earlier results wait for the loop.
 func (h *Host) runReads(source readSource, reads []*replica.Read, memory *readJobMemory) (finishedCount int, err error) {
+	snapshot := new(jobSnapshot)
+	defer snapshot.close()
 	now := h.config.Loop.Now()
 	for endTime := now.Add(readJobSlice); finishedCount < len(reads) && now < endTime; now = h.config.Loop.Now() {
 		if memory.resultBytes >= readJobResultBytes || !memory.hasCapacity() {
@@ -66,7 +81,7 @@ func (h *Host) runReads(source readSource, reads []*replica.Read, memory *readJo
 		}
 		read := reads[finishedCount]
 		if read.IsExpired = now > read.Request.Deadline; !read.IsExpired {
-			if isFinished, err := source.runRead(h, read, memory); !isFinished {
+			if isFinished, err := source.runRead(h, read, memory, snapshot); !isFinished {
 				return finishedCount, err
 			}
 		}
@@ -75,8 +90,12 @@ func (h *Host) runReads(source readSource, reads []*replica.Read, memory *readJo
 	return finishedCount, nil
 }
 
-func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory) (isFinished bool, err error) {
-	outcome := h.readSnapshot(g, read.Pending, memory, read.View.TimestampMs, read.Request.Payload, nil)
+func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory, snapshot *jobSnapshot) (isFinished bool, err error) {
+	if snapshot.records == nil {
+		snapshot.records = h.config.Engine.NewSnapshot()
+		snapshot.takenAt = h.config.Loop.Now()
+	}
+	outcome := h.readRecords(g, read.Pending, snapshot.records, memory, h.computeTimestamp(snapshot.takenAt, read.View.TimestampMs), read.Request.Payload, nil)
 	if errors.Is(outcome.err, storage.ErrLargeReadRefused) {
 		memory.endRead(nil)
 		return false, nil
