@@ -416,6 +416,7 @@
 
 ### replication
 
+- [A leased cache repeated its Release to a removed replica](replication/cache_repeats_release_to_absent_replica.md)
 - [A leader stayed behind a cut link to its users](replication/cut_link_keeps_unreachable_leader.md)
 - [A slow leader lost its leases although no other could be elected](replication/degraded_voter_stops_last_quorum.md)
 - [A sudden delay stopped a busy shard](replication/delay_step_stops_busy_shard.md)

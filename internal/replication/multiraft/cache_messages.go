@@ -84,6 +84,8 @@ func (h *Host) dispatchFromCache(from topology.NodeID, message *replica.Message)
 		if isPresent {
 			g.StepFromCache(from, message)
 			h.markDirty(g)
+		} else {
+			h.refuseGrants(from, message) // The cache repeats a Release until it is acknowledged.
 		}
 	} else if node, isKnown := h.config.Topology.Node(from); isPresent && isKnown {
 		g.AcceptSubscription(from, node.Region, message, func(request shard.CacheRequest) bool { return h.caches.policy != nil && h.caches.policy(request) })

@@ -166,13 +166,19 @@ func TestNewLeaderRepeatsSnapshotRequestDuringOlderCatchUp(t *testing.T) {
 }
 
 func TestReleaseToAbsentReplicaIsAcknowledged(t *testing.T) {
+	for name, holderID := range map[string]uint64{"from a replica": 1, "from a cache": 1<<63 | 1} {
+		t.Run(name, func(t *testing.T) { checkReleaseToAbsentReplica(t, holderID) })
+	}
+}
+
+func checkReleaseToAbsentReplica(t *testing.T, holderID uint64) {
 	c := virtualcluster.Start(t, virtualcluster.Options{})
 	isAcknowledged := false
 	dropShardMessages(c, 1, func(_ *virtualtime.Packet, message *replica.Message) bool {
 		isAcknowledged = isAcknowledged || message.Kind == replica.Kind_KIND_RELEASE_ACK && message.Sequence == 7
 		return false
 	})
-	release := &replica.Message{ShardId: 1, From: 1, To: 4, Kind: replica.Kind_KIND_RELEASE, Epoch: 1, Sequence: 7}
+	release := &replica.Message{ShardId: 1, From: holderID, To: 4, Kind: replica.Kind_KIND_RELEASE, Epoch: 1, Sequence: 7}
 	c.Node("tokyo").Send(c.Node("oregon").ID(), peer.ClassReplication, peer.KindBaseMultiraft, peer.Marshal(&replica.Batch{Messages: []*replica.Message{release}}))
 	c.WaitUntil("the Release is acknowledged", time.Second, func() bool { return isAcknowledged })
 }
