@@ -24,6 +24,8 @@ func init() {
 		}},
 		{"separation_first", controller + "TestVotersAreSeparatedWhileTheLeaderChangesItsNode", colocated, []patch{
 			{"placement/controller/reconcile_state.go", "|| isSeparating", "|| false && isSeparating"},
+			// keepLeaseDuringMove masks the livelock that isSeparating prevents.
+			{"placement/controller/failback.go", "s.keepLeaseDuringMove(current)", ""},
 		}},
 		{"location_hysteresis", controller + "TestLocationsIgnoreNoise", "and no change", []patch{{gossipFile, "delay = relocationDelay", ""}}},
 	}...)

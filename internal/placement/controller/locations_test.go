@@ -119,20 +119,26 @@ func TestExistingColocatedVotersAreSeparated(t *testing.T) {
 }
 
 func TestVotersAreSeparatedWhileTheLeaderChangesItsNode(t *testing.T) {
-	f := startZonedFixture(t, "predictive", "tokyo", "tokyo.b", "mumbai")
-	for index := range 20 {
-		f.MustRun(f.Node("tokyo"), "SET", fmt.Sprintf("{s%d}key", index), "value")
-	}
-	f.RunFor(10 * time.Second)
-	f.AddRegion("oregon")
-	f.Boot(f.AddNode("oregon-1", "oregon", "mumbai-1"))
-	f.Boot(f.AddNode("tokyo-2", "tokyo", "mumbai-1"))
-	f.RunFor(10 * time.Second)
-	f.forbidColocatedVoters()
-	expected := f.Node("tokyo").Placement.ListMoves()
-	f.RunFor(3 * time.Second)
-	if moves := f.Node("tokyo").Placement.ListMoves(); !slices.Equal(moves, expected) || !f.describe().IsSettled {
-		t.Errorf("the shards keep moving: the moves are %+v, expected %+v", moves, expected)
+	// With a joinDelay of 500 ms, tokyo-2 receives its slots while the voters in oregon are being added.
+	for _, joinDelay := range []time.Duration{0, 500 * time.Millisecond} {
+		t.Run(joinDelay.String(), func(t *testing.T) {
+			f := startZonedFixture(t, "predictive", "tokyo", "tokyo.b", "mumbai")
+			for index := range 20 {
+				f.MustRun(f.Node("tokyo"), "SET", fmt.Sprintf("{s%d}key", index), "value")
+			}
+			f.RunFor(10 * time.Second)
+			f.AddRegion("oregon")
+			f.Boot(f.AddNode("oregon-1", "oregon", "mumbai-1"))
+			f.RunFor(joinDelay)
+			f.Boot(f.AddNode("tokyo-2", "tokyo", "mumbai-1"))
+			f.RunFor(10 * time.Second)
+			f.forbidColocatedVoters()
+			expected := f.Node("tokyo").Placement.ListMoves()
+			f.RunFor(3 * time.Second)
+			if moves := f.Node("tokyo").Placement.ListMoves(); !slices.Equal(moves, expected) || !f.describe().IsSettled {
+				t.Errorf("the shards keep moving: the moves are %+v, expected %+v", moves, expected)
+			}
+		})
 	}
 }
 
