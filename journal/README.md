@@ -125,6 +125,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The order of publish and subscribe commands](topic-order.md) | Current |
 | [The packages of the Redis server](redis-server-packages.md) | Current |
 | [Lua scripts](scripts.md) | Current |
+| [Lists](lists.md) | Current |
 
 ## Load and processor time
 
@@ -152,6 +153,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A cache of each stream's newest entries](page-cache.md) | Current |
 | [Workers in place of a goroutine per connection, and reads without garbage](reader-pool.md) | Current |
 | [Memory budgets that follow one limit](memory-budgets.md) | Current |
+| [The writes that one node leads](led-writes.md) | Current |
 
 ## Tests and tools
 

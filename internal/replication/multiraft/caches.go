@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
@@ -113,6 +114,9 @@ func (h *Host) ObserveCaches(observer func(cache *Cache, isOpen bool)) {
 
 // SubscribeCache implements shard.CacheHost.
 func (h *Host) SubscribeCache(target shard.CacheTarget, readCount uint32) (needsFills bool) {
+	if readCount > 0 && h.awaitsInvitation(target.ID) {
+		return false
+	}
 	h.readClock()
 	c := h.ensureCache(target)
 	if c == nil {
@@ -129,6 +133,13 @@ func (h *Host) SubscribeCache(target shard.CacheTarget, readCount uint32) (needs
 	}
 	h.markCacheDirty(c)
 	return c.NeedsFills()
+}
+
+// awaitsInvitation reports whether this node has just restarted with a replica of the shard. Thousands of those usually get a lease
+// within seconds, and fills would only delay their catch-up. The leader invites a cache for one that stays behind.
+func (h *Host) awaitsInvitation(id shard.ID) bool {
+	const returnDuration = 30 * time.Second
+	return !h.config.IsFirstBoot && h.config.Loop.Now().Sub(h.env.StartedAt) < returnDuration && h.groups[id] != nil && h.caches.byID[id] == nil
 }
 
 // ensureCache returns nil if this node must not or cannot subscribe to target.

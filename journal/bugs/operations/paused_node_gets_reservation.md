@@ -1,6 +1,6 @@
 # A paused node was reserved without a check
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
