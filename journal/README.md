@@ -154,6 +154,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Workers in place of a goroutine per connection, and reads without garbage](reader-pool.md) | Current |
 | [Memory budgets that follow one limit](memory-budgets.md) | Current |
 | [The writes that one node leads](led-writes.md) | Current |
+| [The CPU of a forwarded read, and the read histogram](forwarded-reads.md) | Current |
 
 ## Tests and tools
 
