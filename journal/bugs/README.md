@@ -13,6 +13,7 @@
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | open |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
+| operations | [A paused node was reserved without a check](operations/paused_node_gets_reservation.md) | partly fixed |
 | overload | [A flood of forwarded reads succeeds at a fifth of the link's capacity](overload/forwarded_read_flood_wastes_link.md) | open |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
@@ -289,7 +290,6 @@
 - [`node remove` kept waiting after its removal was cancelled](operations/node_remove_hangs_after_new_id.md)
 - [The store's budget of open files left some out](operations/open_file_budget.md)
 - [With one cut link, backup and drop failed for shards that the same node served](operations/operator_commands_fail_on_one_cut_link.md)
-- [A paused node was reserved without a check](operations/paused_node_gets_reservation.md)
 - [A stopping leader made no handoff to followers with slow disks](operations/planned_stop_skips_handoff_to_slow_disks.md)
 - [The probes allowed the stop of the last serving voter](operations/probes_allow_stop_of_last_serving_voter.md)
 - [`/readyz` ignored the shards of a failed node](operations/readyz_ignores_failed_node.md)
@@ -417,6 +417,7 @@
 ### replication
 
 - [A leased cache repeated its Release to a removed replica](replication/cache_repeats_release_to_absent_replica.md)
+- [Caches filled the link of a returning region](replication/caches_delay_a_returning_region.md)
 - [A leader stayed behind a cut link to its users](replication/cut_link_keeps_unreachable_leader.md)
 - [A slow leader lost its leases although no other could be elected](replication/degraded_voter_stops_last_quorum.md)
 - [A sudden delay stopped a busy shard](replication/delay_step_stops_busy_shard.md)

@@ -114,7 +114,7 @@ func (h *Host) ObserveCaches(observer func(cache *Cache, isOpen bool)) {
 
 // SubscribeCache implements shard.CacheHost.
 func (h *Host) SubscribeCache(target shard.CacheTarget, readCount uint32) (needsFills bool) {
-	if readCount > 0 && h.awaitsInvitation(target.ID) {
+	if h.hasReturningReplica(target.ID) {
 		return false
 	}
 	h.readClock()
@@ -135,11 +135,11 @@ func (h *Host) SubscribeCache(target shard.CacheTarget, readCount uint32) (needs
 	return c.NeedsFills()
 }
 
-// awaitsInvitation reports whether this node has just restarted with a replica of the shard. Thousands of those usually get a lease
-// within seconds, and fills would only delay their catch-up. The leader invites a cache for one that stays behind.
-func (h *Host) awaitsInvitation(id shard.ID) bool {
-	const returnDuration = 30 * time.Second
-	return !h.config.IsFirstBoot && h.config.Loop.Now().Sub(h.env.StartedAt) < returnDuration && h.groups[id] != nil && h.caches.byID[id] == nil
+// hasReturningReplica reports whether this node has just restarted with a replica of the shard. Thousands of those usually get a lease
+// within seconds, and fills would only delay their catch-up.
+func (h *Host) hasReturningReplica(id shard.ID) bool {
+	const returnDuration = 15 * time.Second
+	return !h.config.IsFirstBoot && h.config.Loop.Now().Sub(h.env.StartedAt) < returnDuration && h.groups[id] != nil
 }
 
 // ensureCache returns nil if this node must not or cannot subscribe to target.
