@@ -18,7 +18,7 @@
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
-| recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | partly fixed |
+| recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | open |
 | recovery | [A new shard that loses two disks blocks its name](recovery/new_shard_loses_two_disks.md) | partly fixed |
 | recovery | [Unreachable voters outlive a recovery](recovery/unreachable_voters_outlive_recovery.md) | partly fixed |
 | replication | [A delayed former leader serves its clients late](replication/delayed_former_leader_resumes_late.md) | partly fixed |
@@ -413,6 +413,7 @@
 - [An interrupted recovery could not use a newer copy](recovery/resumed_recovery_refuses_newer_copy.md)
 - [A retained copy behind a slow link delays a recovery](recovery/slow_retained_copy_delays_recovery.md)
 - [An unfinished recovery hid an archive](recovery/unfinished_recovery_hides_archive.md)
+- [A superseded shard served after a reconciliation whose notice no node had stored](recovery/unstored_notice_revives_superseded_shard.md)
 
 ### replication
 

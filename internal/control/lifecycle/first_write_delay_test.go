@@ -33,7 +33,6 @@ func (f *fixture) checkFirstWriteTime(node *virtualcluster.Node, shardCount int)
 		}
 		f.RunUntil(retryInterval, func() bool { return len(isWritten) == shardCount })
 	}
-	f.t.Logf("the first writes took %v", f.Now()-startTime)
 	if elapsed := f.Now() - startTime; elapsed > maxRecoveryTime {
 		return fmt.Errorf("the first writes took %v, expected at most %v", elapsed, maxRecoveryTime)
 	}
@@ -54,9 +53,9 @@ func TestFirstWriteAfterAcceptedLossWithDelayedNode(t *testing.T) {
 	})
 	f.acceptLoss("tokyo-1")
 	f.waitForCatalogLeaders()
-	if err := f.checkFirstWriteTime(f.Node("oregon"), 1); err != nil {
-		t.Fatal(err)
-	}
+	knownbug.ExpectFailure(t, "journal/bugs/recovery/delayed_node_prolongs_reconciliation.md", func() error {
+		return f.checkFirstWriteTime(f.Node("oregon"), 1)
+	})
 }
 
 func TestManyFirstWritesAfterCatalogFailover(t *testing.T) {

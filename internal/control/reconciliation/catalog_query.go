@@ -33,9 +33,6 @@ func (s *Service) answerCatalogQuery(query *CatalogQuery, evidence []*shard.Conf
 	reply.HasOrphans = s.config.Host.OrphanCount() > 0
 	s.reportRollbackWait(reply, query)
 	reply.UnreconciledIndexes, reply.WaivedNodes = s.config.Notices.StoredPosition().UnreconciledIndexes, s.config.Detector.ListWaivedNodes()
-	if query.MaxEvidenceCount != 0 {
-		evidence = evidence[:min(len(evidence), int(query.MaxEvidenceCount))]
-	}
 	reply.Evidence, reply.CollectedSequence = evidence, s.config.Notices.StoredPosition().CollectedSequence
 	s.config.Loop.Submit(eventloop.QueueRead, func() (err error) {
 		if query.FirstSequence != 0 {

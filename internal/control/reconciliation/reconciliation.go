@@ -31,8 +31,6 @@ type reconciliation struct {
 	sequence uint64
 	// checkedNodes have checked their shards against the record shard.
 	checkedNodes map[topology.NodeID]bool
-	// comparedNodes have sent their evidence for compareEvidence.
-	comparedNodes map[topology.NodeID]bool
 	// intactStateVersion is a version of the cluster state that is older than every record which may be lost.
 	intactStateVersion uint64
 	isComplete         bool
@@ -51,8 +49,7 @@ func (s *Service) UpdateLeadership(id shard.ID) {
 	index := slices.IndexFunc(s.config.Membership.SystemShards(), func(first *shard.Config) bool { return bytes.Equal(first.Name, status.Config.Name) })
 	if r := s.reconciliations[id]; index >= 0 && (r == nil || r.termEpoch != termEpoch) {
 		r = &reconciliation{
-			service: s, store: s.config.Store.ForReconciliation(), index: uint32(index), config: status.Config, termEpoch: termEpoch,
-			checkedNodes: make(map[topology.NodeID]bool), comparedNodes: make(map[topology.NodeID]bool),
+			service: s, store: s.config.Store.ForReconciliation(), index: uint32(index), config: status.Config, termEpoch: termEpoch, checkedNodes: make(map[topology.NodeID]bool),
 		}
 		s.reconciliations[id] = r
 		r.runUntilComplete()
@@ -126,9 +123,6 @@ func (r *reconciliation) queryMembers(done func(responding []topology.Node, repl
 		}
 		s.config.Notices.SendPosition(node.ID)
 		query := &CatalogQuery{StateVersion: s.config.Membership.Version()}
-		if r.index != 0 && !r.comparedNodes[node.ID] {
-			query.RecordShardIndex, query.MaxEvidenceCount = r.index, maxComparedEvidenceCount+1
-		}
 		s.QueryCatalog(node.ID, query, inventory.QueryTimeout, func(reply *CatalogReply, err error) {
 			if err == nil {
 				s.config.Membership.AdoptState(reply.State)
@@ -163,18 +157,19 @@ func (r *reconciliation) requestChecks(done func(error)) {
 // replica of a shard, or one that has missed the fence of a forced drop.
 func (r *reconciliation) requireChecks(done func(error)) {
 	r.queryMembers(func(responding []topology.Node, replies []*CatalogReply) {
-		operation.RunConcurrently(len(replies), func(index int, done func(error)) {
-			r.evaluateReply(responding[index].ID, replies[index], done)
-		}, func(error) {
-			isChecked := func(node topology.Node) bool { return r.checkedNodes[node.ID] }
-			r.silentNodes = slices.DeleteFunc(r.silentNodes, isChecked)
-			r.omitUnrelatedNodes()
-			if len(r.silentNodes)+len(slices.DeleteFunc(responding, isChecked)) > 0 {
-				done(errNodesPending)
-			} else {
-				done(nil)
+		for index, reply := range replies {
+			if reply.StoredSequence >= r.sequence && !slices.Contains(reply.UnreconciledIndexes, r.index) {
+				r.checkedNodes[responding[index].ID] = true
 			}
-		})
+		}
+		isChecked := func(node topology.Node) bool { return r.checkedNodes[node.ID] }
+		r.silentNodes = slices.DeleteFunc(r.silentNodes, isChecked)
+		r.omitUnrelatedNodes()
+		if len(r.silentNodes)+len(slices.DeleteFunc(responding, isChecked)) > 0 {
+			done(errNodesPending)
+		} else {
+			done(nil)
+		}
 	})
 }
 

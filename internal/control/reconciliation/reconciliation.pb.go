@@ -39,10 +39,8 @@ type CatalogQuery struct {
 	VoterNodes []uint64 `protobuf:"fixed64,5,rep,packed,name=voter_nodes,json=voterNodes,proto3" json:"voter_nodes,omitempty"`
 	// With voter_nodes: that shard does not exist yet, so the reply includes the wait that its replica would start.
 	IsPlannedShard bool `protobuf:"varint,6,opt,name=is_planned_shard,json=isPlannedShard,proto3" json:"is_planned_shard,omitempty"`
-	// If not 0, the reply has at most this much of the evidence.
-	MaxEvidenceCount uint32 `protobuf:"varint,7,opt,name=max_evidence_count,json=maxEvidenceCount,proto3" json:"max_evidence_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CatalogQuery) Reset() {
@@ -115,13 +113,6 @@ func (x *CatalogQuery) GetIsPlannedShard() bool {
 		return x.IsPlannedShard
 	}
 	return false
-}
-
-func (x *CatalogQuery) GetMaxEvidenceCount() uint32 {
-	if x != nil {
-		return x.MaxEvidenceCount
-	}
-	return 0
 }
 
 type CatalogReply struct {
@@ -268,7 +259,7 @@ var File_internal_control_reconciliation_reconciliation_proto protoreflect.FileD
 
 const file_internal_control_reconciliation_reconciliation_proto_rawDesc = "" +
 	"\n" +
-	"4internal/control/reconciliation/reconciliation.proto\x12\x14sunkv.reconciliation\x1a*internal/control/noticelog/noticelog.proto\x1a\x1ainternal/shard/shard.proto\"\x97\x02\n" +
+	"4internal/control/reconciliation/reconciliation.proto\x12\x14sunkv.reconciliation\x1a*internal/control/noticelog/noticelog.proto\x1a\x1ainternal/shard/shard.proto\"\xe9\x01\n" +
 	"\fCatalogQuery\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
@@ -276,8 +267,7 @@ const file_internal_control_reconciliation_reconciliation_proto_rawDesc = "" +
 	"\x12record_shard_index\x18\x04 \x01(\rR\x10recordShardIndex\x12\x1f\n" +
 	"\vvoter_nodes\x18\x05 \x03(\x06R\n" +
 	"voterNodes\x12(\n" +
-	"\x10is_planned_shard\x18\x06 \x01(\bR\x0eisPlannedShard\x12,\n" +
-	"\x12max_evidence_count\x18\a \x01(\rR\x10maxEvidenceCount\"\xfa\x03\n" +
+	"\x10is_planned_shard\x18\x06 \x01(\bR\x0eisPlannedShard\"\xfa\x03\n" +
 	"\fCatalogReply\x12%\n" +
 	"\x0estored_version\x18\x01 \x01(\x04R\rstoredVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12'\n" +

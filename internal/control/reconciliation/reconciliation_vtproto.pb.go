@@ -31,7 +31,6 @@ func (m *CatalogQuery) CloneVT() *CatalogQuery {
 	r.FirstSequence = m.FirstSequence
 	r.RecordShardIndex = m.RecordShardIndex
 	r.IsPlannedShard = m.IsPlannedShard
-	r.MaxEvidenceCount = m.MaxEvidenceCount
 	if rhs := m.State; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -146,11 +145,6 @@ func (m *CatalogQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MaxEvidenceCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEvidenceCount))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.IsPlannedShard {
 		i--
@@ -390,9 +384,6 @@ func (m *CatalogQuery) SizeVT() (n int) {
 	}
 	if m.IsPlannedShard {
 		n += 2
-	}
-	if m.MaxEvidenceCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxEvidenceCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -663,25 +654,6 @@ func (m *CatalogQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPlannedShard = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxEvidenceCount", wireType)
-			}
-			m.MaxEvidenceCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MaxEvidenceCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
