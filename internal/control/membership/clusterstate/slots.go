@@ -8,9 +8,6 @@ import (
 	"sunkv/internal/topology"
 )
 
-// roundingSlotCount covers the rounding of the parts into which the slots of absent nodes are divided.
-const roundingSlotCount = 4
-
 // SlotMove reassigns those of the slots First to Last that the node From owns.
 type SlotMove struct {
 	First, Last uint16
@@ -173,7 +170,7 @@ func (l *Layout) listOtherSlotMaps(excludedRegion string) (slotMaps []topology.S
 func exceedsReturnCap(slots, claims topology.SlotMap) bool {
 	claimedCounts := claims.CountSlots()
 	for position, slotCount := range slots.CountSlots() {
-		if slotCount > 2*max(claimedCounts[position], topology.SlotCount/len(claimedCounts))+roundingSlotCount {
+		if slotCount > 2*max(claimedCounts[position], (topology.SlotCount+len(claimedCounts)-1)/len(claimedCounts)) {
 			return true
 		}
 	}

@@ -68,7 +68,7 @@ func TestLostRegionReturnsToItsMapAndOverloadsNoNode(t *testing.T) {
 		for index, member := range rapid.Permutation(layout.State.Members).Draw(t, "returns") {
 			layout = applyEdit(t, layout, func(e *Editor) { e.ChangeStatus(member.NodeID(), Status_STATUS_LOST, Status_STATUS_ACTIVE) })
 			largestCount := slices.Max(slices.AppendSeq([]int{0}, maps.Values(layout.Regions["a"].Slots.CountSlots())))
-			if largestCount > 2*(topology.SlotCount/nodeCount+1)+roundingSlotCount || largestCount == 0 && 3*(index+1) >= 2*nodeCount {
+			if largestCount > 2*(topology.SlotCount/nodeCount+1) || largestCount == 0 && 3*(index+1) >= 2*nodeCount {
 				t.Fatalf("with %d of %d nodes, the largest has %d slots", index+1, nodeCount, largestCount)
 			}
 		}
