@@ -74,6 +74,10 @@ func TestListCommandsAreAppliedOnceDespiteLostReplies(t *testing.T) {
 	loseReplies()
 	expectResult(t, c.RPopLPush(ctx, "{a}queue", "{a}active"), "z")
 	loseReplies()
+	popStart := time.Now()
+	if err := c.Do(ctx, "blpop", "{a}missing", "0.05").Err(); !errors.Is(err, redis.Nil) || time.Since(popStart) < 50*time.Millisecond {
+		t.Fatalf("BLPOP returned error %v after %v, expected null after 50ms", err, time.Since(popStart))
+	}
 	if key, values, err := c.LMPop(ctx, "left", 1, "{a}missing", "{a}queue").Result(); key != "{a}queue" || len(values) != 1 || values[0] != "x" {
 		t.Fatalf("LMPOP returned %q, %q and error %v, expected x from {a}queue", key, values, err)
 	}

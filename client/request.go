@@ -54,7 +54,7 @@ type request struct {
 	// key is the first key, if hasKey is set.
 	key    string
 	hasKey bool
-	// blockTimeout is the wait of XREAD BLOCK.
+	// blockTimeout is the wait of a blocking command. Since a block never waits, a single blocking write is sent without a token.
 	blockTimeout time.Duration
 	// dependsOnStart is set for XREAD from "$" or "+", which would skip entries if it were repeated.
 	dependsOnStart bool
@@ -87,13 +87,13 @@ func newRequest(commands ...redis.Cmder) *request {
 			continue
 		}
 		r.isWrite = r.isWrite || known.Write
-		if known.FirstKey > 0 {
+		if known.FirstKey > 0 && !known.MayBlock() {
 			r.addKey(formatArgument(arguments[known.FirstKey]))
 		} else {
 			r.inspectOptions(known, added)
 		}
 	}
-	r.isBlock, r.isPublish = r.isBlock || r.isWrite, r.isPublish && !r.isWrite
+	r.isBlock, r.isPublish = r.isBlock || r.isWrite && r.blockTimeout == 0, r.isPublish && !r.isWrite
 	return r
 }
 
@@ -131,7 +131,7 @@ func (r *request) inspectOptions(known *spec.Command, added redis.Cmder) {
 	}
 	r.addKey(key)
 	r.blockTimeout = known.BlockTimeout(words)
-	r.dependsOnStart = r.blockTimeout > 0 && slices.ContainsFunc(words[len(words)-len(keys):], func(id []byte) bool {
+	r.dependsOnStart = r.blockTimeout > 0 && !known.Write && slices.ContainsFunc(words[len(words)-len(keys):], func(id []byte) bool {
 		return string(id) == "$" || string(id) == "+"
 	})
 }

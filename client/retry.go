@@ -25,6 +25,7 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 	token, mayHaveApplied := "", false
 	if r.isWrite {
 		token, mayHaveApplied = r.chooseToken(ctx)
+		r.isBlock = r.isBlock || mayHaveApplied
 	}
 	route := c.nodes.newRoute(topology.ComputeSlot(r.shardName()))
 	if r.isPublish {
@@ -70,7 +71,7 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		if hasEnded || kind == storeFailed && !keepsNode {
 			c.nodes.probeAfterFailure(target, r)
 		}
-		if r.isPublish && mayHaveApplied {
+		if hasToken := r.isWrite && r.isBlock; mayHaveApplied && !hasToken {
 			break
 		}
 		if retryEnd.IsZero() {

@@ -100,7 +100,7 @@ func (p *clientPair) compare(words ...string) {
 }
 
 func (p *clientPair) areEquivalent(name string, actual, expected resptest.Reply) bool {
-	if name[0] == 'z' {
+	if name[0] == 'z' || strings.HasPrefix(name, "bz") {
 		actual, expected = normalizeScores(actual), normalizeScores(expected)
 	}
 	if actual.Type != expected.Type || len(actual.Elements) != len(expected.Elements) || len(expected.Elements) == 0 && expected.Type != ':' {

@@ -51,6 +51,9 @@ var commandTemplates = []string{
 	"LPOP key length?", "RPOP key integer?", "LMPOP counted-keys list-end count?", "LLEN key", "LRANGE key integer integer", "LRANGE key 0 -1", "LINDEX key integer",
 	"LSET key list-index value", "LINSERT key pivot-side element value", "LREM key integer element", "LTRIM key integer integer",
 	"LPOS key element lpos-option? lpos-option? lpos-option?", "LMOVE key key list-end list-end", "RPOPLPUSH key key",
+	"BLPOP key key? pop-timeout", "BRPOP key key? pop-timeout", "BLMPOP pop-timeout counted-keys list-end count?", "BLMOVE key key list-end list-end pop-timeout",
+	"BRPOPLPUSH key key pop-timeout", "ZMPOP counted-keys score-end count?", "BZMPOP pop-timeout counted-keys score-end count?",
+	"BZPOPMIN key key? pop-timeout", "BZPOPMAX key key? pop-timeout",
 
 	"XINFO STREAM key", "XINFO STREAM key FULL count?", "XINFO GROUPS key",
 	"XADD key new-id field value", "XADD key new-id field value", "XADD key new-id field value field value",
@@ -81,9 +84,9 @@ var (
 	untruncatedCommands = regexp.MustCompile(`SCAN|XREAD|XINFO|SPOP|SRANDMEMBER`)
 )
 
-// findGroup returns M for the commands of sets, L for those of lists, and otherwise the command's first letter.
+// findGroup returns M for the commands of sets, L for those of lists, and otherwise the first letter of the command's non-blocking form.
 func findGroup(template string) byte {
-	if setCommands.MatchString(template) {
+	if template = strings.TrimPrefix(template, "B"); setCommands.MatchString(template) {
 		return 'M'
 	} else if strings.HasPrefix(template, "RP") {
 		return 'L'
@@ -97,7 +100,7 @@ func (g *generator) generateCommand() []string {
 	switch {
 	case g.isOneIn(60) && len(words) > 1 && !untruncatedCommands.MatchString(words[0]):
 		words = words[:1+g.random.IntN(len(words)-1)]
-	case g.isOneIn(60) && template != "XINFO GROUPS key":
+	case g.isOneIn(60) && template != "XINFO GROUPS key" && !strings.HasSuffix(template, "? pop-timeout"):
 		words = append(words, "{t}extra")
 	case g.isOneIn(20):
 		words[0] = strings.ToLower(words[0])
@@ -165,6 +168,8 @@ func (g *generator) chooseOption(name string) (template string, found bool) {
 		return g.pick("WEIGHTS 2 -0.5", "WEIGHTS 0 X", "AGGREGATE MIN", "AGGREGATE MAX", "WEIGHTS 0 1 AGGREGATE SUM", "AGGREGATE X", "WITHSCORES"), true
 	case "list-end":
 		return g.pick("LEFT", "RIGHT", "LEFT", "RIGHT", "Left", "X"), true
+	case "score-end":
+		return g.pick("MIN", "MAX", "MIN", "Max", "LEFT"), true
 	case "pivot-side":
 		return g.pick("BEFORE", "AFTER", "BEFORE", "After", "X"), true
 	case "element":
@@ -214,6 +219,8 @@ func (g *generator) generateWord(name string) string {
 		return g.pick("0", "1", "3", "20", "-1", "x")
 	case "length":
 		return g.pick("0", "1", "2", "3", "5", "8", "20", "-1", "x")
+	case "pop-timeout":
+		return g.pick("0.001", "0.001", "1e-4", ".001", "0.001", "-1", "x", "1e30")
 	case "timeout":
 		return g.pick("1", "1", "-1", "x")
 	case "field":

@@ -26,7 +26,7 @@ var (
 		"SADD|SADD|SREM set name name", "SADD|SREM set name", "SMOVE set set name", "ZADD zset GT|CH number name", "ZINCRBY zset 1 name", "ZREM zset name name",
 		"ZUNIONSTORE key 2 set zset",
 		"LPUSH|RPUSH|RPUSHX list name name", "LPOP|RPOP list number", "LSET|LREM list number name", "LINSERT list AFTER name name",
-		"LTRIM list number number", "RPOPLPUSH list list", "LMPOP 2 list list LEFT",
+		"LTRIM list number number", "RPOPLPUSH list list", "LMPOP 2 list list LEFT", "BLPOP|BRPOPLPUSH list list 0", "BZMPOP 0 2 zset zset MIN",
 	}
 	conflictReads = []string{
 		"XRANGE stream -|id +|id", "XRANGE stream -|id +|id COUNT number", "XREVRANGE stream +|id|id -|id COUNT number", "XLEN stream",

@@ -67,7 +67,7 @@ func (s *Spec) estimateAmplifiedBytes(arguments [][]byte) int {
 // estimateCopiedBytes bounds the data in a command's reply, unless the command is a deletion.
 func (s *Spec) estimateCopiedBytes(arguments [][]byte) int {
 	switch s.Name {
-	case "get", "getex", "getrange", "getset", "hget", "lindex", "lmove", "rpoplpush":
+	case "get", "getex", "getrange", "getset", "hget", "lindex", "lmove", "rpoplpush", "blmove", "brpoplpush":
 		return spec.MaxValueBytes
 	case "mget", "hmget", "hgetex":
 		return len(arguments) * spec.MaxValueBytes
@@ -97,15 +97,17 @@ func (s *Spec) countMaxRepetitions(arguments [][]byte) int {
 func (s *Spec) estimateRewrittenBytes(arguments [][]byte, storesReply bool) int {
 	deletedBytes := 0
 	switch s.Name {
-	case "expire", "pexpire", "expireat", "pexpireat", "persist", "getex", "append", "setrange", "rename", "renamenx", "lmove", "rpoplpush", "ltrim":
+	case "expire", "pexpire", "expireat", "pexpireat", "persist", "getex", "append", "setrange", "rename", "renamenx", "lmove", "rpoplpush", "blmove", "brpoplpush", "ltrim":
 		return spec.MaxValueBytes
-	case "getdel":
+	case "bzpopmin", "bzpopmax":
+		deletedBytes = spec.MaxKeyBytes
+	case "getdel", "blpop", "brpop":
 		deletedBytes = spec.MaxValueBytes
 	case "hgetdel":
 		deletedBytes = len(arguments[3:]) * spec.MaxValueBytes
-	case "spop", "zpopmin", "zpopmax":
+	case "spop", "zpopmin", "zpopmax", "zmpop", "bzmpop":
 		deletedBytes = estimatePopCount(arguments) * spec.MaxKeyBytes
-	case "lpop", "rpop", "lmpop":
+	case "lpop", "rpop", "lmpop", "blmpop":
 		deletedBytes = estimatePopCount(arguments) * spec.MaxValueBytes
 	}
 	if !storesReply {

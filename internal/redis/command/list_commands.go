@@ -134,48 +134,6 @@ func newPopHandler(from listEnd) handler {
 	}
 }
 
-// parseLMPopOptions parses LEFT|RIGHT [COUNT count].
-func parseLMPopOptions(options [][]byte) (from listEnd, count int64, err error) {
-	if len(options) == 0 {
-		return from, 0, spec.ErrSyntax
-	}
-	if from, err = parseListEnd(options[0]); err != nil || len(options) == 1 {
-		return from, 1, err
-	}
-	if len(options) < 3 || !spec.IsKeyword(options[1], "count") {
-		return from, 0, spec.ErrSyntax
-	}
-	if count, _ = spec.ParseInteger(options[2]); count < 1 {
-		err = spec.Error("ERR count should be greater than 0")
-	} else if len(options) > 3 {
-		err = spec.ErrSyntax
-	}
-	return from, count, err
-}
-
-func runLMPop(e *execution, arguments [][]byte) error {
-	keys, options, err := e.spec.CutCountedKeys(arguments)
-	if err != nil {
-		return err
-	}
-	from, count, err := parseLMPopOptions(options)
-	if err != nil {
-		return err
-	}
-	for _, key := range keys {
-		l, err := e.loadList(key)
-		if err = cmp.Or(err, e.checkWork()); err != nil {
-			return err
-		}
-		if l.object.exists() {
-			e.reply = resp.AppendBulk(resp.AppendArray(e.reply, 2), key)
-			return l.popArray(from, int(count))
-		}
-	}
-	e.reply = e.protocol.AppendNullArray(e.reply)
-	return nil
-}
-
 func runLMove(e *execution, arguments [][]byte) error {
 	from, fromErr := parseListEnd(arguments[2])
 	to, toErr := parseListEnd(arguments[3])

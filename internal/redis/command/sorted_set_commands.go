@@ -233,20 +233,25 @@ func newZPopHandler(reverse bool) handler {
 		if err != nil {
 			return err
 		}
-		query := rangeQuery{reverse: reverse, limit: count}
-		start, end := query.applyLimit(0, z.countMembers())
-		members, err := z.listRange(start, end)
-		if err != nil {
-			return err
-		}
-		if reverse {
-			slices.Reverse(members)
-		}
-		if err := e.replyMembers(members, true, len(arguments) > 1); err != nil {
-			return err
-		}
-		return z.deleteRange(start, end)
+		return z.popMembers(count, reverse, func(members []rankedItem) error { return e.replyMembers(members, true, len(arguments) > 1) })
 	}
+}
+
+// popMembers passes up to count members with the lowest scores, or the highest if reverse is set, to reply, and then deletes them.
+func (z *sortedSet) popMembers(count int, reverse bool, reply func(members []rankedItem) error) error {
+	query := rangeQuery{reverse: reverse, limit: count}
+	start, end := query.applyLimit(0, z.countMembers())
+	members, err := z.listRange(start, end)
+	if err != nil {
+		return err
+	}
+	if reverse {
+		slices.Reverse(members)
+	}
+	if err := reply(members); err != nil {
+		return err
+	}
+	return z.deleteRange(start, end)
 }
 
 // replyMembers replies with an array. If nestsPairs is set, RESP3 puts each member and its score in their own array.

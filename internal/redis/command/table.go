@@ -21,7 +21,7 @@ type Spec struct {
 	isNonGrowing bool
 	// describe is nil for a write that may change its keys in any way.
 	describe effectDescriber
-	// scope is that of a read, and elementKind the type that it expects with scopeElements and scopeNames.
+	// scope is that of a read, and elementKind the type that it expects with scopeElements and scopeNames, or that a write pops from.
 	scope       readScope
 	elementKind objectType
 }
@@ -41,6 +41,7 @@ const (
 	opcodeMarkWatch      = 8
 	opcodeCheckWatchMark = 9
 	opcodeXAdd           = 112
+	opcodeProbe          = 214
 	opcodeEval           = 240
 	opcodeEvalReadOnly   = 241
 	opcodePublish        = 244
@@ -73,6 +74,12 @@ func (s *Spec) withEffects(describe effectDescriber) *Spec {
 
 func (s *Spec) withScope(scope readScope) *Spec {
 	s.scope = scope
+	return s
+}
+
+// markPop is for a command that takes elements from one of several keys of the given type.
+func (s *Spec) markPop(kind objectType) *Spec {
+	s.elementKind = kind
 	return s
 }
 
@@ -214,6 +221,10 @@ var publicSpecs = []*Spec{
 	newSpec(185, "zunionstore", newSortedStoreHandler(operationUnion)).markScanning(),
 	newSpec(186, "zinterstore", newSortedStoreHandler(operationIntersection)).markScanning(),
 	newSpec(187, "zdiffstore", newSortedStoreHandler(operationDifference)).markScanning(),
+	newSpec(188, "zmpop", runMultiKeyPop).markPop(typeSortedSet).markScanning().markNonGrowing(),
+	newSpec(189, "bzpopmin", newSinglePopHandler(false)).markPop(typeSortedSet).markNonGrowing(),
+	newSpec(190, "bzpopmax", newSinglePopHandler(true)).markPop(typeSortedSet).markNonGrowing(),
+	newSpec(191, "bzmpop", newBlockingHandler(runMultiKeyPop)).markPop(typeSortedSet).markScanning().markNonGrowing(),
 
 	newSpec(192, "lpush", newPushHandler(listHead, true)).withEffects(describeListWrite),
 	newSpec(193, "rpush", newPushHandler(listTail, true)).withEffects(describeListWrite),
@@ -221,7 +232,7 @@ var publicSpecs = []*Spec{
 	newSpec(195, "rpushx", newPushHandler(listTail, false)).withEffects(describeListWrite),
 	newSpec(196, "lpop", newPopHandler(listHead)).markScanning().markNonGrowing(),
 	newSpec(197, "rpop", newPopHandler(listTail)).markScanning().markNonGrowing(),
-	newSpec(198, "lmpop", runLMPop).markScanning().markNonGrowing(),
+	newSpec(198, "lmpop", runMultiKeyPop).markPop(typeList).markScanning().markNonGrowing(),
 	newSpec(199, "llen", runLLen),
 	newSpec(200, "lrange", runLRange).markScanning(),
 	newSpec(201, "lindex", runLIndex),
@@ -232,6 +243,11 @@ var publicSpecs = []*Spec{
 	newSpec(206, "lpos", runLPos).markScanning(),
 	newSpec(207, "lmove", runLMove),
 	newSpec(208, "rpoplpush", runRPopLPush),
+	newSpec(209, "blpop", newSinglePopHandler(false)).markPop(typeList).markNonGrowing(),
+	newSpec(210, "brpop", newSinglePopHandler(true)).markPop(typeList).markNonGrowing(),
+	newSpec(211, "blmpop", newBlockingHandler(runMultiKeyPop)).markPop(typeList).markScanning().markNonGrowing(),
+	newSpec(212, "blmove", newBlockingHandler(runLMove)).markPop(typeList),
+	newSpec(213, "brpoplpush", newBlockingHandler(runRPopLPush)).markPop(typeList),
 
 	newSpec(opcodeEval, "eval", nil).markScanning(),
 	newSpec(opcodeEvalReadOnly, "eval_ro", nil).markScanning(),
@@ -247,7 +263,7 @@ var internalSpecs = []*Spec{
 	newInternalSpec(opcodeLiteral, spec.Command{Name: "literal", Arity: 2}, runLiteral),
 	newInternalSpec(opcodeMarkWatch, spec.Command{Name: "mark watch", Arity: -1, Write: true}, runMarkWatch).markNonGrowing(),
 	newInternalSpec(opcodeCheckWatchMark, spec.Command{Name: "check watch mark", Arity: -1}, runCondition),
-	publishSpec, shardPublishSpec,
+	publishSpec, shardPublishSpec, probeSpec,
 }
 
 var specsByOpcode, specsByName = indexSpecs()

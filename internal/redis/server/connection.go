@@ -74,6 +74,8 @@ type connection struct {
 	isClosing       bool
 	// inputTimeout, unless it is 0, limits the wait of Read.
 	inputTimeout time.Duration
+	// backlogProbeHash identifies the keys of the last blocking write if that did not wait, and is otherwise 0.
+	backlogProbeHash uint64
 
 	session       session
 	transaction   transactionState

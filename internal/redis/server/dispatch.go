@@ -41,14 +41,18 @@ func (c *connection) dispatch(words [][]byte) (err error) {
 	}
 	if err := commandSpec.Encode(&c.request, c.session.protocol, words); err != nil {
 		_, isCrossShard := errors.AsType[command.CrossShardError](err)
-		if timeout := commandSpec.BlockTimeout(words); timeout > 0 && isCrossShard {
+		if timeout := commandSpec.BlockTimeout(words); timeout > 0 && isCrossShard && !commandSpec.Write {
 			return readAcrossShards(c, words, timeout)
 		}
 		return err
 	}
 	c.request.Deadline = c.computeDeadline()
 	if timeout := commandSpec.BlockTimeout(words); timeout > 0 {
-		return readBlocking(c, timeout)
+		if !commandSpec.Write {
+			return readBlocking(c, timeout)
+		} else if plan, mayWait := commandSpec.PlanWait(words); mayWait {
+			return writeBlocking(c, plan, timeout)
+		}
 	}
 	isAlone := c.isAlone()
 	routed := cluster.Request{Shard: c.request.Shard, ReceiptTime: c.receiptTime, IsWrite: commandSpec.Write, IsOrdered: !isAlone || c.transaction.block.Size() > 0}

@@ -100,19 +100,20 @@ func appendSpecs(buffer []byte, protocol resp.Protocol, specs []*command.Spec) [
 }
 
 func listFlags(commandSpec *command.Spec) []string {
-	switch {
-	case localCommandsByName[commandSpec.Name] != nil:
+	if localCommandsByName[commandSpec.Name] != nil {
 		return []string{"fast"}
-	case commandSpec.Write && commandSpec.HasKeyCount():
-		return []string{"write", "movablekeys"}
-	case commandSpec.HasKeyCount():
-		return []string{"readonly", "movablekeys"}
-	case commandSpec.Write:
-		return []string{"write"}
-	case commandSpec.Name == "xread":
-		return []string{"readonly", "blocking", "movablekeys"}
 	}
-	return []string{"readonly"}
+	flags := []string{"readonly"}
+	if commandSpec.Write {
+		flags[0] = "write"
+	}
+	if commandSpec.MayBlock() {
+		flags = append(flags, "blocking")
+	}
+	if commandSpec.HasKeyCount() || commandSpec.MayBlock() && commandSpec.FirstKey == 0 {
+		flags = append(flags, "movablekeys")
+	}
+	return flags
 }
 
 func runGetKeys(c *connection, words [][]byte) error {

@@ -26,6 +26,7 @@ import (
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/subscription"
 	"sunkv/internal/redis/tail"
+	"sunkv/internal/redis/waitqueue"
 	"sunkv/internal/topology"
 	"sunkv/internal/version"
 )
@@ -47,7 +48,7 @@ type Config struct {
 	Topology topology.Topology
 	Clock    mono.Clock
 	Timers   mono.Timers
-	// Deadline limits a command's time from its receipt, except the wait of XREAD BLOCK.
+	// Deadline limits a command's time from its receipt, except the wait of a blocking command.
 	Deadline time.Duration
 	// CheckPassword, unless it is nil, must accept a password from every connection. It is called concurrently.
 	CheckPassword func(password []byte) bool
@@ -72,6 +73,7 @@ type Server struct {
 	backend       *backend.Backend
 	pipelines     *pipeline.Environment
 	subscriptions *subscription.Hub
+	waitQueues    *waitqueue.Set
 	tails         *tail.Set
 	cluster       *cluster.View
 	scripts       *command.ScriptRegistry
@@ -106,9 +108,10 @@ func NewServer(config Config) *Server {
 	})
 	s := &Server{
 		config: config, backend: shared, pipelines: pipeline.NewEnvironment(shared), subscriptions: subscription.NewHub(shared, config.PubSub), tails: tail.NewSet(shared),
-		cluster:   cluster.NewView(cluster.Config{Topology: config.Topology, HasNoResponsivePeer: config.HasNoResponsivePeer, Failures: shared.Failures, Logger: config.Logger}),
-		scripts:   command.NewScriptRegistry(),
-		startTime: config.Clock.Now(), drained: make(chan struct{}), connections: make(map[*connection]struct{}),
+		cluster:    cluster.NewView(cluster.Config{Topology: config.Topology, HasNoResponsivePeer: config.HasNoResponsivePeer, Failures: shared.Failures, Logger: config.Logger}),
+		waitQueues: waitqueue.NewSet(shared),
+		scripts:    command.NewScriptRegistry(),
+		startTime:  config.Clock.Now(), drained: make(chan struct{}), connections: make(map[*connection]struct{}),
 	}
 	s.metrics, s.pauses = newMetrics(s), newPauseDetector(config.Clock, s.markPausedInput)
 	return s

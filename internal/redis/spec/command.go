@@ -16,15 +16,19 @@ type Command struct {
 	// MinVersion is the cluster version from which clients may send the command, or 0 if it predates version 6.
 	MinVersion version.Number
 
-	// hasKeyCount reports that the number of source keys precedes them, and follows the target key of a STORE command.
+	// hasKeyCount reports that the number of source keys precedes them, and follows a timeout or the target key of a STORE command.
 	hasKeyCount bool
 	isScript    bool
+	mayBlock    bool
 }
 
 // AcceptsCount reports whether wordCount, which includes the name, satisfies the arity.
 func (c *Command) AcceptsCount(wordCount int) bool {
 	return wordCount == c.Arity || c.Arity < 0 && wordCount >= -c.Arity
 }
+
+// MayBlock reports whether the command can wait for data outside a block or a script.
+func (c *Command) MayBlock() bool { return c.mayBlock }
 
 // HasKeyCount reports whether an argument gives the number of keys.
 func (c *Command) HasKeyCount() bool { return c.hasKeyCount }

@@ -3,7 +3,6 @@ package spec
 import (
 	"slices"
 	"strings"
-	"time"
 )
 
 // FindKeys returns the arguments from the first key to the last, and the distance between keys. words starts with the
@@ -19,13 +18,16 @@ func (c *Command) FindKeys(words [][]byte) (keys [][]byte, step int, err error) 
 	case c.hasKeyCount && strings.HasSuffix(c.Name, "store"):
 		keys, _, err = c.CutCountedKeys(words[2:])
 		return slices.Concat(words[1:2], keys), 1, err
+	case c.hasKeyCount && c.mayBlock:
+		keys, _, err = c.CutCountedKeys(words[2:])
+		return keys, 1, err
 	case c.hasKeyCount:
 		keys, _, err = c.CutCountedKeys(words[1:])
 		return keys, 1, err
 	case c.FirstKey == 0:
 		return nil, 1, nil
 	case c.LastKey < 0:
-		return words[c.FirstKey:], c.KeyStep, nil
+		return words[c.FirstKey : len(words)+1+c.LastKey], c.KeyStep, nil
 	}
 	return words[c.FirstKey : c.LastKey+1], c.KeyStep, nil
 }
@@ -34,7 +36,7 @@ func (c *Command) FindKeys(words [][]byte) (keys [][]byte, step int, err error) 
 func (c *Command) CutCountedKeys(arguments [][]byte) (keys, options [][]byte, err error) {
 	keyCount, err := ParseInteger(arguments[0])
 	switch isCardinality := c.Name == "sintercard"; {
-	case (isCardinality || c.Name == "lmpop") && keyCount < 1:
+	case (isCardinality || strings.HasSuffix(c.Name, "mpop")) && keyCount < 1:
 		err = Error("ERR numkeys should be greater than 0")
 	case err != nil:
 	case keyCount < 1:
@@ -79,13 +81,4 @@ func (c *Command) FindRoutingKey(words [][]byte) (key string, found bool) {
 		return "", false
 	}
 	return string(keys[0]), true
-}
-
-// BlockTimeout returns how long a valid command may wait for data, or 0 if it never waits.
-func (c *Command) BlockTimeout(words [][]byte) time.Duration {
-	if c.Name != "xread" {
-		return 0
-	}
-	options, _ := ParseXRead(words[1:])
-	return options.BlockTimeout
 }

@@ -6,11 +6,12 @@ import "sunkv/internal/version"
 type keyLayout [3]int
 
 var (
-	noFixedKey = keyLayout{}
-	oneKey     = keyLayout{1, 1, 1}
-	twoKeys    = keyLayout{1, 2, 1}
-	allKeys    = keyLayout{1, -1, 1}
-	keyPairs   = keyLayout{1, -1, 2}
+	noFixedKey     = keyLayout{}
+	oneKey         = keyLayout{1, 1, 1}
+	twoKeys        = keyLayout{1, 2, 1}
+	allKeys        = keyLayout{1, -1, 1}
+	keysAndTimeout = keyLayout{1, -2, 1}
+	keyPairs       = keyLayout{1, -1, 2}
 )
 
 func newRead(name string, arity int, keys keyLayout) *Command {
@@ -28,6 +29,11 @@ func (c *Command) markKeyCount() *Command {
 	return c
 }
 
+func (c *Command) markBlocking() *Command {
+	c.mayBlock = true
+	return c
+}
+
 // WithMinVersion sets MinVersion in the table's entry of a new command.
 func (c *Command) WithMinVersion(minVersion version.Number) *Command {
 	c.MinVersion = minVersion
@@ -40,7 +46,7 @@ var Commands = []*Command{
 	newRead("require", -3, oneKey),
 	newRead("watch", -2, allKeys),
 	newRead("scan", -2, noFixedKey),
-	newRead("xread", -4, noFixedKey),
+	newRead("xread", -4, noFixedKey).markBlocking(),
 	newRead("dbsize", -1, noFixedKey),
 	newRead("memory", -3, keyLayout{2, 2, 1}),
 	newRead("time", 1, noFixedKey),
@@ -158,6 +164,11 @@ var Commands = []*Command{
 	newRead("lpos", -3, oneKey),
 	newWrite("lmove", 5, twoKeys),
 	newWrite("rpoplpush", 3, twoKeys),
+	newWrite("blpop", -3, keysAndTimeout).markBlocking(),
+	newWrite("brpop", -3, keysAndTimeout).markBlocking(),
+	newWrite("blmpop", -5, noFixedKey).markKeyCount().markBlocking(),
+	newWrite("blmove", 6, twoKeys).markBlocking(),
+	newWrite("brpoplpush", 4, twoKeys).markBlocking(),
 
 	newWrite("zadd", -4, oneKey),
 	newWrite("zincrby", 4, oneKey),
@@ -170,6 +181,10 @@ var Commands = []*Command{
 	newRead("zscan", -3, oneKey),
 	newWrite("zpopmin", -2, oneKey),
 	newWrite("zpopmax", -2, oneKey),
+	newWrite("zmpop", -4, noFixedKey).markKeyCount(),
+	newWrite("bzpopmin", -3, keysAndTimeout).markBlocking(),
+	newWrite("bzpopmax", -3, keysAndTimeout).markBlocking(),
+	newWrite("bzmpop", -5, noFixedKey).markKeyCount().markBlocking(),
 	newRead("zrange", -4, oneKey),
 	newRead("zrevrange", -4, oneKey),
 	newRead("zrangebyscore", -4, oneKey),
