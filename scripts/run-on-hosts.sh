@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one machine's part of a benchmark on many machines; see docs/reference/benchmarking.md. The nodes have no TLS: use a private network.
+# Runs one machine's part of a benchmark on many machines; see docs/reference/benchmarking.md. Use a private network.
 #
 #   run-on-hosts.sh manifest HOSTS_FILE                  prints cluster.json
 #   run-on-hosts.sh name HOSTS_FILE HOST                 prints the names of the nodes of HOST, separated by commas
@@ -9,10 +9,12 @@
 #   run-on-hosts.sh totals HOSTS_FILE                    prints the sums of the nodes' counters, to follow a preload
 #
 # HOSTS_FILE has one line per node, "REGION HOST [PORT]". PORT is the first of three ports, by default 7000. NAME may
-# also be a host with only one node. SUNKV is the binary.
+# also be a host with only one node. SUNKV is the binary. CERTS_DIR, if set, is the node directory of `sunkv certs`,
+# and turns on TLS.
 set -euo pipefail
 
 sunkv=${SUNKV:-sunkv}
+certs_directory=${CERTS_DIR:-}
 
 # list_nodes prints "NAME REGION HOST CLIENT_PORT ADMIN_PORT PEER_PORT" for each line of the hosts file.
 list_nodes() { awk 'NF { port = NF > 2 ? $3 : 7000; print $1 "-" ++count[$1], $1, $2, port, port + 1, port + 2 }' "$hosts_file"; }
@@ -24,16 +26,18 @@ find_nodes() {
 }
 
 print_manifest() {
-	list_nodes | awk '
+	list_nodes | awk -v certs_directory="$certs_directory" '
 		{ printf "%s{\"name\": \"%s\", \"region\": \"%s\", \"client_address\": \"%s:%d\", \"admin_address\": \"%s:%d\"}", \
 			NR == 1 ? "{\"nodes\": [\n" : ",\n", $1, $2, $3, $4, $3, $5 }
-		END { print "\n]}" }'
+		END { printf "\n], \"certs_dir\": \"%s\"}\n", certs_directory }'
 }
 
 # fetch_from_all_nodes requests the admin path $1 from all nodes in parallel; further arguments go to curl.
 fetch_from_all_nodes() {
-	list_nodes | awk -v path="$1" '{ print "url = http://" $3 ":" $5 path }' |
-		curl --config - --parallel --parallel-immediate --parallel-max 300 --fail --no-progress-meter --max-time 10 "${@:2}"
+	{
+		[[ -z $certs_directory ]] || printf 'cacert = "%s"\nuser = "admin:%s"\n' "$certs_directory/ca.crt" "$(<"$certs_directory/admin-password")"
+		list_nodes | awk -v scheme="http${certs_directory:+s}" -v path="$1" '{ print "url = " scheme "://" $3 ":" $5 path }'
+	} | curl --config - --parallel --parallel-immediate --parallel-max 300 --fail --no-progress-meter --max-time 10 "${@:2}"
 }
 
 run_node() {
@@ -42,15 +46,17 @@ run_node() {
 	[[ $matches != *$'\n'* ]] || { echo "host $1 has several nodes: expected the name of one" >&2 && exit 2; }
 	read -r name region host client_port admin_port peer_port <<<"$matches"
 	join_addresses=$(list_nodes | awk '!seen[$2]++ { print $3 ":" $6 }' | paste -s -d , -)
+	local security_flag=--insecure
+	[[ -z $certs_directory ]] || security_flag=--certs-dir=$certs_directory
 	exec "$sunkv" node --name "$name" --region "$region" --data-dir "$data_directory" --join "$join_addresses" \
-		--insecure --advertise-host "$host" \
+		"$security_flag" --advertise-host "$host" \
 		--client-address ":$client_port" --admin-address ":$admin_port" --peer-address ":$peer_port" "${@:3}"
 }
 
 wait_until_ready() { fetch_from_all_nodes /readyz --silent --show-error --retry 120 --retry-connrefused --retry-delay 1 --retry-max-time 120 >/dev/null; }
 
 initialize_cluster() {
-	"$sunkv" init --admin "$(list_nodes | awk 'NR == 1 { print $3 ":" $5 }')" --nodes "$(list_nodes | wc -l | tr -d ' ')" --timeout 5m
+	"$sunkv" init --certs-dir "$certs_directory" --admin "$(list_nodes | awk 'NR == 1 { print $3 ":" $5 }')" --nodes "$(list_nodes | wc -l | tr -d ' ')" --timeout 5m
 	wait_until_ready
 }
 

@@ -95,7 +95,7 @@ func (f *fixture) connectRecorder() *loadgen.Recorder {
 		client.Keyspace.AddShard(loadgen.Shard{Name: name, Number: uint32(index), HomeRegion: index % len(f.regions), ValueBytes: valueBytes})
 	}
 	for _, region := range f.regions {
-		client.Regions = append(client.Regions, respclient.Connect(f.listClientAddresses(region)))
+		client.Regions = append(client.Regions, respclient.Connect(f.listClientAddresses(region), nil))
 	}
 	return &loadgen.Recorder{Client: client, Origin: time.Now(), Log: &history.Log{}}
 }

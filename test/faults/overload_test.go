@@ -125,7 +125,7 @@ func (f *fixture) createIncompressibleValue(sizeBytes int) string {
 }
 
 func (f *fixture) connectRegion(name string) *respclient.Region {
-	region := respclient.Connect(f.listClientAddresses(name))
+	region := respclient.Connect(f.listClientAddresses(name), nil)
 	f.Cleanup(region.Close)
 	return region
 }

@@ -26,7 +26,7 @@ func connectClient(w *Workload, target *Target) (*client, error) {
 	}
 	c := newClient(w, nodes)
 	for region, regionNodes := range nodes {
-		c.Regions[region] = respclient.Connect(ListClientAddresses(regionNodes))
+		c.Regions[region] = respclient.Connect(ListClientAddresses(regionNodes), target.ClientCredentials)
 	}
 	return c, nil
 }
@@ -51,7 +51,7 @@ func connectShareClient(w *Workload, target *Target, share Share, isNeeded func(
 			refresh.Interval = nodeRefreshInterval
 		}
 		if isNeeded(name) {
-			connectors.Go(func() { c.Regions[region] = respclient.ConnectWith(addresses, refresh) })
+			connectors.Go(func() { c.Regions[region] = respclient.ConnectWith(addresses, target.ClientCredentials, refresh) })
 		}
 	}
 	return c, nil

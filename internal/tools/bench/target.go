@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/certs"
 	"sunkv/internal/tools/devcluster"
 	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/tools/scenario"
@@ -26,10 +27,14 @@ type Target struct {
 	Nodes []Node
 	// HasManualFaults states that the operator injects the scenario's faults on schedule, if sendFault is nil.
 	HasManualFaults bool
+	// ClientCredentials is nil for a cluster without TLS.
+	ClientCredentials *certs.Caller
 
 	// local is set if this process runs the cluster. It then caps the links and counts their bytes.
 	local     *devcluster.Cluster
 	sendFault func(context.Context, devcluster.Fault) error
+	// adminCredentials is nil for a cluster without TLS.
+	adminCredentials *certs.Caller
 }
 
 // LoadTarget reads a cluster.json. If `sunkv dev` wrote it, that process injects the faults.
@@ -51,6 +56,14 @@ func LoadTarget(path string) (*Target, error) {
 		}
 	}
 	target := &Target{Nodes: manifest.Nodes}
+	if manifest.CertsDirectory != "" {
+		if target.ClientCredentials, err = certs.LoadClient(manifest.CertsDirectory); err != nil {
+			return nil, err
+		}
+		if target.adminCredentials, err = certs.LoadAdmin(manifest.CertsDirectory); err != nil {
+			return nil, err
+		}
+	}
 	if manifest.ControlAddress != "" {
 		target.sendFault = func(ctx context.Context, fault devcluster.Fault) error {
 			return devcluster.SendFault(ctx, filepath.Dir(path), fault)
@@ -98,7 +111,12 @@ func (t *Target) estimateCoreCount() int {
 }
 
 func (t *Target) newAdminClient(nodeIndex int) *adminapi.Client {
-	return adminapi.NewClient(t.Nodes[nodeIndex%len(t.Nodes)].AdminAddress)
+	return t.NewAdminClient(t.Nodes[nodeIndex%len(t.Nodes)])
+}
+
+// NewAdminClient returns a client for the admin API of node.
+func (t *Target) NewAdminClient(node Node) *adminapi.Client {
+	return node.NewAdminClient(t.adminCredentials)
 }
 
 // CheckFaultSupport refuses to leave out the requests of faults that nobody injects.

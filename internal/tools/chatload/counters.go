@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 
-	"sunkv/internal/adminapi"
 	"sunkv/internal/tools/bench"
 )
 
@@ -33,7 +32,7 @@ func findCounterName(series, region string) string {
 func (r *runner) scrapeCounters(scraped bench.Node, previous map[string]float64) {
 	ctx, cancel := context.WithTimeout(r.ctx, retryTimeout)
 	defer cancel()
-	body, err := adminapi.NewClient(scraped.AdminAddress).Stream(ctx, http.MethodGet, "/metrics", "", nil)
+	body, err := r.target.NewAdminClient(scraped).Stream(ctx, http.MethodGet, "/metrics", "", nil)
 	if err != nil {
 		return // A failed node has no counters.
 	}

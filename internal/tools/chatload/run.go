@@ -85,7 +85,7 @@ func (r *runner) connectCluster() error {
 		if len(nodes) < r.config.NodesPerRegion {
 			return fmt.Errorf("region %s has %d nodes: expected at least nodes_per_region, which is %d", regions[index], len(nodes), r.config.NodesPerRegion)
 		}
-		r.clients[regions[index]] = respclient.ConnectWith(bench.ListClientAddresses(nodes), respclient.Refresh{Interval: slotMapInterval, MinInterval: retryDelay})
+		r.clients[regions[index]] = respclient.ConnectWith(bench.ListClientAddresses(nodes), r.target.ClientCredentials, respclient.Refresh{Interval: slotMapInterval, MinInterval: retryDelay})
 	}
 	return cmp.Or(err, r.target.CheckFaultSupport(len(r.config.Faults)))
 }

@@ -33,6 +33,14 @@ type Node struct {
 	PID int `json:"pid"`
 }
 
+// NewAdminClient returns a client for the node's admin API. credentials is nil for a node without TLS.
+func (n Node) NewAdminClient(credentials *certs.Caller) *adminapi.Client {
+	if credentials == nil {
+		return adminapi.NewClient(n.AdminAddress)
+	}
+	return adminapi.NewTLSClient(n.AdminAddress, credentials.TLS, credentials.Password)
+}
+
 // Manifest is the content of cluster.json.
 type Manifest struct {
 	Nodes []Node `json:"nodes"`
@@ -40,6 +48,8 @@ type Manifest struct {
 	RegionalAddresses map[string]string `json:"regional_addresses,omitempty"`
 	// ControlAddress is where the cluster accepts faults from other processes.
 	ControlAddress string `json:"control_address"`
+	// CertsDirectory is the node directory that `sunkv certs` wrote, if the cluster requires TLS.
+	CertsDirectory string `json:"certs_dir,omitempty"`
 }
 
 // Cluster is a running cluster. It is safe for concurrent use.
@@ -116,10 +126,7 @@ func (c *Cluster) loadCredentials() (err error) {
 
 // NewAdminClient returns a client for the admin API of node.
 func (c *Cluster) NewAdminClient(node Node) *adminapi.Client {
-	if c.adminCaller == nil {
-		return adminapi.NewClient(node.AdminAddress)
-	}
-	return adminapi.NewTLSClient(node.AdminAddress, c.adminCaller.TLS, c.adminCaller.Password)
+	return node.NewAdminClient(c.adminCaller)
 }
 
 // startNetwork reserves the ports, creates the supervisors and starts the emulator.

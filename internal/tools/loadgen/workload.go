@@ -53,7 +53,7 @@ type Workload struct {
 func New(config Config) (*Workload, error) {
 	w := &Workload{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), keys: make([]KeyVersions, config.ShardCount*config.KeysPerShard)}
 	for len(w.pools)*connectionsPerPool < config.ConnectionCount {
-		w.pools = append(w.pools, respclient.Connect([]string{config.Address}))
+		w.pools = append(w.pools, respclient.Connect([]string{config.Address}, nil))
 	}
 	for number := 0; len(w.shards) < config.ShardCount; number++ {
 		name := config.Prefix + "-" + config.Address + "-" + strconv.Itoa(number)

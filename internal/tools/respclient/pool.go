@@ -2,6 +2,8 @@ package respclient
 
 import (
 	"bufio"
+	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
@@ -13,6 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"sunkv/internal/platform/certs"
 	"sunkv/internal/platform/socket"
 )
 
@@ -37,11 +40,11 @@ var descriptorBudget = sync.OnceValue(func() *semaphore.Weighted {
 // connection is a Conn that holds one unit of descriptorBudget.
 type connection struct{ Conn }
 
-func dialNode(address string, deadline time.Time) (*connection, error) {
+func (p *Pool) dialNode(deadline time.Time) (*connection, error) {
 	if !descriptorBudget().TryAcquire(1) {
 		return nil, fmt.Errorf("%w: the load generator is at its limit of open files (ulimit -n)", ErrNotSent)
 	}
-	dialed, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", address)
+	dialed, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", p.address)
 	if err != nil {
 		descriptorBudget().Release(1)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
@@ -49,8 +52,19 @@ func dialNode(address string, deadline time.Time) (*connection, error) {
 	// Closing then resets the connection. Sockets in TIME_WAIT would use up the local ports, and each dial would spend
 	// milliseconds in the kernel.
 	_ = dialed.(*net.TCPConn).SetLinger(0) // It fails only if the socket is closed.
-	wrapped := socket.New(dialed, nil)
-	return &connection{Conn{wrapped, bufio.NewReader(wrapped)}}, nil
+	var wrapped net.Conn = socket.New(dialed, nil)
+	if p.credentials == nil {
+		return &connection{Conn{wrapped, bufio.NewReader(wrapped)}}, nil
+	}
+	wrapped = tls.Client(wrapped, p.credentials.TLS)
+	secured := &connection{Conn{wrapped, bufio.NewReader(wrapped)}}
+	var authentication Call
+	authentication.AddWords("AUTH", p.credentials.Password)
+	if err := cmp.Or(secured.exchange(&authentication, deadline), authentication.findServerError()); err != nil {
+		secured.close()
+		return nil, fmt.Errorf("%w: authenticate at %s: %w", ErrNotSent, p.address, err)
+	}
+	return secured, nil
 }
 
 // close must be called exactly once.
@@ -70,6 +84,8 @@ func (c *connection) exchange(call *Call, deadline time.Time) error {
 type Pool struct {
 	address   string
 	nodeIndex int
+	// credentials is nil for a node without TLS.
+	credentials *certs.Caller
 
 	mutex sync.Mutex
 	// idle is a stack, so that the few connections that steady load needs stay in the processor's cache. None is
@@ -132,7 +148,7 @@ func (p *Pool) acquireConnection(deadline time.Time) (*connection, error) {
 
 // dial opens the connection of a lease, or ends the lease.
 func (p *Pool) dial(deadline time.Time) (*connection, error) {
-	leased, err := dialNode(p.address, deadline)
+	leased, err := p.dialNode(deadline)
 	if err != nil {
 		p.releaseConnection(nil)
 	}

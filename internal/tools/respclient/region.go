@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"sunkv/internal/platform/certs"
 	"sunkv/internal/topology"
 )
 
@@ -40,7 +41,8 @@ type slotRange struct {
 
 // Region routes requests to the nodes of one region by their slot map. It is safe for concurrent use.
 type Region struct {
-	addresses []string
+	addresses   []string
+	credentials *certs.Caller
 	// pools is used by one goroutine at a time: Connect, then refreshUntilDone, then Close.
 	pools     map[string]*Pool
 	seedPools []*Pool
@@ -53,13 +55,14 @@ type Region struct {
 
 // Connect returns a client for the nodes with the given client addresses. Until one of them answers CLUSTER SLOTS,
 // it sends all requests to the first. It refreshes the slot map every second and after failures, until Close.
-func Connect(addresses []string) *Region {
-	return ConnectWith(addresses, Refresh{Interval: time.Second, MinInterval: 50 * time.Millisecond, Rotates: true})
+// credentials is nil for nodes without TLS.
+func Connect(addresses []string, credentials *certs.Caller) *Region {
+	return ConnectWith(addresses, credentials, Refresh{Interval: time.Second, MinInterval: 50 * time.Millisecond, Rotates: true})
 }
 
 // ConnectWith is Connect with another schedule for the slot map.
-func ConnectWith(addresses []string, refresh Refresh) *Region {
-	r := &Region{addresses: addresses, pools: map[string]*Pool{}, refreshSignal: make(chan struct{}, 1)}
+func ConnectWith(addresses []string, credentials *certs.Caller, refresh Refresh) *Region {
+	r := &Region{addresses: addresses, credentials: credentials, pools: map[string]*Pool{}, refreshSignal: make(chan struct{}, 1)}
 	for _, address := range addresses {
 		r.seedPools = append(r.seedPools, r.findPool(address))
 	}
@@ -118,7 +121,7 @@ func (r *Region) findSlotPool(slot uint16) *Pool {
 
 func (r *Region) findPool(address string) *Pool {
 	if r.pools[address] == nil {
-		r.pools[address] = &Pool{address: address, nodeIndex: slices.Index(r.addresses, address)}
+		r.pools[address] = &Pool{address: address, nodeIndex: slices.Index(r.addresses, address), credentials: r.credentials}
 	}
 	return r.pools[address]
 }
@@ -153,7 +156,7 @@ func (r *Region) refreshSlots(source *Pool) bool {
 	var call Call
 	call.AddCommand("CLUSTER", 1)
 	call.AddStrings("SLOTS")
-	fetcher, err := dialNode(source.address, deadline)
+	fetcher, err := source.dialNode(deadline)
 	if err == nil {
 		defer fetcher.close()
 		err = fetcher.exchange(&call, deadline)

@@ -56,7 +56,7 @@ func TestRegionRoutesBySlotAndFollowsSubstitute(t *testing.T) {
 	}
 	first, second := startServer(t, reply), startServer(t, reply)
 	slotsReply.Store("*2\r\n" + formatSlotRange(100, 16383, second) + formatSlotRange(0, 99, first))
-	region := Connect([]string{first.Addr().String(), second.Addr().String()})
+	region := Connect([]string{first.Addr().String(), second.Addr().String()}, nil)
 	defer region.Close()
 	for slot, expected := range map[uint16]int{0: 0, 99: 0, 100: 1, 16383: 1} {
 		if nodeIndex, err := sendCommand(region, slot, "GET"); nodeIndex != expected || err != nil {
@@ -83,7 +83,7 @@ func TestRequestDoesNotWaitBehindAnother(t *testing.T) {
 		}
 		return "+OK\r\n"
 	})
-	region := Connect([]string{server.Addr().String()})
+	region := Connect([]string{server.Addr().String()}, nil)
 	defer region.Close()
 	if err := region.OpenConnections(server.Addr().String(), 1); err != nil {
 		t.Fatal(err)
@@ -134,7 +134,7 @@ func TestRefusedDialIsRepeatedOnlyAfterAnInterval(t *testing.T) {
 func TestErrorsTellWhetherRequestWasSent(t *testing.T) {
 	replies := map[string]string{"REFUSE": "*2\r\n+OK\r\n-UNAVAILABLE no leader\r\n", "GARBLE": "?\r\n", "DISCONNECT": ""}
 	server := startServer(t, func(name string) string { return replies[name] })
-	region := Connect([]string{server.Addr().String()})
+	region := Connect([]string{server.Addr().String()}, nil)
 	defer region.Close()
 	if _, err := sendCommand(region, 0, "REFUSE"); !errors.Is(err, ServerError("UNAVAILABLE no leader")) {
 		t.Errorf("expected the nested error reply, got %v", err)
