@@ -41,6 +41,10 @@ func (s *Service) sendEdit(edit *clusterstate.Edit, isRetry bool, done func(erro
 			done(err)
 			return
 		}
+		if s.layout.State.FindMember(leader).IsUnlisted() {
+			// Such a leader gets no failure reports, so it would refuse the successor of any stopped node.
+			leader = s.config.Self.ID
+		}
 		request := &clusterstate.EditRequest{Edit: edit, Version: s.layout.State.Version}
 		s.editMethod.Call(leader, peer.ClassReplication, peer.Marshal(request), catalogTimeout, func(payload []byte, err error) {
 			if err == nil {
