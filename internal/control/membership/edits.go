@@ -42,7 +42,7 @@ func (s *Service) sendEdit(edit *clusterstate.Edit, isRetry bool, done func(erro
 			return
 		}
 		if s.layout.State.FindMember(leader).IsUnlisted() {
-			// Such a leader gets no failure reports, so it would refuse the successor of any stopped node.
+			// After a restart, such a leader gets no failure reports, so it would refuse the successor of any stopped node.
 			leader = s.config.Self.ID
 		}
 		request := &clusterstate.EditRequest{Edit: edit, Version: s.layout.State.Version}
