@@ -29,3 +29,5 @@ found no waiver, and made the issuer abandon its id. Such a directory can return
 
 A tombstone of an existing shard cannot expire either. Three former voters that never heard of each other's removal are a quorum of an old configuration. If one of them returns with its replica,
 its vote request recreates the others without a state, and they elect it. Only the tombstones refuse that, and such a node can return at any time.
+
+`TestOldDisksReviveNoShardAfterItsNoticeWasCollected` returns a quorum of old disks after 5,000 further drops, when the remaining voter has deleted the notice. Any collection in the catalog must keep it passing.
