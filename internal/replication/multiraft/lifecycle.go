@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -15,35 +14,30 @@ import (
 
 // loadGroups starts a group for every stored hard state.
 func (h *Host) loadGroups() error {
-	var ids []shard.ID
-	err := h.config.Engine.Scan([]byte{storage.PrefixReplica}, []byte{storage.PrefixReplica + 1}, false, func(key, _ []byte) bool {
-		switch id := shard.ID(binary.BigEndian.Uint64(key[1:])); key[len(key)-1] {
-		case shard.SuffixHardState:
-			ids = append(ids, id)
-		case shard.SuffixRetired:
-			h.caches.retired.add(id)
+	shards, err := scanReplicaRecords(h.config.Engine)
+	for index, records := range shards {
+		if records.hasRecord(shard.SuffixRetired) {
+			h.caches.retired.add(records.id)
 		}
-		return true
-	})
-	for _, id := range ids {
-		if err == nil {
-			err = h.loadGroup(id)
+		if err == nil && records.hasRecord(shard.SuffixHardState) {
+			err = h.loadGroup(&shards[index])
 		}
 	}
 	return err
 }
 
-func (h *Host) loadGroup(id shard.ID) error {
+func (h *Host) loadGroup(records *replicaRecords) error {
+	id := records.id
 	stored := replica.Stored{HardState: &raftlog.HardState{}, IsInstalling: h.config.Copier.IsInstalling(id)}
 	start := &raftlog.Position{}
 	var err error
-	if stored.State, err = shard.LoadState(h.config.Engine, id); err != nil {
+	if stored.State, err = shard.LoadState(records, id); err != nil {
 		return err
 	}
-	if err := shard.LoadReplicaRecord(h.config.Engine, id, shard.SuffixHardState, stored.HardState); err != nil {
+	if err := shard.LoadReplicaRecord(records, id, shard.SuffixHardState, stored.HardState); err != nil {
 		return err
 	}
-	if err := shard.LoadReplicaRecord(h.config.Engine, id, shard.SuffixLogStart, start); err != nil {
+	if err := shard.LoadReplicaRecord(records, id, shard.SuffixLogStart, start); err != nil {
 		return err
 	}
 	if stored.Log, err = raftlog.LoadLog(h.config.Engine, id, start, stored.State.GetIndex()); err != nil {
@@ -55,9 +49,7 @@ func (h *Host) loadGroup(id shard.ID) error {
 	}
 	g := h.addGroup(id, loaded)
 	h.held = append(h.held, g)
-	if isRetired, err := shard.IsRetired(h.config.Engine, id); err != nil {
-		return err
-	} else if isRetired {
+	if records.hasRecord(shard.SuffixRetired) {
 		h.Fence(id)
 	}
 	if g.FindMemberNode() != h.config.Self.ID {
