@@ -55,8 +55,7 @@ func runWaveFaults(t *testing.T, startMoves func(*fixture)) {
 // swaps of the others.
 func (f *fixture) prepareWave() (sources, targets []devcluster.Node) {
 	f.Helper()
-	sources = slices.DeleteFunc(slices.Clone(f.nodes), func(node devcluster.Node) bool { return node.Region != sourceRegion })
-	targets = slices.DeleteFunc(slices.Clone(f.nodes), func(node devcluster.Node) bool { return node.Region != targetRegion })
+	sources, targets = f.listNodesIn(sourceRegion), f.listNodesIn(targetRegion)
 	f.require(f.runOnShards(1024, func(shard int) error { return f.writeShard(shard, slices.Index(f.regions, sourceRegion)) }))
 	f.logEvent("created %d shards", len(f.shardNames))
 	preparedCount := len(f.shardNames) / 2

@@ -19,3 +19,11 @@ The lost node had voted in `}cluster`, in the catalog shard and in that shard, w
 probably because `restoreNotices` waited 2 s for the crashed node. A scripted schedule took at most 3.8 s, so this variant has no test.
 
 **Frequency.** It was the only failure in two sweeps of 20,000 simulator seeds: 5100000360 at `7651476`, and 5200009680 at `246b15e`.
+
+**Later seeds.** All four follow an accepted loss, and reproduce at `39e7e978`. The causes are inferred from the replicas' states, without a trace of messages.
+
+| Seed | Observed | Probable limit |
+| --- | --- | --- |
+| 7400202478, 7400106394 | The shard does not exist yet, and one node has round trips of 1 to 2 s. Both system shards have leaders 4.7 and 3.2 s before the deadline. | That node's check. |
+| 7400112998 | A node pauses 0.5 s after the command. `}cluster` serves 1.5 s later, the catalog shard has a leader 2.3 s after that, and the shard enters its term epoch last. | The variant above. |
+| 6900006693 | The shard does not exist yet, and the links of two nodes fail briefly just after the command. `}cluster` serves only 3.3 s after the command. | That election, which leaves 2.1 s for both reconciliations and the creation. |
