@@ -13,7 +13,11 @@ import (
 	"sunkv/internal/testing/virtualtime"
 )
 
-const arrivalLinkMbitS = 5
+const (
+	arrivalLinkMbitS = 5
+	// maxPushDuration is how long the push to a cache precedes the copy, on the longest round trip.
+	maxPushDuration = 400 * time.Millisecond
+)
 
 // fillShard stores sizeBytes of incompressible values of 300 bytes.
 func (f *fixture) fillShard(sizeBytes int) {
@@ -52,11 +56,11 @@ func TestUnannouncedArrivalTakesLittleMoreThanItsCopy(t *testing.T) {
 				f.fillShard(sizeBytes)
 				f.RunFor(3 * time.Minute)
 				// Three links carry the copy, and bulk traffic gets over 70% of each.
-				limit := time.Second + time.Duration(float64(sizeBytes)*8/(3*0.7*arrivalLinkMbitS*1e6)*float64(time.Second))
+				limit := maxPushDuration + time.Second + time.Duration(float64(sizeBytes)*8/(3*0.7*arrivalLinkMbitS*1e6)*float64(time.Second))
 				duration := f.measureArrival(region, 0)
 				t.Logf("%07d bytes to %s: %d ms", sizeBytes, region, duration.Milliseconds())
 				if duration > limit {
-					t.Errorf("reads are local after %v: expected at most %v", duration, limit)
+					t.Errorf("the replica has a lease after %v: expected at most %v", duration, limit)
 				}
 			})
 		}
@@ -71,9 +75,9 @@ func TestBusyArrivalIsCopiedOverTheLinksWithoutItsReads(t *testing.T) {
 			f.fillShard(sizeBytes)
 			f.RunFor(3 * time.Minute)
 			// Two links are free.
-			limit := time.Second/2 + time.Duration(sizeBytes*8*10/(2*7*arrivalLinkMbitS))*time.Microsecond
+			limit := maxPushDuration + time.Second/2 + time.Duration(sizeBytes*8*10/(2*7*arrivalLinkMbitS))*time.Microsecond
 			if duration := f.measureArrival(region, 0.8); duration > limit {
-				t.Errorf("reads are local after %v: expected at most %v", duration, limit)
+				t.Errorf("the replica has a lease after %v: expected at most %v", duration, limit)
 			}
 		})
 	}

@@ -1,15 +1,9 @@
 package planner
 
-import "time"
-
 // A region without a replica can hold its lease in a cache, which serves the shard's working set after a few round trips.
 
-const (
-	// minMissShare stands for the misses after a cache has been idle or evicted, so that any long visit earns a copy.
-	minMissShare = 0.005
-	// maxIgnoredBacklog is the backlog below which an urgent copy is taken to start at once.
-	maxIgnoredBacklog = time.Minute
-)
+// minMissShare stands for the misses after a cache has been idle or evicted, so that any long visit earns a copy.
+const minMissShare = 0.005
 
 // mayDeferCopy reports whether a region without a replica first gets only a cache: its demand is unannounced, and the
 // shard is larger than a working set.
@@ -48,14 +42,4 @@ func (p *Planner) estimateLeaderCost(region int) float64 {
 func (p *Planner) estimateReplicaSeconds(region int) float64 {
 	byteCount := p.estimateMissingBytes(region)
 	return max(p.estimateCopySeconds(region, byteCount), byteCount/maxCopyBytesPerSecond)
-}
-
-// chooseCaches sets plan.Caches to holders, without those whose copy is no larger than the cache that would delay it.
-func (p *Planner) chooseCaches(plan *Plan, holders RegionSet) {
-	plan.Caches = holders
-	for region := range (plan.Caches & plan.Readers &^ p.input.Members() &^ p.input.Caches).All() {
-		if p.estimateMissingBytes(region) <= p.tuning.WorkingSetBytes && p.input.Regions[region].Load.Backlog < maxIgnoredBacklog {
-			plan.Caches = plan.Caches.Without(region)
-		}
-	}
 }

@@ -301,10 +301,9 @@ func (p *Planner) ComputePlan(input *Input) Plan {
 		plan = p.planFromDemand()
 		allowance = moveAllowance{min(MaxSwapCount-input.SwapCount, shard.VoterCount-input.BurstSwapCount), MaxLearnerChangeCount - input.LearnerChangeCount}
 	}
-	holders := plan.Readers.With(plan.Leader)
+	plan.Caches = plan.Readers.With(plan.Leader)
 	p.chooseVoters(&plan, &allowance)
 	p.chooseLearners(&plan, &allowance)
-	p.chooseCaches(&plan, holders)
 	p.transferLeadership(&plan)
 	return plan
 }

@@ -35,8 +35,8 @@ func TestUnannouncedTeamGetsALeaseAtEveryScale(t *testing.T) {
 	forEachScale(t, func(t *testing.T, input *Input, teamRate float64) {
 		addSession(input, frankfurt, 10*time.Second, teamRate/10)
 		plan, isSmall := computePlan(input), input.SizeBytes < 1e6
-		if plan.Readers.Has(frankfurt) != isSmall || plan.Caches.Has(frankfurt) == isSmall || getsReplica(input, frankfurt) != isSmall {
-			t.Errorf("expected only a copy of a small shard, and only a cache of a large one: %+v", plan)
+		if plan.Readers.Has(frankfurt) != isSmall || !plan.Caches.Has(frankfurt) || getsReplica(input, frankfurt) != isSmall {
+			t.Errorf("expected a cache, and a copy only of a small shard: %+v", plan)
 		}
 	})
 }

@@ -88,7 +88,13 @@ func (h *Host) dispatchFromCache(from topology.NodeID, message *replica.Message)
 			h.refuseGrants(from, message) // The cache repeats a Release until it is acknowledged.
 		}
 	} else if node, isKnown := h.config.Topology.Node(from); isPresent && isKnown {
-		g.AcceptSubscription(from, node.Region, message, func(request shard.CacheRequest) bool { return h.caches.policy != nil && h.caches.policy(request) })
+		g.AcceptSubscription(from, node.Region, message, func(request shard.CacheRequest) bool {
+			isAdmitted := h.caches.policy != nil && h.caches.policy(request)
+			if isAdmitted && message.Subscription.GetBase() == nil {
+				h.startPush(g, node)
+			}
+			return isAdmitted
+		})
 		h.markDirty(g)
 	} else {
 		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_CLOSE})

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"sunkv/internal/kv"
 	"sunkv/internal/replication/bandwidth"
 	"sunkv/internal/replication/prefill"
@@ -9,10 +11,14 @@ import (
 	"sunkv/internal/topology"
 )
 
+// maxEarlyPushCount bounds Cache.earlyPushes.
+const maxEarlyPushCount = 4
+
 // StartPrefill makes this node's caches fetch their working sets, and its replicas serve those of other nodes.
 func (h *Host) StartPrefill(workingSet kv.WorkingSet, findLink func(region string) *bandwidth.Link) {
 	h.caches.prefill = prefill.New(prefill.Config{
 		Loop: h.config.Loop, Network: h.config.Network, Topology: h.config.Topology, WorkingSet: workingSet, FindLink: findLink, OpenSource: h.openPrefillSource,
+		InstallPush: h.installPush,
 	})
 	h.ObserveCaches(func(c *Cache, isOpen bool) {
 		switch {
@@ -23,12 +29,40 @@ func (h *Host) StartPrefill(workingSet kv.WorkingSet, findLink func(region strin
 		default:
 			c.prefill = h.caches.prefill.Start(prefill.Target{Cache: c.Records(), InstallFill: c.InstallFill, ListSources: c.listSources})
 		}
+		pushes := c.earlyPushes
+		c.earlyPushes = nil
+		for _, push := range pushes {
+			h.installPush(push)
+		}
 	})
 	h.ObserveFills(func(c *Cache, fill recordcache.Fill) {
 		if c.prefill != nil {
 			c.prefill.ObserveMiss(fill)
 		}
 	})
+}
+
+// startPush sends the busiest records of a small shard to the empty cache that g is admitting on node.
+func (h *Host) startPush(g *group, node topology.Node) {
+	if h.caches.prefill == nil || g.State().UserBytes > prefill.MaxPushedShardBytes {
+		return
+	}
+	id := g.id
+	h.caches.prefill.StartPush(id, node, func() bool {
+		return slices.ContainsFunc(h.ListCaches(id), func(cache shard.CacheInfo) bool { return cache.Node == node.ID })
+	})
+}
+
+func (h *Host) installPush(push *prefill.Push) {
+	switch c := h.caches.byID[shard.ID(push.ShardId)]; {
+	case c == nil || c.SubscriptionID() == 0:
+	case c.reportedID != c.SubscriptionID():
+		if len(c.earlyPushes) < maxEarlyPushCount {
+			c.earlyPushes = append(c.earlyPushes, push)
+		}
+	case c.InstallFill(push.Origin, push.Fill):
+		c.prefill.ObservePush()
+	}
 }
 
 func (h *Host) openPrefillSource(id shard.ID, requester topology.NodeID) (prefill.Source, bool) {

@@ -40,6 +40,8 @@ type Cache struct {
 	readJobs   readJobs
 	// prefill is nil before the first subscription, and without StartPrefill.
 	prefill *prefill.Transfer
+	// earlyPushes have overtaken the message that opens the subscription.
+	earlyPushes []*prefill.Push
 }
 
 // cacheSet holds the caches of a node.
@@ -228,7 +230,9 @@ func (h *Host) processDirtyCaches() {
 			h.performCacheOutput(c, output)
 			h.env.Recycle(output)
 		}
-		h.reportSubscription(c)
+		if h.reportSubscription(c); c.SubscriptionID() == 0 {
+			c.earlyPushes = nil
+		}
 		if c.CanDestroy() {
 			h.removeCache(c)
 		}

@@ -225,6 +225,68 @@ func (x *Reply) GetOmittedBytes() uint32 {
 	return 0
 }
 
+// Push carries records that a leader sends to a new cache without a request.
+type Push struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// Those of Reply.
+	Fill          []byte            `protobuf:"bytes,2,opt,name=fill,proto3" json:"fill,omitempty"`
+	Origin        *shard.FillOrigin `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Push) Reset() {
+	*x = Push{}
+	mi := &file_internal_replication_prefill_prefill_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Push) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Push) ProtoMessage() {}
+
+func (x *Push) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_prefill_prefill_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Push.ProtoReflect.Descriptor instead.
+func (*Push) Descriptor() ([]byte, []int) {
+	return file_internal_replication_prefill_prefill_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Push) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *Push) GetFill() []byte {
+	if x != nil {
+		return x.Fill
+	}
+	return nil
+}
+
+func (x *Push) GetOrigin() *shard.FillOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 var File_internal_replication_prefill_prefill_proto protoreflect.FileDescriptor
 
 const file_internal_replication_prefill_prefill_proto_rawDesc = "" +
@@ -248,7 +310,11 @@ const file_internal_replication_prefill_prefill_proto_rawDesc = "" +
 	"\x06origin\x18\x03 \x01(\v2\x17.sunkv.shard.FillOriginR\x06origin\x122\n" +
 	"\n" +
 	"next_parts\x18\x04 \x03(\v2\x13.sunkv.prefill.PartR\tnextParts\x12#\n" +
-	"\romitted_bytes\x18\x05 \x01(\rR\fomittedBytesB$Z\"sunkv/internal/replication/prefillb\x06proto3"
+	"\romitted_bytes\x18\x05 \x01(\rR\fomittedBytes\"f\n" +
+	"\x04Push\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
+	"\x04fill\x18\x02 \x01(\fR\x04fill\x12/\n" +
+	"\x06origin\x18\x03 \x01(\v2\x17.sunkv.shard.FillOriginR\x06originB$Z\"sunkv/internal/replication/prefillb\x06proto3"
 
 var (
 	file_internal_replication_prefill_prefill_proto_rawDescOnce sync.Once
@@ -262,22 +328,24 @@ func file_internal_replication_prefill_prefill_proto_rawDescGZIP() []byte {
 	return file_internal_replication_prefill_prefill_proto_rawDescData
 }
 
-var file_internal_replication_prefill_prefill_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_replication_prefill_prefill_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_replication_prefill_prefill_proto_goTypes = []any{
 	(*Part)(nil),             // 0: sunkv.prefill.Part
 	(*Request)(nil),          // 1: sunkv.prefill.Request
 	(*Reply)(nil),            // 2: sunkv.prefill.Reply
-	(*shard.FillOrigin)(nil), // 3: sunkv.shard.FillOrigin
+	(*Push)(nil),             // 3: sunkv.prefill.Push
+	(*shard.FillOrigin)(nil), // 4: sunkv.shard.FillOrigin
 }
 var file_internal_replication_prefill_prefill_proto_depIdxs = []int32{
 	0, // 0: sunkv.prefill.Request.parts:type_name -> sunkv.prefill.Part
-	3, // 1: sunkv.prefill.Reply.origin:type_name -> sunkv.shard.FillOrigin
+	4, // 1: sunkv.prefill.Reply.origin:type_name -> sunkv.shard.FillOrigin
 	0, // 2: sunkv.prefill.Reply.next_parts:type_name -> sunkv.prefill.Part
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: sunkv.prefill.Push.origin:type_name -> sunkv.shard.FillOrigin
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_prefill_prefill_proto_init() }
@@ -291,7 +359,7 @@ func file_internal_replication_prefill_prefill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_prefill_prefill_proto_rawDesc), len(file_internal_replication_prefill_prefill_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

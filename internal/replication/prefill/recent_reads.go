@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// A replica keeps one sample per shardBytesPerSample, which is 0.02% of its shard's size, and at most maxSampleCount. A shard
-	// below minSampledShardBytes needs none, because a cache can fetch all its keys.
-	shardBytesPerSample  = 32 << 10
-	minSampledShardBytes = 4 << 20
-	maxSampleCount       = 64 << 10
+	// A replica keeps one sample per shardBytesPerSample, which is 0.02% of its shard's size, and at most maxSampleCount.
+	shardBytesPerSample = 32 << 10
+	maxSampleCount      = 64 << 10
+	// That is too few to rank the keys of a small shard, which keeps one per smallShardBytesPerSample, up to smallShardSampleCount.
+	smallShardBytesPerSample, smallShardSampleCount = 1 << 10, 2 << 10
+	// A shard with fewer than minSampleCount needs none, because a few messages carry all its keys.
+	minSampleCount = 64
 	// After every burstSampleCount samples, a replica takes none until burstInterval after the first. Most reads of a busy shard
 	// thus write to no shared memory.
 	burstSampleCount = 64
@@ -35,7 +37,8 @@ type RecentReads struct {
 
 // SetShardBytes sets the size of the shard, which bounds the samples.
 func (r *RecentReads) SetShardBytes(shardBytes uint64) {
-	if maxCount := int64(min(shardBytes/shardBytesPerSample, maxSampleCount)); maxCount != r.maxCount.Load() {
+	maxCount := int64(max(min(shardBytes/shardBytesPerSample, maxSampleCount), min(shardBytes/smallShardBytesPerSample, smallShardSampleCount)))
+	if maxCount != r.maxCount.Load() {
 		r.maxCount.Store(maxCount)
 	}
 }
@@ -44,7 +47,7 @@ func (r *RecentReads) SetShardBytes(shardBytes uint64) {
 // are a user's key and possibly one of its elements.
 func (r *RecentReads) RecordRead(now mono.Time, first, last kv.KeyPrefix) {
 	maxCount := int(r.maxCount.Load())
-	if maxCount < minSampledShardBytes/shardBytesPerSample || int64(now) < r.pausedUntil.Load() || !r.mutex.TryLock() {
+	if maxCount < minSampleCount || int64(now) < r.pausedUntil.Load() || !r.mutex.TryLock() {
 		return
 	}
 	defer r.mutex.Unlock()

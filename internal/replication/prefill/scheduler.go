@@ -22,6 +22,11 @@ const (
 	maxStepWorkBytes = 1 << 20
 )
 
+// computeReplyBytes returns the size of a message with records, on a link whose budget is rate in bytes per second.
+func computeReplyBytes(rate float64) int {
+	return int(min(max(rate*replyDuration.Seconds(), minReplyBytes), maxReplyBytes))
+}
+
 // scheduledTransfer is a Transfer whose first part has readsPerByte. That is a share of the shard's own reads, so a busy shard
 // has no precedence over a quiet one.
 type scheduledTransfer struct {
@@ -120,7 +125,7 @@ func (s *scheduler) sendRequests() {
 		if delay = s.pacer.Poll(); delay > 0 {
 			break
 		}
-		workBytes += next.sendRequest(int(min(max(s.pacer.Rate()*replyDuration.Seconds(), minReplyBytes), maxReplyBytes)))
+		workBytes += next.sendRequest(computeReplyBytes(s.pacer.Rate()))
 		next.updateSchedule()
 	}
 	if s.isTimerSet = false; next != nil {

@@ -1,8 +1,8 @@
 // Package prefill fetches the records of leased caches before reads need them, in order of expected reads per byte.
 //
 // The state machine divides a shard into parts (kv.WorkingSet). The node with the cache queues them, and requests the best
-// ones from a replica, whose reply has their records and names further parts. The replica keeps no state. A prefill changes
-// only speed.
+// ones from a replica, whose reply has their records and names further parts. The replica keeps no state for that.
+// The leader of a small shard pushes the first records without a request. A prefill changes only speed.
 package prefill
 
 import (
@@ -18,6 +18,7 @@ import (
 
 const (
 	kindFetch = peer.KindBasePrefill
+	kindPush  = peer.KindBasePrefill + 2
 	// requestTimeout is above the time for which a cache can roll a fill forward.
 	requestTimeout = 4 * time.Second
 )
@@ -32,6 +33,8 @@ type Config struct {
 	FindLink func(region string) *bandwidth.Link
 	// OpenSource returns this node's replica of a shard, if requester may cache its records.
 	OpenSource func(id shard.ID, requester topology.NodeID) (source Source, ok bool)
+	// InstallPush passes pushed records to this node's cache of their shard, if it has one.
+	InstallPush func(*Push)
 }
 
 // Statistics holds the totals of a Service's requests.
@@ -45,7 +48,9 @@ type Service struct {
 	method *peer.Method
 	// schedulers has one for each region from which this node has fetched.
 	schedulers map[string]*scheduler
-	retryTimer *eventloop.KeyedTimer[*Transfer]
+	// pushSenders has one for each region to which this node has pushed.
+	pushSenders map[string]*pushSender
+	retryTimer  *eventloop.KeyedTimer[*Transfer]
 	// lastSequence orders transfers of equal priority.
 	lastSequence uint64
 	// servedCount is the number of other nodes' requests that are being read.
@@ -55,7 +60,8 @@ type Service struct {
 
 // New starts a Service.
 func New(config Config) *Service {
-	s := &Service{config: config, schedulers: make(map[string]*scheduler)}
+	s := &Service{config: config, schedulers: make(map[string]*scheduler), pushSenders: make(map[string]*pushSender)}
+	config.Network.Handle(kindPush, s.receivePush)
 	s.method = peer.NewMethod(config.Loop, config.Network, kindFetch, s.serveRequest)
 	s.retryTimer = eventloop.NewKeyedTimer(config.Loop, (*Transfer).selectSource)
 	return s

@@ -143,7 +143,7 @@ func TestPrefillEndsBeforeItEvicts(t *testing.T) {
 
 func TestRecentReadsKeepsABoundedSampleOfTheNewest(t *testing.T) {
 	var reads RecentReads
-	reads.SetShardBytes(minSampledShardBytes)
+	reads.SetShardBytes(2 * burstSampleCount * smallShardBytesPerSample)
 	for number := range kv.KeyPrefix(100_000) {
 		reads.RecordRead(mono.Time(number)*mono.Time(10*time.Microsecond), number, number)
 	}

@@ -54,6 +54,15 @@ func (s *Source) buildReply(workingSet kv.WorkingSet, received *Request) *Reply 
 	return reply
 }
 
+// readPart is kv.WorkingSet.ReadPart for any part, including a key list. reader reads from snapshot.
+func (s *Source) readPart(snapshot storage.Reader, workingSet kv.WorkingSet, reader kv.PartReader, part kv.Part, limitBytes int) ([]kv.Part, error) {
+	if isKeyList(part) {
+		return s.readKeyList(snapshot, workingSet, reader.ShardID(), part, limitBytes)
+	}
+	nextParts, _ := workingSet.ReadPart(reader, part, limitBytes)
+	return nextParts, nil
+}
+
 func (s *Source) readParts(snapshot storage.Reader, workingSet kv.WorkingSet, received *Request, reply *Reply) (err error) {
 	records := storage.NewShardReader(snapshot, received.ShardId)
 	defer records.Release()
@@ -66,11 +75,7 @@ func (s *Source) readParts(snapshot storage.Reader, workingSet kv.WorkingSet, re
 			break
 		}
 		var nextParts []kv.Part
-		if isKeyList(part) {
-			nextParts, err = s.readKeyList(snapshot, workingSet, received.ShardId, part, remainingBytes)
-		} else {
-			nextParts, _ = workingSet.ReadPart(recorder, part, remainingBytes)
-		}
+		nextParts, err = s.readPart(snapshot, workingSet, recorder, part, remainingBytes)
 		for _, next := range nextParts {
 			listedBytes += len(next.Spec) + partOverheadBytes
 		}

@@ -104,12 +104,17 @@ func (t *Transfer) addParts(parts ...kv.Part) {
 	}
 }
 
+// computeBytesPerRead returns what saving one remote read is worth, on a link whose budget is rate in bytes per second.
+func computeBytesPerRead(rate float64) float64 {
+	return min(rate*linkDurationPerRead.Seconds(), maxBytesPerRead)
+}
+
 // findWorthwhilePart returns the first part of the queue, if the reads that it should save are worth its bytes.
 func (t *Transfer) findWorthwhilePart() (part kv.Part, found bool) {
 	if part, found = t.queue.Min(); !found || !t.target.Cache.HasSpareCapacity() {
 		return part, false
 	}
-	bytesPerRead := min(t.source.scheduler.pacer.Rate()*linkDurationPerRead.Seconds(), maxBytesPerRead)
+	bytesPerRead := computeBytesPerRead(t.source.scheduler.pacer.Rate())
 	relativeSize := float64(t.costBytes) / discountBytes
 	return part, computeReadsPerByte(part)*float64(t.readCount.Load())*bytesPerRead >= 1+relativeSize*relativeSize
 }

@@ -49,6 +49,9 @@ func (r *Recorder) OmittedBytes() int { return r.omittedBytes }
 // OmitRecord implements kv.PartReader.
 func (r *Recorder) OmitRecord() { r.isOmitted = true }
 
+// IsRecordOmitted reports whether OmitRecord was called for the record that a scan is visiting.
+func (r *Recorder) IsRecordOmitted() bool { return r.isOmitted }
+
 // IsMiss implements kv.PartReader.
 func (r *Recorder) IsMiss() bool { return false }
 

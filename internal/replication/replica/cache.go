@@ -115,15 +115,15 @@ func (c *Cache) subscribeIfDue(leader topology.NodeID, term uint64) {
 	}
 	if c.isOpen || leader != c.leaderNode {
 		c.unsubscribe()
-	} else if now < c.requestedAt.Add(resendInterval+r.env.Liveness.RoundTrip(leader)) && (r.id != 0 || c.wasRefused && !c.hasReadCountDoubled()) {
+	} else if now < c.requestedAt.Add(resendInterval+r.env.Liveness.RoundTrip(leader)) && (r.id != 0 || c.wasRefused) && !c.hasReadCountDoubled() {
 		return
 	}
 	c.requestSubscription(leader)
 }
 
-// hasReadCountDoubled reports whether a leader that has refused the last request could decide differently at once.
+// hasReadCountDoubled reports whether a leader that refuses the last request could decide differently at once.
 func (c *Cache) hasReadCountDoubled() bool {
-	return c.forwardedReadCount >= 2*float64(max(c.requestedReadCount, 1))
+	return math.Round(c.forwardedReadCount) >= 2*float64(max(c.requestedReadCount, 1))
 }
 
 func (c *Cache) requestSubscription(leader topology.NodeID) {
@@ -156,6 +156,9 @@ func (c *Cache) Step(node topology.NodeID, message *Message) {
 	case Kind_KIND_READ_INDEX_RESPONSE:
 		r.requests.lowerWaitIndexes(message)
 	case Kind_KIND_CLOSE:
+		if refused := message.Subscription; !c.isOpen && refused != nil && refused.ForwardedReadCount < c.requestedReadCount {
+			break // The leader will also answer the later request.
+		}
 		c.endSubscription()
 		c.isInterrupted = c.isInterrupted && !message.Reject
 		if message.Reject && c.wasRefused && c.hasReadCountDoubled() {

@@ -72,7 +72,7 @@ func (r *Replica) AcceptSubscription(node topology.NodeID, region string, messag
 		// The cache would not acknowledge that entry, so each new subscription's grants would delay its commit again.
 		r.send(from, &Message{Kind: Kind_KIND_CLOSE})
 	case !admit(shard.CacheRequest{ID: r.shardID, Node: node, Region: region, IsResumption: data.GetIsResumption(), ForwardedReadCount: data.GetForwardedReadCount()}):
-		r.send(from, &Message{Kind: Kind_KIND_CLOSE, Reject: true})
+		r.send(from, &Message{Kind: Kind_KIND_CLOSE, Reject: true, Subscription: &SubscriptionData{ForwardedReadCount: data.GetForwardedReadCount()}})
 	default:
 		l.subscriptions = append(l.subscriptions, &subscription{Peer: from, region: region, acceptedAt: r.env.Now, base: data.GetBase()})
 		r.lastActive, r.ensureOutput().IsChanged = r.env.Now, true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/placement/planner"
+	"sunkv/internal/replication/prefill"
 )
 
 const (
@@ -90,10 +91,14 @@ func (s *shardState) updateCaches() {
 	}
 }
 
-// estimateCachedBytes returns what a region's cache has fetched over one link, from a round trip after its lease on.
+// estimateCachedBytes returns what a region's cache has fetched over one link, from its lease on.
+// Without a push, that starts a round trip later.
 func (s *shardState) estimateCachedBytes(region int) float64 {
 	p, input := s.partition, &s.input
-	fillMs := p.toRealMs(p.now.Sub(s.regions[region].cachedAt)) - input.RoundTripMs[input.Leader][region]
+	fillMs := p.toRealMs(p.now.Sub(s.regions[region].cachedAt))
+	if input.SizeBytes > prefill.MaxPushedShardBytes {
+		fillMs -= input.RoundTripMs[input.Leader][region]
+	}
 	return min(max(fillMs, 0)/1000*input.Regions[region].Load.BytesPerSecond, p.options.Tuning.WorkingSetBytes, float64(input.SizeBytes))
 }
 
