@@ -51,14 +51,14 @@ func FindNodeShare(ctx context.Context, target *Target, names []string) (Share, 
 	}
 	share.PartIndex, share.FurtherParts, share.PartCount = parts[0], parts[1:], len(regionNodes)
 	for _, index := range parts {
-		if err := share.addNodeSlots(ctx, regionNodes[index]); err != nil {
+		if err := share.addNodeSlots(ctx, target, regionNodes[index]); err != nil {
 			return Share{}, err
 		}
 	}
 	return share, nil
 }
 
-func (s Share) addNodeSlots(ctx context.Context, node Node) error {
+func (s Share) addNodeSlots(ctx context.Context, target *Target, node Node) error {
 	var owned adminapi.SlotList
 	err := (&Target{Nodes: []Node{node}}).callAdmin(ctx, "list the slots of node "+node.Name, func(ctx context.Context, admin *adminapi.Client) error {
 		return admin.Get(ctx, "/v1/slots", &owned)
