@@ -69,4 +69,8 @@ func TestBenchCommandDrivesSecuredCluster(t *testing.T) {
 	if report.RequestCount != 1100 || report.Check.OperationCount < 1100 || report.ErrorCount > report.RequestCount/2 {
 		t.Errorf("unexpected report:\n%s", output)
 	}
+	output, err = processcluster.RunCommand(t, "bench", "prepare", w.Directory, "--cluster", manifestPath, "--node", cluster.Nodes()[0].Name, "--step", "create", "--resume")
+	if err != nil {
+		t.Errorf("prepare one node's slots: %v\n%s", err, output)
+	}
 }

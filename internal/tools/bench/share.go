@@ -60,7 +60,7 @@ func FindNodeShare(ctx context.Context, target *Target, names []string) (Share, 
 
 func (s Share) addNodeSlots(ctx context.Context, target *Target, node Node) error {
 	var owned adminapi.SlotList
-	err := (&Target{Nodes: []Node{node}}).callAdmin(ctx, "list the slots of node "+node.Name, func(ctx context.Context, admin *adminapi.Client) error {
+	err := target.copyWithNodes(node).callAdmin(ctx, "list the slots of node "+node.Name, func(ctx context.Context, admin *adminapi.Client) error {
 		return admin.Get(ctx, "/v1/slots", &owned)
 	})
 	if err != nil {
@@ -82,7 +82,7 @@ func (t *Target) selectShareNodes(share Share) *Target {
 	if share.Slots == nil {
 		return t
 	}
-	selected, regionNodes := &Target{}, t.listRegionNodes(share.Region)
+	selected, regionNodes := t.copyWithNodes(), t.listRegionNodes(share.Region)
 	for _, index := range share.listParts() {
 		selected.Nodes = append(selected.Nodes, regionNodes[index])
 	}

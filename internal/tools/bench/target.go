@@ -90,6 +90,13 @@ func (t *Target) GroupByRegion(regions []string) ([][]Node, error) {
 	return groups, nil
 }
 
+// copyWithNodes returns a copy of t that calls only nodes.
+func (t *Target) copyWithNodes(nodes ...Node) *Target {
+	copied := *t
+	copied.Nodes = nodes
+	return &copied
+}
+
 func (t *Target) listRegionNodes(region string) []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return node.Region != region })
 }
