@@ -69,6 +69,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Balancing with a stored slot map](balancing.md) | Current |
 | [How many nodes repair a failed one](repair-spread.md) | Current |
 | [Routine events in a cluster of 1,000 nodes](large-clusters.md) | Current |
+| [Failure and return of a region with 20,000 leaders per node](dense-regions.md) | Current |
 
 ## Placement
 
