@@ -49,3 +49,12 @@ exited with 0.
 122 spreadsheet variants of a demand file and a hints file, imported into a running cluster, gave no silent misread and no crash.
 The 33 rejections all named their cause. Reading the code showed that the checks of a future start and of a shard's name counted
 data rows instead of the file's rows, so they moved into the CSV reader.
+
+## Top lists and cut links
+
+The rejected options were estimated, not built.
+
+- A counter per shard would grow with the shards that a node's clients use. Each node has two Misra-Gries summaries of 512 keys instead, for slow reads and for writes.
+- Timing each local read would add a clock reading. A batch keeps its one reading, and stores runs of shard names, which reach the summary only if the batch was slow.
+- A list of the largest shards that is updated on each write cannot follow a shard that shrinks. A batched scan on request can, and is cached for 1 ms per replica.
+- Other regions' opinions of a silent region lag its failure by seconds, so they would call a dead region a cut link. Fetching its report through a third region proves that it runs.

@@ -47,12 +47,16 @@ func visitShards(ctx context.Context, client *adminapi.Client, verifiesCatalog b
 }
 
 func newShardListCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
-	return &cobra.Command{
+	var rankingName string
+	list := &cobra.Command{
 		Use:     "list",
 		Short:   "List the id and the name of every shard, one a line, in no particular order",
-		Example: "  sunkv shard list --json",
+		Example: "  sunkv shard list --json\n  sunkv shard list --top slow-reads",
 		Args:    cobra.NoArgs,
 		RunE: admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, _ []string) error {
+			if command.Flags().Changed("top") {
+				return printTopShards(command, client, rankingName, output.isJSON)
+			}
 			return visitShards(command.Context(), client, false, func(shard adminapi.ListedShard) error {
 				if output.isJSON {
 					return json.NewEncoder(command.OutOrStdout()).Encode(shard)
@@ -65,6 +69,8 @@ func newShardListCommand(admin *adminFlags, output *outputFlags) *cobra.Command 
 			})
 		}),
 	}
+	list.Flags().StringVar(&rankingName, "top", "", "list only each region's first shards by this `ranking`: slow-reads or writes of the last minute, or size")
+	return list
 }
 
 func fetchCopies(ctx context.Context, client *adminapi.Client, name string) (copies adminapi.Copies, err error) {

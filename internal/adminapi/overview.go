@@ -38,6 +38,8 @@ type RegionOverview struct {
 	RoundTripMs map[string]float64    `json:"round_trip_ms"`
 	SentMbitS   map[string]ClassRates `json:"sent_mbit_s"`
 	Staging     Backlog               `json:"staging"`
+	// FullestNodes is sorted by descending disk usage.
+	FullestNodes []NodeDisk `json:"fullest_nodes"`
 	Activity
 }
 
@@ -45,6 +47,7 @@ type RegionOverview struct {
 type Activity struct {
 	Requests RequestRates `json:"requests"`
 	Demand   DemandSeries `json:"demand"`
+	Rankings Rankings     `json:"rankings"`
 	// BusiestShards is sorted by falling reads, and RecentHandoffs from the newest on.
 	BusiestShards  []ShardDemand `json:"busiest_shards"`
 	RecentHandoffs []Handoff     `json:"recent_handoffs"`

@@ -198,7 +198,7 @@ func (b *boot) createServices() (err error) {
 	}
 	b.status = status.New(status.Config{
 		Loop: b.loop, Network: b.transport, Topology: b.services.Topology, ClusterTime: b.services.Liveness.ClusterTime, BuildReport: b.buildReport,
-		BuildActivity: b.services.BuildActivity, ReadRequestTotals: b.services.Demand.RequestTotals,
+		BuildActivity: b.buildActivity, Host: b.services.Host, ReadRequestTotals: b.services.Demand.RequestTotals,
 	})
 	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = b.services.Executor, b.services.Topology, b.services.PubSub
 	serverConfig.HasNoResponsivePeer = b.services.Membership.HasNoResponsivePeer
@@ -324,4 +324,10 @@ func (b *boot) buildReport() adminapi.NodeReport {
 	report := b.services.BuildReport()
 	report.Version, report.NotReadyReason, report.Stats = Version(), b.findUnreadyCause(), b.addProcessResources(report.Stats)
 	return report
+}
+
+func (b *boot) buildActivity() adminapi.Activity {
+	activity := b.services.BuildActivity()
+	activity.Rankings = b.redisServer.RankShards()
+	return activity
 }

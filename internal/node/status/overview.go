@@ -75,7 +75,9 @@ func (s *Service) CollectOverview(done func(adminapi.Overview)) {
 				regions[index] = region
 				finish()
 			})
-		}, func() { done(createOverview(clusterView, s.config.ClusterTime(), cacheTime, regions)) })
+		}, func() {
+			s.relaySilentRegions(regions, func() { done(createOverview(clusterView, s.config.ClusterTime(), cacheTime, regions)) })
+		})
 	}, done)
 }
 
@@ -113,7 +115,12 @@ func (s *Service) requestRegion(name string, delegates []adminapi.NodeStatus, do
 	})
 }
 
-func (s *Service) serveRegion(_ peer.Message, reply func([]byte)) {
+// serveRegion replies with the report of the region that the request names, or of this node's region if it is empty.
+func (s *Service) serveRegion(request peer.Message, reply func([]byte)) {
+	if name := string(request.Payload); name != "" {
+		s.requestRegion(name, s.listDelegates(name), func(region regionReport) { replyWithJSON(reply, region) })
+		return
+	}
 	s.region.load(s.config.Loop, s.computeCacheTime(), s.collectRegion, func(region regionReport) { replyWithJSON(reply, region) })
 }
 
@@ -139,5 +146,10 @@ func (s *Service) collectRegion(done func(regionReport)) {
 func (s *Service) serveActivity(_ peer.Message, reply func([]byte)) {
 	activity := s.config.BuildActivity()
 	activity.Requests = s.traffic.requestRates
-	replyWithJSON(reply, activityReport{Report: s.BuildReport(), Activity: activity})
+	report := s.BuildReport()
+	cacheTime := time.Duration(report.Stats.ReplicaCount) * sizeCacheTimePerReplica
+	s.largestShards.load(s.config.Loop, cacheTime, s.scanLargestShards, func(largest []adminapi.RankedShard) {
+		activity.Rankings.Sizes = largest
+		replyWithJSON(reply, activityReport{Report: report, Activity: activity})
+	})
 }

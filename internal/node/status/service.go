@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/placement/demand"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -41,6 +42,8 @@ type Config struct {
 	// BuildActivity returns this node's activity, except for the request rates, which follow from ReadRequestTotals.
 	BuildActivity     func() adminapi.Activity
 	ReadRequestTotals func() demand.RequestTotals
+	// Host is scanned for the largest shards, unless it is nil.
+	Host shard.Host
 }
 
 // Service answers other nodes' requests for this node's report. Its methods must be called on the loop.
@@ -50,6 +53,7 @@ type Service struct {
 	traffic                      *trafficMeter
 	region                       cachedValue[regionReport]
 	overview                     cachedValue[adminapi.Overview]
+	largestShards                cachedValue[[]adminapi.RankedShard]
 }
 
 // New registers the service with the network.

@@ -59,11 +59,12 @@ func sumRegion(name string, members []adminapi.NodeStatus, activities []adminapi
 		}
 	}
 	region.Warnings, region.WarningCount = keepFirst(region.Warnings, maxListedWarningCount), len(region.Warnings)
+	region.FullestNodes = listFullestNodes(members)
 	return regionReport{region, sumClusterTotals(members)}
 }
 
 func sumActivities(activities []adminapi.Activity) adminapi.Activity {
-	sum := adminapi.Activity{HandoffCounts: map[string]int{}, DueCopies: []adminapi.DueCopies{}, Demand: sumSeries(activities)}
+	sum := adminapi.Activity{HandoffCounts: map[string]int{}, DueCopies: []adminapi.DueCopies{}, Demand: sumSeries(activities), Rankings: sumRankings(activities)}
 	for _, activity := range activities {
 		sum.Requests.Reads += activity.Requests.Reads
 		sum.Requests.ForwardedReads += activity.Requests.ForwardedReads

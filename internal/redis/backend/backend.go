@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/failure"
+	"sunkv/internal/redis/slowlog"
 )
 
 // waitMemoryDivisor is the inverse of the share of Memory for large blocking reads, which can hold it without a time limit.
@@ -43,6 +44,7 @@ type Backend struct {
 	Memory    *budget.Memory
 	Admission *budget.Admission
 	Failures  *failure.Counter
+	SlowLog   slowlog.Log
 
 	// waitMemory is the part of Memory that blocking reads hold.
 	waitMemory  *budget.Memory

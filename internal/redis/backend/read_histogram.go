@@ -9,6 +9,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/slowlog"
 )
 
 const readStripeCount = 64
@@ -64,24 +65,15 @@ func (h *readHistogram) addSamples(stripeKey uint32, cause kv.ReadCause, latency
 	series.sumMicroseconds.Add(count * uint64(max(latency+time.Microsecond/2, 0).Microseconds()))
 }
 
-// ReadCounts holds a number of successful reads for each cause.
-type ReadCounts [kv.ReadCauseCount]uint32
-
-// ObserveReads records reads that were received at receiptTime and end now. Concurrent callers should differ in stripeKey.
-func (b *Backend) ObserveReads(stripeKey uint32, counts *ReadCounts, receiptTime mono.Time) {
-	latency := b.Clock.Now().Sub(receiptTime)
-	for cause, count := range counts {
-		if count > 0 {
-			b.readSeconds.addSamples(stripeKey, kv.ReadCause(cause), latency, uint64(count))
-		}
-	}
-}
-
 // ObserveRead records one read that was received at receiptTime and ends now. A failure takes at least Deadline, so that it counts as slow.
-func (b *Backend) ObserveRead(cause kv.ReadCause, receiptTime mono.Time, err error) {
-	latency := b.Clock.Now().Sub(receiptTime)
+func (b *Backend) ObserveRead(request *kv.Request, cause kv.ReadCause, receiptTime mono.Time, err error) {
+	now := b.Clock.Now()
+	latency, causeName := now.Sub(receiptTime), cause.String()
 	if err != nil {
-		latency = max(latency, b.Deadline)
+		latency, causeName = max(latency, b.Deadline), "failed"
+	}
+	if latency > slowlog.ReadThreshold {
+		b.SlowLog.RecordSlowReads(now, request, causeName, latency, 1)
 	}
 	b.readSeconds.addSamples(uint32(receiptTime), cause, latency, 1)
 }

@@ -243,17 +243,19 @@ func (s *sequencer) finish(finished *operation, reply []byte) {
 		reply = finished.request.FilterReply(reply)
 	}
 	finished.isDone, finished.reply = true, reply
-	histogram := s.readSeconds
+	histogram, now := s.readSeconds, s.Clock.Now()
+	latency := max(s.Deadline-finished.request.Deadline.Sub(now), 0)
 	if finished.request.Write {
 		histogram = s.writeSeconds
+		s.SlowLog.RecordWrite(now, &finished.request.Request, latency)
 	}
-	histogram.Observe(max(s.Deadline-finished.request.Deadline.Sub(s.Clock.Now()), 0).Seconds())
+	histogram.Observe(latency.Seconds())
 }
 
 // observeRead records the end of ended in the read histogram, unless it is a write.
 func (s *sequencer) observeRead(ended *operation, cause kv.ReadCause, err error) {
 	if !ended.request.Write {
-		s.ObserveRead(cause, ended.request.Deadline.Add(-s.Deadline), err)
+		s.ObserveRead(&ended.request.Request, cause, ended.request.Deadline.Add(-s.Deadline), err)
 	}
 }
 

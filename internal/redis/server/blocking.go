@@ -88,7 +88,7 @@ func readBlocking(c *connection, timeout time.Duration) error {
 		request.Deadline = start.Add(request.BlockFor + deadline)
 		response := readSincePoll(c, request, polledPayload)
 		if isFirst {
-			c.backend.ObserveRead(response.Cause, start, response.Err)
+			c.backend.ObserveRead(&request, response.Cause, start, response.Err)
 		}
 		now := clock.Now()
 		if response.Err == nil && response.Result != nil {
@@ -106,7 +106,7 @@ func readBlocking(c *connection, timeout time.Duration) error {
 		if response.Err != nil && (isFirst || now > retryEnd || isFinal && read.isInterrupted()) {
 			if !isFirst {
 				polledPayload = request.Payload
-				c.backend.ObserveRead(response.Cause, now, response.Err)
+				c.backend.ObserveRead(&request, response.Cause, now, response.Err)
 			}
 			read.recordPoll(polledPayload)
 			return c.backend.Failures.Refuse(response.Err)

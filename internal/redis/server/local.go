@@ -57,6 +57,7 @@ func init() {
 	add("client", -2, refusedInBlock, runClient)
 	add("cluster", -2, refusedInBlock, runCluster)
 	add("command", -1, refusedInBlock, runCommand)
+	add("slowlog", -2, refusedInBlock, runSlowLog)
 	add("info", -1, refusedInBlock, runInfo)
 	// Every read is linearizable, which satisfies clients that ask for either mode.
 	add("readonly", 1, queuedInBlock, runReadMode)

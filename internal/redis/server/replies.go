@@ -3,7 +3,6 @@ package server
 import (
 	"slices"
 
-	"sunkv/internal/redis/backend"
 	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/resp"
 )
@@ -47,9 +46,8 @@ func (c *connection) flush() {
 		c.server.metrics.commands.Add(float64(c.commandCount))
 		c.commandCount = 0
 	}
-	if c.directReadCounts != (backend.ReadCounts{}) {
-		c.backend.ObserveReads(c.workspace.id, &c.directReadCounts, c.receiptTime)
-		c.directReadCounts = backend.ReadCounts{}
+	if !c.directReadBatch.IsEmpty() {
+		c.backend.ObserveReads(c.workspace.id, &c.directReadBatch, &c.request, c.receiptTime)
 	}
 	if c.pipeline.Flush(c.replies, c.reservedBytes) != nil {
 		c.isClosing = true

@@ -31,7 +31,7 @@ func (c *connection) execute(request *kv.Request, isAlone bool) error {
 				return c.refuseRequest(request, response.Err)
 			}
 			c.replies = response.Result
-			c.directReadCounts[response.Cause]++
+			c.directReadBatch.AddRead(request.Shard, response.Cause)
 			return nil
 		}
 	}
@@ -42,7 +42,7 @@ func (c *connection) execute(request *kv.Request, isAlone bool) error {
 // refuseRequest returns the error reply to a request that fails on this node, and records the failure.
 func (c *connection) refuseRequest(request *kv.Request, err error) error {
 	if !request.Write {
-		c.backend.ObserveRead(kv.CauseLocal, c.receiptTime, err)
+		c.backend.ObserveRead(request, kv.CauseLocal, c.receiptTime, err)
 	}
 	return c.backend.Failures.Refuse(err)
 }

@@ -114,7 +114,7 @@ func addWatches(c *connection, commandSpec *command.Spec, words [][]byte) error 
 	c.request.Deadline = c.computeDeadline()
 	start := c.backend.Clock.Now()
 	response := c.readNow(c.detachRequest(&c.request))
-	c.backend.ObserveRead(response.Cause, start, response.Err)
+	c.backend.ObserveRead(&c.request, response.Cause, start, response.Err)
 	if response.Err != nil {
 		return c.backend.Failures.Refuse(response.Err)
 	}

@@ -135,7 +135,7 @@ func (t *tail) answerMembers(response budget.Response, members ...*tail) {
 			member.handleFailure(response.Cause, response.Err)
 		case member == t || reply == nil || version.IsAfter(member.firstVersion):
 			if member.resolvedPayload == nil {
-				t.set.ObserveRead(response.Cause, member.receiptTime, nil)
+				t.set.ObserveRead(&t.request, response.Cause, member.receiptTime, nil)
 			}
 			member.handleResult(response.Result)
 		default:
@@ -148,7 +148,7 @@ func (t *tail) answerMembers(response budget.Response, members ...*tail) {
 func (t *tail) handleFailure(cause kv.ReadCause, err error) {
 	t.failingSince = cmp.Or(t.failingSince, t.set.Clock.Now())
 	if t.interval == 0 || t.hasFailedTooLong(t.failingSince) {
-		t.set.ObserveRead(cause, t.set.Clock.Now(), err)
+		t.set.ObserveRead(&t.request, cause, t.set.Clock.Now(), err)
 		t.finish(t.set.Failures.ChooseReply(nil, err))
 		return
 	}
@@ -177,7 +177,7 @@ func (t *tail) finishAtTimeout(emptyReply []byte) {
 			}
 			t.finish(reply)
 		} else if failingSince = cmp.Or(failingSince, t.set.Clock.Now()); t.hasFailedTooLong(failingSince) || t.set.IsDraining() {
-			t.set.ObserveRead(response.Cause, t.set.Clock.Now(), response.Err)
+			t.set.ObserveRead(&t.request, response.Cause, t.set.Clock.Now(), response.Err)
 			t.finish(t.set.Failures.ChooseReply(nil, response.Err))
 		} else {
 			<-t.set.Timers.After(chooseRetryDelay())

@@ -125,7 +125,7 @@ async function checkLateWave(browser, problems) {
   await waitForText(page, "#warnings", "staging_late");
   await waitForText(page, "#staging", /\d+ will be late/);
   await page.locator("#staging rect.late:visible").first().waitFor();
-  await waitForText(page, "#demand .series", /^dpeak \d+(\.\d)?K\/h$/);
+  await waitForText(page, "#demand .series", /^dforecast peak\d+(\.\d)?K\/h$/);
   await saveScreenshot(page, "late");
 }
 
@@ -228,7 +228,43 @@ async function checkLossOfVoters(clusterPage, shardPage) {
   await waitForText(shardPage, "#warnings", "shards_leaderless");
   await waitForText(shardPage, "#summary", /\d+ warnings/);
   await waitForText(shardPage, "#next-steps", "Last error");
+  assert.doesNotMatch(await shardPage.locator("#next-steps").textContent(), /recover/);
   await saveScreenshot(shardPage, "unavailable");
+}
+
+async function checkRankingsAndCutLink(browser, problems) {
+  const origin = `http://${firstNode.admin_address}/`;
+  const page = await openPage(browser, origin, problems);
+  // An empty name selects the cluster's page.
+  await page.goto(`${origin}#shard=`);
+  await waitForText(page, "#slow-reads tr", `${parameters.shard}aremote`);
+  await waitForText(page, "#most-written tr", `${parameters.shard}a`);
+  await waitForText(page, "#largest tr", `${parameters.shard}50`);
+  await waitForText(page, "#fullest tr", secondNode.name);
+  await saveScreenshot(page, "rankings");
+  await checkNarrowLayout(page, "rankings-narrow");
+  await page.setViewportSize({ width: 390, height: 800 });
+  assert.ok(await page.locator("a.shard").evaluateAll((links) => links.every((link) => link.scrollWidth <= link.clientWidth)), "a shard name is truncated");
+  await page.setViewportSize({ width: 1440, height: 900 });
+
+  // A region that has just failed delays the overview, although the page's own node answers.
+  let releaseOverview;
+  const released = new Promise((resolve) => { releaseOverview = resolve; });
+  await page.route("**/v1/overview", (route) => released.then(() => route.continue()));
+  await waitForText(page, "body:not(.stale) #coverage", "Waiting for reports from other nodes");
+  releaseOverview();
+
+  injectFault("partition", "a/b");
+  await waitForText(page, "#warnings", "region b does not answer a, but answers c");
+  await waitForText(page, ".tile", "Nodes up3 of 3");
+  await saveScreenshot(page, "cut-link");
+  injectFault("kill", "b");
+  await waitForText(page, "#coverage", /Partial counts.*1 node in b/);
+  await saveScreenshot(page, "partial");
+  injectFault("kill", "c");
+  await page.goto(`${origin}#shard=missing`);
+  await waitForText(page, "#next-steps", "Check the spelling");
+  assert.doesNotMatch(await page.locator("#next-steps").textContent(), /recover/);
 }
 
 /** The pause ends before a request times out. @param {Page} page */
@@ -259,7 +295,7 @@ async function main() {
   const browser = await chromium.launch({ executablePath: parameters.browserPath, args: ["--disable-quic"] });
   const problems = [];
   try {
-    await { secured: checkSecuredCluster, late: checkLateWave, failures: checkMovesAndFailures }[process.argv[2]](browser, problems);
+    await { secured: checkSecuredCluster, late: checkLateWave, rankings: checkRankingsAndCutLink, failures: checkMovesAndFailures }[process.argv[2]](browser, problems);
   } finally {
     await browser.close();
     assert.deepEqual(problems, []);

@@ -5,6 +5,7 @@
  * @typedef {{count: number, bytes: number, late_count: number, late_bytes: number}} DueCopies
  * @typedef {{start: string, actual_reads: number[], forecast_reads: number[]}} DemandSeries
  * @typedef {{shard_count: number, remaining_bytes: number, blocked_shard_count: number, late_shard_count: number, estimated_seconds: number}} Backlog
+ * @typedef {{shard: string, cause?: string, value: number}} RankedShard
  *
  * @typedef {object} Region
  * @property {string} name
@@ -26,6 +27,8 @@
  * @property {Record<string, number>} handoff_counts
  * @property {number} failover_count
  * @property {DueCopies[]} due_copies
+ * @property {{slow_reads: RankedShard[], writes: RankedShard[], sizes: RankedShard[]}} rankings
+ * @property {{node: string, used_share: number, available_bytes: number}[]} fullest_nodes
  *
  * @typedef {object} Overview
  * @property {string} node
@@ -113,4 +116,9 @@ export function fetchOverview() {
 /** @param {string} name @returns {Promise<Shard>} */
 export function fetchShard(name) {
   return fetchJSON(`v1/shard?${new URLSearchParams({ name })}`);
+}
+
+/** Requests a resource that needs the node's event loop, but no other node. @returns {Promise<unknown>} */
+export function fetchNodeStats() {
+  return fetchJSON("v1/stats");
 }

@@ -20,6 +20,7 @@ export function renderDemand(overview, regions) {
     const baseline = 16 + rowHeight * (index + 1);
     const actual = demand.actual_reads.slice(0, -1);
     const peak = Math.max(0, ...actual, ...demand.forecast_reads);
+    const peakSource = actual.includes(peak) ? "actual" : "forecast";
     /** @param {number[]} values */
     const listPoints = (values) => values.map((value, step) =>
       `${toX(Date.parse(demand.start) + (step + 0.5) * STEP_MS).toFixed(1)},${(baseline - (rowHeight * 0.85) * value / Math.max(peak, 1)).toFixed(1)}`).join(" ");
@@ -28,8 +29,9 @@ export function renderDemand(overview, regions) {
       createSVG("line", { class: "axis", x1: 0, x2: width, y1: baseline, y2: baseline }),
       createSVG("polygon", { class: "actual", points: `${left},${baseline} ${listPoints(actual)} ${end},${baseline}` }),
       createSVG("polyline", { class: "forecast", points: listPoints(demand.forecast_reads) }),
-      createSVG("text", { class: "name", y: baseline - rowHeight / 2 }, name),
-      createSVG("text", { class: "detail", y: baseline - rowHeight / 2 + 15 }, peak >= 0.5 ? `peak ${formatCount(peak * 4)}/h` : answer_count > 0 ? "no reads" : "no answer"));
+      createSVG("text", { class: "name", y: baseline - rowHeight / 2 - 6 }, name),
+      createSVG("text", { class: "detail", y: baseline - rowHeight / 2 + 8 }, peak >= 0.5 && `${peakSource} peak`),
+      createSVG("text", { class: "detail", y: baseline - rowHeight / 2 + (peak >= 0.5 ? 21 : 8) }, peak >= 0.5 ? `${formatCount(peak * 4)}/h` : answer_count > 0 ? "no reads" : "no answer"));
   });
   const tickCount = width < 480 ? 4 : 8;
   const tickMs = 48 * HOUR_MS / tickCount;

@@ -1,8 +1,8 @@
 // Routing and rendering. The fragment #shard=NAME selects a shard's page, and any other the overview.
 
-import { fetchOverview, fetchShard } from "./api.js";
+import { fetchNodeStats, fetchOverview, fetchShard } from "./api.js";
 import { renderEmpty, updateChildren, updateKeepingLinkFocus } from "./dom.js";
-import { renderOverview, renderSummary, renderWarnings } from "./overview.js";
+import { renderCoverage, renderOverview, renderSummary, renderWarnings } from "./overview.js";
 import { Poller } from "./poller.js";
 import { renderMissingShard, renderShard, renderUnavailableShard } from "./shard.js";
 
@@ -12,12 +12,14 @@ const MIN_REFRESH_MS = 1000;
 
 /** @param {string} id */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-const getShardName = () => new URLSearchParams(location.hash.slice(1)).get("shard");
+const getShardName = () => new URLSearchParams(location.hash.slice(1)).get("shard") || null;
 /** @returns {number} */
 const getRefreshMs = () => Math.max(MIN_REFRESH_MS, (overviewPoller.value?.refresh_seconds ?? 0) * 1000);
 
 // The two poll independently, so that a shard without a leader does not delay the cluster's warnings.
 const overviewPoller = new Poller(fetchOverview, getRefreshMs, renderPage);
+// An overview also waits for other regions, so only this poller shows whether the node itself answers.
+const nodePoller = new Poller(fetchNodeStats, getRefreshMs, renderPage);
 /** @type {Poller<Shard> | undefined} */
 let shardPoller;
 
@@ -28,10 +30,10 @@ function renderContent(overview) {
     return renderOverview(overview);
   }
   const { value, error, isOverdue } = shardPoller;
-  if (error?.statusCode === 404) {
+  if (error?.statusCode === 404 || error?.statusCode === 400) {
     return renderMissingShard(name);
   }
-  const isNodeAnswering = !overviewPoller.error && !overviewPoller.isOverdue;
+  const isNodeAnswering = !overviewPoller.error && !nodePoller.isOverdue;
   if (error?.statusCode || (isOverdue && isNodeAnswering)) {
     return renderUnavailableShard(name, error?.message ?? "");
   }
@@ -47,10 +49,10 @@ function showError(message) {
 
 function renderPage() {
   const { value: overview, error, isOverdue } = overviewPoller;
-  showError(error?.message ?? (isOverdue ? `The node at ${location.host} has not answered yet, so this page is not current.` : ""));
+  showError(error?.message ?? (nodePoller.isOverdue ? `The node at ${location.host} has not answered yet, so this page is not current.` : ""));
   if (overview) {
     updateChildren(getElement("summary"), renderSummary(overview));
-    updateKeepingLinkFocus(getElement("page"), [renderWarnings(overview), ...renderContent(overview)]);
+    updateKeepingLinkFocus(getElement("page"), [renderWarnings(overview), renderCoverage(overview, isOverdue && !nodePoller.isOverdue), ...renderContent(overview)]);
   }
 }
 
@@ -68,8 +70,9 @@ getElement("search").addEventListener("submit", (event) => {
   location.hash = String(new URLSearchParams({ shard: /** @type {HTMLInputElement} */ (getElement("shard-name")).value }));
 });
 window.addEventListener("hashchange", followFragment);
-document.addEventListener("visibilitychange", () => [overviewPoller, shardPoller].forEach((poller) => poller?.startPolling()));
+document.addEventListener("visibilitychange", () => [overviewPoller, nodePoller, shardPoller].forEach((poller) => poller?.startPolling()));
 // Charts are drawn for the width of their panels, which is known only after a layout.
 new ResizeObserver(() => requestAnimationFrame(renderPage)).observe(getElement("page"));
 followFragment();
 overviewPoller.startPolling();
+nodePoller.startPolling();

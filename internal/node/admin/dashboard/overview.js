@@ -3,6 +3,7 @@
 import { renderDemand, renderLinks, renderStaging } from "./charts.js";
 import { createHTML, renderEmpty, renderPanel, renderShardLink, renderTable, renderTile } from "./dom.js";
 import { formatBytes, formatClock, formatCount, formatDayAndClock, formatQuantity, sumBy } from "./format.js";
+import { renderCapacityRankings, renderSlowReads } from "./rankings.js";
 import { orderRegions, renderRegions } from "./regions.js";
 
 /** @import { Overview, Region } from "./api.js" */
@@ -42,6 +43,15 @@ export function renderWarnings(overview) {
     omittedCount > 0 && createHTML("li", {}, `${omittedCount} more: run sunkv status.`));
 }
 
+/** Labels figures that are delayed, or that omit nodes. @param {Overview} overview @param {boolean} isDelayed */
+export function renderCoverage(overview, isDelayed) {
+  const omissions = overview.regions.filter((region) => region.answer_count < region.node_count)
+    .map((region) => `${formatQuantity(region.node_count - region.answer_count, "node")} in ${region.name}`);
+  return createHTML("p", { id: "coverage", class: "degraded" },
+    omissions.length > 0 && `Partial counts: the cluster's figures and lists omit ${omissions.join(", ")}, from which ${overview.node} has no report. `,
+    isDelayed && "Waiting for reports from other nodes. The figures are a few seconds old.");
+}
+
 /** @param {Region[]} regions */
 function renderHealth(regions) {
   const rows = regions.map((region) => {
@@ -78,6 +88,7 @@ export function renderOverview(overview) {
     renderTiles(regions),
     createHTML("div", { class: "row" }, renderRegions(regions), renderDemand(overview, regions)),
     createHTML("div", { class: "row" }, renderLinks(overview), renderStaging(overview), renderHealth(regions)),
-    createHTML("div", { class: "row" }, renderBusiestShards(regions), renderRecentHandoffs(regions)),
+    createHTML("div", { class: "row" }, renderSlowReads(regions), renderBusiestShards(regions), renderRecentHandoffs(regions)),
+    createHTML("div", { class: "row" }, renderCapacityRankings(regions)),
   ];
 }

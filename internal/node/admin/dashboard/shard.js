@@ -102,11 +102,12 @@ export function renderUnavailableShard(name, cause) {
     createHTML("code", { class: "shard" }, `sunkv shard ${subcommand} ${name.startsWith("-") ? "-- " : ""}'${name.replaceAll("'", "'\\''")}'`);
   return [
     renderTitle(name, "unavailable"),
-    renderPanel("next-steps", "No leader answers for this shard", [],
+    renderPanel("next-steps", "This node gets no answer for this name", [],
       createHTML("ol", { class: "reasons" },
         createHTML("li", {}, "Wait a few seconds for an election, which needs two of its three voters."),
-        createHTML("li", {}, "If there are warnings above, bring back the nodes that they name. ", renderCommand("copies"), " lists the remaining copies."),
-        createHTML("li", {}, "If two voters are permanently lost, ", renderCommand("recover"), " rebuilds it from the newest copy, which may lack the last writes.")),
+        createHTML("li", {}, "Check the spelling. During an outage, a name that no shard has can look the same. ", renderCommand("copies"), " lists the copies that this node can reach."),
+        createHTML("li", {}, "Open this page on a node of another region. If the shard answers there, only a link is down."),
+        createHTML("li", {}, "Bring back the nodes and links that the warnings name. The shard then resumes with all its data.")),
       createHTML("p", { class: "detail shard" }, cause && `Last error: ${cause}`)),
   ];
 }
