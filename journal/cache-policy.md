@@ -99,3 +99,24 @@ had them fall. I suspect conditional commits, which make the leader's reads wait
 I did not find the cause of the last figure. The planner now moves the third voter of a shard with teams in virginia and frankfurt from mumbai to oregon, for conditional commits.
 Two such copies have 6 GB, and at this size they probably outlast the warm-up. The remote reads after the return are unexplained too. With shards of 300 MB on links of 10 Mbit/s, all fell
 into its first 5 s, so the returning node probably forwards reads out of the region before it finds the substitute's cache.
+
+## The chat workloads against 3fe0432
+
+Three alternating runs, on seeds 7501 to 7503, without a violation. They precede the [push](pushed-records.md), which gave small shards a cache too.
+
+| | 3fe0432 | 1458ba7d |
+| --- | --- | --- |
+| `surprise`: slow reads | 88.9, 88.1, 88.1% | 2.09, 2.06, 5.04% |
+| Remote reads after the first minute | 66, 64, 65% | 0.39, 0.36, 0.21% |
+| Write ratio of the home teams | 1.90, 1.93, 2.24 | 3.54, 3.45, 3.54 |
+| Link bytes, MB | 1,270 | 39, 38, 44 |
+| `machine-failure`: remote reads in the first 10 s | 52.5, 51.0, 56.0% | 7.3, 10.3, 7.6% |
+| From then until the node returns | 30.8, 34.9, 30.8% | 0.05, 0.06, 0.02% |
+| Link bytes, MB | 642 | 664 to 667 |
+| `overlap`: slow actions | 3.29, 3.58, 2.84% | 3.10, 3.34, 2.79% |
+| Write ratio | 2.45, 2.40, 2.63 | 2.29, 2.24, 2.33 |
+| Write p99, ms | 504 | 324 |
+| Late deliveries | 2.24, 1.80, 2.43% | 0.34, 0.41, 0.62% |
+
+The home teams' writes are at the bound of a lease on the whole shard. Without synchronized clocks, a write cannot finish before every holder has answered that it has stopped serving the old value.
+From tokyo to frankfurt that takes 250 ms, which is 3.57 times the floor of 70 ms. Only leases that exclude keys could do better, and only for writes that the visitors do not read.
