@@ -120,9 +120,8 @@ func (p *clientPair) areEquivalent(name string, actual, expected resptest.Reply)
 		return areClose(actual, expected, 600_000)
 	case "httl", "hexpiretime", "hpttl", "hpexpiretime":
 		return slices.EqualFunc(actual.Elements, expected.Elements, func(a, b resptest.Reply) bool { return p.areEquivalent(name[1:], a, b) })
-	case "xinfo":
-		// The values of radix-tree-keys and radix-tree-nodes describe Valkey's memory layout.
-		actual.Elements[3], actual.Elements[5] = expected.Elements[3], expected.Elements[5]
+	case "xinfo", "xpending":
+		alignStreamInfo(actual, expected, name == "xpending")
 	case "hgetall":
 		return slices.Equal(sortGroups(actual, 2), sortGroups(expected, 2))
 	case "hkeys", "hvals", "smembers", "spop", "srandmember", "sunion", "sinter", "sdiff":
@@ -131,6 +130,30 @@ func (p *clientPair) areEquivalent(name string, actual, expected resptest.Reply)
 		return actual.Elements[0].Text == "0" && slices.Equal(sortGroups(actual.Elements[1], 1), sortGroups(expected.Elements[1], 1))
 	}
 	return actual.String() == expected.String()
+}
+
+// alignStreamInfo copies to actual the values of expected that describe Valkey's memory layout, and the times that are close.
+func alignStreamInfo(actual, expected resptest.Reply, isPendingList bool) {
+	alignTime := func(actual *resptest.Reply, expected resptest.Reply) {
+		a, _ := strconv.ParseInt(actual.Text, 10, 64)
+		b, _ := strconv.ParseInt(expected.Text, 10, 64)
+		if actual.Type == ':' && expected.Type == ':' && min(a, b) >= 0 && max(a-b, b-a) <= 600_000 {
+			*actual = expected
+		}
+	}
+	for index := range min(len(actual.Elements), len(expected.Elements)) {
+		element, expectedElement := &actual.Elements[index], expected.Elements[index]
+		switch label, length := expected.Elements[max(index-1, 0)].Text, len(element.Elements); {
+		case strings.HasPrefix(label, "radix-tree"):
+			*element = expectedElement
+		case slices.Contains([]string{"idle", "inactive", "seen-time", "active-time"}, label):
+			alignTime(element, expectedElement)
+		case isPendingList && length >= 3 && length == len(expectedElement.Elements):
+			alignTime(&element.Elements[length-2], expectedElement.Elements[length-2])
+		default:
+			alignStreamInfo(*element, expectedElement, label == "pending")
+		}
+	}
 }
 
 // normalizeScores keeps the value and the notation of each number. Valkey keeps the sign of a zero in one of its two

@@ -56,6 +56,10 @@ var commandTemplates = []string{
 	"BZPOPMIN key key? pop-timeout", "BZPOPMAX key key? pop-timeout",
 
 	"XINFO STREAM key", "XINFO STREAM key FULL count?", "XINFO GROUPS key",
+	"XGROUP CREATE key group read-id MKSTREAM?", "XGROUP CREATE key group 0 MKSTREAM entries-read?", "XGROUP SETID key group read-id entries-read?", "XGROUP group-change",
+	"XREADGROUP GROUP group field count? NOACK? STREAMS key >", "XREADGROUP GROUP group field count? BLOCK timeout STREAMS key key > >",
+	"XREADGROUP GROUP group field count? STREAMS key read-id", "XACK key group id id id?", "XPENDING key group", "XPENDING key group idle-filter? bound bound length field?",
+	"XCLAIM key group field min-idle id id id claim-option? FORCE?", "XAUTOCLAIM key group field min-idle bound count? JUSTID?", "XINFO CONSUMERS key group",
 	"XADD key new-id field value", "XADD key new-id field value", "XADD key new-id field value field value",
 	"XADD key NOMKSTREAM? trim? new-id field value", "XRANGE key bound bound count?", "XREVRANGE key bound bound count?",
 	"XRANGE key - + count?", "XREVRANGE key + - count?", "XLEN key", "XDEL key id id? id?", "XTRIM key trim trim-tail?",
@@ -80,8 +84,10 @@ func (g *generator) isOneIn(count int) bool { return g.random.IntN(count) == 0 }
 
 var (
 	setCommands = regexp.MustCompile(`^S(ADD|REM|IS|MIS|CARD|MEMBERS|SCAN|MOVE|POP|RAND|UNION|INTER|DIFF)`)
+	// With another argument, unextendedTemplates have keys in two shards, or abort a block only in Valkey.
+	unextendedTemplates = regexp.MustCompile(`^XINFO (GROUPS|CONSUMERS)|group-change|\? pop-timeout$`)
 	// Without their last arguments, untruncatedCommands are random, block, or differ as documented.
-	untruncatedCommands = regexp.MustCompile(`SCAN|XREAD|XINFO|SPOP|SRANDMEMBER`)
+	untruncatedCommands = regexp.MustCompile(`SCAN|XREAD|XINFO|XGROUP|SPOP|SRANDMEMBER`)
 )
 
 // findGroup returns M for the commands of sets, L for those of lists, and otherwise the first letter of the command's non-blocking form.
@@ -100,7 +106,7 @@ func (g *generator) generateCommand() []string {
 	switch {
 	case g.isOneIn(60) && len(words) > 1 && !untruncatedCommands.MatchString(words[0]):
 		words = words[:1+g.random.IntN(len(words)-1)]
-	case g.isOneIn(60) && template != "XINFO GROUPS key" && !strings.HasSuffix(template, "? pop-timeout"):
+	case g.isOneIn(60) && !unextendedTemplates.MatchString(template):
 		words = append(words, "{t}extra")
 	case g.isOneIn(20):
 		words[0] = strings.ToLower(words[0])
@@ -168,6 +174,14 @@ func (g *generator) chooseOption(name string) (template string, found bool) {
 		return g.pick("WEIGHTS 2 -0.5", "WEIGHTS 0 X", "AGGREGATE MIN", "AGGREGATE MAX", "WEIGHTS 0 1 AGGREGATE SUM", "AGGREGATE X", "WITHSCORES"), true
 	case "list-end":
 		return g.pick("LEFT", "RIGHT", "LEFT", "RIGHT", "Left", "X"), true
+	case "entries-read":
+		return "ENTRIESREAD " + g.pick("0", "-1", "-2"), true
+	case "group-change":
+		return g.pick("DESTROY key group", "CREATECONSUMER key group field", "DELCONSUMER key group field"), true
+	case "idle-filter":
+		return "IDLE min-idle", true
+	case "claim-option":
+		return g.pick("JUSTID", "IDLE 9000000", "TIME 5", "RETRYCOUNT length", "LASTID id", "IDLE X"), true
 	case "score-end":
 		return g.pick("MIN", "MAX", "MIN", "Max", "LEFT"), true
 	case "pivot-side":
@@ -219,6 +233,10 @@ func (g *generator) generateWord(name string) string {
 		return g.pick("0", "1", "3", "20", "-1", "x")
 	case "length":
 		return g.pick("0", "1", "2", "3", "5", "8", "20", "-1", "x")
+	case "group":
+		return g.pick("g", "g", "g", "h")
+	case "min-idle":
+		return g.pick("0", "0", "0", "-1", "5000000", "x")
 	case "pop-timeout":
 		return g.pick("0.001", "0.001", "1e-4", ".001", "0.001", "-1", "x", "1e30")
 	case "timeout":

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/redis/spec"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/tools/devcluster"
@@ -18,7 +17,7 @@ func TestUnreadRepliesOfWritesStayWithinTheMemoryBound(t *testing.T) {
 	}
 	const shardCount, connectionCount, boundMiB = 40, 500, 1536
 	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions, DisableEmulator: true}, 1)
-	home, value := f.connectRegion(sourceRegion), strings.Repeat("v", spec.MaxValueBytes)
+	home, value := f.connectRegion(sourceRegion), strings.Repeat("v", 1<<20)
 	f.require(f.runForIndexes(shardCount, 1, func(shard int) error { return encodePipeline(shard, 1, "SET", value).send(home) }))
 	for index := range connectionCount {
 		tag := fmt.Sprintf(" {flood-%d}", index%shardCount)

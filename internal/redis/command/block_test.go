@@ -120,7 +120,7 @@ func TestResentBlockWithoutItsWatchKeepsItsOutcome(t *testing.T) {
 }
 
 func TestInvalidRequests(t *testing.T) {
-	large := strings.Repeat("x", spec.MaxValueBytes)
+	large := strings.Repeat("x", largeValueBytes)
 	for text, expected := range map[string]string{
 		"MGET {a}1 {b}1":      "-CROSSSLOT...",
 		"GET {a}1; GET plain": "-CROSSSLOT...",
@@ -136,8 +136,7 @@ func TestInvalidRequests(t *testing.T) {
 		"GET {" + large[:kv.MaxShardNameBytes+1] + "}":    "-ERR hash tag of 129 bytes...",
 		"HSET k " + large[:spec.MaxKeyBytes+1] + " v":     "-ERR field name of 1025 bytes...",
 		"ONCE k " + large[:spec.MaxTokenBytes+1] + ";":    "-ERR ONCE token of 129 bytes...",
-		"XADD k * f " + large:                             "-ERR stream entry of 1048577 bytes...",
-		"SETRANGE k 1048576 x":                            "-ERR string of 1048577 bytes...",
+		"SETRANGE k 4194304 x":                            "-ERR string of 4194305 bytes...",
 		"SETRANGE k 9223372036854775807 x":                "-ERR string of 9223372036854775807 bytes...",
 		strings.Repeat("SET k "+large+";", 4):             "-ERR block of...",
 		strings.Repeat("GET k;", spec.MaxBlockCommands+1): "-ERR block exceeds the limit of 10000 commands...",

@@ -20,11 +20,11 @@ func (e *execution) requireClusterTime(commands ...[]byte) bool {
 	return true
 }
 
-// storesCurrentTime reports whether a command can derive an expiry or a stream id from the entry's timestamp.
+// storesCurrentTime reports whether a command can derive an expiry, a delivery time or a stream id from the entry's timestamp.
 func storesCurrentTime(name string, arguments [][]byte) bool {
 	var options setOptions
 	switch name {
-	case "expire", "pexpire", "setex", "psetex", "hexpire", "hpexpire", "eval", "time":
+	case "expire", "pexpire", "setex", "psetex", "hexpire", "hpexpire", "eval", "time", "xreadgroup", "xclaim", "xautoclaim":
 		return true
 	case "xadd":
 		_, request, _, err := parseXAdd(arguments[1:])

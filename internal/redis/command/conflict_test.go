@@ -25,6 +25,8 @@ var (
 		"HPEXPIRE hash ms FIELDS 2 name name", "HSETEX hash PX ms FIELDS 1 name number", "HGETEX hash PX ms FIELDS 1 name", "HPERSIST|HGETDEL hash FIELDS 1 name",
 		"SADD|SADD|SREM set name name", "SADD|SREM set name", "SMOVE set set name", "ZADD zset GT|CH number name", "ZINCRBY zset 1 name", "ZREM zset name name",
 		"ZUNIONSTORE key 2 set zset",
+		"XGROUP CREATE stream g 0 MKSTREAM", "XGROUP CREATE|SETID stream g 0", "XGROUP DELCONSUMER stream g name", "XREADGROUP GROUP g name COUNT number STREAMS stream >|>|0",
+		"XACK stream g id id", "XCLAIM stream g name 0 id FORCE", "XAUTOCLAIM stream g name number 0",
 		"LPUSH|RPUSH|RPUSHX list name name", "LPOP|RPOP list number", "LSET|LREM list number name", "LINSERT list AFTER name name",
 		"LTRIM list number number", "RPOPLPUSH list list", "LMPOP 2 list list LEFT", "BLPOP|BRPOPLPUSH list list 0", "BZMPOP 0 2 zset zset MIN",
 	}
@@ -35,6 +37,7 @@ var (
 		"HSCAN hash 0 MATCH name COUNT 1|9", "HSCAN hash 0 NOVALUES", "SSCAN set 0 MATCH name", "SINTER|SUNION|SDIFF set set", "SINTERCARD 2 set key",
 		"SCAN 0 SHARD default COUNT 1|9 TYPE set|zset|string", "REQUIRE hash FIELD name EQ number",
 		"GET|EXISTS|TYPE|PTTL|STRLEN key", "MGET|EXISTS key key", "SCAN 0 SHARD default", "WATCH key", "REQUIRE hash FIELD name ABSENT",
+		"XPENDING stream g", "XINFO GROUPS stream", "XINFO STREAM stream FULL",
 		"LLEN list", "LRANGE list 0 number", "LINDEX list number", "LPOS list name",
 		"HPTTL hash FIELDS 1 name", "SISMEMBER|SMISMEMBER set name", "SCARD|SMEMBERS|SINTER set", "ZSCORE|ZMSCORE|ZRANK zset name", "ZCARD zset", "XINFO STREAM stream",
 	}

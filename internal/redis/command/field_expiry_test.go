@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/redis/spec"
 )
 
 func TestFieldExpiryMatchesModel(t *testing.T) {
@@ -85,7 +84,7 @@ func TestExpiredFieldsDoNotCountAgainstTheWorkLimit(t *testing.T) {
 	expected := h.call("HGETALL h").String()
 	h.addNumbered("HSETEX h PX 10 FIELDS 1000", "small%d v", 3000)
 	for index := range 100 {
-		h.call("HSETEX h PX 20 FIELDS 1 large%d %s", index, strings.Repeat("v", spec.MaxValueBytes))
+		h.call("HSETEX h PX 20 FIELDS 1 large%d %s", index, strings.Repeat("v", largeValueBytes))
 	}
 	h.now += 20
 	h.expect("HGETALL h", expected)

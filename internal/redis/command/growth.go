@@ -57,11 +57,25 @@ func (s *Spec) estimateAmplifiedBytes(arguments [][]byte) int {
 	switch s.Name {
 	case "sunionstore", "sinterstore", "sdiffstore", "zunionstore", "zinterstore", "zdiffstore":
 		return maxWorkBytes
+	case "xreadgroup":
+		options, _ := spec.ParseXReadGroup(arguments)
+		entryCount := min(int(min(options.Limit, maxDeliveryCount))*len(options.Keys), maxDeliveryCount)
+		return estimatePendingBytes(entryCount+len(options.Keys), options.Consumer)
+	case "xclaim":
+		return estimatePendingBytes(len(arguments), arguments[2])
+	case "xautoclaim":
+		_, count, _ := parseAutoClaimOptions(new(claim), arguments[4:])
+		return estimatePendingBytes(int(min(max(count, 0), maxDeliveryCount)), arguments[2])
 	case "setrange":
 		offset, _ := spec.ParseInteger(arguments[1])
 		return int(min(max(offset, 0), spec.MaxValueBytes))
 	}
 	return 0
+}
+
+// estimatePendingBytes bounds the two records of each of entryCount pending entries.
+func estimatePendingBytes(entryCount int, consumerName []byte) int {
+	return 2 * entryCount * (metadataOverheadBytes + min(len(consumerName), spec.MaxKeyBytes))
 }
 
 // estimateCopiedBytes bounds the data in a command's reply, unless the command is a deletion.
@@ -75,6 +89,8 @@ func (s *Spec) estimateCopiedBytes(arguments [][]byte) int {
 		if slices.ContainsFunc(arguments[2:], func(option []byte) bool { return spec.IsKeyword(option, "get") }) {
 			return spec.MaxValueBytes
 		}
+	case "xreadgroup", "xclaim", "xautoclaim":
+		return spec.MaxReplyBytes
 	case "literal":
 		return len(arguments[0])
 	}
@@ -87,7 +103,7 @@ func (s *Spec) estimateCopiedBytes(arguments [][]byte) int {
 // countMaxRepetitions bounds how often a reply contains one element, for any command but SRANDMEMBER.
 func (s *Spec) countMaxRepetitions(arguments [][]byte) int {
 	switch s.Name {
-	case "mget", "hmget", "hgetex", "xread":
+	case "mget", "hmget", "hgetex", "xread", "xreadgroup", "xclaim":
 		return len(arguments)
 	}
 	return 1

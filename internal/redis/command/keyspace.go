@@ -138,7 +138,11 @@ func (e *execution) discardElements(current *object) {
 	upper := computePrefixEnd(lower)
 	if current.kind == typeStream {
 		e.retireStreamIDs(current)
-		lower = appendEntryKey(nil, id, decodeStream(*current).first)
+		s := decodeStream(*current)
+		if lower = appendEntryKey(nil, id, s.first); s.groupsID != 0 {
+			groupsPrefix := appendCollectionPrefix(nil, s.groupsID)
+			e.scheduleGarbage(groupsPrefix, computePrefixEnd(groupsPrefix))
+		}
 	}
 	e.scheduleGarbage(lower, upper)
 	if current.kind == typeExpiringHash {

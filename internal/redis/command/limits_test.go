@@ -26,7 +26,7 @@ func TestBlockStopsAtPredictedWorkLimit(t *testing.T) {
 	filled.addMembers("SADD set", " m%d", 90_000)
 	filled.addMembers("ZADD sorted", " 1 m%d", 90_000)
 	for id := 1; id <= 40; id++ {
-		filled.call("XADD stream %d f %s", id, strings.Repeat("x", spec.MaxValueBytes-1))
+		filled.call("XADD stream %d f %s", id, strings.Repeat("x", largeValueBytes-1))
 	}
 	filled.expect("SET source v", "+OK")
 	for _, refused := range []string{
@@ -102,7 +102,7 @@ func TestResumedXReadOmitsNoStream(t *testing.T) {
 func TestLegacyPayloadsKeepTheirErrorTexts(t *testing.T) {
 	h := newHarness(t)
 	h.isLegacy = true
-	h.call("SET large %s; HSET hash f v", strings.Repeat("x", spec.MaxValueBytes))
+	h.call("SET large %s; HSET hash f v", strings.Repeat("x", largeValueBytes))
 	const expected = "ERR request reads and writes more than the limit of 67108864 bytes; split it"
 	h.expect("ONCE k first; EXISTS"+strings.Repeat(" large", 70), "[+OK -"+expected+"]")
 	h.expectExec(h.watchKey(slices.Repeat([]string{"large"}, 70)...), "ONCE k second; GET k", "-"+expected)

@@ -6,13 +6,11 @@ import (
 	"iter"
 	"maps"
 	"slices"
-
-	"sunkv/internal/redis/spec"
 )
 
-// A trim that deletes more than rebuildElementCount elements, and keeps at most as many and spec.MaxValueBytes, copies those to a
+// A trim that deletes more than rebuildElementCount elements, and keeps at most as many and maxRebuiltBytes, copies those to a
 // new collection. Maintenance deletes the old one.
-const rebuildElementCount = 50_000
+const rebuildElementCount, maxRebuiltBytes = 50_000, 1 << 20
 
 // list is a loaded list. Modifications take effect with save, so a command can fail before that.
 type list struct {
@@ -101,7 +99,7 @@ func (l *list) deleteRange(start, end int) {
 // keepRange deletes the elements whose indexes are outside [start, end).
 func (l *list) keepRange(start, end int) {
 	length := l.countElements()
-	if keptCount := end - start; length-keptCount <= rebuildElementCount || keptCount > rebuildElementCount || l.sumValueBytes(start, end) > spec.MaxValueBytes {
+	if keptCount := end - start; length-keptCount <= rebuildElementCount || keptCount > rebuildElementCount || l.sumValueBytes(start, end) > maxRebuiltBytes {
 		l.deleteRange(end, length)
 		l.deleteRange(0, start)
 		return

@@ -107,7 +107,7 @@ func TestListCost(t *testing.T) {
 }
 
 func TestListCommandPastLimitChangesNothing(t *testing.T) {
-	h, value := newHarness(t), strings.Repeat("x", spec.MaxValueBytes)
+	h, value := newHarness(t), strings.Repeat("x", largeValueBytes)
 	for range 70 {
 		h.call("RPUSH large %s", value)
 		h.call("RPUSH equal%s", strings.Repeat(" v", 2000))
@@ -120,7 +120,7 @@ func TestListCommandPastLimitChangesNothing(t *testing.T) {
 			t.Errorf("%.20s failed after %d writes", text, h.shard.Cost.Writes)
 		}
 	}
-	if usageBytes, _ := spec.ParseInteger([]byte(h.call("MEMORY USAGE large").Text)); usageBytes/spec.MaxValueBytes != 70 {
+	if usageBytes, _ := spec.ParseInteger([]byte(h.call("MEMORY USAGE large").Text)); usageBytes/largeValueBytes != 70 {
 		t.Errorf("MEMORY USAGE returned %d for 70 MiB", usageBytes)
 	}
 }

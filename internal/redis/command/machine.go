@@ -24,6 +24,8 @@ const (
 	maxExemptErrorBytes = 200
 	// maxBulkFrameBytes covers the length and the line ends of a bulk string.
 	maxBulkFrameBytes = 16
+	// largeReplyBytes is the size from which the reply of a write grows only within the heap limit.
+	largeReplyBytes = 2 << 20
 	// batchResultBytes is the result size from which a batch leaves its remaining payloads unanswered. A read can raise it.
 	batchResultBytes, maxBatchResultBytes = 1 << 20, 8 << 20
 	// batchChargeBytes has the same effect on the charges for operations.
@@ -306,7 +308,7 @@ func (e *execution) replyBulk(value []byte) error {
 		e.replyLimit, value = e.replyLimit-len(value), nil
 	}
 	if neededBytes := len(value) + maxBulkFrameBytes; len(e.reply) > retainedScratchBytes && neededBytes > cap(e.reply)-len(e.reply) {
-		if e.txn != nil && len(e.reply)+neededBytes > 2*spec.MaxValueBytes {
+		if e.txn != nil && len(e.reply)+neededBytes > largeReplyBytes {
 			heaplimit.WaitForCapacity()
 		}
 		// append would grow a large reply by only a quarter.
@@ -325,9 +327,14 @@ func (e *execution) replyBulks(values [][]byte) (err error) {
 
 // replyForEach replies with an array, to which reply appends one element per name.
 func (e *execution) replyForEach(names [][]byte, reply func(name []byte) error) error {
-	e.reply = resp.AppendArray(e.reply, len(names))
-	for _, name := range names {
-		if err := cmp.Or(reply(name), e.checkWork()); err != nil {
+	return replyArray(e, names, reply)
+}
+
+// replyArray replies with an array, to which reply appends one element per item.
+func replyArray[Item any](e *execution, items []Item, reply func(Item) error) error {
+	e.reply = resp.AppendArray(e.reply, len(items))
+	for _, item := range items {
+		if err := cmp.Or(reply(item), e.checkWork()); err != nil {
 			return err
 		} else if len(e.reply) > e.replyLimit {
 			return errReplyTooLarge

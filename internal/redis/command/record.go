@@ -16,6 +16,7 @@ import (
 //	e id n node             a node of a rankTree
 //	e id milliseconds seq   the fields and values of a stream entry, as chunks
 //	e id record             a node of a listTree, or the value of a large element
+//	e id g|r ...            the consumer groups of a stream: see infixGroup
 //	f                       the lowest milliseconds of a new stream's generated id
 //	k position key          an object: its type, version, expiry and body
 //	m                       the key of the first timer that maintenance has not passed
@@ -54,7 +55,8 @@ const (
 	// typeHash has the collection id and the field count, as varints.
 	typeHash
 	// typeStream has the collection id, the entry count, the first id, the last id and, after any removal,
-	// the last trimmed id, the removed count and the highest deleted id, as varints.
+	// the last trimmed id, the removed count and the highest deleted id, as varints. With consumer groups it has all
+	// of these, their collection id and their number.
 	typeStream
 	// typeInlineSet and typeSet are hashes with empty values.
 	typeInlineSet

@@ -23,6 +23,9 @@ type stream struct {
 	// removedCount counts trimmed and deleted entries, and maxDeleted is the highest id of an XDEL. Both omit legacy payloads.
 	removedCount int64
 	maxDeleted   streamID
+	// groupsID is the collection id of the consumer groups, or 0 if the stream never had one.
+	groupsID   uint64
+	groupCount int64
 }
 
 func decodeStream(current object) stream {
@@ -39,6 +42,8 @@ func decodeStream(current object) stream {
 		lastTrimmed:  streamID{input.readUvarint(), input.readUvarint()},
 		removedCount: int64(input.readUvarint()),
 		maxDeleted:   streamID{input.readUvarint(), input.readUvarint()},
+		groupsID:     input.readUvarint(),
+		groupCount:   input.readInteger(),
 	}
 }
 
@@ -52,17 +57,24 @@ func (e *execution) loadStream(key []byte) (stream, error) {
 }
 
 func (e *execution) saveStream(s *stream) {
+	e.storeObject(&s.object, typeStream, s.encodeBody(), s.object.liveExpiry())
+}
+
+func (s *stream) encodeBody() []byte {
 	fields := [...]uint64{s.id, uint64(s.entryCount), s.first.milliseconds, s.first.sequence, s.last.milliseconds, s.last.sequence}
 	body := make([]byte, 0, 32)
 	for _, field := range fields {
 		body = binary.AppendUvarint(body, field)
 	}
-	if s.removedCount != 0 {
+	if s.removedCount != 0 || s.groupsID != 0 {
 		for _, field := range [...]uint64{s.lastTrimmed.milliseconds, s.lastTrimmed.sequence, uint64(s.removedCount), s.maxDeleted.milliseconds, s.maxDeleted.sequence} {
 			body = binary.AppendUvarint(body, field)
 		}
 	}
-	e.storeObject(&s.object, typeStream, body, s.object.liveExpiry())
+	if s.groupsID != 0 {
+		body = appendIntegers(body, int64(s.groupsID), s.groupCount)
+	}
+	return body
 }
 
 // scanEntries visits the entries from first to last inclusive, until visit returns false.
@@ -118,13 +130,18 @@ func (e *execution) addEntry(s *stream, id streamID, fields [][]byte) {
 	e.insertRecord(e.keyScratch, e.recordScratch)
 }
 
-// deleteEntry reports whether the entry existed.
-func (e *execution) deleteEntry(s *stream, id streamID) bool {
+// loadEntry leaves the key of an existing entry in e.keyScratch.
+func (e *execution) loadEntry(s *stream, id streamID) (fields []byte, found bool) {
 	if s.entryCount == 0 || id.isBefore(s.first) {
-		return false
+		return nil, false
 	}
 	e.keyScratch = appendEntryKey(e.keyScratch[:0], s.id, id)
-	if _, found := e.getRecord(e.keyScratch); !found {
+	return e.getRecord(e.keyScratch)
+}
+
+// deleteEntry reports whether the entry existed.
+func (e *execution) deleteEntry(s *stream, id streamID) bool {
+	if _, found := e.loadEntry(s, id); !found {
 		return false
 	}
 	e.deleteRecord(e.keyScratch)

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 
 	"sunkv/internal/redis/spec"
@@ -174,19 +175,17 @@ func parseXAdd(arguments [][]byte) (options trimOptions, request idRequest, fiel
 		err = spec.NewArityError("xadd")
 	case request.hasSequence && request.id == streamID{}:
 		err = spec.Error("ERR The ID specified in XADD must be greater than 0-0")
-	default:
-		entryBytes := 0
-		for _, field := range fields {
-			entryBytes += len(field)
-		}
-		err = spec.CheckLength("stream entry", entryBytes, spec.MaxValueBytes)
 	}
 	return options, request, fields, err
 }
 
 func runXAdd(e *execution, arguments [][]byte) error {
 	options, request, fields, err := parseXAdd(arguments[1:])
-	if err != nil {
+	entryBytes := 0
+	for _, field := range fields {
+		entryBytes += len(field)
+	}
+	if err = cmp.Or(err, spec.CheckLength("stream entry", entryBytes, e.maxValueBytes())); err != nil {
 		return err
 	}
 	s, err := e.loadStream(arguments[0])

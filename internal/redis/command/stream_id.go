@@ -97,7 +97,10 @@ func parseRange(firstText, lastText []byte) (first, last streamID, err error) {
 }
 
 func appendEntryKey(buffer []byte, collectionID uint64, id streamID) []byte {
-	buffer = appendCollectionPrefix(buffer, collectionID)
+	return id.appendBinary(appendCollectionPrefix(buffer, collectionID))
+}
+
+func (id streamID) appendBinary(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, id.milliseconds), id.sequence)
 }
 

@@ -330,7 +330,7 @@ func runStrLen(e *execution, arguments [][]byte) error {
 // overwriteRange writes data at offset, padding with zero bytes, and replies with the new length.
 func (e *execution) overwriteRange(current *object, offset int64, data []byte) error {
 	end := int(addSaturating(offset, int64(len(data))))
-	if err := spec.CheckLength("string", end, spec.MaxValueBytes); err != nil {
+	if err := spec.CheckLength("string", end, e.maxValueBytes()); err != nil {
 		return err
 	}
 	value := make([]byte, max(end, len(current.body)))

@@ -41,6 +41,7 @@ const (
 	opcodeMarkWatch      = 8
 	opcodeCheckWatchMark = 9
 	opcodeXAdd           = 112
+	opcodeXReadGroup     = 123
 	opcodeProbe          = 214
 	opcodeEval           = 240
 	opcodeEvalReadOnly   = 241
@@ -174,6 +175,12 @@ var publicSpecs = []*Spec{
 	newSpec(116, "xdel", runXDel).markScanning().markNonGrowing().withEffects(describeXDel),
 	newSpec(117, "xtrim", runXTrim).markScanning().markNonGrowing().withEffects(describeXTrim),
 	newSpec(118, "xinfo", runXInfo).markScanning(),
+	newSpec(122, "xgroup", runXGroup).markScanning(),
+	newSpec(opcodeXReadGroup, "xreadgroup", runXReadGroup).markScanning(),
+	newSpec(124, "xack", runXAck).markNonGrowing().withEffects(describeGroupWrite),
+	newSpec(125, "xpending", runXPending).markScanning(),
+	newSpec(126, "xclaim", runXClaim).markScanning().withEffects(describeGroupWrite),
+	newSpec(127, "xautoclaim", runXAutoClaim).markScanning().withEffects(describeGroupWrite),
 
 	newSpec(128, "sadd", newSetHandler(runSAdd)).withEffects(describeElements(typeSet, elementPut, 1)),
 	newSpec(129, "srem", newSetHandler(runHDel)).markNonGrowing().withEffects(describeElements(typeSet, elementDeleted, 1)),

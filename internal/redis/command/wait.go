@@ -27,6 +27,9 @@ type WaitPlan struct {
 
 // PlanWait takes a write that Encode accepts, and whose BlockTimeout is not 0. It returns false if the command replies at once in any state.
 func (s *Spec) PlanWait(words [][]byte) (plan WaitPlan, mayWait bool) {
+	if s.opcode == opcodeXReadGroup {
+		return planGroupWait(words[1:])
+	}
 	keys, maxCount, err := s.parseBlockingPop(words[1:])
 	if err != nil {
 		return plan, false
@@ -52,9 +55,11 @@ func runProbe(e *execution, arguments [][]byte) error {
 	kind, readyCount := objectType(arguments[0][0]), 0
 	for _, key := range arguments[3:] {
 		switch current := e.loadObject(key); {
-		case !current.exists():
+		case !current.exists() && kind != typeStream:
 		case current.kind != kind:
 			readyCount += allWaiters
+		case kind == typeStream:
+			readyCount += e.probeGroup(decodeStream(current), arguments[1], arguments[2])
 		case kind == typeList:
 			readyCount += e.decodeList(current).countElements()
 		case kind == typeSortedSet:

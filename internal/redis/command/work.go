@@ -33,6 +33,14 @@ const (
 	scoreExponentChargeBytes = 16
 )
 
+// maxValueBytes returns the limit of a string or a stream entry in the version of the running payload.
+func (e *execution) maxValueBytes() int {
+	if e.version < 5 {
+		return 1 << 20
+	}
+	return spec.MaxValueBytes
+}
+
 // charge adds to the request's work. Legacy entries paid only for record bytes.
 func (e *execution) charge(chargeBytes int) {
 	if e.version >= 3 {
@@ -85,7 +93,7 @@ func (e *execution) checkWork() error {
 // checkLookups returns an error if reading recordCount records would exceed the work limit. encodeKey returns the key
 // of each. It reads them only if their number does not settle that.
 func (e *execution) checkLookups(recordCount int, encodeKey func(index int) []byte) error {
-	if e.version < 3 || recordCount <= 1+(maxWorkBytes-e.workBytes())/spec.MaxValueBytes {
+	if e.version < 3 || recordCount <= 1+(maxWorkBytes-e.workBytes())/e.maxValueBytes() {
 		return nil
 	}
 	accessedBytes, chargedBytes := e.accessedBytes, e.chargedBytes

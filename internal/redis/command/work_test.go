@@ -125,8 +125,8 @@ func TestLegacyBlockPaysOnlyForRecordBytes(t *testing.T) {
 
 func TestCommandOnTooManyLargeRecordsChangesNothing(t *testing.T) {
 	t.Parallel()
-	const count = maxWorkBytes/spec.MaxValueBytes + 10
-	value := strings.Repeat("x", spec.MaxValueBytes-1)
+	const count = maxWorkBytes/largeValueBytes + 10
+	value := strings.Repeat("x", largeValueBytes-1)
 	for _, test := range []struct {
 		add, countCommand string
 		refused           []string
@@ -164,7 +164,7 @@ func TestTrimStopsAtTheWorkLimit(t *testing.T) {
 	const count, keptCount = 150, 70
 	h := newHarness(t)
 	for index := range count {
-		h.call("XADD s %d f %s", index+1, strings.Repeat("x", spec.MaxValueBytes-1))
+		h.call("XADD s %d f %s", index+1, strings.Repeat("x", largeValueBytes-1))
 	}
 	for _, text := range []string{"XTRIM s MAXLEN 70", "XTRIM s MINID 81", "XADD s MAXLEN 70 1000 f v"} {
 		h.expect(text, "-ERR exact trim scans more than...")
@@ -174,7 +174,7 @@ func TestTrimStopsAtTheWorkLimit(t *testing.T) {
 		h.shard.Cost = kvtest.Cost{}
 		reply := h.call("XTRIM s MINID ~ 81")
 		var stepCount int
-		if _, _ = fmt.Sscanf(reply.String(), ":%d", &stepCount); stepCount == 0 || h.shard.Cost.Scanned > maxWorkBytes/spec.MaxValueBytes+5 {
+		if _, _ = fmt.Sscanf(reply.String(), ":%d", &stepCount); stepCount == 0 || h.shard.Cost.Scanned > maxWorkBytes/largeValueBytes+5 {
 			t.Fatalf("an approximate trim returned %s after scanning %d entries", reply, h.shard.Cost.Scanned)
 		}
 		deletedCount += stepCount

@@ -40,6 +40,10 @@ func appendElementParts(parts []kv.Part, current object, readShare float64) []kv
 		return append(parts, rankPage{current.key, false, 0}.buildPart(readShare/2), rankPage{current.key, true, 0}.buildPart(readShare/2))
 	case typeStream:
 		s := decodeStream(current)
+		if s.groupCount > 0 {
+			groups := recordPage{keyRange: keyRange{s.encodeGroupKey(nil), computePrefixEnd(appendCollectionPrefix(nil, s.groupsID))}}
+			parts = append(parts, groups.buildPart(readShare/8, pageRecordCount*estimatedMemberBytes))
+		}
 		newest := recordPage{keyRange{appendEntryKey(nil, id, s.first), computePrefixEnd(prefix)}, true, 0}
 		return append(parts, newest.buildPart(readShare, float64(min(s.entryCount+1, pageRecordCount))*estimatedRecordBytes))
 	}

@@ -12,11 +12,14 @@ import (
 const defaultInfoEntryCount = 10
 
 func runXInfo(e *execution, arguments [][]byte) error {
-	isGroups := spec.IsKeyword(arguments[0], "groups")
-	if isGroups && len(arguments) > 2 {
+	isGroups, isConsumers := spec.IsKeyword(arguments[0], "groups"), spec.IsKeyword(arguments[0], "consumers")
+	switch {
+	case isConsumers && len(arguments) != 3:
+		return spec.NewArityError("xinfo|consumers")
+	case isGroups && len(arguments) > 2:
 		return spec.NewArityError("xinfo|groups")
-	} else if !isGroups && !spec.IsKeyword(arguments[0], "stream") {
-		return spec.Errorf("ERR unknown subcommand '%.64s', expected XINFO STREAM or XINFO GROUPS", arguments[0])
+	case !isGroups && !isConsumers && !spec.IsKeyword(arguments[0], "stream"):
+		return spec.Errorf("ERR unknown subcommand '%.64s', expected XINFO STREAM, GROUPS or CONSUMERS", arguments[0])
 	}
 	s, err := e.loadStream(arguments[1])
 	switch {
@@ -25,13 +28,14 @@ func runXInfo(e *execution, arguments [][]byte) error {
 	case !s.object.exists():
 		return errNoSuchKey
 	case isGroups:
-		e.reply = resp.AppendArray(e.reply, 0)
-		return nil
+		return e.replyGroupsInfo(&s)
+	case isConsumers:
+		return e.replyConsumersInfo(&s, arguments[2])
 	case len(arguments) > 2:
 		return e.replyFullStreamInfo(&s, arguments[2:])
 	}
 	e.replyStreamSummary(&s, 3)
-	e.replyNamedInteger("groups", 0)
+	e.replyNamedInteger("groups", s.groupCount)
 	return cmp.Or(e.replyEndEntry(&s, "first-entry", false), e.replyEndEntry(&s, "last-entry", true))
 }
 
@@ -51,8 +55,8 @@ func (e *execution) replyFullStreamInfo(s *stream, options [][]byte) (err error)
 	e.replyStreamSummary(s, 2)
 	e.reply = resp.AppendBulk(e.reply, "entries")
 	_, err = e.replyEntries(s, s.first, s.last, false, cmp.Or(limit, math.MaxInt64))
-	e.reply = resp.AppendArray(resp.AppendBulk(e.reply, "groups"), 0)
-	return err
+	e.reply = resp.AppendBulk(e.reply, "groups")
+	return cmp.Or(err, e.replyFullGroupsInfo(s, cmp.Or(limit, math.MaxInt64)))
 }
 
 // replyStreamSummary starts a map, to which the caller adds extraPairCount pairs. Clients require the radix tree's fields.
@@ -61,10 +65,6 @@ func (e *execution) replyStreamSummary(s *stream, extraPairCount int) {
 		e.reply = resp.AppendBulk(e.reply, name)
 		e.replyStreamID(id)
 	}
-	first := s.first
-	if s.entryCount == 0 {
-		first = streamID{}
-	}
 	e.reply = e.protocol.AppendMap(e.reply, 7+extraPairCount)
 	e.replyNamedInteger("length", s.entryCount)
 	e.replyNamedInteger("radix-tree-keys", 0)
@@ -72,7 +72,7 @@ func (e *execution) replyStreamSummary(s *stream, extraPairCount int) {
 	replyID("last-generated-id", s.last)
 	replyID("max-deleted-entry-id", s.maxDeleted)
 	e.replyNamedInteger("entries-added", s.entryCount+s.removedCount)
-	replyID("recorded-first-entry-id", first)
+	replyID("recorded-first-entry-id", s.findFirstID())
 }
 
 func (e *execution) replyNamedInteger(name string, value int64) {

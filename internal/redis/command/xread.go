@@ -99,17 +99,33 @@ func (e *execution) readStreams(options xreadOptions) error {
 		e.replyBlocked(positions)
 	case streamCount > 0 && typeErr != nil:
 		return typeErr
-	case streamCount > 0 && e.protocol == resp.RESP3:
-		e.reply = slices.Insert(e.reply, start, e.protocol.AppendMap(nil, streamCount)...)
-	case streamCount > 0:
-		e.reply = resp.InsertArray(e.reply, start, streamCount)
 	default:
-		e.reply = e.protocol.AppendNullArray(e.reply)
+		e.insertStreamsHeader(start, streamCount)
 	}
 	if isBlocked || e.isResumed {
 		e.insertReadVersion(start, keyVersions)
 	}
 	return nil
+}
+
+// insertStreamsHeader completes the reply at the index start, which has the parts of streamCount streams.
+func (e *execution) insertStreamsHeader(start, streamCount int) {
+	switch {
+	case streamCount == 0:
+		e.reply = e.protocol.AppendNullArray(e.reply)
+	case e.protocol == resp.RESP3:
+		e.reply = slices.Insert(e.reply, start, e.protocol.AppendMap(nil, streamCount)...)
+	default:
+		e.reply = resp.InsertArray(e.reply, start, streamCount)
+	}
+}
+
+// replyStreamKey starts one stream's part of such a reply.
+func (e *execution) replyStreamKey(s *stream) {
+	if e.protocol == resp.RESP2 {
+		e.reply = resp.AppendArray(e.reply, 2)
+	}
+	e.reply = resp.AppendBulk(e.reply, s.object.key)
 }
 
 // readStreamsWithinQuota omits streams only if one entry of each does not fit, and the client has named their ids. A
@@ -134,10 +150,7 @@ func (e *execution) replyEntriesAfter(s *stream, position streamID, options *xre
 		return false, nil
 	}
 	start := len(e.reply)
-	if e.protocol == resp.RESP2 {
-		e.reply = resp.AppendArray(e.reply, 2)
-	}
-	e.reply = resp.AppendBulk(e.reply, s.object.key)
+	e.replyStreamKey(s)
 	entryCount, err := e.replyEntriesWithin(s, position.increment(), maxStreamID, false, options.Limit, options.quotaBytes)
 	if entryCount == 0 {
 		e.reply = e.reply[:start]

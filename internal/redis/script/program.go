@@ -17,6 +17,9 @@ import (
 // chunkName is the name of a script in error messages.
 const chunkName = "user_script"
 
+// maxSourceBytes bounds the time and the memory of a compilation.
+const maxSourceBytes = 1 << 20
+
 // A Program takes programBytesFactor times the size of its source, and prototypeBytes for each of at most maxFunctionCount functions.
 const programBytesFactor, prototypeBytes, maxFunctionCount = 16, 16 << 10, 1000
 
@@ -35,6 +38,9 @@ func ComputeDigest(source []byte) string {
 
 // Compile returns the Program of source, or an error reply.
 func Compile(source string) (*Program, error) {
+	if err := spec.CheckLength("script", len(source), maxSourceBytes); err != nil {
+		return nil, err
+	}
 	program, err := compileFunction(source, "KEYS", "ARGV")
 	if err != nil {
 		return nil, spec.Errorf("ERR Error compiling script (new function): %v", err)

@@ -194,3 +194,22 @@ func TestDisconnectedWaiterTakesNoElement(t *testing.T) {
 	testwait.Until(t, "the connection ends", func() bool { return running.ConnectionCount() == 1 })
 	producer.Expect("LLEN a", ":1")
 }
+
+func TestBlockedGroupReadsShareEntries(t *testing.T) {
+	runWithCommitExecutor(t, func(t *testing.T, s *virtualServer, executor *commitExecutor) {
+		first, second, producer := s.dial(""), s.dial(""), s.dial("")
+		producer.Expect("XGROUP CREATE s g $ MKSTREAM", "+OK")
+		for range 5 {
+			first.Expect("XREADGROUP GROUP g first BLOCK 500 STREAMS s >", "_nil")
+		}
+		first.Send("XREADGROUP GROUP g first COUNT 1 BLOCK 0 STREAMS s >")
+		second.Send("XREADGROUP GROUP g second COUNT 1 BLOCK 0 STREAMS s >")
+		time.Sleep(20 * time.Second)
+		executor.expectWriteCount(t, 3) // They create the group and both consumers.
+		producer.Expect("XADD s 1 f v", `"1-0"`)
+		first.ExpectReplies(`{"s" [["1-0"...`)
+		executor.expectWriteCount(t, 2)
+		producer.Expect("XGROUP DESTROY s g", ":1")
+		second.ExpectReplies("-NOGROUP ...")
+	})
+}

@@ -96,8 +96,9 @@ func TestBadInputHarmsNoOtherConnection(t *testing.T) {
 func TestOversizedValueKeepsTheConnectionAndAbortsItsBlock(t *testing.T) {
 	client := resptest.Dial(t, servertest.StartServer(t, server.Config{}).Address)
 	largest := strings.Repeat("v", spec.MaxValueBytes)
-	client.Send("SET k "+largest, "MULTI", "DEL k", "SET k v"+largest, "EXEC", "STRLEN k")
-	client.ExpectReplies("+OK", "+OK", "+QUEUED", "-ERR command is too large: an argument of 1048577 bytes...", "-EXECABORT...", ":1048576")
+	client.Send("SET k "+largest[100:], "MULTI", "DEL k", "SET k v"+largest, "EXEC", "STRLEN k")
+	client.ExpectReplies("+OK", "+OK", "+QUEUED", "-ERR command is too large: an argument of 4194305 bytes...", "-EXECABORT...", ":4194204")
+	client.Expect("SCRIPT LOAD --"+largest[:1<<20], "-ERR script of 1048578 bytes exceeds the limit of 1048576")
 }
 
 func TestConnectionLimit(t *testing.T) {
@@ -128,7 +129,7 @@ func TestMemoryBudget(t *testing.T) {
 	client.ExpectReplies("+OK", "+QUEUED", "[+OK]", `"v"`)
 	stalledClient.Conn.Close()
 	testwait.Until(t, "the budget is free", func() bool { return server.BufferedBytes() == 0 })
-	client.Expect("SET large "+strings.Repeat("v", spec.MaxValueBytes), "+OK")
+	client.Expect("SET large "+strings.Repeat("v", 1<<20), "+OK")
 }
 
 func TestConnectionStopsReadingAtItsLimit(t *testing.T) {

@@ -12,6 +12,9 @@ func (c *Command) FindKeys(words [][]byte) (keys [][]byte, step int, err error) 
 	case c.Name == "xread":
 		options, err := ParseXRead(words[1:])
 		return options.Keys, 1, err
+	case c.Name == "xreadgroup":
+		options, err := ParseXReadGroup(words[1:])
+		return options.Keys, 1, err
 	case c.isScript:
 		keys, _, err = CutScriptKeys(words[2:])
 		return keys, 1, err

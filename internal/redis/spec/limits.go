@@ -11,7 +11,7 @@ const (
 	// MaxKeyBytes limits a key, the name of a hash field and a member.
 	MaxKeyBytes = 1024
 	// MaxValueBytes limits any argument, a string and a stream entry.
-	MaxValueBytes = 1 << 20
+	MaxValueBytes = MaxRequestBytes
 	// MaxArgumentCount limits the arguments of a command.
 	MaxArgumentCount = 1 << 16
 	// MaxRequestBytes limits the encoded arguments of a command or of a MULTI block.

@@ -127,6 +127,12 @@ var Commands = []*Command{
 	newRead("xlen", 2, oneKey),
 	newWrite("xdel", -3, oneKey),
 	newWrite("xtrim", -4, oneKey),
+	newWrite("xgroup", -3, keyLayout{2, 2, 1}),
+	newWrite("xreadgroup", -7, noFixedKey).markBlocking(),
+	newWrite("xack", -4, oneKey),
+	newRead("xpending", -3, oneKey),
+	newWrite("xclaim", -6, oneKey),
+	newWrite("xautoclaim", -6, oneKey),
 	newRead("xinfo", -3, keyLayout{2, 2, 1}),
 
 	newWrite("sadd", -3, oneKey),

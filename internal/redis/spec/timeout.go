@@ -14,6 +14,9 @@ func (c *Command) BlockTimeout(words [][]byte) (timeout time.Duration) {
 	case c.Name == "xread":
 		options, _ := ParseXRead(words[1:])
 		timeout = options.BlockTimeout
+	case c.Name == "xreadgroup":
+		options, _ := ParseXReadGroup(words[1:])
+		timeout = options.BlockTimeout
 	default:
 		_, text := c.CutPopTimeout(words[1:])
 		timeout, _ = ParsePopTimeout(text)

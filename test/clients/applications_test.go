@@ -1,0 +1,59 @@
+package clients_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
+)
+
+// systemPython has the libraries of Debian's packages.
+const systemPython = "/usr/bin/python3"
+
+// libraryChecks maps each program in testdata/libraries to the package that it needs.
+var libraryChecks = map[string]string{
+	"bullmq.mjs": "bullmq", "connect-redis.mjs": "connect-redis", "hocuspocus.mjs": "@hocuspocus/extension-redis",
+	"hocuspocus-large.mjs": "@hocuspocus/extension-redis", "rate-limiter-flexible.mjs": "rate-limiter-flexible", "redlock.mjs": "redlock",
+	"valkey-glide.mjs": "@valkey/valkey-glide", "check_celery.py": "celery", "check_channels_redis.py": "channels_redis",
+	"check_rq.py": "rq", "check_sidekiq.rb": "sidekiq",
+}
+
+// requireInterpreter returns the program that runs the file name, after processcluster.RequireProgram for packageName.
+func requireInterpreter(t *testing.T, name, packageName string) string {
+	words := map[string][]string{
+		".mjs": {"node", "--eval", "require.resolve('" + packageName + "')"},
+		".py":  {systemPython, "-c", "import " + packageName},
+		".rb":  {"ruby", "-e", "require '" + packageName + "'"},
+	}[filepath.Ext(name)]
+	processcluster.RequireProgram(t, words[0], words[1:]...)
+	return words[0]
+}
+
+func TestApplicationLibrariesWorkBetweenRegions(t *testing.T) {
+	t.Parallel()
+	// Imports of ES modules ignore NODE_PATH, so the programs run beside a link to it.
+	directory := t.TempDir()
+	if err := os.CopyFS(directory, os.DirFS("testdata/libraries")); err != nil {
+		t.Fatal(err)
+	}
+	if paths := filepath.SplitList(os.Getenv("NODE_PATH")); len(paths) > 0 {
+		if err := os.Symlink(paths[0], filepath.Join(directory, "node_modules")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions})
+	for name, packageName := range libraryChecks {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			check := exec.CommandContext(t.Context(), requireInterpreter(t, name, packageName), name, listAddresses(cluster, "tokyo")[0], listAddresses(cluster, "frankfurt")[0])
+			check.Dir = directory
+			if output, err := check.CombinedOutput(); err != nil || !strings.Contains(string(output), "PASS") {
+				t.Errorf("%s ended with error %v and printed:\n%s", name, err, output)
+			}
+		})
+	}
+}
