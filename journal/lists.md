@@ -43,11 +43,3 @@ Every command decodes the whole root, and a push or a pop allocates 10 to 12 KB.
 
 I had assumed that an `LTRIM` that deletes nothing aborts a `WATCH`. The differential test showed that it does not, so it now writes nothing.
 One result was not copied: Valkey can accept `LSET key 9223372036854775807 value`, apparently because it truncates the index to 32 bits. sunkv reports the index as out of range.
-
-## Design for blocking pops (not built)
-
-- Wait with a read, as `XREAD BLOCK` does: it blocks while all its keys are missing. `ListWokenKeys` already covers pushes, moves and `RENAME`. Idle waiters then cause no writes.
-- When that read finds a list, submit the ordinary `LMPOP` or `LMOVE`. The log gives each element to one client. A pop that finds nothing changes no record, and its client waits again.
-- Check the timeout only between pops. Once a pop is submitted, reply with its result or with an unknown outcome, never with null. With a new `ONCE` token per attempt, the node can repeat it after a failover.
-- Queue the waiters of a key at each node, and release as many as the list's length, so that one push does not cause a log entry per waiter.
-- In `MULTI` and in scripts, run the ordinary command. `BZPOPMIN` can work in the same way.
