@@ -127,6 +127,10 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The packages of the Redis server](redis-server-packages.md) | Current |
 | [Lua scripts](scripts.md) | Current |
 | [Lists](lists.md) | Current |
+| [Blocking pops](blocking-pops.md) | Current |
+| [The command survey](command-survey.md) | Current |
+| [Consumer groups](consumer-groups.md) | Current |
+| [Pushing a small shard's busiest records](pushed-records.md) | Current |
 
 ## Load and processor time
 

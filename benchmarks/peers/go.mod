@@ -12,6 +12,7 @@ require (
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0 // indirect
 	github.com/anishathalye/porcupine v1.3.1 // indirect
+	github.com/google/renameio/v2 v2.0.2 // indirect
 )
 
 require (
