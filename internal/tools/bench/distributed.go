@@ -123,7 +123,7 @@ func (l *remoteLoad) replayAndRecord(ctx context.Context, path string, options O
 	offset := time.Since(l.Origin)
 	skippedCount, warmUpCount := l.plan.countRequestsBefore(offset), l.plan.countRequestsBefore(l.measureStart)
 	l.plan.requests = l.plan.requests[skippedCount:]
-	options.Progress.Printf("joined at replay time %v and skipped %d requests; the clock offset is known to %v", offset.Round(time.Millisecond), skippedCount, l.clock.uncertainty)
+	options.Progress.Printf("joined at replay time %v and skipped %d requests; the clock offset is known to %v", offset.Round(time.Second), skippedCount, l.clock.uncertainty)
 	tracker := newClockTracker(l.clock)
 	stopTracking := loadgen.StartTicker(func() {
 		if current, err := measureClock(ctx, l.coordinator); err == nil {
