@@ -113,3 +113,14 @@ In the first run, regions without history caused 54% of the slow arrival reads. 
 exceeded a link's capacity earlier. All but 125 shards had a leader 3 s after the region's failure, and all but 4 after 4 s.
 
 Not fixed: in its first moments, a restarted node told 16 clients to start three "silent" nodes or run `node accept-loss`, although those were running and had only not answered yet.
+
+## A local rehearsal with TLS
+
+**The open question** needs real machines: with real processors, connections and pauses, do 1,002 nodes carry a wave of 150,000 among 2 million shards,
+and serve again within 5 s of a region's failure and of its return?
+
+The procedure ran once on one machine, with 96 nodes, TLS and 20,000 shards of `full` (seed 83902). The nodes had the code of 39e7e978. There were no delays or caps,
+and other work overloaded the machine, so the run says nothing about latency. Eight of frankfurt's nodes were killed at 09:10 for 20 s, and all 16 at 10:20 for 35 s.
+
+The last election came 1.7 and 1.8 s after the kills. No request failed outside the killed nodes, and 562,902 checked operations had no violation.
+The rehearsal showed that `prepare` and `load` with `--node` connected without TLS, which is fixed.
