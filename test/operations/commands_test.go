@@ -89,9 +89,10 @@ func (f *fixture) waitForReplicaCount(count int) {
 	})
 }
 
-// fiveRegions has round trips that put the catalog in the first three regions.
+// fiveRegions has five locations, so the catalog starts in the first three regions and then grows to five voters. It
+// always survives the loss of d and e. Regions without a delay would count as one location or several, depending on the host's load.
 var fiveRegions = devcluster.Options{Regions: []string{"a", "b", "c", "d", "e"}, RTTMillis: [][]float64{
-	{0, 0, 0, 40, 40}, {0, 0, 0, 40, 40}, {0, 0, 0, 40, 40}, {40, 40, 40, 0, 0}, {40, 40, 40, 0, 0},
+	{0, 15, 15, 50, 50}, {15, 0, 15, 50, 50}, {15, 15, 0, 50, 50}, {50, 50, 50, 0, 15}, {50, 50, 50, 15, 0},
 }}
 
 func TestRestrictDropAndRecover(t *testing.T) {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
@@ -62,10 +64,11 @@ func TestBackupWithAnUnavailableShardSavesTheOthers(t *testing.T) {
 	source := startFixture(t, fiveRegions)
 	source.expectOutput("c, d, e", "shard", "create", "unavailable", "--regions", "c,d,e")
 	source.runRedis("SET", "{saved}key", "value")
-	source.killRegion("c")
 	source.killRegion("d")
 	source.killRegion("e")
-	source.expectFailure(`lacks 1 shard; the first is "unavailable"`, "backup", path)
+	if _, err := source.runCommand("backup", path); err == nil || !strings.HasSuffix(strings.TrimSpace(err.Error()), `lacks 1 shard; the first is "unavailable"`) {
+		t.Fatalf("backup = %v, expected the unavailable shard as its only failure", err)
+	}
 	source.Stop()
 
 	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
@@ -76,6 +79,17 @@ func TestBackupWithAnUnavailableShardSavesTheOthers(t *testing.T) {
 	f.expectReply("<nil>", "GET", "{unavailable}key")
 }
 
+// waitForFiveCatalogVoters waits until every node of fiveRegions votes in every system shard.
+func (f *fixture) waitForFiveCatalogVoters() {
+	for _, node := range f.Nodes() {
+		testwait.Until(f.t, "node "+node.Name+" votes in all system shards", func() bool {
+			var stats adminapi.Stats
+			err := f.NewAdminClient(node).Get(f.t.Context(), "/v1/stats", &stats)
+			return err == nil && slices.Equal(stats.Catalog.QuorumSizes, slices.Repeat([]int{3}, stats.Catalog.ShardCount))
+		})
+	}
+}
+
 func TestSalvageDoesNotReplaceAFileWithMoreShards(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "nightly.backup")
@@ -83,9 +97,11 @@ func TestSalvageDoesNotReplaceAFileWithMoreShards(t *testing.T) {
 	f.expectOutput("c, d, e", "shard", "create", "unavailable", "--regions", "c,d,e")
 	f.runRedis("SET", "{saved}key", "value")
 	f.expectOutput("Saved 2 shards", "backup", path)
+	f.waitForFiveCatalogVoters()
 	for _, region := range []string{"c", "d", "e"} {
 		f.killRegion(region)
 	}
+	f.expectFailure("lacks any shard of which no responding node holds data", "backup", path+".unlisted", "--salvage")
 	f.expectFailure(`lacks 1 shard; the first is "unavailable"`, "backup", path, "--salvage", "--overwrite")
 	f.expectOutput("intact: 2 shards", "restore", path, "--check")
 }
