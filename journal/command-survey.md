@@ -37,7 +37,7 @@ These had the slowest concurrent reads, which include the delays of the host:
 | go/small/string | 684 176 | 472 161 | 4256 2011 | 9.4 | INCR @count |
 | ioredis/large/string | 3729 1297 | 16404 6754 | 21312 20057 | 9.4 | MSET [ @s$r w$i ] |
 
-By its code, `SINTERCARD` computes the whole intersection in spite of `LIMIT`. That was not timed.
+`SINTERCARD` computed the whole intersection in spite of `LIMIT`, so `LIMIT 1` on two sets of 300,000 members got the work limit's error. It now checks the limit after each 64 members.
 
 ## Admin commands
 

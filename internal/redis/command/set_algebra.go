@@ -104,16 +104,28 @@ var aggregators = map[string]*aggregator{
 	"max": new(newExtremeAggregator(1)),
 }
 
+func sortOperandsBySize(operands []operand) {
+	slices.SortStableFunc(operands, func(a, b operand) int { return a.memberCount - b.memberCount })
+}
+
 // combineOperands lists only the smallest operand of an intersection, and the first of a difference.
 func (e *execution) combineOperands(operation setOperation, operands []operand, aggregate aggregator) ([]rankedItem, error) {
 	if operation != operationDifference {
-		slices.SortStableFunc(operands, func(a, b operand) int { return a.memberCount - b.memberCount })
+		sortOperandsBySize(operands)
 	}
 	if operation == operationUnion {
 		return uniteOperands(operands, aggregate)
 	}
 	members, err := operands[0].listMembers()
-	for _, other := range operands[1:] {
+	if err != nil {
+		return nil, err
+	}
+	return e.filterMembers(operation, members, operands[1:], aggregate)
+}
+
+// filterMembers keeps the members that are in all others for an intersection, and in none for a difference.
+func (e *execution) filterMembers(operation setOperation, members []rankedItem, others []operand, aggregate aggregator) (_ []rankedItem, err error) {
+	for _, other := range others {
 		kept := members[:0]
 		for index := 0; index < len(members) && err == nil; index++ {
 			member := members[index]
@@ -196,27 +208,6 @@ func newSetStoreHandler(operation setOperation) handler {
 		target := hash{e: e, kind: typeSet, object: e.clearTarget(keys[0])}
 		return e.replyInteger(target.addMembers(members))
 	}
-}
-
-func runSInterCard(e *execution, arguments [][]byte) error {
-	keys, options, err := e.spec.CutCountedKeys(arguments)
-	if err != nil {
-		return err
-	}
-	var limit int64
-	for ; len(options) > 0; options = options[2:] {
-		if len(options) < 2 || !spec.IsKeyword(options[0], "limit") {
-			return spec.ErrSyntax
-		}
-		if limit, err = spec.ParseInteger(options[1]); err != nil || limit < 0 {
-			return spec.Error("ERR LIMIT can't be negative")
-		}
-	}
-	members, err := e.combineSets(operationIntersection, keys)
-	if err != nil {
-		return err
-	}
-	return e.replyInteger(min(int64(len(members)), cmp.Or(limit, math.MaxInt64)))
 }
 
 func (e *execution) parseAlgebraOptions(options [][]byte, operands []operand, operation setOperation) (aggregate aggregator, hasScores bool, err error) {
