@@ -75,8 +75,9 @@ func (w *blockingWrite) runFirstAttempt() (hasReply bool, err error) {
 }
 
 // runFinalAttempt reads after the timeout, because the shared probe can wait at a replica that is paused or partitioned.
+// It always checks for a disconnect, so that the client's pipelined pops do not take elements afterwards.
 func (w *blockingWrite) runFinalAttempt() (hasReply bool, err error) {
-	if isReady, err := w.runProbe(w.computeFullDeadline()); !isReady || w.hasLostClient() {
+	if isReady, err := w.runProbe(w.computeFullDeadline()); w.hasLostClient() || !isReady {
 		return false, err
 	}
 	return w.submit(w.computeFullDeadline(), func() {})

@@ -195,6 +195,17 @@ func TestDisconnectedWaiterTakesNoElement(t *testing.T) {
 	producer.Expect("LLEN a", ":1")
 }
 
+func TestPipelinedPopOfDisconnectedWaiterTakesNoElement(t *testing.T) {
+	running := servertest.StartServer(t, server.Config{Executor: kvtest.NewExecutor(command.Machine{})})
+	consumer, producer := resptest.Dial(t, running.Address), resptest.Dial(t, running.Address)
+	producer.Expect("RPUSH a x", ":1")
+	consumer.Expect("PING", "+PONG")
+	consumer.Send("BLPOP empty 0.9", "BLPOP a 0")
+	consumer.Conn.Close()
+	testwait.Until(t, "the connection ends", func() bool { return running.ConnectionCount() == 1 })
+	producer.Expect("LLEN a", ":1")
+}
+
 func TestBlockedGroupReadsShareEntries(t *testing.T) {
 	runWithCommitExecutor(t, func(t *testing.T, s *virtualServer, executor *commitExecutor) {
 		first, second, producer := s.dial(""), s.dial(""), s.dial("")
