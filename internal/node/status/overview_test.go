@@ -125,6 +125,30 @@ func TestOverviewWithFailedNodes(t *testing.T) {
 	}
 }
 
+func TestStatusTellsACutLinkFromAFailedRegion(t *testing.T) {
+	for isCrashed, expected := range map[bool]string{false: "[link_down node_unreachable]", true: "[node_unreachable]"} {
+		c := startTestCluster(t, 1)
+		observer, silent := c.members[0], c.members[3]
+		c.world.SetBlocked(observer.ID, silent.ID, true)
+		if isCrashed {
+			c.nodes[3].Crash()
+		}
+		service := c.services[0]
+		service.config.Topology = testTopology{&testCluster{members: c.members, healthByNode: map[topology.NodeID]topology.Health{silent.ID: topology.Suspect}}, observer}
+		var codes []string
+		service.Collect(func(status adminapi.Status) {
+			for _, warning := range status.Warnings {
+				if warning.Code == codeLinkDown || warning.Code == "node_unreachable" {
+					codes = append(codes, warning.Code)
+				}
+			}
+		})
+		if c.world.RunFor(regionTimeout + time.Second); fmt.Sprint(codes) != expected {
+			t.Errorf("with isCrashed %t, the warnings are %v, expected %s", isCrashed, codes, expected)
+		}
+	}
+}
+
 func TestSeriesAreAlignedByTheirStart(t *testing.T) {
 	sum := sumSeries([]adminapi.Activity{
 		{Demand: adminapi.DemandSeries{Start: virtualtime.WallOrigin, ActualReads: []uint64{1, 2, 3}}},

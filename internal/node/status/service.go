@@ -81,6 +81,18 @@ func (s *Service) BuildReport() adminapi.NodeReport {
 
 // Collect asks every member for its report. A member that does not answer within 2 s is listed without one.
 func (s *Service) Collect(done func(adminapi.Status)) {
+	var nodes []adminapi.NodeStatus
+	var cutRegions []regionReport
+	runConcurrently(2, func(index int, finish func()) {
+		if index == 0 {
+			s.collectReports(func(result []adminapi.NodeStatus) { nodes = result; finish() })
+		} else {
+			s.findCutRegions(func(result []regionReport) { cutRegions = result; finish() })
+		}
+	}, func() { done(summarize(s.config.Topology, s.config.ClusterTime(), nodes, cutRegions)) })
+}
+
+func (s *Service) collectReports(done func([]adminapi.NodeStatus)) {
 	clusterView := s.config.Topology
 	members := clusterView.Nodes()
 	nodes := make([]adminapi.NodeStatus, len(members))
@@ -98,7 +110,7 @@ func (s *Service) Collect(done func(adminapi.Status)) {
 		for index, node := range nodes {
 			nodes[index].Incompatibility = causes[node.ID]
 		}
-		done(summarize(clusterView, s.config.ClusterTime(), nodes))
+		done(nodes)
 	})
 }
 

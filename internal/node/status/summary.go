@@ -2,16 +2,26 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/topology"
 )
 
-func summarize(clusterView topology.Topology, clusterTime time.Time, nodes []adminapi.NodeStatus) adminapi.Status {
+// summarize takes the cutRegions of findCutRegions.
+func summarize(clusterView topology.Topology, clusterTime time.Time, nodes []adminapi.NodeStatus, cutRegions []regionReport) adminapi.Status {
 	status := adminapi.Status{
 		Node: clusterView.Self().Name, ClusterTime: clusterTime.UTC(), Settings: clusterView.Settings(), Nodes: nodes,
 		Links: sumLinks(clusterView, nodes), Warnings: []adminapi.Warning{},
+	}
+	totals := sumClusterTotals(nodes)
+	for _, region := range cutRegions {
+		// A region that has answered directly after all is already in totals.
+		if !slices.ContainsFunc(nodes, func(node adminapi.NodeStatus) bool { return node.Region == region.Name && node.Report != nil }) {
+			status.Warnings = append(status.Warnings, region.Warnings[0])
+			totals.add(region.Totals)
+		}
 	}
 	for _, node := range nodes {
 		status.Warnings = append(status.Warnings, findNodeWarnings(node)...)
@@ -19,7 +29,6 @@ func summarize(clusterView topology.Topology, clusterTime time.Time, nodes []adm
 			addBacklog(&status.Staging, node.Report.Staging)
 		}
 	}
-	totals := sumClusterTotals(nodes)
 	status.Warnings = append(status.Warnings, totals.findWarnings(clusterView)...)
 	status.Warnings = append(status.Warnings, findBacklogWarnings(status.Staging, status.Settings.ScenarioClock.Speed())...)
 	status.IsHealthy = len(status.Warnings) == 0

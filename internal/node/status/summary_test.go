@@ -38,7 +38,7 @@ func TestSummarize(t *testing.T) {
 		newNode("b-4", "live", &adminapi.NodeReport{ClockOffsetSeconds: -60, Stats: leaderless}),
 		newNode("b-6", "live", &adminapi.NodeReport{Stats: adminapi.Stats{OverdueLeaderCount: 1, DiskCheckWait: "waits"}}),
 		newNode("b-7", "live", &adminapi.NodeReport{Stats: adminapi.Stats{MissingShardCount: 1, OrphanCount: 1}}),
-	})
+	}, nil)
 	var codes []string
 	for _, warning := range status.Warnings {
 		codes = append(codes, warning.Code)
