@@ -56,8 +56,6 @@ type connection struct {
 	replies       []byte
 	reservedBytes int
 	directRead    atomic.Pointer[directRead]
-	// directReadBatch counts the direct reads in replies. One clock reading at the next flush times them all.
-	directReadBatch backend.ReadBatch
 	// hasStalledRead is set while an earlier goroutine of the connection is still in a direct read.
 	hasStalledRead atomic.Bool
 	// submitTime is that of the last flush by submitOverdueRequests.

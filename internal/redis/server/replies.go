@@ -46,8 +46,8 @@ func (c *connection) flush() {
 		c.server.metrics.commands.Add(float64(c.commandCount))
 		c.commandCount = 0
 	}
-	if !c.directReadBatch.IsEmpty() {
-		c.backend.ObserveReads(c.workspace.id, &c.directReadBatch, &c.request, c.receiptTime)
+	if !c.workspace.directReads.IsEmpty() {
+		c.backend.ObserveReads(c.workspace.id, &c.workspace.directReads, &c.request, c.receiptTime)
 	}
 	if c.pipeline.Flush(c.replies, c.reservedBytes) != nil {
 		c.isClosing = true

@@ -31,7 +31,7 @@ func (c *connection) execute(request *kv.Request, isAlone bool) error {
 				return c.refuseRequest(request, response.Err)
 			}
 			c.replies = response.Result
-			c.directReadBatch.AddRead(request.Shard, response.Cause)
+			c.workspace.directReads.AddRead(request.Shard, response.Cause)
 			return nil
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/backend"
 	"sunkv/internal/redis/resp"
 )
 
@@ -20,6 +21,8 @@ type workspace struct {
 	reader  *resp.Reader
 	replies []byte
 	request kv.Request
+	// directReads counts the direct reads in replies. One clock reading at the next flush times them all.
+	directReads backend.ReadBatch
 	// id selects a stripe of the read histogram, which thus stays with one processor too.
 	id uint32
 }
