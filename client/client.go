@@ -38,6 +38,8 @@ type Options struct {
 	// region's other nodes by itself.
 	Regions  [][]string
 	Password string
+	// Username is a user of ACL SETUSER, or empty for the default user.
+	Username string
 	TLS      *tls.Config
 	// RetryTimeout is how long a command is retried after its first failure, unless its context ends earlier.
 	RetryTimeout time.Duration

@@ -46,6 +46,7 @@ func (s tlsSocket) SyscallConn() (syscall.RawConn, error) { return s.socket.Sysc
 func convertOptions(options *Options, address string) *redis.Options {
 	return &redis.Options{
 		Addr:      address,
+		Username:  options.Username,
 		Password:  options.Password,
 		TLSConfig: options.TLS,
 		PoolSize:  1,

@@ -108,7 +108,7 @@ func isAfterOnEitherClock(now, limit time.Time) bool {
 // isRefusedBeforeExecution reports a final error that says nothing about the outcome of earlier attempts.
 func isRefusedBeforeExecution(r *request) bool {
 	err := findFirstError(r.commands)
-	return err != nil && (errors.Is(err, redis.ErrClosed) || redis.IsAuthError(err))
+	return err != nil && (errors.Is(err, redis.ErrClosed) || redis.IsAuthError(err) || redis.IsPermissionError(err) || redis.IsExecAbortError(err))
 }
 
 // runAttempt counts its timeout from start, so that it sends nothing after a suspension of the process.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -44,7 +45,7 @@ func openTailConnection(options *Options, address string) *tailConnection {
 	t := &tailConnection{hasOutput: make(chan struct{}, 1), waiting: make(map[string]chan any)}
 	t.lifetime, t.fail = context.WithCancelCause(context.Background())
 	if options.Password != "" {
-		t.queueCommand("auth", "default", options.Password)
+		t.queueCommand("auth", cmp.Or(options.Username, "default"), options.Password)
 	}
 	if options.DisableDemand {
 		t.queueCommand("client", "demand", "off")

@@ -60,6 +60,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Creating a shard with one catalog write](catalog-creation.md) | Partly superseded by [missing-shards](missing-shards.md): the probes before a lookup |
 | [Requests for a shard that does not exist](missing-shards.md) | Current |
 | [Security and draining](security-and-draining.md) | Partly superseded by [client-changes](client-changes.md): password rotation |
+| [Users, the audit log and size limits](access-control.md) | Current |
 | [Dashboard data](dashboard.md) | Partly superseded by [status-conditions](status-conditions.md): handoff counts and failures |
 | [What makes the status degraded](status-conditions.md) | Current |
 | [Splitting the lifecycle package](lifecycle-packages.md) | Current |

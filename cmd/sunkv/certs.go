@@ -21,7 +21,7 @@ func newCertsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "certs DIR",
 		Short: "Create the certificates and passwords of a secured cluster",
-		Long: `Create a certificate authority, a node certificate and two passwords, in one subdirectory of DIR per role.
+		Long: `Create a certificate authority, a node certificate and three passwords, in one subdirectory of DIR per role.
 Run it again on the same DIR to renew the node certificate. The authority and the passwords stay, and so do the hosts
 unless --hosts replaces them. The passwords come from DIR/authority, and the command refuses if another copy differs.`,
 		Example: "  sunkv certs ./certs --hosts '*.db.example.com,10.0.1.5'",
@@ -42,6 +42,7 @@ unless --hosts replaces them. The passwords come from DIR/authority, and the com
 			for _, row := range [][2]string{
 				{certs.NodeDirectory, "copy to each node, and pass as --certs-dir to sunkv node"},
 				{certs.AdminDirectory, "pass as --certs-dir to admin commands"},
+				{certs.MonitorDirectory, "read-only access to metrics, the dashboard and admin commands"},
 				{certs.ClientDirectory, "give to applications"},
 				{certs.AuthorityDirectory, "keep offline, for renewals"},
 			} {

@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"time"
+
+	"sunkv/internal/platform/audit"
 )
 
 // clientAccessInterval leaves a removed node's last commands most of the time until it exits.
 const clientAccessInterval = 500 * time.Millisecond
 
-// maintainClientAccess reloads the client passwords, and drains the clients of a removed node, until ctx ends.
+// maintainClientAccess reloads the certificates and passwords, and drains the clients of a removed node, until ctx ends.
 func (b *boot) maintainClientAccess(ctx context.Context) {
 	hasReloadFailed := false
 	for ticks := time.Tick(clientAccessInterval); !b.services.Membership.IsRetired(b.self.ID); {
@@ -20,11 +22,12 @@ func (b *boot) maintainClientAccess(ctx context.Context) {
 		if b.credentials == nil {
 			continue
 		}
-		isChanged, err := b.credentials.ClientPasswords.Reload()
+		isChanged, err := b.credentials.Reload()
 		if isChanged {
-			b.config.Logger.Info("client passwords changed", "password_count", b.credentials.ClientPasswords.Count())
+			current := b.credentials.Current()
+			audit.NewLog(b.config.Logger).RecordAction("credentials_reloaded", "password_count", current.ClientPasswords.Count(), "certificate_expiry", current.Expiry)
 		} else if err != nil && !hasReloadFailed {
-			b.config.Logger.Warn("cannot reload the client passwords, so the earlier ones stay valid", "error", err)
+			b.config.Logger.Warn("cannot reload the certificates and passwords, so the earlier ones stay valid", "error", err)
 		}
 		hasReloadFailed = err != nil
 	}

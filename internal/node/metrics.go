@@ -135,7 +135,7 @@ func (c nodeCollector) sampleProcess(s *samples) {
 	s.add(counter, "storage_compacted_bytes_total", "Bytes that compactions have written.", float64(pebblestore.CountCompactedBytes(c.engine)))
 	var expiryUnixSeconds int64
 	if c.credentials != nil {
-		expiryUnixSeconds = c.credentials.Expiry.Unix()
+		expiryUnixSeconds = c.credentials.Current().Expiry.Unix()
 	}
 	s.add(gauge, "certificate_expiry_timestamp_seconds", "End of the node certificate's validity, or 0 without TLS.", float64(expiryUnixSeconds))
 }

@@ -19,6 +19,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/membership"
+	"sunkv/internal/node/admin"
 	"sunkv/internal/node/services"
 	"sunkv/internal/node/status"
 	"sunkv/internal/placement/controller"
@@ -48,9 +49,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	var credentials *certs.Node
+	var credentials *certs.Reloader
 	if config.CertsDirectory != "" {
-		if credentials, err = certs.LoadNode(config.CertsDirectory); err != nil {
+		if credentials, err = certs.NewReloader(config.CertsDirectory); err != nil {
 			return fmt.Errorf("--certs-dir: %w", err)
 		}
 	}
@@ -98,7 +99,7 @@ func explainExit(config *Config, err error) error {
 // boot is one run of a node's services, under one node id and boot id.
 type boot struct {
 	config      *Config
-	credentials *certs.Node // nil without TLS
+	credentials *certs.Reloader // nil without TLS
 	engine      storage.Engine
 
 	self        topology.Node
@@ -182,7 +183,7 @@ func (b *boot) createServices() (err error) {
 	}
 	if b.credentials != nil {
 		transportConfig.ServerTLS, transportConfig.ClientTLS = b.credentials.PeerServer, b.credentials.PeerClient
-		serverConfig.TLS, serverConfig.CheckPassword = b.credentials.Server, b.credentials.ClientPasswords.Accepts
+		serverConfig.TLS, serverConfig.CheckPassword = b.credentials.Server, b.credentials.AcceptsClientPassword
 	}
 	b.transport = transport.New(transportConfig)
 	b.services, err = services.New(services.Config{
@@ -202,6 +203,7 @@ func (b *boot) createServices() (err error) {
 	})
 	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = b.services.Executor, b.services.Topology, b.services.PubSub
 	serverConfig.HasNoResponsivePeer = b.services.Membership.HasNoResponsivePeer
+	serverConfig.Users = userStore{b.services.Membership, admin.NewServer(b.loop, config.Logger)}
 	b.redisServer = server.NewServer(serverConfig)
 	clientServer.Store(b.redisServer)
 	return nil

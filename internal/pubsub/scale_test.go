@@ -9,7 +9,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/pubsub"
-	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/glob"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -119,7 +119,7 @@ func TestPatternIndexAgreesWithMatchGlob(t *testing.T) {
 	for range 1000 {
 		channel, expected, actual := generateText("ab1\x00\xff*"), 0, -1
 		for _, pattern := range patterns {
-			if isMatch, _ := command.MatchGlob([]byte(pattern.Name), []byte(channel)); isMatch {
+			if isMatch, _ := glob.Match([]byte(pattern.Name), []byte(channel)); isMatch {
 				expected++
 			}
 		}

@@ -29,16 +29,16 @@ const (
 // untrustedKey marks the context of a health probe without the admin password.
 type untrustedKey struct{}
 
-// IsTrusted reports whether the sender of request has full access.
+// IsTrusted reports whether the sender of request may see the names of shards.
 func IsTrusted(request *http.Request) bool { return request.Context().Value(untrustedKey{}) == nil }
 
 // Serve answers the requests of listener until ctx ends. With credentials, it requires TLS and the admin password.
 // With nil, anyone who can connect is trusted, except web pages of other origins. ownAddresses have the host names
 // that belong to this node.
-func (s *Server) Serve(ctx context.Context, listener net.Listener, credentials *certs.Node, ownAddresses ...string) {
-	handler := http.NewCrossOriginProtection().Handler(s)
+func (s *Server) Serve(ctx context.Context, listener net.Listener, credentials *certs.Reloader, ownAddresses ...string) {
+	handler := http.NewCrossOriginProtection().Handler(s.recordActions(s))
 	if credentials != nil {
-		listener, handler = tls.NewListener(listener, credentials.Server), s.requirePassword(credentials.AdminPassword, handler)
+		listener, handler = tls.NewListener(listener, credentials.Server), s.requirePassword(credentials, handler)
 	} else {
 		handler = s.requireOwnHost(ownAddresses, limitStalls(handler))
 	}
@@ -53,17 +53,23 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, credentials *
 }
 
 // requirePassword checks HTTP basic authentication with any user name. Health probes need none.
-func (s *Server) requirePassword(expected string, next http.Handler) http.Handler {
-	expectedHash := sha256.Sum256([]byte(expected))
+func (s *Server) requirePassword(credentials *certs.Reloader, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, password, _ := request.BasicAuth()
-		hash := sha256.Sum256([]byte(password))
-		if subtle.ConstantTimeCompare(hash[:], expectedHash[:]) == 1 {
+		_, password, hasPassword := request.BasicAuth()
+		isMonitor := matchPassword(credentials.Current().MonitorPassword, password)
+		if matchPassword(credentials.Current().AdminPassword, password) || isMonitor && s.isReadOnly(request) {
 			limitStalls(next).ServeHTTP(writer, request)
 			return
 		}
 		// The number of connections is limited, so only a trusted caller may keep one.
 		writer.Header().Set("Connection", "close")
+		if isMonitor {
+			s.audit.RecordRefusal("admin_denied", describeRequest(request)...)
+			s.WriteError(writer, request, adminapi.Errorf(http.StatusForbidden, "the monitor password is read-only: this request needs the admin password"))
+			return
+		} else if hasPassword {
+			s.audit.RecordRefusal("login_failed", describeRequest(request)...)
+		}
 		if !slices.Contains([]string{"/healthz", "/readyz", "/readyz/serving", "/readyz/stop"}, request.URL.Path) {
 			writer.Header().Set("WWW-Authenticate", `Basic realm="sunkv"`)
 			s.WriteError(writer, request, adminapi.Errorf(http.StatusUnauthorized, "the admin password is missing or wrong"))
@@ -71,6 +77,12 @@ func (s *Server) requirePassword(expected string, next http.Handler) http.Handle
 		}
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), untrustedKey{}, true)))
 	})
+}
+
+// matchPassword takes a time that does not depend on expected. An empty password never matches.
+func matchPassword(expected, received string) bool {
+	expectedHash, receivedHash := sha256.Sum256([]byte(expected)), sha256.Sum256([]byte(received))
+	return subtle.ConstantTimeCompare(expectedHash[:], receivedHash[:]) == 1 && received != ""
 }
 
 // requireOwnHost prevents DNS rebinding, in which a web page reaches this node under the page's own host name.

@@ -19,11 +19,11 @@ import (
 
 // startPipeServer returns a function that sends text on a new connection. The server listens beyond loopback.
 func startPipeServer(t *testing.T, isSecured bool, handler http.HandlerFunc) (send func(text string) net.Conn) {
-	var credentials *certs.Node
+	var credentials *certs.Reloader
 	if directory := t.TempDir(); isSecured {
 		err := certs.Generate(directory, nil, time.Hour)
 		if err == nil {
-			credentials, err = certs.LoadNode(filepath.Join(directory, certs.NodeDirectory))
+			credentials, err = certs.NewReloader(filepath.Join(directory, certs.NodeDirectory))
 		}
 		if err != nil {
 			t.Fatal(err)

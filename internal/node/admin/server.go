@@ -10,9 +10,11 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/audit"
 )
 
 const (
@@ -31,11 +33,14 @@ type Server struct {
 	loop   Poster
 	logger *slog.Logger
 	mux    *http.ServeMux
+	audit  *audit.Log
+	// isJSONQuery holds the GET patterns of Handle.
+	isJSONQuery map[string]bool
 }
 
 // NewServer returns a server without endpoints.
 func NewServer(loop Poster, logger *slog.Logger) *Server {
-	return &Server{loop: loop, logger: logger, mux: http.NewServeMux()}
+	return &Server{loop: loop, logger: logger, mux: http.NewServeMux(), audit: audit.NewLog(logger), isJSONQuery: make(map[string]bool)}
 }
 
 // ServeHTTP implements http.Handler.
@@ -47,7 +52,9 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // Handle adds an endpoint with a JSON reply, for an http.ServeMux pattern such as "GET /v1/shard". The handler runs on
 // the request's goroutine. An error from adminapi.Errorf sets the status code; any other error gives 500.
+// The monitor password suffices for a GET endpoint, so its reply must hold no secret and no stored value.
 func (s *Server) Handle(pattern string, handler func(request *http.Request) (reply any, err error)) {
+	s.isJSONQuery[pattern] = strings.HasPrefix(pattern, "GET ")
 	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		reply, err := handler(request)
 		if err != nil {
@@ -93,6 +100,7 @@ func DecodeJSON(request *http.Request, target any) error {
 	if err := decoder.Decode(target); err != nil {
 		return adminapi.Errorf(http.StatusBadRequest, "invalid JSON body for %s: %v", request.URL.Path, err)
 	}
+	recordBody(request, target)
 	return nil
 }
 

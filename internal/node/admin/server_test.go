@@ -22,7 +22,7 @@ type doubleBody struct {
 	Value int `json:"value"`
 }
 
-func startTestServer(t *testing.T, credentials *certs.Node) (address string) {
+func startTestServer(t *testing.T, credentials *certs.Reloader) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -86,16 +86,16 @@ func TestSecuredServerRequiresAdminPassword(t *testing.T) {
 	if err := certs.Generate(directory, nil, time.Hour); err != nil {
 		t.Fatal(err)
 	}
-	credentials, err := certs.LoadNode(filepath.Join(directory, certs.NodeDirectory))
+	credentials, err := certs.NewReloader(filepath.Join(directory, certs.NodeDirectory))
 	clientCaller, clientErr := certs.LoadClient(filepath.Join(directory, certs.ClientDirectory))
 	if err := errors.Join(err, clientErr); err != nil {
 		t.Fatal(err)
 	}
 	address := startTestServer(t, credentials)
-	for _, password := range []string{"", clientCaller.Password, credentials.AdminPassword} {
+	for _, password := range []string{"", clientCaller.Password, credentials.Current().AdminPassword} {
 		client := adminapi.NewTLSClient(address, credentials.PeerClient, password)
 		err := client.Post(t.Context(), "/double", doubleBody{}, nil)
-		if isAdmin := password == credentials.AdminPassword; isAdmin && err != nil || !isAdmin && !adminapi.HasStatus(err, http.StatusUnauthorized) {
+		if isAdmin := password == credentials.Current().AdminPassword; isAdmin && err != nil || !isAdmin && !adminapi.HasStatus(err, http.StatusUnauthorized) {
 			t.Errorf("password %q gave %v", password, err)
 		}
 		if err := client.Get(t.Context(), "/readyz", nil); err != nil {

@@ -28,6 +28,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/glob"
 	"sunkv/internal/replication/checksum"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/multiraft"
@@ -152,7 +153,7 @@ func New(config Config) (*Services, error) {
 	isUninitialized := s.Membership.Version() == 0
 	s.PubSub = pubsub.New(pubsub.Config{
 		Loop: config.Loop, Network: config.Network, Topology: s.Topology, BootID: config.BootID,
-		ReadViewSequence: s.Membership.ViewSequence, FindCutRegions: s.Membership.FindCutRegions, MatchPattern: command.MatchGlob,
+		ReadViewSequence: s.Membership.ViewSequence, FindCutRegions: s.Membership.FindCutRegions, MatchPattern: glob.Match,
 		IsInitialBoot: func() bool { return isUninitialized && s.Membership.IsInitialMember() },
 	})
 	s.Staging.Start(s.Host)

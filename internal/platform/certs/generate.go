@@ -29,6 +29,7 @@ const (
 	NodeDirectory      = "node"
 	AdminDirectory     = "admin"
 	ClientDirectory    = "client"
+	MonitorDirectory   = "monitor"
 )
 
 const (
@@ -37,6 +38,7 @@ const (
 	nodeCertificateFile      = "node.crt"
 	nodeKeyFile              = "node.key"
 	adminPasswordFile        = "admin-password"
+	monitorPasswordFile      = "monitor-password"
 	clientPasswordFile       = "client-password"
 
 	// nodeName is in every node certificate. Peers and admin commands verify it instead of a host name.
@@ -66,6 +68,13 @@ func Generate(directory string, hosts []string, lifetime time.Duration) (err err
 	if err != nil {
 		return err
 	}
+	// An authority from before version 5 has no monitor password.
+	files[monitorPasswordFile], err = os.ReadFile(filepath.Join(directory, AuthorityDirectory, monitorPasswordFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		files[monitorPasswordFile] = []byte(rand.Text() + "\n")
+	} else if err != nil {
+		return err
+	}
 	if err := checkPasswordCopies(directory, files); err != nil {
 		return err
 	}
@@ -77,9 +86,10 @@ func Generate(directory string, hosts []string, lifetime time.Duration) (err err
 		return err
 	}
 	return errors.Join(
-		writeFiles(filepath.Join(directory, AuthorityDirectory), files, nodeCertificateFile),
+		writeFiles(filepath.Join(directory, AuthorityDirectory), files, nodeCertificateFile, monitorPasswordFile),
+		writeFiles(filepath.Join(directory, MonitorDirectory), files, authorityCertificateFile, monitorPasswordFile),
 		writeFiles(filepath.Join(directory, NodeDirectory), files,
-			authorityCertificateFile, nodeCertificateFile, nodeKeyFile, adminPasswordFile),
+			authorityCertificateFile, nodeCertificateFile, nodeKeyFile, adminPasswordFile, monitorPasswordFile),
 		writeFiles(filepath.Join(directory, AdminDirectory), files, authorityCertificateFile, adminPasswordFile),
 		writeFiles(filepath.Join(directory, ClientDirectory), files, authorityCertificateFile),
 		writeClientPasswords(directory, files[clientPasswordFile]))

@@ -3,9 +3,12 @@ package certs
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -18,6 +21,8 @@ type Node struct {
 	Server          *tls.Config
 	ClientPasswords *PasswordFile
 	AdminPassword   string
+	// MonitorPassword gives read-only access to the admin API. It is empty if the directory has none.
+	MonitorPassword string
 	// Expiry is the end of the node certificate's validity.
 	Expiry time.Time
 }
@@ -30,7 +35,7 @@ type Caller struct {
 
 // LoadNode reads and checks a copy of NodeDirectory.
 func LoadNode(directory string) (*Node, error) {
-	admin, err := LoadAdmin(directory)
+	admin, err := loadCaller(directory, adminPasswordFile)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +50,12 @@ func LoadNode(directory string) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("node certificate in %s: %w", directory, err)
 	}
+	monitorPassword, err := os.ReadFile(filepath.Join(directory, monitorPasswordFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	node := &Node{
+		MonitorPassword: strings.TrimSpace(string(monitorPassword)),
 		Server:          &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}},
 		ClientPasswords: clientPasswords, AdminPassword: admin.Password, Expiry: certificate.Leaf.NotAfter,
 	}
@@ -58,8 +68,22 @@ func LoadNode(directory string) (*Node, error) {
 	return node, nil
 }
 
-// LoadAdmin reads a copy of AdminDirectory or NodeDirectory.
-func LoadAdmin(directory string) (*Caller, error) { return loadCaller(directory, adminPasswordFile) }
+func (n *Node) equals(other *Node) bool {
+	return n.AdminPassword == other.AdminPassword && n.MonitorPassword == other.MonitorPassword &&
+		slices.Equal(*n.ClientPasswords.hashes.Load(), *other.ClientPasswords.hashes.Load()) &&
+		n.Server.Certificates[0].Leaf.Equal(other.Server.Certificates[0].Leaf) && n.PeerClient.RootCAs.Equal(other.PeerClient.RootCAs)
+}
+
+// LoadAdmin reads a copy of AdminDirectory, NodeDirectory or MonitorDirectory.
+func LoadAdmin(directory string) (*Caller, error) {
+	admin, err := loadCaller(directory, adminPasswordFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		if monitor, err := loadCaller(directory, monitorPasswordFile); err == nil {
+			return monitor, nil
+		}
+	}
+	return admin, err
+}
 
 // LoadClient reads a copy of ClientDirectory or NodeDirectory.
 func LoadClient(directory string) (*Caller, error) { return loadCaller(directory, clientPasswordFile) }

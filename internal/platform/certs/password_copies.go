@@ -12,6 +12,7 @@ import (
 // passwordCopies lists the files that repeat a password file of AuthorityDirectory.
 var passwordCopies = []struct{ role, name string }{
 	{NodeDirectory, adminPasswordFile}, {AdminDirectory, adminPasswordFile}, {NodeDirectory, clientPasswordFile}, {ClientDirectory, clientPasswordFile},
+	{NodeDirectory, monitorPasswordFile}, {MonitorDirectory, monitorPasswordFile},
 }
 
 // checkPasswordCopies fails if a role has other passwords than those in files, which are the authority's by name.

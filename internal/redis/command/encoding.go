@@ -38,6 +38,9 @@ const versionedResultMarker = 1
 // messagesResultMarker starts a result that has published messages as a chunk, and then a reply.
 const messagesResultMarker = 2
 
+// denialResultMarker starts a result that has a command that a script's user may not run as a chunk, and then a reply or messages.
+const denialResultMarker = 3
+
 func appendChunk[Text string | []byte](buffer []byte, data Text) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
 }

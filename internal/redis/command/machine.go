@@ -11,6 +11,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/heaplimit"
+	"sunkv/internal/redis/acl"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
 	"sunkv/internal/version"
@@ -90,6 +91,8 @@ type execution struct {
 	pending *pendingEffects
 	// messages holds those that the payload has published.
 	messages []Message
+	// denial is the first one of the payload's scripts.
+	denial acl.Decision
 	// scriptStepCount and compiledScripts cover the scripts that have run.
 	scriptStepCount int
 	compiledScripts []uint64
@@ -131,7 +134,7 @@ func (e *execution) release() {
 	}
 	clear(e.arguments)
 	e.reader, e.txn, e.reply, e.scanCache, e.pending = nil, nil, nil, nil, nil
-	e.messages, e.compiledScripts, e.scriptStepCount, e.inScript = nil, nil, 0, false
+	e.messages, e.compiledScripts, e.scriptStepCount, e.inScript, e.denial = nil, nil, 0, false, acl.Decision{}
 	executionPool.Put(e)
 }
 
@@ -166,6 +169,9 @@ func (e *execution) runPayload(payload []byte) {
 	}
 	if len(e.messages) > 0 {
 		e.insertMessages(start)
+	}
+	if e.denial.Reason != acl.Allowed {
+		e.insertDenial(start)
 	}
 }
 

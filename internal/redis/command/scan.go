@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"sunkv/internal/redis/glob"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
 )
@@ -20,7 +21,7 @@ func (e *execution) matchesPattern(options *spec.ScanOptions, name []byte) bool 
 	if !options.HasPattern {
 		return true
 	}
-	isMatch, stepCount := MatchGlob(options.Pattern, name)
+	isMatch, stepCount := glob.Match(options.Pattern, name)
 	e.charge(stepCount)
 	return isMatch
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/acl"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/script"
 	"sunkv/internal/redis/spec"
@@ -63,7 +64,7 @@ func runScript(e *execution, arguments [][]byte) error {
 		}
 		return err
 	}
-	host := &scriptHost{execution: e, flags: envelope.flags, shard: envelope.shard, keys: keys, mayWrite: e.spec.Write}
+	host := &scriptHost{execution: e, scriptEnvelope: envelope, keys: keys, mayWrite: e.spec.Write}
 	invocation := script.Invocation{
 		Host: host, Keys: keys, Arguments: values, Seed: e.computeScriptSeed(arguments[1:]), Protocol: e.protocol, MaxReplyBytes: e.replyLimit - len(e.reply),
 	}
@@ -104,8 +105,9 @@ func (e *execution) computeScriptSeed(arguments [][]byte) uint64 {
 // scriptHost runs the commands of one script.
 type scriptHost struct {
 	*execution
-	flags    scriptFlags
-	shard    []byte
+	scriptEnvelope
+	// user is decoded from permissions at the first command.
+	user     *acl.User
 	mayWrite bool
 	// keys holds the declared keys, in order if hasSortedKeys is set.
 	keys          [][]byte
@@ -151,7 +153,9 @@ func (*scriptHost) AppendNumber(buffer []byte, number float64) []byte {
 // Call implements script.Host. A command behaves as in a MULTI block, so it never blocks.
 func (h *scriptHost) Call(words [][]byte, protocol resp.Protocol) ([]byte, error) {
 	called := findScriptSpec(words[0])
-	if err := h.authorizeCall(called, words); err != nil {
+	if err := h.authorizeCall(called, words); errors.Is(err, errTooMuchWork) {
+		return nil, err
+	} else if err != nil {
 		return resp.AppendError(nil, err.Error()), nil
 	}
 	e, start := h.execution, len(h.reply)
@@ -172,7 +176,7 @@ func (h *scriptHost) Call(words [][]byte, protocol resp.Protocol) ([]byte, error
 }
 
 // authorizeCall returns the error reply to a command that the script may not run. Every command and key of a script passes
-// here. A further rule, such as a user's permissions, must come from the scriptEnvelope, because replicas must agree on it.
+// here. Each rule must come from the scriptEnvelope, because replicas must agree on it.
 func (h *scriptHost) authorizeCall(called *Spec, words [][]byte) error {
 	switch {
 	case called == nil:
@@ -186,6 +190,9 @@ func (h *scriptHost) authorizeCall(called *Spec, words [][]byte) error {
 		if err := spec.CheckLength("argument", len(word), spec.MaxValueBytes); err != nil {
 			return err
 		}
+	}
+	if err := h.checkPermissions(called, words); err != nil {
+		return err
 	}
 	h.request = kv.Request{Keys: kv.Keys{All: true}} // This collects no hashes.
 	if err := called.declare(&h.request, words); err != nil {

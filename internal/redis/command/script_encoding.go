@@ -19,6 +19,8 @@ const (
 	scriptMayPublish
 	// scriptHasInlineSource reports that the client sent the source, and not a digest.
 	scriptHasInlineSource
+	// scriptHasUser reports that the envelope has a user name and permissions.
+	scriptHasUser
 )
 
 // The first byte of a script's code tells how the source follows.
@@ -34,17 +36,26 @@ type scriptEnvelope struct {
 	digestHash uint64
 	// shard is empty if the script uses no key, and code if its node does not know it.
 	shard, code []byte
+	// permissions is the result of acl.User.EncodedPermissions.
+	userName, permissions []byte
 }
 
 func (s scriptEnvelope) encode() []byte {
 	encoded := binary.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64+len(s.shard)+len(s.code)), uint64(s.flags))
-	return append(appendChunk(binary.AppendUvarint(encoded, s.digestHash), s.shard), s.code...)
+	encoded = appendChunk(binary.AppendUvarint(encoded, s.digestHash), s.shard)
+	if s.flags&scriptHasUser != 0 {
+		encoded = appendChunk(appendChunk(encoded, s.userName), s.permissions)
+	}
+	return append(encoded, s.code...)
 }
 
 // decodeScriptEnvelope returns one without code for malformed input.
 func decodeScriptEnvelope(encoded []byte) scriptEnvelope {
 	input := decoder{data: encoded}
 	envelope := scriptEnvelope{flags: scriptFlags(input.readUvarint()), digestHash: input.readUvarint(), shard: input.readChunk()}
+	if envelope.flags&scriptHasUser != 0 {
+		envelope.userName, envelope.permissions = input.readChunk(), input.readChunk()
+	}
 	envelope.code = input.data
 	return envelope
 }

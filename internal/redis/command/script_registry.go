@@ -122,7 +122,7 @@ func (r *ScriptRegistry) Resolve(sent *Spec, words [][]byte, block *Transaction)
 func findFirstShard(loaded loadedScript, values [][]byte) string {
 	e := acquireExecution(nil, 0, nil)
 	defer e.release()
-	probe := &shardProbe{scriptHost: scriptHost{execution: e, flags: loaded.flags}}
+	probe := &shardProbe{scriptHost: scriptHost{execution: e, scriptEnvelope: scriptEnvelope{flags: loaded.flags}}}
 	if program, err := loadProgram(loaded.code); err == nil {
 		_, _, _ = program.Run(script.Invocation{Host: probe, Arguments: values})
 	}

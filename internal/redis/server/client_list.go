@@ -16,10 +16,11 @@ type connectionSummary struct {
 	name      string
 	protocol  resp.Protocol
 	hasTopics bool
+	account   *account
 }
 
 func (c *connection) storeSummary() {
-	summary := connectionSummary{c.session.name, c.session.protocol, c.subscriptions.HasTopics()}
+	summary := connectionSummary{c.session.name, c.session.protocol, c.subscriptions.HasTopics(), c.session.account}
 	if stored := c.summary.Load(); stored == nil || *stored != summary {
 		c.summary.Store(new(summary))
 	}
@@ -37,8 +38,8 @@ func (c *connection) replyConnections(listed ...*connection) error {
 		if summary.hasTopics {
 			flags = "P"
 		}
-		text = fmt.Appendf(text, "id=%d addr=%s laddr=%s name=%s age=%d flags=%s db=0 user=default resp=%d\n",
-			other.session.id, other.socket.RemoteAddr(), other.socket.LocalAddr(), summary.name, other.computeAgeSeconds(), flags, summary.protocol)
+		text = fmt.Appendf(text, "id=%d addr=%s laddr=%s name=%s age=%d flags=%s db=0 user=%s resp=%d\n",
+			other.session.id, other.socket.RemoteAddr(), other.socket.LocalAddr(), summary.name, other.computeAgeSeconds(), flags, summary.account.userName(), summary.protocol)
 	}
 	if !c.backend.Memory.Admits(len(text)) {
 		return c.backend.Failures.Refuse(budget.ErrNoMemory)
@@ -79,6 +80,8 @@ func (c *connection) selectConnections(filters [][]byte, skipsSelf bool) (select
 			matches = func(other *connection) bool { return other.socket.RemoteAddr().String() == string(value) }
 		case spec.IsKeyword(name, "laddr"):
 			matches = func(other *connection) bool { return other.socket.LocalAddr().String() == string(value) }
+		case spec.IsKeyword(name, "user"):
+			matches = func(other *connection) bool { return other.summary.Load().account.userName() == string(value) }
 		case spec.IsKeyword(name, "name"):
 			matches = func(other *connection) bool { return other.summary.Load().name == string(value) }
 		case spec.IsKeyword(name, "type") && (spec.IsKeyword(value, "normal") || spec.IsKeyword(value, "pubsub")):

@@ -26,6 +26,12 @@ func (c *connection) dispatch(words [][]byte) (err error) {
 		return errNoAuth
 	case c.isInSubscribedMode():
 		return newSubscribedModeError(commandSpec.Name)
+	case c.session.account != nil:
+		if err := c.authorize(&commandSpec.Command, words); err != nil {
+			return err
+		}
+	}
+	switch {
 	case commandSpec.MinVersion != 0 && !c.server.config.Versions.IsActive(commandSpec.MinVersion):
 		return spec.Errorf("ERR %v", version.NewInactiveError("the command '"+commandSpec.Name+"'", commandSpec.MinVersion))
 	case commandSpec.IsScript():
@@ -59,8 +65,8 @@ func (c *connection) dispatch(words [][]byte) (err error) {
 	if err := c.routing.Route(routed); err != nil {
 		return err
 	}
-	if commandSpec.IsScript() && command.MayPublish(c.request.Payload) {
-		return c.executeAndPublish(&c.request, isAlone)
+	if commandSpec.IsScript() && c.mayPrefixResult(c.request.Payload) {
+		return c.executeWithPrefixes(&c.request, isAlone)
 	}
 	return c.execute(&c.request, isAlone)
 }
@@ -81,6 +87,12 @@ func (c *connection) dispatchLocal(words [][]byte) error {
 		return errNoAuth
 	case c.isInSubscribedMode() && !local.runsWhileSubscribed:
 		return newSubscribedModeError(local.Name)
+	case c.session.account != nil:
+		if err := c.authorize(&local.Command, words); err != nil {
+			return err
+		}
+	}
+	switch {
 	case !c.reserveCopy(words):
 		return c.backend.Failures.Refuse(budget.ErrNoMemory)
 	case !c.transaction.isOpen || local.inBlock == runsInBlock:

@@ -54,6 +54,7 @@ func init() {
 	add("echo", 2, queuedInBlock, runEcho)
 	add("select", 2, queuedInBlock, runSelect)
 	add("script", -2, queuedInBlock, runScript)
+	add("acl", -2, refusedInBlock, runACL)
 	add("client", -2, refusedInBlock, runClient)
 	add("cluster", -2, refusedInBlock, runCluster)
 	add("command", -1, refusedInBlock, runCommand)
@@ -123,6 +124,7 @@ func runReset(c *connection, _ [][]byte) error {
 	c.transaction.reset()
 	c.subscriptions.Reset()
 	c.tails.Reset()
+	c.session.waitGrant.Store(nil)
 	c.replies = resp.AppendSimple(c.replies, "RESET")
 	return nil
 }
@@ -178,11 +180,11 @@ func runClientTracking(c *connection, arguments [][]byte) error {
 }
 
 func runAuth(c *connection, arguments [][]byte) error {
-	return c.setReplies(resp.AppendOK(c.replies), c.session.applyAuth(arguments))
+	return c.setReplies(resp.AppendOK(c.replies), c.session.applyAuth(arguments, c.authenticate))
 }
 
 func runHello(c *connection, arguments [][]byte) error {
-	if err := c.session.applyHello(arguments, c.subscriptions.HasTopics()); err != nil {
+	if err := c.session.applyHello(arguments, c.subscriptions.HasTopics(), c.authenticate); err != nil {
 		return err
 	}
 	c.replies = c.session.appendHello(c.replies)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/acl"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/pipeline"
 	"sunkv/internal/redis/resp"
@@ -11,10 +12,15 @@ import (
 
 // resolveScript is command.ScriptRegistry.Resolve for the connection's current command.
 func (c *connection) resolveScript(sent *command.Spec, words [][]byte) (*command.Spec, error) {
+	var block *command.Transaction
 	if c.transaction.isOpen {
-		return c.server.scripts.Resolve(sent, words, &c.transaction.block)
+		block = &c.transaction.block
 	}
-	return c.server.scripts.Resolve(sent, words, nil)
+	resolved, err := c.server.scripts.Resolve(sent, words, block)
+	if err == nil && c.session.account != nil {
+		command.RestrictScript(words, c.session.account.name, c.session.user)
+	}
+	return resolved, err
 }
 
 // runScript runs SCRIPT, which concerns only this node.
@@ -47,18 +53,32 @@ func runScript(c *connection, arguments [][]byte) error {
 	return command.NewSubcommandError("script", arguments)
 }
 
-// executeAndPublish queues a request whose result can have messages.
-func (c *connection) executeAndPublish(request *kv.Request, isAlone bool) error {
-	held := new(subscription.ResultMessages)
+// mayPrefixResult reports whether the result of a script or a block can have messages or a denial before its reply.
+func (c *connection) mayPrefixResult(payload []byte) bool {
+	return command.MayPublish(payload) || c.session.account != nil && command.Machine{}.RunsProgram(payload)
+}
+
+// executeWithPrefixes queues a request for which mayPrefixResult is true. It logs the denial and publishes the messages.
+func (c *connection) executeWithPrefixes(request *kv.Request, isAlone bool) error {
+	held, userName, mayPublish := new(subscription.ResultMessages), c.session.account.userName(), command.MayPublish(request.Payload)
+	filterReply := func(result []byte) []byte {
+		decision, result := command.CutDenial(result)
+		if decision.Reason != acl.Allowed {
+			c.recordDenial("command_denied", denial{decision.Reason.String(), "lua", decision.Object, userName})
+		}
+		return held.TakeResult(result)
+	}
 	if request.IsBackground = c.session.isBackground; request.Shard == "" {
 		result, _ := command.Machine{}.Read(nil, 0, request.Payload, nil)
-		c.replies = append(c.replies, held.TakeResult(result)...)
+		c.replies = append(c.replies, filterReply(result)...)
 	} else if err := c.checkPause(request); err != nil {
 		return err
-	} else if err := c.queueRequest(&pipeline.Request{Request: *request, IsAlone: isAlone, FilterReply: held.TakeResult}); err != nil {
+	} else if err := c.queueRequest(&pipeline.Request{Request: *request, IsAlone: isAlone, FilterReply: filterReply}); err != nil {
 		return err
 	}
-	// The messages of a write that commits just before its deadline still get some time.
-	c.subscriptions.PublishResult(held, request.Shard, c.computeDeadline().Add(c.backend.Deadline/10))
+	if mayPublish {
+		// The messages of a write that commits just before its deadline still get some time.
+		c.subscriptions.PublishResult(held, request.Shard, c.computeDeadline().Add(c.backend.Deadline/10))
+	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/audit"
 	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
@@ -52,6 +53,8 @@ type Config struct {
 	Deadline time.Duration
 	// CheckPassword, unless it is nil, must accept a password from every connection. It is called concurrently.
 	CheckPassword func(password []byte) bool
+	// Users, unless it is nil, holds the users other than the default one.
+	Users UserStore
 	// TLS makes Serve run TLS over the connections of a plain listener, unless it is nil.
 	TLS            *tls.Config
 	MaxConnections int
@@ -77,6 +80,9 @@ type Server struct {
 	tails         *tail.Set
 	cluster       *cluster.View
 	scripts       *command.ScriptRegistry
+	accounts      accountTable
+	denials       denialLog
+	audit         *audit.Log
 
 	metrics      *metrics
 	startTime    mono.Time
@@ -110,8 +116,8 @@ func NewServer(config Config) *Server {
 		config: config, backend: shared, pipelines: pipeline.NewEnvironment(shared), subscriptions: subscription.NewHub(shared, config.PubSub), tails: tail.NewSet(shared),
 		cluster:    cluster.NewView(cluster.Config{Topology: config.Topology, HasNoResponsivePeer: config.HasNoResponsivePeer, Failures: shared.Failures, Logger: config.Logger}),
 		waitQueues: waitqueue.NewSet(shared),
-		scripts:    command.NewScriptRegistry(),
-		startTime:  config.Clock.Now(), drained: make(chan struct{}), connections: make(map[*connection]struct{}),
+		scripts:    command.NewScriptRegistry(), audit: audit.NewLog(config.Logger),
+		startTime: config.Clock.Now(), drained: make(chan struct{}), connections: make(map[*connection]struct{}),
 	}
 	s.metrics, s.pauses = newMetrics(s), newPauseDetector(config.Clock, s.markPausedInput)
 	return s
@@ -146,6 +152,7 @@ func (s *Server) runMonitor() {
 		tick := s.config.Timers.After(monitorInterval)
 		s.pauses.recordObservation()
 		s.cluster.Refresh()
+		s.closeRevokedConnections()
 		if s.backend.HasDirectReads() {
 			s.visitConnections((*connection).checkDirectRead)
 		}

@@ -4,7 +4,9 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
+	"sunkv/internal/redis/acl"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
 )
@@ -20,14 +22,31 @@ type session struct {
 	sharingLibrary string
 	// isBackground is kv.Request.IsBackground of the connection's requests.
 	isBackground bool
+	// isDemandOff is set by CLIENT DEMAND OFF.
+	isDemandOff bool
+	// account is nil for the default user. user is its version that has authorized the current command.
+	account *account
+	user    *acl.User
+	// hasUsedTails is set by the first XTAIL of account.
+	hasUsedTails bool
+	// waitGrant is that of the oldest subscription, XTAIL or blocking command that may still wait, or nil. Any goroutine may read it.
+	waitGrant atomic.Pointer[grant]
 	// stopTimer stops the timer that closes an unauthenticated connection. It is nil while none runs.
 	stopTimer func() bool
 }
 
 func (s *session) reset() {
 	s.protocol, s.name, s.isAuthenticated = resp.RESP2, "", s.config.CheckPassword == nil
-	s.isBackground = false
+	s.account, s.isDemandOff, s.hasUsedTails = nil, false, false
+	s.setUser(nil)
 }
+
+func (s *session) setUser(user *acl.User) {
+	s.user, s.isBackground = user, s.isDemandOff || user != nil && user.IsBackground
+}
+
+// authenticator returns the error reply to AUTH.
+type authenticator func(user, password []byte) error
 
 // updateAuthenticationTimer closes socket unless the client authenticates within stallTimeout, whatever it sends meanwhile.
 func (s *session) updateAuthenticationTimer(socket io.Closer) {
@@ -45,17 +64,7 @@ func (s *session) stopAuthenticationTimer() {
 	}
 }
 
-// authenticate accepts the user "default". Without a configured password, that user has any password, as in Redis.
-func (s *session) authenticate(user, password []byte) error {
-	matches := s.config.CheckPassword == nil || s.config.CheckPassword(password)
-	if !matches || string(user) != "default" {
-		return spec.Error("WRONGPASS invalid username-password pair or user is disabled.")
-	}
-	s.isAuthenticated = true
-	return nil
-}
-
-func (s *session) applyAuth(arguments [][]byte) error {
+func (s *session) applyAuth(arguments [][]byte, authenticate authenticator) error {
 	if len(arguments) > 2 {
 		return spec.ErrSyntax
 	}
@@ -65,10 +74,10 @@ func (s *session) applyAuth(arguments [][]byte) error {
 		}
 		arguments = [][]byte{[]byte("default"), arguments[0]}
 	}
-	return s.authenticate(arguments[0], arguments[1])
+	return authenticate(arguments[0], arguments[1])
 }
 
-func (s *session) applyHello(arguments [][]byte, hasSubscriptions bool) error {
+func (s *session) applyHello(arguments [][]byte, hasSubscriptions bool, authenticate authenticator) error {
 	protocol := s.protocol
 	if len(arguments) > 0 {
 		version, err := strconv.Atoi(string(arguments[0]))
@@ -83,7 +92,7 @@ func (s *session) applyHello(arguments [][]byte, hasSubscriptions bool) error {
 	if protocol != s.protocol && hasSubscriptions {
 		return spec.Error("ERR HELLO cannot change the protocol of a connection with subscriptions")
 	}
-	name, err := s.applyHelloOptions(arguments)
+	name, err := s.applyHelloOptions(arguments, authenticate)
 	if err != nil {
 		return err
 	}
@@ -98,12 +107,12 @@ func (s *session) applyHello(arguments [][]byte, hasSubscriptions bool) error {
 }
 
 // applyHelloOptions authenticates if the options say so, and returns the connection's next name.
-func (s *session) applyHelloOptions(options [][]byte) (name []byte, err error) {
+func (s *session) applyHelloOptions(options [][]byte, authenticate authenticator) (name []byte, err error) {
 	name = []byte(s.name)
 	for len(options) > 0 && err == nil {
 		switch {
 		case spec.IsKeyword(options[0], "auth") && len(options) > 2:
-			err, options = s.authenticate(options[1], options[2]), options[3:]
+			err, options = authenticate(options[1], options[2]), options[3:]
 		case spec.IsKeyword(options[0], "setname") && len(options) > 1:
 			name, options = options[1], options[2:]
 		default:
@@ -139,6 +148,7 @@ func (s *session) setDemand(mode []byte) error {
 	if !spec.IsKeyword(mode, "on") && !spec.IsKeyword(mode, "off") {
 		return spec.Errorf("ERR CLIENT DEMAND got '%.32s', expected ON or OFF", mode)
 	}
-	s.isBackground = spec.IsKeyword(mode, "off")
+	s.isDemandOff = spec.IsKeyword(mode, "off")
+	s.setUser(s.user)
 	return nil
 }

@@ -38,6 +38,8 @@ type transactionState struct {
 	// expectsCaching makes the next EXEC fail, so that a client that ignores the refusal of CLIENT CACHING caches nothing.
 	expectsCaching bool
 	reservedBytes  int
+	// grant is nil for the default user.
+	grant *grant
 }
 
 func (t *transactionState) followsWatch() bool { return t.block.HasWatches() || t.watchErr != nil }
@@ -158,14 +160,16 @@ func runExec(c *connection, _ [][]byte) error {
 	switch {
 	case state.hasFailed:
 		return spec.Error("EXECABORT Transaction discarded because of previous errors.")
+	case state.grant.isRevoked():
+		return errRevokedInBlock
 	case state.expectsCaching:
 		return spec.Error("EXECABORT Transaction discarded because client-side caching is not supported.")
 	case failure.HasCode(state.watchErr, failure.Unavailable):
 		return c.backend.Failures.Refuse(errWatchFailed)
 	case state.watchErr != nil:
 		return spec.Errorf("EXECABORT Transaction discarded because WATCH failed: %v", state.watchErr)
-	case command.MayPublish(request.Payload):
-		return c.executeAndPublish(&request, false)
+	case c.mayPrefixResult(request.Payload):
+		return c.executeWithPrefixes(&request, false)
 	case request.Shard == "":
 		c.replies, _ = command.Machine{}.Read(nil, 0, request.Payload, c.replies)
 	default:

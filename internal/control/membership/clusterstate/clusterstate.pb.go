@@ -332,8 +332,12 @@ type State struct {
 	Regions []string `protobuf:"bytes,30,rep,name=regions,proto3" json:"regions,omitempty"`
 	// The groups of regions that the leader of the cluster shard has found to be close together.
 	MeasuredLocations []*Location `protobuf:"bytes,31,rep,name=measured_locations,json=measuredLocations,proto3" json:"measured_locations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Sorted by name. A difference omits them unless users_version is above base_version.
+	Users []*User `protobuf:"bytes,50,rep,name=users,proto3" json:"users,omitempty"`
+	// The version in which users last changed.
+	UsersVersion  uint64 `protobuf:"varint,51,opt,name=users_version,json=usersVersion,proto3" json:"users_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -443,6 +447,81 @@ func (x *State) GetMeasuredLocations() []*Location {
 	return nil
 }
 
+func (x *State) GetUsers() []*User {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *State) GetUsersVersion() uint64 {
+	if x != nil {
+		return x.UsersVersion
+	}
+	return 0
+}
+
+// User is a topology.User.
+type User struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Rules           []byte                 `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	CreationVersion uint64                 `protobuf:"varint,3,opt,name=creation_version,json=creationVersion,proto3" json:"creation_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *User) Reset() {
+	*x = User{}
+	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *User) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*User) ProtoMessage() {}
+
+func (x *User) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use User.ProtoReflect.Descriptor instead.
+func (*User) Descriptor() ([]byte, []int) {
+	return file_internal_control_membership_clusterstate_clusterstate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *User) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *User) GetRules() []byte {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *User) GetCreationVersion() uint64 {
+	if x != nil {
+		return x.CreationVersion
+	}
+	return 0
+}
+
 // Location is a group of regions that can fail together.
 type Location struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +532,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[3]
+	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +544,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[3]
+	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +557,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_internal_control_membership_clusterstate_clusterstate_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_membership_clusterstate_clusterstate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Location) GetRegions() []string {
@@ -499,7 +578,7 @@ type InitialRegion struct {
 
 func (x *InitialRegion) Reset() {
 	*x = InitialRegion{}
-	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[4]
+	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +590,7 @@ func (x *InitialRegion) String() string {
 func (*InitialRegion) ProtoMessage() {}
 
 func (x *InitialRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[4]
+	mi := &file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +603,7 @@ func (x *InitialRegion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialRegion.ProtoReflect.Descriptor instead.
 func (*InitialRegion) Descriptor() ([]byte, []int) {
-	return file_internal_control_membership_clusterstate_clusterstate_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_membership_clusterstate_clusterstate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InitialRegion) GetName() string {
@@ -567,7 +646,7 @@ const file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc =
 	"maxVersion\x12\x12\n" +
 	"\x04zone\x18\x14 \x01(\tR\x04zone\x122\n" +
 	"\x05slots\x18\x0e \x03(\v2\x1c.sunkv.clusterstate.SlotSpanR\x05slots\x12A\n" +
-	"\rclaimed_slots\x18\x0f \x03(\v2\x1c.sunkv.clusterstate.SlotSpanR\fclaimedSlots\"\xe1\x03\n" +
+	"\rclaimed_slots\x18\x0f \x03(\v2\x1c.sunkv.clusterstate.SlotSpanR\fclaimedSlots\"\xb6\x04\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -580,7 +659,13 @@ const file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc =
 	"\x10recovery_version\x18\x14 \x01(\x04R\x0frecoveryVersion\x12'\n" +
 	"\x0fcluster_version\x18\x15 \x01(\rR\x0eclusterVersion\x12\x18\n" +
 	"\aregions\x18\x1e \x03(\tR\aregions\x12K\n" +
-	"\x12measured_locations\x18\x1f \x03(\v2\x1c.sunkv.clusterstate.LocationR\x11measuredLocations\"$\n" +
+	"\x12measured_locations\x18\x1f \x03(\v2\x1c.sunkv.clusterstate.LocationR\x11measuredLocations\x12.\n" +
+	"\x05users\x182 \x03(\v2\x18.sunkv.clusterstate.UserR\x05users\x12#\n" +
+	"\rusers_version\x183 \x01(\x04R\fusersVersion\"[\n" +
+	"\x04User\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
+	"\x05rules\x18\x02 \x01(\fR\x05rules\x12)\n" +
+	"\x10creation_version\x18\x03 \x01(\x04R\x0fcreationVersion\"$\n" +
 	"\bLocation\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\"B\n" +
 	"\rInitialRegion\x12\x12\n" +
@@ -608,14 +693,15 @@ func file_internal_control_membership_clusterstate_clusterstate_proto_rawDescGZI
 }
 
 var file_internal_control_membership_clusterstate_clusterstate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_control_membership_clusterstate_clusterstate_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_control_membership_clusterstate_clusterstate_proto_goTypes = []any{
 	(Status)(0),           // 0: sunkv.clusterstate.Status
 	(*SlotSpan)(nil),      // 1: sunkv.clusterstate.SlotSpan
 	(*Member)(nil),        // 2: sunkv.clusterstate.Member
 	(*State)(nil),         // 3: sunkv.clusterstate.State
-	(*Location)(nil),      // 4: sunkv.clusterstate.Location
-	(*InitialRegion)(nil), // 5: sunkv.clusterstate.InitialRegion
+	(*User)(nil),          // 4: sunkv.clusterstate.User
+	(*Location)(nil),      // 5: sunkv.clusterstate.Location
+	(*InitialRegion)(nil), // 6: sunkv.clusterstate.InitialRegion
 }
 var file_internal_control_membership_clusterstate_clusterstate_proto_depIdxs = []int32{
 	0, // 0: sunkv.clusterstate.Member.status:type_name -> sunkv.clusterstate.Status
@@ -623,13 +709,14 @@ var file_internal_control_membership_clusterstate_clusterstate_proto_depIdxs = [
 	1, // 2: sunkv.clusterstate.Member.slots:type_name -> sunkv.clusterstate.SlotSpan
 	1, // 3: sunkv.clusterstate.Member.claimed_slots:type_name -> sunkv.clusterstate.SlotSpan
 	2, // 4: sunkv.clusterstate.State.members:type_name -> sunkv.clusterstate.Member
-	5, // 5: sunkv.clusterstate.State.initial_regions:type_name -> sunkv.clusterstate.InitialRegion
-	4, // 6: sunkv.clusterstate.State.measured_locations:type_name -> sunkv.clusterstate.Location
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 5: sunkv.clusterstate.State.initial_regions:type_name -> sunkv.clusterstate.InitialRegion
+	5, // 6: sunkv.clusterstate.State.measured_locations:type_name -> sunkv.clusterstate.Location
+	4, // 7: sunkv.clusterstate.State.users:type_name -> sunkv.clusterstate.User
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_membership_clusterstate_clusterstate_proto_init() }
@@ -643,7 +730,7 @@ func file_internal_control_membership_clusterstate_clusterstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc), len(file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

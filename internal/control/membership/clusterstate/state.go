@@ -77,6 +77,7 @@ func (s *State) copyShallow() *State {
 		ClusterId: s.ClusterId, Version: s.Version, Members: slices.Clone(s.Members), Settings: s.Settings,
 		SystemShards: s.SystemShards, InitialRegions: s.InitialRegions, RecoveryVersion: s.RecoveryVersion,
 		Regions: s.Regions, MeasuredLocations: s.MeasuredLocations, ClusterVersion: s.ClusterVersion, unknownFields: s.unknownFields,
+		Users: s.Users, UsersVersion: s.UsersVersion,
 	}
 }
 
@@ -104,6 +105,9 @@ func (s *State) Subtract(baseVersion uint64) *State {
 	difference := s.copyShallow()
 	difference.BaseVersion, difference.SystemShards, difference.InitialRegions, difference.RecoveryVersion = baseVersion, nil, nil, 0
 	difference.Members = slices.DeleteFunc(difference.Members, func(member *Member) bool { return member.Version <= baseVersion })
+	if s.UsersVersion <= baseVersion {
+		difference.Users = nil
+	}
 	return difference
 }
 
@@ -119,6 +123,9 @@ func (s *State) Merge(update *State) *State {
 	merged.Members, merged.SystemShards, merged.InitialRegions, merged.RecoveryVersion = slices.Clone(s.Members), s.SystemShards, s.InitialRegions, s.RecoveryVersion
 	for _, member := range update.Members {
 		merged.putMember(member)
+	}
+	if len(update.Users) == 0 && update.UsersVersion <= update.BaseVersion {
+		merged.Users = s.Users
 	}
 	return merged
 }

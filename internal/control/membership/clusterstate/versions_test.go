@@ -33,7 +33,7 @@ func TestDifferenceCarriesEveryField(t *testing.T) {
 	if err := next.UnmarshalVT(encoded); err != nil {
 		t.Fatal(err)
 	}
-	next.Version, next.BaseVersion, next.Members[0].Version = 2, 0, 2
+	next.Version, next.BaseVersion, next.Members[0].Version, next.UsersVersion = 2, 0, 2, 2
 	base := &State{ClusterId: 1, Version: 1, RecoveryVersion: 1, SystemShards: next.SystemShards, InitialRegions: next.InitialRegions}
 	if merged := base.Merge(next.Subtract(1)); !proto.Equal(merged, next) {
 		t.Errorf("the merged state is %v, expected %v", merged, next)

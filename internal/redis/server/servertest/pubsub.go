@@ -11,7 +11,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/pubsub"
-	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/glob"
 	"sunkv/internal/topology"
 )
 
@@ -53,7 +53,7 @@ func (s *Server) StartPubSub(t testing.TB) *pubsub.Service {
 	loop := systemloop.New(mono.NewSystemClock())
 	service := pubsub.New(pubsub.Config{
 		Loop: loop, Network: loopback{loop: loop, delay: s.DirectoryDelay, handlers: make(map[peer.Kind]func(peer.Message))}, Topology: singleNode{s}, BootID: 1,
-		ReadViewSequence: func() uint64 { return 0 }, IsInitialBoot: func() bool { return true }, MatchPattern: command.MatchGlob,
+		ReadViewSequence: func() uint64 { return 0 }, IsInitialBoot: func() bool { return true }, MatchPattern: glob.Match,
 		FindCutRegions: func() map[topology.NodeID][]string { return nil },
 	})
 	ctx, stop := context.WithCancel(context.Background())

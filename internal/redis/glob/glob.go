@@ -1,8 +1,9 @@
-package command
+// Package glob matches the patterns of keys and channels.
+package glob
 
-// MatchGlob reports whether text matches a glob pattern. It backtracks only to the last star, so its cost is at
+// Match reports whether text matches a glob pattern. It backtracks only to the last star, so its cost is at
 // most the product of the two lengths. stepCount is the number of pattern bytes that it examined.
-func MatchGlob(pattern, text []byte) (isMatch bool, stepCount int) {
+func Match(pattern, text []byte) (isMatch bool, stepCount int) {
 	stepCount = len(pattern)
 	var starPattern, starText []byte
 	hasStar := false

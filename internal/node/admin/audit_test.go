@@ -1,0 +1,14 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAuditRecordsOmitSecrets(t *testing.T) {
+	for _, text := range []string{`{"name":"acme","secret_key":"a\"hidden"}`, "POST /x?token=hidden&name=acme", `{"url":"s3://id:hidden@acme/x"}`} {
+		if redacted := redactSecrets(text); strings.Contains(redacted, "hidden") || !strings.Contains(redacted, "acme") {
+			t.Errorf("redactSecrets(%q) = %q", text, redacted)
+		}
+	}
+}

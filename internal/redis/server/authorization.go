@@ -1,0 +1,90 @@
+package server
+
+import (
+	"fmt"
+
+	"sunkv/internal/redis/acl"
+	"sunkv/internal/redis/spec"
+)
+
+const (
+	errRevokedInBlock = spec.Error("NOPERM ACLs rules changed between the moment the transaction was accumulated and the EXEC call.")
+	errUserChange     = spec.Error("ERR a connection with subscriptions or XTAIL cannot change its user: send RESET first")
+)
+
+// authorize returns the error reply to a command that the session's account, which is not nil, may not run.
+func (c *connection) authorize(command *spec.Command, words [][]byte) error {
+	current := c.session.account
+	if !command.AcceptsCount(len(words)) {
+		return spec.NewArityError(command.Name)
+	}
+	// Grants are stored before the user is loaded, so a concurrent change either revokes them or decides this command.
+	if !c.hasPushes() {
+		c.session.waitGrant.Store(nil)
+	}
+	if acl.MayWait(command.Name) && c.session.waitGrant.Load() == nil {
+		c.session.waitGrant.Store(current.newGrant())
+	}
+	if c.transaction.isOpen && c.transaction.grant == nil {
+		c.transaction.grant = current.newGrant()
+	}
+	if current.isDeleted.Load() {
+		c.isClosing = true
+		return errNoAuth
+	}
+	c.session.setUser(current.user.Load())
+	decision := c.session.user.Check(command, words)
+	if decision.Reason == acl.Allowed {
+		c.session.hasUsedTails = c.session.hasUsedTails || command.Name == "xtail"
+		return nil
+	}
+	c.recordDenial("command_denied", denial{decision.Reason.String(), c.describeContext(), decision.Object, current.name})
+	err := spec.Error("NOPERM " + decision.Describe(current.name, false))
+	if command.Name == "watch" && !c.transaction.isOpen {
+		c.transaction.discardWatches(err)
+	}
+	return err
+}
+
+// hasPushes reports whether the connection can receive data between its commands.
+func (c *connection) hasPushes() bool { return c.subscriptions.HasTopics() || c.session.hasUsedTails }
+
+// authenticate changes the session's user. Without a configured password, the default user has any password, as in Redis.
+func (c *connection) authenticate(name, password []byte) error {
+	var next *account
+	var isAccepted bool
+	if string(name) == acl.DefaultUserName {
+		isAccepted = c.server.config.CheckPassword == nil || c.server.config.CheckPassword(password)
+	} else if next = c.server.loadAccounts()[string(name)]; next != nil {
+		isAccepted = next.user.Load().AcceptsPassword(password)
+	}
+	switch {
+	case !isAccepted:
+		c.recordDenial("login_failed", denial{"auth", c.describeContext(), "AUTH", string(name)})
+		return spec.Error("WRONGPASS invalid username-password pair or user is disabled.")
+	case next != c.session.account && c.hasPushes():
+		return errUserChange
+	case next != c.session.account:
+		c.session.waitGrant.Store(nil)
+	}
+	c.session.account, c.session.isAuthenticated = next, true
+	c.session.setUser(nil)
+	return nil
+}
+
+// describeContext returns denial.context for the connection's current command.
+func (c *connection) describeContext() string {
+	if c.transaction.isOpen {
+		return "multi"
+	}
+	return "toplevel"
+}
+
+// recordDenial adds denied to ACL LOG and the audit log. Any goroutine may call it.
+func (c *connection) recordDenial(event string, denied denial) {
+	denied.object, denied.userName = fmt.Sprintf("%.*s", acl.MaxLoggedBytes, denied.object), fmt.Sprintf("%.*s", acl.MaxLoggedBytes, denied.userName)
+	address := c.socket.RemoteAddr().String()
+	c.server.denials.add(denied, fmt.Sprintf("id=%d addr=%s", c.session.id, address), c.backend.Clock.Now())
+	c.server.audit.RecordRefusal(event, "port", "client", "user", denied.userName, "address", address,
+		"reason", denied.reason, "context", denied.context, "object", denied.object)
+}
