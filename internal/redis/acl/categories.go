@@ -67,7 +67,7 @@ var (
 	fastCommands      = newNameSet(`dbsize unlink exists type renamenx expire pexpire expireat pexpireat ttl pttl expiretime pexpiretime persist
 		get mget setnx getset getdel getex delifeq incr decr incrby decrby incrbyfloat append strlen
 		hset hmset hsetnx hget hmget hlen hexists hstrlen hdel hincrby hincrbyfloat hexpire hpexpire hexpireat hpexpireat httl hpttl
-		hexpiretime hpexpiretime hpersist hsetex hgetex hgetdel xadd xlen xdel xack xclaim xautoclaim
+		hexpiretime hpexpiretime hpersist hsetex hgetex hgetdel xadd xlen xdel xack xclaim xautoclaim xsetid
 		sadd srem sismember smismember scard smove spop lpush rpush lpushx rpushx lpop rpop llen
 		zadd zincrby zrem zcard zscore zmscore zrank zrevrank zpopmin zpopmax bzpopmin bzpopmax zcount zlexcount`)
 	// typePrefixes gives the category of a command's data type. The first matching row applies.

@@ -153,7 +153,7 @@ func (m *matcher) matchPattern(pattern string, text []byte, isLiteral bool) bool
 
 // writeOnlyCommands return no stored value. Any other write also needs read access.
 var writeOnlyCommands = newNameSet(`once del unlink expire pexpire expireat pexpireat persist set mset msetnx setnx setex psetex append setrange
-	hset hmset hsetnx hdel hexpire hpexpire hexpireat hpexpireat hpersist hsetex xadd xdel xtrim xack xgroup sadd srem
+	hset hmset hsetnx hdel hexpire hpexpire hexpireat hpexpireat hpersist hsetex xadd xdel xtrim xack xgroup xsetid sadd srem
 	lpush rpush lpushx rpushx lset linsert lrem ltrim zadd zrem zremrangebyrank zremrangebyscore zremrangebylex`)
 
 func findKeyAccess(command *spec.Command, words [][]byte, keyIndex int) keyAccess {

@@ -26,7 +26,7 @@ var (
 		"SADD|SADD|SREM set name name", "SADD|SREM set name", "SMOVE set set name", "ZADD zset GT|CH number name", "ZINCRBY zset 1 name", "ZREM zset name name",
 		"ZUNIONSTORE key 2 set zset",
 		"XGROUP CREATE stream g 0 MKSTREAM", "XGROUP CREATE|SETID stream g 0", "XGROUP DELCONSUMER stream g name", "XREADGROUP GROUP g name COUNT number STREAMS stream >|>|0",
-		"XACK stream g id id", "XCLAIM stream g name 0 id FORCE", "XAUTOCLAIM stream g name number 0",
+		"XSETID stream id", "XACK stream g id id", "XCLAIM stream g name 0 id FORCE", "XAUTOCLAIM stream g name number 0",
 		"LPUSH|RPUSH|RPUSHX list name name", "LPOP|RPOP list number", "LSET|LREM list number name", "LINSERT list AFTER name name",
 		"LTRIM list number number", "RPOPLPUSH list list", "LMPOP 2 list list LEFT", "BLPOP|BRPOPLPUSH list list 0", "BZMPOP 0 2 zset zset MIN",
 	}

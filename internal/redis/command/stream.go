@@ -66,7 +66,7 @@ func (s *stream) encodeBody() []byte {
 	for _, field := range fields {
 		body = binary.AppendUvarint(body, field)
 	}
-	if s.removedCount != 0 || s.groupsID != 0 {
+	if s.removedCount != 0 || s.groupsID != 0 || s.maxDeleted != (streamID{}) || s.lastTrimmed != (streamID{}) {
 		for _, field := range [...]uint64{s.lastTrimmed.milliseconds, s.lastTrimmed.sequence, uint64(s.removedCount), s.maxDeleted.milliseconds, s.maxDeleted.sequence} {
 			body = binary.AppendUvarint(body, field)
 		}

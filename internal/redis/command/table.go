@@ -175,6 +175,7 @@ var publicSpecs = []*Spec{
 	newSpec(116, "xdel", runXDel).markScanning().markNonGrowing().withEffects(describeXDel),
 	newSpec(117, "xtrim", runXTrim).markScanning().markNonGrowing().withEffects(describeXTrim),
 	newSpec(118, "xinfo", runXInfo).markScanning(),
+	newSpec(121, "xsetid", runXSetID),
 	newSpec(122, "xgroup", runXGroup).markScanning(),
 	newSpec(opcodeXReadGroup, "xreadgroup", runXReadGroup).markScanning(),
 	newSpec(124, "xack", runXAck).markNonGrowing().withEffects(describeGroupWrite),

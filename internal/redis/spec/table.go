@@ -127,6 +127,7 @@ var Commands = []*Command{
 	newRead("xlen", 2, oneKey),
 	newWrite("xdel", -3, oneKey),
 	newWrite("xtrim", -4, oneKey),
+	newWrite("xsetid", -3, oneKey),
 	newWrite("xgroup", -3, keyLayout{2, 2, 1}),
 	newWrite("xreadgroup", -7, noFixedKey).markBlocking(),
 	newWrite("xack", -4, oneKey),
