@@ -8,6 +8,14 @@ func (s *State) FindRecordSum() *uint64 {
 	return new(s.RecordSum)
 }
 
+// RecordDamage sets HasReadDamage. It also falsifies the record sum, so that no copy or backup of s can match it, even one
+// that holds only the records which were derived from the damaged one.
+func (s *State) RecordDamage() {
+	if !s.HasReadDamage {
+		s.HasReadDamage, s.RecordSum = true, s.RecordSum+1
+	}
+}
+
 // AwaitsSumBase reports whether a sum epoch has begun, and its SumBase is unknown. s may be nil.
 func (s *Settings) AwaitsSumBase() bool { return s.GetSumEpoch() > 0 && s.SumBase == nil }
 
@@ -16,7 +24,9 @@ func (s *Settings) AwaitsSumBase() bool { return s.GetSumEpoch() > 0 && s.SumBas
 func (s *State) AdoptSettings(settings *Settings) {
 	switch previous := s.Config.Settings; {
 	case settings.SumEpoch > previous.GetSumEpoch():
-		s.RecordSum, s.HasRecordSum = 0, false
+		if s.RecordSum, s.HasRecordSum = 0, false; settings.AcceptsDamage {
+			s.HasReadDamage, s.AcceptedIndex = false, s.Index
+		}
 	case previous.AwaitsSumBase() && settings.SumBase != nil:
 		s.RecordSum, s.HasRecordSum = s.RecordSum+*settings.SumBase, true
 	}

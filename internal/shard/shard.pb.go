@@ -373,6 +373,8 @@ type Settings struct {
 	SumEpoch uint64 `protobuf:"varint,50,opt,name=sum_epoch,json=sumEpoch,proto3" json:"sum_epoch,omitempty"`
 	// The sum of the records' hashes at that entry, once the voters have agreed on it. It is then added to State.record_sum.
 	SumBase *uint64 `protobuf:"fixed64,51,opt,name=sum_base,json=sumBase,proto3,oneof" json:"sum_base,omitempty"`
+	// An operator has begun sum_epoch to keep damaged records. The increase then sets State.accepted_index.
+	AcceptsDamage bool `protobuf:"varint,53,opt,name=accepts_damage,json=acceptsDamage,proto3" json:"accepts_damage,omitempty"`
 	// The former voters in uncompared_replicas against which an operator has confirmed the members.
 	OverruledReplicas []uint64 `protobuf:"varint,52,rep,packed,name=overruled_replicas,json=overruledReplicas,proto3" json:"overruled_replicas,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -554,6 +556,13 @@ func (x *Settings) GetSumBase() uint64 {
 		return *x.SumBase
 	}
 	return 0
+}
+
+func (x *Settings) GetAcceptsDamage() bool {
+	if x != nil {
+		return x.AcceptsDamage
+	}
+	return false
 }
 
 func (x *Settings) GetOverruledReplicas() []uint64 {
@@ -738,6 +747,10 @@ type State struct {
 	// With has_record_sum, the sum of storage.HashRecord over the live records. Otherwise only its changes are meaningful.
 	RecordSum    uint64 `protobuf:"fixed64,50,opt,name=record_sum,json=recordSum,proto3" json:"record_sum,omitempty"`
 	HasRecordSum bool   `protobuf:"varint,51,opt,name=has_record_sum,json=hasRecordSum,proto3" json:"has_record_sum,omitempty"`
+	// An entry has read a damaged record, so any later effect or result of this replica can be wrong.
+	HasReadDamage bool `protobuf:"varint,52,opt,name=has_read_damage,json=hasReadDamage,proto3" json:"has_read_damage,omitempty"`
+	// The index at which an operator last kept damaged records. Those up to it are not compared with their stored hashes.
+	AcceptedIndex uint64 `protobuf:"varint,53,opt,name=accepted_index,json=acceptedIndex,proto3" json:"accepted_index,omitempty"`
 	// The storage.ChangeIndex of this replica. Unlike the other fields, it differs between replicas.
 	ChangeIndexStart uint64 `protobuf:"varint,10,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
 	ChangeIndexBytes uint64 `protobuf:"varint,11,opt,name=change_index_bytes,json=changeIndexBytes,proto3" json:"change_index_bytes,omitempty"`
@@ -878,6 +891,20 @@ func (x *State) GetHasRecordSum() bool {
 		return x.HasRecordSum
 	}
 	return false
+}
+
+func (x *State) GetHasReadDamage() bool {
+	if x != nil {
+		return x.HasReadDamage
+	}
+	return false
+}
+
+func (x *State) GetAcceptedIndex() uint64 {
+	if x != nil {
+		return x.AcceptedIndex
+	}
+	return 0
 }
 
 func (x *State) GetChangeIndexStart() uint64 {
@@ -1038,7 +1065,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\n" +
 	" \x01(\rR\ttermEpoch\x12#\n" +
-	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xc2\a\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xe9\a\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -1060,7 +1087,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x13conflicting_archive\x18- \x01(\x06R\x12conflictingArchive\x12+\n" +
 	"\x11reported_archives\x18. \x03(\x06R\x10reportedArchives\x12\x1b\n" +
 	"\tsum_epoch\x182 \x01(\x04R\bsumEpoch\x12\x1e\n" +
-	"\bsum_base\x183 \x01(\x06H\x00R\asumBase\x88\x01\x01\x12-\n" +
+	"\bsum_base\x183 \x01(\x06H\x00R\asumBase\x88\x01\x01\x12%\n" +
+	"\x0eaccepts_damage\x185 \x01(\bR\racceptsDamage\x12-\n" +
 	"\x12overruled_replicas\x184 \x03(\x04R\x11overruledReplicasB\v\n" +
 	"\t_sum_base\"\x8f\x01\n" +
 	"\x06Origin\x12\x19\n" +
@@ -1074,7 +1102,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
-	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xec\x04\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xbb\x05\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -1094,7 +1122,9 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\aversion\x18\r \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
 	"record_sum\x182 \x01(\x06R\trecordSum\x12$\n" +
-	"\x0ehas_record_sum\x183 \x01(\bR\fhasRecordSum\x12,\n" +
+	"\x0ehas_record_sum\x183 \x01(\bR\fhasRecordSum\x12&\n" +
+	"\x0fhas_read_damage\x184 \x01(\bR\rhasReadDamage\x12%\n" +
+	"\x0eaccepted_index\x185 \x01(\x04R\racceptedIndex\x12,\n" +
 	"\x12change_index_start\x18\n" +
 	" \x01(\x04R\x10changeIndexStart\x12,\n" +
 	"\x12change_index_bytes\x18\v \x01(\x04R\x10changeIndexBytes\"\x99\x02\n" +

@@ -94,6 +94,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.QuarantineVersion = m.QuarantineVersion
 	r.ConflictingArchive = m.ConflictingArchive
 	r.SumEpoch = m.SumEpoch
+	r.AcceptsDamage = m.AcceptsDamage
 	if rhs := m.ReaderNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -214,6 +215,8 @@ func (m *State) CloneVT() *State {
 	r.Version = m.Version
 	r.RecordSum = m.RecordSum
 	r.HasRecordSum = m.HasRecordSum
+	r.HasReadDamage = m.HasReadDamage
+	r.AcceptedIndex = m.AcceptedIndex
 	r.ChangeIndexStart = m.ChangeIndexStart
 	r.ChangeIndexBytes = m.ChangeIndexBytes
 	if rhs := m.Sessions; rhs != nil {
@@ -455,6 +458,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsDamage {
+		i--
+		if m.AcceptsDamage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.OverruledReplicas) > 0 {
 		var pksize2 int
@@ -823,6 +838,25 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.HasReadDamage {
+		i--
+		if m.HasReadDamage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HasRecordSum {
 		i--
@@ -1196,6 +1230,9 @@ func (m *Settings) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.AcceptsDamage {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1307,6 +1344,12 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.HasRecordSum {
 		n += 3
+	}
+	if m.HasReadDamage {
+		n += 3
+	}
+	if m.AcceptedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2530,6 +2573,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OverruledReplicas", wireType)
 			}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDamage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsDamage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3174,6 +3237,45 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRecordSum = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReadDamage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReadDamage = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedIndex", wireType)
+			}
+			m.AcceptedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -74,7 +74,7 @@ func (s *State) CopyShallow() *State {
 		Index:   s.Index, Term: s.Term, TimestampMs: s.TimestampMs, MaintenanceDue: s.MaintenanceDue, UserBytes: s.UserBytes,
 		DeletionCount: s.DeletionCount, Sessions: s.Sessions, EvictedIndex: s.EvictedIndex, Config: s.Config, ElapsedMs: s.ElapsedMs,
 		DeletedKeyBytes: s.DeletedKeyBytes, ChangeIndexStart: s.ChangeIndexStart, ChangeIndexBytes: s.ChangeIndexBytes, WorkBytes: s.WorkBytes,
-		RecordSum: s.RecordSum, HasRecordSum: s.HasRecordSum,
+		RecordSum: s.RecordSum, HasRecordSum: s.HasRecordSum, HasReadDamage: s.HasReadDamage, AcceptedIndex: s.AcceptedIndex,
 	}
 }
 
@@ -97,6 +97,7 @@ func (s *State) BeginWrites(batch storage.RecordBatch) *storage.ShardWriter {
 	writer := storage.NewShardWriter(batch, s.Config.Id)
 	writer.RecordWriter().TrackChanges(s.ChangeIndex(), s.Index, s.UserBytes)
 	writer.TrackSum(&s.RecordSum)
+	writer.AcceptDamage(s.AcceptedIndex)
 	return writer
 }
 

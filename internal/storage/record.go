@@ -13,12 +13,19 @@ const ShardPrefixBytes = 9
 // ErrCorruptRecord classifies a stored value that is not an encoded Record.
 var ErrCorruptRecord = errors.New("record is corrupt")
 
+// storedHashBytes is what its hash adds to a record: a zero byte that extends the varint of the header, which no earlier
+// format has written, and the low 32 bits of HashRecord.
+const storedHashBytes = 5
+
 // Record is a stored value under PrefixData, PrefixTombstone or PrefixSpool.
 type Record struct {
 	// Index is the Raft index of the entry that last wrote the key.
 	Index       uint64
 	IsTombstone bool
-	Value       []byte
+	// hasHash is false for tombstones, in transfers, and for the records that a format before 5 has written.
+	hasHash    bool
+	storedHash uint32
+	Value      []byte
 }
 
 // Append appends the encoding of r to buffer.
@@ -27,7 +34,11 @@ func (r Record) Append(buffer []byte) []byte {
 	if r.IsTombstone {
 		header |= 1
 	}
-	return append(binary.AppendUvarint(buffer, header), r.Value...)
+	if buffer = binary.AppendUvarint(buffer, header); r.hasHash {
+		buffer[len(buffer)-1] |= 0x80
+		buffer = binary.LittleEndian.AppendUint32(append(buffer, 0), r.storedHash)
+	}
+	return append(buffer, r.Value...)
 }
 
 // DecodeRecord parses an encoded record. The Value of the result aliases encoded.
@@ -36,7 +47,11 @@ func DecodeRecord(encoded []byte) (Record, error) {
 	if length <= 0 {
 		return Record{}, ErrCorruptRecord
 	}
-	return Record{Index: header >> 1, IsTombstone: header&1 == 1, Value: encoded[length:len(encoded):len(encoded)]}, nil
+	record := Record{Index: header >> 1, IsTombstone: header&1 == 1, Value: encoded[length:len(encoded):len(encoded)]}
+	if length > 1 && encoded[length-1] == 0 && len(record.Value) >= storedHashBytes-1 {
+		record.hasHash, record.storedHash, record.Value = true, binary.LittleEndian.Uint32(record.Value), record.Value[storedHashBytes-1:]
+	}
+	return record, nil
 }
 
 // AppendShardKey appends the engine key of a shard's key under prefix to buffer.

@@ -1,18 +1,21 @@
 package storage
 
-import (
-	"encoding/binary"
-
-	"github.com/cespare/xxhash/v2"
-)
+import "github.com/zeebo/xxh3"
 
 // HashRecord returns the term of a live record in its shard's record sum, which wraps around. It is part of the stored
 // format. It omits the record's index, so a restored shard has the sum of its origin.
-func HashRecord(key, value []byte) uint64 {
-	var hashes [16]byte
-	binary.LittleEndian.PutUint64(hashes[:], xxhash.Sum64(key))
-	binary.LittleEndian.PutUint64(hashes[8:], xxhash.Sum64(value))
-	return xxhash.Sum64(hashes[:])
+func HashRecord(key, value []byte) uint64 { return xxh3.HashSeed(key, xxh3.Hash(value)) }
+
+// withHash returns the live record r with hash, its HashRecord, as the stored one.
+func (r Record) withHash(hash uint64) Record {
+	r.hasHash, r.storedHash = true, uint32(hash)
+	return r
+}
+
+// IsDamaged reports whether r has a stored hash other than hash, which is the result of r.Hash. The records up to
+// acceptedIndex are never damaged, because an operator has kept them as they were.
+func (r Record) IsDamaged(hash, acceptedIndex uint64) bool {
+	return r.hasHash && r.storedHash != uint32(hash) && (r.Index > acceptedIndex || acceptedIndex == 0)
 }
 
 // Hash returns HashRecord of key and r.Value, or 0 for a tombstone.

@@ -1,7 +1,11 @@
 package storage_test
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -11,9 +15,42 @@ import (
 )
 
 func TestHashRecordIsPartOfTheStoredFormat(t *testing.T) {
-	const expected = 0xf65d014ea949f77
+	const expected = 0x6f25c498cca2ebde
 	if hash := storage.HashRecord([]byte("key"), []byte("value")); hash != expected || hash == storage.HashRecord([]byte("value"), []byte("key")) {
 		t.Errorf("HashRecord returned %#x, expected %#x, and another hash for swapped arguments", hash, uint64(expected))
+	}
+}
+
+func TestRecordWithoutAHashKeepsItsMeaning(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		expected := storage.Record{Index: rapid.Uint64Max(1<<63-1).Draw(t, "index"), Value: rapid.SliceOf(rapid.ByteMax(1)).Draw(t, "value")}
+		batch := memstore.New().NewIndexedBatch()
+		batch.Put(storage.AppendShardKey(nil, storage.PrefixData, 1, []byte("key")), append(binary.AppendUvarint(nil, expected.Index<<1), expected.Value...))
+		reader := storage.NewShardReader(batch, 1)
+		if value, found := reader.Get([]byte("key")); !found || !bytes.Equal(value, expected.Value) {
+			t.Fatalf("Get returned %x and the error %v, expected %x", value, reader.Err(), expected.Value)
+		}
+	})
+}
+
+func TestReaderReturnsNoRecordWithAChangedKeyValueOrHash(t *testing.T) {
+	batch, key := memstore.New().NewIndexedBatch(), []byte("key")
+	writer := storage.NewShardWriter(batch, 1)
+	writer.SetIndex(7)
+	writer.Put(key, []byte("value"))
+	encoded, _, _ := batch.Get(storage.AppendShardKey(nil, storage.PrefixData, 1, key), nil)
+	const headerBytes = 2
+	for bit := range 8 * (len(key) + len(encoded) - headerBytes) {
+		changed, engine := slices.Concat(encoded, key), memstore.New().NewIndexedBatch()
+		changed[headerBytes+bit/8] ^= 1 << (bit % 8)
+		changedKey := changed[len(encoded):]
+		engine.Put(storage.AppendShardKey(nil, storage.PrefixData, 1, changedKey), changed[:len(encoded)])
+		getter, scanner := storage.NewShardReader(engine, 1), storage.NewShardReader(engine, 1)
+		_, found := getter.Get(changedKey)
+		scanner.Scan(nil, nil, false, func(_, _ []byte) bool { found = true; return true })
+		if found || !errors.Is(getter.Err(), storage.ErrDamagedRecord) || !errors.Is(scanner.Err(), storage.ErrDamagedRecord) {
+			t.Fatalf("bit %d: found is %t, and the errors are %v and %v, expected ErrDamagedRecord", bit, found, getter.Err(), scanner.Err())
+		}
 	}
 }
 

@@ -93,15 +93,18 @@ func (w *RecordWriter) TrackChanges(index ChangeIndex, lastIndex, shardBytes uin
 	}
 }
 
-// WriteRecord stores record under key. replacedBytes is the size of the key's value, SizeAbsent or SizeUnknown.
+// WriteRecord stores record under key, with its hash. replacedBytes is the size of the key's value, SizeAbsent or SizeUnknown.
 func (w *RecordWriter) WriteRecord(key []byte, record Record, replacedBytes int) {
+	if !record.hasHash && !record.IsTombstone {
+		record = record.withHash(record.Hash(key))
+	}
 	w.key, w.value = AppendShardKey(w.key[:0], PrefixData, w.shardID, key), record.Append(w.value[:0])
 	if record.IsTombstone {
 		if replacedBytes == SizeUnknown {
 			w.batch.Delete(w.key)
 		} else if replacedBytes != SizeAbsent {
-			// The headers of the record and of its tombstone almost always have the same length.
-			w.batch.DeleteSized(w.key, len(w.value)+replacedBytes)
+			// The indexes of the record and of its tombstone almost always have the same length.
+			w.batch.DeleteSized(w.key, len(w.value)+storedHashBytes+replacedBytes)
 		}
 		w.key[0] = PrefixTombstone
 	}

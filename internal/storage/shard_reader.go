@@ -14,6 +14,9 @@ const maxPooledBytes = 64 << 10
 // ErrLargeReadRefused means that the Limiter of a ShardReader has ended its read.
 var ErrLargeReadRefused = errors.New("too many large reads are running")
 
+// ErrDamagedRecord means that a record does not match its stored hash.
+var ErrDamagedRecord = errors.New("a record does not match its hash")
+
 var shardReaderPool = sync.Pool{New: func() any { return new(ShardReader) }}
 
 // ShardReader is the kv.Reader of one shard's live records. It is as consistent as the Reader below it, and is not
@@ -21,6 +24,8 @@ var shardReaderPool = sync.Pool{New: func() any { return new(ShardReader) }}
 type ShardReader struct {
 	// Limiter may be nil.
 	Limiter kv.LargeReadLimiter
+	// AcceptedIndex is the argument of Record.IsDamaged.
+	AcceptedIndex uint64
 
 	reader  Reader
 	shardID uint64
@@ -28,6 +33,8 @@ type ShardReader struct {
 	arena          []byte
 	operationCount int
 	err            error
+	// A damaged record sets hasReadDamage. With toleratesDamage it is returned, and otherwise it is ErrDamagedRecord.
+	hasReadDamage, toleratesDamage bool
 	// visit is that of the innermost Scan. visitRecord is bound once, so that a scan allocates nothing.
 	visit, boundVisitRecord func(key, value []byte) bool
 	// firstPrefix and lastPrefix are those of the keys of the first and the last Get.
@@ -97,23 +104,37 @@ func (r *ShardReader) Get(key []byte) (value []byte, found bool) {
 	if r.lastPrefix = kv.NewKeyPrefix(key); r.firstPrefix == 0 {
 		r.firstPrefix = r.lastPrefix
 	}
-	return r.getLive(r.encodeKey(key))
+	value, _, found = r.getLive(r.encodeKey(key))
+	return value, found
 }
 
-func (r *ShardReader) getLive(engineKey []byte) (value []byte, found bool) {
+// getLive returns the results of decodeLive for the record at engineKey.
+func (r *ShardReader) getLive(engineKey []byte) (value []byte, hash uint64, found bool) {
 	start := len(r.arena)
 	arena, found, err := r.reader.Get(engineKey, r.arena)
 	if err != nil || !found {
 		r.recordError(err)
-		return nil, false
+		return nil, 0, false
 	}
 	r.arena = arena
-	record, err := DecodeRecord(arena[start:])
+	return r.decodeLive(engineKey[ShardPrefixBytes:], arena[start:])
+}
+
+// decodeLive verifies the encoded record of key. hash is its HashRecord, or 0 if it has no stored hash to compare.
+func (r *ShardReader) decodeLive(key, encoded []byte) (value []byte, hash uint64, isLive bool) {
+	record, err := DecodeRecord(encoded)
+	if record.hasHash {
+		if hash = record.Hash(key); record.IsDamaged(hash, r.AcceptedIndex) {
+			if r.hasReadDamage = true; !r.toleratesDamage {
+				err = ErrDamagedRecord
+			}
+		}
+	}
 	if err != nil || record.IsTombstone {
 		r.recordError(err)
-		return nil, false
+		return nil, 0, false
 	}
-	return record.Value, true
+	return record.Value, hash, true
 }
 
 // Scan implements kv.Reader.
@@ -136,8 +157,10 @@ func (r *ShardReader) Scan(lower, upper []byte, reverse bool, visit func(key, va
 	r.visit = outerVisit
 }
 
-func (r *ShardReader) visitRecord(key, value []byte) bool {
-	record, err := DecodeRecord(value)
-	r.recordError(err)
-	return err == nil && (record.IsTombstone || r.visit(key[ShardPrefixBytes:], record.Value))
+func (r *ShardReader) visitRecord(engineKey, encoded []byte) bool {
+	key := engineKey[ShardPrefixBytes:]
+	if value, _, isLive := r.decodeLive(key, encoded); isLive {
+		return r.visit(key, value)
+	}
+	return r.err == nil
 }

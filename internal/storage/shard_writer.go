@@ -18,7 +18,7 @@ type recordSummary struct {
 }
 
 // ShardWriter reads and writes one shard's records through a batch, as kv.Txn does. While it is in use, nothing else
-// may write those records.
+// may write those records. It returns damaged records too, so that a replica can apply entries until it is rebuilt.
 type ShardWriter struct {
 	records         ShardReader
 	batch           RecordBatch
@@ -38,8 +38,17 @@ type ShardWriter struct {
 func NewShardWriter(batch RecordBatch, shardID uint64) *ShardWriter {
 	writer := shardWriterPool.Get().(*ShardWriter)
 	writer.batch, writer.records.reader, writer.records.shardID = batch, batch, shardID
-	writer.writer.batch, writer.writer.shardID = batch, shardID
+	writer.writer.batch, writer.writer.shardID, writer.records.toleratesDamage = batch, shardID, true
 	return writer
+}
+
+// AcceptDamage sets ShardReader.AcceptedIndex.
+func (w *ShardWriter) AcceptDamage(acceptedIndex uint64) { w.records.AcceptedIndex = acceptedIndex }
+
+// TakeDamage reports whether w has read a damaged record since the last call. Whatever followed from it can be wrong.
+func (w *ShardWriter) TakeDamage() (hasReadDamage bool) {
+	hasReadDamage, w.records.hasReadDamage = w.records.hasReadDamage, false
+	return hasReadDamage
 }
 
 // TrackSum makes each write add the hash of its record to *recordSum, and subtract that of the replaced record's stored
@@ -98,9 +107,9 @@ func (w *ShardWriter) ShardID() uint64 { return w.records.shardID }
 // Get implements kv.Txn.
 func (w *ShardWriter) Get(key []byte) (value []byte, found bool) {
 	engineKey := w.records.encodeKey(key)
-	value, found = w.records.getLive(engineKey)
+	value, hash, found := w.records.getLive(engineKey)
 	if w.findSummary(engineKey) == nil {
-		w.rememberSummary(engineKey, value, found)
+		w.rememberSummary(engineKey, value, hash, found)
 	}
 	return value, found
 }
@@ -119,7 +128,7 @@ func (w *ShardWriter) Put(key, value []byte) {
 		w.byteDelta += int64(len(value) - cached.size)
 	}
 	w.replaceSummary(cached, len(value), HashRecord(key, value))
-	w.writer.WriteRecord(key, Record{Index: w.index, Value: value}, SizeUnknown)
+	w.writer.WriteRecord(key, Record{Index: w.index, Value: value}.withHash(cached.hash), SizeUnknown)
 	w.filter.addKey(cached.engineKey)
 	if w.observer != nil {
 		w.observer.ObservePut(key, value)
@@ -129,7 +138,7 @@ func (w *ShardWriter) Put(key, value []byte) {
 // Insert implements kv.Txn.
 func (w *ShardWriter) Insert(key, value []byte) {
 	if engineKey := w.records.encodeKey(key); w.findSummary(engineKey) == nil {
-		w.rememberSummary(engineKey, nil, false)
+		w.rememberSummary(engineKey, nil, 0, false)
 	}
 	w.Put(key, value)
 }
@@ -163,9 +172,9 @@ func (w *ShardWriter) loadSummary(key []byte) *recordSummary {
 		return cached
 	}
 	arenaLength := len(w.records.arena)
-	value, found := w.records.getLive(engineKey)
+	value, hash, found := w.records.getLive(engineKey)
 	w.records.arena = w.records.arena[:arenaLength]
-	return w.rememberSummary(engineKey, value, found)
+	return w.rememberSummary(engineKey, value, hash, found)
 }
 
 func (w *ShardWriter) findSummary(engineKey []byte) *recordSummary {
@@ -177,12 +186,15 @@ func (w *ShardWriter) findSummary(engineKey []byte) *recordSummary {
 	return nil
 }
 
-func (w *ShardWriter) rememberSummary(engineKey, value []byte, found bool) *recordSummary {
+// rememberSummary takes the results of ShardReader.getLive.
+func (w *ShardWriter) rememberSummary(engineKey, value []byte, hash uint64, found bool) *recordSummary {
 	cached := &w.summaries[w.nextSlot]
 	w.nextSlot = (w.nextSlot + 1) % summaryCacheLength
 	*cached = recordSummary{engineKey: engineKey, size: SizeAbsent}
 	if found {
-		cached.size, cached.hash = len(value), HashRecord(engineKey[ShardPrefixBytes:], value)
+		if cached.size, cached.hash = len(value), hash; hash == 0 {
+			cached.hash = HashRecord(engineKey[ShardPrefixBytes:], value)
+		}
 	}
 	return cached
 }

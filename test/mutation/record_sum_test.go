@@ -13,12 +13,16 @@ func init() {
 	// journal/record-sums.md explains these rules.
 	mutations = append(mutations, []mutation{
 		{"sum_replaced_record", writerTest, "wrong record sum", []patch{{"storage/shard_writer.go", "hash - cached.hash", "hash"}}},
+		{"hash_of_read", checksum + "TestReadOfADamagedRecordIsForwardedAndStartsTheRepair", servedDamage, []patch{{"storage/shard_reader.go", "err = ErrDamagedRecord", ""}}},
+		{"hash_of_write", checksum + "TestWriteThatReadsADamagedRecordGetsTheResultOfAnIntactReplica", servedDamage, []patch{
+			{"replication/replica/apply.go", "task.discardResults()", ""},
+		}},
 		{"sum_of_copy", catchUpTest, "0 copies were rejected", []patch{ignoreSumOfCopy}},
 		{"sum_of_spool", catchUpTest, "0 copies were rejected", []patch{ignoreSumOfSpool}},
 		{"sum_of_source", catchUpTest, servedDamage, []patch{{"replication/staging/verification.go", "s.reportMismatch(config)", ""}}},
 		{"sum_damaged_leader", catchUpTest, servedDamage, []patch{{"replication/checksum/quarantine.go", "s.config.Host.SetDamaged(id, isDamaged)", ""}}},
 		{"sum_before_majority", checksum + "TestIntactReplicaRepairsADamagedMajority", "replicas have the checksums", []patch{
-			{"replication/checksum/verdict.go", "return digest.ScannedSum != digest.RecordSum", "return false"},
+			{"replication/checksum/verdict.go", "|| digest.ScannedSum != digest.RecordSum", ""},
 		}},
 		{"sum_promotion", checksum + "TestMoveGivesAWrongApplyNoSecondVote", "modified", []patch{
 			{"replication/checksum/promotion.go", "return existing.isComplete &&", "return"},

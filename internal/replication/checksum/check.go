@@ -145,7 +145,7 @@ func (c *check) quarantineAndRepair() {
 		update.QuarantinedReplicas = listReplicaIDs(comparison.Config.Members)
 	default:
 		c.followReference(update, reference)
-		if reference.HasRecordSum && comparison.isDamaged(reference) {
+		if reference.HasDamagedRecord || reference.HasRecordSum && comparison.isDamaged(reference) {
 			c.beginSumEpoch(comparison, update)
 			return
 		}

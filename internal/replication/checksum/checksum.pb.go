@@ -110,11 +110,12 @@ type Digest struct {
 	// The member's staging.Service.IsUnverified.
 	IsUnverified bool `protobuf:"varint,7,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	// Those of the member's staging.Scan.
-	ScannedSum    uint64 `protobuf:"fixed64,8,opt,name=scanned_sum,json=scannedSum,proto3" json:"scanned_sum,omitempty"`
-	ScannedBytes  uint64 `protobuf:"varint,9,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
-	IsComplete    bool   `protobuf:"varint,10,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ScannedSum       uint64 `protobuf:"fixed64,8,opt,name=scanned_sum,json=scannedSum,proto3" json:"scanned_sum,omitempty"`
+	ScannedBytes     uint64 `protobuf:"varint,9,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
+	IsComplete       bool   `protobuf:"varint,10,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	HasDamagedRecord bool   `protobuf:"varint,11,opt,name=has_damaged_record,json=hasDamagedRecord,proto3" json:"has_damaged_record,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Digest) Reset() {
@@ -213,6 +214,13 @@ func (x *Digest) GetScannedBytes() uint64 {
 func (x *Digest) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
+	}
+	return false
+}
+
+func (x *Digest) GetHasDamagedRecord() bool {
+	if x != nil {
+		return x.HasDamagedRecord
 	}
 	return false
 }
@@ -578,7 +586,7 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +
 	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\x12\x17\n" +
-	"\ascan_id\x18\x04 \x01(\x06R\x06scanId\"\xdc\x02\n" +
+	"\ascan_id\x18\x04 \x01(\x06R\x06scanId\"\x8a\x03\n" +
 	"\x06Digest\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -595,7 +603,8 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\rscanned_bytes\x18\t \x01(\x04R\fscannedBytes\x12\x1f\n" +
 	"\vis_complete\x18\n" +
 	" \x01(\bR\n" +
-	"isComplete\"\x81\x01\n" +
+	"isComplete\x12,\n" +
+	"\x12has_damaged_record\x18\v \x01(\bR\x10hasDamagedRecord\"\x81\x01\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +

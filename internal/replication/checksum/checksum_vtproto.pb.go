@@ -56,6 +56,7 @@ func (m *Digest) CloneVT() *Digest {
 	r.ScannedSum = m.ScannedSum
 	r.ScannedBytes = m.ScannedBytes
 	r.IsComplete = m.IsComplete
+	r.HasDamagedRecord = m.HasDamagedRecord
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -278,6 +279,16 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasDamagedRecord {
+		i--
+		if m.HasDamagedRecord {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsComplete {
 		i--
@@ -760,6 +771,9 @@ func (m *Digest) SizeVT() (n int) {
 	if m.IsComplete {
 		n += 2
 	}
+	if m.HasDamagedRecord {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1206,6 +1220,26 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDamagedRecord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDamagedRecord = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -120,7 +120,7 @@ func (s *Service) startScan(request *DigestRequest, done func([]byte)) {
 			ReplicaId: state.Config.FindNode(s.config.Topology.Self().ID).GetReplicaId(), IsUnverified: isUnverified,
 			RecordSum: state.RecordSum, HasRecordSum: state.HasRecordSum, UserBytes: state.UserBytes,
 			SumEpoch: settings.GetSumEpoch(), AwaitsSumBase: settings.AwaitsSumBase(),
-			ScannedSum: scan.Sum, ScannedBytes: scan.SizeBytes, IsComplete: scan.IsComplete,
+			ScannedSum: scan.Sum, ScannedBytes: scan.SizeBytes, IsComplete: scan.IsComplete, HasDamagedRecord: scan.HasDamagedRecord,
 		}
 		if isFirstStep {
 			if request.BytesPerSecond > 0 && !scan.IsComplete && !current.digest.needsSumEpoch() {

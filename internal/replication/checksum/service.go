@@ -50,6 +50,7 @@ type Host interface {
 	IsRebuilding(id shard.ID) bool
 	CancelRebuild(id shard.ID)
 	SetDamaged(id shard.ID, isDamaged bool)
+	OnDamage(callback func(*shard.State))
 }
 
 // Config holds a Service's dependencies.
@@ -113,6 +114,7 @@ func New(config Config) *Service {
 	relayNetwork.Handle(kindRepairAnnouncement, s.receiveRepairAnnouncement)
 	relayNetwork.Handle(kindRepairConfirmation, s.receiveRepairConfirmation)
 	config.Copier.OnDamageChange(s.quarantineIfDamaged)
+	config.Host.OnDamage(config.Copier.MarkDamaged)
 	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
 	config.Host.Observe(s)
 	s.schedule.start(s)

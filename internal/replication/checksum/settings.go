@@ -98,6 +98,6 @@ func (u *SettingsUpdate) applyArchiveConflict(config *shard.Config, settings *sh
 
 func (u *SettingsUpdate) applySumEpoch(settings *shard.Settings) {
 	if u.SumBase == nil && u.SumEpoch > settings.SumEpoch || u.SumEpoch == settings.SumEpoch && settings.AwaitsSumBase() {
-		settings.SumEpoch, settings.SumBase = u.SumEpoch, u.SumBase
+		settings.SumEpoch, settings.SumBase, settings.AcceptsDamage = u.SumEpoch, u.SumBase, u.SumBase == nil && u.KeptReplica != 0
 	}
 }

@@ -48,7 +48,7 @@ func (c *Comparison) isVoter(digest *Digest) bool {
 func (c *Comparison) isServing(digest *Digest) bool { return !c.Config.IsQuarantined(digest.ReplicaId) }
 
 func (d *Digest) equals(other *Digest) bool {
-	return d.RecordSum == other.RecordSum && d.ScannedSum == other.ScannedSum
+	return d.RecordSum == other.RecordSum && d.ScannedSum == other.ScannedSum && d.HasDamagedRecord == other.HasDamagedRecord
 }
 
 func (d *Digest) differsFrom(other *Digest) bool { return !d.equals(other) }
@@ -56,8 +56,8 @@ func (d *Digest) differsFrom(other *Digest) bool { return !d.equals(other) }
 // isDamaged reports whether a scanned member contradicts its own applied state. Without a record sum, that state has
 // only the size, which counts if a member with other records has its expected size.
 func (c *Comparison) isDamaged(digest *Digest) bool {
-	if digest.HasRecordSum {
-		return digest.ScannedSum != digest.RecordSum
+	if digest.HasDamagedRecord || digest.HasRecordSum {
+		return digest.HasDamagedRecord || digest.ScannedSum != digest.RecordSum
 	}
 	return digest.ScannedBytes != digest.UserBytes && c.Config.GetSettings().GetKeptReplica() == 0 &&
 		slices.ContainsFunc(c.Digests, func(other *Digest) bool { return other.ScannedBytes == other.UserBytes && other.differsFrom(digest) })

@@ -231,6 +231,7 @@ func (h *Host) finishApplyJobs(jobs []applyJob) {
 		}
 		job.group.readAheadCount = max(job.group.readAheadCount-job.task.EntryCount(), 0)
 		job.group.FinishApply(job.task)
+		h.reportDamagedState(job.group)
 		h.markDirty(job.group)
 	})
 }

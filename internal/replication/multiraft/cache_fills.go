@@ -49,7 +49,7 @@ func (s FillSource) Read(read func(snapshot storage.Reader, state *shard.State) 
 	snapshot := s.engine.NewSnapshot()
 	defer snapshot.Close()
 	state, err := shard.LoadState(snapshot, s.group.id)
-	if err != nil || state == nil || state.Config.IsQuarantined(s.group.ID()) || read(snapshot, state) != nil {
+	if err != nil || state == nil || state.HasReadDamage || state.Config.IsQuarantined(s.group.ID()) || read(snapshot, state) != nil {
 		return nil, false
 	}
 	view := s.group.ReadState().View()
@@ -70,7 +70,7 @@ func (h *Host) RecordFill(id shard.ID, requester topology.NodeID, payload []byte
 		origin, ok = source.Read(func(snapshot storage.Reader, state *shard.State) error {
 			reader := storage.NewShardReader(snapshot, uint64(id))
 			defer reader.Release()
-			reader.Limiter = smallReadLimiter{}
+			reader.Limiter, reader.AcceptedIndex = smallReadLimiter{}, state.AcceptedIndex
 			recorder := recordcache.NewRecorder(reader, min(max(2*resultBytes, minFillLimitBytes), maxFillLimitBytes))
 			source.group.machine.Read(recorder, h.computeTimestamp(h.config.Loop.Now(), state.TimestampMs), payload, nil)
 			fill = recorder.EncodeFill()

@@ -117,6 +117,7 @@ type Host struct {
 	// held has the groups that wait at the Gate, and those that were fenced while they waited.
 	held      []*group
 	observers []shard.Observer
+	onDamage  func(*shard.State)
 	// orphans holds shard.Inspection.OrphanOf for the groups that have one.
 	orphans map[shard.ID]topology.NodeID
 

@@ -58,6 +58,9 @@ func (h *Host) loadGroup(records *replicaRecords) error {
 	if stored.IsInstalling {
 		h.config.Loop.Defer(func() { h.finishInstall(g) })
 	}
+	if g.State().HasReadDamage {
+		h.config.Loop.Defer(func() { h.reportDamagedState(g) })
+	}
 	if g.State().Config.HasRemoved(g.ID()) {
 		g.Remove()
 	}
@@ -224,6 +227,7 @@ func (h *Host) answerAsRemoved(from topology.NodeID, message *replica.Message, t
 func (h *Host) finishInstall(g *group) {
 	h.config.Copier.FinishInstall(g.id, func() {
 		g.FinishInstall()
+		h.reportDamagedState(g)
 		h.markDirty(g)
 	})
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -146,15 +147,23 @@ func (h *Host) planMaintenance(g *group) {
 		extraCount = h.reserveExtraMaintenance(g, timerCount)
 	}
 	var writes []kv.MaintenanceWrite
+	view, acceptedIndex, isDamaged := g.ReadState().View(), g.State().AcceptedIndex, false
 	h.config.Loop.Submit(eventloop.QueueRead, func() error {
 		snapshot := h.config.Engine.NewSnapshot()
 		defer snapshot.Close()
 		reader := storage.NewShardReader(snapshot, uint64(g.id))
 		defer reader.Release()
+		reader.AcceptedIndex = acceptedIndex
 		writes = g.machine.PlanMaintenance(reader, h.computeTimestamp(h.config.Loop.Now(), timestampMs), 1+extraCount)
+		if isDamaged = errors.Is(reader.Err(), storage.ErrDamagedRecord); isDamaged {
+			writes = nil
+			return nil
+		}
 		return reader.Err()
 	}, func() {
-		h.readClock()
+		if h.readClock(); isDamaged {
+			h.reportDamage(g, &view, acceptedIndex)
+		}
 		previous := g.Status()
 		g.ProposeMaintenance(writes, func(hasBacklog bool) {
 			h.maintenance.finishExtraWrites(extraCount, h.env.Now.Sub(startTime))

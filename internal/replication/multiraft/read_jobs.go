@@ -46,6 +46,9 @@ type readSource interface {
 
 func (g *group) finishReads(h *Host, reads []*replica.Read) {
 	for _, read := range reads {
+		if read.IsDamaged {
+			h.reportDamage(g, &read.View, read.AcceptedIndex)
+		}
 		g.FinishRead(read)
 	}
 	h.markDirty(g)
@@ -95,14 +98,15 @@ func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory, snap
 		snapshot.records = h.config.Engine.NewSnapshot()
 		snapshot.takenAt = h.config.Loop.Now()
 	}
-	outcome := h.readRecords(g, read.Pending, snapshot.records, memory, h.computeTimestamp(snapshot.takenAt, read.View.TimestampMs), read.Request.Payload, nil)
+	outcome := h.readRecords(g, read.Pending, snapshot.records, memory, read.AcceptedIndex, h.computeTimestamp(snapshot.takenAt, read.View.TimestampMs), read.Request.Payload, nil)
 	if errors.Is(outcome.err, storage.ErrLargeReadRefused) {
 		memory.endRead(nil)
 		return false, nil
 	}
 	memory.endRead(outcome.result)
 	// Records that are being replaced or deleted can look corrupt. FinishRead discards such a result.
-	if view := g.ReadState().View(); outcome.err != nil && view.HasSameRecords(&read.View) {
+	read.IsDamaged = errors.Is(outcome.err, storage.ErrDamagedRecord)
+	if view := g.ReadState().View(); outcome.err != nil && !read.IsDamaged && view.HasSameRecords(&read.View) {
 		return false, outcome.err
 	}
 	read.Result, read.Status = outcome.result, outcome.status

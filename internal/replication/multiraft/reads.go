@@ -23,10 +23,10 @@ func (r *readResult) isFinal(request *kv.Request) bool {
 	return r.status == kv.ReadDone || r.status == kv.ReadEmpty && request.BlockFor == 0
 }
 
-func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.Reader, limiter kv.LargeReadLimiter, timestampMs int64, payload, buffer []byte) readResult {
+func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.Reader, limiter kv.LargeReadLimiter, acceptedIndex uint64, timestampMs int64, payload, buffer []byte) readResult {
 	reader := storage.NewShardReader(source, uint64(g.id))
 	defer reader.Release()
-	reader.Limiter = limiter
+	reader.Limiter, reader.AcceptedIndex = limiter, acceptedIndex
 	var read readResult
 	if len(pending) == 0 {
 		read.result, read.status = g.machine.Read(reader, timestampMs, payload, buffer)
@@ -41,7 +41,7 @@ func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.R
 func (h *Host) readSnapshot(g *group, pending []kv.PendingWrite, limiter kv.LargeReadLimiter, timestampMs int64, payload, buffer []byte) readResult {
 	snapshot := h.config.Engine.NewSnapshot()
 	defer snapshot.Close()
-	return h.readRecords(g, pending, snapshot, limiter, h.computeTimestamp(h.config.Loop.Now(), timestampMs), payload, buffer)
+	return h.readRecords(g, pending, snapshot, limiter, 0, h.computeTimestamp(h.config.Loop.Now(), timestampMs), payload, buffer)
 }
 
 // computeTimestamp returns the time at now of a shard whose last entry has lastTimestampMs.
@@ -66,7 +66,7 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 		defer snapshot.Close()
 		records = snapshot
 	}
-	read := h.readRecords(g, pending, records, request.Limiter, h.computeTimestamp(now, before.TimestampMs), request.Payload, buffer)
+	read := h.readRecords(g, pending, records, request.Limiter, 0, h.computeTimestamp(now, before.TimestampMs), request.Payload, buffer)
 	after := g.ReadState().View()
 	if read.err == nil && len(pending) == 0 && !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
 		read = h.readSnapshot(g, nil, request.Limiter, after.TimestampMs, request.Payload, buffer)

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -9,6 +10,32 @@ import (
 func (h *Host) SetDamaged(id shard.ID, isDamaged bool) {
 	if g := h.findGroup(id); g != nil && g.SetDamaged(isDamaged) {
 		h.markDirty(g)
+	}
+}
+
+// OnDamage sets the callback for a replica, with its state, that has read a damaged record and has stopped serving.
+// It can run more than once, and must not call the Host's mutating methods.
+func (h *Host) OnDamage(callback func(*shard.State)) { h.onDamage = callback }
+
+// reportDamage follows a read of a damaged record under view and acceptedIndex. Those records may have been replaced or accepted since.
+func (h *Host) reportDamage(g *group, view *replica.View, acceptedIndex uint64) {
+	if current := g.ReadState().View(); current.HasSameRecords(view) && g.State().AcceptedIndex == acceptedIndex {
+		h.stopDamagedGroup(g)
+	}
+}
+
+func (h *Host) reportDamagedState(g *group) {
+	if g.State().HasReadDamage {
+		h.stopDamagedGroup(g)
+	}
+}
+
+func (h *Host) stopDamagedGroup(g *group) {
+	if !g.IsRemoved() {
+		h.SetDamaged(g.id, true)
+		if h.onDamage != nil {
+			h.onDamage(g.State())
+		}
 	}
 }
 

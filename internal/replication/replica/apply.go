@@ -63,6 +63,10 @@ type ApplyTask struct {
 	maxVersion version.Number
 	// isStopped reports that Run has ended before an entry that this binary does not know.
 	isStopped bool
+	// isDamaged reports that the state had HasReadDamage after one of the entries.
+	isDamaged bool
+	// readState is nil if no read can see the task's writes.
+	readState *ReadState
 	// readAheadWorkBytes is the work of the calls of ReadAhead.
 	readAheadWorkBytes atomic.Uint64
 }
@@ -132,16 +136,24 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 			result.isAccepted = applyMembers(t.state, entry)
 		case entry.command.Settings != nil:
 			applySettings(t.state, entry.command.Settings)
+			update.AcceptDamage(t.state.AcceptedIndex)
 		case entry.command.Write != nil:
 			*result = applyWrite(update, machine, entry.command.Write)
 		}
 		t.state.TimestampMs = entry.command.advanceTimestamp(t.state.TimestampMs)
 		t.effects.finishEntry()
 		t.resultBytes += t.runWatches(update, machine, entry, maxTaskOutputBytes-t.resultBytes)
+		if update.TakeDamage() {
+			t.state.RecordDamage()
+		}
+		t.isDamaged = t.isDamaged || t.state.HasReadDamage
 		if t.resultBytes += len(result.result); !mayContinue() || !t.isIngestion && batch.SizeBytes()-initialBatchBytes+t.resultBytes >= maxTaskOutputBytes {
 			t.Truncate(position + 1)
 			break
 		}
+	}
+	if t.isDamaged && t.readState != nil {
+		t.readState.invalidateRunningReads()
 	}
 	err := t.state.FinishWrites(batch, update.ShardWriter)
 	shard.PutState(batch, t.state, t.state.Config != oldConfig)
@@ -278,7 +290,7 @@ func (r *Replica) startApply() {
 	if loadCount > 0 {
 		count, task.minBulkBytes = loadCount, r.env.MinBulkBytes // sizeBytes stays, since no other shard waits for this task.
 	}
-	task.entries, task.state, task.maxVersion = r.unapplied[:count], r.state, r.findMaxVersion()
+	task.entries, task.state, task.maxVersion, task.readState = r.unapplied[:count], r.state, r.findMaxVersion(), &r.readState
 	r.requests.addWatches(task)
 	task.effects = r.leadership.newEffectCapture()
 	r.io.isApplying, r.ensureOutput().Apply = true, task
@@ -286,6 +298,9 @@ func (r *Replica) startApply() {
 
 // FinishApply reports that the batch of task is committed, and takes the memory of task back.
 func (r *Replica) FinishApply(task *ApplyTask) {
+	if task.isDamaged {
+		task.discardResults()
+	}
 	if task.effects != nil && r.leadership != nil {
 		r.leadership.publishEffects(task)
 	}
@@ -304,6 +319,9 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 		r.unapplied = nil
 	}
 	r.log.Evict(r.state.Index)
+	if r.state.HasReadDamage {
+		r.SetDamaged(true)
+	}
 	for position, entry := range task.entries {
 		r.finishEntry(entry, task.results[position])
 	}

@@ -69,6 +69,9 @@ func (c *core) summarizeConfig() {
 	} else {
 		c.applyEvent(eventTrust)
 	}
+	if c.state.HasReadDamage && !c.isDamaged() {
+		c.applyEvent(eventSetDamage)
+	}
 	for _, peer := range c.peers {
 		peer.isMember = config.FindReplica(peer.Replica) != nil
 	}

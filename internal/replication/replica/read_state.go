@@ -23,7 +23,8 @@ type View struct {
 	appliedIndex uint64
 	// visibleLimit is the highest index that any replica may have applied.
 	visibleLimit uint64
-	installCount uint32
+	// generation is the sum of the installations and of ReadState.damagedTaskCount.
+	generation uint32
 	// version is that of the applied state.
 	version version.Number
 }
@@ -35,6 +36,8 @@ type ReadState struct {
 	clock *boundedclock.Clock
 	// hasConflict is set when a read ignores an entry by rule V3, and cleared when the leader is told.
 	hasConflict atomic.Bool
+	// damagedTaskCount counts the calls of invalidateRunningReads. It changes only under mutex.
+	damagedTaskCount atomic.Uint32
 }
 
 // View returns the current view.
@@ -42,6 +45,14 @@ func (s *ReadState) View() View {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.view
+}
+
+// invalidateRunningReads precedes the commit of writes that may follow from a damaged record, which those reads could see.
+func (s *ReadState) invalidateRunningReads() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.damagedTaskCount.Add(1)
+	s.view.generation++
 }
 
 // Admit reports whether a read of keys is linearizable if it runs now and pending cannot change its result. tester may be nil.
@@ -113,18 +124,22 @@ func (v *View) findLastOverlap(keys kv.Keys) uint64 {
 	return 0
 }
 
-// HasSameRecords reports whether, since earlier, the records were changed only by applying entries.
-func (v *View) HasSameRecords(earlier *View) bool { return v.installCount == earlier.installCount }
+// HasSameRecords reports whether, since earlier, the records were changed only by entries that have read no damaged record.
+func (v *View) HasSameRecords(earlier *View) bool { return v.generation == earlier.generation }
 
 // HasSameValues reports whether, since earlier, no entry that overlaps keys can have been applied.
 func (v *View) HasSameValues(earlier *View, keys kv.Keys) bool {
 	return v.appliedIndex == earlier.appliedIndex && v.findWaitIndex(keys) == 0
 }
 
+func (r *Replica) computeGeneration() uint32 {
+	return r.io.installCount + r.readState.damagedTaskCount.Load()
+}
+
 func (r *Replica) buildView() View {
 	view := View{
 		TimestampMs: r.state.TimestampMs, lease: r.leases.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
-		visibleLimit: math.MaxUint64, installCount: r.io.installCount, version: version.Number(r.state.Version),
+		visibleLimit: math.MaxUint64, generation: r.computeGeneration(), version: version.Number(r.state.Version),
 	}
 	if r.summary.phase != shard.Phase_PHASE_SERVING || !r.CanRead() {
 		view.lease = lease.Lease{}
@@ -138,6 +153,7 @@ func (r *Replica) buildView() View {
 func (r *Replica) publishReadState() {
 	view := r.buildView()
 	r.readState.mutex.Lock()
+	view.generation = r.computeGeneration()
 	r.readState.view = view
 	r.readState.mutex.Unlock()
 }

@@ -45,6 +45,10 @@ type Read struct {
 	IsExpired bool
 	// IsMiss is set instead if a cache lacks a record.
 	IsMiss bool
+	// IsDamaged is set instead if a record does not match its hash.
+	IsDamaged bool
+	// AcceptedIndex is 0 in the first attempt, and that of the applied state after one with IsDamaged.
+	AcceptedIndex uint64
 
 	done func(shard.Outcome, []byte)
 	// tester is nil once the read has had a conflict.

@@ -18,8 +18,9 @@ func (r *Replica) limitApplyCount(entryCount int) int {
 }
 
 // SetDamaged makes the replica act as a quarantined one, whatever its configuration says, until it is cleared or the node restarts.
+// Neither ends that while its state has HasReadDamage.
 func (r *Replica) SetDamaged(isDamaged bool) (hasChanged bool) {
-	switch {
+	switch isDamaged = isDamaged || r.state.HasReadDamage; {
 	case isDamaged == r.isDamaged():
 		return false
 	case isDamaged:
@@ -29,6 +30,18 @@ func (r *Replica) SetDamaged(isDamaged bool) (hasChanged bool) {
 		r.applyEvent(eventClearDamage)
 	}
 	return true
+}
+
+// discardResults leaves the writes and the blocked reads of t to other replicas.
+func (t *ApplyTask) discardResults() {
+	for position, entry := range t.entries {
+		if entry.command.Write != nil {
+			t.results[position] = entryResult{outcome: shard.OutcomeUnknown}
+		}
+	}
+	for _, w := range t.watches {
+		w.isEnded, w.result = true, nil
+	}
 }
 
 // StartRebuild makes a follower replace all its records with a copy from the members on sources. Raft accepts only a

@@ -75,8 +75,12 @@ func (r *Replica) FinishRead(read *Read) {
 	switch {
 	case read.IsExpired:
 		r.endRead(read, shard.OutcomeOverloaded, nil)
-	case read.View.installCount != r.io.installCount:
+	case read.View.generation != r.computeGeneration():
 		read.phase = awaitingLease
+	case read.IsDamaged && read.AcceptedIndex != r.state.AcceptedIndex:
+		read.phase, read.AcceptedIndex = awaitingLease, r.state.AcceptedIndex
+	case read.IsDamaged:
+		r.endRead(read, shard.OutcomeRedirect, nil)
 	case read.Status == kv.ReadConflict && read.isStale:
 		read.phase, read.tester = awaitingLease, nil
 	case read.Status == kv.ReadConflict:

@@ -117,7 +117,7 @@ func (l *leadership) publishEffects(task *ApplyTask) {
 	for _, s := range l.subscriptions {
 		switch {
 		case !s.needsEffects():
-		case s.unackedBytes+task.effects.sizeBytes > maxUnackedBytes:
+		case task.isDamaged, s.unackedBytes+task.effects.sizeBytes > maxUnackedBytes:
 			l.penalizeSubscription(s)
 		case s.phase == subscriptionResuming:
 			s.effects, s.unackedBytes = append(s.effects, task.effects.finished...), s.unackedBytes+task.effects.sizeBytes

@@ -12,13 +12,13 @@ import (
 // A node remembers damage only until it restarts. That is safe, because each copy and each export is verified itself.
 // The mark makes the next attempt use another source.
 
-// MarkDamaged records that the local replica or copy, which has state, does not match its record sum.
+// MarkDamaged records that the local replica or copy, which has state, does not match its record sum or a stored hash.
 func (s *Service) MarkDamaged(state *shard.State) {
 	id := state.Config.ShardID()
 	if s.IsDamaged(id) {
 		return
 	}
-	s.config.Logger.Error("the records of a shard do not match their sum", "shard", string(state.Config.Name), "index", state.Index)
+	s.config.Logger.Error("the records of a shard do not match their hashes", "shard", string(state.Config.Name), "index", state.Index)
 	s.damagedEpochs[id] = state.Config.GetSettings().GetSumEpoch()
 	s.notifyDamageChange(id)
 }

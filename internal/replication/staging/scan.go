@@ -31,6 +31,8 @@ type Scan struct {
 	// Sum and SizeBytes cover the live records so far.
 	Sum, SizeBytes uint64
 	IsComplete     bool
+	// HasDamagedRecord reports that one of them does not match its stored hash, or that State.HasReadDamage is set.
+	HasDamagedRecord bool
 
 	id shard.ID
 	// prefixes lists what remains to be read, the first from nextKey on.
@@ -40,9 +42,9 @@ type Scan struct {
 	isDelta bool
 }
 
-// IsDamaged reports whether all records were read, and do not have the record sum of State.
+// IsDamaged reports whether all records were read, and do not have their stored hashes or the record sum of State.
 func (c Scan) IsDamaged() bool {
-	return c.IsComplete && c.State.GetHasRecordSum() && c.Sum != c.State.RecordSum
+	return c.IsComplete && (c.HasDamagedRecord || c.State.GetHasRecordSum() && c.Sum != c.State.RecordSum)
 }
 
 // readRecords adds about scanStepBytes of records.
@@ -63,7 +65,9 @@ func (c *Scan) readRecords(snapshot storage.Reader) error {
 		if c.isDelta && prefix == storage.PrefixSpool {
 			replacedHash, lookupErr = replaced.LoadHash(key)
 		}
-		c.Sum += record.Hash(key) - replacedHash
+		hash := record.Hash(key)
+		c.Sum += hash - replacedHash
+		c.HasDamagedRecord = c.HasDamagedRecord || record.IsDamaged(hash, c.State.GetAcceptedIndex())
 		return lookupErr == nil
 	})
 	if c.nextKey == nil {
@@ -100,7 +104,7 @@ func (s *Service) StartScan(id shard.ID, bytesPerSecond uint64, onStep func(Scan
 	scan := &runningScan{progress: Scan{id: id}, bytesPerSecond: bytesPerSecond, isObsolete: s.IsInstalling(id)}
 	scan.prepare = func(progress *Scan) {
 		if progress.State != nil && bytesPerSecond > 0 {
-			progress.prefixes = []byte{storage.PrefixData}
+			progress.prefixes, progress.HasDamagedRecord = []byte{storage.PrefixData}, progress.State.HasReadDamage
 		}
 	}
 	wasDamaged := s.IsDamaged(id)
