@@ -135,19 +135,21 @@ func printPendingDeletions(output io.Writer, silentNodes []string) {
 
 func newShardCreateCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
 	var regions []string
+	var home string
 	command := &cobra.Command{
-		Use:     "create NAME --regions REGIONS",
-		Short:   "Create an empty shard whose data is never placed outside given regions",
+		Use:     "create NAME [--regions REGIONS] [--home REGION]",
+		Short:   "Create an empty shard with given allowed regions or a home region",
 		Example: "  sunkv shard create acme --regions tokyo,singapore,mumbai",
 		Args:    cobra.ExactArgs(1),
 		RunE: admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
-			if err := client.Post(command.Context(), "/v1/shard/create", adminapi.Residency{Name: args[0], Regions: regions}, nil); err != nil {
+			if err := client.Post(command.Context(), "/v1/shard/create", adminapi.Residency{Name: args[0], Regions: regions, Home: home}, nil); err != nil {
 				return err
 			}
 			return showShard(command, client, output, args[0])
 		}),
 	}
 	command.Flags().StringSliceVar(&regions, "regions", nil, "at least three allowed `regions` (default: those of a dropped shard of that name, or else any)")
+	command.Flags().StringVar(&home, "home", "", "`region` that first leads a new shard (default: that of --admin)")
 	return command
 }
 

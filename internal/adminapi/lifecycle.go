@@ -7,6 +7,8 @@ type Residency struct {
 	Name string `json:"name"`
 	// Regions holds at least three regions, or none to allow all.
 	Regions []string `json:"regions"`
+	// Home is the region that first leads a new shard, or empty for that of the node.
+	Home string `json:"home,omitempty"`
 }
 
 // ShardPage is the reply to GET /v1/shards?cursor=CURSOR. A page can be empty without being the last.

@@ -50,9 +50,16 @@ func (o *Operator) Create(request adminapi.Residency) error {
 	if err := cmp.Or(operation.ValidateName(request.Name), err); err != nil {
 		return err
 	}
+	if known := o.service.config.Topology.Regions(); request.Home != "" && !slices.Contains(known, request.Home) {
+		return operation.NewError(operation.ErrInvalid, "unknown region %.200q: expected one of %q", request.Home, known)
+	} else if request.Home != "" && len(regions) > 0 && !slices.Contains(regions, request.Home) {
+		return operation.NewError(operation.ErrInvalid, "the home region %q is not among the allowed regions %q", request.Home, regions)
+	}
 	config, err := o.commands.LookUp(request.Name)
 	if err == nil && config == nil {
-		config, err = o.commands.CreateShard(catalog.Creation{Name: request.Name, Settings: &shard.Settings{AllowedRegions: regions}, OverridesRegions: len(regions) > 0})
+		config, err = o.commands.CreateShard(catalog.Creation{
+			Name: request.Name, Settings: &shard.Settings{AllowedRegions: regions}, OverridesRegions: len(regions) > 0, HomeRegion: request.Home,
+		})
 	}
 	if err != nil {
 		return err
