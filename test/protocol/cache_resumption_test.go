@@ -106,13 +106,14 @@ func TestCacheDiscardsItsRecordsAfterAQuarantine(t *testing.T) {
 	}
 }
 
-// replaceStoredSuffix changes the end of the values of the records on n that end with suffix.
+// replaceStoredSuffix changes the end of the values of the records on n that end with suffix, as a wrongly applied
+// entry would: their hashes are valid.
 func (f *fixture) replaceStoredSuffix(n *node, suffix, replacement string) {
 	batch := n.Engine.NewBatch()
-	lower, upper := storage.AppendShardKey(nil, storage.PrefixData, uint64(f.id), nil), storage.AppendShardLimit(nil, storage.PrefixData, uint64(f.id))
-	err := n.Engine.Scan(lower, upper, false, func(key, value []byte) bool {
-		if prefix, hasSuffix := strings.CutSuffix(string(value), suffix); hasSuffix {
-			batch.Put(key, []byte(prefix+replacement))
+	writer := storage.NewRecordWriter(batch, uint64(f.id))
+	err := storage.ScanRecords(n.Engine, uint64(f.id), nil, func(key []byte, record storage.Record) bool {
+		if prefix, hasSuffix := strings.CutSuffix(string(record.Value), suffix); hasSuffix {
+			writer.WriteRecord(key, storage.Record{Index: record.Index, Value: []byte(prefix + replacement)}, storage.SizeUnknown)
 		}
 		return true
 	})
