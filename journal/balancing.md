@@ -68,6 +68,9 @@ On a disk of 1 GiB with a reserve of 512 MiB, a repair that did not fit left at 
   It now starts at 30 s and grows with each move, and an added node ends it.
 - An empty slot first weighed nothing in the design. A full node would then keep those slots and refuse their new shards, so each has a small weight.
 - A release can leave a slot with two directories of subscriptions that have both just started. The next publication waited 520 ms for their poll, which now begins earlier.
+- I expected a delay of 30 s to hide a bulk load. On 12 machines, two of one region were loaded in 94 and 171 s. A tenth of the region's slots moved to the slower one, and a minute later as many moved back.
+  The delay now starts again whenever the region has grown by the node's tolerance. In `TestUnevenBulkLoadMovesNoSlot`, slots moved in the fourth round before, and none does now.
+  Constant growth from an empty region defers these moves for 300 s per node of the region. Moves for disk space and load do not wait.
 
 ## Changed tests
 

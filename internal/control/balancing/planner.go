@@ -41,6 +41,12 @@ type condition struct {
 	cause cause
 }
 
+// conditionStart is the first plan that found a condition.
+type conditionStart struct {
+	time        mono.Time
+	regionBytes int64
+}
+
 type lastMove struct {
 	commitTime mono.Time
 	cooldown   time.Duration
@@ -49,9 +55,9 @@ type lastMove struct {
 // planner chooses the moves of one region. Each move for disk use lowers the squared deviations and overloads no node, and
 // each move for load lowers the squared loads, so constant weights lead to a constant map.
 type planner struct {
-	// startTimes holds since when each condition has been found in every plan.
-	startTimes map[condition]mono.Time
-	lastMoves  map[uint16]lastMove
+	// starts holds since when each condition has been found in every plan.
+	starts    map[condition]conditionStart
+	lastMoves map[uint16]lastMove
 }
 
 // plan appends to r.moves.
@@ -60,15 +66,16 @@ func (p *planner) plan(r *regionModel, now mono.Time) {
 	for slot, last := range p.lastMoves {
 		r.slots[slot].isFrozen = r.slots[slot].isFrozen || now.Sub(last.commitTime) < last.cooldown
 	}
-	previousTimes := p.startTimes
-	p.startTimes = make(map[condition]mono.Time)
+	previousStarts := p.starts
+	p.starts = make(map[condition]conditionStart)
 	observeCondition := func(node *nodeModel, observed cause) (age time.Duration) {
-		startTime, isKnown := previousTimes[condition{node.id, observed}]
-		if !isKnown {
-			startTime = now
+		start, isKnown := previousStarts[condition{node.id, observed}]
+		// A region that grows by a node's tolerance within bytesDelay is being loaded, and the load can end the imbalance.
+		if !isKnown || observed == causeBytes && r.total.bytes-start.regionBytes > node.toleranceBytes {
+			start = conditionStart{now, r.total.bytes}
 		}
-		p.startTimes[condition{node.id, observed}] = startTime
-		return now.Sub(startTime)
+		p.starts[condition{node.id, observed}] = start
+		return now.Sub(start.time)
 	}
 	for _, node := range r.nodes {
 		if node.bytes > node.capacityBytes && observeCondition(node, causeSpace) >= spaceDelay {

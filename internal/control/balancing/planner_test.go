@@ -319,3 +319,18 @@ func BenchmarkPlan(b *testing.B) {
 		r.runRound(bytesDelay)
 	}
 }
+
+func TestUnevenBulkLoadMovesNoSlot(t *testing.T) {
+	const nodeCount, slowRoundCount, slotBytes = 16, 18, 18 << 20
+	r := newTestRegion(nodeCount, 0)
+	// Half of the nodes are loaded twice as fast as the others.
+	for round := 1; round <= 2*slowRoundCount; round++ {
+		for slot := range r.weights {
+			speed := 1 + 2*r.slotMap.Find(uint16(slot))/nodeCount
+			r.weights[slot].bytes = min(int64(round*speed)*slotBytes/slowRoundCount, slotBytes)
+		}
+		if moveCount := r.runRound(roundInterval); moveCount > 0 {
+			t.Fatalf("round %d has %d moves, expected none", round, moveCount)
+		}
+	}
+}

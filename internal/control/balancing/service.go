@@ -89,7 +89,7 @@ func (s *Service) runRound() {
 	layout, regionName := s.config.Membership.Layout(), s.config.Membership.Self().Region
 	region := layout.Regions[regionName]
 	if region == nil || len(region.Working) < 2 || layout.Settings.PauseBalancing || !s.isCoordinator(region) {
-		s.planner.startTimes = nil
+		s.planner.starts = nil
 		s.ScheduleRound()
 		return
 	}
