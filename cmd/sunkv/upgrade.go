@@ -73,6 +73,9 @@ func printUpgradeStatus(output io.Writer, status *adminapi.UpgradeStatus) {
 			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\n", node.Name, node.Region, node.Binary, node.MaxVersion, node.ActiveVersion)
 		case node.Incompatibility != "":
 			fmt.Fprintf(table, "%s\t%s\tincompatible\t-\t-\n", node.Name, node.Region)
+		case status.TargetVersion == status.ClusterVersion:
+			// MaxVersion is never below ClusterVersion, even for a node that finalize has skipped.
+			fmt.Fprintf(table, "%s\t%s\tno answer\t-\t-\n", node.Name, node.Region)
 		default:
 			fmt.Fprintf(table, "%s\t%s\tno answer\t%d\t-\n", node.Name, node.Region, node.MaxVersion)
 		}
