@@ -54,8 +54,8 @@ func TestGCPercentFollowsLiveHeap(t *testing.T) {
 		metrics.Read(samples)
 		return samples[0].Value.Uint64()
 	}
-	ballast := make([]byte, 2*minHeapGrowthBytes)
-	testwait.Until(t, "GOGC is 100 for a large heap", func() bool { return collectAndReadPercent() == 100 })
+	ballast := make([]*byte, 2*minHeapGrowthBytes/8)
+	testwait.Until(t, "GOGC is 100 for a large heap of pointers", func() bool { percent := collectAndReadPercent(); return percent >= 95 && percent <= 100 })
 	runtime.KeepAlive(ballast)
 	testwait.Until(t, "GOGC rises for a small heap", func() bool { return collectAndReadPercent() > 500 })
 }

@@ -30,6 +30,8 @@ const (
 	maxBurstGrowthBytes    = 512 << 20
 	minSteadyInterval      = 5 * time.Second
 	maxSteadyBufferedBytes = 32 << 20
+	// maxGrowthPerScannedByte limits the growth by the cost of a collection, which scans only memory that holds pointers.
+	maxGrowthPerScannedByte = 3
 	// maxGrowthFactor limits each rise of the growth, because a quiet node's first collection in a burst looks steady.
 	maxGrowthFactor = maxBurstGrowthBytes / minHeapGrowthBytes
 	// targetCollectionInterval is the time between collections below which the heap may grow by more. On a busy node,
@@ -61,8 +63,8 @@ type collectorTuner struct {
 }
 
 // LimitMemory derives the memory budgets of this process from its limit, and keeps the Go runtime within runtimeLimitPercent of
-// that. Unless GOGC is set, the heap grows by its live size between collections, but at least by 128 MiB, however long that
-// takes. While collections are frequent, that minimum rises up to memorybudget.HeapGrowth.
+// that. Unless GOGC is set, the heap grows between collections by the size that they scan, but at least by 128 MiB, however long
+// that takes. While collections are frequent, the growth rises up to maxGrowthPerScannedByte times that size, and memorybudget.HeapGrowth.
 func LimitMemory() {
 	memorybudget.SetLimit(memorybudget.DetectLimit())
 	hugepages.AdviseHeap(int(min(memorybudget.LimitBytes()/4, maxHugePageHeapBytes)))
@@ -92,13 +94,14 @@ func (t *collectorTuner) adjustPercent() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	rootBytes := sumRuntimeMetrics("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
+	scannedBytes := sumRuntimeMetrics("/gc/scan/total:bytes")
 	var bufferedBytes int64
 	if running := clientServer.Load(); running != nil {
 		bufferedBytes = running.BufferedBytes()
 	}
 	limitBytes := t.computeRapidLimit(time.Since(t.collectedAt), rootBytes, bufferedBytes)
-	t.adjustGrowth(time.Now(), bufferedBytes)
-	growthBytes := t.computeGrowth(rootBytes, bufferedBytes)
+	t.adjustGrowth(time.Now(), scannedBytes, bufferedBytes)
+	growthBytes := t.computeGrowth(scannedBytes, bufferedBytes)
 	debug.SetGCPercent(int(100 * growthBytes / max(rootBytes, runtimeMinHeapBytes)))
 	debug.SetMemoryLimit(t.configuredLimit)
 	if goalBytes := rootBytes + growthBytes; growthBytes > rootBytes {
@@ -125,14 +128,13 @@ func (t *collectorTuner) computeRapidLimit(interval time.Duration, rootBytes, bu
 	return bufferedBytes + liveBytes + max(liveBytes, t.computeGrowth(0, bufferedBytes)+minHeapGrowthBytes)
 }
 
-// computeGrowth returns the allocation until the next collection. The clients' buffers, which are part of rootBytes, count
-// against it. Otherwise a full memory budget would take twice its size.
-func (t *collectorTuner) computeGrowth(rootBytes, bufferedBytes int64) int64 {
-	return max(max(t.growthBytes, rootBytes)-bufferedBytes, minHeapGrowthBytes)
+// computeGrowth returns the allocation until the next collection. The clients' buffers count against it.
+func (t *collectorTuner) computeGrowth(scannedBytes, bufferedBytes int64) int64 {
+	return max(t.growthBytes-bufferedBytes, scannedBytes, minHeapGrowthBytes)
 }
 
-func (t *collectorTuner) adjustGrowth(now time.Time, bufferedBytes int64) {
-	interval, limitBytes := max(now.Sub(t.collectedAt), 1), min(t.maxGrowthBytes, maxGrowthFactor*t.growthBytes)
+func (t *collectorTuner) adjustGrowth(now time.Time, scannedBytes, bufferedBytes int64) {
+	interval, limitBytes := max(now.Sub(t.collectedAt), 1), min(t.maxGrowthBytes, maxGrowthFactor*t.growthBytes, maxGrowthPerScannedByte*scannedBytes)
 	if interval < minSteadyInterval || bufferedBytes > maxSteadyBufferedBytes {
 		limitBytes = min(limitBytes, maxBurstGrowthBytes)
 	}

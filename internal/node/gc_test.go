@@ -52,7 +52,7 @@ func TestHeapGrowthFollowsTheAllocationRate(t *testing.T) {
 		expectedMiB int64
 	}{{0, 128}, {targetCollectionInterval / 2, 256}, {0, 512}, {2 * targetCollectionInterval, 256}, {time.Hour, 128}} {
 		now = now.Add(step.interval)
-		tuner.adjustGrowth(now, 0)
+		tuner.adjustGrowth(now, 1<<30, 0)
 		if tuner.growthBytes>>20 != step.expectedMiB {
 			t.Errorf("growth after %v = %d MiB, expected %d", step.interval, tuner.growthBytes>>20, step.expectedMiB)
 		}
@@ -67,17 +67,28 @@ func TestOnlySteadyLoadExceedsTheGrowthOfABurst(t *testing.T) {
 		bufferedMiB, expectedMiB int64
 	}{{time.Second, 0, 512}, {10 * time.Second, 0, 1024}, {10 * time.Second, 100, 512}, {10 * time.Second, 1, 1024}, {time.Second, 0, 512}} {
 		now = now.Add(step.interval)
-		tuner.adjustGrowth(now, step.bufferedMiB<<20)
+		tuner.adjustGrowth(now, 1<<30, step.bufferedMiB<<20)
 		if tuner.growthBytes>>20 != step.expectedMiB {
 			t.Errorf("%+v: the growth is %d MiB", step, tuner.growthBytes>>20)
 		}
 	}
 }
 
+func TestHeapGrowthIsLimitedByTheScannedSize(t *testing.T) {
+	for scannedMiB, expectedMiB := range map[int64]int64{10: 128, 100: 300, 500: 1024} {
+		now := time.Now()
+		tuner := &collectorTuner{growthBytes: 1 << 30, maxGrowthBytes: 1 << 30, collectedAt: now}
+		tuner.adjustGrowth(now.Add(minSteadyInterval), scannedMiB<<20, 0)
+		if growthMiB := tuner.computeGrowth(scannedMiB<<20, 0) >> 20; growthMiB != expectedMiB {
+			t.Errorf("the growth is %d MiB for %d scanned MiB, expected %d", growthMiB, scannedMiB, expectedMiB)
+		}
+	}
+}
+
 func TestClientBuffersCountAgainstHeapGrowth(t *testing.T) {
 	tuner := &collectorTuner{growthBytes: 512 << 20}
-	for _, test := range []struct{ rootMiB, bufferedMiB, expectedMiB int64 }{{100, 0, 512}, {300, 200, 312}, {600, 512, 128}, {2512, 512, 2000}} {
-		if growthMiB := tuner.computeGrowth(test.rootMiB<<20, test.bufferedMiB<<20) >> 20; growthMiB != test.expectedMiB {
+	for _, test := range []struct{ scannedMiB, bufferedMiB, expectedMiB int64 }{{100, 0, 512}, {100, 200, 312}, {88, 512, 128}, {2000, 512, 2000}} {
+		if growthMiB := tuner.computeGrowth(test.scannedMiB<<20, test.bufferedMiB<<20) >> 20; growthMiB != test.expectedMiB {
 			t.Errorf("%+v: the growth is %d MiB", test, growthMiB)
 		}
 	}
@@ -86,7 +97,7 @@ func TestClientBuffersCountAgainstHeapGrowth(t *testing.T) {
 func TestFirstCollectionOfABurstAllowsNoLargeGrowth(t *testing.T) {
 	now := time.Now()
 	tuner := &collectorTuner{growthBytes: minHeapGrowthBytes, maxGrowthBytes: 1 << 30, collectedAt: now}
-	tuner.adjustGrowth(now.Add(minSteadyInterval), 0)
+	tuner.adjustGrowth(now.Add(minSteadyInterval), 1<<30, 0)
 	if tuner.growthBytes > maxBurstGrowthBytes {
 		t.Errorf("the growth is %d bytes, expected at most %d", tuner.growthBytes, maxBurstGrowthBytes)
 	}
