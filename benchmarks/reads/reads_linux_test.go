@@ -32,7 +32,7 @@ var (
 	usesTLS        = flag.Bool("tls", false, "secure the cluster and its clients with TLS")
 	requestRate    = flag.Float64("rate", 16_500, "requests a second of the latency measurement; 0 is half of the peak")
 	latencyWindow  = flag.Duration("duration", 45*time.Second, "length of the latency measurement; 0 omits it")
-	copiedShardMB  = flag.Int("copied-shard-mb", 3, "size of each copied shard; below 5, a copy is compacted and not ingested")
+	copiedShardMB  = flag.Int("copied-shard-mb", 3, "size of each copied shard; below 2, a copy is compacted and not ingested")
 	peakWindow     = flag.Duration("peak-duration", 8*time.Second, "length of each closed loop")
 )
 

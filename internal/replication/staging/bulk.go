@@ -19,6 +19,9 @@ const (
 	// A link that needs longer than minBulkDuration for Config.MinBulkBytes is scarcer than the disk. Its chunks are
 	// committed one by one.
 	minBulkDuration = 2 * time.Second
+	// A copy is ingested from the inverse of smallCopyDivisor of Config.MinBulkBytes, since compactions would rewrite it up to
+	// 12 times. Smaller copies would leave too many small tables.
+	smallCopyDivisor = 4
 )
 
 // openBulk holds the chunks of a large first pass that the cursor of area covers in memory, and not yet on disk. The
@@ -33,7 +36,7 @@ type openBulk struct {
 // ensureBulk returns the batch for the next chunk of area, or nil if that chunk gets a batch of its own.
 func (s *Service) ensureBulk(t *transfer, area *area) storage.BulkBatch {
 	remainingBytes := subtractSaturating(t.shardBytes, area.cursor.SizeBytes)
-	isLarge := min(float64(remainingBytes), t.linkRate*minBulkDuration.Seconds()) >= float64(s.config.MinBulkBytes)
+	isLarge := min(smallCopyDivisor*float64(remainingBytes), t.linkRate*minBulkDuration.Seconds()) >= float64(s.config.MinBulkBytes)
 	if t.bulk == nil && area.cursor.BaseIndex == 0 && isLarge && s.bulkCount < storage.MaxBulkBatchCount {
 		t.bulk = &openBulk{batch: s.config.Engine.NewBulkBatch(), area: area, openTime: s.config.Loop.Now()}
 		s.bulkCount++
