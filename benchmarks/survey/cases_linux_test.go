@@ -21,8 +21,8 @@ var families = []family{
 		"HINCRBY @h count 1", "HEXPIREAT @h 4000000000 FIELDS 1 f$r", "HDEL @h f$r",
 	}},
 	{"list", []string{"RPUSH @l [ v$j ]"}, []string{
-		"LLEN @l", "LINDEX @l $r", "LRANGE @l 0 9", "LRANGE @l 0 -1", "LPOS @l v$r", "LPUSH @l w$i", "LPOP @l", "LMOVE @l @l LEFT RIGHT",
-		"LINSERT @l BEFORE v$r x$i", "LREM @l 1 x$i", "LSET @l $r w$i", "RPUSH @l [ w$j ]", "LTRIM @l 1 -1",
+		"LLEN @l", "LINDEX @l $r", "LRANGE @l 0 9", "LRANGE @l 0 -1", "LPOS @l v$r", "LPUSH @l w$i", "LMOVE @l @l LEFT RIGHT",
+		"LINSERT @l BEFORE v$r x$i", "LREM @l 1 x$i", "LSET @l $r w$i", "RPUSH @l [ w$j ]", "LTRIM @l 1 -1", "LPOP @l",
 	}},
 	{"set", []string{"SADD @a [ m$j ]", "SADD @b [ m$r ]", "SADD @few m1 m2 m3"}, []string{
 		"SISMEMBER @a m$r", "SMISMEMBER @a [ m$r ]", "sorted: SMEMBERS @a", "type: SRANDMEMBER @a", "sorted: SINTER @a @few", "SINTERCARD 2 @a @b",
