@@ -32,6 +32,8 @@ type Config struct {
 	ReadClusterTime func() time.Time
 	// CheckStop gives done "" if the shards of this node keep their quorum without it.
 	CheckStop func(done func(cause string))
+	// CheckSilentStop is CheckStop for a node that does not answer, by the reports of those that do.
+	CheckSilentStop func(node topology.NodeID, done func(cause string))
 }
 
 // Service reserves and releases nodes. Its methods must be called on the event loop. Any of their errors
@@ -100,29 +102,38 @@ func (s *Service) Release(request adminapi.StopRequest, done func(error)) {
 	}, done)
 }
 
-// checkSilentNode fails if another region has a silent node too. node cannot report its shards, and may return before its
-// stop, when their quorums would depend on it.
-func (s *Service) checkSilentNode(node topology.Node) error {
+// checkSilentNode checks node like any other, because it may return before its stop, when quorums could depend on it. The
+// other voters of its shards must report those, so it fails if another region has a silent node too.
+func (s *Service) checkSilentNode(node topology.Node, done func(error)) {
 	for _, other := range s.config.Topology.Nodes() {
 		if other.Region != node.Region && s.config.Topology.Health(other.ID).IsSilent() {
-			return fmt.Errorf("node %s cannot stop yet: it does not answer, and may share a shard with the silent node %s", node.Name, other.Name)
+			done(convertCause(node, "it does not answer, and may share a shard with the silent node "+other.Name))
+			return
 		}
 	}
-	return nil
+	s.config.CheckSilentStop(node.ID, func(cause string) { done(convertCause(node, cause)) })
+}
+
+// convertCause returns nil for an empty cause.
+func convertCause(node topology.Node, cause string) error {
+	if cause == "" {
+		return nil
+	}
+	return fmt.Errorf("node %s cannot stop yet: %s", node.Name, cause)
 }
 
 func (s *Service) checkNodes(nodes []topology.Node, done func(error)) {
 	operation.RunConcurrently(len(nodes), func(index int, done func(error)) {
 		node := nodes[index]
 		if s.config.Topology.Health(node.ID).IsSilent() {
-			done(s.checkSilentNode(node))
+			s.checkSilentNode(node, done)
 			return
 		}
 		s.checkMethod.Call(node.ID, peer.ClassReplication, nil, checkTimeout, func(cause []byte, err error) {
-			if err != nil || len(cause) > 0 {
-				err = fmt.Errorf("node %s cannot stop yet: %s", node.Name, cmp.Or(string(cause), "it does not answer"))
+			if err != nil {
+				cause = []byte("it does not answer")
 			}
-			done(err)
+			done(convertCause(node, string(cause)))
 		})
 	}, done)
 }

@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/node/services"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -85,6 +86,31 @@ func TestSilentNodeIsRefusedBesideAFailureInAnotherRegion(t *testing.T) {
 	c.Kill(c.Node("mumbai"), c.Node("singapore"))
 	c.RunFor(10 * time.Second)
 	expectReservation(t, c, "the silent node mumbai-1", "singapore-1")
+}
+
+// The silent node could return and stop while mumbai-1 still lacks writes, and the quorum would then depend on it.
+func TestSilentNodeIsRefusedWhileAnotherVoterLags(t *testing.T) {
+	c := virtualcluster.Start(t, virtualcluster.Options{Regions: threeRegions, Configure: func(config *services.Config) { config.MaxLogEntryCount = 8 }})
+	tokyo, lagging := c.Node("tokyo"), c.Node("mumbai")
+	id := c.CreateShard(tokyo, "s")
+	c.Kill(lagging)
+	for index := range 64 {
+		c.MustRun(tokyo, "SET", fmt.Sprint("{s}key", index), "value")
+	}
+	c.RunFor(3 * time.Second)
+	c.Boot(lagging)
+	lagging.StallQueue(eventloop.QueueBulk, time.Minute)
+	c.RunFor(10 * time.Second)
+	c.Kill(c.Node("singapore"))
+	c.RunFor(5 * time.Second)
+	expectReservation(t, c, "catch up its voter on node mumbai-1", "singapore-1")
+	c.WaitUntil("the lagging voter has caught up", 5*time.Minute, func() bool {
+		expected, _ := tokyo.Host.Status(id)
+		actual, _ := lagging.Host.Status(id)
+		return actual.UserBytes == expected.UserBytes
+	})
+	c.RunFor(5 * time.Second)
+	expectReservation(t, c, "", "singapore-1")
 }
 
 func TestInvalidRequestNamesTheCause(t *testing.T) {

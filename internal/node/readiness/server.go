@@ -29,7 +29,7 @@ func (g *Gate) serveScan(message peer.Message, reply func([]byte)) {
 	switch self, orphanCount := g.config.Topology.Self(), g.config.Host.OrphanCount(); {
 	case g.config.FindUnreadyCause() != "" || g.config.ReadVersion() < scan.Version:
 		sendReply(fmt.Sprintf("node %s is starting, or lacks the latest list of members", self.Name))
-	case orphanCount > 0 && (scan.StoppingNode == 0 || message.From == self.ID):
+	case orphanCount > 0 && (scan.StoppingNode == 0 || scan.StoppingNode == uint64(self.ID)):
 		sendReply(fmt.Sprintf("node %s holds %d orphaned replicas, whose data no quorum is known to have", self.Name, orphanCount))
 	case scan.Phase == Scan_PHASE_CREATIONS:
 		sendReply(g.describePendingCreation(scan))

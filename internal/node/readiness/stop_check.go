@@ -50,14 +50,28 @@ func (g *Gate) startStopCheck() {
 	})
 }
 
+// CheckSilentStop is CheckStop for another node, which does not answer. Only that node knows its shards and its witnesses,
+// so all nodes that answer are asked for the shards in which it votes, and its witnesses are not checked.
+func (g *Gate) CheckSilentStop(node topology.NodeID, done func(cause string)) {
+	p := &pass{recordShards: g.listRecordShards(topology.SlotRange{Last: topology.SlotCount - 1}), stoppingNode: node, scans: make(map[topology.NodeID]*Scan)}
+	g.continueStopCheck(p, g.config.Loop.Now().Add(stopCheckTimeout), done)
+}
+
 func (g *Gate) continueStopCheck(p *pass, deadline mono.Time, done func(cause string)) {
 	g.skipCreationsIfSafe(p)
-	nodes := slices.DeleteFunc(g.listVoterNodes(), p.isComplete)
-	if p.phase == Scan_PHASE_CREATIONS {
-		// The next phase names the shards that a silent node concerns.
+	isOwnStop, cause := p.stoppingNode == g.config.Topology.Self().ID, ""
+	var nodes []topology.Node
+	if isOwnStop {
+		nodes, cause = g.listVoterNodes(), g.describeMissingWitnesses()
+	} else {
+		nodes = slices.Clone(g.config.Topology.Nodes())
+	}
+	nodes = slices.DeleteFunc(nodes, p.isComplete)
+	if p.phase == Scan_PHASE_CREATIONS || !isOwnStop {
+		// The other voters name the shards that a silent node concerns.
 		nodes = slices.DeleteFunc(nodes, func(node topology.Node) bool { return g.isSilent(node.ID) })
 	}
-	if cause := g.describeMissingWitnesses(); cause != "" || len(nodes) == 0 && p.phase == Scan_PHASE_APPLY {
+	if cause != "" || len(nodes) == 0 && p.phase == Scan_PHASE_APPLY {
 		done(cause)
 		return
 	}

@@ -177,7 +177,8 @@ func New(config Config) (*Services, error) {
 		IsShuttingDown: func(node topology.NodeID) bool { return s.Placement != nil && s.Placement.IsShuttingDown(node) },
 	})
 	s.StopReservations = stopreservation.New(stopreservation.Config{
-		Loop: config.Loop, Network: config.Network, Topology: s.Topology, Store: s.store, ReadClusterTime: s.Liveness.ClusterTime, CheckStop: s.RestartGate.CheckStop,
+		Loop: config.Loop, Network: config.Network, Topology: s.Topology, Store: s.store, ReadClusterTime: s.Liveness.ClusterTime,
+		CheckStop: s.RestartGate.CheckStop, CheckSilentStop: s.RestartGate.CheckSilentStop,
 	})
 	return s, nil
 }

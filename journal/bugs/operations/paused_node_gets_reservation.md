@@ -1,6 +1,6 @@
 # A paused node was reserved without a check
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
@@ -10,6 +10,8 @@ Status: partly fixed
 
 **Fix.** A silent node is refused while another region has a silent node.
 
-**Test.** `TestSilentNodeIsRefusedBesideAFailureInAnotherRegion`.
+**Second fix.** A silent node was still reserved while a live voter of its shards lagged. The reserving node now runs the stop check for it, and asks every node that answers for the shards in which the silent one votes.
 
-**Cost.** That also applies if the two share no shard. A silent node is still reserved without knowing whether its live counterparts have caught up.
+**Tests.** `TestSilentNodeIsRefusedBesideAFailureInAnotherRegion`, and `TestSilentNodeIsRefusedWhileAnotherVoterLags`, which fails without the second fix.
+
+**Cost.** The first rule also applies if the two share no shard. The second sends up to three requests to each node, 64 at a time. Only a node knows its witnesses, so those of a silent one are not checked.
