@@ -11,7 +11,7 @@ The applied state holds the wrapping sum of a 64-bit hash of each live key and v
 
 | Option | Verdict |
 | --- | --- |
-| A hash stored in each record, and their sum | A read of a changed record could fail at once. But a lost or stale record is still served, and Pebble's block checksums already stop changes on the disk. It costs 8 bytes per record and a hash per read. Existing records need a rewrite of 2.4 TB per node, or two layouts. Not built. |
+| A hash stored in each record, and their sum | A read of a changed record could fail at once. But a lost or stale record is still served, and Pebble's block checksums already stop changes on the disk. It costs 8 bytes per record and a hash per read. Existing records need a rewrite of 2.4 TB per node, or two layouts. [Built later](record-hashes.md), beside the sum. |
 | **Subtract the hash of the replaced record's stored bytes** | Chosen. A write changes the sum and the result of a scan by the same amount, so their difference survives every `SET`, `APPEND` and `DEL`. The writer reads the replaced record anyway, and no record changes its format. |
 | Include the record's index | A wrong index alone changes no reply, and a delta that it falsifies fails its sum. |
 

@@ -7,13 +7,12 @@
 | Area | Entry | Status |
 | --- | --- | --- |
 | blocking-reads | [Gigabytes of woken reads stall their shard's writes](blocking-reads/woken_reads_stall_shard_writes.md) | partly fixed |
-| checksums | [A replica serves its own damage until something scans it](checksums/replica_serves_undetected_damage.md) | open |
+| checksums | [A replica serves a lost or outdated record until something scans it](checksums/replica_serves_undetected_damage.md) | partly fixed |
 | checksums | [A wrong result that matches the record sum can reach all nodes](checksums/wrong_apply_is_copied.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | open |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
-| operations | [A paused node was reserved without a check](operations/paused_node_gets_reservation.md) | partly fixed |
 | overload | [A flood of forwarded reads succeeds at a fifth of the link's capacity](overload/forwarded_read_flood_wastes_link.md) | open |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
@@ -290,6 +289,7 @@
 - [`node remove` kept waiting after its removal was cancelled](operations/node_remove_hangs_after_new_id.md)
 - [The store's budget of open files left some out](operations/open_file_budget.md)
 - [With one cut link, backup and drop failed for shards that the same node served](operations/operator_commands_fail_on_one_cut_link.md)
+- [A paused node was reserved without a check](operations/paused_node_gets_reservation.md)
 - [A stopping leader made no handoff to followers with slow disks](operations/planned_stop_skips_handoff_to_slow_disks.md)
 - [The probes allowed the stop of the last serving voter](operations/probes_allow_stop_of_last_serving_voter.md)
 - [`/readyz` ignored the shards of a failed node](operations/readyz_ignores_failed_node.md)
