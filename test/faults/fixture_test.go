@@ -204,8 +204,12 @@ func (f *fixture) sumStats(nodes []devcluster.Node) (sum adminapi.Stats, err err
 	return sum, err
 }
 
-// waitForVoters waits until every shard, the catalog included, has three voters on the given nodes. A system shard may have five.
+// waitForVoters waits until every shard has three voters on the given nodes. A system shard needs five if they span five regions.
 func (f *fixture) waitForVoters(nodes []devcluster.Node) error {
+	regions := make(map[string]bool)
+	for _, node := range nodes {
+		regions[node.Region] = true
+	}
 	names := slices.Concat(f.shardNames, catalog.ListSystemShardNames(catalog.MinRecordShardCount))
 	isMissing := func(name string) bool {
 		return !slices.ContainsFunc(nodes, func(node devcluster.Node) bool { return node.Name == name })
@@ -215,9 +219,12 @@ func (f *fixture) waitForVoters(nodes []devcluster.Node) error {
 		if err := f.callAdmin(nodes[rand.IntN(len(nodes))], "/v1/shard?name="+url.QueryEscape(names[index]), &shard); err != nil {
 			return err
 		}
-		if voterCount := len(shard.VoterNodes); voterCount != 3 && (voterCount != 5 || index < len(f.shardNames)) ||
-			len(shard.LostVoterNodes) > 0 || slices.ContainsFunc(shard.VoterNodes, isMissing) {
-			return fmt.Errorf("expected three voters on running nodes: %+v", shard)
+		expectedCount := 3
+		if index >= len(f.shardNames) && len(regions) >= 5 {
+			expectedCount = 5
+		}
+		if len(shard.VoterNodes) != expectedCount || len(shard.LostVoterNodes) > 0 || slices.ContainsFunc(shard.VoterNodes, isMissing) {
+			return fmt.Errorf("expected %d voters on running nodes: %+v", expectedCount, shard)
 		}
 		return nil
 	})

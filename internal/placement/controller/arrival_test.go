@@ -15,8 +15,8 @@ import (
 
 const (
 	arrivalLinkMbitS = 5
-	// maxPushDuration is how long the push to a cache precedes the copy, on the longest round trip.
-	maxPushDuration = 400 * time.Millisecond
+	// The push to a cache precedes the copy by a round trip and pushMargin.
+	pushMargin = 150 * time.Millisecond
 )
 
 // fillShard stores sizeBytes of incompressible values of 300 bytes.
@@ -31,11 +31,15 @@ func (f *fixture) fillShard(sizeBytes int) {
 	}
 }
 
-// measureArrival returns the time from the first request in region until its replica has a lease, beside 2 writes a second.
-// Besides 100 small reads a second, the region reads values at readShare of a link's rate.
-func (f *fixture) measureArrival(region string, readShare float64) time.Duration {
+// checkArrival requires that reads in region stay local from limit after its first request, and that only the push delays its
+// replica's lease beyond that. Besides 100 small reads and 2 writes a second, the region reads values at readShare of a link's rate.
+func (f *fixture) checkArrival(t *testing.T, region string, readShare float64, limit time.Duration) {
 	node, start := f.findOwner(region), f.Now()
+	var remoteDuration time.Duration
 	for index := 1; !f.hasLease(node) && f.Now() < start+time.Minute; index++ {
+		if _, isLocal := f.TryRead(node, "GET", "{acme}seed"); !isLocal {
+			remoteDuration = f.Now() - start
+		}
 		node.Executor.Submit(f.NewRequest(node, "GET", "{acme}seed"), func(kv.Response) {})
 		for range int(readShare * arrivalLinkMbitS * 1e6 / 8 / 330 / 100) {
 			node.Executor.Submit(f.NewRequest(node, "GET", "{acme}1"), func(kv.Response) {})
@@ -45,7 +49,11 @@ func (f *fixture) measureArrival(region string, readShare float64) time.Duration
 		}
 		f.RunFor(10 * time.Millisecond)
 	}
-	return f.Now() - start
+	copyDuration, copyLimit := f.Now()-start, limit+node.Topology.RoundTrip("tokyo", region)+pushMargin
+	t.Logf("reads are local after %v, and the replica has a lease after %v", remoteDuration, copyDuration)
+	if remoteDuration > limit || copyDuration > copyLimit {
+		t.Errorf("expected at most %v and %v", limit, copyLimit)
+	}
 }
 
 func TestUnannouncedArrivalTakesLittleMoreThanItsCopy(t *testing.T) {
@@ -56,12 +64,8 @@ func TestUnannouncedArrivalTakesLittleMoreThanItsCopy(t *testing.T) {
 				f.fillShard(sizeBytes)
 				f.RunFor(3 * time.Minute)
 				// Three links carry the copy, and bulk traffic gets over 70% of each.
-				limit := maxPushDuration + time.Second + time.Duration(float64(sizeBytes)*8/(3*0.7*arrivalLinkMbitS*1e6)*float64(time.Second))
-				duration := f.measureArrival(region, 0)
-				t.Logf("%07d bytes to %s: %d ms", sizeBytes, region, duration.Milliseconds())
-				if duration > limit {
-					t.Errorf("the replica has a lease after %v: expected at most %v", duration, limit)
-				}
+				limit := time.Second + time.Duration(float64(sizeBytes)*8/(3*0.7*arrivalLinkMbitS*1e6)*float64(time.Second))
+				f.checkArrival(t, region, 0, limit)
 			})
 		}
 	}
@@ -75,10 +79,8 @@ func TestBusyArrivalIsCopiedOverTheLinksWithoutItsReads(t *testing.T) {
 			f.fillShard(sizeBytes)
 			f.RunFor(3 * time.Minute)
 			// Two links are free.
-			limit := maxPushDuration + time.Second/2 + time.Duration(sizeBytes*8*10/(2*7*arrivalLinkMbitS))*time.Microsecond
-			if duration := f.measureArrival(region, 0.8); duration > limit {
-				t.Errorf("the replica has a lease after %v: expected at most %v", duration, limit)
-			}
+			limit := time.Second/2 + time.Duration(sizeBytes*8*10/(2*7*arrivalLinkMbitS))*time.Microsecond
+			f.checkArrival(t, region, 0.8, limit)
 		})
 	}
 }
