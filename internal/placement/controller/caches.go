@@ -24,6 +24,8 @@ const (
 	invitationInterval = 30 * time.Second
 	// invitationPresence is the forecast presence from which a region has a cache before its first read.
 	invitationPresence = 0.5
+	// maxArrivalWait is the real age up to which a cache defers a handoff. A replica replaces that of a small shard sooner.
+	maxArrivalWait = 5 * time.Second
 )
 
 // CacheHost is the part of multiraft.Host that controls the leased caches of the shards that this node leads.
@@ -127,4 +129,12 @@ func (s *Service) inviteCache(current *reconcileState, region int) {
 	if node != 0 && !s.hasCaughtUpMember(current, region) {
 		s.config.Caches.InviteCache(current.led.id, node)
 	}
+}
+
+// awaitsArrival reports whether a handoff that only demand causes waits for a region's new cache to be replaced by a replica.
+// The handoff would close that cache for two round trips, and withdraw the region's copy.
+func (s *Service) awaitsArrival(current *reconcileState) bool {
+	input := &current.input
+	followsDemand := current.plan.Leader != input.Leader && input.Pin == nil && input.Available.Has(input.Leader) && !current.isFailback && !current.avoidsBrokenPath
+	return followsDemand && slices.ContainsFunc(current.caches, func(cache shard.CacheInfo) bool { return cache.Age < maxArrivalWait })
 }

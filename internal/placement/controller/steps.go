@@ -87,7 +87,7 @@ func (s *Service) chooseStep(current *reconcileState) step {
 func (s *Service) isTransferDue(current *reconcileState, successor topology.NodeID) bool {
 	progress, input := s.config.Host.Progress(current.led.id, successor), &current.input
 	isDeferred := progress.IsFlapping && (input.Pin != nil || current.isFailback) && input.Available.Has(input.Leader)
-	return successor != s.self.ID && progress.CanLead && !isDeferred
+	return successor != s.self.ID && progress.CanLead && !isDeferred && !s.awaitsArrival(current)
 }
 
 // awaitsVerification reports whether the incoming voter of swap has yet to be compared with the present voters.
