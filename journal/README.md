@@ -49,6 +49,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Moving a backup in and out](backup.md) | Partly superseded by [restore-speed](restore-speed.md) and [partial-backups](partial-backups.md): the pacing of restores, and damaged files |
 | [Backups and restores that are incomplete](partial-backups.md) | Current |
 | [Restoring faster](restore-speed.md) | Current |
+| [Replacing a live shard](replacing-a-shard.md) | Current |
 | [Record hashes](record-hashes.md) | Current |
 | [Record sums](record-sums.md) | Current |
 

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/dustin/go-humanize"
@@ -34,14 +32,15 @@ type restoreSummary struct {
 	Refusals []string `json:"refusals"`
 	// Damage describes each damaged part of the file that has no readable shard name, and a failure to list the shards.
 	Damage []string `json:"damage"`
+	// Replacement is the result of --replace.
+	Replacement adminapi.Restored `json:"replacement,omitzero"`
 }
 
 // restoreJob uploads the sections of one file.
 type restoreJob struct {
-	client *adminapi.Client
-	file   *os.File
-	// query holds the parameters of each upload.
-	query    string
+	client   *adminapi.Client
+	file     *os.File
+	options  adminapi.RestoreOptions
 	newGroup func(context.Context) (*errgroup.Group, context.Context, error)
 	counter  transferCounter
 
@@ -55,9 +54,11 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Create shards from a backup",
 		Long: `Reserve the names in a backup, and then create its shards. A shard refuses all requests until it is complete, and one
 that exists is never overwritten. If the command is interrupted, run it again. A shard that is damaged or cannot be
-restored is named and stays reserved, the others are restored, and the exit status is 1.`,
-		Example: "  sunkv restore monday.backup\n  sunkv restore monday.backup --shard acme\n  sunkv restore monday.backup --check",
-		Args:    cobra.ExactArgs(1),
+restored is named and stays reserved, the others are restored, and the exit status is 1.
+With --replace, the live shard serves until the backup is loaded, and all clients then switch at one instant.`,
+		Example: "  sunkv restore monday.backup\n  sunkv restore monday.backup --shard acme\n  sunkv restore monday.backup --check\n" +
+			"  sunkv restore monday.backup --shard acme --as acme-monday\n  sunkv restore monday.backup --shard acme --replace",
+		Args: cobra.ExactArgs(1),
 	}
 	admin, output := addAdminFlags(command), addOutputFlags(command)
 	job := &restoreJob{newGroup: addParallelFlag(command)}
@@ -66,9 +67,13 @@ restored is named and stays reserved, the others are restored, and the exit stat
 	onlyChecks := command.Flags().Bool("check", false, "only verify the file, which needs no cluster")
 	cancels := command.Flags().Bool("cancel", false, "drop the shards that a restore of FILE has not completed, and release their names, which then read as empty")
 	command.MarkFlagsMutuallyExclusive("check", "cancel")
+	target := addRestoreTargetFlags(command)
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) (err error) {
+		if job.options, err = target.buildOptions(command, *shardNames); err != nil {
+			return err
+		}
 		if job.client = client; command.Flags().Changed("regions") {
-			job.query = "?regions=" + url.QueryEscape(strings.Join(*regions, ","))
+			job.options.Regions = append([]string{}, *regions...)
 		}
 		if job.file, err = os.Open(args[0]); err != nil {
 			return err
@@ -84,6 +89,11 @@ restored is named and stays reserved, the others are restored, and the exit stat
 		case *cancels:
 			return job.cancel(command.Context(), sections)
 		case !*onlyChecks:
+			if len(sections) == 1 {
+				if err := target.confirmReplacement(command, client, job.findTargetName(sections[0]), &job.options); err != nil {
+					return err
+				}
+			}
 			if err := job.run(command, sections); err != nil {
 				return fmt.Errorf("the restore is incomplete, and running it again continues it: %w", err)
 			}
@@ -100,6 +110,8 @@ func (s restoreSummary) print(output io.Writer, onlyChecks bool) {
 		fmt.Fprintln(output, problem)
 	}
 	switch {
+	case s.Replacement.ArchiveName != "":
+		printReplacement(output, s.Replacement)
 	case !onlyChecks:
 		fmt.Fprintf(output, "Restored %d of %d shards. %d were restored before, and are unchanged.\n", s.RestoredCount, s.ShardCount, s.UnchangedCount)
 	case len(problems) == 0:

@@ -20,15 +20,20 @@ import (
 // maxBatchedBytes is the size up to which a shard shares its request with others.
 const maxBatchedBytes = 1 << 20
 
+func (j *restoreJob) findTargetName(section backupfile.Section) string {
+	return cmp.Or(j.options.As, string(section.Header.Name))
+}
+
+// setReserved does nothing for a replacement, whose name has a shard throughout.
 func (j *restoreJob) setReserved(ctx context.Context, sections []backupfile.Section, isReserved bool) error {
 	group, groupCtx, err := j.newGroup(ctx)
-	if err != nil {
+	if err != nil || j.options.Replace {
 		return err
 	}
 	for page := range slices.Chunk(sections, adminapi.MaxReservationCount) {
 		request := adminapi.Reservation{IsReserved: isReserved}
 		for _, section := range page {
-			request.Names = append(request.Names, string(section.Header.Name))
+			request.Names = append(request.Names, j.findTargetName(section))
 		}
 		group.Go(func() error {
 			return retryTemporary(groupCtx, func() error { return j.client.Post(groupCtx, "/v1/restore/reserve", request, nil) })
@@ -46,8 +51,8 @@ func (j *restoreJob) cancel(ctx context.Context, sections []backupfile.Section) 
 	for page := range slices.Chunk(sections, adminapi.MaxBatchShardCount) {
 		var request []adminapi.CanceledShard
 		for _, section := range page {
-			header := section.Header
-			request = append(request, adminapi.CanceledShard{Name: string(header.Name), OriginID: header.Origin.ShardId, OriginIndex: header.Origin.Index})
+			origin := section.Header.Origin
+			request = append(request, adminapi.CanceledShard{Name: j.findTargetName(section), OriginID: origin.ShardId, OriginIndex: origin.Index, IsReplacement: j.options.Replace})
 		}
 		group.Go(func() error {
 			return retryTemporary(ctx, func() error { return j.client.Post(ctx, "/v1/restore/cancel", request, nil) })
@@ -66,7 +71,9 @@ func (j *restoreJob) run(command *cobra.Command, sections []backupfile.Section) 
 	if err := j.setReserved(ctx, sections, true); err != nil {
 		return fmt.Errorf("reserve the names, some of which still read as empty: %w", err)
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "Reserved %s. Each refuses requests until it is restored.\n", english.Plural(len(sections), "shard name", ""))
+	if !j.options.Replace {
+		fmt.Fprintf(command.ErrOrStderr(), "Reserved %s. Each refuses requests until it is restored.\n", english.Plural(len(sections), "shard name", ""))
+	}
 	for _, batch := range splitBatches(sections) {
 		if groupCtx.Err() == nil {
 			group.Go(func() error { return j.restoreBatch(groupCtx, batch) })
@@ -136,7 +143,7 @@ func (j *restoreJob) restoreBatch(ctx context.Context, pending []backupfile.Sect
 // upload returns one result for each of sections.
 func (j *restoreJob) upload(ctx context.Context, sections []backupfile.Section) (results []adminapi.BatchResult, err error) {
 	post := func(path string, body io.Reader, reply any) error {
-		return j.client.Upload(ctx, http.MethodPost, path+j.query, "application/octet-stream", j.counter.count(body), reply)
+		return j.client.Upload(ctx, http.MethodPost, path+"?"+j.options.EncodeQuery(), "application/octet-stream", j.counter.count(body), reply)
 	}
 	if len(sections) == 1 {
 		results = make([]adminapi.BatchResult, 1)
@@ -162,6 +169,9 @@ func (j *restoreJob) recordResult(section backupfile.Section, result adminapi.Re
 	defer j.mutex.Unlock()
 	if errors.Is(err, backupfile.ErrUnconfirmed) {
 		err = fmt.Errorf("%w: if the shard existed, name it with --shard", err)
+	}
+	if result.ArchiveName != "" {
+		j.summary.Replacement = result
 	}
 	switch {
 	case err != nil:

@@ -157,6 +157,8 @@ type Restored struct {
 	WasComplete bool `json:"was_complete"`
 	// IsReserved reports that a recovery found only an unfinished restore, and has reserved the name for its repetition.
 	IsReserved bool `json:"is_reserved,omitempty"`
+	// ArchiveName is, after a replacement, the shard that holds the replaced data.
+	ArchiveName string `json:"archive_name,omitempty"`
 }
 
 // LifecycleReport is the part of a NodeReport about recoveries and the node's removal.

@@ -1,9 +1,48 @@
 package adminapi
 
+import (
+	"net/url"
+	"strconv"
+	"strings"
+)
+
 // CanceledShard is an element of the body of POST /v1/restore/cancel, which has at most MaxBatchShardCount.
 type CanceledShard struct {
 	Name string `json:"name"`
 	// OriginID and OriginIndex identify the shard's state in the backup.
 	OriginID    uint64 `json:"origin_id,string"`
 	OriginIndex uint64 `json:"origin_index"`
+	// IsReplacement selects the shard that is being loaded to replace that of Name.
+	IsReplacement bool `json:"is_replacement,omitempty"`
+}
+
+// RestoreOptions holds the query parameters of POST /v1/restore.
+type RestoreOptions struct {
+	// Regions, unless it is nil, replaces the allowed regions in the backup.
+	Regions []string `json:"regions"`
+	// As, if set, replaces the shard's name in the backup, and the hash tag of its keys.
+	As string `json:"as,omitempty"`
+	// Replace gives the name of an existing shard to the restored one, and keeps the former as an archive. It changes
+	// nothing if the existing shard is itself a replacement from this backup, unless ReplacedID is its id.
+	Replace bool `json:"replace,omitempty"`
+	// ReplacedID, if set, is the only shard that may be replaced.
+	ReplacedID string `json:"replaced_id,omitempty"`
+}
+
+// EncodeQuery returns the options in the format of a URL's query.
+func (o RestoreOptions) EncodeQuery() string {
+	query := url.Values{"as": {o.As}, "replace": {strconv.FormatBool(o.Replace)}, "replaced_id": {o.ReplacedID}}
+	if o.Regions != nil {
+		query.Set("regions", strings.Join(o.Regions, ","))
+	}
+	return query.Encode()
+}
+
+// ParseRestoreOptions is the inverse of RestoreOptions.EncodeQuery.
+func ParseRestoreOptions(query url.Values) RestoreOptions {
+	options := RestoreOptions{As: query.Get("as"), Replace: query.Get("replace") == "true", ReplacedID: query.Get("replaced_id")}
+	if query.Has("regions") {
+		options.Regions = append([]string{}, strings.FieldsFunc(query.Get("regions"), func(letter rune) bool { return letter == ',' })...)
+	}
+	return options
 }

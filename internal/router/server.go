@@ -151,7 +151,8 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 		}
 	}
 	reply := &Reply{Id: address.id, Outcome: uint32(outcome), Result: result, RelayTo: address.relayTo, Fill: address.fill, FillOrigin: address.fillOrigin, IsRemote: address.isRemote}
-	if status, hasReplica := s.host.Status(address.shardID); hasReplica {
+	// A detached shard has lost the name that the sender asks for, so it answers like a dropped one.
+	if status, hasReplica := s.host.Status(address.shardID); hasReplica && !status.Config.IsDetached() {
 		reply.AppliedIndex = status.AppliedIndex
 		// A leader without a lease may have been deposed, which fills its queue and which an isolated node cannot learn. A route
 		// without a leader makes the sender search. The status of a suspended leader or a candidate already names none.
@@ -200,7 +201,10 @@ func (s *server) receiveProbe(message peer.Message, reply func([]byte)) {
 	id, isExpected := s.host.FindShard(string(probe.Name))
 	if first := probe.FirstConfig; (!isExpected || id != first.ShardID()) && len(first.GetMembers()) == shard.VoterCount && first.FindNode(s.router.self) != nil {
 		s.host.CreateShard(first)
-		id, isExpected = first.ShardID(), true
+		// The sender's record may precede a replacement.
+		if status, hasReplica := s.host.Status(first.ShardID()); !hasReplica || string(status.Config.Name) == string(probe.Name) {
+			id, isExpected = first.ShardID(), true
+		}
 	}
 	if !isExpected {
 		reply(nil)

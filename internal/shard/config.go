@@ -3,6 +3,7 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,6 +41,11 @@ func (c *Config) ShardID() ID { return ID(c.GetId()) }
 
 // Phase returns the phase in the shard's settings.
 func (c *Config) Phase() Phase { return c.GetSettings().GetPhase() }
+
+// IsDetached is topology.IsDetachedShard for the shard's name.
+func (c *Config) IsDetached() bool {
+	return bytes.IndexByte(c.GetName(), topology.SystemShardPrefix[0]) > 0
+}
 
 // ListPredecessorIDs returns the shards that this one replaces after a recovery, newest first. c may be nil.
 func (c *Config) ListPredecessorIDs() []uint64 {

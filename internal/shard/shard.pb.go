@@ -377,8 +377,15 @@ type Settings struct {
 	AcceptsDamage bool `protobuf:"varint,53,opt,name=accepts_damage,json=acceptsDamage,proto3" json:"accepts_damage,omitempty"`
 	// The former voters in uncompared_replicas against which an operator has confirmed the members.
 	OverruledReplicas []uint64 `protobuf:"varint,52,rep,packed,name=overruled_replicas,json=overruledReplicas,proto3" json:"overruled_replicas,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, these replace the name and the incarnation of the Config. The base name never changes.
+	Name        []byte `protobuf:"bytes,60,opt,name=name,proto3" json:"name,omitempty"`
+	Incarnation uint64 `protobuf:"varint,61,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The shard to which this one has given up its name, until the catalog and that shard have adopted the change.
+	SuccessorId uint64 `protobuf:"fixed64,62,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	// The shard whose name this one has taken.
+	ReplacedId    uint64 `protobuf:"fixed64,63,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -570,6 +577,34 @@ func (x *Settings) GetOverruledReplicas() []uint64 {
 		return x.OverruledReplicas
 	}
 	return nil
+}
+
+func (x *Settings) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Settings) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Settings) GetSuccessorId() uint64 {
+	if x != nil {
+		return x.SuccessorId
+	}
+	return 0
+}
+
+func (x *Settings) GetReplacedId() uint64 {
+	if x != nil {
+		return x.ReplacedId
+	}
+	return 0
 }
 
 // Origin identifies the state of another shard from which a shard's first records came.
@@ -1065,7 +1100,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\n" +
 	" \x01(\rR\ttermEpoch\x12#\n" +
-	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xe9\a\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xe3\b\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -1089,7 +1124,12 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\tsum_epoch\x182 \x01(\x04R\bsumEpoch\x12\x1e\n" +
 	"\bsum_base\x183 \x01(\x06H\x00R\asumBase\x88\x01\x01\x12%\n" +
 	"\x0eaccepts_damage\x185 \x01(\bR\racceptsDamage\x12-\n" +
-	"\x12overruled_replicas\x184 \x03(\x04R\x11overruledReplicasB\v\n" +
+	"\x12overruled_replicas\x184 \x03(\x04R\x11overruledReplicas\x12\x12\n" +
+	"\x04name\x18< \x01(\fR\x04name\x12 \n" +
+	"\vincarnation\x18= \x01(\x04R\vincarnation\x12!\n" +
+	"\fsuccessor_id\x18> \x01(\x06R\vsuccessorId\x12\x1f\n" +
+	"\vreplaced_id\x18? \x01(\x06R\n" +
+	"replacedIdB\v\n" +
 	"\t_sum_base\"\x8f\x01\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +

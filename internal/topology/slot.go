@@ -22,11 +22,14 @@ var crc16Table = func() (table [256]uint16) {
 	return table
 }()
 
-// ComputeSlot returns the hash slot of a shard name: its CRC-16/XMODEM modulo SlotCount.
-func ComputeSlot(shardName string) uint16 {
+// ComputeSlot returns the hash slot of a shard.
+func ComputeSlot(shardName string) uint16 { return HashToSlot(FindBaseName(shardName)) }
+
+// HashToSlot returns the CRC-16/XMODEM of text modulo SlotCount.
+func HashToSlot(text string) uint16 {
 	var crc uint16
-	for index := range len(shardName) {
-		crc = crc<<8 ^ crc16Table[byte(crc>>8)^shardName[index]]
+	for index := range len(text) {
+		crc = crc<<8 ^ crc16Table[byte(crc>>8)^text[index]]
 	}
 	return crc % SlotCount
 }

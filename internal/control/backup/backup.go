@@ -52,6 +52,7 @@ func (o *Operator) Export(name string) (*Download, error) {
 		}
 		// A move since the barrier may have turned the source into a copy.
 		o.addMissingSettings(download.header, leader.Config)
+		download.header.Name = []byte(name) // A replacement may have renamed it, too.
 		return download, nil
 	}
 	var download *Download

@@ -55,6 +55,7 @@ func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 	if err != nil {
 		return nil, err
 	}
+	download.header.Name = []byte(name) // The source may have missed a replacement.
 	if config := cmp.Or(newest, first); config != nil && source.Config == nil {
 		o.addMissingSettings(download.header, config)
 	}

@@ -74,15 +74,15 @@ func (c *Catalog) Lookup(name string, deadline mono.Time, done func(*shard.Confi
 // Drop erases the record of a shard unless its name has another by now, so that Create gives the name a new shard, in
 // the allowed regions of dropped. The caller must first have stopped that shard permanently.
 func (c *Catalog) Drop(dropped *shard.Config, deadline mono.Time, done func(error)) {
-	c.eraseRecord(dropped, false, deadline, done)
+	c.eraseRecord(dropped, func(*shard.Config) *Record { return &Record{Placeholder: encodePlaceholder(dropped)} }, deadline, done)
 }
 
 // DropAndReserve is Drop, and reserves the name in the same write.
 func (c *Catalog) DropAndReserve(dropped *shard.Config, deadline mono.Time, done func(error)) {
-	c.eraseRecord(dropped, true, deadline, done)
+	c.eraseRecord(dropped, func(*shard.Config) *Record { return &Record{Placeholder: encodePlaceholder(dropped), IsReserved: true} }, deadline, done)
 }
 
-func (c *Catalog) eraseRecord(dropped *shard.Config, isReserved bool, deadline mono.Time, done func(error)) {
+func (c *Catalog) eraseRecord(dropped *shard.Config, buildTombstone func(recorded *shard.Config) *Record, deadline mono.Time, done func(error)) {
 	name := string(dropped.Name)
 	recordShard, ok := c.findRecordShard(name, func(_ *shard.Config, err error) {
 		if err == nil {
@@ -99,7 +99,8 @@ func (c *Catalog) eraseRecord(dropped *shard.Config, isReserved bool, deadline m
 			done(err)
 			return
 		}
-		tombstone := &Record{Version: record.Version + 1, Placeholder: encodePlaceholder(dropped), IsReserved: isReserved}
+		tombstone := buildTombstone(config)
+		tombstone.Version = record.Version + 1
 		c.store.PutIn(recordShard, name, tombstone, deadline, func(_ *Record, err error) { done(err) })
 	})
 }

@@ -134,7 +134,9 @@ type Request struct {
 	// With lists_creations: omits the creations before this index.
 	FirstCreationIndex uint64 `protobuf:"varint,14,opt,name=first_creation_index,json=firstCreationIndex,proto3" json:"first_creation_index,omitempty"`
 	// If not 0, the result omits the value and the differences up to this version of the record.
-	KnownVersion  uint64 `protobuf:"varint,15,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	KnownVersion uint64 `protobuf:"varint,15,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	// If set, this is a write that gives the name in key to another shard.
+	Replacement   *Replacement `protobuf:"bytes,16,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,84 @@ func (x *Request) GetKnownVersion() uint64 {
 	return 0
 }
 
+func (x *Request) GetReplacement() *Replacement {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
+// Replacement applies only while the name has replaced_id, and its incoming name has successor_id.
+type Replacement struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ReplacedId  uint64                 `protobuf:"fixed64,1,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
+	SuccessorId uint64                 `protobuf:"fixed64,2,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	// The shard.Settings.placement that the successor takes over.
+	Placement []byte `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	// The incarnation of the record shard.
+	BaseIncarnation uint64 `protobuf:"varint,4,opt,name=base_incarnation,json=baseIncarnation,proto3" json:"base_incarnation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Replacement) Reset() {
+	*x = Replacement{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replacement) ProtoMessage() {}
+
+func (x *Replacement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
+func (*Replacement) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Replacement) GetReplacedId() uint64 {
+	if x != nil {
+		return x.ReplacedId
+	}
+	return 0
+}
+
+func (x *Replacement) GetSuccessorId() uint64 {
+	if x != nil {
+		return x.SuccessorId
+	}
+	return 0
+}
+
+func (x *Replacement) GetPlacement() []byte {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+func (x *Replacement) GetBaseIncarnation() uint64 {
+	if x != nil {
+		return x.BaseIncarnation
+	}
+	return 0
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record of the key after the request, or the listed records in key order.
@@ -292,7 +372,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +384,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +397,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Result) GetRecords() []*Record {
@@ -366,7 +446,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +458,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +471,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaRequest) GetConfigs() [][]byte {
@@ -411,7 +491,7 @@ type ReplicaReply struct {
 
 func (x *ReplicaReply) Reset() {
 	*x = ReplicaReply{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +503,7 @@ func (x *ReplicaReply) String() string {
 func (*ReplicaReply) ProtoMessage() {}
 
 func (x *ReplicaReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +516,7 @@ func (x *ReplicaReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReply.ProtoReflect.Descriptor instead.
 func (*ReplicaReply) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaReply) GetHadReplica() []bool {
@@ -457,7 +537,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\vplaceholder\x18\x03 \x01(\fR\vplaceholder\x12\x1f\n" +
 	"\vis_reserved\x18\x04 \x01(\bR\n" +
 	"isReserved\x12 \n" +
-	"\vdifferences\x18\x05 \x03(\fR\vdifferences\"\xa0\x04\n" +
+	"\vdifferences\x18\x05 \x03(\fR\vdifferences\"\xde\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x15.sunkv.catalog.RecordR\x06record\x12\x14\n" +
@@ -477,7 +557,14 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\tis_append\x18\f \x01(\bR\bisAppend\x12$\n" +
 	"\x0ereads_last_key\x18\r \x01(\bR\freadsLastKey\x120\n" +
 	"\x14first_creation_index\x18\x0e \x01(\x04R\x12firstCreationIndex\x12#\n" +
-	"\rknown_version\x18\x0f \x01(\x04R\fknownVersion\"\xbe\x01\n" +
+	"\rknown_version\x18\x0f \x01(\x04R\fknownVersion\x12<\n" +
+	"\vreplacement\x18\x10 \x01(\v2\x1a.sunkv.catalog.ReplacementR\vreplacement\"\x9a\x01\n" +
+	"\vReplacement\x12\x1f\n" +
+	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
+	"replacedId\x12!\n" +
+	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\x12\x1c\n" +
+	"\tplacement\x18\x03 \x01(\fR\tplacement\x12)\n" +
+	"\x10base_incarnation\x18\x04 \x01(\x04R\x0fbaseIncarnation\"\xbe\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.sunkv.catalog.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +
@@ -502,22 +589,24 @@ func file_internal_control_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_control_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Record)(nil),         // 0: sunkv.catalog.Record
 	(*Request)(nil),        // 1: sunkv.catalog.Request
-	(*Result)(nil),         // 2: sunkv.catalog.Result
-	(*ReplicaRequest)(nil), // 3: sunkv.catalog.ReplicaRequest
-	(*ReplicaReply)(nil),   // 4: sunkv.catalog.ReplicaReply
+	(*Replacement)(nil),    // 2: sunkv.catalog.Replacement
+	(*Result)(nil),         // 3: sunkv.catalog.Result
+	(*ReplicaRequest)(nil), // 4: sunkv.catalog.ReplicaRequest
+	(*ReplicaReply)(nil),   // 5: sunkv.catalog.ReplicaReply
 }
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	0, // 0: sunkv.catalog.Request.record:type_name -> sunkv.catalog.Record
-	0, // 1: sunkv.catalog.Result.records:type_name -> sunkv.catalog.Record
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: sunkv.catalog.Request.replacement:type_name -> sunkv.catalog.Replacement
+	0, // 2: sunkv.catalog.Result.records:type_name -> sunkv.catalog.Record
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -531,7 +620,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_catalog_catalog_proto_rawDesc), len(file_internal_control_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,9 @@ func (m *Machine) Apply(txn kv.Txn, payload []byte) []byte {
 		applyReservations(txn, &request)
 		return nil
 	}
+	if request.Replacement != nil {
+		return applyReplacement(txn, &request)
+	}
 	if request.Record == nil {
 		dequeueCreations(txn, request.ConfirmedIndex)
 		return nil

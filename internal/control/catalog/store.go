@@ -97,11 +97,11 @@ func expectOneRecord(done func(*Record, error)) func(*Result, error) {
 func (s *Store) submit(shardName string, request *Request, deadline mono.Time, done func(*Result, error)) {
 	request.IsReconciliation = s.isReconciliation
 	keys := kv.Keys{All: true}
-	isReservation := len(request.ReservationKeys) > 0
-	if request.Limit == 0 && !request.ListsCreations && !request.ReadsLastKey && !request.IsAppend && !isReservation {
+	changesSeveralKeys := len(request.ReservationKeys) > 0 || request.Replacement != nil
+	if request.Limit == 0 && !request.ListsCreations && !request.ReadsLastKey && !request.IsAppend && !changesSeveralKeys {
 		keys = kv.Keys{Hashes: []uint64{kv.HashKey(request.Key)}}
 	}
-	isWrite := request.Record != nil || request.ConfirmedIndex != 0 || isReservation
+	isWrite := request.Record != nil || request.ConfirmedIndex != 0 || changesSeveralKeys
 	submitted := &kv.Request{Shard: shardName, Write: isWrite, Keys: keys, Payload: peer.Marshal(request), Deadline: deadline}
 	s.Executor.Submit(submitted, func(response kv.Response) {
 		result, err := &Result{}, response.Err

@@ -19,7 +19,7 @@ const (
 
 var (
 	errLeaderBusy = errors.New("its leader is changing or busy")
-	errStaleRoute = errors.New("the cached route leads to another shard of its name")
+	errStaleRoute = errors.New("the cached route leads to a shard that has lost its name")
 )
 
 // Run sends command to the leader of the shard with this name until it is complete.
@@ -48,23 +48,24 @@ func (s *Service) Send(name string, command *Command, isRetry bool, done func(*C
 			done(nil, fmt.Errorf("shard %q: %w", name, classifyReservation(err)))
 			return
 		}
-		sent := command
-		if command.ShardId == 0 {
-			sent = command.CloneVT()
-			sent.ShardId = uint64(location.ID)
-		} else if command.ShardId != uint64(location.ID) {
+		if command.ShardId != 0 && command.ShardId != uint64(location.ID) {
 			if err = errStaleRoute; isRetry {
 				err = operation.NewError(operation.ErrConflict, "shard %q was dropped or replaced meanwhile", name)
 			}
 			done(nil, err)
 			return
 		}
+		// Protobuf merges concatenated messages, which saves a copy of a load's records.
+		address := &Command{ShardId: uint64(location.ID), Name: []byte(name)}
+		payload := peer.AppendMarshal(peer.AppendMarshal(make([]byte, 0, command.SizeVT()+address.SizeVT()), command), address)
 		class := peer.ClassReplication
 		if command.Action == Command_ACTION_LOAD {
 			class = peer.ClassBulk
 		}
-		s.commands.Call(location.Leader, class, peer.Marshal(sent), commandCallTimeout, operation.DecodeReply(func(reply *CommandReply, err error) {
-			if reply.NeedsRetry {
+		s.commands.Call(location.Leader, class, payload, commandCallTimeout, operation.DecodeReply(func(reply *CommandReply, err error) {
+			if reply.HasOtherName {
+				err = errStaleRoute
+			} else if reply.NeedsRetry {
 				err = errLeaderBusy
 			} else if reply.Error != "" {
 				err = operation.NewError(operation.ErrConflict, "%s", reply.Error)

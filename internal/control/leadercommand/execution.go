@@ -22,8 +22,10 @@ func (s *Service) serveCommand(message peer.Message, send func([]byte)) {
 	var attempt func()
 	attempt = func() {
 		s.executeCommand(&command, func(err error) {
-			// A retry by the sender would cost two round trips, and repeat the records of a load.
-			if status, _ := s.config.Host.Status(id); status.IsLeader && errors.Is(err, shard.ErrBusy) && s.config.Loop.Now() < deadline {
+			if status, exists := s.config.Host.Status(id); exists && hasOtherName(status.Config, &command) {
+				send(peer.Marshal(&CommandReply{HasOtherName: true}))
+			} else if status.IsLeader && errors.Is(err, shard.ErrBusy) && s.config.Loop.Now() < deadline {
+				// A retry by the sender would cost two round trips, and repeat the records of a load.
 				operation.RunAfter(s.config.Loop, localRetryDelay, attempt)
 			} else {
 				send(peer.Marshal(s.buildReply(id, err)))
@@ -37,16 +39,22 @@ func (s *Service) executeCommand(command *Command, reply func(error)) {
 	id := shard.ID(command.ShardId)
 	status, _ := s.config.Host.Status(id)
 	switch {
-	case !status.IsLeader || !status.HasLease:
+	case !status.IsLeader || !status.HasLease || hasOtherName(status.Config, command):
 		reply(shard.ErrBusy)
 	case command.Action == Command_ACTION_BARRIER && status.Config.IsQuarantined(status.Config.FindNode(status.Leader).GetReplicaId()):
 		reply(errors.New("its replicas differ: run sunkv shard check"))
+	case command.Action == Command_ACTION_BARRIER && status.Config.IsDetached() && status.Config.Phase() == shard.Phase_PHASE_SERVING:
+		reply(nil) // No write follows the entry that led to this state.
 	case command.Action == Command_ACTION_BARRIER:
 		s.runBarrier(id, reply)
 	case command.Action == Command_ACTION_LOAD:
 		s.acceptLoad(status.Config, &shard.Write{IsLoad: true, Payload: command.Records, FragmentEnd: command.FragmentEnd}, reply)
 	case status.IsChanging:
 		reply(shard.ErrBusy)
+	case command.Action == Command_ACTION_RENAME:
+		reply(s.rename(status.Config, command))
+	case status.Config.GetSettings().GetSuccessorId() != 0:
+		reply(shard.ErrBusy) // Its replicas must finish the switch.
 	case command.Action == Command_ACTION_SET_PHASE:
 		reply(s.setPhase(status.Config, command.Phase))
 	case command.Action == Command_ACTION_CANCEL_LOAD && status.Config.Phase() == shard.Phase_PHASE_SERVING:

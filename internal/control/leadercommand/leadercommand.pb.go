@@ -34,6 +34,8 @@ const (
 	Command_ACTION_LOAD        Command_Action = 3
 	// Drops the shard unless it serves.
 	Command_ACTION_CANCEL_LOAD Command_Action = 4
+	// Adopts renamed. If that has a successor_id, the shard must have allowed_regions.
+	Command_ACTION_RENAME Command_Action = 5
 )
 
 // Enum value maps for Command_Action.
@@ -44,6 +46,7 @@ var (
 		2: "ACTION_SET_REGIONS",
 		3: "ACTION_LOAD",
 		4: "ACTION_CANCEL_LOAD",
+		5: "ACTION_RENAME",
 	}
 	Command_Action_value = map[string]int32{
 		"ACTION_BARRIER":     0,
@@ -51,6 +54,7 @@ var (
 		"ACTION_SET_REGIONS": 2,
 		"ACTION_LOAD":        3,
 		"ACTION_CANCEL_LOAD": 4,
+		"ACTION_RENAME":      5,
 	}
 )
 
@@ -90,7 +94,11 @@ type Command struct {
 	AllowedRegions []string               `protobuf:"bytes,4,rep,name=allowed_regions,json=allowedRegions,proto3" json:"allowed_regions,omitempty"`
 	Records        []byte                 `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
 	// That of shard.Write.
-	FragmentEnd   uint32 `protobuf:"varint,6,opt,name=fragment_end,json=fragmentEnd,proto3" json:"fragment_end,omitempty"`
+	FragmentEnd uint32 `protobuf:"varint,6,opt,name=fragment_end,json=fragmentEnd,proto3" json:"fragment_end,omitempty"`
+	// The name by which the sender has found the shard. A shard with another name does nothing.
+	Name []byte `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	// Only its name, incarnation, successor_id, replaced_id and placement count.
+	Renamed       *shard.Settings `protobuf:"bytes,8,opt,name=renamed,proto3" json:"renamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,15 +175,31 @@ func (x *Command) GetFragmentEnd() uint32 {
 	return 0
 }
 
+func (x *Command) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Command) GetRenamed() *shard.Settings {
+	if x != nil {
+		return x.Renamed
+	}
+	return nil
+}
+
 type CommandReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The command is not complete, and must be sent again.
 	NeedsRetry bool `protobuf:"varint,1,opt,name=needs_retry,json=needsRetry,proto3" json:"needs_retry,omitempty"`
 	// Why the command is invalid.
-	Error         string        `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Config        *shard.Config `protobuf:"bytes,3,opt,name=config,proto3" json:"config,omitempty"`
-	AppliedIndex  uint64        `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Leader        uint64        `protobuf:"fixed64,5,opt,name=leader,proto3" json:"leader,omitempty"`
+	Error        string        `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Config       *shard.Config `protobuf:"bytes,3,opt,name=config,proto3" json:"config,omitempty"`
+	AppliedIndex uint64        `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Leader       uint64        `protobuf:"fixed64,5,opt,name=leader,proto3" json:"leader,omitempty"`
+	// The shard does not have the name in the command.
+	HasOtherName  bool `protobuf:"varint,6,opt,name=has_other_name,json=hasOtherName,proto3" json:"has_other_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,31 +269,42 @@ func (x *CommandReply) GetLeader() uint64 {
 	return 0
 }
 
+func (x *CommandReply) GetHasOtherName() bool {
+	if x != nil {
+		return x.HasOtherName
+	}
+	return false
+}
+
 var File_internal_control_leadercommand_leadercommand_proto protoreflect.FileDescriptor
 
 const file_internal_control_leadercommand_leadercommand_proto_rawDesc = "" +
 	"\n" +
-	"2internal/control/leadercommand/leadercommand.proto\x12\x13sunkv.leadercommand\x1a\x1ainternal/shard/shard.proto\"\xe6\x02\n" +
+	"2internal/control/leadercommand/leadercommand.proto\x12\x13sunkv.leadercommand\x1a\x1ainternal/shard/shard.proto\"\xbf\x03\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12;\n" +
 	"\x06action\x18\x02 \x01(\x0e2#.sunkv.leadercommand.Command.ActionR\x06action\x12(\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x12.sunkv.shard.PhaseR\x05phase\x12'\n" +
 	"\x0fallowed_regions\x18\x04 \x03(\tR\x0eallowedRegions\x12\x18\n" +
 	"\arecords\x18\x05 \x01(\fR\arecords\x12!\n" +
-	"\ffragment_end\x18\x06 \x01(\rR\vfragmentEnd\"s\n" +
+	"\ffragment_end\x18\x06 \x01(\rR\vfragmentEnd\x12\x12\n" +
+	"\x04name\x18\a \x01(\fR\x04name\x12/\n" +
+	"\arenamed\x18\b \x01(\v2\x15.sunkv.shard.SettingsR\arenamed\"\x86\x01\n" +
 	"\x06Action\x12\x12\n" +
 	"\x0eACTION_BARRIER\x10\x00\x12\x14\n" +
 	"\x10ACTION_SET_PHASE\x10\x01\x12\x16\n" +
 	"\x12ACTION_SET_REGIONS\x10\x02\x12\x0f\n" +
 	"\vACTION_LOAD\x10\x03\x12\x16\n" +
-	"\x12ACTION_CANCEL_LOAD\x10\x04\"\xaf\x01\n" +
+	"\x12ACTION_CANCEL_LOAD\x10\x04\x12\x11\n" +
+	"\rACTION_RENAME\x10\x05\"\xd5\x01\n" +
 	"\fCommandReply\x12\x1f\n" +
 	"\vneeds_retry\x18\x01 \x01(\bR\n" +
 	"needsRetry\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12+\n" +
 	"\x06config\x18\x03 \x01(\v2\x13.sunkv.shard.ConfigR\x06config\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12\x16\n" +
-	"\x06leader\x18\x05 \x01(\x06R\x06leaderB&Z$sunkv/internal/control/leadercommandb\x06proto3"
+	"\x06leader\x18\x05 \x01(\x06R\x06leader\x12$\n" +
+	"\x0ehas_other_name\x18\x06 \x01(\bR\fhasOtherNameB&Z$sunkv/internal/control/leadercommandb\x06proto3"
 
 var (
 	file_internal_control_leadercommand_leadercommand_proto_rawDescOnce sync.Once
@@ -286,21 +321,23 @@ func file_internal_control_leadercommand_leadercommand_proto_rawDescGZIP() []byt
 var file_internal_control_leadercommand_leadercommand_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_control_leadercommand_leadercommand_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_control_leadercommand_leadercommand_proto_goTypes = []any{
-	(Command_Action)(0),  // 0: sunkv.leadercommand.Command.Action
-	(*Command)(nil),      // 1: sunkv.leadercommand.Command
-	(*CommandReply)(nil), // 2: sunkv.leadercommand.CommandReply
-	(shard.Phase)(0),     // 3: sunkv.shard.Phase
-	(*shard.Config)(nil), // 4: sunkv.shard.Config
+	(Command_Action)(0),    // 0: sunkv.leadercommand.Command.Action
+	(*Command)(nil),        // 1: sunkv.leadercommand.Command
+	(*CommandReply)(nil),   // 2: sunkv.leadercommand.CommandReply
+	(shard.Phase)(0),       // 3: sunkv.shard.Phase
+	(*shard.Settings)(nil), // 4: sunkv.shard.Settings
+	(*shard.Config)(nil),   // 5: sunkv.shard.Config
 }
 var file_internal_control_leadercommand_leadercommand_proto_depIdxs = []int32{
 	0, // 0: sunkv.leadercommand.Command.action:type_name -> sunkv.leadercommand.Command.Action
 	3, // 1: sunkv.leadercommand.Command.phase:type_name -> sunkv.shard.Phase
-	4, // 2: sunkv.leadercommand.CommandReply.config:type_name -> sunkv.shard.Config
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 2: sunkv.leadercommand.Command.renamed:type_name -> sunkv.shard.Settings
+	5, // 3: sunkv.leadercommand.CommandReply.config:type_name -> sunkv.shard.Config
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_leadercommand_leadercommand_proto_init() }

@@ -44,9 +44,12 @@ func (o *Operator) dropShard(request adminapi.Drop) (adminapi.Copies, error) {
 	if isReserved {
 		return describeReservation(request.Name), o.SetReserved(adminapi.Reservation{Names: []string{request.Name}})
 	}
-	if request.IsForced {
+	if config.IsDetached() {
+		err = o.releaseFormerName(config)
+	}
+	if err == nil && request.IsForced {
 		err = o.dropWithoutQuorum(config)
-	} else {
+	} else if err == nil {
 		err = o.commitDrop(config, leadercommand.Command_ACTION_SET_PHASE)
 	}
 	if err != nil {
@@ -72,7 +75,9 @@ func (o *Operator) commitDrop(config *shard.Config, action leadercommand.Command
 		}
 		current, err := o.commands.LookUp(name)
 		if err == nil && current.GetId() != config.Id {
-			return "", nil
+			if err = o.requireSameName(config); err == nil || operation.IsPermanent(err) {
+				return "", err
+			}
 		}
 		return fmt.Sprintf("the drop of shard %q is not complete, and may still take effect; if the shard has permanently lost its quorum, use --force: %v",
 			name, cmp.Or(err, commandErr)), nil
@@ -107,13 +112,16 @@ func (o *Operator) waitForDeletion(id shard.ID) (inventory.Inventory, error) {
 
 // CancelRestore drops the shard of request if its restore is unfinished, and otherwise changes nothing.
 func (o *Operator) CancelRestore(request adminapi.CanceledShard) error {
+	if request.IsReplacement {
+		return o.cancelReplacement(request)
+	}
 	first, err := o.commands.RequireShard(request.Name)
 	if errors.Is(err, operation.ErrNotFound) || errors.Is(err, shard.ErrReserved) || err == nil && first.Phase() != shard.Phase_PHASE_LOADING {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if origin := first.Settings.Origin; first.Settings.PredecessorId == 0 && origin.GetShardId() == request.OriginID && origin.GetIndex() == request.OriginIndex {
+	if first.Settings.PredecessorId == 0 && hasOrigin(first, request) {
 		return o.commitDrop(first, leadercommand.Command_ACTION_CANCEL_LOAD)
 	}
 	leader, err := o.commands.Run(request.Name, &leadercommand.Command{ShardId: first.Id, Action: leadercommand.Command_ACTION_BARRIER})

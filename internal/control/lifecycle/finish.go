@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// followerDelay is how long the followers of a dropped shard leave the remaining steps to its leader.
+	// followerDelay is how long the followers of a dropped or replaced shard leave the remaining steps to its leader.
 	followerDelay = 5 * time.Second
 	// recheckDelay follows an attempt to finish a change.
 	recheckDelay = time.Second
@@ -26,7 +26,7 @@ func (s *Service) findUnfinished(id shard.ID) (config *shard.Config, isLeader bo
 	replica, _ := s.config.Host.Inspect(id)
 	settings := replica.Config.GetSettings()
 	isUnannounced := settings.GetHasUnannouncedRegions() || settings.GetPredecessorId() != 0 && settings.Phase == shard.Phase_PHASE_SERVING
-	if replica.IsFenced || settings.GetPhase() != shard.Phase_PHASE_DROPPED && (!isUnannounced || !replica.IsLeader) {
+	if replica.IsFenced || settings.GetPhase() != shard.Phase_PHASE_DROPPED && settings.GetSuccessorId() == 0 && (!isUnannounced || !replica.IsLeader) {
 		return nil, false
 	}
 	return replica.Config, replica.IsLeader
@@ -51,6 +51,8 @@ func (s *Service) finishChange(id shard.ID) {
 	if config.Phase() == shard.Phase_PHASE_DROPPED {
 		// The notice deletes this replica, so it comes last.
 		steps = append(s.listPredecessorSteps(config), s.newEraseStep(config), s.notices.NewAppendStep(newDropNotice(config)))
+	} else if config.Settings.SuccessorId != 0 {
+		steps = []operation.Step{func(done func(error)) { s.finishSwitch(config, done) }}
 	}
 	s.isFinishing[id] = true
 	operation.RunSteps(steps, func(error) {
@@ -74,6 +76,10 @@ func (s *Service) newEraseStep(config *shard.Config) operation.Step {
 	eraseRecord := func(done func(error)) {
 		s.config.Catalog.Drop(config, operation.ComputeCatalogDeadline(s.config.Loop), done)
 	}
+	if config.IsDetached() {
+		steps := []operation.Step{eraseRecord, s.newReserveStep(config)}
+		eraseRecord = func(done func(error)) { operation.RunSteps(steps, done) }
+	}
 	if config.Settings.GetOrigin() == nil {
 		return eraseRecord
 	}
@@ -82,10 +88,10 @@ func (s *Service) newEraseStep(config *shard.Config) operation.Step {
 			switch {
 			case first.GetId() == config.Id:
 				operation.RunSteps(append(s.listPredecessorSteps(first), eraseRecord), done)
-			case errors.Is(err, shard.ErrReserved):
-				done(nil)
+			case ignoreReservation(err) == nil && config.IsDetached():
+				eraseRecord(done)
 			default:
-				done(err)
+				done(ignoreReservation(err))
 			}
 		})
 	}
@@ -121,6 +127,18 @@ func (s *Service) listAnnouncementSteps(config *shard.Config) (steps []operation
 
 // newClearStep returns the step that removes from the settings the work that announced called for.
 func (s *Service) newClearStep(id shard.ID, announced *shard.Settings) operation.Step {
+	return s.newSettingsStep(id, func(settings *shard.Settings) {
+		if announced.Phase == shard.Phase_PHASE_SERVING {
+			settings.PredecessorId, settings.EarlierPredecessorIds = 0, nil
+		}
+		if announced.HasUnannouncedRegions && slices.Equal(settings.AllowedRegions, announced.AllowedRegions) {
+			settings.HasUnannouncedRegions = false
+		}
+	})
+}
+
+// newSettingsStep returns the step that proposes a change of the settings of id. It fails unless this node leads.
+func (s *Service) newSettingsStep(id shard.ID, change func(*shard.Settings)) operation.Step {
 	return func(done func(error)) {
 		status, _ := s.config.Host.Status(id)
 		if !status.IsLeader {
@@ -128,14 +146,9 @@ func (s *Service) newClearStep(id shard.ID, announced *shard.Settings) operation
 			return
 		}
 		settings := status.Config.Settings.CloneVT()
-		if announced.Phase == shard.Phase_PHASE_SERVING {
-			settings.PredecessorId, settings.EarlierPredecessorIds = 0, nil
-		}
-		if announced.HasUnannouncedRegions && slices.Equal(settings.AllowedRegions, announced.AllowedRegions) {
-			settings.HasUnannouncedRegions = false
-		}
+		change(settings)
 		if err := s.config.Host.UpdateSettings(id, settings); errors.Is(err, shard.ErrBusy) {
-			operation.RunAfter(s.config.Loop, operation.RetryDelay, func() { s.newClearStep(id, announced)(done) })
+			operation.RunAfter(s.config.Loop, operation.RetryDelay, func() { s.newSettingsStep(id, change)(done) })
 		} else {
 			done(err)
 		}

@@ -47,7 +47,7 @@ func (o *Operator) ListHeldNames() (adminapi.HeldShards, error) { return o.inven
 // the shard exists, it must have the requested allowed regions, if request has any.
 func (o *Operator) Create(request adminapi.Residency) error {
 	regions, err := operation.NormalizeRegions(o.service.config.Topology, request.Regions)
-	if err := cmp.Or(operation.ValidateName(request.Name), err); err != nil {
+	if err := cmp.Or(operation.ValidateClientName(request.Name), err); err != nil {
 		return err
 	}
 	if known := o.service.config.Topology.Regions(); request.Home != "" && !slices.Contains(known, request.Home) {

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -11,9 +12,20 @@ import (
 	"sunkv/internal/shard"
 )
 
+// collectNamed is inventory.Operator.CollectNamed without the shards that a replacement has renamed.
+func (o *Operator) collectNamed(current *shard.Config) (result inventory.Inventory, otherIDs []uint64, err error) {
+	result, otherIDs, err = o.inventory.CollectNamed(current)
+	otherIDs = slices.DeleteFunc(otherIDs, func(id uint64) bool {
+		otherName, findErr := o.findOtherName(string(current.Name), id)
+		err = cmp.Or(err, findErr)
+		return otherName != "" || findErr != nil
+	})
+	return result, otherIDs, err
+}
+
 // findNamedID returns the shard of this name whose id is hexID, or 0 if no node that answers holds data of it.
 func (o *Operator) findNamedID(name, hexID string) (uint64, error) {
-	_, ids, err := o.inventory.CollectNamed(&shard.Config{Name: []byte(name)})
+	_, ids, err := o.collectNamed(&shard.Config{Name: []byte(name)})
 	if index := slices.IndexFunc(ids, func(id uint64) bool { return shard.ID(id).FormatHex() == hexID }); index >= 0 {
 		return ids[index], err
 	}
@@ -31,7 +43,7 @@ func (o *Operator) ListCopies(name string) (adminapi.Copies, error) {
 	case lookupErr != nil:
 		return adminapi.Copies{}, lookupErr
 	}
-	result, otherIDs, err := o.inventory.CollectNamed(config)
+	result, otherIDs, err := o.collectNamed(config)
 	if err != nil {
 		return adminapi.Copies{}, err
 	}

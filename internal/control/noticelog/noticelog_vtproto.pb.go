@@ -46,6 +46,11 @@ func (m *Notice) CloneVT() *Notice {
 		copy(tmpContainer, rhs)
 		r.AllowedRegions = tmpContainer
 	}
+	if rhs := m.FormerName; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FormerName = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -110,6 +115,15 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormerName) > 0 {
+		i -= len(m.FormerName)
+		copy(dAtA[i:], m.FormerName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerName)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.FenceTimestampMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceTimestampMs))
@@ -331,6 +345,10 @@ func (m *Notice) SizeVT() (n int) {
 	}
 	if m.FenceTimestampMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FenceTimestampMs))
+	}
+	l = len(m.FormerName)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -660,6 +678,40 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerName", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerName = append(m.FormerName[:0], dAtA[iNdEx:postIndex]...)
+			if m.FormerName == nil {
+				m.FormerName = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -212,6 +212,9 @@ func (l *Log) applyNotice(notice *Notice) {
 	if notice.Retires {
 		l.config.Host.Fence(shard.ID(notice.ShardId))
 	}
+	if len(notice.FormerName) > 0 {
+		l.config.Router.ForgetDroppedShard(string(notice.FormerName), shard.ID(notice.ShardId))
+	}
 	if len(notice.DroppedName) > 0 {
 		l.config.Router.ForgetDroppedShard(string(notice.DroppedName), shard.ID(notice.ShardId))
 		l.config.ForgetDemand(string(notice.DroppedName), notice.DropTimestampMs)

@@ -85,6 +85,17 @@ func (s *Service) retireSuperseded(id shard.ID, done func(error)) {
 	s.config.Notices.Append(&noticelog.Notice{ShardId: uint64(id), Retires: true, IsForced: true}, done)
 }
 
+// retireUnlessRenamed is retireSuperseded, unless the catalog has shard id under another name than name.
+func (s *Service) retireUnlessRenamed(name string, id shard.ID, done func(error)) {
+	s.config.Catalog.FindOtherName(name, uint64(id), operation.ComputeCatalogDeadline(s.config.Loop), func(otherName string, err error) {
+		if err != nil || otherName != "" {
+			done(err)
+		} else {
+			s.retireSuperseded(id, done)
+		}
+	})
+}
+
 // reconcileRecord merges evidence into its record, and retires the older of the two shards. With mayServe, the shard of
 // evidence counts as in service even if this node has no state of it.
 func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Config, mayServe bool, done func(error)) {
@@ -100,13 +111,16 @@ func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Confi
 		switch isInService = isInService || mayServe; {
 		case err != nil || mergeErr != nil:
 			done(cmp.Or(err, mergeErr))
-		case next != nil && len(record.Value) > 0 && recordedID != evidence.ShardID():
+		case next != nil && len(record.Value) > 0 && recordedID != evidence.ShardID() && uint64(recordedID) != evidence.Settings.GetReplacedId():
 			// The nodes of the recorded shard may have finished their own checks.
-			operation.RunSteps([]operation.Step{func(done func(error)) { s.retireSuperseded(recordedID, done) }, putRecord}, done)
+			operation.RunSteps([]operation.Step{func(done func(error)) { s.retireUnlessRenamed(name, recordedID, done) }, putRecord}, done)
 		case next != nil:
 			putRecord(done)
-		case isInService && recordedID != evidence.ShardID():
+		case mayServe && recordedID != evidence.ShardID():
+			// Even if the shard was only renamed, the accepted loss may include that entry.
 			s.retireSuperseded(evidence.ShardID(), done)
+		case isInService && recordedID != evidence.ShardID():
+			s.retireUnlessRenamed(name, evidence.ShardID(), done)
 		case isInService && len(record.Value) == 0:
 			s.config.Notices.Append(&noticelog.Notice{ShardId: evidence.Id, Retires: true, Purges: true}, done)
 		default:

@@ -55,7 +55,7 @@ func (o *Operator) planRecovery(name, archiveID string) (plan shardPlan, err err
 	if plan.isResumable = plan.inventory.HasQuorum(plan.first); plan.isResumable {
 		if err = o.requireUnfinishedRecovery(plan.first); errors.Is(err, errHasQuorum) && archiveID != "" {
 			return plan, fmt.Errorf("%w of shard %q answers, and a recovery would delete its later writes. To go back to archive %.32q, save it with "+
-				"sunkv backup --archive, stop the clients, drop the shard, and restore that file. For a quarantined replica, use sunkv shard check --keep", errHasQuorum, name, archiveID)
+				"sunkv backup --archive, and restore that file with --replace. For a quarantined replica, use sunkv shard check --keep", errHasQuorum, name, archiveID)
 		} else if err != nil {
 			return plan, err
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -15,27 +14,19 @@ import (
 	"sunkv/internal/control/lifecycle"
 )
 
-// parseRegions returns the parameter regions, which replaces a restored shard's allowed regions, or nil if it is absent.
-func parseRegions(request *http.Request) []string {
-	if query := request.URL.Query(); query.Has("regions") {
-		return append([]string{}, strings.FieldsFunc(query.Get("regions"), func(letter rune) bool { return letter == ',' })...)
-	}
-	return nil
-}
-
 // restoreFirstShard restores the first shard of the backup in input.
-func restoreFirstShard(operator *lifecycle.Operator, input io.Reader, regions []string) (adminapi.Restored, error) {
+func restoreFirstShard(operator *lifecycle.Operator, input io.Reader, options adminapi.RestoreOptions) (adminapi.Restored, error) {
 	reader := backupfile.NewReader(input)
 	if err := reader.StartShard(); errors.Is(err, io.EOF) {
 		return adminapi.Restored{}, adminapi.Errorf(http.StatusBadRequest, "the backup holds no shard")
 	} else if err != nil {
 		return adminapi.Restored{}, err
 	}
-	return operator.Restore(reader, regions)
+	return operator.RestoreWith(reader, options)
 }
 
 func restoreShard(operator *lifecycle.Operator, request *http.Request) (any, error) {
-	return restoreFirstShard(operator, request.Body, parseRegions(request))
+	return restoreFirstShard(operator, request.Body, adminapi.ParseRestoreOptions(request.URL.Query()))
 }
 
 // restoreBatch restores all shards of a small backup at once, because each mostly waits for round trips.
@@ -55,11 +46,11 @@ func restoreBatch(operator *lifecycle.Operator, request *http.Request) (any, err
 	if err != nil {
 		return nil, err
 	}
-	results, regions := make([]adminapi.BatchResult, len(sections)), parseRegions(request)
+	results, options := make([]adminapi.BatchResult, len(sections)), adminapi.RestoreOptions{Regions: adminapi.ParseRestoreOptions(request.URL.Query()).Regions}
 	var group sync.WaitGroup
 	for index, section := range sections {
 		group.Go(func() {
-			restored, err := restoreFirstShard(operator, section.Open(bytes.NewReader(content)), regions)
+			restored, err := restoreFirstShard(operator, section.Open(bytes.NewReader(content)), options)
 			results[index].Restored = restored
 			if failure, isFailure := errors.AsType[*adminapi.Error](convertLifecycleError(err)); isFailure {
 				results[index].Error, results[index].StatusCode = failure.Message, failure.StatusCode

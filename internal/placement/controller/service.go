@@ -182,7 +182,7 @@ func (s *Service) OnShardChange(id shard.ID) {
 	s.resumeStage(id)
 	status, ok := s.config.Host.Status(id)
 	led := s.shards[id]
-	if led != nil && (!ok || !status.IsLeader || status.Term != led.term) {
+	if led != nil && (!ok || !status.IsLeader || status.Term != led.term || string(status.Config.Name) != led.name) {
 		if led.lastStep.kind == stepTransfer && ok && status.Leader == 0 {
 			// Whether the handoff succeeded is known once there is a leader again.
 			s.releaseLimit(led)

@@ -93,5 +93,5 @@ func formatNodeID(id topology.NodeID) string { return fmt.Sprintf("%040x", uint6
 
 // computeClientSlot returns the slot by which a cluster client routes a key or a channel, also one without a hash tag.
 func computeClientSlot(name []byte) uint16 {
-	return topology.ComputeSlot(string(spec.FindSlotName(name)))
+	return topology.HashToSlot(string(spec.FindSlotName(name)))
 }

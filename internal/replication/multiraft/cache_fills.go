@@ -33,7 +33,7 @@ type FillSource struct {
 func (h *Host) BeginFill(id shard.ID, requester topology.NodeID) (source FillSource, ok bool) {
 	g := h.findGroup(id)
 	node, isKnown := h.config.Topology.Node(requester)
-	if g == nil || !g.CanRead() || g.Phase() != shard.Phase_PHASE_SERVING || !isKnown || !g.State().Config.AllowsRegion(node.Region) {
+	if g == nil || !g.CanRead() || !g.ServesClients() || !isKnown || !g.State().Config.AllowsRegion(node.Region) {
 		return source, false
 	}
 	return h.newFillSource(g), true

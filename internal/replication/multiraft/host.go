@@ -68,7 +68,9 @@ type Config struct {
 type group struct {
 	*replica.Replica
 	id shard.ID
-	// name and machine are set once the replica is initialized.
+	// isAttached reports that the group has been offered to Host.names since it was last detached.
+	isAttached bool
+	// name and machine are set once the replica is initialized. name is the base name, which no replacement changes.
 	name    string
 	machine kv.StateMachine
 	// conflictTester is machine, or nil if that does not implement the interface.
@@ -198,6 +200,9 @@ func (h *Host) findName(name string) *group { return h.names.Load(name) }
 // FindShard implements shard.Host.
 func (h *Host) FindShard(name string) (shard.ID, bool) {
 	if g := h.findName(name); g != nil {
+		return g.id, true
+	}
+	if g := h.findDetached(name); g != nil {
 		return g.id, true
 	}
 	return 0, false

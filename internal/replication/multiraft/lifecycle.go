@@ -76,18 +76,21 @@ func (h *Host) addGroup(id shard.ID, added *replica.Replica) *group {
 	return g
 }
 
-// registerName makes a group reachable by its name while it is visible, unless a newer shard of that name is here.
+// registerName makes a group reachable by its name while it is visible and not detached, unless a newer shard of that name is here.
 func (h *Host) registerName(g *group) {
 	if g.machine == nil && g.IsInitialized() {
-		g.name = string(g.State().Config.Name)
+		g.name = topology.FindBaseName(string(g.State().Config.Name))
 		h.index.addGroup(g)
 		g.machine = h.config.SelectMachine(g.name)
 		g.conflictTester, _ = g.machine.(kv.ConflictTester)
-		if other := h.findName(g.name); g.isVisible() && (other == nil || other.State().Config.Incarnation <= g.State().Config.Incarnation) {
+	}
+	if g.machine != nil && g.isAttached == g.IsDetached() {
+		g.isAttached = !g.isAttached
+		if other := h.findName(g.name); g.isAttached && g.isVisible() && (other == nil || other.State().Config.Incarnation <= g.State().Config.Incarnation) {
 			h.names.Store(g.name, g)
 		}
 	}
-	if g.machine != nil && !g.isVisible() {
+	if g.machine != nil && (!g.isAttached || !g.isVisible()) {
 		h.names.CompareAndDelete(g.name, g)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // groupIndex orders the initialized groups by name and id.
@@ -83,11 +84,12 @@ func (h *Host) ScanReplicas(visit func(*shard.Config) (shouldContinue bool), don
 // ListNamedConfigs returns the configurations of the initialized replicas with this name, including those that are dropped or
 // fenced, sorted by id.
 func (h *Host) ListNamedConfigs(name string) (configs []*shard.Config) {
-	h.index.tree.AscendGreaterOrEqual(&group{name: name}, func(g *group) bool {
-		if g.name == name {
+	baseName := topology.FindBaseName(name)
+	h.index.tree.AscendGreaterOrEqual(&group{name: baseName}, func(g *group) bool {
+		if string(g.State().Config.Name) == name {
 			configs = append(configs, g.State().Config)
 		}
-		return g.name == name
+		return g.name == baseName
 	})
 	return configs
 }

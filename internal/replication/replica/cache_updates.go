@@ -69,10 +69,10 @@ func (c *Cache) mayHoldRecords(settings *shard.Settings, entryVersion uint32) bo
 // keepsCache reports whether an unapplied entry with settings, which may be nil, leaves a cache in region intact (rule L7).
 func (c *core) keepsCache(settings *shard.Settings, region string) bool {
 	return settings == nil || settings.Phase == shard.Phase_PHASE_SERVING && (&shard.Config{Settings: settings}).AllowsRegion(region) &&
-		settings.QuarantineVersion == c.state.Config.Settings.GetQuarantineVersion()
+		settings.SuccessorId == 0 && settings.QuarantineVersion == c.state.Config.Settings.GetQuarantineVersion()
 }
 
-// appendNotices returns false if the cache must erase itself. That precedes the commit of a drop, a restriction or a quarantine.
+// appendNotices returns false if the cache must erase itself. That precedes the commit of a drop, a replacement, a restriction or a quarantine.
 func (c *Cache) appendNotices(message *Message) bool {
 	r := &c.base
 	for _, encoded := range message.Entries {

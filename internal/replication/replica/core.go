@@ -58,12 +58,13 @@ type core struct {
 type configSummary struct {
 	phase               shard.Phase
 	isJoint, hasReaders bool
+	isDetached          bool
 }
 
 // summarizeConfig derives summary, the ReplicaState and the peers' membership from the applied configuration.
 func (c *core) summarizeConfig() {
 	config := c.state.Config
-	c.summary = configSummary{phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0}
+	c.summary = configSummary{phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0, isDetached: config.IsDetached()}
 	if config.IsQuarantined(c.id) {
 		c.applyEvent(eventQuarantine)
 	} else {
@@ -85,6 +86,14 @@ func (c *core) State() *shard.State { return c.state }
 
 // Phase returns the phase of the applied state.
 func (c *core) Phase() shard.Phase { return c.summary.phase }
+
+// IsDetached is shard.Config.IsDetached for the applied state.
+func (c *core) IsDetached() bool { return c.summary.isDetached }
+
+// ServesClients reports whether the applied state is complete, and has a name that clients can address.
+func (c *core) ServesClients() bool {
+	return c.summary.phase == shard.Phase_PHASE_SERVING && !c.summary.isDetached
+}
 
 // IsActive reports whether the replica has seen a request or a write recently.
 func (c *core) IsActive() bool {

@@ -63,7 +63,7 @@ func (e *entry) overlaps(keys kv.Keys) bool {
 	}
 	write := e.command.Write
 	if write == nil {
-		return e.command.Settings.GetPhase() == shard.Phase_PHASE_DROPPED
+		return e.command.Settings.GetPhase() == shard.Phase_PHASE_DROPPED || e.command.Settings.GetSuccessorId() != 0
 	}
 	if write.AllKeys || keys.All {
 		return true

@@ -18,7 +18,7 @@ const (
 
 func (l *leadership) scheduleMaintenance() {
 	due := l.state.MaintenanceDue
-	if due == 0 || l.isMaintaining || l.handoff != nil || l.state.Index < l.firstIndex || l.isUnableToServe() {
+	if due == 0 || l.isMaintaining || l.handoff != nil || l.state.Index < l.firstIndex || l.isUnableToServe() || l.IsDetached() {
 		return
 	}
 	waitMs := min(due-max(l.env.Liveness.ClusterTimeMs(l.env.Now), l.state.TimestampMs), maxMaintenanceWait.Milliseconds())

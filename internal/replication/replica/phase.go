@@ -14,7 +14,7 @@ import (
 // checkPhase returns OutcomeDone if the shard's phase admits a load, or a client's request if isLoad is false.
 func checkPhase(config *shard.Config, isLoad bool) shard.Outcome {
 	switch phase := config.Phase(); {
-	case phase == shard.Phase_PHASE_DROPPED, phase == shard.Phase_PHASE_SERVING && isLoad:
+	case phase == shard.Phase_PHASE_DROPPED, phase == shard.Phase_PHASE_SERVING && (isLoad || config.IsDetached()):
 		return shard.OutcomeRedirect
 	case phase == shard.Phase_PHASE_LOADING && !isLoad:
 		return shard.OutcomeLoading
@@ -30,13 +30,17 @@ func (c *core) checkRequest(isLoad bool) shard.Outcome {
 	return checkPhase(c.state.Config, isLoad)
 }
 
-// enterPhase reports whether the phase of settings may follow that of state, and prepares state for it.
+// enterPhase reports whether the phase of settings may follow that of state, and prepares state for it and for their name.
 func enterPhase(state *shard.State, settings *shard.Settings) bool {
 	current := state.Config.Phase()
 	if current == shard.Phase_PHASE_LOADING && settings.Phase == shard.Phase_PHASE_SERVING {
 		// The loaded records assume that timestamps never decrease. The first maintenance entry finds what is due.
 		state.TimestampMs, state.MaintenanceDue = max(state.TimestampMs, settings.Origin.GetTimestampMs()), 1
 		return true
+	}
+	if current == shard.Phase_PHASE_SERVING && settings.Phase == current && len(settings.Name) > 0 {
+		state.Config = state.Config.CloneVT()
+		state.Config.Name, state.Config.Incarnation = settings.Name, settings.Incarnation
 	}
 	return current != shard.Phase_PHASE_DROPPED && (settings.Phase == current || settings.Phase == shard.Phase_PHASE_DROPPED)
 }

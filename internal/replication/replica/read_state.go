@@ -9,7 +9,6 @@ import (
 	"sunkv/internal/platform/boundedclock"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
-	"sunkv/internal/shard"
 	"sunkv/internal/version"
 )
 
@@ -141,7 +140,7 @@ func (r *Replica) buildView() View {
 		TimestampMs: r.state.TimestampMs, lease: r.leases.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
 		visibleLimit: math.MaxUint64, generation: r.computeGeneration(), version: version.Number(r.state.Version),
 	}
-	if r.summary.phase != shard.Phase_PHASE_SERVING || !r.CanRead() {
+	if !r.ServesClients() || !r.CanRead() {
 		view.lease = lease.Lease{}
 	}
 	if r.leadership != nil {

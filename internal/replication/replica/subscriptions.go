@@ -101,7 +101,7 @@ func (r *Replica) CloseCache(node topology.NodeID) {
 }
 
 func (l *leadership) mayServeCache(node topology.NodeID, region string) bool {
-	return l.CanRead() && l.summary.phase == shard.Phase_PHASE_SERVING && l.state.Config.AllowsRegion(region) && !l.env.Liveness.IsSlow(node)
+	return l.CanRead() && l.ServesClients() && l.state.Config.AllowsRegion(region) && !l.env.Liveness.IsSlow(node)
 }
 
 // findSubscription returns the subscription with id unless it is closed, or nil.

@@ -1,0 +1,236 @@
+package lifecycle
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backup"
+	"sunkv/internal/control/backupfile"
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/leadercommand"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// RestoreWith is Restore under the name in options, and if options say so, in place of the shard with that name.
+func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.RestoreOptions) (adminapi.Restored, error) {
+	name := cmp.Or(options.As, string(source.Header().Name))
+	if options.As != "" || options.Replace {
+		if err := operation.ValidateRenaming(string(source.Header().Name), name); err != nil {
+			return adminapi.Restored{}, err
+		}
+		source = backup.RenameSource(source, name)
+	}
+	if !options.Replace {
+		return o.Restore(source, options.Regions)
+	}
+	if options.Regions != nil {
+		return adminapi.Restored{}, operation.NewError(operation.ErrInvalid, "regions is %q, but a replacement keeps the allowed regions of shard %q: change them with sunkv shard restrict", options.Regions, name)
+	}
+	current, err := o.commands.RequireShard(name)
+	if err != nil {
+		return adminapi.Restored{}, fmt.Errorf("find the shard to replace: %w", err)
+	}
+	// This completes an interrupted command, whichever backup it had.
+	if current.Settings.GetReplacedId() != 0 {
+		if err := o.waitForAttachment(current); err != nil {
+			return adminapi.Restored{}, err
+		}
+	}
+	isConfirmed := options.ReplacedID == current.ShardID().FormatHex()
+	switch {
+	case !isConfirmed && current.Settings.GetReplacedId() != 0 && proto.Equal(current.Settings.Origin, source.Header().Origin):
+		return describeReplacement(current, source.Header(), true), nil
+	case !isConfirmed && options.ReplacedID != "":
+		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "shard %q has the id %s, expected %.32q", name, current.ShardID().FormatHex(), options.ReplacedID)
+	}
+	if current, err = o.replaceShard(current, source); err != nil {
+		return adminapi.Restored{}, err
+	}
+	return describeReplacement(current, source.Header(), false), nil
+}
+
+func describeReplacement(successor *shard.Config, header *backupfile.Header, wasComplete bool) adminapi.Restored {
+	name := string(successor.Name)
+	return adminapi.Restored{
+		Name: name, ID: successor.ShardID().FormatHex(), SizeBytes: header.SizeBytes, WasComplete: wasComplete,
+		ArchiveName: topology.FormatArchiveName(name, successor.Settings.ReplacedId),
+	}
+}
+
+// replaceShard loads source beside the shard of the record replaced, and returns the record of its name after the switch.
+func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source) (*shard.Config, error) {
+	name := string(replaced.Name)
+	leader, err := o.commands.Run(name, &leadercommand.Command{ShardId: replaced.Id, Action: leadercommand.Command_ACTION_BARRIER})
+	if errors.Is(err, operation.ErrConflict) {
+		if current, _ := o.commands.LookUp(name); current.GetSettings().GetReplacedId() == replaced.Id && proto.Equal(current.Settings.Origin, source.Header().Origin) {
+			return current, o.waitForAttachment(current) // An interrupted command had committed the switch.
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if leader.Config.Phase() != shard.Phase_PHASE_SERVING {
+		return nil, operation.NewError(operation.ErrConflict, "shard %q is incomplete: finish its restore or recovery, or drop it", name)
+	}
+	incomingID, err := o.loadIncoming(leader, source)
+	if err != nil {
+		return nil, err
+	}
+	successor, err := o.commitSwitch(leader.Config, incomingID)
+	if err != nil {
+		return nil, err
+	}
+	return successor, o.waitForAttachment(successor)
+}
+
+// loadIncoming restores source under the incoming name of the shard of leader, in that shard's allowed regions.
+func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backupfile.Source) (id uint64, err error) {
+	name, regions := topology.FormatIncomingName(string(leader.Config.Name), leader.Config.Id), leader.Config.Settings.GetAllowedRegions()
+	earlier, err := o.commands.LookUp(name)
+	if err != nil {
+		return 0, err
+	}
+	if earlier != nil && !proto.Equal(earlier.Settings.GetOrigin(), source.Header().Origin) {
+		return 0, operation.NewError(operation.ErrConflict, "shard %q is being replaced from another backup: finish that, or abandon it with sunkv shard drop %q", leader.Config.Name, name)
+	}
+	if earlier != nil {
+		if _, err := o.commands.Run(name, &leadercommand.Command{ShardId: earlier.Id, Action: leadercommand.Command_ACTION_SET_REGIONS, AllowedRegions: regions}); err != nil {
+			return 0, err
+		}
+	}
+	if _, err := o.LoadShard(backup.RenameSource(source, name), catalog.Creation{
+		Name: name, Settings: &shard.Settings{AllowedRegions: slices.Clone(regions)}, OverridesRegions: true,
+		HomeRegion: leader.Config.FindNode(topology.NodeID(leader.Leader)).GetRegion(),
+	}); err != nil {
+		return 0, err
+	}
+	// The switch cannot be undone, so it begins only while the catalog and the leader of the successor answer.
+	incoming, err := o.commands.RequireShard(name)
+	if err != nil {
+		return 0, err
+	}
+	successor, err := o.commands.Run(name, &leadercommand.Command{ShardId: incoming.Id, Action: leadercommand.Command_ACTION_BARRIER})
+	if err == nil && (successor.Config.Phase() != shard.Phase_PHASE_SERVING || !proto.Equal(incoming.Settings.GetOrigin(), source.Header().Origin)) {
+		err = operation.NewError(operation.ErrConflict, "another command has dropped shard %q and created it again: run this one again", name)
+	}
+	return incoming.Id, err
+}
+
+// commitSwitch makes replaced rename itself, and waits until its replicas have given the name to successorID: see finishSwitch.
+// The rename overlaps every key, so each lease holder and each cache has it before it commits.
+func (o *Operator) commitSwitch(replaced *shard.Config, successorID uint64) (successor *shard.Config, err error) {
+	name := string(replaced.Name)
+	command := &leadercommand.Command{
+		ShardId: replaced.Id, Action: leadercommand.Command_ACTION_RENAME, AllowedRegions: replaced.Settings.GetAllowedRegions(),
+		Renamed: &shard.Settings{Name: []byte(topology.FormatArchiveName(name, replaced.Id)), SuccessorId: successorID},
+	}
+	var isCommitted, isRetry bool
+	err = o.caller.Poll(leadercommand.CommandTimeout, func() (_ string, err error) {
+		var commandErr error
+		if !isCommitted {
+			_, commandErr = operation.Await(o.caller, func(done func(*leadercommand.CommandReply, error)) {
+				o.service.commands.Send(name, command, isRetry, done)
+			})
+			isCommitted, isRetry = commandErr == nil, true
+		}
+		// The incoming record is erased after the switch, so it must be read first.
+		incoming, incomingErr := o.commands.LookUp(topology.FormatIncomingName(name, replaced.Id))
+		successor, err = o.commands.LookUp(name)
+		switch err = cmp.Or(err, incomingErr); {
+		case successor.GetId() == successorID:
+			return "", nil
+		case operation.IsPermanent(err):
+			return "", err
+		case err != nil:
+		case successor.GetId() != replaced.Id:
+			return "", operation.NewError(operation.ErrConflict, "another command has dropped or replaced shard %q meanwhile", name)
+		case incoming.GetId() != successorID:
+			return "", operation.NewError(operation.ErrConflict, "the replacement of shard %q was canceled", name)
+		case operation.IsPermanent(commandErr):
+			return "", commandErr
+		}
+		return fmt.Sprintf("the switch of shard %q is not complete, and may still take effect: %v", name, cmp.Or(err, commandErr, errSwitchPending)), nil
+	})
+	return successor, err
+}
+
+var errSwitchPending = errors.New("the catalog has not recorded it")
+
+// waitForAttachment returns once the shard of the record successor serves under its name.
+func (o *Operator) waitForAttachment(successor *shard.Config) error {
+	return o.caller.Poll(leadercommand.CommandTimeout, func() (string, error) {
+		err := o.caller.RunStep(o.service.newAttachStep(successor))
+		if err == nil || operation.IsPermanent(err) {
+			return "", err
+		}
+		return fmt.Sprintf("shard %q is replaced, and its successor does not serve yet: %v", successor.Name, err), nil
+	})
+}
+
+// cancelReplacement drops the shard that was loaded from the backup of request to replace the shard of that name.
+func (o *Operator) cancelReplacement(request adminapi.CanceledShard) error {
+	current, err := o.commands.RequireShard(request.Name)
+	if err != nil {
+		return err
+	}
+	incomingName := topology.FormatIncomingName(request.Name, current.Id)
+	incoming, err := o.commands.LookUp(incomingName)
+	switch {
+	case err != nil:
+		return err
+	case incoming == nil && current.Settings.GetReplacedId() != 0 && hasOrigin(current, request):
+		return operation.NewError(operation.ErrConflict, "shard %q has already been replaced from this backup: its former data is in shard %q",
+			request.Name, topology.FormatArchiveName(request.Name, current.Settings.ReplacedId))
+	case incoming == nil:
+		return nil
+	case !hasOrigin(incoming, request):
+		return operation.NewError(operation.ErrConflict, "shard %q is being replaced from another backup: finish or cancel that", request.Name)
+	}
+	_, err = o.dropShard(adminapi.Drop{Name: incomingName, ID: incoming.ShardID().FormatHex()})
+	return err
+}
+
+func hasOrigin(config *shard.Config, request adminapi.CanceledShard) bool {
+	origin := config.Settings.GetOrigin()
+	return origin.GetShardId() == request.OriginID && origin.GetIndex() == request.OriginIndex
+}
+
+// findOtherName is catalog.Catalog.FindOtherName.
+func (o *Operator) findOtherName(name string, id uint64) (string, error) {
+	s := o.service
+	return operation.Await(o.caller, func(done func(string, error)) {
+		s.config.Catalog.FindOtherName(name, id, operation.ComputeCatalogDeadline(s.config.Loop), done)
+	})
+}
+
+// requireSameName returns ErrConflict if a replacement has given the shard of the record config another name.
+func (o *Operator) requireSameName(config *shard.Config) error {
+	otherName, err := o.findOtherName(string(config.Name), config.Id)
+	if otherName == "" {
+		return err
+	}
+	return operation.NewError(operation.ErrConflict, "shard %q was not dropped: a replacement has renamed it to %q", config.Name, otherName)
+}
+
+// releaseFormerName is requireSameName for a detached shard, whose outdated record it erases.
+func (o *Operator) releaseFormerName(config *shard.Config) error {
+	conflict := o.requireSameName(config)
+	if !errors.Is(conflict, operation.ErrConflict) {
+		return conflict
+	}
+	current, err := o.commands.LookUp(topology.FindBaseName(string(config.Name)))
+	if current.GetId() == config.Id && current.Settings.GetReplacedId() != 0 {
+		err = o.waitForAttachment(current)
+	}
+	if err == nil {
+		err = o.caller.RunStep(o.service.newReleaseStep(string(config.Name), config.Id))
+	}
+	return cmp.Or(err, conflict)
+}
