@@ -23,6 +23,9 @@ const (
 	// maxConnectionCount bounds the requests in flight to one node, below a node's default limit on connections.
 	// Further requests fail with ErrNotSent.
 	maxConnectionCount = 9000
+	// maxDialCount bounds the concurrent dials to one node. Without it, a short delay starts thousands of TLS handshakes,
+	// whose processor time prolongs the delay.
+	maxDialCount = 2
 	// redialInterval is how long the requests that need a new connection fail at once after a node has refused one.
 	redialInterval = 20 * time.Millisecond
 )
@@ -86,6 +89,9 @@ type Pool struct {
 	nodeIndex int
 	// credentials is nil for a node without TLS.
 	credentials *certs.Caller
+	// dials has an element for each dial in progress. releaseSignal has one while idle may have a connection for a
+	// request that waits to dial.
+	dials, releaseSignal chan struct{}
 
 	mutex sync.Mutex
 	// idle is a stack, so that the few connections that steady load needs stay in the processor's cache. None is
@@ -98,7 +104,9 @@ type Pool struct {
 }
 
 // NewPool returns a client that sends every request to the node at address, whatever its slot.
-func NewPool(address string) *Pool { return &Pool{address: address} }
+func NewPool(address string) *Pool {
+	return &Pool{address: address, dials: make(chan struct{}, maxDialCount), releaseSignal: make(chan struct{}, 1)}
+}
 
 // Do sends call once. The error is the first ServerError among the replies, wraps ErrNotSent, or leaves the outcome
 // unknown.
@@ -136,14 +144,42 @@ func (p *Pool) acquireConnection(deadline time.Time) (*connection, error) {
 		return nil, p.refusal
 	}
 	p.busyCount++
-	if last := len(p.idle) - 1; last >= 0 {
-		leased := p.idle[last]
-		p.idle = p.idle[:last]
-		p.mutex.Unlock()
-		return leased, nil
-	}
 	p.mutex.Unlock()
-	return p.dial(deadline)
+	for {
+		if leased := p.popIdle(); leased != nil {
+			return leased, nil
+		}
+		select {
+		case <-p.releaseSignal:
+		case p.dials <- struct{}{}:
+			defer func() { <-p.dials }()
+			return p.dial(deadline)
+		case <-time.After(time.Until(deadline)):
+			p.releaseConnection(nil)
+			return nil, fmt.Errorf("%w: no connection to %s became free before the deadline", ErrNotSent, p.address)
+		}
+	}
+}
+
+// popIdle returns an idle connection, or nil.
+func (p *Pool) popIdle() (leased *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		leased, p.idle = p.idle[last], p.idle[:last]
+		p.signalIdle()
+	}
+	return leased
+}
+
+// signalIdle wakes one waiting request if a connection is idle. The caller holds mutex.
+func (p *Pool) signalIdle() {
+	if len(p.idle) > 0 {
+		select {
+		case p.releaseSignal <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // dial opens the connection of a lease, or ends the lease.
@@ -166,6 +202,7 @@ func (p *Pool) releaseConnection(leased *connection) {
 	defer p.mutex.Unlock()
 	if p.busyCount--; leased != nil {
 		p.idle = append(p.idle, leased)
+		p.signalIdle()
 	}
 }
 

@@ -121,7 +121,9 @@ func (r *Region) findSlotPool(slot uint16) *Pool {
 
 func (r *Region) findPool(address string) *Pool {
 	if r.pools[address] == nil {
-		r.pools[address] = &Pool{address: address, nodeIndex: slices.Index(r.addresses, address), credentials: r.credentials}
+		pool := NewPool(address)
+		pool.nodeIndex, pool.credentials = slices.Index(r.addresses, address), r.credentials
+		r.pools[address] = pool
 	}
 	return r.pools[address]
 }

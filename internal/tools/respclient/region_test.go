@@ -104,7 +104,7 @@ func TestRequestDoesNotWaitBehindAnother(t *testing.T) {
 func TestConnectionsOfABurstAreReused(t *testing.T) {
 	const burstCount = 600
 	server := startServer(t, func(string) string { return "+OK\r\n" })
-	nodePool := &Pool{address: server.Addr().String()}
+	nodePool := NewPool(server.Addr().String())
 	defer nodePool.CloseIdle()
 	if err := nodePool.OpenConnections(burstCount); err != nil {
 		t.Fatal(err)
@@ -118,7 +118,7 @@ func TestConnectionsOfABurstAreReused(t *testing.T) {
 func TestRefusedDialIsRepeatedOnlyAfterAnInterval(t *testing.T) {
 	server := startServer(t, func(string) string { return "" })
 	server.Close()
-	nodePool, start := &Pool{address: server.Addr().String()}, time.Now()
+	nodePool, start := NewPool(server.Addr().String()), time.Now()
 	refusals := map[error]bool{}
 	for range 1000 {
 		_, err := nodePool.acquireConnection(start.Add(time.Minute))
