@@ -25,7 +25,7 @@ type readJobs struct {
 	runningCount int
 }
 
-// jobSnapshot serves all reads of a job, which were admitted before it started. records is nil until the first one needs it.
+// jobSnapshot serves the remaining reads of a job, which were admitted before it started. records is nil until one needs it.
 type jobSnapshot struct {
 	records storage.Snapshot
 	takenAt mono.Time
@@ -94,7 +94,11 @@ func (h *Host) runReads(source readSource, reads []*replica.Read, memory *readJo
 }
 
 func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory, snapshot *jobSnapshot) (isFinished bool, err error) {
+	// Once a job has a snapshot, all its later reads use that, so that none returns an older state than its predecessor.
 	if snapshot.records == nil {
+		if g.tryReadWithoutSnapshot(h, read, memory) {
+			return true, nil
+		}
 		snapshot.records = h.config.Engine.NewSnapshot()
 		snapshot.takenAt = h.config.Loop.Now()
 	}
@@ -111,4 +115,22 @@ func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory, snap
 	}
 	read.Result, read.Status = outcome.result, outcome.status
 	return true, nil
+}
+
+// tryReadWithoutSnapshot uses the record cache, which a snapshot bypasses. It fails if a write may have interfered, or on any error.
+func (g *group) tryReadWithoutSnapshot(h *Host, read *replica.Read, memory *readJobMemory) (isFinished bool) {
+	request := read.Request
+	if len(read.Pending) > 0 || len(request.Keys.Hashes) == 0 {
+		return false
+	}
+	before := g.ReadState().View()
+	timestampMs := h.computeTimestamp(h.config.Loop.Now(), before.TimestampMs)
+	outcome := h.readRecords(g, nil, h.config.Engine, memory, read.AcceptedIndex, timestampMs, request.Payload, nil)
+	if after := g.ReadState().View(); outcome.err != nil || !outcome.isAtomic && !after.HasSameValues(&before, request.Keys) {
+		memory.endRead(nil)
+		return false
+	}
+	memory.endRead(outcome.result)
+	read.Result, read.Status, read.IsDamaged = outcome.result, outcome.status, false
+	return true
 }
