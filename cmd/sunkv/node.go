@@ -54,7 +54,7 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 			if isSupervised && !command.Flags().Changed("chrony-address") {
 				config.TimeSource = boundedclock.MachineSource{Local: config.Clock}
 			}
-			node.LimitMemory()
+			node.LimitMemory(int64(config.CacheMiB) << 20)
 			mono.CoalesceTimers()
 			context.AfterFunc(command.Context(), func() { signal.Reset(os.Interrupt, syscall.SIGTERM) })
 			return node.Run(command.Context(), config)

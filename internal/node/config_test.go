@@ -47,7 +47,7 @@ func TestGCPercentFollowsLiveHeap(t *testing.T) {
 	}
 	t.Setenv("GOGC", "")
 	debug.SetMemoryLimit(1 << 30)
-	LimitMemory()
+	LimitMemory(minCacheMiB << 20)
 	collectAndReadPercent := func() uint64 {
 		runtime.GC()
 		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}

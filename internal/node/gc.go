@@ -31,7 +31,8 @@ const (
 	minSteadyInterval      = 5 * time.Second
 	maxSteadyBufferedBytes = 32 << 20
 	// maxGrowthPerScannedByte limits the growth by the cost of a collection, which scans only memory that holds pointers.
-	maxGrowthPerScannedByte = 3
+	// A node with a large storage cache can spare more: the inverse of cacheGrowthDivisor of that.
+	maxGrowthPerScannedByte, cacheGrowthDivisor = 3, 2
 	// maxGrowthFactor limits each rise of the growth, because a quiet node's first collection in a burst looks steady.
 	maxGrowthFactor = maxBurstGrowthBytes / minHeapGrowthBytes
 	// targetCollectionInterval is the time between collections below which the heap may grow by more. On a busy node,
@@ -54,6 +55,7 @@ type collectorTuner struct {
 	mutex sync.Mutex
 	// configuredLimit is the highest memory limit of the runtime.
 	configuredLimit int64
+	cacheBytes      int64
 	idleTimer       *time.Timer
 	// growthBytes is the least allocation from the collection at collectedAt to the next.
 	growthBytes, maxGrowthBytes int64
@@ -64,14 +66,15 @@ type collectorTuner struct {
 
 // LimitMemory derives the memory budgets of this process from its limit, and keeps the Go runtime within runtimeLimitPercent of
 // that. Unless GOGC is set, the heap grows between collections by the size that they scan, but at least by 128 MiB, however long
-// that takes. While collections are frequent, the growth rises up to maxGrowthPerScannedByte times that size, and memorybudget.HeapGrowth.
-func LimitMemory() {
+// that takes. While collections are frequent, the growth rises up to maxGrowthPerScannedByte times that size or a share of
+// cacheBytes, whichever is larger, but never beyond memorybudget.HeapGrowth.
+func LimitMemory(cacheBytes int64) {
 	memorybudget.SetLimit(memorybudget.DetectLimit())
 	hugepages.AdviseHeap(int(min(memorybudget.LimitBytes()/4, maxHugePageHeapBytes)))
 	runtimeLimitBytes := memorybudget.LimitBytes() / 100 * runtimeLimitPercent
 	debug.SetMemoryLimit(runtimeLimitBytes)
 	if os.Getenv("GOGC") == "" {
-		tuner := &collectorTuner{configuredLimit: runtimeLimitBytes, maxGrowthBytes: int64(memorybudget.HeapGrowth.Bytes())}
+		tuner := &collectorTuner{configuredLimit: runtimeLimitBytes, cacheBytes: cacheBytes, maxGrowthBytes: int64(memorybudget.HeapGrowth.Bytes())}
 		tuner.idleTimer = time.AfterFunc(idleCollectorDelay, tuner.stopPeriodicCollections)
 		tuner.adjustPercent()
 	}
@@ -134,7 +137,8 @@ func (t *collectorTuner) computeGrowth(scannedBytes, bufferedBytes int64) int64 
 }
 
 func (t *collectorTuner) adjustGrowth(now time.Time, scannedBytes, bufferedBytes int64) {
-	interval, limitBytes := max(now.Sub(t.collectedAt), 1), min(t.maxGrowthBytes, maxGrowthFactor*t.growthBytes, maxGrowthPerScannedByte*scannedBytes)
+	interval, limitBytes := max(now.Sub(t.collectedAt), 1), min(t.maxGrowthBytes, maxGrowthFactor*t.growthBytes)
+	limitBytes = min(limitBytes, max(maxGrowthPerScannedByte*scannedBytes, t.cacheBytes/cacheGrowthDivisor))
 	if interval < minSteadyInterval || bufferedBytes > maxSteadyBufferedBytes {
 		limitBytes = min(limitBytes, maxBurstGrowthBytes)
 	}

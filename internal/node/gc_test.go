@@ -74,13 +74,13 @@ func TestOnlySteadyLoadExceedsTheGrowthOfABurst(t *testing.T) {
 	}
 }
 
-func TestHeapGrowthIsLimitedByTheScannedSize(t *testing.T) {
-	for scannedMiB, expectedMiB := range map[int64]int64{10: 128, 100: 300, 500: 1024} {
+func TestHeapGrowthIsLimitedByTheScannedSizeOrTheCache(t *testing.T) {
+	for _, test := range []struct{ scannedMiB, cacheMiB, expectedMiB int64 }{{10, 64, 128}, {100, 64, 300}, {100, 1024, 512}, {500, 64, 1024}, {10, 8192, 1024}} {
 		now := time.Now()
-		tuner := &collectorTuner{growthBytes: 1 << 30, maxGrowthBytes: 1 << 30, collectedAt: now}
-		tuner.adjustGrowth(now.Add(minSteadyInterval), scannedMiB<<20, 0)
-		if growthMiB := tuner.computeGrowth(scannedMiB<<20, 0) >> 20; growthMiB != expectedMiB {
-			t.Errorf("the growth is %d MiB for %d scanned MiB, expected %d", growthMiB, scannedMiB, expectedMiB)
+		tuner := &collectorTuner{cacheBytes: test.cacheMiB << 20, growthBytes: 1 << 30, maxGrowthBytes: 1 << 30, collectedAt: now}
+		tuner.adjustGrowth(now.Add(minSteadyInterval), test.scannedMiB<<20, 0)
+		if growthMiB := tuner.computeGrowth(test.scannedMiB<<20, 0) >> 20; growthMiB != test.expectedMiB {
+			t.Errorf("%+v: the growth is %d MiB", test, growthMiB)
 		}
 	}
 }
