@@ -28,6 +28,7 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 		"second-holder-share": flags.Float64("second-holder-share", 0, "share of the data, busiest first, that gets a second lease holder in its users' region"),
 	}
 	maxChanges := flags.Int("max-concurrent-changes", 0, "limit of the handoffs, swaps and other steps that one node runs at once")
+	maxShardMiB := flags.Uint32("max-shard-mib", 0, "size from which a shard refuses writes that add data; 0 is no limit")
 	durations := map[string]*time.Duration{
 		"repair-after":        flags.Duration("repair-after", 0, "how long a node is silent before its replicas are rebuilt"),
 		"region-repair-after": flags.Duration("region-repair-after", 0, "how long a region is silent before its replicas are rebuilt"),
@@ -42,6 +43,7 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 				patch[strings.ReplaceAll(flagName, "-", "_")+fieldSuffix] = value
 			}
 		}
+		addIfChanged("max-shard-mib", "", *maxShardMiB)
 		addIfChanged("policy", "", *policy)
 		addIfChanged("max-concurrent-changes", "", *maxChanges)
 		addIfChanged("allow-shared-watch", "", *allowSharedWatch)
@@ -65,6 +67,7 @@ func newSettingsCommand() *cobra.Command {
 	admin, output, buildPatch := addAdminFlags(command), addOutputFlags(command), addSettingsFlags(command)
 	addresses := command.Flags().StringToString("regional-address", nil,
 		"`REGION=HOST:PORT` of the TCP load balancer for the cluster clients of ioredis and node-redis; REGION= removes it")
+	shardLimits := command.Flags().StringToInt64("shard-limit-mib", nil, "`SHARD=MIB` replaces --max-shard-mib for one shard; SHARD=0 removes that")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := admin.newClient()
 		if err != nil {
@@ -74,6 +77,9 @@ func newSettingsCommand() *cobra.Command {
 		patch := buildPatch()
 		if len(*addresses) > 0 {
 			patch["regional_addresses"] = *addresses
+		}
+		if len(*shardLimits) > 0 {
+			patch["shard_limits_mib"] = *shardLimits
 		}
 		if len(patch) > 0 {
 			err = client.Patch(command.Context(), "/v1/settings", patch, &settings)
@@ -92,6 +98,10 @@ func newSettingsCommand() *cobra.Command {
 			fmt.Fprintf(table, "pause-balancing\t%t\n", settings.PauseBalancing)
 			for _, region := range slices.Sorted(maps.Keys(settings.RegionalAddresses)) {
 				fmt.Fprintf(table, "regional-address\t%s=%s\n", region, settings.RegionalAddresses[region])
+			}
+			fmt.Fprintf(table, "max-shard-mib\t%d\n", settings.MaxShardMiB)
+			for _, name := range slices.Sorted(maps.Keys(settings.ShardLimitsMiB)) {
+				fmt.Fprintf(table, "shard-limit-mib\t%q=%d\n", name, settings.ShardLimitsMiB[name])
 			}
 			table.Flush()
 		})

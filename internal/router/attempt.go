@@ -164,7 +164,7 @@ func (r *Router) receiveReply(message peer.Message) {
 		return
 	}
 	sent := r.attempts[reply.Id]
-	if sent == nil || sent.nextHop != message.From || reply.Outcome > uint32(shard.OutcomeLoading) {
+	if sent == nil || sent.nextHop != message.From || reply.Outcome > uint32(shard.OutcomeShardFull) {
 		return
 	}
 	state, outcome := sent.op.state, shard.Outcome(reply.Outcome)
@@ -219,6 +219,8 @@ func (r *Router) handleOutcome(sent *attempt, outcome shard.Outcome, result []by
 		r.fail(op, errShardLoading)
 	case outcome == shard.OutcomeDiskFull && sent == op.current && len(op.unanswered) == 0:
 		r.fail(op, r.explainFullDisk(result))
+	case outcome == shard.OutcomeShardFull && sent == op.current && len(op.unanswered) == 0:
+		r.fail(op, explainFullShard(result))
 	case op.isWrite:
 		r.handleWriteFailure(sent, outcome)
 	case outcome == shard.OutcomeNeedsWrite:

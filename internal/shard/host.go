@@ -93,6 +93,9 @@ const (
 	OutcomeWorkExceeded
 	// OutcomeLoading refuses the attempt: the shard is being restored or recovered.
 	OutcomeLoading
+	// OutcomeShardFull refuses a write's attempt: it can enlarge a shard that has reached its size limit. The result is the
+	// size and the limit, as varints, and the shard's name.
+	OutcomeShardFull
 )
 
 // Change is what one log entry changes in a Config. Every field is optional.

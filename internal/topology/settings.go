@@ -1,6 +1,9 @@
 package topology
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Settings are the cluster-wide options. The catalog stores them, and every node keeps a copy.
 type Settings struct {
@@ -35,8 +38,20 @@ type Settings struct {
 	// off because a clock beyond its error bound can then cause a stale read. Turn it on if every node runs chrony with an
 	// error below 5 ms: see journal/visibility-times.md.
 	BoundedClocks bool `json:"bounded_clocks"`
+	// MaxShardMiB is the size from which a shard refuses writes that add data, or 0 for no limit.
+	MaxShardMiB uint32 `json:"max_shard_mib"`
+	// ShardLimitsMiB replaces MaxShardMiB for single shards. The map is shared, and must not be modified.
+	ShardLimitsMiB map[string]uint32 `json:"shard_limits_mib"`
 	// ScenarioClock compresses time for forecast and placement. Its zero value is real time.
 	ScenarioClock ScenarioClock `json:"scenario_clock"`
+}
+
+// FindShardLimitBytes returns the size limit of a shard, or 0 if it has none.
+func (s *Settings) FindShardLimitBytes(name []byte) uint64 {
+	if IsSystemShard(string(name)) {
+		return 0
+	}
+	return uint64(cmp.Or(s.ShardLimitsMiB[string(name)], s.MaxShardMiB)) << 20
 }
 
 // ScenarioClock maps cluster time to the time of a replayed scenario.

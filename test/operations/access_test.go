@@ -68,9 +68,10 @@ func TestAccessControlOnSecuredCluster(t *testing.T) {
 	f.checkCertificateRenewal()
 	f.checkMonitorPassword()
 	f.checkUserReplication()
+	f.checkSizeLimit()
 
 	log, err := os.ReadFile(filepath.Join(options.Directory, f.Nodes()[0].Name+".log"))
-	for _, expected := range []string{"credentials_reloaded", "admin_denied", "admin_ended", "policy", "login_failed", "acl_setuser", "command_denied", "acl_deluser"} {
+	for _, expected := range []string{"credentials_reloaded", "admin_denied", "admin_ended", "max_shard_mib", "login_failed", "acl_setuser", "command_denied", "acl_deluser"} {
 		if !strings.Contains(string(log), expected) {
 			t.Errorf("the log lacks %q (error %v)", expected, err)
 		}
@@ -96,7 +97,7 @@ func (f *securedFixture) checkCertificateRenewal() {
 func (f *securedFixture) checkMonitorPassword() {
 	flag := f.formatRoleFlag(certs.MonitorDirectory)
 	f.expectOutput("policy", "settings", flag)
-	f.expectFailure("read-only", "settings", "--policy=static", flag)
+	f.expectFailure("read-only", "settings", "--max-shard-mib=5", flag)
 	monitor, err := certs.LoadAdmin(filepath.Join(f.options.CertsDirectory, certs.MonitorDirectory))
 	if err != nil {
 		f.t.Fatal(err)
@@ -113,12 +114,28 @@ func (f *securedFixture) checkMonitorPassword() {
 	}
 }
 
+func (f *securedFixture) checkSizeLimit() {
+	flag, value := f.formatRoleFlag(certs.AdminDirectory), strings.Repeat("x", 300<<10)
+	f.expectOutput("max-shard-mib", "settings", "--max-shard-mib=1", flag)
+	client := f.dialUser(f.Nodes()[1], "default", f.caller.Password)
+	f.waitForReply(client, `shard "full" has`, "RPUSH", "{full}list", value)
+	f.waitForReply(f.dialUser(f.Nodes()[2], "default", f.caller.Password), "size limit of 1048576", "SET", "{full}k", "v")
+	f.waitForReply(client, ":0", "EXISTS", "{full}k")
+	f.waitForReply(client, "+OK", "SET", "{small}k", "v")
+	f.expectOutput(`"full"=100`, "settings", "--shard-limit-mib=full=100", flag)
+	f.waitForReply(client, "+OK", "SET", "{full}k", "v")
+	f.expectOutput("max-shard-mib", "settings", "--shard-limit-mib=full=0", flag)
+	f.waitForReply(client, "size limit", "SET", "{full}k", "v")
+	f.waitForReply(client, ":1", "DEL", "{full}list")
+	f.waitForReply(client, "+OK", "SET", "{full}k", "v")
+}
+
 func (f *securedFixture) checkUserReplication() {
 	admin, stopped := f.dialUser(f.Nodes()[0], "default", f.caller.Password), f.Nodes()[len(f.Nodes())-1]
 	admin.Expect("AUTH app app-secret", "-WRONGPASS...")
 	restart := f.killRegion(stopped.Region)
 	f.waitForReply(admin, "+OK", "ACL", "SETUSER", "app", "on", ">app-secret", "~{small}k*", "+@all")
-	f.expectOutput("static", "settings", "--policy=static", f.formatRoleFlag(certs.AdminDirectory)) // This version omits the users.
+	f.expectOutput("max-shard-mib", "settings", "--max-shard-mib=0", f.formatRoleFlag(certs.AdminDirectory)) // This version omits the users.
 	restart()
 	if err := f.WaitUntilReady(f.t.Context()); err != nil {
 		f.t.Fatal(err)

@@ -257,6 +257,10 @@ func (h *Host) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome,
 		h.config.Loop.Defer(func() { done(shard.OutcomeDiskFull, binary.AppendUvarint(nil, uint64(node))) })
 		return
 	}
+	if result := h.checkSizeLimit(g, growth); result != nil && !write.IsLoad {
+		h.config.Loop.Defer(func() { done(shard.OutcomeShardFull, result) })
+		return
+	}
 	g.Propose(write, growth, done)
 }
 

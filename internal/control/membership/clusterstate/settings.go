@@ -14,6 +14,9 @@ import (
 // maxSettingSeconds keeps every setting within the range of a time.Duration.
 const maxSettingSeconds = 365 * 24 * 3600
 
+// maxShardLimitBytes bounds shard_limits_mib, which each version of the State repeats.
+const maxShardLimitBytes = 32 << 10
+
 var policies = []string{"predictive", "reactive", "static", "static-readers"}
 
 // DefaultSettings returns the settings of a new cluster.
@@ -25,6 +28,7 @@ func DefaultSettings() topology.Settings {
 // regional_addresses are merged with the others, and an empty one is removed.
 func PatchSettings(settings topology.Settings, patch []byte) ([]byte, error) {
 	settings.RegionalAddresses = maps.Clone(settings.RegionalAddresses)
+	settings.ShardLimitsMiB = maps.Clone(settings.ShardLimitsMiB)
 	if len(bytes.TrimSpace(patch)) > 0 {
 		decoder := json.NewDecoder(bytes.NewReader(patch))
 		decoder.DisallowUnknownFields()
@@ -61,6 +65,10 @@ func PatchSettings(settings topology.Settings, patch []byte) ([]byte, error) {
 	maps.DeleteFunc(settings.RegionalAddresses, func(_, address string) bool { return address == "" })
 	if err := validateRegionalAddresses(settings.RegionalAddresses); err != nil {
 		return nil, err
+	}
+	maps.DeleteFunc(settings.ShardLimitsMiB, func(_ string, limitMiB uint32) bool { return limitMiB == 0 })
+	if encoded, _ := json.Marshal(settings.ShardLimitsMiB); len(encoded) > maxShardLimitBytes {
+		return nil, fmt.Errorf("%w: shard_limits_mib takes %d bytes, and the limit is %d", ErrInvalid, len(encoded), maxShardLimitBytes)
 	}
 	return json.Marshal(settings)
 }
