@@ -268,7 +268,8 @@ func TestRepliesMatchValkeyInMemory(t *testing.T) {
 		})
 	}
 	for _, spec := range command.ListSpecs() {
-		if successCounts[spec.Name] == 0 && !slices.Contains([]string{"once", "require", "time", "dbsize", "memory"}, spec.Name) && !spec.IsScript() {
+		// XSETID differs for a lower id, which the generator cannot avoid. TestXSetIDMatchesValkey compares it.
+		if successCounts[spec.Name] == 0 && !slices.Contains([]string{"once", "require", "time", "dbsize", "memory", "xsetid"}, spec.Name) && !spec.IsScript() {
 			t.Errorf("no %s command succeeded, so the test does not cover it", spec.Name)
 		}
 	}
