@@ -29,6 +29,8 @@ const (
 const (
 	// frameHeader starts a section, and holds a Header.
 	frameHeader = 'H'
+	// frameChangesHeader is frameHeader for a section of changes, whose size is unrelated to Header.size_bytes.
+	frameChangesHeader = 'C'
 	// frameRecords holds records in the format of shard.AppendRecord, compressed as one S2 block.
 	frameRecords = 'R'
 	// frameEnd ends a section.

@@ -27,6 +27,8 @@ type Reader struct {
 	verifiedOffset int64
 	// trailerCount is the number of sections in the trailer, if the last call of StartShard read one.
 	trailerCount uint64
+	// hasChanges reports that StartChanges started the current section.
+	hasChanges bool
 	// frame and records are the memory of the last frame, before and after decompression.
 	frame, records []byte
 }
@@ -93,8 +95,13 @@ func (r *Reader) readPreamble() error {
 }
 
 // StartShard starts the next section, once ReadRecords has ended the one before. It returns io.EOF at a valid trailer.
-func (r *Reader) StartShard() error {
-	r.header, r.userBytes, r.trailerCount = nil, 0, 0
+func (r *Reader) StartShard() error { return r.startSection(frameHeader) }
+
+// StartChanges is StartShard for a section of Writer.WriteChanges.
+func (r *Reader) StartChanges() error { return r.startSection(frameChangesHeader) }
+
+func (r *Reader) startSection(headerType byte) error {
+	r.header, r.userBytes, r.trailerCount, r.hasChanges = nil, 0, 0, headerType == frameChangesHeader
 	if err := r.readPreamble(); err != nil {
 		return err
 	}
@@ -106,7 +113,7 @@ func (r *Reader) StartShard() error {
 		return r.checkTrailer(binary.BigEndian.Uint64(payload))
 	}
 	header := &Header{}
-	if frameType != frameHeader || header.UnmarshalVT(payload) != nil || header.Origin == nil {
+	if frameType != headerType || header.UnmarshalVT(payload) != nil || header.Origin == nil {
 		return r.reportDamage("a frame of type %q is not a shard header", frameType)
 	}
 	r.header = header
@@ -134,7 +141,7 @@ func (r *Reader) ReadRecords() ([]byte, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case frameType == frameEnd && r.userBytes == r.header.SizeBytes:
+	case frameType == frameEnd && (r.hasChanges || r.userBytes == r.header.SizeBytes):
 		return nil, io.EOF
 	case frameType == frameEnd:
 		return nil, r.reportDamage("the records have %d bytes, expected %d", r.userBytes, r.header.SizeBytes)

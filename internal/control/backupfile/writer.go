@@ -38,9 +38,15 @@ func (w *Writer) writeFrame(frameType byte, payload []byte) error {
 }
 
 // WriteShard writes all of source as one section. After an error, only WriteFailure may be called.
-func (w *Writer) WriteShard(source Source) error {
+func (w *Writer) WriteShard(source Source) error { return w.writeSection(frameHeader, source) }
+
+// WriteChanges is WriteShard for the records of AppendChange. Only Reader.StartChanges accepts the section.
+func (w *Writer) WriteChanges(source Source) error { return w.writeSection(frameChangesHeader, source) }
+
+func (w *Writer) writeSection(headerType byte, source Source) error {
 	w.startSection()
-	if err := w.writeFrame(frameHeader, peer.Marshal(source.Header())); err != nil {
+	var block []byte
+	if err := w.writeFrame(headerType, peer.Marshal(source.Header())); err != nil {
 		return err
 	}
 	for {
@@ -50,7 +56,8 @@ func (w *Writer) WriteShard(source Source) error {
 			return w.writeFrame(frameEnd, nil)
 		}
 		if err == nil && len(records) > 0 {
-			err = w.writeFrame(frameRecords, s2.Encode(nil, records))
+			block = s2.Encode(block[:cap(block)], records)
+			err = w.writeFrame(frameRecords, block)
 		}
 		if err != nil {
 			return err
