@@ -104,6 +104,16 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refuses or delays requests. See {{ $labels.code }} in sunkv status."}
+      - alert: SunkvBackupFailed
+        expr: max(sunkv_backup_failed) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The last backup is not complete. See sunkv backup status."}
+      - alert: SunkvBackupOverdue
+        expr: max(sunkv_backup_age_seconds) > 2 * max(sunkv_backup_interval_seconds > 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The last complete backup is older than two intervals of the schedule. See sunkv backup status."}
       - alert: SunkvClockOffset
         expr: abs(sunkv_clock_offset_seconds) > 5
         for: 10m

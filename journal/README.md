@@ -47,6 +47,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Deleting and replacing a shard everywhere](drop-and-recover.md) | Partly superseded by [catalog-recovery](catalog-recovery.md): the loss of the catalog |
 | [Recovering the catalog in place](catalog-recovery.md) | Current |
 | [Moving a backup in and out](backup.md) | Partly superseded by [restore-speed](restore-speed.md) and [partial-backups](partial-backups.md): the pacing of restores, and damaged files |
+| [Backups as jobs of the cluster](backup-jobs.md) | Current |
 | [Backups and restores that are incomplete](partial-backups.md) | Current |
 | [Restoring faster](restore-speed.md) | Current |
 | [Replacing a live shard](replacing-a-shard.md) | Current |

@@ -63,12 +63,13 @@ type backupJob struct {
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup FILE",
-		Short: "Save all shards, or some, to a file",
-		Long: `Save shards to a file, which appears only once it is complete. Each shard is one consistent state with every write that
-was acknowledged before the command began. Transfers between regions share the link budget with staging.
-A shard that cannot be read is named in the output and in the file, the others are saved, and the exit status is 1.`,
-		Example: "  sunkv backup monday.backup\n  sunkv backup acme.backup --shard acme",
+		Use:   "backup URL|FILE",
+		Short: "Save all shards to an object store, or some to a file",
+		Long: `With s3://BUCKET/PREFIX or file:///DIRECTORY, the cluster runs a job in which each node saves the changes of its own shards.
+With a path, all shards pass through one node into that file, which appears only once it is complete.
+Each shard is one consistent state with every write that was acknowledged before the command began.
+A shard that cannot be read is named in the output and in the backup, the others are saved, and the exit status is 1.`,
+		Example: "  sunkv backup s3://backups/chat\n  sunkv backup s3://backups/chat --every 24h --keep 30\n  sunkv backup monday.backup\n  sunkv backup acme.backup --shard acme",
 		Args:    cobra.ExactArgs(1),
 	}
 	admin, output := addAdminFlags(command), addOutputFlags(command)
@@ -77,7 +78,14 @@ A shard that cannot be read is named in the output and in the file, the others a
 	overwrites := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
 	command.Flags().BoolVar(&job.isSalvage, "salvage", false, "read the newest copy that answers, without a quorum; it may lack acknowledged writes")
 	command.Flags().StringVar(&job.archiveID, "archive", "", "save the archive with this `id`, from sunkv shard copies, in place of the one --shard")
+	clusterJob := addBackupJobFlags(command)
+	addBackupSubcommands(command, admin, output)
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
+		if err := checkFlagsApply(command, args[0], "shard"); err != nil {
+			return err
+		} else if isStoreURL(args[0]) {
+			return clusterJob.runBackup(command, client, output, args[0])
+		}
 		if command.Flags().Changed("archive") && (job.archiveID == "" || len(*shardNames) != 1) {
 			return fmt.Errorf("--archive is %q with %d of --shard: expected an id and exactly one shard", job.archiveID, len(*shardNames))
 		}

@@ -50,13 +50,14 @@ type restoreJob struct {
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE",
+		Use:   "restore URL|FILE",
 		Short: "Create shards from a backup",
 		Long: `Reserve the names in a backup, and then create its shards. A shard refuses all requests until it is complete, and one
 that exists is never overwritten. If the command is interrupted, run it again. A shard that is damaged or cannot be
 restored is named and stays reserved, the others are restored, and the exit status is 1.
+With a URL, the cluster runs a job in which all nodes read the store, and which continues without the command.
 With --replace, the live shard serves until the backup is loaded, and all clients then switch at one instant.`,
-		Example: "  sunkv restore monday.backup\n  sunkv restore monday.backup --shard acme\n  sunkv restore monday.backup --check\n" +
+		Example: "  sunkv restore s3://backups/chat\n  sunkv restore monday.backup\n  sunkv restore monday.backup --shard acme\n  sunkv restore monday.backup --check\n" +
 			"  sunkv restore monday.backup --shard acme --as acme-monday\n  sunkv restore monday.backup --shard acme --replace",
 		Args: cobra.ExactArgs(1),
 	}
@@ -64,16 +65,22 @@ With --replace, the live shard serves until the backup is loaded, and all client
 	job := &restoreJob{newGroup: addParallelFlag(command)}
 	shardNames := command.Flags().StringArray("shard", nil, "`name` of a shard to restore; repeatable (default: all)")
 	regions := command.Flags().StringSlice("regions", nil, "allowed `regions` that replace those of each restored shard; '' allows any")
-	onlyChecks := command.Flags().Bool("check", false, "only verify the file, which needs no cluster")
-	cancels := command.Flags().Bool("cancel", false, "drop the shards that a restore of FILE has not completed, and release their names, which then read as empty")
+	onlyChecks := command.Flags().Bool("check", false, "only verify the backup, which for a file needs no cluster")
+	cancels := command.Flags().Bool("cancel", false, "drop the shards that a restore of the backup has not completed, and release their names, which then read as empty")
 	command.MarkFlagsMutuallyExclusive("check", "cancel")
-	target := addRestoreTargetFlags(command)
+	target, clusterJob := addRestoreTargetFlags(command), addRestoreJobFlags(command)
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) (err error) {
 		if job.options, err = target.buildOptions(command, *shardNames); err != nil {
 			return err
 		}
 		if job.client = client; command.Flags().Changed("regions") {
 			job.options.Regions = append([]string{}, *regions...)
+		}
+		if err := checkFlagsApply(command, args[0]); err != nil {
+			return err
+		} else if isStoreURL(args[0]) {
+			clusterJob.request.ShardNames, clusterJob.request.RestoreOptions = *shardNames, job.options
+			return clusterJob.runRestore(command, client, output, target, args[0], selectRestoreKind(*onlyChecks, *cancels))
 		}
 		if job.file, err = os.Open(args[0]); err != nil {
 			return err

@@ -60,6 +60,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	admin.AddCheckEndpoints(server, b.services.Checksum)
 	admin.AddShardEndpoints(server, b.services.Placement)
 	admin.AddLifecycleEndpoints(server, b.services.Lifecycle)
+	admin.AddBackupJobEndpoints(server, b.backupJobs)
 	admin.AddDemandEndpoints(server, b.services.Demand, b.services.Catalog, b.loop, b.services.ScenarioClock(), b.config.isBelowMinReserve)
 	return server
 }

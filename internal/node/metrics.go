@@ -69,6 +69,7 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	collected.add(gauge, "ready", "Whether the node serves clients.", convertBool(err == nil && isServing.Load()))
 	c.sampleProcess(&collected)
 	c.sampleCluster(&collected)
+	c.sampleBackups(&collected)
 	for _, metric := range collected {
 		metrics <- metric
 	}

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupjob"
 	"sunkv/internal/control/membership"
 	"sunkv/internal/node/admin"
 	"sunkv/internal/node/services"
@@ -107,6 +108,7 @@ type boot struct {
 	loop        *systemloop.Loop
 	transport   *transport.Transport
 	services    *services.Services
+	backupJobs  *backupjob.Service
 	status      *status.Service
 	redisServer *server.Server
 	registry    *prometheus.Registry
@@ -150,6 +152,7 @@ func (b *boot) run(ctx context.Context) (err error) {
 	b.config.Logger.Info("node started", "region", b.self.Region, "id", b.self.ID, "version", Version(), "tls", b.credentials != nil,
 		"client_address", b.self.ClientAddress, "admin_address", b.self.AdminAddress, "peer_address", b.self.PeerAddress)
 	servers.Go(func() { b.logReadiness(lifetime) })
+	servers.Go(func() { b.backupJobs.Run(lifetime) })
 	servers.Go(func() { b.maintainClientAccess(lifetime) })
 
 	err = runWithWatchdog(lifetime, b.loop)
@@ -197,6 +200,7 @@ func (b *boot) createServices() (err error) {
 	if b.services.Membership.ClusterID() != 0 {
 		b.rejoinTime = b.loop.Now().Add(controller.RejoinDelay)
 	}
+	b.backupJobs = b.services.NewBackupJobs()
 	b.status = status.New(status.Config{
 		Loop: b.loop, Network: b.transport, Topology: b.services.Topology, ClusterTime: b.services.Liveness.ClusterTime, BuildReport: b.buildReport,
 		BuildActivity: b.buildActivity, Host: b.services.Host, ReadRequestTotals: b.services.Demand.RequestTotals,

@@ -36,3 +36,8 @@ func FindBaseName(shardName string) string {
 
 // IsDetachedShard reports whether shardName is a result of FormatArchiveName or FormatIncomingName.
 func IsDetachedShard(shardName string) bool { return len(FindBaseName(shardName)) < len(shardName) }
+
+// IsIncomingShard reports whether shardName is a result of FormatIncomingName.
+func IsIncomingShard(shardName string) bool {
+	return strings.HasPrefix(shardName[len(FindBaseName(shardName)):], incomingInfix)
+}

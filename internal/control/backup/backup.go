@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"sunkv/internal/control/backupfile"
-	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -30,9 +29,7 @@ func (o *Operator) Backup(name string) (*Download, error) {
 
 // Export is Backup for any shard, including a system shard.
 func (o *Operator) Export(name string) (*Download, error) {
-	leader, err := operation.Await(o.caller, func(done func(*leadercommand.CommandReply, error)) {
-		o.service.config.Commands.Run(name, &leadercommand.Command{Action: leadercommand.Command_ACTION_BARRIER}, barrierTimeout, done)
-	})
+	leader, err := o.RunBarrier(name)
 	if err != nil {
 		return nil, err
 	}

@@ -92,11 +92,17 @@ func (r *exportReader) openSource() (header *backupfile.Header, err error) {
 	config := r.service.config
 	err = r.source.open(config.Engine, config.Machine, r.request.IsSalvage)
 	if state := r.source.state; state != nil && state.Index >= r.request.MinIndex {
-		header = &backupfile.Header{
-			Name: state.Config.GetName(), SizeBytes: state.UserBytes, AllowedRegions: state.Config.GetSettings().GetAllowedRegions(),
-			HomeRegion: config.FindHomeRegion(state.Config), Version: max(state.Version, uint32(r.source.versions.Current())),
-			Origin: &shard.Origin{ShardId: uint64(r.source.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
-		}
+		header = r.service.createHeader(&r.source)
 	}
 	return header, err
+}
+
+// createHeader describes the state of source. It is safe for concurrent use.
+func (s *Service) createHeader(source *sourceReader) *backupfile.Header {
+	state := source.state
+	return &backupfile.Header{
+		Name: state.Config.GetName(), SizeBytes: state.UserBytes, AllowedRegions: state.Config.GetSettings().GetAllowedRegions(),
+		HomeRegion: s.config.FindHomeRegion(state.Config), Version: max(state.Version, uint32(source.versions.Current())),
+		Origin: &shard.Origin{ShardId: uint64(source.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
+	}
 }

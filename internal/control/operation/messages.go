@@ -17,6 +17,7 @@ const (
 	KindRelay
 	KindSum
 	KindComparison
+	KindBackupTask
 )
 
 // unmarshaler is a pointer to a generated protobuf message.

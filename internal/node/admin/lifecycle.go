@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -18,21 +17,6 @@ import (
 
 // maxTransferCount bounds a node's concurrent backups, restores and recoveries, each of which buffers some tens of MiB at most.
 const maxTransferCount = 64
-
-// requestRunner implements operation.Runner for one request.
-type requestRunner struct {
-	Poster
-	ctx context.Context
-}
-
-func (r requestRunner) Wait(ready <-chan struct{}) error {
-	select {
-	case <-ready:
-		return nil
-	case <-r.ctx.Done():
-		return r.ctx.Err()
-	}
-}
 
 type lifecycleEndpoints struct {
 	server  *Server
@@ -81,7 +65,7 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 type operationHandler func(*lifecycle.Operator, *http.Request) (any, error)
 
 func (e lifecycleEndpoints) runOperation(run operationHandler, request *http.Request) (any, error) {
-	reply, err := run(e.service.NewOperator(requestRunner{Poster: e.server.loop, ctx: request.Context()}), request)
+	reply, err := run(e.service.NewOperator(operation.NewContextRunner(request.Context(), e.server.loop)), request)
 	return reply, convertLifecycleError(err)
 }
 

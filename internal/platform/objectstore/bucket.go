@@ -25,6 +25,8 @@ import (
 const (
 	// An upload has at most 10,000 parts. They grow by minPartBytes every partsPerSize parts, which allows 460 GB.
 	minPartBytes, partsPerSize = 8 << 20, 1000
+	// smallObjectBytes is the size from which an upload allocates a whole part.
+	smallObjectBytes = 256 << 10
 	// requestTimeout bounds the upload of one part, and one read, including the library's retries.
 	requestTimeout = 2 * time.Minute
 	abortTimeout   = 2 * time.Second
@@ -100,7 +102,13 @@ func (s *bucketStore) Put(ctx context.Context, key string, content io.Reader) er
 
 func readPart(buffer *bytes.Buffer, content io.Reader, partIndex int) error {
 	buffer.Reset()
-	_, err := buffer.ReadFrom(io.LimitReader(content, int64(1+partIndex/partsPerSize)*minPartBytes))
+	if count, err := buffer.ReadFrom(io.LimitReader(content, smallObjectBytes)); err != nil || count < smallObjectBytes {
+		return err
+	}
+	// Growth by doubling would allocate four times the part.
+	remainingBytes := (1+partIndex/partsPerSize)*minPartBytes - smallObjectBytes
+	buffer.Grow(remainingBytes + bytes.MinRead)
+	_, err := buffer.ReadFrom(io.LimitReader(content, int64(remainingBytes)))
 	return err
 }
 

@@ -4,51 +4,15 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
-	"os/exec"
-	"sync/atomic"
+	"strings"
 	"testing"
 	"testing/iotest"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
-
 	"sunkv/internal/platform/objectstore"
-	"sunkv/internal/testing/processcluster"
-	"sunkv/internal/testing/testwait"
+	"sunkv/internal/testing/s3server"
 )
-
-// startServer runs SeaweedFS on loopback, with the bucket "backups".
-func startServer(t *testing.T) *url.URL {
-	processcluster.RequireProgram(t, "weed", "version")
-	t.Setenv("AWS_ACCESS_KEY_ID", "test")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	t.Setenv("AWS_SESSION_TOKEN", "")
-	basePort := processcluster.ReservePorts(t, 4)
-	arguments := []string{"-logtostderr", "server", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-dir=" + t.TempDir(), "-s3", "-s3.port.iceberg=0", "-volume.max=32"}
-	for index, service := range []string{"s3", "master", "volume", "filer"} {
-		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, basePort+10*index), fmt.Sprintf("-%s.port.grpc=%d", service, basePort+10*index+1))
-	}
-	server := exec.CommandContext(t.Context(), "weed", arguments...)
-	server.Dir = t.TempDir()
-	if err := server.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = server.Wait() })
-	endpoint := &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", basePort)}
-	client, err := minio.New(endpoint.Host, &minio.Options{Creds: credentials.NewStaticV4("test", "secret", ""), Region: "us-east-1"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	testwait.Until(t, "the bucket exists", func() bool { return client.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) == nil })
-	return endpoint
-}
 
 func readObject(t *testing.T, store objectstore.Store, key string) ([]byte, error) {
 	reader, err := store.Open(t.Context(), key)
@@ -93,26 +57,41 @@ func checkContract(t *testing.T, location string) {
 func TestDirectory(t *testing.T) { checkContract(t, "file://"+t.TempDir()+"/prefix") }
 
 func TestBucketWithThrottlingAndDisconnects(t *testing.T) {
-	var requestCount, truncationCount atomic.Int64
-	proxy := httputil.NewSingleHostReverseProxy(startServer(t))
-	proxy.ModifyResponse = func(response *http.Response) error {
-		const maxResponseBytes = 5 << 20
-		if response.ContentLength > maxResponseBytes {
-			truncationCount.Add(1)
-			response.Body = http.MaxBytesReader(nil, response.Body, maxResponseBytes)
-		}
-		return nil
+	for _, assignment := range s3server.Environment {
+		name, value, _ := strings.Cut(assignment, "=")
+		t.Setenv(name, value)
 	}
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if requestCount.Add(1)%3 == 0 {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		} else {
-			proxy.ServeHTTP(writer, request)
-		}
-	}))
-	defer server.Close()
-	checkContract(t, "s3://backups/prefix?endpoint="+server.URL)
-	if truncationCount.Load() == 0 {
+	proxy := s3server.StartFaultyProxy(t, s3server.Start(t), 5<<20)
+	proxy.FailurePeriod.Store(3)
+	checkContract(t, "s3://backups/prefix?endpoint="+proxy.URL)
+	if proxy.TruncationCount.Load() == 0 {
 		t.Error("no response was truncated")
+	}
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "other")
+	store, err := objectstore.Open("s3://backups/prefix?endpoint=" + proxy.URL)
+	if err == nil {
+		_, err = store.List(t.Context(), "data")
+	}
+	if !errors.Is(err, objectstore.ErrConfiguration) {
+		t.Errorf("List with a wrong secret = %v, expected ErrConfiguration", err)
+	}
+}
+
+// Open sends no request, so this test contacts no host.
+func TestOpenRefusesAnInvalidURL(t *testing.T) {
+	t.Setenv("AWS_ENDPOINT_URL", "")
+	t.Setenv("AWS_ENDPOINT_URL_S3", "")
+	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	for location, expected := range map[string]string{
+		"s3://bucket/prefix":                      `the endpoint is ""`,
+		"s3://bucket?endpoint=http://127.0.0.1:1": "lacks AWS_ACCESS_KEY_ID",
+		"s3://bucket?secret=text":                 "expected endpoint or region",
+		"s3://user:text@bucket":                   "contains credentials",
+		"file://relative/path":                    "expected s3://",
+		"ftp://bucket":                            "expected s3://",
+	} {
+		if _, err := objectstore.Open(location); !errors.Is(err, objectstore.ErrConfiguration) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Open(%q) = %v, expected ErrConfiguration with %q", location, err, expected)
+		}
 	}
 }

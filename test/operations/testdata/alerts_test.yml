@@ -59,3 +59,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: More than 5% of reads fail or take over 10 ms. See the label cause of sunkv_read_seconds.}
+
+  - name: Only the coordinator has an age, and a backup is overdue only with a schedule.
+    interval: 1m
+    input_series:
+      - {series: 'sunkv_backup_age_seconds{instance="a"}', values: NaN+0x60}
+      - {series: 'sunkv_backup_age_seconds{instance="b"}', values: 0+60x60}
+      - {series: 'sunkv_backup_interval_seconds{instance="b"}', values: 0x30 600x30}
+      - {series: 'sunkv_backup_failed{instance="b"}', values: 0x30 1x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="SunkvBackupFailed"}', value: 1}
+          - {labels: '{alertname="SunkvBackupOverdue"}', value: 1}

@@ -1,0 +1,264 @@
+package backupjob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"sunkv/internal/control/backupfile"
+	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/leadercommand"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/placement/controller"
+	"sunkv/internal/platform/objectstore"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// checkpointInterval bounds the finished work that the failure of a partition's node loses.
+const checkpointInterval = 10 * time.Second
+
+// partitionBackup saves the shards of one record shard of the catalog.
+type partitionBackup struct {
+	*execution
+	repository *backuprepository.Repository
+	// objectSizes holds the sizes of the partition's objects, by the destination's region and by key.
+	objectSizes map[string]map[string]int64
+
+	// savedMutex guards saved, which holds the shards that this backup has, by name.
+	savedMutex sync.Mutex
+	saved      map[string]*backuprepository.Shard
+}
+
+func (e *execution) backUpPartition(ctx context.Context) (err error) {
+	p := &partitionBackup{execution: e}
+	if p.repository, err = e.openRepository(""); err != nil {
+		return err
+	}
+	pending, err := p.listPendingShards(ctx)
+	if err != nil {
+		return err
+	}
+	stopCheckpoints := p.startCheckpoints(ctx)
+	failures := e.runShards(ctx, pending, func(base *backuprepository.Shard, attemptIndex int) error {
+		return p.backUpShard(ctx, base, attemptIndex)
+	})
+	stopCheckpoints()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := newBackoff(e.request).retry(ctx, func() error { return p.listObjects(ctx) }); err != nil {
+		return err
+	}
+	manifest, key := p.createManifest(failures), backuprepository.NewKey(e.formatDirectory(), e.task.JobId, "manifest")
+	e.updateResult(func(result *TaskResult) { result.ManifestKey = key })
+	return newBackoff(e.request).retry(ctx, func() error { return p.repository.WriteMessage(ctx, key, manifest) })
+}
+
+// listPendingShards fills saved from the checkpoint, and returns the base of each other shard, largest first.
+func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*backuprepository.Shard, err error) {
+	configs, _, err := p.newOperator(ctx).ListVerified(catalog.Cursor{RecordShard: int(p.task.PartitionIndex)})
+	if err != nil {
+		// A catalog shard that is being recovered is refused only for a time.
+		return nil, errors.New(err.Error())
+	}
+	if err := p.listObjects(ctx); err != nil {
+		return nil, err
+	}
+	bases, err := p.readIntactShards(ctx, p.task.ManifestKey)
+	if err != nil {
+		return nil, err
+	}
+	checkpointKey := p.formatCheckpointKey()
+	if _, exists := p.objectSizes[""][checkpointKey]; !exists {
+		checkpointKey = ""
+	}
+	if p.saved, err = p.readIntactShards(ctx, checkpointKey); err != nil {
+		return nil, err
+	}
+	for _, saved := range p.saved {
+		p.addTotals(&backuprepository.Totals{ShardCount: 1, SucceededCount: 1, SizeBytes: saved.Header.SizeBytes, TransferredBytes: saved.SumWrittenBytes(p.task.JobId)})
+	}
+	for _, config := range configs {
+		// An incoming shard is a copy from a backup, which no client has written.
+		if p.saved[string(config.Name)] == nil && !topology.IsIncomingShard(string(config.Name)) {
+			pending = append(pending, cmp.Or(bases[string(config.Name)], &backuprepository.Shard{Header: &backupfile.Header{Name: config.Name}}))
+		}
+	}
+	p.addTotals(&backuprepository.Totals{ShardCount: uint64(len(pending))})
+	sortLargestFirst(pending)
+	return pending, nil
+}
+
+// sortLargestFirst keeps a large shard from starting last.
+func sortLargestFirst(shards []*backuprepository.Shard) {
+	slices.SortStableFunc(shards, func(a, b *backuprepository.Shard) int { return cmp.Compare(b.Header.SizeBytes, a.Header.SizeBytes) })
+}
+
+func (p *partitionBackup) listObjects(ctx context.Context) error {
+	p.objectSizes = map[string]map[string]int64{}
+	for region := range listDestinations(p.request) {
+		repository, err := p.openRepository(region)
+		if err == nil {
+			p.objectSizes[region], err = repository.ListObjects(ctx, p.formatDirectory())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findMissingLayer returns the key of a layer that the last listing lacks, or has with another size, or else "".
+func (p *partitionBackup) findMissingLayer(saved *backuprepository.Shard) string {
+	for _, layer := range saved.Layers {
+		if p.objectSizes[saved.Region][layer.Key] != int64(layer.StoredBytes) {
+			return layer.Key
+		}
+	}
+	return ""
+}
+
+// readIntactShards returns the shards of a manifest whose layers all exist, by name. The others are then saved in full.
+func (p *partitionBackup) readIntactShards(ctx context.Context, manifestKey string) (map[string]*backuprepository.Shard, error) {
+	manifest, shards := &backuprepository.Manifest{}, map[string]*backuprepository.Shard{}
+	if manifestKey == "" {
+		return shards, nil
+	}
+	if err := p.repository.ReadMessage(ctx, manifestKey, manifest); errors.Is(err, backupfile.ErrDamaged) || errors.Is(err, objectstore.ErrNotFound) {
+		p.recordWarnings(fmt.Sprintf("partition %d is saved in full: %v", p.task.PartitionIndex, err))
+		return shards, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for _, saved := range manifest.Shards {
+		if key := p.findMissingLayer(saved); key != "" && p.objectSizes[saved.Region] != nil {
+			p.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its earlier layer %s is missing or has another size", saved.Name(), key))
+		} else if key == "" {
+			shards[saved.Name()] = saved
+		}
+	}
+	return shards, nil
+}
+
+// formatCheckpointKey returns a key that all attempts share. Each shard of any attempt was read after the job's start.
+func (p *partitionBackup) formatCheckpointKey() string {
+	return fmt.Sprintf("%s/%s.checkpoint", p.formatDirectory(), p.task.JobId)
+}
+
+func (p *partitionBackup) startCheckpoints(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	storedCount := len(p.saved)
+	group.Go(func() {
+		for ticks := time.Tick(checkpointInterval); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+			p.savedMutex.Lock()
+			checkpoint := &backuprepository.Manifest{Shards: slices.Collect(maps.Values(p.saved))}
+			p.savedMutex.Unlock()
+			if len(checkpoint.Shards) > storedCount && p.repository.WriteMessage(ctx, p.formatCheckpointKey(), checkpoint) == nil {
+				storedCount = len(checkpoint.Shards)
+			}
+		}
+	})
+	return func() { cancel(); group.Wait() }
+}
+
+func (p *partitionBackup) backUpShard(ctx context.Context, base *backuprepository.Shard, attemptIndex int) error {
+	leader, err := p.newOperator(ctx).RunBarrier(base.Name())
+	switch {
+	case errors.Is(err, operation.ErrNotFound):
+		return p.skipDroppedShard(ctx, base.Name())
+	case errors.Is(err, shard.ErrReserved):
+		return permanentError{err}
+	case err != nil:
+		return errors.New(err.Error()) // A shard that is being replaced is refused only for a time.
+	case leader.Config.Phase() != shard.Phase_PHASE_SERVING:
+		return errors.New("it is incomplete: finish its restore or recovery, or drop it")
+	}
+	region, err := p.selectRegion(leader.Config, base)
+	if err != nil {
+		return err
+	}
+	task := &Task{Shard: base, ShardId: leader.Config.Id, MinIndex: leader.AppliedIndex, TermEpoch: leader.Config.TermEpoch}
+	if region != base.Region {
+		task.Shard = &backuprepository.Shard{Header: &backupfile.Header{Name: base.Header.Name}, Region: region}
+	}
+	result, err := p.runShardTask(ctx, task, listSourceNodes(leader), attemptIndex)
+	if err != nil {
+		return err
+	}
+	p.addTotals(result.Totals)
+	p.savedMutex.Lock()
+	defer p.savedMutex.Unlock()
+	p.saved[base.Name()] = result.Shard
+	return nil
+}
+
+// skipDroppedShard omits a shard only if the catalog itself confirms that it was dropped after the listing.
+func (p *partitionBackup) skipDroppedShard(ctx context.Context, name string) error {
+	config, err := operation.Await(p.newCaller(ctx), func(done func(*shard.Config, error)) {
+		p.config.Catalog.Lookup(name, operation.ComputeCatalogDeadline(p.config.Loop), done)
+	})
+	if config != nil || err != nil {
+		return cmp.Or(err, errors.New("it is being dropped or created"))
+	}
+	p.updateResult(func(result *TaskResult) { result.Totals.ShardCount-- })
+	return nil
+}
+
+// selectRegion returns the region whose destination gets the shard, or "" for the main destination if it is unrestricted.
+// It prefers that of base, whose layers can then be extended.
+func (p *partitionBackup) selectRegion(config *shard.Config, base *backuprepository.Shard) (string, error) {
+	allowedRegions := config.GetSettings().GetAllowedRegions()
+	if len(allowedRegions) == 0 {
+		return "", nil
+	}
+	for _, region := range append([]string{base.Region, controller.DecodeState(config).HomeRegion}, allowedRegions...) {
+		if slices.Contains(allowedRegions, region) && p.request.RegionDestinations[region] != "" {
+			return region, nil
+		}
+	}
+	return "", newInvalidError("it is restricted to the regions %q: pass --region-destination for one of them", allowedRegions)
+}
+
+// listSourceNodes returns the leader, which has applied the barrier, and then the other voters.
+func listSourceNodes(leader *leadercommand.CommandReply) []topology.NodeID {
+	nodes := []topology.NodeID{topology.NodeID(leader.Leader)}
+	for _, member := range leader.Config.Members {
+		if member.IsVoter() && member.Node() != nodes[0] {
+			nodes = append(nodes, member.Node())
+		}
+	}
+	return nodes
+}
+
+// createManifest records the failures, and adds one for each saved shard whose layers this node does not see.
+func (p *partitionBackup) createManifest(failures map[*backuprepository.Shard]error) *backuprepository.Manifest {
+	manifest := &backuprepository.Manifest{}
+	for _, saved := range p.saved {
+		if key := p.findMissingLayer(saved); key == "" {
+			manifest.Shards = append(manifest.Shards, saved)
+		} else {
+			p.updateResult(func(result *TaskResult) { result.Totals.SucceededCount-- })
+			failures[&backuprepository.Shard{Header: &backupfile.Header{Name: saved.Header.Name}}] =
+				fmt.Errorf("node %s does not find its object %s: expected a destination that all nodes share", p.config.Topology.Self().Name, key)
+		}
+	}
+	for failed, err := range failures {
+		p.recordFailure(failed.Name(), err)
+		failed.Error, manifest.Shards = formatMessage(err.Error()), append(manifest.Shards, failed)
+	}
+	slices.SortFunc(manifest.Shards, func(a, b *backuprepository.Shard) int { return cmp.Compare(a.Name(), b.Name()) })
+	return manifest
+}

@@ -1,0 +1,129 @@
+package backupjob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/placement/demand"
+	"sunkv/internal/placement/demandcsv"
+	"sunkv/internal/topology"
+)
+
+const (
+	// maxHintCount is the limit of one import. A backup has the earliest hints.
+	maxHintCount     = 1 << 21
+	hintQueryTimeout = 10 * time.Second
+)
+
+// saveClusterData sets the summary's ClusterDataKey.
+func (c *coordinator) saveClusterData(ctx context.Context, repository *backuprepository.Repository) error {
+	hints, err := operation.Await(c.newCaller(ctx), func(done func(adminapi.Hints, error)) {
+		c.config.Demand.QueryHints(&demand.HintQuery{MaxListedCount: maxHintCount}, "", hintQueryTimeout, func(hints adminapi.Hints) { done(hints, nil) })
+	})
+	if err != nil {
+		return err
+	}
+	data := &backuprepository.ClusterData{}
+	for _, hint := range hints.Hints {
+		data.Hints = append(data.Hints, &backuprepository.Hint{
+			Shard: []byte(hint.Shard), Region: hint.Region, Start: hint.Start.Unix(), End: hint.End.Unix(), ReadsPerHour: hint.ReadsPerHour,
+		})
+	}
+	for _, user := range c.config.Membership.ListUsers() {
+		data.Users = append(data.Users, &backuprepository.User{Name: []byte(user.Name), Rules: []byte(user.Rules)})
+	}
+	if len(hints.UnreachableNodes) > 0 {
+		c.addWarning("the backup lacks the hints of the nodes %q, which did not answer", hints.UnreachableNodes)
+	}
+	if hints.TotalCount > len(hints.Hints) {
+		c.addWarning("the backup has only the earliest %d of %d hints", len(hints.Hints), hints.TotalCount)
+	}
+	summary := c.job.Summary
+	summary.ClusterDataKey = backuprepository.NewKey(backuprepository.FormatClusterDirectory(summary.Namespace), c.job.Id, "cluster")
+	return newBackoff(c.request).retry(ctx, func() error { return repository.WriteMessage(ctx, summary.ClusterDataKey, data) })
+}
+
+// restoreClusterData verifies the ClusterData, and restores it unless the job is a check.
+func (c *coordinator) restoreClusterData(ctx context.Context) error {
+	data := &backuprepository.ClusterData{}
+	repository, err := openRepository(c.request, "", c.job.Summary.Fingerprint)
+	if err == nil {
+		err = newBackoff(c.request).retry(ctx, func() error { return repository.ReadMessage(ctx, c.job.Summary.ClusterDataKey, data) })
+	}
+	if err != nil {
+		return fmt.Errorf("all shards were processed, but not the hints and users: %w", err)
+	}
+	if c.request.Kind == adminapi.BackupJobCheck {
+		return nil
+	}
+	if err := c.restoreHints(ctx, data.Hints); err != nil {
+		c.addWarning("not all hints are restored: %v", err)
+	}
+	if len(c.request.ShardNames) > 0 || len(data.Users) == 0 {
+		return nil
+	}
+	if err := newBackoff(c.request).retry(ctx, func() error { return c.restoreUsers(ctx, data.Users) }); err != nil {
+		return fmt.Errorf("all shards were processed, but not the users: %w", err)
+	}
+	return nil
+}
+
+// restoreUsers changes only a cluster without users, because an operator may have deleted a saved one on purpose.
+func (c *coordinator) restoreUsers(ctx context.Context, saved []*backuprepository.User) error {
+	if err := c.newCaller(ctx).RunStep(func(done func(error)) {
+		c.config.Membership.UpdateUsers(func(rulesByName map[string]string) error {
+			if len(rulesByName) == 0 {
+				for _, user := range saved {
+					rulesByName[string(user.Name)] = string(user.Rules)
+				}
+			}
+			return nil
+		}, done)
+	}); err != nil {
+		return err
+	}
+	current := c.config.Membership.ListUsers()
+	for _, user := range saved {
+		if !slices.ContainsFunc(current, func(other topology.User) bool { return other.Name == string(user.Name) }) {
+			c.addWarning("the user %q is not restored, because the cluster has other users", user.Name)
+		}
+	}
+	return nil
+}
+
+// restoreHints imports the pending hints of the selected shards, in the regions that this cluster has.
+func (c *coordinator) restoreHints(ctx context.Context, saved []*backuprepository.Hint) error {
+	var hints []demandcsv.Hint
+	regions := c.config.Topology.Regions()
+	for _, hint := range saved {
+		if name := string(hint.Shard); slices.Contains(regions, hint.Region) && (len(c.request.ShardNames) == 0 || slices.Contains(c.request.ShardNames, name)) {
+			hints = append(hints, demandcsv.Hint{Shard: name, Region: hint.Region, Start: time.Unix(hint.Start, 0), End: time.Unix(hint.End, 0), ReadsPerHour: hint.ReadsPerHour})
+		}
+	}
+	parts, err := demand.GroupHints(hints, topology.Clock{Topology: c.config.Topology, ClusterTime: c.config.ReadClusterTime}.Now())
+	for _, part := range parts {
+		// An owner that is down would delay the job's end by the whole retry timeout.
+		err = errors.Join(err, (&backoff{}).retry(ctx, func() error { return c.importHints(ctx, part) }))
+	}
+	return err
+}
+
+func (c *coordinator) importHints(ctx context.Context, hints []demandcsv.Hint) error {
+	rows := demand.NewImport(c.config.Topology)
+	for _, hint := range hints {
+		rows.AddHint(hint)
+	}
+	if err := c.newCaller(ctx).RunStep(func(done func(error)) { c.config.Demand.Distribute(rows, done) }); err != nil {
+		return err
+	}
+	if rows.Result.RefusedCount > 0 {
+		return permanentError{errors.New(rows.Result.Refusal)}
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package backupjob
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const (
+	// ledgerKey sorts below the keys of notices, the last of which must be the last key of the cluster shard.
+	ledgerKey = "backups"
+	// maxEndedJobCount is the number of ended jobs that the ledger keeps.
+	maxEndedJobCount = 8
+	// maxLedgerFailureCount bounds the unavailable attempts of one read or update of the ledger.
+	maxLedgerFailureCount = 3
+)
+
+// errSuperseded reports that a job has ended, or has another coordinator.
+var errSuperseded = permanentError{errors.New("the job has ended, or has another coordinator")}
+
+func (s *Service) readLedger(ctx context.Context) (ledger *Ledger, version uint64, err error) {
+	for range maxLedgerFailureCount {
+		var record *catalog.Record
+		if record, err = operation.Await(s.newCaller(ctx), func(done func(*catalog.Record, error)) {
+			s.config.Store.Get(topology.ClusterShardName, ledgerKey, operation.ComputeCatalogDeadline(s.config.Loop), done)
+		}); err == nil {
+			ledger = &Ledger{}
+			return ledger, record.Version, ledger.UnmarshalVT(record.Value)
+		}
+	}
+	return nil, 0, err
+}
+
+// updateLedger applies the idempotent edit by compare-and-set.
+func (s *Service) updateLedger(ctx context.Context, edit func(*Ledger) error) error {
+	for failureCount := 0; ; {
+		ledger, version, err := s.readLedger(ctx)
+		if err != nil {
+			return err
+		}
+		previous := ledger.CloneVT()
+		if err := edit(ledger); err != nil || bytes.Equal(peer.Marshal(previous), peer.Marshal(ledger)) {
+			return err
+		}
+		next := &catalog.Record{Version: version + 1, Value: peer.Marshal(ledger)}
+		stored, err := operation.Await(s.newCaller(ctx), func(done func(*catalog.Record, error)) {
+			s.config.Store.Put(topology.ClusterShardName, ledgerKey, next, operation.ComputeCatalogDeadline(s.config.Loop), done)
+		})
+		if err == nil && bytes.Equal(stored.Value, next.Value) {
+			return nil
+		}
+		if err != nil {
+			if failureCount++; failureCount == maxLedgerFailureCount {
+				return err
+			}
+		}
+	}
+}
+
+func (j *Job) isRunning() bool { return j != nil && j.Phase != Job_PHASE_ENDED }
+
+// decodeRequest returns the zero request if the job's is corrupt. Its tasks then fail.
+func (j *Job) decodeRequest() *adminapi.BackupRequest {
+	request, _ := decodeRequest(j.Request)
+	return request
+}
+
+// exclusionClass is equal for the jobs that cannot run together.
+func (j *Job) exclusionClass() adminapi.BackupJobKind {
+	if kind := j.decodeRequest().Kind; kind != adminapi.BackupJobCancelRestore {
+		return kind
+	}
+	return adminapi.BackupJobRestore
+}
+
+func (j *Job) listPartitions() (partitions []*backuprepository.Partition) {
+	for _, result := range j.Results {
+		partitions = append(partitions, result.Partition)
+	}
+	return partitions
+}
+
+// end keeps only what the status shows.
+func (j *Job) end(nowMs int64, err error) {
+	j.Phase, j.EndMs, j.Summary.Partitions = Job_PHASE_ENDED, nowMs, nil
+	total := &backuprepository.Partition{Totals: backuprepository.SumTotals(j.listPartitions())}
+	for _, partition := range j.listPartitions() {
+		total.Error = cmp.Or(total.Error, partition.Error)
+	}
+	if j.Results = []*PartitionResult{{Partition: total}}; err != nil {
+		j.Error = formatMessage(err.Error())
+	}
+}
+
+func (l *Ledger) findJob(matches func(*Job) bool) *Job {
+	if index := slices.IndexFunc(l.Jobs, matches); index >= 0 {
+		return l.Jobs[index]
+	}
+	return nil
+}
+
+func (l *Ledger) findRunningJob(class adminapi.BackupJobKind) *Job {
+	return l.findJob(func(job *Job) bool { return job.isRunning() && job.exclusionClass() == class })
+}
+
+// addJob adds a copy of template, whose id is above all earlier ones.
+func (l *Ledger) addJob(template *Job, nowMs int64) *Job {
+	job := template.CloneVT()
+	if job.StartMs = nowMs; len(l.Jobs) > 0 {
+		job.StartMs = max(nowMs, l.Jobs[len(l.Jobs)-1].StartMs+1)
+	}
+	job.Id = backuprepository.FormatID(job.StartMs)
+	job.Summary.Id = cmp.Or(job.Summary.Id, job.Id)
+	// The oldest result is deleted first, so that the command that waits for a long job still finds it.
+	ended := slices.DeleteFunc(slices.Clone(l.Jobs), (*Job).isRunning)
+	slices.SortStableFunc(ended, func(a, b *Job) int { return cmp.Compare(a.EndMs, b.EndMs) })
+	expired := ended[:max(len(ended)-maxEndedJobCount, 0)]
+	l.Jobs = append(slices.DeleteFunc(l.Jobs, func(other *Job) bool { return slices.Contains(expired, other) }), job)
+	return job
+}
+
+// isBackupDue reports whether the schedule starts a backup now. One that is due while another runs follows that one.
+func (l *Ledger) isBackupDue(nowMs int64) bool {
+	return l.Schedule != nil && nowMs >= l.NextStartMs && l.findRunningJob(adminapi.BackupJobBackup) == nil
+}
+
+// startScheduledBackup adds the backup that is due, if there is one. Missed periods are skipped.
+func (l *Ledger) startScheduledBackup(nowMs int64) {
+	if l.isBackupDue(nowMs) {
+		intervalMs := int64(1000 * l.Schedule.decodeRequest().IntervalSeconds)
+		l.NextStartMs += ((nowMs-l.NextStartMs)/intervalMs + 1) * intervalMs
+		l.addJob(l.Schedule, nowMs)
+	}
+}

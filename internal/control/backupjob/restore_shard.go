@@ -1,0 +1,85 @@
+package backupjob
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/placement/controller"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// restoreShard verifies a shard, and then loads it unless the job is a check.
+func (e *execution) restoreShard(ctx context.Context) (err error) {
+	saved := e.task.Shard
+	repository, err := e.openRepository(saved.Region)
+	if err != nil {
+		return err
+	}
+	if e.request.Kind == adminapi.BackupJobCheck {
+		err = e.verifyShard(ctx, repository)
+	} else {
+		err = e.loads.run(ctx, e.request, func() error { return e.loadShard(ctx, repository) })
+	}
+	if err == nil {
+		e.addTotals(&backuprepository.Totals{SucceededCount: 1, SizeBytes: saved.Header.SizeBytes, TransferredBytes: backuprepository.SumStoredBytes(saved.Layers)})
+	}
+	return err
+}
+
+func (e *execution) verifyShard(ctx context.Context, repository *backuprepository.Repository) error {
+	return e.verifications.run(ctx, e.request, func() error {
+		reader := repository.NewShardReader(ctx, e.task.Shard)
+		defer reader.Close()
+		for source := e.verifications.limitSource(ctx, reader); ; {
+			if _, err := source.ReadRecords(); err == io.EOF { //nolint:errorlint // Only the reader's own result ends the shard.
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// loadShard reads the layers twice. A damaged shard thus stays reserved, and can be restored from another backup.
+func (e *execution) loadShard(ctx context.Context, repository *backuprepository.Repository) error {
+	saved, operator := e.task.Shard, e.newOperator(ctx)
+	// Only a replacement reads records for a shard that serves.
+	if leader, err := operator.RunBarrier(cmp.Or(e.request.As, saved.Name())); err != nil || e.request.Replace || leader.Config.Phase() != shard.Phase_PHASE_SERVING {
+		if err := e.verifyShard(ctx, repository); err != nil {
+			return err
+		}
+	}
+	reader := repository.NewShardReader(ctx, saved)
+	defer reader.Close()
+	restored, err := operator.RestoreWith(e.loads.limitSource(ctx, reader), e.request.RestoreOptions)
+	if err == nil && e.request.Replace {
+		e.updateResult(func(result *TaskResult) { result.Replacement, err = json.Marshal(restored) })
+	}
+	if err != nil || hasOwnTarget(e.request) || topology.IsDetachedShard(saved.Name()) {
+		return err
+	}
+	return e.restorePin(ctx, saved.Name())
+}
+
+// restorePin only warns of a pin that the cluster refuses, such as one of a region that it lacks.
+func (e *execution) restorePin(ctx context.Context, name string) error {
+	saved := e.task.Shard
+	if saved.PinnedLeader == "" {
+		return nil
+	}
+	err := e.newCaller(ctx).RunStep(func(done func(error)) {
+		e.config.Placement.SetPin(name, &controller.Pin{LeaderRegion: saved.PinnedLeader, ReaderRegions: saved.PinnedReaders}, done)
+	})
+	if errors.Is(err, controller.ErrInvalidCommand) {
+		e.recordWarnings(fmt.Sprintf("shard %q is restored without its pin: %v", name, err))
+		return nil
+	}
+	return err
+}

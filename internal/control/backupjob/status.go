@@ -1,0 +1,108 @@
+package backupjob
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backuprepository"
+)
+
+const listingConcurrency = 16
+
+// convertTime returns the zero Time for 0.
+func convertTime(timestampMs int64) time.Time {
+	if timestampMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(timestampMs).UTC()
+}
+
+func describeTotals(partitions []*backuprepository.Partition) adminapi.BackupTotals {
+	totals := backuprepository.SumTotals(partitions)
+	return adminapi.BackupTotals{
+		ShardCount: totals.ShardCount, SucceededCount: totals.SucceededCount, FailedCount: totals.FailedCount,
+		SizeBytes: totals.SizeBytes, TransferredBytes: totals.TransferredBytes, ReadBytes: totals.ReadBytes,
+	}
+}
+
+func (j *Job) describe() adminapi.BackupJob {
+	request, state := j.decodeRequest(), adminapi.BackupJobComplete
+	switch {
+	case j.isRunning():
+		state = adminapi.BackupJobRunning
+	case j.Error != "":
+		state = adminapi.BackupJobFailed
+	case !backuprepository.AreComplete(j.listPartitions()):
+		state = adminapi.BackupJobIncomplete
+	}
+	var replacement adminapi.Restored
+	_ = json.Unmarshal(j.Replacement, &replacement) // It is usually empty.
+	return adminapi.BackupJob{
+		ID: j.Id, Kind: request.Kind, Destination: request.Destination, BackupID: j.Summary.Id, State: state, Start: convertTime(j.StartMs), End: convertTime(j.EndMs),
+		IsEncrypted: j.Summary.Fingerprint != "", BackupTotals: describeTotals(j.listPartitions()), Error: j.Error, Replacement: replacement,
+		Failures: append([]string{}, j.Failures...), Warnings: append([]string{}, j.Warnings...),
+	}
+}
+
+func (l *Ledger) describe() adminapi.BackupStatus {
+	status := adminapi.BackupStatus{Jobs: []adminapi.BackupJob{}, NextStart: convertTime(l.NextStartMs), LastCompleteStart: convertTime(l.LastCompleteStartMs)}
+	for _, job := range l.Jobs {
+		status.Jobs = append(status.Jobs, job.describe())
+	}
+	if l.Schedule != nil {
+		status.Schedule = l.Schedule.decodeRequest()
+	}
+	return status
+}
+
+// ReadStatus returns the jobs and the schedule.
+func (s *Service) ReadStatus(ctx context.Context) (adminapi.BackupStatus, error) {
+	ledger, _, err := s.readLedger(ctx)
+	if err != nil {
+		return adminapi.BackupStatus{}, err
+	}
+	return ledger.describe(), nil
+}
+
+// CoordinatedStatus is ReadStatus from memory, and does not block. It returns false unless this node coordinates.
+func (s *Service) CoordinatedStatus() (adminapi.BackupStatus, bool) {
+	if ledger := s.coordinatedLedger.Load(); ledger != nil {
+		return ledger.describe(), true
+	}
+	return adminapi.BackupStatus{}, false
+}
+
+// ListBackups returns the backups at location, newest first.
+func ListBackups(ctx context.Context, location string) ([]adminapi.ListedBackup, error) {
+	repository, err := backuprepository.Open(location, backuprepository.Cipher{})
+	if err != nil {
+		return nil, err
+	}
+	ids, err := repository.ListIDs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	backups := make([]adminapi.ListedBackup, len(ids))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(listingConcurrency)
+	for index, id := range ids {
+		group.Go(func() error {
+			switch summary, err := repository.ReadSummary(groupCtx, id); {
+			case backuprepository.IsUnrecoverable(err):
+				backups[index] = adminapi.ListedBackup{ID: id, Error: err.Error()}
+			case err != nil:
+				return err
+			default:
+				backups[index] = adminapi.ListedBackup{
+					ID: id, IsComplete: backuprepository.AreComplete(summary.Partitions), IsEncrypted: summary.Fingerprint != "", BackupTotals: describeTotals(summary.Partitions),
+				}
+			}
+			return nil
+		})
+	}
+	return backups, group.Wait()
+}
