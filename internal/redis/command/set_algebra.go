@@ -206,7 +206,8 @@ func newSetStoreHandler(operation setOperation) handler {
 			return errTooMuchWork
 		}
 		target := hash{e: e, kind: typeSet, object: e.clearTarget(keys[0])}
-		return e.replyInteger(target.addMembers(members))
+		target.fillEmptySet(members)
+		return e.replyInteger(int64(len(members)))
 	}
 }
 

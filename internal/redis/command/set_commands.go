@@ -42,6 +42,23 @@ func (h *hash) addMembers(members [][]byte) (addedCount int64) {
 	return addedCount
 }
 
+// fillEmptySet is addMembers for distinct members and a set that does not exist. It skips their lookups, but still charges them,
+// because a log entry must reach the limit of work alike in all versions.
+func (h *hash) fillEmptySet(members [][]byte) {
+	for _, member := range members {
+		if h.id == 0 {
+			h.writeField(member, nil, false)
+			continue
+		}
+		h.e.countAccess(0, pointChargeBytes)
+		h.e.insertRecord(h.encodeFieldKey(member), nil)
+		h.fieldCount++
+	}
+	if len(members) > 0 {
+		h.save()
+	}
+}
+
 func runSMIsMember(e *execution, set *hash, members [][]byte) error {
 	return e.replyForEach(members, func(member []byte) error { return e.replyBoolean(set.hasField(member)) })
 }

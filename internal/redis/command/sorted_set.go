@@ -88,15 +88,16 @@ func (s *scoreIndex) deleteName(name []byte) bool {
 
 // flush writes the changed records, and appends the input of decodeScoreIndex to body.
 func (s *scoreIndex) flush(body []byte) []byte {
+	writeRecord := (*execution).putRecord
 	if s.id == 0 && s.changedScores != nil {
-		s.id = s.e.allocateCollectionID()
+		s.id, writeRecord = s.e.allocateCollectionID(), (*execution).insertRecord
 	}
 	s.flushNodes()
 	for _, name := range slices.Sorted(maps.Keys(s.changedScores)) {
 		if key, record := s.encodeMemberKey([]byte(name)), s.changedScores[name]; record == nil {
 			s.e.deleteRecord(key)
 		} else {
-			s.e.putRecord(key, record)
+			writeRecord(s.e, key, record)
 		}
 	}
 	clear(s.changedScores)
