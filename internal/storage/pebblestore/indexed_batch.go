@@ -15,6 +15,8 @@ const (
 	maxPooledWriteCount, maxPooledBatchBytes = 16 << 10, 2 << 20
 	// Deleting one key from a map takes as long as clearing slotsPerDeletion of its slots.
 	slotsPerDeletion = 32
+	// Comparing a write with the bounds of maxRangeCheckCount scans takes as long as sorting it.
+	maxRangeCheckCount = 32
 )
 
 type pendingWrite struct {
@@ -66,6 +68,8 @@ type indexedBatch struct {
 	// sorted holds the first sortedCount writes in an indexed batch of Pebble. It is nil until a scan needs it.
 	sorted      *pebbleBatch
 	sortedCount int
+	// rangeCheckCount counts the scans that have compared all writes with their bounds.
+	rangeCheckCount int
 	// maxRecordKey is the greatest written key under storage.PrefixData.
 	maxRecordKey []byte
 }
@@ -117,8 +121,19 @@ func (b *indexedBatch) Get(key, buffer []byte) ([]byte, bool, error) {
 	return b.engine.getRecord(key, buffer, true)
 }
 
-func (b *indexedBatch) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+// mayHaveWrite reports false only if no write has a key from lower to before upper.
+func (b *indexedBatch) mayHaveWrite(lower, upper []byte) bool {
 	if isCacheable(lower) && isCacheable(upper) && bytes.Compare(lower, b.maxRecordKey) > 0 {
+		return false
+	}
+	b.rangeCheckCount++
+	return b.rangeCheckCount > maxRangeCheckCount || slices.ContainsFunc(b.writes, func(write pendingWrite) bool {
+		return bytes.Compare(write.key, lower) >= 0 && bytes.Compare(write.key, upper) < 0
+	})
+}
+
+func (b *indexedBatch) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+	if !b.mayHaveWrite(lower, upper) {
 		return b.engine.Scan(lower, upper, reverse, visit)
 	}
 	if b.sorted == nil {
