@@ -14,6 +14,7 @@
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
 | overload | [A flood of forwarded reads succeeds at a fifth of the link's capacity](overload/forwarded_read_flood_wastes_link.md) | open |
+| overload | [Writes whose replies hold the largest values exceed a small memory limit](overload/largest_replies_exceed_memory_limit.md) | open |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
