@@ -36,6 +36,24 @@ and running reads start again, because they could see the batch. The mark adds 1
 An operator can keep a damaged replica, whose record would then fail forever. Rewriting its hash would need a writer beside the apply path. The state instead stores the index of that decision,
 and records up to it are not compared. A read uses that index only after a mismatch, which keeps it out of the replica's memory and the fast path.
 
+## Costs
+
+All were measured on a host with a load average over 100, in alternating runs. `BenchmarkVerifiedRead` reads records of 300 bytes without an engine, three times each.
+
+| | Without a hash | With a hash |
+| --- | --- | --- |
+| One lookup | 45 to 53 ns | 79 to 85 ns |
+| A scan of 50 records | 0.6 to 0.9 µs | 1.9 to 2.4 µs |
+| That scan, while `DecodeRecord` returned each record by value | 1.4 to 1.5 µs | 2.9 to 3.1 µs |
+
+These are the processor times of a leader's process per request, in four runs of `valkey-benchmark` against three nodes. No difference exceeds the noise.
+
+| | Before | After |
+| --- | --- | --- |
+| `GET` in pipelines of 16 | 2.5, 2.2, 2.6 and 3.2 µs | 2.8, 2.3, 2.3 and 3.3 µs |
+| `XREVRANGE` of 50 entries | 45, 32, 37 and 65 µs | 41, 30, 40 and 60 µs |
+| `SET` in pipelines of 16 | 29, 27, 27 and 53 µs | 25, 31, 53 and 44 µs |
+
 ## Wrong guesses
 
 - The first version recognized `--keep` by the kept replica in the settings. That is cleared at once if all replicas have the same damage, and the check then began new epochs forever.

@@ -42,16 +42,23 @@ func (r Record) Append(buffer []byte) []byte {
 }
 
 // DecodeRecord parses an encoded record. The Value of the result aliases encoded.
-func DecodeRecord(encoded []byte) (Record, error) {
+func DecodeRecord(encoded []byte) (record Record, err error) {
+	err = record.decode(encoded)
+	return record, err
+}
+
+// decode is DecodeRecord without the copies of its result, which cost a scan as much as the hash.
+func (r *Record) decode(encoded []byte) error {
 	header, length := binary.Uvarint(encoded)
 	if length <= 0 {
-		return Record{}, ErrCorruptRecord
+		return ErrCorruptRecord
 	}
-	record := Record{Index: header >> 1, IsTombstone: header&1 == 1, Value: encoded[length:len(encoded):len(encoded)]}
-	if length > 1 && encoded[length-1] == 0 && len(record.Value) >= storedHashBytes-1 {
-		record.hasHash, record.storedHash, record.Value = true, binary.LittleEndian.Uint32(record.Value), record.Value[storedHashBytes-1:]
+	r.Index, r.IsTombstone = header>>1, header&1 == 1
+	if r.hasHash = length > 1 && encoded[length-1] == 0 && len(encoded) >= length+storedHashBytes-1; r.hasHash {
+		r.storedHash, length = binary.LittleEndian.Uint32(encoded[length:]), length+storedHashBytes-1
 	}
-	return record, nil
+	r.Value = encoded[length:len(encoded):len(encoded)]
+	return nil
 }
 
 // AppendShardKey appends the engine key of a shard's key under prefix to buffer.

@@ -14,8 +14,8 @@ func (r Record) withHash(hash uint64) Record {
 
 // IsDamaged reports whether r has a stored hash other than hash, which is the result of r.Hash. The records up to
 // acceptedIndex are never damaged, because an operator has kept them as they were.
-func (r Record) IsDamaged(hash, acceptedIndex uint64) bool {
-	return r.hasHash && r.storedHash != uint32(hash) && (r.Index > acceptedIndex || acceptedIndex == 0)
+func (r *Record) IsDamaged(hash, acceptedIndex uint64) bool {
+	return r.hasHash && (r.storedHash != uint32(hash) || r.IsTombstone) && (r.Index > acceptedIndex || acceptedIndex == 0)
 }
 
 // Hash returns HashRecord of key and r.Value, or 0 for a tombstone.

@@ -104,3 +104,45 @@ func BenchmarkHashRecord(b *testing.B) {
 		})
 	}
 }
+
+// sliceReader returns one encoded record for each lookup, and pageLength of them for each scan.
+type sliceReader struct{ engineKey, encoded []byte }
+
+const pageLength = 50
+
+func (r sliceReader) Get(_, buffer []byte) ([]byte, bool, error) {
+	return append(buffer, r.encoded...), true, nil
+}
+
+func (r sliceReader) Scan(_, _ []byte, _ bool, visit func(key, value []byte) bool) error {
+	for count := 0; count < pageLength && visit(r.engineKey, r.encoded); count++ {
+	}
+	return nil
+}
+
+// BenchmarkVerifiedRead measures a ShardReader without an engine. The difference is the cost of the stored hashes.
+func BenchmarkVerifiedRead(b *testing.B) {
+	key, batch, record := make([]byte, 32), memstore.New().NewIndexedBatch(), storage.Record{Index: 1, Value: make([]byte, 300)}
+	engineKey := storage.AppendShardKey(nil, storage.PrefixData, 1, key)
+	storage.NewRecordWriter(batch, 1).WriteRecord(key, record, storage.SizeAbsent)
+	hashed, _, _ := batch.Get(engineKey, nil)
+	for index, encoded := range [][]byte{record.Append(nil), hashed} {
+		var source storage.Reader = sliceReader{engineKey, encoded}
+		for _, isScan := range []bool{false, true} {
+			b.Run(fmt.Sprintf("isScan=%t/hasHash=%t", isScan, index == 1), func(b *testing.B) {
+				for b.Loop() {
+					reader := storage.NewShardReader(source, 1)
+					if isScan {
+						reader.Scan(nil, nil, true, func(_, _ []byte) bool { return true })
+					} else {
+						reader.Get(key)
+					}
+					if reader.Err() != nil {
+						b.Fatal(reader.Err())
+					}
+					reader.Release()
+				}
+			})
+		}
+	}
+}

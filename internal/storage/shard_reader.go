@@ -122,9 +122,10 @@ func (r *ShardReader) getLive(engineKey []byte) (value []byte, hash uint64, foun
 
 // decodeLive verifies the encoded record of key. hash is its HashRecord, or 0 if it has no stored hash to compare.
 func (r *ShardReader) decodeLive(key, encoded []byte) (value []byte, hash uint64, isLive bool) {
-	record, err := DecodeRecord(encoded)
+	var record Record
+	err := record.decode(encoded)
 	if record.hasHash {
-		if hash = record.Hash(key); record.IsDamaged(hash, r.AcceptedIndex) {
+		if hash = HashRecord(key, record.Value); record.IsDamaged(hash, r.AcceptedIndex) {
 			if r.hasReadDamage = true; !r.toleratesDamage {
 				err = ErrDamagedRecord
 			}
