@@ -36,3 +36,24 @@ Both names hash to the slot of the base name. All three records are therefore in
 
 A replica that has missed a rename, and then starts after an accepted loss, is fenced with its whole shard, which then needs `shard recover`. The lost entries
 may include the rename, and the old shard would otherwise serve under its former name.
+
+## Measurements
+
+`sunkv dev` with its six regions and their delays, on three cores of a busy machine, with one reader and one writer in each region.
+The command ran in the region in which the shard was created. Each row has three runs.
+
+| Shard | Whole command | Slowest request meanwhile | Slowest request in the 3 s before |
+| --- | --- | --- | --- |
+| A few keys | 3.2 to 3.9 s | 1.46 to 1.66 s | 0.42 to 0.94 s |
+| 100 MB | 4.5 to 11.1 s | 1.25 to 1.40 s | 0.39 to 0.68 s |
+
+No request failed in these runs. In six more, the command and a random node were killed after 1.5 to 3.9 s, by when the switch had always begun. Each finished without the command.
+In all twelve, each acknowledged write was in exactly one of the two shards, and no read returned replaced data after another had seen the restored data.
+
+The wait is the sum of three commits, of the old shard, the catalog and the successor, and the client's search for the new leader. It does not depend on the size.
+
+## What the tests found
+
+- After a power loss of all nodes during the switch, a region never found the successor. Its probes carried the old record, by whose id the archive answered as the leader.
+  A replica now answers only under its present name.
+- Each of four mutants removes one rule: the archive's refusals, the wait of lease holders, the erasure of caches, and the check for a former name. All four are detected.

@@ -45,7 +45,7 @@ func newShardDropCommand(admin *adminFlags, output *outputFlags) *cobra.Command 
 	command := &cobra.Command{
 		Use:   "drop NAME",
 		Short: "Delete a shard with every replica and copy",
-		Long: `Delete a shard with every replica, log, copy and forecast. A node that is down deletes its part when it returns.
+		Long: `Delete a shard with every replica, log, copy, archive and forecast. A node that is down deletes its part when it returns.
 Afterwards the name reads as empty, and the next write to it creates a new shard in the same allowed regions.`,
 		Example: "  sunkv shard drop acme",
 		Args:    cobra.ExactArgs(1),
@@ -61,6 +61,12 @@ Afterwards the name reads as empty, and the next write to it creates a new shard
 		printCopies(command.ErrOrStderr(), copies)
 		if err := confirm(copies.Name); err != nil {
 			return err
+		}
+		// These come first, because a repetition finds them only while the shard exists.
+		for _, name := range copies.DetachedNames {
+			if err := client.Post(command.Context(), "/v1/shard/drop", adminapi.Drop{Name: name, IsForced: *isForced}, nil); err != nil {
+				return fmt.Errorf("drop shard %q: %w", name, err)
+			}
 		}
 		request := adminapi.Drop{Name: copies.Name, ID: copies.ID, IsForced: *isForced}
 		for _, held := range copies.Copies {

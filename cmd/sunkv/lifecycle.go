@@ -122,6 +122,9 @@ func printCopies(output io.Writer, copies adminapi.Copies) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\n", held.Node, held.Region, formatCopyKind(held), held.Index, formatChangeTime(held), humanize.Bytes(held.SizeBytes))
 	}
 	table.Flush()
+	for _, name := range copies.DetachedNames {
+		fmt.Fprintf(output, "And from restore --replace: shard %q\n", name)
+	}
 	if len(copies.SilentNodes) > 0 {
 		fmt.Fprintf(output, "No answer from: %s\n", strings.Join(copies.SilentNodes, ", "))
 	}
@@ -195,6 +198,9 @@ func waitForResidency(ctx context.Context, output io.Writer, client *adminapi.Cl
 	})
 	if err == nil {
 		printPendingDeletions(output, copies.SilentNodes)
+	}
+	for index := 0; index < len(copies.DetachedNames) && err == nil; index++ {
+		err = waitForResidency(ctx, output, client, adminapi.Residency{Name: copies.DetachedNames[index], Regions: request.Regions})
 	}
 	return err
 }

@@ -88,6 +88,8 @@ type Copies struct {
 	Copies []Copy `json:"copies"`
 	// SilentNodes did not answer, and may hold a copy.
 	SilentNodes []string `json:"silent_nodes"`
+	// DetachedNames are the shards that hold replaced data of Name, or a backup that is to replace it.
+	DetachedNames []string `json:"detached_names,omitempty"`
 }
 
 // Drop is the body of POST /v1/shard/drop.

@@ -118,4 +118,10 @@ func TestReplaceWhileClientsWriteAndANodeRestarts(t *testing.T) {
 	f.expectOutput("Dropped", "shard", "drop", archiveName, "--yes")
 	f.expectOutput("Replaced shard", "restore", archivePath, "--shard", archiveName, "--as", "acme", "--replace", "--yes")
 	f.expectReply("damaged", "GET", "{acme}state")
+
+	f.expectOutput("acme}archive-", "shard", "copies", "acme")
+	f.expectOutput("Dropped", "shard", "drop", "acme", "--yes")
+	if output, err := f.runCommand("shard", "list"); err != nil || strings.Contains(output, "acme") {
+		t.Fatalf("shards after the drop = %q, %v, expected no archive of acme", output, err)
+	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -89,4 +90,32 @@ func (c *Catalog) FindOtherName(name string, id uint64, deadline mono.Time, done
 		})
 	}
 	checkNext(candidates)
+}
+
+// ListDetachedNames yields the names of the archives and the incoming shards of baseName.
+func (c *Catalog) ListDetachedNames(baseName string, deadline mono.Time, done func([]string, error)) {
+	const pageSize = 16
+	recordShard, ok := c.findRecordShard(baseName, func(_ *shard.Config, err error) { done(nil, err) })
+	if !ok {
+		return
+	}
+	var names []string
+	prefix := []byte(baseName + topology.SystemShardPrefix)
+	var readPage func(startKey []byte)
+	readPage = func(startKey []byte) {
+		c.store.ForReconciliation().submit(string(recordShard.Name), &Request{Key: startKey, Limit: pageSize}, deadline, func(page *Result, err error) {
+			for _, record := range page.Records {
+				var config *shard.Config
+				if config, err = decodeConfig(record, err); bytes.HasPrefix(config.GetName(), prefix) {
+					names = append(names, string(config.Name))
+				}
+			}
+			if err == nil && bytes.HasPrefix(page.NextKey, prefix) {
+				readPage(page.NextKey)
+			} else {
+				done(names, err)
+			}
+		})
+	}
+	readPage(prefix)
 }

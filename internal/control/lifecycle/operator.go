@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"sunkv/internal/adminapi"
@@ -71,14 +72,24 @@ func (o *Operator) Create(request adminapi.Residency) error {
 	return err
 }
 
-// Restrict replaces a shard's allowed regions. It returns once they are committed, which is before the shard has moved.
+// Restrict replaces the allowed regions of a shard and of its detached shards. It returns once they are committed, which is before the shard has moved.
 func (o *Operator) Restrict(request adminapi.Residency) error {
 	regions, err := operation.NormalizeRegions(o.service.config.Topology, request.Regions)
 	if err := cmp.Or(operation.ValidateName(request.Name), err); err != nil {
 		return err
 	}
-	_, err = o.commands.Run(request.Name, &leadercommand.Command{Action: leadercommand.Command_ACTION_SET_REGIONS, AllowedRegions: regions})
-	return err
+	command := &leadercommand.Command{Action: leadercommand.Command_ACTION_SET_REGIONS, AllowedRegions: regions}
+	if _, err = o.commands.Run(request.Name, command); err != nil {
+		return err
+	}
+	names, err := o.listDetachedNames(request.Name)
+	for index := 0; index < len(names) && err == nil; index++ {
+		_, err = o.commands.Run(names[index], command)
+	}
+	if err != nil {
+		return fmt.Errorf("shard %q is restricted, but not every archive of its replacements: %w", request.Name, err)
+	}
+	return nil
 }
 
 // List returns a page of the shards, possibly empty. The zero cursor is the start.

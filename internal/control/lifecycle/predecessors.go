@@ -34,6 +34,14 @@ func (o *Operator) findNamedID(name, hexID string) (uint64, error) {
 
 // ListCopies asks every node what it holds of a shard and of its predecessors. A name with only predecessors has the id 0.
 func (o *Operator) ListCopies(name string) (adminapi.Copies, error) {
+	copies, err := o.collectCopies(name)
+	if err == nil {
+		copies.DetachedNames, err = o.listDetachedNames(name)
+	}
+	return copies, err
+}
+
+func (o *Operator) collectCopies(name string) (adminapi.Copies, error) {
 	config, lookupErr := o.commands.RequireShard(name)
 	switch {
 	case errors.Is(lookupErr, shard.ErrReserved):

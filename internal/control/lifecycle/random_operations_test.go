@@ -28,6 +28,14 @@ type operationSchedule struct {
 
 // Each seed restricts, restores, recovers and damages one shard in a random order, under requests and faults.
 func TestRandomOperations(t *testing.T) {
+	runRandomOperations(t, (*operationSchedule).dropAndRestore)
+}
+
+func TestRandomReplacementsAndOperations(t *testing.T) {
+	runRandomOperations(t, (*operationSchedule).replaceInPlace)
+}
+
+func runRandomOperations(t *testing.T, restore func(*operationSchedule, []byte)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -39,7 +47,7 @@ func TestRandomOperations(t *testing.T) {
 				s.keepAdmittingAllCaches() // The planner would copy so small a shard.
 			}
 			s.sendRequests()
-			operations := []func(){s.restrictShard, s.replaceWithBackup, s.recoverLostQuorum, s.damageReplica}
+			operations := []func(){s.restrictShard, func() { s.replaceWithBackup(restore) }, s.recoverLostQuorum, s.damageReplica}
 			for range 4 {
 				operations[s.Rand().IntN(len(operations))]()
 				s.RunFor(s.chooseDuration(10 * time.Second))
@@ -103,9 +111,9 @@ func (s *operationSchedule) restrictShard() {
 	})
 }
 
-func (s *operationSchedule) replaceWithBackup() {
+func (s *operationSchedule) replaceWithBackup(restore func(*operationSchedule, []byte)) {
 	defer s.startFaults()()
-	s.t.Log("back up, drop and restore")
+	s.t.Log("back up and restore")
 	var file []byte
 	required := slices.Clone(s.required)
 	s.runInterrupted(s.Nodes[0], func(operator *lifecycle.Operator) (err error) {
@@ -115,6 +123,11 @@ func (s *operationSchedule) replaceWithBackup() {
 	sentCount := len(s.sent)
 	s.RunFor(2 * time.Second)
 	s.pauseRequests()
+	restore(s, file)
+	s.required, s.forbidden, s.isPaused = required, append(s.forbidden, s.sent[sentCount:]...), false
+}
+
+func (s *operationSchedule) dropAndRestore(file []byte) {
 	s.runInterrupted(s.Nodes[0], func(operator *lifecycle.Operator) error {
 		if _, err := operator.Drop(adminapi.Drop{Name: "s"}); !errors.Is(err, operation.ErrNotFound) {
 			return err
@@ -122,7 +135,13 @@ func (s *operationSchedule) replaceWithBackup() {
 		return nil
 	})
 	s.runInterrupted(s.Nodes[0], func(operator *lifecycle.Operator) error { _, err := restoreBackup(operator, file); return err })
-	s.required, s.forbidden, s.isPaused = required, append(s.forbidden, s.sent[sentCount:]...), false
+}
+
+func (s *operationSchedule) replaceInPlace(file []byte) {
+	s.runInterrupted(s.Nodes[0], func(operator *lifecycle.Operator) error {
+		_, err := restoreWith(operator, file, replaceOptions)
+		return err
+	})
 }
 
 // recoverLostQuorum loses no write, because the surviving voter has received all of them.

@@ -234,3 +234,11 @@ func (o *Operator) releaseFormerName(config *shard.Config) error {
 	}
 	return cmp.Or(err, conflict)
 }
+
+// listDetachedNames is catalog.Catalog.ListDetachedNames.
+func (o *Operator) listDetachedNames(name string) ([]string, error) {
+	s := o.service
+	return operation.Await(o.caller, func(done func([]string, error)) {
+		s.config.Catalog.ListDetachedNames(name, operation.ComputeCatalogDeadline(s.config.Loop), done)
+	})
+}

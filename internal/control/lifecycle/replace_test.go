@@ -178,6 +178,27 @@ func TestReplacementSwitchesAllClientsAtOneInstant(t *testing.T) {
 	f.expectNoCachedRecords(id)
 }
 
+func TestLeaseHolderWithoutTheCommitServesNoReplacedData(t *testing.T) {
+	f, file := startDamagedShard(t)
+	leader, reader := f.Node("frankfurt"), f.Node("mumbai")
+	f.SetReaders(f.replacedID, reader)
+	f.interruptReplacement(file, isLoadedIncoming)
+	f.expectReply("mumbai", formatBulk("damaged"), "GET", "{s}key")
+	// The reader acknowledges the rename, and keeps its node's lease, but never learns of the commit.
+	before, _ := reader.Host.Inspect(f.replacedID)
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		current, _ := reader.Host.Inspect(f.replacedID)
+		return current.LastIndex == before.LastIndex || packet.From != leader.ID() || packet.To != reader.ID() || packet.Kind < peer.KindBaseMultiraft || packet.Kind >= peer.KindBaseRouter
+	})
+	f.interruptReplacement(file, isArchived)
+	for range 10 {
+		if reply, ok := f.TryRead(reader, "GET", "{s}key"); ok && reply != formatBulk("saved") {
+			t.Fatal("the reader returned the replaced value after the commit of the switch")
+		}
+		f.RunFor(100 * time.Millisecond)
+	}
+}
+
 func TestReplacementUnderFaults(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(*firstSeed+seed), func(t *testing.T) {
@@ -354,6 +375,10 @@ func TestReplacementKeepsThePinAndTheAllowedRegions(t *testing.T) {
 		}
 	}
 	f.waitForHolders(f.findShard("mumbai", "s"), asianRegions...)
+
+	laterRegions := []string{"mumbai", "frankfurt", "virginia"}
+	f.requireSuccess(operator.Restrict(adminapi.Residency{Name: "s", Regions: laterRegions}))
+	f.waitForHolders(id, laterRegions...)
 }
 
 func TestArchiveDoesNotChangeWhenKeysExpire(t *testing.T) {
@@ -385,7 +410,7 @@ func TestArchiveIsRepairedAndSurvivesRestarts(t *testing.T) {
 	f.expectReply("tokyo", formatBulk("damaged"), "GET", "{old}key")
 }
 
-func TestDropOfTheNameKeepsItsArchive(t *testing.T) {
+func TestCopyWithTheFormerNameIsNoPredecessor(t *testing.T) {
 	f, file := startDamagedShard(t)
 	f.createRetainedCopy(f.replacedID, f.Node("oregon"))
 	operator := f.newOperator("tokyo")
