@@ -131,6 +131,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The packages of the Redis server](redis-server-packages.md) | Current |
 | [Lua scripts](scripts.md) | Current |
 | [Lists](lists.md) | Current |
+| [Importing from Valkey](redis-import.md) | Current |
 | [Blocking pops](blocking-pops.md) | Current |
 | [The command survey](command-survey.md) | Current |
 | [Consumer groups](consumer-groups.md) | Current |

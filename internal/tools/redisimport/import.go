@@ -1,0 +1,284 @@
+// Package redisimport copies the keys of a running Valkey or Redis server into a cluster. It lists the keys, checks that the
+// cluster can store each one, and then copies ranges of each shard's keys in parallel.
+package redisimport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// MaxTaskCount limits the ranges or shards in progress. Each waits for round trips between regions most of the time.
+	MaxTaskCount = 1024
+	// checkWindowBytes is Config.WindowBytes of the check, which waits only for the source.
+	checkWindowBytes = 16 << 20
+)
+
+// Target is the cluster that receives the keys. It is safe for concurrent use.
+type Target struct {
+	// Client must apply each block exactly once.
+	Client interface {
+		TxPipeline() redis.Pipeliner
+		Do(ctx context.Context, arguments ...any) *redis.Cmd
+	}
+	// CreateShard does nothing if the shard exists.
+	CreateShard func(ctx context.Context, name string) error
+}
+
+// Config holds the parameters of Run.
+type Config struct {
+	Source *redis.Options
+	Target Target
+	// Pattern selects the keys, as MATCH of SCAN does.
+	Pattern string
+	// CheckpointPath names the file from which an interrupted import resumes. Run deletes it after the last key.
+	CheckpointPath string
+	// TargetID identifies the cluster in the checkpoint.
+	TargetID string
+	// WindowBytes limits the data that has been read and is not committed, except for a single larger key.
+	WindowBytes int64
+	// IsCheckOnly writes nothing. SkipsUnsupported omits the keys that the cluster cannot store, instead of failing.
+	// ReplacesKeys allows shards that already have keys.
+	IsCheckOnly, SkipsUnsupported, ReplacesKeys bool
+	// ReportProblem receives one line for each thing that is not copied. Calls are not concurrent.
+	ReportProblem func(text string)
+	// Progress is updated during Run.
+	Progress *Progress
+}
+
+// Result describes a finished import or check.
+type Result struct {
+	ShardCount int `json:"shard_count"`
+	// KeyCount and Bytes cover this run. ResumedKeyCount were copied by earlier runs.
+	KeyCount        int64 `json:"key_count"`
+	Bytes           int64 `json:"bytes"`
+	ResumedKeyCount int   `json:"resumed_key_count"`
+	SkippedKeyCount int   `json:"skipped_key_count"`
+	// MayHaveChanged is false if the source has had no write, save or restart since the start of the first run.
+	MayHaveChanged bool `json:"source_may_have_changed"`
+}
+
+type importer struct {
+	Config
+	source     *source
+	checkpoint *checkpoint
+	// keysByShard holds the keys that remain, in order.
+	keysByShard map[string][]sourceKey
+
+	mutex       sync.Mutex
+	skippedKeys map[string]bool
+}
+
+// Run imports or checks the source.
+func Run(ctx context.Context, config Config) (result Result, err error) {
+	i := &importer{Config: config, skippedKeys: make(map[string]bool)}
+	if i.source, err = openSource(ctx, config.Source); err != nil {
+		return result, err
+	}
+	defer i.source.client.Close()
+	header := checkpointHeader{
+		Source: fmt.Sprintf("%s/%d", config.Source.Addr, config.Source.DB), Pattern: []byte(config.Pattern), Target: config.TargetID,
+		ChangeCounters: formatChangeCounters(i.source.info),
+	}
+	if i.checkpoint, err = loadCheckpoint(config.CheckpointPath, header); err != nil {
+		return result, err
+	}
+	for _, text := range i.source.listOmissions() {
+		config.ReportProblem(text)
+	}
+	if i.keysByShard, err = i.source.listKeys(ctx, config.Pattern, config.Progress, i.skipKey); err != nil {
+		return result, err
+	}
+	result.ShardCount = len(i.keysByShard)
+	occupiedCount, err := i.inspectShards(ctx)
+	if err != nil {
+		return result, err
+	}
+	result.ResumedKeyCount = i.removeKeys(i.checkpoint.hasCopied)
+	if err := i.checkKeys(ctx); err != nil {
+		return result, err
+	}
+	if err := i.explainRefusal(occupiedCount); err != nil {
+		return result, err
+	}
+	if !config.IsCheckOnly {
+		if err := i.checkpoint.open(); err != nil {
+			return result, err
+		}
+		defer i.checkpoint.file.Close()
+		if err := i.copyKeys(ctx); err != nil {
+			return result, fmt.Errorf("%w; repeat the command to resume from %s", err, config.CheckpointPath)
+		}
+	}
+	result.KeyCount, result.Bytes, result.SkippedKeyCount = config.Progress.keyCount.Load(), config.Progress.byteCount.Load(), len(i.skippedKeys)
+	info, err := i.source.fetchInfo(ctx)
+	result.MayHaveChanged = err != nil || formatChangeCounters(info) != i.checkpoint.header.ChangeCounters
+	return result, nil
+}
+
+// explainRefusal returns nil if the problems that were reported allow the import.
+func (i *importer) explainRefusal(occupiedCount int) error {
+	var causes []error
+	if len(i.skippedKeys) > 0 && !i.SkipsUnsupported {
+		causes = append(causes, fmt.Errorf("%d keys cannot be stored: change them, or pass --skip-unsupported", len(i.skippedKeys)))
+	}
+	if occupiedCount > 0 {
+		causes = append(causes, fmt.Errorf("%d shards already have keys: pass --replace to overwrite the keys of the same names", occupiedCount))
+	}
+	if causes == nil {
+		return nil
+	}
+	return fmt.Errorf("nothing was written: %w", errors.Join(causes...))
+}
+
+// skipKey is safe for concurrent use.
+func (i *importer) skipKey(key string, cause error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if !i.skippedKeys[key] {
+		i.skippedKeys[key] = true
+		i.ReportProblem(fmt.Sprintf("key %.200q: %v", key, cause))
+	}
+}
+
+func (i *importer) removeKeys(isRemoved func(shard, key string) bool) (removedCount int) {
+	for shard, keys := range i.keysByShard {
+		i.keysByShard[shard] = slices.DeleteFunc(keys, func(key sourceKey) bool { return isRemoved(shard, key.name) })
+		removedCount += len(keys) - len(i.keysByShard[shard])
+	}
+	return removedCount
+}
+
+// inspectShards counts the shards whose keys the import may not replace, and forgets the progress of those that are empty again.
+func (i *importer) inspectShards(ctx context.Context) (occupiedCount int, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(MaxTaskCount)
+	for shard := range i.keysByShard {
+		group.Go(func() error {
+			hasKeys, err := i.Target.hasKeys(ctx, shard)
+			i.mutex.Lock()
+			defer i.mutex.Unlock()
+			if err != nil {
+				return err
+			} else if !hasKeys {
+				i.checkpoint.forgetRanges(shard)
+			} else if !i.ReplacesKeys && !i.checkpoint.startedShards[shard] {
+				occupiedCount++
+				i.ReportProblem(fmt.Sprintf("shard %q already has keys", shard))
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return occupiedCount, err
+}
+
+func (t Target) hasKeys(ctx context.Context, shard string) (bool, error) {
+	for cursor := "0"; ; {
+		reply, err := t.Client.Do(ctx, "scan", cursor, "shard", shard, "count", 100).Result()
+		if err != nil {
+			return false, fmt.Errorf("scan shard %q: %w", shard, err)
+		}
+		if cursor = asText(elementAt(reply, 0)); cursor == "0" || len(asArray(elementAt(reply, 1))) > 0 {
+			return len(asArray(elementAt(reply, 1))) > 0, nil
+		}
+	}
+}
+
+// runRanges calls run for each range of the remaining keys.
+func (i *importer) runRanges(ctx context.Context, verb string, windowBytes int64, run func(context.Context, keyRange) error) error {
+	ranges, keyCount := splitRanges(i.keysByShard)
+	i.Progress.startPhase(verb, keyCount)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(MaxTaskCount)
+	window := semaphore.NewWeighted(windowBytes)
+	for _, next := range ranges {
+		weight := min(next.estimateWindowBytes(), windowBytes)
+		if window.Acquire(groupContext, weight) != nil {
+			break
+		}
+		group.Go(func() error {
+			defer window.Release(weight)
+			return run(groupContext, next)
+		})
+	}
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+// checkKeys converts each key as copyKeys does, and discards the commands.
+func (i *importer) checkKeys(ctx context.Context) error {
+	err := i.runRanges(ctx, "checked", checkWindowBytes, func(ctx context.Context, checked keyRange) error {
+		return i.source.readKeys(ctx, checked.keys, func(value *sourceValue) error {
+			_, err := i.source.convertValue(ctx, value, func(added command) error {
+				i.Progress.byteCount.Add(int64(added.byteCount))
+				return nil
+			})
+			if isUnsupported(err) {
+				i.skipKey(value.key, err)
+				return nil
+			}
+			i.Progress.keyCount.Add(1)
+			return err
+		})
+	})
+	i.removeKeys(func(_, key string) bool { return i.skippedKeys[key] })
+	return err
+}
+
+func (i *importer) copyKeys(ctx context.Context) error {
+	for key := range i.checkpoint.temporaryKeys {
+		if err := i.Target.Client.Do(ctx, "del", key, key+sequenceSuffix).Err(); err != nil {
+			return fmt.Errorf("delete the temporary key %q: %w", key, err)
+		}
+	}
+	var preparations sync.Map
+	err := i.runRanges(ctx, "copied", i.WindowBytes, func(ctx context.Context, copied keyRange) error {
+		prepare, _ := preparations.LoadOrStore(copied.shard, sync.OnceValue(func() error { return i.prepareShard(ctx, copied.shard) }))
+		if err := prepare.(func() error)(); err != nil {
+			return err
+		}
+		return i.copyRange(ctx, copied)
+	})
+	if err != nil {
+		return err
+	}
+	return i.checkpoint.remove()
+}
+
+func (i *importer) prepareShard(ctx context.Context, shard string) error {
+	if err := i.Target.CreateShard(ctx, shard); err != nil {
+		return fmt.Errorf("create shard %q: %w", shard, err)
+	}
+	return i.checkpoint.append(checkpointRecord{StartedShard: shard})
+}
+
+func (i *importer) copyRange(ctx context.Context, copied keyRange) error {
+	writer := &rangeWriter{target: i.Target, checkpoint: i.checkpoint, progress: i.Progress, shard: copied.shard}
+	err := i.source.readKeys(ctx, copied.keys, func(value *sourceValue) error {
+		err := writer.writeKey(ctx, value, i.source.convertValue)
+		if isUnsupported(err) && i.SkipsUnsupported { // The key has changed since the check.
+			i.skipKey(value.key, err)
+		} else if err != nil {
+			return fmt.Errorf("key %.200q: %w", value.key, err)
+		}
+		return nil
+	})
+	if err == nil {
+		err = writer.flush(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	first, last := copied.keys[0].name, copied.keys[len(copied.keys)-1].name
+	return i.checkpoint.append(checkpointRecord{CopiedShard: copied.shard, FirstKey: []byte(first), LastKey: []byte(last)})
+}

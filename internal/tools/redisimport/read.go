@@ -1,0 +1,164 @@
+package redisimport
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+const (
+	// missingType is the reply of TYPE, and missingExpiry that of PEXPIRETIME or HPEXPIRETIME, for a missing key or field.
+	missingType, missingExpiry = "none", -2
+	// pageElementCount is the COUNT of a command that reads a part of a collection.
+	pageElementCount = 2000
+	// maxReadCount limits the reads of a key whose type or consumer groups keep changing.
+	maxReadCount = 10
+)
+
+// valueKind describes how a type is read and written.
+type valueKind struct {
+	typeName string
+	// readCommand, with the key after its first word, reads a whole value. scanName, if set, reads one above maxRangeBytes in pages.
+	readCommand []any
+	scanName    string
+	// isOrdered reports that the commands that build a value must be applied in order.
+	isOrdered bool
+}
+
+var (
+	stringKind    = &valueKind{typeName: "string", readCommand: []any{"get"}}
+	hashKind      = &valueKind{typeName: "hash", readCommand: []any{"hgetall"}, scanName: "hscan"}
+	setKind       = &valueKind{typeName: "set", readCommand: []any{"smembers"}, scanName: "sscan"}
+	sortedSetKind = &valueKind{typeName: "zset", readCommand: []any{"zrange", 0, -1, "withscores"}, scanName: "zscan"}
+	// Pages of a list are addressed by index, so a concurrent push or pop would make them repeat or omit other elements.
+	listKind   = &valueKind{typeName: "list", readCommand: []any{"lrange", 0, -1}, isOrdered: true}
+	streamKind = &valueKind{typeName: "stream", isOrdered: true}
+
+	kindsByType = map[string]*valueKind{"string": stringKind, "hash": hashKind, "set": setKind, "zset": sortedSetKind, "list": listKind, "stream": streamKind}
+)
+
+// sourceValue is the first or only read of a key.
+type sourceValue struct {
+	key      string
+	typeName string
+	// kind is nil for an unsupported type.
+	kind *valueKind
+	// expiryMs is the reply to PEXPIRETIME.
+	expiryMs int64
+	// reply is that of buildReadCommand. If isScanned is set, it is the first page.
+	reply     any
+	isScanned bool
+	// fieldExpiries has one reply of HPEXPIRETIME for each field of a hash's reply, or none.
+	fieldExpiries []any
+}
+
+func (v *sourceValue) buildReadCommand(streamCount int64) []any {
+	switch {
+	case v.kind == streamKind:
+		return []any{"xinfo", "stream", v.key, "full", "count", streamCount}
+	case v.isScanned:
+		return []any{v.kind.scanName, v.key, "0", "count", pageElementCount}
+	}
+	return slices.Insert(slices.Clone(v.kind.readCommand), 1, any(v.key))
+}
+
+// elements returns those of a collection's reply.
+func (v *sourceValue) elements() []any {
+	if v.isScanned {
+		return asArray(elementAt(v.reply, 1))
+	}
+	return asArray(v.reply)
+}
+
+// readKeys reads keys in one pipeline, and calls visit for each that still exists.
+func (s *source) readKeys(ctx context.Context, keys []sourceKey, visit func(*sourceValue) error) error {
+	values, commands := make([]*sourceValue, len(keys)), make([][]any, 0, 5*len(keys))
+	for index, key := range keys {
+		values[index] = &sourceValue{key: key.name, kind: key.kind, isScanned: key.sizeBytes > maxRangeBytes && key.kind.scanName != ""}
+		commands = values[index].appendReadBlock(commands, pageElementCount)
+	}
+	replies, err := s.runPipeline(ctx, commands)
+	for index := 0; index < len(values) && err == nil; index++ {
+		err = s.completeRead(ctx, values[index], replies[5*index+4])
+	}
+	values = slices.DeleteFunc(values, func(value *sourceValue) bool { return value.typeName == missingType })
+	if err == nil {
+		err = s.readFieldExpiries(ctx, values)
+	}
+	for index := 0; index < len(values) && err == nil; index++ {
+		err = visit(values[index])
+	}
+	return err
+}
+
+// appendReadBlock adds five commands, which read the type, the expiry and the value atomically.
+func (v *sourceValue) appendReadBlock(commands [][]any, streamCount int64) [][]any {
+	return append(commands, []any{"multi"}, []any{"type", v.key}, []any{"pexpiretime", v.key}, v.buildReadCommand(streamCount), []any{"exec"})
+}
+
+// completeRead stores the reply to EXEC in value. It reads again if the type has changed, or the reply omits pending entries.
+func (s *source) completeRead(ctx context.Context, value *sourceValue, reply any) error {
+	streamCount := int64(pageElementCount)
+	for range maxReadCount {
+		expectedKind := value.kind
+		value.typeName, value.expiryMs, value.reply = asText(elementAt(reply, 0)), asInteger(elementAt(reply, 1)), elementAt(reply, 2)
+		value.kind = kindsByType[value.typeName]
+		switch err, isError := value.reply.(error); {
+		case value.kind == nil:
+			return nil
+		case value.kind != expectedKind:
+			value.isScanned = value.isScanned && value.kind.scanName != ""
+		case isError:
+			return s.wrapError(fmt.Errorf("read key %.200q: %w", value.key, err))
+		case value.kind == streamKind && findMaxPendingCount(value.reply) > streamCount:
+			streamCount = findMaxPendingCount(value.reply) * 5 / 4
+		default:
+			return nil
+		}
+		replies, err := s.runPipeline(ctx, value.appendReadBlock(nil, streamCount))
+		if err != nil {
+			return err
+		}
+		reply = replies[4]
+	}
+	return s.wrapError(fmt.Errorf("key %.200q changed its type or its pending entries during %d reads", value.key, maxReadCount))
+}
+
+// readFieldExpiries sets fieldExpiries of the hashes among values.
+func (s *source) readFieldExpiries(ctx context.Context, values []*sourceValue) error {
+	var hashes []*sourceValue
+	var commands [][]any
+	for _, value := range values {
+		if pairs := value.elements(); s.hasFieldExpiry && value.kind == hashKind && len(pairs) > 0 {
+			arguments := append(make([]any, 0, 4+len(pairs)/2), "hpexpiretime", value.key, "fields", len(pairs)/2)
+			for index := 0; index < len(pairs); index += 2 {
+				arguments = append(arguments, pairs[index])
+			}
+			// In a block, WRONGTYPE is an element of the reply.
+			hashes, commands = append(hashes, value), append(commands, []any{"multi"}, arguments, []any{"exec"})
+		}
+	}
+	replies, err := s.runPipeline(ctx, commands)
+	for index := 0; index < len(hashes) && err == nil; index++ {
+		value := hashes[index]
+		if value.fieldExpiries = asArray(elementAt(replies[3*index+2], 0)); value.fieldExpiries == nil { // The hash is gone.
+			value.fieldExpiries = slices.Repeat([]any{int64(missingExpiry)}, len(value.elements())/2)
+		}
+	}
+	return err
+}
+
+// readPage runs a command that continues the read of value. It returns nil, and sets missingExpiry, if the key has been deleted
+// or has another type.
+func (s *source) readPage(ctx context.Context, value *sourceValue, arguments ...any) (any, error) {
+	replies, err := s.runPipeline(ctx, [][]any{{"multi"}, {"type", value.key}, arguments, {"exec"}})
+	if err != nil {
+		return nil, err
+	}
+	if asText(elementAt(replies[3], 0)) != value.typeName {
+		value.expiryMs = missingExpiry
+		return nil, nil
+	}
+	err, _ = elementAt(replies[3], 1).(error)
+	return elementAt(replies[3], 1), s.wrapError(err)
+}

@@ -1,0 +1,34 @@
+package redisimport
+
+// These functions convert a RESP2 reply of go-redis. Each returns the zero value for a null.
+
+func asText(reply any) string {
+	text, _ := reply.(string)
+	return text
+}
+
+func asInteger(reply any) int64 {
+	integer, _ := reply.(int64)
+	return integer
+}
+
+func asArray(reply any) []any {
+	array, _ := reply.([]any)
+	return array
+}
+
+func elementAt(reply any, index int) any {
+	if array := asArray(reply); index < len(array) {
+		return array[index]
+	}
+	return nil
+}
+
+// asMap converts an array of alternating names and values.
+func asMap(reply any) map[string]any {
+	values := make(map[string]any)
+	for array := asArray(reply); len(array) >= 2; array = array[2:] {
+		values[asText(array[0])] = array[1]
+	}
+	return values
+}
