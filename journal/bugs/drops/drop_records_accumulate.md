@@ -24,6 +24,18 @@ Waivers, and the tombstones of existing shards (at most one per node and shard),
 that was restored from an earlier snapshot kept the dropped data for good. A missing catalog record cannot replace the notice, because a lost record looks the same, and its
 shard must be kept. A snapshot can have any age, so no acknowledgement or timeout is sufficient.
 
+**What limits it** (reasoned). A returning disk asks one question about each of its shards that has no record: was it dropped, or was its record lost? One answer deletes the data, and the other serves it again.
+Shard ids are random, so an exact answer takes at least 8 bytes per drop, and a filter's false positive would delete a shard. Only these designs avoid that, and none was built:
+
+| Design | What it needs or costs |
+| --- | --- |
+| A missing record means a drop, while its record shard has never been rebuilt or had an accepted loss. | After such an event, a disk from before the collected notices has no answer. Its shards must neither serve nor be deleted, so dropped data stays until an operator decides. Reconciliation and both recoveries must exclude that disk. |
+| Each record shard numbers its shards, and stores the dropped ones as ranges. | That is bounded by the live shards. But the numbers must survive a rebuild and an accepted loss without reuse, and existing shards have none. |
+
+Either ends only the notice. The name's placeholder in the catalog also stays, because its version makes a delayed creation fail, and its incarnation orders the name's next shard after the dropped one.
+Deleting it needs a floor for both in each record shard, which a rebuild must restore too. The retired marks must stay while a quorum of old disks can return.
+A million drops leave about 100 MB on each node that stores them, which is a third of an average shard.
+
 **Failed attempt for waivers.** A prototype emptied each waiver once all members had stored it. `TestFormerDirectoryGetsWaiverThatAllMembersHadStored` then failed: the given-up directory returned,
 found no waiver, and made the issuer abandon its id. Such a directory can return at any time. A waiver's position is also its term epoch, so the list cannot shrink. Each accepted loss adds at most one waiver per node.
 
