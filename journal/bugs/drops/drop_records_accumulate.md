@@ -33,7 +33,7 @@ Shard ids are random, so an exact answer takes at least 8 bytes per drop, and a 
 | Each record shard numbers its shards, and stores the dropped ones as ranges. | That is bounded by the live shards. But the numbers must survive a rebuild and an accepted loss without reuse, and existing shards have none. |
 
 Either ends only the notice. The name's placeholder in the catalog also stays, because its version makes a delayed creation fail, and its incarnation orders the name's next shard after the dropped one.
-Deleting it needs a floor for both in each record shard, which a rebuild must restore too. The retired marks must stay while a quorum of old disks can return.
+Deleting it needs a floor for both in each record shard, which a rebuild must restore too. The placeholder of a restricted shard can never go, because the next shard of its name inherits its regions. The retired marks must stay while a quorum of old disks can return.
 A million drops leave about 100 MB on each node that stores them, which is a third of an average shard.
 
 **Failed attempt for waivers.** A prototype emptied each waiver once all members had stored it. `TestFormerDirectoryGetsWaiverThatAllMembersHadStored` then failed: the given-up directory returned,
