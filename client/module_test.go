@@ -33,7 +33,7 @@ func main() {
 func TestAnotherModuleImportsTheClientAsDocumented(t *testing.T) {
 	t.Parallel()
 	root, rootErr := filepath.Abs("..")
-	guide, guideErr := os.ReadFile("../docs/guide/clients.md")
+	guide, guideErr := os.ReadFile("../docs/guide/go-client.md")
 	moduleDirectory := filepath.Join(t.TempDir(), "application")
 	if err := errors.Join(rootErr, guideErr, os.Mkdir(moduleDirectory, 0o700), os.Symlink(root, filepath.Join(moduleDirectory, "../sunkv")),
 		os.WriteFile(filepath.Join(moduleDirectory, "main.go"), []byte(importingProgram), 0o600)); err != nil {
