@@ -41,5 +41,7 @@ Records go to the node's log, which operators already collect. A file in the dat
 
 ## Measurements
 
-The default user's `GET` gains one comparison with nil, which was not timed end to end. `BenchmarkCheck` in `internal/redis/acl` took 159, 182 and 262 ns for a named user, without allocations, on a shared host.
+The default user's `GET` gains a few comparisons. On one core, in 24 runs each in random order, a pipeline of 96 in `BenchmarkGet` took a median of 98.0 µs before and 97.9 µs after (ranges 81 to 111, and 82 to 109).
+Two earlier series on three busier cores, in which the new binary always ran second, had shown it 6% slower; the random order did not reproduce that.
+`BenchmarkCheck` in `internal/redis/acl` took 159, 182 and 262 ns for a named user, without allocations, on a shared host.
 Six nodes on loopback closed the connections of a deleted user within 270 ms.
