@@ -56,7 +56,7 @@ func (f *restoreTargetFlags) confirmReplacement(command *cobra.Command, client *
 		}
 		options.ReplacedID = copies.ID
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "Clients of shard %q will see the backup, without any later write. The present data is kept as an archive.\n", name)
+	fmt.Fprintf(command.ErrOrStderr(), "Clients of shard %q will see the backup, which lacks the writes made after it. The present data is kept as an archive.\n", name)
 	return f.confirm(name)
 }
 
