@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/testing/s3server"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/topology"
 )
 
 // counterWriter sets two keys of a shard to one increasing number, which shows a backup's age and its consistency.
@@ -132,6 +133,47 @@ func TestEncryptedJobsSurviveRestartsHandoffsAndStoreErrors(t *testing.T) {
 		t.Errorf("the proxy has refused %d requests and truncated %d responses, expected some of each", proxy.FailureCount.Load(), proxy.TruncationCount.Load())
 	}
 	target.expectFailure("of another cluster", "backup", location)
+}
+
+func TestBackupKeepsTheHintsOfANodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	f, location, start := startFixture(t, devcluster.Options{}), "file://"+t.TempDir(), time.Now().Add(24*time.Hour).UTC()
+	f.writeKeys(dataset{}, "acme", 1, 1, 10)
+	f.expectOutput("", "hint", "add", "acme", "--region", "virginia", "--start", start.Format(time.RFC3339), "--end", start.Add(time.Hour).Format(time.RFC3339))
+	f.runJob("backup", location)
+	restart, err := f.InjectFault(devcluster.Fault{Action: "kill", Target: "virginia"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.runRedis("SET", "{acme}other", "value")
+	f.expectOutput(`["virginia-1"] did not answer`, "backup", location, "--keep", "1")
+	restart()
+	testwait.Until(t, "the hint is removed", func() bool { _, err := f.runCommand("hint", "remove", "acme"); return err == nil })
+	f.dropShards("acme")
+	f.expectOutput("is complete", "restore", location)
+	f.expectOutput("virginia", "hint", "list", "acme")
+}
+
+func TestResumedBackupKeepsTheShardsOfItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	f, data, directory := startFixture(t, devcluster.Options{}), dataset{}, t.TempDir()
+	// These names have the same slot, and so the same partition.
+	smallName := "small"
+	for index := 0; topology.ComputeSlot(smallName) != topology.ComputeSlot("large"); index++ {
+		smallName = fmt.Sprint("small", index)
+	}
+	f.writeKeys(data, "large", 4000, 1, 1000)
+	f.writeKeys(data, smallName, 10, 1, 100)
+	job := f.runJob("backup", "file://"+directory, "--no-wait", "--max-rate", "0.2")
+	testwait.Until(t, "the partition has a checkpoint", func() bool { return len(listFiles(t, directory, "*.checkpoint")) > 0 })
+	f.KillAll()
+	if err := f.RestartAll(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if job, layers := f.waitForCompletion(job.ID), listFiles(t, directory, "*.layer"); job.SucceededCount != 2 || len(layers) != 2 {
+		t.Errorf("the backup is %+v with the layers %q, expected one for each of 2 shards", job, layers)
+	}
+	f.expectOutput("is complete: 2 of 2", "restore", "file://"+directory, "--check")
 }
 
 func TestUnavailableShardIsNamedAndKeepsItsBase(t *testing.T) {

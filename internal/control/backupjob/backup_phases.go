@@ -50,7 +50,7 @@ func (c *coordinator) runBackupPhase(ctx context.Context) error {
 	return err
 }
 
-// prepareBackup fills in job.Summary, with the manifests of the base.
+// prepareBackup fills in job.Summary, with the manifests and the cluster data of the base.
 func (c *coordinator) prepareBackup(ctx context.Context, repository *backuprepository.Repository) error {
 	summary := c.job.Summary
 	clusterID, partitionCount, err := c.describeCluster(ctx)
@@ -70,6 +70,9 @@ func (c *coordinator) prepareBackup(ctx context.Context, repository *backuprepos
 	}
 	summary.ClusterId, summary.StartMs, summary.Partitions = clusterID, c.job.StartMs, nil
 	isIncremental := !c.request.IsFull && len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint
+	if summary.ClusterDataKey = ""; base.GetFingerprint() == summary.Fingerprint {
+		summary.ClusterDataKey = base.GetClusterDataKey()
+	}
 	for index := range partitionCount {
 		partition := &backuprepository.Partition{}
 		if isIncremental {

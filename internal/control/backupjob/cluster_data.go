@@ -39,7 +39,8 @@ func (c *coordinator) saveClusterData(ctx context.Context, repository *backuprep
 		data.Users = append(data.Users, &backuprepository.User{Name: []byte(user.Name), Rules: []byte(user.Rules)})
 	}
 	if len(hints.UnreachableNodes) > 0 {
-		c.addWarning("the backup lacks the hints of the nodes %q, which did not answer", hints.UnreachableNodes)
+		data.Hints = append(c.readEarlierHints(ctx, repository, hints.UnreachableNodes), data.Hints...)
+		c.addWarning("the nodes %q did not answer, so only their hints from the previous backup are saved", hints.UnreachableNodes)
 	}
 	if hints.TotalCount > len(hints.Hints) {
 		c.addWarning("the backup has only the earliest %d of %d hints", len(hints.Hints), hints.TotalCount)
@@ -47,6 +48,18 @@ func (c *coordinator) saveClusterData(ctx context.Context, repository *backuprep
 	summary := c.job.Summary
 	summary.ClusterDataKey = backuprepository.NewKey(backuprepository.FormatClusterDirectory(summary.Namespace), c.job.Id, "cluster")
 	return newBackoff(c.request).retry(ctx, func() error { return repository.WriteMessage(ctx, summary.ClusterDataKey, data) })
+}
+
+// readEarlierHints returns the hints of the base that belong to the nodes with nodeNames, or none if that is unreadable.
+func (c *coordinator) readEarlierHints(ctx context.Context, repository *backuprepository.Repository, nodeNames []string) []*backuprepository.Hint {
+	earlier, key := &backuprepository.ClusterData{}, c.job.Summary.ClusterDataKey
+	if key == "" || newBackoff(c.request).retry(ctx, func() error { return repository.ReadMessage(ctx, key, earlier) }) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(earlier.Hints, func(hint *backuprepository.Hint) bool {
+		owner, _ := c.config.Topology.Node(c.config.Topology.SlotOwner(hint.Region, topology.ComputeSlot(string(hint.Shard))))
+		return !slices.Contains(nodeNames, owner.Name)
+	})
 }
 
 // restoreClusterData verifies the ClusterData, and restores it unless the job is a check.

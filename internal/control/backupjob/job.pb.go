@@ -166,7 +166,7 @@ type Job struct {
 	Phase   Job_Phase `protobuf:"varint,6,opt,name=phase,proto3,enum=sunkv.backupjob.Job_Phase" json:"phase,omitempty"`
 	// Random. Only the coordinator that set it may change the job.
 	CoordinatorToken uint64 `protobuf:"fixed64,7,opt,name=coordinator_token,json=coordinatorToken,proto3" json:"coordinator_token,omitempty"`
-	// The backup that the job reads, or writes. The partitions of the latter are those of its base until PHASE_COMMIT.
+	// The backup that the job reads, or writes. The keys of the latter are those of its base until PHASE_COMMIT.
 	Summary *backuprepository.Summary `protobuf:"bytes,8,opt,name=summary,proto3" json:"summary,omitempty"`
 	// The results of the current phase, by partition.
 	Results  []*PartitionResult `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
