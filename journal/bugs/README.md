@@ -55,6 +55,7 @@
 - [A half-restored shard without a quorum could not be restored](backup/restore_cannot_continue_after_lost_quorum.md)
 - [A continued restore ignored `--regions`](backup/restore_ignores_regions_when_continued.md)
 - [On a slow link, a restore of large values timed out, and live writes failed](backup/restore_of_large_values_times_out.md)
+- [A restore waited 30 s for a follower that had failed](backup/restore_waits_for_failed_follower.md)
 - [A restored shard kept a future time](backup/restored_shard_keeps_future_time.md)
 - [A salvage under writes overflowed a node's stack](backup/salvage_crashes_node.md)
 - [A salvage from a lagging voter omitted a restriction](backup/salvage_ignores_restriction.md)

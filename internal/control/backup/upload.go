@@ -10,7 +10,6 @@ import (
 	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/bandwidth"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -190,12 +189,10 @@ func (p *pusher) acquirePermits(byteCount int, done func()) {
 			continue
 		}
 		pendingCount++
-		s.permits.Call(member.Node(), peer.ClassReplication, peer.Marshal(permit), permitTimeout, operation.DecodeReply(func(reply *Permit, err error) {
-			if err == nil {
-				chunkBytes = min(chunkBytes, reply.ByteCount)
-			}
+		s.requestPermit(member.Node(), permit, func(grantBytes uint64) {
+			chunkBytes = min(chunkBytes, grantBytes)
 			finish()
-		}))
+		})
 	}
 	finish()
 }
