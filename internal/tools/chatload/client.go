@@ -46,15 +46,20 @@ func convertTokens(tokens []respclient.Token) (first reply, rest []respclient.To
 	return first, rest
 }
 
-// retryPipeline repeats commands, which must be idempotent, until retryTimeout. The first retry has no delay. After a
-// connection's failure, the retry goes to the region's next node.
+// retryPipeline is retryPipelineWithTimeout with retryTimeout.
 func (r *runner) retryPipeline(region string, slot uint16, commands ...command) (replies []reply, retryCount int, err error) {
+	return r.retryPipelineWithTimeout(retryTimeout, region, slot, commands...)
+}
+
+// retryPipelineWithTimeout repeats commands, which must be idempotent, until timeout. The first retry has no delay. After a
+// connection's failure, the retry goes to the region's next node.
+func (r *runner) retryPipelineWithTimeout(timeout time.Duration, region string, slot uint16, commands ...command) (replies []reply, retryCount int, err error) {
 	var call respclient.Call
 	call.RecordsReplyTimes = true
 	for _, words := range commands {
 		call.AddWords(words...)
 	}
-	client, deadline := r.clients[region], time.Now().Add(retryTimeout)
+	client, deadline := r.clients[region], time.Now().Add(timeout)
 	nodeIndex, err := client.Do(slot, &call)
 	for ; err != nil; retryCount++ {
 		if time.Now().After(deadline) || r.ctx.Err() != nil {

@@ -19,6 +19,8 @@ import (
 const (
 	// preloadBlockLength gives blocks of 3 MB, so that the cluster counts few writes as demand.
 	preloadBlockLength = 3000
+	// preloadTimeout bounds the retries of one block, which a node refuses while its compactions lag.
+	preloadTimeout = 2 * time.Minute
 	// preloadPartMB is the data for which a preload uses another connection.
 	preloadPartMB   = 300
 	historyDayCount = 14
@@ -49,7 +51,7 @@ func (r *runner) preloadPart(w *workspace, partIndex, partCount int) (err error)
 	flushBlock := func() {
 		if err == nil {
 			once := command{"ONCE", w.users[0].sessionKey, fmt.Sprint(random.Uint64())}
-			_, _, err = r.retryPipeline(w.HomeRegion, w.slot, wrapInBlock(slices.Insert(block, 0, once)...)...)
+			_, _, err = r.retryPipelineWithTimeout(preloadTimeout, w.HomeRegion, w.slot, wrapInBlock(slices.Insert(block, 0, once)...)...)
 		}
 		block = nil
 	}
