@@ -37,9 +37,7 @@ func (f *fixture) checkArrival(t *testing.T, region string, readShare float64, l
 	node, start := f.findOwner(region), f.Now()
 	var remoteDuration time.Duration
 	for index := 1; !f.hasLease(node) && f.Now() < start+time.Minute; index++ {
-		if _, isLocal := f.TryRead(node, "GET", "{acme}seed"); !isLocal {
-			remoteDuration = f.Now() - start
-		}
+		_, isLocal := f.TryRead(node, "GET", "{acme}seed")
 		node.Executor.Submit(f.NewRequest(node, "GET", "{acme}seed"), func(kv.Response) {})
 		for range int(readShare * arrivalLinkMbitS * 1e6 / 8 / 330 / 100) {
 			node.Executor.Submit(f.NewRequest(node, "GET", "{acme}1"), func(kv.Response) {})
@@ -48,6 +46,12 @@ func (f *fixture) checkArrival(t *testing.T, region string, readShare float64, l
 			node.Executor.Submit(f.NewRequest(node, "INCR", "{acme}counter"), func(kv.Response) {})
 		}
 		f.RunFor(10 * time.Millisecond)
+		if !isLocal {
+			remoteDuration = f.Now() - start
+		}
+	}
+	if !f.hasLocalRead(region) {
+		t.Error("the replica serves no local read")
 	}
 	copyDuration, copyLimit := f.Now()-start, limit+node.Topology.RoundTrip("tokyo", region)+pushMargin
 	t.Logf("reads are local after %v, and the replica has a lease after %v", remoteDuration, copyDuration)
