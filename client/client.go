@@ -48,7 +48,9 @@ type Options struct {
 	// PoolSize limits the connections to each node. Each command in progress uses one. All tails share one more,
 	// and so do the probes of a node that is slow or has a blocked read.
 	PoolSize int
-	// DisableDemand is for indexers and workers. Their commands then move no lease, cache or leader, and enter no forecast.
+	// DisableDemand keeps this client's commands from moving a lease, cache or leader, and out of every forecast, so that
+	// they do not slow the writes of users elsewhere. It is off because the client's own reads can then stay remote. Turn it
+	// on for indexers and workers: see journal/demand-reports.md.
 	DisableDemand bool
 }
 

@@ -23,6 +23,8 @@ Messages go through an outbox that queues keys, not payloads: a queue holds a sh
 - In virtual time, a spike of 10 reads a second in a region without a copy forwarded 19 reads when the copy was staged before
   the learner was added, and 16 when both start together. Small shards now do the latter.
 - One node hands off 800 shards at 77,000 a minute in virtual time, with 256 at once and uncapped links.
+- In virtual time, an indexer in frankfurt with 50 reads and one write a second raised a write in tokyo to 343 ms. With `CLIENT DEMAND OFF`,
+  that write took 73 ms (`TestBackgroundRequestsChangeNoPlacement`). The default is on, because a region without demand never gets local reads.
 
 ## Mistakes
 

@@ -5,11 +5,11 @@
 ## Runs
 
 All runs had 8 cores of a shared virtual machine, data directories in memory, and 3,000 requests a second. Each row is one run. `TestDenseRegions` keeps the case.
-It differs from the program of the review (a model) that gave the figures above: it reads and writes streams instead of counters, records a history, and does not limit each node to three threads and 64 MiB of cache.
+It differs from the separate program, written by a model, that gave the figures above: it reads and writes streams instead of counters, records a history, and does not limit each node to three threads and 64 MiB of cache.
 
 | Run | Last election, plain failure | During handoffs | Slowest request at the return |
 | --- | --- | --- | --- |
-| The review's program at `39e7e978`, 2% to 9% steal | 3.58 s | 3.48 s | 4.54 s |
+| The separate program at `39e7e978`, 2% to 9% steal | 3.58 s | 3.48 s | 4.54 s |
 | `TestDenseRegions` before the change below, load not recorded | 4.59 s | 5.55 s | 7.49 s |
 | The same after it, at a load average of over 100 on 32 cores | 14.7 s | 12.1 s | 25.5 s |
 

@@ -33,12 +33,14 @@ type Config struct {
 	PeerProxy string
 	// CertsDirectory is empty, or a copy of certs.NodeDirectory.
 	CertsDirectory string
-	// IsInsecure allows listening beyond loopback without CertsDirectory.
+	// IsInsecure allows listening beyond loopback without CertsDirectory. It is off because any host that reaches a port can
+	// then read and change all data. Turn it on only for tests on a private network.
 	IsInsecure      bool
 	CacheMiB        int
 	MaxConnections  int
 	CommandDeadline time.Duration
-	DisablePacing   bool
+	// DisablePacing is bandwidth.Config.DisablePacing, which is only for measurements.
+	DisablePacing bool
 
 	Clock      mono.Clock
 	TimeSource boundedclock.Source

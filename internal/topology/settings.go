@@ -29,10 +29,12 @@ type Settings struct {
 	// RegionalAddresses holds, by region, the HOST:PORT of a TCP load balancer for the client ports of its nodes. It is the
 	// only node in the slot map of ioredis and node-redis. The map is shared, and must not be modified.
 	RegionalAddresses map[string]string `json:"regional_addresses,omitempty"`
-	// AllowSharedWatch lets ioredis and node-redis use WATCH, so that existing programs run unchanged. It is off because they
-	// lose a WATCH at each reconnect. Turn it on only if a lost update is acceptable: see journal/client-contract.md.
+	// AllowSharedWatch lets ioredis and node-redis use WATCH, for code that cannot use REQUIRE or a script. It is off because
+	// they lose a WATCH at each reconnect. Turn it on only if a lost update is acceptable: see journal/client-contract.md.
 	AllowSharedWatch bool `json:"allow_shared_watch"`
 	// PauseBalancing keeps slots from moving for disk use, space or load. They still move when nodes join, leave or fail.
+	// It saves the copies of those moves, and is off because shards then stay on a full or overloaded node. Turn it on for a
+	// limited time, such as after an upgrade: see journal/balancing.md.
 	PauseBalancing bool `json:"pause_balancing"`
 	// BoundedClocks gives writes to hot keys a visibility time, so that their reads wait about 2 ms instead of a round trip. It is
 	// off because a clock beyond its error bound can then cause a stale read. Turn it on if every node runs chrony with an

@@ -30,7 +30,8 @@ type Options struct {
 	// LinkMbitS caps every link, and is stored in the cluster's settings. 0 means uncapped.
 	LinkMbitS float64
 	// DisableEmulator connects the nodes directly: without delays, caps, link faults or WANBytes. It saves two sockets
-	// per connection in this process. Turn it on for hundreds of nodes: see journal/scale.md.
+	// per connection in this process, and is off because regions then have no distance. Turn it on for hundreds of nodes, or
+	// to measure CPU time: journal/first-release-results.md has such runs.
 	DisableEmulator bool
 	// Policy is the placement policy. If it is empty, the cluster's setting is not changed.
 	Policy string

@@ -27,8 +27,8 @@ type Options struct {
 	Tuning planner.Tuning
 	// HasBoundedClocks is the cluster setting that gives writes visibility times.
 	HasBoundedClocks bool
-	// DiscardCopies deletes the data of a removed voter, to show what retained copies gain. journal/planner.md has
-	// the result.
+	// DiscardCopies deletes the data of a removed voter, which saves its disk space. It is off because a cluster retains such
+	// copies, without which it would stage 44 times the bytes. Turn it on only to measure that: see journal/planner.md.
 	DiscardCopies bool
 }
 

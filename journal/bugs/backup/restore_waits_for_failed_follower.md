@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an independent tester (a model), whose restores under faults did not finish in time.
+**Found by** an independent check (a model), whose restores under faults did not finish in time.
 
 **Symptom.** A restore of 20 MB on links of 30 Mbit/s took 37 s instead of 10 s if one follower was killed or cut off for 3 s. The shard refuses requests meanwhile.
 

@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** an independent tester (a model), who ran the workload of [an earlier bug](unread_replies_exceed_memory_bound.md) with the value limit of 4 MiB.
+**Found by** an independent check (a model), which ran the workload of [an earlier bug](unread_replies_exceed_memory_bound.md) with the value limit of 4 MiB.
 
 **Symptom.** 500 connections pipeline a block of `INCR` and an `MGET` of two such values in 40 shards, and read nothing. All three voters exceed `GOMEMLIMIT=1GiB`, so a cgroup with that limit would probably kill them together.
 
