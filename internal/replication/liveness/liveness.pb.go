@@ -102,8 +102,10 @@ type Heartbeat struct {
 	DiskReserveBytes   int64 `protobuf:"varint,14,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
 	// The sender's Monitor.FindSyncLatency.
 	SyncLatencyMs uint32 `protobuf:"varint,15,opt,name=sync_latency_ms,json=syncLatencyMs,proto3" json:"sync_latency_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Reports that unhealthy_nodes was left out, so that the receiver keeps the last list.
+	OmitsUnhealthyNodes bool `protobuf:"varint,16,opt,name=omits_unhealthy_nodes,json=omitsUnhealthyNodes,proto3" json:"omits_unhealthy_nodes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -239,6 +241,13 @@ func (x *Heartbeat) GetSyncLatencyMs() uint32 {
 		return x.SyncLatencyMs
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetOmitsUnhealthyNodes() bool {
+	if x != nil {
+		return x.OmitsUnhealthyNodes
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -456,7 +465,7 @@ var File_internal_replication_liveness_liveness_proto protoreflect.FileDescripto
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xe0\x04\n" +
+	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\x94\x05\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05renew\x18\x02 \x01(\bR\x05renew\x12,\n" +
@@ -475,7 +484,8 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\x120\n" +
 	"\x14disk_available_bytes\x18\r \x01(\x03R\x12diskAvailableBytes\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\x12&\n" +
-	"\x0fsync_latency_ms\x18\x0f \x01(\rR\rsyncLatencyMs\"\x80\x04\n" +
+	"\x0fsync_latency_ms\x18\x0f \x01(\rR\rsyncLatencyMs\x122\n" +
+	"\x15omits_unhealthy_nodes\x18\x10 \x01(\bR\x13omitsUnhealthyNodes\"\x80\x04\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +

@@ -39,6 +39,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.DiskAvailableBytes = m.DiskAvailableBytes
 	r.DiskReserveBytes = m.DiskReserveBytes
 	r.SyncLatencyMs = m.SyncLatencyMs
+	r.OmitsUnhealthyNodes = m.OmitsUnhealthyNodes
 	if rhs := m.UnhealthyNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -138,6 +139,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsUnhealthyNodes {
+		i--
+		if m.OmitsUnhealthyNodes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.SyncLatencyMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatencyMs))
@@ -478,6 +491,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.SyncLatencyMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncLatencyMs))
+	}
+	if m.OmitsUnhealthyNodes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -909,6 +925,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsUnhealthyNodes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsUnhealthyNodes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

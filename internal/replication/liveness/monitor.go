@@ -66,8 +66,9 @@ type Config struct {
 type peerState struct {
 	id         topology.NodeID
 	watchCount int
-	// lastNeeded is when either node last watched the other.
-	lastNeeded   mono.Time
+	// watchedUntil is unwatchedLifetime after this node's last Unwatch, and requestedUntil after the peer's last Heartbeat.IsWatching.
+	watchedUntil, requestedUntil mono.Time
+
 	firstContact mono.Time
 	lastResponse mono.Time
 	// silenceStart is lastResponse, or the end of this node's first pause since then.
@@ -100,7 +101,7 @@ type peerState struct {
 
 // isNeeded reports whether either node watches the other, or did so recently.
 func (s *peerState) isNeeded(now mono.Time) bool {
-	return s.watchCount > 0 || now.Sub(s.lastNeeded) < unwatchedLifetime
+	return s.watchCount > 0 || now < max(s.watchedUntil, s.requestedUntil)
 }
 
 // recordRoundTrip takes the round trip of a heartbeat whose response the peer held for heldDuration.
@@ -193,7 +194,7 @@ func (m *Monitor) Watch(node topology.NodeID) {
 func (m *Monitor) Unwatch(node topology.NodeID) {
 	if state := m.peers[node]; state != nil {
 		state.watchCount--
-		state.lastNeeded = m.config.Loop.Now()
+		state.watchedUntil = m.config.Loop.Now().Add(unwatchedLifetime)
 	}
 }
 
@@ -292,11 +293,10 @@ func (m *Monitor) ExpiredNodeLeaseCount() uint64 { return m.expiredNodeLeaseCoun
 func (m *Monitor) ensurePeer(node topology.NodeID) *peerState {
 	state := m.peers[node]
 	if state == nil {
-		now := m.config.Loop.Now()
-		state = &peerState{id: node, firstContact: now, lastNeeded: now}
+		state = &peerState{id: node, firstContact: m.config.Loop.Now()}
 		m.peers[node] = state
 		m.peerOrder = append(m.peerOrder, state)
-		m.config.Loop.Defer(func() { m.sendHeartbeat(state, Role_ROLE_UNPAIRED) })
+		m.config.Loop.Defer(func() { m.sendHeartbeatIfNeeded(state) })
 	}
 	return state
 }
@@ -328,6 +328,13 @@ func (m *Monitor) sendHeartbeats() {
 	m.updateClock()
 }
 
+// sendHeartbeatIfNeeded precedes the next round. A late message of a peer that neither node needs must not restart the exchange.
+func (m *Monitor) sendHeartbeatIfNeeded(state *peerState) {
+	if state.isNeeded(m.config.Loop.Now()) {
+		m.sendHeartbeat(state, Role_ROLE_UNPAIRED)
+	}
+}
+
 // sendHeartbeat returns the send time.
 func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 	now := m.config.Loop.Now()
@@ -336,8 +343,9 @@ func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 		// Rule 16: a node that cannot hear the peer, cannot write or apply its log, or is slow lets the peer's node lease lapse.
 		Renew:     state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled() && !m.withholdsRenewal(state, now),
 		IsDiskLow: m.isDiskLow,
-		// Only heartbeats of the peer tell whether a delay or a silence is its fault.
-		IsWatching:       state.watchCount > 0 || state.slowSince != 0 || !state.isResponsive,
+		// Only heartbeats of the peer tell whether a delay or a silence is its fault. Without watchedUntil, two nodes on a
+		// congested link would keep each other as peers for as long as it is congested.
+		IsWatching:       state.watchCount > 0 || now < state.watchedUntil && (state.slowSince != 0 || !state.isResponsive),
 		Role:             role,
 		NeedsClusterTime: !m.IsClusterTimeAgreed(),
 	}
@@ -357,12 +365,12 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	now := m.config.Loop.Now()
 	state := m.ensurePeer(message.From)
 	state.isDiskLow, state.disk = heartbeat.IsDiskLow, diskReport{availableBytes: heartbeat.DiskAvailableBytes, reserveBytes: heartbeat.DiskReserveBytes}
-	isChanged := state.isLagging && !slices.Equal(state.unhealthyNodes, heartbeat.UnhealthyNodes)
+	isChanged := state.isLagging && !heartbeat.OmitsUnhealthyNodes && !slices.Equal(state.unhealthyNodes, heartbeat.UnhealthyNodes)
 	state.recordHeartbeat(&heartbeat)
 	state.syncLatency = time.Duration(heartbeat.SyncLatencyMs) * time.Millisecond
 	isChanged = m.updateImpairment(state) || isChanged
 	if heartbeat.IsWatching {
-		state.lastNeeded = now
+		state.requestedUntil = now.Add(unwatchedLifetime)
 	}
 	response := &HeartbeatResponse{BootId: uint64(message.FromBoot), SendTime: heartbeat.SendTime}
 	if heartbeat.NeedsClusterTime {
@@ -408,7 +416,7 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 	}
 	if !state.isResponsive {
 		state.isResponsive, state.responsiveSince, isChanged = true, now, true
-		m.sendHeartbeat(state, Role_ROLE_UNPAIRED)
+		m.sendHeartbeatIfNeeded(state)
 	}
 	state.updateStability(now)
 	for _, handler := range m.roundTripHandlers {

@@ -36,6 +36,9 @@ type slowness struct {
 	regionCounts                                          regionCounts
 	isPausingRepeatedly, needsThisNode, reportsImpairment bool
 	unhealthyNodes                                        []uint64
+	// sentUnhealthyNodes is the last list of this node that unhealthyPacer has let through to the peer.
+	sentUnhealthyNodes []uint64
+	unhealthyPacer     ListPacer
 	// laggingSince is when isLaggingFor became true, or 0. isLagging follows after minImpairment.
 	laggingSince mono.Time
 	isLagging    bool
@@ -54,7 +57,9 @@ func (c regionCounts) isMuchSlowerThan(other regionCounts) bool {
 }
 
 func (s *slowness) recordHeartbeat(heartbeat *Heartbeat) {
-	s.regionCounts, s.unhealthyNodes = regionCounts{heartbeat.SlowRegionCount, heartbeat.SilentRegionCount}, heartbeat.UnhealthyNodes
+	if s.regionCounts = (regionCounts{heartbeat.SlowRegionCount, heartbeat.SilentRegionCount}); !heartbeat.OmitsUnhealthyNodes {
+		s.unhealthyNodes = heartbeat.UnhealthyNodes
+	}
 	s.isPausingRepeatedly, s.needsThisNode, s.reportsImpairment = heartbeat.IsPausingRepeatedly, heartbeat.NeedsReceiver, heartbeat.IsImpaired
 }
 
@@ -63,7 +68,12 @@ func (m *Monitor) reportSlowness(state *peerState, heartbeat *Heartbeat, now mon
 	counts := m.countRegions(now)
 	heartbeat.SlowRegionCount, heartbeat.SilentRegionCount = counts.slow, counts.silent
 	heartbeat.IsPausingRepeatedly, heartbeat.NeedsReceiver, heartbeat.IsImpaired = m.isPausingRepeatedly(now), m.mayNeedForQuorum(state.id), m.isImpaired
-	heartbeat.UnhealthyNodes = m.unhealthyNodes
+	isDue := len(m.unhealthyNodes) == 0 || state.unhealthyPacer.IsDue(now, !slices.Equal(m.unhealthyNodes, state.sentUnhealthyNodes))
+	if heartbeat.OmitsUnhealthyNodes = !isDue; isDue {
+		const nodeIDBytes = 8
+		heartbeat.UnhealthyNodes, state.sentUnhealthyNodes = m.unhealthyNodes, m.unhealthyNodes
+		state.unhealthyPacer.RecordSend(now, nodeIDBytes*len(m.unhealthyNodes))
+	}
 }
 
 // updateSlowness derives isSlow from roundTrip, and reports whether the peer has ceased to be slow.
@@ -124,7 +134,7 @@ func (m *Monitor) classifyRegions() {
 	isSilent := func(state *peerState) bool { return state.watchCount > 0 && m.SilentFor(state.id) > 0 }
 	m.slowRegionCount = uint32(len(m.listPeerRegions(isSlow)))
 	m.silentRegions = m.listPeerRegions(isSilent)
-	m.unhealthyNodes = m.unhealthyNodes[:0]
+	m.unhealthyNodes = nil // Peers share the last list as their sentUnhealthyNodes.
 	for _, state := range m.peerOrder {
 		if isSlow(state) || isSilent(state) {
 			m.unhealthyNodes = append(m.unhealthyNodes, uint64(state.id))

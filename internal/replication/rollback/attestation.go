@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"slices"
 
 	"sunkv/internal/topology"
@@ -30,19 +31,20 @@ func (s *attestationState) awaitsRevocation() bool { return s.peerRevokedSequenc
 func (d *Detector) createAttestation(c *contact, closeSequence uint64) {
 	if c.seenBoot != 0 {
 		c.attestedSequence = closeSequence
-		d.afterDurable(closeSequence, func() { d.sendBeacons(d.config.Liveness.Peers()...) })
+		d.afterDurable(closeSequence, func() { d.publishAttestations(closeSequence) })
 	}
 }
 
-// listAttestations returns this node's durable attestations, and those that it stores for its peers.
-func (d *Detector) listAttestations() (own, relayed []*Attestation) {
+// listOwnAttestations returns this node's durable attestations. The newest go first, so that those about nodes which never
+// return do not use up maxRelayedCount.
+func (d *Detector) listOwnAttestations() (own []*Attestation) {
 	for _, c := range d.contactOrder {
 		if c.attestedSequence != 0 && c.attestedSequence <= d.writer.durable {
 			own = append(own, &Attestation{Attester: d.identity.NodeId, Subject: uint64(c.node), Sequence: c.attestedSequence, Seen: c.seenPosition()})
 		}
-		relayed = append(relayed, c.relayed...)
 	}
-	return own, relayed
+	slices.SortStableFunc(own, func(a, b *Attestation) int { return cmp.Compare(b.Sequence, a.Sequence) })
+	return own
 }
 
 func (d *Detector) storeRelayed(c *contact, attestations []*Attestation) {

@@ -1,10 +1,10 @@
 package rollback
 
 import (
-	"cmp"
 	"slices"
 
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/liveness"
 	"sunkv/internal/topology"
 )
 
@@ -15,30 +15,90 @@ const (
 	maxRelayedCount = 16
 )
 
+// beaconState is the part of a contact that paces the attestations of and about third nodes in beacons to the peer. Those only
+// let a boot skip a silent attester or fail sooner, so a late one prolongs a wait, and a revoked one is ignored by its subject.
+type beaconState struct {
+	ownPacer, relayedPacer liveness.ListPacer
+	// publishedSequence is that of this node's newest attestation that was sent to the peer.
+	publishedSequence uint64
+	// needsRelayed is Beacon.NeedsRelayedAttestations of the peer's last beacon.
+	needsRelayed bool
+}
+
 // sendBeacons tells nodes the durable sequence, which advances with every tick, so that they can detect a rollback
 // even if no shard message was sent meanwhile.
 func (d *Detector) sendBeacons(nodes ...topology.NodeID) {
-	own, relayed := d.listAttestations()
-	// The newest go first, so that those about nodes which never return do not use up maxRelayedCount.
-	slices.SortStableFunc(own, func(a, b *Attestation) int { return cmp.Compare(b.Sequence, a.Sequence) })
-	attestations, unreachedWitnesses := slices.Concat(own, relayed), d.listUnreachedWitnesses()
+	own, unreachedWitnesses, needsRelayed := d.listOwnAttestations(), d.listUnreachedWitnesses(), d.needsRelayedAttestations()
 	for _, node := range nodes {
 		if d.config.Network.QueuedBytes(node, peer.ClassLiveness) >= maxQueuedBeaconBytes {
 			continue
 		}
 		c := d.ensureContact(node)
-		beacon := Beacon{RevokedSequence: c.confirmedRevokedSequence, UnreachedWitnesses: unreachedWitnesses}
+		beacon := Beacon{RevokedSequence: c.confirmedRevokedSequence, UnreachedWitnesses: unreachedWitnesses, NeedsRelayedAttestations: needsRelayed}
 		// A peer that first heard this boot, and then got the waiver of an earlier one, would take this boot for a lost one.
 		if c.recordedSequence != 0 || d.bootKind == bootFirst || d.hasSharedWaivers(c) {
 			beacon.Sequence = d.writer.durable
 		}
-		for index, attestation := range attestations {
-			if attestation.Subject == uint64(node) || index < min(len(own), maxRelayedCount) {
-				beacon.Attestations = append(beacon.Attestations, attestation)
-			}
-		}
+		d.addOwnAttestations(&beacon, c, own)
+		d.addRelayedAttestations(&beacon, c)
 		d.config.Network.Send(node, peer.ClassLiveness, kindBeacon, peer.Marshal(&beacon))
 	}
+}
+
+// publishAttestations sends the attestations of the durable write closeSequence without waiting for the next tick.
+func (d *Detector) publishAttestations(closeSequence uint64) {
+	now := d.config.Loop.Now()
+	d.sendBeacons(slices.DeleteFunc(d.config.Liveness.Peers(), func(node topology.NodeID) bool {
+		c := d.ensureContact(node)
+		return c.publishedSequence >= closeSequence || !c.ownPacer.IsDue(now, true)
+	})...)
+}
+
+// addOwnAttestations always adds the element of own about the peer, which cannot reopen contact without it.
+func (d *Detector) addOwnAttestations(beacon *Beacon, c *contact, own []*Attestation) {
+	if len(own) == 0 {
+		return
+	}
+	now, byteCount := d.config.Loop.Now(), 0
+	isDue := c.ownPacer.IsDue(now, own[0].Sequence > c.publishedSequence)
+	for index, attestation := range own {
+		if attestation.Subject == uint64(c.node) {
+			beacon.Attestations = append(beacon.Attestations, attestation)
+		} else if isDue && index < maxRelayedCount {
+			beacon.Attestations = append(beacon.Attestations, attestation)
+			byteCount += attestation.SizeVT()
+		}
+	}
+	if beacon.OmitsOwnAttestations = !isDue; isDue {
+		c.ownPacer.RecordSend(now, byteCount)
+		c.publishedSequence = max(c.publishedSequence, own[0].Sequence)
+	}
+}
+
+// addRelayedAttestations adds the attestations of other nodes about the peer.
+func (d *Detector) addRelayedAttestations(beacon *Beacon, c *contact) {
+	now, byteCount := d.config.Loop.Now(), 0
+	isDue := c.relayedPacer.IsDue(now, false)
+	if !isDue && !c.needsRelayed {
+		return
+	}
+	for _, attester := range d.contactOrder {
+		for _, attestation := range attester.relayed {
+			if attestation.Subject == uint64(c.node) {
+				beacon.Attestations = append(beacon.Attestations, attestation)
+				byteCount += attestation.SizeVT()
+			}
+		}
+	}
+	if isDue {
+		c.relayedPacer.RecordSend(now, byteCount)
+	}
+}
+
+// needsRelayedAttestations reports whether this boot has just begun, and an attestation could verify or fail its disk.
+func (d *Detector) needsRelayedAttestations() bool {
+	return d.config.Loop.Now().Sub(d.startTime) < gossipDelay &&
+		(d.bootKind == bootCold || slices.ContainsFunc(d.contactOrder, func(c *contact) bool { return !c.isVerified }))
 }
 
 func (d *Detector) receiveBeacon(message peer.Message) {
@@ -63,12 +123,18 @@ func (d *Detector) receiveBeacon(message peer.Message) {
 		if d.isCleared(c) {
 			c.heardStateVersion = d.config.Cluster.Version()
 		}
-		d.storeRelayed(c, others)
+		if !beacon.OmitsOwnAttestations {
+			d.storeRelayed(c, others)
+		}
 		d.receiveRevocation(c, beacon.RevokedSequence)
 		d.relayPosition(c, beacon.UnreachedWitnesses)
 		if beacon.Sequence != 0 && beacon.Sequence < c.seenSequence {
 			// Only the peer can tell whether the beacon was delayed, or its memory was rolled back with its disk.
 			d.sendSeenPosition(c, c.node)
 		}
+	}
+	isNewRequest := beacon.NeedsRelayedAttestations && !c.needsRelayed
+	if c.needsRelayed = beacon.NeedsRelayedAttestations; isNewRequest {
+		d.sendBeacons(c.node)
 	}
 }

@@ -67,6 +67,7 @@ type contact struct {
 	// stalledTickCount is the number of ticks in which a beacon has repeated seenSequence.
 	stalledTickCount int
 	attestationState
+	beaconState
 	confirmationState
 	learnerState
 	relayState

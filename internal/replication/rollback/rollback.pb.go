@@ -870,8 +870,12 @@ type Beacon struct {
 	RevokedSequence uint64 `protobuf:"varint,3,opt,name=revoked_sequence,json=revokedSequence,proto3" json:"revoked_sequence,omitempty"`
 	// The witnesses of the sender to which the receiver should relay its position.
 	UnreachedWitnesses []uint64 `protobuf:"fixed64,4,rep,packed,name=unreached_witnesses,json=unreachedWitnesses,proto3" json:"unreached_witnesses,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Reports that attestations lacks those of the sender about third nodes, so that the receiver keeps the stored ones.
+	OmitsOwnAttestations bool `protobuf:"varint,5,opt,name=omits_own_attestations,json=omitsOwnAttestations,proto3" json:"omits_own_attestations,omitempty"`
+	// Asks for the attestations of other nodes about the sender in every beacon.
+	NeedsRelayedAttestations bool `protobuf:"varint,6,opt,name=needs_relayed_attestations,json=needsRelayedAttestations,proto3" json:"needs_relayed_attestations,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Beacon) Reset() {
@@ -930,6 +934,20 @@ func (x *Beacon) GetUnreachedWitnesses() []uint64 {
 		return x.UnreachedWitnesses
 	}
 	return nil
+}
+
+func (x *Beacon) GetOmitsOwnAttestations() bool {
+	if x != nil {
+		return x.OmitsOwnAttestations
+	}
+	return false
+}
+
+func (x *Beacon) GetNeedsRelayedAttestations() bool {
+	if x != nil {
+		return x.NeedsRelayedAttestations
+	}
+	return false
 }
 
 type WitnessSet struct {
@@ -1359,12 +1377,14 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\asubject\x18\x02 \x01(\x06R\asubject\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12,\n" +
 	"\x04seen\x18\x04 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12.\n" +
-	"\x13has_voided_position\x18\x05 \x01(\bR\x11hasVoidedPosition\"\xc1\x01\n" +
+	"\x13has_voided_position\x18\x05 \x01(\bR\x11hasVoidedPosition\"\xb5\x02\n" +
 	"\x06Beacon\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12?\n" +
 	"\fattestations\x18\x02 \x03(\v2\x1b.sunkv.rollback.AttestationR\fattestations\x12)\n" +
 	"\x10revoked_sequence\x18\x03 \x01(\x04R\x0frevokedSequence\x12/\n" +
-	"\x13unreached_witnesses\x18\x04 \x03(\x06R\x12unreachedWitnesses\"\"\n" +
+	"\x13unreached_witnesses\x18\x04 \x03(\x06R\x12unreachedWitnesses\x124\n" +
+	"\x16omits_own_attestations\x18\x05 \x01(\bR\x14omitsOwnAttestations\x12<\n" +
+	"\x1aneeds_relayed_attestations\x18\x06 \x01(\bR\x18needsRelayedAttestations\"\"\n" +
 	"\n" +
 	"WitnessSet\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\";\n" +

@@ -321,6 +321,8 @@ func (m *Beacon) CloneVT() *Beacon {
 	r := new(Beacon)
 	r.Sequence = m.Sequence
 	r.RevokedSequence = m.RevokedSequence
+	r.OmitsOwnAttestations = m.OmitsOwnAttestations
+	r.NeedsRelayedAttestations = m.NeedsRelayedAttestations
 	if rhs := m.Attestations; rhs != nil {
 		tmpContainer := make([]*Attestation, len(rhs))
 		for k, v := range rhs {
@@ -1278,6 +1280,26 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsRelayedAttestations {
+		i--
+		if m.NeedsRelayedAttestations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.OmitsOwnAttestations {
+		i--
+		if m.OmitsOwnAttestations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.UnreachedWitnesses) > 0 {
 		for iNdEx := len(m.UnreachedWitnesses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1968,6 +1990,12 @@ func (m *Beacon) SizeVT() (n int) {
 	}
 	if len(m.UnreachedWitnesses) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UnreachedWitnesses)*8)) + len(m.UnreachedWitnesses)*8
+	}
+	if m.OmitsOwnAttestations {
+		n += 2
+	}
+	if m.NeedsRelayedAttestations {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4031,6 +4059,46 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachedWitnesses", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsOwnAttestations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsOwnAttestations = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsRelayedAttestations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsRelayedAttestations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
