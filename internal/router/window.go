@@ -40,7 +40,7 @@ var quietReadUsage = usage{count: 32, byteCount: 32 << 10}
 
 func (s *shardState) isQuiet() bool { return s.usage.isBelow(quietShardUsage) }
 
-// readLaw applies once per heartbeat. observeRoundTrip lowers its MaxLimit to what the link carries.
+// readLaw applies once per heartbeat. observeRoundTrip lowers its bounds to what the link carries.
 var readLaw = flow.Law{MinLimit: minWindowBytes, MaxLimit: maxWindowBytes, Decrease: 0.75, Increase: 1.25}
 
 // readWindow bounds the bytes that forwarded reads and their expected results have in flight to one region.
@@ -111,7 +111,11 @@ func (r *Router) computeMaxWindowBytes(region string) int {
 // computeInitialWindowBytes returns this node's share of the link to region. All nodes of a region that has lost its
 // leases start to forward at once.
 func (r *Router) computeInitialWindowBytes(region string) int {
-	return max(r.computeMaxWindowBytes(region)/flow.CountLinkUsers(r.config.Topology), minWindowBytes)
+	return max(r.computeMaxWindowBytes(region)/flow.CountLinkUsers(r.config.Topology), r.computeMinWindowBytes())
+}
+
+func (r *Router) computeMinWindowBytes() int {
+	return flow.LimitToLinkShare(r.config.Topology, minWindowBytes, congestionDelay)
 }
 
 // minQueuedBytes exceeds what the transport delivers before it acknowledges, and still counts as queued.
@@ -169,7 +173,7 @@ func (r *Router) observeRoundTrip(node topology.NodeID, roundTrip time.Duration)
 	}
 	r.adjustWriteQueueLimit(node, roundTrip)
 	member, _ := r.config.Topology.Node(node)
-	window.MaxLimit = r.computeMaxWindowBytes(member.Region)
+	window.MinLimit, window.MaxLimit = r.computeMinWindowBytes(), r.computeMaxWindowBytes(member.Region)
 	switch limitBytes := window.Limit(); {
 	case roundTrip <= flow.EstimateLink(r.config.Topology, member.Region).RoundTrip+congestionDelay:
 		window.Grow(limitBytes)
@@ -177,7 +181,7 @@ func (r *Router) observeRoundTrip(node topology.NodeID, roundTrip time.Duration)
 			// An unused window says nothing about the link, so it returns to this node's share.
 			window.SetLimit(min(window.Limit(), max(limitBytes*7/8, r.computeInitialWindowBytes(member.Region))))
 		}
-	case window.Used >= minWindowBytes:
+	case window.Used >= window.MinLimit:
 		window.Shrink(window.Used)
 	default:
 		return // A window that is nearly unused did not cause the queue.

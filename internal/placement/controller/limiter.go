@@ -3,7 +3,10 @@ package controller
 import (
 	"math"
 	"slices"
+	"time"
 
+	"sunkv/internal/platform/flow"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -11,6 +14,10 @@ const (
 	// Steps with slack start only while fewer than maxSlackChangeCount changes run, which spreads a wave over the time
 	// that it has.
 	maxSlackChangeCount = 32
+	// A failback of a shard with a congested member starts only while the running steps, at changeBytes each, take less than
+	// maxCongestedChangeDelay of the node's share of a link. More would delay revocations until node leases expire, which
+	// undoes the earlier failbacks. See journal/return-congestion.md.
+	changeBytes, maxCongestedChangeDelay = 1 << 10, 200 * time.Millisecond
 	// Priority slackPriority is that of a step with slack, and idlePriority that of another for which no reads wait.
 	slackPriority, idlePriority = 0, 1
 	// Priority brokenPathPriority replaces idlePriority if the plan avoids a cut link. One cut affects all such shards at
@@ -68,7 +75,7 @@ func (s *Service) admitChange(current *reconcileState, next step) bool {
 	if s.drain.isShuttingDown || slices.ContainsFunc(current.status.Config.GetSettings().GetReaderNodes(), func(node uint64) bool { return s.IsShuttingDown(topology.NodeID(node)) }) {
 		priority = shutdownPriority
 	}
-	if s.limiter.changeCount < s.limiter.findLimit(priority) {
+	if s.limiter.changeCount < s.limiter.findLimit(priority) && (priority == shutdownPriority || !current.isFailback || !s.exceedsCongestedLink(current)) {
 		return true
 	}
 	if !led.isWaiting || priority > led.waitingPriority {
@@ -78,6 +85,13 @@ func (s *Service) admitChange(current *reconcileState, next step) bool {
 	// The step may have become urgent by then.
 	s.schedule.Add(led.id, urgentSlack/2)
 	return false
+}
+
+func (s *Service) exceedsCongestedLink(current *reconcileState) bool {
+	isCongested := slices.ContainsFunc(current.status.Config.Members, func(member *shard.Member) bool {
+		return s.config.Host.Progress(current.led.id, member.Node()).IsCongested
+	})
+	return isCongested && s.limiter.changeCount*changeBytes >= flow.LimitToLinkShare(s.config.Topology, math.MaxInt32, maxCongestedChangeDelay)
 }
 
 func (s *Service) releaseLimit(led *ledShard) {

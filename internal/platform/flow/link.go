@@ -49,3 +49,14 @@ func EstimateLink(clusterView topology.Topology, region string) Link {
 func CountLinkUsers(clusterView topology.Topology) int {
 	return max(len(topology.ListRegionNodes(clusterView, clusterView.Self().Region)), 1)
 }
+
+// LimitToLinkShare returns byteCount, or what this node's share of a known link carries in duration if that is less. On a slow
+// link, fixed limits would together queue heartbeats until node leases expire.
+func LimitToLinkShare(clusterView topology.Topology, byteCount int, duration time.Duration) int {
+	const minShareBytes = 2 << 10
+	rate := ReadLinkRate(clusterView)
+	if !rate.IsKnown() {
+		return byteCount
+	}
+	return int(min(max(rate.ComputeBytes(duration)/float64(CountLinkUsers(clusterView)), minShareBytes), float64(byteCount)))
+}

@@ -19,6 +19,8 @@ const (
 	// Followers that nobody waits for are not served until none has been waited for within resyncYieldDuration, so that the
 	// link carries forwarded reads instead. They yield for at most maxResyncYieldDuration.
 	resyncYieldDuration, maxResyncYieldDuration = 250 * time.Millisecond, 10 * time.Second
+	// A node of a large region shares its shards with usualRegionPeerCount nodes of each other one, whose rounds use one link.
+	usualRegionPeerCount = 4
 )
 
 var resyncLaw = flow.Law{MinLimit: 16 << 10, MaxLimit: 64 << 20, Decrease: 0.5, Increase: 1.5}
@@ -91,7 +93,7 @@ func (q *resyncQueue) finishOldestRound(now mono.Time, heartbeatRoundTrip time.D
 // the next may start without its echo. mayOverlap is false unless commits wait, and no echo is late.
 func (q *resyncQueue) computeOverlapDelay(now mono.Time) (delay time.Duration, mayOverlap bool) {
 	isEchoLate := len(q.earlierRounds) > 0 && now.Sub(q.earlierRounds[0].sentAt) > q.minRoundTrip+targetResyncDelay
-	if !q.isRoundFull || len(q.waiting[replica.ResyncBlocksCommits]) == 0 || q.echoedBytes < float64(resyncLaw.MinLimit) || isEchoLate {
+	if !q.isRoundFull || len(q.waiting[replica.ResyncBlocksCommits]) == 0 || q.echoedBytes < float64(q.window.MinLimit) || isEchoLate {
 		return 0, false
 	}
 	transferTime := time.Duration(float64(q.echoedDelay) * float64(q.window.Used) / q.echoedBytes)
@@ -102,7 +104,9 @@ func (q *resyncQueue) computeOverlapDelay(now mono.Time) (delay time.Duration, m
 func (h *Host) QueueResync(id shard.ID, node topology.NodeID, priority replica.ResyncPriority) {
 	l := h.ensureLink(node)
 	if l.resync == nil {
-		l.resync = &resyncQueue{window: flow.NewWindow(resyncLaw, resyncLaw.MinLimit), timer: h.config.Loop.NewTimer(func() { h.continueResync(l) })}
+		law := resyncLaw
+		law.MinLimit = flow.LimitToLinkShare(h.config.Topology, law.MinLimit, targetResyncDelay/usualRegionPeerCount)
+		l.resync = &resyncQueue{window: flow.NewWindow(law, law.MinLimit), timer: h.config.Loop.NewTimer(func() { h.continueResync(l) })}
 		l.resync.maxYieldEnd = h.env.Now.Add(maxResyncYieldDuration)
 	}
 	q := l.resync

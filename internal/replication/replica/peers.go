@@ -24,8 +24,6 @@ const (
 	retryGranularity = 50 * time.Millisecond
 	// deliveryPollInterval is how often a resend checks whether the original is still queued.
 	deliveryPollInterval = 100 * time.Millisecond
-	// congestionDelay is the queueing delay on the way to a peer from which idle shards hold their messages back.
-	congestionDelay = 150 * time.Millisecond
 )
 
 type peerState struct {
@@ -154,8 +152,7 @@ func (c *core) isRetryDue(node topology.NodeID, lastSent mono.Time, interval tim
 
 // deferIfCongested reports whether this shard is idle and the way to node is congested. If so, Process runs again later.
 func (c *core) deferIfCongested(node topology.NodeID) bool {
-	monitor := c.env.Liveness
-	if c.IsActive() || !monitor.IsResponsive(node) || monitor.RoundTrip(node)-monitor.BaseRoundTrip(node) < congestionDelay {
+	if c.IsActive() || !c.env.Liveness.IsCongested(node) {
 		return false
 	}
 	return !c.pollDeadline(c.env.Now.Add(c.drawDuration(deliveryPollInterval, 4*deliveryPollInterval)))

@@ -1,0 +1,60 @@
+package faults
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/tools/netemu"
+)
+
+// TestRegionWithReadersReturnsAtPeak returns a region that leads shards and reads those of three others, in virtual time. Its
+// forwarded reads need three times a link's capacity until it has leases again. See journal/return-congestion.md.
+func TestRegionWithReadersReturnsAtPeak(t *testing.T) {
+	const nodeLinkMbitS, nodeShardCount, nodeVisitedCount, nodeReadRate, nodeWriteRate = 1.16, 2000, 400, 300, 40
+	t.Parallel()
+	nodeCount := cmp.Or(*nodesPerRegion, 1)
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, NodesPerRegion: nodeCount, EnablePlanner: true})
+	visits := [][2]string{{returningRegion, "mumbai"}, {"mumbai", returningRegion}, {"singapore", returningRegion}, {neighborRegion, returningRegion}}
+	var homes []*peakLoad
+	for _, visit := range visits {
+		homes = append(homes, createPeakLoad(t, c, visit[0], nodeCount*nodeShardCount))
+	}
+	c.RunFor(3 * time.Second)
+	capLinks(t, c, 100)
+	for index, home := range homes {
+		visitors := &peakLoad{Cluster: c, t: t, cumulativeWeights: home.cumulativeWeights[:nodeCount*nodeVisitedCount]}
+		for _, visited := range home.shards[:nodeCount*nodeVisitedCount] {
+			visitors.shards = append(visitors.shards, &peakShard{name: visited.name})
+		}
+		visitors.routeByServingRanges(c.Node(visits[index][1]))
+		visitors.startRequests(nodeCount*nodeReadRate/2, visitors.sendRead)
+		home.startRequests(nodeCount*nodeReadRate, home.sendRead)
+		home.startRequests(nodeCount*nodeWriteRate, home.sendWrite)
+	}
+	c.RunFor(20 * time.Second)
+	capLinks(t, c, float64(nodeCount)*nodeLinkMbitS)
+	c.RunFor(4 * time.Second)
+
+	failed := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *virtualcluster.Node) bool { return node.Self.Region != returningRegion })
+	c.Kill(failed...)
+	c.RunFor(24 * time.Second)
+	for _, node := range failed {
+		c.Boot(node)
+	}
+	expiredCount := countExpiredNodeLeases(c)
+	var maxBacklog time.Duration
+	c.RunUntil(25*time.Second, func() bool {
+		for _, region := range netemu.DefaultRegions {
+			maxBacklog = max(maxBacklog, c.LinkBacklog(region, returningRegion))
+		}
+		return false
+	})
+	localShare, _ := homes[0].runSeconds(1)
+	expectAtMost(t, "longest backlog of a link after the return", maxBacklog, liveness.SilenceTimeout)
+	expectAtMost(t, "node leases that expired after the return", countExpiredNodeLeases(c)-expiredCount, 0)
+	expectAtMost(t, "share of forwarded reads 25 s after the return", 1-localShare, 0.1)
+}
