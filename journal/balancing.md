@@ -10,13 +10,13 @@ sizes of sigma 2, the fullest of 167 nodes had 1.67 times the mean.
 | --- | --- |
 | A weight per node in the function | It follows capacity, but cannot separate two large or hot slots. Not built. |
 | An owner per shard | Cluster clients route by slot, and 2 million entries do not fit in gossip. Not built. |
-| Stored homes, with derived heirs for absent nodes | Hashed heirs are uneven. Even heirs depend on the number of members, so each added node would move the repaired data of the one that is always down. Not built. |
+| Stored homes, with derived substitutes for absent nodes | Hashed substitutes are uneven. Even substitutes depend on the number of members, so each added node would move the repaired data of the one that is always down. Not built. |
 | **Stored owners, and the claims of absent nodes** | Chosen. Both are in the member, so a difference has only the nodes that changed. |
 
 The earlier entry rejected a stored map because a returning node would not get its slots back, and because regions drift apart. Claims solve the first. The second is real, and
 costs [peers](repair-spread.md#growth).
 
-Consecutive members of a zone get consecutive runs of 12 heirs, and a part whose heir is down goes to the node that has inherited least. These are the largest shares
+Consecutive members of a zone get consecutive runs of 12 substitutes, and a part whose substitute is down goes to the node that has inherited least. These are the largest shares
 among 167 nodes, as multiples of the normal one (`TestFailedPositionsLoadTheOthersEvenly`):
 
 | Failed | Next 12 positions | Runs | Even |
@@ -74,6 +74,6 @@ On a disk of 1 GiB with a reserve of 512 MiB, a repair that did not fit left at 
 
 ## Changed tests
 
-- `TestSilentNodeIsSubstitutedThenLostThenRestored` expects the returning node's clients after its heirs have released the slots, instead of at once.
+- `TestSilentNodeIsSubstitutedThenLostThenRestored` expects the returning node's clients after its substitutes have released the slots, instead of at once.
 - `TestSecondHolderServesThroughItsOwnersFailure` pauses balancing, since it puts all data on one node.
 - The tests of the positional map became those of the stored one, apart from the one that pins its format.

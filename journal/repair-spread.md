@@ -31,7 +31,7 @@ Faster sources would keep one range, but each would need 800 MB/s while it is on
 
 ## Growth
 
-I assumed that regions which grow alike keep aligned maps. With balancing they do not, since different sizes soon select different donors. `BenchmarkGrowth` grows six regions to 167 nodes.
+I assumed that regions which grow alike keep aligned maps. With balancing they do not, since different sizes soon select different sources. `BenchmarkGrowth` grows six regions to 167 nodes.
 It counts the mean and the most peers if every slot has replicas in all regions, where a map from `init` has 20 and 26.
 
 | An added node takes | From 10, by 1 | From 10, by 16 | From 84, by 1 | From 84, by 16 | From 84 at once |
@@ -40,5 +40,5 @@ It counts the mean and the most peers if every slot has replicas in all regions,
 | The same, with other ties in each region | 86, 164 | 83, 162 | 64, 123 | 62, 125 | 61, 127 |
 | **The slots of 12 that add the fewest peers** | 81, 118 | 46, 62 | 51, 78 | 40, 57 | 26, 40 |
 
-Fewer donors gain little. With the second rule, 6 instead of 12 gave 69 peers instead of 85, but balancing then moved 33% of the bytes instead of 8%.
+Fewer sources gain little. With the second rule, 6 instead of 12 gave 69 peers instead of 85, but balancing then moved 33% of the bytes instead of 8%.
 Growth by single nodes remains the worst case. Nothing merges ranges afterwards, and nothing spreads the map of an earlier release.

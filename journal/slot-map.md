@@ -10,7 +10,7 @@ each peer costs heartbeats.
 - **Equal contiguous ranges.** Perfect balance and two or three peers per region, but a join moves about half of all slots. Not built.
 - **Rendezvous hashing per slot.** Minimal movement, but about 16,000 ranges in `CLUSTER SLOTS`, and a lost node's slots scatter over the region. Not built.
 - **A stored map that is edited at each change.** Regions with different histories drift apart, and a returning node does not get its own slots back. Not built.
-- **Positions with a bounded fan-out** (chosen). Position n levels its share with the k largest ones, and a vacant position is divided among k heirs.
+- **Positions with a bounded fan-out** (chosen). Position n levels its share with the k largest ones, and a vacant position is divided among k substitutes.
 
 | k | largest share / mean at 3, 10, 167 nodes | ranges at 167 | most peers in a region of 100 nodes against one of 167 | largest / mean after one loss at 167 |
 | --- | --- | --- | --- | --- |
@@ -22,7 +22,7 @@ each peer costs heartbeats.
 | unbounded | 1.00, 1.00, 1.87 | 8,819 | 100 | 1.85 |
 
 Regions of equal size have one peer per region for every k. The first choice was 8, until the balance test showed its worst case, 11% too much, at exactly ten
-nodes per region, which is a likely size. The unbounded variant was expected to balance best; it is the worst at 167 nodes, because each donor should give less
+nodes per region, which is a likely size. The unbounded variant was expected to balance best; it is the worst at 167 nodes, because each source should give less
 than one slot and the rounding adds up.
 
 Since the map is computed, the cluster state is only a list of members, and gossip sends only the members that changed.

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// donorsPerPosition limits the positions from which a new one takes its slots.
-	donorsPerPosition = 12
+	// sourcesPerPosition limits the positions from which a new one takes its slots.
+	sourcesPerPosition = 12
 	// peerCost is the cost of another peer, relative to that of another range.
 	peerCost = 2
 )
@@ -84,7 +84,7 @@ func (m SlotMap) AddPositions(positions []int, otherRegions []SlotMap) SlotMap {
 
 // computeKeptCount returns the most slots that the largest of slotCounts can keep, if addedCount positions get as many each.
 func computeKeptCount(slotCounts []int, addedCount int) int {
-	largest := slices.Sorted(slices.Values(slotCounts))[max(len(slotCounts)-addedCount*donorsPerPosition, 0):]
+	largest := slices.Sorted(slices.Values(slotCounts))[max(len(slotCounts)-addedCount*sourcesPerPosition, 0):]
 	return sort.Search(SlotCount, func(keptCount int) bool {
 		availableCount := 0
 		for _, slotCount := range largest {

@@ -85,7 +85,7 @@ func TestInitialPositionsHaveEqualSharesAndFourPeersPerRegion(t *testing.T) {
 	}
 }
 
-func TestHeirsTakeOnlyIneligibleSlotsAndAreInAnotherZone(t *testing.T) {
+func TestSubstitutesTakeOnlyIneligibleSlotsAndAreInAnotherZone(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		holders := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) SlotHolder {
 			state := rapid.IntRange(0, 3).Draw(t, "state")
@@ -101,13 +101,13 @@ func TestHeirsTakeOnlyIneligibleSlotsAndAreInAnotherZone(t *testing.T) {
 		}
 		holders = append(holders, make([]SlotHolder, 70)...)
 		listOwners(t, after)
-		before.Combine(after, func(owner, heir int) int {
+		before.Combine(after, func(owner, substitute int) int {
 			zone := holders[owner].Zone
 			hasOtherZone := slices.ContainsFunc(holders, func(holder SlotHolder) bool { return holder.IsEligible && holder.Zone != zone })
-			if !holders[heir].IsEligible || heir != owner && (holders[owner].IsEligible || zone != "" && holders[heir].Zone == zone && hasOtherZone) {
-				t.Fatalf("slots went from position %d to %d", owner, heir)
+			if !holders[substitute].IsEligible || substitute != owner && (holders[owner].IsEligible || zone != "" && holders[substitute].Zone == zone && hasOtherZone) {
+				t.Fatalf("slots went from position %d to %d", owner, substitute)
 			}
-			return heir
+			return substitute
 		})
 	})
 }

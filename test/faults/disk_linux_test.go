@@ -19,21 +19,21 @@ import (
 	"sunkv/internal/tools/devcluster"
 )
 
-// The victim is the first node.
-const victimName, victimRegion = "tokyo-1", "tokyo"
+// The faulty node is the first node.
+const faultyName, faultyRegion = "tokyo-1", "tokyo"
 
 var canMount = flag.Bool("mount", false, "run the tests that mount a loop device, which needs root and mkfs.ext4")
 
 // startDiskFixture has four regions, so that a restarted node never needs the one that is out of service.
 func startDiskFixture(t *testing.T, directory string) *fixture {
 	t.Helper()
-	f := startFixture(t, devcluster.Options{Directory: directory, Regions: append([]string{victimRegion, "oregon"}, processcluster.ThreeRegions[1:]...)}, chooseShardCount(16))
+	f := startFixture(t, devcluster.Options{Directory: directory, Regions: append([]string{faultyRegion, "oregon"}, processcluster.ThreeRegions[1:]...)}, chooseShardCount(16))
 	f.startActivity()
 	f.waitForWrites(*requestRate / 4)
 	return f
 }
 
-// expectExit waits until the victim has exited, and requires a message with each of phrases and no stack trace.
+// expectExit waits until the faulty node has exited, and requires a message with each of phrases and no stack trace.
 func (f *fixture) expectExit(phrases ...string) {
 	f.Helper()
 	var exit error
@@ -44,28 +44,28 @@ func (f *fixture) expectExit(phrases ...string) {
 		return nil
 	}))
 	f.logEvent("%v", exit)
-	for _, phrase := range append(phrases, "node "+victimName+" ended with exit status 1") {
+	for _, phrase := range append(phrases, "node "+faultyName+" ended with exit status 1") {
 		if !strings.Contains(exit.Error(), phrase) {
 			f.Errorf("the exit message lacks %q", phrase)
 		}
 	}
 }
 
-// replaceDisk checks that the other nodes serve, rebuilds the victim on an empty directory, and checks the history.
+// replaceDisk checks that the other nodes serve, rebuilds the faulty node on an empty directory, and checks the history.
 func (f *fixture) replaceDisk() {
 	f.Helper()
-	restart := f.injectFault("wipe", victimName, 0)
-	f.discardVictimExits()
-	expectTimedBound(f.T, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
+	restart := f.injectFault("wipe", faultyName, 0)
+	f.discardFaultyNodeExits()
+	expectTimedBound(f.T, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(faultyRegion)), maxOutage)
 	restart()
 	f.finishDiskTest()
 }
 
-// discardVictimExits forgets further exits of the victim, which its supervisor restarts on the same disk.
-func (f *fixture) discardVictimExits() {
+// discardFaultyNodeExits ignores further exits of the faulty node, which its supervisor restarts on the same disk.
+func (f *fixture) discardFaultyNodeExits() {
 	if err := f.cluster.TakeErr(); err != nil {
 		for line := range strings.Lines(err.Error()) {
-			if !strings.Contains(line, "node "+victimName+" ended with exit status 1") {
+			if !strings.Contains(line, "node "+faultyName+" ended with exit status 1") {
 				f.Errorf("unexpected exit: %s", line)
 			}
 		}
@@ -87,11 +87,11 @@ func TestCorruptFile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startDiskFixture(t, "")
-			f.injectFault("kill", victimName, 0)() // A restart writes the log to a table.
+			f.injectFault("kill", faultyName, 0)() // A restart writes the log to a table.
 			f.require(f.cluster.WaitUntilReady(t.Context()))
 			f.waitForWrites(*requestRate)
-			restart := f.injectFault("kill", victimName, 0)
-			f.corruptFiles(filepath.Join(f.directory, victimName, pattern))
+			restart := f.injectFault("kill", faultyName, 0)
+			f.corruptFiles(filepath.Join(f.directory, faultyName, pattern))
 			restart()
 			f.expectExit("corrupt", "empty directory")
 			f.replaceDisk()
@@ -122,7 +122,7 @@ func TestFailedWrite(t *testing.T) {
 	t.Parallel()
 	f := startDiskFixture(t, "")
 	// The limit must leave space for the node's log, which is shorter than the store's.
-	log, err := os.Stat(filepath.Join(f.directory, victimName+".log"))
+	log, err := os.Stat(filepath.Join(f.directory, faultyName+".log"))
 	f.require(err)
 	limit := uint64(log.Size()) + 64<<10
 	f.require(unix.Prlimit(f.cluster.Nodes()[0].PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
@@ -137,21 +137,21 @@ func runTool(t *testing.T, name string, arguments ...string) {
 	}
 }
 
-// startMountedFixture gives the victim a file system of its own, and returns its mount point.
+// startMountedFixture gives the faulty node a file system of its own, and returns its mount point.
 func startMountedFixture(t *testing.T, size string) (*fixture, string) {
 	t.Helper()
 	if !*canMount {
 		t.Skip("needs -mount")
 	}
 	directory := t.TempDir()
-	image, mountPoint := filepath.Join(directory, "disk.img"), filepath.Join(directory, victimName)
+	image, mountPoint := filepath.Join(directory, "disk.img"), filepath.Join(directory, faultyName)
 	runTool(t, "mkfs.ext4", "-q", "-m", "0", image, size)
 	runTool(t, "mount", "--mkdir", "-o", "loop", image, mountPoint)
 	t.Cleanup(func() { runTool(t, "umount", mountPoint) })
 	return startDiskFixture(t, directory), mountPoint
 }
 
-// exhaustPreallocatedLog sends deletions to the victim until one fails. Its shards refuse all other writes, so the
+// exhaustPreallocatedLog sends deletions to the faulty node until one fails. Its shards refuse all other writes, so the
 // preallocated part of its log would otherwise last for minutes.
 func (f *fixture) exhaustPreallocatedLog() {
 	client := processcluster.NewRedisClient(f.T, f.nodes[0])
@@ -178,9 +178,9 @@ func TestFullDisk(t *testing.T) {
 	f.logEvent("the disk is full")
 	f.exhaustPreallocatedLog()
 	f.expectExit("free space")
-	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
-	restart := f.injectFault("kill", victimName, 0)
-	f.discardVictimExits()
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(faultyRegion)), maxOutage)
+	restart := f.injectFault("kill", faultyName, 0)
+	f.discardFaultyNodeExits()
 	f.require(os.Remove(filler.Name()))
 	restart()
 	f.finishDiskTest()
@@ -192,10 +192,10 @@ func TestStalledDisk(t *testing.T) {
 	runTool(t, "fsfreeze", "--freeze", mountPoint)
 	defer exec.Command("fsfreeze", "--unfreeze", mountPoint).Run() //nolint:errcheck // It fails if the test has done so.
 	f.logEvent("the disk is frozen")
-	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(faultyRegion)), maxOutage)
 	// A process cannot end while the kernel blocks one of its writes, so only its log and its ports show the exit.
 	f.require(f.retryUntilSuccess(func() error {
-		log, _ := os.ReadFile(filepath.Join(f.directory, victimName+".log"))
+		log, _ := os.ReadFile(filepath.Join(f.directory, faultyName+".log"))
 		if err := f.callAdmin(f.nodes[0], "/healthz", nil); !errors.Is(err, syscall.ECONNREFUSED) || !strings.Contains(string(log), "check the disk") {
 			return fmt.Errorf("the node is in service or has not named the cause: /healthz returned %w", err)
 		}
@@ -220,11 +220,11 @@ func TestGrowingShardStopsBeforeTheDiskIsFull(t *testing.T) {
 		}
 		return err
 	}
-	for err := grow(); err == nil || !strings.Contains(err.Error(), "disk of node "+victimName); err = grow() {
+	for err := grow(); err == nil || !strings.Contains(err.Error(), "disk of node "+faultyName); err = grow() {
 		f.require(f.cluster.TakeErr())
 	}
 	f.logEvent("growth is refused after %d MiB", keyCount*len(value)>>20)
-	f.injectFault("kill", victimName, 0)()
+	f.injectFault("kill", faultyName, 0)()
 	f.require(f.cluster.WaitUntilReady(t.Context()))
 	for index := range keyCount {
 		key := fmt.Sprint("{growing}", index)

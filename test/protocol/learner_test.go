@@ -127,18 +127,18 @@ func TestRolledBackNodeNeitherHoldsNorGrantsLease(t *testing.T) {
 			f := startWithLearnerReader(t)
 			f.SetReaders(f.id, f.b, f.c, f.d)
 			f.RunFor(time.Second)
-			victim := map[string]*node{"holder": f.d, "grantor": f.b}[role]
-			disk, oldID := victim.Engine.Clone(), victim.ID()
+			faultyNode := map[string]*node{"holder": f.d, "grantor": f.b}[role]
+			disk, oldID := faultyNode.Engine.Clone(), faultyNode.ID()
 			f.drop(f.a, f.c)
 			f.commit(f.a)
 			f.Isolate(f.a.ID())
-			victim.Engine = disk
-			f.Restart(victim)
+			faultyNode.Engine = disk
+			f.Restart(faultyNode)
 			f.RunFor(2 * recoveryTimeout)
 			f.filters = nil
 			f.UnblockAll()
 			f.expectRecovery(f.e)
-			f.require(victim.ID() != oldID, "the node kept its id")
+			f.require(faultyNode.ID() != oldID, "the node kept its id")
 		})
 	}
 }

@@ -192,11 +192,11 @@ func TestIsolatedLeaderChangesNoMembers(t *testing.T) {
 }
 
 func TestSwapSurvivesLossOfAnyMemberAtAnyStep(t *testing.T) {
-	for _, victimName := range []string{"leader", "outgoing", "staying", "incoming"} {
+	for _, faultyName := range []string{"leader", "outgoing", "staying", "incoming"} {
 		for delay := time.Duration(0); delay <= 2250*time.Millisecond; delay += 125 * time.Millisecond {
-			t.Run(fmt.Sprint(victimName, " after ", delay), func(t *testing.T) {
+			t.Run(fmt.Sprint(faultyName, " after ", delay), func(t *testing.T) {
 				f := startFixture(t, longLinks)
-				victim := map[string]*node{"leader": f.a, "outgoing": f.b, "staying": f.c, "incoming": f.d}[victimName]
+				faultyNode := map[string]*node{"leader": f.a, "outgoing": f.b, "staying": f.c, "incoming": f.d}[faultyName]
 				f.addLearner(f.d)
 				f.write(f.a, 0)
 				f.startSwap(f.d, f.b)
@@ -206,7 +206,7 @@ func TestSwapSurvivesLossOfAnyMemberAtAnyStep(t *testing.T) {
 						_ = f.a.Host.TransferLeader(f.id, f.d.ID())
 					}
 				}
-				victim.Crash()
+				faultyNode.Crash()
 				// No write wakes the shard.
 				f.RunFor(recoveryTimeout)
 				leader := f.FindLeader(f.id)

@@ -43,9 +43,9 @@ func runPowerCuts(t *testing.T, options virtualcluster.Options, batchCount int, 
 		for _, keptCount := range []int{0, 1, batchCount} {
 			t.Run(fmt.Sprintf("after %d batches, keeping %d", committedCount, keptCount), func(t *testing.T) {
 				f := startFixture(t, options)
-				victim := schedule(f)
-				f.waitForBatches(victim, committedCount)
-				f.restartKeeping(victim, keptCount)
+				faultyNode := schedule(f)
+				f.waitForBatches(faultyNode, committedCount)
+				f.restartKeeping(faultyNode, keptCount)
 				finish(f)
 			})
 		}

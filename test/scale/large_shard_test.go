@@ -59,12 +59,12 @@ func (c testCluster) readSample(region string, recordCount int) string {
 
 // BenchmarkLargeShard moves one shard under writes, and kills a node for 3 s when half of it is copied.
 func BenchmarkLargeShard(b *testing.B) {
-	for _, victim := range [][2]string{{"none", ""}, {"source", nearRegion}, {"target", targetRegion}, {"leader", homeRegion}} {
-		b.Run(victim[0], func(b *testing.B) { moveLargeShard(b, victim[1]) })
+	for _, fault := range [][2]string{{"none", ""}, {"source", nearRegion}, {"target", targetRegion}, {"leader", homeRegion}} {
+		b.Run(fault[0], func(b *testing.B) { moveLargeShard(b, fault[1]) })
 	}
 }
 
-func moveLargeShard(b *testing.B, victimRegion string) {
+func moveLargeShard(b *testing.B, faultyRegion string) {
 	c, cluster := startCluster(b, 1, "static")
 	recordCount := *shardBytes / largeValueBytes
 	c.preload(homeRegion, []string{largeName}, recordCount, largeValueBytes)
@@ -81,9 +81,9 @@ func moveLargeShard(b *testing.B, victimRegion string) {
 	start, startBytes, peakResidentBytes := time.Now(), sumBytesToTarget(cluster), 0
 	c.pinToTarget(largeName)
 	for ; !c.isLedFromTarget(); time.Sleep(100 * time.Millisecond) {
-		if victimRegion != "" && sumBytesToTarget(cluster)-startBytes > stats.ReplicaBytes/2 {
-			c.check(cluster.StartFault(devcluster.Fault{Action: "kill", Target: victimRegion, Duration: 3 * time.Second}))
-			victimRegion = ""
+		if faultyRegion != "" && sumBytesToTarget(cluster)-startBytes > stats.ReplicaBytes/2 {
+			c.check(cluster.StartFault(devcluster.Fault{Action: "kill", Target: faultyRegion, Duration: 3 * time.Second}))
+			faultyRegion = ""
 		}
 		if peakResidentBytes = max(peakResidentBytes, readResidentBytes(c.findNode(targetRegion))); time.Since(start) > 5*time.Minute {
 			b.Fatal("the shard did not move within 5 minutes")

@@ -128,12 +128,12 @@ func scoreSimilarity(value, desiredValue int64) float64 {
 	return float64(min(value, desiredValue)) / float64(max(value, desiredValue))
 }
 
-// moveRun moves the run of donor that has the best score to receiver, and reports whether there is one.
-func (r *regionModel) moveRun(donor, receiver *nodeModel, query runQuery) bool {
+// moveRun moves the run of source that has the best score to receiver, and reports whether there is one.
+func (r *regionModel) moveRun(source, receiver *nodeModel, query runQuery) bool {
 	var bestScore float64
 	var bestStart, bestEnd, start int
 	var best, sum weight
-	slots := donor.slots
+	slots := source.slots
 	continuesRange := func(index int) bool { return index > 0 && index < len(slots) && slots[index-1]+1 == slots[index] }
 	for index, slot := range slots {
 		if r.slots[slot].isFrozen && query.cause != causeSpace {
@@ -156,12 +156,12 @@ func (r *regionModel) moveRun(donor, receiver *nodeModel, query runQuery) bool {
 			bestScore, bestStart, bestEnd, best = score, start, index+1, sum
 		}
 	}
-	if bestScore == 0 || donor == receiver {
+	if bestScore == 0 || source == receiver {
 		return false
 	}
-	r.moves = append(r.moves, move{first: slots[bestStart], last: slots[bestEnd-1], from: donor.id, to: receiver.id, weight: best, cause: query.cause})
+	r.moves = append(r.moves, move{first: slots[bestStart], last: slots[bestEnd-1], from: source.id, to: receiver.id, weight: best, cause: query.cause})
 	insertIndex, _ := slices.BinarySearch(receiver.slots, slots[bestStart])
 	receiver.slots, receiver.weight = slices.Insert(receiver.slots, insertIndex, slots[bestStart:bestEnd]...), receiver.add(best)
-	donor.slots, donor.weight = slices.Delete(slots, bestStart, bestEnd), donor.subtract(best)
+	source.slots, source.weight = slices.Delete(slots, bestStart, bestEnd), source.subtract(best)
 	return true
 }

@@ -110,17 +110,17 @@ func (p *planner) recordMoves(moves []move, now mono.Time) {
 	}
 }
 
-// freeSpace moves slots from donor until it is within its capacity and near its target, or no other node has space for one.
-func (r *regionModel) freeSpace(donor *nodeModel) {
-	goalBytes := min(int64(maxFillShare*float64(donor.capacityBytes)), donor.targetBytes+donor.toleranceBytes/2)
+// freeSpace moves slots from source until it is within its capacity and near its target, or no other node has space for one.
+func (r *regionModel) freeSpace(source *nodeModel) {
+	goalBytes := min(int64(maxFillShare*float64(source.capacityBytes)), source.targetBytes+source.toleranceBytes/2)
 	moveTo := func(receiver *nodeModel) bool {
-		desiredBytes := min(donor.bytes-min(goalBytes, donor.targetBytes), max(receiver.toleranceBytes/2-receiver.computeExcessBytes(), receiver.toleranceBytes/4+1))
-		return receiver.computeFreeBytes() > 0 && r.moveRun(donor, receiver, runQuery{
+		desiredBytes := min(source.bytes-min(goalBytes, source.targetBytes), max(receiver.toleranceBytes/2-receiver.computeExcessBytes(), receiver.toleranceBytes/4+1))
+		return receiver.computeFreeBytes() > 0 && r.moveRun(source, receiver, runQuery{
 			cause: causeSpace, runLimit: weight{desiredBytes, math.MaxInt64}, limit: weight{receiver.computeFreeBytes(), math.MaxInt64},
 			computeScore: func(run weight) float64 { return scoreSimilarity(run.bytes, desiredBytes) },
 		})
 	}
-	for hasMoved := true; hasMoved && donor.bytes > goalBytes; {
+	for hasMoved := true; hasMoved && source.bytes > goalBytes; {
 		hasMoved = slices.ContainsFunc(r.sortNodes((*nodeModel).computeDeviation), moveTo)
 	}
 }
@@ -142,20 +142,20 @@ func (r *regionModel) tryPartners(computeKey func(*nodeModel) float64, tryMove f
 // computeMaxTransfer returns the most that may move between two nodes whose values differ by gap, so that the gap halves at least.
 func computeMaxTransfer(gap int64) int64 { return gap / 4 * 3 }
 
-// shedLoad moves hot slots of at most maxSlotBytes from donor. It keeps its hottest slot, and beside that nearly a median load.
-func (r *regionModel) shedLoad(donor *nodeModel, maxSlotBytes int64) {
+// shedLoad moves hot slots of at most maxSlotBytes from source. It keeps its hottest slot, and beside that nearly a median load.
+func (r *regionModel) shedLoad(source *nodeModel, maxSlotBytes int64) {
 	readLoad := func(node *nodeModel) float64 { return float64(node.load) }
 	var hottestLoad int64
-	for _, slot := range donor.slots {
+	for _, slot := range source.slots {
 		hottestLoad = max(hottestLoad, r.slots[slot].load)
 	}
 	medianLoad := readLoad(r.sortNodes(readLoad)[(len(r.nodes)-1)/2])
 	goalLoad := max(int64(settledLoadRatio*float64(r.total.load))/int64(len(r.nodes)), hottestLoad+int64(medianLoad/settledLoadRatio))
 	minDensity := hotDensityRatio * float64(r.total.load) / float64(r.total.bytes)
 	moveTo := func(receiver *nodeModel) bool {
-		desiredLoad := max((donor.load-receiver.load)/2, 1)
-		return r.moveRun(donor, receiver, runQuery{
-			cause: causeLoad, limit: weight{min(maxSlotBytes, receiver.computeFreeBytes()), computeMaxTransfer(donor.load - receiver.load)},
+		desiredLoad := max((source.load-receiver.load)/2, 1)
+		return r.moveRun(source, receiver, runQuery{
+			cause: causeLoad, limit: weight{min(maxSlotBytes, receiver.computeFreeBytes()), computeMaxTransfer(source.load - receiver.load)},
 			computeScore: func(run weight) float64 {
 				if float64(run.load) < minDensity*float64(run.bytes) {
 					return 0
@@ -164,15 +164,15 @@ func (r *regionModel) shedLoad(donor *nodeModel, maxSlotBytes int64) {
 			},
 		})
 	}
-	for hasMoved := true; hasMoved && donor.load > goalLoad; {
+	for hasMoved := true; hasMoved && source.load > goalLoad; {
 		hasMoved = r.tryPartners(readLoad, moveTo)
 	}
 }
 
-// shedLargeSlots spreads the slots that no node could take within its tolerance, if those alone put donor out of balance. Each
+// shedLargeSlots spreads the slots that no node could take within its tolerance, if those alone put source out of balance. Each
 // receiver then gives up small slots.
-func (r *regionModel) shedLargeSlots(donor *nodeModel) {
-	minLargeBytes := donor.toleranceBytes / 2
+func (r *regionModel) shedLargeSlots(source *nodeModel) {
+	minLargeBytes := source.toleranceBytes / 2
 	computeLargeExcess := func(node *nodeModel) int64 {
 		excessBytes := -node.targetBytes
 		for _, slot := range node.slots {
@@ -182,19 +182,19 @@ func (r *regionModel) shedLargeSlots(donor *nodeModel) {
 		}
 		return excessBytes
 	}
-	for hasMoved := true; hasMoved && computeLargeExcess(donor) > donor.toleranceBytes; {
+	for hasMoved := true; hasMoved && computeLargeExcess(source) > source.toleranceBytes; {
 		excesses := make(map[*nodeModel]int64)
 		for _, node := range r.nodes {
 			excesses[node] = computeLargeExcess(node)
 		}
 		hasMoved = r.tryPartners(func(node *nodeModel) float64 { return float64(excesses[node]) }, func(receiver *nodeModel) bool {
-			isMoved := r.moveRun(donor, receiver, runQuery{
-				cause: causeBytes, limit: r.computeLimit(receiver, computeMaxTransfer(excesses[donor]-excesses[receiver])),
+			isMoved := r.moveRun(source, receiver, runQuery{
+				cause: causeBytes, limit: r.computeLimit(receiver, computeMaxTransfer(excesses[source]-excesses[receiver])),
 				computeScore: func(run weight) float64 {
 					if run.bytes < minLargeBytes {
 						return 0
 					}
-					return scoreSimilarity(run.bytes, excesses[donor])
+					return scoreSimilarity(run.bytes, excesses[source])
 				},
 			})
 			if isMoved {
@@ -210,14 +210,14 @@ func (r *regionModel) levelBytes(node *nodeModel) {
 	for hasMoved := true; hasMoved && math.Abs(node.computeDeviation()) > 0.5; {
 		sign := int64(math.Copysign(1, node.computeDeviation()))
 		hasMoved = r.tryPartners(func(partner *nodeModel) float64 { return float64(sign) * partner.computeDeviation() }, func(partner *nodeModel) bool {
-			donor, receiver := node, partner
+			source, receiver := node, partner
 			if sign < 0 {
-				donor, receiver = partner, node
+				source, receiver = partner, node
 			}
 			partnerBytes := sign * partner.computeExcessBytes()
-			gapBytes, minBytes := donor.computeExcessBytes()-receiver.computeExcessBytes(), min(node.toleranceBytes, partner.toleranceBytes)/minMoveDivisor
+			gapBytes, minBytes := source.computeExcessBytes()-receiver.computeExcessBytes(), min(node.toleranceBytes, partner.toleranceBytes)/minMoveDivisor
 			desiredBytes := min(gapBytes/2, partner.toleranceBytes/2-partnerBytes, sign*node.computeExcessBytes()+node.toleranceBytes/2)
-			return desiredBytes > minBytes && r.moveRun(donor, receiver, runQuery{
+			return desiredBytes > minBytes && r.moveRun(source, receiver, runQuery{
 				cause: causeBytes, runLimit: weight{desiredBytes, math.MaxInt64},
 				limit: r.computeLimit(receiver, min(computeMaxTransfer(gapBytes), partner.toleranceBytes-partnerBytes)),
 				computeScore: func(run weight) float64 {

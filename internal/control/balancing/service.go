@@ -191,7 +191,7 @@ func (s *Service) buildModel(region *clusterstate.Region, reports reportSet, lea
 	return newRegionModel(slices.DeleteFunc(nodes, func(node *nodeModel) bool { return node == nil }), slots)
 }
 
-// addUnrepairedBytes raises the slots of failed nodes to their last known size, so that they leave an heir that is too small before they are copied.
+// addUnrepairedBytes raises the slots of failed nodes to their last known size, so that they leave a substitute that is too small before they are copied.
 func (s *Service) addUnrepairedBytes(slots []slotModel, region *clusterstate.Region, reports reportSet) {
 	maps.DeleteFunc(s.lastReports, func(_ topology.NodeID, last timedReport) bool {
 		return s.config.Loop.Now().Sub(last.receiptTime) > lastReportLifetime

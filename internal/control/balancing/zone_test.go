@@ -28,12 +28,12 @@ func TestZoneFailsOverToItsSubstitutesAndReturns(t *testing.T) {
 	f := startFixture(t, options{nodeCounts: []int{6, 1, 1}, zoneCount: 3, diskBytes: 1 << 40})
 	f.createShards("tokyo", f.chooseShardNames(30, nil), returnCount(2))
 	l, failed, view := f.startLoad("tokyo", "singapore"), f.listZone("tokyo", 1), f.findAdmin().Topology
-	var owners, heirs [topology.SlotCount]topology.NodeID
+	var owners, substitutes [topology.SlotCount]topology.NodeID
 	for slot := range uint16(topology.SlotCount) {
 		owner, _ := view.Node(view.SlotOwner("tokyo", slot))
 		substitute, _ := view.Node(view.SlotSubstitute("tokyo", slot))
-		if owners[slot], heirs[slot] = owner.ID, owner.ID; owner.Zone == failed[0].Self.Zone {
-			heirs[slot] = substitute.ID
+		if owners[slot], substitutes[slot] = owner.ID, owner.ID; owner.Zone == failed[0].Self.Zone {
+			substitutes[slot] = substitute.ID
 		}
 		if substitute.Zone == "" || substitute.Zone == owner.Zone {
 			t.Fatalf("slot %d has the owner %+v and the substitute %+v", slot, owner, substitute)
@@ -50,7 +50,7 @@ func TestZoneFailsOverToItsSubstitutesAndReturns(t *testing.T) {
 	}
 	f.CutPower(failed...)
 	f.waitUntilLost(failed...)
-	requireOwners(heirs[:])
+	requireOwners(substitutes[:])
 	f.Restart(failed...)
 	requireOwners(owners[:])
 	l.checkHistory()

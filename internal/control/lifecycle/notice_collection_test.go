@@ -42,7 +42,7 @@ func startWithThreeRegions(t *testing.T, settings string) *fixture {
 	return newFixture(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "oregon"}, NodesPerRegion: 4, Settings: settings})
 }
 
-func TestOnlyKeepersAccumulateNotices(t *testing.T) {
+func TestOnlyRetainingNodesAccumulateNotices(t *testing.T) {
 	t.Parallel()
 	f := startWithThreeRegions(t, `{"repair_after_seconds": 5}`)
 	node := f.Node("oregon-3")
@@ -63,7 +63,7 @@ func TestOnlyKeepersAccumulateNotices(t *testing.T) {
 	}
 	f.Kill(f.Node("oregon-2"))
 	if f.RunFor(20 * time.Second); f.countStoredDrops(node) != dropCount+1 {
-		t.Errorf("the new keeper stores %d notices, expected %d", f.countStoredDrops(node), dropCount+1)
+		t.Errorf("the new retaining node stores %d notices, expected %d", f.countStoredDrops(node), dropCount+1)
 	}
 	f.CutPower(node)
 	node.Engine = snapshot
@@ -81,7 +81,7 @@ func TestCatalogRecoveryFindsNoticesThatMostNodesHaveDeleted(t *testing.T) {
 	clusterShard := f.Nodes[0].Membership.SystemShards()[0]
 	var admin *virtualcluster.Node
 	for _, node := range f.Nodes {
-		// The first node to answer the recovery is no keeper.
+		// The first node to answer the recovery is no retaining node.
 		if clusterShard.FindNode(node.ID()) != nil || node.Self.Region == "oregon" && node.Membership.KeepsAllNotices() {
 			f.Kill(node)
 		} else {

@@ -11,7 +11,7 @@ import (
 	"sunkv/internal/topology"
 )
 
-// A disk of any age can return, so the cluster shard keeps every notice, and so do the keepers from which it can be
+// A disk of any age can return, so the cluster shard keeps every notice, and so do the retaining nodes from which it can be
 // rebuilt. Other nodes keep only the latest ones, and the retired marks of the shards that concerned them.
 
 // RetainedCount is the number of notices that every node keeps. It deletes older ones a page at a time.
@@ -67,7 +67,7 @@ func collectNotices(reader storage.Reader, batch storage.Batch, position *Positi
 	return nil
 }
 
-// refillNotices makes a node that has become a keeper store the next page of the notices that it had deleted.
+// refillNotices makes a node that has become a retaining node store the next page of the notices that it had deleted.
 func (l *Log) refillNotices() {
 	if !l.config.Membership.KeepsAllNotices() {
 		l.refilledSequence = 0

@@ -71,7 +71,7 @@ func (l *Log) runDeletions() {
 		}
 	}
 	if len(completed) > 0 {
-		l.forgetDeletions(completed)
+		l.clearDeletions(completed)
 	}
 }
 
@@ -103,8 +103,8 @@ func (l *Log) advanceDeletion(id shard.ID, notice *Notice) (isComplete bool) {
 	return !l.config.Staging.HasRecords(id)
 }
 
-// forgetDeletions syncs, which makes the earlier deletion of the records durable too.
-func (l *Log) forgetDeletions(completed []*Notice) {
+// clearDeletions syncs, which makes the earlier deletion of the records durable too.
+func (l *Log) clearDeletions(completed []*Notice) {
 	l.deletionTimer.Stop()
 	batch := l.config.Engine.NewBatch()
 	for _, notice := range completed {

@@ -26,7 +26,7 @@ type Host interface {
 // Membership is what this package needs of membership.Service.
 type Membership interface {
 	IsRetired(topology.NodeID) bool
-	// KeepsAllNotices reports whether this node is a keeper, of which each region has a few.
+	// KeepsAllNotices reports whether this node is a retaining node, of which each region has a few.
 	KeepsAllNotices() bool
 }
 

@@ -24,23 +24,23 @@ import (
 
 const storeDirectory = "data"
 
-// logDamageCluster runs one voter, the victim, on the production engine.
+// logDamageCluster runs one voter, the faulty node, on the production engine.
 type logDamageCluster struct {
 	rollbackCluster
-	victim     *virtualcluster.Node
+	faultyNode *virtualcluster.Node
 	fileSystem *vfs.MemFS
 	engine     storage.Engine
 }
 
-func startLogDamageCluster(t *testing.T, victimIndex int) *logDamageCluster {
+func startLogDamageCluster(t *testing.T, faultyIndex int) *logDamageCluster {
 	c := &logDamageCluster{fileSystem: vfs.NewCrashableMem()}
 	c.testCluster = &testCluster{t: t, Cluster: virtualcluster.New(t, virtualtime.Config{Seed: 1, RoundTrip: computeRoundTrip}, virtualcluster.Options{
 		ExpectedFailure: services.ErrRestart, Configure: func(config *services.Config) { config.Machine = registerMachine{} },
 	})}
 	t.Cleanup(func() { c.requireSuccess(c.engine.Close()) })
 	for index, region := range regionNames[:4] {
-		if node := c.AddNode(region+"0", region, "a0", "b0", "c0"); index == victimIndex {
-			c.victim = node
+		if node := c.AddNode(region+"0", region, "a0", "b0", "c0"); index == faultyIndex {
+			c.faultyNode = node
 			c.openEngine()
 			c.BootOn(node, c.engine)
 		} else {
@@ -69,7 +69,7 @@ func (c *logDamageCluster) openEngine() {
 	c.engine = engine
 }
 
-// damageLastWrite drops the stopped victim's unsynced writes, inverts the last byte of its log, and opens its engine again.
+// damageLastWrite drops the stopped faulty node's unsynced writes, inverts the last byte of its log, and opens its engine again.
 func (c *logDamageCluster) damageLastWrite() {
 	c.fileSystem = c.fileSystem.CrashClone(vfs.CrashCloneCfg{})
 	c.requireSuccess(c.engine.Close())
@@ -87,7 +87,7 @@ func (c *logDamageCluster) damageLastWrite() {
 }
 
 func (c *logDamageCluster) hasLogged(value string) (isLogged bool) {
-	id, _ := c.victim.Host.FindShard(testShard)
+	id, _ := c.faultyNode.Host.FindShard(testShard)
 	c.requireSuccess(c.engine.ScanEntries(uint64(id), 0, math.MaxUint64, func(_ uint64, entry []byte) bool {
 		isLogged = bytes.Contains(entry, []byte(value))
 		return !isLogged
@@ -95,14 +95,14 @@ func (c *logDamageCluster) hasLogged(value string) (isLogged bool) {
 	return isLogged
 }
 
-// The victim stops at different times after its sync of an entry, so that the damaged write is that one or a later one.
+// The faulty node stops at different times after its sync of an entry, so that the damaged write is that one or a later one.
 func TestDamageToLastSyncedWriteLosesNothing(t *testing.T) {
-	for victimIndex, role := range []string{"leader", "follower"} {
+	for faultyIndex, role := range []string{"leader", "follower"} {
 		for _, outage := range []string{"crash", "power loss", "power loss of all nodes"} {
 			for _, delay := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond} {
 				t.Run(fmt.Sprint(role, ", ", outage, ", ", delay), func(t *testing.T) {
 					t.Parallel()
-					startLogDamageCluster(t, victimIndex).runLogDamage(outage, delay)
+					startLogDamageCluster(t, faultyIndex).runLogDamage(outage, delay)
 				})
 			}
 		}
@@ -111,9 +111,9 @@ func TestDamageToLastSyncedWriteLosesNothing(t *testing.T) {
 
 func (c *logDamageCluster) runLogDamage(outage string, delay time.Duration) {
 	const value = "acknowledged value"
-	oldID, intact := c.victim.ID(), c.leader
+	oldID, intact := c.faultyNode.ID(), c.leader
 	c.partition(c.leader, c.follower)
-	if c.victim == c.leader {
+	if c.faultyNode == c.leader {
 		intact = c.follower
 		c.executeWithin(time.Second, c.leader, testShard, value)
 		c.RunFor(delay)
@@ -122,7 +122,7 @@ func (c *logDamageCluster) runLogDamage(outage string, delay time.Duration) {
 			submitRequest(c.leader, testShard, value, func(response kv.Response) { done(response.Err) })
 			c.WaitUntil("the follower has logged the value", time.Second, func() bool { return c.hasLogged(value) })
 			c.RunFor(time.Millisecond + delay)
-			c.victim.Crash()
+			c.faultyNode.Crash()
 		})
 	}
 	stopped := []*virtualcluster.Node{c.leader, c.follower}
@@ -135,12 +135,12 @@ func (c *logDamageCluster) runLogDamage(outage string, delay time.Duration) {
 	}
 	c.damageLastWrite()
 	isErased := !c.hasLogged(value)
-	if !isErased && c.victim == c.follower && delay == 0 {
+	if !isErased && c.faultyNode == c.follower && delay == 0 {
 		c.t.Fatal("the damage has not erased the acknowledged entry")
 	}
 	c.RunFor(time.Second)
 	c.UnblockAll()
-	c.BootOn(c.victim, c.engine)
+	c.BootOn(c.faultyNode, c.engine)
 	c.bootNodes(stopped[2:]...)
 	for range 4 {
 		if result, err := c.execute(c.third, testShard, ""); err == nil && result != value {
@@ -149,7 +149,7 @@ func (c *logDamageCluster) runLogDamage(outage string, delay time.Duration) {
 	}
 	c.Boot(intact)
 	c.expectValue(recoveryTimeout, c.third, testShard, value)
-	if isErased && !errors.Is(c.victim.Failure, services.ErrRestart) {
+	if isErased && !errors.Is(c.faultyNode.Failure, services.ErrRestart) {
 		c.t.Fatalf("node %x lacks an entry that it has acknowledged, and keeps its id", oldID)
 	}
 }

@@ -110,13 +110,13 @@ func TestSuccessorFinishesAMoveWheneverTheLeaderCrashes(t *testing.T) {
 			f := startFixture(t, virtualcluster.Options{Seed: uint64(delay)})
 			f.pin("frankfurt")
 			f.RunFor(delay)
-			victim := f.FindLeader(f.id)
-			if victim == nil {
-				victim = f.Node("tokyo")
+			faultyNode := f.FindLeader(f.id)
+			if faultyNode == nil {
+				faultyNode = f.Node("tokyo")
 			}
-			victim.Crash()
+			faultyNode.Crash()
 			f.RunFor(6 * time.Second)
-			f.Restart(victim)
+			f.Restart(faultyNode)
 			f.WaitUntil("frankfurt leads beside virginia", time.Minute, func() bool {
 				status, _ := f.Node("frankfurt").Host.Status(f.id)
 				return status.IsLeader && len(status.Config.Members) == 3 && status.Config.FindNode(f.Node("virginia").ID()).IsVoter()

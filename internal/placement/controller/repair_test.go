@@ -18,13 +18,13 @@ func TestLostNodeIsReplacedAndGetsItsReplicasBack(t *testing.T) {
 		t.Run(policy, func(t *testing.T) {
 			f := startFixture(t, virtualcluster.Options{Seed: 4, NodesPerRegion: 2, Settings: fmt.Sprintf(fastRepair, policy)})
 			f.pin("tokyo", "singapore")
-			victim := f.findOwner("tokyo")
-			victim.Crash()
+			faultyNode := f.findOwner("tokyo")
+			faultyNode.Crash()
 			f.RunFor(15 * time.Second)
 			f.waitForRepair(time.Minute)
 			f.waitForPlacement(10*time.Second, "tokyo [singapore] [oregon singapore tokyo]")
-			f.Restart(victim)
-			f.WaitUntil("the node leads again", 3*time.Minute, func() bool { return f.FindLeader(f.id) == victim })
+			f.Restart(faultyNode)
+			f.WaitUntil("the node leads again", 3*time.Minute, func() bool { return f.FindLeader(f.id) == faultyNode })
 			f.waitForRepair(time.Minute)
 		})
 	}

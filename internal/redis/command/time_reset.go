@@ -12,7 +12,7 @@ import (
 
 var _ kv.TimeResetter = Machine{}
 
-// floorSequenceBits leaves room for the ids that two blocks can generate.
+// floorSequenceBits leaves space for the ids that two blocks can generate.
 const floorSequenceBits = 15
 
 const errPurgeIncomplete = spec.Error("ERR cluster time was corrected, and the hash takes this expiry only after its expired fields are purged")

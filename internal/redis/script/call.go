@@ -28,13 +28,13 @@ func (r *run) newClosure(function func(call) int) *lua.LFunction {
 
 func (c call) argumentCount() int { return c.thread.GetTop() }
 
-func (c call) argument(index int) lua.LValue { return c.thread.Get(index) }
+func (c call) getArgument(index int) lua.LValue { return c.thread.Get(index) }
 
 func (c call) listArguments(first int) []lua.LValue {
 	arguments := make([]lua.LValue, max(c.argumentCount()-first+1, 0))
 	c.chargeSteps(len(arguments))
 	for index := range arguments {
-		arguments[index] = c.argument(first + index)
+		arguments[index] = c.getArgument(first + index)
 	}
 	return arguments
 }
@@ -92,18 +92,18 @@ func (c call) checkArgument(isValid bool, index int, message string) {
 func (c call) raiseTypeError(index int, expected lua.LValueType) {
 	actual := "no value"
 	if index <= c.argumentCount() {
-		actual = c.argument(index).Type().String()
+		actual = c.getArgument(index).Type().String()
 	}
 	c.checkArgument(false, index, expected.String()+" expected, got "+actual)
 }
 
 func (c call) checkValue(index int) lua.LValue {
 	c.checkArgument(index <= c.argumentCount(), index, "value expected")
-	return c.argument(index)
+	return c.getArgument(index)
 }
 
 func (c call) checkType(index int, expected lua.LValueType) lua.LValue {
-	value := c.argument(index)
+	value := c.getArgument(index)
 	if value.Type() != expected {
 		c.raiseTypeError(index, expected)
 	}
@@ -121,7 +121,7 @@ func (c call) checkWritableTable(index int) *lua.LTable {
 }
 
 func (c call) checkString(index int) string {
-	text, isValid := c.convertToString(c.argument(index))
+	text, isValid := c.convertToString(c.getArgument(index))
 	if !isValid {
 		c.raiseTypeError(index, lua.LTString)
 	}
@@ -129,7 +129,7 @@ func (c call) checkString(index int) string {
 }
 
 func (c call) checkNumber(index int) float64 {
-	number, isValid := c.convertToNumber(c.argument(index))
+	number, isValid := c.convertToNumber(c.getArgument(index))
 	if !isValid {
 		c.raiseTypeError(index, lua.LTNumber)
 	}
@@ -142,7 +142,7 @@ func (c call) checkInteger(index int) int {
 }
 
 func (c call) checkOptionalInteger(index, defaultValue int) int {
-	if c.argument(index) == lua.LNil {
+	if c.getArgument(index) == lua.LNil {
 		return defaultValue
 	}
 	return c.checkInteger(index)

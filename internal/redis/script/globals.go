@@ -56,9 +56,9 @@ func init() {
 	for _, event := range []string{"__add", "__sub", "__mul", "__div", "__unm"} {
 		operators[event] = newArithmetic(event)
 	}
-	operators["__call"] = func(c call) int { return c.raisef("attempt to call a %s value", c.argument(1).Type()) }
+	operators["__call"] = func(c call) int { return c.raisef("attempt to call a %s value", c.getArgument(1).Type()) }
 	fillLibraryTable(stringMetatable, operators, constants{"__index": stringTable})
-	operators["__index"] = func(c call) int { return c.raisef("attempt to index a %s value", c.argument(1).Type()) }
+	operators["__index"] = func(c call) int { return c.raisef("attempt to index a %s value", c.getArgument(1).Type()) }
 	fillLibraryTable(primitiveMetatable, operators, nil)
 }
 

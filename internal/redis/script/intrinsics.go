@@ -27,14 +27,14 @@ func listIntrinsics() library {
 			return fillTable(c, c.newTable(c.argumentCount()-1-2*keyedCount), 0)
 		},
 		"convertLoopBound": func(c call) int {
-			number, isNumber := c.convertToNumber(c.argument(1))
+			number, isNumber := c.convertToNumber(c.getArgument(1))
 			if !isNumber {
 				c.raisef("'for' %s must be a number", c.checkString(2))
 			}
 			return c.returnNumber(number)
 		},
 		"chargeString": func(c call) int {
-			c.chargeKey(c.argument(1))
+			c.chargeKey(c.getArgument(1))
 			return 1
 		},
 		"chargeValues": func(c call) int {
@@ -42,7 +42,7 @@ func listIntrinsics() library {
 			return c.argumentCount()
 		},
 		"chargeClosure": func(c call) int {
-			c.chargeClosure(c.argument(1).(*lua.LFunction))
+			c.chargeClosure(c.getArgument(1).(*lua.LFunction))
 			return 1
 		},
 	}
@@ -53,11 +53,11 @@ func fillTable(c call, table *lua.LTable, length int) int {
 	layout, isContinued := strings.CutSuffix(c.checkString(1), string(layoutContinued))
 	for index, fieldIndex := 2, 0; index <= c.argumentCount(); index, fieldIndex = index+1, fieldIndex+1 {
 		if fieldIndex < len(layout) && layout[fieldIndex] == layoutKeyed {
-			c.setChecked(table, c.argument(index), c.argument(index+1))
+			c.setChecked(table, c.getArgument(index), c.getArgument(index+1))
 			index++
 		} else {
 			length++
-			c.setElement(table, length, c.argument(index))
+			c.setElement(table, length, c.getArgument(index))
 		}
 	}
 	if isContinued {
@@ -67,7 +67,7 @@ func fillTable(c call, table *lua.LTable, length int) int {
 }
 
 func setField(c call) int {
-	target, key, value := c.argument(1), c.argument(2), c.argument(3)
+	target, key, value := c.getArgument(1), c.getArgument(2), c.getArgument(3)
 	for range maxMetatableChainLength {
 		table, isTable := target.(*lua.LTable)
 		if !isTable {
@@ -89,13 +89,13 @@ func setField(c call) int {
 }
 
 func measureOperand(c call) int {
-	switch operand := c.argument(1).(type) {
+	switch operand := c.getArgument(1).(type) {
 	case lua.LString:
 		return c.returnInteger(len(operand))
 	case *lua.LTable:
 		return c.returnInteger(c.measureTable(operand))
 	}
-	return c.raisef("attempt to get length of a %s value", c.argument(1).Type())
+	return c.raisef("attempt to get length of a %s value", c.getArgument(1).Type())
 }
 
 func isText(value lua.LValue) bool {
@@ -106,7 +106,7 @@ func concatenateOperands(c call) int {
 	last := c.argumentCount()
 	for last > 1 {
 		first := last + 1
-		for first > 1 && isText(c.argument(first-1)) {
+		for first > 1 && isText(c.getArgument(first-1)) {
 			first--
 		}
 		if first < last {
@@ -114,7 +114,7 @@ func concatenateOperands(c call) int {
 			last = first
 			continue
 		}
-		left, right := c.argument(last-1), c.argument(last)
+		left, right := c.getArgument(last-1), c.getArgument(last)
 		last--
 		c.thread.Replace(last, c.callBinaryMetamethod("__concat", "concatenate", left, right, isText(left)))
 	}
@@ -174,10 +174,10 @@ func newArithmetic(event string) func(call) int {
 			c.thread.SetTop(1)
 			c.thread.Push(lua.LNumber(-1))
 		}
-		left, isLeftNumber := c.convertToNumber(c.argument(1))
-		right, isRightNumber := c.convertToNumber(c.argument(2))
+		left, isLeftNumber := c.convertToNumber(c.getArgument(1))
+		right, isRightNumber := c.convertToNumber(c.getArgument(2))
 		if !isLeftNumber || !isRightNumber {
-			return c.returnValues(c.callBinaryMetamethod(event, "perform arithmetic on", c.argument(1), c.argument(2), isLeftNumber))
+			return c.returnValues(c.callBinaryMetamethod(event, "perform arithmetic on", c.getArgument(1), c.getArgument(2), isLeftNumber))
 		}
 		switch event {
 		case "__add":

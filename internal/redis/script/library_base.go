@@ -25,24 +25,24 @@ func listBaseFunctions() library {
 		"collectgarbage": runCollectGarbage,
 		"rawequal": func(c call) int {
 			c.chargeKey(c.checkValue(1))
-			return c.returnValues(lua.LBool(c.argument(1) == c.checkValue(2)))
+			return c.returnValues(lua.LBool(c.getArgument(1) == c.checkValue(2)))
 		},
 		"rawset": func(c call) int {
 			c.setChecked(c.checkWritableTable(1), c.checkValue(2), c.checkValue(3))
-			return c.returnValues(c.argument(1))
+			return c.returnValues(c.getArgument(1))
 		},
 	}
 }
 
 func runCollectGarbage(c call) int {
-	if c.argument(1) == lua.LString("count") {
+	if c.getArgument(1) == lua.LString("count") {
 		return c.returnNumber(float64(c.memoryBytes) / 1024)
 	}
 	return c.returnInteger(0)
 }
 
 func runNext(c call) int {
-	key, value := c.findNextEntry(c.checkTable(1), c.argument(2))
+	key, value := c.findNextEntry(c.checkTable(1), c.getArgument(2))
 	if key == lua.LNil {
 		return c.returnValues(key)
 	}
@@ -62,17 +62,17 @@ func runAssert(c call) int {
 	case lua.LVAsBool(c.checkValue(1)):
 		c.chargeSteps(c.argumentCount())
 		return c.argumentCount()
-	case c.argument(2) == lua.LNil:
+	case c.getArgument(2) == lua.LNil:
 		return c.raisef("assertion failed!")
 	}
 	return c.raiseAtLevel(1, c.checkString(2))
 }
 
 func runError(c call) int {
-	if level := c.checkOptionalInteger(2, 1); level > 0 && isText(c.argument(1)) {
+	if level := c.checkOptionalInteger(2, 1); level > 0 && isText(c.getArgument(1)) {
 		return c.raiseAtLevel(level, c.checkString(1))
 	}
-	return c.raiseValue(c.argument(1))
+	return c.raiseValue(c.getArgument(1))
 }
 
 // runProtectedCall returns the text of an error reply instead of its table, as Valkey does.
@@ -89,7 +89,7 @@ func runProtectedCall(c call) int {
 
 func runHandledCall(c call) int {
 	handler := c.checkValue(2)
-	results, raised := c.callProtected(c.argument(1))
+	results, raised := c.callProtected(c.getArgument(1))
 	if raised == nil {
 		return c.returnValues(lua.LTrue) + c.returnValues(results...)
 	}
@@ -101,7 +101,7 @@ func runHandledCall(c call) int {
 
 func runSelect(c call) int {
 	count := c.argumentCount()
-	if text, _ := c.argument(1).(lua.LString); strings.HasPrefix(string(text), "#") {
+	if text, _ := c.getArgument(1).(lua.LString); strings.HasPrefix(string(text), "#") {
 		return c.returnInteger(count - 1)
 	}
 	index := c.checkInteger(1)
@@ -187,17 +187,17 @@ func runGetMetatable(c call) int {
 	if protected := findMetamethod(c.checkValue(1), "__metatable"); protected != lua.LNil {
 		return c.returnValues(protected)
 	}
-	if table, isTable := c.argument(1).(*lua.LTable); isTable && !isReadOnly(table) {
+	if table, isTable := c.getArgument(1).(*lua.LTable); isTable && !isReadOnly(table) {
 		return c.returnValues(table.Metatable)
 	}
-	if c.argument(1).Type() == lua.LTString {
+	if c.getArgument(1).Type() == lua.LTString {
 		return c.returnValues(stringMetatable)
 	}
 	return c.returnValues(lua.LNil)
 }
 
 func runSetMetatable(c call) int {
-	table, metatable := c.checkWritableTable(1), c.argument(2)
+	table, metatable := c.checkWritableTable(1), c.getArgument(2)
 	c.checkArgument(c.argumentCount() > 1 && metatable == lua.LNil || metatable.Type() == lua.LTTable, 2, "nil or table expected")
 	if findMetamethod(table, "__metatable") != lua.LNil {
 		c.raisef("cannot change a protected metatable")

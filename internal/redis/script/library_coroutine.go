@@ -52,13 +52,13 @@ func listCoroutineFunctions() library {
 }
 
 func (c call) checkCoroutine() *coroutine {
-	handle, isThread := c.argument(1).(*lua.LState)
+	handle, isThread := c.getArgument(1).(*lua.LState)
 	c.checkArgument(isThread, 1, "coroutine expected")
 	return c.coroutines.byHandle[handle]
 }
 
 func (c call) createCoroutine() *coroutine {
-	function, isFunction := c.argument(1).(*lua.LFunction)
+	function, isFunction := c.getArgument(1).(*lua.LFunction)
 	c.checkArgument(isFunction && !function.IsG, 1, "Lua function expected")
 	c.chargeMemory(coroutineBytes)
 	c.chargeSteps(errorSteps)

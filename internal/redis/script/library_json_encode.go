@@ -35,8 +35,8 @@ func listJSONFunctions() library {
 		"encode_max_depth":        func(c call) int { return c.updateSetting(1, &c.json.maxEncodeDepth, 1, maxNestingDepth) },
 		"decode_max_depth":        func(c call) int { return c.updateSetting(1, &c.json.maxDecodeDepth, 1, maxNestingDepth) },
 		"encode_sparse_array": func(c call) int {
-			if c.thread.SetTop(3); c.argument(1) != lua.LNil {
-				c.json.convertsSparse = c.argument(1) == lua.LTrue || c.argument(1) == lua.LString("on")
+			if c.thread.SetTop(3); c.getArgument(1) != lua.LNil {
+				c.json.convertsSparse = c.getArgument(1) == lua.LTrue || c.getArgument(1) == lua.LString("on")
 			}
 			return c.returnValues(lua.LBool(c.json.convertsSparse)) +
 				c.updateSetting(2, &c.json.sparseRatio, 0, math.MaxInt32) + c.updateSetting(3, &c.json.sparseSafeLength, 0, math.MaxInt32)
@@ -57,7 +57,7 @@ func (c call) updateSetting(index int, setting *int, lowest, highest int) int {
 func runJSONEncode(c call) int {
 	c.checkArgument(c.argumentCount() == 1, 1, "expected 1 argument")
 	output := textBuffer{call: c}
-	output.appendJSON(c.argument(1), 0)
+	output.appendJSON(c.getArgument(1), 0)
 	return output.returnText()
 }
 

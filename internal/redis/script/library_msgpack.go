@@ -32,7 +32,7 @@ func runPack(c call) int {
 	c.checkArgument(c.argumentCount() > 0, 0, "MessagePack pack needs input.")
 	output := textBuffer{call: c}
 	for index := range c.argumentCount() {
-		output.packValue(c.argument(index+1), 0)
+		output.packValue(c.getArgument(index+1), 0)
 	}
 	return output.returnText()
 }

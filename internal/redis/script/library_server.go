@@ -23,7 +23,7 @@ func listServerFunctions() library {
 		"pcall":              func(c call) int { return c.returnValues(c.callCommand()) },
 		"replicate_commands": func(c call) int { return c.returnValues(lua.LTrue) },
 		"set_repl": func(c call) int {
-			if c.argument(1) != serverConstants["REPL_ALL"] {
+			if c.getArgument(1) != serverConstants["REPL_ALL"] {
 				c.raiseValue(c.newErrorReply("ERR every write is replicated, so set_repl accepts only REPL_ALL"))
 			}
 			return 0
@@ -52,7 +52,7 @@ func (c call) callCommand() lua.LValue {
 	words, data := c.words[:0], c.wordData[:0]
 	for index := range c.argumentCount() {
 		start := len(data)
-		switch argument := c.argument(index + 1).(type) {
+		switch argument := c.getArgument(index + 1).(type) {
 		case lua.LString:
 			if len(data)+len(argument) > spec.MaxRequestBytes {
 				return c.newErrorReply(spec.CheckLength("command", len(data)+len(argument), spec.MaxRequestBytes).Error())
@@ -78,7 +78,7 @@ func (c call) callCommand() lua.LValue {
 }
 
 func runErrorReply(c call) int {
-	message, isString := c.argument(1).(lua.LString)
+	message, isString := c.getArgument(1).(lua.LString)
 	if !isString || c.argumentCount() != 1 {
 		return c.returnValues(c.newErrorReply("ERR wrong number or type of arguments"))
 	}
@@ -91,23 +91,23 @@ func runErrorReply(c call) int {
 }
 
 func runStatusReply(c call) int {
-	if c.argument(1).Type() != lua.LTString || c.argumentCount() != 1 {
+	if c.getArgument(1).Type() != lua.LTString || c.argumentCount() != 1 {
 		return c.returnValues(c.newErrorReply("ERR wrong number or type of arguments"))
 	}
-	return c.returnValues(c.newRecord("ok", c.argument(1)))
+	return c.returnValues(c.newRecord("ok", c.getArgument(1)))
 }
 
 func runSHA1Hex(c call) int {
 	if c.argumentCount() != 1 {
 		c.raiseValue(c.newErrorReply("ERR wrong number of arguments"))
 	}
-	text, _ := c.convertToString(c.argument(1))
+	text, _ := c.convertToString(c.getArgument(1))
 	c.chargeScan(len(text) + 2*copiedBytesPerStep)
 	return c.returnString(ComputeDigest([]byte(text)))
 }
 
 func runSetProtocol(c call) int {
-	version, _ := c.convertToNumber(c.argument(1))
+	version, _ := c.convertToNumber(c.getArgument(1))
 	if version != float64(resp.RESP2) && version != float64(resp.RESP3) {
 		c.raiseValue(c.newErrorReply("ERR RESP version must be 2 or 3."))
 	}

@@ -95,7 +95,7 @@ func (s *search) findPlain(start int) bool {
 func runFind(c call) int {
 	s := newSearch(c)
 	c.chargeScan(len(s.pattern))
-	isPlain := lua.LVAsBool(c.argument(4)) || !strings.ContainsAny(s.pattern, "^$*+?.([%-")
+	isPlain := lua.LVAsBool(c.getArgument(4)) || !strings.ContainsAny(s.pattern, "^$*+?.([%-")
 	if isPlain && !s.findPlain(s.checkStart()) || !isPlain && !s.findMatch(s.checkStart(), true) {
 		return c.returnValues(lua.LNil)
 	}
@@ -122,7 +122,7 @@ func runGlobalMatch(c call) int {
 }
 
 func runSubstitute(c call) int {
-	s, replacement, output := newSearch(c), c.argument(3), textBuffer{call: c}
+	s, replacement, output := newSearch(c), c.getArgument(3), textBuffer{call: c}
 	maxCount := c.checkOptionalInteger(4, len(s.Subject)+1)
 	c.checkArgument(isText(replacement) || replacement.Type() == lua.LTTable || replacement.Type() == lua.LTFunction, 3, "string/function/table expected")
 	if strings.HasPrefix(s.pattern, "^") {

@@ -12,7 +12,7 @@ func listTableFunctions() library {
 
 func runTableConcat(c call) int {
 	table, separator, output := c.checkTable(1), "", textBuffer{call: c}
-	if c.argument(2) != lua.LNil {
+	if c.getArgument(2) != lua.LNil {
 		separator = c.checkString(2)
 	}
 	for index, last := c.checkRange(table, 3); index <= last; index++ {
@@ -40,7 +40,7 @@ func runTableInsert(c call) int {
 	} else if c.argumentCount() != 2 {
 		c.raisef("wrong number of arguments to 'insert'")
 	}
-	c.setElement(table, index, c.argument(c.argumentCount()))
+	c.setElement(table, index, c.getArgument(c.argumentCount()))
 	return 0
 }
 
@@ -99,7 +99,7 @@ func runTableSort(c call) int {
 		c.chargeKey(left)
 		return c.thread.LessThan(left, right)
 	}
-	if c.argument(2) != lua.LNil {
+	if c.getArgument(2) != lua.LNil {
 		function := c.checkType(2, lua.LTFunction)
 		isLess = func(left, right lua.LValue) bool { return lua.LVAsBool(c.callFunction(function, left, right)) }
 	}

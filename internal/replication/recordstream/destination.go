@@ -65,8 +65,8 @@ func (d *destination) removeStream(stream *outgoingStream) {
 	}
 }
 
-// pickStream returns the oldest stream of the lowest send order that has both data and credit, or nil.
-func (d *destination) pickStream() (best *outgoingStream) {
+// selectStream returns the oldest stream of the lowest send order that has both data and credit, or nil.
+func (d *destination) selectStream() (best *outgoingStream) {
 	for _, stream := range d.streams {
 		if len(stream.chunks) > 0 && stream.sentOffset < stream.limit && (best == nil || stream.computeSendOrder() < best.computeSendOrder()) {
 			best = stream

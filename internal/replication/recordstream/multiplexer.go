@@ -29,11 +29,11 @@ func newMultiplexer(loop eventloop.Loop, network peer.Network, region string) *m
 	return m
 }
 
-// pickStream returns the stream of the next fragment or nil, and the sum of the rates of the destinations that have one.
+// selectStream returns the stream of the next fragment or nil, and the sum of the rates of the destinations that have one.
 // It skips blockedDestinations.
-func (m *multiplexer) pickStream(blockedDestinations []*destination) (best *outgoingStream, totalRate float64) {
+func (m *multiplexer) selectStream(blockedDestinations []*destination) (best *outgoingStream, totalRate float64) {
 	for _, destination := range m.destinations {
-		stream := destination.pickStream()
+		stream := destination.selectStream()
 		if stream == nil || slices.Contains(blockedDestinations, destination) {
 			continue
 		}
@@ -52,7 +52,7 @@ func (s *outgoingStream) skipsPacer() bool { return s.isUrgent() && s.sentOffset
 func (m *multiplexer) sendFragments() {
 	var blockedDestinations []*destination
 	for {
-		stream, totalRate := m.pickStream(blockedDestinations)
+		stream, totalRate := m.selectStream(blockedDestinations)
 		if stream == nil {
 			break
 		}

@@ -17,8 +17,8 @@ const (
 	minConditionalSaving = 15 * time.Millisecond
 	// blockedReadCost is the write latency that is worth as much as one read that waits.
 	blockedReadCost = 33 * time.Millisecond
-	// Conditional commits are suspended for conditionalSuspension once they have cost maxConditionalDebt more than they saved.
-	maxConditionalDebt    = 32 * blockedReadCost
+	// Conditional commits are suspended for conditionalSuspension once they have cost maxExcessCost more than they saved.
+	maxExcessCost         = 32 * blockedReadCost
 	conditionalSuspension = 30 * time.Second
 )
 
@@ -30,8 +30,8 @@ type conditionalCommits struct {
 	requestedIndex, checkedIndex uint64
 	// sentIndex is the highest index that any holder was sent.
 	sentIndex uint64
-	// debt is the cost of blocked reads that later savings have not offset.
-	debt           time.Duration
+	// excessCost is the cost of blocked reads that later savings have not offset.
+	excessCost     time.Duration
 	suspendedUntil mono.Time
 }
 
@@ -53,7 +53,7 @@ func (l *leadership) planCommit(command *Command, proposals []proposal) {
 	isWorthwhile := times.computeSaving() >= minConditionalSaving && l.env.Now >= c.suspendedUntil
 	for position := range proposals {
 		if p := &proposals[position]; command.VisibleAtNs != 0 || isWorthwhile && p.write.Session == c.session {
-			c.requestedIndex, c.debt = p.index, max(c.debt-times.computeSaving(), 0)
+			c.requestedIndex, c.excessCost = p.index, max(c.excessCost-times.computeSaving(), 0)
 		}
 	}
 }
@@ -102,8 +102,8 @@ func (l *leadership) recordBlockedReads(holder uint64, readCount int) {
 	if c.sentIndex <= l.commit || holder == c.receiver {
 		return
 	}
-	if c.debt += time.Duration(readCount) * blockedReadCost; c.debt > maxConditionalDebt {
-		c.debt, c.suspendedUntil = 0, l.env.Now.Add(conditionalSuspension)
+	if c.excessCost += time.Duration(readCount) * blockedReadCost; c.excessCost > maxExcessCost {
+		c.excessCost, c.suspendedUntil = 0, l.env.Now.Add(conditionalSuspension)
 	}
 }
 

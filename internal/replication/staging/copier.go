@@ -71,7 +71,7 @@ func (s *Service) PrepareInstall(id shard.ID) func(storage.Batch) {
 		s.queueSelfCheck(id)
 	}
 	if t.verification = (verificationState{}); area == &t.spool && area.cursor.OriginIndex == 0 {
-		s.forgetDamage(id)
+		s.clearDamage(id)
 	}
 	var tombstones, spool []byte
 	if area.cursor.Horizon > s.tombstones[id].GetHorizon() {

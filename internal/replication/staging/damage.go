@@ -53,8 +53,8 @@ func (s *Service) IsDamaged(id shard.ID) bool {
 // OnDamageChange sets a callback that runs, deferred, when IsDamaged changes other than by a new sum epoch.
 func (s *Service) OnDamageChange(callback func(shard.ID)) { s.onDamageChange = callback }
 
-// forgetDamage ends the mark and the effect of running scans, because all records of id are replaced or deleted.
-func (s *Service) forgetDamage(id shard.ID) {
+// clearDamage ends the mark and the effect of running scans, because all records of id are replaced or deleted.
+func (s *Service) clearDamage(id shard.ID) {
 	s.clearDamageMark(id)
 	for _, scan := range s.scanner.running {
 		scan.isObsolete = scan.isObsolete || scan.progress.id == id

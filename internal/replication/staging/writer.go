@@ -112,7 +112,7 @@ func (s *Service) startDeletion(t *transfer, area *area) {
 	prefix, needsSync := area.prefix, t.repairedVersion > 0
 	s.submitJob(t, eventloop.QueueBulk, func() error { return deleteArea(s.config.Engine, prefix, t.id, needsSync) }, func() {
 		if area.needsDeletion = false; area == &t.copy {
-			s.forgetDamage(t.id)
+			s.clearDamage(t.id)
 		}
 	})
 }

@@ -103,13 +103,13 @@ func Run(ctx context.Context, rows iter.Seq2[demandcsv.Row, error], options Opti
 	if report.PairCount, err = checkTestPeriod(data, options); err != nil {
 		return nil, err
 	}
-	tallies, err := replayAll(ctx, data, options)
+	histograms, err := replayAll(ctx, data, options)
 	if err != nil {
 		return nil, err
 	}
-	report.ArrivalCount, report.PresentHours, report.BaselineHours = tallies[0].arrivalCount, tallies[0].presentHours, tallies[0].sumAbove(1).hours
+	report.ArrivalCount, report.PresentHours, report.BaselineHours = histograms[0].arrivalCount, histograms[0].presentHours, histograms[0].sumAbove(1).hours
 	for index, kind := range candidates {
-		report.Scores = append(report.Scores, createScore(kind.name, &tallies[index], report.BaselineHours))
+		report.Scores = append(report.Scores, createScore(kind.name, &histograms[index], report.BaselineHours))
 	}
 	return report, nil
 }
@@ -131,14 +131,14 @@ func checkTestPeriod(data *dataset, options Options) (pairCount int, err error) 
 	return pairCount, nil
 }
 
-// replayAll returns one tally per candidate.
-func replayAll(ctx context.Context, data *dataset, options Options) ([]tally, error) {
+// replayAll returns one scoreHistogram per candidate.
+func replayAll(ctx context.Context, data *dataset, options Options) ([]scoreHistogram, error) {
 	pairsByRegion := map[string][]*pair{}
 	for _, p := range data.pairs {
 		pairsByRegion[p.region] = append(pairsByRegion[p.region], p)
 	}
 	regions := slices.Sorted(maps.Keys(pairsByRegion))
-	results := make([]*tally, len(candidates)*len(regions))
+	results := make([]*scoreHistogram, len(candidates)*len(regions))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range results {
@@ -150,14 +150,14 @@ func replayAll(ctx context.Context, data *dataset, options Options) ([]tally, er
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	tallies := make([]tally, len(candidates))
+	histograms := make([]scoreHistogram, len(candidates))
 	for index, result := range results {
-		tallies[index/len(regions)].merge(result)
+		histograms[index/len(regions)].merge(result)
 	}
-	return tallies, nil
+	return histograms, nil
 }
 
-func createScore(name string, result *tally, baselineHours float64) Score {
+func createScore(name string, result *scoreHistogram, baselineHours float64) Score {
 	pairHours := result.sumAbove(0).hours
 	score := Score{
 		Name: name, BrierScore: divide(result.squaredErrorHours, pairHours),

@@ -51,8 +51,8 @@ type pairReplay struct {
 }
 
 // replayRegion runs one candidate on the pairs of one region. Every candidate sees the same requests.
-func replayRegion(ctx context.Context, pairs []*pair, kind candidate, options Options, end time.Time) (*tally, error) {
-	region, result := &regionState{}, &tally{}
+func replayRegion(ctx context.Context, pairs []*pair, kind candidate, options Options, end time.Time) (*scoreHistogram, error) {
+	region, result := &regionState{}, &scoreHistogram{}
 	replays := make([]pairReplay, len(pairs))
 	for index, p := range pairs {
 		replays[index] = pairReplay{pair: p, forecaster: kind.create(region), isScored: options.isScored(p), observed: rowCursor{p.rows}, next: rowCursor{p.rows}}
@@ -111,7 +111,7 @@ func drawPoisson(random *rand.Rand, mean float64) float64 {
 
 // scoreStep scores the step that begins at start, and the whole first hour of each arrival in it. The forecaster has
 // not seen the arrival yet, so reacting to it earns nothing.
-func (r *pairReplay) scoreStep(start time.Time, result *tally) {
+func (r *pairReplay) scoreStep(start time.Time, result *scoreHistogram) {
 	for ; r.arrivalCount < len(r.arrivals); r.arrivalCount++ {
 		row := r.rows[r.arrivals[r.arrivalCount]]
 		if !row.Start.Before(start.Add(forecast.Step)) {
@@ -133,7 +133,7 @@ func (r *pairReplay) scoreStep(start time.Time, result *tally) {
 }
 
 // scoreArrival also spreads one first read over the cells, by the probability that it falls in each.
-func (r *pairReplay) scoreArrival(rowIndex int, result *tally) {
+func (r *pairReplay) scoreArrival(rowIndex int, result *scoreHistogram) {
 	cursor := rowCursor{r.rows[rowIndex:]}
 	noReadYet := 1.0
 	for offset := time.Duration(0); offset < scenario.ArrivalWindow; offset += cell {

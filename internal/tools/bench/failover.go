@@ -167,7 +167,7 @@ func (l outageList) findNextSampleTime(offset time.Duration) time.Duration {
 	return next
 }
 
-func (t *tally) addFailoverSample(outages outageList, current *sample) {
+func (a *aggregate) addFailoverSample(outages outageList, current *sample) {
 	for index, o := range outages {
 		second, ok := o.findFailoverSecond(current.scheduled)
 		if !ok {
@@ -180,7 +180,7 @@ func (t *tally) addFailoverSample(outages outageList, current *sample) {
 		if current.isFaulted {
 			added = RequestSummary{FaultedErrorCount: added.ErrorCount}
 		}
-		findOrAdd(t.Seconds, failoverSecondID{index, second}).merge(&added)
+		findOrAdd(a.Seconds, failoverSecondID{index, second}).merge(&added)
 	}
 }
 

@@ -111,7 +111,7 @@ func computeReport(t *testing.T, w *Workload, result func(kind history.Kind, reg
 	for index := range observed.CanaryVoters {
 		observed.CanaryVoters[index] = []voterObservation{{}}
 	}
-	return buildReport(w, &observed, []*loadRecord{{Tally: g.tallySamples()}})
+	return buildReport(w, &observed, []*loadRecord{{Aggregate: g.aggregateSamples()}})
 }
 
 func TestReportComputesSharesAndRatios(t *testing.T) {

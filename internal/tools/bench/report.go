@@ -195,7 +195,7 @@ func (c *counters) selectReadCounts() ReadCounts {
 	return ReadCounts{c[readCounter], c[slowReadCounter], c[arrivalReadCounter], c[slowArrivalReadCounter]}
 }
 
-func computeMetrics(day *dayTally, periods []clusterPeriod) Metrics {
+func computeMetrics(day *dayAggregate, periods []clusterPeriod) Metrics {
 	c := &day.Counters
 	metrics := Metrics{
 		SlowArrivalReadShare:  divide(c[slowArrivalReadCounter], c[arrivalReadCounter]),
@@ -237,16 +237,16 @@ func (p *clusterPeriod) addTo(metrics *Metrics) {
 
 // buildReport computes everything but the results of the history check.
 func buildReport(w *Workload, observed *clusterRecord, loads []*loadRecord) *Report {
-	merged, report := newTally(w), &Report{Scenario: w.Name, Seed: w.Seed, Policy: observed.Policy, DataBytes: w.dataBytes}
+	merged, report := newAggregate(w), &Report{Scenario: w.Name, Seed: w.Seed, Policy: observed.Policy, DataBytes: w.dataBytes}
 	for _, load := range loads {
-		merged.merge(load.Tally)
+		merged.merge(load.Aggregate)
 		var counts counters
-		for _, day := range load.Tally.Days {
+		for _, day := range load.Aggregate.Days {
 			counts.merge(&day.Counters)
 		}
 		report.Shares = append(report.Shares, ShareSummary{load.Share.formatName(), counts.selectReadCounts(), counts[errorCounter], load.SkippedRequestCount})
 	}
-	var total dayTally
+	var total dayAggregate
 	for day := range merged.Days {
 		total.merge(&merged.Days[day])
 		periods := observed.Periods[day+1 : day+2]
@@ -267,7 +267,7 @@ func buildReport(w *Workload, observed *clusterRecord, loads []*loadRecord) *Rep
 	return report
 }
 
-func (r *Report) addBreakdowns(w *Workload, merged *tally) {
+func (r *Report) addBreakdowns(w *Workload, merged *aggregate) {
 	for index, counts := range merged.Series {
 		r.Series = append(r.Series, SeriesPoint{w.ReplayStart.Add(time.Duration(index) * seriesStep), counts.selectReadCounts()})
 	}

@@ -27,21 +27,21 @@ type ReturnSecond struct {
 	FailedReadCount int64 `json:"failed_read_count"`
 }
 
-type returnTally struct {
+type returnAggregate struct {
 	LastFailure time.Duration
 	Errors      map[string]*counters
 	Seconds     [failoverDuration / time.Second]counters
 }
 
-func (t *tally) ensureReturn(outageIndex int) *returnTally {
-	result := findOrAdd(t.Returns, outageIndex)
+func (a *aggregate) ensureReturn(outageIndex int) *returnAggregate {
+	result := findOrAdd(a.Returns, outageIndex)
 	if result.Errors == nil {
 		result.Errors = map[string]*counters{}
 	}
 	return result
 }
 
-func (t *returnTally) merge(other *returnTally) {
+func (t *returnAggregate) merge(other *returnAggregate) {
 	t.LastFailure = max(t.LastFailure, other.LastFailure)
 	for text, counts := range other.Errors {
 		findOrAdd(t.Errors, text).merge(counts)
@@ -69,12 +69,12 @@ func (l outageList) findPrecedingOutage(scheduled, returned time.Duration) int {
 	return preceding
 }
 
-func (t *tally) addReturnSample(outages outageList, current *sample) {
+func (a *aggregate) addReturnSample(outages outageList, current *sample) {
 	index := outages.findPrecedingOutage(current.scheduled, current.scheduled+current.latency())
 	if index < 0 || current.kind.IsWrite() {
 		return
 	}
-	result, delay := t.ensureReturn(index), current.scheduled-outages[index].end
+	result, delay := a.ensureReturn(index), current.scheduled-outages[index].end
 	if current.isFaulted && delay >= faultGracePeriod {
 		// Its node is in a longer outage.
 		return
@@ -97,7 +97,7 @@ func (t *tally) addReturnSample(outages outageList, current *sample) {
 	}
 }
 
-func listReturns(outages outageList, merged *tally) (returns []Return) {
+func listReturns(outages outageList, merged *aggregate) (returns []Return) {
 	for index, o := range outages {
 		counted := merged.Returns[index]
 		if counted == nil {

@@ -43,7 +43,7 @@ type Options struct {
 type loadRecord struct {
 	RunID           int64
 	Share           Share
-	Tally           *tally
+	Aggregate       *aggregate
 	CanarySuccesses map[canaryWriter][]time.Duration
 	RecordedShards  []recordedShard
 	// SkippedRequestCount counts the measured requests that were due before the generator reached the coordinator.
@@ -131,5 +131,5 @@ func newGenerator(c *client, share Share, schedule *plan) *generator {
 }
 
 func (g *generator) finishRecord(runID int64) *loadRecord {
-	return &loadRecord{RunID: runID, Share: g.share, Tally: g.tallySamples(), CanarySuccesses: g.canarySuccesses, RecordedShards: g.listRecordedShards()}
+	return &loadRecord{RunID: runID, Share: g.share, Aggregate: g.aggregateSamples(), CanarySuccesses: g.canarySuccesses, RecordedShards: g.listRecordedShards()}
 }

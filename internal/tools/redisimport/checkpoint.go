@@ -120,8 +120,8 @@ func (c *checkpoint) hasCopied(shard, key string) bool {
 	return index < len(intervals) && intervals[index].first <= key
 }
 
-// forgetRanges makes the import copy all keys of shard again. open stores that.
-func (c *checkpoint) forgetRanges(shard string) {
+// clearRanges makes the import copy all keys of shard again. open stores that.
+func (c *checkpoint) clearRanges(shard string) {
 	if c.copiedIntervals[shard] != nil {
 		c.emptiedShards = append(c.emptiedShards, shard)
 		delete(c.copiedIntervals, shard)

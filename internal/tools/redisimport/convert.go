@@ -136,8 +136,8 @@ func (s *source) convertValue(ctx context.Context, value *sourceValue, emit func
 	case streamKind:
 		s.convertStream(ctx, value, c)
 	default:
-		for c.addElements(value); value.isScanned && c.err == nil && asText(elementAt(value.reply, 0)) != "0"; c.addElements(value) {
-			value.reply, err = s.readPage(ctx, value, value.kind.scanName, value.key, elementAt(value.reply, 0), "count", pageElementCount)
+		for c.addElements(value); value.isScanned && c.err == nil && asText(getElement(value.reply, 0)) != "0"; c.addElements(value) {
+			value.reply, err = s.readPage(ctx, value, value.kind.scanName, value.key, getElement(value.reply, 0), "count", pageElementCount)
 			if value.reply == nil || err != nil {
 				return false, err
 			}
@@ -169,7 +169,7 @@ func (c *converter) addElements(value *sourceValue) {
 		case hashKind:
 			index++
 			c.require(checkName("a field name", element))
-			if expiryMs := asInteger(elementAt(value.fieldExpiries, index/2)); expiryMs > 0 {
+			if expiryMs := asInteger(getElement(value.fieldExpiries, index/2)); expiryMs > 0 {
 				added := newCommand("hsetex", "pxat", expiryMs, "fields", "1", element, elements[index])
 				added.weight = complexCommandWeight
 				c.addCommand(added)

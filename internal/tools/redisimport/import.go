@@ -47,7 +47,7 @@ type Config struct {
 	// IsCheckOnly writes nothing. SkipsUnsupported omits the keys that the cluster cannot store, instead of failing.
 	// ReplacesKeys allows shards that already have keys.
 	IsCheckOnly, SkipsUnsupported, ReplacesKeys bool
-	// ReportProblem receives one line for each thing that is not copied. Calls are not concurrent.
+	// ReportProblem receives one line for each item that is not copied. Calls are not concurrent.
 	ReportProblem func(text string)
 	// Progress is updated during Run.
 	Progress *Progress
@@ -168,7 +168,7 @@ func (i *importer) inspectShards(ctx context.Context) (occupiedCount int, err er
 			if err != nil {
 				return err
 			} else if !hasKeys {
-				i.checkpoint.forgetRanges(shard)
+				i.checkpoint.clearRanges(shard)
 			} else if !i.ReplacesKeys && !i.checkpoint.startedShards[shard] {
 				occupiedCount++
 				i.ReportProblem(fmt.Sprintf("shard %q already has keys", shard))
@@ -186,8 +186,8 @@ func (t Target) hasKeys(ctx context.Context, shard string) (bool, error) {
 		if err != nil {
 			return false, fmt.Errorf("scan shard %q: %w", shard, err)
 		}
-		if cursor = asText(elementAt(reply, 0)); cursor == "0" || len(asArray(elementAt(reply, 1))) > 0 {
-			return len(asArray(elementAt(reply, 1))) > 0, nil
+		if cursor = asText(getElement(reply, 0)); cursor == "0" || len(asArray(getElement(reply, 1))) > 0 {
+			return len(asArray(getElement(reply, 1))) > 0, nil
 		}
 	}
 }

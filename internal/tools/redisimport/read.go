@@ -65,7 +65,7 @@ func (v *sourceValue) buildReadCommand(streamCount int64) []any {
 // elements returns those of a collection's reply.
 func (v *sourceValue) elements() []any {
 	if v.isScanned {
-		return asArray(elementAt(v.reply, 1))
+		return asArray(getElement(v.reply, 1))
 	}
 	return asArray(v.reply)
 }
@@ -101,7 +101,7 @@ func (s *source) completeRead(ctx context.Context, value *sourceValue, reply any
 	streamCount := int64(pageElementCount)
 	for range maxReadCount {
 		expectedKind := value.kind
-		value.typeName, value.expiryMs, value.reply = asText(elementAt(reply, 0)), asInteger(elementAt(reply, 1)), elementAt(reply, 2)
+		value.typeName, value.expiryMs, value.reply = asText(getElement(reply, 0)), asInteger(getElement(reply, 1)), getElement(reply, 2)
 		value.kind = kindsByType[value.typeName]
 		switch err, isError := value.reply.(error); {
 		case value.kind == nil:
@@ -141,7 +141,7 @@ func (s *source) readFieldExpiries(ctx context.Context, values []*sourceValue) e
 	replies, err := s.runPipeline(ctx, commands)
 	for index := 0; index < len(hashes) && err == nil; index++ {
 		value := hashes[index]
-		if value.fieldExpiries = asArray(elementAt(replies[3*index+2], 0)); value.fieldExpiries == nil { // The hash is gone.
+		if value.fieldExpiries = asArray(getElement(replies[3*index+2], 0)); value.fieldExpiries == nil { // The hash is gone.
 			value.fieldExpiries = slices.Repeat([]any{int64(missingExpiry)}, len(value.elements())/2)
 		}
 	}
@@ -155,10 +155,10 @@ func (s *source) readPage(ctx context.Context, value *sourceValue, arguments ...
 	if err != nil {
 		return nil, err
 	}
-	if asText(elementAt(replies[3], 0)) != value.typeName {
+	if asText(getElement(replies[3], 0)) != value.typeName {
 		value.expiryMs = missingExpiry
 		return nil, nil
 	}
-	err, _ = elementAt(replies[3], 1).(error)
-	return elementAt(replies[3], 1), s.wrapError(err)
+	err, _ = getElement(replies[3], 1).(error)
+	return getElement(replies[3], 1), s.wrapError(err)
 }

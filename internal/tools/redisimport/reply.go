@@ -17,7 +17,7 @@ func asArray(reply any) []any {
 	return array
 }
 
-func elementAt(reply any, index int) any {
+func getElement(reply any, index int) any {
 	if array := asArray(reply); index < len(array) {
 		return array[index]
 	}

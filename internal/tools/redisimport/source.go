@@ -80,12 +80,12 @@ func (s *source) detectCommands(ctx context.Context) error {
 		return err
 	case s.info["sunkv_version"] != "":
 		return errors.New("it is a sunkv node: use sunkv backup and sunkv restore")
-	case elementAt(reply, 0) == nil:
+	case getElement(reply, 0) == nil:
 		return fmt.Errorf("version %q lacks PEXPIRETIME: expected Valkey, or Redis 7 or later", s.info["redis_version"])
 	case s.info["master_link_status"] == "down" && s.info["master_link_down_since_seconds"] == "-1", s.info["master_sync_in_progress"] == "1":
 		return errors.New("it is a replica that has not finished its synchronization")
 	}
-	s.hasFieldExpiry = elementAt(reply, 1) != nil
+	s.hasFieldExpiry = getElement(reply, 1) != nil
 	return nil
 }
 

@@ -53,10 +53,10 @@ func (c *streamConverter) addPlaceholders(id string) {
 
 func (c *streamConverter) addEntries(entries []any) {
 	for _, entry := range entries {
-		id := elementAt(entry, 0)
+		id := getElement(entry, 0)
 		c.addPlaceholders(asText(id))
 		added := newCommand("xadd", id)
-		added.addArguments(asArray(elementAt(entry, 1))...)
+		added.addArguments(asArray(getElement(entry, 1))...)
 		c.addCommand(added)
 		c.entryCount++
 	}
@@ -68,7 +68,7 @@ func (s *source) convertStream(ctx context.Context, value *sourceValue, output *
 	info, c := asMap(value.reply), &streamConverter{converter: output}
 	for _, group := range asArray(info["groups"]) {
 		for _, pending := range asArray(asMap(group)["pending"]) {
-			c.pendingIDs = append(c.pendingIDs, asText(elementAt(pending, 0)))
+			c.pendingIDs = append(c.pendingIDs, asText(getElement(pending, 0)))
 		}
 	}
 	slices.SortFunc(c.pendingIDs, compareIDs)
@@ -76,7 +76,7 @@ func (s *source) convertStream(ctx context.Context, value *sourceValue, output *
 	lastID := slices.MaxFunc(append([]string{asText(info["last-generated-id"])}, c.pendingIDs...), compareIDs)
 	for entries := asArray(info["entries"]); len(entries) > 0 && c.err == nil; {
 		c.addEntries(entries)
-		addedID := asText(elementAt(entries[len(entries)-1], 0))
+		addedID := asText(getElement(entries[len(entries)-1], 0))
 		if c.entryCount >= asInteger(info["length"]) || addedID == lastID {
 			break
 		}
@@ -112,7 +112,7 @@ func (c *streamConverter) addGroup(group map[string]any) {
 		c.addCommand(added)
 	}
 	for _, pending := range asArray(group["pending"]) {
-		id, owner, deliveryMs, deliveryCount := elementAt(pending, 0), elementAt(pending, 1), elementAt(pending, 2), elementAt(pending, 3)
+		id, owner, deliveryMs, deliveryCount := getElement(pending, 0), getElement(pending, 1), getElement(pending, 2), getElement(pending, 3)
 		added := newCommand("xclaim", name, owner, "0", id, "time", deliveryMs, "retrycount", deliveryCount, "force", "justid")
 		added.weight = complexCommandWeight
 		c.addCommand(added)

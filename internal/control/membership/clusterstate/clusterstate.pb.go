@@ -145,7 +145,7 @@ type Member struct {
 	PeerAddress   string                 `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	ClientAddress string                 `protobuf:"bytes,5,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	AdminAddress  string                 `protobuf:"bytes,6,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
-	// Determines the node's neighbors and heirs. It is unique among the nodes of a region that are active, draining or lost.
+	// Determines the node's neighbors and substitutes. It is unique among the nodes of a region that are active, draining or lost.
 	Position uint32 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	Status   Status `protobuf:"varint,8,opt,name=status,proto3,enum=sunkv.clusterstate.Status" json:"status,omitempty"`
 	// The slots that the node no longer owns, and of which it may still hold replicas.

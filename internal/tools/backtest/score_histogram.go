@@ -17,8 +17,8 @@ func (t *totals) addScaled(other totals, factor float64) {
 	t.firstReads += factor * other.firstReads
 }
 
-// tally groups the scored cells by predicted probability.
-type tally struct {
+// scoreHistogram groups the scored cells by predicted probability.
+type scoreHistogram struct {
 	bins                                           [binCount + 1]totals
 	squaredErrorHours, presentHours                float64
 	arrivalCount, predictionCount, predictionBytes int
@@ -26,47 +26,49 @@ type tally struct {
 
 func toBinIndex(probability float64) int { return int(math.Sqrt(probability) * binCount) }
 
-func (t *tally) findBin(probability float64) *totals { return &t.bins[toBinIndex(probability)] }
-
-func (t *tally) addError(probability, presence float64) {
-	t.squaredErrorHours += cell.Hours() * (presence*(1-probability)*(1-probability) + (1-presence)*probability*probability)
-	t.presentHours += cell.Hours() * presence
+func (h *scoreHistogram) findBin(probability float64) *totals {
+	return &h.bins[toBinIndex(probability)]
 }
 
-func (t *tally) merge(other *tally) {
+func (h *scoreHistogram) addError(probability, presence float64) {
+	h.squaredErrorHours += cell.Hours() * (presence*(1-probability)*(1-probability) + (1-presence)*probability*probability)
+	h.presentHours += cell.Hours() * presence
+}
+
+func (h *scoreHistogram) merge(other *scoreHistogram) {
 	for index, bin := range other.bins {
-		t.bins[index].addScaled(bin, 1)
+		h.bins[index].addScaled(bin, 1)
 	}
-	t.squaredErrorHours += other.squaredErrorHours
-	t.presentHours += other.presentHours
-	t.arrivalCount += other.arrivalCount
-	t.predictionCount += other.predictionCount
-	t.predictionBytes += other.predictionBytes
+	h.squaredErrorHours += other.squaredErrorHours
+	h.presentHours += other.presentHours
+	h.arrivalCount += other.arrivalCount
+	h.predictionCount += other.predictionCount
+	h.predictionBytes += other.predictionBytes
 }
 
 // sumAbove returns the totals of the cells with at least the probability threshold.
-func (t *tally) sumAbove(threshold float64) (sum totals) {
-	for _, bin := range t.bins[toBinIndex(threshold):] {
+func (h *scoreHistogram) sumAbove(threshold float64) (sum totals) {
+	for _, bin := range h.bins[toBinIndex(threshold):] {
 		sum.addScaled(bin, 1)
 	}
 	return sum
 }
 
 // spendHours leases the most probable cells until budget is spent, with an equal share of all cells in the last bin.
-func (t *tally) spendHours(budget float64) Coverage {
+func (h *scoreHistogram) spendHours(budget float64) Coverage {
 	var leased totals
 	for index := binCount; index > 0; index-- {
-		if remaining := budget - leased.hours; t.bins[index].hours > remaining {
-			leased.addScaled(t.bins[index], remaining/t.bins[index].hours)
-			return t.computeCoverage(leased, math.Pow(float64(index)/binCount, 2))
+		if remaining := budget - leased.hours; h.bins[index].hours > remaining {
+			leased.addScaled(h.bins[index], remaining/h.bins[index].hours)
+			return h.computeCoverage(leased, math.Pow(float64(index)/binCount, 2))
 		}
-		leased.addScaled(t.bins[index], 1)
+		leased.addScaled(h.bins[index], 1)
 	}
-	return t.computeCoverage(leased, 0)
+	return h.computeCoverage(leased, 0)
 }
 
-func (t *tally) computeCoverage(leased totals, threshold float64) Coverage {
-	all := t.sumAbove(0)
+func (h *scoreHistogram) computeCoverage(leased totals, threshold float64) Coverage {
+	all := h.sumAbove(0)
 	return Coverage{
 		Threshold: threshold, LeaseHours: leased.hours,
 		MissedArrivalReadShare: divide(all.arrivalReads-leased.arrivalReads, all.arrivalReads),

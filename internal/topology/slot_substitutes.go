@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// heirCount is the number of positions among which the slots of a failed one are divided.
-const heirCount = 12
+// substituteCount is the number of positions among which the slots of a failed one are divided.
+const substituteCount = 12
 
 // SlotHolder describes a position of a region.
 type SlotHolder struct {
@@ -16,11 +16,11 @@ type SlotHolder struct {
 	Zone string
 }
 
-// ReplaceIneligible returns the map in which heirs own the slots of the ineligible positions, or nil if none is eligible. holders
-// is indexed by position. An heir is in another zone if any eligible position is.
+// ReplaceIneligible returns the map in which substitutes own the slots of the ineligible positions, or nil if none is eligible. holders
+// is indexed by position. A substitute is in another zone if any eligible position is.
 //
-// Consecutive members of a zone have consecutive runs of heirs, so the failure of a whole zone loads the others evenly. An
-// eligible heir does not depend on the eligibility of other positions.
+// Consecutive members of a zone have consecutive runs of substitutes, so the failure of a whole zone loads the others evenly. An
+// eligible substitute does not depend on the eligibility of other positions.
 func (m SlotMap) ReplaceIneligible(holders []SlotHolder) SlotMap {
 	if !slices.ContainsFunc(holders, func(holder SlotHolder) bool { return holder.IsEligible }) {
 		return nil
@@ -29,10 +29,10 @@ func (m SlotMap) ReplaceIneligible(holders []SlotHolder) SlotMap {
 	holders = slices.Concat(holders, make([]SlotHolder, max(len(shares)-len(holders), 0)))
 	var ranges []PositionRange
 	inheritedCounts := make([]int, len(holders))
-	assignPart := func(part []PositionRange, heir int) {
+	assignPart := func(part []PositionRange, substitute int) {
 		for _, r := range part {
-			ranges = append(ranges, PositionRange{First: r.First, Last: r.Last, Position: heir})
-			inheritedCounts[heir] += r.countSlots()
+			ranges = append(ranges, PositionRange{First: r.First, Last: r.Last, Position: substitute})
+			inheritedCounts[substitute] += r.countSlots()
 		}
 	}
 	var unassignedParts [][]PositionRange
@@ -41,17 +41,17 @@ func (m SlotMap) ReplaceIneligible(holders []SlotHolder) SlotMap {
 			ranges = append(ranges, owned.ranges...)
 			continue
 		}
-		heirs := listHeirs(holders, position)
-		for index, heir := range heirs {
-			if part := owned.take(owned.slotCount/(len(heirs)-index), position); holders[heir].IsEligible {
-				assignPart(part, heir)
+		substitutes := listSubstitutes(holders, position)
+		for index, substitute := range substitutes {
+			if part := owned.take(owned.slotCount/(len(substitutes)-index), position); holders[substitute].IsEligible {
+				assignPart(part, substitute)
 			} else if len(part) > 0 {
 				unassignedParts = append(unassignedParts, part)
 			}
 		}
 	}
 	for _, part := range unassignedParts {
-		assignPart(part, chooseFallbackHeir(holders, inheritedCounts, part[0]))
+		assignPart(part, chooseFallbackSubstitute(holders, inheritedCounts, part[0]))
 	}
 	return NewSlotMap(ranges)
 }
@@ -60,8 +60,8 @@ func shareZone(holders []SlotHolder, a, b int) bool {
 	return a == b || holders[a].Zone != "" && holders[a].Zone == holders[b].Zone
 }
 
-// listHeirs returns the members that inherit equal parts of the slots of position, unless they are ineligible too.
-func listHeirs(holders []SlotHolder, position int) []int {
+// listSubstitutes returns the members that inherit equal parts of the slots of position, unless they are ineligible too.
+func listSubstitutes(holders []SlotHolder, position int) []int {
 	var candidates, zoneMembers []int
 	rankInZone := 0
 	for other, holder := range holders {
@@ -80,12 +80,12 @@ func listHeirs(holders []SlotHolder, position int) []int {
 	if len(candidates) == 0 {
 		candidates = zoneMembers
 	}
-	firstIndex := rankInZone * heirCount % len(candidates)
-	return slices.Concat(candidates[firstIndex:], candidates[:firstIndex])[:min(heirCount, len(candidates))]
+	firstIndex := rankInZone * substituteCount % len(candidates)
+	return slices.Concat(candidates[firstIndex:], candidates[:firstIndex])[:min(substituteCount, len(candidates))]
 }
 
-// chooseFallbackHeir returns the eligible position that has inherited the fewest slots, preferably outside the zone of part.
-func chooseFallbackHeir(holders []SlotHolder, inheritedCounts []int, part PositionRange) int {
+// chooseFallbackSubstitute returns the eligible position that has inherited the fewest slots, preferably outside the zone of part.
+func chooseFallbackSubstitute(holders []SlotHolder, inheritedCounts []int, part PositionRange) int {
 	computeCost := func(position int) int {
 		switch {
 		case !holders[position].IsEligible:
@@ -95,7 +95,7 @@ func chooseFallbackHeir(holders []SlotHolder, inheritedCounts []int, part Positi
 		}
 		return inheritedCounts[position]
 	}
-	// Each part begins its search elsewhere, so that its heir rarely depends on other parts.
+	// Each part begins its search elsewhere, so that its substitute rarely depends on other parts.
 	positions := make([]int, len(holders))
 	for offset := range positions {
 		positions[offset] = (int(part.First) + offset) % len(holders)

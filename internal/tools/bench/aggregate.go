@@ -44,7 +44,7 @@ func (c *counters) subtract(other *counters) (difference counters) {
 	return difference
 }
 
-// The indexes of dayTally.Histograms.
+// The indexes of dayAggregate.Histograms.
 const (
 	readHistogram = iota
 	arrivalReadHistogram
@@ -70,18 +70,18 @@ func newHistogramSet() *histogramSet {
 	return &set
 }
 
-func (s *histogramSet) exportTo(day *dayTally) {
+func (s *histogramSet) exportTo(day *dayAggregate) {
 	for index, histogram := range s {
 		day.Histograms[index] = histogram.Export()
 	}
 }
 
-type dayTally struct {
+type dayAggregate struct {
 	Counters   counters
 	Histograms [histogramCount]*hdrhistogram.Snapshot
 }
 
-func (d *dayTally) merge(other *dayTally) {
+func (d *dayAggregate) merge(other *dayAggregate) {
 	d.Counters.merge(&other.Counters)
 	for index, snapshot := range other.Histograms {
 		merged := newHistogram()
@@ -93,15 +93,15 @@ func (d *dayTally) merge(other *dayTally) {
 	}
 }
 
-// tally sums up the requests of one or more shares.
-type tally struct {
-	Days []dayTally
+// aggregate sums up the requests of one or more shares.
+type aggregate struct {
+	Days []dayAggregate
 	// BeforeOutages has no requests if the scenario has no outage.
-	BeforeOutages dayTally
+	BeforeOutages dayAggregate
 	// Seconds holds each second of each failover.
 	Seconds map[failoverSecondID]*RequestSummary
 	// Returns is indexed like the outages.
-	Returns map[int]*returnTally
+	Returns map[int]*returnAggregate
 	// Series covers the warm-up too.
 	Series []counters
 	// SlowReadCauses has the slow read counters of each cause, and Errors the error and faulted counters of each text.
@@ -110,11 +110,11 @@ type tally struct {
 	SingleRegionWrites map[writeBucket]int64
 }
 
-func newTally(w *Workload) *tally {
-	return &tally{
-		Days: make([]dayTally, w.newDayClock().count), Series: make([]counters, w.newPeriodClock(w.ReplayStart, seriesStep).count),
+func newAggregate(w *Workload) *aggregate {
+	return &aggregate{
+		Days: make([]dayAggregate, w.newDayClock().count), Series: make([]counters, w.newPeriodClock(w.ReplayStart, seriesStep).count),
 		SlowReadCauses: map[string]*counters{}, Errors: map[string]*counters{}, Seconds: map[failoverSecondID]*RequestSummary{},
-		SingleRegionWrites: map[writeBucket]int64{}, Returns: map[int]*returnTally{},
+		SingleRegionWrites: map[writeBucket]int64{}, Returns: map[int]*returnAggregate{},
 	}
 }
 
@@ -125,28 +125,28 @@ func findOrAdd[K comparable, V any](table map[K]*V, key K) *V {
 	return table[key]
 }
 
-func (t *tally) merge(other *tally) {
-	for index := range t.Days {
-		t.Days[index].merge(&other.Days[index])
+func (a *aggregate) merge(other *aggregate) {
+	for index := range a.Days {
+		a.Days[index].merge(&other.Days[index])
 	}
-	t.BeforeOutages.merge(&other.BeforeOutages)
+	a.BeforeOutages.merge(&other.BeforeOutages)
 	for id, summary := range other.Seconds {
-		findOrAdd(t.Seconds, id).merge(summary)
+		findOrAdd(a.Seconds, id).merge(summary)
 	}
 	for index, returned := range other.Returns {
-		t.ensureReturn(index).merge(returned)
+		a.ensureReturn(index).merge(returned)
 	}
-	for index := range t.Series {
-		t.Series[index].merge(&other.Series[index])
+	for index := range a.Series {
+		a.Series[index].merge(&other.Series[index])
 	}
 	for cause, counts := range other.SlowReadCauses {
-		findOrAdd(t.SlowReadCauses, cause).merge(counts)
+		findOrAdd(a.SlowReadCauses, cause).merge(counts)
 	}
 	for bucket, count := range other.SingleRegionWrites {
-		t.SingleRegionWrites[bucket] += count
+		a.SingleRegionWrites[bucket] += count
 	}
 	for text, counts := range other.Errors {
-		findOrAdd(t.Errors, text).merge(counts)
+		findOrAdd(a.Errors, text).merge(counts)
 	}
 }
 
@@ -202,10 +202,10 @@ func (s *sample) count() (counts counters) {
 	return counts
 }
 
-// tallySamples sums up a finished replay.
-func (g *generator) tallySamples() *tally {
+// aggregateSamples sums up a finished replay.
+func (g *generator) aggregateSamples() *aggregate {
 	w := g.workload
-	result, days, steps := newTally(w), w.newDayClock(), w.newPeriodClock(w.ReplayStart, seriesStep)
+	result, days, steps := newAggregate(w), w.newDayClock(), w.newPeriodClock(w.ReplayStart, seriesStep)
 	histograms, quietHistograms, quietEnd := make([]*histogramSet, days.count), newHistogramSet(), g.outages.findQuietEnd()
 	for day := range histograms {
 		histograms[day] = newHistogramSet()
