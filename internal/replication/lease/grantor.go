@@ -175,9 +175,9 @@ func (g *Grantor) FindAcknowledged(holder uint64) (message Message, found bool) 
 	return message, found
 }
 
-// Involves reports whether a grant to node is recorded, even an ended one.
-func (g *Grantor) Involves(node topology.NodeID) bool {
-	return g.contains(func(grant *issuedGrant) bool { return grant.holder.Node == node })
+// Involves reports whether a grant to one of nodes is recorded, even an ended one.
+func (g *Grantor) Involves(nodes []topology.NodeID) bool {
+	return g.contains(func(grant *issuedGrant) bool { return slices.Contains(nodes, grant.holder.Node) })
 }
 
 func (g *Grantor) contains(matches func(*issuedGrant) bool) bool { return g.findFunc(matches) != nil }

@@ -150,8 +150,8 @@ func (h *Holder) HasUnansweredRelease(matches func(topology.NodeID) bool) bool {
 	return slices.ContainsFunc(h.releases, func(record release) bool { return record.lastSent != 0 && matches(record.grantor.Node) })
 }
 
-// Involves reports whether a grant of node is held, or its release is unanswered.
-func (h *Holder) Involves(node topology.NodeID) bool {
-	return h.HasUnansweredRelease(func(grantor topology.NodeID) bool { return grantor == node }) ||
-		slices.ContainsFunc(h.grants, func(grant heldGrant) bool { return grant.grantor.Node == node })
+// Involves reports whether a grant of one of nodes is held, or its release is unanswered.
+func (h *Holder) Involves(nodes []topology.NodeID) bool {
+	return h.HasUnansweredRelease(func(grantor topology.NodeID) bool { return slices.Contains(nodes, grantor) }) ||
+		slices.ContainsFunc(h.grants, func(grant heldGrant) bool { return slices.Contains(nodes, grant.grantor.Node) })
 }

@@ -292,7 +292,7 @@ func (h *Host) continueCachePeerPass() (hasMoreWork bool) {
 	end := min(pass.remainingCount, len(order))
 	pass.remainingCount = max(end-h.scanBatchCount(), 0)
 	for _, c := range order[pass.remainingCount:end] {
-		if slices.ContainsFunc(pass.nodes, c.NotifyPeerChange) {
+		if c.NotifyPeerChange(pass.nodes) {
 			h.markCacheDirty(c)
 		}
 	}

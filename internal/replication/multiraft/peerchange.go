@@ -2,28 +2,32 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
 
-// notifyBatchCount is how many replicas one loop iteration tells of liveness events. Telling all at once would delay
-// heartbeats on a node with many replicas, and so cause more such events.
-const notifyBatchCount = 4096
+const (
+	// notifyBatchCount is how many replicas one loop iteration tells of liveness events. Telling all at once would delay
+	// heartbeats on a node with many replicas, and so cause more such events.
+	notifyBatchCount = 4096
+	// After a pass, further events accumulate for passDelay per passDelayGroupCount replicas, which is over ten times the
+	// duration of the pass, and at most for maxPassDelay. On congested links, a node has hundreds of events per second.
+	passDelay           = 4 * time.Millisecond
+	passDelayGroupCount = 1024
+	maxPassDelay        = 50 * time.Millisecond
+)
 
-// peerPass tells the replicas of a liveness event of node. It runs through groupOrder from the end, because a
-// removal moves the last group forward.
-type peerPass struct {
-	node           topology.NodeID
-	remainingCount int
-	// mustRepeat reports a later event, which the replicas behind this pass have missed.
-	mustRepeat bool
-}
-
-// notifier holds the unfinished passes, which run round-robin. Leases expire by the clock, and never depend on them.
+// notifier tells the replicas of liveness events, in passes that each cover all waiting nodes. A pass runs through groupOrder
+// from the end, because a removal moves the last group forward. Leases expire by the clock, and never depend on it.
 type notifier struct {
-	passes []peerPass
-	timer  eventloop.Timer
+	// nodes belong to the current pass, and nextNodes have had an event since it began.
+	nodes, nextNodes []topology.NodeID
+	remainingCount   int
+	nextPassTime     mono.Time
+	timer            eventloop.Timer
 }
 
 // IsRecovering implements shard.Host.
@@ -34,11 +38,15 @@ func (h *Host) OnPeerChange(node topology.NodeID) {
 	h.cancelResync(node)
 	h.notifyCaches(node)
 	n := &h.notifier
-	if index := slices.IndexFunc(n.passes, func(pass peerPass) bool { return pass.node == node }); index >= 0 {
-		n.passes[index].mustRepeat = true
+	if slices.Contains(n.nextNodes, node) {
 		return
 	}
-	if n.passes = append(n.passes, peerPass{node: node, remainingCount: len(h.groupOrder)}); len(n.passes) == 1 {
+	if n.nextNodes = append(n.nextNodes, node); len(n.nextNodes) > 1 || n.remainingCount > 0 {
+		return
+	}
+	if delay := n.nextPassTime.Sub(h.config.Loop.Now()); delay > 0 {
+		n.timer.Reset(delay)
+	} else {
 		h.continuePeerPass()
 	}
 }
@@ -46,27 +54,27 @@ func (h *Host) OnPeerChange(node topology.NodeID) {
 func (h *Host) continuePeerPass() {
 	h.readClock()
 	n := &h.notifier
-	pass := n.passes[0]
-	n.passes = slices.Delete(n.passes, 0, 1)
-	end := min(pass.remainingCount, len(h.groupOrder))
-	pass.remainingCount = max(end-notifyBatchCount, 0)
-	for _, g := range h.groupOrder[pass.remainingCount:end] {
+	if n.remainingCount == 0 {
+		n.nodes, n.nextNodes, n.remainingCount = n.nextNodes, nil, len(h.groupOrder)
+	}
+	end := min(n.remainingCount, len(h.groupOrder))
+	n.remainingCount = max(end-notifyBatchCount, 0)
+	for _, g := range h.groupOrder[n.remainingCount:end] {
 		h.countVisit(g)
 		switch {
-		case !g.NotifyPeerChange(pass.node):
+		case !g.NotifyPeerChange(n.nodes):
 		case g.IsActive():
 			h.markDirtyUnlessBusy(g)
 		default:
 			h.markBackground(g)
 		}
 	}
-	if pass.remainingCount == 0 && pass.mustRepeat {
-		pass.remainingCount, pass.mustRepeat = len(h.groupOrder), false
-	}
-	if pass.remainingCount > 0 {
-		n.passes = append(n.passes, pass)
-	}
-	if len(n.passes) > 0 {
+	if n.remainingCount > 0 {
 		n.timer.Reset(0)
+		return
+	}
+	delay := min(time.Duration(len(h.groupOrder)/passDelayGroupCount)*passDelay, maxPassDelay)
+	if n.nextPassTime = h.config.Loop.Now().Add(delay); len(n.nextNodes) > 0 {
+		n.timer.Reset(delay)
 	}
 }

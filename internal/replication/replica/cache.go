@@ -172,7 +172,7 @@ func (c *Cache) Step(node topology.NodeID, message *Message) {
 }
 
 // NotifyPeerChange is Replica.NotifyPeerChange.
-func (c *Cache) NotifyPeerChange(node topology.NodeID) bool { return c.base.NotifyPeerChange(node) }
+func (c *Cache) NotifyPeerChange(nodes []topology.NodeID) bool { return c.base.NotifyPeerChange(nodes) }
 
 // unsubscribe ends the subscription, if there is one, and tells its leader.
 func (c *Cache) unsubscribe() {

@@ -59,12 +59,12 @@ func (s *leases) inviteListedCaches() {
 // HasCacheGrants reports whether a cache may still use a grant of this replica.
 func (r *Replica) HasCacheGrants() bool { return r.leases.grantor.IsBoundToAny(isCache) }
 
-// hasCacheOn reports whether the replica may have to grant to a cache on node.
-func (r *Replica) hasCacheOn(node topology.NodeID) bool {
+// hasCacheOn reports whether the replica may have to grant to a cache on one of nodes.
+func (r *Replica) hasCacheOn(nodes []topology.NodeID) bool {
 	if r.leadership != nil {
-		return slices.ContainsFunc(r.leadership.subscriptions, func(s *subscription) bool { return s.Node == node })
+		return slices.ContainsFunc(r.leadership.subscriptions, func(s *subscription) bool { return slices.Contains(nodes, s.Node) })
 	}
-	return slices.ContainsFunc(r.leases.list.caches, func(cache *CacheHolder) bool { return cache.Node == uint64(node) })
+	return slices.ContainsFunc(r.leases.list.caches, func(cache *CacheHolder) bool { return slices.Contains(nodes, topology.NodeID(cache.Node)) })
 }
 
 // StepFromCache handles a message of a cache on node, other than KIND_SUBSCRIBE. The replica may be fenced or removed.

@@ -123,16 +123,17 @@ func (c *core) HasNode(matches func(topology.NodeID) bool) bool {
 	return matches(c.env.Node) || slices.ContainsFunc(c.peers, func(peer *peerState) bool { return matches(peer.Node) })
 }
 
-// NotifyPeerChange tells the replica of a liveness event, and reports whether that concerns it.
-func (r *Replica) NotifyPeerChange(node topology.NodeID) bool {
+// NotifyPeerChange tells the replica of liveness events of nodes, and reports whether any concerns it.
+func (r *Replica) NotifyPeerChange(nodes []topology.NodeID) bool {
 	isPeer := false
 	for _, peer := range r.peers {
-		if isPeer = isPeer || peer.Node == node; peer.Node == node && peer.follower != nil {
+		isChanged := slices.Contains(nodes, peer.Node)
+		if isPeer = isPeer || isChanged; isChanged && peer.follower != nil {
 			peer.follower.unansweredCount, peer.follower.resync.isQueued = 0, false
 		}
 	}
 	// A grant or its release can outlive the membership of the other party.
-	isPeer = isPeer || r.leases.grantor.Involves(node) || r.leases.holder.Involves(node) || r.hasCacheOn(node)
+	isPeer = isPeer || r.leases.grantor.Involves(nodes) || r.leases.holder.Involves(nodes) || r.hasCacheOn(nodes)
 	r.leases.needsEvaluation = r.leases.needsEvaluation || isPeer
 	return isPeer
 }
