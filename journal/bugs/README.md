@@ -402,6 +402,7 @@
 - [`sunkv recover` discarded the orphan of an unnamed voter](recovery/recover_discards_orphan_of_unnamed_voter.md)
 - [The refusal of `shard recover --archive` gave wrong advice](recovery/recover_from_archive_gives_wrong_advice.md)
 - [Recovery missed nodes that had asked another member to join](recovery/recover_misses_joining_nodes.md)
+- [`sunkv recover` omits a shard whose last replica has missed a replacement](recovery/recover_omits_renamed_shards.md)
 - [`sunkv recover` deleted a newer archive without `--force`](recovery/recover_without_force_deletes_newer_archive.md)
 - [`sunkv recover` gave up a silent voter without `--force`](recovery/recover_without_force_skips_silent_voter.md)
 - [A recovery fenced a shard that had regained its quorum](recovery/recovery_fences_shard_with_regained_quorum.md)

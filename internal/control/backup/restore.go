@@ -71,7 +71,7 @@ func (o *Operator) LoadShard(source backupfile.Source, creation catalog.Creation
 		if settings.PredecessorId != 0 {
 			return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "another command has replaced shard %q meanwhile: run the recovery again", name)
 		}
-		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "shard %q exists with other data, and is never overwritten: drop it first", name)
+		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "shard %q exists with other data, and is never overwritten: drop it first, or restore it alone with --as or --replace", name)
 	}
 	leader, err := o.commands.Run(name, &leadercommand.Command{ShardId: config.Id, Action: leadercommand.Command_ACTION_BARRIER})
 	if err != nil {

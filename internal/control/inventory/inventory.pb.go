@@ -341,6 +341,8 @@ type ShardList struct {
 	FencedNames [][]byte `protobuf:"bytes,3,rep,name=fenced_names,json=fencedNames,proto3" json:"fenced_names,omitempty"`
 	// The nodes for whose former data directory it waits.
 	AwaitedNodeNames []string `protobuf:"bytes,4,rep,name=awaited_node_names,json=awaitedNodeNames,proto3" json:"awaited_node_names,omitempty"`
+	// The id and the name of each of its replicas that knows no leader. Such a replica may have missed a rename.
+	LeaderlessShards []*shard.Config `protobuf:"bytes,5,rep,name=leaderless_shards,json=leaderlessShards,proto3" json:"leaderless_shards,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -403,6 +405,13 @@ func (x *ShardList) GetAwaitedNodeNames() []string {
 	return nil
 }
 
+func (x *ShardList) GetLeaderlessShards() []*shard.Config {
+	if x != nil {
+		return x.LeaderlessShards
+	}
+	return nil
+}
+
 var File_internal_control_inventory_inventory_proto protoreflect.FileDescriptor
 
 const file_internal_control_inventory_inventory_proto_rawDesc = "" +
@@ -442,12 +451,13 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18\x15 \x01(\bR\tisDamaged\x12#\n" +
 	"\ris_unverified\x18\x1e \x01(\bR\fisUnverified\x126\n" +
-	"\x17copy_quarantine_version\x18\x1f \x01(\x04R\x15copyQuarantineVersion\"\x8f\x01\n" +
+	"\x17copy_quarantine_version\x18\x1f \x01(\x04R\x15copyQuarantineVersion\"\xd1\x01\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +
 	"\ffenced_names\x18\x03 \x03(\fR\vfencedNames\x12,\n" +
-	"\x12awaited_node_names\x18\x04 \x03(\tR\x10awaitedNodeNamesB\"Z sunkv/internal/control/inventoryb\x06proto3"
+	"\x12awaited_node_names\x18\x04 \x03(\tR\x10awaitedNodeNames\x12@\n" +
+	"\x11leaderless_shards\x18\x05 \x03(\v2\x13.sunkv.shard.ConfigR\x10leaderlessShardsB\"Z sunkv/internal/control/inventoryb\x06proto3"
 
 var (
 	file_internal_control_inventory_inventory_proto_rawDescOnce sync.Once
@@ -475,11 +485,12 @@ var file_internal_control_inventory_inventory_proto_depIdxs = []int32{
 	1, // 1: sunkv.inventory.ReplicaInfo.archives:type_name -> sunkv.inventory.ReplicaInfo
 	4, // 2: sunkv.inventory.ReplicaInfo.logged_settings:type_name -> sunkv.shard.Settings
 	5, // 3: sunkv.inventory.ReplicaInfo.unlisted_nodes:type_name -> sunkv.clusterstate.Member
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 4: sunkv.inventory.ShardList.leaderless_shards:type_name -> sunkv.shard.Config
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_inventory_inventory_proto_init() }

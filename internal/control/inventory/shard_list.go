@@ -40,6 +40,9 @@ func (s *Service) addReplicaName(list *ShardList, config *shard.Config) {
 	} else if replica.IsFenced {
 		list.FencedNames = append(list.FencedNames, config.Name)
 	}
+	if isInService && status.Leader == 0 || replica.OrphanOf != 0 {
+		list.LeaderlessShards = append(list.LeaderlessShards, &shard.Config{Id: config.Id, Name: config.Name})
+	}
 	if status.IsLeader && status.HasLease && config.Phase() == shard.Phase_PHASE_SERVING {
 		list.LedNames = append(list.LedNames, config.Name)
 	}

@@ -102,7 +102,7 @@ func (v Inventory) FindNewest(name string) (Answer, error) {
 			return source, nil
 		}
 	}
-	advice := "drop it with --force, and restore a backup"
+	advice := "drop it with --force, and restore a backup. The drop deletes its archives too, so first back up those that sunkv shard copies lists"
 	if len(v.SilentNodes) > 0 {
 		advice = "start the silent nodes " + strings.Join(ListNodeNames(v.SilentNodes), ", ") + ". Only if their disks are permanently lost, " + advice
 	}

@@ -49,7 +49,11 @@ func (v *catalogInventory) hasOrphans(nodeName string) bool {
 // addAffectedShards sets ShardNames and ReplacedNodes of plan.
 func (o *Operator) addAffectedShards(collected *catalogInventory, plan *adminapi.ClusterPlan) error {
 	isServing, awaitedNames := make(map[string]bool), make(map[string]bool)
+	leaderlessNames := make(map[uint64][]byte)
 	err := o.inventory.VisitShardLists(collected.nodes, func(list *inventory.ShardList) {
+		for _, held := range list.LeaderlessShards {
+			leaderlessNames[held.Id] = held.Name
+		}
 		for _, name := range slices.Concat(list.Names, list.FencedNames) {
 			if !isServing[string(name)] {
 				isServing[string(name)] = topology.IsSystemShard(string(name))
@@ -62,10 +66,37 @@ func (o *Operator) addAffectedShards(collected *catalogInventory, plan *adminapi
 			awaitedNames[name] = true
 		}
 	})
+	if err == nil && len(plan.Catalog.Shards) == 0 && len(collected.leaderlessShards) == 0 {
+		for _, name := range o.listPresentNames(leaderlessNames) {
+			if _, isListed := isServing[name]; !isListed {
+				isServing[name] = false
+			}
+		}
+	}
 	maps.DeleteFunc(isServing, func(_ string, isServing bool) bool { return isServing })
 	plan.ShardNames = append([]string{}, slices.Sorted(maps.Keys(isServing))...)
 	plan.ReplacedNodes = append([]string{}, slices.Sorted(maps.Keys(awaitedNames))...)
 	return err
+}
+
+// listPresentNames returns the catalog's names for those shards of heldNames that a replacement has renamed. It stops at the
+// first failed lookup, because a plan must not depend on the catalog.
+func (o *Operator) listPresentNames(heldNames map[uint64][]byte) []string {
+	const pageSize = 256
+	config := o.service.config
+	maps.DeleteFunc(heldNames, func(_ uint64, name []byte) bool { return topology.IsSystemShard(string(name)) })
+	presentNames, _ := operation.Await(o.caller, func(done func([]string, error)) {
+		var names []string
+		operation.RunInPages(slices.Sorted(maps.Keys(heldNames)), pageSize, func(id uint64, done func(error)) {
+			config.Catalog.FindOtherName(string(heldNames[id]), id, operation.ComputeCatalogDeadline(config.Loop), func(name string, err error) {
+				if name != "" {
+					names = append(names, name)
+				}
+				done(err)
+			})
+		}, func(error) { done(slices.Clone(names), nil) })
+	})
+	return presentNames
 }
 
 // describeCatalogWait is describeQuorumWait for the first system shard that has such a wait.

@@ -1,0 +1,37 @@
+package lifecycle_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/topology"
+)
+
+// The voter in mumbai misses both renames, and is then the only one left of either shard.
+func TestClusterRecoveryFindsShardsWhoseReplicasHaveFormerNames(t *testing.T) {
+	f, file := startDamagedShard(t)
+	f.interruptReplacement(file, isLoadedIncoming)
+	f.RunFor(2 * time.Second)
+	f.Kill(f.Node("mumbai"))
+	f.repeatOperation(func() error { _, err := restoreWith(f.newOperator("tokyo"), file, replaceOptions); return err })
+	f.RunFor(5 * time.Second)
+	f.crashRegions("frankfurt", "virginia")
+	f.Restart(f.Node("mumbai"))
+	f.RunFor(15 * time.Second)
+
+	operator, archiveName := f.newOperator("tokyo"), topology.FormatArchiveName("s", uint64(f.replacedID))
+	plan, err := operator.PlanClusterRecovery()
+	if err != nil || !slices.Contains(plan.ShardNames, "s") || !slices.Contains(plan.ShardNames, archiveName) {
+		t.Fatalf("PlanClusterRecovery = %+v, %v, expected the shards s and %s", plan, err, archiveName)
+	}
+	for _, name := range plan.ShardNames {
+		_, err := operator.RecoverIfLost(adminapi.RecoverIfLost{Name: name, IsForced: true})
+		f.requireSuccess(err)
+	}
+	f.expectReplaced(f.replacedID)
+	if plan, err = operator.PlanClusterRecovery(); err != nil || !plan.IsEmpty() {
+		t.Errorf("PlanClusterRecovery after the recovery = %+v, %v, expected an empty plan", plan, err)
+	}
+}
