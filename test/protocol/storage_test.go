@@ -190,7 +190,11 @@ func TestReceiverBoundsCopiesFromAllRegions(t *testing.T) {
 	requests := f.createLargeShards(target, shardsPerRegion, shardBytes)
 	f.restartAndJoin(target)
 	f.SetReaders(f.id, target)
-	target.StallQueue(eventloop.QueueBulk, stallDuration)
+	stallCopies := func(duration time.Duration) {
+		target.StallQueue(eventloop.QueueBulk, duration)
+		target.StallQueue(eventloop.QueueScan, duration) // It writes the copies that are ingested.
+	}
+	stallCopies(stallDuration)
 	receivedBefore := f.countCopiedBytes(target)
 	f.stageAll(target, requests)
 	for range 30 {
@@ -199,7 +203,7 @@ func TestReceiverBoundsCopiesFromAllRegions(t *testing.T) {
 	}
 	receivedBytes := f.countCopiedBytes(target) - receivedBefore
 	f.require(receivedBytes > 0 && receivedBytes <= maxBufferedBytes, "the stalled receiver accepted %d bytes, expected at most %d", receivedBytes, maxBufferedBytes)
-	target.StallQueue(eventloop.QueueBulk, 0)
+	stallCopies(0)
 	f.WaitUntil("all copies are written", 2*time.Minute, func() bool { return f.countCopiedBytes(target) >= uint64(len(requests)*shardBytes) })
 }
 
