@@ -79,7 +79,8 @@ After --no-wait or an interruption, the region stays listed without nodes until 
 		standardOutput := command.OutOrStdout()
 		command.SetOut(command.ErrOrStderr())
 		err = c.removeRegion(arguments[0], targets)
-		if command.SetOut(standardOutput); err != nil {
+		command.SetOut(standardOutput)
+		if err != nil {
 			return err
 		}
 		var list adminapi.RegionList

@@ -124,7 +124,8 @@ func TestFailedPositionsLoadTheOthersEvenly(t *testing.T) {
 		}
 		slotCounts := newInitialMap(count, 1).ReplaceIneligible(holders).CountSlots()
 		largest, even := float64(slices.Max(slices.Collect(maps.Values(slotCounts))))*count/SlotCount, count/float64(len(slotCounts))
-		if t.Logf("%+v: the largest share is %.2f times the normal one, and an even one %.2f", test, largest, even); largest > 1.1*even {
+		t.Logf("%+v: the largest share is %.2f times the normal one, and an even one %.2f", test, largest, even)
+		if largest > 1.1*even {
 			t.Error("expected at most 10% more")
 		}
 	}

@@ -81,7 +81,8 @@ func forEachSeed(t *testing.T, compare func(pair *clientPair, g *generator)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		g := newGenerator(seed)
 		for range 300 {
-			if compare(pair, g); t.Failed() {
+			compare(pair, g)
+			if t.Failed() {
 				t.Fatalf("seed %d", seed)
 			}
 		}

@@ -14,7 +14,7 @@ func init() {
 		{"12_conflict_element", property, wrongReply, []patch{{conflict, "effects.elements[string(name)] != 0", "false"}}},
 		{"12_conflict_deletion", property, wrongReply, []patch{{conflict, "e.reportConflictIf(effects.isUnknown)", ""}}},
 		{"12_conflict_expiry", property, wrongReply, []patch{{effects, "max(pending.horizonMs, write.TimestampMs)", "min(now, write.TimestampMs)"}}},
-		{"12_conflict_field_expiry", property, wrongReply, []patch{{"redis/command/field_expiry.go", "e.observeExpiry(expiry); ", ""}}},
+		{"12_conflict_field_expiry", property, wrongReply, []patch{{"redis/command/field_expiry.go", "e.observeExpiry(expiry)\n", ""}}},
 		{"12_conflict_membership", property, wrongReply, []patch{{conflict, " || !isMember && effect&elementPut != 0", ""}}},
 		{"12_conflict_type", property, wrongReply, []patch{{conflict, "effects.kind != e.spec.elementKind", "false"}}},
 		{"12_conflict_waits", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{

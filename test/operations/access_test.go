@@ -108,7 +108,8 @@ func (f *securedFixture) checkMonitorPassword() {
 		if err != nil {
 			f.t.Fatal(err)
 		}
-		if response.Body.Close(); response.StatusCode != expected {
+		response.Body.Close()
+		if response.StatusCode != expected {
 			f.t.Errorf("GET %s returned %d, expected %d", path, response.StatusCode, expected)
 		}
 	}

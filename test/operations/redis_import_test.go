@@ -43,7 +43,8 @@ func TestImportFromValkeyIntoSecuredCluster(t *testing.T) {
 	f.expectOutput("Imported 2 keys", buildArguments("source-secret", "--home", homes["other"])...)
 	for name, expected := range homes {
 		var shard adminapi.Shard
-		if f.decodeOutput(&shard, "shard", "show", name, f.formatRoleFlag(certs.AdminDirectory)); shard.HomeRegion != expected {
+		f.decodeOutput(&shard, "shard", "show", name, f.formatRoleFlag(certs.AdminDirectory))
+		if shard.HomeRegion != expected {
 			t.Errorf("shard %q has the home region %q, expected %q", name, shard.HomeRegion, expected)
 		}
 	}

@@ -34,7 +34,8 @@ func TestRemovalIsCanceledAndRegionIsRemovedThroughItsOwnNode(t *testing.T) {
 	expectDraining()
 
 	var list adminapi.RegionList
-	if f.decodeOutput(&list, "region", "remove", "a"); len(list.Regions) != 3 || list.Regions[0].Name != "b" {
+	f.decodeOutput(&list, "region", "remove", "a")
+	if len(list.Regions) != 3 || list.Regions[0].Name != "b" {
 		t.Errorf("the regions are %+v", list.Regions)
 	}
 	f.client = processcluster.NewRedisClient(t, f.Nodes()[2])

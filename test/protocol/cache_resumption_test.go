@@ -91,7 +91,8 @@ func TestCacheDiscardsItsRecordsAfterAQuarantine(t *testing.T) {
 			f.replaceStoredSuffix(f.a, "intact", "broken")
 			f.enableCaches()
 			f.require(f.fillCache(f.d, "GET", "{s0}key") == "$6\r\nbroken\r\n", "the cache lacks the damaged record")
-			if f.replaceStoredSuffix(f.a, "broken", "intact"); isClosed {
+			f.replaceStoredSuffix(f.a, "broken", "intact")
+			if isClosed {
 				f.closeCache(f.d)
 			}
 			f.Change(f.id, func(leader *node, config *shard.Config) error {
@@ -133,7 +134,8 @@ func TestCacheInUseResumesWithoutAForwardedRead(t *testing.T) {
 			change.start(f)
 			var duration time.Duration
 			for range recoveryTimeout / probeInterval {
-				if f.RunFor(probeInterval); !f.hasLocalRead(f.d) {
+				f.RunFor(probeInterval)
+				if !f.hasLocalRead(f.d) {
 					duration += probeInterval
 				}
 			}

@@ -62,7 +62,8 @@ func TestSlotsLeaveFullDisk(t *testing.T) {
 		_, err := f.Run(f.findAdmin(), "SET", "{"+name+"}"+f.Now().String(), "value")
 		return err != nil
 	}
-	if f.RunFor(3 * time.Second); !slices.ContainsFunc(f.shardNames, isRefused) {
+	f.RunFor(3 * time.Second)
+	if !slices.ContainsFunc(f.shardNames, isRefused) {
 		t.Fatal("no shard refuses writes")
 	}
 	f.pollUntil("all shards accept writes", 45*time.Second, func() bool { return !slices.ContainsFunc(f.shardNames, isRefused) })
@@ -88,11 +89,13 @@ func TestHotSlotsLeaveOverloadedNodeUnlessPaused(t *testing.T) {
 			f.findServingNode(l.ranges["tokyo"], name).Demand.ObserveRequest(name, 100, false, true)
 		}
 	})
-	if f.RunFor(90 * time.Second); !slices.Equal(countLeaders(), []int{0, 12, 0}) {
+	f.RunFor(90 * time.Second)
+	if !slices.Equal(countLeaders(), []int{0, 12, 0}) {
 		t.Fatalf("the leader counts are %v while balancing is paused", countLeaders())
 	}
 	f.updateSettings(`{"pause_balancing": false}`)
-	if f.RunFor(90 * time.Second); !slices.Equal(countLeaders(), []int{4, 4, 4}) {
+	f.RunFor(90 * time.Second)
+	if !slices.Equal(countLeaders(), []int{4, 4, 4}) {
 		t.Errorf("the leader counts are %v", countLeaders())
 	}
 	l.requireUndisturbed()

@@ -178,7 +178,8 @@ func TestNodeWithoutCapacityLosesAllSlotsAndRegainsThemEverLater(t *testing.T) {
 	if r.runRound(0) > 0 {
 		t.Error("one report of a full disk has moved slots")
 	}
-	if r.runRound(spaceDelay); r.slotMap.CountSlots()[0] > 0 {
+	r.runRound(spaceDelay)
+	if r.slotMap.CountSlots()[0] > 0 {
 		t.Fatalf("the map is %v", r.slotMap)
 	}
 	// For an hour, the disk is full in one minute of three.
@@ -186,14 +187,16 @@ func TestNodeWithoutCapacityLosesAllSlotsAndRegainsThemEverLater(t *testing.T) {
 	for round := range 360 {
 		r.capacities[0] = productionCapacityBytes * int64(min(round/6%3, 1))
 		previousOwner := r.slotMap.Find(0)
-		if r.runRound(roundInterval); previousOwner != 0 && r.slotMap.Find(0) == 0 {
+		r.runRound(roundInterval)
+		if previousOwner != 0 && r.slotMap.Find(0) == 0 {
 			returnCount++
 		}
 	}
 	if returnCount == 0 || returnCount > 4 {
 		t.Errorf("slot 0 has returned %d times in 20 cycles", returnCount)
 	}
-	if r.converge(t); r.slotMap.CountSlots()[0] < topology.SlotCount/4 {
+	r.converge(t)
+	if r.slotMap.CountSlots()[0] < topology.SlotCount/4 {
 		t.Errorf("the map is %v", r.slotMap)
 	}
 }
@@ -213,7 +216,8 @@ func TestOnlySustainedLoadMovesSlots(t *testing.T) {
 		r.runRound(time.Minute)
 	}
 	setLoad(minOverload / 20)
-	if r.converge(t); r.moveCount > 0 {
+	r.converge(t)
+	if r.moveCount > 0 {
 		t.Fatalf("bursts and light load caused %d moves", r.moveCount)
 	}
 	setLoad(10_000)
@@ -233,7 +237,8 @@ func TestSingleHotSlotStays(t *testing.T) {
 	}
 	owner := r.slotMap.Find(7)
 	r.weights[7].load = 100_000
-	if r.requireBalance(t); r.slotMap.Find(7) != owner {
+	r.requireBalance(t)
+	if r.slotMap.Find(7) != owner {
 		t.Errorf("the hot slot went from position %d to %d", owner, r.slotMap.Find(7))
 	}
 }

@@ -79,7 +79,8 @@ func planRemoval(layout *clusterstate.Layout, model *regionModel, leavingNames [
 		if !slices.Contains(leavingNames, member.Name) {
 			continue
 		}
-		if model.freeSpace(node); len(node.slots) > 0 {
+		model.freeSpace(node)
+		if len(node.slots) > 0 {
 			return fmt.Errorf("%s of node %q do not fit on the remaining nodes of region %q that answer", humanize.Bytes(uint64(node.bytes)), member.Name, member.Region)
 		}
 	}

@@ -70,7 +70,8 @@ func TestCanceledRemovalRestoresSlots(t *testing.T) {
 		f.RunFor(time.Second)
 		f.requireSuccess(func(done func(error)) { f.findAdmin().Balancing.CancelRemoval(names, done) })
 		f.RunFor(20 * time.Second)
-		if f.waitUntilSettled(); !slices.Equal(readSlots(), expected) || len(f.listRunningNodes("tokyo")) != 3 {
+		f.waitUntilSettled()
+		if !slices.Equal(readSlots(), expected) || len(f.listRunningNodes("tokyo")) != 3 {
 			t.Errorf("after %q, the slot map is %v, expected %v", names, readSlots(), expected)
 		}
 		l.checkHistory()

@@ -102,7 +102,8 @@ func (s *Service) runRound() {
 			s.lastReports[id] = timedReport{report, now}
 		}
 		model := s.buildModel(s.config.Membership.Layout().Regions[regionName], reports, nil)
-		if s.planner.plan(model, now); len(model.moves) == 0 {
+		s.planner.plan(model, now)
+		if len(model.moves) == 0 {
 			s.ScheduleRound()
 		} else {
 			s.commitMoves(model.moves)

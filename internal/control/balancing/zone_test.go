@@ -88,7 +88,8 @@ func TestRepairFillsNoDisk(t *testing.T) {
 			f.createShards("singapore", f.chooseShardNames(18, failed), returnCount(64))
 			f.foreignBytes["tokyo-1"] = defaultDiskBytes/2 - 9<<19 // Four shards and a half fit above the reserve.
 			f.CutPower(failed)
-			if f.waitUntilLost(failed); test.canRepair {
+			f.waitUntilLost(failed)
+			if test.canRepair {
 				f.waitUntilSettled()
 			} else {
 				f.RunFor(2 * time.Minute)

@@ -33,7 +33,8 @@ func (c *testCluster) waitForSystemVoters(expectedCount int) {
 		})
 	}
 	c.WaitUntil(fmt.Sprintf("each system shard has %d voters", expectedCount), time.Minute, hasExpectedCount)
-	if c.RunFor(10 * time.Second); !hasExpectedCount() {
+	c.RunFor(10 * time.Second)
+	if !hasExpectedCount() {
 		c.t.Fatalf("a system shard has not kept its %d voters", expectedCount)
 	}
 }

@@ -143,7 +143,8 @@ func TestStatusTellsACutLinkFromAFailedRegion(t *testing.T) {
 				}
 			}
 		})
-		if c.world.RunFor(regionTimeout + time.Second); fmt.Sprint(codes) != expected {
+		c.world.RunFor(regionTimeout + time.Second)
+		if fmt.Sprint(codes) != expected {
 			t.Errorf("with isCrashed %t, the warnings are %v, expected %s", isCrashed, codes, expected)
 		}
 	}

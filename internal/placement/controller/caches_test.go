@@ -91,7 +91,8 @@ func TestSparseBurstsOpenACacheOnlyOnce(t *testing.T) {
 		if second%80 == 0 {
 			f.submitReads(frankfurt, 20)
 		}
-		if f.RunFor(time.Second); f.hasCache(frankfurt) {
+		f.RunFor(time.Second)
+		if f.hasCache(frankfurt) {
 			cachedSeconds++
 		}
 	}

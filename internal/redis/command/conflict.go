@@ -109,7 +109,8 @@ func (e *execution) observeObject(loaded *object) {
 // observeTable records that the reply depends on the names in a hash or a set, whose order changes when it stops being inline.
 func (e *execution) observeTable(loaded *object, effects *keyEffects) {
 	kind := e.spec.elementKind
-	if e.reportConflictIf(kind != effects.kind || loaded.exists() && loaded.kind.String() != kind.String()); e.hasConflict() {
+	e.reportConflictIf(kind != effects.kind || loaded.exists() && loaded.kind.String() != kind.String())
+	if e.hasConflict() {
 		return
 	}
 	h := e.decodeTable(*loaded, kind)
@@ -123,7 +124,8 @@ func (e *execution) observeKeyNames() {
 		return
 	}
 	for key := range e.pending.byKey {
-		if e.reportConflictIf(e.exceedsWorkLimit()); e.hasConflict() {
+		e.reportConflictIf(e.exceedsWorkLimit())
+		if e.hasConflict() {
 			return
 		}
 		e.loadObject([]byte(key))
@@ -164,7 +166,8 @@ func (e *execution) observeMembership(key, name []byte, isMember bool) {
 func (e *execution) observeNames(key []byte, contains func(name []byte) bool) {
 	if effects := e.findEffects(key); effects != nil {
 		for name := range effects.elements {
-			if e.reportConflictIf(e.exceedsWorkLimit()); e.hasConflict() {
+			e.reportConflictIf(e.exceedsWorkLimit())
+			if e.hasConflict() {
 				return
 			}
 			e.charge(stepChargeBytes)

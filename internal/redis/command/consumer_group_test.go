@@ -71,7 +71,8 @@ func TestFailedGroupCommandChangesNothing(t *testing.T) {
 		"XCLAIM s g d 0 1 2 3 4 5 6 7 8 9 FORCE":          "-ERR reply exceeds...",
 		"XACK s g 1 x":                                    "-ERR Invalid stream ID...",
 	} {
-		if expectReply(t, h, text, expected); !slices.Equal(h.listRecords(), expectedRecords) {
+		expectReply(t, h, text, expected)
+		if !slices.Equal(h.listRecords(), expectedRecords) {
 			t.Fatalf("%.100s changed a record", text)
 		}
 	}

@@ -55,7 +55,8 @@ func (h *hash) countExpired() int {
 
 // requireUnexpired repeats a read as a write if expiry, which may be 0, is due. Only a log entry decides an expiry.
 func (e *execution) requireUnexpired(expiry int64) {
-	if e.observeExpiry(expiry); expiry != 0 && expiry <= e.now {
+	e.observeExpiry(expiry)
+	if expiry != 0 && expiry <= e.now {
 		e.requireTxn()
 	}
 }

@@ -116,7 +116,8 @@ func newHExpireHandler(option string) handler {
 			if !conditions.allowChange(h.findExpiry(field), expiry) {
 				return fieldUnchanged
 			}
-			if h.setExpiry(field, expiry); expiry <= e.now {
+			h.setExpiry(field, expiry)
+			if expiry <= e.now {
 				return fieldDeleted
 			}
 			return fieldChanged
@@ -184,7 +185,8 @@ func runHSetEx(e *execution, arguments [][]byte) error {
 		return e.replyInteger(1)
 	}
 	for pair := range slices.Chunk(pairs, 2) {
-		if h.putField(pair[0], pair[1]); expiry != 0 {
+		h.putField(pair[0], pair[1])
+		if expiry != 0 {
 			h.setExpiry(pair[0], expiry)
 		} else if options.expiryOption != "keepttl" {
 			h.persistField(pair[0])

@@ -29,7 +29,8 @@ func TestFieldExpiryMatchesModel(t *testing.T) {
 					expiries[index] = h.now + ttl
 				}
 			case 1, 2:
-				if h.call("HPEXPIRE h %d FIELDS 1 %d", ttl, field); exists {
+				h.call("HPEXPIRE h %d FIELDS 1 %d", ttl, field)
+				if exists {
 					expiries[field] = h.now + ttl
 				}
 			case 3:

@@ -23,7 +23,8 @@ func runDBSize(e *execution, _ [][]byte) error {
 	prefix, limitBytes := []byte{prefixObject}, e.computeHalfwayWork()
 	e.scanRecords(prefix, computePrefixEnd(prefix), false, func(recordKey, record []byte) bool {
 		current := decodeObjectRecord(recordKey, record)
-		if e.observeExpiry(current.expiry); current.isExpired(e.now) || current.kind == typeExpiringHash {
+		e.observeExpiry(current.expiry)
+		if current.isExpired(e.now) || current.kind == typeExpiringHash {
 			expiringKeys = append(expiringKeys, bytes.Clone(current.key))
 		} else if current.exists() {
 			keyCount++

@@ -135,7 +135,8 @@ func (l *list) flush() {
 		return
 	}
 	if l.id == 0 {
-		if l.e.discardElements(&l.object); l.lastRecordID != 0 {
+		l.e.discardElements(&l.object)
+		if l.lastRecordID != 0 {
 			l.id = l.e.allocateCollectionID()
 		}
 	}

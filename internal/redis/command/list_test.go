@@ -37,7 +37,8 @@ func TestListMatchesSliceAndLeaksNoRecords(t *testing.T) {
 				for index := range values {
 					values[index] = drawValue()
 				}
-				if h.call("%cPUSH l %s", "LR"[step%2], strings.Join(values, " ")); step%2 == 0 {
+				h.call("%cPUSH l %s", "LR"[step%2], strings.Join(values, " "))
+				if step%2 == 0 {
 					slices.Reverse(values)
 				}
 				model = slices.Insert(model, step%2*len(model), values...)
@@ -69,7 +70,8 @@ func TestListMatchesSliceAndLeaksNoRecords(t *testing.T) {
 			}
 		}
 		h.call("RPUSH l last; LPOP l %d", len(model))
-		if h.finishMaintenance(); len(h.listRecords()) != 1 {
+		h.finishMaintenance()
+		if len(h.listRecords()) != 1 {
 			t.Fatalf("seed %d: a list of one element has %d records", seed, len(h.listRecords()))
 		}
 	}
@@ -116,7 +118,8 @@ func TestListCommandPastLimitChangesNothing(t *testing.T) {
 		"LPOP large 9": errReplyTooLarge, "LREM large 0 " + value: errTooMuchWork, "LPOS large " + value + " RANK 70": errTooMuchWork, "LREM equal 0 v": errTooMuchWork,
 	} {
 		h.shard.Cost.Writes = 0
-		if h.expect(text, "-"+expected.Error()); h.shard.Cost.Writes != 0 {
+		h.expect(text, "-"+expected.Error())
+		if h.shard.Cost.Writes != 0 {
 			t.Errorf("%.20s failed after %d writes", text, h.shard.Cost.Writes)
 		}
 	}

@@ -307,7 +307,8 @@ func (e *execution) replyBoolean(value bool) error {
 }
 
 func (e *execution) replyBulk(value []byte) error {
-	if e.checkReadSize(); len(e.reply)+len(value) > e.replyLimit {
+	e.checkReadSize()
+	if len(e.reply)+len(value) > e.replyLimit {
 		return errReplyTooLarge
 	}
 	if e.omitsValues {

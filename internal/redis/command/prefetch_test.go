@@ -19,7 +19,8 @@ func TestPrefetchStopsAfterALargeRecord(t *testing.T) {
 	h := newHarness(t)
 	h.call("SETRANGE k 999999 v")
 	h.shard.Cost = kvtest.Cost{}
-	if h.shard.Apply(prefetchingMachine{}, h.now, h.encode("MGET k k k; GET k").Payload); h.shard.Cost.Gets != 1 {
+	h.shard.Apply(prefetchingMachine{}, h.now, h.encode("MGET k k k; GET k").Payload)
+	if h.shard.Cost.Gets != 1 {
 		t.Errorf("Prefetch read %d records, expected 1", h.shard.Cost.Gets)
 	}
 }

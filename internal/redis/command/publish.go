@@ -45,7 +45,8 @@ func runPublish(e *execution, arguments [][]byte) error {
 		return err
 	}
 	message := Message{Channel: bytes.Clone(arguments[0]), Payload: bytes.Clone(arguments[1]), opcode: e.spec.opcode, totalBytes: countChunkBytes(arguments)}
-	if e.countAccess(message.totalBytes, pointChargeBytes); len(e.messages) > 0 {
+	e.countAccess(message.totalBytes, pointChargeBytes)
+	if len(e.messages) > 0 {
 		message.totalBytes += e.messages[len(e.messages)-1].totalBytes
 	}
 	if len(e.messages) == maxMessageCount || message.totalBytes > spec.MaxRequestBytes {

@@ -75,7 +75,8 @@ func runScript(e *execution, arguments [][]byte) error {
 	reply, stepCount, err := program.Run(invocation)
 	e.txn, e.scriptStepCount = undo.Txn, e.scriptStepCount+stepCount
 	// The charge for the compilation cannot depend on this node's cache.
-	if e.charge(stepCount * scriptStepChargeBytes); !slices.Contains(e.compiledScripts, envelope.digestHash) {
+	e.charge(stepCount * scriptStepChargeBytes)
+	if !slices.Contains(e.compiledScripts, envelope.digestHash) {
 		e.compiledScripts = append(e.compiledScripts, envelope.digestHash)
 		e.charge(program.CompileStepCount * scriptStepChargeBytes)
 	}
@@ -124,7 +125,8 @@ func (h *scriptHost) CheckProgress(stepCount int) error {
 	if stepCount += h.scriptStepCount; stepCount > maxReadStepCount {
 		h.requireTxn()
 	} else if stepCount >= script.ProgressStepCount && !h.isLarge {
-		if h.admitLargeRead(); h.replyLimit == 0 {
+		h.admitLargeRead()
+		if h.replyLimit == 0 {
 			return errTooMuchWork
 		}
 	}

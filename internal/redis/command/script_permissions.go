@@ -36,7 +36,8 @@ func (h *scriptHost) checkPermissions(called *Spec, words [][]byte) (err error) 
 		}
 	}
 	decision := h.user.Check(&called.Command, words)
-	if h.charge(decision.StepCount); h.exceedsWorkLimit() {
+	h.charge(decision.StepCount)
+	if h.exceedsWorkLimit() {
 		return errTooMuchWork
 	} else if decision.Reason != acl.Allowed {
 		h.denial = cmp.Or(h.denial, decision)

@@ -254,7 +254,8 @@ func (e *execution) combineSortedSets(operation setOperation, arguments [][]byte
 	if members, err = e.combineOperands(operation, operands, aggregate); err != nil {
 		return nil, false, err
 	}
-	if e.charge(len(members) * pointChargeBytes); e.exceedsWorkLimit() {
+	e.charge(len(members) * pointChargeBytes)
+	if e.exceedsWorkLimit() {
 		return nil, false, errTooMuchWork
 	}
 	slices.SortFunc(members, func(a, b rankedItem) int { return a.compare(b.score, b.name) })

@@ -113,7 +113,8 @@ func (e *execution) sampleMembers(set *hash, count int, random *rand.PCG) (membe
 			members, err = append(members, bytes.Clone(key[len(prefix)+positionBytes:])), e.checkWork()
 			return err == nil && len(members) < sampleCount
 		}
-		if e.scanRecords(start, computePrefixEnd(prefix), false, collect); err == nil && len(members) < sampleCount {
+		e.scanRecords(start, computePrefixEnd(prefix), false, collect)
+		if err == nil && len(members) < sampleCount {
 			e.scanRecords(prefix, start, false, collect)
 		}
 	}
@@ -181,7 +182,8 @@ func runSRandMember(e *execution, arguments [][]byte) (err error) {
 	}
 	if count < 0 && len(members) > 0 {
 		for e.reply = resp.AppendArray(e.reply, int(-count)); count < 0 && err == nil; count++ {
-			if e.charge(stepChargeBytes); e.exceedsWorkLimit() {
+			e.charge(stepChargeBytes)
+			if e.exceedsWorkLimit() {
 				return errTooMuchWork
 			}
 			err = e.replyBulk(members[random.Uint64()%uint64(len(members))])

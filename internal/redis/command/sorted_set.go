@@ -72,7 +72,8 @@ func (s *scoreIndex) insertMember(score uint64, name []byte) {
 // deleteMember deletes a member that has the given score.
 func (s *scoreIndex) deleteMember(score uint64, name []byte) {
 	s.e.charge(memberChargeBytes + len(name))
-	if s.deleteItem(score, name); s.changedScores != nil {
+	s.deleteItem(score, name)
+	if s.changedScores != nil {
 		s.changedScores[string(name)] = nil
 	}
 }

@@ -122,7 +122,8 @@ func TestRandomMembersCoverTheSet(t *testing.T) {
 				delete(isSeen, member.Text)
 			}
 		}
-		if h.expect("SPOP s", "$nil"); len(isSeen) > 0 {
+		h.expect("SPOP s", "$nil")
+		if len(isSeen) > 0 {
 			t.Errorf("SPOP did not return %v", isSeen)
 		}
 		h.expectNoRecords()

@@ -144,7 +144,8 @@ func TestCommandOnTooManyLargeRecordsChangesNothing(t *testing.T) {
 		for _, text := range test.refused {
 			h.expect(text, tooMuchWorkReply)
 		}
-		if h.expect(test.countCommand, expected); h.shard.Cost.Writes > 0 {
+		h.expect(test.countCommand, expected)
+		if h.shard.Cost.Writes > 0 {
 			t.Errorf("%.20s wrote %d records, expected none", test.refused[0], h.shard.Cost.Writes)
 		}
 	}

@@ -74,7 +74,8 @@ func (r *groupRead) replyStream(g *consumerGroup, idText []byte) (isIncluded boo
 	if err = cmp.Or(positionErr, err); err != nil {
 		return false, err
 	}
-	if e.replyStreamKey(g.stream); position != maxStreamID {
+	e.replyStreamKey(g.stream)
+	if position != maxStreamID {
 		return true, r.replyHistory(g, position)
 	}
 	ids, err := r.replyNewEntries(g)
@@ -83,7 +84,8 @@ func (r *groupRead) replyStream(g *consumerGroup, idText []byte) (isIncluded boo
 		return false, err
 	}
 	for _, id := range ids {
-		if g.advance(id); !r.SkipsAcknowledgment {
+		g.advance(id)
+		if !r.SkipsAcknowledgment {
 			reader.activeMs = e.now
 			g.putPending(pendingEntry{id, e.now, 1, string(r.Consumer)})
 		}

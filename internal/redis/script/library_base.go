@@ -176,7 +176,8 @@ func runToString(c call) int {
 	if c.objectIDs == nil {
 		c.objectIDs = make(map[lua.LValue]int)
 	}
-	if c.chargeHashEntry(value); c.objectIDs[value] == 0 {
+	c.chargeHashEntry(value)
+	if c.objectIDs[value] == 0 {
 		id := len(c.objectIDs) + 1
 		c.objectIDs[value] = id
 	}

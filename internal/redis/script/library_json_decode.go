@@ -149,7 +149,8 @@ func (d *jsonDecoder) readString() {
 		}
 		character, length := decodeJSONEscape(d.text[index:])
 		if length == 0 {
-			if d.setInvalidToken(index, "invalid escape code"); strings.HasPrefix(d.text[index:], `\u`) {
+			d.setInvalidToken(index, "invalid escape code")
+			if strings.HasPrefix(d.text[index:], `\u`) {
 				d.setInvalidToken(index, "invalid unicode escape code")
 			}
 			return

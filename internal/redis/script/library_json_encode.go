@@ -35,7 +35,8 @@ func listJSONFunctions() library {
 		"encode_max_depth":        func(c call) int { return c.updateSetting(1, &c.json.maxEncodeDepth, 1, maxNestingDepth) },
 		"decode_max_depth":        func(c call) int { return c.updateSetting(1, &c.json.maxDecodeDepth, 1, maxNestingDepth) },
 		"encode_sparse_array": func(c call) int {
-			if c.thread.SetTop(3); c.getArgument(1) != lua.LNil {
+			c.thread.SetTop(3)
+			if c.getArgument(1) != lua.LNil {
 				c.json.convertsSparse = c.getArgument(1) == lua.LTrue || c.getArgument(1) == lua.LString("on")
 			}
 			return c.returnValues(lua.LBool(c.json.convertsSparse)) +

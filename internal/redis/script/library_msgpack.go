@@ -158,7 +158,8 @@ func (u *unpacker) readUnsigned(byteCount int) uint64 {
 }
 
 func (u *unpacker) readValue(depth int) lua.LValue {
-	if u.chargeSteps(libraryCallSteps); depth > maxNestingDepth {
+	u.chargeSteps(libraryCallSteps)
+	if depth > maxNestingDepth {
 		u.raisef("stack overflow (too many nested tables)")
 	}
 	switch first := int(u.readUnsigned(1)); {

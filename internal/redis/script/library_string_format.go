@@ -32,7 +32,8 @@ func runFormat(c call) int {
 	format, output := c.checkString(1), textBuffer{call: c}
 	for index := 2; ; {
 		literal, rest, found := strings.Cut(format, "%")
-		if output.appendText(literal); !found {
+		output.appendText(literal)
+		if !found {
 			return output.returnText()
 		}
 		if format, found = strings.CutPrefix(rest, "%"); found {

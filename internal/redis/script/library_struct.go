@@ -123,10 +123,12 @@ func runStructPack(c call) int {
 			output.appendInteger(encodeFloat(c.checkNumber(index), format.sizeBytes), format.sizeBytes, format.isBigEndian)
 		case 'c', 's':
 			text := c.checkString(index)
-			if c.checkArgument(len(text) >= format.sizeBytes, index+1, "string too short"); format.sizeBytes > 0 {
+			c.checkArgument(len(text) >= format.sizeBytes, index+1, "string too short")
+			if format.sizeBytes > 0 {
 				text = text[:format.sizeBytes]
 			}
-			if output.appendText(text); format.option == 's' {
+			output.appendText(text)
+			if format.option == 's' {
 				output.appendBytes(0)
 			}
 		default:
@@ -156,7 +158,8 @@ func runStructUnpack(c call) int {
 			results = append(results, lua.LString(field))
 		case 's':
 			text, _, isTerminated := strings.Cut(data[offset:], "\x00")
-			if c.chargeScan(len(text)); !isTerminated {
+			c.chargeScan(len(text))
+			if !isTerminated {
 				c.raisef("unfinished string in data")
 			}
 			results, format.sizeBytes = append(results, lua.LString(text)), len(text)+1

@@ -20,7 +20,8 @@ func runTableConcat(c call) int {
 		if !isValid {
 			c.raisef("invalid value (%s) at index %d in table for 'concat'", getElement(table, index).Type(), index)
 		}
-		if output.appendText(text); index < last {
+		output.appendText(text)
+		if index < last {
 			output.appendText(separator)
 		}
 	}

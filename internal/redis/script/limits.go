@@ -88,7 +88,8 @@ func (r *run) chargeClosure(closure *lua.LFunction) {
 	r.chargeMemory(functionBytes + upvalueBytes*len(closure.Upvalues))
 	r.dropClosedUpvalues()
 	for _, upvalue := range closure.Upvalues {
-		if r.chargeScan(len(r.openUpvalues)); !upvalue.IsClosed() && !slices.Contains(r.openUpvalues, upvalue) {
+		r.chargeScan(len(r.openUpvalues))
+		if !upvalue.IsClosed() && !slices.Contains(r.openUpvalues, upvalue) {
 			r.openUpvalues = append(r.openUpvalues, upvalue)
 		}
 	}

@@ -10,7 +10,8 @@ import (
 // of nested blocks, which the compiler's break leaves open.
 func (w *rewriter) rewriteLoop(loop ast.Stmt) ast.Stmt {
 	earlierFunctionCount := w.functionCount
-	if w.rewriteLoopParts(loop); w.functionCount == earlierFunctionCount {
+	w.rewriteLoopParts(loop)
+	if w.functionCount == earlierFunctionCount {
 		return loop
 	}
 	const name = "(captured)"
@@ -37,7 +38,8 @@ func (w *rewriter) rewriteLoopParts(loop ast.Stmt) {
 		s.Stmts = w.rewriteStatements(s.Stmts)
 	case *ast.GenericForStmt:
 		// The compiler sets missing values of the three to nil only after a call.
-		if w.rewriteExpressions(s.Exprs); len(s.Exprs) > 1 || !hasMultipleValues(s.Exprs[0]) {
+		w.rewriteExpressions(s.Exprs)
+		if len(s.Exprs) > 1 || !hasMultipleValues(s.Exprs[0]) {
 			s.Exprs = []ast.Expr{w.callIntrinsic(s, "chargeValues", s.Exprs...)}
 		}
 		w.declareUntyped(s.Names...)

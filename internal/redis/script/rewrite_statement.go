@@ -123,7 +123,8 @@ func (w *rewriter) rewriteStatement(statement ast.Stmt) ast.Stmt {
 	case *ast.ReturnStmt:
 		last := len(s.Exprs) - 1
 		copiesResults := last > 0 && hasMultipleValues(s.Exprs[last])
-		if w.rewriteExpressions(s.Exprs); copiesResults {
+		w.rewriteExpressions(s.Exprs)
+		if copiesResults {
 			s.Exprs[last] = w.callIntrinsic(s, "chargeValues", s.Exprs[last])
 		}
 	case *ast.GotoStmt, *ast.LabelStmt:

@@ -173,7 +173,8 @@ func (c call) findNextEntry(table *lua.LTable, previous lua.LValue) (key, value 
 	switch {
 	case isInArray || previous == lua.LNil:
 		for length := table.Len(); index < length; index++ {
-			if c.chargeSteps(1); table.RawGetInt(index+1) != lua.LNil {
+			c.chargeSteps(1)
+			if table.RawGetInt(index+1) != lua.LNil {
 				return newNumber(float64(index + 1)), table.RawGetInt(index + 1)
 			}
 		}

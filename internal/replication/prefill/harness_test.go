@@ -104,7 +104,8 @@ func (s *testShard) applyWrite(arguments ...any) {
 
 // loadWrite is applyWrite for a shard without a cache. It commits large batches.
 func (s *testShard) loadWrite(arguments ...any) {
-	if s.applyWrite(arguments...); s.batch.SizeBytes() > 64<<10 {
+	s.applyWrite(arguments...)
+	if s.batch.SizeBytes() > 64<<10 {
 		s.commitBatch()
 	}
 }

@@ -32,7 +32,8 @@ func newPartQueue() partQueue {
 // addPart drops part if no number of reads could justify it, and the last part if q then has more than maxCount.
 func (q partQueue) addPart(part kv.Part, maxCount int) {
 	if part.SizeBytes >= 0 && computeReadsPerByte(part)*maxReadCount*maxBytesPerRead >= 1 {
-		if q.ReplaceOrInsert(part); q.Len() > maxCount {
+		q.ReplaceOrInsert(part)
+		if q.Len() > maxCount {
 			q.DeleteMax()
 		}
 	}

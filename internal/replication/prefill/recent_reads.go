@@ -51,7 +51,8 @@ func (r *RecentReads) RecordRead(now mono.Time, first, last kv.KeyPrefix) {
 		return
 	}
 	defer r.mutex.Unlock()
-	if r.addSample(now, maxCount, first); last != first {
+	r.addSample(now, maxCount, first)
+	if last != first {
 		r.addSample(now, maxCount, last)
 	}
 }

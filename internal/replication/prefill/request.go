@@ -41,7 +41,8 @@ func (p *cacheProbe) Get(key []byte) (value []byte, found bool) {
 }
 
 func (p *cacheProbe) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) {
-	if p.moveTo(lower); reverse {
+	p.moveTo(lower)
+	if reverse {
 		p.moveTo(upper)
 	}
 	p.Reader.Scan(lower, upper, reverse, func(key, value []byte) bool {
@@ -140,7 +141,8 @@ func (t *Transfer) finishRequest(sent *request, reply *Reply, replyBytes int) {
 		}
 	} else {
 		t.service.statistics.FailedRequestCount++
-		if t.addParts(sent.parts...); t.source == source {
+		t.addParts(sent.parts...)
+		if t.source == source {
 			t.scheduleRetry()
 		}
 	}

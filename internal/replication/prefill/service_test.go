@@ -72,7 +72,8 @@ func TestShortVisitCostsOnlyItsWorkingSetAndThenNothing(t *testing.T) {
 	if statistics.ReceivedBytes > 2e6 || c.scannedBytes > 3e6 {
 		t.Errorf("the prefill has %+v and scanned %d bytes, expected at most 2 MB and 3 MB", statistics, c.scannedBytes)
 	}
-	if c.RunFor(time.Minute); c.service.Statistics() != statistics {
+	c.RunFor(time.Minute)
+	if c.service.Statistics() != statistics {
 		t.Errorf("an idle cache went from %+v to %+v", statistics, c.service.Statistics())
 	}
 }
@@ -125,7 +126,8 @@ func TestPausedTransferSendsNothingUntilItResumes(t *testing.T) {
 	cache.transfer.Pause()
 	requestCount := c.service.Statistics().RequestCount
 	cache.runRead("xlen", formatKey("channel", 0))
-	if c.RunFor(time.Minute); c.service.Statistics().RequestCount != requestCount {
+	c.RunFor(time.Minute)
+	if c.service.Statistics().RequestCount != requestCount {
 		t.Errorf("a paused transfer has %+v, expected %d requests", c.service.Statistics(), requestCount)
 	}
 	cache.transfer.Resume()
@@ -136,7 +138,8 @@ func TestPrefillEndsBeforeItEvicts(t *testing.T) {
 	c := newTestCluster(t, 100, command.Machine{})
 	c.pool.SetLimit(16 << 20)
 	cache := c.startChatCache(1, 30e6, maxReadCount)
-	if c.RunFor(time.Minute); !cache.hasNewestPages() || c.pool.Statistics().EvictedBytes > 0 || cache.SizeBytes() < 8<<20 {
+	c.RunFor(time.Minute)
+	if !cache.hasNewestPages() || c.pool.Statistics().EvictedBytes > 0 || cache.SizeBytes() < 8<<20 {
 		t.Errorf("the pool has %+v, expected over 8 MiB with the newest pages and no eviction", c.pool.Statistics())
 	}
 }

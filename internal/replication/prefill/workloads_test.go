@@ -165,7 +165,8 @@ func loadDocuments(sizeBytes int, random *rand.Rand, write commandRunner) func(r
 		for range 4 {
 			read("hgetall", formatKey("metadata", drawZipf(random, documentCount)))
 		}
-		if read("get", formatKey("body", drawZipf(random, documentCount))); random.IntN(4) == 0 {
+		read("get", formatKey("body", drawZipf(random, documentCount)))
+		if random.IntN(4) == 0 {
 			saveDocument(write, drawZipf(random, documentCount))
 		}
 	}

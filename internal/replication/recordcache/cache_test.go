@@ -56,7 +56,8 @@ func TestTailOfAGrowingStreamMissesOnce(t *testing.T) {
 		effects := appendMessage()
 		requireNoError(t, cache.Apply(state.Index(), effects))
 		payload, reader := drawPayload(random, "xrevrange {w}stream + - count 10"), cache.NewReader()
-		if (command.Machine{}).Read(reader, 1, payload, nil); reader.IsMiss() {
+		(command.Machine{}).Read(reader, 1, payload, nil)
+		if reader.IsMiss() {
 			missCount++
 			recorder := NewRecorder(state, 1<<20)
 			command.Machine{}.Read(recorder, 1, payload, nil)

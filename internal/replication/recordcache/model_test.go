@@ -143,7 +143,8 @@ func TestHitsEqualTheShardForArbitraryKeysAndBounds(t *testing.T) {
 				t.Fatalf("seed %d: the pool has %d bytes, expected at most %d", seed, sizeBytes, limitBytes)
 			}
 		}
-		if cache.Close(); pool.Statistics().SizeBytes != 0 {
+		cache.Close()
+		if pool.Statistics().SizeBytes != 0 {
 			t.Fatalf("seed %d: the pool has %+v after Close, expected 0 bytes", seed, pool.Statistics())
 		}
 	}

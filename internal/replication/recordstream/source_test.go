@@ -43,13 +43,13 @@ func TestReplicaSourceMatchesModel(t *testing.T) {
 			var expected, actual []string
 			for _, key := range slices.Sorted(maps.Keys(model)) {
 				if key >= start && (end == "" || key < end) && model[key].Index > sinceIndex {
-					expected = append(expected, fmt.Sprint(key, model[key].Index, model[key].IsTombstone, model[key].Value))
+					expected = append(expected, fmt.Sprintf("%q %d %t %x", key, model[key].Index, model[key].IsTombstone, model[key].Value))
 				}
 			}
 			for keys := (KeyRange{Start: []byte(start), End: []byte(end)}); keys.Start != nil; {
 				var err error
 				if keys.Start, err = source.Scan(keys, sinceIndex, func(key []byte, record storage.Record) bool {
-					actual = append(actual, fmt.Sprint(string(key), record.Index, record.IsTombstone, record.Value))
+					actual = append(actual, fmt.Sprintf("%q %d %t %x", key, record.Index, record.IsTombstone, record.Value))
 					return len(actual)%pageSize != 0
 				}); err != nil {
 					t.Fatal(err)

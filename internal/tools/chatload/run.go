@@ -64,7 +64,8 @@ func Run(ctx context.Context, config *Workload, target *bench.Target, progress *
 		return nil, err
 	}
 	progress.Printf("users run for %g s", config.Seconds)
-	if r.runUsers(); r.ctx.Err() != nil {
+	r.runUsers()
+	if r.ctx.Err() != nil {
 		return nil, context.Cause(r.ctx)
 	}
 	report := r.buildReport()

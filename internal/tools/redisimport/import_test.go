@@ -171,7 +171,8 @@ func TestInterruptedImportResumes(t *testing.T) {
 	for index = 1, 70000 do call('rpush', '{c}list', index) end`)
 	f.config.WindowBytes = 1 // One range runs at a time, in the order of the shards.
 	f.interruptImport(4)
-	if f.expectKeyCount("c", 2); f.call(f.target, "exists", "{c}list") != int64(0) {
+	f.expectKeyCount("c", 2)
+	if f.call(f.target, "exists", "{c}list") != int64(0) {
 		t.Error("a part of the list is visible")
 	}
 	content, err := os.ReadFile(f.config.CheckpointPath)
@@ -246,7 +247,8 @@ func TestSourceThatIsBeingWritten(t *testing.T) {
 	})
 	result, err := f.runImport(t.Context())
 	isDone.Store(true)
-	if writer.Wait(); err != nil || !result.MayHaveChanged {
+	writer.Wait()
+	if err != nil || !result.MayHaveChanged {
 		t.Fatalf("Run returned %+v, %v, expected a changed source", result, err)
 	}
 	f.expectEqualKey("{a}set")

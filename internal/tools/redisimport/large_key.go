@@ -91,7 +91,8 @@ func (w *largeKeyWriter) sendOrderedBlock(ctx context.Context, sent *block) {
 	w.inFlight.Go(func() error {
 		start := time.Now()
 		err := w.commitBlock(ctx, sent)
-		if w.latencyNanoseconds.Store(int64(time.Since(start))); client.IsConditionFailed(err) {
+		w.latencyNanoseconds.Store(int64(time.Since(start)))
+		if client.IsConditionFailed(err) {
 			w.hasReordered.Store(true)
 			waitForBlock(ctx, previousDone, nil)
 			err = w.commitBlock(ctx, sent)

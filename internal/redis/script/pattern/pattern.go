@@ -160,7 +160,8 @@ func (m *Matcher) matchBalanced(start int, pattern string) (end int, rest string
 			openCount++
 		}
 	}
-	if m.Monitor.AddWork(end - start); openCount > 0 {
+	m.Monitor.AddWork(end - start)
+	if openCount > 0 {
 		return noMatch, ""
 	}
 	return end, pattern[2:]
@@ -210,7 +211,8 @@ func (m *Matcher) cutItem(pattern string) (item, rest string) {
 }
 
 func (m *Matcher) matchesItem(index int, item string) bool {
-	if m.Monitor.AddWork(2 + len(item)); index == len(m.Subject) {
+	m.Monitor.AddWork(2 + len(item))
+	if index == len(m.Subject) {
 		return false
 	}
 	switch item[0] {
