@@ -9,7 +9,8 @@ export GOFLAGS="${GOFLAGS:-} -race" CGO_ENABLED=1 GORACE=halt_on_error=1
 # Tests in virtual time run on one goroutine.
 packages=$(go list -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./client/... ./internal/... |
   awk '/[[ ]sync|errgroup/ && !/testing\/virtual|^sunkv\/internal\/tools\/bench / { print $1 }')
-go test -count=1 "$@" $packages ./test/operations ./test/blackbox
+# Packages start in this order, and the black-box suite takes as long as all others.
+go test -count=1 "$@" ./test/blackbox ./internal/storage/pebblestore ./internal/redis/command ./test/operations $packages
 # These packages send at a fixed rate, so each runs alone.
 # The AtPeak tests are in virtual time, and take minutes under the race detector. test-bounds.sh runs them with it.
 go test -count=1 -skip 'AtPeak|^TestOverload$' -timeout 30m "$@" ./test/faults
