@@ -21,6 +21,7 @@ var (
 	benchmarkKeyCount   = flag.Int("keys-per-shard", 40_000, "number of keys in each of them")
 	benchmarkValueBytes = flag.Int("value-bytes", 1000, "size of each incompressible value")
 	benchmarkUsesS3     = flag.Bool("s3", true, "use SeaweedFS and encryption, and not a directory")
+	benchmarkMaxRate    = flag.String("max-rate", "200", "that flag of the full backup")
 )
 
 func formatShardName(index int) string { return fmt.Sprint("team", index) }
@@ -110,7 +111,7 @@ func BenchmarkJobs(b *testing.B) {
 	time.Sleep(3 * time.Second)
 	idleP99 := stopReads()
 	stopReads = source.startReads()
-	source.measureJob("full", "backup", location)
+	source.measureJob("full", "backup", location, "--max-rate", *benchmarkMaxRate)
 	fmt.Printf("read p99: %v before, %v during the full backup\n", idleP99, stopReads())
 	writeShards(100)
 	source.measureJob("1% changed", "backup", location)
