@@ -22,6 +22,35 @@ These options were compared by reasoning, and only the chosen ones were built.
 
 A restore does not take the URLs of regional destinations from the backup. They can name an endpoint, and the content of a bucket should not decide where nodes send signed requests.
 
+## Measurements
+
+`go test ./test/backup -run '^$' -bench Jobs -benchtime 1x [-s3=false]` uses 24 shards with 988 MB of incompressible values of 1 KB. Three nodes, SeaweedFS and the client
+shared **four cores** of a host with a load average of 80 to 140, with all data in memory. The two columns alternated, three runs each.
+
+| | Encrypted, to SeaweedFS | Unencrypted, to a directory |
+| --- | --- | --- |
+| Full backup, MB/s per node | 44, 43, 49 | 147, 124, 138 |
+| The nodes' CPU seconds per GB | 8.1 to 8.6 | 5.2 to 5.3 |
+| Read p99 meanwhile, ms (1.5 to 4.0 before) | 10.5, 10.7, 8.3 | 13.9, 10.4, 9.7 |
+| After 1% of changes | reads 1.07%, writes 1.01% | reads 1.07%, writes 1.00% |
+| Without changes | no record, 0.6 to 0.7 s | no record, 0.8 s |
+| Check, MB/s per node | 132, 136, 129 | 129, 138, 131 |
+| Restore, MB/s per node | 15, 20, 21 | 21, 21, 19 |
+| The nodes' CPU seconds per restored GB | 48 to 60 | 47 to 53 |
+
+- The four cores limit the rates. By CPU time, an encrypted backup at 100 MB/s takes 0.8 to 0.9 cores per node. Its profile has 22% in MD5, which S3 needs, and 7% in encryption.
+- The read p99 misses 10 ms while the cores are saturated. With `-max-rate 50` and 617 MB to a directory, it was 4.2 ms in three runs.
+- A restore misses 100 MB/s per node here, and would need about 5 cores per node for it. A check takes 4 to 7 of its CPU seconds per GB, and the rest is the [load through three Raft logs](restore-speed.md).
+- 6,000 shards of 10 KB, in one run with SeaweedFS: 615 shards a second for a full backup, 5,700 unchanged, and 380 for a restore. With one of ten keys changed, it read all records and wrote 27%,
+  because a shard under 256 KiB has no change index, and an encrypted object has a header of 1.6 KB.
+- Growth with the number of nodes was not measured.
+
+Six emulated regions ran 4 minutes of mixed writes, expiries, a move every few seconds, and a kill, pause or partition every 12 s. Every backup that started was complete, every check that started
+matched the record sums, and a restore of the last one had every write that was acknowledged before its start.
+
 ## Wrong guesses
 
+- Shard ids and epochs seemed to identify a history. They do not after a [rollback of all disks](bugs/backup/backup_extends_discarded_history.md).
+- Stale tasks seemed harmless, as they are in a backup. In a restore, one [outlived its cancellation](bugs/backup/canceled_restore_job_continues.md).
+- A part's buffer grew by doubling, and clearing it was 22% of a backup's profile. Allocating it once made no difference beyond the noise: 8.7 and 9.8 CPU seconds per GB before, and 8.1 to 9.4 after.
 - The first design relied on each partition's listing to reveal a `file://` directory that the nodes do not share. That misses a shard whose leader also runs its partition, so the coordinator now looks for every manifest too.

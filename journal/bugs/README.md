@@ -43,11 +43,13 @@
 
 - [The id of a quarantined replica saved its rebuilt records](backup/backup_archive_saves_rebuilt_replica.md)
 - [A backup during a move omitted the shard's regions](backup/backup_during_move_loses_allowed_regions.md)
+- [A backup extended a history that a rollback had discarded](backup/backup_extends_discarded_history.md)
 - [A backup of large values delayed live writes](backup/backup_of_large_values_delays_writes.md)
 - [On a slow link, a backup missed shards with large values](backup/backup_of_large_values_times_out.md)
 - [A backup at a new leader omitted acknowledged writes](backup/backup_omits_acknowledged_write.md)
 - [A backup read the history that an accepted loss had discarded](backup/backup_reads_discarded_history.md)
 - [A backup without a listing replaced the last good file](backup/backup_without_listing_replaces_file.md)
+- [A canceled restore job still replaced its shard](backup/canceled_restore_job_continues.md)
 - [A canceled restore decides the regions of the next one](backup/cancelled_restore_keeps_its_regions.md)
 - [An oversized reply of ONCE broke the backups of its shard](backup/oversized_once_reply_breaks_backup.md)
 - [A renewal restored a replaced admin password](backup/renewal_restores_old_admin_password.md)

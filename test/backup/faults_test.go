@@ -162,10 +162,11 @@ func TestResumedBackupKeepsTheShardsOfItsCheckpoint(t *testing.T) {
 	for index := 0; topology.ComputeSlot(smallName) != topology.ComputeSlot("large"); index++ {
 		smallName = fmt.Sprint("small", index)
 	}
-	f.writeKeys(data, "large", 4000, 1, 1000)
+	f.writeKeys(data, "large", 4600, 1, 1000)
 	f.writeKeys(data, smallName, 10, 1, 100)
 	job := f.runJob("backup", "file://"+directory, "--no-wait", "--max-rate", "0.2")
 	testwait.Until(t, "the partition has a checkpoint", func() bool { return len(listFiles(t, directory, "*.checkpoint")) > 0 })
+	time.Sleep(5 * time.Second) // The ledger names it after at most 2 s.
 	f.KillAll()
 	if err := f.RestartAll(t.Context()); err != nil {
 		t.Fatal(err)

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -31,9 +31,9 @@ type partitionBackup struct {
 	// objectSizes holds the sizes of the partition's objects, by the destination's region and by key.
 	objectSizes map[string]map[string]int64
 
-	// savedMutex guards saved, which holds the shards that this backup has, by name.
+	// savedMutex guards saved, which holds the shards that this backup has, in the order of their completion.
 	savedMutex sync.Mutex
-	saved      map[string]*backuprepository.Shard
+	saved      []*backuprepository.Shard
 }
 
 func (e *execution) backUpPartition(ctx context.Context) (err error) {
@@ -71,23 +71,24 @@ func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*bac
 	if err := p.listObjects(ctx); err != nil {
 		return nil, err
 	}
-	bases, err := p.readIntactShards(ctx, p.task.ManifestKey)
+	baseShards, err := p.readIntactShards(ctx, p.task.ManifestKey, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}
-	checkpointKey := p.formatCheckpointKey()
-	if _, exists := p.objectSizes[""][checkpointKey]; !exists {
-		checkpointKey = ""
-	}
-	if p.saved, err = p.readIntactShards(ctx, checkpointKey); err != nil {
+	if p.saved, err = p.readIntactShards(ctx, p.task.Checkpoint.GetKey(), int(p.task.Checkpoint.GetShardCount())); err != nil {
 		return nil, err
 	}
+	bases, isSaved := map[string]*backuprepository.Shard{}, map[string]bool{}
+	for _, base := range baseShards {
+		bases[base.Name()] = base
+	}
 	for _, saved := range p.saved {
+		isSaved[saved.Name()] = true
 		p.addTotals(&backuprepository.Totals{ShardCount: 1, SucceededCount: 1, SizeBytes: saved.Header.SizeBytes, TransferredBytes: saved.SumWrittenBytes(p.task.JobId)})
 	}
 	for _, config := range configs {
 		// An incoming shard is a copy from a backup, which no client has written.
-		if p.saved[string(config.Name)] == nil && !topology.IsIncomingShard(string(config.Name)) {
+		if !isSaved[string(config.Name)] && !topology.IsIncomingShard(string(config.Name)) {
 			pending = append(pending, cmp.Or(bases[string(config.Name)], &backuprepository.Shard{Header: &backupfile.Header{Name: config.Name}}))
 		}
 	}
@@ -125,9 +126,9 @@ func (p *partitionBackup) findMissingLayer(saved *backuprepository.Shard) string
 	return ""
 }
 
-// readIntactShards returns the shards of a manifest whose layers all exist, by name. The others are then saved in full.
-func (p *partitionBackup) readIntactShards(ctx context.Context, manifestKey string) (map[string]*backuprepository.Shard, error) {
-	manifest, shards := &backuprepository.Manifest{}, map[string]*backuprepository.Shard{}
+// readIntactShards returns those of a manifest's first maxCount shards whose layers all exist. The others are then saved in full.
+func (p *partitionBackup) readIntactShards(ctx context.Context, manifestKey string, maxCount int) (shards []*backuprepository.Shard, err error) {
+	manifest := &backuprepository.Manifest{}
 	if manifestKey == "" {
 		return shards, nil
 	}
@@ -137,25 +138,20 @@ func (p *partitionBackup) readIntactShards(ctx context.Context, manifestKey stri
 	} else if err != nil {
 		return nil, err
 	}
-	for _, saved := range manifest.Shards {
+	for _, saved := range manifest.Shards[:min(len(manifest.Shards), maxCount)] {
 		if key := p.findMissingLayer(saved); key != "" && p.objectSizes[saved.Region] != nil {
 			p.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its earlier layer %s is missing or has another size", saved.Name(), key))
 		} else if key == "" {
-			shards[saved.Name()] = saved
+			shards = append(shards, saved)
 		}
 	}
 	return shards, nil
 }
 
-// formatCheckpointKey returns a key that all attempts share. Each shard of any attempt was read after the job's start.
-func (p *partitionBackup) formatCheckpointKey() string {
-	return fmt.Sprintf("%s/%s.checkpoint", p.formatDirectory(), p.task.JobId)
-}
-
 func (p *partitionBackup) startCheckpoints(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
-	storedCount := len(p.saved)
+	storedCount, key := len(p.saved), backuprepository.NewKey(p.formatDirectory(), p.task.JobId, "checkpoint")
 	group.Go(func() {
 		for ticks := time.Tick(checkpointInterval); ; {
 			select {
@@ -164,10 +160,11 @@ func (p *partitionBackup) startCheckpoints(ctx context.Context) (stop func()) {
 			case <-ticks:
 			}
 			p.savedMutex.Lock()
-			checkpoint := &backuprepository.Manifest{Shards: slices.Collect(maps.Values(p.saved))}
+			checkpoint := &backuprepository.Manifest{Shards: slices.Clip(p.saved)}
 			p.savedMutex.Unlock()
-			if len(checkpoint.Shards) > storedCount && p.repository.WriteMessage(ctx, p.formatCheckpointKey(), checkpoint) == nil {
+			if len(checkpoint.Shards) > storedCount && p.repository.WriteMessage(ctx, key, checkpoint) == nil {
 				storedCount = len(checkpoint.Shards)
+				p.updateResult(func(result *TaskResult) { result.Checkpoint = &Checkpoint{Key: key, ShardCount: uint32(storedCount)} })
 			}
 		}
 	})
@@ -201,7 +198,7 @@ func (p *partitionBackup) backUpShard(ctx context.Context, base *backuprepositor
 	p.addTotals(result.Totals)
 	p.savedMutex.Lock()
 	defer p.savedMutex.Unlock()
-	p.saved[base.Name()] = result.Shard
+	p.saved = append(p.saved, result.Shard)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -70,6 +71,15 @@ func (c *coordinator) prepareBackup(ctx context.Context, repository *backuprepos
 	}
 	summary.ClusterId, summary.StartMs, summary.Partitions = clusterID, c.job.StartMs, nil
 	isIncremental := !c.request.IsFull && len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint
+	if isIncremental {
+		ledger, _, err := c.readLedger(ctx)
+		if err != nil {
+			return err
+		}
+		if isIncremental = slices.Contains(ledger.CommittedStartMs, base.StartMs); !isIncremental {
+			c.addWarning("all shards are saved in full, because the cluster has no record of the backup %s, as after a rollback of its disks", base.Id)
+		}
+	}
 	if summary.ClusterDataKey = ""; base.GetFingerprint() == summary.Fingerprint {
 		summary.ClusterDataKey = base.GetClusterDataKey()
 	}
@@ -139,7 +149,7 @@ func (c *coordinator) applyRetention(ctx context.Context, repository *backuprepo
 			}
 		}
 		group.Go(func() {
-			if _, err := c.dispatchPartition(ctx, task, func(*backuprepository.Totals) {}); err != nil {
+			if _, err := c.dispatchPartition(ctx, task, func(*TaskResult) {}); err != nil {
 				c.addWarning("expired objects of partition %d remain: %v", index, err)
 			}
 		})

@@ -1,6 +1,7 @@
 package backupjob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,8 +67,8 @@ func (c *coordinator) storeJob(ctx context.Context) error {
 		if index < 0 || !ledger.Jobs[index].isRunning() {
 			return errSuperseded
 		}
-		if ledger.Jobs[index] = job; job.Phase == Job_PHASE_CLEAN && backuprepository.AreComplete(job.Summary.Partitions) {
-			ledger.LastCompleteStartMs = job.StartMs
+		if ledger.Jobs[index] = job; job.Phase == Job_PHASE_CLEAN {
+			ledger.recordCommit(job.Summary)
 		}
 		return nil
 	})
@@ -111,6 +112,7 @@ func (c *coordinator) runPartitions(ctx context.Context) error {
 	for index, result := range c.job.Results {
 		if !result.IsFinal {
 			task := c.createTask(index)
+			task.Checkpoint = result.Checkpoint
 			group.Go(func() { c.runPartition(ctx, task, result) })
 		}
 	}
@@ -131,10 +133,11 @@ func (c *coordinator) runPartitions(ctx context.Context) error {
 func (c *coordinator) runPartition(ctx context.Context, task *Task, stored *PartitionResult) {
 	result, err := &TaskResult{}, c.findKnownFailure(task)
 	if err == nil && c.selectsPartition(task) {
-		result, err = c.dispatchPartition(ctx, task, func(totals *backuprepository.Totals) {
+		result, err = c.dispatchPartition(ctx, task, func(progress *TaskResult) {
+			task.Checkpoint = cmp.Or(progress.Checkpoint, task.Checkpoint)
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			stored.Partition.Totals = totals
+			stored.Partition.Totals, stored.Checkpoint = progress.Totals, task.Checkpoint
 		})
 	}
 	if ctx.Err() != nil {
@@ -142,7 +145,7 @@ func (c *coordinator) runPartition(ctx context.Context, task *Task, stored *Part
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if stored.IsFinal = true; err != nil {
+	if stored.IsFinal, stored.Checkpoint = true, nil; err != nil {
 		failure := formatMessage(fmt.Sprintf("all shards of partition %d: %v", task.PartitionIndex, err))
 		stored.Partition, result = &backuprepository.Partition{ManifestKey: task.ManifestKey, Error: failure}, &TaskResult{Failures: []string{failure}}
 	} else {
@@ -172,7 +175,7 @@ func (c *coordinator) findKnownFailure(task *Task) error {
 }
 
 // dispatchPartition runs task on one live node after another, until it succeeds or makes no progress for the retry timeout.
-func (c *coordinator) dispatchPartition(ctx context.Context, task *Task, observe func(*backuprepository.Totals)) (result *TaskResult, err error) {
+func (c *coordinator) dispatchPartition(ctx context.Context, task *Task, observe func(*TaskResult)) (result *TaskResult, err error) {
 	attempts, attemptCount, maxSucceededCount := newBackoff(c.request), 0, uint64(0)
 	err = attempts.retry(ctx, func() (err error) {
 		self := c.config.Topology.Self()
@@ -184,12 +187,12 @@ func (c *coordinator) dispatchPartition(ctx context.Context, task *Task, observe
 		}
 		node := nodes[(int(task.PartitionIndex)*len(nodes)/int(task.PartitionCount)+attemptCount)%len(nodes)]
 		attemptCount++
-		result, err = c.runTask(ctx, node.ID, task, func(totals *backuprepository.Totals) {
-			if totals.GetSucceededCount() > maxSucceededCount {
-				maxSucceededCount = totals.SucceededCount
+		result, err = c.runTask(ctx, node.ID, task, func(progress *TaskResult) {
+			if succeededCount := progress.Totals.GetSucceededCount(); succeededCount > maxSucceededCount {
+				maxSucceededCount = succeededCount
 				attempts.reset()
 			}
-			observe(totals)
+			observe(progress)
 		})
 		return err
 	})

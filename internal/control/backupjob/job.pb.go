@@ -92,8 +92,11 @@ type Ledger struct {
 	Schedule            *Job  `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	NextStartMs         int64 `protobuf:"varint,3,opt,name=next_start_ms,json=nextStartMs,proto3" json:"next_start_ms,omitempty"`
 	LastCompleteStartMs int64 `protobuf:"varint,4,opt,name=last_complete_start_ms,json=lastCompleteStartMs,proto3" json:"last_complete_start_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The starts of the last backups that were committed. If all disks are rolled back, so is this list, and a backup that
+	// it lacks may describe a discarded history.
+	CommittedStartMs []int64 `protobuf:"varint,5,rep,packed,name=committed_start_ms,json=committedStartMs,proto3" json:"committed_start_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -152,6 +155,13 @@ func (x *Ledger) GetLastCompleteStartMs() int64 {
 		return x.LastCompleteStartMs
 	}
 	return 0
+}
+
+func (x *Ledger) GetCommittedStartMs() []int64 {
+	if x != nil {
+		return x.CommittedStartMs
+	}
+	return nil
 }
 
 type Job struct {
@@ -305,6 +315,7 @@ type PartitionResult struct {
 	// If false, partition only describes the progress.
 	IsFinal       bool                        `protobuf:"varint,1,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	Partition     *backuprepository.Partition `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Checkpoint    *Checkpoint                 `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +364,67 @@ func (x *PartitionResult) GetPartition() *backuprepository.Partition {
 	return nil
 }
 
+func (x *PartitionResult) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// Checkpoint names the first shards of a manifest that one attempt rewrites, and only extends. The later ones may be
+// from a history that a rollback of all disks has discarded.
+type Checkpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint) ProtoMessage() {}
+
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Checkpoint) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Checkpoint) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 // Task is an idempotent request for work on a partition or a shard. Its first copy starts it, and the others poll it.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -373,16 +445,18 @@ type Task struct {
 	// Set in a task for one shard. In a backup, it has the name, the destination's region, and the base if there is one.
 	Shard *backuprepository.Shard `protobuf:"bytes,12,opt,name=shard,proto3" json:"shard,omitempty"`
 	// In a backup, what the barrier has found.
-	ShardId       uint64 `protobuf:"fixed64,13,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	MinIndex      uint64 `protobuf:"varint,14,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
-	TermEpoch     uint32 `protobuf:"varint,15,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	ShardId   uint64 `protobuf:"fixed64,13,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	MinIndex  uint64 `protobuf:"varint,14,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	TermEpoch uint32 `protobuf:"varint,15,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	// The last one that an attempt of this partition's backup has reported.
+	Checkpoint    *Checkpoint `protobuf:"bytes,16,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +468,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +481,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Task) GetId() uint64 {
@@ -515,6 +589,13 @@ func (x *Task) GetTermEpoch() uint32 {
 	return 0
 }
 
+func (x *Task) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
 type RetainedManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -525,7 +606,7 @@ type RetainedManifest struct {
 
 func (x *RetainedManifest) Reset() {
 	*x = RetainedManifest{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +618,7 @@ func (x *RetainedManifest) String() string {
 func (*RetainedManifest) ProtoMessage() {}
 
 func (x *RetainedManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +631,7 @@ func (x *RetainedManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedManifest.ProtoReflect.Descriptor instead.
 func (*RetainedManifest) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RetainedManifest) GetKey() string {
@@ -581,14 +662,15 @@ type TaskResult struct {
 	ManifestKey string                  `protobuf:"bytes,7,opt,name=manifest_key,json=manifestKey,proto3" json:"manifest_key,omitempty"`
 	Shard       *backuprepository.Shard `protobuf:"bytes,8,opt,name=shard,proto3" json:"shard,omitempty"`
 	// After a restore that has replaced a shard, its adminapi.Restored as JSON.
-	Replacement   []byte `protobuf:"bytes,9,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Replacement   []byte      `protobuf:"bytes,9,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Checkpoint    *Checkpoint `protobuf:"bytes,10,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +682,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +695,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TaskResult) GetIsFinal() bool {
@@ -679,16 +761,24 @@ func (x *TaskResult) GetReplacement() []byte {
 	return nil
 }
 
+func (x *TaskResult) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
 var File_internal_control_backupjob_job_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\n" +
-	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\xbd\x01\n" +
+	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\xeb\x01\n" +
 	"\x06Ledger\x12(\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x14.sunkv.backupjob.JobR\x04jobs\x120\n" +
 	"\bschedule\x18\x02 \x01(\v2\x14.sunkv.backupjob.JobR\bschedule\x12\"\n" +
 	"\rnext_start_ms\x18\x03 \x01(\x03R\vnextStartMs\x123\n" +
-	"\x16last_complete_start_ms\x18\x04 \x01(\x03R\x13lastCompleteStartMs\"\xb4\x04\n" +
+	"\x16last_complete_start_ms\x18\x04 \x01(\x03R\x13lastCompleteStartMs\x12,\n" +
+	"\x12committed_start_ms\x18\x05 \x03(\x03R\x10committedStartMs\"\xb4\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
@@ -710,10 +800,18 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x0ePHASE_TRANSFER\x10\x02\x12\x10\n" +
 	"\fPHASE_COMMIT\x10\x03\x12\x0f\n" +
 	"\vPHASE_CLEAN\x10\x04\x12\x0f\n" +
-	"\vPHASE_ENDED\x10\x05\"m\n" +
+	"\vPHASE_ENDED\x10\x05\"\xaa\x01\n" +
 	"\x0fPartitionResult\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12?\n" +
-	"\tpartition\x18\x02 \x01(\v2!.sunkv.backuprepository.PartitionR\tpartition\"\xb5\x04\n" +
+	"\tpartition\x18\x02 \x01(\v2!.sunkv.backuprepository.PartitionR\tpartition\x12;\n" +
+	"\n" +
+	"checkpoint\x18\x03 \x01(\v2\x1b.sunkv.backupjob.CheckpointR\n" +
+	"checkpoint\"?\n" +
+	"\n" +
+	"Checkpoint\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\"\xf2\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fis_cancellation\x18\x02 \x01(\bR\x0eisCancellation\x12\x15\n" +
@@ -731,10 +829,13 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\bshard_id\x18\r \x01(\x06R\ashardId\x12\x1b\n" +
 	"\tmin_index\x18\x0e \x01(\x04R\bminIndex\x12\x1d\n" +
 	"\n" +
-	"term_epoch\x18\x0f \x01(\rR\ttermEpoch\"F\n" +
+	"term_epoch\x18\x0f \x01(\rR\ttermEpoch\x12;\n" +
+	"\n" +
+	"checkpoint\x18\x10 \x01(\v2\x1b.sunkv.backupjob.CheckpointR\n" +
+	"checkpoint\"F\n" +
 	"\x10RetainedManifest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xca\x02\n" +
+	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\x87\x03\n" +
 	"\n" +
 	"TaskResult\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x14\n" +
@@ -745,7 +846,11 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12!\n" +
 	"\fmanifest_key\x18\a \x01(\tR\vmanifestKey\x123\n" +
 	"\x05shard\x18\b \x01(\v2\x1d.sunkv.backuprepository.ShardR\x05shard\x12 \n" +
-	"\vreplacement\x18\t \x01(\fR\vreplacementB\"Z sunkv/internal/control/backupjobb\x06proto3"
+	"\vreplacement\x18\t \x01(\fR\vreplacement\x12;\n" +
+	"\n" +
+	"checkpoint\x18\n" +
+	" \x01(\v2\x1b.sunkv.backupjob.CheckpointR\n" +
+	"checkpointB\"Z sunkv/internal/control/backupjobb\x06proto3"
 
 var (
 	file_internal_control_backupjob_job_proto_rawDescOnce sync.Once
@@ -760,37 +865,41 @@ func file_internal_control_backupjob_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_backupjob_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_backupjob_job_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_control_backupjob_job_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_control_backupjob_job_proto_goTypes = []any{
 	(Job_Phase)(0),                     // 0: sunkv.backupjob.Job.Phase
 	(*Ledger)(nil),                     // 1: sunkv.backupjob.Ledger
 	(*Job)(nil),                        // 2: sunkv.backupjob.Job
 	(*PartitionResult)(nil),            // 3: sunkv.backupjob.PartitionResult
-	(*Task)(nil),                       // 4: sunkv.backupjob.Task
-	(*RetainedManifest)(nil),           // 5: sunkv.backupjob.RetainedManifest
-	(*TaskResult)(nil),                 // 6: sunkv.backupjob.TaskResult
-	(*backuprepository.Summary)(nil),   // 7: sunkv.backuprepository.Summary
-	(*backuprepository.Partition)(nil), // 8: sunkv.backuprepository.Partition
-	(*backuprepository.Shard)(nil),     // 9: sunkv.backuprepository.Shard
-	(*backuprepository.Totals)(nil),    // 10: sunkv.backuprepository.Totals
+	(*Checkpoint)(nil),                 // 4: sunkv.backupjob.Checkpoint
+	(*Task)(nil),                       // 5: sunkv.backupjob.Task
+	(*RetainedManifest)(nil),           // 6: sunkv.backupjob.RetainedManifest
+	(*TaskResult)(nil),                 // 7: sunkv.backupjob.TaskResult
+	(*backuprepository.Summary)(nil),   // 8: sunkv.backuprepository.Summary
+	(*backuprepository.Partition)(nil), // 9: sunkv.backuprepository.Partition
+	(*backuprepository.Shard)(nil),     // 10: sunkv.backuprepository.Shard
+	(*backuprepository.Totals)(nil),    // 11: sunkv.backuprepository.Totals
 }
 var file_internal_control_backupjob_job_proto_depIdxs = []int32{
 	2,  // 0: sunkv.backupjob.Ledger.jobs:type_name -> sunkv.backupjob.Job
 	2,  // 1: sunkv.backupjob.Ledger.schedule:type_name -> sunkv.backupjob.Job
 	0,  // 2: sunkv.backupjob.Job.phase:type_name -> sunkv.backupjob.Job.Phase
-	7,  // 3: sunkv.backupjob.Job.summary:type_name -> sunkv.backuprepository.Summary
+	8,  // 3: sunkv.backupjob.Job.summary:type_name -> sunkv.backuprepository.Summary
 	3,  // 4: sunkv.backupjob.Job.results:type_name -> sunkv.backupjob.PartitionResult
-	8,  // 5: sunkv.backupjob.PartitionResult.partition:type_name -> sunkv.backuprepository.Partition
-	0,  // 6: sunkv.backupjob.Task.phase:type_name -> sunkv.backupjob.Job.Phase
-	5,  // 7: sunkv.backupjob.Task.retained_manifests:type_name -> sunkv.backupjob.RetainedManifest
-	9,  // 8: sunkv.backupjob.Task.shard:type_name -> sunkv.backuprepository.Shard
-	10, // 9: sunkv.backupjob.TaskResult.totals:type_name -> sunkv.backuprepository.Totals
-	9,  // 10: sunkv.backupjob.TaskResult.shard:type_name -> sunkv.backuprepository.Shard
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 5: sunkv.backupjob.PartitionResult.partition:type_name -> sunkv.backuprepository.Partition
+	4,  // 6: sunkv.backupjob.PartitionResult.checkpoint:type_name -> sunkv.backupjob.Checkpoint
+	0,  // 7: sunkv.backupjob.Task.phase:type_name -> sunkv.backupjob.Job.Phase
+	6,  // 8: sunkv.backupjob.Task.retained_manifests:type_name -> sunkv.backupjob.RetainedManifest
+	10, // 9: sunkv.backupjob.Task.shard:type_name -> sunkv.backuprepository.Shard
+	4,  // 10: sunkv.backupjob.Task.checkpoint:type_name -> sunkv.backupjob.Checkpoint
+	11, // 11: sunkv.backupjob.TaskResult.totals:type_name -> sunkv.backuprepository.Totals
+	10, // 12: sunkv.backupjob.TaskResult.shard:type_name -> sunkv.backuprepository.Shard
+	4,  // 13: sunkv.backupjob.TaskResult.checkpoint:type_name -> sunkv.backupjob.Checkpoint
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_backupjob_job_proto_init() }
@@ -804,7 +913,7 @@ func file_internal_control_backupjob_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_backupjob_job_proto_rawDesc), len(file_internal_control_backupjob_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

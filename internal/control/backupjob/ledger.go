@@ -20,6 +20,8 @@ const (
 	ledgerKey = "backups"
 	// maxEndedJobCount is the number of ended jobs that the ledger keeps.
 	maxEndedJobCount = 8
+	// maxCommitCount is the number of committed backups, of all destinations, that a later one can extend.
+	maxCommitCount = 256
 	// maxLedgerFailureCount bounds the unavailable attempts of one read or update of the ledger.
 	maxLedgerFailureCount = 3
 )
@@ -126,6 +128,16 @@ func (l *Ledger) addJob(template *Job, nowMs int64) *Job {
 	expired := ended[:max(len(ended)-maxEndedJobCount, 0)]
 	l.Jobs = append(slices.DeleteFunc(l.Jobs, func(other *Job) bool { return slices.Contains(expired, other) }), job)
 	return job
+}
+
+// recordCommit makes the backup of summary a possible base.
+func (l *Ledger) recordCommit(summary *backuprepository.Summary) {
+	if !slices.Contains(l.CommittedStartMs, summary.StartMs) {
+		l.CommittedStartMs = append(l.CommittedStartMs[max(len(l.CommittedStartMs)+1-maxCommitCount, 0):], summary.StartMs)
+	}
+	if backuprepository.AreComplete(summary.Partitions) {
+		l.LastCompleteStartMs = summary.StartMs
+	}
 }
 
 // isBackupDue reports whether the schedule starts a backup now. One that is due while another runs follows that one.

@@ -124,13 +124,16 @@ func (s *Service) createJob(ctx context.Context, request adminapi.BackupRequest)
 		return nil, err
 	}
 	job := &Job{Token: rand.Uint64(), Summary: &backuprepository.Summary{}}
-	if request.Kind == adminapi.BackupJobBackup {
-		if job.Summary.Fingerprint, err = backuprepository.LoadFingerprint(); err == nil {
-			_, err = s.findBase(ctx, repository, job.Summary.Fingerprint)
+	err = (&backoff{}).retry(ctx, func() (err error) {
+		if request.Kind == adminapi.BackupJobBackup {
+			if job.Summary.Fingerprint, err = backuprepository.LoadFingerprint(); err == nil {
+				_, err = s.findBase(ctx, repository, job.Summary.Fingerprint)
+			}
+		} else if job.Summary, err = selectBackup(ctx, repository, request.BackupID); err == nil {
+			_, err = backuprepository.LoadCipher(job.Summary.Fingerprint)
 		}
-	} else if job.Summary, err = selectBackup(ctx, repository, request.BackupID); err == nil {
-		_, err = backuprepository.LoadCipher(job.Summary.Fingerprint)
-	}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

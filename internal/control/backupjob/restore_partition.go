@@ -93,6 +93,9 @@ func (e *execution) setReserved(ctx context.Context, shards []*backuprepository.
 		for _, saved := range page {
 			reservation.Names = append(reservation.Names, cmp.Or(e.request.As, saved.Name()))
 		}
+		if _, err := e.requireRunningJob(ctx); err != nil {
+			return err
+		}
 		if err := e.newOperator(ctx).SetReserved(reservation); err != nil {
 			return err
 		}
@@ -101,14 +104,21 @@ func (e *execution) setReserved(ctx context.Context, shards []*backuprepository.
 }
 
 func (e *execution) cancelShard(ctx context.Context, saved *backuprepository.Shard) error {
-	origin := saved.Header.Origin
-	err := e.newOperator(ctx).CancelRestore(adminapi.CanceledShard{
-		Name: cmp.Or(e.request.As, saved.Name()), OriginID: origin.GetShardId(), OriginIndex: origin.GetIndex(), IsReplacement: e.request.Replace,
-	})
+	_, err := e.requireRunningJob(ctx)
+	if err == nil {
+		err = e.dropUnfinishedShard(ctx, saved)
+	}
 	if err == nil {
 		e.addTotals(&backuprepository.Totals{SucceededCount: 1})
 	}
 	return err
+}
+
+func (e *execution) dropUnfinishedShard(ctx context.Context, saved *backuprepository.Shard) error {
+	origin := saved.Header.Origin
+	return e.newOperator(ctx).CancelRestore(adminapi.CanceledShard{
+		Name: cmp.Or(e.request.As, saved.Name()), OriginID: origin.GetShardId(), OriginIndex: origin.GetIndex(), IsReplacement: e.request.Replace,
+	})
 }
 
 func (e *execution) dispatchRestore(ctx context.Context, saved *backuprepository.Shard, attemptIndex int) error {

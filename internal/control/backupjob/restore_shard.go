@@ -56,9 +56,12 @@ func (e *execution) loadShard(ctx context.Context, repository *backuprepository.
 			return err
 		}
 	}
+	if _, err := e.requireRunningJob(ctx); err != nil {
+		return err
+	}
 	reader := repository.NewShardReader(ctx, saved)
 	defer reader.Close()
-	restored, err := operator.RestoreWith(e.loads.limitSource(ctx, reader), e.request.RestoreOptions)
+	restored, err := operator.RestoreWith(&fencedSource{Source: e.loads.limitSource(ctx, reader), ctx: ctx, execution: e}, e.request.RestoreOptions)
 	if err == nil && e.request.Replace {
 		e.updateResult(func(result *TaskResult) { result.Replacement, err = json.Marshal(restored) })
 	}

@@ -137,7 +137,9 @@ func (s *Service) answerPoll(running *runningTask) {
 		return
 	}
 	if running.finalResult == nil {
-		running.execution.updateResult(func(result *TaskResult) { reply(peer.Marshal(&TaskResult{Totals: result.Totals})) })
+		running.execution.updateResult(func(result *TaskResult) {
+			reply(peer.Marshal(&TaskResult{Totals: result.Totals, Checkpoint: result.Checkpoint}))
+		})
 		return
 	}
 	// If this reply is lost, the next poll starts the task again.
@@ -155,11 +157,13 @@ func (s *Service) deleteTask(id uint64) {
 	}
 }
 
-// runTask runs task on node, and returns its final result. observe, unless it is nil, receives the progress.
-func (s *Service) runTask(ctx context.Context, nodeID topology.NodeID, task *Task, observe func(*backuprepository.Totals)) (*TaskResult, error) {
+// runTask runs task on node, and returns its final result. observe, unless it is nil, receives the progress, and may
+// update task for a node that starts it again.
+func (s *Service) runTask(ctx context.Context, nodeID topology.NodeID, task *Task, observe func(*TaskResult)) (*TaskResult, error) {
 	task.Id = rand.Uint64()
 	node, _ := s.config.Topology.Node(nodeID)
-	for payload := peer.Marshal(task); ; {
+	for {
+		payload := peer.Marshal(task)
 		result, err := operation.Await(s.newCaller(ctx), func(done func(*TaskResult, error)) {
 			peer.RetryOnTimeout(s.config.Topology, nodeID, pollAttemptCount, func(done func(*TaskResult, error)) {
 				if ctx.Err() != nil {
@@ -182,7 +186,7 @@ func (s *Service) runTask(ctx context.Context, nodeID topology.NodeID, task *Tas
 		case result.IsFinal:
 			return result, nil
 		case observe != nil:
-			observe(result.Totals)
+			observe(result)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("node %s: %w", node.Name, err)
