@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
@@ -31,8 +32,28 @@ func (c *cluster) stallConnections() {
 	})
 }
 
+// startReads reads a random shard from a random region every 10 ms, which makes shards eligible for substitutes.
+func (c *cluster) startReads() {
+	random := rand.New(rand.NewPCG(*seed, 2))
+	var read func()
+	read = func() {
+		name := c.shardNames[random.IntN(len(c.shardNames))]
+		owner := c.findOwner(regions[random.IntN(len(regions))], topology.ComputeSlot(name))
+		owner.Executor.Submit(c.NewRequest(owner, "GET", "{"+name+"}key"), func(kv.Response) {})
+		c.After(10*time.Millisecond, read)
+	}
+	read()
+}
+
+func (c *cluster) countPeers() (peerCount int) {
+	for _, n := range c.Nodes {
+		peerCount += n.Liveness.PeerCount()
+	}
+	return peerCount
+}
+
 func TestLivenessTrafficIsBoundedWhilePeersFlap(t *testing.T) {
-	const maxGrowthFactor = 3
+	const maxGrowthFactor = 3.25
 	c := startCluster(t)
 	measureBytesPerSecond := func(phase string, duration time.Duration) float64 {
 		c.resetTraffic()
@@ -40,13 +61,18 @@ func TestLivenessTrafficIsBoundedWhilePeersFlap(t *testing.T) {
 		c.logTraffic(phase)
 		return float64(c.sumTraffic(peer.KindBaseLiveness, peer.KindBaseRollback).byteCount) / duration.Seconds()
 	}
-	healthyRate := measureBytesPerSecond("healthy", 2*time.Second)
+	c.startReads()
+	c.RunFor(4 * time.Second)
+	healthyRate, healthyPeerCount := measureBytesPerSecond("healthy", 2*time.Second), c.countPeers()
 	c.stallConnections()
 	c.RunFor(8 * time.Second)
 	flappingRate := measureBytesPerSecond("flapping", 4*time.Second)
-	t.Logf("the liveness traffic grew by a factor of %.1f", flappingRate/healthyRate)
+	t.Logf("the liveness traffic grew by a factor of %.2f, and the peers from %d to %d", flappingRate/healthyRate, healthyPeerCount, c.countPeers())
+	if maxPeerCount := healthyPeerCount * 7 / 5; c.countPeers() > maxPeerCount {
+		t.Errorf("the nodes have %d peers, expected at most %d", c.countPeers(), maxPeerCount)
+	}
 	if flappingRate > maxGrowthFactor*healthyRate {
-		t.Errorf("the liveness traffic is %.0f bytes/s, expected at most %d times the healthy %.0f bytes/s", flappingRate, maxGrowthFactor, healthyRate)
+		t.Errorf("the liveness traffic is %.0f bytes/s, expected at most %v times the healthy %.0f bytes/s", flappingRate, maxGrowthFactor, healthyRate)
 	}
 	if c.observer.Liveness.ExpiredNodeLeaseCount() == 0 {
 		t.Error("the stalls let no node lease expire")

@@ -287,7 +287,7 @@ func (s *Services) createPlacement() {
 		s.Placement = controller.New(controller.Config{
 			Loop: config.Loop, Network: config.Network, Topology: s.Topology, Clock: s.ScenarioClock(), Host: s.Host, Caches: s.Host, Stager: s.Staging,
 			Demand: s.Demand, ListPeers: s.Liveness.Peers, ReadTopologyVersion: s.Membership.Version,
-			ResolveLeader: s.resolveLeader, ComputeDiskHeadroom: s.Liveness.ComputeDiskHeadroom, Logger: config.Logger,
+			ResolveLeader: s.resolveLeader, ComputeDiskHeadroom: s.Liveness.ComputeDiskHeadroom, HasUnstablePeers: s.Liveness.HasUnstablePeers, Logger: config.Logger,
 		})
 		s.Catalog.IsShuttingDown = s.Placement.IsShuttingDown
 	}

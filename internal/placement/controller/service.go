@@ -60,6 +60,8 @@ type Config struct {
 	ResolveLeader demand.LeaderResolver
 	// ComputeDiskHeadroom is liveness.Monitor.ComputeDiskHeadroom.
 	ComputeDiskHeadroom func(node topology.NodeID, reserveFactor float64) int64
+	// HasUnstablePeers is liveness.Monitor.HasUnstablePeers.
+	HasUnstablePeers func() bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

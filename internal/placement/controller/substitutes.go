@@ -16,6 +16,9 @@ import (
 const (
 	// substituteDelay is the silence of an owner from which its shards are copied to their substitutes.
 	substituteDelay = time.Second
+	// congestedSubstituteDelay replaces it while this node's links are congested. Many owners are then silent for a moment,
+	// and each substitute would add a copy, and heartbeats with all members of its shard.
+	congestedSubstituteDelay = 10 * time.Second
 	// presentWindow is the scenario time before and after now in which demand counts as present.
 	presentWindow = 30 * time.Minute
 	// minPresentReads is the forecast rate per hour below which demand does not.
@@ -65,6 +68,9 @@ func (s *Service) planSubstitutes(current *reconcileState) {
 		default:
 			continue
 		}
+		if member == nil && current.led.findStage(node) == nil && s.pollCongestion(current.led, current.regions[region].target) {
+			continue
+		}
 		current.learners = append(current.learners, added)
 		current.listsLeader = current.listsLeader || region == current.plan.Leader
 	}
@@ -74,6 +80,18 @@ func (s *Service) planSubstitutes(current *reconcileState) {
 func (s *Service) pollSubstituteDelay(led *ledShard, owner topology.NodeID) bool {
 	latest := s.findOutage(owner)
 	return latest.startedAt != 0 && latest.endedAt == 0 && s.pollDeadline(led, latest.startedAt.Add(substituteDelay))
+}
+
+// pollCongestion reports whether congestion defers a new substitute for owner. If so, led is planned again later.
+func (s *Service) pollCongestion(led *ledShard, owner topology.NodeID) bool {
+	if !s.config.HasUnstablePeers() {
+		return false
+	}
+	if latest := s.findOutage(owner); latest.startedAt != 0 && latest.endedAt == 0 && s.pollDeadline(led, latest.startedAt.Add(congestedSubstituteDelay)) {
+		return false
+	}
+	s.schedule.Add(led.id, congestedSubstituteDelay/2)
+	return true
 }
 
 // planDegradedLeases adds to the plan, and returns, the live regions that lack a lease only because one node has failed.

@@ -7,8 +7,12 @@ import (
 	"sunkv/internal/topology"
 )
 
-// stableDuration is how long a peer must answer in time for its next silence or delay to count as the first.
-const stableDuration = 5 * time.Second
+const (
+	// stableDuration is how long a peer must answer in time for its next silence or delay to count as the first.
+	stableDuration = 5 * time.Second
+	// minUnstablePeerCount is how many unstable peers indicate congestion, if they are also an eighth of all.
+	minUnstablePeerCount = 3
+)
 
 // stability records the changes between a peer's timely answers and its silence or delay.
 type stability struct {
@@ -32,3 +36,19 @@ func (m *Monitor) IsFlapping(node topology.NodeID, now mono.Time) bool {
 	state := m.peers[node]
 	return state != nil && state.isFlapping && (state.healthySince == 0 || now.Sub(state.healthySince) < stableDuration)
 }
+
+// updateInstability counts the peers that answer, but are slow or have failed within stableDuration. A crashed peer is not among them.
+func (m *Monitor) updateInstability(now mono.Time) {
+	unstableCount := 0
+	for _, state := range m.peerOrder {
+		if state.isResponsive && state.hasFailed && (state.healthySince == 0 || now.Sub(state.healthySince) < stableDuration) {
+			unstableCount++
+		}
+	}
+	if unstableCount >= max(minUnstablePeerCount, len(m.peerOrder)/8) {
+		m.unstableUntil = now.Add(NodeLeaseDuration)
+	}
+}
+
+// HasUnstablePeers reports whether so many peers have recently been slow or silent that a short silence indicates no failure.
+func (m *Monitor) HasUnstablePeers() bool { return m.config.Loop.Now() < m.unstableUntil }

@@ -151,8 +151,8 @@ type Monitor struct {
 	// unhealthyNodes holds the peers that were silent or slow in that round, and silentRegions the regions of the former.
 	unhealthyNodes []uint64
 	silentRegions  []string
-	// recoveryEnd is when IsRecovering ends.
-	recoveryEnd mono.Time
+	// recoveryEnd is when IsRecovering ends, and unstableUntil when HasUnstablePeers does.
+	recoveryEnd, unstableUntil mono.Time
 	// idleAt is when this node starts to pair its heartbeats.
 	idleAt       mono.Time
 	boundedClock boundedclock.Clock
@@ -321,6 +321,7 @@ func (m *Monitor) sendHeartbeats() {
 		return true
 	})
 	m.classifyRegions()
+	m.updateInstability(now)
 	m.compareWithPeers(now)
 	for _, state := range m.peerOrder {
 		m.sendRound(state, now)
