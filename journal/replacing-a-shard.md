@@ -56,4 +56,7 @@ The wait is the sum of three commits, of the old shard, the catalog and the succ
 
 - After a power loss of all nodes during the switch, a region never found the successor. Its probes carried the old record, by whose id the archive answered as the leader.
   A replica now answers only under its present name.
+- On real processes, 1 of 88 drops of the incoming shard checked its name just before the catalog's switch, and committed just after it. The name was then reserved, with its data only in the archive.
+  A drop now first marks the incoming record, in the shard that applies the switch, so exactly one of the two takes effect. The mark keeps the record's version, because an erasure does not check whether it applied.
+  The reservation remains for a mark that a recovery of the catalog has lost.
 - Each of four mutants removes one rule: the archive's refusals, the wait of lease holders, the erasure of caches, and the check for a former name. All four are detected.

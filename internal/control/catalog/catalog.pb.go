@@ -34,7 +34,9 @@ type Record struct {
 	// The name has no shard yet, and only a restore may create one.
 	IsReserved bool `protobuf:"varint,4,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
 	// The changes since value, one per version. The last one leads to version.
-	Differences   [][]byte `protobuf:"bytes,5,rep,name=differences,proto3" json:"differences,omitempty"`
+	Differences [][]byte `protobuf:"bytes,5,rep,name=differences,proto3" json:"differences,omitempty"`
+	// The drop of this incoming shard has begun, so no Replacement gives it its base name.
+	IsCanceled    bool `protobuf:"varint,6,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *Record) GetDifferences() [][]byte {
 		return x.Differences
 	}
 	return nil
+}
+
+func (x *Record) GetIsCanceled() bool {
+	if x != nil {
+		return x.IsCanceled
+	}
+	return false
 }
 
 type Request struct {
@@ -292,8 +301,10 @@ type Replacement struct {
 	Placement []byte `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The incarnation of the record shard.
 	BaseIncarnation uint64 `protobuf:"varint,4,opt,name=base_incarnation,json=baseIncarnation,proto3" json:"base_incarnation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The request's key is the incoming name, and the write only sets is_canceled in its record.
+	IsCancellation bool `protobuf:"varint,5,opt,name=is_cancellation,json=isCancellation,proto3" json:"is_cancellation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Replacement) Reset() {
@@ -352,6 +363,13 @@ func (x *Replacement) GetBaseIncarnation() uint64 {
 		return x.BaseIncarnation
 	}
 	return 0
+}
+
+func (x *Replacement) GetIsCancellation() bool {
+	if x != nil {
+		return x.IsCancellation
+	}
+	return false
 }
 
 type Result struct {
@@ -530,14 +548,16 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\rsunkv.catalog\"\x9d\x01\n" +
+	"&internal/control/catalog/catalog.proto\x12\rsunkv.catalog\"\xbe\x01\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12 \n" +
 	"\vplaceholder\x18\x03 \x01(\fR\vplaceholder\x12\x1f\n" +
 	"\vis_reserved\x18\x04 \x01(\bR\n" +
 	"isReserved\x12 \n" +
-	"\vdifferences\x18\x05 \x03(\fR\vdifferences\"\xde\x04\n" +
+	"\vdifferences\x18\x05 \x03(\fR\vdifferences\x12\x1f\n" +
+	"\vis_canceled\x18\x06 \x01(\bR\n" +
+	"isCanceled\"\xde\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x15.sunkv.catalog.RecordR\x06record\x12\x14\n" +
@@ -558,13 +578,14 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x0ereads_last_key\x18\r \x01(\bR\freadsLastKey\x120\n" +
 	"\x14first_creation_index\x18\x0e \x01(\x04R\x12firstCreationIndex\x12#\n" +
 	"\rknown_version\x18\x0f \x01(\x04R\fknownVersion\x12<\n" +
-	"\vreplacement\x18\x10 \x01(\v2\x1a.sunkv.catalog.ReplacementR\vreplacement\"\x9a\x01\n" +
+	"\vreplacement\x18\x10 \x01(\v2\x1a.sunkv.catalog.ReplacementR\vreplacement\"\xc3\x01\n" +
 	"\vReplacement\x12\x1f\n" +
 	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
 	"replacedId\x12!\n" +
 	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\x12\x1c\n" +
 	"\tplacement\x18\x03 \x01(\fR\tplacement\x12)\n" +
-	"\x10base_incarnation\x18\x04 \x01(\x04R\x0fbaseIncarnation\"\xbe\x01\n" +
+	"\x10base_incarnation\x18\x04 \x01(\x04R\x0fbaseIncarnation\x12'\n" +
+	"\x0fis_cancellation\x18\x05 \x01(\bR\x0eisCancellation\"\xbe\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.sunkv.catalog.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +

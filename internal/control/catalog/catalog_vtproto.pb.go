@@ -27,6 +27,7 @@ func (m *Record) CloneVT() *Record {
 	r := new(Record)
 	r.Version = m.Version
 	r.IsReserved = m.IsReserved
+	r.IsCanceled = m.IsCanceled
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -109,6 +110,7 @@ func (m *Replacement) CloneVT() *Replacement {
 	r.ReplacedId = m.ReplacedId
 	r.SuccessorId = m.SuccessorId
 	r.BaseIncarnation = m.BaseIncarnation
+	r.IsCancellation = m.IsCancellation
 	if rhs := m.Placement; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -235,6 +237,16 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCanceled {
+		i--
+		if m.IsCanceled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Differences) > 0 {
 		for iNdEx := len(m.Differences) - 1; iNdEx >= 0; iNdEx-- {
@@ -469,6 +481,16 @@ func (m *Replacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCancellation {
+		i--
+		if m.IsCancellation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.BaseIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseIncarnation))
 		i--
@@ -697,6 +719,9 @@ func (m *Record) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsCanceled {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -783,6 +808,9 @@ func (m *Replacement) SizeVT() (n int) {
 	}
 	if m.BaseIncarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseIncarnation))
+	}
+	if m.IsCancellation {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1018,6 +1046,26 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			m.Differences = append(m.Differences, make([]byte, postIndex-iNdEx))
 			copy(m.Differences[len(m.Differences)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCanceled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCanceled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1556,6 +1604,26 @@ func (m *Replacement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCancellation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCancellation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

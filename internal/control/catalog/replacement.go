@@ -35,10 +35,14 @@ func applyReplacement(txn kv.Txn, request *Request) []byte {
 		return encodeRefusal()
 	}
 	name, replacement := string(request.Key), request.Replacement
+	if replacement.IsCancellation {
+		return applyCancellation(txn, request)
+	}
 	record := readRecord(txn, request.Key)
 	replaced, _ := unmarshalConfig(record.Value)
-	successor, _ := unmarshalConfig(readRecord(txn, []byte(topology.FormatIncomingName(name, replacement.ReplacedId))).Value)
-	if replaced != nil && replaced.Id == replacement.ReplacedId && successor != nil && successor.Id == replacement.SuccessorId {
+	incomingRecord := readRecord(txn, []byte(topology.FormatIncomingName(name, replacement.ReplacedId)))
+	successor, _ := unmarshalConfig(incomingRecord.Value)
+	if replaced != nil && replaced.Id == replacement.ReplacedId && successor != nil && successor.Id == replacement.SuccessorId && !incomingRecord.IsCanceled {
 		// With the generation 0, neither record starts a replica, whose first state would have the wrong name.
 		replaced.Name, replaced.Generation = []byte(topology.FormatArchiveName(name, replaced.Id)), 0
 		archiveRecord := readRecord(txn, replaced.Name)
@@ -55,6 +59,37 @@ func applyReplacement(txn kv.Txn, request *Request) []byte {
 		txn.Put(request.Key, peer.Marshal(record))
 	}
 	return peer.Marshal(&Result{Records: []*Record{record}})
+}
+
+// CancelReplacement makes each later Replace refuse the shard of the record incoming as its successor.
+func (c *Catalog) CancelReplacement(incoming *shard.Config, deadline mono.Time, done func(error)) {
+	if recordShard, ok := c.findRecordShard(string(incoming.Name), func(_ *shard.Config, err error) { done(err) }); ok {
+		request := &Request{Key: incoming.Name, Replacement: &Replacement{SuccessorId: incoming.Id, IsCancellation: true}, ShardId: recordShard.Id}
+		c.store.submit(string(recordShard.Name), request, deadline, expectOneRecord(func(_ *Record, err error) { done(err) }))
+	}
+}
+
+// applyCancellation keeps the record's version, so that a concurrent erasure still applies.
+func applyCancellation(txn kv.Txn, request *Request) []byte {
+	record := readRecord(txn, request.Key)
+	if incoming, _ := unmarshalConfig(record.Value); incoming != nil && incoming.Id == request.Replacement.SuccessorId {
+		record.IsCanceled = true
+		txn.Put(request.Key, peer.Marshal(record))
+	}
+	return peer.Marshal(&Result{Records: []*Record{record}})
+}
+
+// LookupCanceled yields the record of incomingName if CancelReplacement has applied to it, and otherwise nil.
+func (c *Catalog) LookupCanceled(incomingName string, deadline mono.Time, done func(*shard.Config, error)) {
+	if recordShard, ok := c.findRecordShard(incomingName, done); ok {
+		c.store.Get(string(recordShard.Name), incomingName, deadline, func(record *Record, err error) {
+			if record.GetIsCanceled() {
+				done(decodeConfig(record, err))
+			} else {
+				done(nil, err)
+			}
+		})
+	}
 }
 
 // ReleaseName erases the record of name if it has shard id, which lives on under another name. The placeholder omits

@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // Drop is dropShard, and then deletes the predecessors that request lists.
@@ -44,7 +45,13 @@ func (o *Operator) dropShard(request adminapi.Drop) (adminapi.Copies, error) {
 	if isReserved {
 		return describeReservation(request.Name), o.SetReserved(adminapi.Reservation{Names: []string{request.Name}})
 	}
-	if config.IsDetached() {
+	if topology.IsIncomingShard(request.Name) {
+		// After this write, the check of the name below cannot be outdated by a switch.
+		err = o.caller.RunStep(func(done func(error)) {
+			o.service.config.Catalog.CancelReplacement(config, operation.ComputeCatalogDeadline(o.service.config.Loop), done)
+		})
+	}
+	if err == nil && config.IsDetached() {
 		err = o.releaseFormerName(config)
 	}
 	if err == nil && request.IsForced {

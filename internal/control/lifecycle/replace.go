@@ -93,6 +93,9 @@ func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source
 // loadIncoming restores source under the incoming name of the shard of leader, in that shard's allowed regions.
 func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backupfile.Source) (id uint64, err error) {
 	name, regions := topology.FormatIncomingName(string(leader.Config.Name), leader.Config.Id), leader.Config.Settings.GetAllowedRegions()
+	if err := o.finishCancellation(name); err != nil {
+		return 0, err
+	}
 	earlier, err := o.commands.LookUp(name)
 	if err != nil {
 		return 0, err
@@ -121,6 +124,18 @@ func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backu
 		err = operation.NewError(operation.ErrConflict, "another command has dropped shard %q and created it again: run this one again", name)
 	}
 	return incoming.Id, err
+}
+
+// finishCancellation completes an interrupted drop of the shard incomingName, which can no longer become a successor.
+func (o *Operator) finishCancellation(incomingName string) error {
+	s := o.service
+	canceled, err := operation.Await(o.caller, func(done func(*shard.Config, error)) {
+		s.config.Catalog.LookupCanceled(incomingName, operation.ComputeCatalogDeadline(s.config.Loop), done)
+	})
+	if canceled != nil {
+		_, err = o.dropShard(adminapi.Drop{Name: incomingName, ID: canceled.ShardID().FormatHex()})
+	}
+	return declassify(err)
 }
 
 // commitSwitch makes replaced rename itself, and waits until its replicas have given the name to successorID: see finishSwitch.
