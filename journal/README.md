@@ -163,10 +163,11 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Background work during a scenario](background-cpu.md) | Current |
 | [One window type, and why its laws still differ](flow-control.md) | Current |
 | [A cache of each stream's newest entries](page-cache.md) | Current |
-| [Workers in place of a goroutine per connection, and reads without garbage](reader-pool.md) | Current |
-| [Memory budgets that follow one limit](memory-budgets.md) | Current |
+| [Workers in place of a goroutine per connection, and reads without garbage](reader-pool.md) | Partly superseded by [node-targets](node-targets.md): small copies, and the figures |
+| [Memory budgets that follow one limit](memory-budgets.md) | Partly superseded by [node-targets](node-targets.md): heap growth |
 | [The writes that one node leads](led-writes.md) | Current |
 | [The CPU of a forwarded read, and the read histogram](forwarded-reads.md) | Current |
+| [One node's targets: small copies, heap growth, and what limits the rest](node-targets.md) | Current |
 
 ## Tests and tools
 

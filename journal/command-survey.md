@@ -1,7 +1,7 @@
 # The command survey
 
 No benchmark covered all command families, so `benchmarks/survey` was added. These are single short runs on a busy host, with stores in memory.
-They locate gaps, and do not resolve small differences. **None of these gaps has been fixed.**
+They locate gaps, and do not resolve small differences. A [repetition on idle cores](#on-idle-cores) showed that most of the first run's gaps came from the host.
 
 ## Commands
 
@@ -49,3 +49,28 @@ Another shard's slowest read took 30 ms during the restore, 26 ms during the bac
 In one profile of pipelined SETs over 2,100 shards, the leader used 1.4 of its 3 cores. The event loop took 63% of that, or 0.87 cores, so it is [still the limit](led-writes.md).
 Of all samples, processing changed replicas took 28%, finishing log writes 25%, and `RawNode.Step` 14%; these overlap. Handling the deferred acknowledgements alone took 11%.
 The apply workers took 22%, a third of it in Pebble's memtable. No function took more than 6% by itself.
+
+## On idle cores
+
+One run on 8 cores that nothing else used, with 348 rows and no wrong reply. Cells are the median of sunkv's elapsed time over Kvrocks's, and over Valkey's, without scripts, blocks and `PUBLISH`.
+
+| Client | Small reads | Large reads | Small writes | Large writes |
+| --- | --- | --- | --- | --- |
+| Go, one request in flight | 1.8, 2.1 | 1.4, 2.1 | 6.4, 8.4 | 6.0, 8.8 |
+| ioredis, 16 in flight | 0.9, 1.2 | 0.9, 1.4 | 3.2, 5.6 | 3.3, 6.1 |
+
+- **Queue commands have no gap of their own.** `LPOP` and `RPUSH` take 1.0 ms, as every small write does. That is a round of Raft with three syncs, which the peers do not make.
+- **Large values mostly paid for first touches of memory**, which were 20% of a profile. `SET` of 400 to 500 KB now takes 1.2 to 3.5 times Kvrocks's time, and `GET` about the same as Kvrocks.
+- **`SUNIONSTORE` of about 20,000 members takes 4.1 to 4.8 times Kvrocks's time, and `ZUNIONSTORE` 2.3 to 3.1.** Each member is a record with an entry in the change index, and each replica later deletes the replaced ones.
+  The profile is flat: for `SUNIONSTORE`, computing, looking up and writing the members take a third each before the commit.
+- **A Lua loop takes 5 times as long** as in the C interpreter. That was not changed.
+
+## Changes
+
+A stored set or sorted set no longer looks up the members of its new collection. A batch no longer sorts all its writes for a scan that overlaps none, which was about 3% of applying these commands.
+CPU ms per request with both changes, in three alternating runs while the host was twice as slow:
+
+| | Before | After |
+| --- | --- | --- |
+| `SUNIONSTORE` | 251, 183, 250 | 203, 213, 131 |
+| `ZUNIONSTORE` | 451, 378, 361 | 399, 358, 380 |

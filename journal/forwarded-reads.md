@@ -42,3 +42,11 @@ by cause, and records them at its next flush, in a stripe that belongs to its po
 of unpipelined GETs, and allocates nothing. Five alternating runs of `BenchmarkGet` at depth 96 changed by +1.5%, -8.0%, -0.3%, +0.2% and +3.6%, which is noise.
 
 `write_wait` is inferred: it covers every read that ran on its own node after `TryRead` refused it or was skipped.
+
+## The record cache
+
+A snapshot bypasses the cached records and pages, so every forwarded read searched Pebble. A worker now reads as a direct read does, and takes a snapshot only if a write may have interfered.
+In `BenchmarkForwarding`, whose data is all in a memtable, the workers fell from 7.3% to 3.3% of a profile of both kinds of `GET`. The total was not resolved: 47 µs before, and 47 and 40 after.
+Data in tables and `XREVRANGE` should gain more, and were not timed.
+
+That benchmark checks its replies, and gives a [worse ratio](node-targets.md#result) than the tool above: 3.0 to 3.3, against 3.8 to 4.2 for 3fe0432.

@@ -92,3 +92,18 @@ With this small cache, the node is larger than before, since its heap's growth n
   (interned names, replicas and demand). One handle per shard would save about 1 µs. The remaining profile is flat.
 - **From disk.** A copy under 4 MiB passes through a memtable of 8 MiB, and is compacted 7 to 12 times. At 20 MB/s that takes a whole core, and deepens level 0, where each read searches every sublevel.
   The [limit on copies](bugs/storage/copies_stall_reads_beyond_cache.md) then lowers their rate. Ingesting small copies was not tried: an ingestion can force a flush.
+
+## A poller that serves its connections
+
+The poller passes each request to a worker, which wakes a second thread on an idle node. In the leader/followers pattern, it arms a parked follower through a one-shot `epoll` registration, and serves the request itself.
+**That was built, and dropped.** On a busy machine, with 2 cores in the first row and 6 in the second:
+
+| | 3fe0432 | Workers | Leader/followers |
+| --- | --- | --- | --- |
+| CPU µs per `GET` on one connection | 65 | 85, 90, 104 | 69, 76, 66 |
+| Slowest of 80 `GET`s that were each sent 1 ms after another connection's read of about 20 ms, in ms | 11.3 | 3.6, 5.2 | 12.6, 11.6 |
+
+The second thread is not wasted: it polls the network while the first runs a command. Without it, nothing may poll until the runtime's monitor does, after 10 ms. Reads under 10 ms matter more than the CPU time of an idle node.
+A poller that wakes that thread only before a long command could have both, and was not built.
+
+A profile also showed a defect of the prototype: a leader ran its successor as a task, so its stack grew without a bound under load. That may explain why three runs of `Mix/disk` collapsed with it.
