@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/kv"
 	"sunkv/internal/storage"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -63,6 +64,22 @@ func TestReadOfADamagedRecordIsForwardedAndStartsTheRepair(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The zero byte before the hash distinguishes a record from those of earlier formats, which have no hash.
+func TestRecordWithAChangedHeaderIsRepairedByACheck(t *testing.T) {
+	const hashBytes = 4
+	f := newFixture(t, virtualcluster.Options{})
+	f.changeStoredBytes(f.voters[0], func(encoded []byte, record storage.Record) { encoded[len(encoded)-len(record.Value)-hashBytes-1] ^= 1 })
+	reply := f.MustRun(f.voters[0], "MGET", "{a}key")
+	f.runCheck("", adminapi.CheckRepaired)
+	f.expectOriginalValue()
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/replica_serves_undetected_damage.md", func() error {
+		if !strings.Contains(reply, originalValue) {
+			return fmt.Errorf("MGET returned %q before the check, expected %q", reply, originalValue)
+		}
+		return nil
+	})
 }
 
 func TestScanOfADamagedElementIsForwarded(t *testing.T) {
