@@ -112,7 +112,8 @@ func (c *client) addCommand(name string, key int, value []byte, options ...strin
 	c.keyName = c.data.appendKeyName(c.keyName[:0], key)
 	c.call.AddCommand(name, 1+len(options)+min(len(value), 1))
 	c.call.AddBytes(c.keyName)
-	if c.call.AddStrings(options...); value != nil {
+	c.call.AddStrings(options...)
+	if value != nil {
 		c.call.AddBytes(value)
 	}
 }

@@ -39,7 +39,8 @@ func BenchmarkForwarding(b *testing.B) {
 		failOnError(b, err)
 		forwardedCounts[index] = metrics["sunkv_forwarded_requests_total/read"]
 	}
-	if b.Logf("forwarded reads of each node: %v", forwardedCounts); forwardedCounts[0] > forwardedCounts[1] {
+	b.Logf("forwarded reads of each node: %v", forwardedCounts)
+	if forwardedCounts[0] > forwardedCounts[1] {
 		slices.Reverse(servers[:])
 	}
 	for _, reads.connectionCount = range []int{1, 50} {

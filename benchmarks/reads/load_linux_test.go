@@ -156,7 +156,8 @@ func (e endpoint) runLoad(b *testing.B, l load) *result {
 		}
 		return err
 	})
-	if failOnError(b, observers.Wait()); len(r.refusals) > 0 {
+	failOnError(b, observers.Wait())
+	if len(r.refusals) > 0 {
 		b.Logf("%d requests failed, the first with: %v", len(r.refusals), r.refusals[0])
 	}
 	return r

@@ -26,7 +26,8 @@ type server struct {
 }
 
 func failOnError(b *testing.B, err error) {
-	if b.Helper(); err != nil {
+	b.Helper()
+	if err != nil {
 		b.Fatal(err)
 	}
 }

@@ -123,7 +123,8 @@ func (f *jobFlags) runJob(command *cobra.Command, client *adminapi.Client, outpu
 		}
 	}
 	return cmp.Or(output.printResult(command, job, func(writer io.Writer) {
-		if printJob(writer, job); job.Replacement.ArchiveName != "" {
+		printJob(writer, job)
+		if job.Replacement.ArchiveName != "" {
 			printReplacement(writer, job.Replacement)
 		}
 	}), checkJobResult(job))
@@ -140,7 +141,8 @@ func waitForJob(command *cobra.Command, client *adminapi.Client, job *adminapi.B
 		var status adminapi.BackupStatus
 		ctx, cancel := context.WithTimeout(command.Context(), jobRequestTimeout)
 		err := client.Get(ctx, "/v1/backups/status", &status)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			if time.Since(replyTime) > jobStatusTimeout {
 				return err
 			}

@@ -23,7 +23,8 @@ func TestSubmittedReadHasItsCause(t *testing.T) {
 		expected  kv.ReadCause
 	}{{1, "s", kv.CauseWriteWait}, {2, "s", kv.CauseForwarded}, {5, "s", kv.CauseRemote}, {5, "missing", kv.CauseRemote}} {
 		read := f.submitRead(test.node, test.shardName)
-		if f.requireSuccess(read); read.Cause != test.expected {
+		f.requireSuccess(read)
+		if read.Cause != test.expected {
 			t.Errorf("a read of %q at node %d has cause %v, expected %v", test.shardName, test.node, read.Cause, test.expected)
 		}
 	}

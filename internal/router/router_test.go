@@ -55,7 +55,8 @@ func TestForwardedBytesAreReportedUntilTheWriteEnds(t *testing.T) {
 	if expected := len("a") + attemptOverheadBytes; f.forwardedBytes != expected {
 		t.Errorf("forwardedBytes is %d during the write, expected %d", f.forwardedBytes, expected)
 	}
-	if f.requireSuccess(calls...); f.forwardedBytes != 0 {
+	f.requireSuccess(calls...)
+	if f.forwardedBytes != 0 {
 		t.Errorf("forwardedBytes is %d after a lost reply and a second attempt, expected 0", f.forwardedBytes)
 	}
 }

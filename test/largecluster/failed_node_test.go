@@ -70,7 +70,8 @@ func TestRestartGateWaitsForShardsOfAnUnrelatedFailedNode(t *testing.T) {
 	c.Kill(restarted)
 	c.Boot(restarted)
 	for range 10 {
-		if c.RunFor(time.Second); restarted.RestartGate.PollCause() == "" {
+		c.RunFor(time.Second)
+		if restarted.RestartGate.PollCause() == "" {
 			t.Fatalf("the gate is open, although shard %q lacks its voter on node %s", shardName, failed.Self.Name)
 		}
 	}
@@ -87,7 +88,8 @@ func TestRoutineOperationsIgnoreUnrelatedFailures(t *testing.T) {
 	c.resetTraffic()
 	var stopCause *string
 	restarted.RestartGate.CheckStop(func(cause string) { stopCause = &cause })
-	if c.pollUntil("the stop check ends", 10*time.Second, func() bool { return stopCause != nil }); *stopCause != "" {
+	c.pollUntil("the stop check ends", 10*time.Second, func() bool { return stopCause != nil })
+	if *stopCause != "" {
 		t.Errorf("the stop check returned %q, expected no cause", *stopCause)
 	}
 	pairs, related := c.sumTraffic(peer.KindBaseReadiness).pairs, listRelatedNodes(restarted)

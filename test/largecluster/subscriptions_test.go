@@ -71,7 +71,8 @@ func TestConfirmedSubscriptionGetsMessagesDespiteFailedGateways(t *testing.T) {
 	for _, topic := range topics {
 		publisher.PubSub.Publish(pubsub.Publisher{ConnectionID: 1}, topic, nil, publisher.Now().Add(2*time.Second), func(_ int, err error) { c.requireSuccess(err) })
 	}
-	if c.RunFor(3 * time.Second); !slices.Equal(received, expected) {
+	c.RunFor(3 * time.Second)
+	if !slices.Equal(received, expected) {
 		t.Errorf("received %d messages, expected %d in order: %q", len(received), topicCount, received)
 	}
 }

@@ -87,7 +87,8 @@ func (s *Service) serveTask(message peer.Message, reply func([]byte)) {
 	}
 	running.reply = reply
 	running.timeoutTimer.Reset(taskTimeout)
-	if running.pollTimer.Reset(pollInterval); running.finalResult != nil {
+	running.pollTimer.Reset(pollInterval)
+	if running.finalResult != nil {
 		s.answerPoll(running)
 	}
 }

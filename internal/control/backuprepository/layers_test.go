@@ -61,7 +61,8 @@ func newHistory(t *testing.T, isEncrypted bool) *history {
 func (h *history) addLayer(changes map[string]*string) {
 	hasChanges, source := len(h.saved.Layers) > 0, &chunkSource{}
 	for _, key := range slices.Sorted(maps.Keys(changes)) {
-		if delete(h.records, key); changes[key] != nil {
+		delete(h.records, key)
+		if changes[key] != nil {
 			h.records[key] = *changes[key]
 		}
 		if hasChanges {

@@ -20,7 +20,8 @@ const dropCount = 5000
 func (f *fixture) announceDrops() {
 	for id := uint64(1); id <= dropCount; id++ {
 		notice := &noticelog.Notice{ShardId: id, Retires: true, Purges: true, DroppedName: fmt.Append(nil, id), DropTimestampMs: 1}
-		if f.Nodes[0].Lifecycle.Notices().Append(notice, f.requireSuccess); id%200 == 0 {
+		f.Nodes[0].Lifecycle.Notices().Append(notice, f.requireSuccess)
+		if id%200 == 0 {
 			f.RunFor(500 * time.Millisecond)
 		}
 	}
@@ -30,7 +31,8 @@ func (f *fixture) announceDrops() {
 func (f *fixture) countStoredDrops(node *virtualcluster.Node) (count int) {
 	for sequence := uint64(1); ; {
 		notices, err := noticelog.LoadPage(node.Engine, sequence)
-		if f.requireSuccess(err); len(notices) == 0 {
+		f.requireSuccess(err)
+		if len(notices) == 0 {
 			return count
 		}
 		sequence = notices[len(notices)-1].Sequence + 1
@@ -62,7 +64,8 @@ func TestOnlyRetainingNodesAccumulateNotices(t *testing.T) {
 		}
 	}
 	f.Kill(f.Node("oregon-2"))
-	if f.RunFor(20 * time.Second); f.countStoredDrops(node) != dropCount+1 {
+	f.RunFor(20 * time.Second)
+	if f.countStoredDrops(node) != dropCount+1 {
 		t.Errorf("the new retaining node stores %d notices, expected %d", f.countStoredDrops(node), dropCount+1)
 	}
 	f.CutPower(node)
@@ -100,7 +103,8 @@ func TestCatalogRecoveryFindsNoticesThatMostNodesHaveDeleted(t *testing.T) {
 		f.requireSuccess(err)
 		isDone = true
 	})
-	if f.WaitUntil("the notices are listed", waitTimeout, func() bool { return isDone }); len(drops[1])+len(drops[2]) != dropCount {
+	f.WaitUntil("the notices are listed", waitTimeout, func() bool { return isDone })
+	if len(drops[1])+len(drops[2]) != dropCount {
 		t.Errorf("the recovered catalog has %d drops, expected %d", len(drops[1])+len(drops[2]), dropCount)
 	}
 }

@@ -52,7 +52,8 @@ func TestOldDisksReviveNoShardAfterItsNoticeWasCollected(t *testing.T) {
 			}
 		}
 	}
-	if f.waitForHolders(id); successCount == 0 {
+	f.waitForHolders(id)
+	if successCount == 0 {
 		t.Error("no read succeeded after the return")
 	}
 }

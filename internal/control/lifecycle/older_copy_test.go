@@ -211,7 +211,8 @@ func TestComparisonContinuesAfterLostReplies(t *testing.T) {
 		replyCount++
 		return replyCount%2 == 0
 	})
-	if f.expectIntactRecovery(); replyCount < 4 {
+	f.expectIntactRecovery()
+	if replyCount < 4 {
 		t.Errorf("the node of the copy sent %d replies, expected two and their repetitions", replyCount)
 	}
 }

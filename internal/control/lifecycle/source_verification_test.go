@@ -260,7 +260,8 @@ func TestVerifiedListingOmitsNoShard(t *testing.T) {
 			}
 			f.requireSuccess(batch.Commit(true))
 			shardCount, err := f.countVerifiedShards(f.newOperator(region))
-			if f.requireSuccess(err); shardCount != 1 {
+			f.requireSuccess(err)
+			if shardCount != 1 {
 				t.Errorf("damage was served: %d shards are listed, expected 1", shardCount)
 			}
 		})
@@ -288,7 +289,8 @@ func TestIntactCopyIsNotEvictedWhileAllVotersAreDamaged(t *testing.T) {
 		f.damageValue(id, f.Node(region))
 	}
 	holder.Checksum.StartCheck(adminapi.CheckRequest{Name: "s"}, func(err error) { f.requireSuccess(err) })
-	if f.RunFor(4 * time.Minute); !holder.Staging.HasCopy(id) {
+	f.RunFor(4 * time.Minute)
+	if !holder.Staging.HasCopy(id) {
 		t.Fatal("erasure: the only intact copy was evicted")
 	}
 	holder.Checksum.StartCheck(adminapi.CheckRequest{Name: "s", KeepNode: "mumbai-1"}, func(err error) { f.requireSuccess(err) })

@@ -95,7 +95,8 @@ func (s *Service) Release(request adminapi.StopRequest, done func(error)) {
 	s.updateLedger(func(ledger *Ledger, _ int64) error {
 		nodes, err := selectNodes(s.config.Topology, request)
 		previousSize := ledger.SizeVT()
-		if ledger.releaseNodes(request.Owner, append(listNames(nodes), request.Names...)); ledger.SizeVT() < previousSize {
+		ledger.releaseNodes(request.Owner, append(listNames(nodes), request.Names...))
+		if ledger.SizeVT() < previousSize {
 			return nil
 		}
 		return err

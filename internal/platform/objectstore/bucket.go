@@ -130,7 +130,8 @@ func (s *bucketStore) putParts(ctx context.Context, name string, buffer *bytes.B
 		partCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 		part, err = s.client.PutObjectPart(partCtx, s.bucket, name, uploadID, len(parts)+1, bytes.NewReader(buffer.Bytes()), int64(buffer.Len()),
 			minio.PutObjectPartOptions{Md5Base64: computeMD5(buffer.Bytes()), DisableContentSha256: true})
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			parts = append(parts, minio.CompletePart{PartNumber: part.PartNumber, ETag: part.ETag})
 			err = readPart(buffer, content, len(parts))
 		}

@@ -80,7 +80,8 @@ func (c *polledConn) repeatCall(state *direction, call func(descriptor uintptr) 
 		c.descriptorMutex.RLock()
 		isClosed := c.isClosed.Load()
 		isDone := !isClosed && call(uintptr(c.descriptor))
-		if c.descriptorMutex.RUnlock(); isDone {
+		c.descriptorMutex.RUnlock()
+		if isDone {
 			return nil
 		} else if isClosed {
 			return net.ErrClosed

@@ -80,7 +80,8 @@ func (p *poller) dispatchEvents() {
 			eventCount, _, _ := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(unsafe.Pointer(&events[0])), eventsPerCall, 0, 0, 0)
 			tasks = p.recordEvents(events[:eventCount], tasks[:0])
 			p.workers.Submit(tasks...)
-			if clear(tasks); eventCount < eventsPerCall {
+			clear(tasks)
+			if eventCount < eventsPerCall {
 				return false
 			}
 		}

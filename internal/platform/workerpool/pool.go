@@ -65,7 +65,8 @@ func (p *Pool) takeTask() (task func()) {
 
 func (p *Pool) runWorker(isSuccessor bool) {
 	for wake := make(chan bool, 1); ; isSuccessor = <-wake {
-		if p.mutex.Lock(); isSuccessor && !p.isEmpty() {
+		p.mutex.Lock()
+		if isSuccessor && !p.isEmpty() {
 			// The scheduler runs a woken goroutine first, so workers could pass a processor among themselves for 10 ms.
 			p.mutex.Unlock()
 			runtime.Gosched()

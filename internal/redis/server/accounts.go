@@ -80,7 +80,8 @@ func (s *Server) loadAccounts() map[string]*account {
 
 // closeRevokedConnections closes those of deleted users, and those that wait for data under a permission that may be gone.
 func (s *Server) closeRevokedConnections() {
-	if s.loadAccounts(); !s.accounts.hasRevocations.Swap(false) {
+	s.loadAccounts()
+	if !s.accounts.hasRevocations.Swap(false) {
 		return
 	}
 	s.visitConnections(func(c *connection) {

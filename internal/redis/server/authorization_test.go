@@ -119,7 +119,8 @@ func TestScriptDenialsAreLogged(t *testing.T) {
 		reply := client.Call(words...)
 		client.Expect("MULTI", "+OK")
 		client.Call(words...)
-		if client.Expect("EXEC", "[:7]"); reply.String() != ":7" {
+		client.Expect("EXEC", "[:7]")
+		if reply.String() != ":7" {
 			t.Errorf("%s returned %v, expected :7", example.source, reply)
 		}
 		admin.Expect("ACL LOG 1", `[["count" :2 "reason" "`+example.reason+`" "context" "lua" "object" "`+example.object+`" "username" "app"...`)

@@ -97,7 +97,8 @@ func (w *blockingWrite) runProbe(deadline mono.Time) (isReady bool, err error) {
 	probe.Deadline = deadline
 	start := c.backend.Clock.Now()
 	response := c.readNow(probe)
-	if c.backend.ObserveRead(&probe, response.Cause, start, response.Err); response.Err != nil {
+	c.backend.ObserveRead(&probe, response.Cause, start, response.Err)
+	if response.Err != nil {
 		return false, c.backend.Failures.Refuse(response.Err)
 	}
 	readyCount, _ := command.DecodeProbeResult(response.Result)

@@ -84,7 +84,8 @@ func TestBlockingWritesWaitWithoutWrites(t *testing.T) {
 				executor.expectWriteCount(t, 0)
 				producer.Expect(test.push, ":...")
 				start := time.Now()
-				if consumer.ExpectReplies(test.expectedReply, "+PONG"); time.Since(start) != commitDelay {
+				consumer.ExpectReplies(test.expectedReply, "+PONG")
+				if time.Since(start) != commitDelay {
 					t.Errorf("the reply took %v after the push, expected %v", time.Since(start), commitDelay)
 				}
 				executor.expectWriteCount(t, 2)
@@ -107,7 +108,8 @@ func TestPushReleasesOneWaiterPerElementInOrder(t *testing.T) {
 		for index, producer := 0, s.dial(""); index < len(consumers); index += 2 {
 			producer.Expect("RPUSH a x y", ":2")
 			replies := []string{consumers[index].Receive().String(), consumers[index+1].Receive().String()}
-			if slices.Sort(replies); !slices.Equal(replies, []string{`["a" "x"]`, `["a" "y"]`}) {
+			slices.Sort(replies)
+			if !slices.Equal(replies, []string{`["a" "x"]`, `["a" "y"]`}) {
 				t.Errorf("waiters %d and %d got %v, expected x and y", index, index+1, replies)
 			}
 			executor.expectWriteCount(t, 3)

@@ -52,7 +52,8 @@ func (s *clientSocket) Read(buffer []byte) (int, error) {
 	if !s.hasBufferedCommands {
 		s.updatePausedInput()
 	}
-	if s.isReading.Store(true); s.mayReportIdle && s.IsIdle() {
+	s.isReading.Store(true)
+	if s.mayReportIdle && s.IsIdle() {
 		return 0, errIdle
 	}
 	defer socket.WakeMonitor()

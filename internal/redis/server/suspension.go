@@ -50,7 +50,8 @@ func (c *connection) releaseWorkspace() {
 
 // trySuspend follows errIdle. If it succeeds, the connection no longer belongs to the calling goroutine.
 func (c *connection) trySuspend() bool {
-	if c.releaseWorkspace(); c.socket.Suspend(c.resume) {
+	c.releaseWorkspace()
+	if c.socket.Suspend(c.resume) {
 		return true
 	}
 	c.acquireWorkspace()

@@ -121,7 +121,8 @@ func TestDamageIsNotCopiedWhileTheIntactVoterIsDown(t *testing.T) {
 			f.Kill(f.voters[1])
 			f.Boot(f.voters[2])
 			f.RunFor(time.Minute)
-			if f.expectNoDamagedReply(f.voters[0], f.voters[2]); !f.voters[0].Staging.IsDamaged(f.id) {
+			f.expectNoDamagedReply(f.voters[0], f.voters[2])
+			if !f.voters[0].Staging.IsDamaged(f.id) {
 				t.Error("the source has not found its damage")
 			}
 			if count := f.voters[2].Staging.Stats().MismatchCount; count != 1 {

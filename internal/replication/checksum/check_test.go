@@ -352,7 +352,8 @@ func TestRepeatedRequestFollowsTheRunningCheck(t *testing.T) {
 	f.startCheck("")
 	var err error
 	f.outsider.Checksum.StartCheck(adminapi.CheckRequest{Name: "a", KeepNode: f.voters[1].Self.Name}, func(startErr error) { err = startErr })
-	if f.runCheck("", adminapi.CheckRepaired); err == nil {
+	f.runCheck("", adminapi.CheckRepaired)
+	if err == nil {
 		t.Error("a check with another node to keep was accepted, expected a refusal")
 	}
 }

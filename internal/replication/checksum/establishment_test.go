@@ -164,7 +164,8 @@ func TestVotersWithOneSourceGetARecordSumOnlyWithKeepNode(t *testing.T) {
 	f.RunFor(2 * time.Minute)
 	leader := f.FindLeader(f.id)
 	expected := leader.Checksum.Stats().CheckedBytes
-	if f.RunFor(5 * time.Minute); leader.Checksum.Stats().CheckedBytes != expected || !f.lacksRecordSum(leader) {
+	f.RunFor(5 * time.Minute)
+	if leader.Checksum.Stats().CheckedBytes != expected || !f.lacksRecordSum(leader) {
 		t.Errorf("the statistics are %+v, expected no record sum and CheckedBytes %d", leader.Checksum.Stats(), expected)
 	}
 	f.Boot(former)

@@ -79,7 +79,8 @@ func TestVoterIsVerifiedSoonAfterItsCatchUp(t *testing.T) {
 	f := newCatchUpFixture(t)
 	f.voters[1].Pause()
 	f.Boot(f.voters[2])
-	if f.RunFor(3 * time.Minute); !f.voters[2].Staging.IsUnverified(f.id) {
+	f.RunFor(3 * time.Minute)
+	if !f.voters[2].Staging.IsUnverified(f.id) {
 		t.Fatal("the voter is verified while another is paused, expected it to be unverified")
 	}
 	f.voters[1].Resume()
@@ -157,7 +158,8 @@ func TestVotersWithOneSourceAreVerifiedOnlyWithKeepNode(t *testing.T) {
 	f.truncateLog("{a}key")
 	f.outsider.Pause()
 	f.Boot(f.voters[2])
-	if f.RunFor(3 * time.Minute); !f.voters[2].Staging.IsUnverified(f.id) {
+	f.RunFor(3 * time.Minute)
+	if !f.voters[2].Staging.IsUnverified(f.id) {
 		t.Fatal("the voter is verified while another is paused, expected it to be unverified")
 	}
 	f.outsider.Resume()

@@ -102,7 +102,8 @@ func TestDeltaOnADamagedCopyIsReplacedWhole(t *testing.T) {
 	f.MustRun(f.voters[0], "APPEND", "{a}key", "!")
 	f.addLearner(f.outsider)
 	f.RunFor(5 * time.Second)
-	if f.runCheck("", adminapi.CheckEqual); f.outsider.Staging.Stats().MismatchCount != 1 {
+	f.runCheck("", adminapi.CheckEqual)
+	if f.outsider.Staging.Stats().MismatchCount != 1 {
 		t.Errorf("the staging statistics are %+v, expected one mismatch", f.outsider.Staging.Stats())
 	}
 }
@@ -116,7 +117,8 @@ func TestCopyVerifiesItselfWhenItIsDue(t *testing.T) {
 	for _, node := range f.Nodes {
 		node.StepWallClock(step)
 	}
-	if f.RunFor(3 * time.Minute); !f.outsider.Staging.HasCopy(f.id) {
+	f.RunFor(3 * time.Minute)
+	if !f.outsider.Staging.HasCopy(f.id) {
 		t.Fatal("the copy was deleted before it was due")
 	}
 	f.WaitUntil("the damaged copy is deleted", 3*time.Minute, func() bool { return !f.outsider.Staging.HasCopy(f.id) })

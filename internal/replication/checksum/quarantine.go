@@ -45,7 +45,8 @@ func (s *Service) trackQuarantine(id shard.ID) {
 		s.quarantinedShards[id] = true
 		s.handOffIfQuarantined(id)
 	} else if s.quarantinedShards[id] {
-		if delete(s.quarantinedShards, id); exists {
+		delete(s.quarantinedShards, id)
+		if exists {
 			delete(s.divergent, string(status.Config.Name))
 		}
 	}

@@ -18,7 +18,8 @@ func TestCheckThatSpansRepairQuarantinesNoReplica(t *testing.T) {
 	isDone := false
 	checksum.StartSlowCheck(f.voters[0].Checksum, "a", func() { isDone = true })
 	f.RunFor(time.Second)
-	if f.runCheck(f.voters[0].Self.Name, adminapi.CheckRepaired); isDone {
+	f.runCheck(f.voters[0].Self.Name, adminapi.CheckRepaired)
+	if isDone {
 		t.Fatal("the background check has ended before the repair")
 	}
 	f.WaitUntil("the background check has ended", 5*time.Minute, func() bool { return isDone })

@@ -39,12 +39,14 @@ func TestIntactCopyStaysWhileTheLiveVotersShareDamage(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	f.copyWrongApply()
 	f.Boot(holder)
-	if f.RunFor(70 * time.Second); !holder.Staging.HasCopy(f.id) {
+	f.RunFor(70 * time.Second)
+	if !holder.Staging.HasCopy(f.id) {
 		t.Fatal("the intact copy is deleted while the only intact voter is down, expected it to stay")
 	}
 
 	f.replaceSecondVoter()
-	if f.RunFor(70 * time.Second); !holder.Staging.HasCopy(f.id) {
+	f.RunFor(70 * time.Second)
+	if !holder.Staging.HasCopy(f.id) {
 		t.Error("the intact copy is deleted after the only intact voter was replaced, expected it to stay")
 	}
 }

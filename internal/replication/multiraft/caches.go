@@ -230,7 +230,8 @@ func (h *Host) processDirtyCaches() {
 			h.performCacheOutput(c, output)
 			h.env.Recycle(output)
 		}
-		if h.reportSubscription(c); c.SubscriptionID() == 0 {
+		h.reportSubscription(c)
+		if c.SubscriptionID() == 0 {
 			c.earlyPushes = nil
 		}
 		if c.CanDestroy() {

@@ -161,7 +161,8 @@ func (h *Host) planMaintenance(g *group) {
 		}
 		return reader.Err()
 	}, func() {
-		if h.readClock(); isDamaged {
+		h.readClock()
+		if isDamaged {
 			h.reportDamage(g, &view, acceptedIndex)
 		}
 		previous := g.Status()

@@ -124,7 +124,8 @@ func (h *Host) processDirty() {
 		if g.IsFenced() {
 			h.updateFencedIDs(g)
 		}
-		if h.totals.update(g); g.counted.hasLease && len(h.caches.order) > 0 && g.CanRead() {
+		h.totals.update(g)
+		if g.counted.hasLease && len(h.caches.order) > 0 && g.CanRead() {
 			h.EraseCache(g.id)
 		}
 	}

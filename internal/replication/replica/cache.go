@@ -242,7 +242,8 @@ func (c *Cache) Process() *Output {
 // processSubscription ends an open subscription that is idle or stays without a lease.
 func (c *Cache) processSubscription() {
 	r := &c.base
-	if r.leases.evaluate(); c.HasLease() {
+	r.leases.evaluate()
+	if c.HasLease() {
 		c.leaselessSince = 0
 	} else if c.leaselessSince == 0 {
 		c.leaselessSince = r.env.Now

@@ -41,7 +41,8 @@ func (l *leadership) planCommit(command *Command, proposals []proposal) {
 	if times.commit == 0 || topology.IsSystemShard(string(l.state.Config.Name)) {
 		return
 	}
-	if l.stampVisibility(command, &times, proposals); times.computeSaving() == 0 {
+	l.stampVisibility(command, &times, proposals)
+	if times.computeSaving() == 0 {
 		return
 	}
 	issuedLease := l.env.Liveness.FindIssuedNodeLease(times.farthest.Node)

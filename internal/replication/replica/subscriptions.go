@@ -120,7 +120,8 @@ func (l *leadership) stepSubscriber(from lease.Peer, message *Message) {
 	case message.Kind == Kind_KIND_CLOSE:
 		l.endSubscription(s)
 	case message.Kind == Kind_KIND_UPDATE_ACK && message.Term == l.term && s.phase == subscriptionOpen:
-		if s.recordAck(message); message.HasReadConflict {
+		s.recordAck(message)
+		if message.HasReadConflict {
 			l.recordReadConflict()
 		}
 	}
@@ -202,7 +203,8 @@ func (l *leadership) closeSubscription(s *subscription, isRejected bool) {
 
 // penalizeSubscription is rule 18 for a cache that does not keep up.
 func (l *leadership) penalizeSubscription(s *subscription) {
-	if l.closeSubscription(s, false); !l.env.Liveness.IsIsolated() {
+	l.closeSubscription(s, false)
+	if !l.env.Liveness.IsIsolated() {
 		s.refusedUntil = l.env.Now.Add(grantPenalty)
 	}
 }

@@ -78,7 +78,8 @@ func TestFullSpoolIsIngestedAcrossRestarts(t *testing.T) {
 			lagging := members[2]
 			lagging.startCatchUp(s, s.lastIndex())
 			c.waitUntil(time.Minute, name, func() bool { return isInPhase(lagging.service.transfers[1]) })
-			if lagging.restart(0); name == "copy" {
+			lagging.restart(0)
+			if name == "copy" {
 				lagging.catchUp(s)
 			}
 			c.waitUntil(time.Minute, "finished merge", func() bool { return !lagging.service.IsInstalling(1) })

@@ -97,11 +97,13 @@ func TestTombstonesOfFormat2SurviveACrashAfterEveryBatchOfTheirMigration(t *test
 		source.restart(keptBatchCount)
 		s.appendEntry("key001000", []byte("created again"))
 		s.applyAll(source)
-		if target.catchUp(s); target.service.Stats().RestartCount > 0 {
+		target.catchUp(s)
+		if target.service.Stats().RestartCount > 0 {
 			t.Errorf("after %d batches, the retained copy started again", keptBatchCount)
 		}
 		c.waitUntil(time.Minute, "resumed migration", isMigrated)
-		if s.checkRecords(source, s.lastIndex()); source.countKeys(storage.PrefixData, 1) != deletionCount+1 {
+		s.checkRecords(source, s.lastIndex())
+		if source.countKeys(storage.PrefixData, 1) != deletionCount+1 {
 			t.Errorf("after %d batches, tombstones stay among the records", keptBatchCount)
 		}
 	}
@@ -125,7 +127,8 @@ func TestRetainedCopyIgnoresUnreliableTombstones(t *testing.T) {
 	s.appendEntry("key000002", nil)
 	s.applyAll(source)
 	source.restart(0)
-	if target.catchUp(s); target.service.Stats().RestartCount != 1 {
+	target.catchUp(s)
+	if target.service.Stats().RestartCount != 1 {
 		t.Errorf("the copy started again %d times, expected only its first catch-up to", target.service.Stats().RestartCount)
 	}
 }

@@ -63,7 +63,8 @@ func TestCursorRejectsChunksThatDoNotContinueIt(t *testing.T) {
 		"swept tombstones": func(chunk *Chunk) { chunk.Horizon++ },
 	} {
 		chunk := valid.CloneVT()
-		if modify(chunk); cursor.checkContinues(1, chunk) == nil {
+		modify(chunk)
+		if cursor.checkContinues(1, chunk) == nil {
 			t.Errorf("a chunk with %s was accepted", name)
 		}
 	}

@@ -336,7 +336,8 @@ func TestPartialCopyOutlastsAChangeOfTheLeader(t *testing.T) {
 	target.stage(s.buildRequest(PriorityForecast))
 	c.waitUntil(time.Minute, "partial copy", func() bool { return target.service.Stats().RetainedBytes > 0 })
 	target.service.CancelStage(s.id())
-	if c.world.RunFor(15 * time.Second); target.service.Stats().RetainedBytes == 0 {
+	c.world.RunFor(15 * time.Second)
+	if target.service.Stats().RetainedBytes == 0 {
 		t.Fatal("the copy was evicted before a new leader could request it")
 	}
 	c.waitUntil(time.Minute, "eviction", func() bool { return target.service.Stats().RetainedBytes == 0 })

@@ -132,7 +132,8 @@ func (s *scheduler) grantNext(class class, link *bandwidth.Link) (retryAfter tim
 		s.assignedBytes[link] -= t.estimateRemainingBytes()
 		receiver.openStream(t, request.source, link)
 	}
-	if receiver.grantCredit(t.stream, grantedBytes); t.isThrottled() {
+	receiver.grantCredit(t.stream, grantedBytes)
+	if t.isThrottled() {
 		s.throttle.tokens -= float64(grantedBytes)
 	}
 	if request.neededBytes -= grantedBytes; request.neededBytes == 0 {

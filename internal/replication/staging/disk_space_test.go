@@ -239,7 +239,8 @@ func TestRepeatedCatchUpsLeaveSpaceForTheFlush(t *testing.T) {
 				d.writeRecords(s, test.newRecordCount, d.cluster.generateValue)
 				isDone = d.node.startCatchUp(s, s.lastIndex())
 			}
-			if d.cluster.world.RunFor(2 * time.Minute); engine.writtenBytes > test.maxWrittenBytes {
+			d.cluster.world.RunFor(2 * time.Minute)
+			if engine.writtenBytes > test.maxWrittenBytes {
 				t.Fatalf("the catch-ups wrote %d bytes, expected at most %d", engine.writtenBytes, test.maxWrittenBytes)
 			}
 			d.deleteRecords(s, test.newRecordCount)

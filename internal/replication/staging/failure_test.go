@@ -51,7 +51,8 @@ func TestSourceThatLosesItsReplicaAfterARefusalDoesNotBlockAFullCopy(t *testing.
 	s.config.Members = append(s.config.Members, &shard.Member{ReplicaId: 4, NodeId: uint64(learner.self.ID), Region: learner.self.Region, Role: shard.Role_ROLE_LEARNER})
 	members[2].startCatchUp(s, s.lastIndex())
 	failures, first := &members[2].service.transfers[1].failures, members[0]
-	if c.waitUntil(time.Second, "refusal", func() bool { return len(failures.sources) > 0 }); failures.sources[0].node != first.self.ID {
+	c.waitUntil(time.Second, "refusal", func() bool { return len(failures.sources) > 0 })
+	if failures.sources[0].node != first.self.ID {
 		first = members[1]
 	}
 	if err := writeBatch(first.service.config.Engine, func(batch storage.Batch) error {

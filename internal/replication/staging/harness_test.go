@@ -168,7 +168,8 @@ func (n *testNode) start() {
 	n.replicas = make(map[shard.ID]*shard.State)
 	for _, id := range earlier {
 		state, err := shard.LoadState(n.engine, id)
-		if n.cluster.check(err); state != nil {
+		n.cluster.check(err)
+		if state != nil {
 			n.replicas[id] = state
 		}
 		if n.service.IsInstalling(id) {
@@ -272,7 +273,8 @@ func (s *testShard) checkRecords(node *testNode, index uint64) {
 		actual[string(key)] = string(value)
 		return true
 	})
-	if s.cluster.check(reader.Err()); !maps.Equal(expected, actual) {
+	s.cluster.check(reader.Err())
+	if !maps.Equal(expected, actual) {
 		s.cluster.t.Fatalf("the %d records on %s differ from the %d records at index %d", len(actual), node.self.Name, len(expected), index)
 	}
 }

@@ -37,7 +37,8 @@ func TestStormInALargeRegionToleratesOverloadedSenders(t *testing.T) {
 	})
 	s.world.RunFor(3 * time.Second)
 	share := s.measure(2*time.Second, options.linkMbitS).spareShare
-	if t.Logf("with a fifth of the senders 400ms late, bulk uses %.2f of the spare capacity", share); share < 0.62 {
+	t.Logf("with a fifth of the senders 400ms late, bulk uses %.2f of the spare capacity", share)
+	if share < 0.62 {
 		t.Error("expected at least 0.62")
 	}
 }

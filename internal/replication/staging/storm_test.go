@@ -173,7 +173,8 @@ func runStorm(t *testing.T, options stormOptions) (misses []string) {
 			expected, actual := baseline.measure(duration, linkMbitS), s.measure(duration, linkMbitS)
 			description := fmt.Sprintf("%v at %v Mbit/s: bulk uses %.0f%% of the spare capacity, p99 is %v with bulk and %v without",
 				duration, linkMbitS, 100*actual.spareShare, actual.p99.Round(time.Millisecond), expected.p99.Round(time.Millisecond))
-			if t.Log(description); actual.spareShare < 0.75 || actual.p99 > expected.p99*115/100 {
+			t.Log(description)
+			if actual.spareShare < 0.75 || actual.p99 > expected.p99*115/100 {
 				misses = append(misses, description)
 			}
 		}
@@ -267,7 +268,8 @@ func checkQueueAtOneSender(t *testing.T, seed uint64) error {
 	s.world.SetLinkRate("a", "b", 9.5)
 	s.world.RunFor(15 * time.Second)
 	result := s.measure(15*time.Second, 9.5)
-	if t.Logf("the result is %+v", result); result.spareShare < 0.75 || result.p99 > 117*time.Millisecond {
+	t.Logf("the result is %+v", result)
+	if result.spareShare < 0.75 || result.p99 > 117*time.Millisecond {
 		return errors.New("expected 75% of the spare capacity, and a p99 of at most 117ms")
 	}
 	return nil
@@ -330,7 +332,8 @@ func TestBudgetMessagesOfTheBusiestNodeDoNotGrowWithTheRegion(t *testing.T) {
 		return slices.Max(counts)
 	}
 	small, large := countMessages(16), countMessages(160)
-	if t.Logf("the busiest of 16 nodes has %d messages in 4s, and of 160 nodes %d", small, large); small == 0 || large > small*5/4 {
+	t.Logf("the busiest of 16 nodes has %d messages in 4s, and of 160 nodes %d", small, large)
+	if small == 0 || large > small*5/4 {
 		t.Error("expected at most a quarter more")
 	}
 }
@@ -351,7 +354,8 @@ func checkStormUnderPauses(t *testing.T, nodesPerRegion int) {
 		pause = func() {
 			node.loop.Pause()
 			s.world.After(time.Duration(s.world.Rand().ExpFloat64()*float64(20*time.Millisecond)), func() {
-				if node.loop.Resume(); isBusy {
+				node.loop.Resume()
+				if isBusy {
 					s.world.After(s.world.RandomDuration(200*time.Millisecond), pause)
 				}
 			})
@@ -362,7 +366,8 @@ func checkStormUnderPauses(t *testing.T, nodesPerRegion int) {
 	isBusy = false
 	s.world.RunFor(3 * time.Second)
 	after := s.measure(5*time.Second, 7)
-	if t.Logf("during the pauses %+v, after them %+v", during, after); during.spareShare < 0.5 || after.spareShare < 0.75 {
+	t.Logf("during the pauses %+v, after them %+v", during, after)
+	if during.spareShare < 0.5 || after.spareShare < 0.75 {
 		t.Error("missed a target: expected half of the spare capacity during the pauses, and 75% after them")
 	}
 }

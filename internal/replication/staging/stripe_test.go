@@ -117,7 +117,8 @@ func TestLargeUrgentCopyIsNoSlowerThanFromOneSource(t *testing.T) {
 		return target.waitUntilReady(s)
 	}
 	single, urgent := measureCopy(PriorityForecast), measureCopy(PriorityDemand)
-	if t.Logf("%v from one source, and %v if urgent", single, urgent); urgent > single {
+	t.Logf("%v from one source, and %v if urgent", single, urgent)
+	if urgent > single {
 		t.Error("the urgent copy is slower")
 	}
 }

@@ -59,7 +59,8 @@ func (s *tombstoneSweep) removeKeys(engine storage.Engine) error {
 			if record, err := storage.DecodeRecord(value); !found || err != nil || !s.matches(record) {
 				continue
 			}
-			if batch.DeleteSized(engineKey, len(value)); s.prefix == storage.PrefixData {
+			batch.DeleteSized(engineKey, len(value))
+			if s.prefix == storage.PrefixData {
 				batch.Put(storage.AppendShardKey(nil, storage.PrefixTombstone, uint64(s.id), key), value)
 			}
 		}

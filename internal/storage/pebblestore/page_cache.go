@@ -167,7 +167,8 @@ func (c *recordCache) scanPage(source pebbleReader, collection, lower, upper []b
 	var isHit bool
 	p.visitedKey = upper
 	if p.arena, _, isHit = c.entries.get(hash, generation, collection, p.arena); isHit {
-		if p.decode(p.arena); p.visitCached(lower, reverse, visit) {
+		p.decode(p.arena)
+		if p.visitCached(lower, reverse, visit) {
 			return nil
 		}
 	}
