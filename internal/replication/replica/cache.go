@@ -231,12 +231,7 @@ func (c *Cache) Process() *Output {
 	r.leases.holder.Resend(&r.leases)
 	r.publishReadState()
 	r.processRequests()
-	if r.wakeAt != never {
-		r.ensureOutput().WakeAt = r.wakeAt
-	}
-	output := r.output
-	r.output = nil
-	return output
+	return r.takeOutput()
 }
 
 // processSubscription ends an open subscription that is idle or stays without a lease.

@@ -172,6 +172,11 @@ func (r *Replica) Process() *Output {
 		r.reported = status
 		r.ensureOutput().IsChanged = true
 	}
+	return r.takeOutput()
+}
+
+// takeOutput returns and clears the pending output, including the next wake-up time. It returns nil if there is none.
+func (r *Replica) takeOutput() *Output {
 	if r.wakeAt != never {
 		r.ensureOutput().WakeAt = r.wakeAt
 	}
