@@ -60,11 +60,26 @@ Three alternating runs. The first two groups of rows are from `e75145d9`, and th
 | Of a direct one | | 23, 23, 22 | 21, 20, 18 |
 | Of a direct one on a single connection | | 180, 153, 140 | 78, 77, 67 |
 
+`Mix/cached` was then repeated, and its latency followed the withheld time. The runs with TLS are from `e75145d9`, and the others alternated in this order:
+
+| Version | Withheld time, % | Read p99, p99.9, ms | Collections | Peak, thousands a second | Resident MiB |
+| --- | --- | --- | --- | --- | --- |
+| `e16f5158` | 31 | **19, 35** | 2 | 50 | 1,219 |
+| `3fe0432` | 29 | 146, 174 | 3 | 34 | 1,992 |
+| `e16f5158` | 8 | 1.7, 4.4 | 2 | 65 | 1,228 |
+| `3fe0432` | 1 | 10.2, 41 | 3 | 50 | 2,005 |
+| `e16f5158` | 4 | 3.5, 6.8 | 2 | 60 | 1,228 |
+| With TLS | 2 | 1.8, 4.6 | 1 | 55 | 1,186 |
+| With TLS | 30 | **37, 56** | 2 | 35 | 1,214 |
+| With TLS | 32 | **26, 56** | 1 | 26, with **1,434 failed requests** | 1,199 |
+
+The first of those failures was a write that timed out, and they were not traced. No other run of the new version had one.
+
 ## What limits each miss
 
-- **Cached read latency.** Every run lost 9% or more of its time to the host, and the generator alone was up to 9 ms late at p99.9. An [idle machine](reader-pool.md#result) met both targets at an earlier commit. That was not repeated.
-- **The peak is 1.6 to 1.7 times the old one.** Of 43 µs per request, `sendto`, `recvfrom` and `epoll` take 34%, the event loop 21%, its workers 12%, and running reads 14%.
-  Twice the old peak needs about 36 µs. No function outside the kernel has over 3%. Demand and planning take 5% of all, while the shards are new.
+- **Cached read latency** met both targets in the three runs that lost at most 8% of their time to the host, and missed them in the six that lost more.
+- **The peak is 1.2 to 1.3 times the old one on a quiet host**, and 1.5 to 1.7 times on a busy one, which slows the old version more. Of 43 µs per request, `sendto`, `recvfrom` and `epoll` take 34%, the event loop 21%, its workers 12%, and running reads 14%.
+  Twice the old peak needs 28 µs on a quiet host. No function outside the kernel has over 3%. Demand and planning take 5% of all, while the shards are new.
 - **`GET`.** The two system calls take 54% of about 20 µs, which is nearly all of Valkey's time. The record cache takes 5%. Five other lookups of the shard take 10%: its interned name, its replica,
   its lease, its recent reads and its demand. One handle per shard could save a part of that, but the target needs 15% to 20%.
 - **Led writes.** The event loop is saturated, at 33 of the leader's 61 µs per `SET`. Of the loop, allocation takes 11%, mostly in the Raft library, and maps with integer keys 6%.
