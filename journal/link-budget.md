@@ -23,6 +23,9 @@ Limiting bytes in flight alone is therefore not enough, and neither is a fixed r
 source sees at once. The first version of that pause shifted the next fragment by the excess over the average, and lost a tenth of the
 bandwidth to the clamp on late timers. Pacing the sum of live and bulk bytes loses none.
 
+With a queue per sender, the p99 in the first 5 s of a halved link was 114 to 121 ms over 12 seeds, against a limit of 120.75. An unrelated change of the heartbeats moved the default seed across that limit.
+A headroom of 0.48 times the live rate instead of 0.4 gives 114 to 118 ms, and lowers the share of the spare capacity from 84% to 82%. With 0.55 it fell to 80%, for no further gain.
+
 ## Telling a slow link from a busy machine
 
 Heartbeats are late for both. Lowering the estimate for every delay ruins throughput, and raising it again too early puts a queue

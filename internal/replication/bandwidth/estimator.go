@@ -18,7 +18,7 @@ const (
 	spareShare = 0.83
 	// A measured capacity excludes packet headers, so its headroom only has to absorb the bursts of live traffic. That
 	// takes liveHeadroomShare of the live rate, within minSpareShare and maxSpareShare.
-	liveHeadroomShare = 0.4
+	liveHeadroomShare = 0.48
 	minSpareShare     = 0.8
 	maxSpareShare     = 0.86
 	// liveSmoothing is the time constant of the average of live traffic.
