@@ -138,6 +138,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The command survey](command-survey.md) | Current |
 | [Consumer groups](consumer-groups.md) | Current |
 | [Pushing a small shard's busiest records](pushed-records.md) | Current |
+| [What limits the slow arrival reads of small shards](arrival-limits.md) | Current |
 
 ## Load and processor time
 
@@ -197,6 +198,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Real sizes: 300 MB shards on separate machines](real-sizes.md) | Partly superseded by [copy-deadlines](copy-deadlines.md): the pauses |
 | [Results of the first release](first-release-results.md) | Partly superseded by [docs/performance](../docs/performance.md): the figures that were measured again |
 | [Runs behind the second release's figures](second-release-runs.md) | Superseded by [final-runs](final-runs.md) |
+| [Figures of `0395596`](figures-of-0395596.md) | Partly superseded by [docs/performance](../docs/performance.md): the figures that were measured again |
 | [Runs behind the figures of `0395596`](final-runs.md) | Current |
 | [What the fixes after `50749f6` cost together](fix-costs.md) | Current |
 | [Leads from the checks of `50749f6`](unreproduced-leads.md) | Current |

@@ -97,7 +97,7 @@ had them fall. I suspect conditional commits, which make the leader's reads wait
 | Link bytes of that run, MB | 1,250 | 5,755 |
 
 I did not find the cause of the last figure. The planner now moves the third voter of a shard with teams in virginia and frankfurt from mumbai to oregon, for conditional commits.
-Two such copies have 6 GB, and at this size they probably outlast the warm-up. The remote reads after the return are unexplained too. With shards of 300 MB on links of 10 Mbit/s, all fell
+Two such copies have 6 GB, and at this size they probably outlast the warm-up: [a longer one](arrival-limits.md#ten-times-the-shard-size) removed the excess. The remote reads after the return are unexplained too. With shards of 300 MB on links of 10 Mbit/s, all fell
 into its first 5 s, so the returning node probably forwards reads out of the region before it finds the substitute's cache.
 
 ## The chat workloads against 3fe0432

@@ -60,3 +60,5 @@ At 630d09ca, on an oversubscribed machine, which raises the write ratio:
 | 6406 | 3.5% | 2.54 | 335 ms | 0.6% |
 
 Seed 6406 still misses 2.5. Two workspaces with three regions were led from oregon instead of virginia, for a reason that was not traced.
+
+At ec10a78a, on an idle machine, the same six seeds had write ratios of 2.28, 2.23, 2.34, 2.29, 2.35 and 2.25.

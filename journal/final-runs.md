@@ -1,6 +1,6 @@
 # Runs behind the figures of `0395596`
 
-The one-machine runs for [docs/performance.md](../docs/performance.md), which has the commands. "New" is `0395596`, "old" `0cdcc34` and "base" `d748487`, built with cgo except for `benchmarks/peers`.
+The one-machine runs for [these figures](figures-of-0395596.md), a page that has the commands. "New" is `0395596`, "old" `0cdcc34` and "base" `d748487`, built with cgo except for `benchmarks/peers`.
 Seeds 10201 to 10203 were chosen in advance. No run is left out, and none reported a wrong answer.
 
 ## Method, and its mistakes
