@@ -2,20 +2,48 @@ package faults
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/tools/netemu"
 )
 
-// TestRegionWithReadersReturnsAtPeak returns a region that leads shards and reads those of three others, in virtual time. Its
-// forwarded reads need three times a link's capacity until it has leases again. See journal/return-congestion.md.
+// regionReturn describes the first 26 s after a region's return.
+type regionReturn struct {
+	maxBacklog   time.Duration
+	expiredCount uint64
+	// forwardedShare is that of the region's reads in the last second.
+	forwardedShare float64
+}
+
 func TestRegionWithReadersReturnsAtPeak(t *testing.T) {
-	const nodeLinkMbitS, nodeShardCount, nodeVisitedCount, nodeReadRate, nodeWriteRate = 1.16, 2000, 400, 300, 40
 	t.Parallel()
+	result := returnRegionWithReaders(t, 1.16)
+	expectAtMost(t, "longest backlog of a link after the return", result.maxBacklog, liveness.SilenceTimeout)
+	expectAtMost(t, "node leases that expired after the return", result.expiredCount, 0)
+	expectAtMost(t, "share of forwarded reads 25 s after the return", result.forwardedShare, 0.1)
+}
+
+func TestRegionReturnsAtPeakOnSlowerLinks(t *testing.T) {
+	t.Parallel()
+	result := returnRegionWithReaders(t, 0.6)
+	knownbug.ExpectFailure(t, "journal/bugs/overload/returning_region_sustains_lease_expiries.md", func() error {
+		if result.expiredCount == 0 {
+			return nil
+		}
+		return fmt.Errorf("%d node leases expired after the return, and %.0f%% of the region's reads are still not local", result.expiredCount, 100*result.forwardedShare)
+	})
+}
+
+// returnRegionWithReaders returns a region that leads shards and reads those of three others, in virtual time. Its forwarded
+// reads need several times a link's capacity until it has leases again. See journal/return-congestion.md.
+func returnRegionWithReaders(t *testing.T, nodeLinkMbitS float64) regionReturn {
+	const nodeShardCount, nodeVisitedCount, nodeReadRate, nodeWriteRate = 2000, 400, 300, 40
 	nodeCount := cmp.Or(*nodesPerRegion, 1)
 	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, NodesPerRegion: nodeCount, EnablePlanner: true})
 	visits := [][2]string{{returningRegion, "mumbai"}, {"mumbai", returningRegion}, {"singapore", returningRegion}, {neighborRegion, returningRegion}}
@@ -54,7 +82,5 @@ func TestRegionWithReadersReturnsAtPeak(t *testing.T) {
 		return false
 	})
 	localShare, _ := homes[0].runSeconds(1)
-	expectAtMost(t, "longest backlog of a link after the return", maxBacklog, liveness.SilenceTimeout)
-	expectAtMost(t, "node leases that expired after the return", countExpiredNodeLeases(c)-expiredCount, 0)
-	expectAtMost(t, "share of forwarded reads 25 s after the return", 1-localShare, 0.1)
+	return regionReturn{maxBacklog, countExpiredNodeLeases(c) - expiredCount, 1 - localShare}
 }
