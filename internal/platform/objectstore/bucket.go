@@ -95,7 +95,9 @@ func (s *bucketStore) Put(ctx context.Context, key string, content io.Reader) er
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, bytes.NewReader(buffer.Bytes()), int64(buffer.Len()), computeMD5(buffer.Bytes()), "",
+	body := newRequestBody(buffer.Bytes())
+	defer body.release()
+	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, body, int64(buffer.Len()), computeMD5(buffer.Bytes()), "",
 		minio.PutObjectOptions{DisableContentSha256: true})
 	return classifyError(err)
 }
@@ -128,9 +130,11 @@ func (s *bucketStore) putParts(ctx context.Context, name string, buffer *bytes.B
 	for err == nil && buffer.Len() > 0 {
 		var part minio.ObjectPart
 		partCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-		part, err = s.client.PutObjectPart(partCtx, s.bucket, name, uploadID, len(parts)+1, bytes.NewReader(buffer.Bytes()), int64(buffer.Len()),
+		body := newRequestBody(buffer.Bytes())
+		part, err = s.client.PutObjectPart(partCtx, s.bucket, name, uploadID, len(parts)+1, body, int64(buffer.Len()),
 			minio.PutObjectPartOptions{Md5Base64: computeMD5(buffer.Bytes()), DisableContentSha256: true})
 		cancel()
+		body.release()
 		if err == nil {
 			parts = append(parts, minio.CompletePart{PartNumber: part.PartNumber, ETag: part.ETag})
 			err = readPart(buffer, content, len(parts))
