@@ -124,3 +124,33 @@ and other work overloaded the machine, so the run says nothing about latency. Ei
 
 The last election came 1.7 and 1.8 s after the kills. No request failed outside the killed nodes, and 562,902 checked operations had no violation.
 The rehearsal showed that `prepare` and `load` with `--node` connected without TLS, which is fixed.
+
+## Rehearsals of 1,002 nodes
+
+Five runs replayed a slice of `full` (seed 83902) until 12:30: 96 nodes with TLS, 190,018 shards, the usual delays, and links of 18.6 Mbit/s. Each node thus had the shards, load and link share of one among 1,002.
+Frankfurt lost some nodes at 09:10 for 20 s, and all at 10:20 for 35 s, by SIGKILL. The machines were virtual, and their traffic passed through tunnels that used their cores. Steal time reached 50% on single machines.
+
+| | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Code | 6b8a672e | Bounded dials | Smaller windows and beacons | Batched peer events, later substitutes |
+| Machines, and cores of each | 12 of 4 | 24 of 4 to 6 | 24 of 4 to 6 | 24 of 4 to 6 |
+| Slow arrival reads before the faults | 38% | 1.15% | 2.9% | 3.1% |
+| Failed requests before the faults | 544,435 | 0 | 0 | 0 |
+| Nodes in the first fault; last failed request elsewhere | 8; 57 s | 4; 32 s | 4; 32 s | 1; 7.6 s |
+| Region's failure: last failed request elsewhere | 30 s | 2.6 s | 2.7 s | 2.3 s |
+| Last election | 30 s | 9.7 s | 9.6 s | 8.3 s |
+| Failed reads from 5 s after its return | 259,285 | 487,240 | 361,511 | 453,969 |
+| Without load, 2 to 4 minutes later | Recovering | 34% of the shards had no leader | 14,894 voters knew no leader | Recovered |
+| Violations | 0 | 0 | 0 | 0 |
+
+Run 1 lost the records of two load processes, and run 2 had 34,642 keys without a final read. The others checked 10,018 shards whole.
+
+- **Run 1** had three causes. Eight nodes and the tunnel left 4 cores no idle time. The load generator answered each delay with thousands of TLS handshakes, and fell two minutes behind.
+  And an uneven preload made the [balancer](balancing.md) move a fifth of tokyo's slots, at 4 KB/s per node, because late heartbeats had lowered the region's own link budget.
+- **Slow arrival reads** followed steal time. Run 2 had 0.21% for the first four hours, and machines without steal had nearly none. In run 4, delays within a machine explain 86% of those of the whole run that did not fail.
+- **The last election** is that of an idle shard. About 45,000 elections share the links at a pace that `link_mbit_s` sets, and shards with a request go first.
+- **The return failed in every run.** In run 2 the whole cluster stayed congested without any client, and liveness messages alone took 7 Mbit/s of most links. That is [fixed](liveness-congestion.md), and so are [some of its triggers](return-congestion.md).
+  [The rest](bugs/overload/returning_region_sustains_lease_expiries.md) is open.
+
+**The run of 1,002 nodes was not made.** Its rehearsal already answers the question about the return with no, at a tenth of the cost. Whether 1,002 real nodes carry the wave remains open.
+I had expected virtual time to predict these runs. Its cases had four times the link share, no readers in other regions, and free processors.

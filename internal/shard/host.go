@@ -57,8 +57,6 @@ type Progress struct {
 	IsFlapping bool
 	// HasSlowLink reports that the member is slow for this leader, although another voter reaches both in time.
 	HasSlowLink bool
-	// IsCongested reports that heartbeats to the member wait in a long queue.
-	IsCongested bool
 	// HasGrant reports that the member has acknowledged this leader's read grant.
 	HasGrant bool
 	// MatchIndex is the last entry that the member has acknowledged to this leader.

@@ -14,10 +14,10 @@ const (
 	// Steps with slack start only while fewer than maxSlackChangeCount changes run, which spreads a wave over the time
 	// that it has.
 	maxSlackChangeCount = 32
-	// A failback of a shard with a congested member starts only while the running steps, at changeBytes each, take less than
-	// maxCongestedChangeDelay of the node's share of a link. More would delay revocations until node leases expire, which
-	// undoes the earlier failbacks. See journal/return-congestion.md.
-	changeBytes, maxCongestedChangeDelay = 1 << 10, 200 * time.Millisecond
+	// For returnDuration after an outage of a member's region, a step starts only while the running ones, at changeBytes each, take less than
+	// maxReturnChangeDelay of the node's share of a link. More would delay revocations until node leases expire, which undoes
+	// the earlier steps. See journal/return-congestion.md.
+	changeBytes, maxReturnChangeDelay, returnDuration = 1 << 10, 100 * time.Millisecond, 2 * time.Minute
 	// Priority slackPriority is that of a step with slack, and idlePriority that of another for which no reads wait.
 	slackPriority, idlePriority = 0, 1
 	// Priority brokenPathPriority replaces idlePriority if the plan avoids a cut link. One cut affects all such shards at
@@ -75,7 +75,7 @@ func (s *Service) admitChange(current *reconcileState, next step) bool {
 	if s.drain.isShuttingDown || slices.ContainsFunc(current.status.Config.GetSettings().GetReaderNodes(), func(node uint64) bool { return s.IsShuttingDown(topology.NodeID(node)) }) {
 		priority = shutdownPriority
 	}
-	if s.limiter.changeCount < s.limiter.findLimit(priority) && (priority == shutdownPriority || !current.isFailback || !s.exceedsCongestedLink(current)) {
+	if s.limiter.changeCount < s.limiter.findLimit(priority) && (priority == shutdownPriority || !s.exceedsReturnLimit(current)) {
 		return true
 	}
 	if !led.isWaiting || priority > led.waitingPriority {
@@ -87,11 +87,12 @@ func (s *Service) admitChange(current *reconcileState, next step) bool {
 	return false
 }
 
-func (s *Service) exceedsCongestedLink(current *reconcileState) bool {
-	isCongested := slices.ContainsFunc(current.status.Config.Members, func(member *shard.Member) bool {
-		return s.config.Host.Progress(current.led.id, member.Node()).IsCongested
+func (s *Service) exceedsReturnLimit(current *reconcileState) bool {
+	isReturning := slices.ContainsFunc(current.status.Config.Members, func(member *shard.Member) bool {
+		returnTime := s.regionReturnTimes[member.Region]
+		return returnTime != 0 && s.config.Loop.Now().Sub(returnTime) < returnDuration
 	})
-	return isCongested && s.limiter.changeCount*changeBytes >= flow.LimitToLinkShare(s.config.Topology, math.MaxInt32, maxCongestedChangeDelay)
+	return isReturning && s.limiter.changeCount*changeBytes >= flow.LimitToLinkShare(s.config.Topology, math.MaxInt32, maxReturnChangeDelay)
 }
 
 func (s *Service) releaseLimit(led *ledShard) {

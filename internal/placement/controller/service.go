@@ -131,8 +131,10 @@ type Service struct {
 	moves    map[string]*adminapi.ShardMoves
 	handoffs handoffLog
 	outages  outageLog
-	ranking  holderRanking
-	blocked  map[shard.ID]blockedShard
+	// regionReturnTimes holds when each region that has had an outage was first live again, or 0 until then.
+	regionReturnTimes map[string]mono.Time
+	ranking           holderRanking
+	blocked           map[shard.ID]blockedShard
 
 	stageRequests *peer.Outbox[*stage]
 	readyNotices  *peer.Outbox[stageOutcome]
@@ -152,8 +154,9 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: config.Topology.Self(), planner: planner.New(planner.DefaultTuning(planner.Predictive)),
 		shards: make(map[shard.ID]*ledShard), moves: make(map[string]*adminapi.ShardMoves), outages: make(outageLog),
-		blocked:         make(map[shard.ID]blockedShard),
-		stageRequesters: make(map[shard.ID]stageRequester), copyValues: make(map[shard.ID]copyValue),
+		regionReturnTimes: make(map[string]mono.Time),
+		blocked:           make(map[shard.ID]blockedShard),
+		stageRequesters:   make(map[shard.ID]stageRequester), copyValues: make(map[shard.ID]copyValue),
 		deferredStages: make(map[shard.ID]deferredStage),
 	}
 	loop, network := config.Loop, config.Network

@@ -262,6 +262,6 @@ func (r *Replica) Progress(node topology.NodeID) shard.Progress {
 		})
 	return shard.Progress{
 		IsCaughtUp: isCaughtUp, CanLead: isCaughtUp && r.isViableSuccessor(node), IsFlapping: monitor.IsFlapping(node, r.env.Now),
-		HasSlowLink: hasSlowLink, IsCongested: monitor.IsCongested(node), HasGrant: hasGrant, MatchIndex: peer.follower.ack.Index,
+		HasSlowLink: hasSlowLink, HasGrant: hasGrant, MatchIndex: peer.follower.ack.Index,
 	}
 }
