@@ -147,7 +147,7 @@ Run 1 lost the records of two load processes, and run 2 had 34,642 keys without 
 
 - **Run 1** had three causes. Eight nodes and the tunnel left 4 cores no idle time. The load generator answered each delay with thousands of TLS handshakes, and fell two minutes behind.
   And an uneven preload made the [balancer](balancing.md) move a fifth of tokyo's slots, at 4 KB/s per node, because late heartbeats had lowered the region's own link budget.
-- **Slow arrival reads** followed steal time. Run 2 had 0.21% for the first four hours, and machines without steal had nearly none. In run 4, delays within a machine explain 86% of those of the whole run that did not fail.
+- **Slow arrival reads** followed steal time. Run 2 had 0.21% for the first four hours, and machines without steal had nearly none. In run 4, delays within a machine explain 83% of those of the whole run that did not fail.
 - **The last election** is that of an idle shard. About 45,000 elections share the links at a pace that `link_mbit_s` sets, and shards with a request go first.
 - **The return failed in every run.** In run 2 the whole cluster stayed congested without any client, and liveness messages alone took 7 Mbit/s of most links. That is [fixed](liveness-congestion.md), and so are [some of its triggers](return-congestion.md).
   [The rest](bugs/overload/returning_region_sustains_lease_expiries.md) is open.
