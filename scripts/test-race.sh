@@ -9,11 +9,16 @@ export GOFLAGS="${GOFLAGS:-} -race" CGO_ENABLED=1 GORACE=halt_on_error=1
 # Tests in virtual time run on one goroutine.
 packages=$(go list -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./client/... ./internal/... |
   awk '/[[ ]sync|errgroup/ && !/testing\/virtual|^sunkv\/internal\/tools\/bench / { print $1 }')
-# Packages start in this order, and the black-box suite takes as long as all others.
-go test -count=1 "$@" ./test/blackbox ./internal/storage/pebblestore ./internal/redis/command ./test/operations $packages
-# These packages send at a fixed rate, so each runs alone.
+# The black-box suite needs few processors, and takes nearly as long as all other steps.
+go test -count=1 -timeout 30m "$@" ./test/blackbox &
+blackbox_pid=$!
+trap wait EXIT
+# The longest packages are named first, so that none starts last.
+go test -count=1 "$@" ./internal/storage/pebblestore ./internal/redis/command ./test/operations $packages
+# These packages send at a fixed rate, so they run one at a time.
 # The AtPeak tests are in virtual time, and take minutes under the race detector. test-bounds.sh runs them with it.
 go test -count=1 -skip 'AtPeak|^TestOverload$' -timeout 30m "$@" ./test/faults
 # The race detector's shadow memory is twice that of the program. The run without it asserts the real bound.
 go test -count=1 -run '^TestOverload$' -timeout 30m "$@" ./test/faults -memory-factor 3
 go test -count=1 "$@" ./internal/tools/bench
+wait "$blackbox_pid"
