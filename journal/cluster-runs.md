@@ -130,18 +130,18 @@ The rehearsal showed that `prepare` and `load` with `--node` connected without T
 Five runs replayed a slice of `full` (seed 83902) until 12:30: 96 nodes with TLS, 190,018 shards, the usual delays, and links of 18.6 Mbit/s. Each node thus had the shards, load and link share of one among 1,002.
 Frankfurt lost some nodes at 09:10 for 20 s, and all at 10:20 for 35 s, by SIGKILL. The machines were virtual, and their traffic passed through tunnels that used their cores. Steal time reached 50% on single machines.
 
-| | 1 | 2 | 3 | 4 |
-| --- | --- | --- | --- | --- |
-| Code | 6b8a672e | Bounded dials | Smaller windows and beacons | Batched peer events, later substitutes |
-| Machines, and cores of each | 12 of 4 | 24 of 4 to 6 | 24 of 4 to 6 | 24 of 4 to 6 |
-| Slow arrival reads before the faults | 38% | 1.15% | 2.9% | 3.1% |
-| Failed requests before the faults | 544,435 | 0 | 0 | 0 |
-| Nodes in the first fault; last failed request elsewhere | 8; 57 s | 4; 32 s | 4; 32 s | 1; 7.6 s |
-| Region's failure: last failed request elsewhere | 30 s | 2.6 s | 2.7 s | 2.3 s |
-| Last election | 30 s | 9.7 s | 9.6 s | 8.3 s |
-| Failed reads from 5 s after its return | 259,285 | 487,240 | 361,511 | 453,969 |
-| Without load, 2 to 4 minutes later | Recovering | 34% of the shards had no leader | 14,894 voters knew no leader | Recovered |
-| Violations | 0 | 0 | 0 | 0 |
+| | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Code | 6b8a672e | Bounded dials | Smaller windows and beacons | Batched peer events, later substitutes | Fewer steps after a return (8e6307fd) |
+| Machines, and cores of each | 12 of 4 | 24 of 4 to 6 | 24 of 4 to 6 | 24 of 4 to 6 | 24 of 4 to 6 |
+| Slow arrival reads before the faults | 38% | 1.15% | 2.9% | 3.1% | 4.5% |
+| Failed requests before the faults | 544,435 | 0 | 0 | 0 | 3 |
+| Nodes in the first fault; last failed request elsewhere | 8; 57 s | 4; 32 s | 4; 32 s | 1; 7.6 s | 1; 6.3 s |
+| Region's failure: last failed request elsewhere | 30 s | 2.6 s | 2.7 s | 2.3 s | 2.1 s |
+| Last election | 30 s | 9.7 s | 9.6 s | 8.3 s | 9.0 s |
+| Failed reads from 5 s after its return | 259,285 | 487,240 | 361,511 | 453,969 | 301,955 |
+| Without load, 2 to 4 minutes later | Recovering | 34% of the shards had no leader | 14,894 voters knew no leader | Recovered | Recovered, after a second storm during the uploads and final reads |
+| Violations | 0 | 0 | 0 | 0 | 0 |
 
 Run 1 lost the records of two load processes, and run 2 had 34,642 keys without a final read. The others checked 10,018 shards whole.
 
@@ -150,6 +150,7 @@ Run 1 lost the records of two load processes, and run 2 had 34,642 keys without 
 - **Slow arrival reads** followed steal time. Run 2 had 0.21% for the first four hours, and machines without steal had nearly none. In run 4, delays within a machine explain 83% of those of the whole run that did not fail.
 - **The last election** is that of an idle shard. About 45,000 elections share the links at a pace that `link_mbit_s` sets, and shards with a request go first.
 - **The return failed in every run.** In run 2 the whole cluster stayed congested without any client, and liveness messages alone took 7 Mbit/s of most links. That is [fixed](liveness-congestion.md), and so are [some of its triggers](return-congestion.md).
+  In run 5 the region was recovering under load: its failed requests fell from 11,800 to 3,100 a second within 48 s, where run 4 stayed at 12,000, and half as many node leases expired.
   [The rest](bugs/overload/returning_region_sustains_lease_expiries.md) is open.
 
 **The run of 1,002 nodes was not made.** Its rehearsal already answers the question about the return with no, at a tenth of the cost. Whether 1,002 real nodes carry the wave remains open.
