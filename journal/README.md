@@ -198,6 +198,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Real sizes: 300 MB shards on separate machines](real-sizes.md) | Partly superseded by [copy-deadlines](copy-deadlines.md): the pauses |
 | [Results of the first release](first-release-results.md) | Partly superseded by [docs/performance](../docs/performance.md): the figures that were measured again |
 | [Runs behind the second release's figures](second-release-runs.md) | Superseded by [final-runs](final-runs.md) |
+| [Runs of `ebd0a819` against `3fe0432` and the baseline](release-comparison.md) | Current |
 | [Figures of `0395596`](figures-of-0395596.md) | Partly superseded by [docs/performance](../docs/performance.md): the figures that were measured again |
 | [Runs behind the figures of `0395596`](final-runs.md) | Current |
 | [What the fixes after `50749f6` cost together](fix-costs.md) | Current |

@@ -62,3 +62,4 @@ At 630d09ca, on an oversubscribed machine, which raises the write ratio:
 Seed 6406 still misses 2.5. Two workspaces with three regions were led from oregon instead of virginia, for a reason that was not traced.
 
 At ec10a78a, on an idle machine, the same six seeds had write ratios of 2.28, 2.23, 2.34, 2.29, 2.35 and 2.25.
+Their write p99 was at most 325 ms, 0.2% to 0.5% of their deliveries were late, and 2.4% to 3.9% of their actions slow.
