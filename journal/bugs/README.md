@@ -16,7 +16,7 @@
 | overload | [A flood of forwarded reads succeeds at a fifth of the link's capacity](overload/forwarded_read_flood_wastes_link.md) | open |
 | overload | [Writes whose replies hold the largest values exceed a small memory limit](overload/largest_replies_exceed_memory_limit.md) | open |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
-| overload | [A region that returns under load congests slow links for minutes](overload/returning_region_sustains_lease_expiries.md) | open |
+| overload | [A region that returns under load congests slow links](overload/returning_region_sustains_lease_expiries.md) | open |
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
