@@ -1,12 +1,10 @@
 package socket
 
 import (
-	"os"
 	"runtime"
 	"slices"
 	"sync"
-	"syscall"
-	"unsafe"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -23,26 +21,35 @@ const (
 	shortReadEvents = failureEvents | unix.EPOLLRDHUP | unix.EPOLLPRI
 )
 
-// poller is an edge-triggered epoll instance. Its goroutine waits for that in the runtime's poller, and so holds no thread.
+// poller is an edge-triggered epoll instance, for which its workers wait in the leader/followers pattern. The leader promotes
+// the follower without waking it, and then runs the ready connections itself. A request to an idle node thus wakes one thread.
 type poller struct {
 	descriptor int
 	workers    workerpool.Pool
+	// A poller has two waiters. The leader has one, and the other is follower while a worker waits on it, or else spare.
+	follower, spare atomic.Pointer[epollWaiter]
 
 	mutex sync.Mutex
 	// connections is indexed by descriptor.
 	connections []*polledConn
+	events      [eventsPerCall]unix.EpollEvent
+	tasks       []func()
 }
 
 var startPollers = sync.OnceValues(func() (pollers []*poller, err error) {
 	for len(pollers)*processorsPerPoller < runtime.GOMAXPROCS(0) {
 		p := new(poller)
-		if p.descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
-			err = unix.SetNonblock(p.descriptor, true)
-		}
-		if err != nil {
+		if p.descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 			return nil, err
 		}
-		go p.dispatchEvents()
+		var waiters [2]*epollWaiter
+		for index := range waiters {
+			if waiters[index], err = newEpollWaiter(p); err != nil {
+				return nil, err
+			}
+		}
+		p.spare.Store(waiters[0])
+		p.workers.Submit(waiters[1].leaderTask)
 		pollers = append(pollers, p)
 	}
 	return pollers, nil
@@ -70,33 +77,36 @@ func (p *poller) setConnection(descriptor int, c *polledConn) {
 	p.connections[descriptor] = c
 }
 
-// dispatchEvents never returns. A late event of a reused descriptor only causes a needless system call.
-func (p *poller) dispatchEvents() {
-	raw, _ := os.NewFile(uintptr(p.descriptor), "epoll").SyscallConn() // It fails only for a nil file.
-	events, tasks := make([]unix.EpollEvent, eventsPerCall), make([]func(), 0, eventsPerCall)
-	panic(raw.Read(func(descriptor uintptr) (isDone bool) {
-		for {
-			// Without a timeout, the call is never interrupted.
-			eventCount, _, _ := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(unsafe.Pointer(&events[0])), eventsPerCall, 0, 0, 0)
-			tasks = p.recordEvents(events[:eventCount], tasks[:0])
-			p.workers.Submit(tasks...)
-			if clear(tasks); eventCount < eventsPerCall {
-				return false
-			}
+// dispatchEvents waits as the leader on waiter. It continues as the follower for as long as no other worker is that.
+func (p *poller) dispatchEvents(waiter *epollWaiter) {
+	for isLeader := true; waiter != nil; waiter, isLeader = p.spare.Swap(nil), false {
+		waiter.waitForEvents(isLeader)
+		p.enqueueReadyConnections()
+		if follower := p.follower.Swap(nil); follower != nil {
+			p.spare.Store(waiter)
+			follower.arm()
+		} else {
+			p.workers.Enqueue(waiter.leaderTask)
 		}
-	}))
+		p.workers.RunSlice()
+	}
 }
 
-// recordEvents appends to tasks the callbacks of the suspended connections that have input.
-func (p *poller) recordEvents(events []unix.EpollEvent, tasks []func()) []func() {
+// enqueueReadyConnections queues the callbacks of the suspended connections that have input. A late event of a reused descriptor
+// only causes a needless system call.
+func (p *poller) enqueueReadyConnections() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, event := range events {
-		if c := p.connections[event.Fd]; c != nil {
-			if resume := c.recordEvent(event.Events&^unix.EPOLLOUT != 0, event.Events&shortReadEvents != 0); resume != nil {
-				tasks = append(tasks, resume)
+	for eventCount := eventsPerCall; eventCount == eventsPerCall; {
+		eventCount = readEvents(p.descriptor, p.events[:])
+		for _, event := range p.events[:eventCount] {
+			if c := p.connections[event.Fd]; c != nil {
+				if resume := c.recordEvent(event.Events&^unix.EPOLLOUT != 0, event.Events&shortReadEvents != 0); resume != nil {
+					p.tasks = append(p.tasks, resume)
+				}
 			}
 		}
 	}
-	return tasks
+	p.workers.Enqueue(p.tasks...)
+	p.tasks = slices.Delete(p.tasks, 0, len(p.tasks))
 }

@@ -33,6 +33,29 @@ func (p *Pool) Submit(tasks ...func()) {
 	p.unlockAndWake(false)
 }
 
+// Enqueue is Submit without waking a worker. The caller must call RunSlice before it blocks.
+func (p *Pool) Enqueue(tasks ...func()) {
+	p.mutex.Lock()
+	p.back = append(p.back, tasks...)
+	p.mutex.Unlock()
+}
+
+// RunSlice runs up to tasksPerSlice queued tasks on the calling goroutine.
+func (p *Pool) RunSlice() {
+	p.mutex.Lock()
+	p.runSliceLocked()
+	p.mutex.Unlock()
+}
+
+func (p *Pool) runSliceLocked() {
+	for taskCount := 0; taskCount < tasksPerSlice && !p.isEmpty(); taskCount++ {
+		task := p.takeTask()
+		p.unlockAndWake(true)
+		task()
+		p.mutex.Lock()
+	}
+}
+
 func (p *Pool) isEmpty() bool { return p.frontIndex == len(p.front) && len(p.back) == 0 }
 
 // unlockAndWake provides the standby worker of a queue with tasks. isSuccessor reports that a worker is the caller.
@@ -72,12 +95,7 @@ func (p *Pool) runWorker(isSuccessor bool) {
 			p.mutex.Lock()
 		}
 		p.hasStandby = false
-		for taskCount := 0; taskCount < tasksPerSlice && !p.isEmpty(); taskCount++ {
-			task := p.takeTask()
-			p.unlockAndWake(true)
-			task()
-			p.mutex.Lock()
-		}
+		p.runSliceLocked()
 		if len(p.idleWorkers) == maxIdleCount {
 			p.mutex.Unlock()
 			return
