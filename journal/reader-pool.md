@@ -104,6 +104,6 @@ The poller passes each request to a worker, which wakes a second thread on an id
 | Slowest of 80 `GET`s that were each sent 1 ms after another connection's read of about 20 ms, in ms | 11.3 | 3.6, 5.2 | 12.6, 11.6 |
 
 The second thread is not wasted: it polls the network while the first runs a command. Without it, nothing may poll until the runtime's monitor does, after 10 ms. Reads under 10 ms matter more than the CPU time of an idle node.
-A poller that wakes that thread only before a long command could have both, and was not built.
+The rejected poller is commit `c1d66e8f`. A poller that wakes that thread only before a long command could have both, and was not built.
 
 A profile also showed a defect of the prototype: a leader ran its successor as a task, so its stack grew without a bound under load. That may explain why three runs of `Mix/disk` collapsed with it.
