@@ -201,6 +201,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Runs of `ebd0a819` against `3fe0432` and the baseline](release-comparison.md) | Current |
 | [Figures of `0395596`](figures-of-0395596.md) | Partly superseded by [docs/performance](../docs/performance.md): the figures that were measured again |
 | [Runs behind the figures of `0395596`](final-runs.md) | Current |
+| [The independent check of `8e6307fd`](final-check.md) | Current |
 | [What the fixes after `50749f6` cost together](fix-costs.md) | Current |
 | [Leads from the checks of `50749f6`](unreproduced-leads.md) | Current |
 | [What record sums, entry versions and the split packages cost together](format-5-costs.md) | Current |
