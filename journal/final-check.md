@@ -3,7 +3,7 @@
 **Question.** Do real, unchanged processes keep the [promises](../docs/guarantees.md) after the last fixes?
 
 **Method.** A model-written checker, which is not part of this repository, recorded requests and replies under load and faults. It replayed each history on Valkey, and searched for a linearization point of every read.
-Each of 22 runs ran once, five at a time, on 16 cores of a busy machine, with data in memory-backed files. Nine of them recorded 1,217,578 operations, with 127,756 acknowledged writes, under 129 faults.
+Each of 23 runs ran once, five at a time, on 16 cores of a busy machine, with data in memory-backed files. Nine of them recorded 1,217,578 operations, with 127,756 acknowledged writes, under 129 faults.
 They used all data types, blocks, scripts, queues, pins and caches, in both clock modes. Faults were kills of nodes, regions and all nodes, SIGTERM, pauses, full and one-way partitions, capped links, empty and old disks, and clock steps and rates.
 
 **Failure.** One flipped bit in a record's header can hide its hash. That gave 51 wrong replies in 33 shards, until `shard check` repaired them. It needs faulty memory, and [remains open](bugs/checksums/replica_serves_undetected_damage.md).
