@@ -4,7 +4,7 @@
 
 ## Runs
 
-All runs had 8 cores of a shared virtual machine, data directories in memory, and 3,000 requests a second. Each row is one run. `TestDenseRegions` keeps the case.
+All runs but the last had 8 cores of a shared virtual machine, data directories in memory, and 3,000 requests a second. Each row is one run. `TestDenseRegions` keeps the case.
 It differs from the separate program, written by a model, that gave the figures above: it reads and writes streams instead of counters, records a history, and does not limit each node to three threads and 64 MiB of cache.
 
 | Run | Last election, plain failure | During handoffs | Slowest request at the return |
@@ -12,9 +12,10 @@ It differs from the separate program, written by a model, that gave the figures 
 | The separate program at `39e7e978`, 2% to 9% steal | 3.58 s | 3.48 s | 4.54 s |
 | `TestDenseRegions` before the change below, load not recorded | 4.59 s | 5.55 s | 7.49 s |
 | The same after it, at a load average of over 100 on 32 cores | 14.7 s | 12.1 s | 25.5 s |
+| The same at `8e6307fd`, on all 32 cores of the idle machine | 3.20 s | 3.15 s | 4.50 s |
 
 The second run checked 469,746 operations without a violation. The third shows only that processor time decides; it was ended before its check.
-So the targets held in one run of three, and no run had an idle machine.
+So the targets held in two runs of four, including the only one on an idle machine. That one checked 253,856 operations without a violation, but only 2,528 of its 19,432 shards were in a handoff at the kill.
 
 ## What limits a failover
 

@@ -32,3 +32,16 @@ On the final history it reported nine of ten corruptions. The tenth, a lost writ
 In rehearsals the checker wrongly rejected the documented verdict `unverified` of `shard check`, and it accepts that since. No final run had that verdict.
 
 **Not tested.** Power loss, full or stalled disks, a real `chronyd`, backups to object stores, `recover`, large shards, several machines and macOS. Nothing verified that the killed directories had unapplied entries, only that every shard had a write in flight.
+
+## Simulator and earlier scripts
+
+All 152 scripts of earlier bugs passed at `8e6307fd`. Twenty of them needed another setup, for five system voters, `region add` or a load balancer.
+
+100,000 fresh seeds from 10200000000 ran at `72e1f85f`, which lacks only the limit on placement steps after a return, and a fix in the S3 client. None lost a write or gave a wrong answer.
+The p99 of recovery was 3.2 s. Five seeds missed the bound of 5 s, which is the [known rate](bugs/recovery/delayed_node_prolongs_reconciliation.md). I read their last faults, and did not trace them further.
+
+| Seeds | Last faults |
+| --- | --- |
+| 10200006587 | One region restarts with exchanged addresses, and the leader's region then pauses repeatedly. |
+| 10200021640, 10200061286 | An accepted loss, after which the catalog still refuses requests |
+| 10200093656, 10200097112 | An accepted loss; in the first, a node is then delayed. |
