@@ -10,6 +10,8 @@ import (
 	"sunkv/internal/redis/script"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+
+	"sunkv/internal/testing/luaprogram"
 )
 
 func startScriptComparison(t *testing.T) *comparison {
@@ -121,5 +123,5 @@ func TestRandomNumberFormatsMatchValkey(t *testing.T) {
 }
 
 func TestRandomProgramsMatchValkey(t *testing.T) {
-	forEachSeed(t, func(pair *clientPair, g *generator) { pair.compareScript(g.generateProgram()) })
+	forEachSeed(t, func(pair *clientPair, g *generator) { pair.compareScript(luaprogram.Generate(g.random)) })
 }

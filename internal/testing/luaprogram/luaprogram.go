@@ -1,6 +1,8 @@
-package differential_test
+// Package luaprogram generates random Lua programs.
+package luaprogram
 
 import (
+	"math/rand/v2"
 	"regexp"
 	"strings"
 )
@@ -47,16 +49,17 @@ var programGrammar = map[string][]string{
 
 var nonterminalPattern = regexp.MustCompile(`\b[A-Z]\b`)
 
-func (g *generator) expandProgram(text string, depth int) string {
+func expandProgram(random *rand.Rand, text string, depth int) string {
 	return nonterminalPattern.ReplaceAllStringFunc(text, func(nonterminal string) string {
 		productions := programGrammar[nonterminal]
 		if depth <= 0 {
 			productions = productions[:3]
 		}
-		return g.expandProgram(g.pick(productions...), depth-1)
+		return expandProgram(random, productions[random.IntN(len(productions))], depth-1)
 	})
 }
 
-func (g *generator) generateProgram() string {
-	return strings.Replace(programFrame, "BODY", g.expandProgram("B", 2+g.random.IntN(5)), 1)
+// Generate returns a script that calls no command, and whose reply describes what it has computed.
+func Generate(random *rand.Rand) string {
+	return strings.Replace(programFrame, "BODY", expandProgram(random, "B", 2+random.IntN(5)), 1)
 }
