@@ -22,7 +22,7 @@ type cacheStripe struct {
 	// version increases whenever a commit begins.
 	version     uint64
 	writerCount int
-	// soleWriter is the batch that is being committed, or nil if its commit has overlapped another.
+	// soleWriter is the batch that is being committed, or nil if there is none or its commit has overlapped another.
 	soleWriter *pebble.Batch
 }
 
@@ -88,6 +88,16 @@ func (s *cacheStripe) begin(batch *pebble.Batch) {
 	}
 }
 
+// endLocked ends the commit of one write of batch, and reports whether no other commit has overlapped it. It drops the
+// last reference to batch, which keeps a buffer of several MiB after it is closed.
+func (s *cacheStripe) endLocked(batch *pebble.Batch) (isSoleWriter bool) {
+	isSoleWriter = s.soleWriter == batch
+	if s.writerCount--; s.writerCount == 0 {
+		s.soleWriter = nil
+	}
+	return isSoleWriter
+}
+
 // cacheWrite is a batch's write of one record.
 type cacheWrite struct {
 	key, value []byte
@@ -130,7 +140,7 @@ func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch f
 	for _, write := range writes {
 		stripe := c.findStripe(write.hash)
 		stripe.mutex.Lock()
-		if stripe.writerCount--; keepValues && err == nil && stripe.soleWriter == batch {
+		if stripe.endLocked(batch) && keepValues && err == nil {
 			c.store(write.hash, write.generation, write.key, write.value, write.isPut)
 		}
 		stripe.mutex.Unlock()

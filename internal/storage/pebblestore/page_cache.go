@@ -239,7 +239,7 @@ func (c *recordCache) updatePages(updates []pageUpdate, batch *pebble.Batch, isC
 	for _, update := range updates {
 		stripe := c.findStripe(update.hash)
 		stripe.mutex.Lock()
-		if stripe.writerCount--; update.encoded != nil && isCommitted && stripe.soleWriter == batch {
+		if stripe.endLocked(batch) && update.encoded != nil && isCommitted {
 			scratch.decode(update.encoded)
 			for _, write := range update.writes {
 				scratch.applyWrite(write)
