@@ -19,6 +19,7 @@ import (
 	"sunkv/internal/platform/audit"
 	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/socket"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/backend"
 	"sunkv/internal/redis/cluster"
@@ -195,7 +196,7 @@ func (s *Server) removeConnection(c *connection) {
 func (s *Server) refuseConnection(accepted net.Conn) {
 	s.metrics.refusedConnections.Inc()
 	if s.config.TLS == nil {
-		s.newSocket(accepted).WriteImmediately(resp.AppendError(nil, "ERR max number of clients reached"))
+		socket.New(accepted, nil).WriteImmediately(resp.AppendError(nil, "ERR max number of clients reached"))
 	}
 	accepted.Close()
 }
