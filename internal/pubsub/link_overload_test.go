@@ -18,7 +18,9 @@ func TestFloodFromSeveralNodesDoesNotFillTheLink(t *testing.T) {
 }
 
 func TestFloodFromSeveralNodesDoesNotFillASlowLink(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bugs/overload/overload_spreads_to_other_shards.md", func() error { return newFixture(t, 10).checkFloodFromSeveralNodes(0) })
+	knownbug.ExpectFailure(t, "journal/bugs/overload/overload_spreads_to_other_shards.md", `backlog reached`, func() error {
+		return newFixture(t, 10).checkFloodFromSeveralNodes(0)
+	})
 }
 
 func TestLastingFloodFromSeveralNodesDoesNotFillASlowLinkOfKnownCapacity(t *testing.T) {

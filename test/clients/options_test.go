@@ -35,7 +35,7 @@ func TestRedisPyOptionsApplyAWriteOnce(t *testing.T) {
 	}
 	reader := resptest.Dial(t, address)
 	reader.Expect("MGET {a}standalone {a}transaction", `["1" "1"]`)
-	knownbug.ExpectIntermittentFailure(t, "journal/bugs/clients/redis_py_cluster_pipeline_applies_write_twice.md", func() error {
+	knownbug.ExpectIntermittentFailure(t, "journal/bugs/clients/redis_py_cluster_pipeline_applies_write_twice.md", `left the value "([2-9]|\d\d)`, func() error {
 		if reply := reader.Call("GET", "{a}plain"); !reply.Matches(`"1"`) {
 			return fmt.Errorf("one INCR in a plain cluster pipeline left the value %s", reply)
 		}

@@ -39,7 +39,7 @@ func TestGoRedisClusterLeavesASilentNode(t *testing.T) {
 	substitute.AssignAllSlots(substitute.Self())
 	end := time.Now().Add(5 * time.Second)
 	testwait.Until(t, "the client reads at the substitute", func() bool { return withInterval.Exists(t.Context(), "k").Err() == nil })
-	knownbug.ExpectIntermittentFailure(t, "journal/bugs/clients/go_redis_cluster_stays_at_dead_node.md", func() error {
+	knownbug.ExpectIntermittentFailure(t, "journal/bugs/clients/go_redis_cluster_stays_at_dead_node.md", `i/o timeout`, func() error {
 		for {
 			if err := withDefault.Exists(t.Context(), "k").Err(); err == nil || time.Now().After(end) {
 				return err

@@ -32,7 +32,7 @@ func TestRegionWithReadersReturnsAtPeak(t *testing.T) {
 func TestRegionReturnsAtPeakOnSlowerLinks(t *testing.T) {
 	t.Parallel()
 	result := returnRegionWithReaders(t, 0.6)
-	knownbug.ExpectFailure(t, "journal/bugs/overload/returning_region_sustains_lease_expiries.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/overload/returning_region_sustains_lease_expiries.md", `node leases expired`, func() error {
 		if result.expiredCount == 0 {
 			return nil
 		}

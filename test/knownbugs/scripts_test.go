@@ -103,9 +103,9 @@ func TestKnownBugs(t *testing.T) {
 				t.Fatalf("the setup failed with exit status %d: %.500s", exitStatus, summary)
 			}
 			bugName, _, _ := strings.Cut(name, ".")
-			knownbug.ExpectIntermittentFailure(t, findJournalEntry(t, bugName), func() error {
+			knownbug.ExpectIntermittentFailure(t, findJournalEntry(t, bugName), `^exit status 1: `, func() error {
 				if exitStatus == 1 {
-					return fmt.Errorf("%.500s", summary)
+					return fmt.Errorf("exit status 1: %.500s", summary)
 				}
 				return nil
 			})

@@ -26,7 +26,7 @@ func TestDeletionWithFullFollowerThatLacksLargeWrites(t *testing.T) {
 	c.RunFor(20 * time.Second)
 	c.Kill(other)
 	c.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "journal/bugs/disk-space/full_follower_cannot_catch_up.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/disk-space/full_follower_cannot_catch_up.md", `did not reply before the deadline`, func() error {
 		_, err := c.Run(leader, "DEL", "{acme}0")
 		return err
 	})

@@ -2,9 +2,11 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
@@ -253,7 +255,7 @@ func TestVotersElectALeaderAcrossADelayedLink(t *testing.T) {
 func TestFailoverAcrossADelayedLinkIsTimely(t *testing.T) {
 	f := startFailoverAcrossDelayedLink(t, 620*time.Millisecond)
 	gap := f.runWriter(f.b, 4*recoveryTimeout, 2*recoveryTimeout)
-	knownbug.ExpectFailure(t, "journal/bugs/replication/delayed_voter_elects_no_leader.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/replication/delayed_voter_elects_no_leader.md", `^no write was acknowledged`, func() error {
 		if gap > recoveryTimeout {
 			return fmt.Errorf("no write was acknowledged for %v, expected at most %v", gap, recoveryTimeout)
 		}
@@ -299,15 +301,30 @@ func TestFormerLeaderBehindACutAndADelayedLinkWritesInTime(t *testing.T) {
 	}
 }
 
-// The delay starts between a heartbeat of a and its response, so a renews its node lease at c once more.
+// measureFormerLeaderGap returns the longest write gap at a after cutAndDelayVoterLinks, in four phases of the heartbeats.
+func measureFormerLeaderGap(t *testing.T, seed uint64) time.Duration {
+	gaps := make([]time.Duration, 4)
+	t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		for index := range gaps {
+			phase := time.Duration(index) * liveness.HeartbeatInterval / time.Duration(len(gaps))
+			t.Run(fmt.Sprint(phase), func(t *testing.T) {
+				f := startFixture(t, virtualcluster.Options{Seed: seed, RoundTrip: 150 * time.Millisecond})
+				f.RunFor(3*time.Second + phase)
+				f.cutAndDelayVoterLinks(1350 * time.Millisecond)
+				gaps[index] = f.runWriter(f.a, 4*recoveryTimeout, 2*recoveryTimeout)
+			})
+		}
+	})
+	return slices.Max(gaps)
+}
+
+// With about one seed in three, the delay can start between a heartbeat of a and its response, so a renews its node lease at c once more.
 func TestLeaderWithDelayedRenewalIsReplacedInTime(t *testing.T) {
-	f := startFixture(t, virtualcluster.Options{RoundTrip: 150 * time.Millisecond})
-	f.RunFor(3 * time.Second)
-	f.cutAndDelayVoterLinks(1350 * time.Millisecond)
-	gap := f.runWriter(f.a, 4*recoveryTimeout, 2*recoveryTimeout)
-	knownbug.ExpectFailure(t, "journal/bugs/replication/delayed_former_leader_resumes_late.md", func() error {
-		if gap > recoveryTimeout {
-			return fmt.Errorf("the former leader acknowledged no write for %v, expected at most %v", gap, recoveryTimeout)
+	knownbug.ExpectFailure(t, "journal/bugs/replication/delayed_former_leader_resumes_late.md", `acknowledged no write`, func() error {
+		for seed := range uint64(30) {
+			if gap := measureFormerLeaderGap(t, seed); gap > recoveryTimeout {
+				return fmt.Errorf("seed %d: the former leader acknowledged no write for %v, expected at most %v", seed, gap, recoveryTimeout)
+			}
 		}
 		return nil
 	})

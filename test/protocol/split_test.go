@@ -18,7 +18,7 @@ func TestSplitDuringAVoterSwap(t *testing.T) {
 		f.partition(oldVoter, f.d)
 	}
 	f.RunFor(recoveryTimeout)
-	knownbug.ExpectFailure(t, "journal/bugs/replication/split_during_voter_swap_stops_shard.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/replication/split_during_voter_swap_stops_shard.md", `^neither side accepts`, func() error {
 		if !isAcknowledged(f.await(f.write(f.a, 0))) && !isAcknowledged(f.await(f.write(f.b, 0))) {
 			return fmt.Errorf("neither side accepts a write after %v", recoveryTimeout)
 		}

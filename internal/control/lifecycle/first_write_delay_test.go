@@ -53,7 +53,7 @@ func TestFirstWriteAfterAcceptedLossWithDelayedNode(t *testing.T) {
 	})
 	f.acceptLoss("tokyo-1")
 	f.waitForCatalogLeaders()
-	knownbug.ExpectFailure(t, "journal/bugs/recovery/delayed_node_prolongs_reconciliation.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/recovery/delayed_node_prolongs_reconciliation.md", `^the first writes took`, func() error {
 		return f.checkFirstWriteTime(f.Node("oregon"), 1)
 	})
 }
@@ -63,7 +63,7 @@ func TestManyFirstWritesAfterCatalogFailover(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) { config.MaxWriteWindowBytes = 1 << 10 }})
 	writer := f.Node("frankfurt")
 	f.FindLeader(writer.Membership.SystemShards()[1].ShardID()).Crash()
-	knownbug.ExpectFailure(t, "journal/bugs/routing/creations_queue_after_catalog_failover.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/routing/creations_queue_after_catalog_failover.md", `^the first writes took`, func() error {
 		return f.checkFirstWriteTime(writer, shardCount)
 	})
 }

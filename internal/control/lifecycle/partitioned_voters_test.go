@@ -37,7 +37,7 @@ func (f *fixture) writeAcrossRecovery() (id shard.ID, writeErr error) {
 
 func TestKnownBugPartitionedVotersAcknowledgeWritesAfterRecovery(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	knownbug.ExpectFailure(t, unreachableVotersJournalPath, func() error {
+	knownbug.ExpectFailure(t, unreachableVotersJournalPath, `^GET = "\$-1`, func() error {
 		_, writeErr := f.writeAcrossRecovery()
 		if reply := f.runUntilServed("frankfurt", "GET", "{s}key"); writeErr == nil && reply != formatBulk(lastValue) {
 			return fmt.Errorf("GET = %q after the partition, expected the acknowledged %q", reply, lastValue)
@@ -82,7 +82,7 @@ func TestFenceIsRefusedWhileAnotherNodeHearsSilentVoters(t *testing.T) {
 func TestKnownBugForcedCatalogRecoveryHidesShardOfSilentNodes(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	f.createOmittedShard()
-	knownbug.ExpectFailure(t, unreachableVotersJournalPath, func() error {
+	knownbug.ExpectFailure(t, unreachableVotersJournalPath, `^GET = "\$-1`, func() error {
 		if reply, err := f.Run(f.Node("oregon"), "GET", "{s}key"); err == nil && reply != formatBulk(lastValue) {
 			return fmt.Errorf("GET = %q, expected %q or a refusal", reply, lastValue)
 		}

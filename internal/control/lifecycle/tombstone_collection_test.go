@@ -26,7 +26,7 @@ func TestTombstoneOfDroppedShardIsCollected(t *testing.T) {
 		t.Errorf("the replica's tombstone is still stored %v after the drop", collectionTimeout)
 	}
 	t.Run("notice", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "journal/bugs/drops/drop_records_accumulate.md", func() (err error) {
+		knownbug.ExpectFailure(t, "journal/bugs/drops/drop_records_accumulate.md", `^a notice of \d+ bytes`, func() (err error) {
 			prefix := string(storage.PrefixNode) + "lifecycle/~notice"
 			f.requireSuccess(f.Node("tokyo").Engine.Scan([]byte(prefix+"/"), []byte(prefix+"0"), false, func(key, value []byte) bool {
 				err = fmt.Errorf("a notice of %d bytes is still stored %v after the drop", len(key)+len(value), collectionTimeout)

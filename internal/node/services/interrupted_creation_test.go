@@ -36,7 +36,7 @@ func TestNameIsUsableAfterNewShardLosesTwoDisks(t *testing.T) {
 		c.Boot(voter)
 	}
 	c.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "journal/bugs/recovery/new_shard_loses_two_disks.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/recovery/new_shard_loses_two_disks.md", `no reachable leader`, func() error {
 		_, err := c.Run(creator, "SET", "{s}key", "value")
 		if err != nil && strings.Contains(err.Error(), "the catalog is unavailable") {
 			t.Skipf("the erased disks also held a quorum of the catalog: %v", err)

@@ -67,7 +67,7 @@ func (c *testCluster) loseMoves(hearsIssuer bool, silenceNodes func(...*virtualc
 func TestPartitionedNodesFormNoSecondGroup(t *testing.T) {
 	c := startCluster(t, 6, 2)
 	unnamed := c.acceptLossOfMoves(true, c.partition)
-	knownbug.ExpectFailure(t, "journal/bugs/rollback/unnamed_nodes_serve_after_accepted_loss.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/rollback/unnamed_nodes_serve_after_accepted_loss.md", `read "lost"`, func() error {
 		if value, err := c.execute(unnamed[0], testShard, ""); err == nil && value != "later" {
 			return fmt.Errorf("a partitioned node read %q, expected %q or an error", value, "later")
 		}

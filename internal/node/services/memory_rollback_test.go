@@ -25,7 +25,7 @@ func TestResumedSnapshotTakesANewNodeID(t *testing.T) {
 func (c rollbackCluster) expectUndetectedRollback() {
 	c.t.Helper()
 	c.RunFor(recoveryTimeout)
-	knownbug.ExpectFailure(c.t, "journal/bugs/rollback/rollback_equals_restart.md", func() error {
+	knownbug.ExpectFailure(c.t, "journal/bugs/rollback/rollback_equals_restart.md", `^read "old"`, func() error {
 		if value, err := c.execute(c.third, testShard, ""); err == nil && value != "new" {
 			return fmt.Errorf("read %q, expected %q or an error", value, "new")
 		}
@@ -102,7 +102,7 @@ func (c *testCluster) findOldRead(node *virtualcluster.Node) error {
 func TestRestoreWithoutSilentNewLearnerLosesNothing(t *testing.T) {
 	c := startCluster(t, 6, 2)
 	voter := c.restoreAllButNewLearner(true)
-	knownbug.ExpectFailure(t, "journal/bugs/rollback/rollback_equals_restart.md", func() error { return c.findOldRead(voter) })
+	knownbug.ExpectFailure(t, "journal/bugs/rollback/rollback_equals_restart.md", `^read "old"`, func() error { return c.findOldRead(voter) })
 }
 
 func TestRestoreWithoutRunningNewLearnerLosesNothing(t *testing.T) {

@@ -57,7 +57,7 @@ func TestIntactVotersServeWithoutSilentNode(t *testing.T) {
 			c.CutPower(c.leader)
 			schedule.run(c)
 			c.RunFor(recoveryTimeout)
-			knownbug.ExpectFailure(t, "journal/bugs/rollback/intact_voters_wait_for_silent_node.md", func() error {
+			knownbug.ExpectFailure(t, "journal/bugs/rollback/intact_voters_wait_for_silent_node.md", `cannot prove that its data directory is current`, func() error {
 				if _, err := c.execute(c.third, testShard, "new"); err != nil {
 					return fmt.Errorf("two intact voters refuse a write after %v: %w", recoveryTimeout, err)
 				}

@@ -25,7 +25,7 @@ func watchQueue(loop eventloop.Loop, queue eventloop.Queue) {
 	timer = loop.NewTimer(func() {
 		timer.Reset(eventloop.AlignDelay(loop, watchdogInterval))
 		if pendingIntervalCount++; pendingIntervalCount == 1 {
-			loop.Submit(queue, func() error { return nil }, func() { pendingIntervalCount = 0 })
+			loop.Submit(queue, nil, func() { pendingIntervalCount = 0 })
 		} else if time.Duration(pendingIntervalCount-1)*watchdogInterval >= MaxDiskStall {
 			loop.Fail(ErrDiskStalled)
 		}

@@ -70,7 +70,7 @@ func TestKnownBugRestartWaitsForSecondNodesOfThreeRegions(t *testing.T) {
 	node := c.Node("a0")
 	c.Kill(node, c.Node("a1"), c.Node("b1"), c.Node("c1"))
 	c.Boot(node)
-	knownbug.ExpectFailure(t, "journal/bugs/replication/failed_second_nodes_block_restart_of_first_nodes.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/replication/failed_second_nodes_block_restart_of_first_nodes.md", `cannot prove that its data directory is current`, func() error {
 		if !c.RunUntil(recoveryTimeout, node.Detector.HasStarted) {
 			return fmt.Errorf("the node %s", node.Detector.DescribeWait(nil))
 		}
@@ -83,7 +83,7 @@ func TestKnownBugRestartWaitsForRegionAndCounterpartInFourRegions(t *testing.T) 
 	node := c.Node("a0")
 	c.Kill(node, c.Node("b0"), c.Node("b1"), c.Node("c0"))
 	c.Boot(node)
-	knownbug.ExpectFailure(t, "journal/bugs/rollback/weighted_witnesses_block_restart.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/rollback/weighted_witnesses_block_restart.md", `cannot prove that its data directory is current`, func() error {
 		if !c.RunUntil(recoveryTimeout, node.Detector.HasStarted) {
 			return fmt.Errorf("the node %s", node.Detector.DescribeWait(nil))
 		}

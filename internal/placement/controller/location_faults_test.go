@@ -70,7 +70,7 @@ func TestNodeRestartsWhileALocationWithMostRegionsIsDown(t *testing.T) {
 	f.Kill(node)
 	f.Boot(node)
 	f.RunFor(15 * time.Second)
-	knownbug.ExpectFailure(t, "journal/bugs/rollback/witnesses_count_colocated_regions.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/rollback/witnesses_count_colocated_regions.md", `cannot prove that its data directory is current`, func() error {
 		_, err := f.Run(node, "SET", "{s}key", "value")
 		return err
 	})

@@ -66,7 +66,7 @@ type Loop interface {
 	NewPriorityTimer(callback func()) Timer
 	// Submit runs work on queue, and then done, if not nil, on the loop. work must not touch state that the loop
 	// uses meanwhile. An error from work is a storage failure: the loop stops the node, and done never runs.
-	// Callers bound the number of their outstanding jobs.
+	// Callers bound the number of their outstanding jobs. With a nil work, done only waits for the job's turn.
 	Submit(queue Queue, work func() error, done func())
 	// Fail stops the node with err. No callback runs after the current one.
 	Fail(err error)

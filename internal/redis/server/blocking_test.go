@@ -175,7 +175,7 @@ func TestBlockedReadSeesEntryThatIsDeletedDuringAFailover(t *testing.T) {
 		f.applyCommand(text)
 	}
 	interrupted.done(kv.Response{Err: kv.ErrUnavailable})
-	knownbug.ExpectFailure(t, "journal/bugs/blocking-reads/blocked_read_misses_deleted_entry.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/blocking-reads/blocked_read_misses_deleted_entry.md", `^the read returned \[\["s" \[\["2-0"`, func() error {
 		if reply := f.client.Receive(); !reply.Matches(`[["s" [["1-0"...`) {
 			return fmt.Errorf("the read returned %s, expected entry 1-0", reply)
 		}

@@ -48,7 +48,7 @@ func TestCopiedWrongApplyIsNotServedWhileTheIntactVoterIsDown(t *testing.T) {
 	if err != nil && !errors.Is(err, kv.ErrUnavailable) || err == nil && reply != originalReply && reply != damagedReply {
 		t.Fatalf("GET returned %q and the error %v, expected a stored value or kv.ErrUnavailable", reply, err)
 	}
-	knownbug.ExpectFailure(t, "journal/bugs/checksums/wrong_apply_is_copied.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/wrong_apply_is_copied.md", `^GET returned .*modified`, func() error {
 		if reply == damagedReply {
 			return fmt.Errorf("GET returned %q, expected %q or a refusal", reply, originalValue)
 		}

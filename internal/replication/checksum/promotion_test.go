@@ -136,7 +136,7 @@ func TestReturnedCopyVerifiesItselfSoon(t *testing.T) {
 	reply := f.MustRun(f.outsider, "GET", "{a}key")
 	f.RunFor(time.Minute)
 	f.expectNoDamagedReply(f.outsider)
-	knownbug.ExpectFailure(t, "journal/bugs/checksums/replica_serves_undetected_damage.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/replica_serves_undetected_damage.md", `^GET returned .*modified`, func() error {
 		if !strings.Contains(reply, originalValue) {
 			return fmt.Errorf("GET returned %q before the first scan, expected %q", reply, originalValue)
 		}

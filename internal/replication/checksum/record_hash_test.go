@@ -74,7 +74,7 @@ func TestRecordWithAChangedHeaderIsRepairedByACheck(t *testing.T) {
 	reply := f.MustRun(f.voters[0], "MGET", "{a}key")
 	f.runCheck("", adminapi.CheckRepaired)
 	f.expectOriginalValue()
-	knownbug.ExpectFailure(t, "journal/bugs/checksums/replica_serves_undetected_damage.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/replica_serves_undetected_damage.md", `^MGET returned .*\$-1`, func() error {
 		if !strings.Contains(reply, originalValue) {
 			return fmt.Errorf("MGET returned %q before the check, expected %q", reply, originalValue)
 		}

@@ -133,6 +133,11 @@ func TestNoMinorityOfRegionsMovesClusterTime(t *testing.T) {
 				c.checkOffsets(0, clockSampleLifetime)
 			}
 		}
+		for index, node := range c.nodes {
+			if node == nil { // No step has drawn its index.
+				c.startNodes(index)
+			}
+		}
 		c.world.UnblockAll()
 		c.world.RunFor(10 * time.Second)
 		c.expectAgreement(len(c.nodes), 0)
@@ -335,7 +340,7 @@ func TestDriftOfOnlyTheMonotonicClockIsCorrectedBetweenTwoRegions(t *testing.T) 
 
 // Both clocks of a node change their rate during the outage. The other node could just as well have become slow.
 func TestDriftBetweenTwoRegions(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bugs/clocks/fast_clock_expires_keys_early.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/clocks/fast_clock_expires_keys_early.md", `has the offset \d`, func() error {
 		c := newClockCluster(t, 1, 3, 1)
 		c.startNodes(0, 1)
 		c.expectAgreement(2, 0)

@@ -44,7 +44,7 @@ func TestCorrectMajorityOfNodesStartsFirst(t *testing.T) {
 	c := newClockCluster(t, 1, 3, 2)
 	c.startNodes(0, 1, 2, 3)
 	c.world.RunFor(5 * time.Second)
-	knownbug.ExpectFailure(t, "journal/bugs/clocks/two_silent_nodes_block_cluster_time.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/clocks/two_silent_nodes_block_cluster_time.md", `no cluster time`, func() error {
 		if !c.monitors[0].IsClusterTimeAgreed() {
 			return errors.New("four of six nodes have no cluster time after 5s")
 		}

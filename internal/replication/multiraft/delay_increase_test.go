@@ -64,24 +64,27 @@ func TestBusyShardKeepsWritingAfterADelayIncrease(t *testing.T) {
 }
 
 func TestNodeWindowDoesNotTakeALongerPathForAQueue(t *testing.T) {
-	if gap := measureGapAfterDelayIncrease(t, "singapore", 0); gap > 2*time.Second {
+	if gap := measureGapAfterDelayIncrease(t, "singapore", virtualcluster.Options{}); gap > 2*time.Second {
 		t.Errorf("no forwarded write succeeded for %v, expected at most 2s", gap)
 	}
 }
 
 func TestDelayIncreaseOnAnOverloadedLinkOfUnknownCapacity(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bugs/routing/forwarded_flood_fails_all_writes.md", func() error {
-		if gap := measureGapAfterDelayIncrease(t, "tokyo", 20); gap > 5*time.Second {
-			return fmt.Errorf("no write succeeded for %v, expected at most 5s", gap)
+	knownbug.ExpectFailure(t, "journal/bugs/routing/forwarded_flood_fails_all_writes.md", `no write succeeded`, func() error {
+		// About four seeds in five show the bug.
+		for seed := range uint64(12) {
+			if gap := measureGapAfterDelayIncrease(t, "tokyo", virtualcluster.Options{Seed: seed, LinkMbitS: 20}); gap > 5*time.Second {
+				return fmt.Errorf("seed %d: no write succeeded for %v, expected at most 5s", seed, gap)
+			}
 		}
 		return nil
 	})
 }
 
 // measureGapAfterDelayIncrease adds 200 ms to all links while region writes 5 MB/s to a leader in tokyo.
-func measureGapAfterDelayIncrease(t *testing.T, region string, linkMbitS float64) time.Duration {
+func measureGapAfterDelayIncrease(t *testing.T, region string, options virtualcluster.Options) time.Duration {
 	t.Helper()
-	c := virtualcluster.Start(t, virtualcluster.Options{LinkMbitS: linkMbitS})
+	c := virtualcluster.Start(t, options)
 	c.CreateShard(c.Node("tokyo"), "a")
 	c.RunFor(5 * time.Second)
 	measureWriteGap(c, c.Node(region), 250<<10, time.Second)

@@ -12,7 +12,7 @@ func TestBacklogDoesNotFillALinkOfUnknownCapacity(t *testing.T) {
 	t.Parallel()
 	r := startFlowRun(t, 1, 10, 0, map[string]float64{})
 	r.runReturn(0)
-	knownbug.ExpectFailure(t, "journal/bugs/overload/unpaced_backlog_delays_failover.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/overload/unpaced_backlog_delays_failover.md", `backlog reached`, func() error {
 		if r.maxBacklog > time.Second {
 			return fmt.Errorf("the link's backlog reached %v and no write succeeded for %v ms, expected a backlog of at most 1s", r.maxBacklog, r.sums["outage-ms"])
 		}
@@ -24,7 +24,7 @@ func TestFloodOfForwardedReadsUsesHalfOfTheLink(t *testing.T) {
 	t.Parallel()
 	r := startFlowRun(t, 1, 10, 10, map[string]float64{})
 	r.runFlood("frankfurt", "GET")
-	knownbug.ExpectFailure(t, "journal/bugs/overload/forwarded_read_flood_wastes_link.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/overload/forwarded_read_flood_wastes_link.md", `^[1-9]\d* reads succeeded`, func() error {
 		if successCount := r.sums["successes"]; successCount < 500 {
 			return fmt.Errorf("%v reads succeeded, expected at least half of the 1000 that the link can carry", successCount)
 		}

@@ -32,6 +32,10 @@ type slowDiskLoop struct {
 func (l *slowDiskLoop) Now() mono.Time { return l.Loop.Now().Add(l.waitTime) }
 
 func (l *slowDiskLoop) Submit(queue eventloop.Queue, work func() error, done func()) {
+	if work == nil {
+		l.Loop.Submit(queue, nil, done)
+		return
+	}
 	l.jobCounts[queue]++
 	l.peakJobCounts[queue] = max(l.peakJobCounts[queue], l.jobCounts[queue])
 	l.Loop.Submit(queue, func() error {

@@ -18,7 +18,7 @@ type heldWorkLoop struct {
 }
 
 func (l *heldWorkLoop) Submit(queue eventloop.Queue, work func() error, done func()) {
-	if jobs, isHeld := l.heldJobs[queue]; isHeld {
+	if jobs, isHeld := l.heldJobs[queue]; isHeld && work != nil {
 		l.heldJobs[queue] = append(jobs, func() error {
 			defer l.Post(done)
 			return work()

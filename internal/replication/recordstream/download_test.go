@@ -100,10 +100,19 @@ func (f *fixture) expectError(expected error) {
 }
 
 func TestDownloadSurvivesLossDuplicationAndReordering(t *testing.T) {
+	const maxOpenCount = 5
 	for seed := range uint64(20) {
 		f := startDownload(t, seed, 20)
 		f.SetMessageFaults(virtualtime.MessageFaults{LossRate: 0.1, DuplicateRate: 0.1, ReorderRate: 0.1, ReorderDelay: 3 * time.Second})
-		if chunks, err := f.takeChunks(); !errors.Is(err, io.EOF) || !slices.EqualFunc(chunks, f.readers[0].chunks, bytes.Equal) {
+		chunks, err := f.takeChunks()
+		// Only before its first fragment does a Download give up after maxOpenTimeoutCount. Its caller then opens another.
+		for openCount := 1; openCount < maxOpenCount && errors.Is(err, peer.ErrTimeout) && f.download.receivedOffset == 0; openCount++ {
+			f.RunFor(2 * idleTimeout)
+			f.expectNoStream()
+			f.readers, f.download = nil, f.download.downloader.Open(senderID, f.download.budget, f.download.request)
+			chunks, err = f.takeChunks()
+		}
+		if !errors.Is(err, io.EOF) || !slices.EqualFunc(chunks, f.readers[0].chunks, bytes.Equal) {
 			t.Fatalf("seed %d: %d chunks and error %v, expected the reader's 20 chunks and io.EOF", seed, len(chunks), err)
 		}
 		f.RunFor(2 * idleTimeout)

@@ -49,7 +49,7 @@ func TestDeferredReadDelaysNoEarlierWriteToAnotherKey(t *testing.T) {
 
 func TestDeferredReadDelaysNoLaterWriteToAnotherKey(t *testing.T) {
 	count := countAppliedBesideDeferredRead(t, streamKeyHash, otherKeyHash)
-	knownbug.ExpectFailure(t, "journal/bugs/blocking-reads/woken_reads_stall_shard_writes.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/blocking-reads/woken_reads_stall_shard_writes.md", `^0 entries are applied`, func() error {
 		if count != 2 {
 			return fmt.Errorf("%d entries are applied, expected 2", count)
 		}

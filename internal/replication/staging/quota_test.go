@@ -2,6 +2,7 @@ package staging
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,17 +79,20 @@ func TestIncomingVotersTakeTurnsWithinTheQuota(t *testing.T) {
 		target.stage(pending[id].buildRequest(PriorityDemand))
 	}
 	c.world.RunFor(30 * time.Second)
-	for _, s := range pending {
+	// Equal requests are admitted in any order.
+	for turn := range len(pending) {
 		c.waitUntil(time.Minute, "ready copy", func() bool {
 			if storedBytes := target.service.Stats().RetainedBytes; float64(storedBytes) > target.service.quota.limitBytes {
 				t.Fatalf("copies hold %d bytes, over the quota of %.0f", storedBytes, target.service.quota.limitBytes)
 			}
-			return target.isReady(s)
+			return slices.ContainsFunc(pending, target.isReady)
 		})
-		if s.id() == 1 {
-			target.requireCopies("[1]")
+		index := slices.IndexFunc(pending, target.isReady)
+		if turn == 0 {
+			target.requireCopies(fmt.Sprintf("[%d]", pending[index].id()))
 		}
-		target.catchUp(s)
+		target.catchUp(pending[index])
+		pending = slices.Delete(pending, index, index+1)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // The link has a third of the capacity at which BenchmarkStorm in test/scale fails on real processes.
 func TestStormKeepsWriteLatencyOnSlowLink(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bugs/placement/copies_raise_write_latency.md", func() error {
+	knownbug.ExpectFailure(t, "journal/bugs/placement/copies_raise_write_latency.md", `p99 is`, func() error {
 		options := stormOptions{duration: 15 * time.Second, linkMbitS: 3, roundTrip: 70 * time.Millisecond, mixesSources: true, isUrgent: true, copyCount: 64, hasQueuePerSender: true}
 		// About one seed in eight misses a target.
 		for options.seed = 1; options.seed <= 40; options.seed++ {

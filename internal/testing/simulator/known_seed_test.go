@@ -7,7 +7,7 @@ import (
 )
 
 func TestFirstWriteWithPausingCatalogLeader(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "journal/bugs/routing/pausing_catalog_leader_delays_first_write.md", func() error {
+	knownbug.ExpectIntermittentFailure(t, "journal/bugs/routing/pausing_catalog_leader_delays_first_write.md", `slow recovery: shard \S+ accepted no write`, func() error {
 		return Run(Options{Seed: 8200013239}).Err
 	})
 }

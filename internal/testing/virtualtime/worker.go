@@ -47,14 +47,17 @@ func (n *Node) StallQueue(queue eventloop.Queue, duration time.Duration) {
 	}
 }
 
-// SetQueueLatency makes each later job of queue take latency longer.
+// SetQueueLatency makes each later job of queue take latency longer, unless its work is nil.
 func (n *Node) SetQueueLatency(queue eventloop.Queue, latency time.Duration) {
 	n.workers[queue].extraLatency = latency
 }
 
 func (j *job) scheduleStep() {
-	world := j.node.world
-	world.schedule(world.now+1+j.node.workers[j.queue].extraLatency/2+world.RandomDuration(world.config.MaxWorkLatency[j.queue]/2), j.node, j.onEvent)
+	world, extraLatency := j.node.world, j.node.workers[j.queue].extraLatency
+	if j.work == nil {
+		extraLatency = 0
+	}
+	world.schedule(world.now+1+extraLatency/2+world.RandomDuration(world.config.MaxWorkLatency[j.queue]/2), j.node, j.onEvent)
 }
 
 func (j *job) advance() {
@@ -65,9 +68,11 @@ func (j *job) advance() {
 		world.schedule(min(worker.stalledUntil, world.now+stallPollInterval), j.node, j.onEvent)
 	case !j.isExecuted:
 		j.isExecuted = true
-		if err := j.work(); err != nil {
-			j.node.Fail(err)
-			return
+		if j.work != nil {
+			if err := j.work(); err != nil {
+				j.node.Fail(err)
+				return
+			}
 		}
 		j.scheduleStep()
 	default:

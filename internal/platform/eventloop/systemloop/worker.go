@@ -114,6 +114,9 @@ func (l *Loop) tryFinishWrite(queue *workQueue, done func()) bool {
 
 // Submit implements eventloop.Loop.
 func (l *Loop) Submit(queue eventloop.Queue, work func() error, done func()) {
+	if work == nil {
+		work = func() error { return nil }
+	}
 	target := l.queues[queue]
 	target.pool.mutex.Lock()
 	target.jobs = append(target.jobs, job{work, done})
