@@ -74,6 +74,11 @@ func (s *Shard) Apply(machine kv.StateMachine, now int64, payload []byte) []byte
 // ResetTime applies the entry that lowers the timestamp to now. machine must be a kv.TimeResetter.
 func (s *Shard) ResetTime(machine kv.StateMachine, now int64) {
 	s.Apply(machine, now, machine.(kv.TimeResetter).EncodeTimeReset(now))
+	s.LowerTimestamp(now)
+}
+
+// LowerTimestamp is the part of ResetTime that follows its entry.
+func (s *Shard) LowerTimestamp(now int64) {
 	s.ClockStepMs, s.timestampMs = s.ClockStepMs-(s.timestampMs-now), now
 }
 

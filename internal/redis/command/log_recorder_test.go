@@ -1,137 +1,264 @@
-package command_test
+package command
 
 import (
 	"bytes"
-	"compress/gzip"
-	"encoding/binary"
-	"encoding/gob"
-	"errors"
-	"flag"
-	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/kv/kvtest"
-	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/acl"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/script"
+	"sunkv/internal/testing/luaprogram"
+	"sunkv/internal/testing/recordedlog"
+	"sunkv/internal/version"
 )
 
-// This file uses only what every release has, so that each could record its own file in testdata.
-
-var recordedLogPath = flag.String("record-log", "", "`file` in which TestRecordLog records the effects of this version")
-
-// recordedEntry is a write with a checksum of its reply and of the shard after it.
-type recordedEntry struct {
-	StartsShard bool
-	TimestampMs int64
-	Payload     []byte
-	Checksum    uint32
+// logGenerator appends random entries of every opcode and payload kind to a log.
+type logGenerator struct {
+	t        *testing.T
+	log      *recordedlog.Log
+	random   *rand.Rand
+	registry *ScriptRegistry
+	now      int64
+	// lastStreamID is that of the word NEXT.
+	lastStreamID int
 }
 
-var (
-	recordedPlaceholders = map[string]string{
-		"name": "a|b|c|d|e", "number": "0|1|2|3|5|9|-1|1.5", "id": "1|3|5|7|9|11|1800000000100", "ms": "-1|5|40|400|100000",
-		"value": "v|7|" + strings.Repeat("long", 600), "key": "k|l|h|x|s|t|z", "text": "k|k|l|l|h", "hash": "h|h|h|h|k", "stream": "x|x|x|x|k",
-		"set": "s|s|t|t|h", "zset": "z|z|z|y|s",
-	}
-	recordedTemplates = []string{
-		"SET text value", "SET text value NX|XX|GET|KEEPTTL", "SET text value PX ms", "SET text value IFEQ value", "APPEND|GETSET|SETNX text value",
-		"INCRBY|DECRBY|INCRBYFLOAT text number", "SETRANGE text number value", "GETEX text PX ms", "MSET|MSETNX text value text value",
-		"DEL|GETDEL|GET|PERSIST|PTTL|TYPE|WATCH key", "RENAME|RENAMENX key key", "PEXPIRE key ms", "SCAN 0 SHARD default",
-		"HSET hash name value name value", "HSETNX|HINCRBY|HINCRBYFLOAT hash name number", "HDEL hash name name", "HGETALL|HLEN hash",
-		"HPEXPIRE hash ms FIELDS 2 name name", "HSETEX hash PX ms FIELDS 1 name value", "HGETEX hash PX ms FIELDS 1 name", "HPERSIST|HGETDEL hash FIELDS 1 name",
-		"XADD stream *|*|id f value", "XADD stream MAXLEN =|~ number * f v", "XTRIM stream MINID id", "XDEL stream id id", "XRANGE stream - +",
-		"XREAD COUNT 2 STREAMS stream id", "XINFO STREAM stream", "SADD|SADD|SREM set name value", "SMOVE set set name", "SPOP|SMEMBERS set",
-		"SUNIONSTORE|SINTERSTORE|SDIFFSTORE set set set", "ZADD zset GT|CH|NX number name", "ZINCRBY zset number name", "ZREM zset name",
-		"ZPOPMIN zset", "ZREMRANGEBYSCORE|ZRANGE zset number number", "ZUNIONSTORE|ZINTERSTORE zset 2 set zset",
-	}
-)
-
-// applyRecordedEntry returns the value of entry.Checksum.
-func applyRecordedEntry(shard *kvtest.Shard, machine kv.StateMachine, entry recordedEntry) uint32 {
-	hash := crc32.NewIEEE()
-	fmt.Fprintf(hash, "%d %d\n", shard.Apply(machine, entry.TimestampMs, entry.Payload), shard.MaintenanceDue())
-	shard.Scan(nil, nil, false, func(key, value []byte) bool {
-		fmt.Fprintf(hash, "%s %s\n", key, value)
-		return true
-	})
-	return hash.Sum32()
+func (g *logGenerator) drawChoice(choices []string) string {
+	return choices[g.random.IntN(len(choices))]
 }
 
-func drawWords(random *rand.Rand, templates ...string) (words [][]byte) {
-	drawChoice := func(text string) string {
-		choices := strings.Split(text, "|")
-		return choices[random.IntN(len(choices))]
-	}
-	for word := range strings.FieldsSeq(templates[random.IntN(len(templates))]) {
-		if word = drawChoice(word); recordedPlaceholders[word] != "" {
-			word = drawChoice(recordedPlaceholders[word])
+func (g *logGenerator) expandTemplate(template string) (words [][]byte) {
+	for field := range strings.FieldsSeq(template) {
+		choice := g.drawChoice(strings.Split(field, "|"))
+		countText, repeated, hasCount := strings.Cut(choice, "*")
+		if count, err := strconv.Atoi(countText); hasCount && err == nil {
+			words = append(words, g.expandTemplate(strings.Repeat(repeated+" ", count))...)
+			continue
 		}
-		words = append(words, []byte(word))
+		switch {
+		case strings.Contains(choice, ","):
+			words = append(words, g.expandTemplate(strings.ReplaceAll(choice, ",", " "))...)
+		case recordedPlaceholders[choice] != "":
+			words = append(words, g.expandTemplate(recordedPlaceholders[choice])...)
+		case choice == "RARE":
+			words = append(words, strconv.AppendInt(nil, g.random.Int64N(400), 10))
+		case choice == "SIZED":
+			words = append(words, bytes.Repeat([]byte("s"), g.random.IntN(160)))
+		case choice == "LONG":
+			words = append(words, bytes.Repeat([]byte("l"), 900+g.random.IntN(1500)))
+		case choice == "NEXT":
+			g.lastStreamID++
+			words = append(words, []byte(strconv.Itoa(g.lastStreamID)))
+		case choice != "_":
+			words = append(words, []byte(choice))
+		}
 	}
 	return words
 }
 
-// drawPayload returns nil if this release refuses the drawn command.
-func drawPayload(random *rand.Rand) []byte {
-	words := drawWords(random, recordedTemplates...)
-	if random.IntN(5) > 0 {
-		var request kv.Request
-		if spec := command.FindSpec(words[0]); spec == nil || spec.Encode(&request, []resp.Protocol{resp.RESP2, resp.RESP3}[random.IntN(2)], words) != nil {
+func (g *logGenerator) drawCommand(templates []string) [][]byte {
+	switch g.random.IntN(30) {
+	case 0, 1:
+		templates = recordedKeyTemplates
+	case 2:
+		templates = recordedTypeTemplates[g.random.IntN(len(recordedTypeTemplates))]
+	}
+	return g.expandTemplate(g.drawChoice(templates))
+}
+
+// encodePayload returns a block if there are several commands, and nil if a node refuses one.
+func (g *logGenerator) encodePayload(commands ...[][]byte) []byte {
+	var request kv.Request
+	var block *Transaction
+	if len(commands) > 1 {
+		block = new(Transaction)
+		g.addWatch(block)
+	}
+	protocol := []resp.Protocol{resp.RESP2, resp.RESP3}[g.random.IntN(2)]
+	for _, words := range commands {
+		sent, err := g.resolveCommand(words, block)
+		switch {
+		case err != nil:
+		case block == nil:
+			err = sent.Encode(&request, protocol, words)
+		case sent == nil:
+			err = block.AddReply(resp.AppendOK(nil))
+		default:
+			err = block.AddCommand(sent, words)
+		}
+		if err != nil {
 			return nil
 		}
-		return request.Payload
 	}
-	var block command.Transaction
-	for _, words := range [][][]byte{drawWords(random, "ONCE k name", "REQUIRE text ABSENT", "INCR text"), words} {
-		if spec := command.FindSpec(words[0]); spec == nil || block.AddCommand(spec, words) != nil {
-			return nil
+	if block != nil {
+		request = block.Finish(protocol)
+	}
+	return request.Payload
+}
+
+func (g *logGenerator) addWatch(block *Transaction) {
+	if words := g.expandTemplate("WATCH key"); g.random.IntN(4) == 0 {
+		result := g.appendPayload(g.encodePayload(words))
+		if err := block.AddWatches(words[1:], result); err != nil {
+			g.t.Fatal(err)
 		}
+		g.appendPayload(g.encodePayload(g.expandTemplate("PEXPIRE key 100000")))
 	}
-	payload := block.Finish(resp.RESP2).Payload
-	// Version 4 introduced this header, and the opcodes that set and check a watch mark.
-	const blockHeader, singleHeader, opcodeMark, opcodeCheck = 0x52, 0x51, 8, 9
-	if payload[0] != blockHeader || random.IntN(4) > 0 {
+}
+
+// resolveCommand returns nil for a command that runs outside the shard.
+func (g *logGenerator) resolveCommand(words [][]byte, block *Transaction) (*Spec, error) {
+	switch sent := FindSpec(words[0]); {
+	case string(words[0]) == "PUBLISH":
+		return publishSpec, nil
+	case string(words[0]) == "SPUBLISH":
+		return shardPublishSpec, nil
+	case sent == nil || !sent.IsScript():
+		return sent, nil
+	default:
+		resolved, err := g.registry.Resolve(sent, words, block)
+		if err == nil && g.random.IntN(5) == 0 {
+			user, err := acl.ApplyRules("", strings.Fields(g.drawChoice(recordedRules)), []string{"del"})
+			if err != nil {
+				g.t.Fatal(err)
+			}
+			RestrictScript(words, g.drawChoice([]string{"first", "second"}), user)
+		}
+		if g.random.IntN(8) == 0 {
+			resolved = sent // A node logs only some of the opcodes of scripts, but a replica applies all.
+		}
+		return resolved, err
+	}
+}
+
+func (g *logGenerator) wrapInScript(words [][]byte) [][]byte {
+	name, source := g.drawChoice([]string{"EVAL", "EVAL", "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO"}), []byte(g.drawChoice(recordedCallSources))
+	if strings.HasPrefix(name, "EVALSHA") {
+		source = []byte(script.ComputeDigest(source))
+	}
+	return slices.Concat([][]byte{[]byte(name), source}, g.expandTemplate("1,key|0"), words)
+}
+
+func (g *logGenerator) drawPayload(templates []string) []byte {
+	words := g.drawCommand(templates)
+	switch g.random.IntN(24) {
+	case 0, 1:
+		return g.encodePayload(g.wrapInScript(words))
+	case 2, 3:
+		first := g.expandTemplate("ONCE,k,name|ONCE,k,RARE|REQUIRE,text,ABSENT|REQUIRE,text,EQ,value|REQUIRE,hash,FIELD,name,ABSENT|PING|PUBLISH,c,value|SPUBLISH,c,m")
+		payload := g.encodePayload(first, words, g.drawCommand(templates))
+		g.appendPayload(payload) // The second entry repeats a token.
 		return payload
+	case 4:
+		return g.encodePayload(g.expandTemplate("ONCE k RARE"), g.wrapInScript(words), g.wrapInScript(g.drawCommand(templates)))
+	case 5:
+		return MergeReads([]*kv.Request{{Payload: g.encodePayload(words)}, {Payload: g.encodePayload(g.drawCommand(templates))}}, 0).Payload
 	}
-	return [][]byte{{singleHeader, opcodeMark, 1, 7}, append(payload, 1, opcodeCheck)}[random.IntN(2)]
+	payload := g.encodePayload(words)
+	if sent := FindSpec(words[0]); payload != nil && sent.Write && (sent.opcode == opcodeXReadGroup || strings.HasPrefix(sent.Name, "b")) {
+		if plan, mayWait := sent.PlanWait(words); mayWait {
+			g.appendPayload(plan.Probe.Payload)
+		}
+	}
+	return payload
+}
+
+// appendPayload skips a nil payload. It applies the maintenance that is due, mostly on time.
+func (g *logGenerator) appendPayload(payload []byte) (reply []byte) {
+	if payload == nil {
+		return nil
+	}
+	g.now += g.random.Int64N(8)
+	if due := g.log.Shard.MaintenanceDue(); due != 0 && due <= g.now && g.random.IntN(4) == 0 {
+		g.log.Append(recordedlog.Entry{TimestampMs: g.now, Payload: Machine{}.PlanMaintenance(g.log.Shard, g.now, 1)[0].Payload})
+	}
+	return g.log.Append(recordedlog.Entry{TimestampMs: g.now, Payload: payload})
+}
+
+func (g *logGenerator) startShard() {
+	g.now, g.lastStreamID = startTimestampMs, 0
+	// Only version 4 has logged watch marks.
+	g.log.Append(recordedlog.Entry{StartsShard: true, TimestampMs: g.now, Payload: []byte{payloadVersionBits | payloadBlock, 1, opcodeCheckWatchMark}})
+	g.appendPayload([]byte{payloadVersionBits | payloadSingle, opcodeMarkWatch, 1, 7})
+}
+
+func (g *logGenerator) appendCommands(templates []string, entryCount int) {
+	for range entryCount {
+		switch payload := g.drawPayload(templates); g.random.IntN(300) {
+		case 0:
+			g.now += 11 * 60 * 1000 // Tokens and placeholders expire.
+		case 1:
+			g.now -= []int64{50, 5000, 3_600_000}[g.random.IntN(3)]
+			g.log.Append(recordedlog.Entry{ResetsTime: true, TimestampMs: g.now, Payload: Machine{}.EncodeTimeReset(g.now)})
+		case 2, 3, 4, 5, 6, 7, 8, 9:
+			g.log.Append(recordedlog.Entry{Payload: payload})
+		default:
+			g.appendPayload(payload)
+		}
+	}
+}
+
+func (g *logGenerator) appendScripts() {
+	const programCount = 300
+	corpus, err := os.ReadFile("../../../test/differential/testdata/scripts.lua")
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	sources := slices.Concat(strings.Split(string(corpus), "\n"), []string{"redis.call('del', KEYS[1])"}, recordedSources)
+	for range programCount {
+		sources = append(sources, luaprogram.Generate(g.random))
+	}
+	for _, source := range sources {
+		words := slices.Concat([][]byte{[]byte("EVAL"), []byte(source)}, splitWords("3 {t}a {t}b {t}c 10 x"))
+		block := new(Transaction) // A script that does not compile is logged only in a block.
+		if sent, err := g.registry.Resolve(FindSpec(words[0]), words, block); err == nil && block.AddCommand(sent, words) == nil {
+			g.appendPayload(block.Finish(resp.RESP2).Payload)
+		}
+	}
 }
 
 func TestRecordLog(t *testing.T) {
-	const entryCount, shardEntryCount = 4000, 200
-	if *recordedLogPath == "" {
-		t.Skip("needs -record-log")
-	}
-	var entries []recordedEntry
-	var shard *kvtest.Shard
-	for random, now := rand.New(rand.NewPCG(1, 1)), int64(1_800_000_000_000); len(entries) < entryCount; now += random.Int64N(8) {
-		entry := recordedEntry{StartsShard: len(entries)%shardEntryCount == 0, TimestampMs: now, Payload: drawPayload(random)}
-		if entry.Payload == nil {
-			continue
+	const shardsPerType, entriesPerShard = 3, 450
+	recordedlog.Record(t, Machine{}, func(log *recordedlog.Log) {
+		g := &logGenerator{t: t, log: log, random: rand.New(rand.NewPCG(1, 1)), registry: NewScriptRegistry()}
+		for _, templates := range slices.Repeat(recordedTypeTemplates, shardsPerType) {
+			g.startShard()
+			g.appendCommands(templates, entriesPerShard)
 		}
-		if entry.StartsShard {
-			shard = kvtest.NewShard()
+		g.startShard()
+		g.appendScripts()
+	})
+}
+
+func TestEveryOpcodeKeepsItsEffects(t *testing.T) {
+	recordedlog.ReplayEachVersion(t, Machine{}, func(t *testing.T, entryVersion version.Number, results []recordedlog.Result) {
+		var hasOpcode [len(specsByOpcode)]bool
+		var hasKind [payloadKindMask + 1]bool
+		for _, result := range results {
+			if len(result.Payload) == 0 || bytes.HasPrefix(result.Reply, []byte("-")) {
+				continue
+			}
+			hasKind[result.Payload[0]&payloadKindMask] = true
+			containsCommand(result.Payload, func(spec *Spec, _ [][]byte) bool {
+				hasOpcode[spec.opcode] = true
+				return false
+			})
 		}
-		switch random.IntN(30) {
-		case 0:
-			entry.TimestampMs = 0 // The leader has no cluster time.
-		case 1, 2:
-			const versionBits, kindMaintenance = 0x50, 4
-			entry.Payload = []byte{entry.Payload[0]&versionBits | kindMaintenance}
-			for key := range strings.SplitSeq(recordedPlaceholders["key"], "|") {
-				entry.Payload = binary.BigEndian.AppendUint64(entry.Payload, kv.HashKey([]byte(key)))
+		for opcode, spec := range specsByOpcode {
+			if spec != nil && spec.MinVersion <= entryVersion && !hasOpcode[opcode] {
+				t.Errorf("no recorded entry with the opcode %d (%s) succeeds; add a template for it", opcode, spec.Name)
 			}
 		}
-		entry.Checksum = applyRecordedEntry(shard, command.Machine{}, entry)
-		entries = append(entries, entry)
-	}
-	var content bytes.Buffer
-	writer := gzip.NewWriter(&content)
-	if err := errors.Join(gob.NewEncoder(writer).Encode(entries), writer.Close(), os.WriteFile(*recordedLogPath, content.Bytes(), 0o644)); err != nil {
-		t.Fatal(err)
-	}
+		for kind := byte(payloadSingle); kind <= payloadKindMask; kind++ {
+			if (Machine{}).FindMinVersion([]byte{kind}) <= entryVersion && !hasKind[kind] {
+				t.Errorf("no recorded entry of the payload kind %d succeeds", kind)
+			}
+		}
+	})
 }

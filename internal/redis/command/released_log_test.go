@@ -1,16 +1,14 @@
 package command_test
 
 import (
-	"bytes"
-	"compress/gzip"
-	"encoding/gob"
 	"fmt"
-	"os"
+	"hash/crc32"
 	"testing"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/testing/recordedlog"
 	"sunkv/internal/version"
 )
 
@@ -31,25 +29,29 @@ func (m versionedMachine) Apply(txn kv.Txn, payload []byte) []byte {
 	return m.Machine.Apply(versionedTxn{txn.(*kvtest.Shard), m.entryVersion}, payload)
 }
 
-func loadRecordedLog(path string) (entries []recordedEntry, err error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	reader, err := gzip.NewReader(bytes.NewReader(content))
-	if err == nil {
-		err = gob.NewDecoder(reader).Decode(&entries)
-	}
-	return entries, err
+// recordedEntry is a write with a checksum of its reply and of the shard after it.
+type recordedEntry struct {
+	StartsShard bool
+	TimestampMs int64
+	Payload     []byte
+	Checksum    uint32
 }
 
-// A failure means that a change lacks its gate. Record a file again only while its version is unreleased.
+// applyRecordedEntry returns the value of entry.Checksum.
+func applyRecordedEntry(shard *kvtest.Shard, machine kv.StateMachine, entry recordedEntry) uint32 {
+	hash := crc32.NewIEEE()
+	fmt.Fprintf(hash, "%d %d\n", shard.Apply(machine, entry.TimestampMs, entry.Payload), shard.MaintenanceDue())
+	shard.Scan(nil, nil, false, func(key, value []byte) bool {
+		fmt.Fprintf(hash, "%s %s\n", key, value)
+		return true
+	})
+	return hash.Sum32()
+}
+
+// Each release up to version 5 has recorded its file, with the commands that all of them have. A failure means that a change lacks its gate.
 func TestEntriesOfEachVersionKeepTheirEffects(t *testing.T) {
-	for recorded := version.Number(2); recorded <= version.Max; recorded++ {
-		entries, err := loadRecordedLog(fmt.Sprintf("testdata/log_%d.gob.gz", recorded))
-		if len(entries) == 0 {
-			t.Fatalf("version %d has no entries: %v", recorded, err)
-		}
+	for recorded := version.Number(2); recorded <= version.Initial; recorded++ {
+		entries := recordedlog.LoadEntries[recordedEntry](t, fmt.Sprintf("testdata/log_%d.gob.gz", recorded))
 		var shard *kvtest.Shard
 		var machine versionedMachine
 		if recorded >= version.Initial {
