@@ -16,6 +16,7 @@ import (
 
 	"sunkv/internal/storage"
 	"sunkv/internal/storage/memstore"
+	"sunkv/internal/version"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
@@ -180,15 +181,15 @@ func TestEmptySyncedBatchSyncsEarlierOnes(t *testing.T) {
 }
 
 func TestOtherFormatIsRefused(t *testing.T) {
-	for _, version := range []string{fmt.Sprint(storage.MinFormatVersion - 1), fmt.Sprint(storage.FormatVersion + 1)} {
+	for _, stored := range []string{fmt.Sprint(storage.MinFormatVersion - 1), fmt.Sprint(version.Max + 1)} {
 		fileSystem := vfs.NewMem()
 		engine := openTestStore(t, "store", fileSystem)
-		put(t, engine, storage.FormatVersionKey, version, true)
+		put(t, engine, storage.FormatVersionKey, stored, true)
 		check(t, engine.db.Flush())
 		engine.NewSnapshot()
 		check(t, engine.Close())
-		if _, err := Open("store", Options{FileSystem: fileSystem}); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("format version is %q", version)) {
-			t.Errorf("Open returned %v for version %s", err, version)
+		if _, err := Open("store", Options{FileSystem: fileSystem}); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("format version is %q", stored)) {
+			t.Errorf("Open returned %v for version %s", err, stored)
 		}
 	}
 }
