@@ -62,9 +62,7 @@ func newNameSet(names string) map[string]bool {
 }
 
 var (
-	// containerCommands take a subcommand as their first argument.
-	containerCommands = newNameSet("acl client cluster command memory pubsub script slowlog xgroup xinfo")
-	fastCommands      = newNameSet(`dbsize unlink exists type renamenx expire pexpire expireat pexpireat ttl pttl expiretime pexpiretime persist
+	fastCommands = newNameSet(`dbsize unlink exists type renamenx expire pexpire expireat pexpireat ttl pttl expiretime pexpiretime persist
 		get mget setnx getset getdel getex delifeq incr decr incrby decrby incrbyfloat append strlen
 		hset hmset hsetnx hget hmget hlen hexists hstrlen hdel hincrby hincrbyfloat hexpire hpexpire hexpireat hpexpireat httl hpttl
 		hexpiretime hpexpiretime hpersist hsetex hgetex hgetdel xadd xlen xdel xack xclaim xautoclaim xsetid

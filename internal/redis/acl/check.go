@@ -60,7 +60,7 @@ func (u *User) Check(command *spec.Command, words [][]byte) (decision Decision) 
 	if unrestrictedCommands[fullName] {
 		return decision
 	}
-	if len(words) > 1 && containerCommands[fullName] {
+	if len(words) > 1 && subcommandsByContainer[fullName] != nil {
 		fullName += "|" + strings.ToLower(string(words[1][:min(len(words[1]), maxSubcommandBytes)]))
 	}
 	for _, candidate := range u.selectors {

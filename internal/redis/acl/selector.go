@@ -108,7 +108,7 @@ func (s *selector) addCommandRule(rule commandRule, commandNames []string) error
 	name, subcommand, hasSubcommand := strings.Cut(rule.target, "|")
 	if category, isCategory := strings.CutPrefix(rule.target, "@"); isCategory && slices.Contains(Categories, category) {
 		rule.category = parseCategories(category)
-	} else if commandNames != nil && (!slices.Contains(commandNames, name) || hasSubcommand && (subcommand == "" || !containerCommands[name])) {
+	} else if commandNames != nil && (!slices.Contains(commandNames, name) || hasSubcommand && !subcommandsByContainer[name][subcommand]) {
 		return errUnknownCommand
 	}
 	s.commandRules = append(slices.DeleteFunc(s.commandRules, func(earlier commandRule) bool { return earlier.target == rule.target }), rule)

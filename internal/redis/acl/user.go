@@ -204,6 +204,12 @@ func NewDefaultUser(acceptsAnyPassword bool) *User {
 	return user
 }
 
+// AreValidRules reports whether a new user would accept rules, apart from those that remove a password. An invalid rule can be a password.
+func AreValidRules(rules, commandNames []string) bool {
+	_, err := ApplyRules("", slices.DeleteFunc(slices.Clone(rules), func(rule string) bool { return strings.IndexAny(rule, "<!") == 0 }), commandNames)
+	return err == nil
+}
+
 // RedactRules joins valid rules, without their passwords and hashes.
 func RedactRules(rules []string) string {
 	rules = slices.Clone(rules)

@@ -123,7 +123,9 @@ func (c *connection) updateUsers(event string, names, rules []string, edit topol
 	if _, isRefused := errors.AsType[spec.Error](err); isRefused {
 		outcome, rules = "refused", nil // An invalid rule can be a password.
 	} else if err != nil {
-		outcome, err = "unknown", c.backend.Failures.Record(failure.Unknown, err)
+		if outcome, err = "unknown", c.backend.Failures.Record(failure.Unknown, err); !acl.AreValidRules(rules, listCommandNames()) {
+			rules = nil
+		}
 	}
 	c.server.audit.RecordAction(event, "user", c.session.account.userName(), "address", c.socket.RemoteAddr().String(),
 		"target", strings.Join(names, " "), "rules", acl.RedactRules(rules), "outcome", outcome)
