@@ -162,13 +162,13 @@ func newShardRestrictCommand(admin *adminFlags, output *outputFlags) *cobra.Comm
 		Short: "Set the regions that may hold a shard's replicas and copies",
 		Long: `Set the regions that may hold a shard's replicas and copies. The shard moves out of all others, and their copies are
 deleted once a quorum has their data, also on a node that is down now. That continues if this command is interrupted.
-An archive stays until sunkv shard delete-archive, and makes --wait fail.`,
+An archive stays until sunkv shard delete-archive, and makes --wait fail. So does a silent node that may keep one.`,
 		Example: "  sunkv shard restrict acme --regions tokyo,singapore,mumbai --wait\n  sunkv shard restrict acme --any",
 		Args:    cobra.ExactArgs(1),
 	}
 	regions := command.Flags().StringSlice("regions", nil, "at least three allowed `regions`")
 	allowsAny := command.Flags().Bool("any", false, "remove the restriction")
-	shouldWait := command.Flags().Bool("wait", false, "return once no node that answers holds data outside the regions")
+	shouldWait := command.Flags().Bool("wait", false, "return once no node holds data outside the regions, or would keep it after its return")
 	command.MarkFlagsMutuallyExclusive("regions", "any")
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
 		if len(*regions) == 0 && !*allowsAny {
@@ -208,9 +208,12 @@ func waitForResidency(ctx context.Context, output io.Writer, client *adminapi.Cl
 // describeResidencyWait names the nodes with data outside regions. It fails if only archives and superseded shards remain there, which no wait deletes.
 func describeResidencyWait(copies adminapi.Copies, regions []string) (progress string, err error) {
 	var nodes []string
-	for _, held := range copies.Copies {
+	for _, held := range slices.Concat(copies.PresumedCopies, copies.Copies) {
 		switch {
 		case slices.Contains(regions, held.Region):
+		case held.Kind == adminapi.CopyKindArchive && held.ArchiveID == "":
+			err = fmt.Errorf("shard %q has moved, but node %s does not answer, and may keep an archive of it, because a replica has differed or was replaced "+
+				"without a comparison: start or remove that node, and repeat this command", copies.Name, held.Node)
 		case held.Kind == adminapi.CopyKindArchive:
 			err = fmt.Errorf("shard %q has moved, but its archive %s stays on node %s, because it may be the only intact copy: "+
 				"save it with sunkv backup --archive, and run sunkv shard delete-archive", copies.Name, held.ArchiveID, held.Node)

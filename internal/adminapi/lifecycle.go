@@ -88,6 +88,9 @@ type Copies struct {
 	Copies []Copy `json:"copies"`
 	// SilentNodes did not answer, and may hold a copy.
 	SilentNodes []string `json:"silent_nodes"`
+	// PresumedCopies lists what SilentNodes would keep after their return: a replica if the node is still a voter, and
+	// otherwise an archive if the shard has had a quarantine or an uncompared voter. Only Node, Region and Kind are set.
+	PresumedCopies []Copy `json:"presumed_copies,omitempty"`
 	// DetachedNames are the shards that hold replaced data of Name, or a backup that is to replace it.
 	DetachedNames []string `json:"detached_names,omitempty"`
 }

@@ -26,6 +26,26 @@ func (v Inventory) Describe(config *shard.Config) adminapi.Copies {
 	return copies
 }
 
+// ListPresumedCopies returns the value of adminapi.Copies.PresumedCopies for the shard of the catalog's record.
+func (v Inventory) ListPresumedCopies(record *shard.Config) (presumed []adminapi.Copy) {
+	config, commitIndex := record, uint64(0)
+	for _, answer := range v.ReplicaInfos {
+		if answer.Config != nil && !answer.IsOrphan && answer.CommitIndex >= commitIndex {
+			config, commitIndex = answer.Config, answer.CommitIndex
+		}
+	}
+	// The settings do not name the node of a former member, and an archive outlives the quarantine that has caused it.
+	mayHaveArchives := config.GetSettings().GetQuarantineVersion() > 0 || len(config.GetSettings().GetUncomparedReplicas()) > 0
+	for _, node := range v.SilentNodes {
+		if config.FindNode(node.ID).IsVoter() {
+			presumed = append(presumed, adminapi.Copy{Node: node.Name, Region: node.Region, Kind: adminapi.CopyKindReplica})
+		} else if mayHaveArchives {
+			presumed = append(presumed, adminapi.Copy{Node: node.Name, Region: node.Region, Kind: adminapi.CopyKindArchive})
+		}
+	}
+	return presumed
+}
+
 func (h Answer) Describe() adminapi.Copy {
 	described := adminapi.Copy{Node: h.Node.Name, Region: h.Node.Region, Kind: adminapi.CopyKindIncomplete, Index: h.Index, SizeBytes: h.SizeBytes, IsDamaged: h.IsDamaged}
 	if h.ArchiveId != 0 {

@@ -56,6 +56,7 @@ func (o *Operator) collectCopies(name string) (adminapi.Copies, error) {
 		return adminapi.Copies{}, err
 	}
 	copies := result.Describe(config)
+	copies.PresumedCopies = result.ListPresumedCopies(config)
 	if len(otherIDs) == 0 {
 		return copies, lookupErr
 	}

@@ -145,3 +145,34 @@ func TestCreationNamesInheritedRegionsThatWereRemoved(t *testing.T) {
 	f.requireSuccess(operator.Create(adminapi.Residency{Name: "s", Regions: catalogRegions}))
 	f.expectReply("tokyo", ":1\r\n", "INCR", "{s}count")
 }
+
+func TestRestrictionOfTwoVotersLeavesNoArchiveOnTheStoppedOne(t *testing.T) {
+	for _, stoppedRegion := range []string{"tokyo", "mumbai"} {
+		t.Run(stoppedRegion, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
+			id, stopped := f.CreateShard(f.Node("singapore"), "s"), f.Node(stoppedRegion)
+			f.waitForHolders(id, asianRegions...)
+			stopped.Crash()
+			f.RunFor(8 * time.Second)
+			listPresumedCopies := func() []adminapi.Copy {
+				copies, err := f.newOperator("singapore").ListCopies("s")
+				f.requireSuccess(err)
+				return copies.PresumedCopies
+			}
+			if presumed := listPresumedCopies(); len(presumed) != 1 || presumed[0].Kind != adminapi.CopyKindReplica {
+				t.Errorf("PresumedCopies = %+v before the restriction, expected the replica of the stopped voter", presumed)
+			}
+			allowed := []string{"frankfurt", "singapore", "virginia"}
+			f.requireSuccess(f.newOperator("singapore").Restrict(adminapi.Residency{Name: "s", Regions: allowed}))
+			f.RunFor(30 * time.Second)
+			if presumed := listPresumedCopies(); len(presumed) > 0 {
+				t.Errorf("PresumedCopies = %+v after the restriction, expected none", presumed)
+			}
+			f.Restart(stopped)
+			f.waitForHolders(id, allowed...)
+			if archives := stopped.Staging.ListArchives(); len(archives) > 0 {
+				t.Errorf("the returned node has the archives %v, expected none", archives)
+			}
+		})
+	}
+}

@@ -187,6 +187,7 @@ func (s *Service) chooseSwap(current *reconcileState) step {
 }
 
 // listRemovableVoters returns the voters in regions that have left the cluster, and then the plan's removals for addedRegion.
+// A silent voter comes first, so that the others are still there to verify its successor.
 func (s *Service) listRemovableVoters(current *reconcileState, addedRegion int) (voters []topology.NodeID) {
 	for _, member := range current.status.Config.Members {
 		if member.IsVoter() && s.view.findRegion(member.Region) == planner.NoRegion {
@@ -195,6 +196,9 @@ func (s *Service) listRemovableVoters(current *reconcileState, addedRegion int) 
 	}
 	for _, region := range current.input.ListRemovals(&current.plan, addedRegion) {
 		voters = append(voters, current.regions[region].voter.Node())
+	}
+	if index := slices.IndexFunc(voters, func(node topology.NodeID) bool { return s.readHealth(node).IsSilent() }); index > 0 {
+		voters = slices.Concat(voters[index:index+1], voters[:index], voters[index+1:])
 	}
 	return voters
 }

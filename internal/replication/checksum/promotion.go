@@ -130,6 +130,7 @@ func (v *verifier) finishComparison(current *verification, comparison *Compariso
 		v.repeatComparison(current)
 		return
 	}
+	v.service.sendLearnerVerification(comparison, current.replicaID)
 	current.isComplete, current.uncomparedIDs = true, comparison.listUncomparedVoters()
 	current.onComplete()
 }

@@ -33,6 +33,7 @@ const (
 	kindArchiveComparison
 	kindRepairAnnouncement
 	kindRepairConfirmation
+	kindLearnerVerification
 )
 
 // maxRequestedCount bounds the operators' checks that run, and maxReportCount those whose reports are kept.
@@ -113,6 +114,7 @@ func New(config Config) *Service {
 	s.relayNetwork, s.comparer = relayNetwork, config.Copier.NewComparer(relayNetwork, kindArchiveComparison)
 	relayNetwork.Handle(kindRepairAnnouncement, s.receiveRepairAnnouncement)
 	relayNetwork.Handle(kindRepairConfirmation, s.receiveRepairConfirmation)
+	config.Network.Handle(kindLearnerVerification, s.receiveLearnerVerification)
 	config.Copier.OnDamageChange(s.quarantineIfDamaged)
 	config.Host.OnDamage(config.Copier.MarkDamaged)
 	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
