@@ -46,13 +46,27 @@ type Request struct {
 	WaitID uint64
 	// Limiter, unless it is nil, makes TryRead fail for a large read that it does not admit.
 	Limiter LargeReadLimiter
+	// Caller, unless it is nil, decides whether a write that has waited may still be sent.
+	Caller Caller
+	// ResolveUntil, if it is after Deadline, replaces that for a pop with a Caller once the pop may have been applied.
+	ResolveUntil mono.Time
 	// MergedReadCount is the number of a client's reads that share this request, or 0 if it is not merged.
 	// RepeatedReadCount is the number of its reads that an earlier request has included.
 	MergedReadCount, RepeatedReadCount uint32
 	// IsBackground marks the request of an indexer or a worker, which is no demand and changes no placement.
 	IsBackground bool
+	// IsPop marks a write whose result can be the only copy of data that it removes.
+	IsPop bool
 	// DirectCause is an output of TryRead, which sets it to CauseCache if a leased cache has answered.
 	DirectCause ReadCause
+}
+
+// Caller is the client that waits for a write. Its methods are safe for concurrent use, and do not block.
+type Caller interface {
+	// IsConnected reports whether the client can still receive the result.
+	IsConnected() bool
+	// CheckStart returns why the write must not start now, or nil.
+	CheckStart() error
 }
 
 // CountNewCommands returns what the request adds to its shard's demand.
@@ -88,7 +102,7 @@ type Executor interface {
 	// TryRead serves a read on the calling goroutine if this node holds the shard's lease and no write in flight can
 	// change its result. It appends the result to buffer and retains nothing of request. If ok is false, call Submit.
 	TryRead(request *Request, buffer []byte) (result []byte, ok bool)
-	// Submit takes ownership of request and calls done exactly once, by the deadline. done runs on the event loop or
+	// Submit takes ownership of request and calls done exactly once, by Deadline or ResolveUntil. done runs on the event loop or
 	// within Submit, and must not block. Writes to one shard take effect in the order of their Submit calls, each at
 	// most once. Reads are not ordered with writes that are still in flight.
 	Submit(request *Request, done func(Response))

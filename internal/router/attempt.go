@@ -74,7 +74,7 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 	}
 	r.stats.ForwardedWriteCount++
 	sent := &attempt{op: op, path: leader}
-	isSent := r.forward(sent, peer.ClassReplication, &Attempt{Write: write, WriteTimeoutMs: r.computeTimeoutMs(op)})
+	isSent := r.forward(sent, peer.ClassReplication, &Attempt{Write: write, WriteTimeoutMs: r.computeTimeoutMs(op), IsPop: op.request.IsPop})
 	if isSent {
 		if sent.writeBytes.total = len(write.Payload) + attemptOverheadBytes; isQuiet {
 			sent.writeBytes.quiet = sent.writeBytes.total
@@ -238,7 +238,7 @@ func (r *Router) handleWriteFailure(sent *attempt, outcome shard.Outcome) {
 	case shard.OutcomeResultLost:
 		// A later write passes this one only after this one has finished here, so it was applied. Only an earlier
 		// attempt can still bring its result.
-		op.isUncertain, op.isApplied, op.current = true, true, nil
+		op.isUncertain, op.isApplied, op.appliedAt, op.current = true, true, r.loop.Now(), nil
 		op.deadline = min(op.deadline, r.loop.Now().Add(attemptTimeout))
 		r.scheduleCheck(state, op.deadline.Add(-checkGranularity))
 	}

@@ -35,6 +35,8 @@ func (r *Router) recordCongestion(state *shardState, cause error) {
 func (r *Router) shedWrites(state *shardState) {
 	for index := state.sentWriteCount; index < len(state.writes); {
 		switch op := state.writes[index]; {
+		case op.request.IsPop && op.mayHaveApplied():
+			index++ // Its deadline may have been extended beyond those of younger writes.
 		case !op.isCongested() || op.hasTimeForAttempt(r.loop.Now()):
 			return
 		case op.mayHaveApplied():

@@ -73,10 +73,18 @@ func (r *Router) sendWrites(state *shardState, leader path) {
 	}
 	r.shedWrites(state)
 	r.refuseLateWrites(state, leader)
-	for ; state.sentWriteCount < min(len(state.writes), maxSentWriteCount); state.sentWriteCount++ {
+	for state.sentWriteCount < min(len(state.writes), maxSentWriteCount) {
 		op := state.writes[state.sentWriteCount]
 		if op.isApplied {
+			state.sentWriteCount++
 			continue
+		}
+		if err := r.checkCaller(op); err != nil {
+			r.fail(op, err)
+			continue
+		}
+		if !r.enterPopWindow(op) {
+			return
 		}
 		if !op.mayHaveApplied() {
 			op.baseIndex = state.route.AppliedIndex
@@ -92,6 +100,7 @@ func (r *Router) sendWrites(state *shardState, leader path) {
 			r.backOff(state, &state.writeRetryAt)
 			return
 		}
+		state.sentWriteCount++
 	}
 }
 
@@ -168,11 +177,11 @@ func (r *Router) checkOperations(state *shardState) {
 	now := r.loop.Now()
 	var next mono.Time
 	for _, op := range slices.Concat(state.writes, state.reads) {
-		due := op.deadline.Add(-checkGranularity)
-		if due <= now.Add(checkGranularity) {
+		if op.deadline <= now.Add(2*checkGranularity) && !r.extendDeadline(op) {
 			r.expire(op)
 			continue
 		}
+		due := op.deadline.Add(-checkGranularity)
 		if current := op.current; current != nil && current.target != r.self {
 			if current.timeoutAt <= now || !op.isWrite && r.config.Liveness.SilentFor(current.nextHop) > 0 {
 				r.abandonAttempt(op)

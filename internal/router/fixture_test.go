@@ -41,6 +41,8 @@ type fakeGroup struct {
 	evictedIndex   uint64
 	readNodes      []topology.NodeID
 	resultBytes    int
+	// writeResultBytes, unless it is 0, is the size of a write's result, which is otherwise its payload.
+	writeResultBytes int
 }
 
 type fixture struct {
@@ -282,11 +284,13 @@ func (s *fakeServices) Read(id shard.ID, request *kv.Request, done func(shard.Ou
 }
 
 func (s *fakeServices) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome, []byte)) {
-	outcome := shard.OutcomeRedirect
+	outcome, result := shard.OutcomeRedirect, write.Payload
 	if group := s.findGroup(id); group != nil && group.leader == s.node.Self.ID {
-		outcome = group.apply(write)
+		if outcome = group.apply(write); group.writeResultBytes > 0 && outcome == shard.OutcomeDone {
+			result = make([]byte, group.writeResultBytes)
+		}
 	}
-	s.node.Post(func() { done(outcome, write.Payload) })
+	s.node.Post(func() { done(outcome, result) })
 }
 
 func (g *fakeGroup) apply(write *shard.Write) shard.Outcome {

@@ -16,10 +16,10 @@ func (r *Router) refuseLateWrites(state *shardState, leader path) {
 	for index := state.sentWriteCount; index < len(state.writes); {
 		op := state.writes[index]
 		switch timeLeft := op.deadline.Sub(now); {
-		case timeLeft >= now.Sub(op.admittedAt) || timeLeft >= r.estimatePathRoundTrip(leader)+commitAllowance:
-			return
 		case op.mayHaveApplied():
 			index++
+		case timeLeft >= now.Sub(op.admittedAt) || timeLeft >= r.estimatePathRoundTrip(leader)+commitAllowance:
+			return
 		default:
 			r.failWithTimeout(op, cmp.Or(state.lastError, errNoLeader))
 		}

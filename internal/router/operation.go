@@ -100,6 +100,10 @@ type operation struct {
 	isUncertain bool
 	// isApplied records that a write needs no further attempt, and waits only for an earlier one's result.
 	isApplied bool
+	// isInPopWindow records that popWindow.sentCount includes the write.
+	isInPopWindow bool
+	// appliedAt is when isApplied was set.
+	appliedAt mono.Time
 	baseIndex uint64
 
 	// cause is the greatest of a read's attempts.
@@ -210,6 +214,7 @@ func (r *Router) finish(op *operation, response kv.Response) {
 	state := op.state
 	r.dequeue(op)
 	op.isFinished = true
+	r.leavePopWindow(op, response.Result)
 	r.usage.remove(op)
 	state.usage.remove(op)
 	if state.usage.count == 0 {

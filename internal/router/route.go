@@ -29,6 +29,7 @@ type shardState struct {
 	writes         []*operation
 	sentWriteCount int
 	congestion     congestion
+	pops           popWindow
 	// lastLargeWrite is the last sequence for which isLargeWrite held.
 	lastLargeWrite uint64
 	// writePath is the way that those took.

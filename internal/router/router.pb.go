@@ -290,8 +290,10 @@ type Attempt struct {
 	ResetsDelay bool `protobuf:"varint,14,opt,name=resets_delay,json=resetsDelay,proto3" json:"resets_delay,omitempty"`
 	// Set instead of id, shard_id, write and read: the ascending ids of long blocked reads, each less its predecessor.
 	BlockedIdDeltas []uint64 `protobuf:"varint,15,rep,packed,name=blocked_id_deltas,json=blockedIdDeltas,proto3" json:"blocked_id_deltas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if write is a pop, whose result the receiver sends even after write_timeout_ms.
+	IsPop         bool `protobuf:"varint,16,opt,name=is_pop,json=isPop,proto3" json:"is_pop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -406,6 +408,13 @@ func (x *Attempt) GetBlockedIdDeltas() []uint64 {
 		return x.BlockedIdDeltas
 	}
 	return nil
+}
+
+func (x *Attempt) GetIsPop() bool {
+	if x != nil {
+		return x.IsPop
+	}
+	return false
 }
 
 type Reply struct {
@@ -653,7 +662,7 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\n" +
 	"needs_fill\x18\a \x01(\bR\tneedsFill\x12\x1f\n" +
 	"\vcache_shard\x18\b \x01(\fR\n" +
-	"cacheShard\"\xa3\x03\n" +
+	"cacheShard\"\xba\x03\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12#\n" +
@@ -669,7 +678,8 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\fsend_time_ms\x18\r \x01(\x04R\n" +
 	"sendTimeMs\x12!\n" +
 	"\fresets_delay\x18\x0e \x01(\bR\vresetsDelay\x12*\n" +
-	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\"\xbe\x02\n" +
+	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\x12\x15\n" +
+	"\x06is_pop\x18\x10 \x01(\bR\x05isPop\"\xbe\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x12\x16\n" +

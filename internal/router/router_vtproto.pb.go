@@ -108,6 +108,7 @@ func (m *Attempt) CloneVT() *Attempt {
 	r.WriteTimeoutMs = m.WriteTimeoutMs
 	r.SendTimeMs = m.SendTimeMs
 	r.ResetsDelay = m.ResetsDelay
+	r.IsPop = m.IsPop
 	if rhs := m.Write; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Write }); ok {
 			r.Write = vtpb.CloneVT()
@@ -439,6 +440,18 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPop {
+		i--
+		if m.IsPop {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.BlockedIdDeltas) > 0 {
 		var pksize2 int
@@ -895,6 +908,9 @@ func (m *Attempt) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsPop {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1900,6 +1916,26 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlockedIdDeltas", wireType)
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPop", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPop = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

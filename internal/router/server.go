@@ -38,13 +38,15 @@ type server struct {
 	longBlocks map[attemptKey]struct{}
 	delays     peer.DelayEstimator
 	// callers holds the nodes that have sent an attempt or a probe, and so may have a cached route to this one.
-	callers map[topology.NodeID]bool
+	callers        map[topology.NodeID]bool
+	resultBacklogs map[topology.NodeID]*resultBacklog
 }
 
 func newServer(router *Router) *server {
 	return &server{
 		router: router, host: router.config.Host, longBlocks: make(map[attemptKey]struct{}), callers: make(map[topology.NodeID]bool),
 		lastWriteAttempts: make(map[topology.BootID]uint64), delayedProbes: make(map[shard.ID][]*delayedProbe),
+		resultBacklogs: make(map[topology.NodeID]*resultBacklog),
 	}
 }
 
@@ -58,6 +60,7 @@ type replyAddress struct {
 	routeVersion uint64
 	// deadline is that of a write.
 	deadline mono.Time
+	isPop    bool
 	// fill is for the sender's cache, unless fillOrigin is nil.
 	fill       []byte
 	fillOrigin *shard.FillOrigin
@@ -87,7 +90,7 @@ func (s *server) receiveAttempt(message peer.Message) {
 	}
 	address := replyAddress{
 		to: message.From, class: message.Class, id: received.Id, relayTo: received.OriginNode,
-		shardID: shard.ID(received.ShardId), routeVersion: received.RouteVersion,
+		shardID: shard.ID(received.ShardId), routeVersion: received.RouteVersion, isPop: received.IsPop,
 		deadline: s.router.loop.Now().Add(time.Duration(received.WriteTimeoutMs) * time.Millisecond),
 	}
 	done := func(outcome shard.Outcome, result []byte) { s.sendReply(address, outcome, result) }
@@ -98,6 +101,8 @@ func (s *server) receiveAttempt(message peer.Message) {
 	case received.RelayTo != 0 && received.Read != nil && s.router.isRelayCongested(topology.NodeID(received.RelayTo)):
 		address.shardID = 0
 		s.sendReply(address, shard.OutcomeOverloaded, nil)
+	case received.IsPop && s.hasResultBacklog(message.From):
+		done(shard.OutcomeOverloaded, nil)
 	case received.RelayTo != 0:
 		if !s.relayAttempt(&received, message) {
 			// Without a route, the reply makes the sender search again.
@@ -144,7 +149,7 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 		outcome, result = shard.OutcomeOverloaded, nil
 	}
 	if address.class == peer.ClassReplication && outcome == shard.OutcomeDone {
-		if class, isTimely := s.chooseResultClass(address, len(result)); isTimely {
+		if class, isTimely := s.chooseResultClass(address, len(result)); isTimely || address.isPop {
 			address.class = class
 		} else {
 			outcome, result = shard.OutcomeResultLost, nil
@@ -164,7 +169,10 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 			reply.Route = buildRoute(status)
 		}
 	}
-	s.router.config.Network.Send(address.to, address.class, kindReply, peer.Marshal(reply))
+	encoded := peer.Marshal(reply)
+	if !s.router.config.Network.Send(address.to, address.class, kindReply, encoded) && address.isPop && address.class == peer.ClassLargeWrite {
+		s.retainResult(address.to, encoded)
+	}
 }
 
 // relayAttempt returns false if the attempt did not leave this node.

@@ -23,7 +23,7 @@ func checkTiming(h *history) []violation {
 		if o.Node == commandLineNode || h.wasNodeStopped(o) {
 			continue
 		}
-		if o.Kind != kindTail && o.Return-o.Call > replyDeadline {
+		if o.Kind != kindTail && o.Return-o.Call > replyDeadline && !h.isPopDelayedByFault(o) {
 			v.reject("reply after the deadline", o)
 		}
 		if o.Outcome != refused && o.Outcome != unknown || o.Model == dropModel {
@@ -37,6 +37,14 @@ func checkTiming(h *history) []violation {
 		}
 	}
 	return v.violations
+}
+
+// isPopDelayedByFault reports whether o is a pop that has waited for its result during a fault, and at most recoveryDeadline beyond it.
+func (h *history) isPopDelayedByFault(o *operation) bool {
+	isPop := slices.ContainsFunc(o.Commands, func(words []string) bool { return words[0] == "ZPOPMIN" || words[0] == "HGETDEL" })
+	return isPop && o.Outcome != unknown && slices.ContainsFunc(h.listRecentFaults(o), func(fault faultInterval) bool {
+		return o.Return <= fault.End+recoveryDeadline
+	})
 }
 
 // listRecentFaults returns the faults that can explain an error of o. A graceful restart or a wrong clock cannot.

@@ -12,6 +12,9 @@ func (s *Socket) HasInput() bool { return s.pollEvents(unix.POLLIN) }
 // IsClosed reports whether either end has closed the connection, even if input is unread. It is false without a descriptor.
 func (s *Socket) IsClosed() bool { return s.pollEvents(pollPeerClosed) }
 
+// IsBroken is IsClosed, but false while the peer may have closed only its sending side.
+func (s *Socket) IsBroken() bool { return s.pollEvents(unix.POLLHUP) }
+
 // CountInputBytes returns the unread bytes in the kernel. It is safe for concurrent use, and returns 0 on an error.
 func (s *Socket) CountInputBytes() (byteCount int) {
 	if s.raw != nil {

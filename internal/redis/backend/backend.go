@@ -18,6 +18,8 @@ import (
 // waitMemoryDivisor is the inverse of the share of Memory for large blocking reads, which can hold it without a time limit.
 const waitMemoryDivisor = 4
 
+const maxFailoverDeadline = 4500 * time.Millisecond
+
 // Config holds a Backend's dependencies.
 type Config struct {
 	Executor kv.Executor
@@ -52,6 +54,8 @@ type Backend struct {
 	largeReads  budget.Semaphore
 	draining    chan struct{}
 	isDraining  atomic.Bool
+	// drainTime is the mono.Time of the first StartDraining.
+	drainTime   atomic.Int64
 	readSeconds *readHistogram
 }
 
@@ -71,6 +75,7 @@ func New(config Config) *Backend {
 
 // StartDraining ends all blocking reads. It reports whether this is the first call.
 func (b *Backend) StartDraining() (isFirst bool) {
+	b.drainTime.CompareAndSwap(0, int64(b.Clock.Now()))
 	isFirst = !b.isDraining.Swap(true)
 	if isFirst {
 		close(b.draining)
@@ -80,6 +85,17 @@ func (b *Backend) StartDraining() (isFirst bool) {
 
 // IsDraining reports whether StartDraining has been called.
 func (b *Backend) IsDraining() bool { return b.isDraining.Load() }
+
+// HasDrainedFor reports whether StartDraining was called at least duration ago.
+func (b *Backend) HasDrainedFor(duration time.Duration) bool {
+	return b.IsDraining() && b.Clock.Now().Sub(mono.Time(b.drainTime.Load())) >= duration
+}
+
+// ComputeFailoverDeadline returns the time limit of commands that must outlast one failover: 4.5 s with the default Deadline. It
+// is below the 5 s after which the documented client configurations give up, and after which a draining node closes its connections.
+func (b *Backend) ComputeFailoverDeadline() time.Duration {
+	return max(b.Deadline, min(b.Deadline*5/2, maxFailoverDeadline))
+}
 
 // Draining returns a channel that StartDraining closes.
 func (b *Backend) Draining() <-chan struct{} { return b.draining }

@@ -75,6 +75,10 @@ func (m *Memory) Admits(byteCount int) bool {
 	return byteCount <= SmallItemBytes || m.used.Load()+int64(byteCount) <= m.limit
 }
 
+// AdmitsPop reports whether a pop may start. Its reply is never refused, so pops may exceed the limit by a quarter, and clients
+// that fill the limit with other replies stop no worker.
+func (m *Memory) AdmitsPop() bool { return m.used.Load() < m.limit+m.limit/4 }
+
 // ReplyPolicy decides whether a reply may be buffered.
 type ReplyPolicy struct {
 	// ExemptBytes is the size up to which a reply needs no reservation.

@@ -97,14 +97,14 @@ func (p *Pipeline) EnqueueTopicCommand(precedingReplies []byte, command TopicCom
 	p.state.addTopicCommand(precedingReplies, command)
 }
 
-// HasRequestFor reports whether an earlier request or subscription for shard has no result yet.
+// HasRequestFor reports whether an earlier request or subscription for shard has no result yet, or may still take effect.
 func (p *Pipeline) HasRequestFor(shard string) bool {
-	if p.IsIdle() {
+	if p.IsIdle() && !p.state.hasUncertainShard.Load() {
 		return false
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.state.queues[shard] != nil
+	return p.state.queues[shard] != nil || p.state.isUncertain(shard)
 }
 
 // Flush submits queued requests, and sends replies after those of every request. It releases reservedBytes, and may

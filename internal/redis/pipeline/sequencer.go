@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/failure"
 	"sunkv/internal/redis/resp"
@@ -31,6 +33,8 @@ type Request struct {
 	kv.Request
 	// IsAlone is set if the connection had no other unanswered command at the receipt of this one. AllowsTryAgain implies it.
 	IsAlone, AllowsTryAgain bool
+	// DeadlineExtension is the part of the time to Deadline that exceeds the node's command deadline.
+	DeadlineExtension time.Duration
 	// Reservation is released when the request ends.
 	Reservation budget.Reservation
 	// OnResult, unless it is nil, receives the request's result or error reply, and the client's reply is OK.
@@ -80,17 +84,24 @@ type sequencer struct {
 	replyBuffer   []byte
 	lastSequence  uint64
 	topics        topicQueue
+
+	// writeCount counts the requests that were submitted as writes. uncertainWrites holds, by shard, the number of the last
+	// one that may still take effect after its reply.
+	writeCount        uint64
+	uncertainWrites   map[string]uint64
+	hasUncertainShard atomic.Bool
 }
 
 // completion is the response to a submitted request, which answers one or more operations of queue. Without
-// a queue, it is an event of topic.
+// a queue, it is an event of topic. With both, it is the response to the fence of topic.
 type completion struct {
 	queue      *shardQueue
 	operations []*operation
-	asWrite    bool
-	response   budget.Response
-	topic      *TopicOperation
-	event      topicEvent
+	// writeNumber is 0 for a read, and otherwise sequencer.writeCount at the submission.
+	writeNumber uint64
+	response    budget.Response
+	topic       *TopicOperation
+	event       topicEvent
 }
 
 // isFull reports whether a limit is reached. While the memory budget is exhausted, only an empty sequencer takes a command.
@@ -244,7 +255,7 @@ func (s *sequencer) finish(finished *operation, reply []byte) {
 	}
 	finished.isDone, finished.reply = true, reply
 	histogram, now := s.readSeconds, s.Clock.Now()
-	latency := max(s.Deadline-finished.request.Deadline.Sub(now), 0)
+	latency := max(now.Sub(s.findStartTime(finished)), 0)
 	if finished.request.Write {
 		histogram = s.writeSeconds
 		s.SlowLog.RecordWrite(now, &finished.request.Request, latency)
@@ -252,10 +263,14 @@ func (s *sequencer) finish(finished *operation, reply []byte) {
 	histogram.Observe(latency.Seconds())
 }
 
+func (s *sequencer) findStartTime(started *operation) mono.Time {
+	return started.request.Deadline.Add(-s.Deadline - started.request.DeadlineExtension)
+}
+
 // observeRead records the end of ended in the read histogram, unless it is a write.
 func (s *sequencer) observeRead(ended *operation, cause kv.ReadCause, err error) {
 	if !ended.request.Write {
-		s.ObserveRead(&ended.request.Request, cause, ended.request.Deadline.Add(-s.Deadline), err)
+		s.ObserveRead(&ended.request.Request, cause, s.findStartTime(ended), err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/failure"
 )
 
 const (
@@ -102,13 +104,16 @@ func (s *sequencer) submitReady(queue *shardQueue) {
 	for len(queue.waiting) > 0 && !queue.isReadInFlight {
 		switch next := queue.waiting[0]; {
 		case next.request.Deadline <= now:
-			queue.takeOperations(1)
-			s.Admission.Release(next.request.Reservation, kv.Response{Err: errQueuedTooLong})
-			s.observeRead(next, kv.CauseWriteWait, errQueuedTooLong)
-			s.fail(next, errQueuedTooLong)
+			s.refuseNext(queue, errQueuedTooLong)
 		case queue.waitingWriteCount == 0 && queue.writesInFlight > 0, !queue.passSubscriptions(next.sequence):
 			return
-		case queue.waitingWriteCount > 0:
+		case queue.waitingWriteCount > 0 || s.isUncertain(queue.shard):
+			if caller := next.request.Caller; caller != nil {
+				if err := caller.CheckStart(); err != nil {
+					s.refuseNext(queue, fmt.Errorf("%w: %w", kv.ErrUnavailable, err))
+					continue
+				}
+			}
 			queue.writesInFlight++
 			s.submit(queue, queue.takeOperations(1), true)
 		default:
@@ -116,6 +121,14 @@ func (s *sequencer) submitReady(queue *shardQueue) {
 			s.submit(queue, queue.takeOperations(queue.countMergeableReads()), false)
 		}
 	}
+}
+
+// refuseNext fails the first waiting operation of queue.
+func (s *sequencer) refuseNext(queue *shardQueue, err error) {
+	refused := queue.takeOperations(1)[0]
+	s.Admission.Release(refused.request.Reservation, kv.Response{Err: err})
+	s.observeRead(refused, kv.CauseWriteWait, err)
+	s.fail(refused, err)
 }
 
 func (s *sequencer) submit(queue *shardQueue, operations []*operation, asWrite bool) {
@@ -137,15 +150,24 @@ func (s *sequencer) submit(queue *shardQueue, operations []*operation, asWrite b
 			queue.firstUnsubmittedSequence = submitted.sequence + 1
 		}
 	}
-	request.Write = asWrite
+	var writeNumber uint64
+	if request.Write = asWrite; asWrite {
+		s.writeCount++
+		writeNumber = s.writeCount
+	}
 	s.Executor.Submit(request, func(response kv.Response) {
-		s.post(completion{queue: queue, operations: operations, asWrite: asWrite, response: s.reserveResult(operations, response)})
+		s.post(completion{queue: queue, operations: operations, writeNumber: writeNumber, response: s.reserveResult(operations, response)})
 	})
 }
 
 // reserveResult counts a result against the memory budget on the event loop, so that none waits for applyCompletion uncounted.
 func (s *sequencer) reserveResult(operations []*operation, response kv.Response) budget.Response {
 	first, resultBytes := operations[0], len(response.Result)
+	if first.request.IsPop {
+		// The result may be the only copy of its elements. Request.Caller has admitted the pop.
+		s.Memory.Add(resultBytes)
+		return budget.Response{Response: response, ReservedBytes: resultBytes}
+	}
 	policy := budget.ReplyPolicy{
 		ExemptBytes:     budget.ItemOverheadBytes,
 		IsPipelinedRead: !first.request.Write && !first.request.IsAlone && resultBytes > budget.SmallItemBytes,
@@ -176,8 +198,13 @@ func (s *sequencer) applyCompletion(completed *completion) {
 		s.applyTopicEvent(completed.topic, completed.event, response.Result)
 		return
 	}
-	if completed.asWrite {
+	if completed.topic != nil {
+		s.applyFenceCompletion(completed)
+		return
+	}
+	if completed.writeNumber != 0 {
 		queue.writesInFlight--
+		s.recordWriteOutcome(completed, response.Err != nil && response.RefusedBytes == 0 && failure.Classify(response.Err, operations[0].request.Write) == failure.Unknown)
 		s.Admission.Release(operations[0].request.Reservation, response.Response)
 	} else {
 		queue.isReadInFlight, queue.resultBytes = false, 0

@@ -26,6 +26,8 @@ const (
 type TopicCommand struct {
 	Kind   TopicCommandKind
 	Shards []string
+	// IsPublication marks a TopicQuery of one shard that is refused while an earlier write of that shard may still be applied.
+	IsPublication bool
 	// ByteCount counts against the memory limits until the reply is written.
 	ByteCount int
 	// Start runs the command.
@@ -46,6 +48,7 @@ type TopicOperation struct {
 	// readyShardCount is the length of the prefix of command.Shards that no longer delays the start.
 	readyShardCount                       int
 	isCollecting, isApplied, isRegistered bool
+	fenceState                            fenceState
 }
 
 // topicEvent is the progress of a TopicOperation.
@@ -110,12 +113,16 @@ func (s *sequencer) addTopicCommand(precedingReplies []byte, command TopicComman
 }
 
 func (s *sequencer) startTopicCommands() {
-	for topics := &s.topics; len(topics.waiting) > 0 && s.canStart(topics.waiting[0]); {
+	for topics := &s.topics; len(topics.waiting) > 0 && s.canStart(topics.waiting[0]) && !s.awaitFence(topics.waiting[0]); {
 		next := topics.waiting[0]
 		topics.waiting = dropFirst(topics.waiting, 1)
 		topics.runningCount, topics.isRunningQueries = topics.runningCount+1, next.command.Kind == TopicQuery
 		next.startCollecting()
-		next.command.Start(next)
+		if next.fenceState == fenceFailed && s.isUncertain(next.command.Shards[0]) {
+			next.Complete(s.Failures.ChooseReply(nil, ErrUncertainWrite))
+		} else {
+			next.command.Start(next)
+		}
 	}
 }
 

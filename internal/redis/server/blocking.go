@@ -59,6 +59,11 @@ func readAcrossShards(c *connection, words [][]byte, timeout time.Duration) erro
 		return err
 	}
 	defer read.end()
+	for _, shard := range merged.ListShards() {
+		if err := c.fenceShard(shard); err != nil {
+			return c.backend.Failures.Refuse(err)
+		}
+	}
 	if hasEntries := merged.Run(c.stream, timeout, read.polledPayloads, c.isDisconnected); !hasEntries {
 		read.recordPoll(read.polledPayloads...)
 	}

@@ -125,7 +125,7 @@ func TestPopInFlightAtTheTimeoutReturnsItsOutcome(t *testing.T) {
 			s.dial("").Expect("RPUSH a x y", ":2")
 			executor.losesResults.Store(losesResult)
 			consumer.ExpectReplies(expectedReply)
-			consumer.Expect("LRANGE a 0 -1", `["y"]`)
+			s.dial("").Expect("LRANGE a 0 -1", `["y"]`)
 			executor.expectWriteCount(t, 2)
 		})
 	}

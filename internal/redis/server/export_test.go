@@ -20,6 +20,15 @@ func (s *Server) ConnectPipe() net.Conn {
 // HasPausedConnection reports whether a connection waits for its client because the memory budget is scarce.
 func (s *Server) HasPausedConnection() bool { return s.pausedConnectionCount.Load() > 0 }
 
+// AddBufferedBytes counts byteCount against Config.MaxBufferBytes, as the unread replies of other clients do.
+func (s *Server) AddBufferedBytes(byteCount int) { s.backend.Memory.Add(byteCount) }
+
+// HasClosedConnection reports whether a client has closed a connection that the server still serves.
+func (s *Server) HasClosedConnection() (isClosed bool) {
+	s.visitConnections(func(c *connection) { isClosed = isClosed || c.socket.IsClosed() })
+	return isClosed
+}
+
 // SuspendPubSub blocks the event loop of Config.PubSub until the first call of resume.
 func (s *Server) SuspendPubSub() (resume func()) {
 	resumed := make(chan struct{})

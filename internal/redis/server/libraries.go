@@ -13,13 +13,16 @@ import (
 // WATCH at each reconnect. See journal/client-contract.md.
 var sharedConnectionLibraries = []string{"ioredis", "node-redis"}
 
-// findSharedConnectionLibrary returns the element of sharedConnectionLibraries that libraryName names, or "". A framework
-// can append its own name in parentheses.
-func findSharedConnectionLibrary(libraryName []byte) string {
-	if name, _, _ := bytes.Cut(libraryName, []byte("(")); slices.Contains(sharedConnectionLibraries, string(name)) {
-		return string(name)
+// resendingLibraries holds the LIB-NAME of each library that by default resends a non-blocking command after a timeout of 2 or 3 s.
+var resendingLibraries = []string{"jedis", "go-redis"}
+
+// setLibrary records a LIB-NAME. A framework can append its own name in parentheses.
+func (s *session) setLibrary(libraryName []byte) {
+	name, _, _ := bytes.Cut(libraryName, []byte("("))
+	s.sharingLibrary, s.resendsAfterTimeout = "", slices.Contains(resendingLibraries, string(name))
+	if slices.Contains(sharedConnectionLibraries, string(name)) {
+		s.sharingLibrary = string(name)
 	}
-	return ""
 }
 
 // ioredisSlotMapConnection starts the name of the connection on which an ioredis Cluster fetches its slot map. Versions before

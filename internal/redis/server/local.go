@@ -144,7 +144,7 @@ func runClient(c *connection, arguments [][]byte) error {
 		return c.replyOK()
 	case command.IsSubcommand(arguments, "setinfo", 2):
 		if spec.IsKeyword(arguments[1], "lib-name") {
-			c.session.sharingLibrary = findSharedConnectionLibrary(arguments[2])
+			c.session.setLibrary(arguments[2])
 		}
 		return c.replyOK()
 	case command.IsSubcommand(arguments, "demand", 1):

@@ -17,7 +17,7 @@ func (c *connection) computeDeadline() mono.Time { return c.receiptTime.Add(c.ba
 func (c *connection) execute(request *kv.Request, isAlone bool) error {
 	request.IsBackground = c.session.isBackground
 	if request.Write {
-		if err := c.checkPause(request); err != nil {
+		if err := c.prepareWrite(request); err != nil {
 			return err
 		}
 	} else if !c.pipeline.HasRequestFor(request.Shard) {

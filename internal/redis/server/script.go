@@ -71,7 +71,7 @@ func (c *connection) executeWithPrefixes(request *kv.Request, isAlone bool) erro
 	if request.IsBackground = c.session.isBackground; request.Shard == "" {
 		result, _ := command.Machine{}.Read(nil, 0, request.Payload, nil)
 		c.replies = append(c.replies, filterReply(result)...)
-	} else if err := c.checkPause(request); err != nil {
+	} else if err := c.prepareWrite(request); err != nil {
 		return err
 	} else if err := c.queueRequest(&pipeline.Request{Request: *request, IsAlone: isAlone, FilterReply: filterReply}); err != nil {
 		return err

@@ -20,6 +20,8 @@ type session struct {
 	name            string
 	// sharingLibrary is the declared element of sharedConnectionLibraries, or "".
 	sharingLibrary string
+	// resendsAfterTimeout is set if the connection has declared one of resendingLibraries.
+	resendsAfterTimeout bool
 	// isBackground is kv.Request.IsBackground of the connection's requests.
 	isBackground bool
 	// isDemandOff is set by CLIENT DEMAND OFF.

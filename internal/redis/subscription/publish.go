@@ -24,11 +24,14 @@ func (s *Session) Publish(kind pubsub.Kind, arguments [][]byte) error {
 	s.commandCount++
 	payload, publisher := bytes.Clone(arguments[1]), s.publisher
 	publisher.CommandNumber = s.commandCount
-	s.queueQuery(topics, len(arguments[0])+len(payload), func(complete func([]byte)) {
-		deadline := s.hub.Clock.Now().Add(s.hub.Deadline)
-		s.hub.publish(publisher, topics[0], payload, deadline, func(subscriberCount int, err error) {
-			complete(s.hub.Failures.ChooseReply(resp.AppendInteger(nil, int64(subscriberCount)), err))
-		})
+	s.connection.QueueTopicCommand(pipeline.TopicCommand{
+		Kind: pipeline.TopicQuery, Shards: listShards(topics), IsPublication: true, ByteCount: len(arguments[0]) + len(payload),
+		Start: func(started *pipeline.TopicOperation) {
+			deadline := s.hub.Clock.Now().Add(s.hub.Deadline)
+			s.hub.publish(publisher, topics[0], payload, deadline, func(subscriberCount int, err error) {
+				started.Complete(s.hub.Failures.ChooseReply(resp.AppendInteger(nil, int64(subscriberCount)), err))
+			})
+		},
 	})
 	return nil
 }

@@ -79,6 +79,14 @@ func (s *Set) NewMergedRead(protocol resp.Protocol, words [][]byte, isBackground
 // ShardCount returns the number of shards that m reads.
 func (m *MergedRead) ShardCount() int { return len(m.tails) }
 
+// ListShards returns the shards that m reads.
+func (m *MergedRead) ListShards() (shards []string) {
+	for _, listed := range m.tails {
+		shards = append(shards, listed.request.Shard)
+	}
+	return shards
+}
+
 // Run waits up to timeout for entries, and writes the reply to output. polledPayloads has one element per shard, which is nil or
 // the position of an earlier read to continue. If Run finds no entry, it stores its own positions there.
 func (m *MergedRead) Run(output io.Writer, timeout time.Duration, polledPayloads [][]byte, isDisconnected func() bool) (hasEntries bool) {

@@ -7,6 +7,7 @@ import (
 	"container/list"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
@@ -16,11 +17,16 @@ import (
 	"sunkv/internal/redis/tail"
 )
 
+// maxSubmitDelay is how long a released waiter can delay the release of the next one.
+const maxSubmitDelay = 250 * time.Millisecond
+
 // Set holds a node's queues. It is safe for concurrent use. The connection limit bounds its waiters.
 type Set struct {
 	backend *backend.Backend
 	mutex   sync.Mutex
 	queues  map[queueKey]*queue
+	// arrivalCount counts the commands that have joined a queue.
+	arrivalCount uint64
 }
 
 type queueKey struct {
@@ -33,8 +39,6 @@ type queue struct {
 	// Set.mutex guards waiters and lastEnd, which is the latest timeout of any waiter so far.
 	waiters list.List
 	lastEnd mono.Time
-	// released counts the released waiters that have not called Leave. A probe would count their elements again.
-	released sync.WaitGroup
 }
 
 // Waiter is one blocked command.
@@ -45,8 +49,12 @@ type Waiter struct {
 	set      *Set
 	queue    *queue
 	maxCount int
+	// arrivalNumber is Set.arrivalCount at the command's first Join.
+	arrivalNumber uint64
 	// element is nil after the release. Set.mutex guards it.
 	element *list.Element
+	// submitted is closed by MarkSubmitted, and left by Leave.
+	submitted, left chan struct{}
 }
 
 // NewSet returns an empty Set.
@@ -54,9 +62,9 @@ func NewSet(shared *backend.Backend) *Set {
 	return &Set{backend: shared, queues: make(map[queueKey]*queue)}
 }
 
-// Join adds a waiter whose timeout is at end. One that wasReleased before, and found no element, precedes the others. The
-// caller must call Leave.
-func (s *Set) Join(plan *command.WaitPlan, end mono.Time, wasReleased bool) *Waiter {
+// Join adds a waiter whose timeout is at end. It keeps the position of previous, which is nil or the command's earlier
+// waiter that has found no element. The caller must call Leave.
+func (s *Set) Join(plan *command.WaitPlan, end mono.Time, previous *Waiter) *Waiter {
 	key := queueKey{string(plan.SharedProbe.Payload), plan.SharedProbe.IsBackground}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -66,21 +74,31 @@ func (s *Set) Join(plan *command.WaitPlan, end mono.Time, wasReleased bool) *Wai
 		s.queues[key] = joined
 		go s.serveQueue(joined, plan.SharedProbe)
 	}
-	waiter := &Waiter{Released: make(chan error, 1), set: s, queue: joined, maxCount: plan.MaxCount}
+	s.arrivalCount++
+	waiter := &Waiter{
+		Released: make(chan error, 1), set: s, queue: joined, maxCount: plan.MaxCount, arrivalNumber: s.arrivalCount,
+		submitted: make(chan struct{}), left: make(chan struct{}),
+	}
 	joined.lastEnd, waiter.element = max(joined.lastEnd, end), joined.waiters.PushBack(waiter)
-	if wasReleased {
-		joined.waiters.MoveToFront(waiter.element)
+	if previous != nil {
+		waiter.arrivalNumber = previous.arrivalNumber
+		next := joined.waiters.Front()
+		for next.Value.(*Waiter).arrivalNumber < waiter.arrivalNumber {
+			next = next.Next()
+		}
+		joined.waiters.MoveBefore(waiter.element, next)
 	}
 	return waiter
 }
+
+// MarkSubmitted reports that the write of a released waiter has its position among the node's writes.
+func (w *Waiter) MarkSubmitted() { close(w.submitted) }
 
 // Leave removes the waiter. After a release, call it once the command has a result.
 func (w *Waiter) Leave() {
 	w.set.mutex.Lock()
 	defer w.set.mutex.Unlock()
-	if w.element == nil {
-		w.queue.released.Done()
-	} else {
+	if close(w.left); w.element != nil {
 		w.queue.waiters.Remove(w.element)
 	}
 }
@@ -123,15 +141,31 @@ func (s *Set) removeIfEmpty(served *queue) (lastEnd mono.Time, isRemoved bool) {
 	return served.lastEnd, isRemoved
 }
 
-// releaseWaiters sends err to all waiters, or to those that take readyCount elements, and waits until they have left.
+// releaseWaiters sends err to all waiters, or to those that take readyCount elements, each after its predecessor has submitted its
+// write. It then waits until they have left, since a probe would count their elements again. Both waits are limited.
 func (s *Set) releaseWaiters(served *queue, readyCount int, releasesAll bool, err error) {
+	var released []*Waiter
 	s.mutex.Lock()
 	for served.waiters.Len() > 0 && (releasesAll || readyCount > 0) {
 		waiter := served.waiters.Remove(served.waiters.Front()).(*Waiter)
 		waiter.element, readyCount = nil, readyCount-min(waiter.maxCount, readyCount)
-		served.released.Add(1)
-		waiter.Released <- err
+		released = append(released, waiter)
 	}
 	s.mutex.Unlock()
-	served.released.Wait()
+	for _, waiter := range released {
+		waiter.Released <- err
+		select {
+		case <-waiter.submitted:
+		case <-waiter.left:
+		case <-s.backend.Timers.After(maxSubmitDelay):
+		}
+	}
+	timeout := s.backend.Timers.After(s.backend.Deadline)
+	for _, waiter := range released {
+		select {
+		case <-waiter.left:
+		case <-timeout:
+			return
+		}
+	}
 }

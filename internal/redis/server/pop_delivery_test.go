@@ -1,0 +1,174 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/resptest"
+	"sunkv/internal/testing/testwait"
+)
+
+func TestPopReplyExceedsFullClientBuffers(t *testing.T) {
+	const limitBytes = 4 << 20
+	running := servertest.StartServer(t, server.Config{MaxBufferBytes: limitBytes})
+	client, element := resptest.Dial(t, running.Address), strings.Repeat("x", 100_000)
+	client.Expect("RPUSH a "+strings.Repeat(element+" ", 4)+"last", ":5")
+	running.AddBufferedBytes(limitBytes)
+	client.Expect("LINDEX a 0", "-UNAVAILABLE...")
+	client.Expect("LPOP a", `"xxx...`)
+	client.Expect("BLPOP a 1", `["a" "xxx...`)
+	client.Expect("EVAL return(redis.call('lpop',KEYS[1])) 1 a", `"xxx...`)
+	client.Send("MULTI", "LRANGE a 0 0", "LTRIM a 1 -1", "EXEC")
+	client.ExpectReplies("+OK", "+QUEUED", "+QUEUED", `[["xxx...`)
+	running.AddBufferedBytes(limitBytes / 4)
+	client.Expect("LPOP a", "-UNAVAILABLE...")
+	client.Expect("BLPOP a 1", "-UNAVAILABLE...")
+	client.Expect("LLEN a", ":1")
+	running.AddBufferedBytes(-limitBytes - limitBytes/4)
+}
+
+func TestClosedConnectionStartsNoFurtherPop(t *testing.T) {
+	for _, usesKill := range []bool{false, true} {
+		f := newFixture(t)
+		f.servesReads.Store(true)
+		f.applyCommand("RPUSH a 1 2 3")
+		f.client.Send("BLPOP a 5", "BLPOP a 5", "LPOP a", "SET b late")
+		first, other := f.takeSubmission(true), resptest.Dial(t, f.server.Address)
+		if usesKill {
+			other.Expect("CLIENT KILL ADDR "+f.client.Conn.LocalAddr().String(), ":1")
+		} else {
+			f.client.Conn.Close()
+		}
+		testwait.Until(t, "the close has arrived", func() bool { return !first.request.Caller.IsConnected() })
+		f.execute(first)
+		testwait.Until(t, "the connection ends or submits", func() bool { return f.server.ConnectionCount() == 1 || len(f.submissions) > 0 })
+		if len(f.submissions) > 0 {
+			t.Fatalf("with usesKill %t, %q was submitted after the close", usesKill, f.takeSubmission(true).request.Payload)
+		}
+	}
+}
+
+func TestHalfClosedConnectionRunsAllCommandsButPops(t *testing.T) {
+	f := newFixture(t)
+	f.applyCommand("RPUSH a 1")
+	f.client.Send("WATCH b", "LPOP a", "SET b 2")
+	watch := f.takeSubmission(false)
+	if err := f.client.Conn.(interface{ CloseWrite() error }).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	testwait.Until(t, "the close has arrived", f.server.HasClosedConnection)
+	f.execute(watch)
+	f.execute(f.takeSubmission(true))
+	f.client.ExpectReplies("+OK", "-UNAVAILABLE request was not applied: the client has closed its connection", "+OK")
+}
+
+func TestWaiterWhoseInputCanHideItsCloseTakesNoElement(t *testing.T) {
+	store := kvtest.NewExecutor(command.Machine{})
+	running := servertest.StartServer(t, server.Config{Executor: store})
+	consumer, producer := resptest.Dial(t, running.Address), resptest.Dial(t, running.Address)
+	consumer.Send("BLPOP a 0")
+	testwait.Until(t, "the pop blocks", func() bool { return store.BlockedCount() == 1 })
+	consumer.Send("SET b " + strings.Repeat("x", 60_000))
+	producer.Expect("RPUSH a x", ":1")
+	consumer.ExpectReplies("-UNAVAILABLE request was not applied: the input behind this blocking command...", "+OK")
+	producer.Expect("LLEN a", ":1")
+}
+
+func TestDrainStartsNoBlockingPop(t *testing.T) {
+	runWithCommitExecutor(t, func(t *testing.T, s *virtualServer, executor *commitExecutor) {
+		client := s.dial("")
+		client.Expect("RPUSH a 1 2 3 4", ":4")
+		client.Send(slices.Repeat([]string{"BLPOP a 5"}, 4)...)
+		time.Sleep(commitDelay / 2)
+		go func() { _ = s.Shutdown(context.Background()) }()
+		client.ExpectReplies(`["a" "1"]`, "_nil", "_nil", "_nil")
+		executor.expectWriteCount(t, 2)
+	})
+}
+
+func TestPopsAreResolvedUnlessTheirLibraryResends(t *testing.T) {
+	for library, isResolved := range map[string]bool{"redis-py": true, "ioredis": true, "jedis": false, "go-redis(,go1.26)": false} {
+		f := newFixture(t)
+		f.servesReads.Store(true)
+		f.applyCommand("RPUSH a 1 2")
+		f.client.Expect("CLIENT SETINFO LIB-NAME "+library, "+OK")
+		for text, expected := range map[string]bool{"LPOP a": isResolved, "BLPOP a 0.01": true, "SET b 1": false} {
+			f.client.Send(text)
+			taken := f.takeSubmission(true)
+			if actual := taken.request.ResolveUntil > taken.request.Deadline; actual != expected {
+				t.Errorf("%s of %s is resolved beyond its deadline: %t, expected %t", text, library, actual, expected)
+			}
+			f.execute(taken)
+			f.client.Receive()
+		}
+	}
+}
+
+// orderedExecutor applies each write within Submit, and so in the order of submission.
+type orderedExecutor struct{ *kvtest.Executor }
+
+func (e orderedExecutor) Submit(request *kv.Request, done func(kv.Response)) {
+	e.Executor.Submit(request, func(response kv.Response) { time.AfterFunc(commitDelay, func() { done(response) }) })
+}
+
+func TestOnePushServesWaitersInArrivalOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The shared probes must end within the bubble.
+		s := startVirtualServer(t, server.Config{Executor: orderedExecutor{kvtest.NewExecutor(command.Machine{})}})
+		consumers, push := make([]*resptest.Client, 20), "RPUSH a"
+		for index := range consumers {
+			consumers[index], push = s.dial(""), fmt.Sprint(push, " ", index)
+			consumers[index].Send("BLPOP a 0")
+			time.Sleep(time.Second)
+		}
+		s.dial("").Expect(push, ":20")
+		for index, consumer := range consumers {
+			consumer.ExpectReplies(fmt.Sprintf(`["a" "%d"]`, index))
+		}
+	})
+}
+
+func TestStalledWaiterDelaysNoOtherWaiter(t *testing.T) {
+	const limitBytes = 4 << 20
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The shared probes must end within the bubble.
+		s := startVirtualServer(t, server.Config{MaxBufferBytes: limitBytes})
+		stalled, healthy := s.dial(""), s.dial("")
+		stalled.Send("PING", "BLPOP a 0")
+		synctest.Wait()
+		healthy.Send("BLPOP a 0")
+		s.AddBufferedBytes(limitBytes / 2)
+		time.Sleep(10 * time.Second)
+		s.dial("").Expect("RPUSH a x y", ":2")
+		start := time.Now()
+		if healthy.ExpectReplies(`["a" "y"]`); time.Since(start) > 0 {
+			t.Errorf("the second waiter was delayed by %v", time.Since(start))
+		}
+	})
+}
+
+func TestBlockingPopOutlastsAFailoverAtItsStartAndTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.client.Send("BRPOP a 1")
+	for range 2 {
+		probe := f.takeSubmission(false)
+		for ; probe.request.BlockFor > 0; probe = f.takeSubmission(false) {
+			f.clock.advance(time.Second)
+		}
+		if timeout := probe.request.Deadline.Sub(f.clock.Now()); timeout != 4500*time.Millisecond {
+			t.Errorf("the probe has %v, expected 4.5 s", timeout)
+		}
+		f.execute(probe)
+	}
+	f.client.ExpectReplies("*nil")
+}

@@ -1,0 +1,107 @@
+package router
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// popWindowBytes limits the expected results of a shard's pops in flight to what a replica's result cache always holds.
+	popWindowBytes = 16 << 20
+	// initialPopResultBytes is the expected result of a shard's first pop. Each result has the weight 1/popResultWeight.
+	initialPopResultBytes, popResultWeight = 1 << 20, 4
+	// resolutionInterval is the step by which the deadline of an unresolved pop grows.
+	resolutionInterval = 2 * time.Second
+	// maxResultTransferTime is how long an applied pop whose result is no longer cached waits for the reply to an earlier attempt.
+	maxResultTransferTime = time.Minute
+)
+
+var (
+	errPopWindowFull = errors.New("the replies to earlier pops of this shard are still in transit")
+	errCallerGone    = errors.New("its client has disconnected")
+)
+
+// popWindow limits the pops of one shard that this node has sent, by the expected size of their results.
+type popWindow struct {
+	sentCount int
+	// resultBytes is a moving average, or 0 before the first result.
+	resultBytes int
+}
+
+func (w *popWindow) estimateResultBytes() int {
+	if w.resultBytes == 0 {
+		return initialPopResultBytes
+	}
+	return w.resultBytes
+}
+
+func (w *popWindow) isFull() bool { return w.sentCount*w.estimateResultBytes() >= popWindowBytes }
+
+func (w *popWindow) observeResult(byteCount int) {
+	estimate := w.estimateResultBytes()
+	w.resultBytes = max(estimate+(byteCount-estimate)/popResultWeight, 1)
+}
+
+// enterPopWindow reports whether op, the next write of its shard, may be sent now.
+func (r *Router) enterPopWindow(op *operation) bool {
+	state := op.state
+	if !op.request.IsPop || op.isInPopWindow {
+		return true
+	}
+	if state.pops.isFull() {
+		state.lastError = errPopWindowFull
+		return false
+	}
+	op.isInPopWindow = true
+	state.pops.sentCount++
+	return true
+}
+
+// leavePopWindow takes an operation that has finished with result, which is nil after a failure.
+func (r *Router) leavePopWindow(op *operation, result []byte) {
+	if !op.isInPopWindow {
+		return
+	}
+	op.state.pops.sentCount--
+	if result != nil {
+		op.state.pops.observeResult(len(result))
+	}
+	r.markDirty(op.state)
+}
+
+// checkCaller returns why a write that has waited in the router must not be sent, or nil.
+func (r *Router) checkCaller(op *operation) error {
+	switch caller := op.request.Caller; {
+	case caller == nil || r.loop.Now().Sub(op.admittedAt) < checkGranularity:
+		return nil
+	case !op.mayHaveApplied():
+		return caller.CheckStart()
+	case !caller.IsConnected():
+		return errCallerGone
+	}
+	return nil
+}
+
+// extendDeadline reports whether op, whose deadline has come, is a pop that continues. It remains the same operation, because a
+// new one could be applied too, and later writes could overtake one that has left the queue.
+func (r *Router) extendDeadline(op *operation) bool {
+	now := r.loop.Now()
+	if op.deadline >= op.request.ResolveUntil || !op.mayHaveApplied() || !op.request.Caller.IsConnected() {
+		return false
+	}
+	if op.isApplied && !r.mayReceiveResult(op) {
+		return false
+	}
+	op.deadline = min(now.Add(resolutionInterval), op.request.ResolveUntil)
+	return true
+}
+
+// mayReceiveResult reports whether the reply to an earlier attempt of an applied write can still be in transit.
+func (r *Router) mayReceiveResult(op *operation) bool {
+	for _, sent := range op.unanswered {
+		if !r.isSilent(sent.nextHop) && r.loop.Now().Sub(op.appliedAt) < maxResultTransferTime {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,118 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/testing/virtualtime"
+)
+
+type fakeCaller struct{ isClosed bool }
+
+func (c *fakeCaller) IsConnected() bool { return !c.isClosed }
+
+func (c *fakeCaller) CheckStart() error {
+	if c.isClosed {
+		return errCallerGone
+	}
+	return nil
+}
+
+// submitPop submits a pop to the shard "s" at node 5. Its result is its payload.
+func (f *fixture) submitPop(caller *fakeCaller, payload string) *call {
+	return f.submit(5, &kv.Request{Shard: "s", Write: true, Payload: []byte(payload), IsPop: true, Caller: caller, ResolveUntil: math.MaxInt64})
+}
+
+func (f *fixture) dropMessages(isDropped func(packet *virtualtime.Packet) bool) {
+	f.world.SetFilter(func(packet *virtualtime.Packet) bool { return !isDropped(packet) })
+}
+
+func TestPopIsResolvedBeyondItsDeadline(t *testing.T) {
+	for name, isDropped := range map[string]func(*virtualtime.Packet) bool{
+		"attempts": func(packet *virtualtime.Packet) bool { return packet.Kind == kindAttempt },
+		"replies":  func(packet *virtualtime.Packet) bool { return packet.Kind == kindReply },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, group := newWarmFixture(t, 0)
+			f.dropMessages(isDropped)
+			pop := f.submitPop(new(fakeCaller), "a")
+			f.world.RunFor(20 * time.Second)
+			f.world.SetFilter(nil)
+			f.world.RunFor(5 * time.Second)
+			if string(pop.Result) != "a" {
+				t.Errorf("the pop has the result %q and the error %v, expected a", pop.Result, pop.Err)
+			}
+			f.requireApplied(group, "a")
+		})
+	}
+}
+
+func TestPopOfDisconnectedCallerIsNotRepeated(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	f.dropMessages(func(packet *virtualtime.Packet) bool { return packet.Kind == kindAttempt })
+	caller := new(fakeCaller)
+	pop := f.submitPop(caller, "a")
+	f.world.RunFor(500 * time.Millisecond)
+	caller.isClosed = true
+	f.world.SetFilter(nil)
+	f.world.RunFor(5 * time.Second)
+	if !errors.Is(pop.Err, kv.ErrOutcomeUnknown) {
+		t.Errorf("the pop has the error %v, expected an unknown outcome", pop.Err)
+	}
+	f.requireSuccess(f.submitWrites(5, "s", "b")...)
+	f.requireApplied(group, "b")
+}
+
+func TestQueuedPopOfDisconnectedCallerDoesNotStart(t *testing.T) {
+	f := newFixture(t, 0)
+	group, caller := f.addShard("s"), new(fakeCaller)
+	f.electLeader(group, 0)
+	pop := f.submitPop(caller, "a")
+	f.world.RunFor(500 * time.Millisecond)
+	caller.isClosed = true
+	f.electLeader(group, 1)
+	if f.waitForCalls(pop); !errors.Is(pop.Err, kv.ErrUnavailable) {
+		t.Errorf("the pop has the error %v, expected a refusal", pop.Err)
+	}
+	f.requireApplied(group)
+}
+
+func TestAppliedPopsReturnResultsThatExceedTheLink(t *testing.T) {
+	for _, linkMbitS := range []float64{0, 20} {
+		f, group := newWarmFixture(t, linkMbitS)
+		f.settings.LinkMbitS, group.writeResultBytes = linkMbitS, 3<<20
+		var pops []*call
+		for index := range 64 {
+			pops = append(pops, f.submitPop(new(fakeCaller), fmt.Sprint(index)))
+		}
+		f.world.RunFor(2 * time.Minute)
+		var delivered []string
+		for index, pop := range pops {
+			if len(pop.Result) == group.writeResultBytes {
+				delivered = append(delivered, fmt.Sprint(index))
+			} else if !errors.Is(pop.Err, kv.ErrUnavailable) {
+				t.Errorf("at %v Mbit/s, pop %d has the error %v, expected a result or a refusal", linkMbitS, index, pop.Err)
+			}
+		}
+		if len(delivered) < 16 {
+			t.Errorf("at %v Mbit/s, only the pops %s were delivered", linkMbitS, strings.Join(delivered, " "))
+		}
+		f.requireApplied(group, delivered...)
+	}
+}
+
+func TestSmallPipelinedPopsTakeTwoRoundTrips(t *testing.T) {
+	f, _ := newWarmFixture(t, 0)
+	var pops []*call
+	for range 1000 {
+		pops = append(pops, f.submitPop(new(fakeCaller), "a"))
+	}
+	if f.requireSuccess(pops...); pops[len(pops)-1].latency > 450*time.Millisecond {
+		t.Errorf("the last pop took %v, expected two round trips of 200 ms", pops[len(pops)-1].latency)
+	}
+}
