@@ -24,7 +24,7 @@ const (
 	// own is repeated for queryRetryTimeout.
 	queryRetryDelay   = 10 * time.Millisecond
 	queryRetryTimeout = 1500 * time.Millisecond
-	// replacementDelay is the time in which all nodes register with a directory that replaces a failed one.
+	// replacementDelay is the time in which all reachable nodes register with a directory that replaces a failed one.
 	replacementDelay = 1200 * time.Millisecond
 )
 
@@ -103,8 +103,9 @@ func (q *querier) serveQuery(query *Query, reply func(*QueryReply)) {
 func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Registration, error)) {
 	self := q.Topology.Self()
 	slot := topology.ComputeSlot(request.Shard)
-	nodes, replacements := q.listSlotNodes(self.Region, slot)
-	trustsReplacements := q.measureOutage(q.Topology.SlotOwner(self.Region, slot), len(replacements) == len(nodes)) >= replacementDelay
+	nodes, replacements, failed := q.listSlotNodes(self.Region, slot)
+	trustsReplacements := q.measureOutage(q.Topology.SlotOwner(self.Region, slot), len(replacements) == len(nodes)) >= replacementDelay &&
+		!slices.ContainsFunc(failed, q.mayReturnWithSubscribers)
 	pending := &pendingQuery{request: request, deadline: deadline, missingCount: len(nodes), err: errNoDirectory, done: done}
 	if len(nodes) == 0 {
 		q.finishQuery(pending)
@@ -139,6 +140,12 @@ func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Regi
 // requestPolling makes node complete its directory while an earlier owner still answers, so that no query waits once that releases the slot.
 func (q *querier) requestPolling(node topology.NodeID) {
 	q.calls.Call(node, peer.ClassReplication, peer.Marshal(&Query{IsRetry: true}), queryTimeout, func([]byte, error) {})
+}
+
+// mayReturnWithSubscribers reports whether node has been silent for less time than its messages are kept. It cannot have registered
+// with the directory that replaces its own, and neither can the nodes that fell silent with it.
+func (q *querier) mayReturnWithSubscribers(node topology.NodeID) bool {
+	return q.Loop.Now().Sub(q.FindSuspectTime(node)) < retentionTime
 }
 
 // measureOutage returns for how long queries have found that all regular directories of owner's slots have failed.

@@ -200,7 +200,7 @@ func (r *registrar) correctOwnCounts(shard string, found []*Registration) {
 
 func (r *registrar) listDirectoryNodes(slot uint16) (nodes []topology.NodeID) {
 	for _, region := range r.Topology.Regions() {
-		regionNodes, _ := r.listSlotNodes(region, slot)
+		regionNodes, _, _ := r.listSlotNodes(region, slot)
 		nodes = append(nodes, regionNodes...)
 	}
 	return nodes

@@ -55,7 +55,7 @@ func (n *stopNotices) canRelay(node topology.NodeID) bool {
 }
 
 func (c *Config) listPreferredRelays(source topology.Node, region string) []topology.NodeID {
-	nodes, _ := c.listSlotNodes(region, topology.ComputeSlot(source.Name))
+	nodes, _, _ := c.listSlotNodes(region, topology.ComputeSlot(source.Name))
 	return nodes
 }
 

@@ -14,6 +14,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -35,6 +36,10 @@ const (
 	treeDegree   = 16
 	// directoryCount is the number of directories of a slot in each region, without those of earlier owners.
 	directoryCount = 2
+	// ownerlessDirectoryCount replaces it in a region without slot owners, so that its next owners are likely to be among them.
+	ownerlessDirectoryCount = 8
+	// ownerlessVersion is the cluster version from which all nodes register in such a region.
+	ownerlessVersion = 6
 )
 
 // Topic is a channel or a pattern.
@@ -69,6 +74,9 @@ type Config struct {
 	ReadViewSequence func() uint64
 	// FindCutRegions maps each node that is silent for some nodes, but reachable through others, to the regions of the former.
 	FindCutRegions func() map[topology.NodeID][]string
+	// FindSuspectTime returns since when a node has been silent for this one, or 0.
+	FindSuspectTime func(topology.NodeID) mono.Time
+	Versions        *version.Gate
 	// IsInitialBoot reports whether this boot has been a member since the cluster was initialized, and so has missed no
 	// registration.
 	IsInitialBoot func() bool
@@ -192,16 +200,21 @@ func (c *Config) isWorking(node topology.NodeID) bool {
 
 // listSlotNodes returns the nodes with the directories of slot in region: the first directoryCount working ones in the ring from
 // its owner on, and its working earlier owners. Unlike the slot's substitute, these are the same on both sides of a cut link.
-// replacements holds those that are listed only because others have failed.
-func (c *Config) listSlotNodes(region string, slot uint16) (nodes, replacements []topology.NodeID) {
-	ring := c.routes.listRegionNodes(region)
-	ownerIndex := slices.Index(ring, c.Topology.SlotOwner(region, slot))
-	for offset := 0; ownerIndex >= 0 && offset < len(ring) && len(nodes) < directoryCount; offset++ {
-		if node := ring[(ownerIndex+offset)%len(ring)]; c.isWorking(node) {
+// replacements holds those that are listed only because others have failed, and failed those others.
+func (c *Config) listSlotNodes(region string, slot uint16) (nodes, replacements, failed []topology.NodeID) {
+	ring, owner := c.routes.listRegionNodes(region), c.Topology.SlotOwner(region, slot)
+	firstIndex, count := slices.Index(ring, owner), directoryCount
+	if owner == 0 && c.Versions.IsActive(ownerlessVersion) {
+		firstIndex, count = 0, ownerlessDirectoryCount
+	}
+	for offset := 0; firstIndex >= 0 && offset < len(ring) && len(nodes) < count; offset++ {
+		switch node := ring[(firstIndex+offset)%len(ring)]; {
+		case c.isWorking(node) && offset < count:
 			nodes = append(nodes, node)
-			if offset >= directoryCount {
-				replacements = append(replacements, node)
-			}
+		case c.isWorking(node):
+			nodes, replacements = append(nodes, node), append(replacements, node)
+		case offset < count:
+			failed = append(failed, node)
 		}
 	}
 	for _, node := range c.Topology.EarlierOwners(region, slot) {
@@ -209,5 +222,5 @@ func (c *Config) listSlotNodes(region string, slot uint16) (nodes, replacements 
 			nodes = append(nodes, node)
 		}
 	}
-	return nodes, replacements
+	return nodes, replacements, failed
 }

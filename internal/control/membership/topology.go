@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -73,6 +74,11 @@ func (s *Service) Health(id topology.NodeID) topology.Health {
 		return topology.Draining
 	}
 	return topology.Live
+}
+
+// FindSuspectTime returns since when id has been a suspect for this node, or 0.
+func (s *Service) FindSuspectTime(id topology.NodeID) mono.Time {
+	return s.gossip.View().SuspectSince[id]
 }
 
 // RegionHealth implements topology.Topology. A region without members is Lost.

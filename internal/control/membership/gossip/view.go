@@ -6,6 +6,7 @@ import (
 	"time"
 
 	clusterstate "sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
 
@@ -19,6 +20,8 @@ type View struct {
 	RegionHealth  map[string]topology.Health
 	ServingRanges []topology.SlotRange
 	BrokenPaths   []topology.BrokenPath
+	// SuspectSince holds when each of Suspects became one.
+	SuspectSince map[topology.NodeID]mono.Time
 	// ProvisionalLocations is the second result of topology.Topology.Locations.
 	ProvisionalLocations topology.Locations
 	// HasRoundTrips stays set once every live region has reported its round trips.
@@ -66,6 +69,12 @@ func (s *Service) publishView() {
 	}
 	next.ServingRanges = s.computeServingRanges(next.Suspects)
 	next.ProvisionalLocations = s.estimateLocations(next)
+	next.SuspectSince = make(map[topology.NodeID]mono.Time)
+	for id := range next.Suspects {
+		if next.SuspectSince[id] = s.config.Loop.Now(); previous != nil && previous.Suspects[id] {
+			next.SuspectSince[id] = previous.SuspectSince[id]
+		}
+	}
 	if previous != nil {
 		next.Sequence = previous.Sequence + 1
 	}
