@@ -40,7 +40,7 @@ func NewChangeScanner(snapshot Reader, shardID uint64) *ChangeScanner {
 }
 
 // ListChanges limits s to the keys that changed after baseIndex in a shard of shardBytes. It has no effect if index
-// lacks some of them, if a scan is cheaper, or if they need more than maxMemoryBytes.
+// lacks some of them or is malformed, if a scan is cheaper, or if they need more than maxMemoryBytes.
 func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uint64, maxMemoryBytes int) error {
 	if index.Start == 0 || index.Start-1 > baseIndex {
 		return nil
@@ -58,10 +58,7 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 		isCheap = max(readBytes, len(list.arena)) <= maxListingBytes && uint64(len(list.changes))*lookupCostBytes <= shardBytes
 		return isCheap && len(entry.rest) == 0
 	})
-	if isCheap && len(entry.rest) > 0 {
-		s.err = ErrCorruptRecord
-	}
-	if isCheap && s.err == nil {
+	if isCheap && len(entry.rest) == 0 && s.err == nil {
 		if encoded := list.appendTo(nil, 0); len(encoded) <= max(maxMemoryBytes, 0) {
 			s.isListed, s.listed = true, changeDecoder{rest: encoded, highIndex: list.highIndex}
 			s.listed.advance()
@@ -116,7 +113,7 @@ func (s *ChangeScanner) lookUpNext(visit RecordVisitor) (isAccepted bool) {
 		s.key = AppendShardKey(s.key[:0], PrefixData, s.shardID, s.listed.key)
 		var found bool
 		if s.value, found, s.err = s.snapshot.Get(s.key, s.value[:0]); found {
-			record, s.err = DecodeRecord(s.value)
+			record.decodeStored(s.value)
 		}
 	}
 	if isAccepted = s.err == nil && visit(s.listed.key, record); isAccepted {

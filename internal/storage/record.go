@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -61,6 +60,13 @@ func (r *Record) decode(encoded []byte) error {
 	return nil
 }
 
+// decodeStored is decode for a record in the engine. One without a valid header fails IsDamaged, like any other change.
+func (r *Record) decodeStored(encoded []byte) {
+	if r.decode(encoded) != nil {
+		*r = Record{hasHash: true, Value: encoded}
+	}
+}
+
 // AppendShardKey appends the engine key of a shard's key under prefix to buffer.
 func AppendShardKey(buffer []byte, prefix byte, shardID uint64, key []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(append(buffer, prefix), shardID), key...)
@@ -85,13 +91,12 @@ func ScanPrefix(reader Reader, prefix byte, shardID uint64, startKey, limitKey [
 	if limitKey != nil {
 		upper = AppendShardKey(nil, prefix, shardID, limitKey)
 	}
-	var decodeErr error
-	scanErr := reader.Scan(lower, upper, false, func(key, value []byte) bool {
+	err := reader.Scan(lower, upper, false, func(key, value []byte) bool {
 		var record Record
-		record, decodeErr = DecodeRecord(value)
-		return decodeErr == nil && visit(key[ShardPrefixBytes:], record)
+		record.decodeStored(value)
+		return visit(key[ShardPrefixBytes:], record)
 	})
-	if err := cmp.Or(scanErr, decodeErr); err != nil {
+	if err != nil {
 		return fmt.Errorf("scan records of shard %x: %w", shardID, err)
 	}
 	return nil

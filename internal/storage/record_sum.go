@@ -43,8 +43,9 @@ func (l *HashLoader) LoadHash(key []byte) (hash uint64, err error) {
 		return 0, err
 	}
 	l.value = value
-	record, err := DecodeRecord(value)
-	return record.Hash(key), err
+	var record Record
+	record.decodeStored(value)
+	return record.Hash(key), nil
 }
 
 // ComputeRecordSum returns the sum of the hashes of a shard's records, in one scan.

@@ -123,19 +123,33 @@ func (r *ShardReader) getLive(engineKey []byte) (value []byte, hash uint64, foun
 // decodeLive verifies the encoded record of key. hash is its HashRecord, or 0 if it has no stored hash to compare.
 func (r *ShardReader) decodeLive(key, encoded []byte) (value []byte, hash uint64, isLive bool) {
 	var record Record
-	err := record.decode(encoded)
-	if record.hasHash {
+	if record.decodeStored(encoded); record.hasHash {
 		if hash = HashRecord(key, record.Value); record.IsDamaged(hash, r.AcceptedIndex) {
-			if r.hasReadDamage = true; !r.toleratesDamage {
-				err = ErrDamagedRecord
+			if r.recordDamage(ErrDamagedRecord); !r.toleratesDamage {
+				return nil, 0, false
 			}
 		}
 	}
-	if err != nil || record.IsTombstone {
-		r.recordError(err)
+	if record.IsTombstone {
 		return nil, 0, false
 	}
 	return record.Value, hash, true
+}
+
+func (r *ShardReader) recordDamage(err error) {
+	if r.hasReadDamage = true; !r.toleratesDamage {
+		r.recordError(err)
+	}
+}
+
+// RunMachine returns the result of kv.CatchRecordPanic for run, which reads through r. Such a panic counts as a damaged
+// record, because a lost record has no hash that would reveal it.
+func (r *ShardReader) RunMachine(run func()) error {
+	err := kv.CatchRecordPanic(run)
+	if err != nil {
+		r.recordDamage(fmt.Errorf("%w: %w", ErrDamagedRecord, err))
+	}
+	return err
 }
 
 // Scan implements kv.Reader.

@@ -51,6 +51,9 @@ func (w *ShardWriter) TakeDamage() (hasReadDamage bool) {
 	return hasReadDamage
 }
 
+// RunMachine is ShardReader.RunMachine. The writes before a panic remain.
+func (w *ShardWriter) RunMachine(run func()) error { return w.records.RunMachine(run) }
+
 // TrackSum makes each write add the hash of its record to *recordSum, and subtract that of the replaced record's stored
 // bytes. So the difference that a damaged record causes between *recordSum and ComputeRecordSum outlasts that record.
 func (w *ShardWriter) TrackSum(recordSum *uint64) { w.recordSum = recordSum }

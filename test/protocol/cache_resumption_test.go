@@ -144,3 +144,24 @@ func TestCacheInUseResumesWithoutAForwardedRead(t *testing.T) {
 		})
 	}
 }
+
+func TestCacheDoesNotResumeWithARecordThatFailsItsHash(t *testing.T) {
+	f := startWithCache(t, shortLinks)
+	f.cacheStrings()
+	f.closeCache(f.d)
+	f.changeStrings(f.a)
+	batch := f.a.Engine.NewBatch()
+	err := storage.ScanRecords(f.a.Engine, uint64(f.id), nil, func(key []byte, record storage.Record) bool {
+		if strings.HasSuffix(string(key), "{s0}changed") {
+			record.Value = []byte(strings.Replace(string(record.Value), "new", "nex", 1))
+			batch.Put(storage.AppendShardKey(nil, storage.PrefixData, uint64(f.id), key), record.Append(nil))
+		}
+		return true
+	})
+	f.require(err == nil && batch.Commit(true) == nil, "the record was not changed")
+	f.a.Host.InviteCache(f.id, f.d.ID())
+	f.RunFor(recoveryTimeout)
+	f.require(f.a.Staging.IsDamaged(f.id), "the leader has not noticed its damage")
+	f.require(f.MustRun(f.d, "GET", "{s0}changed") == "$3\r\nnew\r\n", "wrong hit: the cache has a damaged record")
+	f.RunFor(time.Minute) // The fixture compares the replicas after the rebuild.
+}

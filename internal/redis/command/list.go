@@ -40,7 +40,7 @@ func (l *list) countElements() int { return l.root.countElements() }
 
 // iterateRange yields the elements whose indexes are in [start, end).
 func (l *list) iterateRange(start, end int, from listEnd) iter.Seq[listItem] {
-	return func(yield func(listItem) bool) { l.visitRange(l.root, start, end, from, yield) }
+	return func(yield func(listItem) bool) { l.visitRange(l.root, 0, start, end, from, yield) }
 }
 
 // iterateMatches yields the indexes of the elements that equal value, among the scanCount at one end.
@@ -78,7 +78,7 @@ func (l *list) insertValue(index int, value []byte) {
 		element = listItem{kind: itemExternalElement, size: len(value), recordID: l.lastRecordID, valueHash: computePosition(value)}
 	}
 	l.e.charge(pointChargeBytes)
-	l.root = l.insertInto(l.root, index, element)
+	l.root = l.insertInto(l.root, 0, index, element)
 	l.balanceRoot()
 }
 
@@ -91,7 +91,7 @@ func (l *list) deleteRange(start, end int) {
 	if end-start == l.countElements() {
 		l.listTree, l.lastStoredID = listTree{e: l.e}, 0
 	} else if start < end {
-		l.root = l.deleteFrom(l.root, start, end)
+		l.root = l.deleteFrom(l.root, 0, start, end)
 		l.balanceRoot()
 	}
 }

@@ -189,7 +189,7 @@ func (t *listTree) replaceChild(parent listNode, index int, child listNode) list
 }
 
 // visitRange calls visit, until it returns false, for the elements under node whose indexes are in [start, end).
-func (t *listTree) visitRange(node listNode, start, end int, from listEnd, visit func(element listItem) bool) bool {
+func (t *listTree) visitRange(node listNode, depth treeDepth, start, end int, from listEnd, visit func(element listItem) bool) bool {
 	length, passedCount := node.countElements(), 0
 	for index := range node {
 		item, offset := node[index], passedCount
@@ -200,7 +200,7 @@ func (t *listTree) visitRange(node listNode, start, end int, from listEnd, visit
 		if passedCount += item.countElements(); max(start, offset) >= min(end, offset+item.countElements()) {
 			continue
 		}
-		if item.isChild() && !t.visitRange(t.loadNode(item.recordID), start-offset, end-offset, from, visit) || !item.isChild() && !visit(item) {
+		if item.isChild() && !t.visitRange(t.loadNode(item.recordID), depth.descend(), start-offset, end-offset, from, visit) || !item.isChild() && !visit(item) {
 			return false
 		}
 	}
@@ -208,10 +208,10 @@ func (t *listTree) visitRange(node listNode, start, end int, from listEnd, visit
 }
 
 // insertInto inserts element after the first offset elements under node.
-func (t *listTree) insertInto(node listNode, offset int, element listItem) listNode {
+func (t *listTree) insertInto(node listNode, depth treeDepth, offset int, element listItem) listNode {
 	for index, item := range node {
 		if item.isChild() && offset <= item.size {
-			return t.replaceChild(node, index, t.insertInto(t.loadNode(item.recordID), offset, element))
+			return t.replaceChild(node, index, t.insertInto(t.loadNode(item.recordID), depth.descend(), offset, element))
 		} else if offset == 0 {
 			return slices.Insert(node, index, element)
 		}
@@ -221,13 +221,13 @@ func (t *listTree) insertInto(node listNode, offset int, element listItem) listN
 }
 
 // deleteFrom deletes the elements under node whose indexes are in [start, end).
-func (t *listTree) deleteFrom(node listNode, start, end int) listNode {
+func (t *listTree) deleteFrom(node listNode, depth treeDepth, start, end int) listNode {
 	for index, offset := len(node)-1, node.countElements(); index >= 0 && offset > start; index-- {
 		item := node[index]
 		switch offset -= item.countElements(); {
 		case offset >= end:
 		case item.isChild():
-			node = t.replaceChild(node, index, t.deleteFrom(t.loadNode(item.recordID), start-offset, end-offset))
+			node = t.replaceChild(node, index, t.deleteFrom(t.loadNode(item.recordID), depth.descend(), start-offset, end-offset))
 		default:
 			if node = slices.Delete(node, index, index+1); item.kind == itemExternalElement {
 				t.storeValue(item.recordID, nil)
@@ -246,16 +246,16 @@ func (t *listTree) storeValue(recordID uint64, value []byte) {
 }
 
 // attachLeaf adds leaf at one end of the leaves under children.
-func (t *listTree) attachLeaf(children listNode, end listEnd, leaf listNode) listNode {
+func (t *listTree) attachLeaf(children listNode, depth treeDepth, end listEnd, leaf listNode) listNode {
 	if len(children) == 0 || children[0].kind != itemInnerNode {
 		return slices.Insert(children, end.findStart(0, len(children)), t.addNode(leaf))
 	}
 	index := end.findStart(1, len(children))
-	return t.replaceChild(children, index, t.attachLeaf(t.loadNode(children[index].recordID), end, leaf))
+	return t.replaceChild(children, index, t.attachLeaf(t.loadNode(children[index].recordID), depth.descend(), end, leaf))
 }
 
 // detachLeaf removes the leaf at one end of those under children.
-func (t *listTree) detachLeaf(children listNode, end listEnd) (remaining, leaf listNode) {
+func (t *listTree) detachLeaf(children listNode, depth treeDepth, end listEnd) (remaining, leaf listNode) {
 	if len(children) == 0 {
 		return nil, nil
 	}
@@ -264,7 +264,7 @@ func (t *listTree) detachLeaf(children listNode, end listEnd) (remaining, leaf l
 		leaf = t.takeNode(children[index].recordID)
 		return slices.Delete(children, index, index+1), leaf
 	}
-	remaining, leaf = t.detachLeaf(t.loadNode(children[index].recordID), end)
+	remaining, leaf = t.detachLeaf(t.loadNode(children[index].recordID), depth.descend(), end)
 	return t.replaceChild(children, index, remaining), leaf
 }
 
@@ -284,13 +284,13 @@ func (t *listTree) balanceRoot() {
 	head, children, tail := t.root[:start], t.root[start:end:end], t.root[end:]
 	switch {
 	case len(head) == 0:
-		children, head = t.detachLeaf(children, listHead)
+		children, head = t.detachLeaf(children, 0, listHead)
 	case len(tail) == 0:
-		children, tail = t.detachLeaf(children, listTail)
+		children, tail = t.detachLeaf(children, 0, listTail)
 	case head.isOverfull():
-		head, children = head[:len(head)/2], t.attachLeaf(children, listHead, head[len(head)/2:])
+		head, children = head[:len(head)/2], t.attachLeaf(children, 0, listHead, head[len(head)/2:])
 	case tail.isOverfull():
-		children, tail = t.attachLeaf(children, listTail, tail[:len(tail)/2]), tail[len(tail)/2:]
+		children, tail = t.attachLeaf(children, 0, listTail, tail[:len(tail)/2]), tail[len(tail)/2:]
 	case children.isOverfull():
 		children = listNode{t.addNode(children[:len(children)/2]), t.addNode(children[len(children)/2:])}
 	case len(children) == 1 && children[0].kind == itemInnerNode:

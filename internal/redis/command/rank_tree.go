@@ -146,7 +146,7 @@ func (t *rankTree) countMembers() int { return t.root.countMembers() }
 
 // countWithin returns the number of members within bound.
 func (t *rankTree) countWithin(bound rankBound) (memberCount int) {
-	for node := t.root; ; {
+	for node, depth := t.root, treeDepth(0); ; depth = depth.descend() {
 		index := node.findIndex(bound)
 		if memberCount += node[:index].countMembers(); node.isLeaf() {
 			return memberCount
@@ -160,10 +160,10 @@ func (t *rankTree) listRange(start, end int) ([]rankedItem, error) {
 	if t.e.workBytes()+(end-start)*(stepChargeBytes+scoreBytes) > maxWorkBytes {
 		return nil, errTooMuchWork
 	}
-	return t.appendRange(make([]rankedItem, 0, max(end-start, 0)), t.root, start, end)
+	return t.appendRange(make([]rankedItem, 0, max(end-start, 0)), t.root, 0, start, end)
 }
 
-func (t *rankTree) appendRange(members []rankedItem, node rankNode, start, end int) ([]rankedItem, error) {
+func (t *rankTree) appendRange(members []rankedItem, node rankNode, depth treeDepth, start, end int) ([]rankedItem, error) {
 	err := t.e.checkWork()
 	for index := 0; index < len(node) && max(start, 0) < end && err == nil; index++ {
 		item := node[index]
@@ -172,7 +172,7 @@ func (t *rankTree) appendRange(members []rankedItem, node rankNode, start, end i
 		case item.childID == 0:
 			members = append(members, item)
 		default:
-			members, err = t.appendRange(members, t.loadNode(item.childID), start, end)
+			members, err = t.appendRange(members, t.loadNode(item.childID), depth.descend(), start, end)
 		}
 		start, end = start-item.memberCount, end-item.memberCount
 	}
@@ -181,14 +181,14 @@ func (t *rankTree) appendRange(members []rankedItem, node rankNode, start, end i
 
 // findScoreAt returns the score of the member with the given rank, or 0 if there is none.
 func (t *rankTree) findScoreAt(rank int) uint64 {
-	for node := t.root; len(node) > 0; {
+	for node, depth := t.root, treeDepth(0); len(node) > 0; {
 		switch first := node[0]; {
 		case rank >= first.memberCount:
 			node, rank = node[1:], rank-first.memberCount
 		case first.childID == 0:
 			return first.score
 		default:
-			node = t.loadNode(first.childID)
+			node, depth = t.loadNode(first.childID), depth.descend()
 		}
 	}
 	return 0
@@ -196,18 +196,18 @@ func (t *rankTree) findScoreAt(rank int) uint64 {
 
 // insertItem adds a member that is absent.
 func (t *rankTree) insertItem(score uint64, name []byte) {
-	t.root = t.insertInto(t.root, rankedItem{score: score, name: name, memberCount: 1})
+	t.root = t.insertInto(t.root, 0, rankedItem{score: score, name: name, memberCount: 1})
 	if half := len(t.root) / 2; t.root.isOverfull() {
 		t.root = rankNode{t.addNode(t.root[:half:half]), t.addNode(t.root[half:])}
 	}
 }
 
-func (t *rankTree) insertInto(node rankNode, member rankedItem) rankNode {
+func (t *rankTree) insertInto(node rankNode, depth treeDepth, member rankedItem) rankNode {
 	index := node.findIndex(newMemberBound(member.score, member.name, true))
 	if node.isLeaf() {
 		return slices.Insert(node, index, member)
 	}
-	child := t.insertInto(t.loadNode(node[index].childID), member)
+	child := t.insertInto(t.loadNode(node[index].childID), depth.descend(), member)
 	if half := len(child) / 2; child.isOverfull() {
 		node, child = slices.Insert(node, index+1, t.addNode(child[half:])), child[:half:half]
 	}
@@ -218,7 +218,7 @@ func (t *rankTree) insertInto(node rankNode, member rankedItem) rankNode {
 
 // deleteItem deletes a member that exists.
 func (t *rankTree) deleteItem(score uint64, name []byte) {
-	t.root = t.deleteFrom(t.root, newMemberBound(score, name, true))
+	t.root = t.deleteFrom(t.root, 0, newMemberBound(score, name, true))
 	for len(t.root) == 1 && !t.root.isLeaf() {
 		childID := t.root[0].childID
 		t.root = t.loadNode(childID)
@@ -226,12 +226,12 @@ func (t *rankTree) deleteItem(score uint64, name []byte) {
 	}
 }
 
-func (t *rankTree) deleteFrom(node rankNode, bound rankBound) rankNode {
+func (t *rankTree) deleteFrom(node rankNode, depth treeDepth, bound rankBound) rankNode {
 	index := node.findIndex(bound)
 	if node.isLeaf() {
 		return slices.Delete(node, max(index-1, 0), index)
 	}
-	child := t.deleteFrom(t.loadNode(node[index].childID), bound)
+	child := t.deleteFrom(t.loadNode(node[index].childID), depth.descend(), bound)
 	t.storeNode(node[index].childID, child)
 	if node[index].memberCount--; len(child) == 0 {
 		return slices.Delete(node, index, index+1)

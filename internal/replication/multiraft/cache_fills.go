@@ -1,6 +1,9 @@
 package multiraft
 
 import (
+	"cmp"
+	"errors"
+
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/replication/recordcache"
 	"sunkv/internal/replication/replica"
@@ -72,9 +75,11 @@ func (h *Host) RecordFill(id shard.ID, requester topology.NodeID, payload []byte
 			defer reader.Release()
 			reader.Limiter, reader.AcceptedIndex = smallReadLimiter{}, state.AcceptedIndex
 			recorder := recordcache.NewRecorder(reader, min(max(2*resultBytes, minFillLimitBytes), maxFillLimitBytes))
-			source.group.machine.Read(recorder, h.computeTimestamp(h.config.Loop.Now(), state.TimestampMs), payload, nil)
-			fill = recorder.EncodeFill()
-			return reader.Err()
+			err := reader.RunMachine(func() {
+				source.group.machine.Read(recorder, h.computeTimestamp(h.config.Loop.Now(), state.TimestampMs), payload, nil)
+				fill = recorder.EncodeFill()
+			})
+			return cmp.Or(err, reader.Err())
 		})
 		return nil
 	}, func() {
@@ -108,24 +113,29 @@ func (h *Host) InstallFill(id shard.ID, origin *shard.FillOrigin, fill []byte) {
 func (h *Host) startChangeScan(g *group, scan *replica.ChangeScan) {
 	source := h.newFillSource(g)
 	var changes recordcache.Effects
-	var index uint64
+	var index, acceptedIndex uint64
+	var scanErr error
 	h.config.Loop.Submit(eventloop.QueueRead, func() error {
 		isComplete := false
-		origin, ok := source.Read(func(snapshot storage.Reader, state *shard.State) (err error) {
-			changes, isComplete, err = h.scanChanges(snapshot, state, scan.BaseIndex)
-			return err
+		origin, ok := source.Read(func(snapshot storage.Reader, state *shard.State) error {
+			acceptedIndex = state.AcceptedIndex
+			changes, isComplete, scanErr = h.scanChanges(snapshot, state, scan.BaseIndex)
+			return scanErr
 		})
 		if ok && isComplete {
 			index = origin.Index
 		}
 		return nil
 	}, func() {
+		if errors.Is(scanErr, storage.ErrDamagedRecord) {
+			h.reportDamage(g, &source.view, acceptedIndex)
+		}
 		scan.IsFinished, scan.Index, scan.Changes = true, index, changes
 		h.markDirty(g)
 	})
 }
 
-// scanChanges returns the records and the deletions after baseIndex.
+// scanChanges returns the records and the deletions after baseIndex, or storage.ErrDamagedRecord.
 func (h *Host) scanChanges(snapshot storage.Reader, state *shard.State, baseIndex uint64) (changes recordcache.Effects, isComplete bool, err error) {
 	if horizon, err := h.config.LoadTombstoneHorizon(snapshot, state); err != nil || horizon > baseIndex {
 		return nil, false, err
@@ -134,9 +144,11 @@ func (h *Host) scanChanges(snapshot storage.Reader, state *shard.State, baseInde
 	if err := scanner.ListChanges(state.ChangeIndex(), baseIndex, state.UserBytes, maxChangeBytes); err != nil {
 		return nil, false, err
 	}
-	isComplete = true
+	isComplete, isDamaged := true, false
 	err = scanner.Scan(nil, func(key []byte, record storage.Record) bool {
-		switch {
+		switch isDamaged = record.IsDamaged(record.Hash(key), state.AcceptedIndex); {
+		case isDamaged:
+			return false
 		case record.Index <= baseIndex:
 		case record.IsTombstone:
 			changes = changes.AppendDelete(key)
@@ -147,5 +159,8 @@ func (h *Host) scanChanges(snapshot storage.Reader, state *shard.State, baseInde
 		isComplete = len(changes) <= maxChangeBytes && scannedBytes <= maxScannedBytes
 		return isComplete
 	})
+	if isDamaged {
+		return nil, false, storage.ErrDamagedRecord
+	}
 	return changes, isComplete, err
 }

@@ -21,11 +21,14 @@ func (c *Cache) readRecords(pending []kv.PendingWrite, limiter kv.LargeReadLimit
 	}
 	reader := records.NewReader()
 	defer reader.Release()
-	if reader.Limiter = limiter; len(pending) == 0 {
-		read.result, read.status = c.machine.Read(reader, timestampMs, payload, buffer)
-	} else {
-		read.result, read.status = c.conflictTester.ReadBefore(pending, reader, timestampMs, payload, buffer)
-	}
+	reader.Limiter = limiter
+	reader.RunMachine(func() {
+		if len(pending) == 0 {
+			read.result, read.status = c.machine.Read(reader, timestampMs, payload, buffer)
+		} else {
+			read.result, read.status = c.conflictTester.ReadBefore(pending, reader, timestampMs, payload, buffer)
+		}
+	})
 	return read, !reader.IsMiss()
 }
 

@@ -154,7 +154,9 @@ func (h *Host) planMaintenance(g *group) {
 		reader := storage.NewShardReader(snapshot, uint64(g.id))
 		defer reader.Release()
 		reader.AcceptedIndex = acceptedIndex
-		writes = g.machine.PlanMaintenance(reader, h.computeTimestamp(h.config.Loop.Now(), timestampMs), 1+extraCount)
+		h.logMachinePanic(g, reader.RunMachine(func() {
+			writes = g.machine.PlanMaintenance(reader, h.computeTimestamp(h.config.Loop.Now(), timestampMs), 1+extraCount)
+		}))
 		if isDamaged = errors.Is(reader.Err(), storage.ErrDamagedRecord); isDamaged {
 			writes = nil
 			return nil

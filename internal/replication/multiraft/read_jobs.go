@@ -108,6 +108,7 @@ func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory, snap
 		return false, nil
 	}
 	memory.endRead(outcome.result)
+	h.logMachinePanic(g, outcome.err)
 	// Records that are being replaced or deleted can look corrupt. FinishRead discards such a result.
 	read.IsDamaged = errors.Is(outcome.err, storage.ErrDamagedRecord)
 	if view := g.ReadState().View(); outcome.err != nil && !read.IsDamaged && view.HasSameRecords(&read.View) {

@@ -28,11 +28,13 @@ func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.R
 	defer reader.Release()
 	reader.Limiter, reader.AcceptedIndex = limiter, acceptedIndex
 	var read readResult
-	if len(pending) == 0 {
-		read.result, read.status = g.machine.Read(reader, timestampMs, payload, buffer)
-	} else {
-		read.result, read.status = g.conflictTester.ReadBefore(pending, reader, timestampMs, payload, buffer)
-	}
+	_ = reader.RunMachine(func() { // reader.Err includes the result.
+		if len(pending) == 0 {
+			read.result, read.status = g.machine.Read(reader, timestampMs, payload, buffer)
+		} else {
+			read.result, read.status = g.conflictTester.ReadBefore(pending, reader, timestampMs, payload, buffer)
+		}
+	})
 	read.isAtomic, read.err = reader.OperationCount() <= 1, reader.Err()
 	read.firstPrefix, read.lastPrefix = reader.LookedUpPrefixes()
 	return read

@@ -1,6 +1,9 @@
 package multiraft
 
 import (
+	"errors"
+
+	"sunkv/internal/kv"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -21,6 +24,13 @@ func (h *Host) OnDamage(callback func(*shard.State)) { h.onDamage = callback }
 func (h *Host) reportDamage(g *group, view *replica.View, acceptedIndex uint64) {
 	if current := g.ReadState().View(); current.HasSameRecords(view) && g.State().AcceptedIndex == acceptedIndex {
 		h.stopDamagedGroup(g)
+	}
+}
+
+// logMachinePanic logs err if it includes a panic of the state machine of g. It is safe for concurrent use.
+func (h *Host) logMachinePanic(g *group, err error) {
+	if errors.Is(err, kv.ErrInconsistentRecords) {
+		h.config.Logger.Error("a command has failed on the records of a replica, which counts as damaged", "shard", g.name, "error", err)
 	}
 }
 

@@ -59,8 +59,9 @@ func (s *Source) readPart(snapshot storage.Reader, workingSet kv.WorkingSet, rea
 	if isKeyList(part) {
 		return s.readKeyList(snapshot, workingSet, reader.ShardID(), part, limitBytes)
 	}
-	nextParts, _ := workingSet.ReadPart(reader, part, limitBytes)
-	return nextParts, nil
+	var nextParts []kv.Part
+	err := kv.CatchRecordPanic(func() { nextParts, _ = workingSet.ReadPart(reader, part, limitBytes) })
+	return nextParts, err
 }
 
 func (s *Source) readParts(snapshot storage.Reader, workingSet kv.WorkingSet, received *Request, reply *Reply) (err error) {

@@ -44,6 +44,13 @@ func (r *Reader) Release() {
 // IsMiss reports whether r has lacked a key. If so, every result must be discarded.
 func (r *Reader) IsMiss() bool { return r.isMiss }
 
+// RunMachine calls run, which reads through r. An error of kv.CatchRecordPanic counts as a miss, so that a replica answers.
+func (r *Reader) RunMachine(run func()) {
+	if kv.CatchRecordPanic(run) != nil {
+		r.isMiss = true
+	}
+}
+
 // Index returns the log index of the content.
 func (r *Reader) Index() uint64 { return r.view.index }
 

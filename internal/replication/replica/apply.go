@@ -65,6 +65,8 @@ type ApplyTask struct {
 	isStopped bool
 	// isDamaged reports that the state had HasReadDamage after one of the entries.
 	isDamaged bool
+	// panicErr is the first panic of the state machine, or nil.
+	panicErr error
 	// readState is nil if no read can see the task's writes.
 	readState *ReadState
 	// readAheadWorkBytes is the work of the calls of ReadAhead.
@@ -138,7 +140,7 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 			applySettings(t.state, entry.command.Settings)
 			update.AcceptDamage(t.state.AcceptedIndex)
 		case entry.command.Write != nil:
-			*result = applyWrite(update, machine, entry.command.Write)
+			t.runMachine(update, func() { *result = applyWrite(update, machine, entry.command.Write) })
 		}
 		t.state.TimestampMs = entry.command.advanceTimestamp(t.state.TimestampMs)
 		t.effects.finishEntry()
@@ -159,6 +161,16 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 	shard.PutState(batch, t.state, t.state.Config != oldConfig)
 	return err
 }
+
+// runMachine calls run. After a panic, the state gets HasReadDamage, which discards the results of the task.
+func (t *ApplyTask) runMachine(update *txn, run func()) {
+	if err := update.RunMachine(run); t.panicErr == nil {
+		t.panicErr = err
+	}
+}
+
+// PanicErr returns the first panic of the state machine during Run, or nil.
+func (t *ApplyTask) PanicErr() error { return t.panicErr }
 
 func applyWrite(update *txn, machine kv.StateMachine, write *shard.Write) entryResult {
 	outcome := checkPhase(update.state.Config, write.IsLoad)

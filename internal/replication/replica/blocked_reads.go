@@ -60,7 +60,9 @@ func (t *ApplyTask) runWatches(update *txn, machine kv.StateMachine, applied *en
 			w.isDeferred = applied.command.Write != nil
 			continue
 		}
-		result, status := machine.Read(update, update.TimestampMs(), w.payload, nil)
+		var result []byte
+		var status kv.ReadStatus
+		t.runMachine(update, func() { result, status = machine.Read(update, update.TimestampMs(), w.payload, nil) })
 		if w.isEnded = status != kv.ReadEmpty; status == kv.ReadDone {
 			w.result = slices.Clip(result)
 		}

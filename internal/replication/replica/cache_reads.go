@@ -45,7 +45,9 @@ func (c *Cache) runWatches(task *ApplyTask, applied *entry, timestampMs int64) {
 			continue
 		}
 		reader := c.Records().NewReader()
-		result, status := c.machine.Read(reader, timestampMs, w.payload, nil)
+		var result []byte
+		var status kv.ReadStatus
+		reader.RunMachine(func() { result, status = c.machine.Read(reader, timestampMs, w.payload, nil) })
 		if w.isEnded = reader.IsMiss() || status != kv.ReadEmpty; !reader.IsMiss() && status == kv.ReadDone {
 			w.result = slices.Clip(result)
 		}

@@ -29,6 +29,6 @@ func (t *ApplyTask) ReadAhead(position int, engine storage.Engine, machine kv.St
 	defer update.Release()
 	update.beginEntry(entry)
 	update.SetIndex(state.Index)
-	prefetcher.Prefetch(update, entry.write.Payload)
+	_ = update.RunMachine(func() { prefetcher.Prefetch(update, entry.write.Payload) }) // Run reports damage.
 	t.readAheadWorkBytes.Add(state.WorkBytes - t.state.WorkBytes)
 }

@@ -71,14 +71,20 @@ func decodeChunk(encoded []byte) (chunk *Chunk, buffer []byte, err error) {
 }
 
 // fillRecords reads the chunk's records in one recordstream.Source.Scan, until they reach targetBytes, and sets NextKey.
-func (c *Chunk) fillRecords(source *recordstream.Source, targetBytes int) (err error) {
+// It returns storage.ErrDamagedRecord for a record after acceptedIndex that fails its hash, which the receiver would compute anew.
+func (c *Chunk) fillRecords(source *recordstream.Source, targetBytes int, acceptedIndex uint64) (err error) {
 	var header []byte
+	isDamaged := false
 	c.NextKey, err = source.Scan(recordstream.KeyRange{Start: c.StartKey}, c.BaseIndex, func(key []byte, record storage.Record) bool {
+		isDamaged = record.IsDamaged(record.Hash(key), acceptedIndex)
 		header = storage.Record{Index: record.Index, IsTombstone: record.IsTombstone}.Append(header[:0])
 		c.Records = protowire.AppendVarint(protowire.AppendBytes(c.Records, key), uint64(len(header)+len(record.Value)))
 		c.Records = append(append(c.Records, header...), record.Value...)
-		return len(c.Records) < targetBytes
+		return len(c.Records) < targetBytes && !isDamaged
 	})
+	if isDamaged {
+		return storage.ErrDamagedRecord
+	}
 	return err
 }
 

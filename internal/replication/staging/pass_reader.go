@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"errors"
 	"time"
 
 	"sunkv/internal/platform/bufferpool"
@@ -43,6 +44,8 @@ type passReader struct {
 	snapshotTime mono.Time
 	state        *shard.State
 	horizon      uint64
+	// hasReadDamage reports that a record of snapshot has failed its hash.
+	hasReadDamage bool
 }
 
 // ReadChunk implements recordstream.Reader.
@@ -68,15 +71,15 @@ func (r *passReader) ReadChunk(options recordstream.ReadOptions) (recordstream.R
 		Term: r.state.Term, Incarnation: r.state.Config.Incarnation, TimestampMs: r.state.TimestampMs,
 	}
 	if isFound, err := r.skipRecords(chunk); err != nil || !isFound {
-		return recordstream.ReadResult{Refusal: recordstream.Refusal_REFUSAL_UNAVAILABLE}, err
+		return recordstream.ReadResult{Refusal: recordstream.Refusal_REFUSAL_UNAVAILABLE}, r.recordDamage(err)
 	}
 	if r.pass.LimitBytes > 0 {
 		targetBytes = int(min(uint64(targetBytes), r.pass.LimitBytes-r.readBytes))
 	}
 	chunk.Records = bufferpool.Take(targetBytes + recordstream.MinChunkTargetBytes) // The last record ends beyond targetBytes.
 	defer bufferpool.Release(chunk.Records)
-	if err := chunk.fillRecords(r.source, targetBytes); err != nil {
-		return recordstream.ReadResult{}, err
+	if err := chunk.fillRecords(r.source, targetBytes, r.state.AcceptedIndex); err != nil {
+		return recordstream.ReadResult{Refusal: recordstream.Refusal_REFUSAL_UNAVAILABLE}, r.recordDamage(err)
 	}
 	r.readBytes += uint64(len(chunk.Records))
 	r.pass.StartKey, r.pass.MinIndex = chunk.NextKey, chunk.Index
@@ -89,6 +92,14 @@ func (r *passReader) ReadChunk(options recordstream.ReadOptions) (recordstream.R
 		}
 	}
 	return recordstream.ReadResult{Chunk: r.encode(chunk, options.Rate), IsLast: isLast, MemoryBytes: r.source.MemoryBytes()}, nil
+}
+
+// recordDamage returns err, unless that is storage.ErrDamagedRecord, which stops only the replica.
+func (r *passReader) recordDamage(err error) error {
+	if r.hasReadDamage = errors.Is(err, storage.ErrDamagedRecord); r.hasReadDamage {
+		return nil
+	}
+	return err
 }
 
 func (r *passReader) encode(chunk *Chunk, rate float64) []byte {
@@ -106,7 +117,7 @@ func (r *passReader) skipRecords(chunk *Chunk) (isFound bool, err error) {
 		return true, nil
 	}
 	skipped := chunk.CloneVT()
-	err = skipped.fillRecords(r.source, int(min(r.pass.SkipBytes, maxStripedBytes)))
+	err = skipped.fillRecords(r.source, int(min(r.pass.SkipBytes, maxStripedBytes)), r.state.AcceptedIndex)
 	chunk.StartKey, r.pass.SkipBytes = skipped.NextKey, 0
 	return len(skipped.NextKey) > 0, err
 }

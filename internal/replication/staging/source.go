@@ -36,6 +36,9 @@ func (s *Service) openPassReader(target topology.Node, request []byte) recordstr
 
 // FinishRead implements recordstream.Reader.
 func (r *passReader) FinishRead(result *recordstream.ReadResult) {
+	if r.hasReadDamage {
+		r.service.MarkDamaged(r.state)
+	}
 	if id := shard.ID(r.pass.ShardId); r.service.IsDamaged(id) {
 		result.Refusal = recordstream.Refusal_REFUSAL_UNAVAILABLE
 	} else if result.Refusal == recordstream.Refusal_REFUSAL_NONE {

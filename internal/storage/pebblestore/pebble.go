@@ -88,7 +88,7 @@ func (r pebbleReader) Get(key, buffer []byte) ([]byte, bool, error) {
 	return append(buffer, value...), true, closer.Close()
 }
 
-func (r pebbleReader) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+func (r pebbleReader) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) (err error) {
 	if string(lower) >= string(upper) {
 		return nil
 	}
@@ -96,6 +96,12 @@ func (r pebbleReader) Scan(lower, upper []byte, reverse bool, visit func(key, va
 	if err != nil {
 		return fmt.Errorf("scan store: %w", classifyError(err))
 	}
+	// visit can panic, and an open iterator would keep its tables forever.
+	defer func() {
+		if err = cmp.Or(iterator.Close(), err); err != nil {
+			err = fmt.Errorf("scan store: %w", classifyError(err))
+		}
+	}()
 	start, advance := (*pebble.Iterator).First, (*pebble.Iterator).Next
 	if reverse {
 		start, advance = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
@@ -111,10 +117,7 @@ func (r pebbleReader) Scan(lower, upper []byte, reverse bool, visit func(key, va
 	if stepCount := iterator.Stats().InternalStats.PointCount; stepCount > minSkippedCount+skippedCountFactor*visitedCount {
 		r.reportSlowScan(iterator, keyRange{lower, upper}, reverse, stepCount-visitedCount)
 	}
-	if err = cmp.Or(iterator.Close(), err); err != nil {
-		return fmt.Errorf("scan store: %w", classifyError(err))
-	}
-	return nil
+	return err
 }
 
 // reportSlowScan records the part of keys that iterator has passed.
