@@ -20,7 +20,7 @@ const MaxShardNameBytes = 128
 
 // Keys declares which user keys a request reads or changes. A read waits only for in-flight writes that overlap it.
 type Keys struct {
-	// Hashes holds HashKey of each key.
+	// Hashes holds HashKey of each key. With All it is empty, or holds in ascending order every key whose write can end a blocked read.
 	Hashes []uint64
 	// All stands for every key of the shard.
 	All bool

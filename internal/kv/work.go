@@ -52,3 +52,9 @@ type LargeReadLimiter interface {
 	// AdmitLargeRead reports whether the read may continue. If not, the read ends early and its result is invalid.
 	AdmitLargeRead() bool
 }
+
+// SmallReadLimiter is a LargeReadLimiter that refuses every large read.
+type SmallReadLimiter struct{}
+
+// AdmitLargeRead implements LargeReadLimiter.
+func (SmallReadLimiter) AdmitLargeRead() bool { return false }

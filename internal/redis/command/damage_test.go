@@ -44,6 +44,17 @@ func (h *harness) fillCollections() {
 	h.call("XREADGROUP GROUP group consumer COUNT 9 STREAMS stream >")
 }
 
+// overwritingMachine lets Insert replace a record, as the real store does. kvtest.Shard would panic.
+type overwritingMachine struct{ Machine }
+
+type overwritingTxn struct{ kv.Txn }
+
+func (t overwritingTxn) Insert(key, value []byte) { t.Put(key, value) }
+
+func (m overwritingMachine) Apply(txn kv.Txn, payload []byte) []byte {
+	return m.Machine.Apply(overwritingTxn{txn}, payload)
+}
+
 // TestCommandsOnDamagedRecordsEndOrPanicRecoverably changes or deletes one record in each round. A stack overflow, an endless
 // loop or another kind of panic would stop a node at every start.
 func TestCommandsOnDamagedRecordsEndOrPanicRecoverably(t *testing.T) {
@@ -71,7 +82,7 @@ func TestCommandsOnDamagedRecordsEndOrPanicRecoverably(t *testing.T) {
 		}
 		for range 20 {
 			request := h.encode(damageCommands[random.IntN(len(damageCommands))])
-			if kv.CatchRecordPanic(func() { h.execute(request) }) != nil {
+			if kv.CatchRecordPanic(func() { h.shard.Apply(overwritingMachine{}, h.now, request.Payload) }) != nil {
 				panicCount++
 			}
 		}

@@ -23,6 +23,10 @@ func (s *Spec) Encode(request *kv.Request, protocol resp.Protocol, words [][]byt
 	if s.opcode == opcodeOnce || s.opcode == opcodeRequire {
 		return spec.Errorf("ERR '%s' is allowed only between MULTI and EXEC", s.Name)
 	}
+	if s.opcode == opcodeXRead && request.Keys.All {
+		keys, _, _ := s.FindKeys(words)
+		declareWakingKeys(request, keys)
+	}
 	if request.Shard == "" {
 		request.Shard = spec.DefaultShard
 	}
@@ -104,7 +108,7 @@ func MergeReads(reads []*kv.Request, resultBytes int) *kv.Request {
 	for _, read := range reads {
 		merged.Payload = appendChunk(merged.Payload, read.Payload)
 		if read.Keys.All {
-			merged.Keys = read.Keys
+			merged.Keys = kv.Keys{All: true}
 		}
 		for _, hash := range read.Keys.Hashes {
 			declareHash(merged, hash)

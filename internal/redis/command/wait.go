@@ -43,6 +43,7 @@ func encodeProbe(kind objectType, group, markedConsumer []byte, keys [][]byte) (
 	for _, key := range keys {
 		_ = declareKey(&probe, key) // Encode has accepted the keys.
 	}
+	declareWakingKeys(&probe, keys)
 	probe.Payload = appendChunks([]byte{payloadSingle | payloadVersionBits, opcodeProbe}, [][]byte{{byte(kind)}, group, markedConsumer})
 	probe.Payload = appendChunks(probe.Payload, keys)
 	return probe

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/replication/recordcache"
 	"sunkv/internal/replication/replica"
@@ -73,7 +74,7 @@ func (h *Host) RecordFill(id shard.ID, requester topology.NodeID, payload []byte
 		origin, ok = source.Read(func(snapshot storage.Reader, state *shard.State) error {
 			reader := storage.NewShardReader(snapshot, uint64(id))
 			defer reader.Release()
-			reader.Limiter, reader.AcceptedIndex = smallReadLimiter{}, state.AcceptedIndex
+			reader.Limiter, reader.AcceptedIndex = kv.SmallReadLimiter{}, state.AcceptedIndex
 			recorder := recordcache.NewRecorder(reader, min(max(2*resultBytes, minFillLimitBytes), maxFillLimitBytes))
 			err := reader.RunMachine(func() {
 				source.group.machine.Read(recorder, h.computeTimestamp(h.config.Loop.Now(), state.TimestampMs), payload, nil)
@@ -89,11 +90,6 @@ func (h *Host) RecordFill(id shard.ID, requester topology.NodeID, payload []byte
 		done(origin, fill)
 	})
 }
-
-// smallReadLimiter refuses every large read, whose records fit no fill.
-type smallReadLimiter struct{}
-
-func (smallReadLimiter) AdmitLargeRead() bool { return false }
 
 // ObserveFills adds an observer of the installed fills of forwarded reads.
 func (h *Host) ObserveFills(observer func(*Cache, recordcache.Fill)) {

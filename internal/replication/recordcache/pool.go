@@ -2,6 +2,9 @@ package recordcache
 
 import (
 	"container/list"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"sunkv/internal/platform/mono"
 )
@@ -27,11 +30,22 @@ type Pool struct {
 	statistics Statistics
 	scratch    mergeScratch
 	entries    []entry
+	// lookupLimiter implements AdmitLookups.
+	lookupLimiter *rate.Limiter
 }
 
 // NewPool returns a Pool without caches.
 func NewPool(clock mono.Clock, limitBytes int) *Pool {
-	return &Pool{clock: clock, limitBytes: limitBytes}
+	return &Pool{clock: clock, limitBytes: limitBytes, lookupLimiter: rate.NewLimiter(lookupsPerSecond, lookupBurstCount)}
+}
+
+// These limits give the lookups of AdmitLookups about a tenth of a processor.
+const lookupsPerSecond, lookupBurstCount = 200_000, 16384
+
+// AdmitLookups reports whether the goroutine of p may look up count keys between two updates. Otherwise it must leave that
+// read to another goroutine, because every cache waits for it.
+func (p *Pool) AdmitLookups(count int) bool {
+	return p.lookupLimiter.AllowN(time.Unix(0, int64(p.clock.Now())), count)
 }
 
 // NewCache returns an empty cache of a shard at a log index. The caller must close it.

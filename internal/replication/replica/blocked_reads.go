@@ -37,7 +37,7 @@ func (q *requests) addWatches(task *ApplyTask) {
 	byPayload := make(map[string]*watch)
 	for _, read := range q.reads {
 		request := read.Request
-		if read.phase != blocked || read.isStale || !slices.ContainsFunc(task.entries, func(e *entry) bool { return e.overlaps(request.Keys) }) {
+		if read.phase != blocked || read.isStale || !slices.ContainsFunc(task.entries, func(e *entry) bool { return e.mayWake(request.Keys) }) {
 			continue
 		}
 		shared := byPayload[string(request.Payload)]
@@ -53,7 +53,7 @@ func (q *requests) addWatches(task *ApplyTask) {
 // runWatches repeats the reads that overlap the applied entry, until their results reach limitBytes.
 func (t *ApplyTask) runWatches(update *txn, machine kv.StateMachine, applied *entry, limitBytes int) (resultBytes int) {
 	for _, w := range t.watches {
-		if w.isEnded || !applied.overlaps(w.keys) {
+		if w.isEnded || !applied.mayWake(w.keys) {
 			continue
 		}
 		if w.isEnded = applied.command.Write == nil || resultBytes >= limitBytes; w.isEnded {

@@ -10,6 +10,15 @@ import (
 // watchOverheadBytes is what a cache's repetition of a blocked read counts beyond its result. It runs on the event loop.
 const watchOverheadBytes = 1 << 10
 
+// estimateLookupCount returns the number of keys that the read of w visits.
+func (w *watch) estimateLookupCount() int {
+	const minKeyBytes = 2
+	if len(w.keys.Hashes) == 0 {
+		return len(w.payload) / minKeyBytes
+	}
+	return len(w.keys.Hashes)
+}
+
 // ReadState is Replica.ReadState. A reader must load it before it opens the Records.
 func (c *Cache) ReadState() *ReadState { return &c.base.readState }
 
@@ -35,16 +44,17 @@ func (c *Cache) FinishRead(read *Read) {
 	}
 }
 
-// runWatches is ApplyTask.runWatches on the cache's records. A read that misses or exceeds the limit runs again by itself.
+// runWatches is ApplyTask.runWatches on the cache's records. A read that misses or exceeds a limit runs again by itself, on a worker.
 func (c *Cache) runWatches(task *ApplyTask, applied *entry, timestampMs int64) {
 	for _, w := range task.watches {
-		if w.isEnded || !applied.overlaps(w.keys) {
+		if w.isEnded || !applied.mayWake(w.keys) {
 			continue
 		}
-		if w.isEnded = task.resultBytes >= maxTaskOutputBytes; w.isEnded {
+		if w.isEnded = task.resultBytes >= maxTaskOutputBytes || !c.pool.AdmitLookups(w.estimateLookupCount()); w.isEnded {
 			continue
 		}
 		reader := c.Records().NewReader()
+		reader.Limiter = kv.SmallReadLimiter{}
 		var result []byte
 		var status kv.ReadStatus
 		reader.RunMachine(func() { result, status = c.machine.Read(reader, timestampMs, w.payload, nil) })

@@ -76,6 +76,17 @@ func (e *entry) overlaps(keys kv.Keys) bool {
 	return false
 }
 
+// mayWake is overlaps for a blocked read, whose keys can have Hashes beside All.
+func (e *entry) mayWake(keys kv.Keys) bool {
+	if !keys.All || len(keys.Hashes) == 0 {
+		return e.overlaps(keys)
+	}
+	return e.overlaps(kv.Keys{}) || slices.ContainsFunc(e.command.Write.GetKeyHashes(), func(hash uint64) bool {
+		_, found := slices.BinarySearch(keys.Hashes, hash)
+		return found
+	})
+}
+
 func decodeEntries(decoded []*entry, entries []*raftpb.Entry) ([]*entry, error) {
 	for _, raftEntry := range entries {
 		next, err := decodeEntry(raftEntry)

@@ -172,7 +172,7 @@ func (q *requests) finishEntry(entry *entry, result entryResult) {
 	q.resumeOverlappingReads(entry)
 	for _, read := range q.reads {
 		isRepeated := read.isWatched && read.phase == blocked
-		read.isStale = read.isStale || read.Request.BlockFor > 0 && !isRepeated && entry.overlaps(read.Request.Keys)
+		read.isStale = read.isStale || read.Request.BlockFor > 0 && !isRepeated && entry.mayWake(read.Request.Keys)
 	}
 }
 
