@@ -27,9 +27,11 @@ const (
 	minPartBytes, partsPerSize = 8 << 20, 1000
 	// smallObjectBytes is the size from which an upload allocates a whole part.
 	smallObjectBytes = 256 << 10
-	// requestTimeout bounds the upload of one part, and one read, including the library's retries.
+	// requestTimeout bounds the upload of one part, one read, and any other call, including the library's retries.
 	requestTimeout = 2 * time.Minute
-	abortTimeout   = 2 * time.Second
+	// completionTimeout bounds the assembly or the deletion of uploads' parts, and pageTimeout one attempt to read a page of a listing.
+	completionTimeout, pageTimeout = 15 * time.Minute, 30 * time.Second
+	abortTimeout                   = 2 * time.Second
 )
 
 // sharedTransport lets all stores reuse connections.
@@ -42,7 +44,7 @@ type bucketStore struct {
 	bucket, prefix string
 }
 
-// openBucket has no default endpoint and uses static credentials, so it contacts only the configured host.
+// openBucket has no default endpoint and uses static credentials, so it contacts only the configured service.
 func openBucket(location *url.URL) (Store, error) {
 	query := location.Query()
 	for name := range query {
@@ -64,19 +66,26 @@ func openBucket(location *url.URL) (Store, error) {
 		return nil, err
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: endpoint.Scheme == "https", Transport: transport,
-		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), "us-east-1"),
+		Creds: credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: endpoint.Scheme == "https",
+		Transport: listingTransport{RoundTripper: transport, timeout: pageTimeout}, Region: selectRegion(query, endpoint),
 	})
 	if err = cmp.Or(err, s3utils.CheckValidBucketName(location.Host)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrConfiguration, err)
 	}
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
 	return &bucketStore{client: client, bucket: location.Host, prefix: strings.TrimLeft(path.Clean("/"+location.Path)+"/", "/")}, nil
+}
+
+// selectRegion prefers the region in the name of an AWS endpoint to the node's, because the library derives the host from it.
+func selectRegion(query url.Values, endpoint *url.URL) string {
+	return cmp.Or(query.Get("region"), s3utils.GetRegionFromURL(*endpoint), os.Getenv("AWS_REGION"), "us-east-1")
 }
 
 func classifyError(err error) error {
 	switch response, _ := errors.AsType[minio.ErrorResponse](err); {
 	case response.Code == minio.NoSuchKey:
 		return ErrNotFound
+	case response.Code == "RequestTimeTooSkewed": // Another node may have the right time.
 	case response.Code == minio.NoSuchBucket || response.StatusCode == http.StatusForbidden:
 		return fmt.Errorf("%w: %w", ErrConfiguration, err)
 	}
@@ -122,7 +131,9 @@ func computeMD5(data []byte) string {
 
 // putParts uploads the first part from buffer, and the others from content.
 func (s *bucketStore) putParts(ctx context.Context, name string, buffer *bytes.Buffer, content io.Reader) error {
-	uploadID, err := s.client.NewMultipartUpload(ctx, s.bucket, name, minio.PutObjectOptions{})
+	startCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	uploadID, err := s.client.NewMultipartUpload(startCtx, s.bucket, name, minio.PutObjectOptions{})
 	if err != nil {
 		return err
 	}
@@ -141,6 +152,8 @@ func (s *bucketStore) putParts(ctx context.Context, name string, buffer *bytes.B
 		}
 	}
 	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, completionTimeout)
+		defer cancel()
 		_, err = s.client.CompleteMultipartUpload(ctx, s.bucket, name, uploadID, parts, minio.PutObjectOptions{})
 	}
 	if err != nil {
@@ -165,12 +178,16 @@ func (s *bucketStore) List(ctx context.Context, directory string) (map[string]in
 }
 
 func (s *bucketStore) Delete(ctx context.Context, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	return classifyError(s.client.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{}))
 }
 
 // AbortUploads handles one page of uploads per call.
 func (s *bucketStore) AbortUploads(ctx context.Context, directory string, isAbandoned func(string) bool) error {
 	const pageSize = 1000
+	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
+	defer cancel()
 	page, err := s.client.ListMultipartUploads(ctx, s.bucket, s.prefix+directory+"/", "", "", "", pageSize)
 	for _, upload := range page.Uploads {
 		if err == nil && isAbandoned(strings.TrimPrefix(upload.Key, s.prefix)) {

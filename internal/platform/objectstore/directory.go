@@ -9,16 +9,27 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
-// uploadInfix separates the key from a random suffix in the name of an unfinished file.
-const uploadInfix = ".partial-"
+const (
+	// uploadInfix separates the key from a random suffix in the name of an unfinished file.
+	uploadInfix = ".partial-"
+	// fileTimeout bounds one call to the file system. The sync of a file gets two, and one more for each syncBytesPerTimeout.
+	fileTimeout, syncBytesPerTimeout = 30 * time.Second, 16 << 20
+)
 
 // directoryStore has one file per object, which only its owner can read.
-type directoryStore struct{ root string }
+type directoryStore struct {
+	root    string
+	timeout time.Duration
+}
 
-func (s directoryStore) Put(_ context.Context, key string, content io.Reader) error {
-	target := filepath.Join(s.root, key)
+func (s directoryStore) Put(ctx context.Context, key string, content io.Reader) error {
+	return runWithWatchdog(ctx, s.timeout, func(w watchdog) error { return writeFile(filepath.Join(s.root, key), content, w) })
+}
+
+func writeFile(target string, content io.Reader, w watchdog) error {
 	if err := createDirectory(filepath.Dir(target)); err != nil {
 		return err
 	}
@@ -26,7 +37,9 @@ func (s directoryStore) Put(_ context.Context, key string, content io.Reader) er
 	if err != nil {
 		return err
 	}
-	if _, err = io.Copy(file, content); err == nil {
+	byteCount, err := io.Copy(file, unwatchedReader{Reader: content, watchdog: w})
+	if err == nil {
+		w.timer.Reset(w.timeout * time.Duration(2+byteCount/syncBytesPerTimeout))
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
@@ -60,40 +73,77 @@ func syncDirectory(directory string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-func (s directoryStore) Open(_ context.Context, key string) (io.ReadCloser, error) {
-	file, err := os.OpenInRoot(s.root, key)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrNotFound
-	}
-	return file, err
+func (s directoryStore) Open(ctx context.Context, key string) (io.ReadCloser, error) {
+	return newWatchedReader(ctx, s.timeout, func(output io.Writer) error {
+		file, err := os.OpenInRoot(s.root, key)
+		if errors.Is(err, fs.ErrNotExist) {
+			return ErrNotFound
+		} else if err != nil {
+			return err
+		}
+		defer file.Close()
+		_, err = io.Copy(output, file)
+		return err
+	}), nil
 }
 
-func (s directoryStore) List(_ context.Context, directory string) (map[string]int64, error) {
-	entries, err := os.ReadDir(filepath.Join(s.root, directory))
-	sizes := make(map[string]int64, len(entries))
-	for _, entry := range entries {
-		if info, err := entry.Info(); ignoreAbsence(err) != nil {
-			return nil, err
-		} else if err == nil && !entry.IsDir() && !strings.Contains(entry.Name(), uploadInfix) {
+// visitEntries calls visit for each entry of directory. The timeout applies to each call, and not to their sum.
+func (s directoryStore) visitEntries(ctx context.Context, directory string, visit func(fs.DirEntry) error) error {
+	return runWithWatchdog(ctx, s.timeout, func(w watchdog) error {
+		const pageSize = 1000
+		file, err := os.Open(filepath.Join(s.root, directory))
+		if err != nil {
+			return ignoreAbsence(err)
+		}
+		defer file.Close()
+		for err == nil {
+			var entries []fs.DirEntry
+			entries, err = file.ReadDir(pageSize)
+			for _, entry := range entries {
+				w.reset()
+				if err := ignoreAbsence(visit(entry)); err != nil {
+					return err
+				}
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+}
+
+func (s directoryStore) List(ctx context.Context, directory string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	if err := s.visitEntries(ctx, directory, func(entry fs.DirEntry) error {
+		info, err := entry.Info()
+		if err == nil && !entry.IsDir() && !strings.Contains(entry.Name(), uploadInfix) {
 			sizes[path.Join(directory, entry.Name())] = info.Size()
 		}
+		return err
+	}); err != nil {
+		return nil, err
 	}
-	return sizes, ignoreAbsence(err)
+	return sizes, nil
 }
 
-func (s directoryStore) Delete(_ context.Context, key string) error {
-	return ignoreAbsence(os.Remove(filepath.Join(s.root, key)))
+func (s directoryStore) Delete(ctx context.Context, key string) error {
+	return runWithWatchdog(ctx, s.timeout, func(watchdog) error {
+		target := filepath.Join(s.root, key)
+		if err := os.Remove(target); err != nil {
+			return ignoreAbsence(err)
+		}
+		return syncDirectory(filepath.Dir(target))
+	})
 }
 
 func (s directoryStore) AbortUploads(ctx context.Context, directory string, isAbandoned func(string) bool) error {
-	entries, err := os.ReadDir(filepath.Join(s.root, directory))
-	for _, entry := range entries {
-		name := path.Join(directory, entry.Name())
-		if key, _, isUpload := strings.Cut(name, uploadInfix); isUpload && isAbandoned(key) {
-			err = errors.Join(err, s.Delete(ctx, name))
+	return s.visitEntries(ctx, directory, func(entry fs.DirEntry) error {
+		if key, _, isUpload := strings.Cut(path.Join(directory, entry.Name()), uploadInfix); isUpload && isAbandoned(key) {
+			return os.Remove(filepath.Join(s.root, directory, entry.Name()))
 		}
-	}
-	return ignoreAbsence(err)
+		return nil
+	})
 }
 
 func ignoreAbsence(err error) error {

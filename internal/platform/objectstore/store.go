@@ -17,7 +17,7 @@ var (
 	ErrConfiguration = errors.New("invalid destination")
 )
 
-// Store is safe for concurrent use. A key is a relative path with slashes.
+// Store is safe for concurrent use, and fails a call that makes no progress. A key is a relative path with slashes.
 type Store interface {
 	// Put stores all of content, atomically and durably, or nothing.
 	Put(ctx context.Context, key string, content io.Reader) error
@@ -42,7 +42,7 @@ func Open(location string) (Store, error) {
 	case parsed.Scheme == "s3" && parsed.Host != "" && parsed.Fragment == "":
 		return openBucket(parsed)
 	case parsed.Scheme == "file" && parsed.Host+parsed.RawQuery+parsed.Fragment == "" && path.IsAbs(parsed.Path):
-		return directoryStore{root: path.Clean(parsed.Path)}, nil
+		return directoryStore{root: path.Clean(parsed.Path), timeout: fileTimeout}, nil
 	}
 	return nil, fmt.Errorf("%w: the URL is %.200q: expected s3://BUCKET/PREFIX or file:///DIRECTORY", ErrConfiguration, location)
 }

@@ -1,0 +1,90 @@
+package objectstore
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const firstPage = "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken><Contents><Key>data/old</Key></Contents></ListBucketResult>"
+
+func TestListingRepeatsAPageThatIsNoListing(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	for _, body := range []string{"<Error><Code>InternalError</Code></Error>", "<html></html>", ""} {
+		var hasFailed atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case !request.URL.Query().Has("continuation-token"):
+				fmt.Fprint(writer, firstPage)
+			case hasFailed.Swap(true):
+				fmt.Fprint(writer, "<ListBucketResult><Contents><Key>data/new</Key></Contents></ListBucketResult>")
+			default:
+				fmt.Fprint(writer, body)
+			}
+		}))
+		defer server.Close()
+		store, err := Open("s3://backups?endpoint=" + server.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if sizes, err := store.List(t.Context(), "data"); len(sizes) != 2 || err != nil {
+			t.Errorf("List after the page %q = %v, %v, expected 2 keys", body, sizes, err)
+		}
+	}
+}
+
+func TestStalledPageTimesOut(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, firstPage[:10])
+		writer.(http.Flusher).Flush()
+		<-request.Context().Done()
+	}))
+	defer server.Close()
+	client := &http.Client{Transport: listingTransport{RoundTripper: server.Client().Transport, timeout: 50 * time.Millisecond}}
+	response, err := client.Get(server.URL + "?list-type=2")
+	if err == nil {
+		response.Body.Close()
+	}
+	if err == nil || !strings.Contains(err.Error(), "deadline exceeded") {
+		t.Errorf("the request for a stalled page = %v, expected a timeout", err)
+	}
+}
+
+// The open of a FIFO without a writer blocks, like that of a file on an unresponsive mount.
+func TestBlockedDirectoryTimesOut(t *testing.T) {
+	store := directoryStore{root: t.TempDir(), timeout: 50 * time.Millisecond}
+	if err := syscall.Mkfifo(filepath.Join(store.root, "blocked"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	reader, err := store.Open(t.Context(), "blocked")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	_, readErr := io.ReadAll(reader)
+	_, listErr := store.List(t.Context(), "blocked")
+	for _, err := range []error{readErr, listErr} {
+		if err == nil || !strings.Contains(err.Error(), "has not responded") {
+			t.Errorf("the error is %v, expected a timeout", err)
+		}
+	}
+}
+
+// selectRegion only parses the name, so this test contacts no host.
+func TestRegionOfAnAWSEndpointPrecedesThatOfTheNode(t *testing.T) {
+	t.Setenv("AWS_REGION", "us-west-2")
+	for host, expected := range map[string]string{"s3.eu-central-1.amazonaws.com": "eu-central-1", "127.0.0.1:1": "us-west-2"} {
+		if actual := selectRegion(nil, &url.URL{Host: host}); actual != expected {
+			t.Errorf("the region of %s is %q, expected %q", host, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# A backup never ended if one access to its directory blocked
+
+Status: fixed
+
+**Found by** an independent check of backups (a model).
+
+**Symptom.** The job was still running long after its retry timeout.
+
+**Cause.** The directory store ignored its context, and had no timeout.
+
+**Fix.** Its calls run in a goroutine that is abandoned after 30 s without progress. That goroutine keeps a thread until the file system answers.
+
+**Test.** `TestBlockedDirectoryTimesOut`.
