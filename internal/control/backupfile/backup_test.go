@@ -133,3 +133,15 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+// The releases before version 5 ignore Header.Version, and require the type frameHeader.
+func TestOnlyAHeaderAboveVersion5HasAnotherFrameType(t *testing.T) {
+	for version, expected := range map[uint32]byte{5: frameHeader, 6: frameVersionedHeader} {
+		source := newSource("acme", "key")
+		source.header.Version = version
+		file := encodeFile(t, source)
+		if _, err := Verify(bytes.NewReader(file)); err != nil || file[len(magic)+4] != expected {
+			t.Errorf("a file of version %d has the frame type %q and the error %v, expected %q", version, file[len(magic)+4], err, expected)
+		}
+	}
+}

@@ -29,6 +29,9 @@ const (
 const (
 	// frameHeader starts a section, and holds a Header.
 	frameHeader = 'H'
+	// frameVersionedHeader is frameHeader for a Header.version above version.Initial. The releases before that version
+	// ignore the field, and refuse this type.
+	frameVersionedHeader = 'V'
 	// frameChangesHeader is frameHeader for a section of changes, whose size is unrelated to Header.size_bytes.
 	frameChangesHeader = 'C'
 	// frameRecords holds records in the format of shard.AppendRecord, compressed as one S2 block.

@@ -113,6 +113,9 @@ func (r *Reader) startSection(headerType byte) error {
 		return r.checkTrailer(binary.BigEndian.Uint64(payload))
 	}
 	header := &Header{}
+	if frameType == frameVersionedHeader {
+		frameType = frameHeader
+	}
 	if frameType != headerType || header.UnmarshalVT(payload) != nil || header.Origin == nil {
 		return r.reportDamage("a frame of type %q is not a shard header", frameType)
 	}

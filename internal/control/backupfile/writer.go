@@ -10,6 +10,7 @@ import (
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/version"
 )
 
 // Writer writes a backup.
@@ -38,7 +39,12 @@ func (w *Writer) writeFrame(frameType byte, payload []byte) error {
 }
 
 // WriteShard writes all of source as one section. After an error, only WriteFailure may be called.
-func (w *Writer) WriteShard(source Source) error { return w.writeSection(frameHeader, source) }
+func (w *Writer) WriteShard(source Source) error {
+	if source.Header().Version > version.Initial {
+		return w.writeSection(frameVersionedHeader, source)
+	}
+	return w.writeSection(frameHeader, source)
+}
 
 // WriteChanges is WriteShard for the records of AppendChange. Only Reader.StartChanges accepts the section.
 func (w *Writer) WriteChanges(source Source) error { return w.writeSection(frameChangesHeader, source) }
