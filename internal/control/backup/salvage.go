@@ -68,8 +68,8 @@ func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 	return download, nil
 }
 
-// findSalvageSource ignores the shards of this name that a replica shows to be outdated. newest is the configuration of
-// that replica, or nil.
+// findSalvageSource ignores the shards of this name that a replica or a complete copy shows to be outdated. newest is the
+// configuration of a replica of the remaining one, or nil.
 func (o *Operator) findSalvageSource(name, archiveID string, id uint64) (source inventory.Answer, newest *shard.Config, err error) {
 	result, err := o.inventory.CollectSources(&inventory.Query{ShardId: id, Name: []byte(name)})
 	if err != nil {
@@ -80,7 +80,16 @@ func (o *Operator) findSalvageSource(name, archiveID string, id uint64) (source 
 			newest = replicaInfo.Config
 		}
 	}
-	result.ReplicaInfos = slices.DeleteFunc(result.ReplicaInfos, func(replicaInfo inventory.Answer) bool { return newest != nil && replicaInfo.ShardId != newest.Id })
+	newestID, incarnation := newest.GetId(), newest.GetIncarnation()
+	for _, replicaInfo := range result.ReplicaInfos {
+		if replicaInfo.Index > 0 && replicaInfo.CopyIncarnation > incarnation {
+			newestID, incarnation = replicaInfo.ShardId, replicaInfo.CopyIncarnation
+		}
+	}
+	if newestID != newest.GetId() {
+		newest = nil
+	}
+	result.ReplicaInfos = slices.DeleteFunc(result.ReplicaInfos, func(replicaInfo inventory.Answer) bool { return newestID != 0 && replicaInfo.ShardId != newestID })
 	source, err = result.FindSource(name, archiveID)
 	return source, newest, err
 }

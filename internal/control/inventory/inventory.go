@@ -145,25 +145,24 @@ func buildInventory(nodes []topology.Node, replicaInfos []*ReplicaInfo) (result 
 	return result
 }
 
-// findLocalShard returns the id of this node's replica of name, or else of its newest fenced replica or orphan, or
-// else of its copy with the highest index, or else of an archive, or 0.
+// findLocalShard returns the id of this node's replica of name, or else of its newest fenced replica or orphan, or else
+// of its copy with the highest index, or else of an archive, or 0. A complete copy of a later incarnation precedes them
+// all, because what has missed a replacement keeps the former name.
 func (s *Service) findLocalShard(name string) shard.ID {
 	id, hasReplica := s.config.Host.FindShard(name)
-	if hasReplica {
-		return id
-	}
-	var newest *shard.Config
+	replica, _ := s.config.Host.Inspect(id)
+	incarnation := replica.Config.GetIncarnation()
 	for _, config := range s.config.Host.ListNamedConfigs(name) {
-		if config.Incarnation >= newest.GetIncarnation() {
-			newest = config
+		if !hasReplica && config.Incarnation >= incarnation {
+			id, incarnation = config.ShardID(), config.Incarnation
 		}
 	}
-	if newest != nil {
-		return newest.ShardID()
-	}
+	hasReplica = id != 0
 	var baseIndex uint64
 	for _, copied := range s.config.Staging.ListNamedCopies(name) {
-		if copied.BaseIndex > baseIndex {
+		if copied.IsRecoverable && copied.Incarnation > incarnation {
+			id, incarnation, baseIndex, hasReplica = copied.ID, copied.Incarnation, copied.BaseIndex, false
+		} else if !hasReplica && copied.BaseIndex > baseIndex && (id == 0 || copied.Incarnation == incarnation) {
 			id, baseIndex = copied.ID, copied.BaseIndex
 		}
 	}
@@ -194,6 +193,9 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 	}
 	if replicaInfo.UnlistedNodes = s.config.Membership.ListUnlistedCandidates(); query.ListsNamedIds {
 		replicaInfo.NamedIds = s.listNamedIDs(string(query.Name))
+	}
+	if copied, hasCopy := s.config.Staging.FindCopy(id); hasCopy && query.ShardId == 0 {
+		replicaInfo.CopyIncarnation = copied.Incarnation
 	}
 	if query.ListsResponsivePeers {
 		replicaInfo.ResponsivePeers = s.listResponsivePeers()

@@ -137,8 +137,10 @@ type ReplicaInfo struct {
 	// The results of staging.Service.IsUnverified and staging.Service.FindCopyQuarantineVersion.
 	IsUnverified          bool   `protobuf:"varint,30,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	CopyQuarantineVersion uint64 `protobuf:"varint,31,opt,name=copy_quarantine_version,json=copyQuarantineVersion,proto3" json:"copy_quarantine_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The incarnation of the shard according to the node's copy, or 0.
+	CopyIncarnation uint64 `protobuf:"varint,50,opt,name=copy_incarnation,json=copyIncarnation,proto3" json:"copy_incarnation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaInfo) Reset() {
@@ -332,6 +334,13 @@ func (x *ReplicaInfo) GetCopyQuarantineVersion() uint64 {
 	return 0
 }
 
+func (x *ReplicaInfo) GetCopyIncarnation() uint64 {
+	if x != nil {
+		return x.CopyIncarnation
+	}
+	return 0
+}
+
 // ShardList lists the shards of which a node holds data.
 type ShardList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -421,7 +430,7 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12&\n" +
 	"\x0flists_named_ids\x18\x03 \x01(\bR\rlistsNamedIds\x124\n" +
-	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\xe8\x06\n" +
+	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\x93\a\n" +
 	"\vReplicaInfo\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -451,7 +460,8 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18\x15 \x01(\bR\tisDamaged\x12#\n" +
 	"\ris_unverified\x18\x1e \x01(\bR\fisUnverified\x126\n" +
-	"\x17copy_quarantine_version\x18\x1f \x01(\x04R\x15copyQuarantineVersion\"\xd1\x01\n" +
+	"\x17copy_quarantine_version\x18\x1f \x01(\x04R\x15copyQuarantineVersion\x12)\n" +
+	"\x10copy_incarnation\x182 \x01(\x04R\x0fcopyIncarnation\"\xd1\x01\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +

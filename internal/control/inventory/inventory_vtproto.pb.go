@@ -68,6 +68,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.IsDamaged = m.IsDamaged
 	r.IsUnverified = m.IsUnverified
 	r.CopyQuarantineVersion = m.CopyQuarantineVersion
+	r.CopyIncarnation = m.CopyIncarnation
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Config }); ok {
 			r.Config = vtpb.CloneVT()
@@ -275,6 +276,13 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CopyIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyIncarnation))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.CopyQuarantineVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyQuarantineVersion))
@@ -731,6 +739,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if m.CopyQuarantineVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyQuarantineVersion))
+	}
+	if m.CopyIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1522,6 +1533,25 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CopyQuarantineVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyIncarnation", wireType)
+			}
+			m.CopyIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyIncarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
