@@ -114,6 +114,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The last complete backup is older than two intervals of the schedule. See sunkv backup status."}
+      - alert: SunkvBackupScheduleUnconfirmed
+        expr: max(sunkv_backup_schedule_warning) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "After a loss of data, the schedule of backups is lost or deletes nothing. See sunkv backup status."}
       - alert: SunkvClockOffset
         expr: abs(sunkv_clock_offset_seconds) > 5
         for: 10m

@@ -50,15 +50,19 @@ type backupJob struct {
 	archiveID string
 	// isListed reports that the names come from a listing, and not from the user.
 	isListed bool
-	newGroup func(context.Context) (*errgroup.Group, context.Context, error)
-	counter  transferCounter
+	// listedIDs holds the id of each name that the catalog has listed.
+	listedIDs map[string]string
+	newGroup  func(context.Context) (*errgroup.Group, context.Context, error)
+	counter   transferCounter
 	// previousOrigins holds, for a salvage, the origin of each shard in the file that it would replace.
 	previousOrigins map[string]*shard.Origin
 
-	// mutex guards writer and summary.
-	mutex   sync.Mutex
-	writer  *backupfile.Writer
-	summary backupSummary
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// hasChangedID reports that a saved shard has another id than in the listing.
+	hasChangedID bool
+	writer       *backupfile.Writer
+	summary      backupSummary
 }
 
 func newBackupCommand() *cobra.Command {
@@ -73,7 +77,7 @@ A shard that cannot be read is named in the output and in the backup, the others
 		Args:    cobra.ExactArgs(1),
 	}
 	admin, output := addAdminFlags(command), addOutputFlags(command)
-	job := &backupJob{newGroup: addParallelFlag(command)}
+	job := &backupJob{newGroup: addParallelFlag(command), listedIDs: map[string]string{}}
 	shardNames := command.Flags().StringArray("shard", nil, "`name` of a shard to save; repeatable (default: all)")
 	overwrites := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
 	command.Flags().BoolVar(&job.isSalvage, "salvage", false, "read the newest copy that answers, without a quorum; it may lack acknowledged writes")
@@ -153,6 +157,16 @@ func (j *backupJob) run(command *cobra.Command, writer *backupfile.Writer, names
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	ctx, stop := startProgress(command, j.counter.describe("Saving", len(names)))
 	defer stop()
+	if err = j.saveShards(ctx, names); err != nil || !j.hasChangedID {
+		return err
+	}
+	if names, err = j.listNewArchives(ctx, names); err != nil {
+		return err
+	}
+	return j.saveShards(ctx, names)
+}
+
+func (j *backupJob) saveShards(ctx context.Context, names []string) error {
 	group, groupCtx, err := j.newGroup(ctx)
 	if err != nil {
 		return err
@@ -185,6 +199,9 @@ func (j *backupJob) saveShard(ctx context.Context, name string) error {
 	_, isFileError := errors.AsType[*os.PathError](err)
 	switch isAbsent := adminapi.HasStatus(err, http.StatusNotFound); {
 	case err == nil:
+		if id, isListed := j.listedIDs[name]; isListed && id != shard.ID(section.Header.Origin.ShardId).FormatHex() {
+			j.hasChangedID = true
+		}
 		j.summary.ShardCount++
 		j.summary.SizeBytes += section.Header.SizeBytes
 		if isEarlierState(section.Header.Origin, j.previousOrigins[name]) {

@@ -39,7 +39,7 @@ type jobFlags struct {
 
 // urlFlagNames apply only to a URL, and fileFlagNames only to a file.
 var (
-	urlFlagNames  = []string{"region-destination", "max-rate", "retry-timeout", "no-wait", "full", "keep", "every", "backup"}
+	urlFlagNames  = []string{"region-destination", "max-rate", "retry-timeout", "no-wait", "full", "keep", "every", "backup", "partial"}
 	fileFlagNames = []string{"parallel", "overwrite", "salvage", "archive"}
 )
 
@@ -48,7 +48,7 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.StringArrayVar(&f.regionDestinations, "region-destination", nil, "`REGION=URL` of a store in that region, for restricted shards; repeatable")
 	flags.Float64Var(&f.request.MaxMBPerSecond, "max-rate", adminapi.DefaultBackupMBPerSecond, "with a URL: the `MB` of records that each node processes per second at most")
 	flags.DurationVar(&f.retryTimeout, "retry-timeout", adminapi.DefaultBackupRetryTimeout, "with a URL: how long the job repeats a failing step")
-	flags.BoolVar(&f.isDetached, "no-wait", false, "with a URL: return once the job has started")
+	flags.BoolVar(&f.isDetached, "no-wait", false, "with a URL: return once the job has started, and a restore has reserved its names")
 	return f
 }
 
@@ -63,6 +63,7 @@ func addBackupJobFlags(command *cobra.Command) *jobFlags {
 func addRestoreJobFlags(command *cobra.Command) *jobFlags {
 	f := addJobFlags(command)
 	command.Flags().StringVar(&f.request.BackupID, "backup", "", "with a URL: the `id` from sunkv backup list (default: the newest)")
+	command.Flags().BoolVar(&f.request.IsPartial, "partial", false, "with a URL: load shards even if a part of the backup is unreadable, whose names then read as empty")
 	return f
 }
 
@@ -117,10 +118,8 @@ func (f *jobFlags) runJob(command *cobra.Command, client *adminapi.Client, outpu
 	if err := client.Post(command.Context(), "/v1/backups/start", request, &job); err != nil {
 		return err
 	}
-	if !f.isDetached {
-		if err := waitForJob(command, client, &job); err != nil {
-			return fmt.Errorf("the %s %s continues in the cluster: see sunkv backup status, or end it with sunkv backup cancel %[2]s: %w", job.Kind, job.ID, err)
-		}
+	if err := f.waitForJob(command, client, &job); err != nil {
+		return fmt.Errorf("the %s %s continues in the cluster: see sunkv backup status, or end it with sunkv backup cancel %[2]s: %w", job.Kind, job.ID, err)
 	}
 	return cmp.Or(output.printResult(command, job, func(writer io.Writer) {
 		printJob(writer, job)
@@ -130,9 +129,9 @@ func (f *jobFlags) runJob(command *cobra.Command, client *adminapi.Client, outpu
 	}), checkJobResult(job))
 }
 
-// waitForJob updates job until it has ended.
-func waitForJob(command *cobra.Command, client *adminapi.Client, job *adminapi.BackupJob) error {
-	for replyTime, progressTime := time.Now(), time.Now(); job.State == adminapi.BackupJobRunning; {
+// waitForJob updates job until it has ended, or with --no-wait until it has reserved its names.
+func (f *jobFlags) waitForJob(command *cobra.Command, client *adminapi.Client, job *adminapi.BackupJob) error {
+	for replyTime, progressTime := time.Now(), time.Now(); job.State == adminapi.BackupJobRunning && (!f.isDetached || job.IsReserving); {
 		select {
 		case <-time.After(jobPollInterval):
 		case <-command.Context().Done():

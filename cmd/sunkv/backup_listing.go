@@ -13,12 +13,19 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // listNames asks the catalog, and also the nodes themselves for a salvage or if the catalog is unavailable. If shards
 // may be missing from the result, it records that in the file.
 func (j *backupJob) listNames(ctx context.Context) (names []string, err error) {
-	catalogErr := visitShards(ctx, j.client, true, func(shard adminapi.ListedShard) error { names = append(names, shard.Name); return nil })
+	catalogErr := visitShards(ctx, j.client, true, func(shard adminapi.ListedShard) error {
+		// An incoming shard is a copy from a backup, which no client has written.
+		if !topology.IsIncomingShard(shard.Name) {
+			names, j.listedIDs[shard.Name] = append(names, shard.Name), shard.ID
+		}
+		return nil
+	})
 	if isUnavailable := adminapi.HasStatus(catalogErr, http.StatusServiceUnavailable); !isUnavailable && (catalogErr != nil || !j.isSalvage) {
 		return names, catalogErr
 	}
@@ -36,6 +43,21 @@ func (j *backupJob) listNames(ctx context.Context) (names []string, err error) {
 	cause := fmt.Errorf("%w; the silent nodes are %q", catalogErr, held.SilentNodes)
 	j.summary.ListingError = cause.Error()
 	return names, j.writer.WriteListingFailure(cause)
+}
+
+// listNewArchives returns the archives that savedNames lacks. A replacement during the backup moves earlier writes into one.
+func (j *backupJob) listNewArchives(ctx context.Context, savedNames []string) (names []string, err error) {
+	err = visitShards(ctx, j.client, true, func(shard adminapi.ListedShard) error {
+		if _, isSaved := slices.BinarySearch(savedNames, shard.Name); !isSaved && topology.IsDetachedShard(shard.Name) && !topology.IsIncomingShard(shard.Name) {
+			names = append(names, shard.Name)
+		}
+		return nil
+	})
+	if !adminapi.HasStatus(err, http.StatusServiceUnavailable) {
+		return names, err
+	}
+	j.summary.ListingError = err.Error()
+	return names, j.writer.WriteListingFailure(err)
 }
 
 // loadPreviousOrigins sets j.previousOrigins. A salvage can be older than the backup that it would replace.

@@ -105,6 +105,9 @@ func printBackupStatus(output io.Writer, status adminapi.BackupStatus) {
 	} else {
 		fmt.Fprintf(output, "The last complete backup began at %s.\n", status.LastCompleteStart.Format(time.RFC3339))
 	}
+	if status.ScheduleWarning != "" {
+		fmt.Fprintf(output, "Warning: %s. Restore what you need, and then run sunkv backup with --every again, or sunkv backup unschedule.\n", status.ScheduleWarning)
+	}
 	if schedule := status.Schedule; schedule == nil {
 		fmt.Fprintln(output, "No backup is scheduled.")
 	} else {

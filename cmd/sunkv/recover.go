@@ -152,4 +152,12 @@ MAY BE LOST: every write, shard and drop that only absent data directories have,
 still have such a directory, start its node on it instead. A recovered shard's other copies and archives are deleted.
 The nodes that do not answer must be stopped: behind a partition they would keep accepting writes.
 `)
+	printBackupNotice(output)
+}
+
+func printBackupNotice(output io.Writer) {
+	fmt.Fprint(output, `
+BACKUPS: a recovery suspends --keep of the schedule. That of the catalog also ends all backup and restore jobs, and can
+lose the schedule or bring back an earlier one. Afterwards, see sunkv backup status, and set the schedule again.
+`)
 }

@@ -38,6 +38,8 @@ type BackupRequest struct {
 	BackupID string `json:"backup_id,omitempty"`
 	// ShardNames selects up to MaxBatchShardCount of its shards. The default is all.
 	ShardNames []string `json:"shard_names,omitempty"`
+	// IsPartial lets a restore load shards although some partitions of the backup, and so their names, are unreadable.
+	IsPartial bool `json:"partial,omitempty"`
 	RestoreOptions
 }
 
@@ -84,6 +86,8 @@ type BackupJob struct {
 	Start       time.Time      `json:"start"`
 	End         time.Time      `json:"end,omitzero"`
 	IsEncrypted bool           `json:"encrypted"`
+	// IsReserving reports a restore that has yet to reserve its names. Clients must not be admitted meanwhile.
+	IsReserving bool `json:"reserving,omitempty"`
 	BackupTotals
 	Error string `json:"error,omitempty"`
 	// Replacement is the result of RestoreOptions.Replace.
@@ -101,6 +105,8 @@ type BackupStatus struct {
 	// Schedule is null if there is none.
 	Schedule  *BackupRequest `json:"schedule"`
 	NextStart time.Time      `json:"next_start,omitzero"`
+	// ScheduleWarning, unless it is empty, says why an operator must set or delete the schedule again.
+	ScheduleWarning string `json:"schedule_warning,omitempty"`
 	// LastCompleteStart is when the newest complete backup began.
 	LastCompleteStart time.Time `json:"last_complete_start,omitzero"`
 }

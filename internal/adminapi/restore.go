@@ -27,6 +27,8 @@ type RestoreOptions struct {
 	Replace bool `json:"replace,omitempty"`
 	// ReplacedID, if set, is the only shard that may be replaced.
 	ReplacedID string `json:"replaced_id,omitempty"`
+	// RequiresReservation is set by a job, which has reserved the name. It refuses a name that was dropped or released since.
+	RequiresReservation bool `json:"-"`
 }
 
 // EncodeQuery returns the options in the format of a URL's query.

@@ -19,6 +19,7 @@ func (c nodeCollector) sampleBackups(s *samples) {
 	s.add(gauge, "backup_coordinator", "Whether this node coordinates backups, and reports their metrics.", convertBool(isCoordinator))
 	s.add(gauge, "backup_age_seconds", "Time since the start of the last complete backup to an object store, or NaN.", ageSeconds)
 	s.add(gauge, "backup_interval_seconds", "Interval of the scheduled backups, or 0.", intervalSeconds)
+	s.add(gauge, "backup_schedule_warning", "Whether the schedule must be set or deleted again after a loss of data.", convertBool(status.ScheduleWarning != ""))
 	var pendingCount uint64
 	var hasFailed bool
 	for _, job := range status.Jobs {

@@ -263,12 +263,17 @@ func TestBadRequestsAndCancellation(t *testing.T) {
 	}
 }
 
-func TestDirectoryThatNodesDoNotShareFails(t *testing.T) {
+// startInSeparateDirectories returns a cluster in which /proc/self/cwd is another directory on each node.
+func startInSeparateDirectories(t *testing.T) *fixture {
 	if runtime.GOOS != "linux" {
 		t.Skip("the test needs /proc/self/cwd")
 	}
+	return startFixture(t, devcluster.Options{BuildCommandPrefix: func(devcluster.Node) []string { return []string{"env", "--chdir", t.TempDir()} }})
+}
+
+func TestDirectoryThatNodesDoNotShareFails(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, devcluster.Options{BuildCommandPrefix: func(devcluster.Node) []string { return []string{"env", "--chdir", t.TempDir()} }})
+	f := startInSeparateDirectories(t)
 	f.writeKeys(dataset{}, "acme", 1, 1, 10)
 	f.expectFailure("a destination that all nodes share", "backup", "file:///proc/self/cwd/backups")
 }

@@ -15,7 +15,6 @@ import (
 	"sunkv/internal/testing/s3server"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
-	"sunkv/internal/topology"
 )
 
 // counterWriter sets two keys of a shard to one increasing number, which shows a backup's age and its consistency.
@@ -157,11 +156,7 @@ func TestBackupKeepsTheHintsOfANodeThatIsDown(t *testing.T) {
 func TestResumedBackupKeepsTheShardsOfItsCheckpoint(t *testing.T) {
 	t.Parallel()
 	f, data, directory := startFixture(t, devcluster.Options{}), dataset{}, t.TempDir()
-	// These names have the same slot, and so the same partition.
-	smallName := "small"
-	for index := 0; topology.ComputeSlot(smallName) != topology.ComputeSlot("large"); index++ {
-		smallName = fmt.Sprint("small", index)
-	}
+	smallName := findNameInPartition("small", "large")
 	f.writeKeys(data, "large", 4600, 1, 1000)
 	f.writeKeys(data, smallName, 10, 1, 100)
 	job := f.runJob("backup", "file://"+directory, "--no-wait", "--max-rate", "0.2")

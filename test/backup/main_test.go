@@ -7,6 +7,10 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,10 +19,12 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/catalog"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/s3server"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/topology"
 )
 
 func TestMain(m *testing.M) { processcluster.Main(m) }
@@ -48,6 +54,13 @@ func startFixture(t testing.TB, options devcluster.Options, environment ...strin
 func (f *fixture) runCommand(arguments ...string) (string, error) {
 	f.t.Helper()
 	return processcluster.RunCommand(f.t, append(slices.Clip(arguments), "--admin", f.Nodes()[0].AdminAddress)...)
+}
+
+func (f *fixture) requireSuccess(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
 }
 
 func (f *fixture) expectOutput(text string, arguments ...string) {
@@ -100,9 +113,14 @@ func (f *fixture) waitForJob(id, description string, matches func(adminapi.Backu
 	return job
 }
 
+func (f *fixture) waitForEnd(id string) adminapi.BackupJob {
+	f.t.Helper()
+	return f.waitForJob(id, "has ended", func(job adminapi.BackupJob) bool { return job.State != adminapi.BackupJobRunning })
+}
+
 func (f *fixture) waitForCompletion(id string) adminapi.BackupJob {
 	f.t.Helper()
-	job := f.waitForJob(id, "has ended", func(job adminapi.BackupJob) bool { return job.State != adminapi.BackupJobRunning })
+	job := f.waitForEnd(id)
 	if job.State != adminapi.BackupJobComplete {
 		f.t.Fatalf("the job is %+v, expected it to be complete", job)
 	}
@@ -204,6 +222,38 @@ func (f *fixture) findCoordinator() (coordinator devcluster.Node, metrics proces
 		})
 	})
 	return coordinator, metrics
+}
+
+// findNameInPartition returns a name with prefix in the same partition as other.
+func findNameInPartition(prefix, other string) string {
+	for index := 0; ; index++ {
+		if name := fmt.Sprint(prefix, index); topology.ComputeSlot(name) == topology.ComputeSlot(other) {
+			return name
+		}
+	}
+}
+
+// findManifest returns the path of the manifest of the backup id that has the shard name.
+func findManifest(t testing.TB, directory, id, name string) string {
+	t.Helper()
+	partitionIndex := topology.FindEqualRange(topology.ComputeSlot(name), catalog.MinRecordShardCount)
+	paths, _ := filepath.Glob(fmt.Sprintf("%s/*/partition-%d/%s-*.manifest", directory, partitionIndex, id))
+	if len(paths) != 1 {
+		t.Fatalf("shard %q has the manifests %q, expected one", name, paths)
+	}
+	return paths[0]
+}
+
+// startProxy returns the URL of a proxy to target, which calls intercept first. That returns true if it has answered.
+func startProxy(t testing.TB, target *url.URL, intercept func(http.ResponseWriter, *http.Request) bool) *url.URL {
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !intercept(writer, request) {
+			proxy.ServeHTTP(writer, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return &url.URL{Scheme: "http", Host: server.Listener.Addr().String()}
 }
 
 // listFiles returns the files below directory whose names match pattern.

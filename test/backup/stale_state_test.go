@@ -1,9 +1,6 @@
 package backup
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -14,25 +11,13 @@ import (
 
 func TestBackupAfterARollbackOfAllDisksRestores(t *testing.T) {
 	t.Parallel()
-	directory, snapshots, location, data := t.TempDir(), t.TempDir(), "file://"+t.TempDir(), dataset{}
+	directory, location, data := t.TempDir(), "file://"+t.TempDir(), dataset{}
 	f := startFixture(t, devcluster.Options{Directory: directory})
-	restartAll := func(changeDisk func(dataDirectory, snapshot string) error) {
-		f.KillAll()
-		var err error
-		for _, node := range f.Nodes() {
-			err = errors.Join(err, changeDisk(filepath.Join(directory, node.Name), filepath.Join(snapshots, node.Name)))
-		}
-		if err := errors.Join(err, f.RestartAll(t.Context())); err != nil {
-			t.Fatal(err)
-		}
-	}
 	f.writeKeys(data, "acme", 100, 1, 100)
-	restartAll(func(dataDirectory, snapshot string) error { return os.CopyFS(snapshot, os.DirFS(dataDirectory)) })
+	rollBack := f.snapshotAllDisks(directory)
 	f.writeKeys(dataset{}, "acme", 100, 1, 100)
 	f.runJob("backup", location)
-	restartAll(func(dataDirectory, snapshot string) error {
-		return errors.Join(os.RemoveAll(dataDirectory), os.Rename(snapshot, dataDirectory), os.Chmod(dataDirectory, 0o700))
-	})
+	rollBack()
 	// The shard passes the index of the discarded state.
 	for range 30 {
 		f.writeKeys(data, "acme", 1, 1, 100)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,9 +11,11 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/inventory"
 	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 	"sunkv/internal/version"
 )
 
@@ -36,8 +39,32 @@ func (o *Operator) SetReserved(request adminapi.Reservation) error {
 // from the same state is completed, or left alone if it is complete. Any other shard of that name is an error.
 // Unless regions is nil, it replaces the allowed regions of source, and those of a dropped shard of that name.
 func (o *Operator) Restore(source backupfile.Source, regions []string) (adminapi.Restored, error) {
+	return o.RestoreShard(source, regions, false)
+}
+
+// FindSourceRegions returns the regions that may store the data of header: those to which its shard, or the dropped
+// shard of that name, is restricted by now, or else those in header.
+func (o *Operator) FindSourceRegions(header *backupfile.Header) ([]string, error) {
+	config := o.service.config
+	last, err := operation.Await(o.caller, func(done func(*shard.Config, error)) {
+		config.Catalog.LookupLast(topology.FindBaseName(string(header.Name)), operation.ComputeCatalogDeadline(config.Loop), done)
+	})
+	if err == nil && last.Id != 0 {
+		var held inventory.Inventory
+		if held, err = o.inventory.Collect(&inventory.Query{ShardId: last.Id}); err == nil {
+			last, err = o.inventory.UpdateAllowedRegions(last, held)
+		}
+	}
+	if regions := last.GetSettings().GetAllowedRegions(); len(regions) > 0 {
+		return regions, err
+	}
+	return header.AllowedRegions, err
+}
+
+// RestoreShard is Restore with catalog.Creation.RequiresReservation.
+func (o *Operator) RestoreShard(source backupfile.Source, regions []string, requiresReservation bool) (adminapi.Restored, error) {
 	header := source.Header()
-	creation := catalog.Creation{Name: string(header.Name), OverridesRegions: regions != nil, HomeRegion: header.HomeRegion}
+	creation := catalog.Creation{Name: string(header.Name), OverridesRegions: regions != nil, RequiresReservation: requiresReservation, HomeRegion: header.HomeRegion}
 	if regions == nil {
 		regions = header.AllowedRegions
 	}
@@ -64,7 +91,9 @@ func (o *Operator) LoadShard(source backupfile.Source, creation catalog.Creation
 	name, settings, requestedRegions := creation.Name, creation.Settings, creation.Settings.AllowedRegions
 	settings.Phase, settings.Origin = shard.Phase_PHASE_LOADING, header.Origin
 	config, err := o.commands.CreateShard(creation)
-	if err != nil {
+	if errors.Is(err, catalog.ErrNotReserved) {
+		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "%v: run the restore again if you still need the shard", err)
+	} else if err != nil {
 		return adminapi.Restored{}, err
 	}
 	if !proto.Equal(config.Settings.GetOrigin(), header.Origin) {

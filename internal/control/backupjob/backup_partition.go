@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/catalog"
@@ -30,6 +33,9 @@ type partitionBackup struct {
 	repository *backuprepository.Repository
 	// objectSizes holds the sizes of the partition's objects, by the destination's region and by key.
 	objectSizes map[string]map[string]int64
+	// listedIDs holds the id of each name in the first listing. hasChangedID reports that a name had another one since.
+	listedIDs    map[string]uint64
+	hasChangedID atomic.Bool
 
 	// savedMutex guards saved, which holds the shards that this backup has, in the order of their completion.
 	savedMutex sync.Mutex
@@ -37,8 +43,8 @@ type partitionBackup struct {
 }
 
 func (e *execution) backUpPartition(ctx context.Context) (err error) {
-	p := &partitionBackup{execution: e}
-	if p.repository, err = e.openRepository(""); err != nil {
+	p := &partitionBackup{execution: e, listedIDs: map[string]uint64{}}
+	if p.repository, err = e.openForWriting(ctx, ""); err != nil {
 		return err
 	}
 	pending, err := p.listPendingShards(ctx)
@@ -46,11 +52,17 @@ func (e *execution) backUpPartition(ctx context.Context) (err error) {
 		return err
 	}
 	stopCheckpoints := p.startCheckpoints(ctx)
-	failures := e.runShards(ctx, pending, func(base *backuprepository.Shard, attemptIndex int) error {
+	process := func(base *backuprepository.Shard, attemptIndex int) error {
 		return p.backUpShard(ctx, base, attemptIndex)
-	})
+	}
+	failures := e.runShards(ctx, pending, process)
+	if p.hasChangedID.Load() {
+		if err = newBackoff(e.request).retry(ctx, func() (err error) { pending, err = p.listNewArchives(ctx); return err }); err == nil {
+			maps.Copy(failures, e.runShards(ctx, pending, process))
+		}
+	}
 	stopCheckpoints()
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return err
 	}
 	if err := newBackoff(e.request).retry(ctx, func() error { return p.listObjects(ctx) }); err != nil {
@@ -61,12 +73,33 @@ func (e *execution) backUpPartition(ctx context.Context) (err error) {
 	return newBackoff(e.request).retry(ctx, func() error { return p.repository.WriteMessage(ctx, key, manifest) })
 }
 
-// listPendingShards fills saved from the checkpoint, and returns the base of each other shard, largest first.
-func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*backuprepository.Shard, err error) {
+func (p *partitionBackup) listShards(ctx context.Context) ([]*shard.Config, error) {
 	configs, _, err := p.newOperator(ctx).ListVerified(catalog.Cursor{RecordShard: int(p.task.PartitionIndex)})
 	if err != nil {
 		// A catalog shard that is being recovered is refused only for a time.
 		return nil, errors.New(err.Error())
+	}
+	return configs, nil
+}
+
+// listNewArchives returns the archives of the replacements since the first listing. They have the writes from before the backup.
+func (p *partitionBackup) listNewArchives(ctx context.Context) (archives []*backuprepository.Shard, err error) {
+	configs, err := p.listShards(ctx)
+	for _, config := range configs {
+		name := string(config.Name)
+		if _, isListed := p.listedIDs[name]; !isListed && topology.IsDetachedShard(name) && !topology.IsIncomingShard(name) {
+			archives = append(archives, &backuprepository.Shard{Header: &backupfile.Header{Name: config.Name}})
+		}
+	}
+	p.addTotals(&backuprepository.Totals{ShardCount: uint64(len(archives))})
+	return archives, err
+}
+
+// listPendingShards fills saved from the checkpoint, and returns the base of each other shard, largest first.
+func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*backuprepository.Shard, err error) {
+	configs, err := p.listShards(ctx)
+	if err != nil {
+		return nil, err
 	}
 	if err := p.listObjects(ctx); err != nil {
 		return nil, err
@@ -87,6 +120,7 @@ func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*bac
 		p.addTotals(&backuprepository.Totals{ShardCount: 1, SucceededCount: 1, SizeBytes: saved.Header.SizeBytes, TransferredBytes: saved.SumWrittenBytes(p.task.JobId)})
 	}
 	for _, config := range configs {
+		p.listedIDs[string(config.Name)] = config.Id
 		// An incoming shard is a copy from a backup, which no client has written.
 		if !isSaved[string(config.Name)] && !topology.IsIncomingShard(string(config.Name)) {
 			pending = append(pending, cmp.Or(bases[string(config.Name)], &backuprepository.Shard{Header: &backupfile.Header{Name: config.Name}}))
@@ -105,7 +139,7 @@ func sortLargestFirst(shards []*backuprepository.Shard) {
 func (p *partitionBackup) listObjects(ctx context.Context) error {
 	p.objectSizes = map[string]map[string]int64{}
 	for region := range listDestinations(p.request) {
-		repository, err := p.openRepository(region)
+		repository, err := p.openForWriting(ctx, region)
 		if err == nil {
 			p.objectSizes[region], err = repository.ListObjects(ctx, p.formatDirectory())
 		}
@@ -141,6 +175,8 @@ func (p *partitionBackup) readIntactShards(ctx context.Context, manifestKey stri
 	for _, saved := range manifest.Shards[:min(len(manifest.Shards), maxCount)] {
 		if key := p.findMissingLayer(saved); key != "" && p.objectSizes[saved.Region] != nil {
 			p.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its earlier layer %s is missing or has another size", saved.Name(), key))
+		} else if key == "" && len(saved.Layers) > 0 && slices.Contains(p.task.DamagedLayerKeys, saved.Layers[0].Key) {
+			p.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its earlier layers have failed a verification", saved.Name()))
 		} else if key == "" {
 			shards = append(shards, saved)
 		}
@@ -177,11 +213,17 @@ func (p *partitionBackup) backUpShard(ctx context.Context, base *backuprepositor
 	case errors.Is(err, operation.ErrNotFound):
 		return p.skipDroppedShard(ctx, base.Name())
 	case errors.Is(err, shard.ErrReserved):
-		return permanentError{err}
+		return p.classifyReservation(ctx, err)
 	case err != nil:
 		return errors.New(err.Error()) // A shard that is being replaced is refused only for a time.
 	case leader.Config.Phase() != shard.Phase_PHASE_SERVING:
 		return errors.New("it is incomplete: finish its restore or recovery, or drop it")
+	}
+	if leader.Config.Id != p.listedIDs[base.Name()] {
+		p.hasChangedID.Store(true)
+	}
+	if origin := base.Header.Origin; origin.GetShardId() == leader.Config.Id && shard.ComputeTermEpoch(origin.Term) != leader.Config.TermEpoch {
+		p.updateResult(func(result *TaskResult) { result.HasAcceptedLoss = true })
 	}
 	region, err := p.selectRegion(leader.Config, base)
 	if err != nil {
@@ -200,6 +242,14 @@ func (p *partitionBackup) backUpShard(ctx context.Context, base *backuprepositor
 	defer p.savedMutex.Unlock()
 	p.saved = append(p.saved, result.Shard)
 	return nil
+}
+
+// classifyReservation makes the error about a reserved name permanent, unless a running restore may load that name.
+func (p *partitionBackup) classifyReservation(ctx context.Context, cause error) error {
+	if ledger, _, err := p.readLedger(ctx); err != nil || ledger.findRunningJob(adminapi.BackupJobRestore) != nil {
+		return errors.New(cause.Error())
+	}
+	return permanentError{cause}
 }
 
 // skipDroppedShard omits a shard only if the catalog itself confirms that it was dropped after the listing.

@@ -1,23 +1,26 @@
 package backupjob
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/operation"
-	"sunkv/internal/platform/objectstore"
 )
 
 func (c *coordinator) runBackupPhase(ctx context.Context) error {
 	job := c.job
+	if job.Phase == Job_PHASE_PREPARE && job.Summary.Fingerprint == "" {
+		if err := newBackoff(c.request).retry(ctx, func() (err error) { job.Summary.Fingerprint, err = c.findKey(ctx); return err }); err != nil {
+			return err
+		}
+	}
 	repository, err := openRepository(c.request, "", job.Summary.Fingerprint)
-	if err != nil {
+	if err = cmp.Or(err, requireEncryption(job.Summary.Fingerprint)); err != nil {
 		return err
 	}
 	switch job.Phase {
@@ -33,22 +36,55 @@ func (c *coordinator) runBackupPhase(ctx context.Context) error {
 			err = c.saveClusterData(ctx, repository)
 		}
 		if err == nil {
-			job.Phase, job.Summary.Partitions = Job_PHASE_COMMIT, job.listPartitions()
+			job.Summary.Partitions = job.listPartitions()
+			// The ledger must not count the summary of an earlier run, which may describe a discarded history.
+			err = newBackoff(c.request).retry(ctx, func() error { return c.checkCommit(ctx, repository) })
+		}
+		if err == nil {
+			job.Phase = Job_PHASE_COMMIT
 		}
 	case Job_PHASE_COMMIT:
 		// The summary is in the ledger, so a stale coordinator writes the same one.
-		if err = newBackoff(c.request).retry(ctx, func() error { return repository.WriteSummary(ctx, job.Summary) }); err == nil {
+		if err = newBackoff(c.request).retry(ctx, func() error {
+			if err := c.checkCommit(ctx, repository); err != nil {
+				return err
+			}
+			return repository.WriteSummary(ctx, job.Summary)
+		}); err == nil {
 			job.Phase = Job_PHASE_CLEAN
 		}
 	default:
 		if c.request.KeepCount > 0 {
-			if err := c.applyRetention(ctx, repository); err != nil {
+			if err = c.applyRetention(ctx, repository); err != nil && !errors.Is(err, errUnrestorable) {
 				c.addWarning("expired objects remain: %v", err)
+				err = nil
 			}
 		}
 		job.Phase = Job_PHASE_ENDED
 	}
 	return err
+}
+
+// checkCommit fails unless the job's summary is stored, or the destination still accepts it as its newest.
+func (c *coordinator) checkCommit(ctx context.Context, repository *backuprepository.Repository) error {
+	isStored, err := repository.HasSummary(ctx, c.job.Summary)
+	if err == nil && !isStored {
+		_, err = c.findEarlierBase(ctx, repository)
+	}
+	// This node may have taken over from another coordinator.
+	if err == nil && !isStored && c.job.MarkerKey != "" {
+		err = c.requireSharedObject(ctx, repository, c.job.MarkerKey)
+	}
+	return err
+}
+
+// findEarlierBase is findBase, and fails unless the result precedes the job.
+func (c *coordinator) findEarlierBase(ctx context.Context, repository *backuprepository.Repository) (*backuprepository.Summary, error) {
+	base, err := c.findBase(ctx, repository, c.job.Summary.Fingerprint)
+	if base.GetId() >= c.job.Id {
+		return nil, operation.NewError(operation.ErrConflict, "the destination has the backup %s, which is later than the cluster's time: wait, or choose another prefix", base.Id)
+	}
+	return base, err
 }
 
 // prepareBackup fills in job.Summary, with the manifests and the cluster data of the base.
@@ -58,19 +94,20 @@ func (c *coordinator) prepareBackup(ctx context.Context, repository *backuprepos
 	if err != nil {
 		return err
 	}
-	base, err := c.findBase(ctx, repository, summary.Fingerprint)
-	switch {
-	case err != nil:
+	base, err := c.findEarlierBase(ctx, repository)
+	if err != nil {
 		return err
-	case base == nil:
-		summary.Namespace = backuprepository.ComputeNamespace(clusterID, c.request.Destination)
-	case base.Id >= summary.Id:
-		return operation.NewError(operation.ErrConflict, "the destination has the backup %s, which is later than the cluster's time: wait, or choose another prefix", base.Id)
-	default:
-		summary.Namespace = base.Namespace
+	}
+	if summary.Namespace = base.GetNamespace(); !repository.OwnsNamespace(base) {
+		if summary.Namespace, err = repository.ClaimNamespace(ctx, clusterID, summary.Id, base == nil); err != nil {
+			return err
+		}
+	}
+	if err := c.writeMarkers(ctx); err != nil {
+		return err
 	}
 	summary.ClusterId, summary.StartMs, summary.Partitions = clusterID, c.job.StartMs, nil
-	isIncremental := !c.request.IsFull && len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint
+	isIncremental := !c.request.IsFull && len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint && base.Namespace == summary.Namespace
 	if isIncremental {
 		ledger, _, err := c.readLedger(ctx)
 		if err != nil {
@@ -102,58 +139,8 @@ func (c *coordinator) checkManifests(ctx context.Context, repository *backuprepo
 			continue
 		}
 		group.Go(func() error {
-			err := newBackoff(c.request).retry(ctx, func() error { return repository.CheckExists(ctx, partition.ManifestKey) })
-			if errors.Is(err, objectstore.ErrNotFound) {
-				err = fmt.Errorf("%w on node %s: expected a destination that all nodes share", err, c.config.Topology.Self().Name)
-			}
-			return err
+			return newBackoff(c.request).retry(ctx, func() error { return c.requireSharedObject(ctx, repository, partition.ManifestKey) })
 		})
 	}
 	return group.Wait()
-}
-
-// applyRetention deletes the expired summaries first, so that no listed backup lacks an object.
-func (c *coordinator) applyRetention(ctx context.Context, repository *backuprepository.Repository) error {
-	var retained []*backuprepository.Summary
-	if err := newBackoff(c.request).retry(ctx, func() error {
-		ledger, _, err := c.readLedger(ctx)
-		if err != nil {
-			return err
-		}
-		var protectedIDs []string
-		for _, job := range ledger.Jobs {
-			if job.isRunning() {
-				protectedIDs = append(protectedIDs, job.Summary.Id)
-			}
-		}
-		if retained, err = repository.ExpireBackups(ctx, c.job.Id, c.request.KeepCount, protectedIDs); err != nil {
-			return err
-		}
-		references := map[string]bool{}
-		for _, summary := range retained {
-			references[summary.ClusterDataKey] = true
-		}
-		if !references[c.job.Summary.ClusterDataKey] {
-			return fmt.Errorf("the destination does not list the backup %s", c.job.Id)
-		}
-		return repository.DeleteUnreferenced(ctx, backuprepository.FormatClusterDirectory(c.job.Summary.Namespace), c.job.Id, references)
-	}); err != nil {
-		return err
-	}
-	var group sync.WaitGroup
-	for index := range c.job.Summary.Partitions {
-		task := c.createTask(index)
-		for _, summary := range retained {
-			if index < len(summary.Partitions) && summary.Partitions[index].ManifestKey != "" {
-				task.RetainedManifests = append(task.RetainedManifests, &RetainedManifest{Key: summary.Partitions[index].ManifestKey, Fingerprint: summary.Fingerprint})
-			}
-		}
-		group.Go(func() {
-			if _, err := c.dispatchPartition(ctx, task, func(*TaskResult) {}); err != nil {
-				c.addWarning("expired objects of partition %d remain: %v", index, err)
-			}
-		})
-	}
-	group.Wait()
-	return nil
 }

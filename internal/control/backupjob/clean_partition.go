@@ -3,6 +3,7 @@ package backupjob
 import (
 	"context"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backuprepository"
 )
 
@@ -18,10 +19,15 @@ func (e *execution) cleanPartition(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, location := range listDestinations(e.request) {
+	return deleteUnreferenced(ctx, e.request, e.formatDirectory(), e.task.JobId, references)
+}
+
+// deleteUnreferenced is Repository.DeleteUnreferenced in all destinations of request.
+func deleteUnreferenced(ctx context.Context, request *adminapi.BackupRequest, directory, lastID string, references map[string]bool) error {
+	for _, location := range listDestinations(request) {
 		repository, err := backuprepository.Open(location, backuprepository.Cipher{})
 		if err == nil {
-			err = repository.DeleteUnreferenced(ctx, e.formatDirectory(), e.task.JobId, references)
+			err = repository.DeleteUnreferenced(ctx, directory, lastID, references)
 		}
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ type coordinator struct {
 	// mutex guards job while partitions run.
 	mutex sync.Mutex
 	job   *Job
+	// damagedLayerKeys holds those of the ledger when the coordination began.
+	damagedLayerKeys []string
 }
 
 // coordinate returns once the job has ended, has another coordinator, or ctx ends. After any other failure to claim the
@@ -32,7 +35,7 @@ func (s *Service) coordinate(ctx context.Context, jobID string) {
 		if c.job = ledger.findJob(func(job *Job) bool { return job.Id == jobID }); !c.job.isRunning() {
 			return errSuperseded
 		}
-		c.job.CoordinatorToken = token
+		c.job.CoordinatorToken, c.damagedLayerKeys = token, ledger.DamagedLayerKeys
 		return nil
 	}) != nil {
 		return
@@ -59,6 +62,11 @@ func (s *Service) coordinate(ctx context.Context, jobID string) {
 
 // storeJob replaces the job in the ledger, unless it is superseded.
 func (c *coordinator) storeJob(ctx context.Context) error {
+	return c.storeJobWith(ctx, func(*Ledger, *Job) {})
+}
+
+// storeJobWith is storeJob, and applies the idempotent edit to the ledger and the stored job in the same write.
+func (c *coordinator) storeJobWith(ctx context.Context, edit func(*Ledger, *Job)) error {
 	c.mutex.Lock()
 	job := c.job.CloneVT()
 	c.mutex.Unlock()
@@ -67,9 +75,13 @@ func (c *coordinator) storeJob(ctx context.Context) error {
 		if index < 0 || !ledger.Jobs[index].isRunning() {
 			return errSuperseded
 		}
-		if ledger.Jobs[index] = job; job.Phase == Job_PHASE_CLEAN {
-			ledger.recordCommit(job.Summary)
+		if job.HasAcceptedLoss && !ledger.Jobs[index].HasAcceptedLoss {
+			ledger.suspendRetention(acceptedLossCause)
 		}
+		if ledger.Jobs[index] = job; c.request.Kind == adminapi.BackupJobBackup && (job.Phase == Job_PHASE_COMMIT || job.Phase == Job_PHASE_CLEAN) {
+			ledger.recordCommit(job)
+		}
+		edit(ledger, job)
 		return nil
 	})
 }
@@ -101,6 +113,9 @@ func (c *coordinator) createTask(partitionIndex int) *Task {
 	return &Task{
 		JobId: c.job.Id, Request: c.job.Request, Phase: c.job.Phase, Namespace: summary.Namespace, Fingerprint: summary.Fingerprint,
 		PartitionIndex: uint32(partitionIndex), PartitionCount: uint32(len(summary.Partitions)), ManifestKey: summary.Partitions[partitionIndex].ManifestKey,
+		MarkerKey: c.job.MarkerKey, DamagedLayerKeys: slices.DeleteFunc(slices.Clone(c.damagedLayerKeys), func(key string) bool {
+			return path.Dir(key) != backuprepository.FormatPartitionDirectory(summary.Namespace, partitionIndex)
+		}),
 	}
 }
 
@@ -140,6 +155,7 @@ func (c *coordinator) runPartition(ctx context.Context, task *Task, stored *Part
 			stored.Partition.Totals, stored.Checkpoint = progress.Totals, task.Checkpoint
 		})
 	}
+	c.recordDamage(ctx, result)
 	if ctx.Err() != nil {
 		return
 	}
@@ -151,10 +167,23 @@ func (c *coordinator) runPartition(ctx context.Context, task *Task, stored *Part
 	} else {
 		stored.Partition = &backuprepository.Partition{ManifestKey: result.ManifestKey, Totals: result.Totals}
 	}
+	c.job.HasAcceptedLoss = c.job.HasAcceptedLoss || result.HasAcceptedLoss
 	if result.Replacement != nil {
 		c.job.Replacement = result.Replacement
 	}
 	c.job.Failures, c.job.Warnings = appendMessages(c.job.Failures, result.Failures...), appendMessages(c.job.Warnings, result.Warnings...)
+}
+
+// recordDamage makes the next backup save the damaged shards of result in full. result may be nil.
+func (c *coordinator) recordDamage(ctx context.Context, result *TaskResult) {
+	if len(result.GetDamagedLayerKeys()) == 0 {
+		return
+	}
+	if err := newBackoff(c.request).retry(ctx, func() error {
+		return c.updateLedger(ctx, func(ledger *Ledger) error { ledger.recordDamage(result.DamagedLayerKeys); return nil })
+	}); err != nil {
+		c.addWarning("the damage is not recorded, so the next backup needs --full: %v", err)
+	}
 }
 
 // selectsPartition reports whether the request has a shard in the partition of task.
@@ -175,26 +204,38 @@ func (c *coordinator) findKnownFailure(task *Task) error {
 }
 
 // dispatchPartition runs task on one live node after another, until it succeeds or makes no progress for the retry timeout.
+// A permanent error may be that of one node, such as a missing key, so a task that reads a backup then tries all others.
 func (c *coordinator) dispatchPartition(ctx context.Context, task *Task, observe func(*TaskResult)) (result *TaskResult, err error) {
 	attempts, attemptCount, maxSucceededCount := newBackoff(c.request), 0, uint64(0)
 	err = attempts.retry(ctx, func() (err error) {
-		self := c.config.Topology.Self()
-		nodes := slices.DeleteFunc(slices.Clone(c.config.Topology.Nodes()), func(node topology.Node) bool {
-			return node.ID != self.ID && c.config.Topology.Health(node.ID) != topology.Live
-		})
-		if len(nodes) == 0 {
-			nodes = append(nodes, self)
-		}
-		node := nodes[(int(task.PartitionIndex)*len(nodes)/int(task.PartitionCount)+attemptCount)%len(nodes)]
-		attemptCount++
-		result, err = c.runTask(ctx, node.ID, task, func(progress *TaskResult) {
-			if succeededCount := progress.Totals.GetSucceededCount(); succeededCount > maxSucceededCount {
-				maxSucceededCount = succeededCount
-				attempts.reset()
+		nodes := c.listLiveNodes()
+		for range nodes {
+			node := nodes[(int(task.PartitionIndex)*len(nodes)/int(task.PartitionCount)+attemptCount)%len(nodes)]
+			attemptCount++
+			result, err = c.runTask(ctx, node.ID, task, func(progress *TaskResult) {
+				if succeededCount := progress.Totals.GetSucceededCount(); succeededCount > maxSucceededCount {
+					maxSucceededCount = succeededCount
+					attempts.reset()
+				}
+				observe(progress)
+			})
+			if !isPermanent(err) || c.request.Kind == adminapi.BackupJobBackup {
+				break
 			}
-			observe(progress)
-		})
+		}
 		return err
 	})
 	return result, err
+}
+
+// listLiveNodes returns at least this node.
+func (s *Service) listLiveNodes() []topology.Node {
+	self := s.config.Topology.Self()
+	nodes := slices.DeleteFunc(slices.Clone(s.config.Topology.Nodes()), func(node topology.Node) bool {
+		return node.ID != self.ID && s.config.Topology.Health(node.ID) != topology.Live
+	})
+	if len(nodes) == 0 {
+		nodes = append(nodes, self)
+	}
+	return nodes
 }

@@ -95,8 +95,17 @@ type Ledger struct {
 	// The starts of the last backups that were committed. If all disks are rolled back, so is this list, and a backup that
 	// it lacks may describe a discarded history.
 	CommittedStartMs []int64 `protobuf:"varint,5,rep,packed,name=committed_start_ms,json=committedStartMs,proto3" json:"committed_start_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The incarnation and the term epoch of the cluster shard at the last change. In any other, later changes may be lost.
+	Incarnation uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	TermEpoch   uint32 `protobuf:"varint,7,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	// Why an operator must set or delete the schedule again, or empty.
+	ScheduleWarning string `protobuf:"bytes,8,opt,name=schedule_warning,json=scheduleWarning,proto3" json:"schedule_warning,omitempty"`
+	// The full layers of the shards that have last failed a verification. No backup extends them.
+	DamagedLayerKeys []string `protobuf:"bytes,9,rep,name=damaged_layer_keys,json=damagedLayerKeys,proto3" json:"damaged_layer_keys,omitempty"`
+	// Until then, scheduled backups delete nothing, because the last verification was long.
+	NextRetentionMs int64 `protobuf:"varint,10,opt,name=next_retention_ms,json=nextRetentionMs,proto3" json:"next_retention_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -164,6 +173,41 @@ func (x *Ledger) GetCommittedStartMs() []int64 {
 	return nil
 }
 
+func (x *Ledger) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Ledger) GetTermEpoch() uint32 {
+	if x != nil {
+		return x.TermEpoch
+	}
+	return 0
+}
+
+func (x *Ledger) GetScheduleWarning() string {
+	if x != nil {
+		return x.ScheduleWarning
+	}
+	return ""
+}
+
+func (x *Ledger) GetDamagedLayerKeys() []string {
+	if x != nil {
+		return x.DamagedLayerKeys
+	}
+	return nil
+}
+
+func (x *Ledger) GetNextRetentionMs() int64 {
+	if x != nil {
+		return x.NextRetentionMs
+	}
+	return 0
+}
+
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -184,7 +228,16 @@ type Job struct {
 	Warnings []string           `protobuf:"bytes,11,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	Error    string             `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
 	// That of TaskResult.
-	Replacement   []byte `protobuf:"bytes,13,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Replacement []byte `protobuf:"bytes,13,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// The last notice and the destination's newest backup at the operator's request. Retention stops at later signs of a loss.
+	NoticeSequence uint64 `protobuf:"varint,14,opt,name=notice_sequence,json=noticeSequence,proto3" json:"notice_sequence,omitempty"`
+	KnownBackupId  string `protobuf:"bytes,15,opt,name=known_backup_id,json=knownBackupId,proto3" json:"known_backup_id,omitempty"`
+	// That of TaskResult.
+	HasAcceptedLoss bool `protobuf:"varint,16,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
+	// The object that a backup has written to each destination, which a node must find before it writes there.
+	MarkerKey string `protobuf:"bytes,17,opt,name=marker_key,json=markerKey,proto3" json:"marker_key,omitempty"`
+	// The backups that this job is deleting. No restore or check of them starts.
+	ExpiredIds    []string `protobuf:"bytes,18,rep,name=expired_ids,json=expiredIds,proto3" json:"expired_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +363,41 @@ func (x *Job) GetReplacement() []byte {
 	return nil
 }
 
+func (x *Job) GetNoticeSequence() uint64 {
+	if x != nil {
+		return x.NoticeSequence
+	}
+	return 0
+}
+
+func (x *Job) GetKnownBackupId() string {
+	if x != nil {
+		return x.KnownBackupId
+	}
+	return ""
+}
+
+func (x *Job) GetHasAcceptedLoss() bool {
+	if x != nil {
+		return x.HasAcceptedLoss
+	}
+	return false
+}
+
+func (x *Job) GetMarkerKey() string {
+	if x != nil {
+		return x.MarkerKey
+	}
+	return ""
+}
+
+func (x *Job) GetExpiredIds() []string {
+	if x != nil {
+		return x.ExpiredIds
+	}
+	return nil
+}
+
 type PartitionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If false, partition only describes the progress.
@@ -374,9 +462,11 @@ func (x *PartitionResult) GetCheckpoint() *Checkpoint {
 // Checkpoint names the first shards of a manifest that one attempt rewrites, and only extends. The later ones may be
 // from a history that a rollback of all disks has discarded.
 type Checkpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// In a restore, in place of the other fields: an S2 block with one byte per selected shard, which is 1 if that is complete.
+	RestoredFlags []byte `protobuf:"bytes,3,opt,name=restored_flags,json=restoredFlags,proto3" json:"restored_flags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +515,13 @@ func (x *Checkpoint) GetShardCount() uint32 {
 	return 0
 }
 
+func (x *Checkpoint) GetRestoredFlags() []byte {
+	if x != nil {
+		return x.RestoredFlags
+	}
+	return nil
+}
+
 // Task is an idempotent request for work on a partition or a shard. Its first copy starts it, and the others poll it.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -448,8 +545,14 @@ type Task struct {
 	ShardId   uint64 `protobuf:"fixed64,13,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	MinIndex  uint64 `protobuf:"varint,14,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	TermEpoch uint32 `protobuf:"varint,15,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
-	// The last one that an attempt of this partition's backup has reported.
-	Checkpoint    *Checkpoint `protobuf:"bytes,16,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The last one that an attempt of this partition has reported.
+	Checkpoint *Checkpoint `protobuf:"bytes,16,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// That of Job.
+	MarkerKey string `protobuf:"bytes,17,opt,name=marker_key,json=markerKey,proto3" json:"marker_key,omitempty"`
+	// In a backup, the partition's share of Ledger.damaged_layer_keys.
+	DamagedLayerKeys []string `protobuf:"bytes,18,rep,name=damaged_layer_keys,json=damagedLayerKeys,proto3" json:"damaged_layer_keys,omitempty"`
+	// Only asks for TaskResult.fingerprint. request is empty, so a node of version 5 fails the task.
+	IsKeyQuery    bool `protobuf:"varint,19,opt,name=is_key_query,json=isKeyQuery,proto3" json:"is_key_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +699,27 @@ func (x *Task) GetCheckpoint() *Checkpoint {
 	return nil
 }
 
+func (x *Task) GetMarkerKey() string {
+	if x != nil {
+		return x.MarkerKey
+	}
+	return ""
+}
+
+func (x *Task) GetDamagedLayerKeys() []string {
+	if x != nil {
+		return x.DamagedLayerKeys
+	}
+	return nil
+}
+
+func (x *Task) GetIsKeyQuery() bool {
+	if x != nil {
+		return x.IsKeyQuery
+	}
+	return false
+}
+
 type RetainedManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -662,10 +786,18 @@ type TaskResult struct {
 	ManifestKey string                  `protobuf:"bytes,7,opt,name=manifest_key,json=manifestKey,proto3" json:"manifest_key,omitempty"`
 	Shard       *backuprepository.Shard `protobuf:"bytes,8,opt,name=shard,proto3" json:"shard,omitempty"`
 	// After a restore that has replaced a shard, its adminapi.Restored as JSON.
-	Replacement   []byte      `protobuf:"bytes,9,opt,name=replacement,proto3" json:"replacement,omitempty"`
-	Checkpoint    *Checkpoint `protobuf:"bytes,10,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replacement []byte      `protobuf:"bytes,9,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Checkpoint  *Checkpoint `protobuf:"bytes,10,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// That of the node's first key, or empty.
+	Fingerprint string `protobuf:"bytes,11,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The error is about a damaged object.
+	IsDamaged bool `protobuf:"varint,12,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// The full layers of the partition's shards that have such an error.
+	DamagedLayerKeys []string `protobuf:"bytes,13,rep,name=damaged_layer_keys,json=damagedLayerKeys,proto3" json:"damaged_layer_keys,omitempty"`
+	// A shard is in a later term epoch than in the base, and so may have lost writes.
+	HasAcceptedLoss bool `protobuf:"varint,14,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -768,17 +900,52 @@ func (x *TaskResult) GetCheckpoint() *Checkpoint {
 	return nil
 }
 
+func (x *TaskResult) GetFingerprint() string {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return ""
+}
+
+func (x *TaskResult) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
+	}
+	return false
+}
+
+func (x *TaskResult) GetDamagedLayerKeys() []string {
+	if x != nil {
+		return x.DamagedLayerKeys
+	}
+	return nil
+}
+
+func (x *TaskResult) GetHasAcceptedLoss() bool {
+	if x != nil {
+		return x.HasAcceptedLoss
+	}
+	return false
+}
+
 var File_internal_control_backupjob_job_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\n" +
-	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\xeb\x01\n" +
+	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\xb1\x03\n" +
 	"\x06Ledger\x12(\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x14.sunkv.backupjob.JobR\x04jobs\x120\n" +
 	"\bschedule\x18\x02 \x01(\v2\x14.sunkv.backupjob.JobR\bschedule\x12\"\n" +
 	"\rnext_start_ms\x18\x03 \x01(\x03R\vnextStartMs\x123\n" +
 	"\x16last_complete_start_ms\x18\x04 \x01(\x03R\x13lastCompleteStartMs\x12,\n" +
-	"\x12committed_start_ms\x18\x05 \x03(\x03R\x10committedStartMs\"\xb4\x04\n" +
+	"\x12committed_start_ms\x18\x05 \x03(\x03R\x10committedStartMs\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"term_epoch\x18\a \x01(\rR\ttermEpoch\x12)\n" +
+	"\x10schedule_warning\x18\b \x01(\tR\x0fscheduleWarning\x12,\n" +
+	"\x12damaged_layer_keys\x18\t \x03(\tR\x10damagedLayerKeys\x12*\n" +
+	"\x11next_retention_ms\x18\n" +
+	" \x01(\x03R\x0fnextRetentionMs\"\xf1\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
@@ -793,7 +960,14 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	" \x03(\tR\bfailures\x12\x1a\n" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x12\x14\n" +
 	"\x05error\x18\f \x01(\tR\x05error\x12 \n" +
-	"\vreplacement\x18\r \x01(\fR\vreplacement\"u\n" +
+	"\vreplacement\x18\r \x01(\fR\vreplacement\x12'\n" +
+	"\x0fnotice_sequence\x18\x0e \x01(\x04R\x0enoticeSequence\x12&\n" +
+	"\x0fknown_backup_id\x18\x0f \x01(\tR\rknownBackupId\x12*\n" +
+	"\x11has_accepted_loss\x18\x10 \x01(\bR\x0fhasAcceptedLoss\x12\x1d\n" +
+	"\n" +
+	"marker_key\x18\x11 \x01(\tR\tmarkerKey\x12\x1f\n" +
+	"\vexpired_ids\x18\x12 \x03(\tR\n" +
+	"expiredIds\"u\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PREPARE\x10\x00\x12\x11\n" +
 	"\rPHASE_RESERVE\x10\x01\x12\x12\n" +
@@ -806,12 +980,13 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\v2!.sunkv.backuprepository.PartitionR\tpartition\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1b.sunkv.backupjob.CheckpointR\n" +
-	"checkpoint\"?\n" +
+	"checkpoint\"f\n" +
 	"\n" +
 	"Checkpoint\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
-	"shardCount\"\xf2\x04\n" +
+	"shardCount\x12%\n" +
+	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xe1\x05\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fis_cancellation\x18\x02 \x01(\bR\x0eisCancellation\x12\x15\n" +
@@ -832,10 +1007,15 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"term_epoch\x18\x0f \x01(\rR\ttermEpoch\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x10 \x01(\v2\x1b.sunkv.backupjob.CheckpointR\n" +
-	"checkpoint\"F\n" +
+	"checkpoint\x12\x1d\n" +
+	"\n" +
+	"marker_key\x18\x11 \x01(\tR\tmarkerKey\x12,\n" +
+	"\x12damaged_layer_keys\x18\x12 \x03(\tR\x10damagedLayerKeys\x12 \n" +
+	"\fis_key_query\x18\x13 \x01(\bR\n" +
+	"isKeyQuery\"F\n" +
 	"\x10RetainedManifest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\x87\x03\n" +
+	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xa2\x04\n" +
 	"\n" +
 	"TaskResult\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x14\n" +
@@ -850,7 +1030,12 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\n" +
 	" \x01(\v2\x1b.sunkv.backupjob.CheckpointR\n" +
-	"checkpointB\"Z sunkv/internal/control/backupjobb\x06proto3"
+	"checkpoint\x12 \n" +
+	"\vfingerprint\x18\v \x01(\tR\vfingerprint\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\f \x01(\bR\tisDamaged\x12,\n" +
+	"\x12damaged_layer_keys\x18\r \x03(\tR\x10damagedLayerKeys\x12*\n" +
+	"\x11has_accepted_loss\x18\x0e \x01(\bR\x0fhasAcceptedLossB\"Z sunkv/internal/control/backupjobb\x06proto3"
 
 var (
 	file_internal_control_backupjob_job_proto_rawDescOnce sync.Once

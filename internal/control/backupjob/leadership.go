@@ -17,6 +17,9 @@ type leadership struct {
 	*Service
 	// appliedIndex is that of the cluster shard before the last read of the ledger.
 	appliedIndex uint64
+	// shardID and term are those of the cluster shard at the last update of the ledger.
+	shardID shard.ID
+	term    uint64
 	// coordinations holds the context of each job that this node coordinates, by id.
 	coordinations map[string]coordinationContext
 }
@@ -55,11 +58,12 @@ func (l *leadership) refreshLedger(ctx context.Context) error {
 		return err
 	}
 	ledger := l.coordinatedLedger.Load()
-	if ledger != nil && ledger.isBackupDue(l.readTimeMs()) {
+	if ledger == nil || status.Config.ShardID() != l.shardID || status.Term != l.term || ledger.isBackupDue(l.readTimeMs()) {
 		if err := l.updateLedger(ctx, func(ledger *Ledger) error { ledger.startScheduledBackup(l.readTimeMs()); return nil }); err != nil {
 			return err
 		}
-	} else if ledger != nil && status.AppliedIndex == l.appliedIndex {
+		l.shardID, l.term = status.Config.ShardID(), status.Term
+	} else if status.AppliedIndex == l.appliedIndex {
 		return nil
 	}
 	if ledger, _, err = l.readLedger(ctx); err == nil {

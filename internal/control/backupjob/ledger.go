@@ -22,6 +22,8 @@ const (
 	maxEndedJobCount = 8
 	// maxCommitCount is the number of committed backups, of all destinations, that a later one can extend.
 	maxCommitCount = 256
+	// maxDamagedLayerCount limits Ledger.DamagedLayerKeys. A later check finds the shards beyond it.
+	maxDamagedLayerCount = 1024
 	// maxLedgerFailureCount bounds the unavailable attempts of one read or update of the ledger.
 	maxLedgerFailureCount = 3
 )
@@ -42,14 +44,22 @@ func (s *Service) readLedger(ctx context.Context) (ledger *Ledger, version uint6
 	return nil, 0, err
 }
 
-// updateLedger applies the idempotent edit by compare-and-set.
+// updateLedger applies the idempotent edit by compare-and-set. It first invalidates a ledger that may have lost changes.
 func (s *Service) updateLedger(ctx context.Context, edit func(*Ledger) error) error {
 	for failureCount := 0; ; {
 		ledger, version, err := s.readLedger(ctx)
 		if err != nil {
 			return err
 		}
+		leader, err := s.newOperator(ctx).RunBarrier(topology.ClusterShardName)
+		if err != nil {
+			if failureCount++; failureCount == maxLedgerFailureCount {
+				return errors.New(err.Error()) // A cluster shard that is being recovered is refused only for a time.
+			}
+			continue
+		}
 		previous := ledger.CloneVT()
+		ledger.invalidateIfRecovered(leader.Config, s.readTimeMs())
 		if err := edit(ledger); err != nil || bytes.Equal(peer.Marshal(previous), peer.Marshal(ledger)) {
 			return err
 		}
@@ -93,7 +103,7 @@ func (j *Job) listPartitions() (partitions []*backuprepository.Partition) {
 
 // end keeps only what the status shows.
 func (j *Job) end(nowMs int64, err error) {
-	j.Phase, j.EndMs, j.Summary.Partitions = Job_PHASE_ENDED, nowMs, nil
+	j.Phase, j.EndMs, j.Summary.Partitions, j.ExpiredIds = Job_PHASE_ENDED, nowMs, nil, nil
 	total := &backuprepository.Partition{Totals: backuprepository.SumTotals(j.listPartitions())}
 	for _, partition := range j.listPartitions() {
 		total.Error = cmp.Or(total.Error, partition.Error)
@@ -126,17 +136,34 @@ func (l *Ledger) addJob(template *Job, nowMs int64) *Job {
 	ended := slices.DeleteFunc(slices.Clone(l.Jobs), (*Job).isRunning)
 	slices.SortStableFunc(ended, func(a, b *Job) int { return cmp.Compare(a.EndMs, b.EndMs) })
 	expired := ended[:max(len(ended)-maxEndedJobCount, 0)]
+	for _, last := range slices.Backward(ended) {
+		// The metrics report the result of the last backup.
+		if last.exclusionClass() == adminapi.BackupJobBackup {
+			expired = slices.DeleteFunc(expired, func(other *Job) bool { return other == last })
+			break
+		}
+	}
 	l.Jobs = append(slices.DeleteFunc(l.Jobs, func(other *Job) bool { return slices.Contains(expired, other) }), job)
 	return job
 }
 
-// recordCommit makes the backup of summary a possible base.
-func (l *Ledger) recordCommit(summary *backuprepository.Summary) {
+// recordCommit makes the backup of job a possible base, before its summary is written.
+func (l *Ledger) recordCommit(job *Job) {
+	summary := job.Summary
 	if !slices.Contains(l.CommittedStartMs, summary.StartMs) {
 		l.CommittedStartMs = append(l.CommittedStartMs[max(len(l.CommittedStartMs)+1-maxCommitCount, 0):], summary.StartMs)
 	}
-	if backuprepository.AreComplete(summary.Partitions) {
+	if job.Phase == Job_PHASE_CLEAN && backuprepository.AreComplete(summary.Partitions) {
 		l.LastCompleteStartMs = summary.StartMs
+	}
+}
+
+// recordDamage keeps later backups from extending the layers with keys.
+func (l *Ledger) recordDamage(keys []string) {
+	for _, key := range keys {
+		if !slices.Contains(l.DamagedLayerKeys, key) {
+			l.DamagedLayerKeys = append(l.DamagedLayerKeys[max(len(l.DamagedLayerKeys)+1-maxDamagedLayerCount, 0):], key)
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/platform/objectstore"
 )
 
 const (
@@ -51,8 +52,8 @@ func (s *Service) normalizeRequest(request *adminapi.BackupRequest) (err error) 
 		return newInvalidError("the retry timeout is %g s: expected 0 to %d", request.RetrySeconds, maxSeconds)
 	case request.KeepCount < 0:
 		return newInvalidError("the number of backups to keep is %d: expected at least 1, or 0 for all", request.KeepCount)
-	case isBackup && (request.BackupID != "" || len(request.ShardNames) > 0 || request.Regions != nil):
-		return newInvalidError("backup_id, shard_names and regions do not apply to a backup")
+	case isBackup && (request.BackupID != "" || len(request.ShardNames) > 0 || request.Regions != nil || request.IsPartial):
+		return newInvalidError("backup_id, shard_names, regions and partial do not apply to a backup")
 	case hasOwnTarget(request) && len(request.ShardNames) != 1:
 		return newInvalidError("as and replace need exactly one of shard_names, and got %d", len(request.ShardNames))
 	case !isBackup && (request.IsFull || request.KeepCount != 0 || request.IntervalSeconds != 0):
@@ -126,9 +127,7 @@ func (s *Service) createJob(ctx context.Context, request adminapi.BackupRequest)
 	job := &Job{Token: rand.Uint64(), Summary: &backuprepository.Summary{}}
 	err = (&backoff{}).retry(ctx, func() (err error) {
 		if request.Kind == adminapi.BackupJobBackup {
-			if job.Summary.Fingerprint, err = backuprepository.LoadFingerprint(); err == nil {
-				_, err = s.findBase(ctx, repository, job.Summary.Fingerprint)
-			}
+			err = s.prepareTemplate(ctx, repository, job)
 		} else if job.Summary, err = selectBackup(ctx, repository, request.BackupID); err == nil {
 			_, err = backuprepository.LoadCipher(job.Summary.Fingerprint)
 		}
@@ -139,6 +138,18 @@ func (s *Service) createJob(ctx context.Context, request adminapi.BackupRequest)
 	}
 	job.Request, err = json.Marshal(request)
 	return job, err
+}
+
+// prepareTemplate records in the backup job what the operator's request is based on.
+func (s *Service) prepareTemplate(ctx context.Context, repository *backuprepository.Repository, job *Job) (err error) {
+	if job.Summary.Fingerprint, err = backuprepository.LoadFingerprint(); err != nil {
+		return err
+	}
+	base, err := s.findBase(ctx, repository, job.Summary.Fingerprint)
+	if job.KnownBackupId = base.GetId(); err == nil {
+		job.NoticeSequence, err = s.readLastNoticeSequence(ctx)
+	}
+	return err
 }
 
 // findBase returns the newest readable backup of repository, or nil. It fails unless this cluster may add another.
@@ -206,6 +217,8 @@ func (s *Service) Start(ctx context.Context, request adminapi.BackupRequest) (st
 		job, running := ledger.findJob(func(job *Job) bool { return job.Token == template.Token }), ledger.findRunningJob(template.exclusionClass())
 		switch {
 		case job != nil:
+		case ledger.findJob(func(job *Job) bool { return job.isRunning() && slices.Contains(job.ExpiredIds, template.Summary.Id) }) != nil:
+			return operation.NewError(operation.ErrConflict, "the backup %s has expired, and --keep is deleting it", template.Summary.Id)
 		case running == nil:
 			job = ledger.addJob(template, s.readTimeMs())
 		case slices.Equal(running.Request, template.Request) && running.Summary.Id == template.Summary.Id:
@@ -219,7 +232,24 @@ func (s *Service) Start(ctx context.Context, request adminapi.BackupRequest) (st
 		started = job.describe()
 		return nil
 	})
+	if err == nil && request.Kind != adminapi.BackupJobBackup {
+		err = s.cancelIfExpired(ctx, started)
+	}
 	return started, err
+}
+
+// cancelIfExpired cancels job if retention has deleted its backup between the selection and the insertion into the ledger.
+func (s *Service) cancelIfExpired(ctx context.Context, job adminapi.BackupJob) error {
+	repository, err := backuprepository.Open(job.Destination, backuprepository.Cipher{})
+	if err != nil {
+		return err
+	}
+	// The job itself reports any other error.
+	if _, err = repository.ReadSummary(ctx, job.BackupID); !errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	}
+	_, cancelErr := s.Cancel(ctx, job.ID)
+	return errors.Join(err, cancelErr)
 }
 
 func hasSameTargets(a, b *Job) bool {
@@ -265,7 +295,7 @@ func (s *Service) Schedule(ctx context.Context, request adminapi.BackupRequest) 
 	}
 	return s.updateLedger(ctx, func(ledger *Ledger) error {
 		if ledger.Schedule.GetToken() != template.Token {
-			ledger.Schedule, ledger.NextStartMs = template, s.readTimeMs()
+			ledger.Schedule, ledger.NextStartMs, ledger.NextRetentionMs, ledger.ScheduleWarning = template, s.readTimeMs(), 0, ""
 		}
 		return nil
 	})
@@ -274,7 +304,7 @@ func (s *Service) Schedule(ctx context.Context, request adminapi.BackupRequest) 
 // Unschedule deletes the schedule, if there is one. A running backup continues.
 func (s *Service) Unschedule(ctx context.Context) error {
 	return s.updateLedger(ctx, func(ledger *Ledger) error {
-		ledger.Schedule, ledger.NextStartMs = nil, 0
+		ledger.Schedule, ledger.NextStartMs, ledger.ScheduleWarning = nil, 0, ""
 		return nil
 	})
 }

@@ -13,10 +13,10 @@ import (
 // A task outlives its job if the node that polls it fails. A stale backup only writes unused objects, but a stale restore
 // changes shards, so it asks the ledger.
 
-// requireRunningJob returns errSuperseded if the task's job has ended.
+// requireRunningJob returns errSuperseded if the task's job has ended, or has left the task's phase.
 func (e *execution) requireRunningJob(ctx context.Context) (*Ledger, error) {
 	ledger, _, err := e.readLedger(ctx)
-	if err == nil && !ledger.findJob(func(job *Job) bool { return job.Id == e.task.JobId }).isRunning() {
+	if err == nil && !ledger.findJob(func(job *Job) bool { return job.Id == e.task.JobId && job.Phase == e.task.Phase }).isRunning() {
 		err = errSuperseded
 	}
 	return ledger, err

@@ -13,15 +13,23 @@ import (
 	"sunkv/internal/topology"
 )
 
+// reservesNames reports whether the job of request has Job_PHASE_RESERVE.
+func reservesNames(request *adminapi.BackupRequest) bool {
+	return request.Kind == adminapi.BackupJobRestore && !request.Replace
+}
+
 func (c *coordinator) runRestorePhase(ctx context.Context) (err error) {
 	switch job, kind := c.job, c.request.Kind; {
-	case job.Phase == Job_PHASE_PREPARE && kind == adminapi.BackupJobRestore && !c.request.Replace:
+	case job.Phase == Job_PHASE_PREPARE && reservesNames(c.request):
 		c.startPartitionPhase(Job_PHASE_RESERVE)
 	case job.Phase == Job_PHASE_PREPARE:
 		c.startPartitionPhase(Job_PHASE_TRANSFER)
 	case job.Phase == Job_PHASE_RESERVE:
-		// A partition that fails here is attempted again, and reported, in the next phase.
-		if err = c.runPartitions(ctx); err == nil {
+		if err = c.runPartitions(ctx); err == nil && len(job.Failures) > 0 && !c.request.IsPartial {
+			err = fmt.Errorf("not all names are reserved, so no shard is loaded, and clients must not be admitted. Run it again, choose another backup, "+
+				"or pass --partial to let the unreserved names read as empty: %s", job.Failures[0])
+		} else if err == nil {
+			// The next phase reports a failed partition again.
 			job.Failures = nil
 			c.startPartitionPhase(Job_PHASE_TRANSFER)
 		}
@@ -45,21 +53,30 @@ func (e *execution) restorePartition(ctx context.Context) error {
 		return err
 	}
 	e.addTotals(&backuprepository.Totals{ShardCount: uint64(len(shards))})
-	if e.request.Kind != adminapi.BackupJobCheck && !e.request.Replace {
-		if err := e.setReserved(ctx, shards, e.request.Kind == adminapi.BackupJobRestore); err != nil || e.task.Phase == Job_PHASE_RESERVE {
+	if e.task.Phase == Job_PHASE_RESERVE {
+		return e.setReserved(ctx, shards, true)
+	}
+	if e.request.Kind == adminapi.BackupJobCancelRestore && !e.request.Replace {
+		if err := e.setReserved(ctx, shards, false); err != nil {
 			return err
 		}
 	}
+	progress, shards := e.resumeRestore(shards)
 	sortLargestFirst(shards)
 	failures := e.runShards(ctx, shards, func(saved *backuprepository.Shard, attemptIndex int) error {
 		if e.request.Kind == adminapi.BackupJobCancelRestore {
 			return e.cancelShard(ctx, saved)
 		}
-		return e.dispatchRestore(ctx, saved, attemptIndex)
+		return e.dispatchRestore(ctx, saved, attemptIndex, progress)
 	})
 	for _, saved := range shards {
 		if ctx.Err() == nil && failures[saved] != nil {
 			e.recordFailure(saved.Name(), failures[saved])
+			if reported, isReported := errors.AsType[reportedError](failures[saved]); isReported && reported.result.IsDamaged && len(saved.Layers) > 0 {
+				e.updateResult(func(result *TaskResult) {
+					result.DamagedLayerKeys = append(result.DamagedLayerKeys[:min(len(result.DamagedLayerKeys), maxDamagedLayerCount-1)], saved.Layers[0].Key)
+				})
+			}
 		}
 	}
 	return ctx.Err()
@@ -121,11 +138,11 @@ func (e *execution) dropUnfinishedShard(ctx context.Context, saved *backupreposi
 	})
 }
 
-func (e *execution) dispatchRestore(ctx context.Context, saved *backuprepository.Shard, attemptIndex int) error {
+func (e *execution) dispatchRestore(ctx context.Context, saved *backuprepository.Shard, attemptIndex int, progress *restoreProgress) error {
 	if saved.Error != "" {
 		return permanentError{fmt.Errorf("%w: %s", backupfile.ErrAborted, saved.Error)}
 	}
-	candidates, err := e.listTargetNodes(saved)
+	candidates, err := e.listTargetNodes(ctx, saved)
 	if err != nil {
 		return err
 	}
@@ -134,15 +151,22 @@ func (e *execution) dispatchRestore(ctx context.Context, saved *backuprepository
 		e.addTotals(result.Totals)
 		e.recordWarnings(result.Warnings...)
 		e.updateResult(func(own *TaskResult) { own.Replacement = result.Replacement })
+		if len(result.Warnings) == 0 && result.Replacement == nil {
+			progress.markRestored(saved)
+		}
 	}
 	return err
 }
 
 // listTargetNodes returns the owners of the shard's slot in its allowed regions. The first is that of its home region.
-func (e *execution) listTargetNodes(saved *backuprepository.Shard) (nodes []topology.NodeID, err error) {
+func (e *execution) listTargetNodes(ctx context.Context, saved *backuprepository.Shard) (nodes []topology.NodeID, err error) {
 	allowedRegions := saved.Header.AllowedRegions
 	if e.request.Regions != nil {
 		allowedRegions = e.request.Regions
+	} else if e.request.As != "" && reservesNames(e.request) {
+		if allowedRegions, err = e.newOperator(ctx).FindSourceRegions(saved.Header); err != nil {
+			return nil, err
+		}
 	}
 	regions := slices.DeleteFunc(slices.Clone(e.config.Topology.Regions()), func(region string) bool {
 		return len(allowedRegions) > 0 && !slices.Contains(allowedRegions, region)

@@ -28,7 +28,7 @@ func (e *execution) restoreShard(ctx context.Context) (err error) {
 		err = e.loads.run(ctx, e.request, func() error { return e.loadShard(ctx, repository) })
 	}
 	if err == nil {
-		e.addTotals(&backuprepository.Totals{SucceededCount: 1, SizeBytes: saved.Header.SizeBytes, TransferredBytes: backuprepository.SumStoredBytes(saved.Layers)})
+		e.addTotals(describeRestoredShard(saved))
 	}
 	return err
 }
@@ -61,7 +61,9 @@ func (e *execution) loadShard(ctx context.Context, repository *backuprepository.
 	}
 	reader := repository.NewShardReader(ctx, saved)
 	defer reader.Close()
-	restored, err := operator.RestoreWith(&fencedSource{Source: e.loads.limitSource(ctx, reader), ctx: ctx, execution: e}, e.request.RestoreOptions)
+	options := e.request.RestoreOptions
+	options.RequiresReservation = true
+	restored, err := operator.RestoreWith(&fencedSource{Source: e.loads.limitSource(ctx, reader), ctx: ctx, execution: e}, options)
 	if err == nil && e.request.Replace {
 		e.updateResult(func(result *TaskResult) { result.Replacement, err = json.Marshal(restored) })
 	}

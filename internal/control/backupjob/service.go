@@ -85,6 +85,8 @@ func (s *Service) readTimeMs() int64 { return s.config.ReadClusterTime().UnixMil
 // permanentError is the error of a task that another attempt would have too.
 type permanentError struct{ error }
 
+func (e permanentError) Unwrap() error { return e.error }
+
 func isPermanent(err error) bool {
 	_, isMarked := errors.AsType[permanentError](err)
 	return isMarked || operation.IsPermanent(err) || backuprepository.IsUnrecoverable(err)

@@ -57,8 +57,8 @@ func (e *execution) runShardTask(ctx context.Context, task *Task, candidates []t
 	if len(candidates) == 0 {
 		return nil, errors.New("no node that may hold it is live")
 	}
-	task.JobId, task.Request, task.Phase, task.Namespace, task.Fingerprint, task.PartitionIndex =
-		e.task.JobId, e.task.Request, e.task.Phase, e.task.Namespace, e.task.Fingerprint, e.task.PartitionIndex
+	task.JobId, task.Request, task.Phase, task.Namespace, task.Fingerprint, task.PartitionIndex, task.MarkerKey =
+		e.task.JobId, e.task.Request, e.task.Phase, e.task.Namespace, e.task.Fingerprint, e.task.PartitionIndex, e.task.MarkerKey
 	return e.runTask(ctx, candidates[attemptIndex/attemptsPerNode%len(candidates)], task, nil)
 }
 

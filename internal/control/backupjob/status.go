@@ -44,12 +44,15 @@ func (j *Job) describe() adminapi.BackupJob {
 	return adminapi.BackupJob{
 		ID: j.Id, Kind: request.Kind, Destination: request.Destination, BackupID: j.Summary.Id, State: state, Start: convertTime(j.StartMs), End: convertTime(j.EndMs),
 		IsEncrypted: j.Summary.Fingerprint != "", BackupTotals: describeTotals(j.listPartitions()), Error: j.Error, Replacement: replacement,
-		Failures: append([]string{}, j.Failures...), Warnings: append([]string{}, j.Warnings...),
+		IsReserving: reservesNames(request) && j.Phase <= Job_PHASE_RESERVE, Failures: append([]string{}, j.Failures...), Warnings: append([]string{}, j.Warnings...),
 	}
 }
 
 func (l *Ledger) describe() adminapi.BackupStatus {
-	status := adminapi.BackupStatus{Jobs: []adminapi.BackupJob{}, NextStart: convertTime(l.NextStartMs), LastCompleteStart: convertTime(l.LastCompleteStartMs)}
+	status := adminapi.BackupStatus{
+		Jobs: []adminapi.BackupJob{}, NextStart: convertTime(l.NextStartMs), LastCompleteStart: convertTime(l.LastCompleteStartMs),
+		ScheduleWarning: l.ScheduleWarning,
+	}
 	for _, job := range l.Jobs {
 		status.Jobs = append(status.Jobs, job.describe())
 	}

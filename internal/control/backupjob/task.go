@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/eventloop"
@@ -108,6 +109,7 @@ func (s *Service) startTask(task *Task) *runningTask {
 		s.config.Loop.Post(func() {
 			if running.finalResult, e.result.IsFinal = e.result, true; err != nil {
 				e.result.Error, e.result.IsPermanent = formatMessage(err.Error()), isPermanent(err)
+				e.result.IsDamaged = errors.Is(err, backupfile.ErrDamaged)
 			}
 			s.answerPoll(running)
 		})
@@ -116,6 +118,9 @@ func (s *Service) startTask(task *Task) *runningTask {
 }
 
 func (e *execution) run(ctx context.Context) (err error) {
+	if e.task.IsKeyQuery {
+		return e.answerKeyQuery()
+	}
 	if e.request, err = decodeRequest(e.task.Request); err != nil {
 		return err
 	}
@@ -158,6 +163,11 @@ func (s *Service) deleteTask(id uint64) {
 	}
 }
 
+// reportedError is the error in the result of a task.
+type reportedError struct{ result *TaskResult }
+
+func (e reportedError) Error() string { return e.result.Error }
+
 // runTask runs task on node, and returns its final result. observe, unless it is nil, receives the progress, and may
 // update task for a node that starts it again.
 func (s *Service) runTask(ctx context.Context, nodeID topology.NodeID, task *Task, observe func(*TaskResult)) (*TaskResult, error) {
@@ -181,9 +191,9 @@ func (s *Service) runTask(ctx context.Context, nodeID topology.NodeID, task *Tas
 				s.taskMethod.Call(nodeID, peer.ClassReplication, cancellation, pollTimeout, func([]byte, error) {})
 			})
 		case result.IsPermanent:
-			err = permanentError{errors.New(result.Error)}
+			err = permanentError{reportedError{result}}
 		case result.Error != "":
-			err = errors.New(result.Error)
+			err = reportedError{result}
 		case result.IsFinal:
 			return result, nil
 		case observe != nil:

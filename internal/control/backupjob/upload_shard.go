@@ -42,7 +42,7 @@ func (e *execution) uploadShard(ctx context.Context) error {
 			if hasChanges {
 				saved.Layers = base.Layers
 			}
-			repository, err := e.openRepository(base.Region)
+			repository, err := e.openForWriting(ctx, base.Region)
 			if err != nil {
 				return err
 			}

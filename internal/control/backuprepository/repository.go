@@ -1,7 +1,8 @@
 // Package backuprepository reads and writes the objects of backups in an object store:
 //
 //	backups/ID                        the Summary of each backup
-//	NAMESPACE/cluster/ID-*            its ClusterData
+//	claims/ID-*                       the cluster and the namespace of a first backup
+//	NAMESPACE/cluster/ID-*            its ClusterData and its marker
 //	NAMESPACE/partition-N/ID-*        manifests, checkpoints and layers
 //
 // A key starts with the id of the backup that wrote it. Manifests and layers end with a random suffix, so a stale writer
@@ -23,8 +24,10 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/s2"
+	"google.golang.org/protobuf/proto"
 
 	"sunkv/internal/control/backupfile"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/objectstore"
 	"sunkv/internal/platform/peer"
 )
@@ -45,19 +48,12 @@ func IsID(text string) bool {
 	return err == nil && FormatID(start.UnixMilli()) == text
 }
 
-// ComputeNamespace returns the namespace of the first backup to location. Repositories that share a region's destination
-// have different ones.
-func ComputeNamespace(clusterID uint64, location string) string {
-	sum := sha256.Sum256(fmt.Append(nil, clusterID, " ", location))
-	return fmt.Sprintf("data-%x", sum[:8])
-}
-
 // FormatPartitionDirectory returns the directory of the manifests and layers of a partition.
 func FormatPartitionDirectory(namespace string, partitionIndex int) string {
 	return fmt.Sprintf("%s/partition-%d", namespace, partitionIndex)
 }
 
-// FormatClusterDirectory returns the directory of the objects with ClusterData.
+// FormatClusterDirectory returns the directory of the markers and of the objects with ClusterData.
 func FormatClusterDirectory(namespace string) string { return namespace + "/cluster" }
 
 // NewKey returns an unused key in directory for an object of the backup id.
@@ -74,16 +70,16 @@ func findWriterID(key string) string {
 // Repository is one destination. It is safe for concurrent use.
 type Repository struct {
 	store objectstore.Store
-	// name is the URL without parameters.
-	name   string
-	cipher Cipher
+	// location is the URL, and name is that without parameters.
+	location, name string
+	cipher         Cipher
 }
 
 // Open returns the Repository at location, whose objects other than summaries pass through cipher. It sends no request.
 func Open(location string, cipher Cipher) (*Repository, error) {
 	store, err := objectstore.Open(location)
 	name, _, _ := strings.Cut(location, "?")
-	return &Repository{store: store, name: strings.TrimSuffix(name, "/"), cipher: cipher}, err
+	return &Repository{store: store, location: location, name: strings.TrimSuffix(name, "/"), cipher: cipher}, err
 }
 
 // IsUnrecoverable reports whether err is about a missing or damaged object, or about the configuration.
@@ -169,10 +165,28 @@ func (r *Repository) ReadMessage(ctx context.Context, key string, content messag
 }
 
 // withoutCipher returns the view of r in which summaries are stored.
-func (r *Repository) withoutCipher() *Repository { return &Repository{store: r.store, name: r.name} }
+func (r *Repository) withoutCipher() *Repository {
+	return &Repository{store: r.store, location: r.location, name: r.name}
+}
 
-// WriteSummary makes the backup of summary visible.
+// HasSummary reports whether summary is stored. It returns ErrConflict if its id has another content.
+func (r *Repository) HasSummary(ctx context.Context, summary *Summary) (bool, error) {
+	switch stored, err := r.ReadSummary(ctx, summary.Id); {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return false, nil
+	case err != nil:
+		return false, err
+	case !proto.Equal(stored, summary):
+		return false, operation.NewError(operation.ErrConflict, "an earlier run of this job has written the backup %s, which is never overwritten", summary.Id)
+	}
+	return true, nil
+}
+
+// WriteSummary makes the backup of summary visible. It never replaces a summary.
 func (r *Repository) WriteSummary(ctx context.Context, summary *Summary) error {
+	if isStored, err := r.HasSummary(ctx, summary); isStored || err != nil {
+		return err
+	}
 	return r.withoutCipher().WriteMessage(ctx, path.Join(summaryDirectory, summary.Id), summary)
 }
 

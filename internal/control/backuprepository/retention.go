@@ -1,45 +1,73 @@
 package backuprepository
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/control/backupfile"
+	"sunkv/internal/platform/objectstore"
 )
 
-const deletionConcurrency = 16
+const requestConcurrency = 16
 
-// ExpireBackups deletes the summaries that are older than the newest keepCount complete backups up to lastID, except for
-// protectedIDs. It returns the remaining ones, or an error if one of them is unreadable, because its objects are then unknown.
-func (r *Repository) ExpireBackups(ctx context.Context, lastID string, keepCount int, protectedIDs []string) (retained []*Summary, err error) {
+// StoredBackup is a backup whose Summary is nil if that is damaged.
+type StoredBackup struct {
+	ID      string
+	Summary *Summary
+	// Damage is the error of reading Summary.
+	Damage error
+}
+
+// ReadAllBackups returns the backups, newest first. Retention deletes the objects of any that it omits, so it fails
+// unless two listings agree, and have each of expectedIDs that exists.
+func (r *Repository) ReadAllBackups(ctx context.Context, expectedIDs []string) ([]StoredBackup, error) {
 	ids, err := r.ListIDs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var damage error
-	for _, id := range ids {
-		if key := path.Join(summaryDirectory, id); keepCount <= 0 && !slices.Contains(protectedIDs, id) {
-			if err := r.store.Delete(ctx, key); err != nil {
-				return nil, r.nameObject(key, err)
+	backups := make([]StoredBackup, len(ids))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(requestConcurrency)
+	for index, id := range ids {
+		group.Go(func() error {
+			summary, err := r.ReadSummary(groupCtx, id)
+			if errors.Is(err, backupfile.ErrDamaged) {
+				backups[index] = StoredBackup{ID: id, Damage: err}
+				return nil
 			}
-			continue
-		}
-		summary, err := r.ReadSummary(ctx, id)
-		if errors.Is(err, backupfile.ErrDamaged) {
-			damage = err
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if retained = append(retained, summary); id <= lastID && AreComplete(summary.Partitions) {
-			keepCount--
-		}
+			backups[index] = StoredBackup{ID: id, Summary: summary}
+			return err
+		})
 	}
-	return retained, damage
+	for _, id := range slices.DeleteFunc(slices.Clone(expectedIDs), func(id string) bool { return slices.Contains(ids, id) }) {
+		group.Go(func() error {
+			err := r.CheckExists(groupCtx, path.Join(summaryDirectory, id))
+			if errors.Is(err, objectstore.ErrNotFound) {
+				return nil
+			}
+			return cmp.Or(err, fmt.Errorf("the listing of %s lacks the existing backup %s", r.name, id))
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	laterIDs, err := r.ListIDs(ctx)
+	if err == nil && !slices.Equal(ids, laterIDs) {
+		err = fmt.Errorf("two listings of %s differ, with %d and %d backups", r.name, len(ids), len(laterIDs))
+	}
+	return backups, err
+}
+
+// DeleteSummary makes the backup id invisible.
+func (r *Repository) DeleteSummary(ctx context.Context, id string) error {
+	key := path.Join(summaryDirectory, id)
+	return r.nameObject(key, r.store.Delete(ctx, key))
 }
 
 // AddReferences adds manifestKey to references, with the keys of the layers that this manifest names.
@@ -69,7 +97,7 @@ func (r *Repository) DeleteUnreferenced(ctx context.Context, directory, lastID s
 		return err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(deletionConcurrency)
+	group.SetLimit(requestConcurrency)
 	for key := range sizes {
 		if isUnreferenced(key) {
 			group.Go(func() error { return r.nameObject(key, r.store.Delete(groupCtx, key)) })

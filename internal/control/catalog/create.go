@@ -15,6 +15,9 @@ import (
 
 const roundTripPollInterval = 50 * time.Millisecond
 
+// ErrNotReserved is the error of Creation.RequiresReservation.
+var ErrNotReserved = errors.New("its name is no longer reserved, as after a drop")
+
 // Creation describes a new shard.
 type Creation struct {
 	Name string
@@ -24,6 +27,8 @@ type Creation struct {
 	// OverridesRegions keeps Settings.AllowedRegions even if the name's dropped shard had allowed regions, which the new
 	// one otherwise inherits.
 	OverridesRegions bool
+	// RequiresReservation creates the shard only in place of a reservation. A free name yields ErrNotReserved.
+	RequiresReservation bool
 	// HomeRegion is where the shard is led from. This node's region replaces one that the cluster lacks.
 	HomeRegion string
 	// Voters, if set, is the result of ChooseSuccessorVoters, and replaces HomeRegion.
@@ -38,7 +43,38 @@ func (c *Catalog) Create(name string, deadline mono.Time, done func(*shard.Confi
 
 // CreateWith is Create for a shard that starts with settings. Its voters are in the allowed regions.
 func (c *Catalog) CreateWith(creation Creation, deadline mono.Time, done func(*shard.Config, error)) {
-	c.replaceRecord(creation, &Record{}, deadline, done)
+	if !creation.RequiresReservation {
+		c.replaceRecord(creation, &Record{}, deadline, done)
+		return
+	}
+	c.readRecord(creation.Name, deadline, func(record *Record, err error) {
+		switch existing, err := decodeLookup(record, err); {
+		case errors.Is(err, shard.ErrReserved):
+			c.replaceRecord(creation, record, deadline, done)
+		case existing == nil && err == nil:
+			done(nil, ErrNotReserved)
+		default:
+			done(existing, err)
+		}
+	})
+}
+
+// LookupLast is Lookup, except that a name without a shard yields the id and the allowed regions of its dropped one, if it had one.
+func (c *Catalog) LookupLast(name string, deadline mono.Time, done func(*shard.Config, error)) {
+	c.readRecord(name, deadline, func(record *Record, err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(decodeRecordedShard(record))
+		}
+	})
+}
+
+// readRecord yields the record of a user shard's name.
+func (c *Catalog) readRecord(name string, deadline mono.Time, done func(*Record, error)) {
+	if recordShard, ok := c.findRecordShard(name, func(_ *shard.Config, err error) { done(&Record{}, err) }); ok {
+		c.store.Get(string(recordShard.Name), name, deadline, done)
+	}
 }
 
 // replaceRecord creates the shard if the record of its name is still expected, and otherwise acts on the stored one.

@@ -21,6 +21,14 @@ import (
 // RestoreWith is Restore under the name in options, and if options say so, in place of the shard with that name.
 func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.RestoreOptions) (adminapi.Restored, error) {
 	name := cmp.Or(options.As, string(source.Header().Name))
+	if options.Regions == nil && !options.Replace && name != string(source.Header().Name) {
+		// The regions of a dropped shard of that name were chosen for other data.
+		if regions, err := o.FindSourceRegions(source.Header()); err != nil {
+			return adminapi.Restored{}, err
+		} else if len(regions) > 0 {
+			options.Regions = regions
+		}
+	}
 	if options.As != "" || options.Replace {
 		if err := operation.ValidateRenaming(string(source.Header().Name), name); err != nil {
 			return adminapi.Restored{}, err
@@ -28,7 +36,7 @@ func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.Restor
 		source = backup.RenameSource(source, name)
 	}
 	if !options.Replace {
-		return o.Restore(source, options.Regions)
+		return o.RestoreShard(source, options.Regions, options.RequiresReservation)
 	}
 	if options.Regions != nil {
 		return adminapi.Restored{}, operation.NewError(operation.ErrInvalid, "regions is %q, but a replacement keeps the allowed regions of shard %q: change them with sunkv shard restrict", options.Regions, name)

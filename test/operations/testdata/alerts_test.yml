@@ -67,6 +67,7 @@ tests:
       - {series: 'sunkv_backup_age_seconds{instance="b"}', values: 0+60x60}
       - {series: 'sunkv_backup_interval_seconds{instance="b"}', values: 0x30 600x30}
       - {series: 'sunkv_backup_failed{instance="b"}', values: 0x30 1x30}
+      - {series: 'sunkv_backup_schedule_warning{instance="b"}', values: 0x30 1x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -74,3 +75,4 @@ tests:
         exp_samples:
           - {labels: '{alertname="SunkvBackupFailed"}', value: 1}
           - {labels: '{alertname="SunkvBackupOverdue"}', value: 1}
+          - {labels: '{alertname="SunkvBackupScheduleUnconfirmed"}', value: 1}

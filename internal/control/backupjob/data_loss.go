@@ -1,0 +1,73 @@
+package backupjob
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/noticelog"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// After a loss of data, the earlier backups may be the only copy, and the ledger may lack an operator's later commands.
+
+var errLedgerInvalidated = errors.New("a recovery or an accepted loss of the catalog has ended it, because it may have been finished or canceled before: run it again if you still need it")
+
+// invalidateIfRecovered ends the jobs and suspends retention if clusterShard may have lost changes of the ledger.
+func (l *Ledger) invalidateIfRecovered(clusterShard *shard.Config, nowMs int64) {
+	if l.Incarnation == clusterShard.Incarnation && l.TermEpoch == clusterShard.TermEpoch {
+		return
+	}
+	l.Incarnation, l.TermEpoch = clusterShard.Incarnation, clusterShard.TermEpoch
+	for _, job := range l.Jobs {
+		if job.isRunning() {
+			job.end(nowMs, errLedgerInvalidated)
+		}
+	}
+	const cause = "the catalog has been through a recovery or an accepted loss"
+	l.ScheduleWarning = "the schedule may be lost or outdated, because " + cause
+	l.suspendRetention(cause)
+}
+
+// suspendRetention removes the KeepCount of the schedule, if it has one.
+func (l *Ledger) suspendRetention(cause string) {
+	if l.Schedule == nil {
+		return
+	}
+	if request := l.Schedule.decodeRequest(); request.KeepCount > 0 {
+		l.ScheduleWarning = formatMessage(fmt.Sprintf("--keep %d of the schedule is suspended, because %s", request.KeepCount, cause))
+		request.KeepCount = 0
+		l.Schedule.Request, _ = json.Marshal(request) // It was decoded from JSON.
+	}
+}
+
+// readLastNoticeSequence returns 0 if there is no notice.
+func (s *Service) readLastNoticeSequence(ctx context.Context) (uint64, error) {
+	key, err := operation.Await(s.newCaller(ctx), func(done func(string, error)) {
+		s.config.Store.GetLastKey(topology.ClusterShardName, operation.ComputeCatalogDeadline(s.config.Loop), done)
+	})
+	return noticelog.DecodeKey(key), err
+}
+
+// hasForcedNotice reports whether a notice after sequence is that of a recovery, a forced drop or a loss in the catalog.
+func (s *Service) hasForcedNotice(ctx context.Context, sequence uint64) (bool, error) {
+	for key := noticelog.EncodeKey(sequence + 1); key != ""; {
+		page, err := operation.Await(s.newCaller(ctx), func(done func(*catalog.Result, error)) {
+			s.config.Store.List(topology.ClusterShardName, key, operation.ComputeCatalogDeadline(s.config.Loop), done)
+		})
+		if err != nil {
+			return false, err
+		}
+		notices, err := noticelog.DecodeNotices(page.Records)
+		if err != nil || slices.ContainsFunc(notices, (*noticelog.Notice).GetIsForced) {
+			return err == nil, err
+		}
+		key = string(page.NextKey)
+	}
+	return false, nil
+}

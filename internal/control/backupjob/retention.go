@@ -1,0 +1,238 @@
+package backupjob
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backuprepository"
+)
+
+const (
+	// After a verification of at least longVerificationDuration, a schedule deletes nothing for retentionPauseFactor times
+	// as long, so that it spends most of its time on backups.
+	longVerificationDuration, retentionPauseFactor = time.Minute, 10
+	// maxExpiredCount limits Job.ExpiredIds. The next backup deletes the others.
+	maxExpiredCount = 4096
+
+	acceptedLossCause = "a shard has been through an accepted loss"
+)
+
+// errUnrestorable classifies a backup in which its own job has found damage.
+var errUnrestorable = errors.New("it does not restore, so no earlier backup was deleted, and the next one saves the damaged shards in full")
+
+// applyRetention deletes the expired summaries first, so that no listed backup lacks an object.
+func (c *coordinator) applyRetention(ctx context.Context, repository *backuprepository.Repository) error {
+	var ledger *Ledger
+	var backups []backuprepository.StoredBackup
+	if err := newBackoff(c.request).retry(ctx, func() (err error) {
+		if ledger, _, err = c.readLedger(ctx); err != nil {
+			return err
+		}
+		expectedIDs := []string{c.job.Id}
+		for _, startMs := range ledger.CommittedStartMs {
+			expectedIDs = append(expectedIDs, backuprepository.FormatID(startMs))
+		}
+		if backups, err = repository.ReadAllBackups(ctx, expectedIDs); err != nil {
+			return err
+		}
+		return c.requireKnownHistory(ctx, ledger, backups)
+	}); err != nil {
+		return err
+	}
+	var expiredIDs []string
+	newest, candidateIDs := selectExpired(backups, c.job.Id, c.request.KeepCount)
+	if len(candidateIDs) > 0 && (c.request.IntervalSeconds == 0 || c.readTimeMs() >= ledger.NextRetentionMs) {
+		var err error
+		if expiredIDs, err = c.expireBackups(ctx, repository, newest, candidateIDs); err != nil {
+			return err
+		}
+	}
+	var retained []*backuprepository.Summary
+	namespaces := map[string]bool{c.job.Summary.Namespace: true}
+	for _, backup := range backups {
+		switch isExpired := slices.Contains(expiredIDs, backup.ID); {
+		case !isExpired && backup.Damage != nil:
+			return backup.Damage // Its objects are unknown.
+		case !isExpired:
+			retained = append(retained, backup.Summary)
+		case backup.Summary != nil:
+			namespaces[backup.Summary.Namespace] = true
+		}
+	}
+	err := newBackoff(c.request).retry(ctx, func() error { return repository.DeleteClaims(ctx, c.job.Summary) })
+	for namespace := range namespaces {
+		err = errors.Join(err, c.cleanNamespace(ctx, namespace, retained))
+	}
+	return err
+}
+
+// selectExpired returns the newest complete backup up to lastID, and the ids of those before keepCount such backups.
+func selectExpired(backups []backuprepository.StoredBackup, lastID string, keepCount int) (newest *backuprepository.Summary, expiredIDs []string) {
+	for _, backup := range backups {
+		if keepCount == 0 {
+			expiredIDs = append(expiredIDs, backup.ID)
+		} else if backup.Summary != nil && backup.ID <= lastID && backuprepository.AreComplete(backup.Summary.Partitions) {
+			newest, keepCount = cmp.Or(newest, backup.Summary), keepCount-1
+		}
+	}
+	return newest, expiredIDs[max(len(expiredIDs)-maxExpiredCount, 0):]
+}
+
+// requireKnownHistory fails if backups has one of another cluster, or if data may have been lost since the operator's
+// request. It then suspends the retention of the job's schedule.
+func (c *coordinator) requireKnownHistory(ctx context.Context, ledger *Ledger, backups []backuprepository.StoredBackup) error {
+	if !slices.ContainsFunc(backups, func(backup backuprepository.StoredBackup) bool { return backup.ID == c.job.Id && backup.Summary != nil }) {
+		return fmt.Errorf("the destination does not list the backup %s", c.job.Id)
+	}
+	lastSequence, err := c.readLastNoticeSequence(ctx)
+	if err != nil {
+		return err
+	}
+	isForced, err := c.hasForcedNotice(ctx, c.job.NoticeSequence)
+	if err != nil {
+		return err
+	}
+	var cause string
+	if isForced {
+		cause = "a recovery, a forced drop or an accepted loss has followed the command"
+	} else if c.job.HasAcceptedLoss {
+		cause = acceptedLossCause
+	}
+	for _, backup := range backups {
+		switch summary := backup.Summary; {
+		case summary == nil:
+		case summary.ClusterId != c.job.Summary.ClusterId:
+			cause = fmt.Sprintf("the destination has the backup %s of another cluster", backup.ID)
+		case backup.ID > c.job.KnownBackupId && ledger.lacksCommit(summary.StartMs):
+			cause = fmt.Sprintf("the cluster has no record of the backup %s, as after a rollback of its disks", backup.ID)
+		}
+	}
+	err = c.storeJobWith(ctx, func(ledger *Ledger, job *Job) {
+		if ledger.Schedule.GetToken() == job.Token && cause != "" {
+			ledger.suspendRetention(cause)
+		} else if ledger.Schedule.GetToken() == job.Token {
+			ledger.Schedule.NoticeSequence = lastSequence
+		}
+	})
+	if err == nil && cause != "" {
+		err = permanentError{errors.New("--keep is suspended, because " + cause)}
+	}
+	return err
+}
+
+// lacksCommit reports whether the ledger would list a backup with startMs, if it had been committed in this history.
+func (l *Ledger) lacksCommit(startMs int64) bool {
+	return !slices.Contains(l.CommittedStartMs, startMs) && (len(l.CommittedStartMs) < maxCommitCount || startMs > l.CommittedStartMs[0])
+}
+
+// expireBackups verifies newest, and then deletes the summaries of those of candidateIDs that no job reads.
+func (c *coordinator) expireBackups(ctx context.Context, repository *backuprepository.Repository, newest *backuprepository.Summary, candidateIDs []string) (expiredIDs []string, err error) {
+	start := time.Now()
+	if err := c.verifyBackup(ctx, newest); err != nil {
+		return nil, err
+	}
+	var nextRetentionMs int64
+	if duration := time.Since(start); duration >= longVerificationDuration {
+		nextRetentionMs = c.readTimeMs() + retentionPauseFactor*duration.Milliseconds()
+	}
+	err = newBackoff(c.request).retry(ctx, func() error {
+		// One write finds the running jobs, and makes Start refuse later ones.
+		if err := c.storeJobWith(ctx, func(ledger *Ledger, job *Job) {
+			expiredIDs = slices.DeleteFunc(slices.Clone(candidateIDs), func(id string) bool {
+				return ledger.findJob(func(other *Job) bool { return other.isRunning() && other.Summary.Id == id }) != nil
+			})
+			job.ExpiredIds, ledger.NextRetentionMs = expiredIDs, nextRetentionMs
+		}); err != nil {
+			return err
+		}
+		c.job.ExpiredIds = expiredIDs
+		for _, id := range expiredIDs {
+			if err := repository.DeleteSummary(ctx, id); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return expiredIDs, err
+}
+
+// verifyBackup does the work of a check of summary.
+func (c *coordinator) verifyBackup(ctx context.Context, summary *backuprepository.Summary) error {
+	request := *c.request
+	request.Kind = adminapi.BackupJobCheck
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	check := &coordinator{Service: c.Service, request: &request, job: &Job{Id: c.job.Id, Request: encoded, Phase: Job_PHASE_TRANSFER, Summary: summary}}
+	results := make([]*TaskResult, len(summary.Partitions))
+	var group errgroup.Group
+	group.Go(func() error { return check.restoreClusterData(ctx) })
+	for index := range results {
+		group.Go(func() (err error) {
+			results[index], err = check.dispatchPartition(ctx, check.createTask(index), func(*TaskResult) {})
+			c.recordDamage(ctx, results[index])
+			return err
+		})
+	}
+	err = group.Wait()
+	for _, result := range results {
+		if len(result.GetDamagedLayerKeys()) > 0 && summary.Id == c.job.Id {
+			return fmt.Errorf("%w: %s", errUnrestorable, result.Failures[0])
+		} else if len(result.GetFailures()) > 0 {
+			err = errors.New(result.Failures[0])
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("verify the backup %s: %w", summary.Id, err)
+	}
+	return nil
+}
+
+// cleanNamespace deletes the objects in namespace that no retained backup uses. A region's destination is shared with
+// the original of a copied destination, so only the job's own namespace is cleaned there.
+func (c *coordinator) cleanNamespace(ctx context.Context, namespace string, retained []*backuprepository.Summary) error {
+	request := *c.request
+	if namespace != c.job.Summary.Namespace {
+		request.RegionDestinations = nil
+	}
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	references := map[string]bool{}
+	for _, summary := range retained {
+		references[summary.ClusterDataKey] = true
+	}
+	if err := newBackoff(c.request).retry(ctx, func() error {
+		return deleteUnreferenced(ctx, &request, backuprepository.FormatClusterDirectory(namespace), c.job.Id, references)
+	}); err != nil {
+		return err
+	}
+	var group sync.WaitGroup
+	for index := range c.job.Summary.Partitions {
+		task := c.createTask(index)
+		task.Namespace, task.Request = namespace, encoded
+		for _, summary := range retained {
+			if index < len(summary.Partitions) && summary.Partitions[index].ManifestKey != "" {
+				task.RetainedManifests = append(task.RetainedManifests, &RetainedManifest{Key: summary.Partitions[index].ManifestKey, Fingerprint: summary.Fingerprint})
+			}
+		}
+		group.Go(func() {
+			if _, err := c.dispatchPartition(ctx, task, func(*TaskResult) {}); err != nil {
+				c.addWarning("expired objects of partition %d remain: %v", index, err)
+			}
+		})
+	}
+	group.Wait()
+	return nil
+}

@@ -1,0 +1,85 @@
+package lifecycle_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+func (f *fixture) expectAllowedRegions(name string, expected []string) {
+	f.t.Helper()
+	leader, err := f.newOperator("tokyo").RunBarrier(name)
+	f.requireSuccess(err)
+	if actual := leader.Config.Settings.GetAllowedRegions(); !slices.Equal(actual, slices.Sorted(slices.Values(expected))) {
+		f.t.Errorf("shard %q has the allowed regions %q, expected %q", name, actual, expected)
+	}
+}
+
+func TestCopyGetsTheRegionsOfItsSource(t *testing.T) {
+	t.Parallel()
+	f, westernRegions := newFixture(t, virtualcluster.Options{}), []string{"frankfurt", "virginia", "oregon"}
+	operator := f.newOperator("tokyo")
+	f.requireSuccess(operator.Create(adminapi.Residency{Name: "copy", Regions: asianRegions}))
+	f.dropShard("tokyo", "copy")
+	f.requireSuccess(operator.Create(adminapi.Residency{Name: "s", Regions: westernRegions}))
+	_, err := restoreWith(operator, f.damageAfterBackup("frankfurt"), adminapi.RestoreOptions{As: "copy"})
+	f.requireSuccess(err)
+	f.expectAllowedRegions("copy", westernRegions)
+}
+
+func TestCopyGetsARestrictionThatFollowsItsBackup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, virtualcluster.Options{})
+	f.createOutlyingShard("s")
+	file, operator, regions := f.damageAfterBackup("frankfurt"), f.newOperator("tokyo"), []string{"frankfurt", "mumbai", "virginia"}
+	f.requireSuccess(operator.Restrict(adminapi.Residency{Name: "s", Regions: regions}))
+	for _, name := range []string{"beside", "after_drop"} {
+		_, err := restoreWith(operator, file, adminapi.RestoreOptions{As: name})
+		f.requireSuccess(err)
+		f.expectAllowedRegions(name, regions)
+		if name == "beside" {
+			f.dropShard("tokyo", "s")
+		}
+	}
+}
+
+func TestRestoreOfAJobNeedsItsReservation(t *testing.T) {
+	f, file := startDamagedShard(t)
+	operator, options := f.newOperator("tokyo"), adminapi.RestoreOptions{As: "copy", RequiresReservation: true}
+	f.requireSuccess(operator.SetReserved(adminapi.Reservation{Names: []string{"copy"}, IsReserved: true}))
+	for range 2 {
+		_, err := restoreWith(operator, file, options)
+		f.requireSuccess(err)
+	}
+	f.dropShard("tokyo", "copy")
+	_, err := restoreWith(operator, file, options)
+	f.requireError(err, operation.ErrConflict, "no longer reserved")
+	f.expectReply("tokyo", ":0\r\n", "EXISTS", "{copy}key")
+}
+
+func TestSalvagePrefersACopyOfTheSuccessor(t *testing.T) {
+	for name, successorHolder := range map[string]string{"same node": "oregon", "other node": "singapore"} {
+		t.Run(name, func(t *testing.T) {
+			f, file := startDamagedShard(t)
+			for range 50 {
+				f.runUntilServed("frankfurt", "INCR", "{s}counter")
+			}
+			f.createRetainedCopy(f.replacedID, f.Node("oregon"))
+			_, err := restoreWith(f.newOperator("tokyo"), file, replaceOptions)
+			f.requireSuccess(err)
+			f.runUntilServed("frankfurt", "SET", "{s}key", "current")
+			f.createRetainedCopy(f.findShard("frankfurt", "s"), f.Node(successorHolder))
+			f.crashRegions("frankfurt", "mumbai", "virginia", "tokyo")
+			f.RunFor(10 * time.Second)
+			file = f.writeBackup(f.newOperator("oregon").Salvage("s"))
+			target := newFixture(t, virtualcluster.Options{Seed: 2})
+			_, err = restoreBackup(target.newOperator("tokyo"), file)
+			target.requireSuccess(err)
+			target.expectReply("tokyo", formatBulk("current"), "GET", "{s}key")
+		})
+	}
+}

@@ -1,0 +1,14 @@
+# A catalog recovery deleted the schedule of backups silently
+
+Status: partly fixed
+
+**Found by** an independent check of recoveries (a model).
+
+**Symptom.** After the loss of the cluster shard, backups stopped without a message or an alert.
+
+**Cause.** The schedule is only in that shard, and the alert for overdue backups needs a schedule.
+
+**Fix.** The plan of `sunkv recover` says so, and `backup status` and `SunkvBackupScheduleUnconfirmed` report it until an operator sets or deletes the schedule.
+The schedule itself is still lost if no copy of the cluster shard has it.
+
+**Test.** `TestCatalogRecoveryEndsJobsAndSuspendsRetention`, and the tests of the alerts.

@@ -1,0 +1,13 @@
+# A catalog recovery resumed a canceled replacement
+
+Status: fixed
+
+**Found by** an independent check of recoveries (a model).
+
+**Symptom.** Seconds after `sunkv recover`, an intact shard went back to its backup without a command.
+
+**Cause.** The surviving voter had missed the cancellation, and the rebuilt ledger had the job as running.
+
+**Fix.** A recovery or an accepted loss of the cluster shard ends all jobs. A rollback of all disks looks like a restart, so it still resumes the restores that ran in its snapshots.
+
+**Test.** `TestCatalogRecoveryEndsJobsAndSuspendsRetention`.

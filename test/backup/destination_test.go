@@ -1,0 +1,156 @@
+package backup
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/s3server"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
+)
+
+func createKeyFile(t *testing.T) string {
+	keyPath := filepath.Join(t.TempDir(), "backup.key")
+	if _, err := processcluster.RunCommand(t, "backup", "keygen", keyPath); err != nil {
+		t.Fatal(err)
+	}
+	return keyPath
+}
+
+// startWithKeylessNode gives keyPath to all nodes but the one in keylessRegion.
+func startWithKeylessNode(t *testing.T, keyPath, keylessRegion string) *fixture {
+	return startFixture(t, devcluster.Options{BuildCommandPrefix: func(node devcluster.Node) []string {
+		if node.Region == keylessRegion {
+			return []string{"env", "SUNKV_BACKUP_KEY_FILE="}
+		}
+		return []string{"env", "SUNKV_BACKUP_KEY_FILE=" + keyPath}
+	}})
+}
+
+func TestBackupThroughANodeWithoutTheKeyWritesNoPlaintext(t *testing.T) {
+	t.Parallel()
+	f, directory := startWithKeylessNode(t, createKeyFile(t), processcluster.ThreeRegions[0]), t.TempDir()
+	const secret = "Qv7zRkW2pLx9"
+	for index := range 8 {
+		f.runRedis("SET", fmt.Sprintf("{team%d}key", index), secret)
+	}
+	f.expectFailure("lacks that key", "backup", "file://"+directory)
+	if containsText(t, directory, secret) {
+		t.Error("an object has a value in plain text")
+	}
+}
+
+func TestFirstBackupClaimsItsDestination(t *testing.T) {
+	t.Parallel()
+	first, second, directory := startFixture(t, devcluster.Options{}), startFixture(t, devcluster.Options{}), t.TempDir()
+	first.writeKeys(dataset{}, "slow", 8000, 1, 1000)
+	first.runJob("backup", "file://"+directory, "--no-wait", "--max-rate", "0.1")
+	testwait.Until(t, "the upload has begun", func() bool { return len(listFiles(t, directory, "*.layer.partial-*")) > 0 })
+	second.expectFailure("another cluster has begun a backup", "backup", "file://"+directory, "--keep", "1")
+	first.expectOutput("Canceled", "backup", "cancel")
+	first.runJob("backup", "file://"+directory)
+
+	// An earlier release may have let both clusters write there.
+	otherDirectory := t.TempDir()
+	foreign := second.runJob("backup", "file://"+otherDirectory)
+	first.runJob("backup", "file://"+directory)
+	first.requireSuccess(os.Rename(filepath.Join(otherDirectory, "backups", foreign.ID), filepath.Join(directory, "backups", foreign.ID)))
+	first.expectOutput("of another cluster", "backup", "file://"+directory, "--keep", "1")
+	first.expectOutput(foreign.ID, "backup", "list", "file://"+directory)
+}
+
+func TestCopiedAndRenamedDestinationsKeepTheirRegionalLayers(t *testing.T) {
+	t.Parallel()
+	f, root := startFixture(t, devcluster.Options{}), t.TempDir()
+	f.expectOutput("", "shard", "create", "acme", "--regions", strings.Join(processcluster.ThreeRegions, ","))
+	f.writeKeys(dataset{}, "acme", 1, 1, 10)
+	regional := fmt.Sprintf("--region-destination=%s=file://%s/regional", processcluster.ThreeRegions[0], root)
+	first := f.runJob("backup", "file://"+root+"/original", regional)
+	f.requireSuccess(os.CopyFS(root+"/copy", os.DirFS(root+"/original")))
+	f.runJob("backup", "file://"+root+"/copy", regional, "--keep", "1", "--full")
+	f.expectOutput("is complete: 1 of 1", "restore", "file://"+root+"/original", regional, "--check")
+	if manifests := listFiles(t, root+"/copy", first.ID+"*.manifest"); len(manifests) > 0 {
+		t.Errorf("the copy still has the expired objects %q", manifests)
+	}
+	f.requireSuccess(os.Rename(root+"/original", root+"/renamed"))
+	f.runJob("backup", "file://"+root+"/original", regional, "--keep", "1")
+	f.expectOutput("is complete: 1 of 1", "restore", "file://"+root+"/renamed", regional, "--check")
+}
+
+func TestRetentionKeepsTheLastRestorableBackup(t *testing.T) {
+	t.Parallel()
+	f, directory, data := startFixture(t, devcluster.Options{}), t.TempDir(), dataset{}
+	location := "file://" + directory
+	f.writeKeys(data, "acme", 100, 1, 100)
+	intact := f.runJob("backup", location)
+	layerPath := listFiles(t, directory, f.runJob("backup", location, "--full").ID+"*.layer")[0]
+	content, err := os.ReadFile(layerPath)
+	f.requireSuccess(err)
+	content[len(content)/2] ^= 1
+	f.requireSuccess(os.WriteFile(layerPath, content, 0o600))
+	f.expectFailure("it does not restore", "backup", location, "--keep", "1")
+	for range 10 {
+		f.expectOutput("is complete", "restore", location, "--check", "--backup", intact.ID)
+	}
+	if _, metrics := f.findCoordinator(); metrics["sunkv_backup_failed"] != 1 {
+		t.Error("sunkv_backup_failed is 0 after the checks, expected 1 until a backup succeeds")
+	}
+	f.expectOutput(`shard "acme" is saved in full`, "backup", location, "--keep", "1")
+	if backups := decodeOutput[[]adminapi.ListedBackup](f, "backup", "list", location); len(backups) != 1 {
+		t.Errorf("the destination has the backups %+v, expected 1", backups)
+	}
+	f.dropShards("acme")
+	f.expectOutput("is complete", "restore", location)
+	f.expectData(data)
+}
+
+func TestRetentionSurvivesAnIncompleteListingAndRefusesALateRestore(t *testing.T) {
+	t.Parallel()
+	var omitsSummaries atomic.Bool
+	var incompleteListing atomic.Pointer[string]
+	deletions, resumption := make(chan string, 1), make(chan struct{})
+	endpoint := startProxy(t, s3server.Start(t), func(writer http.ResponseWriter, request *http.Request) bool {
+		switch isSummary := path.Dir(request.URL.Path) == "/backups/chat/backups"; {
+		case isSummary && request.Method == http.MethodPut && omitsSummaries.Swap(false):
+			incompleteListing.Store(new("<ListBucketResult><Contents><Key>chat/backups/" + path.Base(request.URL.Path) + "</Key></Contents></ListBucketResult>"))
+		case isSummary && request.Method == http.MethodDelete:
+			deletions <- path.Base(request.URL.Path)
+			select {
+			case <-resumption:
+			case <-t.Context().Done():
+			}
+		case request.URL.Query().Get("prefix") == "chat/backups/":
+			if listing := incompleteListing.Swap(nil); listing != nil {
+				fmt.Fprint(writer, *listing)
+				return true
+			}
+		}
+		return false
+	})
+	f, location := startFixture(t, devcluster.Options{}), "s3://backups/chat?endpoint="+endpoint.String()
+	f.writeKeys(dataset{}, "acme", 1, 1, 10)
+	first := f.runJob("backup", location)
+	omitsSummaries.Store(true)
+	f.runJob("backup", location, "--keep", "2", "--full")
+	f.expectOutput("is complete", "restore", location, "--check", "--backup", first.ID)
+
+	last := f.runJob("backup", location, "--keep", "2", "--no-wait")
+	testwait.Until(t, "retention deletes a summary", func() bool { return len(deletions) > 0 })
+	f.expectFailure("has expired", "restore", location, "--backup", <-deletions, "--shard", "acme", "--as", "copy", "--no-wait")
+	close(resumption)
+	f.waitForCompletion(last.ID)
+}
+
+func TestRegionDestinationThatNodesDoNotShareFails(t *testing.T) {
+	t.Parallel()
+	f := startInSeparateDirectories(t)
+	f.expectFailure("a destination that all nodes share", "backup", "file://"+t.TempDir(), "--region-destination", processcluster.ThreeRegions[0]+"=file:///proc/self/cwd/regional")
+}
