@@ -2,6 +2,8 @@ package router
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
@@ -13,6 +15,15 @@ import (
 // time depends only on that size, unless they run programs.
 const maxInlineDryRunBytes = 2 << 10
 
+const (
+	// A job starts no further dry run after dryRunJobTime, or from dryRunJobResultBytes of results.
+	dryRunJobTime, dryRunJobResultBytes = 5 * time.Millisecond, 1 << 20
+	// After a job of costlyDryRunTime, the shard's next one uses eventloop.QueueCostlyDryRun.
+	costlyDryRunTime = 100 * time.Millisecond
+	// maxRetainedResultBytes is how much longer than its payload a result can be while it waits for the catalog. No budget counts it.
+	maxRetainedResultBytes = 512
+)
+
 // errShardModified is the panic with which emptyShard ends a call of Apply.
 var errShardModified = errors.New("the write modifies the shard")
 
@@ -20,6 +31,8 @@ var errShardModified = errors.New("the write modifies the shard")
 type emptyShard struct {
 	timestampMs int64
 	version     version.Number
+	// index differs between operations, since scripts derive their random numbers from it.
+	index uint64
 }
 
 func (emptyShard) ShardID() uint64                                      { return 0 }
@@ -28,7 +41,7 @@ func (emptyShard) Scan([]byte, []byte, bool, func([]byte, []byte) bool) {}
 func (emptyShard) Put(_, _ []byte)                                      { panic(errShardModified) }
 func (emptyShard) Insert(_, _ []byte)                                   { panic(errShardModified) }
 func (emptyShard) Delete([]byte)                                        {}
-func (emptyShard) Index() uint64                                        { return 1 }
+func (s emptyShard) Index() uint64                                      { return s.index }
 func (s emptyShard) TimestampMs() int64                                 { return s.timestampMs }
 func (s emptyShard) Version() version.Number                            { return s.version }
 func (emptyShard) ElapsedMs() int64                                     { return 0 }
@@ -42,12 +55,15 @@ type dryRun struct {
 	payload  []byte
 	isWrite  bool
 	deadline mono.Time
+	index    uint64
 
 	isDone bool
 	result []byte
 	status kv.ReadStatus
 	// needsShard reports that a write would store a record.
 	needsShard bool
+	// isResultDropped reports that the operation must run again to be answered.
+	isResultDropped bool
 }
 
 func (d *dryRun) execute(machine kv.StateMachine, txn emptyShard, readTimestampMs int64) {
@@ -57,7 +73,7 @@ func (d *dryRun) execute(machine kv.StateMachine, txn emptyShard, readTimestampM
 			panic(cause)
 		}
 	}()
-	if d.isDone = true; d.isWrite {
+	if d.isDone, txn.index = true, d.index; d.isWrite {
 		d.result = machine.Apply(txn, d.payload)
 	} else {
 		d.result, d.status = machine.Read(emptyShard{}, readTimestampMs, d.payload, nil)
@@ -66,44 +82,74 @@ func (d *dryRun) execute(machine kv.StateMachine, txn emptyShard, readTimestampM
 
 func (op *operation) needsShard() bool { return op.dryRun != nil && op.dryRun.needsShard }
 
-// runOnEmptyShard sets the dryRun of operations, and then calls done. It omits those that expire first, and the writes after
-// one that needs the shard.
-func (r *Router) runOnEmptyShard(state *shardState, operations []*operation, done func()) {
-	var runs []*dryRun
-	byteCount, needsShard, runsProgram := 0, false, false
-	machine, monitor := r.config.SelectMachine(state.name), r.config.Liveness
-	detector, hasPrograms := machine.(kv.ProgramDetector)
+func (op *operation) hasDryRunResult() bool { return op.dryRun != nil && !op.dryRun.isResultDropped }
+
+// planDryRuns omits the writes after one that needs the shard. It repeats those up to lastSequence whose results were dropped.
+func (r *Router) planDryRuns(operations []*operation, lastSequence uint64) (runs []*dryRun) {
+	const sequenceBits = 40
+	needsShard := false
 	for _, op := range operations {
 		needsShard = needsShard || op.needsShard()
-		if op.dryRun == nil && !op.isResolve && !op.isFinished && (!op.isWrite || !needsShard) {
-			runs = append(runs, &dryRun{op: op, payload: op.request.Payload, isWrite: op.isWrite, deadline: op.deadline})
-			byteCount += len(op.request.Payload)
-			runsProgram = runsProgram || hasPrograms && byteCount <= maxInlineDryRunBytes && detector.RunsProgram(op.request.Payload)
+		needsRun := op.dryRun == nil || op.dryRun.isResultDropped && op.sequence <= lastSequence
+		if needsRun && !op.isResolve && !op.isFinished && (!op.isWrite || !needsShard) {
+			runs = append(runs, &dryRun{
+				op: op, payload: op.request.Payload, isWrite: op.isWrite, deadline: op.deadline, index: uint64(r.self)<<sequenceBits + op.sequence,
+			})
 		}
 	}
-	txn, readTimestampMs := emptyShard{monitor.ClusterTimeMs(r.loop.Now()), r.config.Versions.Current()}, monitor.ClusterTime().UnixMilli()
+	return runs
+}
+
+// canRunInline reports whether runs are short enough for the event loop.
+func canRunInline(machine kv.StateMachine, runs []*dryRun) bool {
+	detector, hasPrograms := machine.(kv.ProgramDetector)
+	byteCount := 0
+	return !slices.ContainsFunc(runs, func(run *dryRun) bool {
+		byteCount += len(run.payload)
+		return byteCount > maxInlineDryRunBytes || hasPrograms && detector.RunsProgram(run.payload)
+	})
+}
+
+// runOnEmptyShard executes a prefix of runs in one job, sets the dryRun of their operations, and calls done with the rest. It
+// omits those that expire first, and the writes after one that needs the shard. Large results last only until done returns.
+func (r *Router) runOnEmptyShard(state *shardState, runs []*dryRun, done func(remaining []*dryRun)) {
+	machine, monitor := r.config.SelectMachine(state.name), r.config.Liveness
+	txn := emptyShard{timestampMs: monitor.ClusterTimeMs(r.loop.Now()), version: r.config.Versions.Current()}
+	readTimestampMs, isInline := monitor.ClusterTime().UnixMilli(), canRunInline(machine, runs)
+	visitedCount, skipsWrites, elapsed := 0, false, time.Duration(0)
 	work := func() error {
-		skipsWrites := false
-		for _, run := range runs {
-			if r.loop.Now() < run.deadline && (!run.isWrite || !skipsWrites) {
+		startTime, resultBytes := r.loop.Now(), 0
+		for ; visitedCount < len(runs) && (isInline || elapsed < dryRunJobTime && resultBytes < dryRunJobResultBytes); visitedCount++ {
+			if run := runs[visitedCount]; startTime.Add(elapsed) < run.deadline && (!run.isWrite || !skipsWrites) {
 				run.execute(machine, txn, readTimestampMs)
-				skipsWrites = skipsWrites || run.needsShard
+				skipsWrites, resultBytes, elapsed = skipsWrites || run.needsShard, resultBytes+len(run.result), r.loop.Now().Sub(startTime)
 			}
 		}
 		return nil
 	}
 	storeResults := func() {
-		for _, run := range runs {
+		if slices.ContainsFunc(runs[:visitedCount], func(run *dryRun) bool { return run.isDone }) {
+			state.search.isDryRunCostly = elapsed >= costlyDryRunTime
+		}
+		for _, run := range runs[:visitedCount] {
 			if run.isDone && run.isWrite == run.op.isWrite {
 				run.op.dryRun = run
 			}
 		}
-		done()
+		done(slices.DeleteFunc(runs[visitedCount:], func(run *dryRun) bool { return run.op.isFinished || run.isWrite && skipsWrites }))
+		for _, run := range runs[:visitedCount] {
+			if len(run.result) > len(run.payload)+maxRetainedResultBytes {
+				run.result, run.isResultDropped = nil, true
+			}
+		}
 	}
-	if byteCount > maxInlineDryRunBytes || runsProgram {
-		r.loop.Submit(eventloop.QueueLongApply, work, storeResults)
-		return
+	switch {
+	case isInline:
+		_ = work()
+		storeResults()
+	case state.search.isDryRunCostly:
+		r.loop.Submit(eventloop.QueueCostlyDryRun, work, storeResults)
+	default:
+		r.loop.Submit(eventloop.QueueDryRun, work, storeResults)
 	}
-	_ = work()
-	storeResults()
 }

@@ -33,11 +33,21 @@ func (r *Router) checkAbsence(state *shardState) {
 // Writes keep their order, so none passes one that needs the shard.
 func (r *Router) answerMissingShard(state *shardState, lastSequence uint64) {
 	state.search.isCatalogPending = true
-	r.runOnEmptyShard(state, slices.Concat(state.writes, state.unsentReads), func() {
-		state.search.isCatalogPending = false
+	r.answerDryRuns(state, lastSequence, r.planDryRuns(slices.Concat(state.writes, state.unsentReads), lastSequence))
+}
+
+// answerDryRuns delivers the results of each job before it starts the next.
+func (r *Router) answerDryRuns(state *shardState, lastSequence uint64, runs []*dryRun) {
+	r.runOnEmptyShard(state, runs, func(remaining []*dryRun) {
+		remaining = slices.DeleteFunc(remaining, func(run *dryRun) bool { return run.op.sequence > lastSequence })
+		continues := state.route == nil && len(remaining) > 0
+		state.search.isCatalogPending = continues
 		r.markDirty(state)
 		if state.route == nil {
 			r.finishDryRuns(state, lastSequence)
+		}
+		if continues {
+			r.answerDryRuns(state, lastSequence, remaining)
 		}
 	})
 }
@@ -45,13 +55,13 @@ func (r *Router) answerMissingShard(state *shardState, lastSequence uint64) {
 func (r *Router) finishDryRuns(state *shardState, lastSequence uint64) {
 	for len(state.writes) > 0 {
 		op := state.writes[0]
-		if op.sequence > lastSequence || op.mayHaveApplied() || op.dryRun == nil || op.needsShard() {
+		if op.sequence > lastSequence || op.mayHaveApplied() || !op.hasDryRunResult() || op.needsShard() {
 			break
 		}
 		r.finish(op, kv.Response{Result: op.dryRun.result})
 	}
 	for _, op := range slices.Clone(state.unsentReads) {
-		if op.sequence <= lastSequence && !op.isFinished && !op.isWrite && op.emptyResponse == nil && (op.isResolve || op.dryRun != nil) {
+		if op.sequence <= lastSequence && !op.isFinished && !op.isWrite && op.emptyResponse == nil && (op.isResolve || op.hasDryRunResult()) {
 			r.readMissingShard(op)
 		}
 	}

@@ -51,6 +51,8 @@ type search struct {
 	silentNodes []topology.NodeID
 	// isAbsent records that the last lookup found no shard, so that probes would be in vain. It proves nothing.
 	isAbsent bool
+	// isDryRunCostly records that the last job of runOnEmptyShard took long.
+	isDryRunCostly bool
 }
 
 type round struct {
@@ -251,7 +253,7 @@ func (r *Router) consultCatalog(state *shardState) {
 		return
 	}
 	state.search.isCatalogPending = true
-	r.runOnEmptyShard(state, state.writes, func() { r.callCatalog(state) })
+	r.runOnEmptyShard(state, r.planDryRuns(state.writes, 0), func([]*dryRun) { r.callCatalog(state) })
 }
 
 func (r *Router) callCatalog(state *shardState) {

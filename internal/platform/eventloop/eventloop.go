@@ -28,6 +28,10 @@ const (
 	QueueLongApply
 	// QueueReadAhead runs the reads that precede jobs of QueueApply, concurrently and in any order.
 	QueueReadAhead
+	// QueueDryRun runs requests for shards that do not exist, concurrently and in any order.
+	QueueDryRun
+	// QueueCostlyDryRun is QueueDryRun for the shards whose last job there took long, so that they delay no others.
+	QueueCostlyDryRun
 	// QueueCount is the number of queues.
 	QueueCount
 )

@@ -11,6 +11,8 @@ import (
 const (
 	// minReadWorkerCount keeps several disk reads in flight on a small machine.
 	minReadWorkerCount = 8
+	// Each running dry run can hold the largest reply.
+	dryRunWorkerCount, costlyDryRunWorkerCount = 6, 2
 	// bulkShare is the share of all processors that a worker of QueueBulk or QueueScan keeps while it yields to connections.
 	bulkShare = 0.03
 )
@@ -52,6 +54,10 @@ func countWorkers(queue eventloop.Queue) int {
 		return eventloop.LongApplyWorkerCount
 	case eventloop.QueueReadAhead:
 		return eventloop.ReadAheadWorkerCount
+	case eventloop.QueueDryRun:
+		return dryRunWorkerCount
+	case eventloop.QueueCostlyDryRun:
+		return costlyDryRunWorkerCount
 	default:
 		return 1
 	}
