@@ -35,13 +35,8 @@ const stepsPerSeed = 5000
 
 // startValkey returns the path of a new server's Unix socket.
 func startValkey(t *testing.T) string {
-	binary, err := exec.LookPath("valkey-server")
-	if err != nil {
-		t.Skip("valkey-server is not on PATH")
-	}
-	if version, _ := exec.Command(binary, "--version").Output(); !strings.Contains(string(version), " v=9.") {
-		t.Skipf("replies are compared with Valkey 9, and PATH has %s", version)
-	}
+	const binary = "valkey-server"
+	processcluster.RequireProgram(t, "sh", "-c", binary+" --version | grep ' v=9[.]'")
 	// t.TempDir can exceed the length limit of a socket's path.
 	directory, err := os.MkdirTemp("", "valkey")
 	if err != nil {

@@ -37,6 +37,8 @@ const (
 	ChangeLists
 	// ImportedNames holds the shard names of an import of demand.
 	ImportedNames
+	// CompiledScripts holds the programs of recently used scripts.
+	CompiledScripts
 )
 
 // shares gives each budget the inverse of divisor of the limit, up to the size beyond which more memory gains nothing.
@@ -51,6 +53,7 @@ var shares = [...]struct{ divisor, maxBytes int64 }{
 	IncomingMessages: {64, 64 << 20},
 	ChangeLists:      {64, 128 << 20},
 	ImportedNames:    {64, 256 << 20},
+	CompiledScripts:  {64, 128 << 20},
 }
 
 // defaultLimitBytes applies until SetLimit, so that tests and simulations do not depend on their machine.

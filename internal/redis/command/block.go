@@ -24,6 +24,7 @@ func (e *execution) runBlock(body []byte) {
 		return
 	}
 	checks, commands := chunks[:checkCount], chunks[checkCount:]
+	e.blockCommands, e.blockScripts = commands, blockScripts{}
 	var markCheck []byte
 	if last := len(commands) - 1; last >= 0 && commands[last][0] == opcodeCheckWatchMark {
 		commands, markCheck = commands[:last], commands[last]
@@ -46,9 +47,11 @@ func (e *execution) runOnce(checks, commands [][]byte, canRun func() bool) {
 	arguments, _ := e.decodeCommand(commands[0])
 	token := arguments[1]
 	tokenKey := encodeTokenKey(token)
-	record := e.computeFingerprint(commands, e.version < 3)
+	record := e.computeFingerprint(commands, e.version)
 	if stored, found := e.getRecord(tokenKey); found {
-		if bytes.HasPrefix(stored, record) || bytes.HasPrefix(stored, e.computeFingerprint(commands, true)) {
+		// A token from before an upgrade has the fingerprint of its version.
+		if bytes.HasPrefix(stored, record) || bytes.HasPrefix(stored, e.computeFingerprint(commands, min(e.version, 5))) ||
+			bytes.HasPrefix(stored, e.computeFingerprint(commands, 2)) {
 			e.reply = append(e.reply, stored[fingerprintBytes:]...)
 		} else {
 			e.replyError(spec.Errorf("EXECABORT ONCE token %q was used with different commands or another protocol version", token))

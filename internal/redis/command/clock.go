@@ -12,7 +12,7 @@ func (e *execution) requireClusterTime(commands ...[]byte) bool {
 		return true
 	}
 	for _, encoded := range commands {
-		if arguments, ok := e.decodeCommand(encoded); ok && storesCurrentTime(e.spec.Name, arguments) {
+		if arguments, ok := e.decodeCommand(encoded); ok && e.storesCurrentTime(arguments) {
 			e.replyError(errNoClusterTime)
 			return false
 		}
@@ -20,12 +20,14 @@ func (e *execution) requireClusterTime(commands ...[]byte) bool {
 	return true
 }
 
-// storesCurrentTime reports whether a command can derive an expiry, a delivery time or a stream id from the entry's timestamp.
-func storesCurrentTime(name string, arguments [][]byte) bool {
+// storesCurrentTime reports whether e.spec can derive an expiry, a delivery time or a stream id from the entry's timestamp.
+func (e *execution) storesCurrentTime(arguments [][]byte) bool {
 	var options setOptions
-	switch name {
-	case "expire", "pexpire", "setex", "psetex", "hexpire", "hpexpire", "eval", "time", "xreadgroup", "xclaim", "xautoclaim":
-		return true
+	switch e.spec.Name {
+	case "evalsha", "eval_ro", "evalsha_ro":
+		return e.version >= 6
+	case "xgroup":
+		return e.version >= 6 && spec.IsKeyword(arguments[0], "createconsumer")
 	case "xadd":
 		_, request, _, err := parseXAdd(arguments[1:])
 		return err == nil && !request.hasMilliseconds
@@ -37,6 +39,8 @@ func storesCurrentTime(name string, arguments [][]byte) bool {
 		options, _, _ = parseFieldOptions(arguments[1:], getExKeywords, 1)
 	case "getex":
 		options, _ = parseSetOptions(arguments[1:], getExKeywords)
+	default:
+		return e.spec.needsResource(clusterTime)
 	}
 	return options.expiryOption == "ex" || options.expiryOption == "px"
 }

@@ -4,21 +4,23 @@ import (
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
+
+	"sunkv/internal/version"
 )
 
 const fingerprintBytes = 8
 
 // computeFingerprint identifies the valid commands of a block with ONCE. It leaves out the checks of WATCH, because
-// clients lose them when they resend a block. isLegacy selects the fingerprint that version 2 stored.
-func (e *execution) computeFingerprint(commands [][]byte, isLegacy bool) []byte {
-	fingerprint := uint64(e.protocol)
+// clients lose them when they resend a block.
+func (e *execution) computeFingerprint(commands [][]byte, storingVersion version.Number) []byte {
+	fingerprint, isLegacy := uint64(e.protocol), storingVersion < 3
 	if !isLegacy {
 		commands = commands[1:] // The key of ONCE only selects the shard.
 	}
 	for _, encoded := range commands {
 		var pairsHash uint64
 		if !isLegacy {
-			encoded, pairsHash = e.cutPairs(encoded)
+			encoded, pairsHash = e.cutPairs(encoded, storingVersion)
 		}
 		var input [2 * fingerprintBytes]byte
 		binary.BigEndian.PutUint64(input[:], fingerprint)
@@ -30,11 +32,16 @@ func (e *execution) computeFingerprint(commands [][]byte, isLegacy bool) []byte 
 
 // cutPairs removes the names and values, or the members, at the end of a command, and hashes them regardless of their order. Clients
 // take them from maps, whose order can differ in a repeated call.
-func (e *execution) cutPairs(encoded []byte) (rest []byte, pairsHash uint64) {
+func (e *execution) cutPairs(encoded []byte, storingVersion version.Number) (rest []byte, pairsHash uint64) {
 	arguments, _ := e.decodeCommand(encoded)
 	if e.spec.IsScript() {
 		// Only the digest of a script is the same at every node and in every form of the command.
-		return encoded[len(encoded)-countChunkBytes(arguments[1:]):], decodeScriptEnvelope(arguments[0]).digestHash
+		envelope := decodeScriptEnvelope(arguments[0])
+		if pairsHash = envelope.digestHash; storingVersion >= 6 {
+			// Another user may lack the permission for an undeclared key whose value is in the stored reply.
+			pairsHash += xxhash.Sum64(envelope.userName)
+		}
+		return encoded[len(encoded)-countChunkBytes(arguments[1:]):], pairsHash
 	}
 	var pairs [][]byte
 	step := 2

@@ -2,6 +2,7 @@ package command
 
 import (
 	"slices"
+	"strings"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/spec"
@@ -27,14 +28,14 @@ func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
 			growth.AddsData, growth.RecordCount = true, growth.RecordCount+len(arguments)
 		}
 		amplifiedBytes := spec.estimateAmplifiedBytes(arguments)
-		if growth.AmplifiedBytes += amplifiedBytes; amplifiedBytes == maxWorkBytes {
+		if growth.AmplifiedBytes += amplifiedBytes; spec.isStore() {
 			storeCount++
 		}
 		if storesReply = storesReply || spec.opcode == opcodeOnce; storesReply {
-			if copiedBytes := spec.estimateCopiedBytes(arguments); copiedBytes > 0 {
+			if copiedBytes := spec.estimateReplyBytes(arguments); copiedBytes > 0 && !spec.deletesRepliedData() {
 				replyBytes, readCount = replyBytes+copiedBytes, readCount+spec.countMaxRepetitions(arguments)
 			}
-			repeatsMembers = repeatsMembers || spec.Name == "srandmember"
+			repeatsMembers = repeatsMembers || spec.Name == "srandmember" || spec.IsScript()
 			growth.MetadataBytes += metadataOverheadBytes
 		}
 		growth.RewrittenBytes += spec.estimateRewrittenBytes(arguments, storesReply)
@@ -54,9 +55,12 @@ func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
 
 // estimateAmplifiedBytes bounds the data that a command adds beyond its arguments.
 func (s *Spec) estimateAmplifiedBytes(arguments [][]byte) int {
+	if !s.needsResource(extraDiskSpace) {
+		return 0
+	}
 	switch s.Name {
-	case "sunionstore", "sinterstore", "sdiffstore", "zunionstore", "zinterstore", "zdiffstore":
-		return maxWorkBytes
+	case "eval", "evalsha":
+		return maxScriptStoredBytes
 	case "xreadgroup":
 		options, _ := spec.ParseXReadGroup(arguments)
 		entryCount := min(int(min(options.Limit, maxDeliveryCount))*len(options.Keys), maxDeliveryCount)
@@ -70,34 +74,49 @@ func (s *Spec) estimateAmplifiedBytes(arguments [][]byte) int {
 		offset, _ := spec.ParseInteger(arguments[1])
 		return int(min(max(offset, 0), spec.MaxValueBytes))
 	}
-	return 0
+	return maxWorkBytes
 }
+
+// isStore reports whether the command stores the result of set algebra, which the size of its shard bounds.
+func (s *Spec) isStore() bool { return s.Write && strings.HasSuffix(s.Name, "store") }
 
 // estimatePendingBytes bounds the two records of each of entryCount pending entries.
 func estimatePendingBytes(entryCount int, consumerName []byte) int {
 	return 2 * entryCount * (metadataOverheadBytes + min(len(consumerName), spec.MaxKeyBytes))
 }
 
-// estimateCopiedBytes bounds the data in a command's reply, unless the command is a deletion.
-func (s *Spec) estimateCopiedBytes(arguments [][]byte) int {
+// estimateReplyBytes bounds the data in a command's reply, beyond a few bytes for each argument.
+func (s *Spec) estimateReplyBytes(arguments [][]byte) int {
+	if !s.needsResource(replyMemory) {
+		return 0
+	}
 	switch s.Name {
-	case "get", "getex", "getrange", "getset", "hget", "lindex", "lmove", "rpoplpush", "blmove", "brpoplpush":
+	case "get", "getex", "getrange", "getset", "getdel", "hget", "lindex", "lmove", "rpoplpush", "blmove", "brpoplpush", "blpop", "brpop":
 		return spec.MaxValueBytes
 	case "mget", "hmget", "hgetex":
 		return len(arguments) * spec.MaxValueBytes
+	case "hgetdel":
+		return len(arguments[3:]) * spec.MaxValueBytes
 	case "set":
-		if slices.ContainsFunc(arguments[2:], func(option []byte) bool { return spec.IsKeyword(option, "get") }) {
-			return spec.MaxValueBytes
+		if !slices.ContainsFunc(arguments[2:], func(option []byte) bool { return spec.IsKeyword(option, "get") }) {
+			return 0
 		}
-	case "xreadgroup", "xclaim", "xautoclaim":
-		return spec.MaxReplyBytes
+		return spec.MaxValueBytes
+	case "bzpopmin", "bzpopmax":
+		return spec.MaxKeyBytes
+	case "spop", "zpopmin", "zpopmax", "zmpop", "bzmpop":
+		return estimatePopCount(arguments) * spec.MaxKeyBytes
+	case "lpop", "rpop", "lmpop", "blmpop":
+		return estimatePopCount(arguments) * spec.MaxValueBytes
 	case "literal":
 		return len(arguments[0])
 	}
-	if s.isScanning && !s.Write {
-		return spec.MaxReplyBytes
-	}
-	return 0
+	return spec.MaxReplyBytes
+}
+
+// deletesRepliedData reports whether the data in the command's reply leaves the shard, so that a stored reply adds none.
+func (s *Spec) deletesRepliedData() bool {
+	return s.isNonGrowing && s.Name != "getex" && s.Name != "hgetex"
 }
 
 // countMaxRepetitions bounds how often a reply contains one element, for any command but SRANDMEMBER.
@@ -109,27 +128,19 @@ func (s *Spec) countMaxRepetitions(arguments [][]byte) int {
 	return 1
 }
 
-// estimateRewrittenBytes bounds the data that a command stores again: a whole string, or what it deletes with its reply.
+// estimateRewrittenBytes bounds the data that a command stores again: a whole string, what it deletes with its reply, or what
+// the rollback of a script restores.
 func (s *Spec) estimateRewrittenBytes(arguments [][]byte, storesReply bool) int {
-	deletedBytes := 0
 	switch s.Name {
 	case "expire", "pexpire", "expireat", "pexpireat", "persist", "getex", "append", "setrange", "rename", "renamenx", "lmove", "rpoplpush", "blmove", "brpoplpush", "ltrim":
 		return spec.MaxValueBytes
-	case "bzpopmin", "bzpopmax":
-		deletedBytes = spec.MaxKeyBytes
-	case "getdel", "blpop", "brpop":
-		deletedBytes = spec.MaxValueBytes
-	case "hgetdel":
-		deletedBytes = len(arguments[3:]) * spec.MaxValueBytes
-	case "spop", "zpopmin", "zpopmax", "zmpop", "bzmpop":
-		deletedBytes = estimatePopCount(arguments) * spec.MaxKeyBytes
-	case "lpop", "rpop", "lmpop", "blmpop":
-		deletedBytes = estimatePopCount(arguments) * spec.MaxValueBytes
+	case "eval", "evalsha":
+		return maxWorkBytes
 	}
-	if !storesReply {
+	if !storesReply || !s.deletesRepliedData() {
 		return 0
 	}
-	return min(deletedBytes, spec.MaxReplyBytes)
+	return min(s.estimateReplyBytes(arguments), spec.MaxReplyBytes)
 }
 
 // estimatePopCount bounds the elements that a pop returns. Its count, if it has one, is its last argument.

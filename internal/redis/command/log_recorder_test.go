@@ -122,7 +122,7 @@ func (g *logGenerator) resolveCommand(words [][]byte, block *Transaction) (*Spec
 	case sent == nil || !sent.IsScript():
 		return sent, nil
 	default:
-		resolved, err := g.registry.Resolve(sent, words, block)
+		resolved, err := g.registry.Resolve(ScriptContext{}, sent, words, block)
 		if err == nil && g.random.IntN(5) == 0 {
 			user, err := acl.ApplyRules("", strings.Fields(g.drawChoice(recordedRules)), []string{"del"})
 			if err != nil {
@@ -217,7 +217,7 @@ func (g *logGenerator) appendScripts() {
 	for _, source := range sources {
 		words := slices.Concat([][]byte{[]byte("EVAL"), []byte(source)}, splitWords("3 {t}a {t}b {t}c 10 x"))
 		block := new(Transaction) // A script that does not compile is logged only in a block.
-		if sent, err := g.registry.Resolve(FindSpec(words[0]), words, block); err == nil && block.AddCommand(sent, words) == nil {
+		if sent, err := g.registry.Resolve(ScriptContext{}, FindSpec(words[0]), words, block); err == nil && block.AddCommand(sent, words) == nil {
 			g.appendPayload(block.Finish(resp.RESP2).Payload)
 		}
 	}

@@ -96,6 +96,11 @@ type execution struct {
 	// scriptStepCount and compiledScripts cover the scripts that have run.
 	scriptStepCount int
 	compiledScripts []uint64
+	// blockCommands holds those of the running block. findScriptCode fills blockScripts from them.
+	blockCommands [][]byte
+	blockScripts  blockScripts
+	// generatorCount counts the calls of newRandom.
+	generatorCount int
 
 	reply []byte
 	// omitsValues makes replyBulk append empty strings, because the reply and the writes are discarded.
@@ -122,9 +127,8 @@ var executionPool = sync.Pool{New: func() any { return new(execution) }}
 
 func acquireExecution(reader kv.Reader, now int64, buffer []byte) *execution {
 	e := executionPool.Get().(*execution)
-	e.reader, e.now, e.reply, e.omitsValues = reader, now, buffer, false
-	e.status, e.accessedBytes, e.chargedBytes, e.scanCount, e.isLarge = kv.ReadDone, 0, 0, 0, false
-	e.skippedBytes, e.skippingScanCount, e.entryVersion = 0, 0, version.Max
+	e.reader, e.now, e.reply, e.replyLimit = reader, now, buffer, len(buffer)+spec.MaxReplyBytes
+	e.status, e.protocol, e.entryVersion, e.version = kv.ReadDone, resp.RESP2, version.Max, version.Max
 	return e
 }
 
@@ -133,8 +137,7 @@ func (e *execution) release() {
 		e.recordScratch, e.arguments = nil, nil
 	}
 	clear(e.arguments)
-	e.reader, e.txn, e.reply, e.scanCache, e.pending = nil, nil, nil, nil, nil
-	e.messages, e.compiledScripts, e.scriptStepCount, e.inScript, e.denial = nil, nil, 0, false, acl.Decision{}
+	*e = execution{arguments: e.arguments, keyScratch: e.keyScratch, recordScratch: e.recordScratch, lowerBound: e.lowerBound, upperBound: e.upperBound}
 	executionPool.Put(e)
 }
 

@@ -1,11 +1,15 @@
 package command
 
 import (
+	"bytes"
 	"cmp"
 
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
 )
+
+// Parsing a timeout with an exponent, or of over maxFastTimeoutBytes, can need long arithmetic, and costs slowTimeoutChargeBytes.
+const maxFastTimeoutBytes, slowTimeoutChargeBytes = 19, 8 << 10
 
 // multiKeyPop is a pop from the first of keys that exists.
 type multiKeyPop struct {
@@ -64,10 +68,13 @@ func newSinglePopHandler(isReverse bool) handler {
 // newBlockingHandler returns a handler that calls run without the timeout. Only the client's node waits: see PlanWait.
 func newBlockingHandler(run handler) handler {
 	return func(e *execution, arguments [][]byte) error {
+		others, timeout := e.spec.CutPopTimeout(arguments)
+		if e.version >= 6 && (len(timeout) > maxFastTimeoutBytes || bytes.ContainsAny(timeout, "eE")) {
+			e.charge(slowTimeoutChargeBytes)
+		}
 		if _, _, err := e.spec.parseBlockingPop(arguments); err != nil {
 			return err
 		}
-		others, _ := e.spec.CutPopTimeout(arguments)
 		return run(e, others)
 	}
 }

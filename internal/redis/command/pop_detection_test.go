@@ -28,7 +28,7 @@ func TestIsPop(t *testing.T) {
 			words := bytes.Fields([]byte(text))
 			commandSpec, err := FindSpec(words[0]), error(nil)
 			if commandSpec.IsScript() {
-				commandSpec, err = NewScriptRegistry().Resolve(commandSpec, words, nil)
+				commandSpec, err = NewScriptRegistry().Resolve(ScriptContext{}, commandSpec, words, nil)
 			}
 			if err == nil && text == commands {
 				err = commandSpec.Encode(&request, resp.RESP2, words)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -57,7 +58,8 @@ func runScript(e *execution, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	program, err := loadProgram(envelope.code)
+	envelope.code = e.findScriptCode(envelope)
+	program, err := loadProgram(envelope.code, e.version)
 	if err != nil {
 		if len(envelope.code) > 0 {
 			e.charge(script.MaxStepCount) // A failed compilation does not report its cost.
@@ -90,13 +92,13 @@ func runScript(e *execution, arguments [][]byte) error {
 	return host.CheckProgress(0)
 }
 
-// computeScriptSeed returns a different seed for each script of each entry. Reads differ by their time and arguments.
+// computeScriptSeed returns a different seed for each read, and for each script of each entry.
 func (e *execution) computeScriptSeed(arguments [][]byte) uint64 {
-	const multiplier = 0x9e3779b97f4a7c15
-	seed := (e.reader.ShardID()+uint64(e.now))*multiplier + uint64(e.scriptStepCount)
-	if e.txn != nil {
-		seed = seed*multiplier + e.txn.Index()
+	if e.txn == nil {
+		return rand.Uint64()
 	}
+	const multiplier = 0x9e3779b97f4a7c15
+	seed := ((e.reader.ShardID()+uint64(e.now))*multiplier+uint64(e.scriptStepCount))*multiplier + e.txn.Index()
 	for _, argument := range arguments {
 		seed = seed*multiplier + xxhash.Sum64(argument)
 	}
@@ -181,7 +183,7 @@ func (h *scriptHost) Call(words [][]byte, protocol resp.Protocol) ([]byte, error
 // here. Each rule must come from the scriptEnvelope, because replicas must agree on it.
 func (h *scriptHost) authorizeCall(called *Spec, words [][]byte) error {
 	switch {
-	case called == nil:
+	case called == nil || called.MinVersion > h.version:
 		return errUnknownInScript
 	case !called.AcceptsCount(len(words)):
 		return errArityInScript

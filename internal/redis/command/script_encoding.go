@@ -5,10 +5,13 @@ import (
 	"compress/flate"
 	"encoding/binary"
 	"io"
+	"sync"
 
 	"sunkv/internal/platform/boundedcache"
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/redis/script"
 	"sunkv/internal/redis/spec"
+	"sunkv/internal/version"
 )
 
 // scriptFlags describe a script in a payload. The state machine enforces each permission, so it does not rely on the analysis.
@@ -21,6 +24,8 @@ const (
 	scriptHasInlineSource
 	// scriptHasUser reports that the envelope has a user name and permissions.
 	scriptHasUser
+	// scriptHasSharedCode, since version 6, stands for the block's first code with the same digestHash.
+	scriptHasSharedCode
 )
 
 // The first byte of a script's code tells how the source follows.
@@ -82,13 +87,20 @@ func encodeSource(source []byte) (code []byte) {
 	return output.Bytes()
 }
 
-// programs holds compiled scripts by their code. It changes no result.
-var programs = boundedcache.Cache[*script.Program]{MaxBytes: 128 << 20}
+// programCaches holds compiled scripts by the version of the compiler, and by their code. It changes no result.
+var programCaches = sync.OnceValue(func() (caches *[version.Max + 1]boundedcache.Cache[*script.Program]) {
+	caches = new([version.Max + 1]boundedcache.Cache[*script.Program])
+	for index := range caches {
+		caches[index].MaxBytes = memorybudget.CompiledScripts.Bytes()
+	}
+	return caches
+})
 
-func loadProgram(code []byte) (program *script.Program, err error) {
+func loadProgram(code []byte, entryVersion version.Number) (program *script.Program, err error) {
 	if len(code) == 0 {
 		return nil, spec.ErrNoScript
 	}
+	programs := &programCaches()[entryVersion]
 	if program, found := programs.Get(code); found {
 		return program, nil
 	}
@@ -98,7 +110,7 @@ func loadProgram(code []byte) (program *script.Program, err error) {
 			return nil, errMalformedPayload
 		}
 	}
-	if program, err = script.Compile(string(source)); err == nil {
+	if program, err = script.Compile(string(source), entryVersion); err == nil {
 		programs.Put(code, program, len(code)+program.SizeBytes)
 	}
 	return program, err

@@ -3,24 +3,47 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/boundedcache"
-	"sunkv/internal/redis/resp"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/script"
 	"sunkv/internal/redis/spec"
+	"sunkv/internal/version"
 )
 
 // maxRegistryBytes limits a ScriptRegistry, in which each script takes loadedScriptOverheadBytes more than its code.
 const maxRegistryBytes, loadedScriptOverheadBytes = 32 << 20, 256
 
+// A node compiles sources, and searches for the shards of scripts, on this many connections at once. Large work has its own
+// permits, so that other scripts do not wait for it.
+const smallPermitCount, largePermitCount = 8, 2
+
+// ErrScriptsOverloaded reports that a script has waited for a permit until its deadline. It aborts a block.
+var ErrScriptsOverloaded = fmt.Errorf("%w: the node is compiling too many scripts, or searching for their shards", kv.ErrUnavailable)
+
 // ScriptRegistry holds the scripts that a node's clients have sent, by their digests. It is safe for concurrent use.
 type ScriptRegistry struct {
-	scripts boundedcache.Cache[loadedScript]
+	scripts                    boundedcache.Cache[loadedScript]
+	smallPermits, largePermits chan struct{}
+}
+
+// ScriptContext describes the command that brings a script. The zero value has no deadline.
+type ScriptContext struct {
+	// Clock gives the result of TIME in the search for the shard of a script without keys.
+	Clock mono.Clock
+	// Timers ends the wait for a permit at Deadline.
+	Timers   mono.Timers
+	Deadline mono.Time
+	// Versions may be nil.
+	Versions *version.Gate
 }
 
 type loadedScript struct {
@@ -31,12 +54,39 @@ type loadedScript struct {
 
 // NewScriptRegistry returns an empty ScriptRegistry.
 func NewScriptRegistry() *ScriptRegistry {
-	return &ScriptRegistry{scripts: boundedcache.Cache[loadedScript]{MaxBytes: maxRegistryBytes}}
+	return &ScriptRegistry{
+		scripts:      boundedcache.Cache[loadedScript]{MaxBytes: maxRegistryBytes},
+		smallPermits: make(chan struct{}, smallPermitCount), largePermits: make(chan struct{}, largePermitCount),
+	}
+}
+
+// runWithPermit calls work, or returns ErrScriptsOverloaded.
+func (r *ScriptRegistry) runWithPermit(context ScriptContext, isLarge bool, work func()) error {
+	permits := r.smallPermits
+	if isLarge {
+		permits = r.largePermits
+	}
+	select {
+	case permits <- struct{}{}:
+	default:
+		var expired <-chan time.Time
+		if context.Timers != nil {
+			expired = context.Timers.After(context.Deadline.Sub(context.Clock.Now()))
+		}
+		select {
+		case permits <- struct{}{}:
+		case <-expired:
+			return ErrScriptsOverloaded
+		}
+	}
+	defer func() { <-permits }()
+	work()
+	return nil
 }
 
 // Load runs SCRIPT LOAD.
-func (r *ScriptRegistry) Load(source []byte) (digest []byte, err error) {
-	digest, _, err = r.loadSource(source)
+func (r *ScriptRegistry) Load(context ScriptContext, source []byte) (digest []byte, err error) {
+	digest, _, err = r.loadSource(context, source)
 	return digest, err
 }
 
@@ -49,15 +99,29 @@ func (r *ScriptRegistry) Contains(digest []byte) bool {
 // Clear runs SCRIPT FLUSH.
 func (r *ScriptRegistry) Clear() { r.scripts.Clear() }
 
-func (r *ScriptRegistry) loadSource(source []byte) (digest []byte, loaded loadedScript, err error) {
+func (r *ScriptRegistry) loadSource(context ScriptContext, source []byte) (digest []byte, loaded loadedScript, err error) {
 	digest = []byte(script.ComputeDigest(source))
 	loaded, found := r.scripts.Get(digest)
 	if found {
 		return digest, loaded, nil
 	}
+	permitErr := r.runWithPermit(context, script.IsLargeSource(string(source)), func() {
+		// Another connection may have loaded it during the wait.
+		if loaded, found = r.scripts.Get(digest); found {
+			return
+		}
+		if loaded, err = compileSource(source); err == nil {
+			r.scripts.Put(digest, loaded, loadedScriptOverheadBytes+len(loaded.code))
+		}
+	})
+	return digest, loaded, cmp.Or(permitErr, err)
+}
+
+// compileSource applies the limits of version.Max, even while entries have an earlier version. It returns the code with an error too.
+func compileSource(source []byte) (loaded loadedScript, err error) {
 	loaded.code = encodeSource(source)
-	if _, err := loadProgram(loaded.code); err != nil {
-		return digest, loaded, err
+	if _, err := loadProgram(loaded.code, version.Max); err != nil {
+		return loaded, err
 	}
 	access := script.Analyze(string(source), func(name []byte) *spec.Command {
 		if called := findScriptSpec(name); called != nil {
@@ -72,13 +136,12 @@ func (r *ScriptRegistry) loadSource(source []byte) (digest []byte, loaded loaded
 		loaded.flags |= scriptMayPublish
 	}
 	loaded.mayWrite = loaded.flags&scriptMayPublish != 0 || slices.ContainsFunc(access.Commands, func(called *spec.Command) bool { return called.Write })
-	r.scripts.Put(digest, loaded, loadedScriptOverheadBytes+len(loaded.code))
-	return digest, loaded, nil
+	return loaded, nil
 }
 
 // Resolve prepares a script command for Spec.Encode, or for AddCommand if block is not nil. It replaces the source or digest in
 // words, and returns the command to use, which is read-only if the script cannot write.
-func (r *ScriptRegistry) Resolve(sent *Spec, words [][]byte, block *Transaction) (*Spec, error) {
+func (r *ScriptRegistry) Resolve(context ScriptContext, sent *Spec, words [][]byte, block *Transaction) (*Spec, error) {
 	if !sent.AcceptsCount(len(words)) {
 		return nil, spec.NewArityError(sent.Name)
 	}
@@ -94,52 +157,28 @@ func (r *ScriptRegistry) Resolve(sent *Spec, words [][]byte, block *Transaction)
 			err = spec.ErrNoScript
 		}
 	} else {
-		digest, loaded, err = r.loadSource(words[1])
+		digest, loaded, err = r.loadSource(context, words[1])
 		loaded.flags |= scriptHasInlineSource
 	}
 	// In a block, the state machine repeats the error as the command's reply.
-	if err != nil && block == nil {
+	if err != nil && (block == nil || errors.Is(err, ErrScriptsOverloaded)) {
 		return nil, err
 	}
+	// Version 5 requires cluster time only for the opcode of EVAL.
+	resolved := specsByOpcode[opcodeEval]
 	if !sent.Write || !loaded.mayWrite {
-		sent, loaded.flags = specsByOpcode[opcodeEvalReadOnly], loaded.flags&^scriptMayPublish
+		resolved, loaded.flags = specsByOpcode[opcodeEvalReadOnly], loaded.flags&^scriptMayPublish
 	}
-	shard := ""
-	switch {
-	case len(keys) > 0:
-		shard = spec.FindShardName(keys[0])
-	case loaded.flags&scriptMayUseUndeclaredKeys == 0:
-	case block != nil && block.Shard() != "":
-		shard = block.Shard()
-	default:
-		shard = findFirstShard(loaded, values)
+	shard, err := r.chooseShard(context, loaded, keys, values, block)
+	if err != nil {
+		return nil, err
 	}
-	words[1] = scriptEnvelope{flags: loaded.flags, digestHash: xxhash.Sum64(digest), shard: []byte(shard), code: loaded.code}.encode()
-	return sent, nil
-}
-
-// findFirstShard runs a script without declared keys up to its first key, and returns the shard of that.
-func findFirstShard(loaded loadedScript, values [][]byte) string {
-	e := acquireExecution(nil, 0, nil)
-	defer e.release()
-	probe := &shardProbe{scriptHost: scriptHost{execution: e, scriptEnvelope: scriptEnvelope{flags: loaded.flags}}}
-	if program, err := loadProgram(loaded.code); err == nil {
-		_, _, _ = program.Run(script.Invocation{Host: probe, Arguments: values})
+	envelope := scriptEnvelope{flags: loaded.flags, digestHash: xxhash.Sum64(digest), shard: []byte(shard), code: loaded.code}
+	if block != nil && context.Versions.IsActive(6) {
+		block.scripts.shareCode(&envelope)
 	}
-	return cmp.Or(probe.request.Shard, spec.DefaultShard)
-}
-
-// shardProbe is the script.Host of findFirstShard.
-type shardProbe struct{ scriptHost }
-
-const errProbeEnded = spec.Error("ERR the search for the script's shard has ended")
-
-// Call implements script.Host.
-func (p *shardProbe) Call(words [][]byte, protocol resp.Protocol) ([]byte, error) {
-	if called := findScriptSpec(words[0]); called != nil && (called.declare(&p.request, words) != nil || p.request.Shard != "") {
-		return nil, errProbeEnded
-	}
-	return p.scriptHost.Call(words, protocol)
+	words[1] = envelope.encode()
+	return resolved, nil
 }
 
 // declareScript adds what a script can use beyond its keys to request.

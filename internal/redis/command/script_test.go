@@ -32,7 +32,7 @@ func (h *harness) encodeScripts(registry *ScriptRegistry, commands ...string) (r
 		var err error
 		sent := FindSpec(words[0])
 		if sent.IsScript() {
-			sent, err = registry.Resolve(sent, words, block)
+			sent, err = registry.Resolve(ScriptContext{}, sent, words, block)
 		}
 		if err == nil && block == nil {
 			err = sent.Encode(&request, resp.RESP2, words)
@@ -102,7 +102,7 @@ func TestScriptStaysInItsShard(t *testing.T) {
 
 func TestStateMachineEnforcesDeclaredKeys(t *testing.T) {
 	h, registry := newHarness(t), NewScriptRegistry()
-	digest, loaded, _ := registry.loadSource([]byte(undeclaredIncrementSource))
+	digest, loaded, _ := registry.loadSource(ScriptContext{}, []byte(undeclaredIncrementSource))
 	loaded.flags = 0
 	registry.scripts.Put(digest, loaded, 0)
 	h.expectReply(h.encodeScripts(registry, "EVAL|"+undeclaredIncrementSource+"|1|{a}k"), "-"+errUndeclaredKey.Error()+"...")
@@ -181,12 +181,12 @@ func BenchmarkScriptFromCommandToReply(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			h, registry := newHarness(b), NewScriptRegistry()
 			h.call("SET {a}k 1")
-			digest, _ := registry.Load([]byte(source))
+			digest, _ := registry.Load(ScriptContext{}, []byte(source))
 			words, request := splitWords("EVALSHA digest 1 {a}k"), kv.Request{}
 			b.ReportAllocs()
 			for b.Loop() {
 				words[1] = digest
-				sent, _ := registry.Resolve(FindSpec(words[0]), words, nil)
+				sent, _ := registry.Resolve(ScriptContext{}, FindSpec(words[0]), words, nil)
 				if err := sent.Encode(&request, resp.RESP2, words); err != nil || h.execute(request)[0] == '-' {
 					b.Fatalf("the script failed, and its encoding has the error %v", err)
 				}

@@ -12,7 +12,7 @@ func (e *execution) requireScripts(commands [][]byte, token []byte) bool {
 	for _, encoded := range commands {
 		if specsByOpcode[encoded[0]].IsScript() {
 			envelope := findScriptEnvelope(encoded)
-			hasDigest, lacksCode = hasDigest || envelope.flags&scriptHasInlineSource == 0, lacksCode || len(envelope.code) == 0
+			hasDigest, lacksCode = hasDigest || envelope.flags&scriptHasInlineSource == 0, lacksCode || len(e.findScriptCode(envelope)) == 0
 		}
 	}
 	if !hasDigest {

@@ -98,7 +98,11 @@ func (e *execution) newRandom(set *hash) *rand.PCG {
 	} else if e.version >= 4 {
 		seed = e.txn.Index()
 	}
-	return rand.NewPCG(e.qualifyVersion(seed), uint64(e.now)<<20+uint64(len(e.reply)))
+	commandNumber := len(e.reply) // This is the same for all commands of a script.
+	if e.generatorCount++; e.version >= 6 {
+		commandNumber = e.generatorCount
+	}
+	return rand.NewPCG(e.qualifyVersion(seed), uint64(e.now)<<20+uint64(commandNumber))
 }
 
 // sampleMembers returns up to count distinct members in random order. A large set yields those after a random position.

@@ -199,7 +199,7 @@ func runXAdd(e *execution, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if e.version >= 4 && !request.hasMilliseconds && !s.object.exists() {
+	if e.version >= 4 && !request.hasMilliseconds && (!s.object.exists() || e.version >= 6 && s.last == streamID{}) {
 		id = e.raiseFirstID(id)
 	}
 	e.addEntry(&s, id, fields)

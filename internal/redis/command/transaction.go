@@ -15,6 +15,7 @@ type Transaction struct {
 	watchCount, commandCount int
 	// needsShard reports that a command must run in a shard, even if the block has no key.
 	needsShard bool
+	scripts    blockScripts
 }
 
 // Size returns the number of bytes collected.
@@ -92,7 +93,7 @@ func (t *Transaction) appendCommand(opcode byte, arguments ...[]byte) error {
 	}
 	t.reserveHeader()
 	length := 1 + countChunkBytes(arguments)
-	if err := spec.CheckLength("block", t.Size()+binary.MaxVarintLen32+length, spec.MaxRequestBytes); err != nil {
+	if err := spec.CheckLength("block", t.Size()+t.scripts.countReservedBytes()+binary.MaxVarintLen32+length, spec.MaxRequestBytes); err != nil {
 		return err
 	}
 	t.request.Payload = appendChunks(append(binary.AppendUvarint(t.request.Payload, uint64(length)), opcode), arguments)
@@ -110,6 +111,9 @@ func (t *Transaction) Finish(protocol resp.Protocol) kv.Request {
 	t.reserveHeader()
 	if t.needsShard && t.request.Shard == "" {
 		t.request.Shard = spec.DefaultShard
+	}
+	if t.scripts.shardlessCount > 0 {
+		t.assignScriptShards()
 	}
 	t.request.Payload[0] = encodeHeader(payloadBlock, protocol)
 	return t.request

@@ -30,10 +30,14 @@ func findCommandVersion(encoded []byte) version.Number {
 	if len(encoded) == 0 {
 		return 0
 	}
-	if spec := specsByOpcode[encoded[0]]; spec != nil {
+	switch spec := specsByOpcode[encoded[0]]; {
+	case spec == nil:
+		return version.Unknown
+	case spec.IsScript() && findScriptEnvelope(encoded).flags&scriptHasSharedCode != 0:
+		return 6
+	default:
 		return spec.MinVersion
 	}
-	return version.Unknown
 }
 
 func findMaxChunkVersion(data []byte, findVersion func(chunk []byte) version.Number) (highest version.Number) {

@@ -52,6 +52,9 @@ func runXReadGroup(e *execution, arguments [][]byte) error {
 			}
 			groups, groupsByKey[string(key)] = append(groups, g), g
 		}
+		if e.version >= 6 {
+			e.charge(stepChargeBytes)
+		}
 		isIncluded, err := read.replyStream(g, options.IDs[index])
 		if err = cmp.Or(err, e.checkWork()); err != nil {
 			return err
@@ -76,6 +79,9 @@ func (r *groupRead) replyStream(g *consumerGroup, idText []byte) (isIncluded boo
 	}
 	e.replyStreamKey(g.stream)
 	if position != maxStreamID {
+		if e.version >= 6 && len(e.reply) > e.replyLimit {
+			return false, errReplyTooLarge
+		}
 		return true, r.replyHistory(g, position)
 	}
 	ids, err := r.replyNewEntries(g)

@@ -82,6 +82,10 @@ func Analyze(source string, findCommand func(name []byte) *spec.Command) (access
 			access = Access{MayCallAnyCommand: true, MayUseUndeclaredKeys: true}
 		}
 	}()
+	if IsLargeSource(source) {
+		acquirePermit()
+		defer releasePermit()
+	}
 	statements, _ := parse.Parse(strings.NewReader(source), chunkName)
 	a := &analysis{findCommand: findCommand, data: &origin{}, origins: make(map[any]*origin), variables: make(map[ast.Stmt][]originSet), hasChanged: true}
 	a.data.elements = originSet{a.data}

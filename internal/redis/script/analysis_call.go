@@ -115,7 +115,7 @@ func (a *analysis) recordCommands(arguments valueList, expressions []ast.Expr) {
 func (a *analysis) hasOnlyDeclaredKeys(command *spec.Command, arguments valueList, expressions []ast.Expr) bool {
 	wordCount := len(arguments.fixed)
 	if len(arguments.rest) > 0 {
-		wordCount += 2
+		wordCount += 2 + 2*wordCount // The number of keys of XREAD is half of that of its last words.
 	}
 	// Only the word of a declared key is nil.
 	words := make([][]byte, max(wordCount, command.Arity, -command.Arity))

@@ -41,6 +41,10 @@ func listIntrinsics() library {
 			c.chargeSteps(2 * c.argumentCount())
 			return c.argumentCount()
 		},
+		"chargeSteps": func(c call) int {
+			c.chargeSteps(c.checkInteger(1))
+			return 0
+		},
 		"chargeClosure": func(c call) int {
 			c.chargeClosure(c.getArgument(1).(*lua.LFunction))
 			return 1

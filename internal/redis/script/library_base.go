@@ -8,9 +8,6 @@ import (
 	lua "github.com/yuin/gopher-lua"
 )
 
-// compiledBytesFactor bounds the memory of a compilation, relative to the source.
-const compiledBytesFactor = 256
-
 func listBaseFunctions() library {
 	return library{
 		"assert": runAssert, "error": runError, "pcall": runProtectedCall, "xpcall": runHandledCall,
@@ -219,12 +216,25 @@ func runLoad(c call) int {
 }
 
 func (c call) loadSource(source string) int {
-	c.chargeMemory(compiledBytesFactor*len(source) + prototypeBytes*(2+strings.Count(source, "function")))
-	program, err := compileFunction(source)
-	if err != nil {
+	c.chargeMemory(estimateCompilationBytes(source))
+	w := newRewriter(source, c.version)
+	var program *Program
+	function, err := w.parseFunction()
+	if c.version >= 6 {
+		c.chargeSteps(w.countCompileSteps())
+	}
+	if err == nil {
+		program, err = w.compileFunction(function)
+	}
+	switch {
+	case c.version >= 6:
+	case err != nil:
 		c.chargeSteps(min(len(source)*len(source), maxComparisonCount) / comparisonsPerStep)
+	default:
+		c.chargeSteps(program.CompileStepCount)
+	}
+	if err != nil {
 		return c.returnValues(lua.LNil, lua.LString(err.Error()))
 	}
-	c.chargeSteps(program.CompileStepCount)
 	return c.returnValues(program.function)
 }

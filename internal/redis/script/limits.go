@@ -80,6 +80,9 @@ func (r *run) chargeMemory(byteCount int) {
 		panic(abort{errTooMuchMemory})
 	}
 	r.chargeSteps(1 + byteCount/copiedBytesPerStep)
+	if r.memoryBytes >= largeRunBytes {
+		r.ensurePermit()
+	}
 }
 
 func (r *run) chargeScan(byteCount int) { r.chargeSteps(byteCount / scannedBytesPerStep) }
@@ -95,8 +98,17 @@ func (r *run) chargeClosure(closure *lua.LFunction) {
 	}
 }
 
+// dropClosedUpvalues also resets each to its value alone. The engine would keep its reference to the stack of a discarded thread.
 func (r *run) dropClosedUpvalues() {
-	r.openUpvalues = slices.DeleteFunc(r.openUpvalues, (*lua.Upvalue).IsClosed)
+	r.openUpvalues = slices.DeleteFunc(r.openUpvalues, func(upvalue *lua.Upvalue) bool {
+		if !upvalue.IsClosed() {
+			return false
+		}
+		value := upvalue.Value()
+		*upvalue = lua.Upvalue{}
+		upvalue.SetValue(value)
+		return true
+	})
 }
 
 // Done counts a step. A run is the context.Context of its threads, and the engine calls Done before each instruction.

@@ -8,7 +8,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"sunkv/internal/version"
 )
+
+// manyNames nearly exhausts the registers of a function.
+var manyNames = strings.Repeat("v, ", 180) + "v"
 
 // unboundedScripts never end by themselves. s and u are distinct copies of a string of 1 MiB, and t has 7,000 elements.
 var unboundedScripts = map[string]string{
@@ -65,6 +70,14 @@ var unboundedScripts = map[string]string{
 	"MessagePack":         `for i = 1, 14 do t = {t, t, t, t} end cmsgpack.pack(t)`,
 	"struct":              `local format = string.rep(' ', 1e6) while true do struct.size(format) end`,
 	"compilation":         `local text = 'return {' .. table.concat(t, ',', 1, 3000) .. '}' while true do loadstring(text) end`,
+	"folded constants":    `local text = 'local x = 1 return x' .. string.rep('+5e-324', 900) while true do loadstring(text) end`,
+	"folded integers":     `local text = 'local x = 1 return x' .. string.rep('+1', 900) while true do loadstring(text) end`,
+	"folded NaNs":         `local text = 'local x ' .. string.rep('x=0/0 ', 4000) while true do loadstring(text) end`,
+	"assignments":         `local a, b = 1, 2 while true do ` + strings.Repeat("a = b ", 500) + `end`,
+	"wide declarations":   `while true do local ` + manyNames + ` end`,
+	"wide loops":          `for ` + manyNames + ` in function() return 1 end do end`,
+	"wide frames":         `local function f() if s == 1 then local ` + manyNames + ` end end while true do f() end`,
+	"wide overflows":      `local function f() local ` + manyNames + ` f() end while true do pcall(f) end`,
 	"reply":               `for i = 1, 100 do t = {t, t} end return t`,
 	"cyclic reply":        `t[1] = t return t`,
 }
@@ -117,16 +130,31 @@ func TestCostlyOrInvalidSourcesAreRefused(t *testing.T) {
 		fmt.Fprint(&constants, index, ",")
 	}
 	for source, expected := range map[string]string{
-		"return {" + constants.String() + "}":                           "too many constants",
-		"return " + strings.Repeat("{", 1e5) + strings.Repeat("}", 1e5): "too many syntax levels",
-		"return 1" + strings.Repeat("+1", 1e5):                          "too many syntax levels",
-		strings.Repeat("type(function() end) ", 1e4):                    "too many functions",
-		"\nreturn 1 +": "user_script:2: syntax error near '<eof>'",
-		"::a:: goto a": "no goto",
-		"\x1bLua":      "Invalid token",
+		"return {" + constants.String() + "}":                                 "too many constants",
+		"return " + strings.Repeat("{", 1e5) + strings.Repeat("}", 1e5):       "too many syntax levels",
+		"return 1" + strings.Repeat("+1", 1e5):                                "too many syntax levels",
+		strings.Repeat("type(function() end) ", 1e4):                          "too many functions",
+		"local x " + strings.Repeat("x=0/0 ", 1e5):                            "too many constants",
+		"local x " + strings.Repeat("x=5e-324 ", 1e4):                         "too many constants",
+		"local x, y repeat " + strings.Repeat("x=y<1 ", 4e4) + "until x":      "control structure too long",
+		"local x, y for i = 1, 2 do " + strings.Repeat("x=y<1 ", 4e4) + "end": "control structure too long",
+		declareUpvalues(300):                                                  "more than 255 upvalues",
+		"\nreturn 1 +":                                                        "user_script:2: syntax error near '<eof>'",
+		"::a:: goto a":                                                        "no goto",
+		"\x1bLua":                                                             "Invalid token",
 	} {
-		if _, err := Compile(source); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Compile(source, version.Max); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.30q has the error %v, expected %q", source, err, expected)
 		}
 	}
+}
+
+// declareUpvalues returns a script whose innermost function has upvalueCount upvalues.
+func declareUpvalues(upvalueCount int) string {
+	var names []string
+	for index := range upvalueCount {
+		names = append(names, fmt.Sprint("v", index))
+	}
+	return fmt.Sprintf("local %s return function() local %s return function() return {%s} end end",
+		strings.Join(names[:upvalueCount/2], ","), strings.Join(names[upvalueCount/2:], ","), strings.Join(names, ","))
 }

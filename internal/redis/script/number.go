@@ -108,15 +108,22 @@ func parseNumber(text string) (number float64, isValid bool) {
 }
 
 func (r *run) parseCharged(text string) (number float64, isValid bool) {
-	const maxFastDigitCount = 19
 	r.chargeSteps(numberTextSteps + len(text))
-	number, isValid = parseNumber(text)
-	if magnitude := math.Abs(number); isValid && (magnitude > 1e30 || magnitude < 1e-30 && len(text) > len("0.00")) {
-		r.chargeSteps(longNumberSteps)
-	} else if isValid && len(text) > maxFastDigitCount {
-		r.chargeSteps(numberTextSteps * len(text))
+	if number, isValid = parseNumber(text); isValid {
+		r.chargeSteps(countSlowParseSteps(text, number))
 	}
 	return number, isValid
+}
+
+// countSlowParseSteps returns the cost of long arithmetic in parsing text, whose value is number.
+func countSlowParseSteps(text string, number float64) int {
+	const maxFastDigitCount = 19
+	if magnitude := math.Abs(number); magnitude > 1e30 || magnitude < 1e-30 && len(text) > len("0.00") {
+		return longNumberSteps
+	} else if len(text) > maxFastDigitCount {
+		return numberTextSteps * len(text)
+	}
+	return 0
 }
 
 func (r *run) convertToNumber(value lua.LValue) (number float64, isValid bool) {

@@ -12,6 +12,7 @@ import (
 	"github.com/yuin/gopher-lua/parse"
 
 	"sunkv/internal/redis/spec"
+	"sunkv/internal/version"
 )
 
 // chunkName is the name of a script in error messages.
@@ -20,12 +21,13 @@ const chunkName = "user_script"
 // maxSourceBytes bounds the time and the memory of a compilation.
 const maxSourceBytes = 1 << 20
 
-// A Program takes programBytesFactor times the size of its source, and prototypeBytes for each of at most maxFunctionCount functions.
-const programBytesFactor, prototypeBytes, maxFunctionCount = 16, 16 << 10, 1000
+// The compiler allocates prototypeBytes for each of at most maxFunctionCount functions.
+const prototypeBytes, maxFunctionCount = 16 << 10, 1000
 
 // Program is a compiled script. It is immutable.
 type Program struct {
 	function *lua.LFunction
+	version  version.Number
 	// CompileStepCount is the cost of the compilation, and SizeBytes estimates the memory of its result.
 	CompileStepCount, SizeBytes int
 }
@@ -36,12 +38,21 @@ func ComputeDigest(source []byte) string {
 	return hex.EncodeToString(digest[:])
 }
 
-// Compile returns the Program of source, or an error reply.
-func Compile(source string) (*Program, error) {
+// Compile returns the Program of source, with the results and step counts of entryVersion, or an error reply.
+func Compile(source string, entryVersion version.Number) (*Program, error) {
 	if err := spec.CheckLength("script", len(source), maxSourceBytes); err != nil {
 		return nil, err
 	}
-	program, err := compileFunction(source, "KEYS", "ARGV")
+	if IsLargeSource(source) {
+		acquirePermit()
+		defer releasePermit()
+	}
+	w := newRewriter(source, entryVersion)
+	var program *Program
+	function, err := w.parseFunction("KEYS", "ARGV")
+	if err == nil {
+		program, err = w.compileFunction(function)
+	}
 	if err != nil {
 		return nil, spec.Errorf("ERR Error compiling script (new function): %v", err)
 	}
@@ -56,31 +67,42 @@ type syntaxError struct {
 
 func (e syntaxError) Error() string { return fmt.Sprintf("%s:%d: %s", chunkName, e.line, e.message) }
 
-// compileFunction compiles source as the body of a function, whose parameters replace the globals of the same names.
-func compileFunction(source string, parameters ...string) (program *Program, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = syntaxError{1, "internal error of the Lua compiler"}
-			if refusal, isRefusal := cause.(syntaxError); isRefusal {
-				err = refusal
-			}
+// recoverSyntaxError must be deferred.
+func recoverSyntaxError(err *error) {
+	if cause := recover(); cause != nil {
+		*err = syntaxError{1, "internal error of the Lua compiler"}
+		if refusal, isRefusal := cause.(syntaxError); isRefusal {
+			*err = refusal
 		}
-	}()
-	statements, err := parse.Parse(strings.NewReader(source), chunkName)
-	if err != nil {
-		return nil, convertCompileError(err, source)
 	}
-	// No string in a script can start with the script's own digest.
-	w := newRewriter(ComputeDigest([]byte(source)))
-	function := &ast.FunctionExpr{ParList: &ast.ParList{HasVargs: true, Names: parameters}, Stmts: w.rewriteChunk(statements)}
+}
+
+// parseFunction rewrites the source as the body of a function, whose parameters replace the globals of the same names.
+func (w *rewriter) parseFunction(parameters ...string) (function ast.Expr, err error) {
+	defer recoverSyntaxError(&err)
+	statements, err := parse.Parse(strings.NewReader(w.source), chunkName)
+	if err != nil {
+		return nil, convertCompileError(err, w.source)
+	}
+	return &ast.FunctionExpr{ParList: &ast.ParList{HasVargs: true, Names: parameters}, Stmts: w.rewriteChunk(statements)}, nil
+}
+
+// countCompileSteps returns the cost of parseFunction, which has run, and of compileFunction.
+func (w *rewriter) countCompileSteps() int {
+	return len(w.source) + w.comparisonCount/comparisonsPerStep
+}
+
+// compileFunction takes the result of parseFunction.
+func (w *rewriter) compileFunction(function ast.Expr) (program *Program, err error) {
+	defer recoverSyntaxError(&err)
 	chunk, err := lua.Compile([]ast.Stmt{&ast.ReturnStmt{Exprs: []ast.Expr{function}}}, chunkName)
 	if err != nil {
-		return nil, convertCompileError(err, source)
+		return nil, convertCompileError(err, w.source)
 	}
-	linkIntrinsics(chunk, w.intrinsicPrefix)
+	prototype := chunk.FunctionPrototypes[0]
 	return &Program{
-		function: &lua.LFunction{Env: globals, Proto: chunk.FunctionPrototypes[0]}, CompileStepCount: len(source) + w.comparisonCount/comparisonsPerStep,
-		SizeBytes: programBytesFactor*len(source) + prototypeBytes*(1+w.functionCount),
+		function: &lua.LFunction{Env: globals, Proto: prototype}, version: w.version,
+		CompileStepCount: w.countCompileSteps(), SizeBytes: 2*len(w.source) + w.linkPrototype(prototype),
 	}, nil
 }
 
@@ -95,17 +117,4 @@ func convertCompileError(err error, source string) error {
 		return syntaxError{max(failure.Line, 1), failure.Message}
 	}
 	return syntaxError{1, "syntax error"}
-}
-
-// linkIntrinsics replaces each string constant that is prefix and the name of an intrinsic by that function.
-func linkIntrinsics(prototype *lua.FunctionProto, prefix string) {
-	for index, constant := range prototype.Constants {
-		text, _ := constant.(lua.LString)
-		if name, found := strings.CutPrefix(string(text), prefix); found {
-			prototype.Constants[index] = intrinsics[name]
-		}
-	}
-	for _, nested := range prototype.FunctionPrototypes {
-		linkIntrinsics(nested, prefix)
-	}
 }

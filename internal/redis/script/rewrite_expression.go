@@ -2,7 +2,6 @@ package script
 
 import (
 	"slices"
-	"strconv"
 
 	"github.com/yuin/gopher-lua/ast"
 )
@@ -50,13 +49,8 @@ func (w *rewriter) rewriteExpression(expression ast.Expr) ast.Expr {
 	w.enterNode(expression)
 	defer w.leaveNode()
 	switch e := expression.(type) {
-	case *ast.NumberExpr:
-		number, isValid := parseNumber(e.Value)
-		if !isValid {
-			panic(syntaxError{e.Line(), "malformed number"})
-		}
-		e.Value = strconv.FormatFloat(number, 'e', -1, 64) // The compiler would read a leading zero as octal.
-		w.constants[e.Value] = struct{}{}
+	case *ast.NumberExpr, *ast.ArithmeticOpExpr, *ast.UnaryMinusOpExpr:
+		return w.rewriteArithmetic(e)
 	case *ast.StringExpr:
 		w.constants[e.Value] = struct{}{}
 	case *ast.IdentExpr:
@@ -91,12 +85,6 @@ func (w *rewriter) rewriteExpression(expression ast.Expr) ast.Expr {
 			operands = append(operands[:len(operands)-1], next.Lhs, next.Rhs)
 		}
 		return w.applyIntrinsic(e, "..", w.rewriteExpressions(operands)...)
-	case *ast.ArithmeticOpExpr:
-		if e.Lhs, e.Rhs = w.rewriteExpression(e.Lhs), w.rewriteExpression(e.Rhs); e.Operator == "%" || e.Operator == "^" {
-			return w.applyIntrinsic(e, e.Operator, e.Lhs, e.Rhs)
-		}
-	case *ast.UnaryMinusOpExpr:
-		e.Expr = w.rewriteExpression(e.Expr)
 	case *ast.UnaryNotOpExpr:
 		e.Expr = w.rewriteExpression(e.Expr)
 	case *ast.UnaryLenOpExpr:

@@ -9,8 +9,9 @@ import (
 // rewriteLoop puts a loop with closures into a block with a captured variable. The end of that block closes the upvalues
 // of nested blocks, which the compiler's break leaves open.
 func (w *rewriter) rewriteLoop(loop ast.Stmt) ast.Stmt {
-	earlierFunctionCount := w.functionCount
+	earlierFunctionCount, earlierNodeCount := w.functionCount, w.nodeCount
 	w.rewriteLoopParts(loop)
+	w.maxLoopNodeCount = max(w.maxLoopNodeCount, w.nodeCount-earlierNodeCount)
 	if w.functionCount == earlierFunctionCount {
 		return loop
 	}
@@ -25,7 +26,7 @@ func (w *rewriter) rewriteLoopParts(loop ast.Stmt) {
 	defer w.openScope()()
 	switch s := loop.(type) {
 	case *ast.WhileStmt:
-		if startsWithConstant(s.Condition) {
+		if w.version >= 6 || startsWithConstant(s.Condition) {
 			exit := copyLine(s, &ast.IfStmt{Condition: s.Condition, Else: []ast.Stmt{&ast.BreakStmt{}}})
 			s.Condition, s.Stmts = &ast.TrueExpr{}, avoidLeadingJump(slices.Insert(s.Stmts, 0, ast.Stmt(exit)))
 		}
@@ -43,7 +44,7 @@ func (w *rewriter) rewriteLoopParts(loop ast.Stmt) {
 			s.Exprs = []ast.Expr{w.callIntrinsic(s, "chargeValues", s.Exprs...)}
 		}
 		w.declareUntyped(s.Names...)
-		s.Stmts = w.rewriteStatements(avoidLeadingJump(s.Stmts))
+		s.Stmts = append(w.chargeVariables(s, len(s.Names)), w.rewriteStatements(avoidLeadingJump(s.Stmts))...)
 	}
 }
 
@@ -53,6 +54,7 @@ func avoidLeadingJump(body []ast.Stmt) []ast.Stmt {
 	return slices.Insert(body, 0, ast.Stmt(&ast.LocalAssignStmt{Names: []string{"(unused)"}}))
 }
 
+// startsWithConstant selects the conditions that version 5 moves into the body. It misses some that start with a jump.
 func startsWithConstant(condition ast.Expr) bool {
 	for {
 		switch e := condition.(type) {

@@ -2,8 +2,11 @@ package script
 
 import (
 	"fmt"
+	"strconv"
 
 	"github.com/yuin/gopher-lua/ast"
+
+	"sunkv/internal/version"
 )
 
 // The compiler searches lists of constants and scopes, so its time can be quadratic in the length of a script.
@@ -12,8 +15,12 @@ const maxComparisonCount, comparisonsPerStep = 40_000_000, 4
 // rewriter replaces operations in a syntax tree by calls of intrinsics.
 type rewriter struct {
 	scopeStack[localVariable]
+	source               string
+	version              version.Number
 	intrinsicPrefix      string
 	depth, functionCount int
+	// nodeCount counts the calls of enterNode, and maxLoopNodeCount those within one loop.
+	nodeCount, maxLoopNodeCount int
 	// constants holds those of the current function. comparisonCount estimates the compiler's work.
 	constants       map[string]struct{}
 	comparisonCount int
@@ -24,8 +31,9 @@ type rewriter struct {
 // localVariable is a number throughout, unless mayBeOther is set.
 type localVariable struct{ mayBeOther bool }
 
-func newRewriter(intrinsicPrefix string) *rewriter {
-	return &rewriter{intrinsicPrefix: intrinsicPrefix, constants: make(map[string]struct{})}
+func newRewriter(source string, entryVersion version.Number) *rewriter {
+	// No string in a script can start with the script's own digest.
+	return &rewriter{source: source, version: entryVersion, intrinsicPrefix: ComputeDigest([]byte(source)), constants: make(map[string]struct{})}
 }
 
 func (w *rewriter) rewriteChunk(statements []ast.Stmt) []ast.Stmt {
@@ -38,6 +46,7 @@ func (w *rewriter) rewriteChunk(statements []ast.Stmt) []ast.Stmt {
 
 // enterNode must be followed by leaveNode.
 func (w *rewriter) enterNode(node ast.PositionHolder) {
+	w.nodeCount++
 	if w.depth++; w.depth > maxNestingDepth {
 		panic(syntaxError{node.Line(), "chunk has too many syntax levels"})
 	}
@@ -68,9 +77,22 @@ func (w *rewriter) rewriteBlock(statements []ast.Stmt) []ast.Stmt {
 
 func (w *rewriter) rewriteStatements(statements []ast.Stmt) (rewritten []ast.Stmt) {
 	for _, statement := range expandFunctionStatements(statements) {
+		if declaration, isLocal := statement.(*ast.LocalAssignStmt); isLocal {
+			rewritten = append(rewritten, w.chargeVariables(declaration, len(declaration.Names))...)
+		}
 		rewritten = append(rewritten, w.rewriteStatement(statement))
 	}
 	return rewritten
+}
+
+// chargeVariables returns the statements, if any, that charge for setting variableCount variables in one instruction.
+func (w *rewriter) chargeVariables(origin ast.Stmt, variableCount int) []ast.Stmt {
+	stepCount := countRegisterSteps(variableCount)
+	if w.version < 6 || stepCount == 0 {
+		return nil
+	}
+	charge := w.callIntrinsic(origin, "chargeSteps", copyLine(origin, &ast.NumberExpr{Value: strconv.Itoa(stepCount)}))
+	return []ast.Stmt{copyLine(origin, &ast.FuncCallStmt{Expr: charge})}
 }
 
 // expandFunctionStatements returns statements with assignments instead of "function name" and "local function name".

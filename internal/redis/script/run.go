@@ -12,6 +12,7 @@ import (
 	lua "github.com/yuin/gopher-lua"
 
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/version"
 )
 
 // Host is a script's only access to anything outside itself. An error from one of its methods aborts the run.
@@ -39,6 +40,11 @@ type Invocation struct {
 type run struct {
 	Invocation
 	stepCount, stepThreshold, memoryBytes, threadCount int
+	// version is that of the Program.
+	version   version.Number
+	hasPermit bool
+	// mayHaveLostLargeStack reports that the last failed call took largeStackStepCount steps.
+	mayHaveLostLargeStack bool
 
 	keyTable, argumentTable *lua.LTable
 	// callProtocol is the protocol of the replies to the script's commands.
@@ -63,12 +69,18 @@ type run struct {
 
 const initialStackSlotCount, initialReplyBytes = 128, 32
 
+// largeStackStepCount is the least cost, since version 6, of filling most of a stack.
+const largeStackStepCount = maxStackSlotCount / 2
+
 // A pooled run keeps up to retainedThreadCount threads with empty stacks, and retainedScratchBytes. It has no other state.
 const retainedThreadCount, retainedScratchBytes = 2, 16 << 10
 
 var runPool = sync.Pool{New: func() any { return new(run) }}
 
 func (r *run) release() {
+	if r.hasPermit {
+		releasePermit()
+	}
 	if r.stepCount <= ProgressStepCount && cap(r.idleThreads) <= retainedThreadCount && cap(r.wordData) <= retainedScratchBytes {
 		*r = run{idleThreads: r.idleThreads, words: r.words, wordData: r.wordData}
 		runPool.Put(r)
@@ -80,6 +92,7 @@ func (r *run) release() {
 func (p *Program) Run(invocation Invocation) (reply []byte, stepCount int, err error) {
 	r := runPool.Get().(*run)
 	r.Invocation, r.stepThreshold, r.callProtocol, r.randomState, r.json = invocation, ProgressStepCount, resp.RESP2, invocation.Seed, defaultJSONSettings
+	r.version = p.version
 	defer r.release()
 	defer func() {
 		cause := recover()
@@ -111,10 +124,11 @@ type raisedError struct {
 	line int
 }
 
-func newThread() *lua.LState {
+// newThread returns one whose stack grows in growthCount steps. That changes no result.
+func newThread(growthCount int) *lua.LState {
 	thread := lua.NewState(lua.Options{
 		SkipOpenLibs: true, CallStackSize: maxCallDepth,
-		RegistrySize: initialStackSlotCount, RegistryMaxSize: maxStackSlotCount, RegistryGrowStep: maxStackSlotCount / 8,
+		RegistrySize: initialStackSlotCount, RegistryMaxSize: maxStackSlotCount, RegistryGrowStep: maxStackSlotCount / growthCount,
 	})
 	thread.Panic = func(failed *lua.LState) {
 		raised := &raisedError{value: failed.Get(-1)}
@@ -135,7 +149,11 @@ func (r *run) takeThread() (thread *lua.LState) {
 		thread, r.idleThreads = r.idleThreads[last], r.idleThreads[:last]
 		return thread
 	}
-	thread = newThread()
+	growthCount := 8
+	if r.mayHaveLostLargeStack {
+		growthCount = 1 // Each step would allocate and copy the stack again.
+	}
+	thread = newThread(growthCount)
 	thread.SetContext(r)
 	return thread
 }
@@ -157,13 +175,17 @@ func (r *run) callProtected(function lua.LValue, arguments ...lua.LValue) (resul
 		return nil, &raisedError{value: lua.LString("stack overflow (too many protected calls and coroutines)")}
 	}
 	r.chargeSteps(threadSteps + len(arguments))
-	r.threadCount++
+	earlierStepCount := r.stepCount
+	if r.threadCount++; r.threadCount >= largeThreadCount {
+		r.ensurePermit()
+	}
 	defer func() {
 		r.threadCount--
 		if cause := recover(); cause != nil {
 			if raised, _ = cause.(*raisedError); raised == nil {
 				panic(cause)
 			}
+			r.mayHaveLostLargeStack = r.stepCount-earlierStepCount >= largeStackStepCount
 			r.chargeSteps(errorSteps)
 		}
 	}()

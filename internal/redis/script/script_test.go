@@ -13,9 +13,10 @@ import (
 
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
+	"sunkv/internal/version"
 )
 
-var updatesGolden = flag.Bool("update", false, "rewrite testdata/results.txt")
+var updatesGolden = flag.Bool("update", false, "rewrite the recorded results of version.Max, which must be unreleased")
 
 // echoHost replies to each command with its last word.
 type echoHost struct{}
@@ -32,7 +33,12 @@ func (echoHost) AppendNumber(buffer []byte, number float64) []byte {
 
 func compileScript(t testing.TB, source string) *Program {
 	t.Helper()
-	program, err := Compile(source)
+	return compileForVersion(t, source, version.Max)
+}
+
+func compileForVersion(t testing.TB, source string, entryVersion version.Number) *Program {
+	t.Helper()
+	program, err := Compile(source, entryVersion)
 	if err != nil {
 		t.Fatalf("%.200s: %v", source, err)
 	}
@@ -58,9 +64,15 @@ var unportableScripts = []string{
 	`local t, n = {}, 0 for i = 1, 500 do t[i] = {i % 7, i} end table.sort(t, function(a, b) n = n + 1 return a[1] <= b[1] end) return {n, t}`,
 }
 
-// Replicas apply the same entries with other binaries on other processors, so a change of testdata/results.txt, also by an
+// Replicas apply the same entries with other binaries on other processors, so a change of the recorded results, also by an
 // upgrade of the engine, needs a new version.
 func TestResultsAndStepCountsNeverChange(t *testing.T) {
+	for entryVersion := version.Number(version.Initial); entryVersion <= version.Max; entryVersion++ {
+		t.Run(fmt.Sprint("version ", entryVersion), func(t *testing.T) { compareRecordedResults(t, entryVersion) })
+	}
+}
+
+func compareRecordedResults(t *testing.T, entryVersion version.Number) {
 	corpus, err := os.ReadFile("../../../test/differential/testdata/scripts.lua")
 	if err != nil {
 		t.Fatal(err)
@@ -68,7 +80,7 @@ func TestResultsAndStepCountsNeverChange(t *testing.T) {
 	sources := append(strings.Split(string(corpus), "\n"), unportableScripts...)
 	programs := make([]*Program, len(sources))
 	for index, source := range sources {
-		programs[index] = compileScript(t, source)
+		programs[index] = compileForVersion(t, source, entryVersion)
 	}
 	// Concurrent runs share the programs, the libraries and the pool of threads.
 	var results [3]strings.Builder
@@ -82,8 +94,8 @@ func TestResultsAndStepCountsNeverChange(t *testing.T) {
 		})
 	}
 	group.Wait()
-	const path = "testdata/results.txt"
-	if *updatesGolden {
+	path := fmt.Sprintf("testdata/results_%d.txt", entryVersion)
+	if *updatesGolden && entryVersion == version.Max {
 		if err := os.WriteFile(path, []byte(results[0].String()), 0o644); err != nil {
 			t.Fatal(err)
 		}

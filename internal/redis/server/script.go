@@ -1,6 +1,8 @@
 package server
 
 import (
+	"errors"
+
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/acl"
 	"sunkv/internal/redis/command"
@@ -16,19 +18,31 @@ func (c *connection) resolveScript(sent *command.Spec, words [][]byte) (*command
 	if c.transaction.isOpen {
 		block = &c.transaction.block
 	}
-	resolved, err := c.server.scripts.Resolve(sent, words, block)
+	resolved, err := c.server.scripts.Resolve(c.newScriptContext(), sent, words, block)
 	if err == nil && c.session.account != nil {
 		command.RestrictScript(words, c.session.account.name, c.session.user)
 	}
-	return resolved, err
+	return resolved, c.convertScriptError(err)
+}
+
+func (c *connection) newScriptContext() command.ScriptContext {
+	return command.ScriptContext{Clock: c.backend.Clock, Timers: c.backend.Timers, Deadline: c.computeDeadline(), Versions: c.server.config.Versions}
+}
+
+// convertScriptError returns the reply for an error of command.ScriptRegistry, or nil.
+func (c *connection) convertScriptError(err error) error {
+	if errors.Is(err, command.ErrScriptsOverloaded) {
+		return c.backend.Failures.Refuse(err)
+	}
+	return err
 }
 
 // runScript runs SCRIPT, which concerns only this node.
 func runScript(c *connection, arguments [][]byte) error {
 	switch scripts, operands := c.server.scripts, arguments[1:]; {
 	case command.IsSubcommand(arguments, "load", 1):
-		digest, err := scripts.Load(operands[0])
-		return c.setReplies(resp.AppendBulk(c.replies, digest), err)
+		digest, err := scripts.Load(c.newScriptContext(), operands[0])
+		return c.setReplies(resp.AppendBulk(c.replies, digest), c.convertScriptError(err))
 	case spec.IsKeyword(arguments[0], "exists") && len(operands) > 0:
 		c.replies = resp.AppendArray(c.replies, len(operands))
 		for _, digest := range operands {

@@ -27,7 +27,10 @@ return table.concat(output, ' ')`
 var programGrammar = map[string][]string{
 	"V": {"a", "b", "c", "d", "u"},
 	"T": {"V", "V", "t.x", "V", "t.z", "t[1]", "t[N]", "t.y.x"},
-	"N": {"1", "2", "num(V)", "num(E)", "(N + N)", "N * N", "(N - N)", "(- N)", "N % 3", "#S", "('2' + N)", "(E and N or N)", "select('#', L)"},
+	"N": {"1", "2", "num(V)", "num(E)", "(N + N)", "N * N", "(N - N)", "(- N)", "N % 3", "#S", "('2' + N)", "(E and N or N)", "select('#', L)", "(K + K)", "(N - K * K)", "(K and N or N)"},
+	"K": {"0", "2", "0.5", "(1 + 2)", "(- K)", "(K / 4)", "0x10", "1e2"},
+	// The first instruction of each of these is a jump.
+	"J": {"(false and 5 or i) < 2", "(nil and a or {x = i < 2}).x", "(true and i) + 1 < 3", "(K and pass)(i < 2)", "not ((false or i) >= 2)", "-(1 and i) > -2", "(nil or i) < 2 and (E)"},
 	"S": {"'s'", "''", "type(V)", "(S .. S)", "(S .. 1 .. S)", "(E and S or S)", "(S):upper()"},
 	"E": {
 		"V", "nil", "N", "V", "V", "true", "false", "S", "t.x", "t[N]", "t[V or 1]", "E and E", "E or E", "(E and E)", "(E or E)", "E and E or E", "not E", "(not (E))", "E == E", "(E ~= E)",
@@ -43,6 +46,7 @@ var programGrammar = map[string][]string{
 		"if E then B end", "if E then B else B end", "if E then B elseif E then B else B end", "if E then else B end", "do B end", "if N == 2 then return L end",
 		"for V = 1, 2 do B X B end", "for V = N % 3, 0, -1 do X B end", "for V, V in ipairs({1, L}) do B X B end", "for V in next, {1} do B X end", "for a, b, c, d in pairs({5}) do B end",
 		"do local i = 0 while i < 2 and (E) do i = i + 1 B X B end end", "do local i = 0 repeat i = i + 1 B X B until i > 1 or E end", "while true do B break end",
+		"do local i = 0 while J do i = i + 1 B X B end end",
 		"log(pcall(function(...) B error('e', 0) end, L));", "do local function f(V, ...) B return L end log(f(L)) end",
 	},
 }

@@ -51,6 +51,11 @@ type Log struct {
 	effect       Effect
 }
 
+// NewLog returns an empty Log. Its first entry must have StartsShard.
+func NewLog(machine kv.StateMachine, entryVersion version.Number) *Log {
+	return &Log{machine: machine, entryVersion: entryVersion}
+}
+
 // Append applies entry, and returns its reply.
 func (l *Log) Append(entry Entry) (reply []byte) {
 	if entry.StartsShard {
@@ -116,7 +121,7 @@ func Record(t *testing.T, machine kv.StateMachine, generate func(*Log)) {
 	if !*isRecording {
 		t.Skip("needs -record-log")
 	}
-	log := &Log{machine: machine, entryVersion: version.Max}
+	log := NewLog(machine, version.Max)
 	generate(log)
 	var content bytes.Buffer
 	writer := gzip.NewWriter(&content)
@@ -149,7 +154,7 @@ type Result struct{ Payload, Reply []byte }
 func ReplayEachVersion(t *testing.T, machine kv.StateMachine, checkCoverage func(*testing.T, version.Number, []Result)) {
 	for entryVersion := version.Number(version.Initial); entryVersion <= version.Max; entryVersion++ {
 		t.Run(fmt.Sprint("version ", entryVersion), func(t *testing.T) {
-			log := &Log{machine: machine, entryVersion: entryVersion}
+			log := NewLog(machine, entryVersion)
 			var results []Result
 			for index, entry := range LoadEntries[Entry](t, formatPath(entryVersion)) {
 				reply := log.Append(entry)

@@ -238,7 +238,7 @@ func (c *Cluster) NewRequest(node *Node, words ...string) *kv.Request {
 	}
 	request, sent, err := &kv.Request{}, command.FindSpec(arguments[0]), error(nil)
 	if sent.IsScript() {
-		sent, err = command.NewScriptRegistry().Resolve(sent, arguments, nil)
+		sent, err = command.NewScriptRegistry().Resolve(command.ScriptContext{}, sent, arguments, nil)
 	}
 	if err == nil {
 		err = sent.Encode(request, resp.RESP2, arguments)

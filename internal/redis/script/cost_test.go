@@ -1,0 +1,111 @@
+package script
+
+import (
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"sunkv/internal/redis/resp"
+	"sunkv/internal/version"
+)
+
+// callbackHost runs onCall for each command.
+type callbackHost struct {
+	echoHost
+	onCall func()
+}
+
+func (h callbackHost) Call(words [][]byte, protocol resp.Protocol) ([]byte, error) {
+	h.onCall()
+	return h.echoHost.Call(words, protocol)
+}
+
+func TestClosuresRetainNoDiscardedStack(t *testing.T) {
+	source := `local closures = {} local function recurse() local ` + manyNames + ` recurse() end
+		for i = 1, 100 do pcall(function() local value = i closures[i] = function() value = value + 1 return value end recurse() end) end
+		redis.call('ping') return closures[7]() + closures[7]()`
+	for entryVersion := version.Number(version.Initial); entryVersion <= version.Max; entryVersion++ {
+		var memory runtime.MemStats
+		host := callbackHost{onCall: func() {
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+		}}
+		reply, _, err := compileForVersion(t, source, entryVersion).Run(Invocation{Host: host, MaxReplyBytes: 100})
+		if string(reply) != ":17\r\n" || memory.HeapAlloc > 32<<20 {
+			t.Errorf("version %d returned %q and the error %v with a live heap of %d bytes, expected 17 and at most 32 MiB", entryVersion, reply, err, memory.HeapAlloc)
+		}
+	}
+}
+
+// The expected step count is that of the release of version 5, whose compiler takes 9 s for this source.
+func TestLongSumCompilesQuicklyWithUnchangedSteps(t *testing.T) {
+	const expectedStepCount, maxDuration = 211_295, 3 * time.Second
+	startTime := time.Now()
+	program := compileForVersion(t, "local x=1 return x"+strings.Repeat("+5e-324", 900), 5)
+	if elapsed := time.Since(startTime); program.CompileStepCount != expectedStepCount || elapsed > maxDuration {
+		t.Errorf("the compilation took %d steps and %v, expected %d and at most %v", program.CompileStepCount, elapsed, expectedStepCount, maxDuration)
+	}
+}
+
+func TestMergedInstructionsTakeAStepForEachPart(t *testing.T) {
+	for source, minStepCount := range map[string]int{
+		"local a, b = 1, 2 " + strings.Repeat("a = b ", 500):                                            500,
+		"for i = 1, 10 do local " + manyNames + " end":                                                  800,
+		"for " + manyNames + " in ipairs{1, 2, 3, 4, 5, 6, 7, 8, 9, 10} do end":                         800,
+		"local function f() if KEYS == 1 then local " + manyNames + " end end for i = 1, 10 do f() end": 800,
+		"loadstring('local a, b = 1, 2 for i = 1, 100 do ' .. ('a = b '):rep(500) .. 'end')()":          50_000,
+	} {
+		if _, stepCount, err := runProgram(compileScript(t, source)); stepCount < minStepCount || err != nil {
+			t.Errorf("%.60s took %d steps with the error %v, expected at least %d", source, stepCount, err, minStepCount)
+		}
+	}
+}
+
+func TestWhileLoopsJumpToTheirCondition(t *testing.T) {
+	for _, condition := range []string{"(false and 5 or i) < 3", "(nil and i or {x = i < 3}).x", "(true and i) + 1 < 4", "(1 and assert)(i + 1) < 4"} {
+		body := "local i, count = 0, 0 if count == 0 then count = count + 10 end while " + condition + " do i = i + 1 count = count + 1 end return count"
+		for _, source := range []string{body, "return loadstring([[" + body + "]])()"} {
+			if reply, _, err := runProgram(compileScript(t, source)); string(reply) != ":13\r\n" {
+				t.Errorf("%s returned %q and the error %v, expected 13", source, reply, err)
+			}
+		}
+	}
+}
+
+func TestLargeWorkWaitsForAMemoryPermit(t *testing.T) {
+	var finishedCount atomic.Int32
+	var group sync.WaitGroup
+	largeRuns := []*Program{
+		compileScript(t, "return #string.rep('x', 5e6)"),
+		compileScript(t, "local function f(depth) if depth > 0 then pcall(f, depth - 1) end end f(9)"),
+	}
+	for range maxPermitCount {
+		acquirePermit()
+	}
+	for _, program := range largeRuns {
+		group.Go(func() {
+			_, _, _ = runProgram(program)
+			finishedCount.Add(1)
+		})
+	}
+	group.Go(func() {
+		_, _ = Compile("local f "+strings.Repeat("f = function() end ", 900), version.Max)
+		finishedCount.Add(1)
+	})
+	if reply, _, _ := runProgram(compileScript(t, "return #string.rep('x', 1e6)")); string(reply) != ":1000000\r\n" {
+		t.Errorf("a small script returned %q, expected 1000000", reply)
+	}
+	time.Sleep(200 * time.Millisecond)
+	if count := finishedCount.Load(); count > 0 {
+		t.Errorf("%d large runs or compilations finished without a permit", count)
+	}
+	for range maxPermitCount {
+		releasePermit()
+	}
+	if group.Wait(); len(usedPermits) > 0 {
+		t.Errorf("%d permits were not released", len(usedPermits))
+	}
+}
