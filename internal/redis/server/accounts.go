@@ -13,6 +13,8 @@ type UserStore interface {
 	// UsersVersion changes whenever the result of ListUsers does.
 	UsersVersion() uint64
 	ListUsers() []topology.User
+	// KnowsUsers reports whether ListUsers is that of a cluster. If so, it stays true.
+	KnowsUsers() bool
 	// UpdateUsers returns nil once edit is committed, and ListUsers has the change.
 	UpdateUsers(edit topology.UserEdit) error
 }

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 
 	"sunkv/internal/redis/acl"
+	"sunkv/internal/redis/failure"
 	"sunkv/internal/redis/spec"
 )
 
@@ -11,6 +13,8 @@ const (
 	errRevokedInBlock = spec.Error("NOPERM ACLs rules changed between the moment the transaction was accumulated and the EXEC call.")
 	errUserChange     = spec.Error("ERR a connection with subscriptions or XTAIL cannot change its user: send RESET first")
 )
+
+var errUsersUnknown = errors.New("this node does not know the users yet, because it has not joined a cluster")
 
 // authorize returns the error reply to a command that the session's account, which is not nil, may not run.
 func (c *connection) authorize(command *spec.Command, words [][]byte) error {
@@ -55,6 +59,8 @@ func (c *connection) authenticate(name, password []byte) error {
 	var isAccepted bool
 	if string(name) == acl.DefaultUserName {
 		isAccepted = c.server.config.CheckPassword == nil || c.server.config.CheckPassword(password)
+	} else if users := c.server.config.Users; users != nil && !users.KnowsUsers() {
+		return c.backend.Failures.Record(failure.TryAgain, errUsersUnknown)
 	} else if next = c.server.loadAccounts()[string(name)]; next != nil {
 		isAccepted = next.user.Load().AcceptsPassword(password)
 	}

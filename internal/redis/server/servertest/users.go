@@ -9,6 +9,9 @@ import (
 
 // UserStore implements server.UserStore in memory.
 type UserStore struct {
+	// IsUnknown is the inverse of KnowsUsers.
+	IsUnknown bool
+
 	mutex   sync.Mutex
 	version uint64
 	users   []topology.User
@@ -20,6 +23,9 @@ func (s *UserStore) UsersVersion() uint64 {
 	defer s.mutex.Unlock()
 	return s.version
 }
+
+// KnowsUsers implements server.UserStore.
+func (s *UserStore) KnowsUsers() bool { return !s.IsUnknown }
 
 // ListUsers implements server.UserStore.
 func (s *UserStore) ListUsers() []topology.User {

@@ -1,0 +1,43 @@
+package server_test
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/resptest"
+	"sunkv/internal/topology"
+)
+
+func TestLoginIsRetryableUntilTheNodeKnowsTheUsers(t *testing.T) {
+	client := resptest.Dial(t, servertest.StartServer(t, server.Config{Users: &servertest.UserStore{IsUnknown: true}}).Address)
+	client.Expect("AUTH app secret", "-TRYAGAIN this node does not know the users yet...")
+	client.Expect("HELLO 2 AUTH app secret", "-TRYAGAIN...")
+	client.Expect("AUTH default secret", "+OK")
+}
+
+// quorumlessUserStore never learns the outcome of an update.
+type quorumlessUserStore struct{ servertest.UserStore }
+
+func (*quorumlessUserStore) UpdateUsers(topology.UserEdit) error { return kv.ErrOutcomeUnknown }
+
+func TestAuditOfAnUnconfirmedChangeHasOnlyValidRules(t *testing.T) {
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer logFile.Close()
+	config := server.Config{Users: new(quorumlessUserStore), Logger: slog.New(slog.NewTextHandler(logFile, nil))}
+	client := resptest.Dial(t, servertest.StartServer(t, config).Address)
+	client.Expect("ACL SETUSER app on >first-half second-half", "-UNKNOWN...")
+	client.Expect("ACL SETUSER app <former-password +get", "-UNKNOWN...")
+	log, err := os.ReadFile(logFile.Name())
+	if text := string(log); err != nil || strings.Contains(text, "half") || !strings.Contains(text, "<(redacted) +get") {
+		t.Errorf("the log is %q with the error %v, expected the valid rules and no password", text, err)
+	}
+}
