@@ -13,7 +13,9 @@ func init() {
 	// journal/record-sums.md explains these rules.
 	mutations = append(mutations, []mutation{
 		{"sum_replaced_record", writerTest, "wrong record sum", []patch{{"storage/shard_writer.go", "hash - cached.hash", "hash"}}},
-		{"hash_of_read", checksum + "TestReadOfADamagedRecordIsForwardedAndStartsTheRepair", servedDamage, []patch{{"storage/shard_reader.go", "err = ErrDamagedRecord", ""}}},
+		{"hash_of_read", checksum + "TestReadOfADamagedRecordIsForwardedAndStartsTheRepair", servedDamage, []patch{
+			{"storage/shard_reader.go", "r.recordDamage(ErrDamagedRecord); !r.toleratesDamage", "r.hasReadDamage = true; false"},
+		}},
 		{"hash_of_write", checksum + "TestWriteThatReadsADamagedRecordGetsTheResultOfAnIntactReplica", servedDamage, []patch{
 			{"replication/replica/apply.go", "task.discardResults()", ""},
 		}},
