@@ -215,6 +215,10 @@ func (*fakeServices) BrokenPaths() []topology.BrokenPath { return nil }
 
 func (*fakeServices) FindRecordShardID(string) shard.ID { return 0 }
 
+func (*fakeServices) FindOtherName(_ string, _ uint64, _ mono.Time, done func(string, error)) {
+	done("", nil)
+}
+
 func (s *fakeServices) Lookup(name string, _ mono.Time, done func(*shard.Config, error)) {
 	s.fixture.lookupCount++
 	var config *shard.Config

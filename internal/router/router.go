@@ -36,6 +36,8 @@ type Catalog interface {
 	Lookup(name string, deadline mono.Time, done func(*shard.Config, error))
 	// Create yields the existing record, or commits a new one whose first voter is in this node's region.
 	Create(name string, deadline mono.Time, done func(*shard.Config, error))
+	// FindOtherName yields the name under which a replacement has recorded shard id, or "".
+	FindOtherName(name string, id uint64, deadline mono.Time, done func(string, error))
 	// FindRecordShardID returns the system shard with the record of a name, or 0 while this node does not know it.
 	FindRecordShardID(name string) shard.ID
 	// FindSystemShard returns the first configuration of a system shard, or nil while this node does not know it.

@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // serveArchiveDeletion replies before the archive is deleted.
@@ -19,17 +20,31 @@ func (s *Service) serveArchiveDeletion(message peer.Message, reply func([]byte))
 	reply(nil)
 }
 
+// findArchive asks by name, which needs no catalog. It then asks by shard id, because an archive keeps the name from before a replacement.
+func (o *Operator) findArchive(request adminapi.ArchiveDeletion) (inventory.Answer, error) {
+	findSource := func(query *inventory.Query) (inventory.Answer, error) {
+		result, err := o.inventory.CollectSources(query)
+		if err != nil {
+			return inventory.Answer{}, err
+		}
+		return result.FindSource(request.Name, request.ArchiveID)
+	}
+	archive, err := findSource(&inventory.Query{Name: []byte(request.Name)})
+	if err != nil && !topology.IsSystemShard(request.Name) {
+		if current, _ := o.commands.LookUp(request.Name); current != nil {
+			return findSource(&inventory.Query{ShardId: current.Id})
+		}
+	}
+	return archive, err
+}
+
 // DeleteArchive deletes an archive of any shard, including a system shard, and returns its description. With the id
 // of a superseded shard, it deletes all data of that shard.
 func (o *Operator) DeleteArchive(request adminapi.ArchiveDeletion) (adminapi.Copy, error) {
-	result, err := o.inventory.CollectSources(&inventory.Query{Name: []byte(request.Name)})
-	if err != nil {
-		return adminapi.Copy{}, err
-	}
 	if request.ArchiveID == "" {
 		return adminapi.Copy{}, operation.NewError(operation.ErrInvalid, "archive_id is empty: expected an id from sunkv shard copies")
 	}
-	archive, err := result.FindSource(request.Name, request.ArchiveID)
+	archive, err := o.findArchive(request)
 	if err != nil {
 		if id, findErr := o.findNamedID(request.Name, request.ArchiveID); id != 0 && findErr == nil {
 			return adminapi.Copy{PredecessorID: request.ArchiveID}, o.deletePredecessor(request.Name, id)

@@ -51,9 +51,8 @@ func (s *leaderSearcher) searchLeader(id shard.ID) {
 		return
 	}
 	s.pendingCount++
-	config.Router.Resolve(string(status.Config.Name), true, func(location router.Location, err error) {
-		// During a recovery, the name belongs to a successor, whose members say nothing about this replica.
-		if s.pendingCount--; err != nil || location.ID != id {
+	config.Router.ResolveID(string(status.Config.Name), id, true, func(location router.Location, err error) {
+		if s.pendingCount--; err != nil {
 			return
 		}
 		config.Inventory.QueryNode(location.Leader, &inventory.Query{ShardId: uint64(id)}, func(leader *inventory.ReplicaInfo, err error) {

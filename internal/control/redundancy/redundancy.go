@@ -130,7 +130,7 @@ func (c *Checker) releaseOrphan(id shard.ID, reply *RedundancyCheckReply) {
 }
 
 func (c *Checker) sendCheck(name string, check *RedundancyCheck, done func(*RedundancyCheckReply)) {
-	c.config.Router.Resolve(name, true, func(location router.Location, err error) {
+	c.config.Router.ResolveID(name, shard.ID(check.ShardId), true, func(location router.Location, err error) {
 		if err != nil {
 			done(&RedundancyCheckReply{})
 			return

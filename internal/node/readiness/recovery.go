@@ -34,11 +34,23 @@ func (g *Gate) checkRecoveries(askerID topology.NodeID, result *survey, done fun
 		}
 		fenced := replica.Config
 		pendingCount++
-		g.config.Catalog.Lookup(string(fenced.Name), g.config.Loop.Now().Add(scanTimeout/2), func(current *shard.Config, err error) {
-			if current.GetId() == fenced.Id || err != nil && !errors.Is(err, shard.ErrReserved) {
+		g.findRecordedShard(fenced, func(mayBeRecorded bool) {
+			if mayBeRecorded {
 				unfinished = fenced
 			}
 			finishLookup()
 		})
 	}, finishLookup)
+}
+
+// findRecordedShard gives done false only if the catalog has the shard of held under neither its name nor one from a replacement.
+func (g *Gate) findRecordedShard(held *shard.Config, done func(mayBeRecorded bool)) {
+	name, deadline := string(held.Name), g.config.Loop.Now().Add(scanTimeout/2)
+	g.config.Catalog.Lookup(name, deadline, func(current *shard.Config, err error) {
+		if current.GetId() == held.Id || err != nil && !errors.Is(err, shard.ErrReserved) {
+			done(true)
+			return
+		}
+		g.config.Catalog.FindOtherName(name, held.Id, deadline, func(otherName string, err error) { done(otherName != "" || err != nil) })
+	})
 }

@@ -16,13 +16,18 @@ func (s *Services) createChecksum() {
 	s.Checksum = checksum.New(checksum.Config{
 		Loop: config.Loop, Network: config.Network, Engine: s.Snapshots, Topology: s.Topology, Liveness: s.Liveness,
 		Host: s.Host, Copier: s.Staging, Logger: config.Logger,
-		Resolve: func(name string, forceRefresh bool, done func(shard.ID, topology.NodeID, error)) {
-			s.Router.Resolve(name, forceRefresh, func(location router.Location, err error) {
+		Resolve: func(name string, id shard.ID, forceRefresh bool, done func(shard.ID, topology.NodeID, error)) {
+			finish := func(location router.Location, err error) {
 				if errors.Is(err, router.ErrShardNotFound) {
 					err = checksum.ErrNoShard
 				}
 				done(location.ID, location.Leader, err)
-			})
+			}
+			if id == 0 {
+				s.Router.Resolve(name, forceRefresh, finish)
+			} else {
+				s.Router.ResolveID(name, id, forceRefresh, finish)
+			}
 		},
 	})
 	if s.Placement != nil {

@@ -32,9 +32,9 @@ func (s *Service) startArchiveComparisons() {
 
 // compareArchive compares each remaining range with the node that leads then.
 func (s *Service) compareArchive(archive *staging.Archive, comparison *staging.Comparison, done func(isComplete bool)) {
-	s.config.Resolve(string(archive.Name), true, func(id shard.ID, leader topology.NodeID, err error) {
-		if err != nil || id != comparison.ShardID {
-			done(err == nil)
+	s.config.Resolve(string(archive.Name), comparison.ShardID, true, func(_ shard.ID, leader topology.NodeID, err error) {
+		if err != nil {
+			done(false)
 			return
 		}
 		previousBytes := comparison.ScannedBytes

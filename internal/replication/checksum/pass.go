@@ -28,8 +28,8 @@ func (c *check) startPass() {
 
 func (c *check) requestComparison(attempt int) {
 	s := c.service
-	s.config.Resolve(c.request.Name, attempt > 1, func(id shard.ID, leader topology.NodeID, err error) {
-		if errors.Is(err, ErrNoShard) || err == nil && c.id != 0 && id != c.id {
+	s.config.Resolve(c.request.Name, c.id, attempt > 1, func(id shard.ID, leader topology.NodeID, err error) {
+		if errors.Is(err, ErrNoShard) {
 			delete(s.divergent, c.request.Name)
 			c.finish(adminapi.CheckIncomplete, "the shard was dropped")
 			return

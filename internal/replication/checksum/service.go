@@ -63,8 +63,9 @@ type Config struct {
 	Liveness *liveness.Monitor
 	Host     Host
 	Copier   *staging.Service
-	// Resolve finds a shard's id and leader. It never calls done directly.
-	Resolve func(name string, forceRefresh bool, done func(shard.ID, topology.NodeID, error))
+	// Resolve finds a shard's id and leader. Unless id is 0, it finds only that shard, also after a replacement has renamed it.
+	// It never calls done directly.
+	Resolve func(name string, id shard.ID, forceRefresh bool, done func(shard.ID, topology.NodeID, error))
 	Logger  *slog.Logger
 }
 
@@ -126,7 +127,7 @@ func New(config Config) *Service {
 // StartCheck checks and repairs a shard now. done runs once the shard is found, and FindReport then has the progress.
 // A request that equals a running one starts no second check.
 func (s *Service) StartCheck(request adminapi.CheckRequest, done func(error)) {
-	s.config.Resolve(request.Name, true, func(_ shard.ID, _ topology.NodeID, err error) {
+	s.config.Resolve(request.Name, 0, true, func(_ shard.ID, _ topology.NodeID, err error) {
 		if running := s.requested[request.Name]; running != nil && running.request == request && running.report.Result == adminapi.CheckRunning {
 			done(nil)
 			return

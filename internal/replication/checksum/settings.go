@@ -30,7 +30,7 @@ func (c *check) updateSettings(comparison *Comparison, update *SettingsUpdate, d
 		}
 	}
 	sendRequest = func(isRetry bool) {
-		s.config.Resolve(c.request.Name, isRetry, func(_ shard.ID, leader topology.NodeID, err error) {
+		s.config.Resolve(c.request.Name, c.id, isRetry, func(_ shard.ID, leader topology.NodeID, err error) {
 			if err != nil {
 				receiveReply(nil, err)
 				return
