@@ -1,0 +1,34 @@
+package blackbox
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+// previousReleaseCommit has version 5, and rolls to this code.
+const previousReleaseCommit = "44e360f7"
+
+// buildRelease builds the binary of commit. It skips the test in a source tree without that part of the Git history.
+func buildRelease(t *testing.T, commit string) string {
+	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
+		t.Skipf("needs the commit %s in the Git history: %v", commit, err)
+	}
+	directory := t.TempDir()
+	archivePath, binary := filepath.Join(directory, "source.tar"), filepath.Join(directory, "sunkv")
+	for _, arguments := range [][]string{
+		{"git", "-C", "../..", "archive", "--output", archivePath, commit},
+		{"tar", "-x", "-f", archivePath, "-C", directory},
+		// With -trimpath, the build cache does not depend on the temporary directory.
+		{"go", "build", "-C", directory, "-trimpath", "-o", binary, "./cmd/sunkv"},
+	} {
+		command := exec.Command(arguments[0], arguments[1:]...)
+		command.Env = append(os.Environ(), "GOFLAGS=")
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%q: %v\n%s", arguments, err, bytes.TrimSpace(output))
+		}
+	}
+	return binary
+}
