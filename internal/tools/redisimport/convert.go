@@ -137,7 +137,7 @@ func (s *source) convertValue(ctx context.Context, value *sourceValue, emit func
 		s.convertStream(ctx, value, c)
 	default:
 		for c.addElements(value); value.isScanned && c.err == nil && asText(getElement(value.reply, 0)) != "0"; c.addElements(value) {
-			value.reply, err = s.readPage(ctx, value, value.kind.scanName, value.key, getElement(value.reply, 0), "count", pageElementCount)
+			value.reply, err = s.readPage(ctx, value, value.reply, value.kind.scanName, value.key, getElement(value.reply, 0))
 			if value.reply == nil || err != nil {
 				return false, err
 			}

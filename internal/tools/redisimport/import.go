@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
@@ -82,18 +83,38 @@ func Run(ctx context.Context, config Config) (result Result, err error) {
 	if i.source, err = openSource(ctx, config.Source); err != nil {
 		return result, err
 	}
-	defer i.source.client.Close()
-	header := checkpointHeader{
-		Source: fmt.Sprintf("%s/%d", config.Source.Addr, config.Source.DB), Pattern: []byte(config.Pattern), Target: config.TargetID,
-		ChangeCounters: formatChangeCounters(i.source.info),
+	defer i.source.close()
+	var isFinished atomic.Bool
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return i.source.pollState(groupContext, func(sourceInfo) bool { return isFinished.Load() })
+	})
+	result, err = i.runPhases(groupContext)
+	isFinished.Store(true)
+	// runPhases has checked the state after its last read, so a later failure of the source does not matter.
+	if stateErr := group.Wait(); errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		err = stateErr
 	}
-	if i.checkpoint, err = loadCheckpoint(config.CheckpointPath, header); err != nil {
+	return result, err
+}
+
+func (i *importer) runPhases(ctx context.Context) (result Result, err error) {
+	header := checkpointHeader{
+		Source: fmt.Sprintf("%s/%d", i.Source.Addr, i.Source.DB), Pattern: []byte(i.Pattern), Target: i.TargetID, ChangeCounters: i.source.info.formatChangeCounters(),
+	}
+	if i.checkpoint, err = loadCheckpoint(i.CheckpointPath, header); err != nil {
 		return result, err
 	}
 	for _, text := range i.source.listOmissions() {
-		config.ReportProblem(text)
+		i.ReportProblem(text)
 	}
-	if i.keysByShard, err = i.source.listKeys(ctx, config.Pattern, config.Progress, i.skipKey); err != nil {
+	if err := i.source.waitForPrimary(ctx); err != nil {
+		return result, err
+	}
+	if err := i.source.checkFreeMemory(ctx, nil); err != nil {
+		return result, err
+	}
+	if i.keysByShard, err = i.source.listKeys(ctx, i.Pattern, i.Progress, i.skipKey); err != nil {
 		return result, err
 	}
 	result.ShardCount = len(i.keysByShard)
@@ -102,25 +123,35 @@ func Run(ctx context.Context, config Config) (result Result, err error) {
 		return result, err
 	}
 	result.ResumedKeyCount = i.removeKeys(i.checkpoint.hasCopied)
+	ranges, _ := splitRanges(i.keysByShard)
+	if err := i.source.checkFreeMemory(ctx, ranges); err != nil {
+		return result, err
+	}
 	if err := i.checkKeys(ctx); err != nil {
 		return result, err
 	}
 	if err := i.explainRefusal(occupiedCount); err != nil {
 		return result, err
 	}
-	if !config.IsCheckOnly {
+	if !i.IsCheckOnly {
 		if err := i.checkpoint.open(); err != nil {
 			return result, err
 		}
 		defer i.checkpoint.file.Close()
 		if err := i.copyKeys(ctx); err != nil {
-			return result, fmt.Errorf("%w; repeat the command to resume from %s", err, config.CheckpointPath)
+			return result, fmt.Errorf("%w; repeat the command to resume from %s", err, i.CheckpointPath)
 		}
 	}
-	result.KeyCount, result.Bytes, result.SkippedKeyCount = config.Progress.keyCount.Load(), config.Progress.byteCount.Load(), len(i.skippedKeys)
-	info, err := i.source.fetchInfo(ctx)
-	result.MayHaveChanged = err != nil || formatChangeCounters(info) != i.checkpoint.header.ChangeCounters
-	return result, nil
+	info, err := i.source.checkState(ctx, i.source.stateClient)
+	if err != nil {
+		return result, i.source.wrapError(err)
+	}
+	result.KeyCount, result.Bytes, result.SkippedKeyCount = i.Progress.keyCount.Load(), i.Progress.byteCount.Load(), len(i.skippedKeys)
+	result.MayHaveChanged = info.formatChangeCounters() != i.checkpoint.header.ChangeCounters
+	if i.IsCheckOnly {
+		return result, nil
+	}
+	return result, i.checkpoint.remove()
 }
 
 // explainRefusal returns nil if the problems that were reported allow the import.
@@ -242,17 +273,13 @@ func (i *importer) copyKeys(ctx context.Context) error {
 		}
 	}
 	var preparations sync.Map
-	err := i.runRanges(ctx, "copied", i.WindowBytes, func(ctx context.Context, copied keyRange) error {
+	return i.runRanges(ctx, "copied", i.WindowBytes, func(ctx context.Context, copied keyRange) error {
 		prepare, _ := preparations.LoadOrStore(copied.shard, sync.OnceValue(func() error { return i.prepareShard(ctx, copied.shard) }))
 		if err := prepare.(func() error)(); err != nil {
 			return err
 		}
 		return i.copyRange(ctx, copied)
 	})
-	if err != nil {
-		return err
-	}
-	return i.checkpoint.remove()
 }
 
 func (i *importer) prepareShard(ctx context.Context, shard string) error {

@@ -9,9 +9,10 @@ import (
 const (
 	// missingType is the reply of TYPE, and missingExpiry that of PEXPIRETIME or HPEXPIRETIME, for a missing key or field.
 	missingType, missingExpiry = "none", -2
-	// pageElementCount is the COUNT of a command that reads a part of a collection.
-	pageElementCount = 2000
-	// maxReadCount limits the reads of a key whose type or consumer groups keep changing.
+	// firstPageElementCount and maxPageElementCount bound the COUNT of a command that reads a part of a large collection.
+	// Between them, it follows the size of the elements, for pages of about maxRangeBytes.
+	firstPageElementCount, maxPageElementCount = 4, 2000
+	// maxReadCount limits the reads of a key whose type, fields or consumer groups keep changing.
 	maxReadCount = 10
 )
 
@@ -48,6 +49,8 @@ type sourceValue struct {
 	// reply is that of buildReadCommand. If isScanned is set, it is the first page.
 	reply     any
 	isScanned bool
+	// pageElementCount is the COUNT of the last page.
+	pageElementCount int64
 	// fieldExpiries has one reply of HPEXPIRETIME for each field of a hash's reply, or none.
 	fieldExpiries []any
 }
@@ -57,7 +60,7 @@ func (v *sourceValue) buildReadCommand(streamCount int64) []any {
 	case v.kind == streamKind:
 		return []any{"xinfo", "stream", v.key, "full", "count", streamCount}
 	case v.isScanned:
-		return []any{v.kind.scanName, v.key, "0", "count", pageElementCount}
+		return []any{v.kind.scanName, v.key, "0", "count", v.pageElementCount}
 	}
 	return slices.Insert(slices.Clone(v.kind.readCommand), 1, any(v.key))
 }
@@ -75,20 +78,46 @@ func (s *source) readKeys(ctx context.Context, keys []sourceKey, visit func(*sou
 	values, commands := make([]*sourceValue, len(keys)), make([][]any, 0, 5*len(keys))
 	for index, key := range keys {
 		values[index] = &sourceValue{key: key.name, kind: key.kind, isScanned: key.sizeBytes > maxRangeBytes && key.kind.scanName != ""}
-		commands = values[index].appendReadBlock(commands, pageElementCount)
+		if values[index].pageElementCount = maxPageElementCount; key.sizeBytes > maxRangeBytes {
+			values[index].pageElementCount = firstPageElementCount
+		}
+		commands = values[index].appendReadBlock(commands, values[index].pageElementCount)
 	}
 	replies, err := s.runPipeline(ctx, commands)
 	for index := 0; index < len(values) && err == nil; index++ {
 		err = s.completeRead(ctx, values[index], replies[5*index+4])
 	}
-	values = slices.DeleteFunc(values, func(value *sourceValue) bool { return value.typeName == missingType })
 	if err == nil {
 		err = s.readFieldExpiries(ctx, values)
 	}
 	for index := 0; index < len(values) && err == nil; index++ {
-		err = visit(values[index])
+		if err = s.rereadChangedHash(ctx, values[index]); err == nil && values[index].typeName != missingType {
+			err = visit(values[index])
+		}
 	}
 	return err
+}
+
+// rereadChangedHash repeats the read of a whole hash that has lost a field before its expiries were read. The other fields alone
+// can be a state that it never had.
+func (s *source) rereadChangedHash(ctx context.Context, value *sourceValue) error {
+	for readCount := 1; !value.isScanned && slices.Contains(value.fieldExpiries, any(int64(missingExpiry))); readCount++ {
+		if readCount == maxReadCount {
+			return s.wrapError(fmt.Errorf("hash %.200q lost a field during each of %d reads: stop its writers", value.key, maxReadCount))
+		}
+		value.fieldExpiries = nil
+		replies, err := s.runPipeline(ctx, value.appendReadBlock(nil, value.pageElementCount))
+		if err == nil {
+			err = s.completeRead(ctx, value, replies[4])
+		}
+		if err == nil {
+			err = s.readFieldExpiries(ctx, []*sourceValue{value})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // appendReadBlock adds five commands, which read the type, the expiry and the value atomically.
@@ -98,7 +127,7 @@ func (v *sourceValue) appendReadBlock(commands [][]any, streamCount int64) [][]a
 
 // completeRead stores the reply to EXEC in value. It reads again if the type has changed, or the reply omits pending entries.
 func (s *source) completeRead(ctx context.Context, value *sourceValue, reply any) error {
-	streamCount := int64(pageElementCount)
+	streamCount := value.pageElementCount
 	for range maxReadCount {
 		expectedKind := value.kind
 		value.typeName, value.expiryMs, value.reply = asText(getElement(reply, 0)), asInteger(getElement(reply, 1)), getElement(reply, 2)
@@ -148,10 +177,12 @@ func (s *source) readFieldExpiries(ctx context.Context, values []*sourceValue) e
 	return err
 }
 
-// readPage runs a command that continues the read of value. It returns nil, and sets missingExpiry, if the key has been deleted
-// or has another type.
-func (s *source) readPage(ctx context.Context, value *sourceValue, arguments ...any) (any, error) {
-	replies, err := s.runPipeline(ctx, [][]any{{"multi"}, {"type", value.key}, arguments, {"exec"}})
+// readPage adds COUNT to a command that continues the read of value after previousPage, and runs it. It returns nil, and sets
+// missingExpiry, if the key has been deleted or has another type.
+func (s *source) readPage(ctx context.Context, value *sourceValue, previousPage any, arguments ...any) (any, error) {
+	fittingCount := value.pageElementCount * maxRangeBytes / max(countTextBytes(previousPage), 1)
+	value.pageElementCount = max(min(fittingCount, 2*value.pageElementCount, maxPageElementCount), 1)
+	replies, err := s.runPipeline(ctx, [][]any{{"multi"}, {"type", value.key}, append(arguments, "count", value.pageElementCount), {"exec"}})
 	if err != nil {
 		return nil, err
 	}

@@ -32,3 +32,12 @@ func asMap(reply any) map[string]any {
 	}
 	return values
 }
+
+// countTextBytes returns the length of all strings in reply.
+func countTextBytes(reply any) int64 {
+	byteCount := int64(len(asText(reply)))
+	for _, element := range asArray(reply) {
+		byteCount += countTextBytes(element)
+	}
+	return byteCount
+}

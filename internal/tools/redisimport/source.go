@@ -22,13 +22,16 @@ const (
 	sourceConnectionCount, sourceTimeout = 16, 5 * time.Minute
 	// scanCount is the COUNT of SCAN.
 	scanCount = 5000
+	// defaultSampleCount is the default SAMPLES of MEMORY USAGE.
+	defaultSampleCount = 5
 )
 
 // source is the server that is imported. It receives no write. It is safe for concurrent use.
 type source struct {
-	client *redis.Client
-	// info is the result of fetchInfo at the start.
-	info           map[string]string
+	// client has connections only to the process that info describes. stateClient never waits for one of those.
+	client, stateClient *redis.Client
+	// info is the state at the start.
+	info           sourceInfo
 	hasFieldExpiry bool
 }
 
@@ -44,16 +47,27 @@ func openSource(ctx context.Context, given *redis.Options) (*source, error) {
 	options := *given
 	options.Protocol, options.PoolSize, options.DisableIdentity = 2, sourceConnectionCount, true
 	options.ReadTimeout, options.WriteTimeout, options.PoolTimeout, options.ReadBufferSize = sourceTimeout, sourceTimeout, sourceTimeout, 256<<10
-	s := &source{client: redis.NewClient(&options)}
+	s, readOptions := &source{stateClient: redis.NewClient(&options)}, options
+	// go-redis repeats a command on a new connection, and a cursor has another meaning in another process.
+	readOptions.OnConnect = func(ctx context.Context, connection *redis.Conn) error {
+		_, err := s.checkState(ctx, connection)
+		return err
+	}
+	s.client = redis.NewClient(&readOptions)
 	var err error
-	if s.info, err = s.fetchInfo(ctx); err == nil {
+	if s.info, err = fetchInfo(ctx, s.stateClient); err == nil {
 		err = s.detectCommands(ctx)
 	}
 	if err != nil {
-		s.client.Close()
+		s.close()
 		return nil, s.wrapError(err)
 	}
 	return s, nil
+}
+
+func (s *source) close() {
+	s.client.Close()
+	s.stateClient.Close()
 }
 
 func (s *source) wrapError(err error) error {
@@ -61,16 +75,6 @@ func (s *source) wrapError(err error) error {
 		return nil
 	}
 	return fmt.Errorf("source %s: %w", s.client.Options().Addr, err)
-}
-
-func (s *source) fetchInfo(ctx context.Context) (map[string]string, error) {
-	text, err := s.client.Info(ctx).Result()
-	info := make(map[string]string)
-	for line := range strings.Lines(text) {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
-		info[name] = value
-	}
-	return info, err
 }
 
 func (s *source) detectCommands(ctx context.Context) error {
@@ -82,16 +86,9 @@ func (s *source) detectCommands(ctx context.Context) error {
 		return errors.New("it is a sunkv node: use sunkv backup and sunkv restore")
 	case getElement(reply, 0) == nil:
 		return fmt.Errorf("version %q lacks PEXPIRETIME: expected Valkey, or Redis 7 or later", s.info["redis_version"])
-	case s.info["master_link_status"] == "down" && s.info["master_link_down_since_seconds"] == "-1", s.info["master_sync_in_progress"] == "1":
-		return errors.New("it is a replica that has not finished its synchronization")
 	}
 	s.hasFieldExpiry = getElement(reply, 1) != nil
 	return nil
-}
-
-// formatChangeCounters returns a text that changes with each write, save and restart of the source.
-func formatChangeCounters(info map[string]string) string {
-	return strings.Join([]string{info["run_id"], info["rdb_saves"], info["rdb_last_save_time"], info["rdb_changes_since_last_save"]}, " ")
 }
 
 // listOmissions describes the source's data outside the imported database.
@@ -165,8 +162,12 @@ func (s *source) listKeys(ctx context.Context, pattern string, progress *Progres
 // describeKeys omits the keys that no longer exist.
 func (s *source) describeKeys(ctx context.Context, names []string, skipKey func(string, error)) (keys []sourceKey, err error) {
 	var commands [][]any
+	sampleCount := defaultSampleCount
+	if s.info.mayEvict() {
+		sampleCount = 0 // checkFreeMemory needs exact sizes, for which the source visits every element.
+	}
 	for _, name := range names {
-		commands = append(commands, []any{"type", name}, []any{"memory", "usage", name})
+		commands = append(commands, []any{"type", name}, []any{"memory", "usage", name, "samples", sampleCount})
 	}
 	replies, err := s.runPipeline(ctx, commands)
 	if err != nil {

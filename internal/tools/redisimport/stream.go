@@ -80,7 +80,7 @@ func (s *source) convertStream(ctx context.Context, value *sourceValue, output *
 		if c.entryCount >= asInteger(info["length"]) || addedID == lastID {
 			break
 		}
-		page, err := s.readPage(ctx, value, "xrange", value.key, "("+addedID, lastID, "count", pageElementCount)
+		page, err := s.readPage(ctx, value, entries, "xrange", value.key, "("+addedID, lastID)
 		c.require(err)
 		entries = asArray(page)
 	}
