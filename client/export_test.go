@@ -14,3 +14,14 @@ func (c *Client) ProbeRegions(key string) int {
 
 // GetPublisherID returns the id that the client sends in CLIENT PUBLISHER.
 func (c *Client) GetPublisherID() uint64 { return c.publisher.id }
+
+// SuspectAllNodes makes the next request at each node its trial.
+func (c *Client) SuspectAllNodes() {
+	c.nodes.mutex.Lock()
+	defer c.nodes.mutex.Unlock()
+	for _, suspected := range c.nodes.regions {
+		for _, known := range suspected.nodes {
+			known.nextTrial.Store(new(time.Time))
+		}
+	}
+}

@@ -33,6 +33,8 @@ type node struct {
 	probeTimeoutCount atomic.Int32
 	// probePool has one connection, so that blocked reads cannot delay a probe.
 	probePool *connectionPool
+	// regionProbePool has one connection, whose reads attract no shard.
+	regionProbePool *connectionPool
 	// nodeSet.mutex guards isProbing and nextProbe.
 	isProbing bool
 	nextProbe time.Time
@@ -73,6 +75,8 @@ func (r *region) listReachableNodes() []*node {
 type nodeSet struct {
 	options *Options
 	fetches sync.WaitGroup
+	// isProbeDenied is set once the user has lacked the permission for the read of a region probe.
+	isProbeDenied atomic.Bool
 
 	mutex       sync.Mutex
 	regions     []*region
@@ -97,7 +101,12 @@ func newNodeSet(options *Options) *nodeSet {
 func (s *nodeSet) openNode(owner *region, address string) *node {
 	index := slices.IndexFunc(owner.nodes, func(known *node) bool { return known.pool.address == address })
 	if index < 0 {
-		added := &node{pool: newConnectionPool(s.options, address, s.options.PoolSize), probePool: newConnectionPool(s.options, address, 1), region: owner}
+		probeOptions := *s.options
+		probeOptions.DisableDemand = true
+		added := &node{
+			pool: newConnectionPool(s.options, address, s.options.PoolSize), probePool: newConnectionPool(s.options, address, 1),
+			regionProbePool: newConnectionPool(&probeOptions, address, 1), region: owner,
+		}
 		index, owner.nodes = len(owner.nodes), append(owner.nodes, added)
 	}
 	return owner.nodes[index]
@@ -110,7 +119,7 @@ func (s *nodeSet) close() (err error) {
 	s.isClosed = true
 	for _, closed := range s.regions {
 		for _, known := range closed.nodes {
-			err = errors.Join(err, known.pool.close(), known.probePool.close())
+			err = errors.Join(err, known.pool.close(), known.probePool.close(), known.regionProbePool.close())
 		}
 	}
 	return err

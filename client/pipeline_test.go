@@ -106,3 +106,17 @@ func TestMissingKeyHidesNoFailedWriteOfPipeline(t *testing.T) {
 		}
 	}
 }
+
+func TestScriptWithoutKeysKeepsItsOrderInTheDefaultShard(t *testing.T) {
+	c, near, _ := startRegions(t, client.Options{})
+	ctx := t.Context()
+	pipeline := c.Pipeline()
+	pipeline.Set(ctx, "visits", 10, 0)
+	pipeline.Eval(ctx, "return redis.call('incr', ARGV[1])", nil, "visits")
+	readOnly, read := pipeline.EvalRO(ctx, "return redis.call('get', ARGV[1])", nil, "visits"), pipeline.Get(ctx, "visits")
+	if _, err := pipeline.Exec(ctx); err != nil || near.requestCount.Load() != 1 {
+		t.Fatalf("the pipeline took %d requests and returned %v, expected one request", near.requestCount.Load(), err)
+	}
+	expectResult[any](t, readOnly, "11")
+	expectResult(t, read, "11")
+}

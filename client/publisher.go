@@ -53,10 +53,17 @@ func (p *publisher) recordAttempt(source *node) {
 	}
 }
 
-// sendMessage repeats CLIENT PUBLISHER before each message, because go-redis may have replaced the connection.
-func (r *request) sendMessage(ctx context.Context, target *redis.Client) {
+// sendMessages repeats CLIENT PUBLISHER before each request, because go-redis may have replaced the connection. It undoes that
+// afterwards, because an outdated epoch would discard the messages of a later script.
+func (r *request) sendMessages(ctx context.Context, target *redis.Client, token string) {
 	pipeline := target.Pipeline()
 	pipeline.Do(ctx, "client", "publisher", r.publisherID, r.publisherEpoch)
-	_ = pipeline.Process(ctx, r.commands[0])
+	if r.isBlock {
+		_, _ = pipeline.Exec(ctx) // A failed connection also fails the block.
+		r.sendBlock(ctx, target, token)
+	} else {
+		_ = pipeline.Process(ctx, r.commands[0])
+	}
+	pipeline.Do(ctx, "client", "publisher", 0, 0)
 	_, _ = pipeline.Exec(ctx) // The command holds its own error.
 }

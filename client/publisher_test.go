@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"sunkv/client"
+	"sunkv/internal/kv"
 	"sunkv/internal/testing/testwait"
+	"sunkv/internal/topology"
 )
 
 func TestLateMessageFromThePreviousNodeIsDiscarded(t *testing.T) {
@@ -56,4 +59,46 @@ func TestPublisherKeepsItsNodeOnAFullLink(t *testing.T) {
 	}
 	near.fullWindowCount.Store(4)
 	expectResult(t, c.Publish(t.Context(), "news", 1), 1)
+}
+
+func TestClientThatOnlyPublishesLeavesAnIsolatedRegion(t *testing.T) {
+	t.Parallel()
+	c, nearNodes, far := startLargeRegion(t, 1)
+	if _, err := openClient(t, []string{far.address}).Subscribe(t.Context(), "news").Receive(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	nearNodes[0].failure.Store(&kv.ErrUnavailable)
+	testwait.Until(t, "a message reaches the far region", func() bool { return c.Publish(t.Context(), "news", 1).Val() == 1 })
+}
+
+func TestBlockPublishesAtThePublishersNode(t *testing.T) {
+	t.Parallel()
+	c, nearNodes, _ := startLargeRegion(t, 2)
+	ctx := t.Context()
+	var ranges []topology.SlotRange
+	for index, near := range nearNodes {
+		const slotCount = topology.SlotCount / 2
+		owner := topology.Node{ID: near.server.Self().ID, ClientAddress: near.address}
+		ranges = append(ranges, topology.SlotRange{First: uint16(index * slotCount), Last: uint16((index+1)*slotCount - 1), Node: owner})
+	}
+	nearNodes[0].server.AssignRanges(ranges...)
+	nearNodes[1].server.AssignRanges(ranges...)
+	// The servers are not connected, so only the messages of the first one have a subscriber.
+	direct := redis.NewClient(&redis.Options{Addr: nearNodes[0].server.Address, ReadTimeout: -1})
+	defer direct.Close()
+	if _, err := direct.Subscribe(ctx, "news").Receive(ctx); err != nil {
+		t.Fatal(err)
+	}
+	testwait.Until(t, "the client has the slot map", func() bool {
+		expectResult(t, c.Set(ctx, fmt.Sprintf("{%d}k", nearNodes[0].requestCount.Load()), 1, 0), "OK")
+		return nearNodes[1].requestCount.Load() > 0
+	})
+	expectedCount := c.Publish(ctx, "news", "message").Val()
+	for index := range 16 {
+		block := c.TxPipeline()
+		block.Set(ctx, fmt.Sprintf("{%d}k", index), 1, 0)
+		message := block.Publish(ctx, "news", "message")
+		_, _ = block.Exec(ctx)
+		expectResult(t, message, expectedCount)
+	}
 }

@@ -74,9 +74,30 @@ func (s *nodeSet) readKey(target *node, key string) (failureKind, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.options.AttemptTimeout)
 	defer cancel()
 	read := newRequest(redis.NewIntCmd(ctx, "exists", key))
-	target.pool.sendRequest(ctx, read, "")
+	if key != isolationProbeKey || !s.isProbeDenied.Load() {
+		target.pool.sendRequest(ctx, read, "")
+		if !redis.IsPermissionError(read.commands[0].Err()) {
+			kind, _, err := read.findFailure()
+			return kind, err
+		}
+		s.isProbeDenied.Store(true)
+	}
+	// A node denies a command by itself, also in an isolated region. TIME reads the default shard, and needs access to no key.
+	read = newRequest(redis.NewTimeCmd(ctx, "time"))
+	target.regionProbePool.sendRequest(ctx, read, "")
 	kind, _, err := read.findFailure()
 	return kind, err
+}
+
+// probeIsolation starts a probe for requests that succeed in an isolated region too.
+func (s *nodeSet) probeIsolation() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	key := isolationProbeKey
+	if s.regionProbe.firstIndex > 0 {
+		key = s.regionProbe.key
+	}
+	s.startRegionProbe(key)
 }
 
 // watchRegion probes the regions until ctx ends, and calls onIsolated once routes have skipped watched for isolationTickCount ticks.
@@ -92,12 +113,8 @@ func (s *nodeSet) watchRegion(ctx context.Context, watched *region, onIsolated f
 		if skippedCount++; slices.Index(s.regions, watched) >= s.regionProbe.firstIndex {
 			skippedCount = 0
 		}
-		key := isolationProbeKey
-		if s.regionProbe.firstIndex > 0 {
-			key = s.regionProbe.key
-		}
-		s.startRegionProbe(key)
 		s.mutex.Unlock()
+		s.probeIsolation()
 	}
 	onIsolated()
 }

@@ -49,11 +49,20 @@ type request struct {
 	isWrite  bool
 	// isPublish is set for PUBLISH and SPUBLISH without a write, which have no token and are not repeated once they may have run.
 	isPublish bool
+	// hasMessage is set for any request with PUBLISH or SPUBLISH, which must use the publisher's node.
+	hasMessage bool
 	// These are the arguments of CLIENT PUBLISHER for the current attempt.
 	publisherID, publisherEpoch uint64
 	// key is the first key, if hasKey is set.
 	key    string
 	hasKey bool
+	// tokenKey is the first key of a write, or nil. ONCE needs write access to its key.
+	tokenKey *string
+	// hasKeylessScript is set for a script without KEYS, which uses the shard of its block or else the default shard.
+	hasKeylessScript bool
+	// wasExecuted reports that the last attempt has got the replies of its block's commands. Their errors are then no refusals,
+	// whatever a script has called them.
+	wasExecuted bool
 	// blockTimeout is the wait of a blocking command. Since a block never waits, a single blocking write is sent without a token.
 	blockTimeout time.Duration
 	// dependsOnStart is set for XREAD from "$" or "+", which would skip entries if it were repeated.
@@ -81,25 +90,28 @@ func newRequest(commands ...redis.Cmder) *request {
 	r := &request{commands: commands, isBlock: len(commands) > 1}
 	for _, added := range commands {
 		known, arguments := spec.FindCommand([]byte(added.Name())), added.Args()
-		r.isPublish = r.isPublish || isPublish(added)
+		r.hasMessage = r.hasMessage || isPublish(added)
 		if known == nil || !known.AcceptsCount(len(arguments)) {
 			r.addLikelyKey(added)
 			continue
 		}
 		r.isWrite = r.isWrite || known.Write
 		if known.FirstKey > 0 && !known.MayBlock() {
-			r.addKey(formatArgument(arguments[known.FirstKey]))
+			r.addKey(formatArgument(arguments[known.FirstKey]), known.Write)
 		} else {
 			r.inspectOptions(known, added)
 		}
 	}
-	r.isBlock, r.isPublish = r.isBlock || r.isWrite && r.blockTimeout == 0, r.isPublish && !r.isWrite
+	r.isBlock, r.isPublish = r.isBlock || r.isWrite && r.blockTimeout == 0, r.hasMessage && !r.isWrite
 	return r
 }
 
-func (r *request) addKey(key string) {
+func (r *request) addKey(key string, isWritten bool) {
 	if !r.hasKey {
 		r.key, r.hasKey = key, true
+	}
+	if isWritten && r.tokenKey == nil {
+		r.tokenKey = &key
 	}
 }
 
@@ -113,7 +125,7 @@ func (r *request) addLikelyKey(invalid redis.Cmder) {
 	index := slices.IndexFunc(arguments, func(argument any) bool {
 		return spec.FindShardName([]byte(formatArgument(argument))) != spec.DefaultShard
 	})
-	r.addKey(formatArgument(arguments[max(index, 1)]))
+	r.addKey(formatArgument(arguments[max(index, 1)]), false)
 }
 
 func (r *request) inspectOptions(known *spec.Command, added redis.Cmder) {
@@ -124,12 +136,14 @@ func (r *request) inspectOptions(known *spec.Command, added redis.Cmder) {
 	key, isValid := known.FindRoutingKey(words)
 	keys, _, err := known.FindKeys(words)
 	if !isValid {
-		if isKeylessScript := known.IsScript() && err == nil; !isKeylessScript {
+		if known.IsScript() && err == nil {
+			r.hasKeylessScript = true
+		} else {
 			r.addLikelyKey(added)
 		}
 		return
 	}
-	r.addKey(key)
+	r.addKey(key, known.Write)
 	r.blockTimeout = known.BlockTimeout(words)
 	r.dependsOnStart = r.blockTimeout > 0 && !known.Write && slices.ContainsFunc(words[len(words)-len(keys):], func(id []byte) bool {
 		return string(id) == "$" || string(id) == "+"
@@ -141,28 +155,35 @@ func (r *request) shardName() string { return spec.FindShardName([]byte(r.key)) 
 // send makes one attempt, and leaves the outcome in each command.
 func (r *request) send(ctx context.Context, target *redis.Client, token string) {
 	r.setError(nil)
-	if !r.isBlock && r.isPublish {
-		r.sendMessage(ctx, target)
-		return
-	}
-	if !r.isBlock {
+	switch {
+	case r.hasMessage:
+		r.sendMessages(ctx, target, token)
+	case r.isBlock:
+		r.sendBlock(ctx, target, token)
+	default:
 		r.setError(target.Process(ctx, r.commands[0]))
-		return
 	}
+}
+
+func (r *request) sendBlock(ctx context.Context, target *redis.Client, token string) {
 	block := target.TxPipeline()
 	if r.isWrite && r.commands[0].Name() != "once" {
-		block.Do(ctx, "once", r.key, token)
+		block.Do(ctx, "once", *cmp.Or(r.tokenKey, &r.key), token)
 	}
 	for _, queued := range r.commands {
 		_ = block.Process(ctx, queued)
 	}
+	sent, _ := block.Exec(ctx)
+	// A refusal of EXEC is the error of every command.
+	r.wasExecuted = slices.ContainsFunc(sent, func(answered redis.Cmder) bool { return answered.Err() == nil })
 	// If ONCE was refused, its error names the cause.
-	if sent, _ := block.Exec(ctx); len(sent) > len(r.commands) && sent[0].Err() != nil && !redis.IsExecAbortError(sent[0].Err()) {
+	if len(sent) > len(r.commands) && sent[0].Err() != nil && !redis.IsExecAbortError(sent[0].Err()) {
 		r.setError(sent[0].Err())
 	}
 }
 
 func (r *request) setError(err error) {
+	r.wasExecuted = false
 	for _, failed := range r.commands {
 		failed.SetErr(err)
 	}
@@ -171,6 +192,9 @@ func (r *request) setError(err error) {
 // findFailure returns the first error that calls for another attempt.
 func (r *request) findFailure() (kind failureKind, isAmbiguous bool, cause error) {
 	for _, sent := range r.commands {
+		if _, isReply := errors.AsType[redis.Error](sent.Err()); isReply && r.wasExecuted {
+			continue
+		}
 		sentKind, isSentAmbiguous := classifyError(sent.Err())
 		if isAmbiguous = isAmbiguous || isSentAmbiguous; kind == noFailure && sentKind != noFailure {
 			kind, cause = sentKind, sent.Err()
@@ -243,11 +267,12 @@ func splitByShard(commands []redis.Cmder) (parts [][]redis.Cmder) {
 	indexByShard := make(map[string]int)
 	for _, added := range commands {
 		single := newRequest(added)
-		if index, found := indexByShard[single.shardName()]; found && single.hasKey {
+		usesShard := single.hasKey || single.hasKeylessScript
+		if index, found := indexByShard[single.shardName()]; found && usesShard {
 			parts[index] = append(parts[index], added)
 			continue
 		}
-		if single.hasKey {
+		if usesShard {
 			indexByShard[single.shardName()] = len(parts)
 		}
 		parts = append(parts, []redis.Cmder{added})

@@ -159,3 +159,25 @@ func TestUnreadableReplyOfAnAppliedBlockHasAnUnknownOutcome(t *testing.T) {
 	}
 	expectResult(t, c.Get(t.Context(), "{a}count"), "1")
 }
+
+func TestFailedConditionWithATokenHasAKnownOutcome(t *testing.T) {
+	c, _, _ := startRegions(t, client.Options{})
+	ctx := client.WithToken(t.Context(), "token")
+	_, err := c.TxPipelined(ctx, func(block redis.Pipeliner) error {
+		client.RequireField(ctx, block, "document", "version", 4)
+		return block.HSet(ctx, "document", "version", 5).Err()
+	})
+	if !client.IsConditionFailed(err) || errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("the block returned %v, expected only a failed condition", err)
+	}
+}
+
+func TestBlockingPopAwaitsALateReplyOfAWorkingNode(t *testing.T) {
+	t.Parallel()
+	const attemptTimeout = 2 * time.Second
+	c, near, _ := startRegions(t, client.Options{AttemptTimeout: attemptTimeout, RetryTimeout: time.Minute})
+	expectResult(t, c.RPush(t.Context(), "jobs", "job"), 1)
+	near.isStalled.Store(true)
+	defer time.AfterFunc(attemptTimeout+time.Second, func() { near.isStalled.Store(false) }).Stop()
+	expectResult[any](t, c.Do(t.Context(), "brpoplpush", "jobs", "active", "0.1"), "job")
+}

@@ -28,8 +28,9 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		r.isBlock = r.isBlock || mayHaveApplied
 	}
 	route := c.nodes.newRoute(topology.ComputeSlot(r.shardName()))
-	if r.isPublish {
+	if r.hasMessage {
 		route.slot = c.publishSlot
+		c.nodes.probeIsolation()
 	}
 	var retryEnd time.Time
 	var cause error
@@ -37,14 +38,14 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 	attemptStart := start
 	for backoff := minBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
 		var target *node
-		if !r.isPublish {
+		if !r.hasMessage {
 			target = route.chooseNode()
 		} else if target, attemptStart = c.publisher.chooseNode(ctx, r, route), time.Now(); ctx.Err() != nil {
 			break
 		}
 		c.runAttempt(ctx, r, target, token, attemptStart)
 		kind, isAmbiguous, err := r.findFailure()
-		if r.isPublish && (kind == noFailure || isAmbiguous) {
+		if r.hasMessage && (kind == noFailure || isAmbiguous) {
 			c.publisher.recordAttempt(target)
 		}
 		if index := slices.IndexFunc(r.commands, func(sent redis.Cmder) bool { return isConversionError(sent.Err()) }); index >= 0 && r.isWrite {
@@ -64,7 +65,7 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		deadline, hasDeadline := ctx.Deadline()
 		hasEnded := ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
 		// At another node, the message would overtake the queued ones, which would then be discarded.
-		keepsNode := r.isPublish && strings.HasSuffix(err.Error(), kv.ErrPublishWindowFull.Error())
+		keepsNode := r.hasMessage && strings.HasSuffix(err.Error(), kv.ErrPublishWindowFull.Error())
 		if !hasEnded && !keepsNode {
 			route.recordFailure(target, kind, err)
 		}
@@ -106,9 +107,11 @@ func isAfterOnEitherClock(now, limit time.Time) bool {
 }
 
 // isRefusedBeforeExecution reports a final error that says nothing about the outcome of earlier attempts.
+// A failed condition is stored under the token, so it is the outcome of all attempts.
 func isRefusedBeforeExecution(r *request) bool {
 	err := findFirstError(r.commands)
-	return err != nil && (errors.Is(err, redis.ErrClosed) || redis.IsAuthError(err) || redis.IsPermissionError(err) || redis.IsExecAbortError(err))
+	return err != nil && !r.wasExecuted && !IsConditionFailed(err) &&
+		(errors.Is(err, redis.ErrClosed) || redis.IsAuthError(err) || redis.IsPermissionError(err) || redis.IsExecAbortError(err))
 }
 
 // runAttempt counts its timeout from start, so that it sends nothing after a suspension of the process.
@@ -116,6 +119,10 @@ func (c *Client) runAttempt(ctx context.Context, r *request, target *node, token
 	timeout := c.options.AttemptTimeout
 	if !r.isBlock {
 		timeout += r.blockTimeout
+	}
+	if r.isWrite && !r.isBlock {
+		// A node keeps resolving a sent pop while its connection is open, and closing that would lose the element.
+		timeout += c.options.RetryTimeout
 	}
 	ctx, cancel := context.WithDeadline(ctx, start.Add(timeout))
 	defer cancel()

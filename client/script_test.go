@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -43,4 +45,17 @@ func TestBlockWithPublishIsRepeatedWithItsToken(t *testing.T) {
 	_, _ = block.Exec(ctx)
 	expectResult(t, count, 1)
 	expectResult(t, published, 0)
+}
+
+func TestErrorOfAnAppliedScriptIsItsReply(t *testing.T) {
+	c, _, _ := startRegions(t, client.Options{RetryTimeout: time.Second})
+	for index, code := range []string{"UNAVAILABLE", "TRYAGAIN", "UNKNOWN", "MOVED", "NOPERM", "NOAUTH", "EXECABORT"} {
+		for _, ctx := range []context.Context{t.Context(), client.WithToken(t.Context(), code)} {
+			err := c.Eval(ctx, "redis.call('incr', KEYS[1]) return redis.error_reply(ARGV[1])", []string{"count"}, code+" no seat is left").Err()
+			if err == nil || err.Error() != code+" no seat is left" {
+				t.Errorf("the script returned %v, expected its own error %s", err, code)
+			}
+		}
+		expectResult(t, c.Get(t.Context(), "count"), strconv.Itoa(2*index+2))
+	}
 }

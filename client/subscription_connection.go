@@ -6,16 +6,11 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
 	"sunkv/internal/redis/resp"
-	"sunkv/internal/redis/spec"
 )
-
-// maxSubscribedNameCount names of the largest size fit into one command.
-const maxSubscribedNameCount = 1000
 
 // monitoredConnection is the connection of a subscription. It closes itself once reads have waited for timeout without
 // data. The read deadline belongs to go-redis.
@@ -91,25 +86,14 @@ func (m *monitoredConnection) forwardCommands(reader *bufio.Reader) error {
 	}
 }
 
-// splitSubscription returns commands with the effect of words, in which each invalid name is alone. After a failover,
-// go-redis repeats all names in one command, which a node would refuse for one such name or for its size.
+// splitSubscription returns commands with the effect of words, with one name each. After a failover, go-redis repeats all names
+// in one command, which a node would refuse for its size, or for one name that is invalid or forbidden.
 func splitSubscription(words []string) (parts [][]string) {
-	verb, findShard := words[0], spec.FindChannelShard
-	if !strings.HasSuffix(verb, "subscribe") || len(words) <= 2 {
+	if !strings.HasSuffix(words[0], "subscribe") || len(words) <= 2 {
 		return [][]string{words}
-	} else if strings.HasPrefix(verb, "p") {
-		findShard = spec.FindPatternShard
 	}
-	var validNames []string
 	for _, name := range words[1:] {
-		if _, err := findShard([]byte(name)); err == nil {
-			validNames = append(validNames, name)
-		} else {
-			parts = append(parts, []string{verb, name})
-		}
-	}
-	for names := range slices.Chunk(validNames, maxSubscribedNameCount) {
-		parts = append(parts, append([]string{verb}, names...))
+		parts = append(parts, []string{words[0], name})
 	}
 	return parts
 }

@@ -17,9 +17,7 @@ const (
 	// tailBlockTimeout bounds how long an idle tail takes to return to the nearest node.
 	tailBlockTimeout = 5 * time.Minute
 	tailBatchCount   = 256
-	// tailSafeBatchCount entries of the largest size fit into one reply.
-	tailSafeBatchCount = 4
-	// A reply may be too large for a link, so each retry divides the count by tailCountDivisor. It doubles again after a
+	// A reply may be too large for a link or for the limit, so each retry divides the count by tailCountDivisor. It doubles again after a
 	// full batch within fastBatchDuration.
 	tailCountDivisor  = 8
 	fastBatchDuration = 600 * time.Millisecond
@@ -100,8 +98,8 @@ func (c *Client) readEntriesAfter(ctx context.Context, key, lastID string, count
 		return entries, min(2*read.tailCount, tailBatchCount), nil
 	case err == nil:
 		return entries, read.tailCount, nil
-	case redis.HasErrorPrefix(err, "reply exceeds the limit") && count > tailSafeBatchCount:
-		return c.readEntriesAfter(ctx, key, lastID, tailSafeBatchCount)
+	case redis.HasErrorPrefix(err, "reply exceeds the limit") && read.tailCount > 1:
+		return c.readEntriesAfter(ctx, key, lastID, max(read.tailCount/tailCountDivisor, 1))
 	case findTrimmedID(err) != "":
 		return nil, 0, fmt.Errorf("%w: key %q, after id %s up to %s", ErrTrimmed, key, lastID, findTrimmedID(err))
 	default:

@@ -39,6 +39,8 @@ type tailConnection struct {
 	output  []byte
 	lastTag uint64
 	waiting map[string]chan any
+	// unansweredTags has the tag of each XTAIL that awaits its ordinary reply, and "" for any other command.
+	unansweredTags []string
 }
 
 func openTailConnection(options *Options, address string) *tailConnection {
@@ -64,7 +66,11 @@ func openTailConnection(options *Options, address string) *tailConnection {
 
 // queueCommand needs the mutex.
 func (t *tailConnection) queueCommand(words ...string) {
-	t.output = resp.AppendStrings(t.output, words...)
+	tag := ""
+	if words[0] == "xtail" {
+		tag = words[1]
+	}
+	t.output, t.unansweredTags = resp.AppendStrings(t.output, words...), append(t.unansweredTags, tag)
 	select {
 	case t.hasOutput <- struct{}{}:
 	default:
@@ -101,7 +107,10 @@ func (t *tailConnection) writeCommands(connection net.Conn) {
 		case <-t.lifetime.Done():
 			return
 		case <-pings:
-			batch = resp.AppendStrings(batch, "ping")
+			t.mutex.Lock()
+			t.queueCommand("ping")
+			t.mutex.Unlock()
+			continue
 		case <-t.hasOutput:
 			t.mutex.Lock()
 			batch, t.output = t.output, batch
@@ -113,26 +122,39 @@ func (t *tailConnection) writeCommands(connection net.Conn) {
 	}
 }
 
-// readReplies returns the connection's failure. An error outside a push, such as WRONGPASS, concerns all tails.
+// readReplies returns the connection's failure. The error of a command other than XTAIL, such as WRONGPASS, concerns all tails.
 func (t *tailConnection) readReplies(reader *bufio.Reader) error {
 	for {
 		reply, err := readValue(reader)
 		if err != nil {
 			return err
 		}
-		if refusal, isError := reply.(replyError); isError {
-			return refusal
-		}
-		if push, _ := reply.([]any); len(push) == 3 {
-			tag, _ := push[1].(string)
-			t.mutex.Lock()
-			if replies := t.waiting[tag]; replies != nil {
-				delete(t.waiting, tag)
-				replies <- push[2]
-			}
-			t.mutex.Unlock()
+		if err := t.dispatchReply(reply); err != nil {
+			return err
 		}
 	}
+}
+
+func (t *tailConnection) dispatchReply(reply any) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var tag string
+	if push, _ := reply.([]any); len(push) == 3 {
+		tag, _ = push[1].(string)
+		reply = push[2]
+	} else {
+		if len(t.unansweredTags) > 0 {
+			tag, t.unansweredTags = t.unansweredTags[0], t.unansweredTags[1:]
+		}
+		if refusal, _ := reply.(error); refusal == nil || tag == "" {
+			return refusal
+		}
+	}
+	if replies := t.waiting[tag]; replies != nil {
+		delete(t.waiting, tag)
+		replies <- reply
+	}
+	return nil
 }
 
 // timeoutReader fails if no byte arrives for timeout.
