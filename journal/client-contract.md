@@ -25,7 +25,7 @@ Two earlier rules needed only that name, and use the table too. For all clients,
 
 - They get no `TRYAGAIN`, [which ioredis retries out of order](bugs/clients/ioredis_cluster_reorders_writes_after_tryagain.md). Other clients retry it safely.
   During a partition of 5 s, 200 staggered `Cluster` clients each sent a `GET`, and 1.85 s later a `SET`. Without the rule, 45 of 126 successful reads returned the later value, and with it 0 of 83.
-- An `XREAD BLOCK` that they repeat at once [keeps its `$`](bugs/clients/socket_io_streams_adapter_loses_first_broadcast.md). On a pooled connection, the repeat can be another caller's.
+- The polling loop of Socket.IO's Streams adapter [keeps its `$`](bugs/blocking-reads/r47_xread_returns_entry_from_before_call.md).
   200 loops polled as Socket.IO's Streams adapter does, 250 ms from the lease holder. Without the rule, 10 never got their entry, and with it none.
 
 ## Results

@@ -35,10 +35,13 @@ func (r *Router) recordCongestion(state *shardState, cause error) {
 func (r *Router) shedWrites(state *shardState) {
 	for index := state.sentWriteCount; index < len(state.writes); {
 		switch op := state.writes[index]; {
-		case op.request.IsPop && op.mayHaveApplied():
-			index++ // Its deadline may have been extended beyond those of younger writes.
-		case !op.isCongested() || op.hasTimeForAttempt(r.loop.Now()):
+		case !op.isCongested():
 			return
+		case op.hasTimeForAttempt(r.loop.Now()):
+			if !op.mayOutlastYoungerWrites() {
+				return
+			}
+			index++
 		case op.mayHaveApplied():
 			index++
 		default:

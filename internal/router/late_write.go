@@ -19,7 +19,10 @@ func (r *Router) refuseLateWrites(state *shardState, leader path) {
 		case op.mayHaveApplied():
 			index++
 		case timeLeft >= now.Sub(op.admittedAt) || timeLeft >= r.estimatePathRoundTrip(leader)+commitAllowance:
-			return
+			if !op.mayOutlastYoungerWrites() {
+				return
+			}
+			index++
 		default:
 			r.failWithTimeout(op, cmp.Or(state.lastError, errNoLeader))
 		}

@@ -12,6 +12,8 @@ const (
 	initialPopResultBytes, popResultWeight = 1 << 20, 4
 	// resolutionInterval is the step by which the deadline of an unresolved pop grows.
 	resolutionInterval = 2 * time.Second
+	// maxTransitTime is the default command deadline, after which a load balancer can move the client to another node.
+	maxTransitTime = 1800 * time.Millisecond
 	// maxResultTransferTime is how long an applied pop whose result is no longer cached waits for the reply to an earlier attempt.
 	maxResultTransferTime = time.Minute
 )
@@ -67,6 +69,18 @@ func (r *Router) leavePopWindow(op *operation, result []byte) {
 		op.state.pops.observeResult(len(result))
 	}
 	r.markDirty(op.state)
+}
+
+// mayOutlastYoungerWrites reports whether the deadline of op can be longer than the node's command deadline.
+func (op *operation) mayOutlastYoungerWrites() bool { return op.request.Caller != nil }
+
+// computeWriteTimeoutMs returns Attempt.WriteTimeoutMs. The leader cannot check the caller, so a long deadline does not extend the time for
+// which an attempt stays valid in transit.
+func (r *Router) computeWriteTimeoutMs(op *operation) uint32 {
+	if op.mayOutlastYoungerWrites() && !r.isLargeWrite(op) {
+		return min(r.computeTimeoutMs(op), uint32(maxTransitTime.Milliseconds()))
+	}
+	return r.computeTimeoutMs(op)
 }
 
 // checkCaller returns why a write that has waited in the router must not be sent, or nil.

@@ -55,8 +55,10 @@ type Backend struct {
 	draining    chan struct{}
 	isDraining  atomic.Bool
 	// drainTime is the mono.Time of the first StartDraining.
-	drainTime   atomic.Int64
-	readSeconds *readHistogram
+	drainTime atomic.Int64
+	// popCount counts the pops in flight, and popEndTime is the mono.Time at which the last one ended.
+	popCount, popEndTime atomic.Int64
+	readSeconds          *readHistogram
 }
 
 // New returns a Backend.
@@ -89,6 +91,24 @@ func (b *Backend) IsDraining() bool { return b.isDraining.Load() }
 // HasDrainedFor reports whether StartDraining was called at least duration ago.
 func (b *Backend) HasDrainedFor(duration time.Duration) bool {
 	return b.IsDraining() && b.Clock.Now().Sub(mono.Time(b.drainTime.Load())) >= duration
+}
+
+// StartPop counts a pop until the call of EndPop.
+func (b *Backend) StartPop() { b.popCount.Add(1) }
+
+// EndPop follows StartPop once the pop has a result.
+func (b *Backend) EndPop() {
+	b.popEndTime.Store(int64(b.Clock.Now()))
+	b.popCount.Add(-1)
+}
+
+// HadPopWithin reports whether a pop is in flight, or has ended less than duration ago.
+func (b *Backend) HadPopWithin(duration time.Duration) bool {
+	if b.popCount.Load() > 0 {
+		return true
+	}
+	endTime := mono.Time(b.popEndTime.Load())
+	return endTime != 0 && b.Clock.Now().Sub(endTime) < duration
 }
 
 // ComputeFailoverDeadline returns the time limit of commands that must outlast one failover: 4.5 s with the default Deadline. It

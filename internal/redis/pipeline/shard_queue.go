@@ -155,6 +155,9 @@ func (s *sequencer) submit(queue *shardQueue, operations []*operation, asWrite b
 		s.writeCount++
 		writeNumber = s.writeCount
 	}
+	if request.IsPop {
+		s.StartPop()
+	}
 	s.Executor.Submit(request, func(response kv.Response) {
 		s.post(completion{queue: queue, operations: operations, writeNumber: writeNumber, response: s.reserveResult(operations, response)})
 	})
@@ -203,7 +206,9 @@ func (s *sequencer) applyCompletion(completed *completion) {
 		return
 	}
 	if completed.writeNumber != 0 {
-		queue.writesInFlight--
+		if queue.writesInFlight--; operations[0].request.IsPop {
+			s.EndPop()
+		}
 		s.recordWriteOutcome(completed, response.Err != nil && response.RefusedBytes == 0 && failure.Classify(response.Err, operations[0].request.Write) == failure.Unknown)
 		s.Admission.Release(operations[0].request.Reservation, response.Response)
 	} else {

@@ -20,7 +20,7 @@ func (c *connection) WaitForEarlierCommands() {
 	// The buffered commands of a client that has gone would otherwise run arbitrarily late.
 	c.isClosing = c.isClosing || c.reader.Buffered() > 0 && c.socket.IsBroken()
 	// A restart lets a pipeline with many barriers succeed. After a timeout, each barrier could add a whole deadline.
-	if !c.backend.IsAtDeadline(c.computeDeadline()) {
+	if !c.backend.IsAtDeadline(c.computeDeadline().Add(c.computeDeadlineExtension())) {
 		c.restartDeadline()
 	}
 }

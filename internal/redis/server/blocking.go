@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"math/rand/v2"
 	"time"
 
@@ -13,19 +12,13 @@ import (
 
 // blockingRead is a read that stops its connection until it has a result.
 type blockingRead struct {
-	connection *connection
-	digest     tail.Digest
-	// polledPayloads has one element per shard, which is nil unless the read continues a streamPoll.
-	polledPayloads [][]byte
-	releaseMemory  func()
+	connection    *connection
+	releaseMemory func()
 }
 
 // startBlockingRead waits for the earlier commands of c, and reserves requestBytes until the call of end.
-func startBlockingRead(c *connection, digest tail.Digest, shardCount, requestBytes int) (read blockingRead, err error) {
-	read = blockingRead{connection: c, digest: digest, polledPayloads: c.lastPoll.take(c.receiptTime, digest)}
-	if read.polledPayloads == nil || !c.isAlone() {
-		read.polledPayloads = make([][]byte, shardCount)
-	}
+func startBlockingRead(c *connection, requestBytes int) (read blockingRead, err error) {
+	read = blockingRead{connection: c}
 	c.WaitForEarlierCommands()
 	read.releaseMemory, err = c.backend.ReserveBlockingRead(requestBytes, c.transaction.reservedBytes+c.reader.RetainedBytes())
 	return read, err
@@ -34,13 +27,6 @@ func startBlockingRead(c *connection, digest tail.Digest, shardCount, requestByt
 func (r *blockingRead) end() {
 	r.connection.restartDeadline()
 	r.releaseMemory()
-}
-
-// recordPoll lets a repeat of a read that has found no entry continue from resumedPayloads.
-func (r *blockingRead) recordPoll(resumedPayloads ...[]byte) {
-	if c := r.connection; c.session.isShared() {
-		c.lastPoll.record(c.backend.Clock.Now(), r.digest, resumedPayloads)
-	}
 }
 
 // isInterrupted reports whether the read must end early. It has the side effects of isDisconnected.
@@ -54,7 +40,7 @@ func readAcrossShards(c *connection, words [][]byte, timeout time.Duration) erro
 	if err != nil {
 		return err
 	}
-	read, err := startBlockingRead(c, merged.Digest, merged.ShardCount(), merged.RequestBytes)
+	read, err := startBlockingRead(c, merged.RequestBytes)
 	if err != nil {
 		return err
 	}
@@ -64,23 +50,30 @@ func readAcrossShards(c *connection, words [][]byte, timeout time.Duration) erro
 			return c.backend.Failures.Refuse(err)
 		}
 	}
-	if hasEntries := merged.Run(c.stream, timeout, read.polledPayloads, c.isDisconnected); !hasEntries {
-		read.recordPoll(read.polledPayloads...)
-	}
+	merged.Run(c.stream, timeout, c.isDisconnected)
 	return nil
 }
 
 // readBlocking repeats c.request, an XREAD BLOCK, until it finds an entry or timeout passes. The first request never
 // blocks: it resolves "$" to an id, from which every later request continues. The empty result of a wait can be arbitrarily
 // old, so a null reply after timeout needs a final read that starts after it and continues no wait.
-func readBlocking(c *connection, timeout time.Duration) error {
+func readBlocking(c *connection, words [][]byte, timeout time.Duration) error {
 	request := c.detachRequest(&c.request)
-	read, err := startBlockingRead(c, sha256.Sum256(request.Payload), 1, command.ComputeMaxResumedBytes(request.Payload))
+	payload, isPoll := request.Payload, c.session.isShared() && c.isAlone() && isPollCommand(words)
+	var polledPayload []byte
+	if isPoll {
+		polledPayload = c.lastPoll.findResumedPayload(c.receiptTime, payload)
+	}
+	recordPoll := func(resumedPayload []byte) {
+		if isPoll {
+			c.lastPoll.record(c.backend.Clock.Now(), payload, resumedPayload)
+		}
+	}
+	read, err := startBlockingRead(c, command.ComputeMaxResumedBytes(payload))
 	if err != nil {
 		return err
 	}
 	defer read.end()
-	polledPayload := read.polledPayloads[0]
 	clock, deadline := c.backend.Clock, c.backend.Deadline
 	lastSuccess := clock.Now()
 	end := lastSuccess.Add(timeout)
@@ -113,11 +106,11 @@ func readBlocking(c *connection, timeout time.Duration) error {
 				polledPayload = request.Payload
 				c.backend.ObserveRead(&request, response.Cause, now, response.Err)
 			}
-			read.recordPoll(polledPayload)
+			recordPoll(polledPayload)
 			return c.backend.Failures.Refuse(response.Err)
 		}
 		if isFinal && response.Err == nil || now < end && (c.backend.IsDraining() || !isFirst && read.isInterrupted()) {
-			read.recordPoll(request.Payload)
+			recordPoll(request.Payload)
 			c.replies = c.session.protocol.AppendNullArray(c.replies)
 			return nil
 		}

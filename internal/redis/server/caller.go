@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/pipeline"
 )
 
 const (
-	// drainPopWindow is how long after the start of a drain a non-blocking pop may start. It covers the commands that the node had
-	// received, and leaves them most of the drain's time.
-	drainPopWindow = 500 * time.Millisecond
 	// maxSharedResolutionTime limits the resolution of a non-blocking pop on a shared connection, where it delays the replies of all
 	// callers and shards.
 	maxSharedResolutionTime = 30 * time.Second
@@ -20,7 +19,6 @@ const (
 
 var (
 	errClientClosed = errors.New("the client has closed its connection")
-	errNodeStopping = errors.New("the node is shutting down")
 	errNoPopMemory  = errors.New("the node's client buffers have no capacity for its reply")
 )
 
@@ -34,7 +32,7 @@ func (p popCaller) IsConnected() bool { return !p.socket.IsClosed() }
 // CheckStart implements kv.Caller.
 func (p popCaller) CheckStart() error {
 	switch shared := p.socket.backend; {
-	case shared.HasDrainedFor(drainPopWindow):
+	case shared.HasDrainedFor(drainStartWindow):
 		return errNodeStopping
 	case !shared.Memory.AdmitsPop():
 		return errNoPopMemory
@@ -53,6 +51,47 @@ func (p blockingPopCaller) CheckStart() error {
 		return errNodeStopping
 	}
 	return p.popCaller.CheckStart()
+}
+
+// sharedCaller is the kv.Caller of a write with an extended deadline. After deadline, the node's own, a load balancer may have moved the client
+// to another node, where the write must not follow its later ones.
+type sharedCaller struct {
+	socket   *clientSocket
+	deadline mono.Time
+}
+
+// IsConnected implements kv.Caller.
+func (s sharedCaller) IsConnected() bool {
+	return s.socket.backend.Clock.Now() < s.deadline || !s.socket.IsClosed()
+}
+
+// CheckStart implements kv.Caller.
+func (s sharedCaller) CheckStart() error {
+	if !s.IsConnected() {
+		return errClientClosed
+	}
+	return nil
+}
+
+// computeDeadlineExtension lets the requests of a shared connection outlast one failover. Those libraries resend nothing after a timeout,
+// and the frameworks on them treat an error reply as final.
+func (c *connection) computeDeadlineExtension() time.Duration {
+	if !c.session.isShared() {
+		return 0
+	}
+	return c.backend.ComputeFailoverDeadline() - c.backend.Deadline
+}
+
+// extendDeadline adds computeDeadlineExtension to a request that has no extension yet.
+func (c *connection) extendDeadline(request *pipeline.Request) {
+	extension := c.computeDeadlineExtension()
+	if extension == 0 || request.DeadlineExtension > 0 {
+		return
+	}
+	if request.Write && request.Caller == nil {
+		request.Caller = sharedCaller{c.socket, request.Deadline}
+	}
+	request.Deadline, request.DeadlineExtension = request.Deadline.Add(extension), extension
 }
 
 // prepareWrite returns the reply to a write that must not be queued, and marks a non-blocking pop.

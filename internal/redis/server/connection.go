@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// drainReadTimeout is how long a draining server waits for a command, or for the rest of one.
-	drainReadTimeout = 100 * time.Millisecond
 	// lingerTimeout is how long a closing connection discards input. Closing with unread input sends a reset, which
 	// can destroy replies that the client has not read yet.
 	lingerTimeout = 200 * time.Millisecond
@@ -123,7 +121,7 @@ func (c *connection) prepareForCommand() bool {
 		expireIdleWatches(c)
 	}
 	c.isBetweenCommands = c.reader.Buffered() == 0
-	return !c.isClosing && (!c.isBetweenCommands || !c.backend.IsDraining() || c.transaction.isOpen)
+	return !c.isClosing && (!c.isBetweenCommands || !c.backend.IsDraining() || c.isInTransaction())
 }
 
 func (c *connection) serve() (isSuspended bool) {
@@ -195,7 +193,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	}
 	c.socket.hasBufferedCommands = c.inputTimeout > 0 && c.reader.Buffered() > 0
 	c.socket.mayReportIdle = c.isBetweenCommands && c.hasReceivedInput
-	byteCount, err := c.stream.Read(buffer)
+	byteCount, err := c.readStream(buffer)
 	if byteCount == 0 && errors.Is(err, errIdle) {
 		return 0, err
 	}

@@ -31,6 +31,7 @@ func (c *connection) dispatch(words [][]byte) (err error) {
 			return err
 		}
 	}
+	c.lastPoll.commandCount++
 	switch {
 	case commandSpec.MinVersion != 0 && !c.server.config.Versions.IsActive(commandSpec.MinVersion):
 		return spec.Errorf("ERR %v", version.NewInactiveError("the command '"+commandSpec.Name+"'", commandSpec.MinVersion))
@@ -55,7 +56,7 @@ func (c *connection) dispatch(words [][]byte) (err error) {
 	c.request.Deadline = c.computeDeadline()
 	if timeout := commandSpec.BlockTimeout(words); timeout > 0 {
 		if !commandSpec.Write {
-			return readBlocking(c, timeout)
+			return readBlocking(c, words, timeout)
 		} else if plan, mayWait := commandSpec.PlanWait(words); mayWait {
 			return writeBlocking(c, plan, timeout)
 		}
@@ -78,6 +79,7 @@ func (c *connection) isAlone() bool {
 
 func (c *connection) dispatchLocal(words [][]byte) error {
 	local := spec.FindByName(localCommandsByName, words[0])
+	c.session.observeLibraryName(words)
 	switch {
 	case local == nil:
 		return c.refuseUnknown(words)

@@ -16,12 +16,21 @@ var sharedConnectionLibraries = []string{"ioredis", "node-redis"}
 // resendingLibraries holds the LIB-NAME of each library that by default resends a non-blocking command after a timeout of 2 or 3 s.
 var resendingLibraries = []string{"jedis", "go-redis"}
 
-// setLibrary records a LIB-NAME. A framework can append its own name in parentheses.
-func (s *session) setLibrary(libraryName []byte) {
-	name, _, _ := bytes.Cut(libraryName, []byte("("))
-	s.sharingLibrary, s.resendsAfterTimeout = "", slices.Contains(resendingLibraries, string(name))
+// glideLibraryPrefix starts the LIB-NAME of Valkey GLIDE in each language. It also replaces its connection silently, but follows a slot map correctly.
+const glideLibraryPrefix = "Glide"
+
+// observeLibraryName records the name if words is CLIENT SETINFO LIB-NAME. It precedes all checks, because libraries ignore a refusal of that
+// command. A framework can append its own name in parentheses.
+func (s *session) observeLibraryName(words [][]byte) {
+	if len(words) != 4 || !spec.IsKeyword(words[0], "client") || !spec.IsKeyword(words[1], "setinfo") || !spec.IsKeyword(words[2], "lib-name") {
+		return
+	}
+	name, _, _ := bytes.Cut(words[3], []byte("("))
+	s.sharingLibrary, s.reconnectingLibrary, s.resendsAfterTimeout = "", "", slices.Contains(resendingLibraries, string(name))
 	if slices.Contains(sharedConnectionLibraries, string(name)) {
-		s.sharingLibrary = string(name)
+		s.sharingLibrary, s.reconnectingLibrary = string(name), string(name)
+	} else if bytes.HasPrefix(name, []byte(glideLibraryPrefix)) {
+		s.reconnectingLibrary = "Valkey GLIDE"
 	}
 }
 
@@ -42,9 +51,9 @@ func (s *session) isShared() bool { return s.sharingLibrary != "" }
 
 // checkWatchAllowed returns the reply to a WATCH that the client's library could lose.
 func (s *session) checkWatchAllowed() error {
-	if !s.isShared() || s.config.Topology.Settings().AllowSharedWatch {
+	if s.reconnectingLibrary == "" || s.config.Topology.Settings().AllowSharedWatch {
 		return nil
 	}
 	return spec.Errorf("ERR WATCH is refused, because %s loses it when it reconnects: use a script with EVAL or put REQUIRE in the MULTI block instead, "+
-		"or accept lost updates with `sunkv settings --allow-shared-watch`", s.sharingLibrary)
+		"or accept lost updates with `sunkv settings --allow-shared-watch`", s.reconnectingLibrary)
 }

@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/testing/resptest"
+	"sunkv/internal/testing/testwait"
 	"sunkv/internal/topology"
 )
 
@@ -115,9 +116,28 @@ func TestSharedConnectionGetsNoTryAgain(t *testing.T) {
 	testLibraries(t, sharingLibraries, func(_ *testing.T, f *fixture) {
 		f.client.Send("SET {foo}k v")
 		failed := f.takeSubmission(true)
-		f.clock.advance(server.DefaultDeadline)
+		f.clock.advance(failed.request.Deadline.Sub(f.clock.Now()))
 		failed.done(kv.Response{Err: kv.ErrUnavailable})
 		f.client.ExpectReplies("-UNAVAILABLE...")
+	})
+}
+
+func TestSharedConnectionOutlastsAFailoverWhileItIsOpen(t *testing.T) {
+	testLibraries(t, sharingLibraries, func(t *testing.T, f *fixture) {
+		f.client.Send("SET {foo}k v")
+		write := f.takeSubmission(true)
+		defer f.execute(write)
+		if timeout := write.request.Deadline.Sub(f.clock.Now()); timeout != 4500*time.Millisecond {
+			t.Fatalf("the write has %v, expected 4.5 s", timeout)
+		}
+		f.client.Conn.Close()
+		testwait.Until(t, "the close has arrived", f.server.HasClosedConnection)
+		if err := write.request.Caller.CheckStart(); err != nil {
+			t.Errorf("within the node's deadline, the write is refused: %v", err)
+		}
+		if f.clock.advance(server.DefaultDeadline); write.request.Caller.CheckStart() == nil {
+			t.Error("after the node's deadline, the write of a closed connection may start")
+		}
 	})
 }
 

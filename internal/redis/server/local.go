@@ -143,10 +143,7 @@ func runClient(c *connection, arguments [][]byte) error {
 		}
 		return c.replyOK()
 	case command.IsSubcommand(arguments, "setinfo", 2):
-		if spec.IsKeyword(arguments[1], "lib-name") {
-			c.session.setLibrary(arguments[2])
-		}
-		return c.replyOK()
+		return c.replyOK() // dispatchLocal has recorded the library's name.
 	case command.IsSubcommand(arguments, "demand", 1):
 		return c.setReplies(resp.AppendOK(c.replies), c.session.setDemand(arguments[1]))
 	case command.IsSubcommand(arguments, "publisher", 2):
@@ -201,6 +198,7 @@ func runCluster(c *connection, arguments [][]byte) error {
 func runPubSub(c *connection, arguments [][]byte) error { return c.subscriptions.RunPubSub(arguments) }
 
 func runXTail(c *connection, arguments [][]byte) error {
+	c.session.hasUsedTails = true
 	reply, firstRead := c.tails.Start(c.session.protocol, arguments, c.session.isBackground, c.pipeline.HasRequestFor)
 	if firstRead == nil {
 		c.AppendReply(reply)

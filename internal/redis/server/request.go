@@ -67,6 +67,7 @@ func (c *connection) queueRequest(added *pipeline.Request) (err error) {
 		return err
 	}
 	added.Request = c.detachRequest(&added.Request)
+	c.extendDeadline(added)
 	if err := c.pipeline.Enqueue(c.replies, added); err != nil {
 		c.backend.Admission.Release(added.Reservation, kv.Response{Err: err})
 		return c.refuseRequest(&added.Request, err)

@@ -20,6 +20,8 @@ type session struct {
 	name            string
 	// sharingLibrary is the declared element of sharedConnectionLibraries, or "".
 	sharingLibrary string
+	// reconnectingLibrary is sharingLibrary, or the name of another library that loses a WATCH at a reconnect.
+	reconnectingLibrary string
 	// resendsAfterTimeout is set if the connection has declared one of resendingLibraries.
 	resendsAfterTimeout bool
 	// isBackground is kv.Request.IsBackground of the connection's requests.
@@ -29,7 +31,7 @@ type session struct {
 	// account is nil for the default user. user is its version that has authorized the current command.
 	account *account
 	user    *acl.User
-	// hasUsedTails is set by the first XTAIL of account.
+	// hasUsedTails is set by the first XTAIL.
 	hasUsedTails bool
 	// waitGrant is that of the oldest subscription, XTAIL or blocking command that may still wait, or nil. Any goroutine may read it.
 	waitGrant atomic.Pointer[grant]

@@ -43,16 +43,22 @@ func TestRoomWithBracesReachesThePatternOfItsNamespace(t *testing.T) {
 	exact.ExpectReplies(`["message" "socket.io#/#{acme}general#" "event"]`)
 }
 
-func TestRepeatedPollOfSeveralShardsMissesNoEntry(t *testing.T) {
-	const poll = "XREAD BLOCK 5000 STREAMS {foo}idle {bar}s $ $"
-	for gap, expected := range map[time.Duration]string{time.Millisecond: `{"{bar}s" [["1-0"...`, 50 * time.Millisecond: "_nil"} {
+func TestRepeatedReadOutsideAPollingLoopStartsAtItsCall(t *testing.T) {
+	for _, test := range []struct{ earlierCommand, read string }{
+		{"PING", "XREAD BLOCK 5000 STREAMS {bar}s $"},
+		{"PING", "XREAD BLOCK 5000 COUNT 100 STREAMS {bar}idle {bar}s $ $"},
+		{"PING", "XREAD BLOCK 5000 COUNT 100 STREAMS {foo}idle {bar}s $ $"},
+		{"GET k", "XREAD BLOCK 5000 COUNT 100 STREAMS {bar}s $"},
+		{"XREAD BLOCK 1 COUNT 100 STREAMS {bar}s $", "XREAD BLOCK 5000 COUNT 100 STREAMS {bar}s $"},
+	} {
 		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Minute) }) // The tails' requests must end within the bubble.
 			s := startVirtualServer(t, server.Config{})
-			client := s.dial("node-redis")
-			client.Expect(poll, "_nil")
+			client := s.dial("ioredis")
+			client.Expect(test.earlierCommand, "...")
+			client.Expect(test.read, "_nil")
 			s.dial("").Expect("XADD {bar}s 1-0 f v", `"1-0"`)
-			time.Sleep(gap)
-			client.Expect(poll, expected)
+			client.Expect(test.read, "_nil")
 		})
 	}
 }

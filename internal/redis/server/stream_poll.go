@@ -1,43 +1,50 @@
 package server
 
 import (
+	"bytes"
+	"math"
 	"time"
 
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/budget"
-	"sunkv/internal/redis/tail"
+	"sunkv/internal/redis/spec"
 )
 
-// maxPollGap is the time after an empty XREAD BLOCK within which the same command of a shared connection continues it. It is
-// shorter than a commit between regions, so the client cannot have completed a write meanwhile.
+// maxPollGap is the time after an empty XREAD BLOCK within which a polling loop repeats it.
 const maxPollGap = 50 * time.Millisecond
 
-// streamPoll is an XREAD BLOCK that has returned no entry. Socket.IO's Streams adapter repeats it from "$" until its first entry, and
-// would miss those of one round trip to the lease holder each time.
+// streamPoll recognizes the polling loop of Socket.IO's Streams adapter, which repeats one XREAD BLOCK from "$" on a connection of its own
+// until its first entry, and would miss those of one round trip to the lease holder each time. For any other connection, "$" means the time of the call.
 type streamPoll struct {
-	digest tail.Digest
-	// resumedPayloads has one element per shard, which is nil if no read of it has succeeded.
-	resumedPayloads [][]byte
-	endedAt         mono.Time
+	// commandCount counts the connection's commands that run in a shard, and pollCount those that had payload and returned no entry.
+	commandCount, pollCount uint64
+	// resumedPayload is payload with "$" resolved, or nil if no read has succeeded.
+	payload, resumedPayload []byte
+	endedAt                 mono.Time
 }
 
-// record takes the digest of a read that ends without an entry, and its payloads with "$" resolved.
-func (p *streamPoll) record(now mono.Time, digest tail.Digest, resumedPayloads [][]byte) {
-	byteCount := 0
-	for _, payload := range resumedPayloads {
-		byteCount += len(payload)
-	}
-	if byteCount <= budget.SmallItemBytes {
-		*p = streamPoll{digest: digest, resumedPayloads: resumedPayloads, endedAt: now}
+// isPollCommand reports whether words, a valid XREAD BLOCK, has the form of the adapter's: one stream, and a COUNT.
+func isPollCommand(words [][]byte) bool {
+	options, _ := spec.ParseXRead(words[1:])
+	return len(options.Keys) == 1 && options.Limit != math.MaxInt64
+}
+
+// continuesLoop reports whether the current command has payload, as all earlier ones had.
+func (p *streamPoll) continuesLoop(payload []byte) bool {
+	return p.commandCount == p.pollCount+1 && (p.pollCount == 0 || bytes.Equal(p.payload, payload))
+}
+
+// record takes the current command, which ends without an entry.
+func (p *streamPoll) record(now mono.Time, payload, resumedPayload []byte) {
+	if p.continuesLoop(payload) && len(payload) <= budget.SmallItemBytes/2 {
+		p.pollCount, p.payload, p.resumedPayload, p.endedAt = p.commandCount, payload, resumedPayload, now
 	}
 }
 
-// take returns the resumed payloads if the read with digest repeats the recorded one at once, and otherwise nil.
-func (p *streamPoll) take(receiptTime mono.Time, digest tail.Digest) [][]byte {
-	last := *p
-	*p = streamPoll{}
-	if last.digest == digest && receiptTime.Sub(last.endedAt) < maxPollGap {
-		return last.resumedPayloads
+// findResumedPayload returns the position of the loop that the current command continues at once, or nil.
+func (p *streamPoll) findResumedPayload(receiptTime mono.Time, payload []byte) []byte {
+	if p.continuesLoop(payload) && receiptTime.Sub(p.endedAt) < maxPollGap {
+		return p.resumedPayload
 	}
 	return nil
 }

@@ -110,6 +110,9 @@ func watchKeys(c *connection, commandSpec *command.Spec, words [][]byte) error {
 
 func addWatches(c *connection, commandSpec *command.Spec, words [][]byte) error {
 	c.WaitForEarlierCommands()
+	if !c.transaction.block.HasWatches() && c.backend.HasDrainedFor(drainStartWindow) {
+		return c.backend.Failures.Refuse(errWatchInDrain)
+	}
 	if err := commandSpec.Encode(&c.request, c.session.protocol, words); err != nil {
 		return err
 	}

@@ -32,7 +32,8 @@ func (s *Session) PublishResult(held *ResultMessages, shard string, deadline mon
 	publisher := s.publisher
 	publisher.CommandNumber = s.commandCount
 	s.connection.QueueTopicCommand(pipeline.TopicCommand{Kind: pipeline.TopicQuery, Shards: []string{shard}, Start: func(started *pipeline.TopicOperation) {
-		s.hub.publishMessages(publisher, held, deadline, started.Complete)
+		// A request with an extended deadline can have its result after deadline.
+		s.hub.publishMessages(publisher, held, max(deadline, s.hub.Clock.Now().Add(s.hub.Deadline/10)), started.Complete)
 	}})
 }
 

@@ -11,12 +11,9 @@ import (
 	"sunkv/internal/redis/backend"
 )
 
-// Digest identifies the arguments of a read.
-type Digest = [sha256.Size]byte
-
 // groupKey identifies the tails that can share a request.
 type groupKey struct {
-	digest       Digest
+	digest       [sha256.Size]byte
 	isBackground bool
 }
 

@@ -2,7 +2,6 @@ package tail
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"io"
 	"slices"
 	"strconv"
@@ -41,8 +40,7 @@ func (s *Set) splitRead(protocol resp.Protocol, words [][]byte) ([]*tail, error)
 
 // MergedRead is an XREAD BLOCK whose keys are in several shards. It reads each shard at least once.
 type MergedRead struct {
-	// Digest identifies the arguments, and RequestBytes is the most that the requests take.
-	Digest       Digest
+	// RequestBytes is the most that the requests take.
 	RequestBytes int
 
 	set      *Set
@@ -66,18 +64,12 @@ func (s *Set) NewMergedRead(protocol resp.Protocol, words [][]byte, isBackground
 		return nil, err
 	}
 	m := &MergedRead{set: s, protocol: protocol, tails: tails, replies: make([][]byte, len(tails)), hasReply: make(chan struct{})}
-	hash := sha256.New()
 	for _, counted := range tails {
 		counted.request.IsBackground = isBackground
 		m.RequestBytes += command.ComputeMaxResumedBytes(counted.request.Payload)
-		hash.Write(resp.AppendBulk(nil, counted.request.Payload))
 	}
-	m.Digest = Digest(hash.Sum(nil))
 	return m, nil
 }
-
-// ShardCount returns the number of shards that m reads.
-func (m *MergedRead) ShardCount() int { return len(m.tails) }
 
 // ListShards returns the shards that m reads.
 func (m *MergedRead) ListShards() (shards []string) {
@@ -87,14 +79,13 @@ func (m *MergedRead) ListShards() (shards []string) {
 	return shards
 }
 
-// Run waits up to timeout for entries, and writes the reply to output. polledPayloads has one element per shard, which is nil or
-// the position of an earlier read to continue. If Run finds no entry, it stores its own positions there.
-func (m *MergedRead) Run(output io.Writer, timeout time.Duration, polledPayloads [][]byte, isDisconnected func() bool) (hasEntries bool) {
+// Run waits up to timeout for entries, and writes the reply to output.
+func (m *MergedRead) Run(output io.Writer, timeout time.Duration, isDisconnected func() bool) {
 	end := m.set.Clock.Now().Add(timeout)
 	var firstReads sync.WaitGroup
 	for index, started := range m.tails {
 		firstReads.Add(1)
-		started.polledPayload, started.onBlocked = polledPayloads[index], sync.OnceFunc(firstReads.Done)
+		started.onBlocked = sync.OnceFunc(firstReads.Done)
 		started.onReply = func(reply []byte) {
 			m.addReply(index, reply)
 			started.onBlocked()
@@ -105,13 +96,6 @@ func (m *MergedRead) Run(output io.Writer, timeout time.Duration, polledPayloads
 	firstReads.Wait()
 	m.awaitReply(end, isDisconnected)
 	m.writeReply(output)
-	if slices.ContainsFunc(m.replies, func(reply []byte) bool { return len(reply) > 0 && reply[0] != '-' }) {
-		return true
-	}
-	for index, ended := range m.tails {
-		polledPayloads[index] = ended.polledPayload
-	}
-	return false
 }
 
 func (m *MergedRead) awaitReply(end mono.Time, isDisconnected func() bool) {

@@ -2,7 +2,6 @@
 package tail
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math/rand/v2"
@@ -44,9 +43,8 @@ type tail struct {
 	onBlocked func()
 	onReply   func(reply []byte)
 	isEnded   atomic.Bool
-	// polledPayload, unless it is nil, is that of the empty read that this one repeats, whose entries come first. It is replaced before onBlocked.
 	// resolvedPayload is that of request with "$" resolved by the first result.
-	polledPayload, resolvedPayload []byte
+	resolvedPayload []byte
 
 	// interval is 0 until a request has succeeded.
 	interval, pause         time.Duration
@@ -208,15 +206,8 @@ func (t *tail) handleResult(result []byte) {
 	t.failingSince = 0
 	if t.interval == 0 {
 		t.firstVersion, t.waitID = version, rand.Uint64()
-		if t.resolvedPayload == nil {
-			t.resolvedPayload, _ = command.ResumeBlockedRead(t.request.Payload, result)
-			if t.polledPayload != nil && !bytes.Equal(t.polledPayload, t.resolvedPayload) {
-				t.request.Payload = t.polledPayload
-				t.submit()
-				return
-			}
-		}
-		t.request.Payload, t.polledPayload = t.resolvedPayload, t.resolvedPayload
+		t.resolvedPayload, _ = command.ResumeBlockedRead(t.request.Payload, result)
+		t.request.Payload = t.resolvedPayload
 		if t.onBlocked != nil {
 			t.onBlocked()
 		}

@@ -8,8 +8,6 @@ Status: fixed
 
 **Cause.** Only a read of one shard [continued from its previous position](../clients/socket_io_streams_adapter_loses_first_broadcast.md).
 
-**Fix.** The connection keeps one position per shard.
+**Fix.** Such a loop must continue from ids, as on Valkey, and the reference no longer promises otherwise. Keeping one position per shard [returned entries from before the call](r47_xread_returns_entry_from_before_call.md), and was removed.
 
-**Test.** `TestRepeatedPollOfSeveralShardsMissesNoEntry`.
-
-**Cost.** One more read of a shard whose streams have changed between two polls.
+**Test.** `TestRepeatedReadOutsideAPollingLoopStartsAtItsCall`.
