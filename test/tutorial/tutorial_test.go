@@ -58,9 +58,14 @@ func TestSecuredClusterChatBackupAndRestore(t *testing.T) {
 		}
 		t.Fatal(err)
 	}
-	actual := regexp.MustCompile(`\d+ messages appear|frankfurt-1 does not answer|Restored 1 of 1`).FindAllString(string(output), -1)
-	expected := []string{"10 messages appear", "90 messages appear", "frankfurt-1 does not answer", "Restored 1 of 1", "90 messages appear"}
-	if !slices.Equal(actual, expected) {
-		t.Errorf("results are %q, expected %q", actual, expected)
+	const resultPattern, warning = `\d+ messages appear|Restored 1 of 1`, "node_unreachable: node frankfurt-1 does not answer"
+	results := regexp.MustCompile(resultPattern)
+	expected := []string{"10 messages appear", "90 messages appear", "Restored 1 of 1", "90 messages appear"}
+	if actual := results.FindAllString(string(output), -1); !slices.Equal(actual, expected) {
+		t.Fatalf("results are %q, expected %q", actual, expected)
+	}
+	// The node is killed between the second and the third result. Other commands print the warning too if it stalls for 2 s.
+	if section := results.Split(string(output), -1)[2]; !strings.Contains(section, warning) {
+		t.Errorf("the output after the node's failure lacks %q:\n%s", warning, section)
 	}
 }
