@@ -33,6 +33,7 @@ type Detector interface {
 	HasWaivers() bool
 	RequestWaivers(node topology.NodeID)
 	IsUnverifiable(isLost func(topology.NodeID) bool) bool
+	IsUnconfirmedAndAwaitsLostNode(isLost func(topology.NodeID) bool) bool
 	Abandon(cause error)
 }
 

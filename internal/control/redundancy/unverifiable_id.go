@@ -19,25 +19,39 @@ var (
 // it. Unlike an accepted loss, that risks no write: a new id needs no verification, and the replicas stay as orphans.
 func (c *Checker) AbandonUnverifiableID() {
 	config := c.config
-	if c.isCheckingAbandonment || !c.isUnverifiable() {
+	if c.isCheckingAbandonment || !c.isUnverifiable(false) {
 		return
 	}
 	c.isCheckingAbandonment = true
 	var shards []*shard.Config
+	hasVoter, isUnverifiable := false, true
 	config.Host.ScanReplicas(func(held *shard.Config) bool {
 		shards = append(shards, held)
-		return true
+		if !hasVoter && held.FindNode(config.Topology.Self().ID).IsVoter() {
+			hasVoter, isUnverifiable = true, c.isUnverifiable(true)
+		}
+		return isUnverifiable
 	}, func() {
-		// The cluster shard must admit the new id.
-		c.abandonIfRedundant(append(shards, config.Membership.SystemShards()[0]))
+		if c.isCheckingAbandonment = isUnverifiable; isUnverifiable {
+			// The cluster shard must admit the new id.
+			c.abandonIfRedundant(append(shards, config.Membership.SystemShards()[0]), hasVoter)
+		}
 	})
 }
 
-func (c *Checker) isUnverifiable() bool {
-	return c.config.Detector.IsUnverifiable(func(node topology.NodeID) bool { return c.config.Topology.Health(node) == topology.Lost })
+// isUnverifiable includes any unconfirmed boot that waits for a former id of this node, whose voters it could never take
+// over. That requires !hasVoter: after a power loss, two voters can both have such a boot, and each could count for the
+// quorum without the other.
+func (c *Checker) isUnverifiable(hasVoter bool) bool {
+	isLost := func(node topology.NodeID) bool { return c.config.Topology.Health(node) == topology.Lost }
+	isLostPredecessor := func(id topology.NodeID) bool {
+		node, isKnown := c.config.Topology.Node(id)
+		return isKnown && node.Name == c.config.Topology.Self().Name && isLost(id)
+	}
+	return c.config.Detector.IsUnverifiable(isLost) || !hasVoter && c.config.Detector.IsUnconfirmedAndAwaitsLostNode(isLostPredecessor)
 }
 
-func (c *Checker) abandonIfRedundant(shards []*shard.Config) {
+func (c *Checker) abandonIfRedundant(shards []*shard.Config, hasVoter bool) {
 	config := c.config
 	operation.RunInPages(shards, maxRedundancyCheckCount, func(held *shard.Config, done func(error)) {
 		replica, _ := config.Host.Inspect(held.ShardID())
@@ -55,7 +69,7 @@ func (c *Checker) abandonIfRedundant(shards []*shard.Config) {
 		})
 	}, func(err error) {
 		// An accepted loss or a returning node can end the wait during the checks.
-		if c.isCheckingAbandonment = false; err == nil && c.isUnverifiable() {
+		if c.isCheckingAbandonment = false; err == nil && c.isUnverifiable(hasVoter) {
 			config.Detector.Abandon(ErrUnverifiableID)
 		}
 	})

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
 )
 
@@ -110,4 +112,25 @@ func TestKillBeforeWitnessesAreStoredBlocksNoRepair(t *testing.T) {
 			c.expectValue(recoveryTimeout, node, testShard, "old")
 		})
 	}
+}
+
+// The node stores its witnesses but none of their memory ids, so they can never confirm its next boot.
+func TestKillBeforeWitnessesHaveAnsweredBlocksNoRepair(t *testing.T) {
+	const kindCheck = peer.KindBaseRollback + 1
+	c := newTestCluster(t, 1)
+	c.hasPlanner = true
+	c.initialize(3, 1)
+	c.executeWithin(virtualcluster.RequestTimeout, c.Nodes[0], testShard, "old")
+	node := c.Node("c0")
+	c.restartOn(node, memstore.New())
+	c.SetFilter(func(packet *virtualtime.Packet) bool { return packet.To != node.ID() || packet.Kind != kindCheck })
+	c.RunFor(time.Second)
+	c.Kill(node)
+	c.RunFor(time.Second)
+	c.SetFilter(nil)
+	c.Boot(node)
+	c.RunFor(3 * recoveryTimeout)
+	node.RestartGate.PollCause()
+	c.waitForRestartGate(node)
+	c.expectValue(recoveryTimeout, node, testShard, "old")
 }

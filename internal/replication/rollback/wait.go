@@ -203,7 +203,13 @@ func (d *Detector) isSilent(node topology.NodeID) bool {
 func (d *Detector) IsUnverifiable(isLost func(topology.NodeID) bool) bool {
 	if d.hasWitnessVerification {
 		return slices.ContainsFunc(d.continuity.UnconfirmedBoots, func(boot *UnconfirmedBoot) bool { return len(boot.WitnessSets) == 0 }) &&
-			slices.ContainsFunc(d.contactOrder, func(c *contact) bool { return c.isAwaited() && isLost(c.node) && d.IsSilenceEstablished(c.node) })
+			d.IsUnconfirmedAndAwaitsLostNode(isLost)
 	}
 	return slices.ContainsFunc(d.witnesses.stored.Sets, func(set *WitnessSet) bool { return d.needsReplacedWitness(set, 1, d.countBootQuorum) })
+}
+
+// IsUnconfirmedAndAwaitsLostNode reports whether this id has an unconfirmed boot, and waits for a node that isLost accepts.
+func (d *Detector) IsUnconfirmedAndAwaitsLostNode(isLost func(topology.NodeID) bool) bool {
+	return d.hasWitnessVerification && len(d.continuity.UnconfirmedBoots) > 0 &&
+		slices.ContainsFunc(d.contactOrder, func(c *contact) bool { return c.isAwaited() && isLost(c.node) && d.IsSilenceEstablished(c.node) })
 }

@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/control/redundancy"
 	"sunkv/internal/replication/rollback"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
@@ -21,7 +22,7 @@ func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
 		})
 	case !errors.Is(cause, redundancy.ErrUnverifiableID):
 		return false
-	case h.unwitnessedID == h.process.Self.ID:
+	case h.unwitnessedID == h.process.Self.ID, !h.process.hasVoter():
 		return s.damage.count > 0 || s.plan.RepairAfterSeconds == quickRepairSeconds
 	}
 	return slices.ContainsFunc(s.loadWitnessSets(h), func(set *rollback.WitnessSet) bool {
@@ -29,6 +30,13 @@ func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
 			return slices.Contains(slices.Concat(s.damage.hosts, s.damage.orphanedHosts), s.hostsByNode[topology.NodeID(node)])
 		})
 		return 2*len(undamaged) <= len(set.Nodes)
+	})
+}
+
+func (p *process) hasVoter() bool {
+	return slices.ContainsFunc(p.services.Host.ListShards(), func(id shard.ID) bool {
+		status, _ := p.services.Host.Status(id)
+		return status.Config.FindNode(p.Self.ID).IsVoter()
 	})
 }
 
