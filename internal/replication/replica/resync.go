@@ -83,11 +83,12 @@ func (l *leadership) pauseIfSilent(peer *peerState) {
 	}
 }
 
-// canPipelineResync reports whether the next missed entries may follow unacknowledged ones. After a lost append, it becomes
-// false within ackTimeout, and a heartbeat then leads to a repeat.
+// canPipelineResync reports whether the next missed entries may follow unacknowledged ones. With one append per round trip,
+// a follower would never overtake faster writes. After a lost append, it becomes false within ackTimeout, and a heartbeat
+// then leads to a repeat.
 func (l *leadership) canPipelineResync(peer *peerState) bool {
 	state, ackIndex := &peer.follower.resync, peer.follower.ack.Index
-	if len(state.appends) == 0 || state.hasAnswered || ackIndex == 0 || !l.isBlockingCommits(peer) {
+	if len(state.appends) == 0 || state.hasAnswered || ackIndex == 0 {
 		return false
 	}
 	inFlightBytes := 0
