@@ -93,7 +93,7 @@ func TestHotShardBecomesReadyAndCatchesUp(t *testing.T) {
 	write()
 	target.stage(s.buildRequest(PriorityForecast))
 	target.waitUntilReady(s)
-	if elapsed := target.catchUp(s); elapsed > 500*time.Millisecond {
+	if elapsed := target.catchUp(s); elapsed > 425*time.Millisecond {
 		t.Errorf("the final pass took %v under writes of a fifth of the link", elapsed)
 	}
 }
