@@ -23,13 +23,19 @@ func NewPriorityPacer(link *Link) *PriorityPacer { return &PriorityPacer{link: l
 // Rate returns the pacer's rate in bytes per second.
 func (p *PriorityPacer) Rate() float64 { return priorityShare * p.link.rate }
 
-// Poll returns how long the next request must wait. A wait counts as demand for a larger share of the link.
+// Poll returns how long the next request must wait. A wait counts as demand for a larger share of the link, but not
+// as a repair, whose floor in floorShares would displace live traffic.
 func (p *PriorityPacer) Poll() (retryAfter time.Duration) {
 	p.link.refill()
 	if retryAfter = max(p.readyTime.Sub(p.link.refillTime), 0); retryAfter > 0 {
-		p.link.recordRefusal(UrgencyRepair)
+		p.link.recordRefusal(UrgencyDemand)
 	}
 	return retryAfter
+}
+
+// MeasureBacklog returns how far the charged bytes are ahead of the pacer's rate. Unlike Poll, it counts as no demand.
+func (p *PriorityPacer) MeasureBacklog() time.Duration {
+	return max(p.readyTime.Sub(p.link.budget.config.Loop.Now()), 0)
 }
 
 // Charge takes byteCount from the budget, so that copies get only what remains.

@@ -92,7 +92,7 @@ func (h *Host) dispatchFromCache(from topology.NodeID, message *replica.Message)
 		g.AcceptSubscription(from, node.Region, message, func(request shard.CacheRequest) bool {
 			isAdmitted := h.caches.policy != nil && h.caches.policy(request)
 			if isAdmitted && message.Subscription.GetBase() == nil {
-				h.startPush(g, node)
+				h.startPush(g, node, message.Subscription.GetPushRate())
 			}
 			return isAdmitted
 		})

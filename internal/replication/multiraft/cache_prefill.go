@@ -42,13 +42,21 @@ func (h *Host) StartPrefill(workingSet kv.WorkingSet, findLink func(region strin
 	})
 }
 
-// startPush sends the busiest records of a small shard to the empty cache that g is admitting on node.
-func (h *Host) startPush(g *group, node topology.Node) {
+// OfferPush implements replica.Host.
+func (h *Host) OfferPush(node topology.NodeID) uint32 {
+	if source, isKnown := h.config.Topology.Node(node); isKnown && h.caches.prefill != nil {
+		return h.caches.prefill.OfferPush(source)
+	}
+	return 0
+}
+
+// startPush sends the busiest records of a small shard to the empty cache that g is admitting on node, which has offered rate.
+func (h *Host) startPush(g *group, node topology.Node, rate uint32) {
 	if h.caches.prefill == nil || g.State().UserBytes > prefill.MaxPushedShardBytes {
 		return
 	}
 	id := g.id
-	h.caches.prefill.StartPush(id, node, func() bool {
+	h.caches.prefill.StartPush(id, node, rate, func() bool {
 		return slices.ContainsFunc(h.ListCaches(id), func(cache shard.CacheInfo) bool { return cache.Node == node.ID })
 	})
 }

@@ -1,6 +1,7 @@
 package prefill
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
-	"sunkv/internal/replication/bandwidth"
 	"sunkv/internal/replication/recordcache"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -24,7 +24,7 @@ const (
 	// MaxPushedShardBytes is the size of the largest shard that gets a push.
 	MaxPushedShardBytes = 4 << 20
 	// A push ends after maxPushBytes, or a round trip plus pushMargin, when the copy needs the link.
-	// A node runs up to maxPushCount to one region.
+	// A node runs up to maxPushCount to one node.
 	maxPushBytes = 512 << 10
 	pushMargin   = 150 * time.Millisecond
 	maxPushCount = 8
@@ -46,28 +46,51 @@ type push struct {
 	costBytes           int
 }
 
-// pushSender sends the pushes to one region, one message at a time.
+// pushSender sends the pushes to one node, one message at a time.
 type pushSender struct {
 	service *Service
-	// link is the opposite direction, whose budget stands for this node's share.
-	link   *bandwidth.Link
+	// rate is that node's last offer, in bytes per second.
+	rate   float64
 	pushes []*push
 	timer  eventloop.Timer
 }
 
-// StartPush sends the busiest records of a local replica to the new cache on node, while isSubscribed is true.
-func (s *Service) StartPush(id shard.ID, node topology.Node, isSubscribed func() bool) {
-	sender := s.pushSenders[node.Region]
-	if sender == nil {
-		sender = &pushSender{service: s, link: s.config.FindLink(node.Region)}
-		sender.timer = s.config.Loop.NewTimer(sender.sendNextMessage)
-		s.pushSenders[node.Region] = sender
+// OfferPush returns the bytes per second at which source may push to this node, for a subscription that is requested now.
+// Only the receiver knows the budget of that direction. It divides its share among the sources with an open offer, and
+// offers 0 while earlier pushes are ahead of that share.
+func (s *Service) OfferPush(source topology.Node) uint32 {
+	offered, now := s.findSourceQueue(source), s.config.Loop.Now()
+	regional := offered.scheduler
+	if regional.pacer.MeasureBacklog() > pushMargin {
+		return 0
 	}
-	if len(sender.pushes) >= maxPushCount {
+	offered.offerEnd = now.Add(2*regional.link.RoundTrip() + pushMargin)
+	offerCount := 0
+	for _, queue := range regional.sources {
+		if queue.offerEnd > now {
+			offerCount++
+		}
+	}
+	return uint32(min(regional.pacer.Rate()/float64(offerCount), math.MaxUint32))
+}
+
+// StartPush sends the busiest records of a local replica to the new cache on node, while isSubscribed is true. rate is
+// the result of OfferPush at that node.
+func (s *Service) StartPush(id shard.ID, node topology.Node, rate uint32, isSubscribed func() bool) {
+	if rate == 0 {
+		return
+	}
+	sender := s.pushSenders[node.ID]
+	if sender == nil {
+		sender = &pushSender{service: s}
+		sender.timer = s.config.Loop.NewTimer(sender.sendNextMessage)
+		s.pushSenders[node.ID] = sender
+	}
+	if sender.rate = float64(rate); len(sender.pushes) >= maxPushCount {
 		return
 	}
 	added := &push{
-		shardID: id, node: node.ID, isSubscribed: isSubscribed, deadline: s.config.Loop.Now().Add(sender.link.RoundTrip() + pushMargin),
+		shardID: id, node: node.ID, isSubscribed: isSubscribed, deadline: s.config.Loop.Now().Add(s.config.FindLink(node.Region).RoundTrip() + pushMargin),
 		queue: newPartQueue(), readSpecs: make(map[uint64]bool), sentKeys: make(map[uint64]bool),
 	}
 	added.addParts(append(s.config.WorkingSet.ListRootParts(), listRootKeyLists()...))
@@ -79,7 +102,7 @@ func (s *Service) StartPush(id shard.ID, node topology.Node, isSubscribed func()
 // sendNextMessage continues the push that has sent the least, whose next records should save the most reads.
 func (s *pushSender) sendNextMessage() {
 	config := &s.service.config
-	start, rate := config.Loop.Now(), s.link.Rate()
+	start, rate := config.Loop.Now(), s.rate
 	s.pushes = slices.DeleteFunc(s.pushes, func(p *push) bool {
 		return p.queue.Len() == 0 || p.costBytes >= maxPushBytes || start >= p.deadline || !p.isSubscribed()
 	})
@@ -176,7 +199,7 @@ func (s *Service) receivePush(message peer.Message) {
 	if received.UnmarshalVT(message.Payload) != nil || !isKnown {
 		return
 	}
-	s.config.FindLink(sender.Region).Charge(len(message.Payload))
+	s.findSourceQueue(sender).scheduler.pacer.Charge(len(message.Payload))
 	s.statistics.ReceivedBytes += uint64(len(message.Payload))
 	s.config.InstallPush(received)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/google/btree"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/bandwidth"
 	"sunkv/internal/topology"
 )
@@ -45,6 +46,8 @@ type sourceQueue struct {
 	node                        topology.NodeID
 	transfers                   *btree.BTreeG[scheduledTransfer]
 	requestCount, inFlightBytes int
+	// offerEnd is when the pushes that OfferPush has allowed this source have arrived.
+	offerEnd mono.Time
 }
 
 // scheduler sends the requests to the nodes of one region.

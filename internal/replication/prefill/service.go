@@ -48,8 +48,8 @@ type Service struct {
 	method *peer.Method
 	// schedulers has one for each region from which this node has fetched.
 	schedulers map[string]*scheduler
-	// pushSenders has one for each region to which this node has pushed.
-	pushSenders map[string]*pushSender
+	// pushSenders has one for each node to which this node has pushed.
+	pushSenders map[topology.NodeID]*pushSender
 	retryTimer  *eventloop.KeyedTimer[*Transfer]
 	// lastSequence orders transfers of equal priority.
 	lastSequence uint64
@@ -60,7 +60,7 @@ type Service struct {
 
 // New starts a Service.
 func New(config Config) *Service {
-	s := &Service{config: config, schedulers: make(map[string]*scheduler), pushSenders: make(map[string]*pushSender)}
+	s := &Service{config: config, schedulers: make(map[string]*scheduler), pushSenders: make(map[topology.NodeID]*pushSender)}
 	config.Network.Handle(kindPush, s.receivePush)
 	s.method = peer.NewMethod(config.Loop, config.Network, kindFetch, s.serveRequest)
 	s.retryTimer = eventloop.NewKeyedTimer(config.Loop, (*Transfer).selectSource)

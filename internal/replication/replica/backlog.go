@@ -17,7 +17,7 @@ func (l *leadership) isBacklog(peer *peerState, message *Message) bool {
 	if message.Index >= l.commit || peer.follower.resync.isPaused || !l.env.Host.ReadLinkRate().IsKnown() {
 		return false
 	}
-	windowBytes := l.computeWriteWindow()
+	windowBytes := l.computeWriteWindow(l.findCommitRoundTrip())
 	return windowBytes < maxInflightBytes && l.log.SizeBytesAfter(message.Index)-l.log.SizeBytesAfter(l.commit) > windowBytes
 }
 

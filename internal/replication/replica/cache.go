@@ -137,6 +137,8 @@ func (c *Cache) requestSubscription(leader topology.NodeID) {
 	data := &SubscriptionData{IsResumption: c.isInterrupted, ForwardedReadCount: uint32(min(math.Round(c.forwardedReadCount), math.MaxUint32))}
 	if c.Records() != nil {
 		data.Base = r.state.FillOrigin()
+	} else {
+		data.PushRate = r.env.Host.OfferPush(leader)
 	}
 	c.leaderNode, c.requestedAt, c.requestedReadCount = leader, r.env.Now, data.ForwardedReadCount
 	r.send(lease.Peer{Node: leader}, &Message{Kind: Kind_KIND_SUBSCRIBE, Subscription: data})

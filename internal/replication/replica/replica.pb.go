@@ -651,7 +651,9 @@ type SubscriptionData struct {
 	// In KIND_OPEN, the parts of the leader's applied state that reads need.
 	State *shard.State `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// Each is a recordcache.Effects. KIND_UPDATE has one per entry.
-	Effects       [][]byte `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
+	Effects [][]byte `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
+	// The bytes per second at which the leader may push records to a subscriber without a base, or 0.
+	PushRate      uint32 `protobuf:"varint,6,opt,name=push_rate,json=pushRate,proto3" json:"push_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +721,13 @@ func (x *SubscriptionData) GetEffects() [][]byte {
 		return x.Effects
 	}
 	return nil
+}
+
+func (x *SubscriptionData) GetPushRate() uint32 {
+	if x != nil {
+		return x.PushRate
+	}
+	return 0
 }
 
 // Batch holds the messages of many shards from one node to another.
@@ -914,13 +923,14 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\x06caches\x183 \x03(\v2\x1a.sunkv.replica.CacheHolderR\x06caches\"1\n" +
 	"\vCacheHolder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\x06R\x04node\"\xda\x01\n" +
+	"\x04node\x18\x02 \x01(\x06R\x04node\"\xf7\x01\n" +
 	"\x10SubscriptionData\x12#\n" +
 	"\ris_resumption\x18\x01 \x01(\bR\fisResumption\x120\n" +
 	"\x14forwarded_read_count\x18\x02 \x01(\rR\x12forwardedReadCount\x12+\n" +
 	"\x04base\x18\x03 \x01(\v2\x17.sunkv.shard.FillOriginR\x04base\x12(\n" +
 	"\x05state\x18\x04 \x01(\v2\x12.sunkv.shard.StateR\x05state\x12\x18\n" +
-	"\aeffects\x18\x05 \x03(\fR\aeffects\"\xbf\x01\n" +
+	"\aeffects\x18\x05 \x03(\fR\aeffects\x12\x1b\n" +
+	"\tpush_rate\x18\x06 \x01(\rR\bpushRate\"\xbf\x01\n" +
 	"\x05Batch\x122\n" +
 	"\bmessages\x18\x01 \x03(\v2\x16.sunkv.replica.MessageR\bmessages\x12)\n" +
 	"\x10durable_sequence\x18\x02 \x01(\x04R\x0fdurableSequence\x12\x1b\n" +

@@ -161,6 +161,7 @@ func (m *SubscriptionData) CloneVT() *SubscriptionData {
 	r := new(SubscriptionData)
 	r.IsResumption = m.IsResumption
 	r.ForwardedReadCount = m.ForwardedReadCount
+	r.PushRate = m.PushRate
 	if rhs := m.Base; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.FillOrigin }); ok {
 			r.Base = vtpb.CloneVT()
@@ -756,6 +757,11 @@ func (m *SubscriptionData) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PushRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PushRate))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Effects) > 0 {
 		for iNdEx := len(m.Effects) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Effects[iNdEx])
@@ -1188,6 +1194,9 @@ func (m *SubscriptionData) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PushRate != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PushRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2565,6 +2574,25 @@ func (m *SubscriptionData) UnmarshalVT(dAtA []byte) error {
 			m.Effects = append(m.Effects, make([]byte, postIndex-iNdEx))
 			copy(m.Effects[len(m.Effects)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PushRate", wireType)
+			}
+			m.PushRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PushRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

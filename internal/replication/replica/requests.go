@@ -48,6 +48,8 @@ type requests struct {
 	queued, proposed []proposal
 	// writeBytes covers both lists, and proposedBytes is what the second takes on a link.
 	writeBytes, proposedBytes int
+	// cacheRoundTrip is the result of findCacheRoundTrip when writes were last proposed.
+	cacheRoundTrip time.Duration
 	// hasHadLoad reports that a load was ever queued.
 	hasHadLoad bool
 	reads      []*Read

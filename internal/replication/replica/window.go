@@ -28,13 +28,18 @@ const (
 
 func (p *proposal) estimateLinkBytes() int { return len(p.write.Payload) + entryOverheadBytes }
 
-// computeWriteWindow returns the bytes in flight with which this shard alone fills the link to its farthest peer.
-func (c *core) computeWriteWindow() int {
+// computeWriteWindow returns the bytes in flight with which this shard alone fills a link, if its commits take roundTrip.
+func (c *core) computeWriteWindow(roundTrip time.Duration) int {
 	rate := c.env.Host.ReadLinkRate()
 	if !rate.IsKnown() {
 		return c.limitWindow(unlimitedWindowBytes)
 	}
-	return c.limitWindow(int(min(max(rate.ComputeBytes(c.findLongestRoundTrip()+writeWindowSlack), minWriteWindowBytes), unlimitedWindowBytes)))
+	return c.limitWindow(int(min(max(rate.ComputeBytes(roundTrip+writeWindowSlack), minWriteWindowBytes), unlimitedWindowBytes)))
+}
+
+// findCommitRoundTrip returns the round trip to the farthest member or cache that a commit can wait for.
+func (l *leadership) findCommitRoundTrip() time.Duration {
+	return max(l.findLongestRoundTrip(), l.findCacheRoundTrip())
 }
 
 func (c *core) limitWindow(windowBytes int) int {
@@ -54,9 +59,10 @@ func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 		// Entries that outlasted their proposals still load the link, although no window counts them.
 		return 0
 	}
+	q.cacheRoundTrip = l.findCacheRoundTrip()
 	windowBytes := q.limitWindow(minWriteWindowBytes)
 	if w.Used+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
-		windowBytes = q.computeWriteWindow()
+		windowBytes = q.computeWriteWindow(l.findCommitRoundTrip())
 	}
 	linkLimitBytes, disk := flow.ShardWindowCount*windowBytes, diskAdmission{}
 	for grantedBytes := q.releaseGrantedBytes(); count < len(q.queued) && q.proposedBytes < windowBytes && l.admitProposal(&disk, &q.queued[count]); count++ {
@@ -120,7 +126,8 @@ func (q *requests) addProposedBytes(class flow.Class, byteCount int) {
 // releaseWriteWindow ends the reservation of p, whose entry was applied or has timed out.
 func (q *requests) releaseWriteWindow(p *proposal) {
 	if w := q.env.WriteWindow; w.Used >= min(w.Limit()/2, minWriteWindowBytes) {
-		proposedAt, roundTrip, windowBytes := p.deadline.Add(-proposalTimeout), q.findLongestRoundTrip(), q.computeWriteWindow()
+		proposedAt, roundTrip := p.deadline.Add(-proposalTimeout), max(q.findLongestRoundTrip(), q.cacheRoundTrip)
+		windowBytes := q.computeWriteWindow(roundTrip)
 		// On a slow link, the smallest window can keep a queue that looks like a longer path.
 		if !flow.IsSlowLinkWindow(windowBytes) {
 			for _, peer := range q.peers {
