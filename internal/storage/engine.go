@@ -111,6 +111,7 @@ type Engine interface {
 	NewBatch() Batch
 	NewIndexedBatch() IndexedBatch
 	NewBulkBatch() BulkBatch
+	// NewSnapshot returns a snapshot that must read the keys of only one shard, because a purge can remove those of any other from it.
 	NewSnapshot() Snapshot
 	// IsOverloaded reports whether compactions lag, so that writes which can wait should. It can block briefly.
 	IsOverloaded() bool

@@ -120,6 +120,8 @@ func (b *bulkBatch) Commit() error {
 // ingestTables bypasses the log. A replay cannot undo it: Pebble first flushes every earlier write to its key ranges.
 func (b *bulkBatch) ingestTables() error {
 	e := b.engine
+	e.ingestionMutex.RLock()
+	defer e.ingestionMutex.RUnlock()
 	// A crash must not keep an ingestion without the batches before it.
 	e.writeLog(e.log.End(), true)
 	var statistics pebble.IngestOperationStats

@@ -66,7 +66,7 @@ func (r *reclaimer) freeSpace(ctx context.Context) error {
 func (r *reclaimer) collectGarbage(ctx context.Context, excessBytes uint64) error {
 	candidates, err := r.engine.listGarbage()
 	if err == nil && len(candidates) > 0 {
-		err = r.waitForSnapshots(ctx)
+		err = waitForSnapshots(ctx, r.engine.listSnapshots())
 	}
 	var ranges []keyRange
 	for costBytes := uint64(0); len(candidates) > 0 && excessBytes > 0 && costBytes < 16*maxCompactionBytes; candidates = candidates[1:] {

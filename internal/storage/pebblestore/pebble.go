@@ -153,6 +153,8 @@ type pebbleEngine struct {
 	entries     entryIndex
 	trimmer     *logTrimmer
 
+	// ingestionMutex keeps bulk batches, which hold it for reading, out of a range that is being excised.
+	ingestionMutex sync.RWMutex
 	// incomingCount numbers the files in incomingDirectory.
 	incomingCount atomic.Uint64
 	// snapshots is the set of open snapshots, which a stopped service may have left.
@@ -189,12 +191,6 @@ func (e *pebbleEngine) Scan(lower, upper []byte, reverse bool, visit func(key, v
 	return e.pebbleReader.Scan(lower, upper, reverse, visit)
 }
 
-func (e *pebbleEngine) NewSnapshot() storage.Snapshot {
-	snapshot := &pebbleSnapshot{pebbleReader{e.db.NewSnapshot(), e.reclaimer}, e}
-	e.snapshots.Store(snapshot, nil)
-	return snapshot
-}
-
 func (e *pebbleEngine) Close() error {
 	e.filters.stop()
 	e.hold.stop()
@@ -208,15 +204,4 @@ func (e *pebbleEngine) Close() error {
 		err = errors.Join(err, e.log.Close())
 	}
 	return err
-}
-
-type pebbleSnapshot struct {
-	pebbleReader
-	engine *pebbleEngine
-}
-
-func (s *pebbleSnapshot) Close() {
-	if _, isOpen := s.engine.snapshots.LoadAndDelete(s); isOpen {
-		_ = s.source.Close() // Pebble's storage.Snapshot.Close always returns nil.
-	}
 }

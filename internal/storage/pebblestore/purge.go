@@ -1,12 +1,15 @@
 package pebblestore
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -19,6 +22,18 @@ type purgeRequests struct {
 	mutex sync.Mutex
 	// recent holds the keys of the requests that were written since the current round began.
 	recent map[string]bool
+	// postponed holds the requests that wait for snapshots. Only the reclaimer uses it.
+	postponed map[string]*postponedPurge
+}
+
+// snapshotWaitTimeout is how long a round waits for the snapshots of reads. It postpones the requests if longer ones remain.
+const snapshotWaitTimeout = time.Second
+
+type postponedPurge struct {
+	// snapshots may see the deleted keys.
+	snapshots []*pebbleSnapshot
+	// isExcised reports that purgeBesideSnapshots has covered the request.
+	isExcised bool
 }
 
 // commit runs commitBatch, which writes the requests with keys.
@@ -36,6 +51,7 @@ func (p *purgeRequests) commit(keys []string, commitBatch func() error) error {
 // list begins a round, and returns the keys of the stored requests.
 func (p *purgeRequests) list(engine *pebbleEngine) (keys []string, err error) {
 	p.mutex.Lock()
+	maps.DeleteFunc(p.postponed, func(key string, _ *postponedPurge) bool { return p.recent[key] })
 	p.recent = make(map[string]bool)
 	p.mutex.Unlock()
 	err = engine.Scan([]byte{storage.PrefixPurge}, []byte{storage.PrefixPurge + 1}, false, func(key, _ []byte) bool {
@@ -53,7 +69,7 @@ func (p *purgeRequests) finish(engine *pebbleEngine, keys []string) error {
 	defer p.mutex.Unlock()
 	batch := engine.newBatch(false)
 	for _, key := range keys {
-		if !p.recent[key] {
+		if delete(p.postponed, key); !p.recent[key] {
 			batch.Delete([]byte(key))
 		}
 	}
@@ -67,20 +83,57 @@ func (r *reclaimer) purgeShards(ctx context.Context) error {
 	if err != nil || len(requests) == 0 {
 		return err
 	}
-	ranges := []keyRange{{[]byte{storage.PrefixRedo}, []byte{storage.PrefixRedo + 1}}}
+	ready, err := r.postponeRequests(ctx, requests)
+	if err != nil || len(ready) == 0 {
+		return err
+	}
+	var shardIDs []uint64
+	for _, request := range ready {
+		shardIDs = append(shardIDs, decodePurgeKey(request))
+	}
+	if err := engine.purgeRanges(ctx, append(listShardRanges(shardIDs), keyRange{[]byte{storage.PrefixRedo}, []byte{storage.PrefixRedo + 1}})); err != nil {
+		return err
+	}
+	return r.purges.finish(engine, ready)
+}
+
+// postponeRequests returns those of requests whose deleted keys no snapshot sees. For the others it purges what it can, and
+// schedules another round.
+func (r *reclaimer) postponeRequests(ctx context.Context, requests []string) (ready []string, err error) {
+	snapshots := r.engine.listSnapshots()
+	waitContext, cancel := context.WithTimeout(ctx, snapshotWaitTimeout)
+	defer cancel()
+	_ = waitForSnapshots(waitContext, snapshots) // The loop below tests them.
+	var excised []*postponedPurge
+	var excisedIDs []uint64
 	for _, request := range requests {
-		shardID := binary.BigEndian.Uint64([]byte(request[1:]))
+		purge, shardID := cmp.Or(r.purges.postponed[request], &postponedPurge{snapshots: snapshots}), decodePurgeKey(request)
+		if !slices.ContainsFunc(purge.snapshots, (*pebbleSnapshot).isOpen) {
+			ready = append(ready, request)
+			continue
+		}
+		r.purges.postponed[request] = purge
+		r.scheduleRound()
+		if !purge.isExcised && !slices.ContainsFunc(purge.snapshots, func(s *pebbleSnapshot) bool { return s.isOpen() && s.mayReadShard(shardID) }) {
+			excised, excisedIDs = append(excised, purge), append(excisedIDs, shardID)
+		}
+	}
+	err = r.engine.purgeBesideSnapshots(ctx, excisedIDs)
+	for _, purge := range excised {
+		purge.isExcised = err == nil
+	}
+	return ready, err
+}
+
+func decodePurgeKey(key string) (shardID uint64) { return binary.BigEndian.Uint64([]byte(key[1:])) }
+
+func listShardRanges(shardIDs []uint64) (ranges []keyRange) {
+	for _, shardID := range shardIDs {
 		for _, prefix := range storage.ShardPrefixes {
 			ranges = append(ranges, keyRange{storage.AppendShardKey(nil, prefix, shardID, nil), storage.AppendShardLimit(nil, prefix, shardID)})
 		}
 	}
-	if err := r.waitForSnapshots(ctx); err != nil {
-		return err
-	}
-	if err := engine.purgeRanges(ctx, ranges); err != nil {
-		return err
-	}
-	return r.purges.finish(engine, requests)
+	return ranges
 }
 
 // purgeRanges removes the deleted keys within ranges from the write-ahead log and the tables.

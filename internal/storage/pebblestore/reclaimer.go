@@ -10,8 +10,7 @@ import (
 const (
 	// defaultReclaimDelay lets one round serve many deletions. It exceeds FlushDelayDeleteRange, after which Pebble drops
 	// the tables inside a deleted range without reading them.
-	defaultReclaimDelay  = 15 * time.Second
-	snapshotPollInterval = 50 * time.Millisecond
+	defaultReclaimDelay = 15 * time.Second
 )
 
 // reclaimer runs the compactions that Pebble would start only after further writes: those that purge a shard, free
@@ -27,7 +26,7 @@ type reclaimer struct {
 }
 
 func newReclaimer() *reclaimer {
-	return &reclaimer{backgroundTask: newBackgroundTask()}
+	return &reclaimer{backgroundTask: newBackgroundTask(), purges: purgeRequests{postponed: make(map[string]*postponedPurge)}}
 }
 
 // start runs a round at delay after each call of scheduleRound. A round that fails is reported to onError, and repeated.
@@ -39,21 +38,4 @@ func (r *reclaimer) start(engine *pebbleEngine, delay time.Duration, onError fun
 			r.scheduleRound()
 		}
 	})
-}
-
-// waitForSnapshots returns when the snapshots that are open now are closed. Until then compactions keep what they see.
-func (r *reclaimer) waitForSnapshots(ctx context.Context) error {
-	snapshots := &r.engine.snapshots
-	var open []any
-	for snapshot := range snapshots.Range {
-		open = append(open, snapshot)
-	}
-	for len(open) > 0 {
-		if _, isOpen := snapshots.Load(open[0]); !isOpen {
-			open = open[1:]
-		} else if !receive(ctx, time.After(snapshotPollInterval)) {
-			return ctx.Err()
-		}
-	}
-	return nil
 }
