@@ -8,8 +8,8 @@ import (
 	"sunkv/internal/redis/spec"
 )
 
-// runBlock executes a MULTI block. The order is: ONCE, the checks of WATCH, every REQUIRE, and then the commands.
-func (e *execution) runBlock(body []byte) {
+// splitBlock returns the checks of WATCH, the commands, and the check of the watch mark or nil. It sets e.blockCommands.
+func (e *execution) splitBlock(body []byte) (checks, commands [][]byte, markCheck []byte, ok bool) {
 	chunks, ok := splitChunks(nil, body)
 	checkCount := 0
 	for index, chunk := range chunks {
@@ -20,14 +20,22 @@ func (e *execution) runBlock(body []byte) {
 		}
 	}
 	if !ok {
-		e.replyError(errMalformedPayload)
-		return
+		return nil, nil, nil, false
 	}
-	checks, commands := chunks[:checkCount], chunks[checkCount:]
+	checks, commands = chunks[:checkCount], chunks[checkCount:]
 	e.blockCommands, e.blockScripts = commands, blockScripts{}
-	var markCheck []byte
 	if last := len(commands) - 1; last >= 0 && commands[last][0] == opcodeCheckWatchMark {
 		commands, markCheck = commands[:last], commands[last]
+	}
+	return checks, commands, markCheck, true
+}
+
+// runBlock executes a MULTI block. The order is: ONCE, the checks of WATCH, every REQUIRE, and then the commands.
+func (e *execution) runBlock(body []byte) {
+	checks, commands, markCheck, ok := e.splitBlock(body)
+	if !ok {
+		e.replyError(errMalformedPayload)
+		return
 	}
 	canRun := func() bool {
 		return e.requireClusterTime(commands...) && (markCheck == nil || e.requireNoWatchMark(markCheck))

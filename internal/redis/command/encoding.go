@@ -9,6 +9,7 @@ import "encoding/binary"
 //	batch        with payloadSinceVersion4 a varint limit of the result, then one chunk per payload; the result has each payload's result after a 4-byte length
 //	maintenance  the 8-byte hash of each key that may be expired
 //	time reset   the shard's new timestamp as a varint
+//	reply lookup the body of a block with ONCE; only in reads
 //
 // A chunk is a varint length and that many bytes.
 const (
@@ -17,6 +18,7 @@ const (
 	payloadBatch       = 3
 	payloadMaintenance = 4
 	payloadTimeReset   = 5
+	payloadReplyLookup = 6
 	payloadKindMask    = 0x0f
 
 	// payloadVersionBits tell apart the payloads that were logged before entries had a version. See decodeVersion.

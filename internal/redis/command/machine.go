@@ -157,6 +157,8 @@ func (e *execution) runPayload(payload []byte) {
 		}
 	case payloadBlock:
 		e.runBlock(body)
+	case payloadReplyLookup:
+		e.runReplyLookup(body)
 	case payloadBatch:
 		e.runBatch(splitBatch(payload))
 	case payloadTimeReset:

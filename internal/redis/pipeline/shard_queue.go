@@ -158,7 +158,7 @@ func (s *sequencer) submit(queue *shardQueue, operations []*operation, asWrite b
 	if request.IsPop {
 		s.StartPop()
 	}
-	s.Executor.Submit(request, func(response kv.Response) {
+	s.SubmitCommand(request, func(response kv.Response) {
 		s.post(completion{queue: queue, operations: operations, writeNumber: writeNumber, response: s.reserveResult(operations, response)})
 	})
 }
