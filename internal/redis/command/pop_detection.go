@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"compress/flate"
 	"io"
+	"regexp"
+	"strings"
 
 	"sunkv/internal/platform/boundedcache"
 	"sunkv/internal/redis/spec"
@@ -42,6 +44,10 @@ var traitsByOpcode = indexRemovalTraits(map[removalTraits][]string{
 
 var setOpcode = FindSpec([]byte("set")).opcode
 
+// argumentComparison marks a script that deletes a string only if the caller knows it. That releases a lock, which must also happen after
+// its client has closed the connection.
+var argumentComparison = regexp.MustCompile(`[=~]=\s*ARGV\b`)
+
 // scriptTraits holds the traits of scripts by their code.
 var scriptTraits = boundedcache.Cache[removalTraits]{MaxBytes: 16 << 20}
 
@@ -78,10 +84,24 @@ func findCommandTraits(encoded []byte) removalTraits {
 			}
 		}
 	case opcodeEval:
-		// A script with GET and DEL releases a lock, which must also run after its client has closed the connection.
-		return findScriptTraits(decodeScriptEnvelope(arguments.readChunk()).code) &^ traitStringRead
+		envelope := decodeScriptEnvelope(arguments.readChunk())
+		traits := findScriptTraits(envelope.code)
+		// The flag is also set for a script that can call any command, whose arguments may then name it.
+		for envelope.flags&scriptMayPublish != 0 && arguments.hasMore() {
+			traits |= findNameTraits(arguments.readChunk())
+		}
+		return traits
 	}
 	return traitsByOpcode[opcode]
+}
+
+func findNameTraits(name []byte) removalTraits {
+	if len(name) <= maxCommandNameBytes {
+		if called := FindSpec(name); called != nil {
+			return traitsByOpcode[called.opcode]
+		}
+	}
+	return 0
 }
 
 // findScriptTraits returns the traits of all commands whose names are string literals in code.
@@ -94,13 +114,11 @@ func findScriptTraits(code []byte) removalTraits {
 	if code[0] == codeDeflated {
 		source, _ = io.ReadAll(flate.NewReader(bytes.NewReader(source))) // encodeSource has produced code on this node.
 	}
-	for literal := range bytes.FieldsFuncSeq(source, func(character rune) bool { return character == '\'' || character == '"' }) {
-		if len(literal) > maxCommandNameBytes {
-			continue
-		}
-		if called := FindSpec(literal); called != nil {
-			traits |= traitsByOpcode[called.opcode]
-		}
+	for literal := range bytes.FieldsFuncSeq(source, func(character rune) bool { return strings.ContainsRune(`'"[]`, character) }) {
+		traits |= findNameTraits(literal)
+	}
+	if traits&traitStringRead != 0 && argumentComparison.Match(source) {
+		traits &^= traitStringRead
 	}
 	scriptTraits.Put(code, traits, len(code)+loadedScriptOverheadBytes)
 	return traits

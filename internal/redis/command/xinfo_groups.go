@@ -42,7 +42,7 @@ func (e *execution) startNamedMap(name string, pairCount int) {
 
 // replyProgress appends three pairs of a map.
 func (g *consumerGroup) replyProgress() {
-	e, s := g.e, g.stream
+	e := g.e
 	replyCount := func(name string, count int64, isKnown bool) {
 		if isKnown {
 			e.replyNamedInteger(name, count)
@@ -53,11 +53,18 @@ func (g *consumerGroup) replyProgress() {
 	e.reply = resp.AppendBulk(e.reply, "last-delivered-id")
 	e.replyStreamID(g.lastDelivered)
 	replyCount("entries-read", g.readCount, g.readCount != unknownReadCount)
+	lag, isKnown := g.computeLag()
+	replyCount("lag", lag, isKnown)
+}
+
+// computeLag returns the number of undelivered entries, if the counters determine it.
+func (g *consumerGroup) computeLag() (lag int64, isKnown bool) {
+	s := g.stream
 	addedCount, readCount := s.entryCount+s.removedCount, g.readCount
 	if addedCount == 0 || !g.hasExactReadCount() {
 		readCount = s.countAddedUpTo(g.lastDelivered)
 	}
-	replyCount("lag", addedCount-readCount, readCount != unknownReadCount)
+	return addedCount - readCount, readCount != unknownReadCount
 }
 
 // replyFullGroupsInfo lists up to limit pending entries of each group and each consumer.

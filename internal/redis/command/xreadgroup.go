@@ -167,9 +167,19 @@ func (e *execution) probeGroup(s stream, name, markedConsumer []byte) (readyCoun
 	}
 	e.requireStreamEnd(&s)
 	workLimit := e.workBytes() + maxProbedEntryBytes
+	isComplete := true
 	g.scanUndelivered(func(streamID, []byte) bool {
 		readyCount++
-		return readyCount < maxProbedEntryCount && e.isWithinWork(workLimit)
+		isComplete = readyCount < maxProbedEntryCount && e.isWithinWork(workLimit)
+		return isComplete
 	})
-	return readyCount
+	if isComplete {
+		return readyCount
+	}
+	// An excess costs one empty write per waiter, whereas a partial count serves the waiters one after another.
+	upperBound, isKnown := g.computeLag()
+	if !isKnown {
+		upperBound = s.entryCount
+	}
+	return max(readyCount, int(min(upperBound, s.entryCount, maxProbedEntryCount)))
 }

@@ -39,7 +39,6 @@ func (c *connection) authorize(command *spec.Command, words [][]byte) error {
 	c.session.setUser(current.user.Load())
 	decision := c.session.user.Check(command, words)
 	if decision.Reason == acl.Allowed {
-		c.session.hasUsedTails = c.session.hasUsedTails || command.Name == "xtail"
 		return nil
 	}
 	c.recordDenial("command_denied", denial{decision.Reason.String(), c.describeContext(), decision.Object, current.name})

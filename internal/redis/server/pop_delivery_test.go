@@ -138,6 +138,28 @@ func TestOnePushServesWaitersInArrivalOrder(t *testing.T) {
 	})
 }
 
+func TestGroupWaitersReceiveLargeEntriesTogether(t *testing.T) {
+	runWithCommitExecutor(t, func(t *testing.T, s *virtualServer, executor *commitExecutor) {
+		producer, consumers := s.dial(""), make([]*resptest.Client, 6)
+		producer.Expect("XGROUP CREATE s g $ MKSTREAM", "+OK")
+		for index := range consumers {
+			consumers[index] = s.dial("")
+			consumers[index].Send(fmt.Sprintf("XREADGROUP GROUP g c%d COUNT 1 BLOCK 0 STREAMS s >", index))
+			time.Sleep(2 * commitDelay)
+		}
+		executor.writeCount.Store(0)
+		producer.Call("EVAL", "for i = 1, 5 do redis.call('XADD', KEYS[1], '*', 'f', string.rep('x', 150000)) end", "1", "s")
+		start := time.Now()
+		for _, consumer := range consumers[:5] {
+			consumer.ExpectReplies(`{"s" ...`)
+		}
+		if time.Since(start) != commitDelay {
+			t.Errorf("the last entry took %v, expected %v", time.Since(start), commitDelay)
+		}
+		executor.expectWriteCount(t, 6)
+	})
+}
+
 func TestStalledWaiterDelaysNoOtherWaiter(t *testing.T) {
 	const limitBytes = 4 << 20
 	synctest.Test(t, func(t *testing.T) {

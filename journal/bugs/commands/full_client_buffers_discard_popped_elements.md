@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** `command.IsPop` classifies the writes whose reply can be the only copy of what they remove, including blocks and scripts. Their results are always kept. A pop starts only while the buffers are below
 1.25 times their limit, and the router limits the expected results in flight. Putting an element back was rejected: others may have seen the list without it.
 
-The cost is a quarter more buffer memory, plus the results in flight. Other writes still lose a reply that does not fit, and get `UNKNOWN`. That includes a script that computes its commands' names, or that uses only `GET` and `DEL`, as the release of a lock does.
+The cost is a quarter more buffer memory, plus the results in flight. Other writes still lose a reply that does not fit, and get `UNKNOWN`. That includes a script that builds its commands' names from parts.
 
 **Test.** `TestPopReplyExceedsFullClientBuffers`, `TestIsPop`.
