@@ -44,7 +44,8 @@ func (s *simulation) issueHotKeyRequest() {
 // observeRedisApply records the replies after the first application of an entry, and reads on the other nodes at once.
 func (s *simulation) observeRedisApply(txn kv.Txn) {
 	w := &s.hotKeys
-	if s.isSalvaging || txn.Index() <= w.lastIndex {
+	// The dry run of a write to a missing shard has no shard id, and its index is that of no entry.
+	if s.isSalvaging || txn.ShardID() == 0 || txn.Index() <= w.lastIndex {
 		return
 	}
 	if w.lastIndex = txn.Index(); w.replies == nil {
