@@ -20,6 +20,8 @@ type Status struct {
 	// DeletedKeyBytes and HasRecordSum are those of the applied State.
 	DeletedKeyBytes uint64
 	HasRecordSum    bool
+	// HasWorkBacklog reports that the unapplied entries take about a second or more, even if they are few.
+	HasWorkBacklog bool
 	// Leader is 0 while no leader is known.
 	Leader   topology.NodeID
 	IsLeader bool

@@ -102,7 +102,7 @@ func (s *surveyor) startSurvey() {
 			classesByKey[string(key)], result.classes = class, append(result.classes, class)
 		}
 		class.ids = append(class.ids, id)
-		if s.config.IsInstalling(id) || status.CommitIndex > status.AppliedIndex+maxApplyLag {
+		if s.config.IsInstalling(id) || status.HasWorkBacklog || status.CommitIndex > status.AppliedIndex+maxApplyLag {
 			class.backlogConfig = cmp.Or(class.backlogConfig, config)
 		}
 		return true

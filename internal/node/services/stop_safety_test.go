@@ -71,3 +71,22 @@ func TestNoStopIsAllowedWhileVoterMergesItsSpool(t *testing.T) {
 		t.Errorf("after the merge, the stop check returned %q, expected no cause", cause)
 	}
 }
+
+func TestNoStopIsAllowedWhileVoterHasAWorkBacklog(t *testing.T) {
+	c := &testCluster{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{
+		Regions: []string{"tokyo", "singapore", "mumbai"}, Configure: func(config *services.Config) { config.MaxWorkWindowBytes = 4 << 20 },
+	})}
+	leader, lagging := c.Node("tokyo"), c.Node("mumbai")
+	c.CreateShard(leader, "s")
+	lagging.StallQueue(eventloop.QueueLongApply, 20*time.Second)
+	for range 10 {
+		c.MustRun(leader, "EVAL", "for i = 1, 1e5 do end return redis.call('INCR', KEYS[1])", "1", "{s}count")
+	}
+	lagging.RestartGate.PollCause()
+	c.RunFor(10 * time.Second)
+	if cause := lagging.RestartGate.PollCause(); !strings.Contains(cause, "yet to apply") {
+		t.Errorf("with 10 unapplied scripts, the gate waits for %q, expected those", cause)
+	}
+	c.expectRefusedStop("singapore", "yet to apply")
+	c.waitForRestartGate(lagging)
+}

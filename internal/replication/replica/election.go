@@ -229,7 +229,7 @@ func (e *election) yieldsToOtherVoters() bool {
 	if acceptAll := func(*peerState) bool { return true }; e.hasFasterQuorum(acceptAll) || e.hasQuorumWithFasterDisks(acceptAll) {
 		return !e.pollDeadline(max(since, e.termSince).Add(tieBreakDuration))
 	}
-	return (!e.CanLead() || e.lacksPreciseTime()) && !e.hasLongerLog && !e.pollDeadline(since.Add(interimCampaignDelay))
+	return (!e.CanLead() || e.lacksPreciseTime() || e.hasWorkBacklog()) && !e.hasLongerLog && !e.pollDeadline(since.Add(interimCampaignDelay))
 }
 
 // yieldsToFormerLeader reports whether the former leader has returned, and may still lead or campaign. After an

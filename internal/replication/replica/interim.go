@@ -34,9 +34,11 @@ func (c *core) hasLessPreciseTime(node topology.NodeID) bool {
 	return c.env.Liveness.IsClusterTimePrecise(c.env.Node) && !c.env.Liveness.IsClusterTimePrecise(node)
 }
 
-// handOffIfUnableToServe skips the preparation of a handoff, since no request continues meanwhile.
+// handOffIfUnableToServe skips the preparation of a handoff, since no request continues meanwhile. A leader that only has a
+// backlog of work hands off to a voter that is further ahead.
 func (l *leadership) handOffIfUnableToServe() {
-	if l.isTransferring() || !l.isUnableToServe() {
+	isUnableToServe := l.isUnableToServe()
+	if l.isTransferring() || !isUnableToServe && !l.hasWorkBacklog() {
 		return
 	}
 	for _, peer := range l.peers {
@@ -44,6 +46,7 @@ func (l *leadership) handOffIfUnableToServe() {
 			!l.isQuarantinedSuccessor(peer.Node) && (l.isInstalling() || l.env.Liveness.IsClusterTimePrecise(peer.Node))
 		switch {
 		case !isEligible:
+		case !isUnableToServe && (peer.follower.workBytes <= l.state.WorkBytes+l.findWorkWindow() || !l.isViableSuccessor(peer.Node)):
 		case peer.follower.applied < l.findLastMemberIndex():
 			// Raft refuses to campaign before that, and a voter that installs a state reports 0.
 			peer.follower.needsContact = peer.follower.needsContact || l.isRetryDue(peer.Node, peer.follower.lastSent, deliveryPollInterval)

@@ -137,7 +137,7 @@ func (r *Replica) ReadState() *ReadState { return &r.readState }
 func (r *Replica) Status() shard.Status {
 	return shard.Status{
 		Config: r.state.Config, Term: r.term, CommitIndex: r.commit, AppliedIndex: r.state.Index, UserBytes: r.state.UserBytes,
-		DeletionCount: r.state.DeletionCount, DeletedKeyBytes: r.state.DeletedKeyBytes, HasRecordSum: r.state.HasRecordSum,
+		DeletionCount: r.state.DeletionCount, DeletedKeyBytes: r.state.DeletedKeyBytes, HasRecordSum: r.state.HasRecordSum, HasWorkBacklog: r.hasWorkBacklog(),
 		Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.IsRemoved() && !r.IsSuspendedLeader(),
 		HasLease: r.leases.hasLease(), IsChanging: r.isChanging(), IsFailover: r.election.isFailover, Predecessor: r.election.findPredecessorNode(),
 	}

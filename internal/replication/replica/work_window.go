@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"sunkv/internal/platform/diskspace"
 )
@@ -26,13 +27,35 @@ func (t *txn) AddWork(workBytes int) {
 
 func (t *txn) exceedsWorkLimit() bool { return t.workLimit != 0 && t.state.WorkBytes > t.workLimit }
 
+func (c *core) findWorkWindow() uint64 { return cmp.Or(c.env.MaxWorkWindowBytes, workWindowBytes) }
+
+// hasWorkBacklog reports whether another leader had applied over a window more work than this replica has, when it proposed one of
+// this replica's entries. The number of those entries says nothing about the time that they take.
+func (c *core) hasWorkBacklog() bool {
+	for _, logged := range slices.Backward(c.listEntriesOfOtherLeaders()) {
+		if limit := logged.command.WorkLimit; limit != 0 {
+			return limit > c.state.WorkBytes+2*c.findWorkWindow()
+		}
+	}
+	return false
+}
+
+// listEntriesOfOtherLeaders returns the unapplied entries, without those of a term in which this replica leads.
+func (c *core) listEntriesOfOtherLeaders() []*entry {
+	if c.leader != c.id {
+		return c.unapplied
+	}
+	count, _ := slices.BinarySearchFunc(c.unapplied, c.term, func(logged *entry, term uint64) int { return cmp.Compare(logged.term, term) })
+	return c.unapplied[:count]
+}
+
 // computeWorkLimit returns Command.WorkLimit for a write that is proposed now. One that can store more than it carries
 // also waits for a follower whose backlog might not fit on its disk, unless that copies or installs a state.
 func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 	if p.write.Session == 0 {
 		return 0 // Maintenance and loads have their own bounds.
 	}
-	limit, reserveFactor := l.state.WorkBytes+cmp.Or(l.env.MaxWorkWindowBytes, workWindowBytes), diskspace.FollowerFactor
+	limit, reserveFactor := l.state.WorkBytes+l.findWorkWindow(), diskspace.FollowerFactor
 	if p.amplifiedBytes > 0 {
 		reserveFactor = diskspace.GrowthFactor
 	} else if !p.mayRewrite {
