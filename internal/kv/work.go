@@ -37,6 +37,9 @@ type WorkCounter interface {
 	AddWork(workBytes int)
 }
 
+// UnloggedTxn is a Txn of no log entry. No replica repeats its Apply, which may therefore draw random numbers.
+type UnloggedTxn interface{ MarkUnlogged() }
+
 // Prefetcher is implemented by a StateMachine whose records can be read before an entry is applied.
 type Prefetcher interface {
 	// Prefetch accesses the records that Apply would. txn lacks the effects of some earlier entries, and is discarded.

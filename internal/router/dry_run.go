@@ -31,8 +31,6 @@ var errShardModified = errors.New("the write modifies the shard")
 type emptyShard struct {
 	timestampMs int64
 	version     version.Number
-	// index differs between operations, since scripts derive their random numbers from it.
-	index uint64
 }
 
 func (emptyShard) ShardID() uint64                                      { return 0 }
@@ -41,7 +39,8 @@ func (emptyShard) Scan([]byte, []byte, bool, func([]byte, []byte) bool) {}
 func (emptyShard) Put(_, _ []byte)                                      { panic(errShardModified) }
 func (emptyShard) Insert(_, _ []byte)                                   { panic(errShardModified) }
 func (emptyShard) Delete([]byte)                                        {}
-func (s emptyShard) Index() uint64                                      { return s.index }
+func (emptyShard) Index() uint64                                        { return 1 }
+func (emptyShard) MarkUnlogged()                                        {}
 func (s emptyShard) TimestampMs() int64                                 { return s.timestampMs }
 func (s emptyShard) Version() version.Number                            { return s.version }
 func (emptyShard) ElapsedMs() int64                                     { return 0 }
@@ -55,7 +54,6 @@ type dryRun struct {
 	payload  []byte
 	isWrite  bool
 	deadline mono.Time
-	index    uint64
 
 	isDone bool
 	result []byte
@@ -73,7 +71,7 @@ func (d *dryRun) execute(machine kv.StateMachine, txn emptyShard, readTimestampM
 			panic(cause)
 		}
 	}()
-	if d.isDone, txn.index = true, d.index; d.isWrite {
+	if d.isDone = true; d.isWrite {
 		d.result = machine.Apply(txn, d.payload)
 	} else {
 		d.result, d.status = machine.Read(emptyShard{}, readTimestampMs, d.payload, nil)
@@ -86,15 +84,12 @@ func (op *operation) hasDryRunResult() bool { return op.dryRun != nil && !op.dry
 
 // planDryRuns omits the writes after one that needs the shard. It repeats those up to lastSequence whose results were dropped.
 func (r *Router) planDryRuns(operations []*operation, lastSequence uint64) (runs []*dryRun) {
-	const sequenceBits = 40
 	needsShard := false
 	for _, op := range operations {
 		needsShard = needsShard || op.needsShard()
 		needsRun := op.dryRun == nil || op.dryRun.isResultDropped && op.sequence <= lastSequence
 		if needsRun && !op.isResolve && !op.isFinished && (!op.isWrite || !needsShard) {
-			runs = append(runs, &dryRun{
-				op: op, payload: op.request.Payload, isWrite: op.isWrite, deadline: op.deadline, index: uint64(r.self)<<sequenceBits + op.sequence,
-			})
+			runs = append(runs, &dryRun{op: op, payload: op.request.Payload, isWrite: op.isWrite, deadline: op.deadline})
 		}
 	}
 	return runs

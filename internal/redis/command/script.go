@@ -92,9 +92,9 @@ func runScript(e *execution, arguments [][]byte) error {
 	return host.CheckProgress(0)
 }
 
-// computeScriptSeed returns a different seed for each read, and for each script of each entry.
+// computeScriptSeed returns a different seed for each run outside the log, and for each script of each entry.
 func (e *execution) computeScriptSeed(arguments [][]byte) uint64 {
-	if e.txn == nil {
+	if _, isUnlogged := e.txn.(kv.UnloggedTxn); isUnlogged || e.txn == nil {
 		return rand.Uint64()
 	}
 	const multiplier = 0x9e3779b97f4a7c15
