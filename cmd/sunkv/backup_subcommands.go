@@ -108,6 +108,10 @@ func printBackupStatus(output io.Writer, status adminapi.BackupStatus) {
 	if status.ScheduleWarning != "" {
 		fmt.Fprintf(output, "Warning: %s. Restore what you need, and then run sunkv backup with --every again, or sunkv backup unschedule.\n", status.ScheduleWarning)
 	}
+	printSchedule(output, status)
+}
+
+func printSchedule(output io.Writer, status adminapi.BackupStatus) {
 	if schedule := status.Schedule; schedule == nil {
 		fmt.Fprintln(output, "No backup is scheduled.")
 	} else {

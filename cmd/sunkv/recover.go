@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/topology"
 )
 
 func init() { commandConstructors = append(commandConstructors, newRecoverCommand) }
@@ -132,6 +133,10 @@ func (s recoverySummary) print(output io.Writer) {
 }
 
 func printRenewedReservation(output io.Writer, name string) {
+	if topology.IsIncomingShard(name) {
+		fmt.Fprintf(output, "The replacement of shard %q was half loaded, and is deleted: repeat sunkv restore --replace.\n", topology.FindBaseName(name))
+		return
+	}
 	fmt.Fprintf(output, "Shard %q was half restored. Its name is reserved again: repeat sunkv restore.\n", name)
 }
 
@@ -152,12 +157,22 @@ MAY BE LOST: every write, shard and drop that only absent data directories have,
 still have such a directory, start its node on it instead. A recovered shard's other copies and archives are deleted.
 The nodes that do not answer must be stopped: behind a partition they would keep accepting writes.
 `)
-	printBackupNotice(output)
+	printBackupNotice(output, plan.Catalog)
 }
 
-func printBackupNotice(output io.Writer) {
+func printBackupNotice(output io.Writer, plan adminapi.CatalogPlan) {
 	fmt.Fprint(output, `
 BACKUPS: a recovery suspends --keep of the schedule. That of the catalog also ends all backup and restore jobs, and can
 lose the schedule or bring back an earlier one. Afterwards, see sunkv backup status, and set the schedule again.
 `)
+	if plan.Backups == nil {
+		return
+	}
+	fmt.Fprintln(output, "According to the newest copy of the catalog:")
+	for _, job := range plan.Backups.Jobs {
+		if job.State == adminapi.BackupJobRunning {
+			fmt.Fprintf(output, "The %s %s with %s is running, and will be ended.\n", job.Kind, job.ID, job.Destination)
+		}
+	}
+	printSchedule(output, *plan.Backups)
 }

@@ -7,6 +7,8 @@ type CatalogPlan struct {
 	// SilentNodes are the members that do not answer, and JoiningNodes the nodes that wait for the catalog to admit them.
 	SilentNodes  []string `json:"silent_nodes"`
 	JoiningNodes []string `json:"joining_nodes"`
+	// Backups holds the jobs and the schedule in the newest copy of the cluster shard, if that is in Shards and is readable.
+	Backups *BackupStatus `json:"backups,omitempty"`
 }
 
 // LostCatalogShard is an entry of a CatalogPlan.

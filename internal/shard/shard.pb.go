@@ -383,9 +383,12 @@ type Settings struct {
 	// The shard to which this one has given up its name, until the catalog and that shard have adopted the change.
 	SuccessorId uint64 `protobuf:"fixed64,62,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
 	// The shard whose name this one has taken.
-	ReplacedId    uint64 `protobuf:"fixed64,63,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplacedId uint64 `protobuf:"fixed64,63,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
+	// After a recovery of such a shard, its replaced_id and its origin.
+	InheritedReplacedId uint64  `protobuf:"fixed64,64,opt,name=inherited_replaced_id,json=inheritedReplacedId,proto3" json:"inherited_replaced_id,omitempty"`
+	InheritedOrigin     *Origin `protobuf:"bytes,65,opt,name=inherited_origin,json=inheritedOrigin,proto3" json:"inherited_origin,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -605,6 +608,20 @@ func (x *Settings) GetReplacedId() uint64 {
 		return x.ReplacedId
 	}
 	return 0
+}
+
+func (x *Settings) GetInheritedReplacedId() uint64 {
+	if x != nil {
+		return x.InheritedReplacedId
+	}
+	return 0
+}
+
+func (x *Settings) GetInheritedOrigin() *Origin {
+	if x != nil {
+		return x.InheritedOrigin
+	}
+	return nil
 }
 
 // Origin identifies the state of another shard from which a shard's first records came.
@@ -1100,7 +1117,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\n" +
 	" \x01(\rR\ttermEpoch\x12#\n" +
-	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xe3\b\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xd7\t\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -1129,7 +1146,9 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\vincarnation\x18= \x01(\x04R\vincarnation\x12!\n" +
 	"\fsuccessor_id\x18> \x01(\x06R\vsuccessorId\x12\x1f\n" +
 	"\vreplaced_id\x18? \x01(\x06R\n" +
-	"replacedIdB\v\n" +
+	"replacedId\x122\n" +
+	"\x15inherited_replaced_id\x18@ \x01(\x06R\x13inheritedReplacedId\x12>\n" +
+	"\x10inherited_origin\x18A \x01(\v2\x13.sunkv.shard.OriginR\x0finheritedOriginB\v\n" +
 	"\t_sum_base\"\x8f\x01\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
@@ -1222,13 +1241,14 @@ var file_internal_shard_shard_proto_depIdxs = []int32{
 	4, // 2: sunkv.shard.Config.settings:type_name -> sunkv.shard.Settings
 	1, // 3: sunkv.shard.Settings.phase:type_name -> sunkv.shard.Phase
 	5, // 4: sunkv.shard.Settings.origin:type_name -> sunkv.shard.Origin
-	6, // 5: sunkv.shard.State.sessions:type_name -> sunkv.shard.Session
-	3, // 6: sunkv.shard.State.config:type_name -> sunkv.shard.Config
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 5: sunkv.shard.Settings.inherited_origin:type_name -> sunkv.shard.Origin
+	6, // 6: sunkv.shard.State.sessions:type_name -> sunkv.shard.Session
+	3, // 7: sunkv.shard.State.config:type_name -> sunkv.shard.Config
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shard_proto_init() }

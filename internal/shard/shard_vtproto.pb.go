@@ -98,6 +98,8 @@ func (m *Settings) CloneVT() *Settings {
 	r.Incarnation = m.Incarnation
 	r.SuccessorId = m.SuccessorId
 	r.ReplacedId = m.ReplacedId
+	r.InheritedReplacedId = m.InheritedReplacedId
+	r.InheritedOrigin = m.InheritedOrigin.CloneVT()
 	if rhs := m.ReaderNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -466,6 +468,26 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InheritedOrigin != nil {
+		size, err := m.InheritedOrigin.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.InheritedReplacedId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InheritedReplacedId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.ReplacedId != 0 {
 		i -= 8
@@ -1285,6 +1307,13 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.ReplacedId != 0 {
 		n += 10
+	}
+	if m.InheritedReplacedId != 0 {
+		n += 10
+	}
+	if m.InheritedOrigin != nil {
+		l = m.InheritedOrigin.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2719,6 +2748,52 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplacedId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 64:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedReplacedId", wireType)
+			}
+			m.InheritedReplacedId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InheritedReplacedId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 65:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedOrigin", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.InheritedOrigin == nil {
+				m.InheritedOrigin = &Origin{}
+			}
+			if err := m.InheritedOrigin.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,6 +32,8 @@ type ChangeScanner struct {
 	// key and value are the buffers of lookups.
 	key, value []byte
 	err        error
+	// hasMissingRecord reports a listed write without a record.
+	hasMissingRecord bool
 }
 
 // NewChangeScanner returns a scanner of a Reader that does not change.
@@ -66,6 +68,12 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 	}
 	return s.wrapError()
 }
+
+// IsListed reports whether Scan visits only the keys of ListChanges.
+func (s *ChangeScanner) IsListed() bool { return s.isListed }
+
+// HasMissingRecord reports whether Scan has visited a listed write as a tombstone, because its record is absent.
+func (s *ChangeScanner) HasMissingRecord() bool { return s.hasMissingRecord }
 
 // MemoryBytes returns the size of the listed keys that remain.
 func (s *ChangeScanner) MemoryBytes() int { return len(s.listed.rest) }
@@ -115,6 +123,7 @@ func (s *ChangeScanner) lookUpNext(visit RecordVisitor) (isAccepted bool) {
 		if s.value, found, s.err = s.snapshot.Get(s.key, s.value[:0]); found {
 			record.decodeStored(s.value)
 		}
+		s.hasMissingRecord = s.hasMissingRecord || !found
 	}
 	if isAccepted = s.err == nil && visit(s.listed.key, record); isAccepted {
 		s.listed.advance()

@@ -154,3 +154,22 @@ func TestRegionDestinationThatNodesDoNotShareFails(t *testing.T) {
 	f := startInSeparateDirectories(t)
 	f.expectFailure("a destination that all nodes share", "backup", "file://"+t.TempDir(), "--region-destination", processcluster.ThreeRegions[0]+"=file:///proc/self/cwd/regional")
 }
+
+func TestRetentionKeepsABackupThatAnotherClusterRestores(t *testing.T) {
+	t.Parallel()
+	source, target, directory := startFixture(t, devcluster.Options{}), startFixture(t, devcluster.Options{}), t.TempDir()
+	location, data := "file://"+directory, dataset{}
+	source.writeKeys(data, "acme", 3000, 1, 1000)
+	source.runJob("backup", location)
+	target.runJob("restore", location, "--no-wait", "--max-rate", "0.1")
+	testwait.Until(t, "the restore has a lease", func() bool { return len(listFiles(t, directory, "*.lease")) > 0 })
+	restored := decodeOutput[adminapi.BackupStatus](target, "backup", "status").Jobs[0]
+	source.runJob("backup", location, "--full", "--keep", "1")
+	target.expectOutput("Canceled", "backup", "cancel", restored.ID)
+	target.runJob("restore", location, "--backup", restored.BackupID)
+	target.expectData(data)
+	source.runJob("backup", location, "--keep", "1")
+	if backups := decodeOutput[[]adminapi.ListedBackup](source, "backup", "list", location); len(backups) != 1 {
+		t.Errorf("the destination has the backups %+v after the restore, expected 1", backups)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -151,6 +152,28 @@ func TestBackupKeepsTheHintsOfANodeThatIsDown(t *testing.T) {
 	f.dropShards("acme")
 	f.expectOutput("is complete", "restore", location)
 	f.expectOutput("virginia", "hint", "list", "acme")
+}
+
+func TestBackupKeepsTheHintsOfALostNode(t *testing.T) {
+	t.Parallel()
+	f, location, start := startFixture(t, devcluster.Options{NodesPerRegion: 2}), "file://"+t.TempDir(), time.Now().Add(24*time.Hour).UTC()
+	const hintCount = 8
+	for index := range hintCount {
+		f.expectOutput("", "hint", "add", fmt.Sprint("team", index), "--region", "virginia", "--start", start.Format(time.RFC3339), "--end", start.Add(time.Hour).Format(time.RFC3339))
+	}
+	f.runJob("backup", location)
+	f.expectOutput("", "settings", "--repair-after", "5s")
+	_, err := f.InjectFault(devcluster.Fault{Action: "kill", Target: "virginia-2"})
+	f.requireSuccess(err)
+	testwait.Until(t, "the node is lost", func() bool {
+		output, _ := f.runCommand("status", "--json")
+		return strings.Contains(output, `"lost"`)
+	})
+	f.expectOutput(`["virginia-2"] did not answer`, "backup", location)
+	f.expectOutput("is complete", "restore", location)
+	if output, _ := f.runCommand("hint", "list"); strings.Count(output, "team") != hintCount {
+		t.Errorf("the restored hints are %q, expected %d", output, hintCount)
+	}
 }
 
 func TestResumedBackupKeepsTheShardsOfItsCheckpoint(t *testing.T) {

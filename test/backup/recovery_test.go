@@ -117,6 +117,10 @@ func TestCatalogRecoveryEndsJobsAndSuspendsRetention(t *testing.T) {
 	for _, restart := range restarts {
 		restart()
 	}
+	testwait.Until(t, "the plan lists the job and the schedule", func() bool {
+		output, _ := f.runCommand("recover", "--dry-run")
+		return strings.Contains(output, "The restore "+replacement.ID) && strings.Contains(output, "starts every 1h")
+	})
 	testwait.Until(t, "the cluster is recovered", func() bool {
 		_, err := f.runCommand("recover", "--yes", "--force")
 		return err == nil && f.client.Set(t.Context(), "{acme}probe", 1, 0).Err() == nil

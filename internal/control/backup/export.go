@@ -21,6 +21,8 @@ const (
 	// exportTimeout ends an export without pulls, whose snapshot keeps deleted data on disk.
 	exportTimeout  = 2 * time.Minute
 	maxExportCount = 256
+	// maxCountedBytes limits the shards whose size an export counts, because its first chunk must precede the pull's timeout.
+	maxCountedBytes = 256 << 20
 )
 
 const damageMessage = "its records are damaged: they do not match their sum"
@@ -92,7 +94,9 @@ func (r *exportReader) openSource() (header *backupfile.Header, err error) {
 	config := r.service.config
 	err = r.source.open(config.Engine, config.Machine, r.request.IsSalvage)
 	if state := r.source.state; state != nil && state.Index >= r.request.MinIndex {
-		header = r.service.createHeader(&r.source)
+		if header = r.service.createHeader(&r.source); err == nil && state.UserBytes <= maxCountedBytes {
+			err = r.source.correctSize(header, func(scan func() error) error { return scan() })
+		}
 	}
 	return header, err
 }

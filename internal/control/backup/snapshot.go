@@ -10,7 +10,6 @@ import (
 	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/eventloop"
-	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -43,11 +42,8 @@ type Snapshot struct {
 	counter          countingReader
 	tombstoneHorizon uint64
 	// changes is nil unless SelectChanges has succeeded.
-	changes    *recordstream.Source
-	sinceIndex uint64
-	// hasDamagedChange reports a record that does not match its stored hash. Changes have no sum.
-	hasDamagedChange bool
-	records          []byte
+	changes *changeReader
+	records []byte
 }
 
 // countingReader adds up the size of the keys and values that it returns.
@@ -92,11 +88,14 @@ func (o *Operator) OpenSnapshot(id shard.ID, minIndex uint64, termEpoch uint32) 
 	if err == nil {
 		err = checkReplicaState(s.source.state, config.Topology.Self().ID, minIndex, termEpoch)
 	}
+	if err == nil {
+		s.header = o.service.createHeader(&s.source)
+		err = s.source.correctSize(s.header, s.runOnWorker)
+	}
 	if err != nil {
 		s.Close()
 		return nil, err
 	}
-	s.header = o.service.createHeader(&s.source)
 	return s, nil
 }
 
@@ -127,13 +126,13 @@ func (s *Snapshot) SelectChanges(sinceIndex uint64) bool {
 	if !state.HasRecordSum || sinceIndex == 0 || sinceIndex < s.tombstoneHorizon || sinceIndex >= state.Index {
 		return false
 	}
-	s.changes, s.sinceIndex = recordstream.NewReplicaSource(&s.counter, state, s.tombstoneHorizon, maxChangeListBytes), sinceIndex
+	s.changes = &changeReader{source: &s.source, sinceIndex: sinceIndex}
 	return true
 }
 
 // ReadRecords implements backupfile.Source.
 func (s *Snapshot) ReadRecords() ([]byte, error) {
-	if s.source.hasReadAll {
+	if s.source.hasReadAll || s.changes != nil && s.changes.isComplete() {
 		return nil, io.EOF
 	}
 	scan := s.scanRecords
@@ -143,7 +142,7 @@ func (s *Snapshot) ReadRecords() ([]byte, error) {
 	if err := s.runOnWorker(scan); err != nil {
 		return nil, err
 	}
-	if s.hasDamagedChange || s.changes == nil && s.source.isDamaged() {
+	if s.source.isDamaged() {
 		s.caller.Post(func() { s.service.markDamaged(&s.source) })
 		return nil, errors.New(damageMessage)
 	}
@@ -159,14 +158,11 @@ func (s *Snapshot) scanRecords() error {
 	})
 }
 
-func (s *Snapshot) scanChanges() (err error) {
-	s.source.nextKey, err = s.changes.Scan(recordstream.KeyRange{Start: s.source.nextKey}, s.sinceIndex, func(key []byte, record storage.Record) bool {
-		s.hasDamagedChange = s.hasDamagedChange || record.IsDamaged(record.Hash(key), s.source.state.AcceptedIndex)
+func (s *Snapshot) scanChanges() error {
+	return s.changes.scan(func(key []byte, record storage.Record) bool {
 		s.records = backupfile.AppendChange(s.records, key, record.Value, record.IsTombstone)
 		return len(s.records) < snapshotChunkBytes
 	})
-	s.source.hasReadAll = s.source.nextKey == nil
-	return err
 }
 
 // RecordSum returns the sum of the hashes of all records. Without State.HasRecordSum, all must have been read.

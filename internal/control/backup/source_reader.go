@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/kv"
 	"sunkv/internal/replication/recordstream"
@@ -30,6 +31,8 @@ type sourceReader struct {
 	sum        uint64
 	nextKey    []byte
 	hasReadAll bool
+	// hasDamagedRecord reports a record that does not match its stored hash, where no record sum covers it.
+	hasDamagedRecord bool
 }
 
 // open takes the snapshot. With isSalvage, it applies the whole log of a replica.
@@ -76,17 +79,44 @@ func (r *sourceReader) scanRecords(visit storage.RecordVisitor) (err error) {
 		}
 		return storage.ScanRecords(r.records, uint64(r.id), startKey, visit)
 	})
+	checksHashes := !r.state.HasRecordSum && r.archiveID == 0 && len(r.state.Config.Members) > 0
 	r.nextKey, err = source.Scan(recordstream.KeyRange{Start: r.nextKey}, 0, func(key []byte, record storage.Record) bool {
-		r.sum += record.Hash(key)
+		hash := record.Hash(key)
+		r.sum += hash
+		r.hasDamagedRecord = r.hasDamagedRecord || checksHashes && record.IsDamaged(hash, r.state.AcceptedIndex)
 		return visit(key, record)
 	})
 	r.hasReadAll = r.nextKey == nil && err == nil
 	return err
 }
 
-// isDamaged reports whether all records were read, and do not have the record sum of their state.
+// correctSize counts the size in header if an operator has accepted damaged records, which State.UserBytes does not
+// reflect. runScan runs each part of the count.
+func (r *sourceReader) correctSize(header *backupfile.Header, runScan func(func() error) error) error {
+	if r.state.AcceptedIndex == 0 {
+		return nil
+	}
+	var sizeBytes uint64
+	for counter := *r; !counter.hasReadAll; {
+		err := runScan(func() error {
+			return counter.scanRecords(func(key []byte, record storage.Record) bool {
+				if !record.IsTombstone {
+					sizeBytes += uint64(len(key) + len(record.Value))
+				}
+				return true
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	header.SizeBytes = sizeBytes
+	return nil
+}
+
+// isDamaged reports whether a record has the wrong hash, or all were read and do not have the record sum of their state.
 func (r *sourceReader) isDamaged() bool {
-	return r.hasReadAll && r.state.HasRecordSum && r.sum != r.state.RecordSum
+	return r.hasDamagedRecord || r.hasReadAll && r.state.HasRecordSum && r.sum != r.state.RecordSum
 }
 
 func (r *sourceReader) close() {

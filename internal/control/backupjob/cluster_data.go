@@ -1,6 +1,7 @@
 package backupjob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ func (c *coordinator) saveClusterData(ctx context.Context, repository *backuprep
 	for _, hint := range hints.Hints {
 		data.Hints = append(data.Hints, &backuprepository.Hint{
 			Shard: []byte(hint.Shard), Region: hint.Region, Start: hint.Start.Unix(), End: hint.End.Unix(), ReadsPerHour: hint.ReadsPerHour,
+			Node: c.findHintOwner(hint.Shard, hint.Region),
 		})
 	}
 	for _, user := range c.config.Membership.ListUsers() {
@@ -57,9 +59,15 @@ func (c *coordinator) readEarlierHints(ctx context.Context, repository *backupre
 		return nil
 	}
 	return slices.DeleteFunc(earlier.Hints, func(hint *backuprepository.Hint) bool {
-		owner, _ := c.config.Topology.Node(c.config.Topology.SlotOwner(hint.Region, topology.ComputeSlot(string(hint.Shard))))
-		return !slices.Contains(nodeNames, owner.Name)
+		// A lost node owns no slot, so the present owner is only the fallback.
+		hint.Node = cmp.Or(hint.Node, c.findHintOwner(string(hint.Shard), hint.Region))
+		return !slices.Contains(nodeNames, hint.Node)
 	})
+}
+
+func (c *coordinator) findHintOwner(shardName, region string) (nodeName string) {
+	owner, _ := c.config.Topology.Node(c.config.Topology.SlotOwner(region, topology.ComputeSlot(shardName)))
+	return owner.Name
 }
 
 // restoreClusterData verifies the ClusterData, and restores it unless the job is a check.

@@ -41,6 +41,8 @@ func (s *Service) coordinate(ctx context.Context, jobID string) {
 		return
 	}
 	c.request = c.job.decodeRequest()
+	releaseLease := c.holdLease(ctx)
+	defer releaseLease(false)
 	for c.job.isRunning() {
 		err := c.runPhase(ctx)
 		if ctx.Err() != nil || errors.Is(err, errSuperseded) {
@@ -48,6 +50,7 @@ func (s *Service) coordinate(ctx context.Context, jobID string) {
 		}
 		if err != nil || !c.job.isRunning() {
 			c.job.end(s.readTimeMs(), err)
+			releaseLease(c.job.describe().State == adminapi.BackupJobComplete)
 		}
 		for err = c.storeJob(ctx); err != nil; err = c.storeJob(ctx) {
 			if errors.Is(err, errSuperseded) || !(&backoff{}).waitAfterFailure(ctx) {

@@ -237,7 +237,9 @@ type Job struct {
 	// The object that a backup has written to each destination, which a node must find before it writes there.
 	MarkerKey string `protobuf:"bytes,17,opt,name=marker_key,json=markerKey,proto3" json:"marker_key,omitempty"`
 	// The backups that this job is deleting. No restore or check of them starts.
-	ExpiredIds    []string `protobuf:"bytes,18,rep,name=expired_ids,json=expiredIds,proto3" json:"expired_ids,omitempty"`
+	ExpiredIds []string `protobuf:"bytes,18,rep,name=expired_ids,json=expiredIds,proto3" json:"expired_ids,omitempty"`
+	// start_ms exceeds that of every earlier job, even after a correction of the clocks. This is the cluster time instead.
+	ActualStartMs int64 `protobuf:"varint,19,opt,name=actual_start_ms,json=actualStartMs,proto3" json:"actual_start_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *Job) GetExpiredIds() []string {
 		return x.ExpiredIds
 	}
 	return nil
+}
+
+func (x *Job) GetActualStartMs() int64 {
+	if x != nil {
+		return x.ActualStartMs
+	}
+	return 0
 }
 
 type PartitionResult struct {
@@ -945,7 +954,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x10schedule_warning\x18\b \x01(\tR\x0fscheduleWarning\x12,\n" +
 	"\x12damaged_layer_keys\x18\t \x03(\tR\x10damagedLayerKeys\x12*\n" +
 	"\x11next_retention_ms\x18\n" +
-	" \x01(\x03R\x0fnextRetentionMs\"\xf1\x05\n" +
+	" \x01(\x03R\x0fnextRetentionMs\"\x99\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
@@ -967,7 +976,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\n" +
 	"marker_key\x18\x11 \x01(\tR\tmarkerKey\x12\x1f\n" +
 	"\vexpired_ids\x18\x12 \x03(\tR\n" +
-	"expiredIds\"u\n" +
+	"expiredIds\x12&\n" +
+	"\x0factual_start_ms\x18\x13 \x01(\x03R\ractualStartMs\"u\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PREPARE\x10\x00\x12\x11\n" +
 	"\rPHASE_RESERVE\x10\x01\x12\x12\n" +

@@ -77,6 +77,7 @@ func (m *Job) CloneVT() *Job {
 	r.KnownBackupId = m.KnownBackupId
 	r.HasAcceptedLoss = m.HasAcceptedLoss
 	r.MarkerKey = m.MarkerKey
+	r.ActualStartMs = m.ActualStartMs
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -462,6 +463,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ActualStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActualStartMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.ExpiredIds) > 0 {
 		for iNdEx := len(m.ExpiredIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1302,6 +1310,9 @@ func (m *Job) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ActualStartMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActualStartMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2411,6 +2422,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExpiredIds = append(m.ExpiredIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActualStartMs", wireType)
+			}
+			m.ActualStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActualStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

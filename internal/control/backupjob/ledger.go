@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backuprepository"
@@ -24,6 +25,8 @@ const (
 	maxCommitCount = 256
 	// maxDamagedLayerCount limits Ledger.DamagedLayerKeys. A later check finds the shards beyond it.
 	maxDamagedLayerCount = 1024
+	// maxClockCorrection is how far cluster time can step back without an additional scheduled backup.
+	maxClockCorrection = 10 * time.Second
 	// maxLedgerFailureCount bounds the unavailable attempts of one read or update of the ledger.
 	maxLedgerFailureCount = 3
 )
@@ -80,6 +83,9 @@ func (s *Service) updateLedger(ctx context.Context, edit func(*Ledger) error) er
 
 func (j *Job) isRunning() bool { return j != nil && j.Phase != Job_PHASE_ENDED }
 
+// findStartMs falls back to StartMs for a job of version 5.
+func (j *Job) findStartMs() int64 { return cmp.Or(j.ActualStartMs, j.StartMs) }
+
 // decodeRequest returns the zero request if the job's is corrupt. Its tasks then fail.
 func (j *Job) decodeRequest() *adminapi.BackupRequest {
 	request, _ := decodeRequest(j.Request)
@@ -127,14 +133,14 @@ func (l *Ledger) findRunningJob(class adminapi.BackupJobKind) *Job {
 // addJob adds a copy of template, whose id is above all earlier ones.
 func (l *Ledger) addJob(template *Job, nowMs int64) *Job {
 	job := template.CloneVT()
-	if job.StartMs = nowMs; len(l.Jobs) > 0 {
+	if job.StartMs, job.ActualStartMs = nowMs, nowMs; len(l.Jobs) > 0 {
 		job.StartMs = max(nowMs, l.Jobs[len(l.Jobs)-1].StartMs+1)
 	}
 	job.Id = backuprepository.FormatID(job.StartMs)
 	job.Summary.Id = cmp.Or(job.Summary.Id, job.Id)
 	// The oldest result is deleted first, so that the command that waits for a long job still finds it.
 	ended := slices.DeleteFunc(slices.Clone(l.Jobs), (*Job).isRunning)
-	slices.SortStableFunc(ended, func(a, b *Job) int { return cmp.Compare(a.EndMs, b.EndMs) })
+	slices.SortStableFunc(ended, func(a, b *Job) int { return cmp.Compare(max(a.StartMs, a.EndMs), max(b.StartMs, b.EndMs)) })
 	expired := ended[:max(len(ended)-maxEndedJobCount, 0)]
 	for _, last := range slices.Backward(ended) {
 		// The metrics report the result of the last backup.
@@ -154,7 +160,7 @@ func (l *Ledger) recordCommit(job *Job) {
 		l.CommittedStartMs = append(l.CommittedStartMs[max(len(l.CommittedStartMs)+1-maxCommitCount, 0):], summary.StartMs)
 	}
 	if job.Phase == Job_PHASE_CLEAN && backuprepository.AreComplete(summary.Partitions) {
-		l.LastCompleteStartMs = summary.StartMs
+		l.LastCompleteStartMs = job.findStartMs()
 	}
 }
 
@@ -169,13 +175,20 @@ func (l *Ledger) recordDamage(keys []string) {
 
 // isBackupDue reports whether the schedule starts a backup now. One that is due while another runs follows that one.
 func (l *Ledger) isBackupDue(nowMs int64) bool {
-	return l.Schedule != nil && nowMs >= l.NextStartMs && l.findRunningJob(adminapi.BackupJobBackup) == nil
+	if l.Schedule == nil || l.findRunningJob(adminapi.BackupJobBackup) != nil {
+		return false
+	}
+	// A later start was computed while the clocks were ahead.
+	return nowMs >= l.NextStartMs || l.NextStartMs > nowMs+l.Schedule.computeIntervalMs()+maxClockCorrection.Milliseconds()
 }
+
+func (j *Job) computeIntervalMs() int64 { return int64(1000 * j.decodeRequest().IntervalSeconds) }
 
 // startScheduledBackup adds the backup that is due, if there is one. Missed periods are skipped.
 func (l *Ledger) startScheduledBackup(nowMs int64) {
 	if l.isBackupDue(nowMs) {
-		intervalMs := int64(1000 * l.Schedule.decodeRequest().IntervalSeconds)
+		intervalMs := l.Schedule.computeIntervalMs()
+		l.NextStartMs = min(l.NextStartMs, nowMs)
 		l.NextStartMs += ((nowMs-l.NextStartMs)/intervalMs + 1) * intervalMs
 		l.addJob(l.Schedule, nowMs)
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/shard"
@@ -35,15 +36,15 @@ func (e *execution) restoreShard(ctx context.Context) (err error) {
 
 func (e *execution) verifyShard(ctx context.Context, repository *backuprepository.Repository) error {
 	return e.verifications.run(ctx, e.request, func() error {
-		reader := repository.NewShardReader(ctx, e.task.Shard)
-		defer reader.Close()
-		for source := e.verifications.limitSource(ctx, reader); ; {
-			if _, err := source.ReadRecords(); err == io.EOF { //nolint:errorlint // Only the reader's own result ends the shard.
-				return nil
-			} else if err != nil {
-				return err
+		return e.verifications.readShard(ctx, repository, e.task.Shard, func(source backupfile.Source) error {
+			for {
+				if _, err := source.ReadRecords(); err == io.EOF { //nolint:errorlint // Only the reader's own result ends the shard.
+					return nil
+				} else if err != nil {
+					return err
+				}
 			}
-		}
+		})
 	})
 }
 
@@ -56,14 +57,15 @@ func (e *execution) loadShard(ctx context.Context, repository *backuprepository.
 			return err
 		}
 	}
-	if _, err := e.requireRunningJob(ctx); err != nil {
-		return err
-	}
-	reader := repository.NewShardReader(ctx, saved)
-	defer reader.Close()
 	options := e.request.RestoreOptions
 	options.RequiresReservation = true
-	restored, err := operator.RestoreWith(&fencedSource{Source: e.loads.limitSource(ctx, reader), ctx: ctx, execution: e}, options)
+	var restored adminapi.Restored
+	err := e.loads.readShard(ctx, repository, saved, func(source backupfile.Source) (err error) {
+		if _, err = e.requireRunningJob(ctx); err == nil {
+			restored, err = operator.RestoreWith(&fencedSource{Source: source, ctx: ctx, execution: e}, options)
+		}
+		return err
+	})
 	if err == nil && e.request.Replace {
 		e.updateResult(func(result *TaskResult) { result.Replacement, err = json.Marshal(restored) })
 	}

@@ -145,10 +145,14 @@ func (c *coordinator) expireBackups(ctx context.Context, repository *backuprepos
 		nextRetentionMs = c.readTimeMs() + retentionPauseFactor*duration.Milliseconds()
 	}
 	err = newBackoff(c.request).retry(ctx, func() error {
+		leasedIDs, err := repository.ListLeasedIDs(ctx, c.readTimeMs())
+		if err != nil {
+			return err
+		}
 		// One write finds the running jobs, and makes Start refuse later ones.
 		if err := c.storeJobWith(ctx, func(ledger *Ledger, job *Job) {
 			expiredIDs = slices.DeleteFunc(slices.Clone(candidateIDs), func(id string) bool {
-				return ledger.findJob(func(other *Job) bool { return other.isRunning() && other.Summary.Id == id }) != nil
+				return slices.Contains(leasedIDs, id) || ledger.findJob(func(other *Job) bool { return other.isRunning() && other.Summary.Id == id }) != nil
 			})
 			job.ExpiredIds, ledger.NextRetentionMs = expiredIDs, nextRetentionMs
 		}); err != nil {

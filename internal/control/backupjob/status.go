@@ -9,6 +9,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/control/lifecycle"
 )
 
 const listingConcurrency = 16
@@ -42,7 +43,7 @@ func (j *Job) describe() adminapi.BackupJob {
 	var replacement adminapi.Restored
 	_ = json.Unmarshal(j.Replacement, &replacement) // It is usually empty.
 	return adminapi.BackupJob{
-		ID: j.Id, Kind: request.Kind, Destination: request.Destination, BackupID: j.Summary.Id, State: state, Start: convertTime(j.StartMs), End: convertTime(j.EndMs),
+		ID: j.Id, Kind: request.Kind, Destination: request.Destination, BackupID: j.Summary.Id, State: state, Start: convertTime(j.findStartMs()), End: convertTime(j.EndMs),
 		IsEncrypted: j.Summary.Fingerprint != "", BackupTotals: describeTotals(j.listPartitions()), Error: j.Error, Replacement: replacement,
 		IsReserving: reservesNames(request) && j.Phase <= Job_PHASE_RESERVE, Failures: append([]string{}, j.Failures...), Warnings: append([]string{}, j.Warnings...),
 	}
@@ -77,6 +78,15 @@ func (s *Service) CoordinatedStatus() (adminapi.BackupStatus, bool) {
 		return ledger.describe(), true
 	}
 	return adminapi.BackupStatus{}, false
+}
+
+// DescribeLostLedger returns the value of plan.Backups. A plan must not fail for it, so any error yields nil.
+func DescribeLostLedger(operator *lifecycle.Operator, plan adminapi.CatalogPlan) *adminapi.BackupStatus {
+	ledger := &Ledger{}
+	if record, err := operator.ReadLostClusterRecord(plan, ledgerKey); record == nil || err != nil || ledger.UnmarshalVT(record.Value) != nil {
+		return nil
+	}
+	return new(ledger.describe())
 }
 
 // ListBackups returns the backups at location, newest first.

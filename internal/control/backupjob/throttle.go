@@ -8,6 +8,8 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
+	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/yield"
 )
 
@@ -15,19 +17,25 @@ const (
 	// An upload buffers one part of its object, and a verification or a load one chunk of each layer. A load of a small
 	// shard mostly waits for round trips.
 	maxUploadCount, maxVerificationCount, maxLoadCount = 16, 16, 64
-	burstBytes                                         = 1 << 20
+	// memoryDivisor gives the verifications and the loads each a share of the node's memory limit for their open layers.
+	memoryDivisor = 32
+	burstBytes    = 1 << 20
 	// processorShare is the share of all processors that one transfer keeps while it yields to clients' reads.
 	processorShare = 0.01
 )
 
 // throttle limits the concurrency and the rate of one kind of transfer on this node.
 type throttle struct {
-	slots   *semaphore.Weighted
-	limiter *rate.Limiter
+	slots, memory  *semaphore.Weighted
+	maxMemoryBytes uint64
+	limiter        *rate.Limiter
 }
 
 func newThrottle(maxCount int64) *throttle {
-	return &throttle{slots: semaphore.NewWeighted(maxCount), limiter: rate.NewLimiter(rate.Inf, burstBytes)}
+	memoryBytes := memorybudget.LimitBytes() / memoryDivisor
+	return &throttle{
+		slots: semaphore.NewWeighted(maxCount), memory: semaphore.NewWeighted(memoryBytes), maxMemoryBytes: uint64(memoryBytes), limiter: rate.NewLimiter(rate.Inf, burstBytes),
+	}
 }
 
 // run calls transfer once a slot is free.
@@ -40,22 +48,42 @@ func (t *throttle) run(ctx context.Context, request *adminapi.BackupRequest, tra
 	return transfer()
 }
 
+// readShard calls read with the records of saved, once their layers fit into the memory of t. A larger shard runs alone.
+func (t *throttle) readShard(ctx context.Context, repository *backuprepository.Repository, saved *backuprepository.Shard, read func(backupfile.Source) error) error {
+	weight := int64(min(saved.EstimateReaderBytes(), t.maxMemoryBytes))
+	if err := t.memory.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer t.memory.Release(weight)
+	reader := repository.NewShardReader(ctx, saved)
+	defer reader.Close()
+	return read(t.limitSource(ctx, reader))
+}
+
+// meteredSource also counts the records that it skips.
+type meteredSource interface {
+	backupfile.Source
+	ReadBytes() uint64
+}
+
 // limitSource returns source at the rate of t.
-func (t *throttle) limitSource(ctx context.Context, source backupfile.Source) backupfile.Source {
-	return &limitedSource{Source: source, ctx: ctx, limiter: t.limiter, pacer: yield.Pacer{MinShare: processorShare}}
+func (t *throttle) limitSource(ctx context.Context, source meteredSource) backupfile.Source {
+	return &limitedSource{meteredSource: source, ctx: ctx, limiter: t.limiter, pacer: yield.Pacer{MinShare: processorShare}}
 }
 
 type limitedSource struct {
-	backupfile.Source
-	ctx     context.Context
-	limiter *rate.Limiter
-	pacer   yield.Pacer
+	meteredSource
+	chargedBytes uint64
+	ctx          context.Context
+	limiter      *rate.Limiter
+	pacer        yield.Pacer
 }
 
 func (s *limitedSource) ReadRecords() ([]byte, error) {
 	s.pacer.Yield()
-	records, err := s.Source.ReadRecords()
-	for byteCount := len(records); byteCount > 0 && err == nil; byteCount -= burstBytes {
+	records, err := s.meteredSource.ReadRecords()
+	byteCount := max(len(records), int(s.ReadBytes()-s.chargedBytes))
+	for s.chargedBytes = s.ReadBytes(); byteCount > 0 && err == nil; byteCount -= burstBytes {
 		err = s.limiter.WaitN(s.ctx, min(byteCount, burstBytes))
 	}
 	return records, err

@@ -16,22 +16,53 @@ import (
 	"sunkv/internal/storage"
 )
 
-const mergedChunkBytes = 256 << 10
+const (
+	mergedChunkBytes = 256 << 10
+	// openLayerBytes is about what the connection and the decryption of one layer take.
+	openLayerBytes = 192 << 10
+	// assumedChunkBytes stands in for a missing Layer.MaxChunkBytes.
+	assumedChunkBytes = 4 << 20
+)
+
+// measuringSource finds the size of the records of a Source, and of its largest chunk.
+type measuringSource struct {
+	backupfile.Source
+	sizeBytes, maxChunkBytes uint64
+}
+
+func (s *measuringSource) ReadRecords() ([]byte, error) {
+	records, err := s.Source.ReadRecords()
+	s.maxChunkBytes = max(s.maxChunkBytes, uint64(len(records)))
+	return records, cmp.Or(err, shard.VisitRecords(records, func(key, value []byte) { s.sizeBytes += uint64(len(key) + len(value)) }))
+}
 
 // WriteLayer stores all of source under key. An unencrypted layer that is not of changes is a valid backup file.
 func (r *Repository) WriteLayer(ctx context.Context, key string, source backupfile.Source, hasChanges bool) (*Layer, error) {
+	measured := &measuringSource{Source: source}
 	storedBytes, err := r.writeObject(ctx, key, func(output io.Writer) error {
 		writer := backupfile.NewWriter(output)
 		writeSection := writer.WriteShard
 		if hasChanges {
 			writeSection = writer.WriteChanges
 		}
-		if err := writeSection(source); err != nil {
+		if err := writeSection(measured); err != nil {
 			return err
+		}
+		if expected := source.Header().SizeBytes; !hasChanges && measured.sizeBytes != expected {
+			return fmt.Errorf("its records have %d bytes, expected %d: run sunkv shard check", measured.sizeBytes, expected)
 		}
 		return writer.WriteTrailer()
 	})
-	return &Layer{Key: key, StoredBytes: storedBytes, OriginIndex: source.Header().Origin.Index}, err
+	return &Layer{Key: key, StoredBytes: storedBytes, OriginIndex: source.Header().Origin.Index, MaxChunkBytes: measured.maxChunkBytes}, err
+}
+
+// EstimateReaderBytes returns the memory of a ShardReader of s, which holds a chunk of each layer before and after decompression.
+func (s *Shard) EstimateReaderBytes() (sum uint64) {
+	for _, layer := range s.Layers {
+		chunkBytes := cmp.Or(layer.MaxChunkBytes, min(s.Header.SizeBytes, assumedChunkBytes))
+		sum += openLayerBytes + chunkBytes + min(chunkBytes, layer.StoredBytes)
+	}
+	return sum
 }
 
 // SumStoredBytes returns the size of layers.
@@ -95,9 +126,9 @@ type ShardReader struct {
 	// cursors are in the order of the layers.
 	cursors []*layerCursor
 	// matches is the memory of findFirstCursors.
-	matches              []*layerCursor
-	records              []byte
-	sizeBytes, recordSum uint64
+	matches                         []*layerCursor
+	records                         []byte
+	sizeBytes, recordSum, readBytes uint64
 }
 
 // NewShardReader opens no object before the first call of ReadRecords.
@@ -165,6 +196,7 @@ func (s *ShardReader) ReadRecords() ([]byte, error) {
 			s.recordSum += storage.HashRecord(newest.key, newest.value)
 		}
 		for _, cursor := range cursors {
+			s.readBytes += uint64(len(cursor.key) + len(cursor.value))
 			if err := cursor.advance(); err != nil {
 				return nil, s.repository.nameObject(cursor.objectKey, err)
 			}
@@ -179,6 +211,9 @@ func (s *ShardReader) ReadRecords() ([]byte, error) {
 	}
 	return nil, io.EOF
 }
+
+// ReadBytes returns the size of the records that the merge has passed, including the outdated ones.
+func (s *ShardReader) ReadBytes() uint64 { return s.readBytes }
 
 // Close closes the layers' objects.
 func (s *ShardReader) Close() {

@@ -29,27 +29,27 @@ func (r *Repository) OwnsNamespace(summary *Summary) bool {
 	return summary != nil && strings.HasPrefix(summary.Namespace, computeNamespacePrefix(summary.ClusterId, r.location))
 }
 
-// readClaims returns the claims by key.
-func (r *Repository) readClaims(ctx context.Context) (map[string]*Summary, error) {
-	sizes, err := r.ListObjects(ctx, claimDirectory)
-	claims := map[string]*Summary{}
+// readSummaries returns the claims or the leases in directory, by key.
+func (r *Repository) readSummaries(ctx context.Context, directory string) (map[string]*Summary, error) {
+	sizes, err := r.ListObjects(ctx, directory)
+	summaries := map[string]*Summary{}
 	for key := range sizes {
 		if !IsID(findWriterID(key)) {
 			continue
 		}
-		claim := &Summary{}
-		if err := r.withoutCipher().ReadMessage(ctx, key, claim); err == nil {
-			claims[key] = claim
+		summary := &Summary{}
+		if err := r.withoutCipher().ReadMessage(ctx, key, summary); err == nil {
+			summaries[key] = summary
 		} else if !errors.Is(err, objectstore.ErrNotFound) {
 			return nil, err
 		}
 	}
-	return claims, err
+	return summaries, err
 }
 
 // requireNoOtherClaim returns ErrConflict if a cluster other than clusterID has begun a backup to r.
 func (r *Repository) requireNoOtherClaim(ctx context.Context, clusterID uint64) error {
-	claims, err := r.readClaims(ctx)
+	claims, err := r.readSummaries(ctx, claimDirectory)
 	for key, claim := range claims {
 		if claim.ClusterId != clusterID {
 			return operation.NewError(operation.ErrConflict, "another cluster has begun a backup to the destination: choose another prefix, or delete %s/%s if that cluster no longer uses it", r.name, key)
@@ -62,7 +62,7 @@ func (r *Repository) requireNoOtherClaim(ctx context.Context, clusterID uint64) 
 // objects retention thus finds, or else a new one. If isFirst, at most one of several clusters succeeds, because each
 // lists the claims after writing its own.
 func (r *Repository) ClaimNamespace(ctx context.Context, clusterID uint64, id string, isFirst bool) (string, error) {
-	claims, err := r.readClaims(ctx)
+	claims, err := r.readSummaries(ctx, claimDirectory)
 	if err != nil {
 		return "", err
 	}
@@ -89,7 +89,7 @@ func (r *Repository) ClaimNamespace(ctx context.Context, clusterID uint64, id st
 
 // DeleteClaims deletes the claims for the namespace of summary, which is stored and takes their place.
 func (r *Repository) DeleteClaims(ctx context.Context, summary *Summary) error {
-	claims, err := r.readClaims(ctx)
+	claims, err := r.readSummaries(ctx, claimDirectory)
 	for key, claim := range claims {
 		if claim.Namespace == summary.Namespace {
 			err = errors.Join(err, r.nameObject(key, r.store.Delete(ctx, key)))

@@ -2,6 +2,7 @@
 //
 //	backups/ID                        the Summary of each backup
 //	claims/ID-*                       the cluster and the namespace of a first backup
+//	leases/ID-*                       a restore in another cluster
 //	NAMESPACE/cluster/ID-*            its ClusterData and its marker
 //	NAMESPACE/partition-N/ID-*        manifests, checkpoints and layers
 //

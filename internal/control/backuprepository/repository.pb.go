@@ -442,7 +442,9 @@ type Layer struct {
 	Key         string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	StoredBytes uint64                 `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// The index in the origin of the section's header.
-	OriginIndex   uint64 `protobuf:"varint,3,opt,name=origin_index,json=originIndex,proto3" json:"origin_index,omitempty"`
+	OriginIndex uint64 `protobuf:"varint,3,opt,name=origin_index,json=originIndex,proto3" json:"origin_index,omitempty"`
+	// The size of the largest chunk of records, or 0 if it is unknown.
+	MaxChunkBytes uint64 `protobuf:"varint,4,opt,name=max_chunk_bytes,json=maxChunkBytes,proto3" json:"max_chunk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +496,13 @@ func (x *Layer) GetStoredBytes() uint64 {
 func (x *Layer) GetOriginIndex() uint64 {
 	if x != nil {
 		return x.OriginIndex
+	}
+	return 0
+}
+
+func (x *Layer) GetMaxChunkBytes() uint64 {
+	if x != nil {
+		return x.MaxChunkBytes
 	}
 	return 0
 }
@@ -556,9 +565,11 @@ type Hint struct {
 	Shard  []byte                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	// In seconds since the Unix epoch.
-	Start         int64   `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
-	End           int64   `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
-	ReadsPerHour  float64 `protobuf:"fixed64,5,opt,name=reads_per_hour,json=readsPerHour,proto3" json:"reads_per_hour,omitempty"`
+	Start        int64   `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	End          int64   `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	ReadsPerHour float64 `protobuf:"fixed64,5,opt,name=reads_per_hour,json=readsPerHour,proto3" json:"reads_per_hour,omitempty"`
+	// The name of the node that stored the hint, or empty if it is unknown.
+	Node          string `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +637,13 @@ func (x *Hint) GetReadsPerHour() float64 {
 		return x.ReadsPerHour
 	}
 	return 0
+}
+
+func (x *Hint) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
 }
 
 type User struct {
@@ -725,20 +743,22 @@ const file_internal_control_backuprepository_repository_proto_rawDesc = "" +
 	"\rpinned_leader\x18\b \x01(\tR\fpinnedLeader\x12%\n" +
 	"\x0epinned_readers\x18\t \x03(\tR\rpinnedReaders\x12\x1b\n" +
 	"\tsum_epoch\x18\n" +
-	" \x01(\x04R\bsumEpoch\"_\n" +
+	" \x01(\x04R\bsumEpoch\"\x87\x01\n" +
 	"\x05Layer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x04R\vstoredBytes\x12!\n" +
-	"\forigin_index\x18\x03 \x01(\x04R\voriginIndex\"u\n" +
+	"\forigin_index\x18\x03 \x01(\x04R\voriginIndex\x12&\n" +
+	"\x0fmax_chunk_bytes\x18\x04 \x01(\x04R\rmaxChunkBytes\"u\n" +
 	"\vClusterData\x122\n" +
 	"\x05hints\x18\x01 \x03(\v2\x1c.sunkv.backuprepository.HintR\x05hints\x122\n" +
-	"\x05users\x18\x02 \x03(\v2\x1c.sunkv.backuprepository.UserR\x05users\"\x82\x01\n" +
+	"\x05users\x18\x02 \x03(\v2\x1c.sunkv.backuprepository.UserR\x05users\"\x96\x01\n" +
 	"\x04Hint\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\x03R\x03end\x12$\n" +
-	"\x0ereads_per_hour\x18\x05 \x01(\x01R\freadsPerHour\"0\n" +
+	"\x0ereads_per_hour\x18\x05 \x01(\x01R\freadsPerHour\x12\x12\n" +
+	"\x04node\x18\x06 \x01(\tR\x04node\"0\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05rules\x18\x02 \x01(\fR\x05rulesB)Z'sunkv/internal/control/backuprepositoryb\x06proto3"

@@ -165,6 +165,7 @@ func (m *Layer) CloneVT() *Layer {
 	r.Key = m.Key
 	r.StoredBytes = m.StoredBytes
 	r.OriginIndex = m.OriginIndex
+	r.MaxChunkBytes = m.MaxChunkBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -215,6 +216,7 @@ func (m *Hint) CloneVT() *Hint {
 	r.Start = m.Start
 	r.End = m.End
 	r.ReadsPerHour = m.ReadsPerHour
+	r.Node = m.Node
 	if rhs := m.Shard; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -654,6 +656,11 @@ func (m *Layer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxChunkBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxChunkBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.OriginIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginIndex))
 		i--
@@ -760,6 +767,13 @@ func (m *Hint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Node) > 0 {
+		i -= len(m.Node)
+		copy(dAtA[i:], m.Node)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Node)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.ReadsPerHour != 0 {
 		i -= 8
@@ -1017,6 +1031,9 @@ func (m *Layer) SizeVT() (n int) {
 	if m.OriginIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginIndex))
 	}
+	if m.MaxChunkBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxChunkBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1065,6 +1082,10 @@ func (m *Hint) SizeVT() (n int) {
 	}
 	if m.ReadsPerHour != 0 {
 		n += 9
+	}
+	l = len(m.Node)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2154,6 +2175,25 @@ func (m *Layer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxChunkBytes", wireType)
+			}
+			m.MaxChunkBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxChunkBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2439,6 +2479,38 @@ func (m *Hint) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.ReadsPerHour = float64(math.Float64frombits(v))
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Node", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Node = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

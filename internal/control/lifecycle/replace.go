@@ -52,8 +52,8 @@ func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.Restor
 		}
 	}
 	isConfirmed := options.ReplacedID == current.ShardID().FormatHex()
-	switch {
-	case !isConfirmed && current.Settings.GetReplacedId() != 0 && proto.Equal(current.Settings.Origin, source.Header().Origin):
+	switch replacedID, origin := current.Settings.FindReplacement(); {
+	case !isConfirmed && replacedID != 0 && proto.Equal(origin, source.Header().Origin):
 		return describeReplacement(current, source.Header(), true), nil
 	case !isConfirmed && options.ReplacedID != "":
 		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "shard %q has the id %s, expected %.32q", name, current.ShardID().FormatHex(), options.ReplacedID)
@@ -66,9 +66,10 @@ func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.Restor
 
 func describeReplacement(successor *shard.Config, header *backupfile.Header, wasComplete bool) adminapi.Restored {
 	name := string(successor.Name)
+	replacedID, _ := successor.Settings.FindReplacement()
 	return adminapi.Restored{
 		Name: name, ID: successor.ShardID().FormatHex(), SizeBytes: header.SizeBytes, WasComplete: wasComplete,
-		ArchiveName: topology.FormatArchiveName(name, successor.Settings.ReplacedId),
+		ArchiveName: topology.FormatArchiveName(name, replacedID),
 	}
 }
 
@@ -205,12 +206,12 @@ func (o *Operator) cancelReplacement(request adminapi.CanceledShard) error {
 	}
 	incomingName := topology.FormatIncomingName(request.Name, current.Id)
 	incoming, err := o.commands.LookUp(incomingName)
-	switch {
+	switch replacedID, origin := current.Settings.FindReplacement(); {
 	case err != nil:
 		return err
-	case incoming == nil && current.Settings.GetReplacedId() != 0 && hasOrigin(current, request):
+	case incoming == nil && replacedID != 0 && isCanceledOrigin(origin, request):
 		return operation.NewError(operation.ErrConflict, "shard %q has already been replaced from this backup: its former data is in shard %q",
-			request.Name, topology.FormatArchiveName(request.Name, current.Settings.ReplacedId))
+			request.Name, topology.FormatArchiveName(request.Name, replacedID))
 	case incoming == nil:
 		return nil
 	case !hasOrigin(incoming, request):
@@ -221,7 +222,10 @@ func (o *Operator) cancelReplacement(request adminapi.CanceledShard) error {
 }
 
 func hasOrigin(config *shard.Config, request adminapi.CanceledShard) bool {
-	origin := config.Settings.GetOrigin()
+	return isCanceledOrigin(config.Settings.GetOrigin(), request)
+}
+
+func isCanceledOrigin(origin *shard.Origin, request adminapi.CanceledShard) bool {
 	return origin.GetShardId() == request.OriginID && origin.GetIndex() == request.OriginIndex
 }
 

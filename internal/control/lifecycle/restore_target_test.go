@@ -7,7 +7,9 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/topology"
 )
 
 func (f *fixture) expectAllowedRegions(name string, expected []string) {
@@ -62,24 +64,62 @@ func TestRestoreOfAJobNeedsItsReservation(t *testing.T) {
 }
 
 func TestSalvagePrefersACopyOfTheSuccessor(t *testing.T) {
-	for name, successorHolder := range map[string]string{"same node": "oregon", "other node": "singapore"} {
+	for name, hasOutdatedReplica := range map[string]bool{"outdated copy": false, "outdated replica": true} {
 		t.Run(name, func(t *testing.T) {
 			f, file := startDamagedShard(t)
 			for range 50 {
 				f.runUntilServed("frankfurt", "INCR", "{s}counter")
 			}
 			f.createRetainedCopy(f.replacedID, f.Node("oregon"))
-			_, err := restoreWith(f.newOperator("tokyo"), file, replaceOptions)
-			f.requireSuccess(err)
+			f.interruptReplacement(file, isLoadedIncoming)
+			f.RunFor(2 * time.Second)
+			f.Kill(f.Node("mumbai"))
+			f.repeatOperation(func() error { _, err := restoreWith(f.newOperator("tokyo"), file, replaceOptions); return err })
 			f.runUntilServed("frankfurt", "SET", "{s}key", "current")
-			f.createRetainedCopy(f.findShard("frankfurt", "s"), f.Node(successorHolder))
-			f.crashRegions("frankfurt", "mumbai", "virginia", "tokyo")
+			f.createRetainedCopy(f.findShard("frankfurt", "s"), f.Node("oregon"))
+			f.crashRegions("frankfurt", "virginia", "tokyo", "singapore")
+			if hasOutdatedReplica {
+				f.Restart(f.Node("mumbai"))
+			}
 			f.RunFor(10 * time.Second)
 			file = f.writeBackup(f.newOperator("oregon").Salvage("s"))
 			target := newFixture(t, virtualcluster.Options{Seed: 2})
-			_, err = restoreBackup(target.newOperator("tokyo"), file)
+			_, err := restoreBackup(target.newOperator("tokyo"), file)
 			target.requireSuccess(err)
 			target.expectReply("tokyo", formatBulk("current"), "GET", "{s}key")
 		})
 	}
+}
+
+func TestRecoveredShardIsNotReplacedTwice(t *testing.T) {
+	f, file := startDamagedShard(t)
+	operator := f.newOperator("tokyo")
+	first, err := restoreWith(operator, file, replaceOptions)
+	f.requireSuccess(err)
+	f.runUntilServed("frankfurt", "SET", "{s}key", "current")
+	f.RunFor(2 * time.Second)
+	f.crashOutlyingVoters()
+	_, err = recoverShard(operator, "s")
+	f.requireSuccess(err)
+	if result, err := restoreWith(operator, file, replaceOptions); err != nil || !result.WasComplete || result.ArchiveName != first.ArchiveName {
+		t.Errorf("the repeated replacement = %+v, %v, expected the result of the first", result, err)
+	}
+	f.expectReply("tokyo", formatBulk("current"), "GET", "{s}key")
+}
+
+func TestRecoveryDeletesAHalfLoadedReplacement(t *testing.T) {
+	f, _ := startDamagedShard(t)
+	f.fillShard("frankfurt", "s", 2_000_000)
+	file, incomingName := f.damageAfterBackup("frankfurt"), topology.FormatIncomingName("s", uint64(f.replacedID))
+	f.interruptReplacement(file, func(*shard.Config) bool {
+		id, _ := f.Node("virginia").Host.FindShard(incomingName)
+		status, _ := f.Node("virginia").Host.Status(id)
+		return status.UserBytes > 0
+	})
+	f.crashOutlyingVoters()
+	for _, name := range []string{"s", incomingName} {
+		_, err := f.newOperator("tokyo").RecoverIfLost(adminapi.RecoverIfLost{Name: name, IsForced: true})
+		f.requireSuccess(err)
+	}
+	f.expectListing("tokyo", "s")
 }

@@ -28,6 +28,20 @@ func (o *Operator) PlanCatalogRecovery() (adminapi.CatalogPlan, error) {
 	return collected.describe(), nil
 }
 
+// ReadLostClusterRecord returns the record with key in the copy of the cluster shard that plan would start from, or nil.
+func (o *Operator) ReadLostClusterRecord(plan adminapi.CatalogPlan, key string) (*catalog.Record, error) {
+	if len(plan.Shards) == 0 || plan.Shards[0].Name != topology.ClusterShardName {
+		return nil, nil
+	}
+	sources, err := o.inventory.CollectSources(&inventory.Query{ShardId: o.service.config.Membership.SystemShards()[0].Id})
+	if err != nil {
+		return nil, err
+	}
+	source, _ := sources.FindNewest(topology.ClusterShardName) // Without a copy, there is no record.
+	records, err := o.readRecords(source)
+	return records[key], err
+}
+
 // RecoverCatalog replaces each system shard without a quorum by a new one, whose records it rebuilds from the newest
 // copy and from what all responding nodes hold. The old replicas are fenced first, and deleted once the new shard serves.
 func (o *Operator) RecoverCatalog(request adminapi.RecoverCatalog) (adminapi.CatalogPlan, error) {

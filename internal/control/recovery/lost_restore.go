@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // isUnfinishedRestore reports whether the shard lost its quorum during its restore, as far as the responding nodes know.
@@ -30,9 +31,13 @@ func (o *Operator) resetRestore(plan shardPlan) (adminapi.Restored, error) {
 		settings.AllowedRegions = settings.InheritedRegions
 	}
 	s := o.service
+	drop := s.config.Catalog.DropAndReserve
+	if topology.IsIncomingShard(string(dropped.Name)) {
+		drop = s.config.Catalog.Drop // No client can address it, and no restore would release it.
+	}
 	steps := []operation.Step{
 		func(done func(error)) {
-			s.config.Catalog.DropAndReserve(dropped, operation.ComputeCatalogDeadline(s.config.Loop), done)
+			drop(dropped, operation.ComputeCatalogDeadline(s.config.Loop), done)
 		},
 		// With the lowest fence timestamp, a silent replica that has finished loading keeps its data.
 		s.config.Notices.NewAppendStep(&noticelog.Notice{ShardId: dropped.Id, Retires: true, Purges: true, FenceTimestampMs: 1}),

@@ -204,6 +204,7 @@ func (o *Operator) planSuccessor(plan shardPlan, requestedRegions []string) (cat
 		AllowedRegions: regions, PredecessorId: plan.first.Id, EarlierPredecessorIds: plan.inventory.ListRemainingPredecessorIDs(plan.first),
 		FenceTimestampMs: o.service.config.Liveness.ClusterTime().UnixMilli(),
 	}}
+	creation.Settings.InheritedReplacedId, creation.Settings.InheritedOrigin = plan.first.Settings.FindReplacement()
 	var responding []topology.Node
 	for _, held := range plan.inventory.ReplicaInfos {
 		responding = append(responding, held.Node)

@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backup"
 	"sunkv/internal/control/backupfile"
+	"sunkv/internal/control/backupjob"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/control/operation"
@@ -47,10 +48,14 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 	e.handleOperation("POST /v1/shard/recover", e.limitTransfers(decodeBody((*lifecycle.Operator).Recover)))
 	e.handleOperation("POST /v1/shard/recover-if-lost", e.limitTransfers(decodeBody((*lifecycle.Operator).RecoverIfLost)))
 	e.handleOperation("GET /v1/recovery", func(operator *lifecycle.Operator, _ *http.Request) (any, error) {
-		return operator.PlanClusterRecovery()
+		plan, err := operator.PlanClusterRecovery()
+		plan.Catalog.Backups = backupjob.DescribeLostLedger(operator, plan.Catalog)
+		return plan, err
 	})
 	e.handleOperation("GET /v1/catalog/recovery", func(operator *lifecycle.Operator, _ *http.Request) (any, error) {
-		return operator.PlanCatalogRecovery()
+		plan, err := operator.PlanCatalogRecovery()
+		plan.Backups = backupjob.DescribeLostLedger(operator, plan)
+		return plan, err
 	})
 	e.handleOperation("POST /v1/catalog/recover", decodeBody((*lifecycle.Operator).RecoverCatalog))
 	e.handleOperation("POST /v1/restore/reserve", decodeBody(func(operator *lifecycle.Operator, body adminapi.Reservation) (any, error) {
