@@ -14,6 +14,8 @@ const defaultInfoEntryCount = 10
 func runXInfo(e *execution, arguments [][]byte) error {
 	isGroups, isConsumers := spec.IsKeyword(arguments[0], "groups"), spec.IsKeyword(arguments[0], "consumers")
 	switch {
+	case e.version < 5 && !isGroups && !spec.IsKeyword(arguments[0], "stream"):
+		return spec.Errorf("ERR unknown subcommand '%.64s', expected XINFO STREAM or XINFO GROUPS", arguments[0])
 	case isConsumers && len(arguments) != 3:
 		return spec.NewArityError("xinfo|consumers")
 	case isGroups && len(arguments) > 2:
