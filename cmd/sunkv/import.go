@@ -111,7 +111,17 @@ func (f *importFlags) runImport(ctx context.Context, admin *adminapi.Client, sou
 			return err
 		}
 		defer creations.Release(1)
-		return createShardWithRetries(ctx, admin, adminapi.Residency{Name: name, Home: cmp.Or(homes[name], defaultHome)})
+		return retryImportRequest(ctx, func() error {
+			return admin.Post(ctx, "/v1/shard/create", adminapi.Residency{Name: name, Home: cmp.Or(homes[name], defaultHome)}, nil)
+		})
+	}, FindShardID: func(ctx context.Context, name string) (string, error) {
+		if err := creations.Acquire(ctx, 1); err != nil {
+			return "", err
+		}
+		defer creations.Release(1)
+		var shard adminapi.Shard
+		err := retryImportRequest(ctx, func() error { return admin.Get(ctx, "/v1/shard?name="+url.QueryEscape(name), &shard) })
+		return shard.ID, err
 	}}
 	var logMutex sync.Mutex
 	config.ReportProblem = func(text string) {
@@ -166,10 +176,10 @@ func (f *importFlags) newTargetClient(addressesByRegion map[string][]string, fir
 	return client.New(options)
 }
 
-// createShardWithRetries repeats the request while the cluster is unavailable or the node does not answer.
-func createShardWithRetries(ctx context.Context, admin *adminapi.Client, request adminapi.Residency) error {
+// retryImportRequest repeats an admin request while the cluster is unavailable or the node does not answer.
+func retryImportRequest(ctx context.Context, send func() error) error {
 	for start := time.Now(); ; {
-		err := admin.Post(ctx, "/v1/shard/create", request, nil)
+		err := send()
 		refusal, isRefused := errors.AsType[*adminapi.Error](err)
 		if err == nil || isRefused && refusal.StatusCode < http.StatusInternalServerError || time.Since(start) > importRetryTimeout {
 			return err

@@ -25,6 +25,7 @@ type checkpointRecord struct {
 	Header *checkpointHeader `json:"header,omitempty"`
 	// StartedShard precedes the first write to a shard.
 	StartedShard string `json:"started_shard,omitempty"`
+	ShardID      string `json:"shard_id,omitempty"`
 	// EmptiedShard cancels the earlier ranges of a shard.
 	EmptiedShard string `json:"emptied_shard,omitempty"`
 	// The keys of CopiedShard from FirstKey to LastKey inclusive are committed.
@@ -41,13 +42,13 @@ type keyInterval struct{ first, last string }
 // checkpoint is an append-only file. The maps describe earlier runs. A lost suffix repeats work or leaves a temporary key, and
 // omits no key, so records are not synced.
 type checkpoint struct {
-	path          string
-	header        checkpointHeader
-	startedShards map[string]bool
-	temporaryKeys map[string]bool
+	path            string
+	header          checkpointHeader
+	startedShardIDs map[string]string
+	temporaryKeys   map[string]bool
 	// copiedIntervals are in order and do not overlap.
 	copiedIntervals map[string][]keyInterval
-	// emptiedShards had progress in the file, and have no keys.
+	// emptiedShards had progress in the file, and no longer have those keys.
 	emptiedShards []string
 	// validBytes is the length of the file's complete lines.
 	validBytes int
@@ -58,7 +59,7 @@ type checkpoint struct {
 func loadCheckpoint(path string, header checkpointHeader) (*checkpoint, error) {
 	c := &checkpoint{
 		path: path, header: header,
-		startedShards: make(map[string]bool), temporaryKeys: make(map[string]bool), copiedIntervals: make(map[string][]keyInterval),
+		startedShardIDs: make(map[string]string), temporaryKeys: make(map[string]bool), copiedIntervals: make(map[string][]keyInterval),
 	}
 	content, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -90,7 +91,7 @@ func (c *checkpoint) applyRecord(record checkpointRecord) {
 	case record.Header != nil:
 		c.header = *record.Header
 	case record.StartedShard != "":
-		c.startedShards[record.StartedShard] = true
+		c.startedShardIDs[record.StartedShard] = record.ShardID
 	case record.EmptiedShard != "":
 		delete(c.copiedIntervals, record.EmptiedShard)
 	case record.CopiedShard != "":

@@ -51,6 +51,7 @@ func startFixture(t *testing.T) *fixture {
 		Target:        redisimport.Target{Client: &observedClient{writer, func() {}}, CreateShard: func(context.Context, string) error { return nil }},
 		ReportProblem: func(text string) { f.problems = append(f.problems, text) },
 	}
+	f.config.Target.FindShardID = func(context.Context, string) (string, error) { return "first", nil }
 	return f
 }
 

@@ -31,6 +31,8 @@ type Target struct {
 	}
 	// CreateShard does nothing if the shard exists.
 	CreateShard func(ctx context.Context, name string) error
+	// FindShardID returns a text that changes when the existing shard is dropped, replaced or recovered.
+	FindShardID func(ctx context.Context, name string) (string, error)
 }
 
 // Config holds the parameters of Run.
@@ -187,20 +189,29 @@ func (i *importer) removeKeys(isRemoved func(shard, key string) bool) (removedCo
 	return removedCount
 }
 
-// inspectShards counts the shards whose keys the import may not replace, and forgets the progress of those that are empty again.
+// inspectShards counts the shards whose keys the import may not replace, and forgets the progress of those that are empty
+// again, or whose name now belongs to another shard.
 func (i *importer) inspectShards(ctx context.Context) (occupiedCount int, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(MaxTaskCount)
 	for shard := range i.keysByShard {
 		group.Go(func() error {
 			hasKeys, err := i.Target.hasKeys(ctx, shard)
-			i.mutex.Lock()
-			defer i.mutex.Unlock()
+			startedID, isResumed := i.checkpoint.startedShardIDs[shard]
+			if err == nil && hasKeys && isResumed {
+				var id string
+				id, err = i.Target.FindShardID(ctx, shard)
+				isResumed = id == startedID
+			}
 			if err != nil {
 				return err
-			} else if !hasKeys {
+			}
+			i.mutex.Lock()
+			defer i.mutex.Unlock()
+			if !hasKeys || !isResumed {
 				i.checkpoint.clearRanges(shard)
-			} else if !i.ReplacesKeys && !i.checkpoint.startedShards[shard] {
+			}
+			if hasKeys && !isResumed && !i.ReplacesKeys {
 				occupiedCount++
 				i.ReportProblem(fmt.Sprintf("shard %q already has keys", shard))
 			}
@@ -286,7 +297,11 @@ func (i *importer) prepareShard(ctx context.Context, shard string) error {
 	if err := i.Target.CreateShard(ctx, shard); err != nil {
 		return fmt.Errorf("create shard %q: %w", shard, err)
 	}
-	return i.checkpoint.append(checkpointRecord{StartedShard: shard})
+	id, err := i.Target.FindShardID(ctx, shard)
+	if err != nil {
+		return fmt.Errorf("find the id of shard %q: %w", shard, err)
+	}
+	return i.checkpoint.append(checkpointRecord{StartedShard: shard, ShardID: id})
 }
 
 func (i *importer) copyRange(ctx context.Context, copied keyRange) error {

@@ -285,3 +285,31 @@ func TestLoadHomes(t *testing.T) {
 		}
 	}
 }
+
+func TestResumedImportCopiesAReplacedShardAgain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.runLua(`call('set', '{a}key', 1) call('set', '{b}key', 2)`)
+	f.config.WindowBytes = 1
+	f.interruptImport(2)
+	f.call(f.target, "set", "{a}key", "a key of the successor")
+	f.config.Target.FindShardID = func(context.Context, string) (string, error) { return "second", nil }
+	f.expectRefusal("1 shards already have keys")
+	f.config.ReplacesKeys = true
+	f.expectImport()
+	f.expectEqualData()
+}
+
+func TestCollectionsBeyondTheWorkLimitOfABlock(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.runLua(`for index = 1, 3900 do call('hsetex', '{a}hash', 'pxat', 4102444800000 + index * 7919 % 3900, 'fields', 1, redis.sha1hex(index), 'v') end
+	for index = 1, 50000 do call('zadd', '{b}zset', index, redis.sha1hex(index) .. string.rep('m', 24)) end`)
+	f.setBeforeBlock(func() {
+		if fieldCount := f.target.HLen(t.Context(), "{a}hash").Val(); fieldCount != 0 && fieldCount != 3900 {
+			t.Errorf("the hash is visible with %d fields", fieldCount)
+		}
+	})
+	f.expectImport()
+	f.expectEqualData()
+}

@@ -3,15 +3,21 @@ package redisimport
 import (
 	"context"
 	"fmt"
+	"slices"
+
+	"github.com/redis/go-redis/v9"
 
 	"sunkv/internal/redis/spec"
 )
 
 const (
-	// These limit a block of several commands. They keep it well below the work limit, and short enough for a slow link.
+	// These limit a block of several commands. They usually keep it below the work limit, and short enough for a slow link.
 	maxBlockBytes, maxBlockWeight, maxBlockCommandCount = 1 << 20, 20_000, spec.MaxBlockCommands - 10
 	// complexCommandWeight is the weight of a command that changes several records for one element.
 	complexCommandWeight = 5
+	// maxSmallKeyWeight limits a key of several commands that is written under its own name. The work per element grows with a
+	// collection, and a block that reaches the work limit is applied in part.
+	maxSmallKeyWeight = 1000
 )
 
 // block holds the commands of one MULTI block.
@@ -40,16 +46,23 @@ func newBlock(key string, commands ...command) *block {
 	return b
 }
 
+// sendBlock continues a block that reaches the work limit in further blocks. The refused commands have changed nothing.
 func (t Target) sendBlock(ctx context.Context, sent *block) error {
-	pipeline := t.Client.TxPipeline()
-	if sent.condition != nil {
-		pipeline.Do(ctx, sent.condition...)
+	for remaining := sent.commands; ; {
+		pipeline, results := t.Client.TxPipeline(), make([]*redis.Cmd, len(remaining))
+		if sent.condition != nil {
+			pipeline.Do(ctx, sent.condition...)
+		}
+		for index, added := range remaining {
+			results[index] = pipeline.Do(ctx, added.words...)
+		}
+		_, err := pipeline.Exec(ctx)
+		index := slices.IndexFunc(results, func(result *redis.Cmd) bool { return result.Err() != nil })
+		if index <= 0 || !redis.HasErrorPrefix(results[index].Err(), "request reads and writes more than the limit") {
+			return err
+		}
+		remaining = remaining[index:]
 	}
-	for _, added := range sent.commands {
-		pipeline.Do(ctx, added.words...)
-	}
-	_, err := pipeline.Exec(ctx)
-	return err
 }
 
 // rangeWriter writes the keys of one range. No key is ever visible in part: a small one is written in one block, with others, and
@@ -74,7 +87,7 @@ func (w *rangeWriter) writeKey(ctx context.Context, value *sourceValue, convert 
 			return large.addCommand(added)
 		}
 		next := newBlock(value.key, added)
-		if small.canAdd(next) {
+		if small.canAdd(next) && (len(small.commands) == 1 || small.weight+next.weight <= maxSmallKeyWeight) {
 			small.addBlock(next)
 			return nil
 		}
