@@ -22,6 +22,7 @@ func TestNodeRemoveFailsUnlessItsTargetDrains(t *testing.T) {
 	}{
 		{"a", 2, "suspect", "is an active member again"},
 		{"a", 1, "live", "is an active member again"},
+		{"a", 1, "lost", "failed before its replicas had moved"},
 		{"b", 1, "draining", "used by the process named b"},
 	} {
 		var isRequested, hasReported atomic.Bool

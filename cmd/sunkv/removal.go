@@ -169,6 +169,9 @@ func (c removalCommand) removeNodes(names []string, targets []adminapi.NodeStatu
 func (c removalCommand) waitForRemoval(ctx context.Context, targets []adminapi.NodeStatus) error {
 	// The node at informedAddress is known to have heard of the removal.
 	hasAnswered, informedAddress := make(map[string]bool), c.admin.address
+	for _, target := range targets {
+		hasAnswered[target.Name] = target.Report != nil || target.Health == "live"
+	}
 	findTarget := func(name string) int {
 		return slices.IndexFunc(targets, func(target adminapi.NodeStatus) bool { return target.Name == name })
 	}

@@ -89,8 +89,11 @@ func (m *meter) scanReplicas() {
 			return true
 		}
 		m.slotBytes[topology.ComputeSlot(string(config.Name))] += int64(status.UserBytes)
+		// A joint configuration counts as the one that follows it.
+		remainsVoter := func(member *shard.Member) bool { return member.IsVoter() && member.Role != shard.Role_ROLE_OUTGOING }
+		hasRegionVoter := slices.ContainsFunc(config.Members, func(member *shard.Member) bool { return member.Region == self.Region && remainsVoter(member) })
 		for _, member := range config.Members {
-			if member.IsVoter() && config.FindNode(self.ID).IsVoter() {
+			if hasRegionVoter && remainsVoter(member) {
 				m.voterBytes[member.Region] += int64(status.UserBytes)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/placement/controller"
 	"sunkv/internal/topology"
 )
 
@@ -102,4 +103,31 @@ func TestRegionDrainsDirectlyIntoRegionsWithSpace(t *testing.T) {
 	f.requireSuccess(func(done func(error)) { f.findAdmin().Membership.RemoveRegion("tokyo", done) })
 	f.requireNoLowDisk()
 	l.requireUndisturbed()
+}
+
+func TestPartlyCanceledRemovalOfARegionEnds(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, options{nodeCounts: []int{3, 1, 1, 1}, diskBytes: 1 << 40, linkMbitS: 2})
+	f.createShards("tokyo", f.chooseShardNames(12, nil), returnCount(16))
+	if err := f.removeNodes("tokyo-1", "tokyo-2", "tokyo-3"); err != nil {
+		t.Fatal(err)
+	}
+	f.requireSuccess(func(done func(error)) { f.findAdmin().Balancing.CancelRemoval([]string{"tokyo-1"}, done) })
+	f.pollUntil("only tokyo-1 remains, with all slots", settleTimeout, func() bool {
+		return len(f.listRunningNodes("tokyo")) == 1 && f.Node("tokyo-1").Balancing.DescribeSlots().OwnedCount == topology.SlotCount
+	})
+}
+
+func TestVoterSwapsRefuseNoRemovalOfARegion(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, options{nodeCounts: []int{1, 1, 1, 1}, diskBytes: 1 << 40})
+	names := f.chooseShardNames(30, nil)
+	f.createShards("tokyo", names, returnCount(1))
+	for _, name := range names {
+		f.Node("tokyo").Placement.SetPin(name, &controller.Pin{LeaderRegion: "frankfurt"}, func(error) {})
+		f.RunFor(100 * time.Millisecond)
+	}
+	if err := f.removeNodes("singapore-1"); err != nil {
+		t.Error(err)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -151,4 +152,22 @@ func (f *fixture) injectRandomEvent(region string) {
 		target.Pause()
 		f.After(duration, target.Resume)
 	}
+}
+
+func TestReturnOfOneNodeDoesNotStopTheRepairOfItsRegion(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, options{nodeCounts: []int{3, 1, 1, 1}, diskBytes: 1 << 40, linkMbitS: 2})
+	f.updateSettings(`{"region_repair_after_seconds": 10}`)
+	f.createShards("tokyo", f.chooseShardNames(12, nil), returnCount(32))
+	failed := f.listRunningNodes("tokyo")
+	f.CutPower(failed...)
+	f.waitUntilLost(failed...)
+	f.Restart(failed[0])
+	f.pollUntil("no shard has a voter on a lost node", settleTimeout, func() bool {
+		host := f.Node("singapore").Host
+		return !slices.ContainsFunc(host.ListShards(), func(id shard.ID) bool {
+			status, _ := host.Status(id)
+			return status.Config.FindNode(failed[1].ID()).IsVoter() || status.Config.FindNode(failed[2].ID()).IsVoter()
+		})
+	})
 }

@@ -51,8 +51,8 @@ func New(config Config) *Service {
 	return &Service{config: config, checkMethod: peer.NewMethod(config.Loop, config.Network, peer.KindBaseUpgrade, serveCheck)}
 }
 
-// Reserve succeeds if the nodes of request may stop. It stores the reservation before it checks them, so that no other
-// node can begin to stop after that check.
+// Reserve succeeds if the nodes of request may stop. It stores the reservation before its last check of them, so that no other
+// node can begin to stop after that check. An earlier check keeps a request that must wait from blocking others meanwhile.
 func (s *Service) Reserve(request adminapi.StopRequest, done func(adminapi.StopReservation, error)) {
 	nodes, err := selectNodes(s.config.Topology, request)
 	if request.Seconds < 1 || request.Seconds > MaxDuration.Seconds() {
@@ -73,7 +73,8 @@ func (s *Service) Reserve(request adminapi.StopRequest, done func(adminapi.StopR
 			return err
 		}, done)
 	}
-	operation.RunSteps([]operation.Step{store, func(done func(error)) { s.checkNodes(nodes, done) }}, func(err error) {
+	check := func(done func(error)) { s.checkNodes(nodes, done) }
+	operation.RunSteps([]operation.Step{check, store, check}, func(err error) {
 		if err == nil || !mayBeStored {
 			done(adminapi.StopReservation{Names: added.NodeNames, Expiry: time.UnixMilli(added.ExpiryMs).UTC()}, err)
 			return

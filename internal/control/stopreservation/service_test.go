@@ -192,3 +192,23 @@ func restartNodes(c *virtualcluster.Cluster, names []string, runWhileStopped fun
 	nodes[0].StopReservations.Release(adminapi.StopRequest{Owner: "upgrade", Names: names}, func(err error) { isReleased = err == nil })
 	c.WaitUntil("the nodes are released", time.Minute, func() bool { return isReleased })
 }
+
+func TestWaitingRequestBlocksNoOtherRegion(t *testing.T) {
+	c := startCluster(t, threeRegions, 1)
+	c.CreateShard(c.Node("tokyo"), "s")
+	c.Kill(c.Node("mumbai"))
+	c.RunFor(5 * time.Second)
+	var requestAgain func(adminapi.StopReservation, error)
+	requestAgain = func(adminapi.StopReservation, error) {
+		c.Node("singapore").StopReservations.Reserve(adminapi.StopRequest{Owner: "kernel", Names: []string{"singapore-1"}, Seconds: 60}, requestAgain)
+	}
+	for range 2 {
+		requestAgain(adminapi.StopReservation{}, nil)
+		c.RunFor(time.Second)
+	}
+	for range 10 {
+		expectReservation(t, c, "", "mumbai-1")
+		c.Nodes[0].StopReservations.Release(adminapi.StopRequest{Owner: "upgrade", Names: []string{"mumbai-1"}}, func(error) {})
+		c.RunFor(3 * time.Second)
+	}
+}

@@ -169,14 +169,19 @@ func mustDrain(health topology.Health) bool {
 }
 
 // findTarget returns the node of a region on which the shard's replica belongs, or 0 if the region has none. That is
-// the slot's owner, unless it must be drained and the slot map has not been changed yet.
+// the slot's owner, unless it must be drained and the slot map has not been changed yet. A region without slot owners keeps its
+// working voters and takes no other replica, so that repair and removals use another region.
 func (s *Service) findTarget(region string, slot uint16, voter *shard.Member) topology.NodeID {
 	clusterView := s.config.Topology
-	if owner := clusterView.SlotOwner(region, slot); owner != 0 && !mustDrain(clusterView.Health(owner)) {
+	owner := clusterView.SlotOwner(region, slot)
+	if owner != 0 && !mustDrain(clusterView.Health(owner)) {
 		return owner
 	}
 	if voter != nil && !mustDrain(clusterView.Health(voter.Node())) {
 		return voter.Node()
+	}
+	if owner == 0 {
+		return 0
 	}
 	var substitutes []topology.NodeID
 	for _, node := range clusterView.Nodes() {
