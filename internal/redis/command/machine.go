@@ -50,6 +50,7 @@ func runWrite(txn kv.Txn, payload []byte, omitsValues bool) []byte {
 	e := acquireExecution(txn, txn.TimestampMs(), nil)
 	defer e.release()
 	e.txn, e.omitsValues, e.entryVersion = txn, omitsValues, txn.Version()
+	e.keyRecorder, _ = txn.(kv.KeyRecorder)
 	e.runPayload(payload)
 	if counter, countsWork := txn.(kv.WorkCounter); countsWork {
 		counter.AddWork(e.accessedBytes + e.skippedBytes + backlogChargeFactor*e.chargedBytes)
@@ -73,6 +74,8 @@ type execution struct {
 	reader kv.Reader
 	// txn is nil in a read.
 	txn kv.Txn
+	// keyRecorder, unless it is nil, gets the keys of a script's writes.
+	keyRecorder kv.KeyRecorder
 	// now is the cluster time in Unix milliseconds.
 	now               int64
 	status            kv.ReadStatus
@@ -257,6 +260,9 @@ func (e *execution) runHandler(arguments [][]byte) (err error) {
 	case e.exceedsWorkLimit() || e.hasRefusedWork:
 		err = errTooMuchWork
 	case !e.spec.Write || e.requireTxn():
+		if e.inScript && e.keyRecorder != nil {
+			e.spec.visitWrittenKeys(arguments, e.keyRecorder.RecordKey)
+		}
 		err = e.spec.run(e, arguments)
 	}
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/google/btree"
+
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -43,6 +45,9 @@ type entryResult struct {
 	result  []byte
 	// isAccepted reports that a membership entry took effect.
 	isAccepted bool
+	// programKeys holds the key hashes that the entry's programs have written, if hasProgramKeys is set.
+	programKeys    []uint64
+	hasProgramKeys bool
 }
 
 // ApplyTask applies committed entries. Its result is the same on every replica.
@@ -50,10 +55,15 @@ type ApplyTask struct {
 	entries   []*entry
 	sizeBytes int
 	// state is the applied state before Run, and a new one after it.
-	state       *shard.State
-	results     []entryResult
-	watches     []*watch
-	resultBytes int
+	state   *shard.State
+	results []entryResult
+	watches []*watch
+	// idleKeys is a snapshot of idleReads.byKey, or nil if no entry can write keys that it does not list.
+	idleKeys *btree.BTreeG[keyedRead]
+	// watchedSequences holds the keyedRead.sequence of the reads that Run has added to watches, and idleWatches those by payload.
+	watchedSequences map[uint64]bool
+	idleWatches      map[string]*watch
+	resultBytes      int
 	// effects is nil unless a cache needs them.
 	effects *effectCapture
 	// minBulkBytes is that of the Environment if the entries are loads that may be ingested, and otherwise 0.
@@ -93,7 +103,12 @@ type txn struct {
 	state          *shard.State
 	hasClusterTime bool
 	workLimit      uint64
+	// programKeys holds the arguments of RecordKey in the current entry.
+	programKeys []uint64
 }
+
+// RecordKey implements kv.KeyRecorder.
+func (t *txn) RecordKey(hash uint64) { t.programKeys = append(t.programKeys, hash) }
 
 func (t *txn) Index() uint64                       { return t.state.TxnIndex() }
 func (t *txn) TimestampMs() int64                  { return t.state.TimestampMs }
@@ -106,6 +121,7 @@ func (t *txn) SetMaintenanceDue(timestampMs int64) { t.state.MaintenanceDue = ti
 func (t *txn) beginEntry(entry *entry) {
 	t.state.Index, t.state.Term, t.state.TimestampMs = entry.index, entry.term, max(t.state.TimestampMs, entry.command.TimestampMs)
 	t.state.ElapsedMs += entry.command.ElapsedMs
+	t.programKeys = nil
 	t.state.Version = max(t.state.Version, entry.command.Version)
 	t.hasClusterTime, t.workLimit = entry.command.TimestampMs != 0, entry.command.WorkLimit
 }
@@ -141,6 +157,8 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 			update.AcceptDamage(t.state.AcceptedIndex)
 		case entry.command.Write != nil:
 			t.runMachine(update, func() { *result = applyWrite(update, machine, entry.command.Write) })
+			result.programKeys, result.hasProgramKeys = update.programKeys, true
+			t.watchIdleReads(result.programKeys)
 		}
 		t.state.TimestampMs = entry.command.advanceTimestamp(t.state.TimestampMs)
 		t.effects.finishEntry()
@@ -303,7 +321,7 @@ func (r *Replica) startApply() {
 		count, task.minBulkBytes = loadCount, r.env.MinBulkBytes // sizeBytes stays, since no other shard waits for this task.
 	}
 	task.entries, task.state, task.maxVersion, task.readState = r.unapplied[:count], r.state, r.findMaxVersion(), &r.readState
-	r.requests.addWatches(task)
+	r.requests.addWatches(task, true)
 	task.effects = r.leadership.newEffectCapture()
 	r.io.isApplying, r.ensureOutput().Apply = true, task
 }
@@ -334,6 +352,7 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 	if r.state.HasReadDamage {
 		r.SetDamaged(true)
 	}
+	task.markWatchedReads()
 	for position, entry := range task.entries {
 		r.finishEntry(entry, task.results[position])
 	}

@@ -17,7 +17,7 @@ const maxShortWatchCount = 256
 type watch struct {
 	keys    kv.Keys
 	payload []byte
-	// reads is used only on the event loop.
+	// Only the event loop accesses the elements of reads.
 	reads []*Read
 	// isEnded reports that the task no longer repeats the read. If result is nil, it must run again by itself.
 	isEnded bool
@@ -26,13 +26,18 @@ type watch struct {
 	result     []byte
 }
 
-// addWatches gives task the blocked reads that overlap its entries. q may be nil.
-func (q *requests) addWatches(task *ApplyTask) {
+// addWatches gives task the blocked reads that overlap its entries. If runsPrograms is set, the task executes them, and adds
+// the idle reads of the keys that their programs write. q may be nil.
+func (q *requests) addWatches(task *ApplyTask, runsPrograms bool) {
 	if q == nil || len(q.reads)+q.countIdleReads() == 0 {
 		return
 	}
+	needsProgramKeys := false
 	for _, applied := range task.entries {
-		q.resumeOverlappingReads(applied)
+		needsProgramKeys = q.resumeOverlappingReads(applied, runsPrograms) || needsProgramKeys
+	}
+	if needsProgramKeys && q.idle != nil {
+		task.idleKeys = q.idle.byKey.Clone()
 	}
 	byPayload := make(map[string]*watch)
 	for _, read := range q.reads {
@@ -47,6 +52,38 @@ func (q *requests) addWatches(task *ApplyTask) {
 			byPayload[string(request.Payload)], task.watches = shared, append(task.watches, shared)
 		}
 		shared.reads, read.isWatched = append(shared.reads, read), true
+	}
+}
+
+// watchIdleReads adds a watch for each read of t.idleKeys with one of keyHashes. It runs on a worker, and so accesses no Read.
+func (t *ApplyTask) watchIdleReads(keyHashes []uint64) {
+	if t.idleKeys == nil {
+		return
+	}
+	for _, hash := range slices.Compact(slices.Sorted(slices.Values(keyHashes))) {
+		for _, item := range listKeyedReads(t.idleKeys, hash) {
+			if t.watchedSequences[item.sequence] {
+				continue
+			}
+			if t.watchedSequences == nil {
+				t.watchedSequences, t.idleWatches = make(map[uint64]bool), make(map[string]*watch)
+			}
+			shared := t.idleWatches[string(item.payload)]
+			if shared == nil {
+				shared = &watch{keys: kv.Keys{Hashes: item.keyHashes}, payload: item.payload}
+				t.idleWatches[string(item.payload)], t.watches = shared, append(t.watches, shared)
+			}
+			shared.reads, t.watchedSequences[item.sequence] = append(shared.reads, item.read), true
+		}
+	}
+}
+
+// markWatchedReads sets isWatched for the reads that watchIdleReads has added. The entries that have written their keys resume them.
+func (t *ApplyTask) markWatchedReads() {
+	for _, w := range t.idleWatches {
+		for _, read := range w.reads {
+			read.isWatched = true
+		}
 	}
 }
 

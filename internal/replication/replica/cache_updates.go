@@ -93,7 +93,7 @@ func (c *Cache) applyEffects(effects [][]byte) bool {
 	}
 	r, records := &c.base, c.Records()
 	task, update := &ApplyTask{entries: r.unapplied[:len(effects)]}, &txn{state: r.state.CopyShallow()}
-	r.requests.addWatches(task)
+	r.requests.addWatches(task, false)
 	var pending recordcache.Effects
 	for position, notice := range task.entries {
 		update.beginEntry(notice)

@@ -31,6 +31,9 @@ type idleReads struct {
 type keyedRead struct {
 	key, sequence uint64
 	read          *Read
+	// keyHashes and payload are those of the read's request, and never change, so that a worker may use them.
+	keyHashes []uint64
+	payload   []byte
 }
 
 func newIdleReads() *idleReads {
@@ -64,8 +67,12 @@ func (q *requests) suspendRead(read *Read) bool {
 	q.idle.lastSequence++
 	read.idleSequence = q.idle.lastSequence
 	q.idle.byDeadline.ReplaceOrInsert(read)
-	for _, hash := range read.Request.Keys.Hashes {
-		q.idle.byKey.ReplaceOrInsert(keyedRead{hash, read.idleSequence, read})
+	keyHashes, payload := read.Request.Keys.Hashes, read.Request.Payload
+	if read.Request.WaitID == 0 {
+		keyHashes, payload = slices.Clone(keyHashes), slices.Clone(payload)
+	}
+	for _, hash := range keyHashes {
+		q.idle.byKey.ReplaceOrInsert(keyedRead{hash, read.idleSequence, read, keyHashes, payload})
 	}
 	return true
 }
@@ -86,16 +93,22 @@ func (q *requests) resumeRead(read *Read) {
 	q.reads = append(q.reads, read)
 }
 
-func (q *requests) resumeMatchingReads(key uint64) {
-	var matching []*Read
-	q.idle.byKey.AscendGreaterOrEqual(keyedRead{key: key}, func(item keyedRead) bool {
+func listKeyedReads(byKey *btree.BTreeG[keyedRead], key uint64) (matching []keyedRead) {
+	byKey.AscendGreaterOrEqual(keyedRead{key: key}, func(item keyedRead) bool {
 		if item.key == key {
-			matching = append(matching, item.read)
+			matching = append(matching, item)
 		}
 		return item.key == key
 	})
-	for _, read := range matching {
-		q.resumeRead(read)
+	return matching
+}
+
+func (q *requests) resumeMatchingReads(key uint64) {
+	if q.idle == nil {
+		return
+	}
+	for _, item := range listKeyedReads(q.idle.byKey, key) {
+		q.resumeRead(item.read)
 	}
 }
 
@@ -121,22 +134,26 @@ func (q *requests) resumeDueReads() {
 	}
 }
 
-func (q *requests) resumeOverlappingReads(overlapping *entry) {
+// resumeOverlappingReads resumes the reads that overlapping can wake. If learnsProgramKeys is set, it leaves to the caller those of the
+// keys that only the entry's execution reveals, and reports whether there can be any.
+func (q *requests) resumeOverlappingReads(overlapping *entry, learnsProgramKeys bool) (needsProgramKeys bool) {
 	if q.countIdleReads() == 0 {
-		return
+		return false
 	}
 	write := overlapping.command.Write
 	woken := kv.Keys{Hashes: write.GetKeyHashes(), All: overlapping.overlaps(kv.Keys{})}
 	if write.GetAllKeys() && !write.IsLoad && q.idle.wakeLister != nil {
 		woken = q.idle.wakeLister.ListWokenKeys(write.Payload)
+		needsProgramKeys = woken.All && learnsProgramKeys
 	}
-	if woken.All {
+	if woken.All && !needsProgramKeys {
 		q.resumeAllReads()
-		return
+		return false
 	}
 	for _, hash := range woken.Hashes {
 		q.resumeMatchingReads(hash)
 	}
+	return needsProgramKeys
 }
 
 // admitRead counts a new read against the limit of its kind.

@@ -21,7 +21,7 @@ func TestWriteOfAllKeysResumesOnlyTheReadsThatItCanWake(t *testing.T) {
 	}
 	written := new(entry)
 	written.command.Write = &shard.Write{AllKeys: true, Payload: []byte{7}}
-	q.resumeOverlappingReads(written)
+	q.resumeOverlappingReads(written, true)
 	if len(q.reads) != 1 || q.reads[0].Request.Keys.Hashes[0] != 7 {
 		t.Errorf("%d reads were resumed, expected only that of hash 7", len(q.reads))
 	}

@@ -171,7 +171,10 @@ func (q *requests) finishEntry(entry *entry, result entryResult) {
 		q.finishProposal(q.proposed[0], result.outcome, result.result)
 		q.proposed = dropProposals(q.proposed, 1)
 	}
-	q.resumeOverlappingReads(entry)
+	q.resumeOverlappingReads(entry, result.hasProgramKeys)
+	for _, hash := range result.programKeys {
+		q.resumeMatchingReads(hash)
+	}
 	for _, read := range q.reads {
 		isRepeated := read.isWatched && read.phase == blocked
 		read.isStale = read.isStale || read.Request.BlockFor > 0 && !isRepeated && entry.mayWake(read.Request.Keys)
