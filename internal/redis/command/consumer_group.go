@@ -12,6 +12,7 @@ import (
 //
 //	e id g group                   a consumerGroup
 //	e id r number c consumer       a consumer
+//	e id r number n node           a node of the pendingIndex
 //	e id r number o consumer entry nothing: the index of a consumer's pending entries, with its name as a chunk
 //	e id r number p entry          a pendingEntry
 const (
@@ -36,6 +37,7 @@ type consumerGroup struct {
 	firstPending streamID
 	// readCount is the number of entries ever added up to lastDelivered.
 	readCount, pendingCount, consumerCount int64
+	index                                  pendingIndex
 
 	consumers map[string]*consumer
 	// changes holds the records to write, and nil for those to delete.
@@ -98,7 +100,7 @@ func (e *execution) decodeGroup(s *stream, name, record []byte) *consumerGroup {
 	return &consumerGroup{
 		e: e, stream: s, name: name, number: input.readUvarint(),
 		lastDelivered: streamID{input.readUvarint(), input.readUvarint()}, firstPending: streamID{input.readUvarint(), input.readUvarint()},
-		readCount: input.readInteger(), pendingCount: input.readInteger(), consumerCount: input.readInteger(),
+		readCount: input.readInteger(), pendingCount: input.readInteger(), consumerCount: input.readInteger(), index: decodePendingIndex(&input),
 		consumers: make(map[string]*consumer), changes: make(map[string][]byte),
 	}
 }
@@ -163,11 +165,12 @@ func (g *consumerGroup) flush() {
 	if record, isChanged := g.changes[string(g.encodePendingKey(g.firstPending))]; isChanged && record == nil {
 		g.firstPending = g.findPendingEnd(false)
 	}
+	g.flushIndex()
 	var record []byte
 	for _, field := range [...]uint64{g.number, g.lastDelivered.milliseconds, g.lastDelivered.sequence, g.firstPending.milliseconds, g.firstPending.sequence} {
 		record = binary.AppendUvarint(record, field)
 	}
-	g.e.putRecord(g.stream.encodeGroupKey(g.name), appendIntegers(record, g.readCount, g.pendingCount, g.consumerCount))
+	g.e.putRecord(g.stream.encodeGroupKey(g.name), g.index.appendFields(appendIntegers(record, g.readCount, g.pendingCount, g.consumerCount)))
 }
 
 // findConsumer returns nil if the group has no such consumer. save stores the result.
@@ -217,6 +220,9 @@ func (g *consumerGroup) findPending(id streamID) (entry pendingEntry, found bool
 // putPending adds or replaces a pending entry, whose owner must exist.
 func (g *consumerGroup) putPending(entry pendingEntry) {
 	g.deletePending(entry.id)
+	if g.pendingCount > 0 && entry.id.isBefore(g.firstPending) && g.e.version >= 6 {
+		g.index.skippedCount = max(g.index.skippedCount, maxSkippedCount) // The tombstones before firstPending were not counted.
+	}
 	if g.pendingCount == 0 || entry.id.isBefore(g.firstPending) {
 		g.firstPending = entry.id
 	}
@@ -236,6 +242,7 @@ func (g *consumerGroup) changePending(entry pendingEntry, countDelta int64, reco
 	g.e.charge(pointChargeBytes + 2*len(entry.owner))
 	g.changes[string(g.encodePendingKey(entry.id))], g.changes[string(g.encodeOwnerKey(entry.owner, entry.id))] = record, indexRecord
 	g.pendingCount += countDelta
+	g.updateIndex(entry, countDelta > 0)
 	// A prefetch can see a pending entry without its owner.
 	if owner := g.findConsumer(entry.owner); owner != nil {
 		owner.pendingCount += countDelta
@@ -244,8 +251,12 @@ func (g *consumerGroup) changePending(entry pendingEntry, countDelta int64, reco
 
 // findPendingEnd returns the lowest pending id, or the highest if reverse is set.
 func (g *consumerGroup) findPendingEnd(reverse bool) (id streamID) {
-	if g.pendingCount > 0 {
-		g.e.scanRecords(g.encodePendingKey(g.firstPending), append(g.encodePendingKey(maxStreamID), 0), reverse, func(key, _ []byte) bool {
+	if g.pendingCount == 0 {
+		return id
+	}
+	id, isIndexed := g.findIndexedEnd(reverse)
+	if reverse || !isIndexed {
+		g.e.scanRecords(g.encodePendingKey(g.findFirstUnindexedID()), append(g.encodePendingKey(maxStreamID), 0), reverse, func(key, _ []byte) bool {
 			id = decodeEntryKey(key)
 			return false
 		})
@@ -270,6 +281,11 @@ func (g *consumerGroup) listPending(query pendingQuery) (entries []pendingEntry,
 	encodeKey := g.encodePendingKey
 	if query.owner != nil {
 		encodeKey = func(id streamID) []byte { return g.encodeOwnerKey(*query.owner, id) }
+	}
+	if entries, err = g.listIndexedPending(query, encodeKey); err != nil {
+		return nil, err
+	} else if query.first.isBefore(g.index.end) {
+		query.first = g.index.end
 	}
 	lower, upper := encodeKey(query.first), append(encodeKey(query.last), 0)
 	for hasMore := g.pendingCount > 0 && !query.last.isBefore(query.first); hasMore && int64(len(entries)) < query.limit && !g.e.exceedsWorkLimit(); {

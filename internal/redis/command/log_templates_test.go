@@ -91,6 +91,10 @@ var recordedSources = []string{
 	"local part = 'return 7' return {load(function() local next = part part = nil return next end)(), collectgarbage('count') > 0, string.find('abab', '(ab)%1')}",
 	"for i = 1, 300 do redis.call('hsetex', '{t}fields', 'px', i % 50 == 0 and 1e6 or 1, 'fields', 1, i, 'v') end",
 	"return {redis.call('hlen', '{t}fields'), redis.call('hgetall', '{t}fields'), redis.call('hscan', '{t}fields', 0)}",
+	"redis.call('xgroup', 'create', '{t}jobs', 'g', 0, 'mkstream') for i = 1, 1200 do redis.call('xadd', '{t}jobs', i, 'f', 1) end " +
+		"redis.call('xreadgroup', 'group', 'g', 'c', 'streams', '{t}jobs', '>') for i = 1, 1200 do if i % 20 ~= 1 then redis.call('xack', '{t}jobs', 'g', i) end end " +
+		"return {redis.call('xautoclaim', '{t}jobs', 'g', 'd', 0, 0, 'count', 9), redis.call('xack', '{t}jobs', 'g', 1, 41), redis.call('xpending', '{t}jobs', 'g', '-', '+', 99, 'c')}",
+	"local a for i = 1, 9 do local b, c, d, e, f, g, h, j, k, l, m, n, o, p, q, r, s, t, u, v a = 0/0 + 1e-40 end return redis.pcall('blpop', KEYS[1], '1e-3')",
 	"redis.call('set', KEYS[1], 1) while true do end",
 	"redis.call('set', KEYS[1], 2) local s = 'x' while true do s = s .. s end",
 	"local s = string.rep('x', 1e6) return {s, s, s, s, s, s, s, s, s}",

@@ -96,9 +96,9 @@ type execution struct {
 	messages []Message
 	// denial is the first one of the payload's scripts.
 	denial acl.Decision
-	// scriptStepCount and compiledScripts cover the scripts that have run.
+	// scriptStepCount and programs cover the scripts that have run.
 	scriptStepCount int
-	compiledScripts []uint64
+	programs        requestPrograms
 	// blockCommands holds those of the running block. findScriptCode fills blockScripts from them.
 	blockCommands [][]byte
 	blockScripts  blockScripts

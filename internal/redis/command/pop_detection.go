@@ -2,8 +2,6 @@ package command
 
 import (
 	"bytes"
-	"compress/flate"
-	"io"
 	"regexp"
 	"strings"
 
@@ -110,10 +108,7 @@ func findScriptTraits(code []byte) removalTraits {
 	if found || len(code) == 0 {
 		return traits
 	}
-	source := code[1:]
-	if code[0] == codeDeflated {
-		source, _ = io.ReadAll(flate.NewReader(bytes.NewReader(source))) // encodeSource has produced code on this node.
-	}
+	source, _ := decodeSource(code) // encodeSource has produced code on this node.
 	for literal := range bytes.FieldsFuncSeq(source, func(character rune) bool { return strings.ContainsRune(`'"[]`, character) }) {
 		traits |= findNameTraits(literal)
 	}

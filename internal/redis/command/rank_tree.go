@@ -102,13 +102,19 @@ type rankTree struct {
 	e *execution
 	// id is the collection id, or 0 if the root has been the only node.
 	id, lastNodeID uint64
-	root           rankNode
-	nodes          map[uint64]rankNode
-	changedIDs     map[uint64]bool
+	// keyPrefix, unless it is nil, replaces the prefix of the collection.
+	keyPrefix  []byte
+	root       rankNode
+	nodes      map[uint64]rankNode
+	changedIDs map[uint64]bool
 }
 
 func (t *rankTree) encodeNodeKey(nodeID uint64) []byte {
-	t.e.keyScratch = binary.AppendUvarint(append(appendCollectionPrefix(t.e.keyScratch[:0], t.id), infixNode), nodeID)
+	prefix := append(t.e.keyScratch[:0], t.keyPrefix...)
+	if t.keyPrefix == nil {
+		prefix = appendCollectionPrefix(prefix, t.id)
+	}
+	t.e.keyScratch = binary.AppendUvarint(append(prefix, infixNode), nodeID)
 	return t.e.keyScratch
 }
 
@@ -180,18 +186,21 @@ func (t *rankTree) appendRange(members []rankedItem, node rankNode, depth treeDe
 }
 
 // findScoreAt returns the score of the member with the given rank, or 0 if there is none.
-func (t *rankTree) findScoreAt(rank int) uint64 {
+func (t *rankTree) findScoreAt(rank int) uint64 { return t.findItemAt(rank).score }
+
+// findItemAt returns the member with the given rank, or the zero value if there is none.
+func (t *rankTree) findItemAt(rank int) rankedItem {
 	for node, depth := t.root, treeDepth(0); len(node) > 0; {
 		switch first := node[0]; {
 		case rank >= first.memberCount:
 			node, rank = node[1:], rank-first.memberCount
 		case first.childID == 0:
-			return first.score
+			return first
 		default:
 			node, depth = t.loadNode(first.childID), depth.descend()
 		}
 	}
-	return 0
+	return rankedItem{}
 }
 
 // insertItem adds a member that is absent.

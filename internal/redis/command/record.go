@@ -17,7 +17,7 @@ import (
 //	e id milliseconds seq   the fields and values of a stream entry, as chunks
 //	e id record             a node of a listTree, or the value of a large element
 //	e id g|r ...            the consumer groups of a stream: see infixGroup
-//	f                       the lowest milliseconds of a new stream's generated id
+//	f                       the lowest milliseconds of a new stream's generated id, and optionally its lowest sequence number
 //	k position key          an object: its type, version, expiry and body
 //	m                       the key of the first timer that maintenance has not passed
 //	o token                 the fingerprint and the reply of a block with ONCE

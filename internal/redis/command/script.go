@@ -59,7 +59,7 @@ func runScript(e *execution, arguments [][]byte) error {
 		return err
 	}
 	envelope.code = e.findScriptCode(envelope)
-	program, err := loadProgram(envelope.code, e.version)
+	program, compileStepCount, err := e.programs.loadProgram(envelope, e.version)
 	if err != nil {
 		if len(envelope.code) > 0 {
 			e.charge(script.MaxStepCount) // A failed compilation does not report its cost.
@@ -76,12 +76,7 @@ func runScript(e *execution, arguments [][]byte) error {
 	}
 	reply, stepCount, err := program.Run(invocation)
 	e.txn, e.scriptStepCount = undo.Txn, e.scriptStepCount+stepCount
-	// The charge for the compilation cannot depend on this node's cache.
-	e.charge(stepCount * scriptStepChargeBytes)
-	if !slices.Contains(e.compiledScripts, envelope.digestHash) {
-		e.compiledScripts = append(e.compiledScripts, envelope.digestHash)
-		e.charge(program.CompileStepCount * scriptStepChargeBytes)
-	}
+	e.charge((stepCount + compileStepCount) * scriptStepChargeBytes)
 	if err != nil {
 		undo.rollBack()
 		e.messages, e.scanCache = e.messages[:messageCount], nil

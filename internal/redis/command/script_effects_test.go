@@ -1,6 +1,7 @@
 package command
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -39,6 +40,19 @@ func TestScriptCannotCallACommandOfALaterVersion(t *testing.T) {
 		reply := recordedlog.NewLog(Machine{}, entryVersion).Append(recordedlog.Entry{StartsShard: true, TimestampMs: startTimestampMs, Payload: payload})
 		if string(reply) != expected+"\r\n" {
 			t.Errorf("version %d returned %q, expected %q", entryVersion, reply, expected)
+		}
+	}
+}
+
+func TestBlockPaysForEachCompilationThatItCanRepeat(t *testing.T) {
+	for sourceCount, expected := range map[int]string{2: ":1", 6: "-ERR request reads and writes more..."} {
+		h, registry := newHarness(t), NewScriptRegistry()
+		var commands []string
+		for index := range 60 {
+			commands = append(commands, fmt.Sprintf("EVAL|return 1 --%d%s|0", index%sourceCount, strings.Repeat("x", 1e6)))
+		}
+		if last := h.decode(h.shard.Apply(Machine{}, h.now, h.encodeScripts(registry, commands...).Payload)).Elements[59]; !last.Matches(expected) {
+			t.Errorf("the last call of %d alternating sources returned %s, expected %s", sourceCount, last, expected)
 		}
 	}
 }

@@ -5,13 +5,8 @@ import (
 	"compress/flate"
 	"encoding/binary"
 	"io"
-	"sync"
 
-	"sunkv/internal/platform/boundedcache"
-	"sunkv/internal/platform/memorybudget"
-	"sunkv/internal/redis/script"
 	"sunkv/internal/redis/spec"
-	"sunkv/internal/version"
 )
 
 // scriptFlags describe a script in a payload. The state machine enforces each permission, so it does not rely on the analysis.
@@ -87,31 +82,10 @@ func encodeSource(source []byte) (code []byte) {
 	return output.Bytes()
 }
 
-// programCaches holds compiled scripts by the version of the compiler, and by their code. It changes no result.
-var programCaches = sync.OnceValue(func() (caches *[version.Max + 1]boundedcache.Cache[*script.Program]) {
-	caches = new([version.Max + 1]boundedcache.Cache[*script.Program])
-	for index := range caches {
-		caches[index].MaxBytes = memorybudget.CompiledScripts.Bytes()
+// decodeSource takes code that is not empty.
+func decodeSource(code []byte) ([]byte, error) {
+	if code[0] != codeDeflated {
+		return code[1:], nil
 	}
-	return caches
-})
-
-func loadProgram(code []byte, entryVersion version.Number) (program *script.Program, err error) {
-	if len(code) == 0 {
-		return nil, spec.ErrNoScript
-	}
-	programs := &programCaches()[entryVersion]
-	if program, found := programs.Get(code); found {
-		return program, nil
-	}
-	source := code[1:]
-	if code[0] == codeDeflated {
-		if source, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(source)), spec.MaxRequestBytes)); err != nil {
-			return nil, errMalformedPayload
-		}
-	}
-	if program, err = script.Compile(string(source), entryVersion); err == nil {
-		programs.Put(code, program, len(code)+program.SizeBytes)
-	}
-	return program, err
+	return io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(code[1:])), spec.MaxRequestBytes))
 }

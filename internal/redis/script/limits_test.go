@@ -139,9 +139,11 @@ func TestCostlyOrInvalidSourcesAreRefused(t *testing.T) {
 		"local x, y repeat " + strings.Repeat("x=y<1 ", 4e4) + "until x":      "control structure too long",
 		"local x, y for i = 1, 2 do " + strings.Repeat("x=y<1 ", 4e4) + "end": "control structure too long",
 		declareUpvalues(300):                                                  "more than 255 upvalues",
-		"\nreturn 1 +":                                                        "user_script:2: syntax error near '<eof>'",
-		"::a:: goto a":                                                        "no goto",
-		"\x1bLua":                                                             "Invalid token",
+		"return " + strings.Repeat("(", 1e6):                                  "too many syntax levels",
+		"return " + strings.Repeat("x..", 3e5) + "x":                          "too many syntax levels",
+		"\nreturn 1 +": "user_script:2: syntax error near '<eof>'",
+		"::a:: goto a": "no goto",
+		"\x1bLua":      "Invalid token",
 	} {
 		if _, err := Compile(source, version.Max); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.30q has the error %v, expected %q", source, err, expected)
@@ -157,4 +159,10 @@ func declareUpvalues(upvalueCount int) string {
 	}
 	return fmt.Sprintf("local %s return function() local %s return function() return {%s} end end",
 		strings.Join(names[:upvalueCount/2], ","), strings.Join(names[upvalueCount/2:], ","), strings.Join(names, ","))
+}
+
+func TestLongFlatSourcesCompile(t *testing.T) {
+	for _, statement := range []string{"x = -x - 1 ", "x(-x, #x .. x) ", "if not x then elseif not x then end ", "while not x do end ", "repeat until not x ", "x{-1, [-x] = -1} "} {
+		compileScript(t, "local x "+strings.Repeat(statement, maxOpenTokenCount+1))
+	}
 }

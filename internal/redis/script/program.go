@@ -24,11 +24,14 @@ const maxSourceBytes = 1 << 20
 // The compiler allocates prototypeBytes for each of at most maxFunctionCount functions.
 const prototypeBytes, maxFunctionCount = 16 << 10, 1000
 
+// Each node of a syntax tree beyond freeNodeCount costs nodeSteps. Every entry pays for its compilations, so usual scripts are exempt.
+const freeNodeCount, nodeSteps = 8192, 12
+
 // Program is a compiled script. It is immutable.
 type Program struct {
 	function *lua.LFunction
 	version  version.Number
-	// CompileStepCount is the cost of the compilation, and SizeBytes estimates the memory of its result.
+	// CompileStepCount is the cost of the compilation, and SizeBytes estimates the memory of its result. Both affect the work of an entry.
 	CompileStepCount, SizeBytes int
 }
 
@@ -80,6 +83,11 @@ func recoverSyntaxError(err *error) {
 // parseFunction rewrites the source as the body of a function, whose parameters replace the globals of the same names.
 func (w *rewriter) parseFunction(parameters ...string) (function ast.Expr, err error) {
 	defer recoverSyntaxError(&err)
+	if w.version >= 6 {
+		if err := checkOpenTokens(w.source); err != nil {
+			return nil, err
+		}
+	}
 	statements, err := parse.Parse(strings.NewReader(w.source), chunkName)
 	if err != nil {
 		return nil, convertCompileError(err, w.source)
@@ -89,7 +97,11 @@ func (w *rewriter) parseFunction(parameters ...string) (function ast.Expr, err e
 
 // countCompileSteps returns the cost of parseFunction, which has run, and of compileFunction.
 func (w *rewriter) countCompileSteps() int {
-	return len(w.source) + w.comparisonCount/comparisonsPerStep
+	stepCount := len(w.source) + w.comparisonCount/comparisonsPerStep
+	if w.version >= 6 {
+		stepCount += w.functionCount*prototypeBytes/copiedBytesPerStep + max(w.nodeCount-freeNodeCount, 0)*nodeSteps
+	}
+	return stepCount
 }
 
 // compileFunction takes the result of parseFunction.

@@ -12,6 +12,8 @@ import (
 // The compiler searches lists of constants and scopes, so its time can be quadratic in the length of a script.
 const maxComparisonCount, comparisonsPerStep = 40_000_000, 4
 
+const tooManyLevelsMessage = "chunk has too many syntax levels"
+
 // rewriter replaces operations in a syntax tree by calls of intrinsics.
 type rewriter struct {
 	scopeStack[localVariable]
@@ -48,7 +50,7 @@ func (w *rewriter) rewriteChunk(statements []ast.Stmt) []ast.Stmt {
 func (w *rewriter) enterNode(node ast.PositionHolder) {
 	w.nodeCount++
 	if w.depth++; w.depth > maxNestingDepth {
-		panic(syntaxError{node.Line(), "chunk has too many syntax levels"})
+		panic(syntaxError{node.Line(), tooManyLevelsMessage})
 	}
 	if w.comparisonCount += w.depth + len(w.constants) + len(w.names); w.comparisonCount > maxComparisonCount {
 		panic(syntaxError{node.Line(), "chunk has too many constants or nested expressions; pass data in ARGV"})
