@@ -159,7 +159,7 @@ func (r *ImportReply) countRows(count int, refusal error) {
 }
 
 func newRecordLimitError(shardName []byte) error {
-	return fmt.Errorf("shard %q exceeds the limit of %d shards whose demand one node tracks", shardName, maxRecordCount)
+	return fmt.Errorf("shard %q exceeds the limit of %d shards whose demand one node tracks", shardName, computeMaxRecordCount())
 }
 
 func (s *Service) importRow(row *ImportBatch_Row) error {
@@ -179,7 +179,7 @@ func (s *Service) importHints(added *ShardHints, isDryRun bool, newRecordCount i
 	var model forecast.Model
 	if r := s.records[string(added.Shard)]; r != nil {
 		model = r.Model
-	} else if len(s.records)+max(newRecordCount, 1) > maxRecordCount {
+	} else if len(s.records)+max(newRecordCount, 1) > computeMaxRecordCount() {
 		return newRecordLimitError(added.Shard)
 	}
 	now := s.config.Clock.Now()

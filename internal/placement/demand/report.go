@@ -188,7 +188,7 @@ func (s *Service) serveSubscriptions(from topology.NodeID, payload []byte) []byt
 }
 
 func (s *Service) rememberLeader(shardName []byte, leader topology.NodeID) {
-	if len(s.leaders) >= maxRecordCount {
+	if len(s.leaders) >= computeMaxRecordCount() {
 		clear(s.leaders)
 	}
 	s.leaders[xxhash.Sum64(shardName)] = leader

@@ -18,6 +18,7 @@ import (
 	"sunkv/internal/placement/forecast"
 	"sunkv/internal/placement/planner"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/storage"
@@ -35,8 +36,11 @@ const (
 	kindRelay
 )
 
-// maxRecordCount bounds the shards whose demand one node tracks.
-const maxRecordCount = 1 << 20
+// computeMaxRecordCount bounds the shards whose demand one node tracks, so that their records take at most a quarter of its memory limit.
+func computeMaxRecordCount() int {
+	const recordBytes = 1600
+	return int(min(memorybudget.LimitBytes()/4/recordBytes, 1<<20))
+}
 
 const treeDegree = 16
 
@@ -214,10 +218,10 @@ func (s *Service) readPolicy() planner.Policy {
 	return planner.Policy(s.config.Topology.Settings().Policy)
 }
 
-// ensureRecord returns nil if the node tracks maxRecordCount other shards.
+// ensureRecord returns nil if the node tracks computeMaxRecordCount other shards.
 func (s *Service) ensureRecord(name string) *record {
 	r := s.records[name]
-	if r == nil && len(s.records) < maxRecordCount {
+	if r == nil && len(s.records) < computeMaxRecordCount() {
 		hash := xxhash.Sum64String(name)
 		r = &record{name: name, leader: s.leaders[hash], isProvisional: true, timestampMs: s.readTimestampMs()}
 		delete(s.leaders, hash)

@@ -38,12 +38,13 @@ func encodeModelKey(kind byte, name string) []byte {
 }
 
 // loadModels skips a model that it cannot decode, such as one of another format version: it is learned again.
+// Models beyond computeMaxRecordCount stay on the disk for a start with more memory.
 func (s *Service) loadModels() error {
 	err := s.config.Engine.Scan([]byte{storage.PrefixForecast}, []byte{storage.PrefixForecast + 1}, false, func(key, value []byte) bool {
 		if len(key) == 2 && key[1] == keyRegion {
 			_ = s.region.UnmarshalBinary(value)
 		} else if len(key) >= 2 && key[1] == keyModel {
-			if r := (&record{name: string(key[2:])}); r.Model.UnmarshalBinary(value) == nil {
+			if r := (&record{name: string(key[2:])}); len(s.records) < computeMaxRecordCount() && r.Model.UnmarshalBinary(value) == nil {
 				s.insertRecord(r)
 			}
 		} else if len(key) >= 2 && key[1] == keyTimestamp {
