@@ -37,7 +37,7 @@ func (g *group) estimateGrowth(write *shard.Write) kv.Growth {
 	return estimator.EstimateGrowth(write.Payload)
 }
 
-// findFullMember returns the node of a member whose disk is too full for growth, or 0 if the leader of g admits it.
+// findFullMember returns the node of a member whose disk is too full for growth, or 0 if g admits it.
 func (h *Host) findFullMember(g *group, growth kv.Growth) topology.NodeID {
 	monitor, now := h.config.Liveness, time.Unix(0, int64(h.env.Now))
 	if !g.HasNode(monitor.IsDiskLow) {
@@ -45,7 +45,7 @@ func (h *Host) findFullMember(g *group, growth kv.Growth) topology.NodeID {
 	}
 	for _, member := range g.counted.config.GetMembers() {
 		switch node := member.Node(); {
-		case !g.counted.isLeader || !monitor.IsDiskLow(node):
+		case !g.AcceptsProposals() || !monitor.IsDiskLow(node):
 		case growth.AddsData, !h.limiters.rewrites.AllowN(now, growth.RewrittenBytes):
 			return node
 		case monitor.ComputeDiskHeadroom(node, diskspace.MetadataFactor) >= 0:

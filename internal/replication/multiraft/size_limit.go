@@ -6,10 +6,10 @@ import (
 	"sunkv/internal/kv"
 )
 
-// checkSizeLimit returns the result of shard.OutcomeShardFull, or nil if the leader of g admits growth.
+// checkSizeLimit returns the result of shard.OutcomeShardFull, or nil if g admits growth.
 func (h *Host) checkSizeLimit(g *group, growth kv.Growth) (result []byte) {
 	const minLimitBytes = 1 << 20
-	if !growth.AddsData || !g.counted.isLeader || g.counted.userBytes < minLimitBytes {
+	if !growth.AddsData || g.counted.userBytes < minLimitBytes || !g.AcceptsProposals() {
 		return nil
 	}
 	settings := h.config.Topology.Settings()

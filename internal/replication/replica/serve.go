@@ -28,6 +28,9 @@ func (r *Replica) canQueueWrites() bool {
 	return !r.IsRemoved() && (r.leadership != nil || r.role == raft.StateCandidate || r.election.isFirst)
 }
 
+// AcceptsProposals reports whether Propose can queue a write. A candidate proposes it once it leads, without further admission.
+func (r *Replica) AcceptsProposals() bool { return r.canQueueWrites() }
+
 // hasQueuedWrites reports whether a proposed write is not in the log yet.
 func (r *Replica) hasQueuedWrites() bool { return r.requests != nil && len(r.requests.queued) > 0 }
 
