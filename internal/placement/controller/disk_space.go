@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// diskPollInterval is the time between two checks of the disks that plans have avoided.
+	// diskPollInterval is the time between two checks of the disks on which plans depend.
 	diskPollInterval = 5 * time.Second
 	// fullTargetDelay is how long a repair waits for balancing to give its slot to a node with space.
 	fullTargetDelay = time.Minute
@@ -68,23 +68,35 @@ func (s *Service) findRegionsWithoutSpace(current *reconcileState) (regions plan
 	return regions
 }
 
-// acceptsReplica reports whether node has a replica of config, or is above its disk reserve. A new member below it would
-// make the shard refuse writes in all regions.
+// acceptsReplica reports whether node has a voter of config, or is above its disk reserve. A member below it makes a user
+// shard refuse writes in all regions, so a learner there is given up.
 func (s *Service) acceptsReplica(config *shard.Config, node topology.NodeID) bool {
-	if config.FindNode(node) != nil || s.config.ComputeDiskHeadroom(node, 1) >= 0 {
+	member := config.FindNode(node)
+	if member.IsVoter() || member != nil && topology.IsSystemShard(string(config.Name)) {
+		return true
+	}
+	isFull := s.isDiskFull(node)
+	if !isFull && member == nil {
 		return true
 	}
 	if len(s.fullNodes) == 0 {
 		s.fullNodes = make(map[topology.NodeID]bool)
 		s.config.Loop.NewTimer(s.pollFullNodes).Reset(diskPollInterval)
 	}
-	s.fullNodes[node] = true
-	return false
+	if wasFull, isPolled := s.fullNodes[node]; isPolled && wasFull != isFull {
+		s.requestReview()
+	}
+	s.fullNodes[node] = isFull
+	return !isFull
+}
+
+func (s *Service) isDiskFull(node topology.NodeID) bool {
+	return s.config.ComputeDiskHeadroom(node, diskspace.GrowthFactor) < 0
 }
 
 func (s *Service) pollFullNodes() {
 	previousCount := len(s.fullNodes)
-	maps.DeleteFunc(s.fullNodes, func(node topology.NodeID, _ bool) bool { return s.config.ComputeDiskHeadroom(node, 1) >= 0 })
+	maps.DeleteFunc(s.fullNodes, func(node topology.NodeID, wasFull bool) bool { return s.isDiskFull(node) != wasFull })
 	if len(s.fullNodes) < previousCount {
 		s.requestReview()
 	}

@@ -82,3 +82,40 @@ func (f *fixture) waitForVoter(timeout time.Duration, region string) {
 		return status.Config.FindNode(f.Node(region).ID()).IsVoter()
 	})
 }
+
+// readUntil reads in frankfurt until isDone or the timeout, and returns the last result of isDone.
+func (f *fixture) readUntil(timeout time.Duration, isDone func() bool) bool {
+	for deadline := f.Now() + timeout; f.Now() < deadline && !isDone(); f.RunFor(500 * time.Millisecond) {
+		f.MustRun(f.Node("frankfurt"), "GET", "{acme}key")
+	}
+	return isDone()
+}
+
+func (f *fixture) hasMemberInFrankfurt() bool {
+	status, _ := f.FindLeader(f.id).Host.Status(f.id)
+	return status.Config.FindNode(f.Node("frankfurt").ID()) != nil
+}
+
+func TestReadsAddNoLearnerNearTheReserve(t *testing.T) {
+	f, setHeadroom := startDiskFixture(t, "")
+	setHeadroom("frankfurt", reserveBytes/5)
+	if f.readUntil(20*time.Second, f.hasMemberInFrankfurt) {
+		t.Error("frankfurt has a learner, expected none within the space that only required copies may use")
+	}
+}
+
+func TestLearnerOnAFullDiskIsRemoved(t *testing.T) {
+	f, setHeadroom := startDiskFixture(t, `{"policy": "reactive"}`)
+	if !f.readUntil(20*time.Second, f.hasMemberInFrankfurt) {
+		t.Fatal("the reads have added no learner")
+	}
+	f.RunFor(3 * time.Second)
+	setHeadroom("frankfurt", -1)
+	if !f.readUntil(10*time.Second, func() bool { return !f.hasMemberInFrankfurt() }) {
+		t.Fatalf("the shard is %+v, expected the removal of the learner in frankfurt", f.describe())
+	}
+	if f.readUntil(time.Minute, f.hasMemberInFrankfurt) {
+		t.Fatal("the learner has returned to the full disk")
+	}
+	f.MustRun(f.Node("tokyo"), "SET", "{acme}key", "value")
+}

@@ -120,7 +120,7 @@ type Service struct {
 	self    topology.Node
 	planner *planner.Planner
 	view    clusterView
-	// fullNodes holds the nodes that a plan has avoided because they are below their disk reserve.
+	// fullNodes holds true for the nodes that a plan has avoided because they are below their disk reserve, and false for those of learners.
 	fullNodes map[topology.NodeID]bool
 
 	shards map[shard.ID]*ledShard

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/placement/planner"
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -153,7 +154,8 @@ func (s *Service) hasSlack(added replacement) bool {
 
 // canSkipStaging reports whether users are waiting for a learner that can fetch what it lacks in about a round trip.
 func (s *Service) canSkipStaging(current *reconcileState, added replacement) bool {
-	if !s.acceptsReplica(current.status.Config, added.node) {
+	// Staging would admit the shard by its size. A retained copy may have been evicted or lost.
+	if s.config.ComputeDiskHeadroom(added.node, diskspace.OptionalCopyFactor) < int64(current.status.UserBytes) {
 		return false
 	}
 	node, _ := s.config.Topology.Node(added.node)
@@ -203,11 +205,15 @@ func (s *Service) listRemovableVoters(current *reconcileState, addedRegion int) 
 	return voters
 }
 
-// isRemovableLearner reports that the plan has no use for a learner, or that it fails to catch up.
+// isRemovableLearner reports that the plan has no use for a learner, that it fails to catch up, or that its disk is full.
 func (s *Service) isRemovableLearner(current *reconcileState, learner *shard.Member) bool {
 	led, region := current.led, s.view.findRegion(learner.Region)
 	since, isLagging := led.laggingSince[learner.Node()]
 	if region == planner.NoRegion || isLagging && s.config.Loop.Now().Sub(since) >= learnerTimeout {
+		return true
+	}
+	// A pinned region has isTargetLive whatever its disk.
+	if !current.regions[region].isTargetLive && !s.acceptsReplica(current.status.Config, learner.Node()) {
 		return true
 	}
 	if slices.ContainsFunc(current.learners, func(added replacement) bool { return added.node == learner.Node() }) {

@@ -137,10 +137,16 @@ func (s *Service) findReserveFactor(t *transfer) float64 {
 		return diskspace.CatchUpFactor
 	case t.isRepairCopy():
 		return diskspace.RepairFactor
+	case t.isUnstagedLearner():
 	case t.catchUp != nil || t.isExemptFromQuota():
 		return diskspace.GrowthFactor
 	}
 	return diskspace.OptionalCopyFactor
+}
+
+// isUnstagedLearner reports whether t is the first pass of a user shard's learner that no request has admitted. Only reads add such a learner.
+func (t *transfer) isUnstagedLearner() bool {
+	return t.catchUp != nil && t.request == nil && t.copy.cursor.GetBaseIndex() == 0 && !isSystemShard(t.catchUp.Config.Name)
 }
 
 // estimateDiskBytes returns the space that the rest of the current pass of t needs.
