@@ -32,6 +32,8 @@ type checkpointRecord struct {
 	CopiedShard string `json:"copied_shard,omitempty"`
 	FirstKey    []byte `json:"first_key,omitempty"`
 	LastKey     []byte `json:"last_key,omitempty"`
+	// SkippedKey precedes any range that covers that key without having copied it. It is a pointer, because a key can be empty.
+	SkippedKey *[]byte `json:"skipped_key,omitempty"`
 	// CreatedKey precedes the first write to a temporary key, and RemovedKey follows its end.
 	CreatedKey string `json:"created_key,omitempty"`
 	RemovedKey string `json:"removed_key,omitempty"`
@@ -45,6 +47,7 @@ type checkpoint struct {
 	path            string
 	header          checkpointHeader
 	startedShardIDs map[string]string
+	skippedKeys     map[string]bool
 	temporaryKeys   map[string]bool
 	// copiedIntervals are in order and do not overlap.
 	copiedIntervals map[string][]keyInterval
@@ -59,7 +62,8 @@ type checkpoint struct {
 func loadCheckpoint(path string, header checkpointHeader) (*checkpoint, error) {
 	c := &checkpoint{
 		path: path, header: header,
-		startedShardIDs: make(map[string]string), temporaryKeys: make(map[string]bool), copiedIntervals: make(map[string][]keyInterval),
+		startedShardIDs: make(map[string]string), skippedKeys: make(map[string]bool), temporaryKeys: make(map[string]bool),
+		copiedIntervals: make(map[string][]keyInterval),
 	}
 	content, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -96,6 +100,8 @@ func (c *checkpoint) applyRecord(record checkpointRecord) {
 		delete(c.copiedIntervals, record.EmptiedShard)
 	case record.CopiedShard != "":
 		c.copiedIntervals[record.CopiedShard] = append(c.copiedIntervals[record.CopiedShard], keyInterval{string(record.FirstKey), string(record.LastKey)})
+	case record.SkippedKey != nil:
+		c.skippedKeys[string(*record.SkippedKey)] = true
 	case record.CreatedKey != "":
 		c.temporaryKeys[record.CreatedKey] = true
 	default:
@@ -118,7 +124,7 @@ func mergeIntervals(intervals []keyInterval) (merged []keyInterval) {
 func (c *checkpoint) hasCopied(shard, key string) bool {
 	intervals := c.copiedIntervals[shard]
 	index, _ := slices.BinarySearchFunc(intervals, key, func(interval keyInterval, key string) int { return strings.Compare(interval.last, key) })
-	return index < len(intervals) && intervals[index].first <= key
+	return index < len(intervals) && intervals[index].first <= key && !c.skippedKeys[key]
 }
 
 // clearRanges makes the import copy all keys of shard again. open stores that.
@@ -149,6 +155,10 @@ func (c *checkpoint) open() (err error) {
 // append is safe for concurrent use.
 func (c *checkpoint) append(record checkpointRecord) error {
 	return json.NewEncoder(c.file).Encode(record)
+}
+
+func (c *checkpoint) appendSkippedKey(key string) error {
+	return c.append(checkpointRecord{SkippedKey: new([]byte(key))})
 }
 
 func (c *checkpoint) remove() error { return os.Remove(c.path) }

@@ -278,6 +278,11 @@ func (i *importer) checkKeys(ctx context.Context) error {
 }
 
 func (i *importer) copyKeys(ctx context.Context) error {
+	for key := range i.skippedKeys {
+		if err := i.checkpoint.appendSkippedKey(key); err != nil {
+			return err
+		}
+	}
 	for key := range i.checkpoint.temporaryKeys {
 		if err := i.Target.Client.Do(ctx, "del", key, key+sequenceSuffix).Err(); err != nil {
 			return fmt.Errorf("delete the temporary key %q: %w", key, err)
@@ -310,6 +315,7 @@ func (i *importer) copyRange(ctx context.Context, copied keyRange) error {
 		err := writer.writeKey(ctx, value, i.source.convertValue)
 		if isUnsupported(err) && i.SkipsUnsupported { // The key has changed since the check.
 			i.skipKey(value.key, err)
+			return i.checkpoint.appendSkippedKey(value.key)
 		} else if err != nil {
 			return fmt.Errorf("key %.200q: %w", value.key, err)
 		}

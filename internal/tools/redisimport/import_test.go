@@ -313,3 +313,14 @@ func TestCollectionsBeyondTheWorkLimitOfABlock(t *testing.T) {
 	f.expectImport()
 	f.expectEqualData()
 }
+
+func TestResumedImportChecksASkippedKeyAgain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.runLua(`call('set', '{a}1', 1) call('sadd', '{a}2', string.rep('m', 2000)) call('set', '{a}3', 1) call('set', '{b}key', 2)`)
+	f.config.WindowBytes, f.config.SkipsUnsupported = 1, true
+	f.interruptImport(2)
+	if result := f.expectImport(); result.ResumedKeyCount != 2 || result.SkippedKeyCount != 1 {
+		t.Errorf("result %+v, expected 2 resumed keys and 1 skipped one", result)
+	}
+}
