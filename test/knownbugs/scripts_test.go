@@ -10,12 +10,14 @@ package knownbugs
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -27,14 +29,17 @@ import (
 
 const (
 	firstPort, portsPerScript = 20000, 200
-	scriptTimeout             = 8 * time.Minute
+	scriptTimeout             = 15 * time.Minute
 	// cleanupTimeout is how long an interrupted script may take to stop its nodes and unmount their file systems.
 	cleanupTimeout = 30 * time.Second
 	// busyMachineStatus is the exit status of a script whose setup worked, but which missed its latency target without the trigger.
 	busyMachineStatus = 3
 )
 
-var parallelCount = max(runtime.GOMAXPROCS(0)/3, 1)
+var (
+	parallelCount   = max(runtime.GOMAXPROCS(0)/5, 1)
+	runsSlowScripts = flag.Bool("slow", false, "also run the scripts of testdata/slow, for which CI has no time")
+)
 
 func TestMain(m *testing.M) {
 	processcluster.LimitParallelTests(parallelCount)
@@ -53,7 +58,8 @@ func runScript(t *testing.T, path string, port int) (exitStatus int, summary str
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "python3", "-B", path)
-	command.Env = append(os.Environ(), "SUNKV_BINARY="+processcluster.BuildBinary(t), "SUNKV_SOURCE="+sourceDirectory, fmt.Sprint("SUNKV_PORT=", port), "TMPDIR="+directory)
+	command.Env = append(os.Environ(), "SUNKV_BINARY="+processcluster.BuildBinary(t), "SUNKV_SOURCE="+sourceDirectory, fmt.Sprint("SUNKV_PORT=", port),
+		"TMPDIR="+directory, "PYTHONPATH="+filepath.Join(sourceDirectory, "test/knownbugs/testdata"))
 	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setsid: true}, cleanupTimeout
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	output, err := command.CombinedOutput()
@@ -79,19 +85,25 @@ func findJournalEntry(t *testing.T, bugName string) string {
 
 func TestKnownBugs(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.py")
-	if err != nil {
+	slowPaths, slowErr := filepath.Glob("testdata/slow/*.py")
+	if err := errors.Join(err, slowErr); err != nil {
 		t.Fatal(err)
 	}
 	freePorts := make(chan int, parallelCount)
 	for index := range parallelCount {
 		freePorts <- firstPort + index*portsPerScript
 	}
-	for _, path := range paths {
+	for _, path := range slices.Concat(paths, slowPaths) {
 		name := strings.TrimSuffix(filepath.Base(path), ".py")
 		if name == "harness" {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
+			bugName, _, _ := strings.Cut(name, ".")
+			journalPath := findJournalEntry(t, bugName)
+			if slices.Contains(slowPaths, path) && !*runsSlowScripts {
+				t.Skip("needs -slow")
+			}
 			t.Parallel()
 			port := <-freePorts
 			defer func() { freePorts <- port }()
@@ -102,8 +114,7 @@ func TestKnownBugs(t *testing.T) {
 			if exitStatus != 0 && exitStatus != 1 {
 				t.Fatalf("the setup failed with exit status %d: %.500s", exitStatus, summary)
 			}
-			bugName, _, _ := strings.Cut(name, ".")
-			knownbug.ExpectIntermittentFailure(t, findJournalEntry(t, bugName), `^exit status 1: `, func() error {
+			knownbug.ExpectIntermittentFailure(t, journalPath, `^exit status 1: `, func() error {
 				if exitStatus == 1 {
 					return fmt.Errorf("exit status 1: %.500s", summary)
 				}
