@@ -29,6 +29,15 @@ type RestoreOptions struct {
 	ReplacedID string `json:"replaced_id,omitempty"`
 	// RequiresReservation is set by a job, which has reserved the name. It refuses a name that was dropped or released since.
 	RequiresReservation bool `json:"-"`
+	// Target is set by a job with Replace. It refuses a replacement that an operator has abandoned since the job's start.
+	Target ReplacementTarget `json:"-"`
+}
+
+// ReplacementTarget is the state of a shard's name at one instant. The zero value allows any state.
+type ReplacementTarget struct {
+	ShardID uint64
+	// DroppedIncomingID is that of the last incoming shard of ShardID if that is dropped, and otherwise 0.
+	DroppedIncomingID uint64
 }
 
 // EncodeQuery returns the options in the format of a URL's query.

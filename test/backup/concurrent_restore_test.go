@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -116,4 +117,16 @@ func TestBackupWaitsForANameThatARestoreHasReserved(t *testing.T) {
 	f.runJob("restore", location, "--shard", "acme", "--as", "copy", "--no-wait", "--max-rate", "0.4")
 	testwait.Until(t, "the name is reserved", func() bool { return !errors.Is(f.client.Get(t.Context(), "{copy}key:0").Err(), redis.Nil) })
 	f.expectOutput("is complete: 2 of 2", "backup", location)
+}
+
+func TestUsersAreRestoredBeforeTheShards(t *testing.T) {
+	t.Parallel()
+	f, location := startFixture(t, devcluster.Options{}), "file://"+t.TempDir()
+	f.writeKeys(dataset{}, "acme", 12_000, 1, 1000)
+	f.runRedis("ACL", "SETUSER", "indexer", "on", ">password")
+	f.runJob("backup", location)
+	target := startFixture(t, devcluster.Options{})
+	target.runJob("restore", location, "--no-wait", "--max-rate", "0.1")
+	testwait.Until(t, "the user exists", func() bool { return strings.Contains(fmt.Sprint(target.runRedis("ACL", "USERS")), "indexer") })
+	target.expectReserved("acme")
 }

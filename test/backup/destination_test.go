@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -171,5 +172,21 @@ func TestRetentionKeepsABackupThatAnotherClusterRestores(t *testing.T) {
 	source.runJob("backup", location, "--keep", "1")
 	if backups := decodeOutput[[]adminapi.ListedBackup](source, "backup", "list", location); len(backups) != 1 {
 		t.Errorf("the destination has the backups %+v after the restore, expected 1", backups)
+	}
+}
+
+func TestOutageOfARegionDestinationFailsOnlyItsShards(t *testing.T) {
+	t.Parallel()
+	f, root, data := startFixture(t, devcluster.Options{}), t.TempDir(), dataset{}
+	f.expectOutput("", "shard", "create", "restricted", "--regions", strings.Join(processcluster.ThreeRegions, ","))
+	f.writeKeys(data, "restricted", 1, 1, 10)
+	f.writeKeys(data, "other", 1, 1, 10)
+	arguments := []string{"backup", "file://" + root + "/main", "--region-destination", processcluster.ThreeRegions[0] + "=file://" + root + "/regional", "--retry-timeout", "1s", "--keep", "1"}
+	f.runJob(arguments...)
+	f.requireSuccess(errors.Join(os.Rename(root+"/regional", root+"/moved"), os.WriteFile(root+"/regional", nil, 0o600)))
+	f.expectFailure("is incomplete: 1 of 2 shards", arguments...)
+	f.requireSuccess(errors.Join(os.Remove(root+"/regional"), os.Rename(root+"/moved", root+"/regional")))
+	if job := f.runJob(arguments...); job.TransferredBytes != 0 || job.SucceededCount != 2 {
+		t.Errorf("the backup after the outage is %+v, expected 2 shards without a new layer", job)
 	}
 }

@@ -33,6 +33,8 @@ type partitionBackup struct {
 	repository *backuprepository.Repository
 	// objectSizes holds the sizes of the partition's objects, by the destination's region and by key.
 	objectSizes map[string]map[string]int64
+	// regionErrors holds why the destination of a region is not used.
+	regionErrors map[string]error
 	// listedIDs holds the id of each name in the first listing. hasChangedID reports that a name had another one since.
 	listedIDs    map[string]uint64
 	hasChangedID atomic.Bool
@@ -43,7 +45,10 @@ type partitionBackup struct {
 }
 
 func (e *execution) backUpPartition(ctx context.Context) (err error) {
-	p := &partitionBackup{execution: e, listedIDs: map[string]uint64{}}
+	p := &partitionBackup{execution: e, listedIDs: map[string]uint64{}, regionErrors: map[string]error{}}
+	for _, region := range e.task.UnavailableRegions {
+		p.regionErrors[region] = fmt.Errorf("the destination of the region %s is unavailable", region)
+	}
 	if p.repository, err = e.openForWriting(ctx, ""); err != nil {
 		return err
 	}
@@ -136,18 +141,28 @@ func sortLargestFirst(shards []*backuprepository.Shard) {
 	slices.SortStableFunc(shards, func(a, b *backuprepository.Shard) int { return cmp.Compare(b.Header.SizeBytes, a.Header.SizeBytes) })
 }
 
+// listObjects sets objectSizes. A region's destination that fails for the retry timeout joins regionErrors.
 func (p *partitionBackup) listObjects(ctx context.Context) error {
 	p.objectSizes = map[string]map[string]int64{}
-	for region := range listDestinations(p.request) {
+	list := func(region string) error {
 		repository, err := p.openForWriting(ctx, region)
 		if err == nil {
 			p.objectSizes[region], err = repository.ListObjects(ctx, p.formatDirectory())
 		}
-		if err != nil {
+		return err
+	}
+	for region := range p.request.RegionDestinations {
+		if p.regionErrors[region] != nil {
+			continue
+		}
+		// A missing marker shows that the nodes do not share the destination.
+		if err := newBackoff(p.request).retry(ctx, func() error { return list(region) }); errors.Is(err, objectstore.ErrNotFound) {
 			return err
+		} else if err != nil {
+			p.regionErrors[region] = fmt.Errorf("the destination of the region %s is unavailable: %w", region, err)
 		}
 	}
-	return nil
+	return list("")
 }
 
 // findMissingLayer returns the key of a layer that the last listing lacks, or has with another size, or else "".
@@ -173,7 +188,9 @@ func (p *partitionBackup) readIntactShards(ctx context.Context, manifestKey stri
 		return nil, err
 	}
 	for _, saved := range manifest.Shards[:min(len(manifest.Shards), maxCount)] {
-		if key := p.findMissingLayer(saved); key != "" && p.objectSizes[saved.Region] != nil {
+		if p.regionErrors[saved.Region] != nil {
+			shards = append(shards, saved) // It remains the base of a later backup.
+		} else if key := p.findMissingLayer(saved); key != "" && p.objectSizes[saved.Region] != nil {
 			p.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its earlier layer %s is missing or has another size", saved.Name(), key))
 		} else if key == "" && len(saved.Layers) > 0 && slices.Contains(p.task.DamagedLayerKeys, saved.Layers[0].Key) {
 			p.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its earlier layers have failed a verification", saved.Name()))
@@ -271,10 +288,16 @@ func (p *partitionBackup) selectRegion(config *shard.Config, base *backupreposit
 	if len(allowedRegions) == 0 {
 		return "", nil
 	}
+	var regionErr error
 	for _, region := range append([]string{base.Region, controller.DecodeState(config).HomeRegion}, allowedRegions...) {
 		if slices.Contains(allowedRegions, region) && p.request.RegionDestinations[region] != "" {
-			return region, nil
+			if regionErr = p.regionErrors[region]; regionErr == nil {
+				return region, nil
+			}
 		}
+	}
+	if regionErr != nil {
+		return "", permanentError{regionErr}
 	}
 	return "", newInvalidError("it is restricted to the regions %q: pass --region-destination for one of them", allowedRegions)
 }
@@ -298,8 +321,8 @@ func (p *partitionBackup) createManifest(failures map[*backuprepository.Shard]er
 			manifest.Shards = append(manifest.Shards, saved)
 		} else {
 			p.updateResult(func(result *TaskResult) { result.Totals.SucceededCount-- })
-			failures[&backuprepository.Shard{Header: &backupfile.Header{Name: saved.Header.Name}}] =
-				fmt.Errorf("node %s does not find its object %s: expected a destination that all nodes share", p.config.Topology.Self().Name, key)
+			failures[&backuprepository.Shard{Header: &backupfile.Header{Name: saved.Header.Name}}] = cmp.Or(p.regionErrors[saved.Region],
+				fmt.Errorf("node %s does not find its object %s: expected a destination that all nodes share", p.config.Topology.Self().Name, key))
 		}
 	}
 	for failed, err := range failures {

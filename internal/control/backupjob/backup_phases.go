@@ -26,6 +26,9 @@ func (c *coordinator) runBackupPhase(ctx context.Context) error {
 	switch job.Phase {
 	case Job_PHASE_PREPARE:
 		if err = newBackoff(c.request).retry(ctx, func() error { return c.prepareBackup(ctx, repository) }); err == nil {
+			err = c.writeMarkers(ctx)
+		}
+		if err == nil {
 			c.startPartitionPhase(Job_PHASE_TRANSFER)
 		}
 	case Job_PHASE_TRANSFER:
@@ -102,9 +105,6 @@ func (c *coordinator) prepareBackup(ctx context.Context, repository *backuprepos
 		if summary.Namespace, err = repository.ClaimNamespace(ctx, clusterID, summary.Id, base == nil); err != nil {
 			return err
 		}
-	}
-	if err := c.writeMarkers(ctx); err != nil {
-		return err
 	}
 	summary.ClusterId, summary.StartMs, summary.Partitions = clusterID, c.job.StartMs, nil
 	isIncremental := !c.request.IsFull && len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint && base.Namespace == summary.Namespace

@@ -70,13 +70,30 @@ func (c *coordinator) findHintOwner(shardName, region string) (nodeName string) 
 	return owner.Name
 }
 
-// restoreClusterData verifies the ClusterData, and restores it unless the job is a check.
-func (c *coordinator) restoreClusterData(ctx context.Context) error {
+func (c *coordinator) readClusterData(ctx context.Context) (*backuprepository.ClusterData, error) {
 	data := &backuprepository.ClusterData{}
 	repository, err := openRepository(c.request, "", c.job.Summary.Fingerprint)
 	if err == nil {
 		err = newBackoff(c.request).retry(ctx, func() error { return repository.ReadMessage(ctx, c.job.Summary.ClusterDataKey, data) })
 	}
+	return data, err
+}
+
+// restoreUsersEarly lets the saved users log in as soon as clients may be admitted.
+func (c *coordinator) restoreUsersEarly(ctx context.Context) error {
+	if len(c.request.ShardNames) > 0 {
+		return nil
+	}
+	data, err := c.readClusterData(ctx)
+	if err != nil || len(data.Users) == 0 {
+		return err
+	}
+	return newBackoff(c.request).retry(ctx, func() error { return c.restoreUsers(ctx, data.Users) })
+}
+
+// restoreClusterData verifies the ClusterData, and restores it unless the job is a check.
+func (c *coordinator) restoreClusterData(ctx context.Context) error {
+	data, err := c.readClusterData(ctx)
 	if err != nil {
 		return fmt.Errorf("all shards were processed, but not the hints and users: %w", err)
 	}
@@ -86,7 +103,7 @@ func (c *coordinator) restoreClusterData(ctx context.Context) error {
 	if err := c.restoreHints(ctx, data.Hints); err != nil {
 		c.addWarning("not all hints are restored: %v", err)
 	}
-	if len(c.request.ShardNames) > 0 || len(data.Users) == 0 {
+	if len(c.request.ShardNames) > 0 || len(data.Users) == 0 || c.job.HasRestoredUsers {
 		return nil
 	}
 	if err := newBackoff(c.request).retry(ctx, func() error { return c.restoreUsers(ctx, data.Users) }); err != nil {

@@ -116,7 +116,8 @@ func (c *coordinator) createTask(partitionIndex int) *Task {
 	return &Task{
 		JobId: c.job.Id, Request: c.job.Request, Phase: c.job.Phase, Namespace: summary.Namespace, Fingerprint: summary.Fingerprint,
 		PartitionIndex: uint32(partitionIndex), PartitionCount: uint32(len(summary.Partitions)), ManifestKey: summary.Partitions[partitionIndex].ManifestKey,
-		MarkerKey: c.job.MarkerKey, DamagedLayerKeys: slices.DeleteFunc(slices.Clone(c.damagedLayerKeys), func(key string) bool {
+		MarkerKey: c.job.MarkerKey, UnavailableRegions: c.job.UnavailableRegions, Target: c.job.Target,
+		DamagedLayerKeys: slices.DeleteFunc(slices.Clone(c.damagedLayerKeys), func(key string) bool {
 			return path.Dir(key) != backuprepository.FormatPartitionDirectory(summary.Namespace, partitionIndex)
 		}),
 	}

@@ -240,8 +240,13 @@ type Job struct {
 	ExpiredIds []string `protobuf:"bytes,18,rep,name=expired_ids,json=expiredIds,proto3" json:"expired_ids,omitempty"`
 	// start_ms exceeds that of every earlier job, even after a correction of the clocks. This is the cluster time instead.
 	ActualStartMs int64 `protobuf:"varint,19,opt,name=actual_start_ms,json=actualStartMs,proto3" json:"actual_start_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The regions whose destination a backup could not write its marker to.
+	UnavailableRegions []string `protobuf:"bytes,20,rep,name=unavailable_regions,json=unavailableRegions,proto3" json:"unavailable_regions,omitempty"`
+	// Set in a replacement.
+	Target           *ReplacementTarget `protobuf:"bytes,21,opt,name=target,proto3" json:"target,omitempty"`
+	HasRestoredUsers bool               `protobuf:"varint,22,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -407,6 +412,80 @@ func (x *Job) GetActualStartMs() int64 {
 	return 0
 }
 
+func (x *Job) GetUnavailableRegions() []string {
+	if x != nil {
+		return x.UnavailableRegions
+	}
+	return nil
+}
+
+func (x *Job) GetTarget() *ReplacementTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *Job) GetHasRestoredUsers() bool {
+	if x != nil {
+		return x.HasRestoredUsers
+	}
+	return false
+}
+
+// ReplacementTarget is an adminapi.ReplacementTarget.
+type ReplacementTarget struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ShardId           uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	DroppedIncomingId uint64                 `protobuf:"fixed64,2,opt,name=dropped_incoming_id,json=droppedIncomingId,proto3" json:"dropped_incoming_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ReplacementTarget) Reset() {
+	*x = ReplacementTarget{}
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacementTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacementTarget) ProtoMessage() {}
+
+func (x *ReplacementTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacementTarget.ProtoReflect.Descriptor instead.
+func (*ReplacementTarget) Descriptor() ([]byte, []int) {
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplacementTarget) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ReplacementTarget) GetDroppedIncomingId() uint64 {
+	if x != nil {
+		return x.DroppedIncomingId
+	}
+	return 0
+}
+
 type PartitionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If false, partition only describes the progress.
@@ -419,7 +498,7 @@ type PartitionResult struct {
 
 func (x *PartitionResult) Reset() {
 	*x = PartitionResult{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[2]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +510,7 @@ func (x *PartitionResult) String() string {
 func (*PartitionResult) ProtoMessage() {}
 
 func (x *PartitionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[2]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +523,7 @@ func (x *PartitionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionResult.ProtoReflect.Descriptor instead.
 func (*PartitionResult) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PartitionResult) GetIsFinal() bool {
@@ -482,7 +561,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +573,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +586,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Checkpoint) GetKey() string {
@@ -561,14 +640,17 @@ type Task struct {
 	// In a backup, the partition's share of Ledger.damaged_layer_keys.
 	DamagedLayerKeys []string `protobuf:"bytes,18,rep,name=damaged_layer_keys,json=damagedLayerKeys,proto3" json:"damaged_layer_keys,omitempty"`
 	// Only asks for TaskResult.fingerprint. request is empty, so a node of version 5 fails the task.
-	IsKeyQuery    bool `protobuf:"varint,19,opt,name=is_key_query,json=isKeyQuery,proto3" json:"is_key_query,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsKeyQuery bool `protobuf:"varint,19,opt,name=is_key_query,json=isKeyQuery,proto3" json:"is_key_query,omitempty"`
+	// Those of Job.
+	UnavailableRegions []string           `protobuf:"bytes,20,rep,name=unavailable_regions,json=unavailableRegions,proto3" json:"unavailable_regions,omitempty"`
+	Target             *ReplacementTarget `protobuf:"bytes,21,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +662,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +675,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Task) GetId() uint64 {
@@ -729,6 +811,20 @@ func (x *Task) GetIsKeyQuery() bool {
 	return false
 }
 
+func (x *Task) GetUnavailableRegions() []string {
+	if x != nil {
+		return x.UnavailableRegions
+	}
+	return nil
+}
+
+func (x *Task) GetTarget() *ReplacementTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
 type RetainedManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -739,7 +835,7 @@ type RetainedManifest struct {
 
 func (x *RetainedManifest) Reset() {
 	*x = RetainedManifest{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +847,7 @@ func (x *RetainedManifest) String() string {
 func (*RetainedManifest) ProtoMessage() {}
 
 func (x *RetainedManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +860,7 @@ func (x *RetainedManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedManifest.ProtoReflect.Descriptor instead.
 func (*RetainedManifest) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RetainedManifest) GetKey() string {
@@ -811,7 +907,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[6]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +919,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[6]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +932,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TaskResult) GetIsFinal() bool {
@@ -954,7 +1050,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x10schedule_warning\x18\b \x01(\tR\x0fscheduleWarning\x12,\n" +
 	"\x12damaged_layer_keys\x18\t \x03(\tR\x10damagedLayerKeys\x12*\n" +
 	"\x11next_retention_ms\x18\n" +
-	" \x01(\x03R\x0fnextRetentionMs\"\x99\x06\n" +
+	" \x01(\x03R\x0fnextRetentionMs\"\xb4\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
@@ -977,14 +1073,20 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"marker_key\x18\x11 \x01(\tR\tmarkerKey\x12\x1f\n" +
 	"\vexpired_ids\x18\x12 \x03(\tR\n" +
 	"expiredIds\x12&\n" +
-	"\x0factual_start_ms\x18\x13 \x01(\x03R\ractualStartMs\"u\n" +
+	"\x0factual_start_ms\x18\x13 \x01(\x03R\ractualStartMs\x12/\n" +
+	"\x13unavailable_regions\x18\x14 \x03(\tR\x12unavailableRegions\x12:\n" +
+	"\x06target\x18\x15 \x01(\v2\".sunkv.backupjob.ReplacementTargetR\x06target\x12,\n" +
+	"\x12has_restored_users\x18\x16 \x01(\bR\x10hasRestoredUsers\"u\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PREPARE\x10\x00\x12\x11\n" +
 	"\rPHASE_RESERVE\x10\x01\x12\x12\n" +
 	"\x0ePHASE_TRANSFER\x10\x02\x12\x10\n" +
 	"\fPHASE_COMMIT\x10\x03\x12\x0f\n" +
 	"\vPHASE_CLEAN\x10\x04\x12\x0f\n" +
-	"\vPHASE_ENDED\x10\x05\"\xaa\x01\n" +
+	"\vPHASE_ENDED\x10\x05\"^\n" +
+	"\x11ReplacementTarget\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12.\n" +
+	"\x13dropped_incoming_id\x18\x02 \x01(\x06R\x11droppedIncomingId\"\xaa\x01\n" +
 	"\x0fPartitionResult\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12?\n" +
 	"\tpartition\x18\x02 \x01(\v2!.sunkv.backuprepository.PartitionR\tpartition\x12;\n" +
@@ -996,7 +1098,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12%\n" +
-	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xe1\x05\n" +
+	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xce\x06\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fis_cancellation\x18\x02 \x01(\bR\x0eisCancellation\x12\x15\n" +
@@ -1022,7 +1124,9 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"marker_key\x18\x11 \x01(\tR\tmarkerKey\x12,\n" +
 	"\x12damaged_layer_keys\x18\x12 \x03(\tR\x10damagedLayerKeys\x12 \n" +
 	"\fis_key_query\x18\x13 \x01(\bR\n" +
-	"isKeyQuery\"F\n" +
+	"isKeyQuery\x12/\n" +
+	"\x13unavailable_regions\x18\x14 \x03(\tR\x12unavailableRegions\x12:\n" +
+	"\x06target\x18\x15 \x01(\v2\".sunkv.backupjob.ReplacementTargetR\x06target\"F\n" +
 	"\x10RetainedManifest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xa2\x04\n" +
@@ -1060,41 +1164,44 @@ func file_internal_control_backupjob_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_backupjob_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_backupjob_job_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_control_backupjob_job_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_control_backupjob_job_proto_goTypes = []any{
 	(Job_Phase)(0),                     // 0: sunkv.backupjob.Job.Phase
 	(*Ledger)(nil),                     // 1: sunkv.backupjob.Ledger
 	(*Job)(nil),                        // 2: sunkv.backupjob.Job
-	(*PartitionResult)(nil),            // 3: sunkv.backupjob.PartitionResult
-	(*Checkpoint)(nil),                 // 4: sunkv.backupjob.Checkpoint
-	(*Task)(nil),                       // 5: sunkv.backupjob.Task
-	(*RetainedManifest)(nil),           // 6: sunkv.backupjob.RetainedManifest
-	(*TaskResult)(nil),                 // 7: sunkv.backupjob.TaskResult
-	(*backuprepository.Summary)(nil),   // 8: sunkv.backuprepository.Summary
-	(*backuprepository.Partition)(nil), // 9: sunkv.backuprepository.Partition
-	(*backuprepository.Shard)(nil),     // 10: sunkv.backuprepository.Shard
-	(*backuprepository.Totals)(nil),    // 11: sunkv.backuprepository.Totals
+	(*ReplacementTarget)(nil),          // 3: sunkv.backupjob.ReplacementTarget
+	(*PartitionResult)(nil),            // 4: sunkv.backupjob.PartitionResult
+	(*Checkpoint)(nil),                 // 5: sunkv.backupjob.Checkpoint
+	(*Task)(nil),                       // 6: sunkv.backupjob.Task
+	(*RetainedManifest)(nil),           // 7: sunkv.backupjob.RetainedManifest
+	(*TaskResult)(nil),                 // 8: sunkv.backupjob.TaskResult
+	(*backuprepository.Summary)(nil),   // 9: sunkv.backuprepository.Summary
+	(*backuprepository.Partition)(nil), // 10: sunkv.backuprepository.Partition
+	(*backuprepository.Shard)(nil),     // 11: sunkv.backuprepository.Shard
+	(*backuprepository.Totals)(nil),    // 12: sunkv.backuprepository.Totals
 }
 var file_internal_control_backupjob_job_proto_depIdxs = []int32{
 	2,  // 0: sunkv.backupjob.Ledger.jobs:type_name -> sunkv.backupjob.Job
 	2,  // 1: sunkv.backupjob.Ledger.schedule:type_name -> sunkv.backupjob.Job
 	0,  // 2: sunkv.backupjob.Job.phase:type_name -> sunkv.backupjob.Job.Phase
-	8,  // 3: sunkv.backupjob.Job.summary:type_name -> sunkv.backuprepository.Summary
-	3,  // 4: sunkv.backupjob.Job.results:type_name -> sunkv.backupjob.PartitionResult
-	9,  // 5: sunkv.backupjob.PartitionResult.partition:type_name -> sunkv.backuprepository.Partition
-	4,  // 6: sunkv.backupjob.PartitionResult.checkpoint:type_name -> sunkv.backupjob.Checkpoint
-	0,  // 7: sunkv.backupjob.Task.phase:type_name -> sunkv.backupjob.Job.Phase
-	6,  // 8: sunkv.backupjob.Task.retained_manifests:type_name -> sunkv.backupjob.RetainedManifest
-	10, // 9: sunkv.backupjob.Task.shard:type_name -> sunkv.backuprepository.Shard
-	4,  // 10: sunkv.backupjob.Task.checkpoint:type_name -> sunkv.backupjob.Checkpoint
-	11, // 11: sunkv.backupjob.TaskResult.totals:type_name -> sunkv.backuprepository.Totals
-	10, // 12: sunkv.backupjob.TaskResult.shard:type_name -> sunkv.backuprepository.Shard
-	4,  // 13: sunkv.backupjob.TaskResult.checkpoint:type_name -> sunkv.backupjob.Checkpoint
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 3: sunkv.backupjob.Job.summary:type_name -> sunkv.backuprepository.Summary
+	4,  // 4: sunkv.backupjob.Job.results:type_name -> sunkv.backupjob.PartitionResult
+	3,  // 5: sunkv.backupjob.Job.target:type_name -> sunkv.backupjob.ReplacementTarget
+	10, // 6: sunkv.backupjob.PartitionResult.partition:type_name -> sunkv.backuprepository.Partition
+	5,  // 7: sunkv.backupjob.PartitionResult.checkpoint:type_name -> sunkv.backupjob.Checkpoint
+	0,  // 8: sunkv.backupjob.Task.phase:type_name -> sunkv.backupjob.Job.Phase
+	7,  // 9: sunkv.backupjob.Task.retained_manifests:type_name -> sunkv.backupjob.RetainedManifest
+	11, // 10: sunkv.backupjob.Task.shard:type_name -> sunkv.backuprepository.Shard
+	5,  // 11: sunkv.backupjob.Task.checkpoint:type_name -> sunkv.backupjob.Checkpoint
+	3,  // 12: sunkv.backupjob.Task.target:type_name -> sunkv.backupjob.ReplacementTarget
+	12, // 13: sunkv.backupjob.TaskResult.totals:type_name -> sunkv.backuprepository.Totals
+	11, // 14: sunkv.backupjob.TaskResult.shard:type_name -> sunkv.backuprepository.Shard
+	5,  // 15: sunkv.backupjob.TaskResult.checkpoint:type_name -> sunkv.backupjob.Checkpoint
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_backupjob_job_proto_init() }
@@ -1108,7 +1215,7 @@ func file_internal_control_backupjob_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_backupjob_job_proto_rawDesc), len(file_internal_control_backupjob_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -131,6 +131,11 @@ func (s *Service) createJob(ctx context.Context, request adminapi.BackupRequest)
 		} else if job.Summary, err = selectBackup(ctx, repository, request.BackupID); err == nil {
 			_, err = backuprepository.LoadCipher(job.Summary.Fingerprint)
 		}
+		if err == nil && request.Kind == adminapi.BackupJobRestore && request.Replace {
+			var target adminapi.ReplacementTarget
+			target, err = s.newOperator(ctx).ReadReplacementTarget(cmp.Or(request.As, request.ShardNames[0]))
+			job.Target = &ReplacementTarget{ShardId: target.ShardID, DroppedIncomingId: target.DroppedIncomingID}
+		}
 		return err
 	})
 	if err != nil {

@@ -29,7 +29,8 @@ func (c *coordinator) runRestorePhase(ctx context.Context) (err error) {
 			err = fmt.Errorf("not all names are reserved, so no shard is loaded, and clients must not be admitted. Run it again, choose another backup, "+
 				"or pass --partial to let the unreserved names read as empty: %s", job.Failures[0])
 		} else if err == nil {
-			// The next phase reports a failed partition again.
+			// The last phase reports a failure of the users again, and the next one that of a partition.
+			job.HasRestoredUsers = c.restoreUsersEarly(ctx) == nil
 			job.Failures = nil
 			c.startPartitionPhase(Job_PHASE_TRANSFER)
 		}
@@ -146,7 +147,7 @@ func (e *execution) dispatchRestore(ctx context.Context, saved *backuprepository
 	if err != nil {
 		return err
 	}
-	result, err := e.runShardTask(ctx, &Task{Shard: saved}, candidates, attemptIndex)
+	result, err := e.runShardTask(ctx, &Task{Shard: saved, Target: e.task.Target}, candidates, attemptIndex)
 	if err == nil {
 		e.addTotals(result.Totals)
 		e.recordWarnings(result.Warnings...)

@@ -59,6 +59,7 @@ func (e *execution) loadShard(ctx context.Context, repository *backuprepository.
 	}
 	options := e.request.RestoreOptions
 	options.RequiresReservation = true
+	options.Target = adminapi.ReplacementTarget{ShardID: e.task.Target.GetShardId(), DroppedIncomingID: e.task.Target.GetDroppedIncomingId()}
 	var restored adminapi.Restored
 	err := e.loads.readShard(ctx, repository, saved, func(source backupfile.Source) (err error) {
 		if _, err = e.requireRunningJob(ctx); err == nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -206,9 +207,10 @@ func (c *coordinator) verifyBackup(ctx context.Context, summary *backuprepositor
 // the original of a copied destination, so only the job's own namespace is cleaned there.
 func (c *coordinator) cleanNamespace(ctx context.Context, namespace string, retained []*backuprepository.Summary) error {
 	request := *c.request
-	if namespace != c.job.Summary.Namespace {
-		request.RegionDestinations = nil
-	}
+	request.RegionDestinations = maps.Clone(request.RegionDestinations)
+	maps.DeleteFunc(request.RegionDestinations, func(region, _ string) bool {
+		return namespace != c.job.Summary.Namespace || slices.Contains(c.job.UnavailableRegions, region)
+	})
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return err

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,16 +56,30 @@ func requireEncryption(fingerprint string) error {
 	return err
 }
 
-// writeMarkers sets the job's MarkerKey.
+// writeMarkers sets the job's MarkerKey and UnavailableRegions. The outage of a region's destination fails only its shards.
 func (c *coordinator) writeMarkers(ctx context.Context) error {
 	c.job.MarkerKey = backuprepository.NewKey(backuprepository.FormatClusterDirectory(c.job.Summary.Namespace), c.job.Id, "marker")
-	for region := range listDestinations(c.request) {
-		repository, err := openRepository(c.request, region, "")
-		if err == nil {
-			err = repository.WriteMarker(ctx, c.job.MarkerKey)
-		}
-		if err != nil {
+	regions := slices.Sorted(maps.Keys(listDestinations(c.request)))
+	regionErrors := make([]error, len(regions))
+	var group sync.WaitGroup
+	for index, region := range regions {
+		group.Go(func() {
+			regionErrors[index] = newBackoff(c.request).retry(ctx, func() error {
+				repository, err := openRepository(c.request, region, "")
+				if err != nil {
+					return err
+				}
+				return repository.WriteMarker(ctx, c.job.MarkerKey)
+			})
+		})
+	}
+	group.Wait()
+	for index, region := range regions {
+		if err := regionErrors[index]; err != nil && region == "" {
 			return err
+		} else if err != nil {
+			c.job.UnavailableRegions = append(c.job.UnavailableRegions, region)
+			c.addWarning("the destination of the region %s is unavailable: %v", region, err)
 		}
 	}
 	return nil

@@ -57,8 +57,10 @@ func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.Restor
 		return describeReplacement(current, source.Header(), true), nil
 	case !isConfirmed && options.ReplacedID != "":
 		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "shard %q has the id %s, expected %.32q", name, current.ShardID().FormatHex(), options.ReplacedID)
+	case options.Target.ShardID != 0 && options.Target.ShardID != current.Id:
+		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "shard %q was dropped, replaced or recovered after the job began: run it again if you still need it", name)
 	}
-	if current, err = o.replaceShard(current, source); err != nil {
+	if current, err = o.replaceShard(current, source, options.Target); err != nil {
 		return adminapi.Restored{}, err
 	}
 	return describeReplacement(current, source.Header(), false), nil
@@ -74,7 +76,7 @@ func describeReplacement(successor *shard.Config, header *backupfile.Header, was
 }
 
 // replaceShard loads source beside the shard of the record replaced, and returns the record of its name after the switch.
-func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source) (*shard.Config, error) {
+func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source, target adminapi.ReplacementTarget) (*shard.Config, error) {
 	name := string(replaced.Name)
 	leader, err := o.commands.Run(name, &leadercommand.Command{ShardId: replaced.Id, Action: leadercommand.Command_ACTION_BARRIER})
 	if errors.Is(err, operation.ErrConflict) {
@@ -88,7 +90,13 @@ func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source
 	if leader.Config.Phase() != shard.Phase_PHASE_SERVING {
 		return nil, operation.NewError(operation.ErrConflict, "shard %q is incomplete: finish its restore or recovery, or drop it", name)
 	}
-	incomingID, err := o.loadIncoming(leader, source)
+	if err := o.requireFreeArchiveName(replaced); err != nil {
+		return nil, err
+	}
+	incomingID, err := o.loadIncoming(leader, source, target)
+	if err == nil {
+		err = o.requireFreeArchiveName(replaced)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -99,8 +107,42 @@ func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source
 	return successor, o.waitForAttachment(successor)
 }
 
+// requireFreeArchiveName fails if a restore has created the archive of replaced, as it can after a rollback of all disks.
+func (o *Operator) requireFreeArchiveName(replaced *shard.Config) error {
+	name := topology.FormatArchiveName(string(replaced.Name), replaced.Id)
+	other, err := o.commands.LookUp(name)
+	if errors.Is(err, shard.ErrReserved) || other != nil && other.Id != replaced.Id {
+		return operation.NewError(operation.ErrConflict, "the archive's name %q belongs to a restored shard: back that up if you need it, drop it, and run the replacement again", name)
+	}
+	return err
+}
+
+// ReadReplacementTarget returns the present state of name, which must have a shard.
+func (o *Operator) ReadReplacementTarget(name string) (target adminapi.ReplacementTarget, err error) {
+	current, err := o.commands.RequireShard(name)
+	if err != nil {
+		return target, fmt.Errorf("find the shard to replace: %w", err)
+	}
+	target.ShardID = current.Id
+	target.DroppedIncomingID, err = o.findDroppedID(topology.FormatIncomingName(name, current.Id))
+	return target, err
+}
+
+// findDroppedID returns the id of the last shard of name if that is dropped, and otherwise 0.
+func (o *Operator) findDroppedID(name string) (uint64, error) {
+	s := o.service
+	last, err := operation.Await(o.caller, func(done func(*shard.Config, error)) {
+		s.config.Catalog.LookupLast(name, operation.ComputeCatalogDeadline(s.config.Loop), done)
+	})
+	// Only the record of an existing shard has members.
+	if len(last.GetMembers()) > 0 {
+		return 0, err
+	}
+	return last.GetId(), err
+}
+
 // loadIncoming restores source under the incoming name of the shard of leader, in that shard's allowed regions.
-func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backupfile.Source) (id uint64, err error) {
+func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backupfile.Source, target adminapi.ReplacementTarget) (id uint64, err error) {
 	name, regions := topology.FormatIncomingName(string(leader.Config.Name), leader.Config.Id), leader.Config.Settings.GetAllowedRegions()
 	if err := o.finishCancellation(name); err != nil {
 		return 0, err
@@ -108,6 +150,13 @@ func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backu
 	earlier, err := o.commands.LookUp(name)
 	if err != nil {
 		return 0, err
+	}
+	if earlier == nil && target.ShardID != 0 {
+		if droppedID, err := o.findDroppedID(name); err != nil {
+			return 0, err
+		} else if droppedID != target.DroppedIncomingID {
+			return 0, operation.NewError(operation.ErrConflict, "the replacement of shard %q was canceled", leader.Config.Name)
+		}
 	}
 	if earlier != nil && !proto.Equal(earlier.Settings.GetOrigin(), source.Header().Origin) {
 		return 0, operation.NewError(operation.ErrConflict, "shard %q is being replaced from another backup: finish that, or abandon it with sunkv shard drop %q", leader.Config.Name, name)
@@ -119,7 +168,8 @@ func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backu
 	}
 	if _, err := o.LoadShard(backup.RenameSource(source, name), catalog.Creation{
 		Name: name, Settings: &shard.Settings{AllowedRegions: slices.Clone(regions)}, OverridesRegions: true,
-		HomeRegion: leader.Config.FindNode(topology.NodeID(leader.Leader)).GetRegion(),
+		RequiresReservation: earlier != nil, // A drop since the lookup must not be undone.
+		HomeRegion:          leader.Config.FindNode(topology.NodeID(leader.Leader)).GetRegion(),
 	}); err != nil {
 		return 0, err
 	}

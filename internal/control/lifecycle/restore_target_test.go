@@ -1,11 +1,14 @@
 package lifecycle_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backup"
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
@@ -122,4 +125,42 @@ func TestRecoveryDeletesAHalfLoadedReplacement(t *testing.T) {
 		f.requireSuccess(err)
 	}
 	f.expectListing("tokyo", "s")
+}
+
+func TestJobDoesNotRepeatAnAbandonedReplacement(t *testing.T) {
+	f, file := startDamagedShard(t)
+	operator, incomingName := f.newOperator("tokyo"), topology.FormatIncomingName("s", uint64(f.replacedID))
+	readOptions := func() adminapi.RestoreOptions {
+		target, err := operator.ReadReplacementTarget("s")
+		f.requireSuccess(err)
+		return adminapi.RestoreOptions{Replace: true, Target: target}
+	}
+	beforeLoad := readOptions()
+	f.interruptReplacement(file, isLoadingIncoming)
+	duringLoad := readOptions()
+	f.dropShard("tokyo", incomingName)
+	for _, options := range []adminapi.RestoreOptions{beforeLoad, duringLoad} {
+		_, err := restoreWith(operator, file, options)
+		f.requireError(err, operation.ErrConflict, "was canceled")
+	}
+	f.expectReply("tokyo", formatBulk("damaged"), "GET", "{s}key")
+	afterDrop := readOptions()
+	_, err := restoreWith(operator, file, afterDrop)
+	f.requireSuccess(err)
+
+	f.dropShard("tokyo", "s")
+	f.runUntilServed("tokyo", "SET", "{s}key", "new")
+	_, err = restoreWith(operator, file, afterDrop)
+	f.requireError(err, operation.ErrConflict, "after the job began")
+}
+
+func TestReplacementRefusesATakenArchiveName(t *testing.T) {
+	f, file := startDamagedShard(t)
+	operator, reader := f.newOperator("tokyo"), backupfile.NewReader(bytes.NewReader(file))
+	f.requireSuccess(reader.StartShard())
+	_, err := operator.Restore(backup.RenameSource(reader, topology.FormatArchiveName("s", uint64(f.replacedID))), nil)
+	f.requireSuccess(err)
+	_, err = restoreWith(operator, file, replaceOptions)
+	f.requireError(err, operation.ErrConflict, "belongs to a restored shard")
+	f.expectReply("tokyo", formatBulk("damaged"), "GET", "{s}key")
 }
