@@ -102,6 +102,8 @@ type registrar struct {
 	changes      []*pendingChange
 	changeTask   *eventloop.Task
 	joinDeadline mono.Time
+	// batchingEnd is flushDelay after the last change that was sent at once.
+	batchingEnd mono.Time
 
 	viewVersion uint64
 	// epoch increases whenever the directories of a slot may have changed. staleSlots have not been reviewed since.
@@ -133,7 +135,17 @@ func (r *registrar) submitChange(change *pendingChange) {
 		return
 	}
 	r.changes = append(r.changes, change)
-	r.changeTask.Schedule()
+	// Some libraries read or publish on another connection without waiting for the confirmation, so an isolated subscription joins no batch.
+	if now := r.Loop.Now(); len(r.changes) == 1 && change.SubscriberDelta+change.ReservationDelta > 0 && now >= r.batchingEnd {
+		r.batchingEnd = now.Add(flushDelay)
+		r.applyChanges()
+		for _, target := range change.directories {
+			target.flush()
+		}
+	}
+	if len(r.changes) > 0 {
+		r.changeTask.Schedule()
+	}
 }
 
 func (r *registrar) applyChanges() (hasMoreWork bool) {
@@ -183,6 +195,18 @@ func (r *registrar) changeCounts(topic Topic, subscriberDelta, reservationDelta 
 		delete(r.slots, slot)
 	}
 	return directories
+}
+
+// findOwnRegistration returns this node's current registration of channel, which the directories may still lack, or nil.
+func (r *registrar) findOwnRegistration(channel Topic) *Registration {
+	subscriberCount := r.counts[channel].subscriberCount
+	if subscriberCount == 0 {
+		return nil
+	}
+	return &Registration{
+		Kind: channel.Kind, Name: []byte(channel.Name), SubscriberCount: uint32(subscriberCount),
+		Node: uint64(r.Topology.Self().ID), Boot: uint64(r.BootID), UpdateSequence: r.lastSequence.Add(1),
+	}
 }
 
 // correctOwnCounts replaces this node's counts in the result of a query of shard, since directories learn of a change later.

@@ -71,11 +71,24 @@ func (s *sender) publish(publisherID int64, added *publication) {
 	query := newQuery(added.channel)
 	query.IncludesPatterns = added.channel.Kind == Kind_KIND_CHANNEL
 	s.querier.runQuery(query, added.deadline, func(found []*Registration, err error) {
+		if own := s.querier.recovery.registrar.findOwnRegistration(added.channel); own != nil && err == nil {
+			found = mergeRegistration(found, own)
+		}
 		added.isResolved, added.registrations, added.err = true, found, err
 		if s.queues[publisherID][0] == added {
 			s.drainQueue(publisherID)
 		}
 	})
+}
+
+// mergeRegistration adds a registration to the sorted result of a query.
+func mergeRegistration(found []*Registration, added *Registration) []*Registration {
+	index, exists := slices.BinarySearchFunc(found, added, compareRegistrations)
+	if !exists {
+		return slices.Insert(found, index, added)
+	}
+	found[index].UpdateSequence = max(found[index].UpdateSequence, added.UpdateSequence)
+	return found
 }
 
 func (s *sender) drainQueue(publisherID int64) {
