@@ -42,6 +42,7 @@ var commandTemplates = []string{
 	"ZCOUNT key score-bound score-bound", "ZREMRANGEBYRANK key integer integer", "ZREMRANGEBYSCORE key score-bound score-bound",
 	"ZUNION counted-keys algebra-option? WITHSCORES?", "ZINTER counted-keys algebra-option? WITHSCORES?", "ZDIFF counted-keys algebra-option?",
 	"ZUNIONSTORE key counted-keys algebra-option?", "ZINTERSTORE key counted-keys algebra-option?", "ZDIFFSTORE key counted-keys",
+	"ZADD key score long-member score long-member 7 long-member", "ZREM key long-member", "ZRANK key long-member", "ZINCRBY key score long-member",
 	// Ranges of names need equal scores.
 	"ZADD {t}names equal-scores", "ZRANGE {t}names name-bound name-bound BYLEX REV? limit? WITHSCORES?", "ZRANGEBYLEX {t}names name-bound name-bound limit?",
 	"ZREVRANGEBYLEX {t}names name-bound name-bound limit?", "ZLEXCOUNT {t}names name-bound name-bound", "ZREMRANGEBYLEX {t}names name-bound name-bound",
@@ -243,6 +244,8 @@ func (g *generator) generateWord(name string) string {
 		return g.pick("1", "1", "-1", "x")
 	case "field":
 		return g.pick("a", "b", "c", "", "f1", "f2")
+	case "long-member":
+		return strings.Repeat("m", 1023) + g.pick("a", "ab", "b1", "b2", "b3", strings.Repeat("b", 33), strings.Repeat("b", 3000))
 	case "rare-field":
 		return "f" + strconv.Itoa(g.random.IntN(200))
 	case "field-pattern":

@@ -164,7 +164,7 @@ func (h *hash) checkExpiryLookups(arguments [][]byte, step int, newExpiry int64)
 		if expiry == 0 {
 			expiry = h.findExpiry(field)
 		}
-		h.expiries.countWithin(newMemberBound(uint64(expiry), field, true))
+		h.expiries.countWithin(h.expiries.newMemberBound(uint64(expiry), field, true))
 		err = h.e.checkWork()
 	}
 	return err

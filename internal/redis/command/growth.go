@@ -91,7 +91,7 @@ func (s *Spec) estimateReplyBytes(arguments [][]byte) int {
 		return 0
 	}
 	switch s.Name {
-	case "get", "getex", "getrange", "getset", "getdel", "hget", "lindex", "lmove", "rpoplpush", "blmove", "brpoplpush", "blpop", "brpop":
+	case "get", "getex", "getrange", "getset", "getdel", "hget", "lindex", "lmove", "rpoplpush", "blmove", "brpoplpush", "blpop", "brpop", "bzpopmin", "bzpopmax":
 		return spec.MaxValueBytes
 	case "mget", "hmget", "hgetex":
 		return len(arguments) * spec.MaxValueBytes
@@ -102,11 +102,9 @@ func (s *Spec) estimateReplyBytes(arguments [][]byte) int {
 			return 0
 		}
 		return spec.MaxValueBytes
-	case "bzpopmin", "bzpopmax":
-		return spec.MaxKeyBytes
-	case "spop", "zpopmin", "zpopmax", "zmpop", "bzmpop":
+	case "spop":
 		return estimatePopCount(arguments) * spec.MaxKeyBytes
-	case "lpop", "rpop", "lmpop", "blmpop":
+	case "lpop", "rpop", "lmpop", "blmpop", "zpopmin", "zpopmax", "zmpop", "bzmpop":
 		return estimatePopCount(arguments) * spec.MaxValueBytes
 	case "literal":
 		return len(arguments[0])

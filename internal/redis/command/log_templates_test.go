@@ -54,7 +54,7 @@ var recordedTypeTemplates = [][]string{
 		"SINTERCARD 2 set set _|LIMIT,count",
 	},
 	{
-		"ZADD zset _|GT|LT|CH|NX|XX|INCR score name|SIZED", "ZADD zset 100*RARE", "ZADD zset 30*7,RARE", "ZINCRBY zset score name", "ZREM|ZMSCORE zset name|30*RARE",
+		"ZADD zset _|GT|LT|CH|NX|XX|INCR score name|SIZED", "ZADD zset 100*RARE", "ZADD zset 4*7,LONG", "ZADD|ZINCRBY zset number LONG", "ZADD zset 30*7,RARE", "ZINCRBY zset score name", "ZREM|ZMSCORE zset name|30*RARE",
 		"ZCARD zset", "ZSCORE zset name", "ZRANK|ZREVRANK zset name _|WITHSCORE", "ZSCAN zset 0 pattern limit", "ZPOPMIN|ZPOPMAX zset _|count",
 		"ZRANGE|ZREVRANGE zset index index _|WITHSCORES", "ZRANGE zset range,BYSCORE|names,BYLEX _|REV _|LIMIT,1,count", "ZREMRANGEBYRANK zset index index",
 		"ZRANGEBYSCORE|ZREVRANGEBYSCORE|ZCOUNT|ZREMRANGEBYSCORE zset range", "ZRANGEBYLEX|ZREVRANGEBYLEX|ZLEXCOUNT|ZREMRANGEBYLEX zset names",

@@ -125,8 +125,8 @@ func (g *consumerGroup) findIndexedRanks(first, last streamID, encodeKey func(st
 		return 0, 0
 	}
 	tree := g.loadIndexTree()
-	return tree.countWithin(newMemberBound(0, encodeKey(first)[len(tree.keyPrefix):], false)),
-		tree.countWithin(newMemberBound(0, encodeKey(last)[len(tree.keyPrefix):], true))
+	return tree.countWithin(tree.newMemberBound(0, encodeKey(first)[len(tree.keyPrefix):], false)),
+		tree.countWithin(tree.newMemberBound(0, encodeKey(last)[len(tree.keyPrefix):], true))
 }
 
 // findIndexedEnd returns the lowest id in the index, or the highest if reverse is set.

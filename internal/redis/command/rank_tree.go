@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -52,9 +53,10 @@ func (n rankNode) isOverfull() bool {
 // rankBound is true of a prefix of the order.
 type rankBound func(item *rankedItem) bool
 
-func newMemberBound(score uint64, name []byte, isInclusive bool) rankBound {
+// newMemberBound takes the result of encodeName.
+func (t *rankTree) newMemberBound(score uint64, storedName []byte, isInclusive bool) rankBound {
 	return func(item *rankedItem) bool {
-		order := item.compare(score, name)
+		order := t.compareItem(item, score, storedName)
 		return order < 0 || order == 0 && isInclusive
 	}
 }
@@ -107,6 +109,8 @@ type rankTree struct {
 	root       rankNode
 	nodes      map[uint64]rankNode
 	changedIDs map[uint64]bool
+	// longNames holds members by the hashes in their references.
+	longNames map[[sha256.Size]byte][]byte
 }
 
 func (t *rankTree) encodeNodeKey(nodeID uint64) []byte {
@@ -212,7 +216,7 @@ func (t *rankTree) insertItem(score uint64, name []byte) {
 }
 
 func (t *rankTree) insertInto(node rankNode, depth treeDepth, member rankedItem) rankNode {
-	index := node.findIndex(newMemberBound(member.score, member.name, true))
+	index := node.findIndex(t.newMemberBound(member.score, member.name, true))
 	if node.isLeaf() {
 		return slices.Insert(node, index, member)
 	}
@@ -227,7 +231,7 @@ func (t *rankTree) insertInto(node rankNode, depth treeDepth, member rankedItem)
 
 // deleteItem deletes a member that exists.
 func (t *rankTree) deleteItem(score uint64, name []byte) {
-	t.root = t.deleteFrom(t.root, 0, newMemberBound(score, name, true))
+	t.root = t.deleteFrom(t.root, 0, t.newMemberBound(score, name, true))
 	for len(t.root) == 1 && !t.root.isLeaf() {
 		childID := t.root[0].childID
 		t.root = t.loadNode(childID)

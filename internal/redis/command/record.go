@@ -12,7 +12,7 @@ import (
 //
 //	c                       the last collection id
 //	e id position field     the value of a hash field, or nothing for a member of a set
-//	e id m position member  the score of a member of a scoreIndex
+//	e id m position member  the score of a member of a scoreIndex, and the name of a long one: see referenceBytes
 //	e id n node             a node of a rankTree
 //	e id milliseconds seq   the fields and values of a stream entry, as chunks
 //	e id record             a node of a listTree, or the value of a large element

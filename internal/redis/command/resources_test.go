@@ -2,7 +2,6 @@ package command
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -61,14 +60,22 @@ func forEachSample(t *testing.T, check func(sample sampledCommand)) {
 }
 
 // listDataRecords omits timers, which only schedule work.
-func listDataRecords(shard *kvtest.Shard) (records []string, byteCount int) {
+func listDataRecords(shard *kvtest.Shard) (records []string) {
 	shard.Scan(nil, nil, false, func(key, value []byte) bool {
-		if byteCount += len(key) + len(value); key[0] != prefixTimer && key[0] != prefixTimerCursor {
-			records = append(records, fmt.Sprintf("%q %q", key, value))
+		if key[0] != prefixTimer && key[0] != prefixTimerCursor {
+			records = append(records, string(key), string(value))
 		}
 		return true
 	})
-	return records, byteCount
+	return records
+}
+
+func countRecordBytes(shard *kvtest.Shard) (byteCount int) {
+	shard.Scan(nil, nil, false, func(key, value []byte) bool {
+		byteCount += len(key) + len(value)
+		return true
+	})
+	return byteCount
 }
 
 func TestNoCommandStoresAnOutdatedTime(t *testing.T) {
@@ -80,8 +87,7 @@ func TestNoCommandStoresAnOutdatedTime(t *testing.T) {
 		}
 		h.shard.Apply(Machine{}, timestampMs, []byte{payloadVersionBits | payloadBlock})
 		reply = string(h.shard.Apply(Machine{}, 0, sample.payload))
-		records, _ = listDataRecords(h.shard)
-		return reply, records
+		return reply, listDataRecords(h.shard)
 	}
 	forEachSample(t, func(sample sampledCommand) {
 		// The placeholder of WATCH can expire early, which only aborts EXEC. The timestamp also seeds the choice of SPOP.
@@ -101,7 +107,7 @@ func TestNoCommandExceedsItsEstimatedGrowth(t *testing.T) {
 	const payloadFactor, overheadBytes = 16, 3 << 10
 	forEachSample(t, func(sample sampledCommand) {
 		block := appendChunk(appendChunk([]byte{payloadVersionBits | payloadBlock}, appendChunks([]byte{opcodeOnce}, splitWords("k token"))), sample.payload[1:])
-		_, earlierBytes := listDataRecords(sample.shard)
+		earlierBytes := countRecordBytes(sample.shard)
 		for _, payload := range [][]byte{sample.payload, block} {
 			shard, growth := sample.shard.Clone(), Machine{}.EstimateGrowth(payload)
 			shard.Apply(Machine{}, shard.TimestampMs(), payload)
@@ -109,7 +115,7 @@ func TestNoCommandExceedsItsEstimatedGrowth(t *testing.T) {
 			if growth.ShardSizeFactor > 0 {
 				amplifiedBytes = min(amplifiedBytes, growth.ShardSizeFactor*(earlierBytes+len(payload)))
 			}
-			if _, byteCount := listDataRecords(shard); byteCount-earlierBytes > amplifiedBytes+payloadFactor*len(payload)+overheadBytes {
+			if byteCount := countRecordBytes(shard); byteCount-earlierBytes > amplifiedBytes+payloadFactor*len(payload)+overheadBytes {
 				t.Fatalf("%.60q added %d bytes to %d, with the growth %+v", sample.words, byteCount-earlierBytes, earlierBytes, growth)
 			}
 		}

@@ -21,7 +21,8 @@ func (e *execution) matchesPattern(options *spec.ScanOptions, name []byte) bool 
 	if !options.HasPattern {
 		return true
 	}
-	isMatch, stepCount := glob.Match(options.Pattern, name)
+	// Only a long member of a sorted set can take maxWorkBytes steps.
+	isMatch, stepCount := glob.MatchWithin(options.Pattern, name, maxWorkBytes)
 	e.charge(stepCount)
 	return isMatch
 }

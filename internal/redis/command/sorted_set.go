@@ -11,7 +11,7 @@ import (
 type scoreIndex struct {
 	rankTree
 	// changedScores holds the member records to write, and nil for those to delete. It is nil for a tree that has
-	// always been one leaf, which has no member records.
+	// always been one leaf without a long member, which has no member records.
 	changedScores map[string][]byte
 }
 
@@ -24,16 +24,17 @@ func (e *execution) decodeScoreIndex(body []byte) scoreIndex {
 	return decoded
 }
 
-func (s *scoreIndex) appendMemberPrefix(buffer []byte) []byte {
-	return append(appendCollectionPrefix(buffer, s.id), infixMember)
+func (t *rankTree) appendMemberPrefix(buffer []byte) []byte {
+	return append(appendCollectionPrefix(buffer, t.id), infixMember)
 }
 
-func (s *scoreIndex) encodeMemberKey(name []byte) []byte {
-	s.e.keyScratch = appendPositionedName(s.appendMemberPrefix(s.e.keyScratch[:0]), name)
-	return s.e.keyScratch
+func (t *rankTree) encodeMemberKey(storedName []byte) []byte {
+	t.e.keyScratch = appendPositionedName(t.appendMemberPrefix(t.e.keyScratch[:0]), storedName)
+	return t.e.keyScratch
 }
 
 func (s *scoreIndex) findScore(name []byte) (score uint64, found bool) {
+	name = s.encodeName(name)
 	if s.root.isLeaf() {
 		for _, member := range s.root {
 			if bytes.Equal(member.name, name) {
@@ -46,7 +47,7 @@ func (s *scoreIndex) findScore(name []byte) (score uint64, found bool) {
 	if !isChanged && s.id != 0 {
 		record, _ = s.e.getRecord(s.encodeMemberKey(name))
 	}
-	if len(record) != scoreBytes {
+	if len(record) < scoreBytes {
 		return 0, false
 	}
 	return binary.BigEndian.Uint64(record), true
@@ -55,16 +56,28 @@ func (s *scoreIndex) findScore(name []byte) (score uint64, found bool) {
 // insertMember adds a member that is absent.
 func (s *scoreIndex) insertMember(score uint64, name []byte) {
 	s.e.charge(memberChargeBytes + len(name))
-	s.insertItem(score, name)
-	switch {
-	case s.changedScores != nil:
-		s.changedScores[string(name)] = binary.BigEndian.AppendUint64(nil, score)
-	case !s.root.isLeaf():
+	storedName := s.encodeName(name)
+	s.insertItem(score, storedName)
+	if s.changedScores == nil && (!s.root.isLeaf() || isReference(storedName)) {
 		s.changedScores = make(map[string][]byte)
-		for _, child := range s.root {
-			for _, member := range s.loadNode(child.childID) {
-				s.changedScores[string(member.name)] = binary.BigEndian.AppendUint64(nil, member.score)
-			}
+		s.addMemberRecords(s.root)
+	}
+	if s.changedScores != nil {
+		record := binary.BigEndian.AppendUint64(nil, score)
+		if isReference(storedName) {
+			record = append(record, name...)
+		}
+		s.changedScores[string(storedName)] = record
+	}
+}
+
+// addMemberRecords takes a node whose children are loaded.
+func (s *scoreIndex) addMemberRecords(node rankNode) {
+	for _, item := range node {
+		if item.childID != 0 {
+			s.addMemberRecords(s.loadNode(item.childID))
+		} else {
+			s.changedScores[string(item.name)] = binary.BigEndian.AppendUint64(nil, item.score)
 		}
 	}
 }
@@ -72,9 +85,10 @@ func (s *scoreIndex) insertMember(score uint64, name []byte) {
 // deleteMember deletes a member that has the given score.
 func (s *scoreIndex) deleteMember(score uint64, name []byte) {
 	s.e.charge(memberChargeBytes + len(name))
-	s.deleteItem(score, name)
+	storedName := s.encodeName(name)
+	s.deleteItem(score, storedName)
 	if s.changedScores != nil {
-		s.changedScores[string(name)] = nil
+		s.changedScores[string(storedName)] = nil
 	}
 }
 

@@ -64,6 +64,9 @@ func (o zaddOptions) validate(e *execution, pairs [][]byte) error {
 			return err
 		}
 	}
+	if e.version >= 6 {
+		return nil
+	}
 	return checkNames("member", pairs[1:], 2)
 }
 
@@ -197,7 +200,7 @@ func newZRankHandler(reverse bool) handler {
 		} else if !found {
 			return e.replyNull()
 		}
-		rank := z.countWithin(newMemberBound(score, arguments[1], false))
+		rank := z.countWithin(z.newMemberBound(score, z.encodeName(arguments[1]), false))
 		if reverse {
 			rank = z.countMembers() - 1 - rank
 		}
@@ -301,8 +304,13 @@ func runZScan(e *execution, arguments [][]byte) error {
 			items = append(items, appendScoreText(nil, decodeScore(score)))
 		}
 	}
-	if !z.root.isLeaf() {
-		cursor := e.scanPage(z.appendMemberPrefix(nil), &options, func(name, record []byte) { collect(name, binary.BigEndian.Uint64(record)) })
+	if !z.root.isLeaf() || slices.ContainsFunc(z.root, func(member rankedItem) bool { return isReference(member.name) }) {
+		cursor := e.scanPage(z.appendMemberPrefix(nil), &options, func(name, record []byte) {
+			collect(decodeMemberName(name, record), binary.BigEndian.Uint64(record))
+		})
+		if e.version >= 6 && e.exceedsWorkLimit() {
+			return errTooMuchWork // matchesPattern may have stopped early.
+		}
 		return e.replyPage(cursor, items)
 	}
 	for _, member := range z.root {

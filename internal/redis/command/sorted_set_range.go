@@ -115,7 +115,7 @@ func (q *rangeQuery) countUpTo(z *sortedSet, bound rangeBound, isInclusive bool)
 		return z.countMembers()
 	}
 	// A range of names is defined only if all scores are equal.
-	return z.countWithin(newMemberBound(z.findScoreAt(0), bound.name[1:], isInclusive))
+	return z.countWithin(z.newMemberBound(z.findScoreAt(0), z.encodeName(bound.name[1:]), isInclusive))
 }
 
 // findRanks returns the selected ranks as [start, end), in ascending order.

@@ -1,9 +1,16 @@
 // Package glob matches the patterns of keys and channels.
 package glob
 
+import "math"
+
 // Match reports whether text matches a glob pattern. It backtracks only to the last star, so its cost is at
 // most the product of the two lengths. stepCount is the number of pattern bytes that it examined.
 func Match(pattern, text []byte) (isMatch bool, stepCount int) {
+	return MatchWithin(pattern, text, math.MaxInt)
+}
+
+// MatchWithin is Match, except that it gives up without a match once stepCount exceeds maxStepCount.
+func MatchWithin(pattern, text []byte, maxStepCount int) (isMatch bool, stepCount int) {
 	stepCount = len(pattern)
 	var starPattern, starText []byte
 	hasStar := false
@@ -18,7 +25,7 @@ func Match(pattern, text []byte) (isMatch bool, stepCount int) {
 			pattern, text = rest, text[1:]
 			continue
 		}
-		if !hasStar {
+		if !hasStar || stepCount > maxStepCount {
 			return false, stepCount
 		}
 		starText = starText[1:]

@@ -8,7 +8,7 @@ import (
 
 // Limits on clients' input and on replies. The state machine depends on them, so they are part of the stored format.
 const (
-	// MaxKeyBytes limits a key, the name of a hash field and a member.
+	// MaxKeyBytes limits a key, the name of a hash field and a member of a set.
 	MaxKeyBytes = 1024
 	// MaxValueBytes limits any argument, a string and a stream entry.
 	MaxValueBytes = MaxRequestBytes

@@ -164,7 +164,6 @@ func (c *converter) addElements(value *sourceValue) {
 			if strings.Contains(asText(elements[index]), "e-3") {
 				weight += subnormalScoreWeight
 			}
-			c.require(checkName("a member", element))
 			c.addElement("zadd", weight, elements[index], element)
 		case hashKind:
 			index++

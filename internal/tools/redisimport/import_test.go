@@ -110,13 +110,13 @@ func TestUnsupportedKeysAreNamedBeforeAnyWrite(t *testing.T) {
 	f := startFixture(t)
 	f.runLua(`local name, value = string.rep('n', 1025), string.rep('v', 4 * 1048576)
 	call('set', '{a}valid', 1) call('set', '{a}' .. name, 1) call('set', '{\255}tag', 1) call('set', '{' .. string.rep('t', 129) .. '}', 1)
-	call('set', '{a}string', value) call('rpush', '{a}list', 1, value) call('hset', '{a}hash', name, 1) call('zadd', '{a}zset', 1, name)
+	call('set', '{a}string', value) call('rpush', '{a}list', 1, value) call('hset', '{a}hash', name, 1) call('zadd', '{a}zset', 1, value)
 	for index = 1, 40000 do call('sadd', '{a}set', 'member' .. index) end call('sadd', '{a}set', name)
 	call('xgroup', 'create', '{a}stream', name, 0, 'mkstream') call('select', 3) call('set', 'other', 1)`)
 	f.expectRefusal("nothing was written: 9 keys cannot be stored")
 	for _, expected := range []string{
 		"database 3 has 1 keys", "the key has 1028 bytes", "not valid UTF-8", "129", `"{a}string": a value`, `"{a}list": a value`,
-		`"{a}hash": a field name has 1025 bytes`, `"{a}zset": a member`, `"{a}set": a member`, `"{a}stream": the name of a group`,
+		`"{a}hash": a field name has 1025 bytes`, `"{a}zset": a value`, `"{a}set": a member`, `"{a}stream": the name of a group`,
 	} {
 		if !strings.Contains(strings.Join(f.problems, "\n"), expected) {
 			t.Errorf("the problems %q lack %q", f.problems, expected)
