@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"sunkv/internal/redis/spec"
+	"sunkv/internal/testing/recordedlog"
 )
 
 func TestSortedSetWithLongMembersMatchesModel(t *testing.T) {
@@ -52,6 +53,14 @@ func TestSortedSetWithLongMembersMatchesModel(t *testing.T) {
 		h.call("DEL z copy")
 		h.finishMaintenance()
 		h.expectNoRecords()
+	}
+}
+
+func TestVersion5RefusesLongMembersAndChangesNothing(t *testing.T) {
+	log, payload := recordedlog.NewLog(Machine{}, 5), newHarness(t).encode("ZADD z 1 new 1 "+strings.Repeat("p", spec.MaxKeyBytes+1)).Payload
+	reply := log.Append(recordedlog.Entry{StartsShard: true, TimestampMs: startTimestampMs, Payload: payload})
+	if !strings.HasPrefix(string(reply), "-ERR member of 1025 bytes exceeds the limit of 1024") || log.Shard.Cost.Writes > 0 {
+		t.Errorf("ZADD returned %q after %d writes", reply, log.Shard.Cost.Writes)
 	}
 }
 

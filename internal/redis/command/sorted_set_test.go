@@ -95,9 +95,13 @@ func TestCollectionCommandsPastTheWorkLimitChangeNothing(t *testing.T) {
 	h, padding := newHarness(t), strings.Repeat("p", spec.MaxKeyBytes-10)
 	h.addNumbered("ZADD z", "%[1]d %[1]d"+padding, 30_000)
 	h.addNumbered("SADD s", "%d"+padding, 30_000)
+	scatteredAdditions := []byte("ZADD z")
+	for index := range 30_000 {
+		scatteredAdditions = fmt.Appendf(scatteredAdditions, " %d new%[1]d", index)
+	}
 	for _, text := range []string{
 		"ZREMRANGEBYRANK z 1 -1", "ZPOPMIN z 29000", "ZUNIONSTORE z 2 z s", "ZINTERSTORE s 1 z", "SUNIONSTORE z s", "SINTER s s s", "SPOP s 29000",
-		"SRANDMEMBER s -9000000000", "ZRANGE z 0 -1", "SADD s new 12345678901" + padding, "ZADD z 1 new 1 12345678901" + padding,
+		"SRANDMEMBER s -9000000000", "ZRANGE z 0 -1", "SADD s new 12345678901" + padding, string(scatteredAdditions),
 	} {
 		writeCount := h.shard.Cost.Writes
 		if reply := h.call("%s", text); !strings.Contains(reply.Text, "the limit of") || h.shard.Cost.Writes != writeCount {
