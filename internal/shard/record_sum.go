@@ -1,11 +1,31 @@
 package shard
 
+import "sunkv/internal/storage"
+
 // FindRecordSum returns the sum that the hashes of the records of s must have, or nil if it is not established. s may be nil.
 func (s *State) FindRecordSum() *uint64 {
 	if !s.GetHasRecordSum() {
 		return nil
 	}
 	return new(s.RecordSum)
+}
+
+// RequiresHashes reports whether s is that of a replica whose records must all have hashes. Only a shard that was created with
+// data format 5 or later, and in which no operator has kept damaged records, has a record sum without a sum epoch. s may be nil.
+func (s *State) RequiresHashes() bool {
+	return s.GetHasRecordSum() && s.Config.GetSettings().GetSumEpoch() == 0 && len(s.Config.GetMembers()) > 0
+}
+
+// IsDamagedRecord reports whether record, whose Record.Hash is hash, cannot be one that s has stored. s may be nil.
+func (s *State) IsDamagedRecord(record *storage.Record, hash uint64) bool {
+	return record.IsDamaged(hash, s.GetAcceptedIndex()) || record.LacksHash() && s.RequiresHashes()
+}
+
+// NewReader returns a reader of the records of shard id in snapshot, which applies IsDamagedRecord. s may be nil.
+func (s *State) NewReader(snapshot storage.Reader, id ID) *storage.ShardReader {
+	reader := storage.NewShardReader(snapshot, uint64(id))
+	reader.AcceptedIndex, reader.RequiresHashes = s.GetAcceptedIndex(), s.RequiresHashes()
+	return reader
 }
 
 // RecordDamage sets HasReadDamage. It also falsifies the record sum, so that no copy or backup of s can match it, even one

@@ -98,6 +98,7 @@ func (s *State) BeginWrites(batch storage.RecordBatch) *storage.ShardWriter {
 	writer.RecordWriter().TrackChanges(s.ChangeIndex(), s.Index, s.UserBytes)
 	writer.TrackSum(&s.RecordSum)
 	writer.AcceptDamage(s.AcceptedIndex)
+	writer.RequireHashes(s.RequiresHashes())
 	return writer
 }
 

@@ -18,6 +18,9 @@ func (r *Record) IsDamaged(hash, acceptedIndex uint64) bool {
 	return r.hasHash && (r.storedHash != uint32(hash) || r.IsTombstone) && (r.Index > acceptedIndex || acceptedIndex == 0)
 }
 
+// LacksHash reports whether r is a live record without a stored hash: one of a format before 5, or one with a damaged header.
+func (r *Record) LacksHash() bool { return !r.hasHash && !r.IsTombstone }
+
 // Hash returns HashRecord of key and r.Value, or 0 for a tombstone.
 func (r Record) Hash(key []byte) uint64 {
 	if r.IsTombstone {

@@ -26,6 +26,8 @@ type ShardReader struct {
 	Limiter kv.LargeReadLimiter
 	// AcceptedIndex is the argument of Record.IsDamaged.
 	AcceptedIndex uint64
+	// RequiresHashes makes a record count as damaged if it LacksHash.
+	RequiresHashes bool
 
 	reader  Reader
 	shardID uint64
@@ -124,10 +126,11 @@ func (r *ShardReader) getLive(engineKey []byte) (value []byte, hash uint64, foun
 func (r *ShardReader) decodeLive(key, encoded []byte) (value []byte, hash uint64, isLive bool) {
 	var record Record
 	if record.decodeStored(encoded); record.hasHash {
-		if hash = HashRecord(key, record.Value); record.IsDamaged(hash, r.AcceptedIndex) {
-			if r.recordDamage(ErrDamagedRecord); !r.toleratesDamage {
-				return nil, 0, false
-			}
+		hash = HashRecord(key, record.Value)
+	}
+	if record.IsDamaged(hash, r.AcceptedIndex) || r.RequiresHashes && record.LacksHash() {
+		if r.recordDamage(ErrDamagedRecord); !r.toleratesDamage {
+			return nil, 0, false
 		}
 	}
 	if record.IsTombstone {

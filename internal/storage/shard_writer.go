@@ -45,6 +45,9 @@ func NewShardWriter(batch RecordBatch, shardID uint64) *ShardWriter {
 // AcceptDamage sets ShardReader.AcceptedIndex.
 func (w *ShardWriter) AcceptDamage(acceptedIndex uint64) { w.records.AcceptedIndex = acceptedIndex }
 
+// RequireHashes sets ShardReader.RequiresHashes.
+func (w *ShardWriter) RequireHashes(isRequired bool) { w.records.RequiresHashes = isRequired }
+
 // TakeDamage reports whether w has read a damaged record since the last call. Whatever followed from it can be wrong.
 func (w *ShardWriter) TakeDamage() (hasReadDamage bool) {
 	hasReadDamage, w.records.hasReadDamage = w.records.hasReadDamage, false

@@ -28,7 +28,23 @@ func (f *fixture) rewriteRecords(node *virtualcluster.Node, change func(key []by
 	}
 }
 
-// The changed collection id makes the set's handler parse the records of a sorted set. Without its hash, nothing else reveals it.
+// encodedValue is a storage.Writer that keeps the value of its last Put.
+type encodedValue struct {
+	storage.Writer
+	value []byte
+}
+
+func (e *encodedValue) Put(_, value []byte) { e.value = bytes.Clone(value) }
+
+func encodeWithNewHash(key []byte, record storage.Record) []byte {
+	encoded := new(encodedValue)
+	writer := storage.NewRecordWriter(encoded, 0)
+	defer writer.Release()
+	writer.WriteRecord(key, storage.Record{Index: record.Index, Value: record.Value}, storage.SizeUnknown)
+	return encoded.value
+}
+
+// The changed collection id makes the set's handler parse the records of a sorted set. With a new hash, nothing else reveals it.
 func TestPanicOnADamagedRecordQuarantinesOnlyItsReplica(t *testing.T) {
 	const memberCount = 300
 	for _, command := range [][]string{{"SUNIONSTORE", "{a}union", "{a}members"}, {"SMEMBERS", "{a}members"}} {
@@ -50,7 +66,7 @@ func TestPanicOnADamagedRecordQuarantinesOnlyItsReplica(t *testing.T) {
 					_, versionBytes := binary.Uvarint(record.Value[1:])
 					record.Value = bytes.Clone(record.Value)
 					if record.Value[1+versionBytes] ^= 2; !keepsHash {
-						record = storage.Record{Index: record.Index, Value: record.Value}
+						return encodeWithNewHash(key, record)
 					}
 					return record.Append(nil)
 				})

@@ -10,7 +10,6 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/kv"
 	"sunkv/internal/storage"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -67,19 +66,40 @@ func TestReadOfADamagedRecordIsForwardedAndStartsTheRepair(t *testing.T) {
 }
 
 // The zero byte before the hash distinguishes a record from those of earlier formats, which have no hash.
-func TestRecordWithAChangedHeaderIsRepairedByACheck(t *testing.T) {
+func TestRecordWithAChangedHeaderIsNotServed(t *testing.T) {
 	const hashBytes = 4
-	f := newFixture(t, virtualcluster.Options{})
-	f.changeStoredBytes(f.voters[0], func(encoded []byte, record storage.Record) { encoded[len(encoded)-len(record.Value)-hashBytes-1] ^= 1 })
-	reply := f.MustRun(f.voters[0], "MGET", "{a}key")
-	f.runCheck("", adminapi.CheckRepaired)
-	f.expectOriginalValue()
-	knownbug.ExpectFailure(t, "journal/bugs/checksums/replica_serves_undetected_damage.md", `^MGET returned .*\$-1`, func() error {
-		if !strings.Contains(reply, originalValue) {
-			return fmt.Errorf("MGET returned %q before the check, expected %q", reply, originalValue)
+	for name, flip := range map[string]struct {
+		distance int
+		mask     byte
+	}{"zero byte": {1, 1}, "continuation bit": {2, 0x80}} {
+		for _, command := range [][]string{{"MGET", "{a}key"}, {"SET", "{a}key", originalValue, "GET"}} {
+			t.Run(name+"/"+command[0], func(t *testing.T) {
+				f := newFixture(t, virtualcluster.Options{})
+				f.changeStoredBytes(f.voters[0], func(encoded []byte, record storage.Record) {
+					encoded[len(encoded)-len(record.Value)-hashBytes-flip.distance] ^= flip.mask
+				})
+				if reply := f.MustRun(f.voters[0], command...); !strings.Contains(reply, originalValue) {
+					t.Fatalf("damage was served: %s returned %q, expected %q", command[0], reply, originalValue)
+				}
+				f.waitUntilRebuilt(f.voters[0])
+				f.expectOriginalValue()
+			})
 		}
-		return nil
-	})
+	}
+}
+
+func TestRecordsOfAnEarlierFormatNeedNoHash(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.stopWithoutRecordSums()
+	for _, node := range f.voters {
+		f.rewriteRecords(node, func(_ []byte, record storage.Record) []byte {
+			return storage.Record{Index: record.Index, Value: record.Value}.Append(nil)
+		})
+	}
+	f.bootVoters()
+	f.expectRecordSums()
+	f.expectOriginalValue()
+	f.runCheck("", adminapi.CheckEqual)
 }
 
 func TestScanOfADamagedElementIsForwarded(t *testing.T) {

@@ -72,9 +72,9 @@ func (h *Host) RecordFill(id shard.ID, requester topology.NodeID, payload []byte
 	h.caches.fillJobCount++
 	h.config.Loop.Submit(eventloop.QueueRead, func() error {
 		origin, ok = source.Read(func(snapshot storage.Reader, state *shard.State) error {
-			reader := storage.NewShardReader(snapshot, uint64(id))
+			reader := state.NewReader(snapshot, id)
 			defer reader.Release()
-			reader.Limiter, reader.AcceptedIndex = kv.SmallReadLimiter{}, state.AcceptedIndex
+			reader.Limiter = kv.SmallReadLimiter{}
 			recorder := recordcache.NewRecorder(reader, min(max(2*resultBytes, minFillLimitBytes), maxFillLimitBytes))
 			err := reader.RunMachine(func() {
 				source.group.machine.Read(recorder, h.computeTimestamp(h.config.Loop.Now(), state.TimestampMs), payload, nil)
@@ -142,7 +142,7 @@ func (h *Host) scanChanges(snapshot storage.Reader, state *shard.State, baseInde
 	}
 	isComplete, isDamaged := true, false
 	err = scanner.Scan(nil, func(key []byte, record storage.Record) bool {
-		switch isDamaged = record.IsDamaged(record.Hash(key), state.AcceptedIndex); {
+		switch isDamaged = state.IsDamagedRecord(&record, record.Hash(key)); {
 		case isDamaged:
 			return false
 		case record.Index <= baseIndex:

@@ -153,7 +153,7 @@ func (h *Host) planMaintenance(g *group) {
 		defer snapshot.Close()
 		reader := storage.NewShardReader(snapshot, uint64(g.id))
 		defer reader.Release()
-		reader.AcceptedIndex = acceptedIndex
+		reader.AcceptedIndex, reader.RequiresHashes = acceptedIndex, view.RequiresHashes
 		h.logMachinePanic(g, reader.RunMachine(func() {
 			writes = g.machine.PlanMaintenance(reader, h.computeTimestamp(h.config.Loop.Now(), timestampMs), 1+extraCount)
 		}))

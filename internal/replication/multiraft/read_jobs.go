@@ -102,7 +102,7 @@ func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory, snap
 		snapshot.records = h.config.Engine.NewSnapshot()
 		snapshot.takenAt = h.config.Loop.Now()
 	}
-	outcome := h.readRecords(g, read.Pending, snapshot.records, memory, read.AcceptedIndex, h.computeTimestamp(snapshot.takenAt, read.View.TimestampMs), read.Request.Payload, nil)
+	outcome := h.readRecords(g, &read.View, read.Pending, snapshot.records, memory, read.AcceptedIndex, h.computeTimestamp(snapshot.takenAt, read.View.TimestampMs), read.Request.Payload, nil)
 	if errors.Is(outcome.err, storage.ErrLargeReadRefused) {
 		memory.endRead(nil)
 		return false, nil
@@ -126,7 +126,7 @@ func (g *group) tryReadWithoutSnapshot(h *Host, read *replica.Read, memory *read
 	}
 	before := g.ReadState().View()
 	timestampMs := h.computeTimestamp(h.config.Loop.Now(), before.TimestampMs)
-	outcome := h.readRecords(g, nil, h.config.Engine, memory, read.AcceptedIndex, timestampMs, request.Payload, nil)
+	outcome := h.readRecords(g, &before, nil, h.config.Engine, memory, read.AcceptedIndex, timestampMs, request.Payload, nil)
 	if after := g.ReadState().View(); outcome.err != nil || !outcome.isAtomic && !after.HasSameValues(&before, request.Keys) {
 		memory.endRead(nil)
 		return false

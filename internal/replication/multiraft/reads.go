@@ -23,10 +23,10 @@ func (r *readResult) isFinal(request *kv.Request) bool {
 	return r.status == kv.ReadDone || r.status == kv.ReadEmpty && request.BlockFor == 0
 }
 
-func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.Reader, limiter kv.LargeReadLimiter, acceptedIndex uint64, timestampMs int64, payload, buffer []byte) readResult {
+func (h *Host) readRecords(g *group, view *replica.View, pending []kv.PendingWrite, source storage.Reader, limiter kv.LargeReadLimiter, acceptedIndex uint64, timestampMs int64, payload, buffer []byte) readResult {
 	reader := storage.NewShardReader(source, uint64(g.id))
 	defer reader.Release()
-	reader.Limiter, reader.AcceptedIndex = limiter, acceptedIndex
+	reader.Limiter, reader.AcceptedIndex, reader.RequiresHashes = limiter, acceptedIndex, view.RequiresHashes
 	var read readResult
 	_ = reader.RunMachine(func() { // reader.Err includes the result.
 		if len(pending) == 0 {
@@ -40,10 +40,10 @@ func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.R
 	return read
 }
 
-func (h *Host) readSnapshot(g *group, pending []kv.PendingWrite, limiter kv.LargeReadLimiter, timestampMs int64, payload, buffer []byte) readResult {
+func (h *Host) readSnapshot(g *group, view *replica.View, pending []kv.PendingWrite, limiter kv.LargeReadLimiter, payload, buffer []byte) readResult {
 	snapshot := h.config.Engine.NewSnapshot()
 	defer snapshot.Close()
-	return h.readRecords(g, pending, snapshot, limiter, 0, h.computeTimestamp(h.config.Loop.Now(), timestampMs), payload, buffer)
+	return h.readRecords(g, view, pending, snapshot, limiter, 0, h.computeTimestamp(h.config.Loop.Now(), view.TimestampMs), payload, buffer)
 }
 
 // computeTimestamp returns the time at now of a shard whose last entry has lastTimestampMs.
@@ -68,10 +68,10 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 		defer snapshot.Close()
 		records = snapshot
 	}
-	read := h.readRecords(g, pending, records, request.Limiter, 0, h.computeTimestamp(now, before.TimestampMs), request.Payload, buffer)
+	read := h.readRecords(g, &before, pending, records, request.Limiter, 0, h.computeTimestamp(now, before.TimestampMs), request.Payload, buffer)
 	after := g.ReadState().View()
 	if read.err == nil && len(pending) == 0 && !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
-		read = h.readSnapshot(g, nil, request.Limiter, after.TimestampMs, request.Payload, buffer)
+		read = h.readSnapshot(g, &after, nil, request.Limiter, request.Payload, buffer)
 		after = g.ReadState().View()
 	}
 	if read.err != nil || !read.isFinal(request) || !after.HasSameRecords(&before) {

@@ -138,8 +138,8 @@ func (p *push) addParts(parts []kv.Part) {
 // buildMessage returns the next encoded Push for a link with rate in bytes per second, or nil if it has no records.
 func (p *push) buildMessage(source *Source, workingSet kv.WorkingSet, rate float64) []byte {
 	var fill recordcache.Fill
-	origin, ok := source.Read(func(snapshot storage.Reader, _ *shard.State) (err error) {
-		fill, err = p.readBestParts(source, snapshot, workingSet, rate)
+	origin, ok := source.Read(func(snapshot storage.Reader, state *shard.State) (err error) {
+		fill, err = p.readBestParts(source, snapshot, state, workingSet, rate)
 		return err
 	})
 	if !ok {
@@ -151,8 +151,8 @@ func (p *push) buildMessage(source *Source, workingSet kv.WorkingSet, rate float
 	return peer.Marshal(&Push{ShardId: uint64(p.shardID), Fill: fill, Origin: origin})
 }
 
-func (p *push) readBestParts(source *Source, snapshot storage.Reader, workingSet kv.WorkingSet, rate float64) (recordcache.Fill, error) {
-	records := storage.NewShardReader(snapshot, uint64(p.shardID))
+func (p *push) readBestParts(source *Source, snapshot storage.Reader, state *shard.State, workingSet kv.WorkingSet, rate float64) (recordcache.Fill, error) {
+	records := state.NewReader(snapshot, p.shardID)
 	defer records.Release()
 	recorder := distinctRecorder{recordcache.NewRecorder(records, 8*maxReplyBytes), p.sentKeys}
 	limitBytes, listedBytes, readBytes := computeReplyBytes(rate), 0, 0

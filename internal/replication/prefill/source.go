@@ -45,8 +45,8 @@ func (s *Service) serveRequest(message peer.Message, sendReply func(payload []by
 
 func (s *Source) buildReply(workingSet kv.WorkingSet, received *Request) *Reply {
 	reply := &Reply{}
-	origin, ok := s.Read(func(snapshot storage.Reader, _ *shard.State) error {
-		return s.readParts(snapshot, workingSet, received, reply)
+	origin, ok := s.Read(func(snapshot storage.Reader, state *shard.State) error {
+		return s.readParts(snapshot, state, workingSet, received, reply)
 	})
 	if reply.Origin = origin; !ok {
 		reply.Reset()
@@ -64,8 +64,8 @@ func (s *Source) readPart(snapshot storage.Reader, workingSet kv.WorkingSet, rea
 	return nextParts, err
 }
 
-func (s *Source) readParts(snapshot storage.Reader, workingSet kv.WorkingSet, received *Request, reply *Reply) (err error) {
-	records := storage.NewShardReader(snapshot, received.ShardId)
+func (s *Source) readParts(snapshot storage.Reader, state *shard.State, workingSet kv.WorkingSet, received *Request, reply *Reply) (err error) {
+	records := state.NewReader(snapshot, shard.ID(received.ShardId))
 	defer records.Release()
 	limitBytes := int(min(max(received.LimitBytes, minReplyBytes), maxReplyBytes))
 	recorder := recordcache.NewRecorder(records, 8*maxReplyBytes)

@@ -155,6 +155,7 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 		case entry.command.Settings != nil:
 			applySettings(t.state, entry.command.Settings)
 			update.AcceptDamage(t.state.AcceptedIndex)
+			update.RequireHashes(t.state.RequiresHashes())
 		case entry.command.Write != nil:
 			t.runMachine(update, func() { *result = applyWrite(update, machine, entry.command.Write) })
 			result.programKeys, result.hasProgramKeys = update.programKeys, true

@@ -24,8 +24,9 @@ type View struct {
 	visibleLimit uint64
 	// generation is the sum of the installations and of ReadState.damagedTaskCount.
 	generation uint32
-	// version is that of the applied state.
-	version version.Number
+	// version and RequiresHashes are those of the applied state. Together they take the size of a version.Number.
+	version        uint16
+	RequiresHashes bool
 }
 
 // ReadState lets any goroutine decide whether it may read a replica's records.
@@ -85,7 +86,7 @@ func (s *ReadState) takeConflict() bool { return s.hasConflict.Load() && s.hasCo
 
 // listPendingWrites returns the unapplied writes up to waitIndex that overlap keys, unless a read must wait for one.
 func (v *View) listPendingWrites(keys kv.Keys, waitIndex uint64, tester kv.ConflictTester) (pending []kv.PendingWrite, isTestable bool) {
-	timestampMs, entryVersion := v.TimestampMs, v.version
+	timestampMs, entryVersion := v.TimestampMs, version.Number(v.version)
 	for _, entry := range v.unapplied[:waitIndex-v.appliedIndex] {
 		timestampMs, entryVersion = max(timestampMs, entry.command.TimestampMs), max(entryVersion, version.Number(entry.command.Version))
 		if !entry.overlaps(keys) {
@@ -138,7 +139,8 @@ func (r *Replica) computeGeneration() uint32 {
 func (r *Replica) buildView() View {
 	view := View{
 		TimestampMs: r.state.TimestampMs, lease: r.leases.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
-		visibleLimit: math.MaxUint64, generation: r.computeGeneration(), version: version.Number(r.state.Version),
+		visibleLimit: math.MaxUint64, generation: r.computeGeneration(), version: uint16(r.state.Version),
+		RequiresHashes: r.state.RequiresHashes(),
 	}
 	if !r.ServesClients() || !r.CanRead() {
 		view.lease = lease.Lease{}

@@ -71,12 +71,12 @@ func decodeChunk(encoded []byte) (chunk *Chunk, buffer []byte, err error) {
 }
 
 // fillRecords reads the chunk's records in one recordstream.Source.Scan, until they reach targetBytes, and sets NextKey.
-// It returns storage.ErrDamagedRecord for a record after acceptedIndex that fails its hash, which the receiver would compute anew.
-func (c *Chunk) fillRecords(source *recordstream.Source, targetBytes int, acceptedIndex uint64) (err error) {
+// It returns storage.ErrDamagedRecord for a damaged record of state, whose hash the receiver would compute anew.
+func (c *Chunk) fillRecords(source *recordstream.Source, targetBytes int, state *shard.State) (err error) {
 	var header []byte
 	isDamaged := false
 	c.NextKey, err = source.Scan(recordstream.KeyRange{Start: c.StartKey}, c.BaseIndex, func(key []byte, record storage.Record) bool {
-		isDamaged = record.IsDamaged(record.Hash(key), acceptedIndex)
+		isDamaged = state.IsDamagedRecord(&record, record.Hash(key))
 		header = storage.Record{Index: record.Index, IsTombstone: record.IsTombstone}.Append(header[:0])
 		c.Records = protowire.AppendVarint(protowire.AppendBytes(c.Records, key), uint64(len(header)+len(record.Value)))
 		c.Records = append(append(c.Records, header...), record.Value...)

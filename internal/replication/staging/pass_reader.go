@@ -78,7 +78,7 @@ func (r *passReader) ReadChunk(options recordstream.ReadOptions) (recordstream.R
 	}
 	chunk.Records = bufferpool.Take(targetBytes + recordstream.MinChunkTargetBytes) // The last record ends beyond targetBytes.
 	defer bufferpool.Release(chunk.Records)
-	if err := chunk.fillRecords(r.source, targetBytes, r.state.AcceptedIndex); err != nil {
+	if err := chunk.fillRecords(r.source, targetBytes, r.state); err != nil {
 		return recordstream.ReadResult{Refusal: recordstream.Refusal_REFUSAL_UNAVAILABLE}, r.recordDamage(err)
 	}
 	r.readBytes += uint64(len(chunk.Records))
@@ -117,7 +117,7 @@ func (r *passReader) skipRecords(chunk *Chunk) (isFound bool, err error) {
 		return true, nil
 	}
 	skipped := chunk.CloneVT()
-	err = skipped.fillRecords(r.source, int(min(r.pass.SkipBytes, maxStripedBytes)), r.state.AcceptedIndex)
+	err = skipped.fillRecords(r.source, int(min(r.pass.SkipBytes, maxStripedBytes)), r.state)
 	chunk.StartKey, r.pass.SkipBytes = skipped.NextKey, 0
 	return len(skipped.NextKey) > 0, err
 }

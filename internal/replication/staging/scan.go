@@ -67,7 +67,7 @@ func (c *Scan) readRecords(snapshot storage.Reader) error {
 		}
 		hash := record.Hash(key)
 		c.Sum += hash - replacedHash
-		c.HasDamagedRecord = c.HasDamagedRecord || record.IsDamaged(hash, c.State.GetAcceptedIndex())
+		c.HasDamagedRecord = c.HasDamagedRecord || prefix == storage.PrefixData && c.State.IsDamagedRecord(&record, hash)
 		return lookupErr == nil
 	})
 	if c.nextKey == nil {
