@@ -82,6 +82,47 @@ func TestPipelinedAmplifiedWritesFitOnTheDisk(t *testing.T) {
 	}
 }
 
+func TestPipelinedScriptsFitOnTheDisk(t *testing.T) {
+	const shardCount = 8
+	c := startSmallDisks(t)
+	for index := range shardCount {
+		c.CreateShard(c.Nodes[0], formatShardName(index))
+	}
+	successCount := 0
+	for index := range 20 * shardCount {
+		key := fmt.Sprintf("{%s}%d", formatShardName(index%shardCount), index)
+		c.Nodes[0].Executor.Submit(c.NewRequest(c.Nodes[0], "EVAL", "redis.call('SET', KEYS[1], string.rep('x', 1e6))", "1", key), func(response kv.Response) {
+			if response.Err == nil {
+				successCount++
+			}
+		})
+	}
+	if c.RunFor(10 * time.Second); successCount == 0 {
+		t.Error("no script succeeded")
+	}
+}
+
+func TestSmallScriptsOfOneShardShareTheirReservation(t *testing.T) {
+	const scriptCount = 200
+	options := longLinks
+	options.Regions = []string{"tokyo", "singapore", "mumbai"}
+	options.Configure = func(config *services.Config) {
+		config.MeasureDisk = func() (diskspace.Usage, error) {
+			return diskspace.Usage{AvailableBytes: 1 << 30, SizeBytes: 1 << 30}, nil
+		}
+	}
+	c := virtualcluster.Start(t, options)
+	c.CreateShard(c.Nodes[0], "s")
+	c.RunFor(2 * time.Second)
+	for range scriptCount {
+		c.Nodes[0].Executor.Submit(c.NewRequest(c.Nodes[0], "EVAL", "return redis.call('INCR', KEYS[1])", "1", "{s}count"), func(kv.Response) {})
+	}
+	c.RunFor(time.Second)
+	if reply, expected := c.MustRun(c.Nodes[0], "INCRBY", "{s}count", "0"), fmt.Sprintf(":%d\r\n", scriptCount); reply != expected {
+		t.Errorf("the count of scripts is %q, expected %q", reply, expected)
+	}
+}
+
 func TestReturningFollowerLogsOnlyWhatFits(t *testing.T) {
 	for name, words := range map[string][]string{
 		"amplified": {"SETRANGE", "{s0}key", "1000000", "x"}, "plain": {"SET", "{s0}key", strings.Repeat("x", 128<<10)},

@@ -63,7 +63,11 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 	}
 	if p.mayRewrite {
 		// Such writes are common and mostly small, so they share the space by their real work instead of reserving their bounds.
-		shareBytes := l.computeDiskShare(diskspace.FollowerFactor) / uint64(max(l.env.WriteWindow.ActiveShardCount, 1))
+		shareBytes := l.computeDiskShare(reserveFactor) / uint64(max(l.env.WriteWindow.ActiveShardCount, 1))
+		if p.amplifiedBytes > 0 {
+			// A shard reserves at most its window and one bound. If those fit, any number of small scripts can be in flight.
+			shareBytes /= 2
+		}
 		limit = min(limit, l.state.WorkBytes+max(shareBytes, minRewriteWindowBytes))
 	}
 	for _, peer := range l.peers {
