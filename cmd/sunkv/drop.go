@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -62,11 +63,8 @@ Afterwards the name reads as empty, and the next write to it creates a new shard
 		if err := confirm(copies.Name); err != nil {
 			return err
 		}
-		// These come first, because a repetition finds them only while the shard exists.
-		for _, name := range copies.DetachedNames {
-			if err := client.Post(command.Context(), "/v1/shard/drop", adminapi.Drop{Name: name, IsForced: *isForced}, nil); err != nil {
-				return fmt.Errorf("drop shard %q: %w", name, err)
-			}
+		if err := dropDetachedShards(command.Context(), client, copies.DetachedNames, *isForced); err != nil {
+			return err
 		}
 		request := adminapi.Drop{Name: copies.Name, ID: copies.ID, IsForced: *isForced}
 		for _, held := range copies.Copies {
@@ -74,8 +72,16 @@ Afterwards the name reads as empty, and the next write to it creates a new shard
 				request.PredecessorIDs = append(request.PredecessorIDs, held.PredecessorID)
 			}
 		}
-		if err := client.Post(command.Context(), "/v1/shard/drop", request, &copies); err != nil {
+		if err := client.Post(command.Context(), "/v1/shard/drop", request, &copies); err != nil && (len(copies.DetachedNames) == 0 || !adminapi.HasStatus(err, http.StatusNotFound)) {
 			return err
+		}
+		// A restore may have created another one since the first listing.
+		remaining, err := fetchCopies(command.Context(), client, copies.Name)
+		if err == nil {
+			err = dropDetachedShards(command.Context(), client, remaining.DetachedNames, *isForced)
+		}
+		if err != nil && !adminapi.HasStatus(err, http.StatusNotFound) {
+			return fmt.Errorf("shard %q is dropped, but perhaps not all its archives, so run this again: %w", copies.Name, err)
 		}
 		return output.printResult(command, copies, func(writer io.Writer) {
 			fmt.Fprintf(writer, "Dropped shard %q.\n", copies.Name)
@@ -83,6 +89,15 @@ Afterwards the name reads as empty, and the next write to it creates a new shard
 		})
 	})
 	return command
+}
+
+func dropDetachedShards(ctx context.Context, client *adminapi.Client, names []string, isForced bool) error {
+	for _, name := range names {
+		if err := client.Post(ctx, "/v1/shard/drop", adminapi.Drop{Name: name, IsForced: isForced}, nil); err != nil && !adminapi.HasStatus(err, http.StatusNotFound) {
+			return fmt.Errorf("drop shard %q: %w", name, err)
+		}
+	}
+	return nil
 }
 
 func newShardRecoverCommand(admin *adminFlags, output *outputFlags) *cobra.Command {

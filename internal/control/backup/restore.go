@@ -45,9 +45,18 @@ func (o *Operator) Restore(source backupfile.Source, regions []string) (adminapi
 // FindSourceRegions returns the regions that may store the data of header: those to which its shard, or the dropped
 // shard of that name, is restricted by now, or else those in header.
 func (o *Operator) FindSourceRegions(header *backupfile.Header) ([]string, error) {
+	regions, err := o.FindBaseRegions(string(header.Name))
+	if len(regions) == 0 {
+		regions = header.AllowedRegions
+	}
+	return regions, err
+}
+
+// FindBaseRegions returns the allowed regions of the shard with the base name of name, or else of its dropped one.
+func (o *Operator) FindBaseRegions(name string) ([]string, error) {
 	config := o.service.config
 	last, err := operation.Await(o.caller, func(done func(*shard.Config, error)) {
-		config.Catalog.LookupLast(topology.FindBaseName(string(header.Name)), operation.ComputeCatalogDeadline(config.Loop), done)
+		config.Catalog.LookupLast(topology.FindBaseName(name), operation.ComputeCatalogDeadline(config.Loop), done)
 	})
 	if err == nil && last.Id != 0 {
 		var held inventory.Inventory
@@ -55,10 +64,7 @@ func (o *Operator) FindSourceRegions(header *backupfile.Header) ([]string, error
 			last, err = o.inventory.UpdateAllowedRegions(last, held)
 		}
 	}
-	if regions := last.GetSettings().GetAllowedRegions(); len(regions) > 0 {
-		return regions, err
-	}
-	return header.AllowedRegions, err
+	return last.GetSettings().GetAllowedRegions(), err
 }
 
 // RestoreShard is Restore with catalog.Creation.RequiresReservation.

@@ -35,8 +35,14 @@ func (e *execution) restoreShard(ctx context.Context) (err error) {
 }
 
 func (e *execution) verifyShard(ctx context.Context, repository *backuprepository.Repository) error {
-	return e.verifications.run(ctx, e.request, func() error {
-		return e.verifications.readShard(ctx, repository, e.task.Shard, func(source backupfile.Source) error {
+	verifications := e.verifications
+	if e.request.KeepCount > 0 {
+		verifications = e.retentionChecks
+	} else if e.request.Kind == adminapi.BackupJobCheck {
+		verifications = e.checks
+	}
+	return verifications.run(ctx, e.request, func() error {
+		return verifications.readShard(ctx, repository, e.task.Shard, func(source backupfile.Source) error {
 			for {
 				if _, err := source.ReadRecords(); err == io.EOF { //nolint:errorlint // Only the reader's own result ends the shard.
 					return nil

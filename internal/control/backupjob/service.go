@@ -55,8 +55,9 @@ type Service struct {
 	// lifetime is the parent of the tasks' contexts, and ends with Run.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	// The shard tasks of each kind share one throttle.
-	uploads, verifications, loads *throttle
+	// The shard tasks of each kind share one throttle. Jobs that can run together share none: checks is that of a check,
+	// retentionChecks that of a backup, and verifications that of a restore.
+	uploads, checks, retentionChecks, verifications, loads *throttle
 	// coordinatedLedger is nil unless this node coordinates.
 	coordinatedLedger atomic.Pointer[Ledger]
 }
@@ -66,6 +67,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, tasks: map[uint64]*runningTask{},
 		uploads: newThrottle(maxUploadCount), verifications: newThrottle(maxVerificationCount), loads: newThrottle(maxLoadCount),
+		checks: newThrottle(maxVerificationCount), retentionChecks: newThrottle(maxVerificationCount),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.taskMethod = peer.NewMethod(config.Loop, config.Network, operation.KindBackupTask, s.serveTask)

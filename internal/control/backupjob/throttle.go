@@ -17,7 +17,7 @@ const (
 	// An upload buffers one part of its object, and a verification or a load one chunk of each layer. A load of a small
 	// shard mostly waits for round trips.
 	maxUploadCount, maxVerificationCount, maxLoadCount = 16, 16, 64
-	// memoryDivisor gives the verifications and the loads each a share of the node's memory limit for their open layers.
+	// memoryDivisor gives each throttle a share of the node's memory limit for its open layers.
 	memoryDivisor = 32
 	burstBytes    = 1 << 20
 	// processorShare is the share of all processors that one transfer keeps while it yields to clients' reads.

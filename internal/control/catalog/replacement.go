@@ -127,7 +127,7 @@ func (c *Catalog) FindOtherName(name string, id uint64, deadline mono.Time, done
 	checkNext(candidates)
 }
 
-// ListDetachedNames yields the names of the archives and the incoming shards of baseName.
+// ListDetachedNames yields the names of the archives and the incoming shards of baseName, including reserved ones.
 func (c *Catalog) ListDetachedNames(baseName string, deadline mono.Time, done func([]string, error)) {
 	const pageSize = 16
 	recordShard, ok := c.findRecordShard(baseName, func(_ *shard.Config, err error) { done(nil, err) })
@@ -141,7 +141,7 @@ func (c *Catalog) ListDetachedNames(baseName string, deadline mono.Time, done fu
 		c.store.ForReconciliation().submit(string(recordShard.Name), &Request{Key: startKey, Limit: pageSize}, deadline, func(page *Result, err error) {
 			for _, record := range page.Records {
 				var config *shard.Config
-				if config, err = decodeConfig(record, err); bytes.HasPrefix(config.GetName(), prefix) {
+				if config, err = decodeListedConfig(record, err); bytes.HasPrefix(config.GetName(), prefix) {
 					names = append(names, string(config.Name))
 				}
 			}

@@ -84,7 +84,9 @@ func (o *Operator) Restrict(request adminapi.Residency) error {
 	}
 	names, err := o.listDetachedNames(request.Name)
 	for index := 0; index < len(names) && err == nil; index++ {
+		// The restore of a reserved name takes the regions from its base name.
 		_, err = o.commands.Run(names[index], command)
+		err = ignoreReservation(err)
 	}
 	if err != nil {
 		return fmt.Errorf("shard %q is restricted, but not every archive of its replacements: %w", request.Name, err)

@@ -32,13 +32,18 @@ func (o *Operator) findNamedID(name, hexID string) (uint64, error) {
 	return 0, err
 }
 
-// ListCopies asks every node what it holds of a shard and of its predecessors. A name with only predecessors has the id 0.
+// ListCopies asks every node what it holds of a shard and of its predecessors. A name with only predecessors or detached shards has the id 0.
 func (o *Operator) ListCopies(name string) (adminapi.Copies, error) {
 	copies, err := o.collectCopies(name)
-	if err == nil {
-		copies.DetachedNames, err = o.listDetachedNames(name)
+	if err != nil && !errors.Is(err, operation.ErrNotFound) {
+		return copies, err
 	}
-	return copies, err
+	names, listErr := o.listDetachedNames(name)
+	if err != nil && len(names) > 0 {
+		copies, err = describeReservation(name), nil
+	}
+	copies.DetachedNames = names
+	return copies, cmp.Or(listErr, err)
 }
 
 func (o *Operator) collectCopies(name string) (adminapi.Copies, error) {

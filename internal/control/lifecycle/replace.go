@@ -35,6 +35,9 @@ func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.Restor
 		}
 		source = backup.RenameSource(source, name)
 	}
+	if options.Regions == nil && !options.Replace && topology.IsDetachedShard(name) {
+		return o.restoreArchive(source, options.RequiresReservation)
+	}
 	if !options.Replace {
 		return o.RestoreShard(source, options.Regions, options.RequiresReservation)
 	}
@@ -101,6 +104,9 @@ func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source
 		return nil, err
 	}
 	successor, err := o.commitSwitch(leader.Config, incomingID)
+	if operation.IsPermanent(err) {
+		err = errors.Join(err, o.settleIncoming(replaced, incomingID))
+	}
 	if err != nil {
 		return nil, err
 	}

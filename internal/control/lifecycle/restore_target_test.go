@@ -164,3 +164,46 @@ func TestReplacementRefusesATakenArchiveName(t *testing.T) {
 	f.requireError(err, operation.ErrConflict, "belongs to a restored shard")
 	f.expectReply("tokyo", formatBulk("damaged"), "GET", "{s}key")
 }
+
+func TestReservedArchiveIsListedAndFollowsARestriction(t *testing.T) {
+	f, file := startDamagedShard(t)
+	operator, archiveName, regions := f.newOperator("tokyo"), topology.FormatArchiveName("s", 1), []string{"frankfurt", "mumbai", "virginia"}
+	f.requireSuccess(operator.SetReserved(adminapi.Reservation{Names: []string{archiveName}, IsReserved: true}))
+	f.requireSuccess(operator.Restrict(adminapi.Residency{Name: "s", Regions: regions}))
+	expectListedArchive := func() {
+		if copies, err := operator.ListCopies("s"); err != nil || !slices.Equal(copies.DetachedNames, []string{archiveName}) {
+			t.Fatalf("ListCopies = %+v, %v, expected the archive", copies, err)
+		}
+	}
+	expectListedArchive()
+	reader := backupfile.NewReader(bytes.NewReader(file))
+	f.requireSuccess(reader.StartShard())
+	_, err := operator.RestoreWith(backup.RenameSource(reader, archiveName), adminapi.RestoreOptions{})
+	f.requireSuccess(err)
+	f.expectAllowedRegions(archiveName, regions)
+	f.dropShard("tokyo", "s")
+	expectListedArchive()
+}
+
+// interceptedSource calls intercept before its first read.
+type interceptedSource struct {
+	backupfile.Source
+	intercept func()
+}
+
+func (s *interceptedSource) ReadRecords() ([]byte, error) {
+	if intercept := s.intercept; intercept != nil {
+		s.intercept = nil
+		intercept()
+	}
+	return s.Source.ReadRecords()
+}
+
+func TestReplacementOfADroppedShardLeavesNoIncomingShard(t *testing.T) {
+	f, file := startDamagedShard(t)
+	reader := backupfile.NewReader(bytes.NewReader(file))
+	f.requireSuccess(reader.StartShard())
+	_, err := f.newOperator("tokyo").RestoreWith(&interceptedSource{Source: reader, intercept: func() { f.dropShard("tokyo", "s") }}, replaceOptions)
+	f.requireError(err, operation.ErrConflict, "dropped or replaced")
+	f.expectListing("tokyo")
+}

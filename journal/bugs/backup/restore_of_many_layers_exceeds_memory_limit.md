@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** A reader holds a chunk of each layer, and only the number of readers was limited.
 
-**Fix.** Each layer records its largest chunk. A node's verifications and its loads each get 1/32 of its memory limit, and a larger shard runs alone. The same check takes 289 MiB.
+**Fix.** Each layer records its largest chunk. A node's checks, verifications and loads each get 1/32 of its memory limit, and a larger shard runs alone. The same check takes 289 MiB.
 
 **Test.** `TestShardWaitsForTheMemoryOfItsLayers`.

@@ -1,0 +1,60 @@
+package lifecycle
+
+import (
+	"errors"
+	"slices"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
+	"sunkv/internal/control/leadercommand"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// A restriction or a drop of a name misses the detached shards that are created after it has listed them. Whoever
+// creates one therefore looks at the base name again afterwards.
+
+// restoreArchive restores an archive in the regions to which its base name is restricted by now, if there are any.
+func (o *Operator) restoreArchive(source backupfile.Source, requiresReservation bool) (adminapi.Restored, error) {
+	name := string(source.Header().Name)
+	regions, err := o.FindBaseRegions(name)
+	if err != nil {
+		return adminapi.Restored{}, err
+	}
+	if len(regions) == 0 {
+		regions = nil
+	}
+	result, err := o.RestoreShard(source, regions, requiresReservation)
+	if err == nil {
+		err = o.followBaseRegions(name, regions)
+	}
+	return result, err
+}
+
+// followBaseRegions gives the detached shard name the restriction of its base name, unless that is still knownRegions.
+func (o *Operator) followBaseRegions(name string, knownRegions []string) error {
+	regions, err := o.FindBaseRegions(name)
+	if err == nil && len(regions) > 0 && !slices.Equal(regions, knownRegions) {
+		_, err = o.commands.Run(name, &leadercommand.Command{Action: leadercommand.Command_ACTION_SET_REGIONS, AllowedRegions: regions})
+	}
+	return err
+}
+
+// settleIncoming follows a refused switch. It drops the shard incomingID if replaced has lost its name to another, and
+// otherwise keeps it in the allowed regions.
+func (o *Operator) settleIncoming(replaced *shard.Config, incomingID uint64) error {
+	incomingName := topology.FormatIncomingName(string(replaced.Name), replaced.Id)
+	current, err := o.commands.LookUp(string(replaced.Name))
+	switch {
+	case err != nil || current.GetId() == incomingID:
+	case current.GetId() == replaced.Id:
+		err = o.followBaseRegions(incomingName, nil)
+	default:
+		_, err = o.dropShard(adminapi.Drop{Name: incomingName, ID: shard.ID(incomingID).FormatHex()})
+	}
+	if errors.Is(err, operation.ErrNotFound) {
+		return nil
+	}
+	return err
+}
