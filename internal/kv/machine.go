@@ -41,6 +41,12 @@ type Txn interface {
 	SetMaintenanceDue(timestampMs int64)
 }
 
+// TermEpochReporter is implemented by a Txn whose shard reuses log indexes after an accepted loss.
+type TermEpochReporter interface {
+	// TermEpoch is 0 before such a loss. It differs between a lost entry and the one that has its index afterwards.
+	TermEpoch() uint32
+}
+
 // ReadStatus tells the store what to do with the result of StateMachine.Read.
 type ReadStatus uint8
 

@@ -89,13 +89,20 @@ func (e *execution) storeObject(previous *object, kind objectType, body []byte, 
 // versionOffset is above the versions of formats 2 and 3, which can be ahead of the log index.
 const versionOffset = 1 << 48
 
+// versionEpochShift is the position of the term epoch in a version. That makes a WATCH of a write fail once its loss is accepted,
+// even if a later write of the key gets the same log index.
+const versionEpochShift = 49
+
 // computeNextVersion returns a version that the key has not had after any earlier entry, even if it was deleted since.
 // The changes of one entry share it, because WATCH cannot run between them.
 func (e *execution) computeNextVersion(previous *object) uint64 {
 	if e.version < 4 {
 		return max(e.txn.Index(), previous.version+1)
 	}
-	return versionOffset + e.txn.Index()
+	if e.version < 6 {
+		return versionOffset + e.txn.Index()
+	}
+	return uint64(e.termEpoch)<<versionEpochShift + versionOffset + e.txn.Index()
 }
 
 func (e *execution) writeObject(previous, next *object) {

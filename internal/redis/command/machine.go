@@ -51,6 +51,9 @@ func runWrite(txn kv.Txn, payload []byte, omitsValues bool) []byte {
 	defer e.release()
 	e.txn, e.omitsValues, e.entryVersion = txn, omitsValues, txn.Version()
 	e.keyRecorder, _ = txn.(kv.KeyRecorder)
+	if reporter, hasTermEpoch := txn.(kv.TermEpochReporter); hasTermEpoch {
+		e.termEpoch = reporter.TermEpoch()
+	}
 	e.runPayload(payload)
 	if counter, countsWork := txn.(kv.WorkCounter); countsWork {
 		counter.AddWork(e.accessedBytes + e.skippedBytes + backlogChargeFactor*e.chargedBytes)
@@ -84,6 +87,8 @@ type execution struct {
 	// entryVersion is kv.Txn.Version, or version.Max in a read. version is that of the running payload. A change of an
 	// effect or a reply must depend on it, because other replicas apply the same entry with other binaries.
 	entryVersion, version version.Number
+	// termEpoch is that of kv.TermEpochReporter, or 0.
+	termEpoch uint32
 	// isResumed reports that the payload has payloadResumed.
 	isResumed bool
 	// hasRefusedWork reports that a command of the payload was refused at the work limit, perhaps by a prediction.

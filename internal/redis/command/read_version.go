@@ -30,7 +30,8 @@ func (v ReadVersion) IsAfter(other ReadVersion) bool {
 func (e *execution) insertReadVersion(start int, keyVersions []uint64) {
 	encoded := binary.AppendUvarint(binary.AppendUvarint(nil, e.reader.ShardID()), e.loadLastCollectionID())
 	for _, version := range keyVersions {
-		encoded = binary.AppendUvarint(encoded, version)
+		// The term epoch would fall in a restored shard.
+		encoded = binary.AppendUvarint(encoded, version%(1<<versionEpochShift))
 	}
 	e.reply = slices.Insert(e.reply, start, appendChunk([]byte{versionedResultMarker}, encoded)...)
 }

@@ -118,6 +118,11 @@ func (t *txn) ElapsedMs() int64                    { return t.state.ElapsedMs }
 func (t *txn) MaintenanceDue() int64               { return t.state.MaintenanceDue }
 func (t *txn) SetMaintenanceDue(timestampMs int64) { t.state.MaintenanceDue = timestampMs }
 
+// TermEpoch implements kv.TermEpochReporter.
+func (t *txn) TermEpoch() uint32 { return shard.ComputeTermEpoch(t.state.Term) }
+
+var _ kv.TermEpochReporter = (*txn)(nil)
+
 func (t *txn) beginEntry(entry *entry) {
 	t.state.Index, t.state.Term, t.state.TimestampMs = entry.index, entry.term, max(t.state.TimestampMs, entry.command.TimestampMs)
 	t.state.ElapsedMs += entry.command.ElapsedMs
