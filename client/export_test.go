@@ -25,3 +25,6 @@ func (c *Client) SuspectAllNodes() {
 		}
 	}
 }
+
+// GetPublisherEpoch returns the number of changes of the publisher's node.
+func (c *Client) GetPublisherEpoch() uint64 { return c.publisher.epoch }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -30,8 +31,7 @@ type publisher struct {
 func (p *publisher) chooseNode(ctx context.Context, message *request, messageRoute *route) *node {
 	candidate := messageRoute.chooseNode()
 	p.mutex.Lock()
-	isUsable := p.node != nil && !p.node.isUnreachable.Load() && !slices.Contains(messageRoute.failed, p.node)
-	if candidate != p.node && (!isUsable || candidate.region != p.node.region) {
+	if !p.keepsNode(candidate, messageRoute) {
 		if p.node != nil {
 			p.epoch++
 		}
@@ -42,6 +42,26 @@ func (p *publisher) chooseNode(ctx context.Context, message *request, messageRou
 	p.mutex.Unlock()
 	sleepWithContext(ctx, delay)
 	return chosen
+}
+
+// keepsNode reports whether the current node is as good as candidate. The caller holds p.mutex.
+func (p *publisher) keepsNode(candidate *node, messageRoute *route) bool {
+	return candidate == p.node ||
+		p.node != nil && candidate.region == p.node.region && !p.node.isUnreachable.Load() && !slices.Contains(messageRoute.failed, p.node)
+}
+
+// chooseWriteNode is chooseNode for a write with messages. A write also fails because of its shard, so it neither changes the
+// node nor waits. If that node does not suit it, it uses another one, where its messages have no order with the others.
+func (p *publisher) chooseWriteNode(write *request, writeRoute *route) *node {
+	candidate := writeRoute.chooseNode()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.node = cmp.Or(p.node, candidate); !p.keepsNode(candidate, writeRoute) || time.Now().Before(p.startTime) {
+		write.publisherID, write.publisherEpoch = 0, 0
+		return candidate
+	}
+	write.publisherID, write.publisherEpoch = p.id, p.epoch
+	return p.node
 }
 
 // recordAttempt notes that source may have accepted a message just now.

@@ -102,3 +102,18 @@ func TestBlockPublishesAtThePublishersNode(t *testing.T) {
 		expectResult(t, message, expectedCount)
 	}
 }
+
+func TestRefusedBlockDoesNotChangeThePublishersNode(t *testing.T) {
+	t.Parallel()
+	c, nearNodes, far := startLargeRegion(t, 1)
+	expectResult(t, c.Publish(t.Context(), "news", 1), 0)
+	nearNodes[0].failure.Store(&kv.ErrUnavailable)
+	block := c.TxPipeline()
+	write := block.Set(t.Context(), "k", 1, 0)
+	block.Publish(t.Context(), "news", 2)
+	_, _ = block.Exec(t.Context())
+	expectResult(t, write, "OK")
+	if epoch := c.GetPublisherEpoch(); epoch != 0 || far.requestCount.Load() == 0 {
+		t.Errorf("the publisher has the epoch %d after %d requests at the far node, expected 0 after a failover of the block", epoch, far.requestCount.Load())
+	}
+}

@@ -40,12 +40,14 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		var target *node
 		if !r.hasMessage {
 			target = route.chooseNode()
+		} else if r.isWrite {
+			target = c.publisher.chooseWriteNode(r, route)
 		} else if target, attemptStart = c.publisher.chooseNode(ctx, r, route), time.Now(); ctx.Err() != nil {
 			break
 		}
 		c.runAttempt(ctx, r, target, token, attemptStart)
 		kind, isAmbiguous, err := r.findFailure()
-		if r.hasMessage && (kind == noFailure || isAmbiguous) {
+		if r.publisherID != 0 && (kind == noFailure || isAmbiguous) {
 			c.publisher.recordAttempt(target)
 		}
 		if index := slices.IndexFunc(r.commands, func(sent redis.Cmder) bool { return isConversionError(sent.Err()) }); index >= 0 && r.isWrite {

@@ -12,6 +12,8 @@ Status: fixed
 
 **Test.** `TestBlockPublishesAtThePublishersNode`.
 
-**Cost.** Such a block takes two more round trips to its node, may be forwarded within the region, and waits up to 1 s after a change of the publisher's node.
+**Failed attempt.** A refused block first changed the publisher's node, as a refused `PUBLISH` does. An independent check of the fix (a model) showed that one full shard then delayed all blocks with messages by 1 s. A write now neither changes that node nor waits (`TestRefusedBlockDoesNotChangeThePublishersNode`).
 
-**Limits.** The messages of scripts have no order with the others, because the client cannot know that a script publishes.
+**Cost.** Such a block takes two more round trips to its node, and may be forwarded within the region.
+
+**Limits.** The messages of scripts have no order with the others, because the client cannot know that a script publishes. Nor have those of a block that is failing over.
