@@ -91,7 +91,7 @@ func TestPipelinedScriptsFitOnTheDisk(t *testing.T) {
 	successCount := 0
 	for index := range 20 * shardCount {
 		key := fmt.Sprintf("{%s}%d", formatShardName(index%shardCount), index)
-		c.Nodes[0].Executor.Submit(c.NewRequest(c.Nodes[0], "EVAL", "redis.call('SET', KEYS[1], string.rep('x', 1e6))", "1", key), func(response kv.Response) {
+		c.Nodes[0].Executor.Submit(c.NewRequest(c.Nodes[0], "EVAL", "for i = 1, 3 do redis.call('SET', KEYS[1] .. ':' .. i, string.rep('x', 4e6)) end", "1", key), func(response kv.Response) {
 			if response.Err == nil {
 				successCount++
 			}

@@ -66,7 +66,7 @@ func TestMergedInstructionsTakeAStepForEachPart(t *testing.T) {
 
 func TestWhileLoopsJumpToTheirCondition(t *testing.T) {
 	for _, condition := range []string{"(false and 5 or i) < 3", "(nil and i or {x = i < 3}).x", "(true and i) + 1 < 4", "(1 and assert)(i + 1) < 4"} {
-		body := "local i, count = 0, 0 if count == 0 then count = count + 10 end while " + condition + " do i = i + 1 count = count + 1 end return count"
+		body := "local i, count = 0, 0 if i == 0 then end count = count + 10 while " + condition + " do i = i + 1 count = count + 1 end return count"
 		for _, source := range []string{body, "return loadstring([[" + body + "]])()"} {
 			if reply, _, err := runProgram(compileScript(t, source)); string(reply) != ":13\r\n" {
 				t.Errorf("%s returned %q and the error %v, expected 13", source, reply, err)
