@@ -51,6 +51,8 @@ func (e endpoints) acceptLoss(request *http.Request) (any, error) {
 		e.services.Detector.AcceptLoss(body.Names, e.services.Topology.Nodes(), func(acceptance rollback.Acceptance, err error) {
 			if err != nil {
 				err = adminapi.Errorf(http.StatusBadRequest, "%v", err)
+			} else {
+				e.backupJobs.RecordAcceptedLoss()
 			}
 			done(adminapi.Acceptance(acceptance), err)
 		})

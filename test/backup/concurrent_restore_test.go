@@ -131,18 +131,22 @@ func TestUsersAreRestoredBeforeTheShards(t *testing.T) {
 	target.expectReserved("acme")
 }
 
-func TestSlowCheckDoesNotDelayARestore(t *testing.T) {
+func TestSlowVerificationDoesNotDelayARestore(t *testing.T) {
 	t.Parallel()
 	f, location, data := startFixture(t, devcluster.Options{}), "file://"+t.TempDir(), dataset{}
 	// These shards fill all slots of one node for minutes.
 	for index := range 20 {
 		f.writeKeys(data, fmt.Sprint("team", index), 1, 1, 1_000_000)
 	}
-	f.runJob("backup", location)
+	first := f.runJob("backup", location)
 	check := f.runJob("restore", location, "--check", "--no-wait", "--max-rate", "0.1")
+	backup := f.runJob("backup", location, "--keep", "1", "--no-wait", "--max-rate", "0.1")
 	f.waitForJob(check.ID, "has begun", func(job adminapi.BackupJob) bool { return job.ShardCount == 20 })
+	f.waitForStatus("the backup is committed", func(status adminapi.BackupStatus) bool { return status.LastCompleteStart.After(first.Start) })
 	f.runJob("restore", location, "--shard", "team0", "--as", "copy")
-	if check = f.waitForJob(check.ID, "is listed", func(adminapi.BackupJob) bool { return true }); check.SucceededCount > 10 {
-		t.Errorf("the check is %+v after the restore, expected it to keep its rate", check)
+	for _, id := range []string{check.ID, backup.ID} {
+		if job := f.waitForJob(id, "is listed", func(adminapi.BackupJob) bool { return true }); job.State != adminapi.BackupJobRunning {
+			t.Errorf("the job is %+v after the restore, expected it to keep its rate", job)
+		}
 	}
 }

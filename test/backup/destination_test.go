@@ -81,9 +81,20 @@ func TestCopiedAndRenamedDestinationsKeepTheirRegionalLayers(t *testing.T) {
 	if manifests := listFiles(t, root+"/copy", first.ID+"*.manifest"); len(manifests) > 0 {
 		t.Errorf("the copy still has the expired objects %q", manifests)
 	}
+	if job := f.runJob("backup", "file://"+root+"//original/", regional); job.TransferredBytes != 0 {
+		t.Errorf("the backup through another spelling of the URL is %+v, expected no new layer", job)
+	}
 	f.requireSuccess(os.Rename(root+"/original", root+"/renamed"))
 	f.runJob("backup", "file://"+root+"/original", regional, "--keep", "1")
 	f.expectOutput("is complete: 1 of 1", "restore", "file://"+root+"/renamed", regional, "--check")
+
+	// A URL deletes the layers of its own earlier namespace.
+	f.runJob("backup", "file://"+root+"/renamed", regional)
+	f.requireSuccess(errors.Join(os.RemoveAll(root+"/original"), os.Rename(root+"/renamed", root+"/original")))
+	f.expectOutput("was written through another URL", "backup", "file://"+root+"/original", regional, "--keep", "1")
+	if layers := listFiles(t, root+"/regional", first.ID+"*.layer"); len(layers) > 0 {
+		t.Errorf("the region's destination still has the expired layers %q", layers)
+	}
 }
 
 func TestRetentionKeepsTheLastRestorableBackup(t *testing.T) {

@@ -151,3 +151,14 @@ func TestForcedDropSuspendsRetention(t *testing.T) {
 		t.Errorf("the destination has the layers %q, expected that of the dropped shard", layers)
 	}
 }
+
+func TestAcceptedLossSuspendsRetention(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Options{})
+	f.expectOutput("every 1h", "backup", "file://"+t.TempDir(), "--every", "1h", "--keep", "1", "--full")
+	lost := f.Nodes()[2]
+	_, err := f.InjectFault(devcluster.Fault{Action: "kill", Target: lost.Name})
+	f.requireSuccess(err)
+	testwait.Until(t, "the loss is accepted", func() bool { _, err := f.runCommand("node", "accept-loss", lost.Name); return err == nil })
+	f.waitForSuspension()
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
@@ -44,6 +45,24 @@ func (l *Ledger) suspendRetention(cause string) {
 		request.KeepCount = 0
 		l.Schedule.Request, _ = json.Marshal(request) // It was decoded from JSON.
 	}
+}
+
+// RecordAcceptedLoss suspends the retention of the present schedule. It returns at once, because the catalog can be
+// unavailable for a time after the acceptance.
+func (s *Service) RecordAcceptedLoss() {
+	acceptanceMs := s.readTimeMs()
+	go func() {
+		if err := (&backoff{timeout: adminapi.DefaultBackupRetryTimeout}).retry(s.lifetime, func() error {
+			return s.updateLedger(s.lifetime, func(ledger *Ledger) error {
+				if ledger.Schedule.GetStartMs() <= acceptanceMs {
+					ledger.suspendRetention("the loss of a node's disk was accepted")
+				}
+				return nil
+			})
+		}); err != nil && s.lifetime.Err() == nil {
+			s.config.Logger.Warn("the retention of backups is not suspended after an accepted loss", "error", err)
+		}
+	}()
 }
 
 // readLastNoticeSequence returns 0 if there is no notice.

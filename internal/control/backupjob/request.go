@@ -300,7 +300,8 @@ func (s *Service) Schedule(ctx context.Context, request adminapi.BackupRequest) 
 	}
 	return s.updateLedger(ctx, func(ledger *Ledger) error {
 		if ledger.Schedule.GetToken() != template.Token {
-			ledger.Schedule, ledger.NextStartMs, ledger.NextRetentionMs, ledger.ScheduleWarning = template, s.readTimeMs(), 0, ""
+			template.StartMs = s.readTimeMs()
+			ledger.Schedule, ledger.NextStartMs, ledger.NextRetentionMs, ledger.ScheduleWarning = template, template.StartMs, 0, ""
 		}
 		return nil
 	})

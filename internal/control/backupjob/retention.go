@@ -58,7 +58,7 @@ func (c *coordinator) applyRetention(ctx context.Context, repository *backuprepo
 		}
 	}
 	var retained []*backuprepository.Summary
-	namespaces := map[string]bool{c.job.Summary.Namespace: true}
+	isOwned := map[string]bool{c.job.Summary.Namespace: true}
 	for _, backup := range backups {
 		switch isExpired := slices.Contains(expiredIDs, backup.ID); {
 		case !isExpired && backup.Damage != nil:
@@ -66,12 +66,15 @@ func (c *coordinator) applyRetention(ctx context.Context, repository *backuprepo
 		case !isExpired:
 			retained = append(retained, backup.Summary)
 		case backup.Summary != nil:
-			namespaces[backup.Summary.Namespace] = true
+			isOwned[backup.Summary.Namespace] = repository.OwnsNamespace(backup.Summary)
 		}
 	}
 	err := newBackoff(c.request).retry(ctx, func() error { return repository.DeleteClaims(ctx, c.job.Summary) })
-	for namespace := range namespaces {
-		err = errors.Join(err, c.cleanNamespace(ctx, namespace, retained))
+	for namespace := range isOwned {
+		if !isOwned[namespace] && len(c.request.RegionDestinations) > 0 {
+			c.addWarning("the directory %s of each region's destination remains, because it was written through another URL: delete it once no destination lists its backups", namespace)
+		}
+		err = errors.Join(err, c.cleanNamespace(ctx, namespace, isOwned[namespace], retained))
 	}
 	return err
 }
@@ -204,12 +207,12 @@ func (c *coordinator) verifyBackup(ctx context.Context, summary *backuprepositor
 }
 
 // cleanNamespace deletes the objects in namespace that no retained backup uses. A region's destination is shared with
-// the original of a copied destination, so only the job's own namespace is cleaned there.
-func (c *coordinator) cleanNamespace(ctx context.Context, namespace string, retained []*backuprepository.Summary) error {
+// the original of a copied destination, so it is cleaned only if the job's URL owns namespace.
+func (c *coordinator) cleanNamespace(ctx context.Context, namespace string, isOwned bool, retained []*backuprepository.Summary) error {
 	request := *c.request
 	request.RegionDestinations = maps.Clone(request.RegionDestinations)
 	maps.DeleteFunc(request.RegionDestinations, func(region, _ string) bool {
-		return namespace != c.job.Summary.Namespace || slices.Contains(c.job.UnavailableRegions, region)
+		return !isOwned || slices.Contains(c.job.UnavailableRegions, region)
 	})
 	encoded, err := json.Marshal(request)
 	if err != nil {

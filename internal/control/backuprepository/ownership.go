@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/url"
+	"path"
 	"slices"
 	"strings"
 
@@ -26,7 +28,19 @@ func computeNamespacePrefix(clusterID uint64, location string) string {
 // OwnsNamespace reports whether the namespace of summary was chosen for this URL. That of a copied summary belongs to
 // the original, which can share a region's destination with r.
 func (r *Repository) OwnsNamespace(summary *Summary) bool {
-	return summary != nil && strings.HasPrefix(summary.Namespace, computeNamespacePrefix(summary.ClusterId, r.location))
+	// Version 5 has hashed the URL as it was spelled.
+	return summary != nil && (strings.HasPrefix(summary.Namespace, computeNamespacePrefix(summary.ClusterId, normalizeLocation(r.location))) ||
+		strings.HasPrefix(summary.Namespace, computeNamespacePrefix(summary.ClusterId, r.location)))
+}
+
+// normalizeLocation returns one spelling for the URLs that differ only in slashes, escapes or the signing region.
+func normalizeLocation(location string) string {
+	parsed, _ := url.Parse(location) // Open has validated it.
+	normalized := parsed.Scheme + "://" + parsed.Host + strings.TrimSuffix(path.Clean("/"+parsed.Path), "/")
+	if endpoint := parsed.Query().Get("endpoint"); endpoint != "" {
+		normalized += "?endpoint=" + strings.TrimRight(endpoint, "/")
+	}
+	return normalized
 }
 
 // readSummaries returns the claims or the leases in directory, by key.
@@ -76,7 +90,7 @@ func (r *Repository) ClaimNamespace(ctx context.Context, clusterID uint64, id st
 	}
 	if len(keys) == 0 {
 		key := NewKey(claimDirectory, id, "claim")
-		keys, claims[key] = []string{key}, &Summary{ClusterId: clusterID, Namespace: computeNamespacePrefix(clusterID, r.location) + "-" + strings.ToLower(rand.Text()[:12])}
+		keys, claims[key] = []string{key}, &Summary{ClusterId: clusterID, Namespace: computeNamespacePrefix(clusterID, normalizeLocation(r.location)) + "-" + strings.ToLower(rand.Text()[:12])}
 		err = r.withoutCipher().WriteMessage(ctx, key, claims[key])
 	}
 	if err == nil && isFirst {

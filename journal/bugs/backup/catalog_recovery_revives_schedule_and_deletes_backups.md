@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Retention trusted the ledger, and knew nothing of losses.
 
-**Fix.** The schedule loses its `--keep` after a recovery of the cluster shard, a forced notice, a new term epoch of a shard, or a summary that the ledger lacks. An alert fires until an operator
-sets it again. A new command with `--keep` counts as that. An accepted loss that affects only clients' shards is noticed only by an incremental backup.
+**Fix.** The schedule loses its `--keep` after a recovery of the cluster shard, an accepted loss, a forced notice, a new term epoch of a shard, or a summary that the ledger lacks. An alert fires until an operator
+sets it again. A new command with `--keep` counts as that.
 
-**Test.** `TestCatalogRecoveryEndsJobsAndSuspendsRetention`, `TestScheduleOfRolledBackDisksDeletesNothingUntilItIsSetAgain` and `TestForcedDropSuspendsRetention`.
+**Test.** `TestCatalogRecoveryEndsJobsAndSuspendsRetention`, `TestScheduleOfRolledBackDisksDeletesNothingUntilItIsSetAgain`, `TestAcceptedLossSuspendsRetention` and `TestForcedDropSuspendsRetention`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Jobs that can run together have their own throttles.
 
-**Test.** `TestSlowCheckDoesNotDelayARestore`.
+**Test.** `TestSlowVerificationDoesNotDelayARestore`.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The copy inherited the namespace, and so cleaned the same directory of the region's destination.
 
-**Fix.** A namespace has a hash of the URL and a random suffix, and is inherited only if the hash matches. The first backup through another spelling of a URL is therefore a full one,
-and the regional layers of the former spelling are never deleted.
+**Fix.** A namespace has a hash of the URL and a random suffix, and is inherited only if the hash matches. The first backup through another URL is therefore a full one,
+and retention there only warns of the regional layers of the former one.
 
 **Test.** `TestCopiedAndRenamedDestinationsKeepTheirRegionalLayers`.
