@@ -9,7 +9,7 @@ Pushing a deletion through all levels rewrites about 11 tables in each: by estim
 300 evictions a day and three ranges each, that would be about 1 TB a day, 25 times what the node's clients write. So only a drop
 or a restriction gets a hard bound. Everything else gets a bound on space.
 
-**Purge.** The batch that completes a deletion stores a request. A round 15 s later waits for older snapshots, empties the
+**Purge.** The batch that completes a deletion stores a request. A round 15 s later waits for [older snapshots of that shard](bugs/drops/backup_of_other_shard_delays_erasure.md), empties the
 log, searches the tables for a key of the shard, and rewrites only ranges that have one. Every node hears of every drop, so a node
 that never had the shard must rewrite nothing.
 

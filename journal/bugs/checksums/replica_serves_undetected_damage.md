@@ -6,7 +6,8 @@ Status: partly fixed
 - **Cause.** The [record sum](../../record-sums.md) is compared only by a scan, a copy or a backup, which can be a week away. A delta verifies only the changed records, so a retained copy can return with damage in another.
   Such a replica queues its scan a minute later. A node runs those one at a time, at 8 MiB/s.
 - **Fix.** A [hash in each record](../../record-hashes.md) stops a changed key or value at its first read. `TestReadOfADamagedRecordIsForwardedAndStartsTheRepair` covers that.
-- **Still open.** A lost record has no hash to fail, and an outdated one has a valid hash. A record of an earlier release has none until it is written or copied, and neither has one whose header was changed to that layout.
-  A leased cache holds its records in memory without hashes. `TestReturnedCopyVerifiesItselfSoon` and `TestRecordWithAChangedHeaderIsRepairedByACheck` have the expected failures.
-  One flipped bit of the header suffices: the continuation bit of its varint, or any bit of the zero byte. On real processes, such reads returned null, `WRONGTYPE`, wrong elements or an incomplete `HGETALL` reply.
-  A shard's state would have to record that all its records have hashes, so that one without a hash counts as damaged.
+- **Changed headers.** One flipped bit could make a record look like one of an earlier release, which has no hash. On real processes, such reads returned null, `WRONGTYPE` or wrong elements.
+  A missing hash now counts as damage in every shard that has a record sum without a sum epoch. Only shards that were created with version 5 or later have that, until `--keep`, so it needs no stored flag.
+  `TestRecordWithAChangedHeaderIsNotServed` and `TestRecordsOfAnEarlierFormatNeedNoHash` cover both sides.
+- **Still open.** A lost record has no hash to fail, and an outdated one has a valid hash. A record of an earlier release has none until it is written or copied, so a changed header goes unnoticed in such a shard, and after `--keep`.
+  A leased cache holds its records in memory without hashes. `TestReturnedCopyVerifiesItselfSoon` has the expected failure.

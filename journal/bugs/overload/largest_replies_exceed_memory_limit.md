@@ -21,6 +21,8 @@ its blocks with `malloc`, which the runtime does not count, and glibc's arenas h
 **Failed attempts.** Limiting `heaplimit` to the runtime's limit changed nothing with cgo, nor did fewer scan workers. Limiting it to three quarters of that, and also waiting before a reply's first large value,
 gave 1,121 and 1,148 MiB without cgo. That still exceeds the limit, and delays other shards' writes more often.
 
+The [leak of batch buffers](../storage/large_writes_leak_batch_buffers.md) is not the cause: without it, one run of the first configuration with 24 processors peaked at 1,539 MiB.
+
 **Test.** `test/knownbugs/testdata/largest_replies_exceed_memory_limit.py` is expected to fail.
 
 **Workaround.** Read large values outside blocks that write, or leave the nodes 1 GiB more than `GOMEMLIMIT`.

@@ -1,0 +1,13 @@
+# Shards returned to a small disk after their repair had avoided it
+
+Status: fixed
+
+**Found by** an independent check (a model), on real processes.
+
+**Symptom.** A minute after a repair had moved voters to another region, about 20 of those shards were copied back at once, and the node's shards refused writes.
+
+**Cause.** The region counted as holding a retained copy, although its voter was lost. That allowed learners of up to 16 MiB without staging.
+
+**Fix.** Such a learner [is admitted by its whole size](reads_fill_disk_with_learners.md), with or without a presumed copy.
+
+**Test.** `TestReadsAddNoLearnerNearTheReserve`.
