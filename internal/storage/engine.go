@@ -104,6 +104,12 @@ type BulkBatch interface {
 	Discard()
 }
 
+// ReadProgressReporter is implemented by an Engine whose reads can wait for a disk.
+type ReadProgressReporter interface {
+	// CountDiskReads returns how many such reads have started and finished. It never blocks.
+	CountDiskReads() (startedCount, finishedCount uint64)
+}
+
 // Engine is safe for concurrent use, but two batches that write the same key must not be committed concurrently.
 type Engine interface {
 	Reader

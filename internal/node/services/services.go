@@ -167,6 +167,9 @@ func New(config Config) (*Services, error) {
 	s.Catalog.StartAudits(config.Network, s.Host)
 	watchQueue(config.Loop, eventloop.QueueLog)
 	watchQueue(config.Loop, eventloop.QueueApply)
+	if engine, hasDisk := config.Engine.(storage.ReadProgressReporter); hasDisk {
+		watchDiskReads(config.Loop, engine, s.Liveness.SetReadStalled)
+	}
 	s.watchDiskSpace()
 	s.watchTimeSource()
 	s.readinessTimer = config.Loop.NewTimer(s.updateReadiness)

@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/storage"
 )
 
 const (
 	// MaxDiskStall is how long a queue of disk writes may make no progress before the node stops.
 	MaxDiskStall     = 30 * time.Second
 	watchdogInterval = 2 * time.Second
+	// A node gives up its leases once its disk has completed no read for maxReadStall, which it checks every readWatchInterval.
+	maxReadStall, readWatchInterval = time.Second, 500 * time.Millisecond
 )
 
 // ErrDiskStalled is the cause of a Loop.Fail after MaxDiskStall.
@@ -31,4 +34,25 @@ func watchQueue(loop eventloop.Loop, queue eventloop.Queue) {
 		}
 	})
 	timer.Reset(watchdogInterval)
+}
+
+var errReadStalled = fmt.Errorf("no read of the data directory has finished for %v; check the disk", MaxDiskStall)
+
+// watchDiskReads calls setStalled with whether reads are pending and none finishes, and stops the node after MaxDiskStall of that.
+func watchDiskReads(loop eventloop.Loop, engine storage.ReadProgressReporter, setStalled func(bool)) {
+	var stallDuration time.Duration
+	var lastStartedCount, lastFinishedCount uint64
+	var timer eventloop.Timer
+	timer = loop.NewTimer(func() {
+		timer.Reset(eventloop.AlignDelay(loop, readWatchInterval))
+		startedCount, finishedCount := engine.CountDiskReads()
+		if stallDuration += readWatchInterval; finishedCount != lastFinishedCount || lastStartedCount == lastFinishedCount {
+			stallDuration = 0
+		}
+		lastStartedCount, lastFinishedCount = startedCount, finishedCount
+		if setStalled(stallDuration >= maxReadStall); stallDuration >= MaxDiskStall {
+			loop.Fail(errReadStalled)
+		}
+	})
+	timer.Reset(readWatchInterval)
 }

@@ -133,6 +133,8 @@ type Monitor struct {
 	detectorPendingSince mono.Time
 	// logPendingSince is when the oldest unfinished log write was submitted, or 0.
 	logPendingSince mono.Time
+	// isReadStalled is the argument of SetReadStalled.
+	isReadStalled bool
 	// applyProgressAt is when the apply worker last got a job or applied a write, or 0 while it has no job.
 	applyProgressAt       atomic.Int64
 	expiredNodeLeaseCount uint64

@@ -74,6 +74,8 @@ func (f *yieldingReadFile) readCached(buffer []byte, offset int64) (int, syscall
 }
 
 func (f *yieldingReadFile) readDisk(buffer []byte, offset int64) (int, syscall.Errno) {
+	startedDiskReadCount.Add(1)
+	defer finishedDiskReadCount.Add(1)
 	diskReadPermits <- struct{}{}
 	defer func() { <-diskReadPermits }()
 	return callBlocking(syscall.SYS_PREAD64, f.descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), uintptr(offset))
