@@ -46,7 +46,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.Handle("GET /v1/regions", e.listRegions)
 	server.Handle("POST /v1/region/add", e.newRegionHandler(b.services.Membership.AddRegion))
 	server.Handle("POST /v1/region/remove", e.newRegionHandler(b.services.Membership.RemoveRegion))
-	server.Handle("POST /v1/node/remove", e.newRemovalHandler(b.services.Balancing.RemoveNodes))
+	server.Handle("POST /v1/node/remove", e.newRemovalHandler(e.removeNodes))
 	server.Handle("POST /v1/node/cancel-removal", e.newRemovalHandler(b.services.Balancing.CancelRemoval))
 	server.Handle("POST /v1/node/accept-loss", e.acceptLoss)
 	server.Handle("GET /v1/upgrade", e.getUpgradeStatus)
@@ -205,6 +205,14 @@ func (e endpoints) newRemovalHandler(change func(names []string, done func(error
 		}
 		return nil, e.changeMembership(request.Context(), func(done func(error)) { change(body.Names, done) })
 	}
+}
+
+func (e endpoints) removeNodes(names []string, done func(error)) {
+	if err := e.requireCompatibleNodes(names); err != nil {
+		done(fmt.Errorf("%w: %w", clusterstate.ErrInvalid, err))
+		return
+	}
+	e.services.Balancing.RemoveNodes(names, done)
 }
 
 func (e endpoints) listRegions(*http.Request) (any, error) {

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/node/admin"
 	"sunkv/internal/platform/sharedmemory"
 	"sunkv/internal/replication/rollback"
+	"sunkv/internal/topology"
 )
 
 // closeContactsTimeout bounds the wait for the last write of a clean stop.
@@ -34,6 +36,14 @@ func (b *boot) closeContacts(lifetime context.Context) {
 	<-ctx.Done()
 }
 
+func (e endpoints) requireCompatibleNodes(names []string) error {
+	nodes := slices.DeleteFunc(slices.Clone(e.services.Topology.Nodes()), func(node topology.Node) bool { return !slices.Contains(names, node.Name) })
+	if err := operation.RequireCompatibleNodes(e.transport, nodes); err != nil {
+		return adminapi.Errorf(http.StatusConflict, "%v", err)
+	}
+	return nil
+}
+
 func (e endpoints) acceptLoss(request *http.Request) (any, error) {
 	var body adminapi.AcceptLoss
 	if err := admin.DecodeJSON(request, &body); err != nil {
@@ -42,10 +52,8 @@ func (e endpoints) acceptLoss(request *http.Request) (any, error) {
 	if len(e.services.Topology.Nodes()) == 0 {
 		return nil, adminapi.Errorf(http.StatusConflict, "this node has not joined the cluster: pass --admin of one that has")
 	}
-	for id, cause := range e.transport.FindIncompatibleNodes() {
-		if node, _ := e.services.Topology.Node(id); slices.Contains(body.Names, node.Name) {
-			return nil, adminapi.Errorf(http.StatusConflict, "node %q is running, and no data need be given up: %s", node.Name, cause)
-		}
+	if err := e.requireCompatibleNodes(body.Names); err != nil {
+		return nil, err
 	}
 	return admin.Await(request.Context(), e.server, func(done func(adminapi.Acceptance, error)) {
 		e.services.Detector.AcceptLoss(body.Names, e.services.Topology.Nodes(), func(acceptance rollback.Acceptance, err error) {

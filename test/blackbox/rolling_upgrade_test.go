@@ -91,6 +91,7 @@ func (p *operator) finalizeWithoutNode(n *node, currentBinary, nextBinary string
 		p.requireSuccess(waitUntil(func() error { return p.checkOutput(asked, advice, "status") }))
 	}
 	p.expectOutput(other, "is running", "node", "accept-loss", n.Name)
+	p.expectOutput(other, "is running", "node", "remove", n.Name, "--no-wait")
 	p.expectOutput(n, "is running", "recover", "--dry-run")
 	p.expectOutput(n, "sunkv: node "+n.Name+" is incompatible", "upgrade", "status")
 	// A node advises accept-loss after 4 s of silence.

@@ -100,6 +100,9 @@ func (o *Operator) dropWithoutQuorum(config *shard.Config) error {
 	if result.HasQuorum(config) {
 		return o.commitDrop(config, leadercommand.Command_ACTION_SET_PHASE)
 	}
+	if err := operation.RequireCompatibleNodes(o.service.config.Network, o.service.config.Topology.Nodes()); err != nil {
+		return err
+	}
 	if config, err = o.inventory.UpdateAllowedRegions(config, result); err != nil {
 		return err
 	}
