@@ -100,21 +100,23 @@ func (l *linkLoad) readKey(name string, key int) {
 }
 
 // measureLoad calls step every interval for duration, and fails the test if a write fails or frankfurt gets less bulk
-// traffic than minBulkMbitS or more than maxBulkMbitS.
-func (l *linkLoad) measureLoad(duration, interval time.Duration, minBulkMbitS, maxBulkMbitS float64, step func(index int)) {
+// traffic than minBulkMbitS or more than maxBulkMbitS. It returns the longest backlog of that link.
+func (l *linkLoad) measureLoad(duration, interval time.Duration, minBulkMbitS, maxBulkMbitS float64, step func(index int)) (maxBacklog time.Duration) {
 	l.t.Helper()
 	l.writeCount, l.failedCount = 0, 0
 	_, startBytes := l.visitor.Traffic("tokyo", peer.ClassBulk)
 	for index := range int(duration / interval) {
 		step(index)
 		l.RunFor(interval)
+		maxBacklog = max(maxBacklog, l.LinkBacklog("tokyo", "frankfurt"))
 	}
 	_, endBytes := l.visitor.Traffic("tokyo", peer.ClassBulk)
 	bulkMbitS := float64(endBytes-startBytes) * 8e-6 / duration.Seconds()
-	l.t.Logf("%d of %d writes failed, and bulk traffic took %.1f Mbit/s", l.failedCount, l.writeCount, bulkMbitS)
+	l.t.Logf("%d of %d writes failed, bulk traffic took %.1f Mbit/s, and the link's backlog reached %v", l.failedCount, l.writeCount, bulkMbitS, maxBacklog)
 	if l.failedCount > 0 || l.writeCount == 0 || bulkMbitS < minBulkMbitS || bulkMbitS > maxBulkMbitS {
 		l.t.Errorf("expected no failed write, and %v to %v Mbit/s", minBulkMbitS, maxBulkMbitS)
 	}
+	return maxBacklog
 }
 
 // The voters are at most 100 ms from tokyo, and each commit waits 250 ms for the caches.
@@ -140,8 +142,11 @@ func TestPrefillLeavesABusyLinkToLiveWrites(t *testing.T) {
 	l := startLinkLoad(t)
 	visited, live := l.createVisitedShards(8, keyCount), l.createReplicatedShards()
 	l.capLinks(20)
-	l.startWrites(live, 16)
-	l.measureLoad(15*time.Second, 20*time.Millisecond, 1, 3.5, func(index int) { l.readKey(visited[index%len(visited)], l.Rand().IntN(keyCount)) })
+	l.startWrites(live, 17.5)
+	readKeys := func(index int) { l.readKey(visited[index%len(visited)], l.Rand().IntN(keyCount)) }
+	if backlog := l.measureLoad(10*time.Second, 20*time.Millisecond, 0.5, 2.5, readKeys); backlog > 150*time.Millisecond {
+		t.Errorf("the link's backlog reached %v, expected at most 150ms", backlog)
+	}
 }
 
 func TestPushesUseTheBudgetOfTheirDirection(t *testing.T) {

@@ -45,8 +45,10 @@ type Usage struct {
 	// The weight of the nodes that wait for budget, and the bulk_rate of the others.
 	Weight         uint32  `protobuf:"varint,11,opt,name=weight,proto3" json:"weight,omitempty"`
 	UnweightedRate float32 `protobuf:"fixed32,12,opt,name=unweighted_rate,json=unweightedRate,proto3" json:"unweighted_rate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The part of live_rate that is in peer.ClassReplication.
+	ReplicationRate float32 `protobuf:"fixed32,13,opt,name=replication_rate,json=replicationRate,proto3" json:"replication_rate,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -159,6 +161,13 @@ func (x *Usage) GetWeight() uint32 {
 func (x *Usage) GetUnweightedRate() float32 {
 	if x != nil {
 		return x.UnweightedRate
+	}
+	return 0
+}
+
+func (x *Usage) GetReplicationRate() float32 {
+	if x != nil {
+		return x.ReplicationRate
 	}
 	return 0
 }
@@ -344,7 +353,7 @@ var File_internal_replication_bandwidth_bandwidth_proto protoreflect.FileDescrip
 
 const file_internal_replication_bandwidth_bandwidth_proto_rawDesc = "" +
 	"\n" +
-	".internal/replication/bandwidth/bandwidth.proto\x12\x0fsunkv.bandwidth\"\x97\x03\n" +
+	".internal/replication/bandwidth/bandwidth.proto\x12\x0fsunkv.bandwidth\"\xc2\x03\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1b\n" +
 	"\tlive_rate\x18\x02 \x01(\x02R\bliveRate\x12\x1b\n" +
@@ -358,7 +367,8 @@ const file_internal_replication_bandwidth_bandwidth_proto_rawDesc = "" +
 	"\x0emeasured_count\x18\n" +
 	" \x01(\rR\rmeasuredCount\x12\x16\n" +
 	"\x06weight\x18\v \x01(\rR\x06weight\x12'\n" +
-	"\x0funweighted_rate\x18\f \x01(\x02R\x0eunweightedRate\"6\n" +
+	"\x0funweighted_rate\x18\f \x01(\x02R\x0eunweightedRate\x12)\n" +
+	"\x10replication_rate\x18\r \x01(\x02R\x0freplicationRate\"6\n" +
 	"\x06Report\x12,\n" +
 	"\x05links\x18\x01 \x03(\v2\x16.sunkv.bandwidth.UsageR\x05links\"\x9f\x01\n" +
 	"\x05Share\x12\x16\n" +

@@ -38,6 +38,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.MeasuredCount = m.MeasuredCount
 	r.Weight = m.Weight
 	r.UnweightedRate = m.UnweightedRate
+	r.ReplicationRate = m.ReplicationRate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -146,6 +147,12 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplicationRate != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReplicationRate))))
+		i--
+		dAtA[i] = 0x6d
 	}
 	if m.UnweightedRate != 0 {
 		i -= 4
@@ -421,6 +428,9 @@ func (m *Usage) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Weight))
 	}
 	if m.UnweightedRate != 0 {
+		n += 5
+	}
+	if m.ReplicationRate != 0 {
 		n += 5
 	}
 	n += len(m.unknownFields)
@@ -718,6 +728,17 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.UnweightedRate = float32(math.Float32frombits(v))
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicationRate", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReplicationRate = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -65,7 +65,7 @@ const (
 	holdDuration = 2 * time.Minute
 )
 
-// floorShares holds the share of the capacity that copying of each Urgency keeps under any load, because moving a
+// floorShares holds the share of the capacity that copying of each Urgency keeps on a full link, because moving a
 // shard is what ends the forwarding of its reads.
 var floorShares = [...]float64{0: 0.05, UrgencyBackground: 0.05, UrgencyDemand: 0.15, UrgencyRepair: 0.3}
 
@@ -166,7 +166,16 @@ func (e *estimator) update(usage *Usage, now mono.Time) {
 		// A sender with its own queue drains it only with the rate that the others leave.
 		share = 0
 	}
-	e.budget = max(share*(e.capacity-liveRate)-drainRate, e.capacity*floorShares[usage.Urgency])
+	e.budget = max(share*(e.capacity-liveRate)-drainRate, e.computeFloor(usage))
+}
+
+// computeFloor returns the lowest budget. No copy on demand reduces replication, so its floor displaces only other traffic.
+func (e *estimator) computeFloor(usage *Usage) float64 {
+	floor := e.capacity * floorShares[usage.Urgency]
+	if Urgency(usage.Urgency) != UrgencyDemand {
+		return floor
+	}
+	return max(min(floor, minSpareShare*(e.capacity-float64(usage.ReplicationRate))), e.capacity*floorShares[UrgencyBackground])
 }
 
 // observePeakRate tracks what waiting copies would still request if the link had not slowed. Their windows lower the

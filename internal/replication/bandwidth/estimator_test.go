@@ -54,6 +54,23 @@ func TestBudgetFindsCapacity(t *testing.T) {
 	}
 }
 
+func TestDemandFloorDisplacesOnlyForwardedReads(t *testing.T) {
+	const capacity = 1e6
+	for _, test := range []struct {
+		urgency                   Urgency
+		replicationRate, expected float64
+	}{{UrgencyDemand, 0, 150e3}, {UrgencyDemand, 900e3, 80e3}, {UrgencyDemand, capacity, 50e3}, {UrgencyRepair, capacity, 300e3}} {
+		e, now := newEstimator(capacity, 0), mono.Time(0)
+		for range 50 {
+			now = now.Add(activeInterval)
+			e.update(&Usage{LiveRate: capacity, ReplicationRate: float32(test.replicationRate), Urgency: uint32(test.urgency), RoundTripNs: 100e6}, now)
+		}
+		if math.Abs(e.budget-test.expected) > 1 {
+			t.Errorf("%+v: the budget of a full link is %.0f", test, e.budget)
+		}
+	}
+}
+
 func TestForeignDelayLeavesTheCapacity(t *testing.T) {
 	for _, sentRate := range []float64{0, 1e6} {
 		link := &fluidLink{estimator: newEstimator(1e6, 0)}

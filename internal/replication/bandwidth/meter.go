@@ -22,7 +22,8 @@ const (
 type trafficSample struct {
 	time                            mono.Time
 	liveBytes, bulkBytes, sentBytes uint64
-	requestedBytes                  int64
+	// replicationBytes is a part of liveBytes.
+	replicationBytes, requestedBytes int64
 }
 
 type roundTripHistory struct {
@@ -78,6 +79,9 @@ func (m *meter) measureTraffic(usage *Usage, network peer.Network, requestedByte
 		} else {
 			latest.liveBytes += receivedBytes
 		}
+		if class == peer.ClassReplication {
+			latest.replicationBytes = int64(receivedBytes)
+		}
 	}
 	m.reclassify(&latest)
 	m.samples = append(m.samples, latest)
@@ -87,6 +91,7 @@ func (m *meter) measureTraffic(usage *Usage, network peer.Network, requestedByte
 	first := m.samples[0]
 	seconds := float32(max(now.Sub(first.time), rateWindow).Seconds())
 	usage.LiveRate = float32(latest.liveBytes-first.liveBytes) / seconds
+	usage.ReplicationRate = float32(max(latest.replicationBytes-first.replicationBytes, 0)) / seconds
 	usage.BulkRate = float32(latest.bulkBytes-first.bulkBytes) / seconds
 	usage.RequestedRate = float32(max(latest.requestedBytes-first.requestedBytes, 0)) / seconds
 	usage.SentRate = float32(latest.sentBytes-first.sentBytes) / seconds
@@ -101,6 +106,7 @@ func (m *meter) reclassify(latest *trafficSample) {
 		m.expectedBytes, m.reclassifiedBytes = m.expectedBytes-arrivedBytes, m.reclassifiedBytes+arrivedBytes
 	}
 	latest.liveBytes, latest.bulkBytes = latest.liveBytes-m.reclassifiedBytes, latest.bulkBytes+m.reclassifiedBytes
+	latest.replicationBytes -= int64(m.reclassifiedBytes)
 }
 
 func (u *Usage) mergeDelay(roundTripNs, queueDelayNs int64) {
@@ -112,6 +118,7 @@ func (u *Usage) mergeDelay(roundTripNs, queueDelayNs int64) {
 // merge adds other nodes' view of the same link.
 func (u *Usage) merge(other *Usage) {
 	u.LiveRate += other.LiveRate
+	u.ReplicationRate += other.ReplicationRate
 	u.BulkRate += other.BulkRate
 	u.RequestedRate += other.RequestedRate
 	u.SentRate += other.SentRate

@@ -79,7 +79,7 @@ func (t *tree) receiveReport(message peer.Message) {
 
 func (u *Usage) isInvalid() bool {
 	return !isValidRate(u.LiveRate) || !isValidRate(u.BulkRate) || !isValidRate(u.RequestedRate) || !isValidRate(u.UnweightedRate) ||
-		Urgency(u.Urgency) > UrgencyRepair
+		!isValidRate(u.ReplicationRate) || Urgency(u.Urgency) > UrgencyRepair
 }
 
 func (s *Share) isInvalid() bool { return !isValidRate(s.Rate) || !isValidRate(s.IdleRate) }
