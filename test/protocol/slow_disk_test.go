@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -77,4 +79,60 @@ func TestStoppingLeaderHandsOffToTheFastestDisk(t *testing.T) {
 			f.require(len(slowIndexes) == len(followers) || f.FindLeader(f.id) != followers[slowIndexes[0]], "the follower with the slow disk leads")
 		})
 	}
+}
+
+// measureSlowSyncFailover returns when writes succeed from 1 to 21 s after the leader's crash. Each follower has syncs of
+// latency, and a client with one write at a time.
+func measureSlowSyncFailover(t *testing.T, seed uint64, latency time.Duration) (successTimes []time.Duration) {
+	const commandDeadline, retryDelay = 1800 * time.Millisecond, 200 * time.Millisecond
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seedOffset + seed, RoundTrip: 60 * time.Millisecond})
+	leader := c.Node("tokyo")
+	status, _ := leader.Host.Status(c.CreateShard(leader, "a"))
+	killTime := c.Now() + 8*time.Second + c.RandomDuration(time.Second)
+	for _, member := range status.Config.Members[1:] {
+		n := c.Node(member.Region)
+		n.SetQueueLatency(eventloop.QueueLog, latency)
+		var submitWrite func()
+		submitWrite = func() {
+			request := c.NewRequest(n, "INCR", "{a}count")
+			request.Deadline = n.Now().Add(commandDeadline)
+			n.Executor.Submit(request, func(response kv.Response) {
+				if response.Err == nil && c.Now() > killTime+time.Second {
+					successTimes = append(successTimes, c.Now()-killTime)
+				}
+				c.After(retryDelay, submitWrite)
+			})
+		}
+		submitWrite()
+	}
+	c.RunFor(killTime - c.Now())
+	c.Kill(leader)
+	c.RunFor(21 * time.Second)
+	if len(successTimes) == 0 {
+		t.Fatalf("outage: no write succeeded after the leader's crash, with syncs of %v", latency)
+	}
+	return successTimes
+}
+
+func TestFailoverWithSlowSyncsRestoresWrites(t *testing.T) {
+	t.Parallel()
+	for latency, maxDelay := range map[time.Duration]time.Duration{260 * time.Millisecond: recoveryTimeout, 350 * time.Millisecond: 7500 * time.Millisecond} {
+		times := measureSlowSyncFailover(t, 0, latency)
+		if times[0] > maxDelay || len(times) < 15 {
+			t.Errorf("with syncs of %v, writes succeeded at %v, expected at least 15, and the first within %v", latency, times, maxDelay)
+		}
+	}
+}
+
+func TestFailoverWithSlowSyncsIsTimely(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "journal/bugs/replication/r18_slow_syncs_stop_writes.md", `first write succeeded after [5-7]\.`, func() error {
+		// About five seeds in six show the bug.
+		for seed := range uint64(10) {
+			if delay := measureSlowSyncFailover(t, seed, 350*time.Millisecond)[0]; delay > recoveryTimeout {
+				return fmt.Errorf("seed %d: the first write succeeded after %v, expected at most %v", seed, delay, recoveryTimeout)
+			}
+		}
+		return nil
+	})
 }

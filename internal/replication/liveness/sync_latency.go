@@ -9,8 +9,12 @@ import (
 )
 
 const (
-	// A write waits for up to four log batches of its leader, so with slowSyncLatency it nearly misses its deadline.
-	slowSyncLatency = 400 * time.Millisecond
+	// A write waits for up to four log batches of its leader, so with slowSyncLatency those take almost half of its deadline.
+	slowSyncLatency = 200 * time.Millisecond
+	// minSlowSyncDuration gives followers that became slow together with their leader time to report it. They need two writes.
+	minSlowSyncDuration = 2 * time.Second
+	// minSlowerSyncLatency is the threshold of HasSlowerSyncs.
+	minSlowerSyncLatency = 125 * time.Millisecond
 	// syncLatencyRatio is how many times faster another disk must be to count as better.
 	syncLatencyRatio = 4
 	// syncLatencyUnit keeps the latency of a healthy disk out of heartbeats.
@@ -53,12 +57,12 @@ func (m *Monitor) FindSyncLatency(node topology.NodeID, now mono.Time) time.Dura
 // HasSlowSyncs reports whether this node's log has persistently been too slow for a leader.
 func (m *Monitor) HasSlowSyncs() bool {
 	h := &m.syncHistory
-	return h.slowSince != 0 && h.measuredAt.Sub(h.slowSince) >= minImpairment
+	return h.slowSince != 0 && h.measuredAt.Sub(h.slowSince) >= minSlowSyncDuration
 }
 
 // HasSlowerSyncs reports whether the disk of node makes it a much worse leader than other. Its threshold is below that
 // of HasSlowSyncs, because a node has fewer batches to wait for once it has stepped down.
 func (m *Monitor) HasSlowerSyncs(node, other topology.NodeID, now mono.Time) bool {
 	latency := m.FindSyncLatency(node, now)
-	return latency >= slowSyncLatency/2 && latency >= syncLatencyRatio*m.FindSyncLatency(other, now)
+	return latency >= minSlowerSyncLatency && latency >= syncLatencyRatio*m.FindSyncLatency(other, now)
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
@@ -25,6 +26,8 @@ type logJob struct {
 	write       *replica.LogWrite
 	extraWrites []func(storage.Batch)
 }
+
+func (j logJob) needsSync() bool { return j.write == nil || j.write.NeedsSync() }
 
 // jobQueue runs one batch of jobs at a time. What is queued meanwhile forms the next batch.
 type jobQueue[Job any] struct {
@@ -91,6 +94,14 @@ func (h *Host) startLogWrite() {
 	}
 	jobs, sizeBytes := w.takeBatch()
 	acks, startTime := w.takeAcks(len(w.deferredAcks)), h.env.Now
+	if len(acks) == 0 && !slices.ContainsFunc(jobs, logJob.needsSync) {
+		// An empty sync would delay the next step of an election or a write.
+		h.config.Loop.Defer(func() {
+			h.finishLogJobs(jobs)
+			w.endBatch(jobs)
+		})
+		return
+	}
 	if len(jobs)+len(acks) >= minBusyJobCount {
 		h.env.BusyUntil = h.env.Now.Add(busyDuration)
 	}

@@ -73,6 +73,9 @@ func (w *LogWrite) isEmpty() bool {
 	return len(w.Entries) == 0 && w.HardState == nil && w.State == nil
 }
 
+// NeedsSync is false for a write that only holds responses back until the replica's earlier writes are durable.
+func (w *LogWrite) NeedsSync() bool { return !w.isEmpty() || w.Start != nil || w.DeleteTo != 0 }
+
 // drainReady takes all output of the RawNode and updates the replica's mirror of it.
 func (r *Replica) drainReady() {
 	for r.raw.HasReady() {

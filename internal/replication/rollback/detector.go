@@ -282,7 +282,7 @@ func (d *Detector) handleTick() {
 	d.probeMembers()
 	d.probeWaivedNodes()
 	d.deleteRetiredContacts()
-	d.requestSync()
+	d.requestPeriodicSync()
 	d.announcePredecessor()
 	d.announceFence()
 	d.sendBeacons(slices.DeleteFunc(d.config.Liveness.Peers(), d.config.Liveness.IsReplying)...)

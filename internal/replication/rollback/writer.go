@@ -1,9 +1,22 @@
 package rollback
 
 import (
+	"time"
+
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+)
+
+const (
+	// From slowSyncLatency on, the Detector's batches yield to those of the Host. Otherwise the queue would never be empty,
+	// and each step of an election or a write would take two syncs.
+	slowSyncLatency = tickInterval / 2
+	// A periodic batch then waits until the disk has been idle for idleSyncCount syncs, which exceeds the pause between two
+	// such steps. The sequence still advances every maxSyncPeriod, well within maxStalledTickCount.
+	idleSyncCount = 3
+	maxSyncPeriod = 1500 * time.Millisecond
 )
 
 // writer is the state of the synced batches, which the Host and the Detector submit to one queue in sequence order.
@@ -14,9 +27,23 @@ type writer struct {
 	isContinuityDirty, areWaiversDirty bool
 	// isSyncRequested reports that a batch is needed. isSyncing reports a batch of the Detector's own.
 	isSyncRequested, isSyncing bool
+	// lastEventTime is when the running batch started, or else when the last one finished.
+	lastEventTime mono.Time
+	// latencies holds the durations of the last two batches, without their waits for the queue.
+	latencies [2]time.Duration
 	// waiters is sorted by sequence.
 	waiters []waiter
 }
+
+// findSlowLatency returns the latency of a slow disk, or 0. One long batch can be a pause of the process.
+func (w *writer) findSlowLatency() time.Duration {
+	if latency := min(w.latencies[0], w.latencies[1]); latency >= slowSyncLatency {
+		return latency
+	}
+	return 0
+}
+
+func (w *writer) hasPendingBatch() bool { return w.prepared > w.durable }
 
 type waiter struct {
 	sequence uint64
@@ -26,6 +53,9 @@ type waiter struct {
 // PrepareSync implements shard.RollbackDetector.
 func (d *Detector) PrepareSync() (write func(shard.RecordWriter), onDurable func()) {
 	w := &d.writer
+	if !w.hasPendingBatch() {
+		w.lastEventTime = d.config.Loop.Now()
+	}
 	w.prepared++
 	w.isSyncRequested = false
 	sequence, changes := w.prepared, d.takeChanges()
@@ -94,9 +124,18 @@ func (d *Detector) requestSync() {
 	}
 }
 
+// requestPeriodicSync advances the sequence, and stores the changes that nothing waits for.
+func (d *Detector) requestPeriodicSync() {
+	w := &d.writer
+	latency := w.findSlowLatency()
+	if latency == 0 || !w.hasPendingBatch() && d.config.Loop.Now().Sub(w.lastEventTime) >= min(idleSyncCount*latency, maxSyncPeriod-latency) {
+		d.requestSync()
+	}
+}
+
 func (d *Detector) submitSync() {
 	w := &d.writer
-	if !w.isSyncRequested || w.isSyncing {
+	if !w.isSyncRequested || w.isSyncing || w.hasPendingBatch() && w.findSlowLatency() > 0 {
 		return
 	}
 	w.isSyncing = true
@@ -111,8 +150,12 @@ func (d *Detector) submitSync() {
 }
 
 func (d *Detector) finishSync(sequence uint64) {
-	w := &d.writer
-	w.durable = max(w.durable, sequence)
+	w, now := &d.writer, d.config.Loop.Now()
+	if w.isSyncRequested && w.findSlowLatency() > 0 {
+		// The Host defers its next batch after this call, and that batch must get its turn first.
+		d.config.Loop.Defer(func() { d.config.Loop.Defer(d.submitSync) })
+	}
+	w.durable, w.lastEventTime, w.latencies = max(w.durable, sequence), now, [...]time.Duration{now.Sub(w.lastEventTime), w.latencies[0]}
 	d.config.Volatile.Store(d.currentBoot().BootId, w.durable)
 	for len(w.waiters) > 0 && w.waiters[0].sequence <= w.durable {
 		callback := w.waiters[0].callback
