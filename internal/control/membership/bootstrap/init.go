@@ -268,6 +268,8 @@ func (s *Service) chooseCatalogRegions(regions []string) []string {
 	return chosen
 }
 
+// countRegionNodes lists the largest region first. Only the first region's nodes get adjacent ranges of slots, and that saves
+// the most peers where the ranges are smallest.
 func countRegionNodes(members []*clusterstate.Member) (regions []*clusterstate.InitialRegion) {
 	for _, member := range members {
 		index := slices.IndexFunc(regions, func(region *clusterstate.InitialRegion) bool { return region.Name == member.Region })
@@ -276,5 +278,8 @@ func countRegionNodes(members []*clusterstate.Member) (regions []*clusterstate.I
 		}
 		regions[index].NodeCount++
 	}
+	slices.SortFunc(regions, func(a, b *clusterstate.InitialRegion) int {
+		return cmp.Or(cmp.Compare(b.NodeCount, a.NodeCount), cmp.Compare(a.Name, b.Name))
+	})
 	return regions
 }
