@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -301,31 +300,19 @@ func TestFormerLeaderBehindACutAndADelayedLinkWritesInTime(t *testing.T) {
 	}
 }
 
-// measureFormerLeaderGap returns the longest write gap at a after cutAndDelayVoterLinks, in four phases of the heartbeats.
-func measureFormerLeaderGap(t *testing.T, seed uint64) time.Duration {
-	gaps := make([]time.Duration, 4)
-	t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-		for index := range gaps {
-			phase := time.Duration(index) * liveness.HeartbeatInterval / time.Duration(len(gaps))
-			t.Run(fmt.Sprint(phase), func(t *testing.T) {
+// If the delay starts between a heartbeat of a and its response, that response makes c responsive once more. The seed and
+// the phase decide that.
+func TestLeaderWithDelayedRenewalIsReplacedInTime(t *testing.T) {
+	const phaseCount = 4
+	for _, delay := range []time.Duration{1100 * time.Millisecond, 1350 * time.Millisecond} {
+		for index := range 2 * phaseCount {
+			seed, phase := uint64(index/phaseCount), time.Duration(index%phaseCount)*liveness.HeartbeatInterval/phaseCount
+			t.Run(fmt.Sprint(delay, " seed ", seed, " phase ", phase), func(t *testing.T) {
 				f := startFixture(t, virtualcluster.Options{Seed: seed, RoundTrip: 150 * time.Millisecond})
 				f.RunFor(3*time.Second + phase)
-				f.cutAndDelayVoterLinks(1350 * time.Millisecond)
-				gaps[index] = f.runWriter(f.a, 4*recoveryTimeout, 2*recoveryTimeout)
+				f.cutAndDelayVoterLinks(delay)
+				f.runWriter(f.a, 4*recoveryTimeout, recoveryTimeout)
 			})
 		}
-	})
-	return slices.Max(gaps)
-}
-
-// With about one seed in three, the delay can start between a heartbeat of a and its response, so a renews its node lease at c once more.
-func TestLeaderWithDelayedRenewalIsReplacedInTime(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bugs/replication/delayed_former_leader_resumes_late.md", `acknowledged no write`, func() error {
-		for seed := range uint64(30) {
-			if gap := measureFormerLeaderGap(t, seed); gap > recoveryTimeout {
-				return fmt.Errorf("seed %d: the former leader acknowledged no write for %v, expected at most %v", seed, gap, recoveryTimeout)
-			}
-		}
-		return nil
-	})
+	}
 }

@@ -413,6 +413,7 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 	m.checkBoundedClock(message.From, &response, now)
 	m.scheduleExpiry(now.Add(SilenceTimeout))
 	isChanged := response.Epoch != 0 && m.extendHeldLease(state, response.Epoch, sendTime, now)
+	awaitedVerdict := m.awaitsSlownessVerdict(state)
 	isChanged = state.updateSlowness(now) || isChanged
 	if state.hasPreciseTime != response.IsClusterTimePrecise {
 		state.hasPreciseTime, isChanged = response.IsClusterTimePrecise, isChanged || !m.clock.isPrecise
@@ -420,6 +421,8 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 	if !state.isResponsive {
 		state.isResponsive, state.responsiveSince, isChanged = true, now, true
 		m.sendHeartbeatIfNeeded(state)
+	} else if awaitedVerdict && !m.awaitsSlownessVerdict(state) {
+		m.sendHeartbeatIfNeeded(state) // The node lease may be about to end.
 	}
 	state.updateStability(now)
 	for _, handler := range m.roundTripHandlers {

@@ -114,7 +114,15 @@ func (m *Monitor) recordPause(pause time.Duration, now mono.Time) {
 // it for a quorum, the lease lapses only once in a series of pauses. A leader's release cannot replace that: after a long
 // silence, the peer drops the first shard messages of each resumption.
 func (m *Monitor) withholdsRenewal(state *peerState, now mono.Time) bool {
-	return m.isSlowerThan(state, now) && (!state.needsThisNode || m.pauseCount == 2 && m.wasJustPaused(now) && m.mayReachThirdRegion(state))
+	return m.awaitsSlownessVerdict(state) || m.isSlowerThan(state, now) && (!state.needsThisNode || m.pauseCount == 2 && m.wasJustPaused(now) && m.mayReachThirdRegion(state))
+}
+
+// awaitsSlownessVerdict reports whether a silence of the peer of state has ended with a late response, while a second region
+// is silent and a third answers in time. A leader then probably has no quorum, and each renewal before isSlow is decided
+// would bind the peer for another NodeLeaseDuration. If all links are congested, no region answers in time.
+func (m *Monitor) awaitsSlownessVerdict(state *peerState) bool {
+	return state.slowSince != 0 && state.slowSince == state.responsiveSince && !state.isSlow && m.mayNeedForQuorum(state.id) &&
+		m.hasThirdRegion(m.listPeerRegions(func(other *peerState) bool { return other.isResponsive && other.slowSince == 0 }), state.id)
 }
 
 // mayReachThirdRegion reports whether the peer of state may have a quorum without this node, which watches all members of its shards.
