@@ -25,6 +25,8 @@ const (
 	liveSmoothing = 600 * time.Millisecond
 	// backlogDuration is how long after a saturation the delayed and repeated live traffic still arrives.
 	backlogDuration = 2 * time.Second
+	// That traffic enters the average with at most maxBurstRatio times the average.
+	maxBurstRatio = 2
 
 	// A queueing delay above the larger of minDelayThreshold and the round trip over delayDivisor is congestion.
 	minDelayThreshold = 8 * time.Millisecond
@@ -126,6 +128,8 @@ type estimator struct {
 	peakRate    float64
 	budget      float64
 	updateTime  mono.Time
+	// Until burstEnd, the reports can include the live traffic that the last saturation has queued.
+	burstEnd mono.Time
 	// The last repetitionCount congestions all delivered about their mean, repeatedRate.
 	repetitionCount int
 	repeatedRate    float64
@@ -149,7 +153,9 @@ func (e *estimator) update(usage *Usage, now mono.Time) {
 	liveRate := e.observeLiveRate(float64(usage.LiveRate), elapsed, now)
 	delay, roundTrip := time.Duration(usage.QueueDelayNs), time.Duration(usage.RoundTripNs)
 	if delay > max(minDelayThreshold, roundTrip/delayDivisor) {
-		e.observeCongestion(usage, now)
+		if e.observeCongestion(usage, now); e.congestion.hasSetCeiling {
+			e.burstEnd = now.Add(2 * rateWindow)
+		}
 	} else {
 		delay, e.congestion = 0, nil
 		e.offeredRate = e.liveRate + min(e.budget, float64(usage.RequestedRate))
@@ -191,10 +197,14 @@ func (e *estimator) observePeakRate(usage *Usage, elapsed time.Duration) {
 // a burst, which needs the link at once but says little of its average.
 func (e *estimator) observeLiveRate(rate float64, elapsed time.Duration, now mono.Time) float64 {
 	smoothing := liveSmoothing
-	if e.congestion != nil || e.shortfall != nil || e.hasBacklog(now) {
+	if e.congestion != nil || e.shortfall != nil || e.hasBacklog(now) || now < e.burstEnd {
 		smoothing *= 4
 	}
-	if e.liveRate += (rate - e.liveRate) * (1 - math.Exp(-elapsed.Seconds()/smoothing.Seconds())); e.hasBacklog(now) {
+	sample := rate
+	if now < e.burstEnd {
+		sample = min(rate, max(maxBurstRatio*e.liveRate, minCapacity))
+	}
+	if e.liveRate += (sample - e.liveRate) * (1 - math.Exp(-elapsed.Seconds()/smoothing.Seconds())); e.hasBacklog(now) {
 		return max(e.liveRate, rate)
 	}
 	return e.liveRate

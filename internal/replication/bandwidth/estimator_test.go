@@ -54,6 +54,33 @@ func TestBudgetFindsCapacity(t *testing.T) {
 	}
 }
 
+// The link halves, and the live traffic of a sender's queue arrives at once, later than backlogDuration after the ceiling is set.
+func TestLateBurstOfQueuedLiveTrafficLeavesTheBudget(t *testing.T) {
+	const liveRate, capacity = 190e3, 750e3
+	e, now := newEstimator(2*capacity, 0), mono.Time(0)
+	for _, phase := range []struct {
+		duration, delay    time.Duration
+		liveRate, bulkRate float32
+	}{
+		{5 * time.Second, 0, liveRate, 1080e3},
+		{900 * time.Millisecond, 200 * time.Millisecond, 90e3, 660e3},
+		{1600 * time.Millisecond, 800 * time.Millisecond, 140e3, 50e3},
+		{300 * time.Millisecond, 0, 1000e3, 30e3},
+		{300 * time.Millisecond, 0, liveRate, 300e3},
+	} {
+		for range phase.duration / activeInterval {
+			now = now.Add(activeInterval)
+			e.update(&Usage{
+				LiveRate: phase.liveRate, BulkRate: phase.bulkRate, RequestedRate: float32(e.budget), Urgency: uint32(UrgencyBackground),
+				RoundTripNs: 100e6, QueueDelayNs: int64(phase.delay), SustainedDelayNs: int64(phase.delay),
+			}, now)
+		}
+	}
+	if share := e.budget / (capacity - liveRate); share < 0.75 || share > 0.95 {
+		t.Errorf("the budget is %.2f of the spare capacity after the burst, expected 0.75 to 0.95", share)
+	}
+}
+
 func TestDemandFloorDisplacesOnlyForwardedReads(t *testing.T) {
 	const capacity = 1e6
 	for _, test := range []struct {

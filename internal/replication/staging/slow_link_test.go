@@ -30,3 +30,17 @@ func TestFragmentsShrinkOnSlowLink(t *testing.T) {
 		t.Errorf("the result is %+v, expected 75%% of the spare capacity, and a p99 of at most 78ms", result)
 	}
 }
+
+func TestStormKeepsWriteLatencyDuringABurstOfOneSender(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "journal/bugs/placement/storm_misses_targets_after_link_halves.md", `at 6 Mbit/s: bulk uses (7[6-9]|[89]\d)%`, func() error {
+		options := stormOptions{duration: 5 * time.Second, linkMbitS: 12, roundTrip: 100 * time.Millisecond, nodesPerRegion: 5, hasOneWriter: true, hasQueuePerSender: true}
+		// The first seed misses the target, as does about one in ten.
+		for options.seed = 10; options.seed <= 150; options.seed++ {
+			if misses := runStorm(t, options); len(misses) > 0 {
+				return fmt.Errorf("seed %d missed the targets %q", options.seed, misses)
+			}
+		}
+		return nil
+	})
+}
