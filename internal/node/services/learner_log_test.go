@@ -14,11 +14,14 @@ import (
 	"sunkv/internal/topology"
 )
 
+const kindRelayedPosition = peer.KindBaseRollback + 5
+
 // isolateWriters lets the leader exchange packets with the follower and the learner, and drops all others of these three.
+// A relayed position would show the learner the follower's sequence, and so reveal the follower's rollback.
 func (f *lossFixture) isolateWriters() {
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
 		isEndpoint := func(node *virtualcluster.Node) bool { return packet.From == node.ID() || packet.To == node.ID() }
-		return isEndpoint(f.leader) == (isEndpoint(f.follower) || isEndpoint(f.learner))
+		return packet.Kind != kindRelayedPosition && isEndpoint(f.leader) == (isEndpoint(f.follower) || isEndpoint(f.learner))
 	})
 }
 
@@ -117,7 +120,6 @@ func TestCandidateFetchesEntriesForVoterBehindLearnerLog(t *testing.T) {
 	f.SetReaders(f.id)
 	f.RunFor(time.Second)
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
-		const kindRelayedPosition = peer.KindBaseRollback + 5
 		return packet.Kind != kindRelayedPosition && (packet.From != f.follower.ID() || packet.To == f.leader.ID())
 	})
 	restoreDisks := snapshotDisks(f.leader, f.follower)
