@@ -14,20 +14,24 @@ const extraWatchInterval = 2 * time.Second
 // extraWatches is the nodes that this one watches on behalf of suspects of its region. Without them, nodes that fail
 // together with their neighbors would never be reported by a majority of regions.
 type extraWatches struct {
-	// nodes are watched. They were candidates in two updates in a row, so a short silence starts no heartbeats.
+	// nodes are watched. They were candidates throughout the time between two updates, so short silences start no heartbeats.
 	nodes, candidates []topology.NodeID
 	nextUpdate        mono.Time
 }
 
 func (s *Service) updateExtraWatches() {
 	w, now := &s.extraWatches, s.config.Loop.Now()
-	if now < w.nextUpdate {
+	if now < w.nextUpdate && len(w.candidates) == 0 {
 		return
 	}
 	candidates := s.layout.ListUnwatchedNodes(s.self, s.View().Suspects)
 	nodes := slices.DeleteFunc(slices.Clone(candidates), func(node topology.NodeID) bool {
 		return node == s.config.Self.ID || !slices.Contains(w.candidates, node)
 	})
+	if now < w.nextUpdate {
+		w.candidates = nodes
+		return
+	}
 	for _, node := range nodes {
 		s.config.Liveness.Watch(node)
 	}
