@@ -136,3 +136,28 @@ func TestFailoverWithSlowSyncsIsTimely(t *testing.T) {
 		return nil
 	})
 }
+
+// Between two stalls, the leader's disk finishes several batches at its usual speed.
+func TestLeaderWithARepeatedlyStalledDiskIsReplaced(t *testing.T) {
+	const runDuration = 30 * time.Millisecond
+	for _, stallDuration := range []time.Duration{time.Second, 1480 * time.Millisecond, 1900 * time.Millisecond} {
+		t.Run(fmt.Sprint(stallDuration), func(t *testing.T) {
+			f := startFixture(t, virtualcluster.Options{EnablePlanner: true})
+			f.pinShard(f.a)
+			isStalling := true
+			t.Cleanup(func() { isStalling = false })
+			var stallLog func()
+			stallLog = func() {
+				if isStalling {
+					f.a.StallQueue(eventloop.QueueLog, stallDuration)
+					f.After(stallDuration+runDuration, stallLog)
+				}
+			}
+			stallLog()
+			f.runWriter(f.b, 2*recoveryTimeout, recoveryTimeout)
+			f.runWriter(f.b, 4*recoveryTimeout, 500*time.Millisecond)
+			isStalling = false
+			f.WaitUntil("the pinned node leads again", time.Minute, func() bool { return f.FindLeader(f.id) == f.a })
+		})
+	}
+}

@@ -27,8 +27,8 @@ const (
 type syncHistory struct {
 	last, previous time.Duration
 	measuredAt     mono.Time
-	// slowSince is when the series of batches with slowSyncLatency began, or 0.
-	slowSince mono.Time
+	// slowSince is when the series of batches with slowSyncLatency began, or 0. Its last batch ended at slowEnd.
+	slowSince, slowEnd mono.Time
 }
 
 // RecordSyncLatency records the duration of a log batch that is too small to depend on the rate of the disk.
@@ -37,10 +37,15 @@ func (m *Monitor) RecordSyncLatency(duration time.Duration, now mono.Time) {
 	if now.Sub(h.measuredAt) > syncLatencyLifetime {
 		*h = syncHistory{}
 	}
-	h.last, h.previous, h.measuredAt = duration, h.last, now
-	if h.slowSince = cmp.Or(h.slowSince, now.Add(-duration)); duration < slowSyncLatency {
+	switch h.measuredAt = now; {
+	case duration >= slowSyncLatency:
+		h.slowSince, h.slowEnd = cmp.Or(h.slowSince, now.Add(-duration)), now
+	case h.slowSince != 0 && now.Sub(h.slowEnd) < min(h.last, NodeLeaseDuration):
+		return // A disk that stalls repeatedly is fast between its stalls, so a run that is shorter than the last one does not count.
+	default:
 		h.slowSince = 0
 	}
+	h.last, h.previous = duration, h.last
 }
 
 // FindSyncLatency returns the shorter duration of the last two small log batches of node, or 0. node can be this node.
@@ -57,7 +62,7 @@ func (m *Monitor) FindSyncLatency(node topology.NodeID, now mono.Time) time.Dura
 // HasSlowSyncs reports whether this node's log has persistently been too slow for a leader.
 func (m *Monitor) HasSlowSyncs() bool {
 	h := &m.syncHistory
-	return h.slowSince != 0 && h.measuredAt.Sub(h.slowSince) >= minSlowSyncDuration
+	return h.slowSince != 0 && h.slowEnd.Sub(h.slowSince) >= minSlowSyncDuration
 }
 
 // HasSlowerSyncs reports whether the disk of node makes it a much worse leader than other. Its threshold is below that

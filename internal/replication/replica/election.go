@@ -246,13 +246,14 @@ func (e *election) yieldsToFormerLeader(hasWaitingRequest bool) bool {
 	return e.electableSince > e.leaderlessSince && !e.pollDeadline(e.electableSince.Add(liveness.SilenceTimeout))
 }
 
-// isUnableToLead reports whether node is silent or impaired, or has had time to renew its node lease and has not (rule 16).
+// isUnableToLead reports whether node is silent or impaired, has a slow disk, or has had time to renew its node lease and has not (rule 16).
 func (e *election) isUnableToLead(node topology.NodeID) bool {
 	monitor := e.env.Liveness
 	issuedLease := monitor.FindIssuedNodeLease(node)
 	isRenewed := issuedLease != nil && issuedLease.IsRenewed(e.env.Now)
 	since := min(e.leaderlessSince, e.skipPause(monitor.ResponsiveSince(node, e.env.Now)))
-	return monitor.SilentFor(node) > 0 || monitor.IsImpaired(node) || !isRenewed && e.pollDeadline(since.Add(liveness.SilenceTimeout))
+	return monitor.SilentFor(node) > 0 || monitor.IsImpaired(node) || monitor.HasSlowerSyncs(node, e.env.Node, e.env.Now) ||
+		!isRenewed && e.pollDeadline(since.Add(liveness.SilenceTimeout))
 }
 
 // grantPermit reports whether the replica still needs the permit that it has requested.
