@@ -31,6 +31,7 @@ import (
 	"sunkv/internal/platform/transport"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/server"
+	"sunkv/internal/router"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 	"sunkv/internal/version"
@@ -43,7 +44,7 @@ const (
 )
 
 // errDiskStalled means that a worker still uses the store, which must therefore stay open.
-var errDiskStalled = fmt.Errorf("a disk operation has not finished after %v", workerStopTimeout)
+var errDiskStalled = errors.New("a disk operation has not finished in time for the exit; check the disk")
 
 // Run serves until ctx ends, then drains the node. It also returns nil when the node was removed from its cluster.
 func Run(ctx context.Context, config Config) (err error) {
@@ -118,6 +119,8 @@ type boot struct {
 	// rejoinTime is when peers can hand shards to this node again after a restart. It is 0 on a first boot.
 	rejoinTime mono.Time
 	isDraining atomic.Bool
+	// drainStart is when the node received its signal, if isDraining is set.
+	drainStart time.Time
 }
 
 // run returns nil after ctx ended, and otherwise the failure of the loop.
@@ -155,12 +158,13 @@ func (b *boot) run(ctx context.Context) (err error) {
 	servers.Go(func() { b.backupJobs.Run(lifetime) })
 	servers.Go(func() { b.maintainClientAccess(lifetime) })
 
-	err = runWithWatchdog(lifetime, b.loop)
+	err = runWithWatchdog(lifetime, b.loop, router.ClientExecutor{Router: b.services.Router}.RefuseExpiredRequests)
 	endLifetime()
+	// lifetime has ended, so this closes the remaining connections at once. A process cannot exit while a thread waits for the disk.
+	_ = b.redisServer.Shutdown(lifetime)
 	if errors.Is(err, errLoopBlocked) {
-		return err // Stopping a server or a service can wait for the loop.
+		return err // Stopping another server or a service can wait for the loop.
 	}
-	_ = b.redisServer.Shutdown(lifetime) // lifetime has ended, so this closes the remaining connections at once.
 	servers.Wait()
 	return err
 }
@@ -205,7 +209,7 @@ func (b *boot) createServices() (err error) {
 		Loop: b.loop, Network: b.transport, Topology: b.services.Topology, ClusterTime: b.services.Liveness.ClusterTime, BuildReport: b.buildReport,
 		BuildActivity: b.buildActivity, Host: b.services.Host, ReadRequestTotals: b.services.Demand.RequestTotals,
 	})
-	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = b.services.Executor, b.services.Topology, b.services.PubSub
+	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = router.ClientExecutor{Router: b.services.Router}, b.services.Topology, b.services.PubSub
 	serverConfig.HasNoResponsivePeer = b.services.Membership.HasNoResponsivePeer
 	serverConfig.Users = userStore{b.services.Membership, admin.NewServer(b.loop, config.Logger)}
 	b.redisServer = server.NewServer(serverConfig)
@@ -220,7 +224,10 @@ func (b *boot) stopServices() error {
 	if b.sequenceRecord != nil {
 		_ = b.sequenceRecord.Close() // The value is already in shared memory.
 	}
-	stopped := make(chan struct{})
+	stopped, timeout := make(chan struct{}), workerStopTimeout
+	if b.isDraining.Load() {
+		timeout = computeWorkerStopTimeout(time.Since(b.drainStart))
+	}
 	go func() {
 		b.loop.Close()
 		close(stopped)
@@ -231,7 +238,7 @@ func (b *boot) stopServices() error {
 			b.services.Snapshots.CloseSnapshots()
 		}
 		return nil
-	case <-time.After(workerStopTimeout):
+	case <-time.After(timeout):
 		return errDiskStalled
 	}
 }
@@ -246,8 +253,8 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 	}
 	defer b.loop.Fail(nil)
 	defer b.closeContacts(lifetime)
+	b.drainStart = time.Now()
 	b.isDraining.Store(true)
-	start := time.Now()
 	if b.services.IsReady() {
 		b.config.Logger.Info("handing off leases")
 		// The timeout matters only if the loop is blocked.
@@ -263,7 +270,7 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 		defer b.stopRelaying(lifetime)
 	}
 	b.config.Logger.Info("closing client connections", "connection_count", b.redisServer.ConnectionCount())
-	ctx, cancel := context.WithTimeout(lifetime, computeConnectionDrainTimeout(time.Since(start)))
+	ctx, cancel := context.WithTimeout(lifetime, computeConnectionDrainTimeout(time.Since(b.drainStart)))
 	defer cancel()
 	if err := b.redisServer.Shutdown(ctx); err != nil {
 		b.config.Logger.Warn("some clients were disconnected before their replies", "error", err)

@@ -20,3 +20,9 @@ const (
 func computeConnectionDrainTimeout(handoffTime time.Duration) time.Duration {
 	return min(connectionDrainTimeout, maxDrainTime-min(handoffTime, maxHandoffTime)-pubsub.StopNoticeTimeout-closeContactsTimeout)
 }
+
+// computeWorkerStopTimeout returns how long disk operations in progress may take, if the drain took drainTime.
+func computeWorkerStopTimeout(drainTime time.Duration) time.Duration {
+	const minTimeout = 400 * time.Millisecond
+	return min(max(maxDrainTime-drainTime, minTimeout), workerStopTimeout)
+}

@@ -16,3 +16,11 @@ func TestShutdownStepsFitInto20Seconds(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitForAStalledDiskFitsInto20Seconds(t *testing.T) {
+	for _, drainTime := range []time.Duration{0, maxHandoffTime + closeContactsTimeout, maxDrainTime} {
+		if timeout := computeWorkerStopTimeout(drainTime); timeout <= 0 || drainTime+timeout >= 20*time.Second {
+			t.Errorf("after a drain of %v, the workers get %v, expected a total under 20s", drainTime, timeout)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"sync"
 
 	"sunkv/internal/topology"
@@ -30,6 +31,21 @@ func (b *inbox) push(op *operation) (isAdmitted, isFirst bool) {
 	b.operations = append(b.operations, op)
 	b.usage.add(op)
 	return true, len(b.operations) == 1
+}
+
+// remove returns the operations that matches accepts, in order.
+func (b *inbox) remove(matches func(*operation) bool) (removed []*operation) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.operations = slices.DeleteFunc(b.operations, func(op *operation) bool {
+		if !matches(op) {
+			return false
+		}
+		removed = append(removed, op)
+		b.usage.remove(op)
+		return true
+	})
+	return removed
 }
 
 // take appends the oldest operations to buffer, up to intakeLimit.

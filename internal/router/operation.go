@@ -91,6 +91,8 @@ type operation struct {
 	wasSent    bool
 	// isUncounted is set while observeDemand waits for a route.
 	isUncounted bool
+	// isFromClient marks an operation of ClientExecutor.
+	isFromClient bool
 
 	// current is the attempt whose refusal or timeout causes the next one, or nil.
 	current *attempt

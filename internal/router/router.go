@@ -179,11 +179,16 @@ func (r *Router) TryRead(request *kv.Request, buffer []byte) (result []byte, ok 
 
 // Submit implements kv.Executor.
 func (r *Router) Submit(request *kv.Request, done func(kv.Response)) {
+	r.submitOperation(&operation{request: request, done: done})
+}
+
+func (r *Router) submitOperation(op *operation) {
+	request, done := op.request, op.done
 	if len(request.Payload) > kv.MaxPayloadBytes {
 		done(kv.Response{Err: fmt.Errorf("%w: payload of %d bytes exceeds the limit of %d", kv.ErrUnavailable, len(request.Payload), kv.MaxPayloadBytes)})
 		return
 	}
-	op := &operation{request: request, done: done, isWrite: request.Write, deadline: request.Deadline}
+	op.isWrite, op.deadline = request.Write, request.Deadline
 	if isAdmitted, isFirst := r.inbox.push(op); !isAdmitted {
 		done(kv.Response{Err: errNodeOverloaded, IsCongested: true})
 	} else if isFirst {
