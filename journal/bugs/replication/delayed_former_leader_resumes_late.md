@@ -13,14 +13,17 @@ search then waited 1.6 s for the delayed voter before it used a relay.
 **Fix.** A node whose replica has no lease, and for which all other voters are silent or slow, probes them through third regions while it knows no other leader.
 Of 126 combinations of delay, round trip and heartbeat phase in virtual time, 46 exceeded 5 s before, by up to 2.2 s. Now 12 do, by up to 1 s.
 
-**Remaining.** In those 12, the delay is 0.9 to 1.35 s. In the traced ones, the election itself is late: the delay starts between a heartbeat and its response. That response makes the leader
-renew its node lease once more, which binds the other voter until about 5 s after the fault.
-A node with such links, and with neither a replica nor a route, exceeded 5 s after a crash of the leader in 4 of 36 combinations, by up to 0.9 s. It needed over 2 s for
+**Second cause.** In those 12, the delay starts between a heartbeat and its response. That response made the leader renew its node lease once more, which bound the other voter until about 5 s after the fault.
+
+**Second fix.** If a silence ends with a slow response while a second region is silent and a third answers in time, the node asks for no renewal during the 500 ms that decide whether the peer is slow.
+Of 200 schedules with delays of 0.7 to 1.35 s, over 20 took more than 5 s before, and up to 6.1 s. Now the longest takes 4.6 s. With the third voter dead instead, 80 schedules had the same gaps as before.
+
+**Remaining.** A node with such links, and with neither a replica nor a route, exceeded 5 s after a crash of the leader in 4 of 36 combinations, by up to 0.9 s. It needed over 2 s for
 its first route, and then used the delayed voter as its relay. The runs with random faults were not repeated.
 
-**Test.** `TestFormerLeaderBehindACutAndADelayedLinkWritesInTime` failed before the fix. `TestLeaderWithDelayedRenewalIsReplacedInTime` is expected to fail.
+**Test.** `TestFormerLeaderBehindACutAndADelayedLinkWritesInTime` failed before the fix. `TestLeaderWithDelayedRenewalIsReplacedInTime` failed before the second. The remaining case has no test.
 
 **Failed attempt.** A leader without a lease stepped down as soon as the voter counted as slow, 1.4 s sooner. The same 12 cases failed, because its release reached
-the voter only after the node lease had ended. Reasoned: withholding that last renewal would instead cause elections in all shards whenever all links are congested at once.
+the voter only after the node lease had ended. Reasoned: withholding that last renewal without a healthy third region would cause elections in all shards whenever all links are congested at once.
 
 **Cost.** Reasoned: in that state, a shard with waiting requests sends a probe per voter and relay region every 500 ms.

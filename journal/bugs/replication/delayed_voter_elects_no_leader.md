@@ -14,7 +14,7 @@ Status: partly fixed
 In three runs of the original script, writes resumed after 4.7 to 4.8 s at one voter, and after 5.5 to 6.8 s at the other.
 
 **Still open.** The end of the node lease, the pre-vote, the vote and the commit take 1.5 s and three round trips, and a forwarded write takes a fourth.
-`TestFailoverAcrossADelayedLinkIsTimely` is expected to fail, with 5.3 s at a round trip of 1.26 s. With syncs of 0.25 s at both voters the gap was 7 s in virtual time, and at 0.35 s no write succeeded in 25 s.
+`TestFailoverAcrossADelayedLinkIsTimely` is expected to fail, with 5.3 s at a round trip of 1.26 s. [Slower syncs](r18_slow_syncs_stop_writes.md) had another cause.
 
 **Rejected, not tried.** Without the pre-vote, a voter that only lost contact would depose a working leader. A timeout that doubles would delay the election after a fault has ended.
 
