@@ -6,7 +6,7 @@ import "time"
 func (c *Client) ProbeRegions(key string) int {
 	c.nodes.mutex.Lock()
 	c.nodes.regionProbe.nextStart = time.Time{}
-	c.nodes.startRegionProbe(key)
+	c.nodes.startRegionProbe(key, 0)
 	c.nodes.mutex.Unlock()
 	c.nodes.fetches.Wait()
 	return c.nodes.regionProbe.firstIndex

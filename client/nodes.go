@@ -185,7 +185,7 @@ func (r *route) chooseNode() *node {
 	r.set.mutex.Lock()
 	defer r.set.mutex.Unlock()
 	if probe := &r.set.regionProbe; probe.firstIndex > 0 {
-		r.set.startRegionProbe(probe.key)
+		r.set.startRegionProbe(probe.key, 0)
 	}
 	isUntried := func(candidate *node) bool { return !slices.Contains(r.failed, candidate) }
 	if chosen := r.findNode(func(candidate *node) bool { return isUntried(candidate) && r.set.admitCommand(candidate) }); chosen != nil {

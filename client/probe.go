@@ -72,7 +72,7 @@ func (s *nodeSet) probeAfterFailure(target *node, r *request) {
 	defer s.mutex.Unlock()
 	s.startProbe(target)
 	if r.hasKey {
-		s.startRegionProbe(r.key)
+		s.startRegionProbe(r.key, 0)
 	}
 }
 

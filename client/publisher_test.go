@@ -67,8 +67,12 @@ func TestClientThatOnlyPublishesLeavesAnIsolatedRegion(t *testing.T) {
 	if _, err := openClient(t, []string{far.address}).Subscribe(t.Context(), "news").Receive(t.Context()); err != nil {
 		t.Fatal(err)
 	}
+	start := time.Now()
 	nearNodes[0].failure.Store(&kv.ErrUnavailable)
 	testwait.Until(t, "a message reaches the far region", func() bool { return c.Publish(t.Context(), "news", 1).Val() == 1 })
+	if elapsed := time.Since(start); elapsed < 10*time.Second {
+		t.Errorf("the client left after %v, while its node still kept all messages", elapsed)
+	}
 }
 
 func TestBlockPublishesAtThePublishersNode(t *testing.T) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,6 +12,9 @@ import (
 // isolationProbeKey is in a shard that need not exist, so that reading it moves no replica.
 const isolationProbeKey = "{sunkv-client-probe}"
 
+// publisherFailoverDelay exceeds the 10 s for which an isolated node keeps its messages. Those of a later node would discard them.
+const publisherFailoverDelay = 12 * time.Second
+
 // regionProbe fails over for PUBLISH, for subscriptions, and for commands whose contexts end before a node can refuse them. The nodes of an
 // isolated region answer PING, so it reads a key instead. nodeSet.mutex guards it.
 type regionProbe struct {
@@ -19,14 +23,18 @@ type regionProbe struct {
 	key        string
 	isRunning  bool
 	nextStart  time.Time
+	// failureTime is the start of the consecutive probes that have found a later first region, or zero.
+	failureTime time.Time
 }
 
-// startRegionProbe updates s.regionProbe in the background, unless it has just done so. The caller holds s.mutex.
-func (s *nodeSet) startRegionProbe(key string) {
+// startRegionProbe updates s.regionProbe in the background, unless it has just done so. Routes leave a region once it has failed
+// for failoverDelay. The caller holds s.mutex.
+func (s *nodeSet) startRegionProbe(key string, failoverDelay time.Duration) {
 	if s.regionProbe.isRunning || s.isClosed || len(s.regions) == 1 || time.Now().Before(s.regionProbe.nextStart) {
 		return
 	}
 	s.regionProbe.isRunning = true
+	failureTime := cmp.Or(s.regionProbe.failureTime, time.Now())
 	s.fetches.Go(func() {
 		canRead := func(tested *region) bool { return s.canReadKey(tested, key) }
 		index := slices.IndexFunc(s.regions, canRead)
@@ -37,10 +45,14 @@ func (s *nodeSet) startRegionProbe(key string) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		// A shard that no region can read says nothing about the regions.
-		if previous := s.regionProbe; index < 0 && key != previous.key {
+		previous := s.regionProbe
+		if index < 0 && key != previous.key {
 			index, key = previous.firstIndex, previous.key
 		}
 		s.regionProbe = regionProbe{firstIndex: max(index, 0), key: key, nextStart: time.Now().Add(pingInterval)}
+		if index > previous.firstIndex && time.Since(failureTime) < failoverDelay {
+			s.regionProbe.firstIndex, s.regionProbe.failureTime = previous.firstIndex, failureTime
+		}
 	})
 }
 
@@ -90,14 +102,14 @@ func (s *nodeSet) readKey(target *node, key string) (failureKind, error) {
 }
 
 // probeIsolation starts a probe for requests that succeed in an isolated region too.
-func (s *nodeSet) probeIsolation() {
+func (s *nodeSet) probeIsolation(failoverDelay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	key := isolationProbeKey
 	if s.regionProbe.firstIndex > 0 {
 		key = s.regionProbe.key
 	}
-	s.startRegionProbe(key)
+	s.startRegionProbe(key, failoverDelay)
 }
 
 // watchRegion probes the regions until ctx ends, and calls onIsolated once routes have skipped watched for isolationTickCount ticks.
@@ -114,7 +126,7 @@ func (s *nodeSet) watchRegion(ctx context.Context, watched *region, onIsolated f
 			skippedCount = 0
 		}
 		s.mutex.Unlock()
-		s.probeIsolation()
+		s.probeIsolation(0)
 	}
 	onIsolated()
 }

@@ -30,7 +30,9 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 	route := c.nodes.newRoute(topology.ComputeSlot(r.shardName()))
 	if r.hasMessage {
 		route.slot = c.publishSlot
-		c.nodes.probeIsolation()
+	}
+	if r.isPublish {
+		c.nodes.probeIsolation(publisherFailoverDelay)
 	}
 	var retryEnd time.Time
 	var cause error

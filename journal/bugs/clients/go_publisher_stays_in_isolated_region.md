@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** Only a failed command or a subscription started the probe of the regions.
 
-**Fix.** Publishing starts it too.
+**Fix.** Publishing starts it too, and leaves a region once that has failed for 12 s.
 
 **Test.** `TestClientThatOnlyPublishesLeavesAnIsolatedRegion`.
 
-**Cost.** One read per second while a client publishes. Messages resumed after 6 s.
+**Failed attempt.** Leaving at the first failed probe. An independent check of the fix (a model) lost 265 of 700 messages in a partition of 8 s, because the new epoch discarded those that the first node had kept.
+
+**Cost.** One read per second while a client publishes. After a longer partition, the messages that the first node still keeps are discarded.
