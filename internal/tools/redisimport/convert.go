@@ -170,7 +170,7 @@ func (c *converter) addElements(value *sourceValue) {
 			c.require(checkName("a field name", element))
 			if expiryMs := asInteger(getElement(value.fieldExpiries, index/2)); expiryMs > 0 {
 				added := newCommand("hsetex", "pxat", expiryMs, "fields", "1", element, elements[index])
-				added.weight = complexCommandWeight
+				added.weight = expiringFieldWeight
 				c.addCommand(added)
 			} else if expiryMs != missingExpiry {
 				c.addElement("hset", 1, element, elements[index])

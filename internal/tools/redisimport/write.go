@@ -15,9 +15,9 @@ const (
 	maxBlockBytes, maxBlockWeight, maxBlockCommandCount = 1 << 20, 20_000, spec.MaxBlockCommands - 10
 	// complexCommandWeight is the weight of a command that changes several records for one element.
 	complexCommandWeight = 5
-	// maxSmallKeyWeight limits a key of several commands that is written under its own name. The work per element grows with a
-	// collection, and a block that reaches the work limit is applied in part.
-	maxSmallKeyWeight = 1000
+	// expiringFieldWeight covers the path of the expiry tree that each such field rewrites. A key under its own name must not
+	// reach the work limit, because its block would be applied in part.
+	expiringFieldWeight = 40
 )
 
 // block holds the commands of one MULTI block.
@@ -87,7 +87,7 @@ func (w *rangeWriter) writeKey(ctx context.Context, value *sourceValue, convert 
 			return large.addCommand(added)
 		}
 		next := newBlock(value.key, added)
-		if small.canAdd(next) && (len(small.commands) == 1 || small.weight+next.weight <= maxSmallKeyWeight) {
+		if small.canAdd(next) {
 			small.addBlock(next)
 			return nil
 		}
