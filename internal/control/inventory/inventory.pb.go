@@ -352,8 +352,13 @@ type ShardList struct {
 	AwaitedNodeNames []string `protobuf:"bytes,4,rep,name=awaited_node_names,json=awaitedNodeNames,proto3" json:"awaited_node_names,omitempty"`
 	// The id and the name of each of its replicas that knows no leader. Such a replica may have missed a rename.
 	LeaderlessShards []*shard.Config `protobuf:"bytes,5,rep,name=leaderless_shards,json=leaderlessShards,proto3" json:"leaderless_shards,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The ids of led_names.
+	LedIds []uint64 `protobuf:"fixed64,6,rep,packed,name=led_ids,json=ledIds,proto3" json:"led_ids,omitempty"`
+	// The shard id of each of its retained copies, and the copy's index in names. Such a copy keeps the name from before a rename.
+	CopyIds         []uint64 `protobuf:"fixed64,7,rep,packed,name=copy_ids,json=copyIds,proto3" json:"copy_ids,omitempty"`
+	CopyNameIndexes []uint32 `protobuf:"varint,8,rep,packed,name=copy_name_indexes,json=copyNameIndexes,proto3" json:"copy_name_indexes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardList) Reset() {
@@ -421,6 +426,27 @@ func (x *ShardList) GetLeaderlessShards() []*shard.Config {
 	return nil
 }
 
+func (x *ShardList) GetLedIds() []uint64 {
+	if x != nil {
+		return x.LedIds
+	}
+	return nil
+}
+
+func (x *ShardList) GetCopyIds() []uint64 {
+	if x != nil {
+		return x.CopyIds
+	}
+	return nil
+}
+
+func (x *ShardList) GetCopyNameIndexes() []uint32 {
+	if x != nil {
+		return x.CopyNameIndexes
+	}
+	return nil
+}
+
 var File_internal_control_inventory_inventory_proto protoreflect.FileDescriptor
 
 const file_internal_control_inventory_inventory_proto_rawDesc = "" +
@@ -461,13 +487,16 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"is_damaged\x18\x15 \x01(\bR\tisDamaged\x12#\n" +
 	"\ris_unverified\x18\x1e \x01(\bR\fisUnverified\x126\n" +
 	"\x17copy_quarantine_version\x18\x1f \x01(\x04R\x15copyQuarantineVersion\x12)\n" +
-	"\x10copy_incarnation\x182 \x01(\x04R\x0fcopyIncarnation\"\xd1\x01\n" +
+	"\x10copy_incarnation\x182 \x01(\x04R\x0fcopyIncarnation\"\xb1\x02\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +
 	"\ffenced_names\x18\x03 \x03(\fR\vfencedNames\x12,\n" +
 	"\x12awaited_node_names\x18\x04 \x03(\tR\x10awaitedNodeNames\x12@\n" +
-	"\x11leaderless_shards\x18\x05 \x03(\v2\x13.sunkv.shard.ConfigR\x10leaderlessShardsB\"Z sunkv/internal/control/inventoryb\x06proto3"
+	"\x11leaderless_shards\x18\x05 \x03(\v2\x13.sunkv.shard.ConfigR\x10leaderlessShards\x12\x17\n" +
+	"\aled_ids\x18\x06 \x03(\x06R\x06ledIds\x12\x19\n" +
+	"\bcopy_ids\x18\a \x03(\x06R\acopyIds\x12*\n" +
+	"\x11copy_name_indexes\x18\b \x03(\rR\x0fcopyNameIndexesB\"Z sunkv/internal/control/inventoryb\x06proto3"
 
 var (
 	file_internal_control_inventory_inventory_proto_rawDescOnce sync.Once

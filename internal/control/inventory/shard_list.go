@@ -44,13 +44,14 @@ func (s *Service) addReplicaName(list *ShardList, config *shard.Config) {
 		list.LeaderlessShards = append(list.LeaderlessShards, &shard.Config{Id: config.Id, Name: config.Name})
 	}
 	if status.IsLeader && status.HasLease && config.Phase() == shard.Phase_PHASE_SERVING {
-		list.LedNames = append(list.LedNames, config.Name)
+		list.LedNames, list.LedIds = append(list.LedNames, config.Name), append(list.LedIds, config.Id)
 	}
 }
 
 // addCopyName also covers a copy that has become a replica since the scan of the replicas.
 func (s *Service) addCopyName(list *ShardList, id shard.ID) {
 	if copied, exists := s.config.Staging.FindCopy(id); exists {
+		list.CopyIds, list.CopyNameIndexes = append(list.CopyIds, uint64(id)), append(list.CopyNameIndexes, uint32(len(list.Names)))
 		list.Names = append(list.Names, []byte(copied.Name))
 	} else if replica, _ := s.config.Host.Inspect(id); replica.Config != nil {
 		s.addReplicaName(list, replica.Config)

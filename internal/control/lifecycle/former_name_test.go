@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,5 +80,17 @@ func TestArchiveFromBeforeAReplacementIsDeletedByThePresentName(t *testing.T) {
 	f.requireSuccess(err)
 	if archives := f.Node("virginia").Staging.ListArchives(); len(archives) > 0 {
 		t.Errorf("archives = %v after the deletion, expected none", archives)
+	}
+}
+
+func TestClusterRecoveryFindsAShardWithOnlyACopyFromBeforeAReplacement(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{Settings: `{"retained_share": 100}`})
+	id := f.createOutlyingShard("s")
+	f.createRetainedCopy(id, f.Node("tokyo"))
+	archiveName := f.replaceWithOwnBackup(id)
+	f.crashOutlyingVoters()
+	f.RunFor(15 * time.Second)
+	if plan, err := f.newOperator("tokyo").PlanClusterRecovery(); err != nil || !slices.Contains(plan.ShardNames, archiveName) {
+		t.Errorf("PlanClusterRecovery = %+v, %v, expected the shard %s", plan, err, archiveName)
 	}
 }

@@ -49,10 +49,16 @@ func (v *catalogInventory) hasOrphans(nodeName string) bool {
 // addAffectedShards sets ShardNames and ReplacedNodes of plan.
 func (o *Operator) addAffectedShards(collected *catalogInventory, plan *adminapi.ClusterPlan) error {
 	isServing, awaitedNames := make(map[string]bool), make(map[string]bool)
-	leaderlessNames := make(map[uint64][]byte)
+	leaderlessNames, copyNames, isLed := make(map[uint64][]byte), make(map[uint64][]byte), make(map[uint64]bool)
 	err := o.inventory.VisitShardLists(collected.nodes, func(list *inventory.ShardList) {
 		for _, held := range list.LeaderlessShards {
 			leaderlessNames[held.Id] = held.Name
+		}
+		for index, id := range list.CopyIds {
+			copyNames[id] = list.Names[list.CopyNameIndexes[index]]
+		}
+		for _, id := range list.LedIds {
+			isLed[id] = true
 		}
 		for _, name := range slices.Concat(list.Names, list.FencedNames) {
 			if !isServing[string(name)] {
@@ -67,6 +73,8 @@ func (o *Operator) addAffectedShards(collected *catalogInventory, plan *adminapi
 		}
 	})
 	if err == nil && len(plan.Catalog.Shards) == 0 && len(collected.leaderlessShards) == 0 {
+		maps.DeleteFunc(copyNames, func(id uint64, _ []byte) bool { return isLed[id] })
+		maps.Copy(leaderlessNames, copyNames)
 		for _, name := range o.listPresentNames(leaderlessNames) {
 			if _, isListed := isServing[name]; !isListed {
 				isServing[name] = false
