@@ -82,6 +82,8 @@ type Service struct {
 	// self is nil until this node id is a member.
 	self      *clusterstate.Member
 	tickTimer eventloop.Timer
+	// userLifetime implements AreUsersOutdated.
+	userLifetime userLifetime
 	// remainingCopyCount is the last result of Config.ReleaseCopies since this node was removed.
 	remainingCopyCount int
 	// selfChanged is when self last changed or was loaded.
@@ -208,6 +210,7 @@ func (s *Service) tick() {
 		s.actOnOwnEntry()
 	}
 	s.gossip.Tick()
+	s.updateUserLifetime()
 	s.maintainState()
 	s.stopIfRemoved()
 }

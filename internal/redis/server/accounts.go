@@ -15,6 +15,8 @@ type UserStore interface {
 	ListUsers() []topology.User
 	// KnowsUsers reports whether ListUsers is that of a cluster. If so, it stays true.
 	KnowsUsers() bool
+	// AreUsersOutdated reports whether this node has been cut off for so long that it must not trust ListUsers.
+	AreUsersOutdated() bool
 	// UpdateUsers returns nil once edit is committed, and ListUsers has the change.
 	UpdateUsers(edit topology.UserEdit) error
 }
@@ -43,6 +45,8 @@ type accountTable struct {
 	byName  map[string]*account
 	// hasRevocations is set if some connections may have to be closed.
 	hasRevocations atomic.Bool
+	// isOutdated is UserStore.AreUsersOutdated, as of the last call of closeRevokedConnections.
+	isOutdated atomic.Bool
 }
 
 // loadAccounts applies any change of the UserStore, and returns the accounts by name. Callers must not modify the map.
@@ -82,7 +86,13 @@ func (s *Server) loadAccounts() map[string]*account {
 
 // closeRevokedConnections closes those of deleted users, and those that wait for data under a permission that may be gone.
 func (s *Server) closeRevokedConnections() {
-	s.loadAccounts()
+	accounts, isOutdated := s.loadAccounts(), s.config.Users != nil && s.config.Users.AreUsersOutdated()
+	if wasOutdated := s.accounts.isOutdated.Swap(isOutdated); isOutdated && !wasOutdated {
+		for _, outdated := range accounts {
+			outdated.revocationCount.Add(1)
+		}
+		s.accounts.hasRevocations.Store(true)
+	}
 	if !s.accounts.hasRevocations.Swap(false) {
 		return
 	}

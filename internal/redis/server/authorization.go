@@ -3,7 +3,9 @@ package server
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/redis/acl"
 	"sunkv/internal/redis/failure"
 	"sunkv/internal/redis/spec"
@@ -14,7 +16,13 @@ const (
 	errUserChange     = spec.Error("ERR a connection with subscriptions or XTAIL cannot change its user: send RESET first")
 )
 
-var errUsersUnknown = errors.New("this node does not know the users yet, because it has not joined a cluster")
+var (
+	errUsersUnknown  = errors.New("this node does not know the users yet, because it has not joined a cluster")
+	errUsersOutdated = fmt.Errorf("%w: this node is cut off from the cluster, so its users may be outdated", kv.ErrUnavailable)
+)
+
+// sessionCommands access no data, and a refusal would leave the connection in another state than its client assumes.
+var sessionCommands = []string{"auth", "hello", "quit", "reset", "multi", "exec", "discard", "unwatch"}
 
 // authorize returns the error reply to a command that the session's account, which is not nil, may not run.
 func (c *connection) authorize(command *spec.Command, words [][]byte) error {
@@ -38,11 +46,16 @@ func (c *connection) authorize(command *spec.Command, words [][]byte) error {
 	}
 	c.session.setUser(current.user.Load())
 	decision := c.session.user.Check(command, words)
-	if decision.Reason == acl.Allowed {
+	var err error
+	switch {
+	case c.server.accounts.isOutdated.Load() && !slices.Contains(sessionCommands, command.Name):
+		err = c.backend.Failures.Refuse(errUsersOutdated)
+	case decision.Reason == acl.Allowed:
 		return nil
+	default:
+		c.recordDenial("command_denied", denial{decision.Reason.String(), c.describeContext(), decision.Object, current.name})
+		err = spec.Error("NOPERM " + decision.Describe(current.name, false))
 	}
-	c.recordDenial("command_denied", denial{decision.Reason.String(), c.describeContext(), decision.Object, current.name})
-	err := spec.Error("NOPERM " + decision.Describe(current.name, false))
 	if command.Name == "watch" && !c.transaction.isOpen {
 		c.transaction.discardWatches(err)
 	}
@@ -60,6 +73,8 @@ func (c *connection) authenticate(name, password []byte) error {
 		isAccepted = c.server.config.CheckPassword == nil || c.server.config.CheckPassword(password)
 	} else if users := c.server.config.Users; users != nil && !users.KnowsUsers() {
 		return c.backend.Failures.Record(failure.TryAgain, errUsersUnknown)
+	} else if c.server.accounts.isOutdated.Load() {
+		return c.backend.Failures.Record(failure.TryAgain, errUsersOutdated)
 	} else if next = c.server.loadAccounts()[string(name)]; next != nil {
 		isAccepted = next.user.Load().AcceptsPassword(password)
 	}

@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/resptest"
+	"sunkv/internal/testing/testwait"
 	"sunkv/internal/topology"
 )
 
@@ -19,6 +20,31 @@ func TestLoginIsRetryableUntilTheNodeKnowsTheUsers(t *testing.T) {
 	client.Expect("AUTH app secret", "-TRYAGAIN this node does not know the users yet...")
 	client.Expect("HELLO 2 AUTH app secret", "-TRYAGAIN...")
 	client.Expect("AUTH default secret", "+OK")
+}
+
+func TestNodeWithOutdatedUsersServesOnlyTheDefaultUser(t *testing.T) {
+	store := new(servertest.UserStore)
+	address := servertest.StartServer(t, server.Config{Users: store}).Address
+	admin, client, subscriber := resptest.Dial(t, address), resptest.Dial(t, address), resptest.Dial(t, address)
+	admin.Expect("ACL SETUSER app on >secret ~* &* +@all", "+OK")
+	client.Expect("AUTH app secret", "+OK")
+	subscriber.Expect("AUTH app secret", "+OK")
+	subscriber.Expect("SUBSCRIBE {a}channel", "[...")
+
+	store.IsOutdated.Store(true)
+	expectDisconnection(t, subscriber)
+	client.Expect("GET {a}key", "-UNAVAILABLE request was not applied: this node is cut off...")
+	client.Send("MULTI", "SET {a}key value", "EXEC")
+	client.ExpectReplies("+OK", "-UNAVAILABLE...", "-EXECABORT...")
+	resptest.Dial(t, address).Expect("AUTH app secret", "-TRYAGAIN...")
+	admin.Expect("GET {a}key", "$nil")
+
+	store.IsOutdated.Store(false)
+	testwait.Until(t, "the user is served again", func() bool {
+		client.Send("GET {a}key")
+		reply, err := client.TryReceive()
+		return err == nil && reply.Type != '-'
+	})
 }
 
 // quorumlessUserStore never learns the outcome of an update.

@@ -3,6 +3,7 @@ package servertest
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 
 	"sunkv/internal/topology"
 )
@@ -11,6 +12,8 @@ import (
 type UserStore struct {
 	// IsUnknown is the inverse of KnowsUsers.
 	IsUnknown bool
+	// IsOutdated is the result of AreUsersOutdated.
+	IsOutdated atomic.Bool
 
 	mutex   sync.Mutex
 	version uint64
@@ -26,6 +29,9 @@ func (s *UserStore) UsersVersion() uint64 {
 
 // KnowsUsers implements server.UserStore.
 func (s *UserStore) KnowsUsers() bool { return !s.IsUnknown }
+
+// AreUsersOutdated implements server.UserStore.
+func (s *UserStore) AreUsersOutdated() bool { return s.IsOutdated.Load() }
 
 // ListUsers implements server.UserStore.
 func (s *UserStore) ListUsers() []topology.User {
