@@ -59,8 +59,9 @@ func runScript(e *execution, arguments [][]byte) error {
 		return err
 	}
 	envelope.code = e.findScriptCode(envelope)
-	program, compileStepCount, err := e.programs.loadProgram(envelope, e.version)
+	program, compileStepCount, err := e.programs.loadProgram(envelope, e.version, e.txn != nil)
 	if err != nil {
+		e.requireTxnForPermit(err)
 		if len(envelope.code) > 0 {
 			e.charge(script.MaxStepCount) // A failed compilation does not report its cost.
 		}
@@ -69,6 +70,7 @@ func runScript(e *execution, arguments [][]byte) error {
 	host := &scriptHost{execution: e, scriptEnvelope: envelope, keys: keys, mayWrite: e.spec.Write}
 	invocation := script.Invocation{
 		Host: host, Keys: keys, Arguments: values, Seed: e.computeScriptSeed(arguments[1:]), Protocol: e.protocol, MaxReplyBytes: e.replyLimit - len(e.reply),
+		MustNotWait: e.txn == nil,
 	}
 	undo, messageCount := undoLog{Txn: e.txn}, len(e.messages)
 	if e.txn != nil {
@@ -78,6 +80,7 @@ func runScript(e *execution, arguments [][]byte) error {
 	e.txn, e.scriptStepCount = undo.Txn, e.scriptStepCount+stepCount
 	e.charge((stepCount + compileStepCount) * scriptStepChargeBytes)
 	if err != nil {
+		e.requireTxnForPermit(err)
 		undo.rollBack()
 		e.messages, e.scanCache = e.messages[:messageCount], nil
 		return err
@@ -85,6 +88,13 @@ func runScript(e *execution, arguments [][]byte) error {
 	e.reply = append(e.reply, reply...)
 	e.checkReadSize()
 	return host.CheckProgress(0)
+}
+
+// requireTxnForPermit repeats a read that has found no memory permit as a write. Its wait would delay the reads of other shards.
+func (e *execution) requireTxnForPermit(err error) {
+	if errors.Is(err, script.ErrNoPermit) {
+		e.requireTxn()
+	}
 }
 
 // computeScriptSeed returns a different seed for each run outside the log, and for each script of each entry.

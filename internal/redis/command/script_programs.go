@@ -24,7 +24,7 @@ var programCaches = sync.OnceValue(func() (caches *[version.Max + 1]boundedcache
 	return caches
 })
 
-func loadProgram(code []byte, entryVersion version.Number) (program *script.Program, err error) {
+func loadProgram(code []byte, entryVersion version.Number, mayWait bool) (program *script.Program, err error) {
 	if len(code) == 0 {
 		return nil, spec.ErrNoScript
 	}
@@ -36,7 +36,11 @@ func loadProgram(code []byte, entryVersion version.Number) (program *script.Prog
 	if err != nil {
 		return nil, errMalformedPayload
 	}
-	if program, err = script.Compile(string(source), entryVersion); err == nil {
+	compile := script.CompileWithoutWaiting
+	if mayWait {
+		compile = script.Compile
+	}
+	if program, err = compile(string(source), entryVersion); err == nil {
 		programs.Put(code, program, len(code)+program.SizeBytes)
 	}
 	return program, err
@@ -57,12 +61,12 @@ type usedProgram struct {
 }
 
 // loadProgram returns the steps to charge for the compilation. Version 5 charges once for each digestHash.
-func (p *requestPrograms) loadProgram(envelope scriptEnvelope, entryVersion version.Number) (program *script.Program, stepCount int, err error) {
+func (p *requestPrograms) loadProgram(envelope scriptEnvelope, entryVersion version.Number, mayWait bool) (program *script.Program, stepCount int, err error) {
 	index := slices.IndexFunc(p.used, func(used usedProgram) bool { return used.digestHash == envelope.digestHash })
 	if index >= 0 && p.used[index].program != nil && bytes.Equal(p.used[index].code, envelope.code) {
 		return p.used[index].program, 0, nil
 	}
-	if program, err = loadProgram(envelope.code, entryVersion); err != nil || index >= 0 && entryVersion < 6 {
+	if program, err = loadProgram(envelope.code, entryVersion, mayWait); err != nil || index >= 0 && entryVersion < 6 {
 		return program, 0, err
 	}
 	if index < 0 {

@@ -117,11 +117,12 @@ func (r *ScriptRegistry) loadSource(context ScriptContext, source []byte) (diges
 	return digest, loaded, cmp.Or(permitErr, err)
 }
 
-// compileSource applies the limits of version.Max, even while entries have an earlier version. It returns the code with an error too.
+// compileSource applies the limits of version.Max, even while entries have an earlier version. With an error, the code is a
+// stand-in that replies with it, since an earlier version might run the refused source.
 func compileSource(source []byte) (loaded loadedScript, err error) {
 	loaded.code = encodeSource(source)
-	if _, err := loadProgram(loaded.code, version.Max); err != nil {
-		return loaded, err
+	if _, err := loadProgram(loaded.code, version.Max, true); err != nil {
+		return loadedScript{code: encodeSource(formatFailingSource(err))}, err
 	}
 	access := script.Analyze(string(source), func(name []byte) *spec.Command {
 		if called := findScriptSpec(name); called != nil {
@@ -137,6 +138,14 @@ func compileSource(source []byte) (loaded loadedScript, err error) {
 	}
 	loaded.mayWrite = loaded.flags&scriptMayPublish != 0 || slices.ContainsFunc(access.Commands, func(called *spec.Command) bool { return called.Write })
 	return loaded, nil
+}
+
+func formatFailingSource(err error) []byte {
+	source := []byte("return {err = '")
+	for _, character := range []byte(err.Error()) {
+		source = fmt.Appendf(source, `\%03d`, character)
+	}
+	return append(source, "'}"...)
 }
 
 // Resolve prepares a script command for Spec.Encode, or for AddCommand if block is not nil. It replaces the source or digest in

@@ -85,6 +85,20 @@ func TestScriptThatFindsNoPermitAbortsItsBlock(t *testing.T) {
 	}
 }
 
+func TestBlockRepliesWithTheCompileErrorInEveryVersion(t *testing.T) {
+	for _, source := range []string{"local x " + strings.Repeat("x=0/0 ", 10_000), "return 'it\\'s' '\xff\n", strings.Repeat(" ", 1<<20+1)} {
+		_, err := NewScriptRegistry().Load(ScriptContext{}, []byte(source))
+		block := new(Transaction)
+		queueScript(t, ScriptContext{}, block, source, "", nil)
+		entry := recordedlog.Entry{StartsShard: true, TimestampMs: startTimestampMs, Payload: block.Finish(resp.RESP2).Payload}
+		for entryVersion := version.Number(version.Initial); entryVersion <= version.Max; entryVersion++ {
+			if reply := recordedlog.NewLog(Machine{}, entryVersion).Append(entry); err == nil || string(reply) != "*1\r\n"+string(resp.AppendError(nil, err.Error())) {
+				t.Errorf("%.20q returned %q in version %d, expected the error %v", source, reply, entryVersion, err)
+			}
+		}
+	}
+}
+
 func TestBlockCarriesEachSourceOnceFromVersion6(t *testing.T) {
 	const callCount = 100
 	source := "return redis.call('incr', 'n') --" + strings.Repeat("x", 200)

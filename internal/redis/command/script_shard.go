@@ -42,7 +42,7 @@ func (r *ScriptRegistry) findFirstShard(context ScriptContext, loaded loadedScri
 	for _, isLarge := range []bool{false, true} {
 		var probeErr error
 		err = r.runWithPermit(context, isLarge, func() { shard, probeErr = probeScript(loaded, values, timeMs, isLarge) })
-		if !errors.Is(probeErr, errProbeIsLarge) {
+		if !errors.Is(probeErr, errProbeIsLarge) && !errors.Is(probeErr, script.ErrNoPermit) {
 			break
 		}
 	}
@@ -51,14 +51,14 @@ func (r *ScriptRegistry) findFirstShard(context ScriptContext, loaded loadedScri
 
 // probeScript ends with errProbeIsLarge after script.ProgressStepCount steps, unless isLarge is set.
 func probeScript(loaded loadedScript, values [][]byte, timeMs int64, isLarge bool) (shard string, err error) {
-	program, err := loadProgram(loaded.code, version.Max)
+	program, err := loadProgram(loaded.code, version.Max, isLarge)
 	if err != nil {
 		return "", err
 	}
 	e := acquireExecution(nil, timeMs, nil)
 	defer e.release()
 	probe := &shardProbe{scriptHost: scriptHost{execution: e, scriptEnvelope: scriptEnvelope{flags: loaded.flags}}, mayRunLong: isLarge}
-	_, _, err = program.Run(script.Invocation{Host: probe, Arguments: values})
+	_, _, err = program.Run(script.Invocation{Host: probe, Arguments: values, MustNotWait: !isLarge})
 	return probe.foundShard, err
 }
 

@@ -82,8 +82,7 @@ func Analyze(source string, findCommand func(name []byte) *spec.Command) (access
 			access = Access{MayCallAnyCommand: true, MayUseUndeclaredKeys: true}
 		}
 	}()
-	if IsLargeSource(source) {
-		acquirePermit()
+	if needsPermit(estimateCompilationBytes(source)) && acquirePermit(true) == nil {
 		defer releasePermit()
 	}
 	statements, _ := parse.Parse(strings.NewReader(source), chunkName)

@@ -1,6 +1,8 @@
 package script
 
 import (
+	"errors"
+	"fmt"
 	"runtime"
 	"strings"
 	"sync"
@@ -8,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/version"
 )
@@ -75,29 +78,38 @@ func TestWhileLoopsJumpToTheirCondition(t *testing.T) {
 	}
 }
 
-func TestLargeWorkWaitsForAMemoryPermit(t *testing.T) {
+func TestOnlyLargeWorkNeedsAMemoryPermit(t *testing.T) {
+	const nestCalls = "local function f(depth) if depth > 0 then pcall(f, depth - 1) else for i = 1, %d do end end end f(%d)"
+	largeSource := "local f " + strings.Repeat("f = function() end ", 900)
+	largeRuns := []*Program{compileScript(t, "return #string.rep('x', 2e7)"), compileScript(t, fmt.Sprintf(nestCalls, 200_000, 20))}
+	for range maxPermitCount {
+		_ = acquirePermit(true)
+	}
+	defer memorybudget.SetLimit(memorybudget.LimitBytes())
+	memorybudget.SetLimit(1 << 30)
+	for _, source := range []string{"return #string.rep('x', 1e7)", fmt.Sprintf(nestCalls, 1, 20)} {
+		if _, _, err := compileScript(t, source).Run(Invocation{Host: echoHost{}, MaxReplyBytes: 100, MustNotWait: true}); err != nil {
+			t.Errorf("%s has the error %v, expected it to need no permit", source, err)
+		}
+	}
 	var finishedCount atomic.Int32
 	var group sync.WaitGroup
-	largeRuns := []*Program{
-		compileScript(t, "return #string.rep('x', 5e6)"),
-		compileScript(t, "local function f(depth) if depth > 0 then pcall(f, depth - 1) end end f(9)"),
-	}
-	for range maxPermitCount {
-		acquirePermit()
-	}
 	for _, program := range largeRuns {
+		if _, _, err := program.Run(Invocation{Host: echoHost{}, MustNotWait: true}); !errors.Is(err, ErrNoPermit) {
+			t.Errorf("a large run that must not wait has the error %v", err)
+		}
 		group.Go(func() {
 			_, _, _ = runProgram(program)
 			finishedCount.Add(1)
 		})
 	}
+	if _, err := CompileWithoutWaiting(largeSource, version.Max); !errors.Is(err, ErrNoPermit) {
+		t.Errorf("a large compilation that must not wait has the error %v", err)
+	}
 	group.Go(func() {
-		_, _ = Compile("local f "+strings.Repeat("f = function() end ", 900), version.Max)
+		_, _ = Compile(largeSource, version.Max)
 		finishedCount.Add(1)
 	})
-	if reply, _, _ := runProgram(compileScript(t, "return #string.rep('x', 1e6)")); string(reply) != ":1000000\r\n" {
-		t.Errorf("a small script returned %q, expected 1000000", reply)
-	}
 	time.Sleep(200 * time.Millisecond)
 	if count := finishedCount.Load(); count > 0 {
 		t.Errorf("%d large runs or compilations finished without a permit", count)

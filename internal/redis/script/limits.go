@@ -72,6 +72,7 @@ func (r *run) passStepThreshold() {
 	r.dropClosedUpvalues()
 	r.stepThreshold = min(r.stepCount+ProgressStepCount, MaxStepCount)
 	abortOnError(r.Host.CheckProgress(r.stepCount))
+	r.ensurePermit()
 }
 
 // chargeMemory must precede any allocation whose size the script controls.
@@ -80,9 +81,6 @@ func (r *run) chargeMemory(byteCount int) {
 		panic(abort{errTooMuchMemory})
 	}
 	r.chargeSteps(1 + byteCount/copiedBytesPerStep)
-	if r.memoryBytes >= largeRunBytes {
-		r.ensurePermit()
-	}
 }
 
 func (r *run) chargeScan(byteCount int) { r.chargeSteps(byteCount / scannedBytesPerStep) }

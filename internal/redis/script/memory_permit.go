@@ -1,6 +1,7 @@
 package script
 
 import (
+	"errors"
 	"strings"
 	"sync"
 
@@ -11,8 +12,10 @@ import (
 // A large run or compilation first waits for a permit, so that a node's scripts together stay within its memory limit. The
 // wait changes no result. The holder of a permit never waits for another one.
 const (
-	// A run is large from largeRunBytes of allocations, or from largeThreadCount threads, whose stacks are not charged.
-	largeRunBytes, largeThreadCount = 4 << 20, 5
+	// Work needs a permit from the inverse of smallWorkDivisor of the memory limit. The node's workers bound the sum of smaller work.
+	smallWorkDivisor = 64
+	// Stacks are not charged. A thread takes from minThreadBytes to maxThreadBytes, and a step adds up to stackBytesPerStep.
+	minThreadBytes, maxThreadBytes, stackBytesPerStep = 96 << 10, 3 << 20, 256
 	// largeCompilationBytes applies to the result of estimateCompilationBytes.
 	largeCompilationBytes = 8 << 20
 	// compiledBytesFactor bounds the memory of a compilation, relative to the source.
@@ -30,18 +33,38 @@ var applyMemoryLimit = sync.OnceFunc(func() {
 	}
 })
 
-func acquirePermit() {
+// ErrNoPermit ends large work that may not wait for memory.
+var ErrNoPermit = errors.New("the script needs a memory permit, and none is free")
+
+func needsPermit(byteCount int) bool {
+	return int64(byteCount) >= memorybudget.LimitBytes()/smallWorkDivisor
+}
+
+func acquirePermit(mayWait bool) error {
 	applyMemoryLimit()
+	if !mayWait {
+		select {
+		case usedPermits <- struct{}{}:
+			return nil
+		default:
+			return ErrNoPermit
+		}
+	}
 	usedPermits <- struct{}{}
 	heaplimit.WaitForCapacity()
+	return nil
 }
 
 func releasePermit() { <-usedPermits }
 
-// ensurePermit acquires one for the rest of the run.
+// ensurePermit acquires one for the rest of the run, once the run is large.
 func (r *run) ensurePermit() {
-	if !r.hasPermit {
-		acquirePermit()
+	stackBytes := r.threadCount * maxThreadBytes
+	if r.version >= 6 {
+		stackBytes = min(stackBytes, r.threadCount*minThreadBytes+r.stepCount*stackBytesPerStep)
+	}
+	if !r.hasPermit && needsPermit(r.memoryBytes+stackBytes) {
+		abortOnError(acquirePermit(!r.MustNotWait))
 		r.hasPermit = true
 	}
 }
@@ -50,7 +73,7 @@ func estimateCompilationBytes(source string) int {
 	return compiledBytesFactor*len(source) + prototypeBytes*(2+strings.Count(source, "function"))
 }
 
-// IsLargeSource reports whether Compile and Analyze wait for a memory permit.
+// IsLargeSource reports whether Compile and Analyze can take long, or need a memory permit.
 func IsLargeSource(source string) bool {
 	return estimateCompilationBytes(source) > largeCompilationBytes
 }

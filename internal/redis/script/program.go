@@ -43,11 +43,22 @@ func ComputeDigest(source []byte) string {
 
 // Compile returns the Program of source, with the results and step counts of entryVersion, or an error reply.
 func Compile(source string, entryVersion version.Number) (*Program, error) {
+	return compileSource(source, entryVersion, true)
+}
+
+// CompileWithoutWaiting is Compile, except that it can return ErrNoPermit.
+func CompileWithoutWaiting(source string, entryVersion version.Number) (*Program, error) {
+	return compileSource(source, entryVersion, false)
+}
+
+func compileSource(source string, entryVersion version.Number, mayWait bool) (*Program, error) {
 	if err := spec.CheckLength("script", len(source), maxSourceBytes); err != nil {
 		return nil, err
 	}
-	if IsLargeSource(source) {
-		acquirePermit()
+	if needsPermit(estimateCompilationBytes(source)) {
+		if err := acquirePermit(mayWait); err != nil {
+			return nil, err
+		}
 		defer releasePermit()
 	}
 	w := newRewriter(source, entryVersion)

@@ -3,6 +3,7 @@ package script
 import (
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/yuin/gopher-lua/ast"
 )
@@ -77,10 +78,10 @@ func (w *rewriter) rewriteNumber(e *ast.NumberExpr) float64 {
 	if !isValid {
 		panic(syntaxError{e.Line(), "malformed number"})
 	}
-	if w.version >= 6 {
-		w.comparisonCount += comparisonsPerStep * countSlowParseSteps(e.Value, number)
-	} else {
+	if w.version < 6 {
 		w.constants[strconv.FormatFloat(number, 'e', -1, 64)] = struct{}{}
+	} else if strings.Trim(e.Value, "0.") != "" {
+		w.comparisonCount += comparisonsPerStep * countSlowParseSteps(e.Value, number)
 	}
 	e.Value = strconv.FormatFloat(number, 'x', -1, 64)
 	return number

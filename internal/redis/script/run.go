@@ -34,6 +34,8 @@ type Invocation struct {
 	// Protocol and MaxReplyBytes apply to the script's own reply.
 	Protocol      resp.Protocol
 	MaxReplyBytes int
+	// MustNotWait makes a large run end with ErrNoPermit, unless a permit is free.
+	MustNotWait bool
 }
 
 // run is the state of one execution of a Program.
@@ -176,9 +178,8 @@ func (r *run) callProtected(function lua.LValue, arguments ...lua.LValue) (resul
 	}
 	r.chargeSteps(threadSteps + len(arguments))
 	earlierStepCount := r.stepCount
-	if r.threadCount++; r.threadCount >= largeThreadCount {
-		r.ensurePermit()
-	}
+	r.threadCount++
+	r.ensurePermit()
 	defer func() {
 		r.threadCount--
 		if cause := recover(); cause != nil {

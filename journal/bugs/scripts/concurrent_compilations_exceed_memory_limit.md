@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** A node compiles 8 small and 2 large sources at once, and refuses a command that waits until its deadline. That aborts a block. Large compilations also take a memory permit, for which replicas only wait.
 The cache of programs follows the memory limit, and holds them without the compiler's spare capacity. The same load now reaches 244 MiB.
 
-**Test.** `TestScriptThatFindsNoPermitAbortsItsBlock`, `TestLargeWorkWaitsForAMemoryPermit`.
+**Test.** `TestScriptThatFindsNoPermitAbortsItsBlock`, `TestOnlyLargeWorkNeedsAMemoryPermit`.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** 16 workers ran scripts at once, whatever the node's memory.
 
-**Fix.** A run above 4 MiB or with five threads waits for one of the permits, of which a node has one per 512 MiB. The same load now reaches 389 MiB. Large scripts of different shards can wait for each other, and a small one pays one comparison per allocation.
+**Fix.** A run above a sixty-fourth of the node's limit waits for one of the permits, of which a node has one per 512 MiB. The same load now reaches 389 MiB. Large scripts of different shards can wait for each other. [The first threshold was too low](script_permit_stalls_reads_of_other_shards.md).
 
-**Test.** `TestLargeWorkWaitsForAMemoryPermit`.
+**Test.** `TestOnlyLargeWorkNeedsAMemoryPermit`.
