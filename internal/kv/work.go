@@ -28,6 +28,8 @@ type Growth struct {
 	RewrittenBytes int
 	// RecordCount estimates the records that its payload adds, such as the elements of a collection.
 	RecordCount int
+	// IsPop is Request.IsPop.
+	IsPop bool
 }
 
 // WorkCounter is implemented by a Txn whose shard limits the work of its unapplied entries.

@@ -97,6 +97,7 @@ func (r *Router) sendWrites(state *shardState, leader path) {
 			write.PreviousSequence = state.writes[state.sentWriteCount-1].sequence
 		}
 		if !r.sendWrite(op, leader, write) {
+			state.pops.remove(op)
 			r.backOff(state, &state.writeRetryAt)
 			return
 		}

@@ -8,7 +8,7 @@ import (
 const (
 	// popWindowBytes limits the expected results of a shard's pops in flight to what a replica's result cache always holds.
 	popWindowBytes = 16 << 20
-	// initialPopResultBytes is the expected result of a shard's first pop. Each result has the weight 1/popResultWeight.
+	// initialPopResultBytes is the expected result of a shard's first pop. A result raises the estimate at once, and lowers it with the weight 1/popResultWeight.
 	initialPopResultBytes, popResultWeight = 1 << 20, 4
 	// resolutionInterval is the step by which the deadline of an unresolved pop grows.
 	resolutionInterval = 2 * time.Second
@@ -26,7 +26,7 @@ var (
 // popWindow limits the pops of one shard that this node has sent, by the expected size of their results.
 type popWindow struct {
 	sentCount int
-	// resultBytes is a moving average, or 0 before the first result.
+	// resultBytes follows the recent results, or is 0 before the first result.
 	resultBytes int
 }
 
@@ -40,14 +40,21 @@ func (w *popWindow) estimateResultBytes() int {
 func (w *popWindow) isFull() bool { return w.sentCount*w.estimateResultBytes() >= popWindowBytes }
 
 func (w *popWindow) observeResult(byteCount int) {
-	estimate := w.estimateResultBytes()
-	w.resultBytes = max(estimate+(byteCount-estimate)/popResultWeight, 1)
+	w.resultBytes = max(w.resultBytes+(byteCount-w.resultBytes)/popResultWeight, byteCount, 1)
+}
+
+// remove takes a write that has finished or must be sent again.
+func (w *popWindow) remove(op *operation) {
+	if op.isInPopWindow {
+		op.isInPopWindow = false
+		w.sentCount--
+	}
 }
 
 // enterPopWindow reports whether op, the next write of its shard, may be sent now.
 func (r *Router) enterPopWindow(op *operation) bool {
 	state := op.state
-	if !op.request.IsPop || op.isInPopWindow {
+	if !op.request.IsPop {
 		return true
 	}
 	if state.pops.isFull() {
@@ -61,11 +68,10 @@ func (r *Router) enterPopWindow(op *operation) bool {
 
 // leavePopWindow takes an operation that has finished with result, which is nil after a failure.
 func (r *Router) leavePopWindow(op *operation, result []byte) {
-	if !op.isInPopWindow {
+	if !op.request.IsPop {
 		return
 	}
-	op.state.pops.sentCount--
-	if result != nil {
+	if op.state.pops.remove(op); result != nil {
 		op.state.pops.observeResult(len(result))
 	}
 	r.markDirty(op.state)

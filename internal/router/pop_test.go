@@ -99,7 +99,7 @@ func TestAppliedPopsReturnResultsThatExceedTheLink(t *testing.T) {
 				t.Errorf("at %v Mbit/s, pop %d has the error %v, expected a result or a refusal", linkMbitS, index, pop.Err)
 			}
 		}
-		if len(delivered) < 16 {
+		if len(delivered)*group.writeResultBytes < popWindowBytes {
 			t.Errorf("at %v Mbit/s, only the pops %s were delivered", linkMbitS, strings.Join(delivered, " "))
 		}
 		f.requireApplied(group, delivered...)

@@ -68,7 +68,9 @@ func (s *shardState) findWrite(op *operation) int {
 // sent again, in order.
 func (s *shardState) rewindWrites(index int) {
 	for ; s.sentWriteCount > index; s.sentWriteCount-- {
-		s.writes[s.sentWriteCount-1].current = nil
+		op := s.writes[s.sentWriteCount-1]
+		op.current = nil
+		s.pops.remove(op)
 	}
 }
 

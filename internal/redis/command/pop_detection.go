@@ -62,9 +62,11 @@ func indexRemovalTraits(namesByTrait map[removalTraits][]string) (byOpcode [256]
 // with traitPop, and for a block or a script that has one of them, or both reads and removes. A block with ONCE stores its reply.
 func IsPop(payload []byte) bool {
 	var traits removalTraits
-	if payload[0]&payloadKindMask != payloadBlock {
+	switch {
+	case len(payload) == 0:
+	case payload[0]&payloadKindMask == payloadSingle:
 		traits = findCommandTraits(payload[1:])
-	} else if !HasToken(payload) {
+	case payload[0]&payloadKindMask == payloadBlock && !HasToken(payload):
 		for input := (decoder{data: payload[1:]}); input.hasMore(); {
 			traits |= findCommandTraits(input.readChunk())
 		}
@@ -73,6 +75,9 @@ func IsPop(payload []byte) bool {
 }
 
 func findCommandTraits(encoded []byte) removalTraits {
+	if len(encoded) == 0 {
+		return 0
+	}
 	opcode, arguments := encoded[0], decoder{data: encoded[1:]}
 	switch opcode {
 	case setOpcode:
@@ -108,7 +113,7 @@ func findScriptTraits(code []byte) removalTraits {
 	if found || len(code) == 0 {
 		return traits
 	}
-	source, _ := decodeSource(code) // encodeSource has produced code on this node.
+	source, _ := decodeSource(code) // Malformed code runs nothing.
 	for literal := range bytes.FieldsFuncSeq(source, func(character rune) bool { return strings.ContainsRune(`'"[]`, character) }) {
 		traits |= findNameTraits(literal)
 	}

@@ -84,6 +84,9 @@ func readBlocking(c *connection, words [][]byte, timeout time.Duration) error {
 			request.BlockFor, request.WaitID = 0, 0
 		}
 		request.Deadline = start.Add(request.BlockFor + deadline)
+		if isFirst || isFinal {
+			request.Deadline = request.Deadline.Add(c.computeDeadlineExtension())
+		}
 		response := readSincePoll(c, request, polledPayload)
 		if isFirst {
 			c.backend.ObserveRead(&request, response.Cause, start, response.Err)

@@ -141,6 +141,20 @@ func TestSharedConnectionOutlastsAFailoverWhileItIsOpen(t *testing.T) {
 	})
 }
 
+func TestBlockingReadOfSharedConnectionOutlastsAFailover(t *testing.T) {
+	testLibraries(t, sharingLibraries, func(t *testing.T, f *fixture) {
+		f.servesReads.Store(false)
+		f.applyCommand("XADD s 1 f v")
+		f.client.Send("XREAD BLOCK 5000 STREAMS s 0")
+		read := f.takeSubmission(false)
+		if timeout := read.request.Deadline.Sub(f.clock.Now()); timeout != 4500*time.Millisecond {
+			t.Errorf("the first read has %v, expected 4.5 s", timeout)
+		}
+		f.execute(read)
+		f.client.Receive()
+	})
+}
+
 func TestSlotChangeDoesNotAffectASharedConnection(t *testing.T) {
 	for _, library := range sharingLibraries {
 		synctest.Test(t, func(t *testing.T) {

@@ -32,6 +32,7 @@ type proposal struct {
 	amplifiedBytes uint64
 	mayRewrite     bool
 	isMaintenance  bool
+	isPop          bool
 	// timerCount is the write's term of TakeTimerEstimate.
 	timerCount int
 	// minDuration is the part of the delay until the write's visibility time that no queue has caused, or 0.
@@ -46,6 +47,8 @@ type requests struct {
 	*core
 	// queued holds the writes that are not in the log yet, and proposed the others, in order.
 	queued, proposed []proposal
+	// latePops holds the pops that have timed out in proposed, in order. They count against no limit but that of unapplied entries.
+	latePops []proposal
 	// writeBytes covers both lists, and proposedBytes is what the second takes on a link.
 	writeBytes, proposedBytes int
 	// cacheRoundTrip is the result of findCacheRoundTrip when writes were last proposed.
@@ -85,7 +88,7 @@ func (q *requests) queueWrite(write *shard.Write, growth kv.Growth, done func(sh
 	growth.AmplifiedBytes = q.boundAmplifiedBytes(growth)
 	q.queued = append(q.queued, proposal{
 		write: write, done: done, deadline: q.env.Now.Add(proposalTimeout), amplifiedBytes: uint64(growth.AmplifiedBytes), mayRewrite: growth.RewrittenBytes > 0,
-		timerCount: max(len(write.KeyHashes)+1, growth.RecordCount/2),
+		timerCount: max(len(write.KeyHashes)+1, growth.RecordCount/2), isPop: growth.IsPop,
 	})
 }
 
@@ -171,6 +174,7 @@ func (q *requests) finishEntry(entry *entry, result entryResult) {
 		q.finishProposal(q.proposed[0], result.outcome, result.result)
 		q.proposed = dropProposals(q.proposed, 1)
 	}
+	q.finishLatePop(entry, result)
 	q.resumeOverlappingReads(entry, result.hasProgramKeys)
 	for _, hash := range result.programKeys {
 		q.resumeMatchingReads(hash)
@@ -189,6 +193,7 @@ func (q *requests) abandon(firstIndex uint64) {
 		q.finishProposals(&abandoned, len(abandoned), shard.OutcomeUnknown)
 		q.proposed = q.proposed[:position]
 	}
+	q.abandonLatePops(firstIndex)
 	q.resumeAllReads()
 	for _, read := range q.reads {
 		if read.isStale = true; read.phase == awaitingIndex {
@@ -201,6 +206,7 @@ func (q *requests) abandon(firstIndex uint64) {
 func (q *requests) expireProposals(list *[]proposal, outcome shard.Outcome) (lastIndex uint64) {
 	for len(*list) > 0 && q.pollDeadline((*list)[0].deadline) {
 		lastIndex = (*list)[0].index
+		q.retainLatePop(&(*list)[0])
 		q.finishProposals(list, 1, outcome)
 	}
 	return lastIndex

@@ -133,6 +133,7 @@ func (r *Replica) processRequests() {
 	if expiredIndex, l := q.expireProposals(&q.proposed, shard.OutcomeUnknown), r.leadership; l != nil {
 		l.abandonedIndex = max(l.abandonedIndex, expiredIndex)
 	}
+	q.expireLatePops()
 	if r.hasWaitingReads() {
 		input := readInput{state: &r.readState, view: r.buildView(), hasLease: r.leases.hasLease(), canQueueWrites: r.canQueueWrites()}
 		q.processReads(&input)
@@ -140,7 +141,7 @@ func (r *Replica) processRequests() {
 			r.leadership.recordBlockedReads(r.id, input.blockedCount)
 		}
 	}
-	if len(q.queued)+len(q.proposed) == 0 && !r.hasWaitingReads() && (r.leader != raft.None || !q.hasRecentRefusal()) {
+	if len(q.queued)+len(q.proposed)+len(q.latePops) == 0 && !r.hasWaitingReads() && (r.leader != raft.None || !q.hasRecentRefusal()) {
 		*q = requests{queued: recycleList(q.queued), proposed: recycleList(q.proposed)}
 		r.env.spareRequests.put(q)
 		r.requests = nil

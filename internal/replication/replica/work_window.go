@@ -15,6 +15,9 @@ import (
 // workWindowBytes bounds the work that is committed ahead of a write and that its leader has not applied yet.
 const workWindowBytes = 512 << 20
 
+// popWindowDivisor lowers that window for a pop. Its result is kept until its client takes it, and is less than its work.
+const popWindowDivisor = 8
+
 // minRewriteWindowBytes is the least to which a lack of disk space lowers that window.
 const minRewriteWindowBytes = 2 << 20
 
@@ -56,6 +59,9 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 		return 0 // Maintenance and loads have their own bounds.
 	}
 	limit, reserveFactor := l.state.WorkBytes+l.findWorkWindow(), diskspace.FollowerFactor
+	if p.isPop {
+		limit = l.state.WorkBytes + l.findWorkWindow()/popWindowDivisor
+	}
 	if p.amplifiedBytes > 0 {
 		reserveFactor = diskspace.GrowthFactor
 	} else if !p.mayRewrite {

@@ -1,0 +1,14 @@
+# Unread replies of pipelined pops exceed the memory limit
+
+Status: fixed
+
+**Found by** an independent check of the fixes of pops (a model), on real processes.
+
+**Symptom.** After 50 null replies, one connection's 1,000 unread `RPOPLPUSH` replies of 4 MB took 1,521 MiB of client buffers, whose limit was 128 MiB.
+
+**Cause.** It was a regression of [keeping every pop's result](full_client_buffers_discard_popped_elements.md). Only an estimate from earlier results limited the pops in flight, and a repeated pop bypassed that window.
+
+**Fix.** The leader logs a pop with a work limit of 64 MiB above its applied work, instead of 512 MiB, which bounds the results whatever the estimate. A skipped pop passes the window again, and a large result raises the estimate at once.
+The buffers then took 179 MiB. The cost is that a pop is repeated or refused while 64 MiB of work precede it.
+
+**Test.** `TestLeaderBoundsTheResultsOfUnexpectedlyLargePops`.

@@ -1,0 +1,81 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+const popElementBytes = 2 << 20
+
+// bufferingCaller is a client that reads no reply, at a node that starts pops while those take less than limitBytes.
+type bufferingCaller struct{ resultBytes, limitBytes, unknownCount int }
+
+func (*bufferingCaller) IsConnected() bool { return true }
+
+func (c *bufferingCaller) CheckStart() error {
+	if c.resultBytes >= c.limitBytes {
+		return kv.ErrUnavailable
+	}
+	return nil
+}
+
+func (c *bufferingCaller) submitPops(cluster *virtualcluster.Cluster, client *node, count int, words ...string) {
+	for range count {
+		request := cluster.NewRequest(client, words...)
+		request.IsPop, request.Caller, request.ResolveUntil = true, c, math.MaxInt64
+		client.Executor.Submit(request, func(response kv.Response) {
+			if c.resultBytes += len(response.Result); errors.Is(response.Err, kv.ErrOutcomeUnknown) {
+				c.unknownCount++
+			}
+		})
+	}
+}
+
+// startPolledQueue returns a cluster whose router expects small results, and whose list has an element of popElementBytes.
+func startPolledQueue(t *testing.T, caller *bufferingCaller) (c *virtualcluster.Cluster, leader *node) {
+	c = virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "mumbai"}})
+	leader = c.Node("tokyo")
+	c.CreateShard(leader, "s")
+	c.MustRun(leader, "RPUSH", "{s}ring", strings.Repeat("x", popElementBytes))
+	caller.submitPops(c, leader, 50, "LPOP", "{s}empty")
+	c.RunFor(2 * time.Second)
+	return c, leader
+}
+
+func TestLargePopsOutlastASlowCommit(t *testing.T) {
+	t.Parallel()
+	caller := &bufferingCaller{limitBytes: math.MaxInt}
+	c, leader := startPolledQueue(t, caller)
+	for range 24 {
+		c.MustRun(leader, "RPUSH", "{s}ring", strings.Repeat("x", popElementBytes))
+	}
+	c.Node("singapore").Pause()
+	c.Node("mumbai").Pause()
+	caller.submitPops(c, leader, 25, "LPOP", "{s}ring")
+	c.RunFor(4 * time.Second)
+	c.Node("singapore").Resume()
+	c.Node("mumbai").Resume()
+	c.RunFor(10 * time.Second)
+	expected := fmt.Sprintf(":%d\r\n", 25-caller.resultBytes/popElementBytes)
+	if remaining := c.MustRun(leader, "LLEN", "{s}ring"); caller.unknownCount > 0 || remaining != expected || caller.resultBytes < popElementBytes {
+		t.Errorf("%d pops have an unknown outcome, and the length is %q, expected 0 and %q", caller.unknownCount, remaining, expected)
+	}
+}
+
+func TestLeaderBoundsTheResultsOfUnexpectedlyLargePops(t *testing.T) {
+	t.Parallel()
+	caller := &bufferingCaller{limitBytes: 1 << 20}
+	c, leader := startPolledQueue(t, caller)
+	caller.submitPops(c, leader, 200, "RPOPLPUSH", "{s}ring", "{s}ring")
+	c.RunFor(5 * time.Second)
+	if caller.unknownCount > 0 || caller.resultBytes < popElementBytes || caller.resultBytes > 64<<20+popElementBytes {
+		t.Errorf("%d pops have an unknown outcome, and the results have %d bytes, expected 0 and at most 66 MiB", caller.unknownCount, caller.resultBytes)
+	}
+}
