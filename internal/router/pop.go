@@ -8,6 +8,8 @@ import (
 const (
 	// popWindowBytes limits the expected results of a shard's pops in flight to what a replica's result cache always holds.
 	popWindowBytes = 16 << 20
+	// nodePopWindowBytes limits those of all shards together, apart from one pop each.
+	nodePopWindowBytes = 32 << 20
 	// initialPopResultBytes is the expected result of a shard's first pop. A result raises the estimate at once, and lowers it with the weight 1/popResultWeight.
 	initialPopResultBytes, popResultWeight = 1 << 20, 4
 	// resolutionInterval is the step by which the deadline of an unresolved pop grows.
@@ -28,6 +30,8 @@ type popWindow struct {
 	sentCount int
 	// resultBytes follows the recent results, or is 0 before the first result.
 	resultBytes int
+	// nodeBytes is Router.popBytes.
+	nodeBytes *int
 }
 
 func (w *popWindow) estimateResultBytes() int {
@@ -37,17 +41,29 @@ func (w *popWindow) estimateResultBytes() int {
 	return w.resultBytes
 }
 
-func (w *popWindow) isFull() bool { return w.sentCount*w.estimateResultBytes() >= popWindowBytes }
+func (w *popWindow) estimateSentBytes() int { return w.sentCount * w.estimateResultBytes() }
+
+// isFull always admits one pop, so that a shard waits only for its own results.
+func (w *popWindow) isFull() bool {
+	return w.estimateSentBytes() >= popWindowBytes || w.sentCount > 0 && *w.nodeBytes >= nodePopWindowBytes
+}
+
+func (w *popWindow) addSentCount(count int) {
+	w.sentCount += count
+	*w.nodeBytes += count * w.estimateResultBytes()
+}
 
 func (w *popWindow) observeResult(byteCount int) {
+	*w.nodeBytes -= w.estimateSentBytes()
 	w.resultBytes = max(w.resultBytes+(byteCount-w.resultBytes)/popResultWeight, byteCount, 1)
+	*w.nodeBytes += w.estimateSentBytes()
 }
 
 // remove takes a write that has finished or must be sent again.
 func (w *popWindow) remove(op *operation) {
 	if op.isInPopWindow {
 		op.isInPopWindow = false
-		w.sentCount--
+		w.addSentCount(-1)
 	}
 }
 
@@ -62,7 +78,7 @@ func (r *Router) enterPopWindow(op *operation) bool {
 		return false
 	}
 	op.isInPopWindow = true
-	state.pops.sentCount++
+	state.pops.addSentCount(1)
 	return true
 }
 

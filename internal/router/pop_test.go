@@ -106,6 +106,26 @@ func TestAppliedPopsReturnResultsThatExceedTheLink(t *testing.T) {
 	}
 }
 
+func TestShardsShareOneWindowOfPops(t *testing.T) {
+	const shardCount = 20
+	f := newFixture(t, 0)
+	for index := range shardCount {
+		f.addShard(fmt.Sprint(index))
+		f.requireSuccess(f.submitRead(5, fmt.Sprint(index)))
+	}
+	var pops []*call
+	for index := range 16 * shardCount {
+		pops = append(pops, f.submit(5, &kv.Request{Shard: fmt.Sprint(index % shardCount), Write: true, Payload: []byte("a"), IsPop: true}))
+	}
+	f.world.RunFor(regionSpacing)
+	if count := f.routers[5].Stats().ForwardedWriteCount; count < shardCount || count > shardCount+nodePopWindowBytes/initialPopResultBytes {
+		t.Errorf("%d pops are in flight, expected one per shard and at most the node's window more", count)
+	}
+	if f.requireSuccess(pops...); f.routers[5].popBytes != 0 {
+		t.Errorf("%d bytes remain in the window, expected 0", f.routers[5].popBytes)
+	}
+}
+
 func TestSmallPipelinedPopsTakeTwoRoundTrips(t *testing.T) {
 	f, _ := newWarmFixture(t, 0)
 	var pops []*call

@@ -86,7 +86,7 @@ func (r *Router) ensureShard(name string) *shardState {
 			delete(r.shards, oldest.name)
 		}
 	}
-	state := &shardState{name: strings.Clone(name), isSystem: topology.IsSystemShard(name)}
+	state := &shardState{name: strings.Clone(name), isSystem: topology.IsSystemShard(name), pops: popWindow{nodeBytes: &r.popBytes}}
 	state.timer = r.loop.NewTimer(func() { r.checkOperations(state) })
 	state.element = r.recency.PushBack(state)
 	r.shards[state.name] = state

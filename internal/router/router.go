@@ -121,6 +121,8 @@ type Router struct {
 	windows      map[string]*readWindow
 	// writeBytes holds the unanswered forwarded writes, by their next hop.
 	writeBytes map[topology.NodeID]writeBytes
+	// popBytes is the sum of the expected results in all shards' popWindows.
+	popBytes int
 	// writeQueueLimits holds the nodes whose link was congested recently: see adjustWriteQueueLimit.
 	writeQueueLimits map[topology.NodeID]writeQueueLimit
 	// relays maps a node that is silent or slow for this one to a node that it answers.

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"fmt"
+	"slices"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/command"
@@ -44,7 +45,7 @@ func (s *sequencer) recordWriteOutcome(completed *completion, isUnknown bool) {
 			s.uncertainWrites = make(map[string]uint64)
 		}
 		s.uncertainWrites[shard] = max(s.uncertainWrites[shard], number)
-	case completed.response.Err == nil && s.isUncertain(shard) && s.uncertainWrites[shard] < number:
+	case completed.response.Err == nil && s.isUncertain(shard) && s.uncertainWrites[shard] < number && !completed.mayHaveStoredReply():
 		delete(s.uncertainWrites, shard)
 	default:
 		return
@@ -52,20 +53,25 @@ func (s *sequencer) recordWriteOutcome(completed *completion, isUnknown bool) {
 	s.hasUncertainShard.Store(len(s.uncertainWrites) > 0)
 }
 
+// mayHaveStoredReply reports whether the response can come from a read, as that of a refused block with ONCE does.
+func (c *completion) mayHaveStoredReply() bool {
+	return len(c.operations) > 0 && command.HasToken(c.operations[0].request.Payload)
+}
+
 // awaitFence reports whether next, which is otherwise ready, must wait for a fence, and submits that.
 func (s *sequencer) awaitFence(next *TopicOperation) bool {
-	if !next.command.IsPublication || next.fenceState == fenceApplied || next.fenceState == fenceFailed {
-		return false
-	}
-	if next.fenceState == fenceUnsent && s.isUncertain(next.command.Shards[0]) {
-		next.fenceState = fenceInFlight
-		s.submitFence(next)
+	for next.command.IsPublication && next.fenceState == fenceIdle && next.fencedShardCount < len(next.command.Shards) {
+		shard := next.command.Shards[next.fencedShardCount]
+		if next.fencedShardCount++; s.isUncertain(shard) {
+			next.fenceState = fenceInFlight
+			s.submitFence(next, shard)
+		}
 	}
 	return next.fenceState == fenceInFlight
 }
 
-func (s *sequencer) submitFence(topic *TopicOperation) {
-	fence := NewFence(topic.command.Shards[0])
+func (s *sequencer) submitFence(topic *TopicOperation, shard string) {
+	fence := NewFence(shard)
 	fence.Write, fence.Deadline = true, s.Clock.Now().Add(s.Deadline)
 	s.writeCount++
 	completed := completion{queue: &shardQueue{shard: fence.Shard}, topic: topic, writeNumber: s.writeCount}
@@ -78,12 +84,12 @@ func (s *sequencer) submitFence(topic *TopicOperation) {
 // applyFenceCompletion fails all waiting publications of the shard after a failure, so that their fences do not add up.
 func (s *sequencer) applyFenceCompletion(completed *completion) {
 	s.recordWriteOutcome(completed, false)
-	completed.topic.fenceState = fenceApplied
+	completed.topic.fenceState = fenceIdle
 	if completed.response.Err == nil {
 		return
 	}
 	for _, waiting := range s.topics.waiting {
-		if waiting.command.IsPublication && waiting.command.Shards[0] == completed.queue.shard {
+		if waiting.command.IsPublication && slices.Contains(waiting.command.Shards, completed.queue.shard) {
 			waiting.fenceState = fenceFailed
 		}
 	}
@@ -93,8 +99,7 @@ func (s *sequencer) applyFenceCompletion(completed *completion) {
 type fenceState uint8
 
 const (
-	fenceUnsent fenceState = iota
+	fenceIdle fenceState = iota
 	fenceInFlight
-	fenceApplied
 	fenceFailed
 )

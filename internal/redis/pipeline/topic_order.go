@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"bytes"
+	"slices"
 )
 
 // TopicCommandKind decides what a TopicCommand waits for, and what waits for it.
@@ -26,7 +27,7 @@ const (
 type TopicCommand struct {
 	Kind   TopicCommandKind
 	Shards []string
-	// IsPublication marks a TopicQuery of one shard that is refused while an earlier write of that shard may still be applied.
+	// IsPublication marks a TopicQuery that is refused while an earlier write of its shards may still be applied.
 	IsPublication bool
 	// ByteCount counts against the memory limits until the reply is written.
 	ByteCount int
@@ -48,7 +49,9 @@ type TopicOperation struct {
 	// readyShardCount is the length of the prefix of command.Shards that no longer delays the start.
 	readyShardCount                       int
 	isCollecting, isApplied, isRegistered bool
-	fenceState                            fenceState
+	// fencedShardCount is the length of the prefix of command.Shards that needs no further fence.
+	fencedShardCount int
+	fenceState       fenceState
 }
 
 // topicEvent is the progress of a TopicOperation.
@@ -118,7 +121,7 @@ func (s *sequencer) startTopicCommands() {
 		topics.waiting = dropFirst(topics.waiting, 1)
 		topics.runningCount, topics.isRunningQueries = topics.runningCount+1, next.command.Kind == TopicQuery
 		next.startCollecting()
-		if next.fenceState == fenceFailed && s.isUncertain(next.command.Shards[0]) {
+		if next.fenceState == fenceFailed && slices.ContainsFunc(next.command.Shards, s.isUncertain) {
 			next.Complete(s.Failures.ChooseReply(nil, ErrUncertainWrite))
 		} else {
 			next.command.Start(next)

@@ -37,6 +37,20 @@ func TestReadFollowsWriteWithUnknownOutcome(t *testing.T) {
 	}
 }
 
+func TestBlockWithOnlyMessagesFollowsEarlierWrites(t *testing.T) {
+	f := newFixture(t)
+	subscriber := resptest.Dial(t, f.server.Address)
+	subscriber.Expect("SUBSCRIBE {b}changes", `["subscribe" "{b}changes" :1]`)
+	f.client.Send("SET {b}k 1", "MULTI", "PUBLISH {a}changes early", "PUBLISH {b}changes early", "EXEC")
+	late := f.failWithUnknownOutcome()
+	f.takeSubmission(true).done(kv.Response{Err: kv.ErrUnavailable})
+	f.client.ExpectReplies("+OK", "+QUEUED", "+QUEUED", "-UNAVAILABLE ...")
+	f.client.Send("MULTI", "PUBLISH {b}changes ordered", "EXEC")
+	f.execute(late, f.takeSubmission(true))
+	f.client.ExpectReplies("+OK", "+QUEUED", "[:1]")
+	subscriber.ExpectReplies(`["message" "{b}changes" "ordered"]`)
+}
+
 func TestPublicationFollowsWriteWithUnknownOutcome(t *testing.T) {
 	f := newFixture(t)
 	subscriber := resptest.Dial(t, f.server.Address)

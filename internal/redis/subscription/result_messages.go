@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"sunkv/internal/platform/mono"
@@ -25,13 +26,26 @@ func (r *ResultMessages) TakeResult(result []byte) (reply []byte) {
 	return nil
 }
 
+func (r *ResultMessages) listChannelShards() (shards []string) {
+	for _, message := range r.messages {
+		shards = append(shards, spec.FindShardName(message.Channel))
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
 // PublishResult queues the messages that held gets from the connection's last request, which is in shard, and then its reply.
 // They take the position of a PUBLISH at this point. A message that cannot be sent by deadline is dropped.
 func (s *Session) PublishResult(held *ResultMessages, shard string, deadline mono.Time) {
 	s.commandCount++
 	publisher := s.publisher
 	publisher.CommandNumber = s.commandCount
-	s.connection.QueueTopicCommand(pipeline.TopicCommand{Kind: pipeline.TopicQuery, Shards: []string{shard}, Start: func(started *pipeline.TopicOperation) {
+	shards := []string{shard}
+	if shard == "" {
+		// The request has already run, and has changed nothing, so it can still be refused.
+		shards = held.listChannelShards()
+	}
+	s.connection.QueueTopicCommand(pipeline.TopicCommand{Kind: pipeline.TopicQuery, Shards: shards, IsPublication: shard == "", Start: func(started *pipeline.TopicOperation) {
 		// A request with an extended deadline can have its result after deadline.
 		s.hub.publishMessages(publisher, held, max(deadline, s.hub.Clock.Now().Add(s.hub.Deadline/10)), started.Complete)
 	}})
