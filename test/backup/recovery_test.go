@@ -155,10 +155,21 @@ func TestForcedDropSuspendsRetention(t *testing.T) {
 func TestAcceptedLossSuspendsRetention(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, devcluster.Options{})
-	f.expectOutput("every 1h", "backup", "file://"+t.TempDir(), "--every", "1h", "--keep", "1", "--full")
+	directory := t.TempDir()
+	first := f.runJob("backup", "file://"+directory)
+	// The scheduled backup waits for this name while the restore has reserved it.
+	f.writeKeys(dataset{}, "slow", 12_000, 1, 1000)
+	f.runJob("backup", "file://"+directory)
+	restore := []string{"restore", "file://" + directory, "--shard", "slow", "--as", "copy"}
+	f.runJob(append(restore, "--no-wait", "--max-rate", "0.1")...)
+	f.expectOutput("every 1h", "backup", "file://"+directory, "--every", "1h", "--keep", "1", "--full")
+	status := f.waitForStatus("the backup has started", func(status adminapi.BackupStatus) bool { return len(status.Jobs) == 4 })
 	lost := f.Nodes()[2]
 	_, err := f.InjectFault(devcluster.Fault{Action: "kill", Target: lost.Name})
 	f.requireSuccess(err)
 	testwait.Until(t, "the loss is accepted", func() bool { _, err := f.runCommand("node", "accept-loss", lost.Name); return err == nil })
 	f.waitForSuspension()
+	f.expectOutput("is complete", append(restore, "--cancel")...)
+	f.waitForEnd(status.Jobs[3].ID)
+	f.expectOutput(first.ID, "backup", "list", "file://"+directory)
 }

@@ -81,6 +81,7 @@ func (c *coordinator) storeJobWith(ctx context.Context, edit func(*Ledger, *Job)
 		if job.HasAcceptedLoss && !ledger.Jobs[index].HasAcceptedLoss {
 			ledger.suspendRetention(acceptedLossCause)
 		}
+		job.HasAcceptedLoss = job.HasAcceptedLoss || ledger.Jobs[index].HasAcceptedLoss
 		if ledger.Jobs[index] = job; c.request.Kind == adminapi.BackupJobBackup && (job.Phase == Job_PHASE_COMMIT || job.Phase == Job_PHASE_CLEAN) {
 			ledger.recordCommit(job)
 		}

@@ -11,13 +11,53 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/control/recovery"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // After a loss of data, the earlier backups may be the only copy, and the ledger may lack an operator's later commands.
 
 var errLedgerInvalidated = errors.New("a recovery or an accepted loss of the catalog has ended it, because it may have been finished or canceled before: run it again if you still need it")
+
+// updateHistory brings ledger to the present history of the cluster shard.
+func (s *Service) updateHistory(ctx context.Context, ledger *Ledger) error {
+	leader, err := s.newOperator(ctx).RunBarrier(topology.ClusterShardName)
+	if err != nil {
+		return err
+	}
+	// A leader of this binary writes the history at once, so only a loss can have removed it after the upgrade.
+	isUpgraded := s.config.Versions.IsActive(version.Initial + 1)
+	if !ledger.HasHistory && !isUpgraded {
+		recovered, err := operation.Await(s.newCaller(ctx), func(done func(*catalog.Record, error)) {
+			s.config.Store.Get(topology.ClusterShardName, recovery.RecoveredKey, operation.ComputeCatalogDeadline(s.config.Loop), done)
+		})
+		if err != nil {
+			return err
+		}
+		isUpgraded = recovered.Version > 0
+	}
+	return ledger.adoptHistory(leader.Config, isUpgraded, s.readTimeMs(), func() (uint64, error) { return s.readLastNoticeSequence(ctx) })
+}
+
+// adoptHistory is invalidateIfRecovered, except that what version 5 has written starts from the present history, because the
+// recoveries and the notices so far may be long past. isUpgraded reports that a missing history is lost instead.
+func (l *Ledger) adoptHistory(clusterShard *shard.Config, isUpgraded bool, nowMs int64, readSequence func() (uint64, error)) (err error) {
+	if !l.HasHistory && !isUpgraded {
+		l.Incarnation, l.TermEpoch = clusterShard.Incarnation, clusterShard.TermEpoch
+	}
+	l.invalidateIfRecovered(clusterShard, nowMs)
+	// A cluster without jobs and recoveries stores no ledger.
+	l.HasHistory = l.SizeVT() > 0
+	for _, job := range append(slices.Clip(l.Jobs), l.Schedule) {
+		if job.isRunning() && !job.HasNoticeSequence && job.decodeRequest().KeepCount > 0 && err == nil {
+			job.NoticeSequence, err = readSequence()
+			job.HasNoticeSequence = true
+		}
+	}
+	return err
+}
 
 // invalidateIfRecovered ends the jobs and suspends retention if clusterShard may have lost changes of the ledger.
 func (l *Ledger) invalidateIfRecovered(clusterShard *shard.Config, nowMs int64) {
@@ -47,7 +87,7 @@ func (l *Ledger) suspendRetention(cause string) {
 	}
 }
 
-// RecordAcceptedLoss suspends the retention of the present schedule. It returns at once, because the catalog can be
+// RecordAcceptedLoss suspends the retention of the present schedule and of the running backup. It returns at once, because the catalog can be
 // unavailable for a time after the acceptance.
 func (s *Service) RecordAcceptedLoss() {
 	acceptanceMs := s.readTimeMs()
@@ -56,6 +96,9 @@ func (s *Service) RecordAcceptedLoss() {
 			return s.updateLedger(s.lifetime, func(ledger *Ledger) error {
 				if ledger.Schedule.GetStartMs() <= acceptanceMs {
 					ledger.suspendRetention("the loss of a node's disk was accepted")
+				}
+				if job := ledger.findRunningJob(adminapi.BackupJobBackup); job != nil && job.findStartMs() <= acceptanceMs {
+					job.HasAcceptedLoss = true
 				}
 				return nil
 			})

@@ -104,8 +104,10 @@ type Ledger struct {
 	DamagedLayerKeys []string `protobuf:"bytes,9,rep,name=damaged_layer_keys,json=damagedLayerKeys,proto3" json:"damaged_layer_keys,omitempty"`
 	// Until then, scheduled backups delete nothing, because the last verification was long.
 	NextRetentionMs int64 `protobuf:"varint,10,opt,name=next_retention_ms,json=nextRetentionMs,proto3" json:"next_retention_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If false, only nodes of version 5 have written the ledger, and incarnation and term_epoch are unknown.
+	HasHistory    bool `protobuf:"varint,11,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -208,6 +210,13 @@ func (x *Ledger) GetNextRetentionMs() int64 {
 	return 0
 }
 
+func (x *Ledger) GetHasHistory() bool {
+	if x != nil {
+		return x.HasHistory
+	}
+	return false
+}
+
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -245,8 +254,10 @@ type Job struct {
 	// Set in a replacement.
 	Target           *ReplacementTarget `protobuf:"bytes,21,opt,name=target,proto3" json:"target,omitempty"`
 	HasRestoredUsers bool               `protobuf:"varint,22,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If false, a node of version 5 has created the job, and notice_sequence is unknown.
+	HasNoticeSequence bool `protobuf:"varint,23,opt,name=has_notice_sequence,json=hasNoticeSequence,proto3" json:"has_notice_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -429,6 +440,13 @@ func (x *Job) GetTarget() *ReplacementTarget {
 func (x *Job) GetHasRestoredUsers() bool {
 	if x != nil {
 		return x.HasRestoredUsers
+	}
+	return false
+}
+
+func (x *Job) GetHasNoticeSequence() bool {
+	if x != nil {
+		return x.HasNoticeSequence
 	}
 	return false
 }
@@ -1037,7 +1055,7 @@ var File_internal_control_backupjob_job_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\n" +
-	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\xb1\x03\n" +
+	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\xd2\x03\n" +
 	"\x06Ledger\x12(\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x14.sunkv.backupjob.JobR\x04jobs\x120\n" +
 	"\bschedule\x18\x02 \x01(\v2\x14.sunkv.backupjob.JobR\bschedule\x12\"\n" +
@@ -1050,7 +1068,9 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x10schedule_warning\x18\b \x01(\tR\x0fscheduleWarning\x12,\n" +
 	"\x12damaged_layer_keys\x18\t \x03(\tR\x10damagedLayerKeys\x12*\n" +
 	"\x11next_retention_ms\x18\n" +
-	" \x01(\x03R\x0fnextRetentionMs\"\xb4\a\n" +
+	" \x01(\x03R\x0fnextRetentionMs\x12\x1f\n" +
+	"\vhas_history\x18\v \x01(\bR\n" +
+	"hasHistory\"\xe4\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
@@ -1076,7 +1096,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x0factual_start_ms\x18\x13 \x01(\x03R\ractualStartMs\x12/\n" +
 	"\x13unavailable_regions\x18\x14 \x03(\tR\x12unavailableRegions\x12:\n" +
 	"\x06target\x18\x15 \x01(\v2\".sunkv.backupjob.ReplacementTargetR\x06target\x12,\n" +
-	"\x12has_restored_users\x18\x16 \x01(\bR\x10hasRestoredUsers\"u\n" +
+	"\x12has_restored_users\x18\x16 \x01(\bR\x10hasRestoredUsers\x12.\n" +
+	"\x13has_notice_sequence\x18\x17 \x01(\bR\x11hasNoticeSequence\"u\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PREPARE\x10\x00\x12\x11\n" +
 	"\rPHASE_RESERVE\x10\x01\x12\x12\n" +

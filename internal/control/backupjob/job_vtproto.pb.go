@@ -33,6 +33,7 @@ func (m *Ledger) CloneVT() *Ledger {
 	r.TermEpoch = m.TermEpoch
 	r.ScheduleWarning = m.ScheduleWarning
 	r.NextRetentionMs = m.NextRetentionMs
+	r.HasHistory = m.HasHistory
 	if rhs := m.Jobs; rhs != nil {
 		tmpContainer := make([]*Job, len(rhs))
 		for k, v := range rhs {
@@ -80,6 +81,7 @@ func (m *Job) CloneVT() *Job {
 	r.ActualStartMs = m.ActualStartMs
 	r.Target = m.Target.CloneVT()
 	r.HasRestoredUsers = m.HasRestoredUsers
+	r.HasNoticeSequence = m.HasNoticeSequence
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -378,6 +380,16 @@ func (m *Ledger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasHistory {
+		i--
+		if m.HasHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.NextRetentionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRetentionMs))
 		i--
@@ -494,6 +506,18 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasNoticeSequence {
+		i--
+		if m.HasNoticeSequence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.HasRestoredUsers {
 		i--
@@ -1356,6 +1380,9 @@ func (m *Ledger) SizeVT() (n int) {
 	if m.NextRetentionMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextRetentionMs))
 	}
+	if m.HasHistory {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1459,6 +1486,9 @@ func (m *Job) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasRestoredUsers {
+		n += 3
+	}
+	if m.HasNoticeSequence {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2058,6 +2088,26 @@ func (m *Ledger) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2702,6 +2752,26 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRestoredUsers = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoticeSequence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoticeSequence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,15 +54,13 @@ func (s *Service) updateLedger(ctx context.Context, edit func(*Ledger) error) er
 		if err != nil {
 			return err
 		}
-		leader, err := s.newOperator(ctx).RunBarrier(topology.ClusterShardName)
-		if err != nil {
+		previous := ledger.CloneVT()
+		if err := s.updateHistory(ctx, ledger); err != nil {
 			if failureCount++; failureCount == maxLedgerFailureCount {
 				return errors.New(err.Error()) // A cluster shard that is being recovered is refused only for a time.
 			}
 			continue
 		}
-		previous := ledger.CloneVT()
-		ledger.invalidateIfRecovered(leader.Config, s.readTimeMs())
 		if err := edit(ledger); err != nil || bytes.Equal(peer.Marshal(previous), peer.Marshal(ledger)) {
 			return err
 		}

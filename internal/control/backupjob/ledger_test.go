@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/shard"
 )
 
 func TestScheduleContinuesAfterAClockCorrection(t *testing.T) {
@@ -21,5 +22,29 @@ func TestScheduleContinuesAfterAClockCorrection(t *testing.T) {
 		if job.end(timeMs, nil); ledger.LastCompleteStartMs != timeMs || ledger.isBackupDue(timeMs+1) || index > 0 && job.Id <= ledger.Jobs[index-1].Id {
 			t.Fatalf("the ledger is %v at %d ms, expected that start, ascending ids, and no due backup", ledger, timeMs)
 		}
+	}
+}
+
+func TestUpgradeKeepsTheRetentionOfAnEarlierSchedule(t *testing.T) {
+	adopt := func(ledger *Ledger, incarnation uint64, isUpgraded bool, sequence uint64) (isValid bool) {
+		if err := ledger.adoptHistory(&shard.Config{Incarnation: incarnation}, isUpgraded, 1, func() (uint64, error) { return sequence, nil }); err != nil {
+			t.Fatal(err)
+		}
+		isValid = ledger.Jobs[0].isRunning()
+		if hasRetention := ledger.Schedule.decodeRequest().KeepCount == 2; hasRetention != isValid || isValid != (ledger.ScheduleWarning == "") {
+			t.Fatalf("the ledger is %v, expected its job, its retention and its warning to agree", ledger)
+		}
+		return isValid
+	}
+	earlier := &Ledger{Schedule: &Job{Request: []byte(`{"kind": "backup", "keep_count": 2}`), Summary: &backuprepository.Summary{}}}
+	earlier.addJob(earlier.Schedule, 1)
+	if adopt(earlier.CloneVT(), 7, true, 40) {
+		t.Error("a ledger of version 5 is valid after a recovery that followed the upgrade")
+	}
+	if !adopt(earlier, 7, false, 40) || !adopt(earlier, 7, false, 41) || earlier.Schedule.NoticeSequence != 40 {
+		t.Errorf("the ledger is %v after the upgrade, expected it to be valid from the notice 40 on", earlier)
+	}
+	if adopt(earlier, 8, false, 42) {
+		t.Error("the ledger is valid after another recovery")
 	}
 }

@@ -153,6 +153,7 @@ func (s *Service) prepareTemplate(ctx context.Context, repository *backupreposit
 	base, err := s.findBase(ctx, repository, job.Summary.Fingerprint)
 	if job.KnownBackupId = base.GetId(); err == nil {
 		job.NoticeSequence, err = s.readLastNoticeSequence(ctx)
+		job.HasNoticeSequence = true
 	}
 	return err
 }

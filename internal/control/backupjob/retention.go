@@ -24,7 +24,7 @@ const (
 	// maxExpiredCount limits Job.ExpiredIds. The next backup deletes the others.
 	maxExpiredCount = 4096
 
-	acceptedLossCause = "a shard has been through an accepted loss"
+	acceptedLossCause = "a loss was accepted"
 )
 
 // errUnrestorable classifies a backup in which its own job has found damage.
@@ -108,7 +108,7 @@ func (c *coordinator) requireKnownHistory(ctx context.Context, ledger *Ledger, b
 	var cause string
 	if isForced {
 		cause = "a recovery, a forced drop or an accepted loss has followed the command"
-	} else if c.job.HasAcceptedLoss {
+	} else if ledger.findJob(func(job *Job) bool { return job.Id == c.job.Id }).GetHasAcceptedLoss() {
 		cause = acceptedLossCause
 	}
 	for _, backup := range backups {

@@ -22,6 +22,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -42,6 +43,7 @@ type Config struct {
 	Lifecycle       *lifecycle.Service
 	Demand          *demand.Service
 	Placement       *controller.Service
+	Versions        *version.Gate
 	ReadClusterTime func() time.Time
 	Logger          *slog.Logger
 }

@@ -15,19 +15,29 @@ import (
 // A restriction or a drop of a name misses the detached shards that are created after it has listed them. Whoever
 // creates one therefore looks at the base name again afterwards.
 
-// restoreArchive restores an archive in the regions to which its base name is restricted by now, if there are any.
+// restoreArchive restores an archive within both its saved regions and those to which its base name is restricted by now.
+// Nothing shows which of the two is the later restriction.
 func (o *Operator) restoreArchive(source backupfile.Source, requiresReservation bool) (adminapi.Restored, error) {
-	name := string(source.Header().Name)
-	regions, err := o.FindBaseRegions(name)
+	name, savedRegions := string(source.Header().Name), source.Header().AllowedRegions
+	baseRegions, err := o.FindBaseRegions(name)
 	if err != nil {
 		return adminapi.Restored{}, err
 	}
-	if len(regions) == 0 {
-		regions = nil
+	existing, err := o.commands.LookUp(name)
+	if err := ignoreReservation(err); err != nil {
+		return adminapi.Restored{}, err
+	}
+	var regions []string
+	if existing == nil && len(baseRegions) > 0 {
+		regions = slices.DeleteFunc(slices.Clone(baseRegions), func(region string) bool { return len(savedRegions) > 0 && !slices.Contains(savedRegions, region) })
+		if len(regions) < shard.VoterCount {
+			return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "the archive was saved with the allowed regions %q, and shard %q has %q: choose with --shard and --regions",
+				savedRegions, topology.FindBaseName(name), baseRegions)
+		}
 	}
 	result, err := o.RestoreShard(source, regions, requiresReservation)
 	if err == nil {
-		err = o.followBaseRegions(name, regions)
+		err = o.followBaseRegions(name, baseRegions)
 	}
 	return result, err
 }

@@ -178,7 +178,11 @@ func TestReservedArchiveIsListedAndFollowsARestriction(t *testing.T) {
 	expectListedArchive()
 	reader := backupfile.NewReader(bytes.NewReader(file))
 	f.requireSuccess(reader.StartShard())
-	_, err := operator.RestoreWith(backup.RenameSource(reader, archiveName), adminapi.RestoreOptions{})
+	restricted := backup.RenameSource(reader, archiveName)
+	restricted.Header().AllowedRegions = asianRegions
+	_, err := operator.RestoreWith(restricted, adminapi.RestoreOptions{})
+	f.requireError(err, operation.ErrConflict, "choose with --shard and --regions")
+	_, err = operator.RestoreWith(backup.RenameSource(reader, archiveName), adminapi.RestoreOptions{})
 	f.requireSuccess(err)
 	f.expectAllowedRegions(archiveName, regions)
 	f.dropShard("tokyo", "s")

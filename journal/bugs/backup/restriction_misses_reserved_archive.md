@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The list of detached shards omitted reserved names, and an archive took the regions of its header.
 
-**Fix.** A drop releases such names. A restored archive gets the present regions of its base name, which are read again after its load.
+**Fix.** A drop releases such names. A restored archive stays within the present regions of its base name, which are read again after its load.
 
 **Test.** `TestReservedArchiveIsListedAndFollowsARestriction`.
