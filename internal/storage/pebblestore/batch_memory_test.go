@@ -3,39 +3,35 @@ package pebblestore
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
+	"weak"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"sunkv/internal/storage"
+	"sunkv/internal/testing/testwait"
 )
 
-// measureLiveHeapBytes collects twice, because a sync.Pool keeps its elements for one collection.
-func measureLiveHeapBytes() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
-}
-
-func TestLiveHeapReturnsToItsLevelAfterLargeWrites(t *testing.T) {
-	const writeCount, valueBytes = 64, 1 << 20
+// The size of the heap would not show the leak in every build, because memtables are on it without cgo or with the race detector.
+func TestCommittedBatchesAreCollected(t *testing.T) {
+	const writeCount, valueBytes = 16, 100 << 10
 	measureCollectionPrefix := func(key []byte) int { return len(key) - 1 }
 	engine, err := Open(t.TempDir(), Options{MeasureCollectionPrefix: measureCollectionPrefix})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer engine.Close()
-	value := make([]byte, valueBytes)
-	initialBytes := measureLiveHeapBytes()
+	var batches []weak.Pointer[pebble.Batch]
 	for number := range writeCount {
-		batch := engine.NewBatch()
-		batch.Put(storage.AppendShardKey(nil, storage.PrefixData, 1, fmt.Append(nil, "collection", number, "/")), value)
-		if err := batch.Commit(false); err != nil {
-			t.Fatal(err)
-		}
-		measureLiveHeapBytes() // This empties Pebble's pool, so that each write gets a new batch.
+		batch := engine.NewBatch().(*pebbleBatch)
+		batches = append(batches, weak.Make(batch.batch))
+		batch.Put(storage.AppendShardKey(nil, storage.PrefixData, 1, fmt.Append(nil, "collection", number, "/")), make([]byte, valueBytes))
+		check(t, batch.Commit(false))
 	}
-	if addedBytes := measureLiveHeapBytes() - initialBytes; addedBytes > writeCount*valueBytes/2 {
-		t.Errorf("the live heap has grown by %d bytes after %d writes of %d bytes, expected less than half of their size", addedBytes, writeCount, valueBytes)
-	}
+	// Pebble's pool keeps a closed batch for two collections.
+	testwait.Until(t, "no committed batch is reachable", func() bool {
+		runtime.GC()
+		return !slices.ContainsFunc(batches, func(batch weak.Pointer[pebble.Batch]) bool { return batch.Value() != nil })
+	})
 }

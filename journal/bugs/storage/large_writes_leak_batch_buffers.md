@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A stripe drops the pointer at the end of its last commit. The same load leaves 13 MiB of live heap, and peaks at 887 MiB resident.
 
-**Test.** `TestLiveHeapReturnsToItsLevelAfterLargeWrites`.
+**Test.** `TestCommittedBatchesAreCollected`.
