@@ -77,6 +77,7 @@ var unboundedScripts = map[string]string{
 	"wide declarations":   `while true do local ` + manyNames + ` end`,
 	"wide loops":          `for ` + manyNames + ` in function() return 1 end do end`,
 	"wide frames":         `local function f() if s == 1 then local ` + manyNames + ` end end while true do f() end`,
+	"nested errors":       `local function f(n) for i = 1, 4000 do end select(1, unpack(t, 1, 200)) if n > 0 then pcall(f, n - 1) end error() end while true do pcall(f, 60) end`,
 	"wide overflows":      `local function f() local ` + manyNames + ` f() end while true do pcall(f) end`,
 	"reply":               `for i = 1, 100 do t = {t, t} end return t`,
 	"cyclic reply":        `t[1] = t return t`,

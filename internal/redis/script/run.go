@@ -45,7 +45,7 @@ type run struct {
 	// version is that of the Program.
 	version   version.Number
 	hasPermit bool
-	// mayHaveLostLargeStack reports that the last failed call took largeStackStepCount steps.
+	// mayHaveLostLargeStack reports that the last failed call took largeStackStepCount steps, and no thread has replaced its own.
 	mayHaveLostLargeStack bool
 
 	keyTable, argumentTable *lua.LTable
@@ -153,7 +153,7 @@ func (r *run) takeThread() (thread *lua.LState) {
 	}
 	growthCount := 8
 	if r.mayHaveLostLargeStack {
-		growthCount = 1 // Each step would allocate and copy the stack again.
+		growthCount, r.mayHaveLostLargeStack = 1, false // Each step would allocate and copy the stack again.
 	}
 	thread = newThread(growthCount)
 	thread.SetContext(r)
