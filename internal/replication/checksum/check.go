@@ -99,6 +99,8 @@ func (c *check) finishEqualPass() {
 	} else if kept != nil && !comparison.isServing(kept) {
 		c.followReference(update, kept)
 	}
+	// A silent quarantined learner delays no release of the others, but may still have its damage.
+	missing = append(missing, slices.DeleteFunc(comparison.listMissingMembers(), func(member *shard.Member) bool { return !comparison.Config.IsQuarantined(member.ReplicaId) })...)
 	switch {
 	case len(missing) > 0:
 		result, reason = adminapi.CheckIncomplete, fmt.Sprintf("the replica on %s is unreachable, lags or has moved", s.findNodeName(missing[0].NodeId))

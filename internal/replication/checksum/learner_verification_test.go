@@ -65,3 +65,17 @@ func TestMovesBesideADamagedVoterKeepTheShardRepairable(t *testing.T) {
 	f.runCheck("", adminapi.CheckRepaired)
 	f.expectOriginalValue()
 }
+
+func TestCheckIsIncompleteWithoutAQuarantinedLearner(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	learner := f.listOutsiders()[0]
+	f.addLearner(learner)
+	f.RunFor(3 * time.Second)
+	f.Kill(learner)
+	f.Change(f.id, func(leader *virtualcluster.Node, config *shard.Config) error {
+		settings := config.Settings.CloneVT()
+		settings.QuarantinedReplicas, settings.QuarantineVersion = []uint64{config.FindNode(learner.ID()).ReplicaId}, 1
+		return leader.Host.UpdateSettings(f.id, settings)
+	})
+	f.runCheck("", adminapi.CheckIncomplete)
+}
