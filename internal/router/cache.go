@@ -116,7 +116,9 @@ func (s *server) replyWithFill(address replyAddress, read *Read, outcome shard.O
 		requester = topology.NodeID(address.relayTo)
 	}
 	s.router.config.Caches.RecordFill(address.shardID, requester, read.Payload, len(result), func(origin *shard.FillOrigin, fill []byte) {
-		address.fillOrigin, address.fill = origin, fill
+		if s.reserveFillBytes(address.to, len(result), len(fill)) {
+			address.fillOrigin, address.fill = origin, fill
+		}
 		s.sendReply(address, outcome, result)
 	})
 }

@@ -40,6 +40,8 @@ type server struct {
 	// callers holds the nodes that have sent an attempt or a probe, and so may have a cached route to this one.
 	callers        map[topology.NodeID]bool
 	resultBacklogs map[topology.NodeID]*resultBacklog
+	// fillEndTimes holds, for each region, when its budget will have covered the fills that were sent there.
+	fillEndTimes map[string]mono.Time
 }
 
 func newServer(router *Router) *server {

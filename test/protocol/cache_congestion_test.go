@@ -159,3 +159,54 @@ func TestPushesUseTheBudgetOfTheirDirection(t *testing.T) {
 		l.readKey(visited[index/readsPerShard], l.Rand().IntN(keyCount))
 	})
 }
+
+// Each reply has 4 bytes, and its fill 50,000.
+func TestFillsLeaveTheLinkToForwardedReads(t *testing.T) {
+	const keyCount = 600
+	l := startLinkLoad(t)
+	for key := range keyCount {
+		l.MustRun(l.home, "SET", fmt.Sprint("{documents}", key), l.generateValue(50_000))
+	}
+	l.capLinks(20)
+	failedCount := 0
+	for range 1500 {
+		l.visitor.Executor.Submit(l.NewRequest(l.visitor, "EXISTS", fmt.Sprint("{documents}", l.Rand().IntN(keyCount))), func(response kv.Response) {
+			if response.Err != nil {
+				failedCount++
+			}
+		})
+		l.RunFor(3 * time.Millisecond)
+	}
+	l.RunFor(virtualcluster.RequestTimeout)
+	if stats := l.visitor.Host.CacheStats(); failedCount > 0 || stats.HitCount == 0 {
+		t.Errorf("%d reads failed, and the counters are %+v, expected no failure and some hits", failedCount, stats)
+	}
+}
+
+// The link carries half of the writes. It would be enough for the region's own requests.
+func TestLearnerBehindASlowLinkLeavesItToOtherRequests(t *testing.T) {
+	l := startLinkLoad(t)
+	l.home.Host.SetCachePolicy(nil)
+	live := l.createReplicatedShards()
+	l.capLinks(50)
+	l.startWrites(live, 10)
+	l.SetLinkRate("tokyo", "frankfurt", 5)
+	l.RunFor(12 * time.Second)
+	failedCount := 0
+	backlog := l.measureLoad(10*time.Second, 100*time.Millisecond, 0, 5, func(index int) {
+		l.visitor.Executor.Submit(l.NewRequest(l.visitor, "INCR", "{"+live[index%len(live)]+"}count"), func(response kv.Response) {
+			if response.Err != nil {
+				failedCount++
+			}
+		})
+	})
+	if failedCount > 0 || backlog > 500*time.Millisecond {
+		t.Errorf("%d of frankfurt's writes failed, and the link's backlog reached %v, expected none and at most 500ms", failedCount, backlog)
+	}
+	l.SetLinkRate("tokyo", "frankfurt", 200)
+	l.WaitUntil("the learner has its lease again", time.Minute, func() bool {
+		id, _ := l.visitor.Host.FindShard(live[0])
+		status, _ := l.visitor.Host.Status(id)
+		return status.HasLease
+	})
+}

@@ -66,7 +66,7 @@ type resyncAppend struct {
 	sentAt    mono.Time
 }
 
-// pauseIfSilent stops the appends to a follower that is missing them, and records when it is ready for Resync.
+// pauseIfSilent stops the appends to a follower that is missing them or whose link they flood, and records when it is ready for Resync.
 func (l *leadership) pauseIfSilent(peer *peerState) {
 	f := peer.follower
 	for ; len(f.resync.appends) > 0 && f.ack.Index >= f.resync.appends[0].lastIndex; f.resync.appends = f.resync.appends[1:] {
@@ -75,12 +75,20 @@ func (l *leadership) pauseIfSilent(peer *peerState) {
 	if f.resync.sentIndex != 0 && f.ack.Index >= f.resync.sentIndex {
 		f.resync.hasAnswered, f.resync.sentIndex, f.resync.appends = true, 0, nil
 	}
-	if f.ack.Index < l.lastIndex && l.env.Liveness.SilentFor(peer.Node) > 0 {
+	if f.ack.Index < l.lastIndex && l.env.Liveness.SilentFor(peer.Node) > 0 || l.isFloodingLink(peer) {
 		f.resync.isPaused, f.resync.hasAnswered = true, false
 	}
 	if l.canPipelineResync(peer) {
 		l.requestResync(peer)
 	}
+}
+
+// isFloodingLink reports whether committed entries have waited for twice ackTimeout on the link to a follower that no commit
+// needs. No write window counts those, so their queue would grow, and no other message to that node would arrive in time.
+func (l *leadership) isFloodingLink(peer *peerState) bool {
+	f := peer.follower
+	return !f.resync.isPaused && f.ack.Index != 0 && f.ack.Index < l.commit && f.awaitedIndex != 0 && l.env.Now >= l.computeAckDeadline(peer).Add(ackTimeout) &&
+		!l.env.Host.IsDelivered(peer.Node, f.awaitedSince) && l.hasQuorumWithout(peer)
 }
 
 // canPipelineResync reports whether the next missed entries may follow unacknowledged ones. With one append per round trip,
