@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -204,9 +205,27 @@ func TestLearnerBehindASlowLinkLeavesItToOtherRequests(t *testing.T) {
 		t.Errorf("%d of frankfurt's writes failed, and the link's backlog reached %v, expected none and at most 500ms", failedCount, backlog)
 	}
 	l.SetLinkRate("tokyo", "frankfurt", 200)
-	l.WaitUntil("the learner has its lease again", time.Minute, func() bool {
-		id, _ := l.visitor.Host.FindShard(live[0])
-		status, _ := l.visitor.Host.Status(id)
-		return status.HasLease
+	l.waitForLeases(live)
+}
+
+func TestReadersOfBusyShardsGetTheirLeasesBackAfterACut(t *testing.T) {
+	l := startLinkLoad(t)
+	l.home.Host.SetCachePolicy(nil)
+	live := l.createReplicatedShards()
+	l.startWrites(live, 10)
+	l.SetBlocked(l.home.ID(), l.visitor.ID(), true)
+	l.RunFor(5 * time.Second)
+	l.UnblockAll()
+	l.waitForLeases(live)
+}
+
+func (l *linkLoad) waitForLeases(names []string) {
+	l.t.Helper()
+	l.WaitUntil("all learners have their leases again", 30*time.Second, func() bool {
+		return !slices.ContainsFunc(names, func(name string) bool {
+			id, _ := l.visitor.Host.FindShard(name)
+			status, _ := l.visitor.Host.Status(id)
+			return !status.HasLease
+		})
 	})
 }

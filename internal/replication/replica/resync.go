@@ -50,6 +50,9 @@ type resync struct {
 	hasAnswered bool
 	// hasRemoteReads reports that a read has passed through the leader's event loop during the pause.
 	hasRemoteReads bool
+	// hasRemainder reports that the last append has not reached the end of the durable log. Once one has, the follower must
+	// answer before the next, or a steady stream of writes would keep it paused.
+	hasRemainder bool
 	// isQueued reports that the host has the follower in its queue of priority.
 	isQueued bool
 	priority ResyncPriority
@@ -96,7 +99,7 @@ func (l *leadership) isFloodingLink(peer *peerState) bool {
 // then leads to a repeat.
 func (l *leadership) canPipelineResync(peer *peerState) bool {
 	state, ackIndex := &peer.follower.resync, peer.follower.ack.Index
-	if len(state.appends) == 0 || state.hasAnswered || ackIndex == 0 {
+	if len(state.appends) == 0 || state.hasAnswered || ackIndex == 0 || !state.hasRemainder && !l.isBlockingCommits(peer) {
 		return false
 	}
 	inFlightBytes := 0
@@ -197,6 +200,8 @@ func (l *leadership) sendMissedEntries(peer *peerState, previous uint64, budgetB
 	state := &peer.follower.resync
 	isRepeat := state.sentIndex > previous
 	state.hasAnswered, state.sentIndex = false, previous+uint64(len(message.Entries))
+	durableIndex, _ := l.log.LastIndex()
+	state.hasRemainder = state.sentIndex < durableIndex
 	byteCount = l.log.SizeBytesAfter(previous) - l.log.SizeBytesAfter(state.sentIndex)
 	sent := resyncAppend{lastIndex: state.sentIndex, byteCount: byteCount, sentAt: l.env.Now}
 	if isRepeat {
