@@ -187,7 +187,6 @@ func TestFillsLeaveTheLinkToForwardedReads(t *testing.T) {
 // The link carries half of the writes. It would be enough for the region's own requests.
 func TestLearnerBehindASlowLinkLeavesItToOtherRequests(t *testing.T) {
 	l := startLinkLoad(t)
-	l.home.Host.SetCachePolicy(nil)
 	live := l.createReplicatedShards()
 	l.capLinks(50)
 	l.startWrites(live, 10)
@@ -195,6 +194,7 @@ func TestLearnerBehindASlowLinkLeavesItToOtherRequests(t *testing.T) {
 	l.RunFor(12 * time.Second)
 	failedCount := 0
 	backlog := l.measureLoad(10*time.Second, 100*time.Millisecond, 0, 5, func(index int) {
+		l.readKey(live[index%len(live)], 0) // It asks for a cache.
 		l.visitor.Executor.Submit(l.NewRequest(l.visitor, "INCR", "{"+live[index%len(live)]+"}count"), func(response kv.Response) {
 			if response.Err != nil {
 				failedCount++

@@ -46,6 +46,8 @@ const (
 type resync struct {
 	// isPaused reports that the follower has missed entries, and gets no append until Resync.
 	isPaused bool
+	// hasFlooded reports that isFloodingLink has caused the pause.
+	hasFlooded bool
 	// hasAnswered reports a response that follows every append sent so far.
 	hasAnswered bool
 	// hasRemoteReads reports that a read has passed through the leader's event loop during the pause.
@@ -78,7 +80,8 @@ func (l *leadership) pauseIfSilent(peer *peerState) {
 	if f.resync.sentIndex != 0 && f.ack.Index >= f.resync.sentIndex {
 		f.resync.hasAnswered, f.resync.sentIndex, f.resync.appends = true, 0, nil
 	}
-	if f.ack.Index < l.lastIndex && l.env.Liveness.SilentFor(peer.Node) > 0 || l.isFloodingLink(peer) {
+	isFlooding := l.isFloodingLink(peer)
+	if f.resync.hasFlooded = isFlooding || f.resync.hasFlooded && f.resync.isPaused; isFlooding || f.ack.Index < l.lastIndex && l.env.Liveness.SilentFor(peer.Node) > 0 {
 		f.resync.isPaused, f.resync.hasAnswered = true, false
 	}
 	if l.canPipelineResync(peer) {

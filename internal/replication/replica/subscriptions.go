@@ -101,7 +101,9 @@ func (r *Replica) CloseCache(node topology.NodeID) {
 }
 
 func (l *leadership) mayServeCache(node topology.NodeID, region string) bool {
-	return l.CanRead() && l.ServesClients() && l.state.Config.AllowsRegion(region) && !l.env.Liveness.IsSlow(node)
+	// A link that cannot carry the shard's entries cannot carry their effects either.
+	hasFlooded := slices.ContainsFunc(l.peers, func(peer *peerState) bool { return peer.Node == node && peer.follower.resync.hasFlooded })
+	return l.CanRead() && l.ServesClients() && l.state.Config.AllowsRegion(region) && !l.env.Liveness.IsSlow(node) && !hasFlooded
 }
 
 // findSubscription returns the subscription with id unless it is closed, or nil.
