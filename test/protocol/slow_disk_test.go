@@ -161,3 +161,25 @@ func TestLeaderWithARepeatedlyStalledDiskIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// Some runs between the stalls are long enough to end the report of a slow disk.
+func TestNodeWithAnIntermittentlyStalledDiskGetsNoLeadershipBack(t *testing.T) {
+	for _, stallDuration := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond} {
+		t.Run(fmt.Sprint(stallDuration), func(t *testing.T) {
+			f := startFixture(t, virtualcluster.Options{EnablePlanner: true})
+			f.pinShard(f.a)
+			term := f.readStatus(f.b).Term
+			for index := range 30 {
+				runDuration := 100 * time.Millisecond
+				if index%6 == 5 {
+					runDuration = 1300 * time.Millisecond
+				}
+				f.a.StallQueue(eventloop.QueueLog, stallDuration)
+				f.runWriter(f.b, stallDuration+runDuration, recoveryTimeout)
+			}
+			changeCount := f.readStatus(f.b).Term - term
+			f.require(changeCount == 1, "needless work: the leader has changed %d times, expected once", changeCount)
+			f.WaitUntil("the pinned node leads again", time.Minute, func() bool { return f.FindLeader(f.id) == f.a })
+		})
+	}
+}

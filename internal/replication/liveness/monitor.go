@@ -97,6 +97,9 @@ type peerState struct {
 	stability
 	// syncLatency is from the peer's last heartbeat.
 	syncLatency time.Duration
+	// slowReportCount is the number of consecutive heartbeats with slowSyncLatency. HasRecentStalls ends at stallMemoryEnd.
+	slowReportCount int
+	stallMemoryEnd  mono.Time
 }
 
 // isNeeded reports whether either node watches the other, or did so recently.
@@ -370,7 +373,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	state.isDiskLow, state.disk = heartbeat.IsDiskLow, diskReport{availableBytes: heartbeat.DiskAvailableBytes, reserveBytes: heartbeat.DiskReserveBytes}
 	isChanged := state.isLagging && !heartbeat.OmitsUnhealthyNodes && !slices.Equal(state.unhealthyNodes, heartbeat.UnhealthyNodes)
 	state.recordHeartbeat(&heartbeat)
-	state.syncLatency = time.Duration(heartbeat.SyncLatencyMs) * time.Millisecond
+	state.recordSyncLatency(time.Duration(heartbeat.SyncLatencyMs)*time.Millisecond, now)
 	isChanged = m.updateImpairment(state) || isChanged
 	if heartbeat.IsWatching {
 		state.requestedUntil = now.Add(unwatchedLifetime)

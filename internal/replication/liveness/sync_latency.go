@@ -17,6 +17,9 @@ const (
 	minSlowerSyncLatency = 125 * time.Millisecond
 	// syncLatencyRatio is how many times faster another disk must be to count as better.
 	syncLatencyRatio = 4
+	// A peer that has reported minStallLatency, or slowSyncLatency in minSlowReportCount heartbeats in a row, gets no handoff
+	// for stallMemory. Its leaders may have stepped down, and its disk can be fast between stalls.
+	minStallLatency, minSlowReportCount, stallMemory = 2 * slowSyncLatency, 3, 15 * time.Second
 	// syncLatencyUnit keeps the latency of a healthy disk out of heartbeats.
 	syncLatencyUnit = 25 * time.Millisecond
 	// syncLatencyLifetime is how long a measurement holds on a node that writes no further batch.
@@ -70,4 +73,18 @@ func (m *Monitor) HasSlowSyncs() bool {
 func (m *Monitor) HasSlowerSyncs(node, other topology.NodeID, now mono.Time) bool {
 	latency := m.FindSyncLatency(node, now)
 	return latency >= minSlowerSyncLatency && latency >= syncLatencyRatio*m.FindSyncLatency(other, now)
+}
+
+func (s *peerState) recordSyncLatency(latency time.Duration, now mono.Time) {
+	if s.syncLatency, s.slowReportCount = latency, s.slowReportCount+1; latency < slowSyncLatency {
+		s.slowReportCount = 0
+	} else if latency >= minStallLatency || s.slowReportCount >= minSlowReportCount {
+		s.stallMemoryEnd = now.Add(stallMemory)
+	}
+}
+
+// HasRecentStalls reports whether the disk of the peer node has stalled within stallMemory, while this node's is much faster.
+func (m *Monitor) HasRecentStalls(node topology.NodeID, now mono.Time) bool {
+	state := m.peers[node]
+	return state != nil && now < state.stallMemoryEnd && syncLatencyRatio*m.FindSyncLatency(m.config.Self.ID, now) <= minStallLatency
 }

@@ -23,10 +23,12 @@ func (c *core) hasQuorumWithFasterDisks(isEligible func(*peerState) bool) bool {
 	})
 }
 
-// isDiskTooSlowForHandoff reports whether the voter on node syncs much slower than this leader. A leader that must leave
-// accepts that unless another voter is faster, because node would win the election after it anyway.
+// isDiskTooSlowForHandoff reports whether the voter on node syncs much slower than this leader, or recently did. A leader
+// that must leave accepts that unless another voter is faster, because node would win the election after it anyway.
 func (c *core) isDiskTooSlowForHandoff(node topology.NodeID) bool {
-	isSlower := func(other topology.NodeID) bool { return c.env.Liveness.HasSlowerSyncs(other, c.env.Node, c.env.Now) }
+	isSlower := func(other topology.NodeID) bool {
+		return c.env.Liveness.HasSlowerSyncs(other, c.env.Node, c.env.Now) || c.env.Liveness.HasRecentStalls(other, c.env.Now)
+	}
 	if !isSlower(node) || c.isQuarantined() {
 		return false
 	}
