@@ -6,26 +6,57 @@
 
 | Area | Entry | Status |
 | --- | --- | --- |
+| backup | [A restore of large values takes the voters beyond their memory limit](backup/restore_of_large_values_exceeds_memory_limit.md) | open |
+| blocking-reads | [XREAD BLOCK from $ returns an entry from before the call](blocking-reads/r47_xread_returns_entry_from_before_call.md) | partly fixed |
 | blocking-reads | [Gigabytes of woken reads stall their shard's writes](blocking-reads/woken_reads_stall_shard_writes.md) | partly fixed |
 | checksums | [A replica serves a lost or outdated record until something scans it](checksums/replica_serves_undetected_damage.md) | partly fixed |
 | checksums | [A wrong result that matches the record sum can reach all nodes](checksums/wrong_apply_is_copied.md) | open |
+| clients | [BullMQ fails every job once removeOnComplete meets 20,000 surplus jobs](clients/bullmq_completion_exceeds_script_limit.md) | open |
+| clients | [A Celery task with a result above 2 MiB stays PENDING forever](clients/celery_loses_result_above_two_mib.md) | open |
+| clients | [A planned restart makes Celery lose accepted tasks](clients/celery_loses_tasks_in_planned_restart.md) | partly fixed |
+| clients | [Idle Celery workers exit in a failover](clients/celery_workers_exit_in_failover.md) | partly fixed |
+| clients | [Django's channels_redis loses a connected user's messages whenever other users disconnect](clients/channels_redis_loses_messages_when_users_leave.md) | open |
+| clients | [Cluster clients multiply DBSIZE by the region's number of nodes](clients/cluster_clients_multiply_dbsize.md) | open |
+| clients | [After a reload of HAProxy, the earlier sessions of a silent node never end](clients/haproxy_reload_keeps_sessions_of_silent_node.md) | partly fixed |
+| clients | [Hocuspocus loses one of two edits that are saved in two regions within half a second](clients/hocuspocus_discards_concurrent_edit.md) | open |
+| clients | [Hocuspocus silently discards the edits of documents that are closed during a failover](clients/hocuspocus_discards_edits_in_failover.md) | open |
+| clients | [A reconnect runs a block without its WATCH](clients/r32_reconnect_loses_watch.md) | partly fixed |
+| clients | [redis-py's transaction() applies a write twice with the guide's configuration](clients/redis_py_transaction_applies_twice.md) | open |
+| clients | [The guide's recipe for large documents exceeds the work limit from about 16 MiB](clients/snapshot_recipe_exceeds_work_limit.md) | open |
+| clients | [Socket.IO reports a connection as recovered, although it has lost broadcasts](clients/socket_io_recovery_loses_broadcasts.md) | open |
+| clients | [A Socket.IO client needs 25 to 41 s to reconnect while another region broadcasts](clients/socket_io_recovery_stalls_beside_broadcasts.md) | open |
+| clocks | [Bounded clocks do not shorten the waits at a leased cache](clocks/cache_ignores_visibility_times.md) | open |
+| clocks | [After an outage of its time server, a node no longer notices that `chronyd` is stale](clocks/chronyd_outage_disables_staleness_check.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | open |
+| commands | [One old pending entry made XAUTOCLAIM scan all acknowledged ones](commands/old_pending_entry_stalls_shard.md) | partly fixed |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
+| operations | [The most peers of a node depended on random node ids and on short pauses](operations/peer_count_depends_on_node_ids.md) | partly fixed |
+| overload | [A cache behind a slow link gets a lease every 5 s, and each one stops the home region's writes](overload/cache_behind_slow_link_stalls_writes.md) | open |
+| overload | [The fills of a leased cache make most forwarded reads fail](overload/cache_fills_starve_forwarded_reads.md) | open |
 | overload | [A flood of forwarded reads succeeds at a fifth of the link's capacity](overload/forwarded_read_flood_wastes_link.md) | open |
 | overload | [Writes whose replies hold the largest values exceed a small memory limit](overload/largest_replies_exceed_memory_limit.md) | open |
+| overload | [A learner's backlog on one slow link makes every read and write of its region fail, without end](overload/learner_backlog_stops_all_requests_of_region.md) | open |
+| overload | [A mass arrival at small shards makes 15% of the home region's writes fail](overload/mass_arrival_fails_writes_of_home_region.md) | open |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
+| overload | [The failure of one node congests the links for as long as it is down](overload/r61_failure_of_one_node_congests_links.md) | open |
 | overload | [A region that returns under load congests slow links](overload/returning_region_sustains_lease_expiries.md) | open |
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
+| overload | [Hints for users who never come make 30% of the home region's writes fail](overload/wrong_hints_fail_writes_of_home_region.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
+| placement | [Copies miss their targets in the first seconds after a link halves](placement/storm_misses_targets_after_link_halves.md) | partly fixed |
+| pubsub | [Celery's get() waits forever for a finished task](pubsub/celery_get_misses_finished_result.md) | partly fixed |
+| pubsub | [A message just after an unconfirmed subscription is missed](pubsub/channels_pubsub_misses_message_after_join.md) | partly fixed |
 | recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | open |
 | recovery | [A new shard that loses two disks blocks its name](recovery/new_shard_loses_two_disks.md) | partly fixed |
+| recovery | [A recovery discards the shard's pin without saying so](recovery/recovery_discards_pin.md) | open |
 | recovery | [Unreachable voters outlive a recovery](recovery/unreachable_voters_outlive_recovery.md) | partly fixed |
 | replication | [A delayed former leader serves its clients late](replication/delayed_former_leader_resumes_late.md) | partly fixed |
 | replication | [Voters with a slow link or slow disks elected no leader](replication/delayed_voter_elects_no_leader.md) | partly fixed |
 | replication | [Without each region's second node, no first node can restart](replication/failed_second_nodes_block_restart_of_first_nodes.md) | partly fixed |
+| replication | [With syncs of 0.35 s, a failover never restored writes](replication/r18_slow_syncs_stop_writes.md) | partly fixed |
 | replication | [Writes wait over 5 s for the resync of a returned voter](replication/returned_voter_resync_blocks_writes.md) | partly fixed |
 | replication | [A split during a voter swap stops the shard](replication/split_during_voter_swap_stops_shard.md) | partly fixed |
 | rollback | [Two intact voters wait for a silent node](rollback/intact_voters_wait_for_silent_node.md) | open |
@@ -36,38 +67,87 @@
 | routing | [Concurrent creations miss the bound after the catalog's failover](routing/creations_queue_after_catalog_failover.md) | open |
 | routing | [No write of a forwarded flood succeeded](routing/forwarded_flood_fails_all_writes.md) | partly fixed |
 | routing | [A first write takes over 5 s if the catalog's leader keeps pausing](routing/pausing_catalog_leader_delays_first_write.md) | partly fixed |
+| security | [A deleted user read and wrote data behind a partition](security/partitioned_node_accepts_deleted_user.md) | partly fixed |
+| security | [A restricted shard's earlier layers stay in the main backup destination, and nothing reports them](security/restricted_shard_stays_in_main_backup_destination.md) | open |
 | storage | [Copies stalled and reads took seconds beyond the cache](storage/copies_stall_reads_beyond_cache.md) | partly fixed |
 | storage | [Large writes delay small ones in a mass expiry](storage/large_writes_stall_writes_in_mass_expiry.md) | open |
+| storage | [A stalled disk left a node's clients without any reply](storage/stalled_disk_suspends_request_deadlines.md) | partly fixed |
 
 ## Closed
 
 ### backup
 
+- [The advised forced drop of a lost shard made retention delete its last backup](backup/advised_forced_drop_deletes_last_backup.md)
+- [After `shard check --keep`, no backup of the shard restored](backup/backup_after_accepted_damage_cannot_be_restored.md)
 - [The id of a quarantined replica saved its rebuilt records](backup/backup_archive_saves_rebuilt_replica.md)
 - [A backup during a move omitted the shard's regions](backup/backup_during_move_loses_allowed_regions.md)
+- [A backup during a replacement lacked earlier writes](backup/backup_during_replacement_omits_writes.md)
 - [A backup extended a history that a rollback had discarded](backup/backup_extends_discarded_history.md)
+- [`sunkv_backup_failed` returned to 0 without a successful backup](backup/backup_failure_metric_clears_after_checks.md)
+- [A backup never ended if one access to its directory blocked](backup/backup_hangs_on_unresponsive_directory.md)
 - [A backup of large values delayed live writes](backup/backup_of_large_values_delays_writes.md)
 - [On a slow link, a backup missed shards with large values](backup/backup_of_large_values_times_out.md)
 - [A backup at a new leader omitted acknowledged writes](backup/backup_omits_acknowledged_write.md)
+- [A backup omitted the hints of a lost node](backup/backup_omits_hints_of_lost_node.md)
 - [A backup read the history that an accepted loss had discarded](backup/backup_reads_discarded_history.md)
+- [A backup through a node without the key was not encrypted](backup/backup_through_keyless_node_is_unencrypted.md)
 - [A backup without a listing replaced the last good file](backup/backup_without_listing_replaces_file.md)
 - [A canceled restore job still replaced its shard](backup/canceled_restore_job_continues.md)
 - [A canceled restore decides the regions of the next one](backup/cancelled_restore_keeps_its_regions.md)
+- [A catalog recovery deleted the schedule of backups silently](backup/catalog_recovery_deletes_backup_schedule.md)
+- [A job ran again after a catalog recovery, and overwrote its complete backup](backup/catalog_recovery_overwrites_complete_backup.md)
+- [A catalog recovery resumed a canceled replacement](backup/catalog_recovery_resumes_canceled_replacement.md)
+- [A catalog recovery brought back a deleted schedule, which deleted all backups](backup/catalog_recovery_revives_schedule_and_deletes_backups.md)
+- [A throttled check slowed a restore twentyfold](backup/check_and_restore_share_rate_limit.md)
+- [A drop left the incoming shard of a running replacement](backup/drop_leaves_incoming_shard.md)
+- [A scan for changes ignored `--max-rate`](backup/incremental_backup_ignores_rate_limit.md)
+- [An incremental backup from a replica with a lost record was complete](backup/incremental_backup_omits_lost_record.md)
+- [`restore --as` made a concurrent backup incomplete](backup/inspection_makes_backup_incomplete.md)
+- [A trailing slash in the URL left regional layers forever](backup/keep_leaks_restricted_layers_after_other_url.md)
+- [An error with the status 200 ended a listing](backup/listing_error_with_status_200_restores_old_backup.md)
 - [An oversized reply of ONCE broke the backups of its shard](backup/oversized_once_reply_breaks_backup.md)
+- [An earlier release restored a newer backup, and lost lists](backup/previous_release_restores_newer_backup.md)
+- [Retention deleted the last restorable backup in favor of damaged ones](backup/r41_complete_backup_cannot_be_restored.md)
+- [Retention deleted the backup of another cluster's restore](backup/r42_retention_deletes_backup_of_other_restore.md)
+- [A write right after `restore --no-wait` created an empty shard](backup/r43_write_before_reservation_hides_backup.md)
+- [After a recovery, the same replacement ran a second time](backup/recovered_shard_is_replaced_twice.md)
+- [A recovery reserved the incoming name of an interrupted replacement](backup/recovery_blocks_interrupted_replacement.md)
+- [The outage of one region's destination left a backup without any shard](backup/region_store_outage_fails_all_shards.md)
 - [A renewal restored a replaced admin password](backup/renewal_restores_old_admin_password.md)
+- [An abandoned replacement job still took the live shard back in time](backup/replace_job_ignores_drop_of_incoming.md)
+- [A replacement job brought back a dropped shard](backup/replace_job_revives_dropped_shard.md)
+- [A replacement gave its archive the name of a restored one](backup/replacement_overwrites_restored_archive_name.md)
+- [`restore --as` ignored a restriction that followed the backup](backup/restore_as_ignores_later_restriction.md)
+- [`restore --as` used the regions of an unrelated, dropped shard](backup/restore_as_inherits_other_shards_regions.md)
 - [`restore --cancel` left most names unavailable](backup/restore_cancel_leaves_names_unavailable.md)
 - [A half-restored shard without a quorum could not be restored](backup/restore_cannot_continue_after_lost_quorum.md)
 - [A continued restore ignored `--regions`](backup/restore_ignores_regions_when_continued.md)
+- [A restore job loaded shards while other names were not reserved](backup/restore_job_leaves_names_unreserved.md)
+- [A restore job brought back a dropped shard](backup/restore_job_recreates_dropped_shard.md)
 - [On a slow link, a restore of large values timed out, and live writes failed](backup/restore_of_large_values_times_out.md)
+- [A check or a restore of many layers exceeded the node's memory limit](backup/restore_of_many_layers_exceeds_memory_limit.md)
+- [Saved users could not log in while a restore was loading](backup/restore_refuses_logins_of_admitted_clients.md)
+- [A restore replaced an archive's own restriction](backup/restore_replaces_archive_restriction.md)
 - [A restore waited 30 s for a follower that had failed](backup/restore_waits_for_failed_follower.md)
 - [A restored shard kept a future time](backup/restored_shard_keeps_future_time.md)
+- [A restriction or a drop missed an archive that a restore had only reserved](backup/restriction_misses_reserved_archive.md)
+- [Retention deleted a backup whose restore the cluster had accepted](backup/retention_deletes_backup_being_restored.md)
+- [Retention in a copied destination deleted the original's regional layers](backup/retention_deletes_regional_layers_of_copied_destination.md)
+- [One incomplete listing made retention destroy all earlier backups](backup/retention_trusts_incomplete_listing.md)
+- [The verification before a deletion slowed a restore](backup/retention_verification_throttles_restore.md)
 - [A salvage under writes overflowed a node's stack](backup/salvage_crashes_node.md)
 - [A salvage from a lagging voter omitted a restriction](backup/salvage_ignores_restriction.md)
 - [A salvage omitted the source of an unfinished recovery](backup/salvage_omits_fenced_shard.md)
 - [A salvage could not save a shard that was being written](backup/salvage_omits_written_shard.md)
+- [A salvage saved the replaced data under the live name](backup/salvage_prefers_copy_of_replaced_shard.md)
 - [A salvage replaced a backup by a dropped shard](backup/salvage_replaces_backup_with_dropped_shard.md)
 - [A salvage replaced a complete backup by a subset](backup/salvage_replaces_complete_backup.md)
+- [The schedule stopped after cluster time had been ahead](backup/schedule_stops_after_clock_correction.md)
 - [An interrupted backup blocked its source's other exports](backup/stalled_backup_blocks_other_exports.md)
+- [One stalled listing hung a backup job and its schedule](backup/stalled_listing_hangs_backup_schedule.md)
+- [Two clusters backed up to one destination, and one deleted the backup of the other](backup/two_clusters_share_destination.md)
+- [A backup to an unmounted region destination was complete](backup/unmounted_region_destination_reports_complete.md)
+- [The upgrade ended jobs and suspended retention for a loss that was long past](backup/upgrade_suspends_backup_retention.md)
 
 ### blocking-reads
 
@@ -79,7 +159,9 @@
 - [A blocked read returned null although entries were acknowledged within its timeout](blocking-reads/blocked_read_returns_stale_null.md)
 - [Blocked reads took gigabytes outside the buffer budget](blocking-reads/blocked_reads_bypass_buffer_budget.md)
 - [Blocked reads missed an entry once their results exceeded 4 MiB](blocking-reads/blocked_reads_miss_entry_beyond_task_output.md)
+- [Blocked reads of over 128 streams made a shard's writes time out](blocking-reads/blocked_reads_of_129_streams_stall_writes.md)
 - [A blocking read of many streams failed at every attempt](blocking-reads/blocking_read_of_many_streams_never_advances.md)
+- [Blocked reads at a leased cache blocked the node's event loop](blocking-reads/cache_blocked_reads_block_event_loop.md)
 - [A deferred read missed an entry of its second stream](blocking-reads/deferred_read_misses_entry_of_second_stream.md)
 - [Ended tails counted against the node's limit](blocking-reads/ended_tails_hold_wait_limit.md)
 - [Expired blocked reads filled their replica's limit](blocking-reads/expired_blocked_reads_fill_read_limit.md)
@@ -87,6 +169,7 @@
 - [A lost reply delayed a tail by 30 s](blocking-reads/lost_reply_delays_tail.md)
 - [A short failover ended tens of thousands of waits](blocking-reads/many_tails_fail_in_failover.md)
 - [A polling loop over several shards missed entries](blocking-reads/poll_across_shards_misses_entries.md)
+- [Scripts with undeclared keys time out beside idle tails](blocking-reads/scripts_stall_beside_idle_tails.md)
 - [A shared tail returned an entry that its client had seen deleted](blocking-reads/shared_tail_returns_deleted_entry.md)
 - [A tail failed at its second interruption](blocking-reads/tail_fails_at_second_interruption.md)
 - [TailStream never caught up on a slow link](blocking-reads/tail_stream_never_catches_up_on_slow_link.md)
@@ -105,11 +188,14 @@
 - [A check repairs nothing across a cut link](checksums/check_cannot_quarantine_across_cut_link.md)
 - [A repeated check forgot which replica was confirmed](checksums/check_quarantines_confirmed_voter.md)
 - [A damaged learner stopped three intact voters](checksums/damaged_learner_stops_intact_voters.md)
+- [A write that read a damaged record crashed its node at every start](checksums/damaged_record_crashes_node_forever.md)
 - [A delta spread the effect of a damaged record](checksums/delta_spreads_derived_damage.md)
+- [A failure just after a move left a shard unverified forever](checksums/failure_after_move_disables_rebuild.md)
 - [An interrupted check could not be repeated](checksums/interrupted_check_cannot_be_repeated.md)
 - [A blocked rebuild was blamed on disk space](checksums/keep_blames_disk_for_silent_voter.md)
 - [`--keep` cannot replace a kept replica that is lost](checksums/keep_cannot_replace_lost_kept_replica.md)
 - [`shard check --keep` failed its second rebuild](checksums/keep_fails_second_rebuild.md)
+- [One damaged voter and an ordinary move stopped a shard](checksums/move_beside_damaged_voter_stops_shard.md)
 - [A move gave a damaged replica a second vote](checksums/move_gives_damaged_replica_second_vote.md)
 - [A new learner reverses `--keep`](checksums/new_learner_reverses_keep.md)
 - [The return of a voter reads the whole shard on every member](checksums/promotion_reads_whole_shard.md)
@@ -119,6 +205,7 @@
 - [A recovery preferred a damaged voter to an intact learner](checksums/recovery_copies_damage.md)
 - [Recovery built on a quarantined replica](checksums/recovery_reads_quarantined_replica.md)
 - [A repair made copied damage the trusted state](checksums/repair_verifies_copied_damage.md)
+- [A resuming cache got a record that failed its hash](checksums/resumed_cache_serves_damaged_record.md)
 - [A retained copy keeps damage that a check has repaired](checksums/retained_copy_keeps_repaired_damage.md)
 - [A returning voter reverses `shard check --keep`](checksums/returning_voter_reverses_keep.md)
 - [An outdated check quarantined a repaired shard](checksums/stale_check_quarantines_repaired_shard.md)
@@ -128,6 +215,9 @@
 ### clients
 
 - [A blocked read kept the memory of its watched keys](clients/blocked_read_with_watch_keeps_buffer_budget.md)
+- [BullMQ stores successful jobs as failed after a short partition](clients/bullmq_fails_successful_jobs_in_partition.md)
+- [A Celery chord never finished if a task returned 1 KB](clients/celery_chord_hangs_on_result_above_one_kib.md)
+- [channels_redis delivered nothing to a group of 20 users](clients/channels_redis_fails_for_groups_of_twenty.md)
 - [The chat event stream missed a post that followed its 200](clients/chat_event_stream_misses_later_post.md)
 - [Accepted posts made the chat history fail](clients/chat_history_exceeds_reply_limit.md)
 - [The chat event stream sent `reset` at every reconnection](clients/chat_reset_event_repeats_forever.md)
@@ -142,27 +232,45 @@
 - [The Go client kept closed TLS connections](clients/go_client_keeps_closed_tls_connections.md)
 - [One node's timeout moved publishers away from a working node](clients/go_client_leaves_healthy_node_after_other_timeout.md)
 - [The Go client left a healthy region after a canceled call](clients/go_client_leaves_healthy_region_after_cancel.md)
+- [The Go client refused a block whose first key was read-only](clients/go_client_needs_write_access_to_read_key.md)
 - [The Go client never left a silent region](clients/go_client_never_leaves_silent_region.md)
 - [A missing key hid a failed write of its pipeline](clients/go_client_null_reply_hides_failed_write.md)
 - [The Go client opened twice `PoolSize` connections](clients/go_client_opens_twice_pool_size.md)
 - [`Scan` in a pipeline missed that pipeline's writes](clients/go_client_pipeline_runs_scan_out_of_order.md)
 - [One publisher's messages arrived out of order](clients/go_client_reorders_published_messages.md)
 - [An applied block returned a plain error](clients/go_client_reports_applied_block_as_failed.md)
+- [The Go client reported an applied script as not applied](clients/go_client_reports_applied_script_as_unavailable.md)
 - [The Go client retried a local error for 20 s](clients/go_client_retries_small_buffer.md)
 - [With short contexts, the Go client never left a silent node](clients/go_client_short_deadline_never_fails_over.md)
 - [With short contexts, the Go client stayed in an isolated region](clients/go_client_short_deadline_stays_in_isolated_region.md)
 - [The Go client takes a timeout for a closed connection](clients/go_client_takes_timeout_for_disconnect.md)
 - [With TLS, the Go client lost a message after a node's restart](clients/go_client_with_tls_loses_message_after_restart.md)
+- [With a token, the Go client reported a false condition as an unknown outcome](clients/go_failed_condition_with_token_is_unknown.md)
+- [One forbidden tail ended all tails of a Go client](clients/go_forbidden_tail_ends_other_tails.md)
+- [A Go client's message overtook that of its earlier block](clients/go_message_overtakes_message_of_block.md)
+- [The Go client's pipeline ran a script without keys out of order](clients/go_pipeline_reorders_keyless_script.md)
 - [A publishing Go client stayed in an isolated region](clients/go_publish_keeps_client_in_isolated_region.md)
+- [A Go client that only published never left an isolated region](clients/go_publisher_stays_in_isolated_region.md)
 - [A go-redis ClusterClient stays at a silent node for a minute](clients/go_redis_cluster_stays_at_dead_node.md)
+- [Revoking one channel ended all channels of a Go subscription](clients/go_revoked_channel_ends_permitted_subscriptions.md)
 - [A subscription alternated between two paused nodes](clients/go_subscription_cycles_between_silent_nodes.md)
 - [A subscription lost messages without an error](clients/go_subscription_fails_over_without_error.md)
 - [A subscription lost all its channels at a failover](clients/go_subscription_loses_all_channels_at_failover.md)
+- [A Go subscription of a restricted user never left an isolated region](clients/go_subscription_of_restricted_user_stays_in_isolated_region.md)
 - [A subscription got messages twice after a failover](clients/go_subscription_repeats_messages_after_failover.md)
 - [A Go subscription stayed in an isolated region](clients/go_subscription_stays_in_isolated_region.md)
+- [A tail of large entries ended after a failover](clients/go_tail_of_large_entries_ends_after_failover.md)
+- [Behind HAProxy with TLS, a paused node's write overwrites a later one](clients/haproxy_tls_check_lets_paused_write_overtake.md)
 - [Held writes were reordered across a slot change](clients/held_writes_reorder_across_slot_change.md)
 - [An idle ioredis Cluster fails its next commands after its master has restarted](clients/idle_ioredis_cluster_fails_after_planned_restart.md)
 - [ioredis overwrote a write after its idle connection was closed](clients/idle_watch_is_closed_and_ioredis_overwrites.md)
+- [An import copied the outdated data of a disconnected replica](clients/import_accepts_disconnected_replica.md)
+- [An import gave a changed small hash a state that it never had](clients/import_drops_fields_of_changed_hash.md)
+- [An import made its source evict keys, and reported success](clients/import_evicts_source_keys.md)
+- [A large sorted set could not be imported](clients/import_fails_on_large_sorted_set.md)
+- [An import left a hash visible in part, and never finished](clients/import_leaves_partial_hash.md)
+- [An import omitted unchanged keys after a restart of its source](clients/import_omits_keys_after_source_restart.md)
+- [A resumed import omitted the keys of a shard that was dropped meanwhile](clients/import_resumes_into_replaced_shard.md)
 - [Commands of ioredis 5 hang after a restart](clients/ioredis_5_commands_hang_after_planned_restart.md)
 - [An ioredis 5 Cluster gets retained shard messages twice](clients/ioredis_5_gets_retained_shard_messages_twice.md)
 - [An ioredis 5 Cluster misses shard messages when a node returns](clients/ioredis_5_misses_shard_messages_when_node_returns.md)
@@ -198,8 +306,11 @@
 - [An ioredis Cluster that reconnects loses its WATCH](clients/reconnecting_ioredis_cluster_loses_watch.md)
 - [A redis-py cluster's blocks stay at a dead node](clients/redis_py_cluster_blocks_stay_at_dead_node.md)
 - [redis-py's cluster pipeline applies a write twice](clients/redis_py_cluster_pipeline_applies_write_twice.md)
+- [A resumed import counted a skipped key as imported](clients/resumed_import_reports_skipped_key_as_imported.md)
 - [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](clients/scale_reads_overtake_writes_after_node_stops.md)
 - [A second WATCH hides a lost one](clients/second_watch_hides_lost_watch.md)
+- [XREAD BLOCK of ioredis fails in a failover](clients/shared_xread_block_fails_in_failover.md)
+- [Sidekiq lost every failed job above 1 KiB](clients/sidekiq_loses_failed_jobs_above_one_kib.md)
 - [A pause of 0.8 s reordered the writes of an ioredis Cluster](clients/slot_map_names_substitute_before_pause_limit.md)
 - [Socket.IO lost a room that a user left and joined again at once](clients/socket_io_loses_room_after_quick_rejoin.md)
 - [Socket.IO lost the broadcasts to rooms with braces](clients/socket_io_loses_rooms_with_braces.md)
@@ -231,15 +342,30 @@
 
 ### commands
 
+- [After UNKNOWN, a BLMOVE worker does not find its job](commands/blmove_recovery_misses_job.md)
 - [A block continued after a refusal at the work limit](commands/block_continues_after_work_limit.md)
+- [Waiters of one node are served out of their order of arrival](commands/blocked_pops_run_out_of_arrival_order.md)
 - [A busy connection refused writes without end after a pause](commands/busy_connection_refuses_writes_after_pause.md)
+- [A closed or killed connection keeps popping](commands/closed_connection_keeps_popping.md)
+- [A waiter that disconnects behind pipelined input takes an element](commands/disconnect_behind_pipelined_input_loses_element.md)
+- [Full client buffers discard popped elements](commands/full_client_buffers_discard_popped_elements.md)
+- [Waiting consumers of a group get large entries one at a time](commands/group_waiters_receive_large_entries_serially.md)
 - [Local reads waited for writes to other fields](commands/local_reads_wait_for_other_fields.md)
 - [`ONCE` blocks with a collection read are refused](commands/once_blocks_with_reads_are_refused.md)
+- [Unread replies of pipelined pops exceed the memory limit](commands/pipelined_pops_exceed_memory_limit.md)
+- [A planned stop loses the elements of pipelined pops](commands/planned_stop_loses_pipelined_pops.md)
+- [A slow commit loses large pops that follow small ones](commands/polled_queue_loses_large_pops.md)
+- [Pops lose elements whose replies miss the deadline](commands/r33_blocking_pop_loses_elements_without_fault.md)
+- [A stream that one block created twice repeated its generated id](commands/r46_recreated_stream_repeats_id.md)
+- [A recreated stream started below the ids that a script had generated](commands/recreated_stream_starts_below_script_ids.md)
 - [A repeated write reported "not applied" although it was](commands/repeat_with_token_reports_not_applied.md)
 - [A resumed node applied writes that their clients had repeated elsewhere](commands/resumed_node_replays_acknowledged_write.md)
 - [A second pause hid the first from connections in the listener's queue](commands/second_pause_hides_first_from_queued_connections.md)
+- [At the size limit, the repeat of an applied ONCE block got "not applied"](commands/size_limit_hides_once_reply.md)
 - [Small `ONCE` blocks with a read are refused on empty disks](commands/small_once_blocks_with_read_are_refused.md)
 - [SRANDMEMBER repeated its reply within a millisecond](commands/srandmember_repeats_within_millisecond.md)
+- [One stalled waiter stops the deliveries to all waiters of its key](commands/stalled_waiter_blocks_other_waiters.md)
+- [XREADGROUP built replies of 23 MB](commands/xreadgroup_exceeds_reply_limit.md)
 
 ### disk-space
 
@@ -248,6 +374,7 @@
 - [A follower on a full disk never got deletions](disk-space/full_follower_never_gets_deletions.md)
 - [A follower with a full disk never rejoined its quorum](disk-space/full_follower_never_rejoins_quorum.md)
 - [A follower with a full disk refused its quorum beside a cut link](disk-space/full_follower_refuses_quorum_across_cut_link.md)
+- [Each handoff admitted writes beyond the size limit](disk-space/handoff_admits_writes_beyond_size_limit.md)
 - [A large import filled the disk](disk-space/import_passes_disk_reserve.md)
 - [The write-ahead log alone used up the disk reserve](disk-space/log_alone_exhausts_disk_reserve.md)
 - [Bursts of maintenance filled the disks](disk-space/maintenance_bursts_fill_disk.md)
@@ -255,6 +382,8 @@
 - [Stored replies and other metadata passed the disk reserve](disk-space/once_replies_bypass_disk_reserve.md)
 - [A small pipeline filled the disks of all replicas](disk-space/pipelined_stores_fill_all_disks.md)
 - [Reads added a learner on a full disk](disk-space/reads_add_learner_on_full_disk.md)
+- [Reads of small shards filled a node's disk beyond its reserve](disk-space/reads_fill_disk_with_learners.md)
+- [Shards returned to a small disk after their repair had avoided it](disk-space/repair_beside_small_disk_stops_writes.md)
 - [A repair waited for a full disk](disk-space/repair_waits_for_full_disk.md)
 - [Repeated catch-ups filled a follower's disk](disk-space/repeated_catch_ups_fill_follower_disk.md)
 - [Small backlogs of many shards filled a follower's disk](disk-space/small_backlogs_fill_follower_disk.md)
@@ -264,6 +393,10 @@
 
 ### drops
 
+- [After a replacement, delete-archive did not find a listed archive](drops/archive_of_replaced_shard_cannot_be_deleted.md)
+- [A background check kept other shards' dropped values on disk](drops/background_scan_delays_erasure.md)
+- [A backup of another shard kept a dropped shard's values in the files](drops/backup_of_other_shard_delays_erasure.md)
+- [A retained copy from before a replacement was never deleted](drops/copy_of_replaced_shard_is_never_deleted.md)
 - [A drop missed superseded replicas on nodes that were down](drops/drop_misses_superseded_replica.md)
 - [A drop deleted nothing for minutes while other notices were pending](drops/drop_starves_behind_restrictions.md)
 - [A dropped name kept a removed region without saying so](drops/dropped_name_keeps_removed_region.md)
@@ -272,12 +405,15 @@
 - [The first write after a drop timed out in a distant region](drops/first_write_after_drop_times_out.md)
 - [An interrupted forced drop blocked its name](drops/interrupted_forced_drop_blocks_name.md)
 - [An old drop deleted a later shard's hints](drops/old_drop_deletes_successor_hints.md)
+- [An orphan from before a replacement blocked its repair](drops/orphan_of_replaced_shard_blocks_repair.md)
 - [A restriction deleted the last copy of a write](drops/restrict_deletes_last_copy.md)
 - [`shard restrict --wait` waited for a superseded shard](drops/restrict_waits_for_superseded_shard.md)
+- [A restriction left data on an excluded node that was down](drops/restriction_leaves_archive_on_returning_node.md)
 - [A returning node kept its replica of a restricted shard](drops/restriction_misses_returning_replica.md)
 - [Busy caches kept a drop or a restriction from committing](drops/resubscriptions_block_drop_and_restriction.md)
 - [A retained copy revived a dropped name](drops/retained_copy_revives_dropped_name.md)
 - [A reused notice sequence hid a drop](drops/reused_notice_sequence_hides_drop.md)
+- [A replica that had missed a replacement blocked /readyz](drops/stale_replica_of_replaced_shard_blocks_readyz.md)
 - [An unanswered drop check revived a dropped shard](drops/unanswered_drop_check_revives_shard.md)
 
 ### operations
@@ -295,6 +431,7 @@
 - [`node remove` kept waiting after its removal was cancelled](operations/node_remove_hangs_after_new_id.md)
 - [The store's budget of open files left some out](operations/open_file_budget.md)
 - [With one cut link, backup and drop failed for shards that the same node served](operations/operator_commands_fail_on_one_cut_link.md)
+- [Canceling one node's removal blocked the removal of its region's other nodes](operations/partial_cancel_blocks_removal.md)
 - [A paused node was reserved without a check](operations/paused_node_gets_reservation.md)
 - [A stopping leader made no handoff to followers with slow disks](operations/planned_stop_skips_handoff_to_slow_disks.md)
 - [The probes allowed the stop of the last serving voter](operations/probes_allow_stop_of_last_serving_voter.md)
@@ -302,6 +439,7 @@
 - [`/readyz` ignored a voter that still merged its spool](operations/readyz_ignores_spool_merge.md)
 - [`/readyz` missed shards in creation](operations/readyz_misses_shards_in_creation.md)
 - [/readyz released the last copy of a shard](operations/readyz_releases_last_copy.md)
+- [A removal gave up the disk of a node that failed at its start](operations/region_remove_gives_up_failed_node.md)
 - [A release ended another tool's reservation](operations/release_ends_other_reservation.md)
 - [Removing a lost node left two regions](operations/remove_lost_node_leaves_two_regions.md)
 - [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md)
@@ -309,9 +447,12 @@
 - [A shutdown can take longer than 20 s](operations/shutdown_exceeds_20_seconds.md)
 - [One slow link turned a graceful stop into a failover](operations/slow_link_fails_graceful_stop.md)
 - [A returning replica never learned of its removal](operations/stale_replica_blocks_readyz.md)
+- [With a stalled disk, a planned stop took over 20 s](operations/stalled_disk_delays_planned_stop.md)
 - [Stalled requests without a password blocked the admin port](operations/stalled_requests_block_admin_port.md)
 - [`status` omitted a removed node that stayed for its archive](operations/status_omits_removed_node.md)
 - [Cluster clients stayed at a node that no member could dial](operations/undialable_node_is_admitted.md)
+- [A voter swap made the removal of a region fail for lack of space](operations/voter_swap_refuses_region_removal.md)
+- [Waiting reservations blocked those of other regions](operations/waiting_reservations_block_other_regions.md)
 
 ### overload
 
@@ -320,10 +461,14 @@
 - [The updates of leased caches saturated a link](overload/cache_updates_saturate_link.md)
 - [One pipeline of costly commands stopped its shard's writes for minutes](overload/costly_entries_outlast_their_load.md)
 - [Pipelined SUNIONSTORE commands blocked a shard for minutes](overload/costly_writes_block_shard_for_minutes.md)
+- [A distant cache kept the write window at its minimum](overload/distant_cache_shrinks_write_window.md)
 - [A flood hid the leader of a quiet shard](overload/flood_hides_leader_of_quiet_shard.md)
 - [The results of one pipeline blocked a link](overload/large_write_replies_block_link.md)
 - [A large write starved other shards](overload/large_write_starves_other_shards.md)
 - [A new learner's backlog flooded its link](overload/new_learner_backlog_floods_link.md)
+- [Prefills took 30% of a busy link from live replication](overload/prefill_starves_live_replication.md)
+- [Pushes to new caches ignored the load of their link](overload/pushes_use_budget_of_opposite_direction.md)
+- [Each refused client connection leaked a descriptor](overload/refused_connections_leak_descriptors.md)
 - [One pipeline of slow reads blocked a node's large writes](overload/slow_reads_hold_input_permit.md)
 - [Connections that stalled inside MULTI kept the buffer budget](overload/stalled_blocks_hold_buffer_budget.md)
 - [Stalled blocks kept the client buffers](overload/stalled_blocks_keep_buffer_budget.md)
@@ -334,8 +479,10 @@
 - [The limit on copies delayed a catch-up that a quorum needed](placement/copy_limit_delays_quorum_catch_up.md)
 - [A cut link moved all pinned shards at once, and writes timed out](placement/cut_link_moves_all_pinned_shards_at_once.md)
 - [Counterparts that failed together were never declared lost](placement/failed_counterparts_are_never_lost.md)
+- [The final pass of a shard with large entries started with too little credit](placement/final_pass_starts_with_little_credit.md)
 - [A handoff discarded partial copies](placement/handoff_discards_partial_copies.md)
 - [A hint that was added during a partition had no effect](placement/hint_added_in_partition_is_ignored.md)
+- [An import of hints took a node beyond its memory limit](placement/hint_import_exceeds_memory_limit.md)
 - [Listing hints blocked the event loop](placement/hint_list_blocks_event_loop.md)
 - [An isolated location created a shard with colocated voters](placement/isolated_location_creates_colocated_voters.md)
 - [`max_copies` ignored existing learners](placement/max_copies_ignores_existing_learners.md)
@@ -346,12 +493,15 @@
 - [A removed hint stayed in force](placement/removed_hint_stays_in_force.md)
 - [A restart before joining blocked repair](placement/restart_before_join_blocks_repair.md)
 - [A restart lost the hints that a new node had taken over](placement/restart_loses_transferred_hints.md)
+- [One returning node stopped its lost region's repair](placement/returning_node_stops_region_repair.md)
 - [The policy static-readers ignored the daily move limits](placement/static_readers_exceeds_move_limits.md)
 - [A slight overload of a link was found late](placement/storm_queue_at_one_sender.md)
 
 ### pubsub
 
 - [Writes and messages that alternate between shards are delayed without bound](pubsub/alternating_publishes_delay_writes_without_bound.md)
+- [The message of a block without keys precedes an earlier write](pubsub/block_message_precedes_pipelined_write.md)
+- [PUBLISH reaches nobody just after a region gets slot owners again](pubsub/canceled_region_removal_loses_messages.md)
 - [Commands overtook an earlier SUBSCRIBE](pubsub/commands_overtake_subscribe.md)
 - [A restarted node confirmed a subscription that got no messages](pubsub/confirmed_subscription_misses_messages_after_restart.md)
 - [A cut link lost the messages of a third region](pubsub/cut_link_loses_messages_of_third_region.md)
@@ -362,6 +512,7 @@
 - [The bypass of a cut link within a region flooded the links between regions](pubsub/local_bypass_floods_links_between_regions.md)
 - [A long burst of writes and messages was held for over 4.5 s](pubsub/long_publish_burst_exceeds_hold_limit.md)
 - [A node with many subscriptions stopped when another node restarted](pubsub/many_subscriptions_block_event_loop.md)
+- [A pipelined PUBLISH is delivered before the write that it announces](pubsub/message_precedes_delayed_write.md)
 - [A paused node published an outdated message](pubsub/paused_node_publishes_outdated_message.md)
 - [A peer's failure put a node with many subscriptions into a livelock](pubsub/peer_restart_stalls_subscriber_node.md)
 - [A pipelined PUBLISH made later writes fail](pubsub/pipelined_publish_fails_later_writes.md)
@@ -373,7 +524,9 @@
 - [Reads between messages of two remote shards timed out](pubsub/reads_between_publishes_time_out.md)
 - [RESET overtook a PUBLISH](pubsub/reset_overtakes_publish.md)
 - [A connection that subscribes again after publishing to the channel falls behind](pubsub/resubscriptions_delay_connection_without_bound.md)
+- [A ready node refuses PUBLISH while its region has no slot owners](pubsub/returned_node_refuses_publish.md)
 - [A connection that published to its rooms before leaving them got ever later replies](pubsub/room_changes_delay_connection_without_bound.md)
+- [An outage of 5 s loses published messages](pubsub/short_pause_loses_published_messages.md)
 - [An ioredis `Cluster` gets shard messages twice if a node stops just after a join](pubsub/stop_after_join_repeats_shard_messages.md)
 - [A connection that subscribed and published got ever later replies](pubsub/subscribe_and_publish_delay_connection_without_bound.md)
 - [A subscription waited behind a published message](pubsub/subscribe_waits_behind_published_message.md)
@@ -406,6 +559,7 @@
 - [`sunkv recover` discarded the orphan of an unnamed voter](recovery/recover_discards_orphan_of_unnamed_voter.md)
 - [The refusal of `shard recover --archive` gave wrong advice](recovery/recover_from_archive_gives_wrong_advice.md)
 - [Recovery missed nodes that had asked another member to join](recovery/recover_misses_joining_nodes.md)
+- [recover omitted a replaced shard of which only a retained copy was left](recovery/recover_omits_archive_with_retained_copy.md)
 - [`sunkv recover` omits a shard whose last replica has missed a replacement](recovery/recover_omits_renamed_shards.md)
 - [`sunkv recover` deleted a newer archive without `--force`](recovery/recover_without_force_deletes_newer_archive.md)
 - [`sunkv recover` gave up a silent voter without `--force`](recovery/recover_without_force_skips_silent_voter.md)
@@ -436,12 +590,15 @@
 - [A voter's catch-up blocked amplified writes](replication/lagging_voter_blocks_amplified_writes.md)
 - [Mass failover collapsed on slow links](replication/mass_failover_collapses_on_slow_links.md)
 - [A voter that merged a large catch-up blocked the election](replication/merging_voter_blocks_election.md)
+- [A voter with half a minute of unapplied scripts was ready, and won the election](replication/new_leader_replays_scripts_before_serving.md)
 - [Pattern matching blocked the event loop](replication/pattern_matching_blocks_event_loop.md)
+- [A paused follower of a busy shard never caught up](replication/paused_follower_never_catches_up.md)
 - [A paused learner never learned of its removal](replication/paused_learner_misses_removal.md)
 - [A pausing leader gave up its lease although no other leader could be elected](replication/pausing_leader_loses_needed_lease.md)
 - [A leader with long repeated pauses stopped writes, and a pin gave it the shard again](replication/pausing_leader_stops_writes_repeatedly.md)
 - [A rejected replica returned as a reader](replication/rejected_replica_returns_as_reader.md)
 - [A leader that was paused again and again kept its role](replication/repeatedly_paused_leader_keeps_role.md)
+- [A leader whose disk stalled repeatedly kept its role](replication/repeatedly_stalled_disk_keeps_leader.md)
 - [An unrelated delayed node kept a slow leader in its role](replication/second_delayed_node_keeps_slow_leader.md)
 - [A leader with a slow disk kept its role](replication/slow_disk_leader_keeps_role.md)
 - [A slow leader with one cut link kept its role](replication/slow_leader_with_cut_link_keeps_role.md)
@@ -464,6 +621,7 @@
 - [Five witnesses blocked a reboot in four regions](rollback/five_witnesses_block_reboot_in_four_regions.md)
 - [One forked replica made an intact node take a new id](rollback/forked_replica_costs_node_id.md)
 - [An inconclusive fork check started a second group](rollback/inconclusive_fork_check_starts_second_group.md)
+- [A replacement node that was killed early never got its voters back](rollback/killed_replacement_is_never_repaired.md)
 - [Long-lost members blocked the catalog after an accepted loss](rollback/lost_members_block_catalog_after_accept_loss.md)
 - [Two failed witnesses blocked repair](rollback/lost_witnesses_block_repair.md)
 - [A partition hid a follower's rollback](rollback/partitioned_follower_hides_rollback.md)
@@ -485,6 +643,7 @@
 - [Four regions of unequal size blocked a reboot](rollback/uneven_regions_still_block_reboot.md)
 - [A node gave up an id that had just been verified](rollback/verified_node_gives_up_id.md)
 - [A waiver after a crash loop made an intact node take a new id](rollback/waiver_after_crash_loop_abandons_intact_node.md)
+- [After an accepted loss, a WATCH passed although its key had been written](rollback/watch_matches_reused_version_after_accepted_loss.md)
 - [A write that only a learner had was lost](rollback/write_only_on_learner_is_lost.md)
 
 ### routing
@@ -509,6 +668,25 @@
 - [A node that was cut from two slot owners created no shard](routing/two_cut_links_block_shard_creation.md)
 - [A flood of writes starved the creation of shards](routing/write_flood_starves_creation.md)
 
+### scripts
+
+- [An endless loop of assignments stopped its shard for 4.5 s](scripts/assignments_in_script_stall_shard.md)
+- [Concurrent SCRIPT LOAD took a node to three times its memory limit](scripts/concurrent_compilations_exceed_memory_limit.md)
+- [Scripts within their memory limit took all voters above the node's limit](scripts/concurrent_scripts_exceed_memory_limit.md)
+- [Other clients' requests changed the shard of a script without keys](scripts/earlier_request_changes_shard_of_script.md)
+- [A block of 90 KB was refused as over 4 MiB](scripts/evalsha_block_counts_source_of_each_call.md)
+- [EVALSHA ran without cluster time, so two clients held one lock](scripts/evalsha_ignores_missing_cluster_time.md)
+- [Pipelined scripts filled the disks of all replicas](scripts/pipelined_scripts_fill_all_disks.md)
+- [Before finalizing, a block ran a script that EVAL refused](scripts/refused_script_runs_in_block_before_finalize.md)
+- [Scripts that waited for a memory permit stalled the reads of other shards](scripts/script_permit_stalls_reads_of_other_shards.md)
+- [math.random repeated within a millisecond in reading scripts](scripts/script_random_repeats_within_millisecond.md)
+- [One script kept 2 GB of stacks alive on every replica](scripts/script_retains_gigabytes_of_stacks.md)
+- [A script without keys ran in the wrong shard](scripts/script_without_keys_runs_in_wrong_shard.md)
+- [A pipeline of scripts for missing shards exhausted a node's memory](scripts/scripts_for_missing_shards_exhaust_memory.md)
+- [A script of 100 bytes stopped its shard for minutes in the compiler](scripts/short_script_stalls_shard_in_compiler.md)
+- [SRANDMEMBER returned the same member to every call of a writing script](scripts/srandmember_in_script_is_constant.md)
+- [A while loop jumped to earlier statements](scripts/while_loop_repeats_earlier_statements.md)
+
 ### security
 
 - [All nodes share one key](security/all_nodes_share_one_key.md)
@@ -516,12 +694,18 @@
 - [Other local users could read the data files](security/data_files_readable_by_other_users.md)
 - [A failed renewal erased the client password](security/failed_renewal_erases_client_password.md)
 - [With `--insecure`, the admin API allowed DNS rebinding](security/insecure_admin_allows_dns_rebinding.md)
+- [A misspelled subcommand in a denial was accepted](security/misspelled_subcommand_denial_is_accepted.md)
+- [A repeated ONCE block returned a script's reply to another user](security/once_reply_bypasses_script_permissions.md)
 - [A renewal by root changed the owner of the files](security/renewal_changes_owner_of_certificate_files.md)
+- [A node on a replaced disk answered a valid login with WRONGPASS](security/replaced_node_refuses_valid_password.md)
+- [A tail of the default user survives AUTH as another user](security/tail_of_default_user_survives_auth.md)
+- [The audit log had the password of an invalid ACL SETUSER](security/unconfirmed_setuser_logs_password.md)
 
 ### storage
 
 - [A new node with the default cache stalled replies](storage/default_cache_stalls_new_node.md)
 - [HGETALL failed after many fields expired together](storage/hgetall_fails_after_mass_field_expiry.md)
+- [Writes of large values leaked their batch buffers](storage/large_writes_leak_batch_buffers.md)
 - [The write-ahead log reached twice its limit](storage/log_exceeds_size_limit.md)
 - [Bursts of maintenance made writes time out](storage/maintenance_bursts_time_out_writes.md)
 - [Maintenance fell behind expiring collections](storage/maintenance_falls_behind_collections.md)
@@ -535,6 +719,7 @@
 - [A small `STORE` command delayed writes in a mass expiry](storage/small_store_command_stalls_writes_in_mass_expiry.md)
 - [A stalled disk blocked the watchdog](storage/stalled_disk_blocks_watchdog.md)
 - [A read from a stalled disk ignored its deadline](storage/stalled_disk_read_ignores_deadline.md)
+- [A node whose disk stalled only reads kept its leases](storage/stalled_reads_keep_lease.md)
 - [A spool that did not fit kept its node below the reserve](storage/stalled_spool_blocks_writes.md)
 - [Tombstones kept deleted members on the disk](storage/tombstones_keep_deleted_members.md)
 - [A restart left the seal of a segment unsynced](storage/unsynced_seal_prevents_restart.md)
@@ -544,14 +729,27 @@
 
 - [CI did not assert the 5 s bound on real processes](testing/ci_omits_failover_bound.md)
 - [The test of the client limits timed out on a busy machine](testing/client_limits_test_needs_fast_machine.md)
+- [The test of minority clocks could leave a node unstarted](testing/clock_test_leaves_node_unstarted.md)
+- [The test of lossy downloads ignored their timeout before the first fragment](testing/download_test_ignores_open_timeout.md)
+- [An expected failure accepted any error](testing/expected_failure_accepts_any_error.md)
+- [Two expected failures showed only with some seeds](testing/expected_failures_depend_on_seed.md)
 - [Flaky and missing tests](testing/flaky_and_missing_tests.md)
+- [The test of a late wave waited for a number of copies that need not arise](testing/late_wave_test_counts_other_copies.md)
+- [Two tests of learners' logs revealed the rollback that they must hide](testing/learner_log_tests_reveal_rollback.md)
+- [The test of the copy quota assumed an order of equal requests](testing/quota_test_assumes_order.md)
 - [A scenario clock without origins broke the overview](testing/scenario_clock_without_origins_breaks_overview.md)
+- [The simulator took a dry run for a log entry](testing/simulator_takes_dry_run_for_entry.md)
 - [Tests were made lighter after they failed](testing/tests_weakened_after_failures.md)
+- [The test of the tutorial allowed only one warning about a silent node](testing/tutorial_test_counts_warnings.md)
+- [A change of an effect without a version gate passed all tests](testing/ungated_change_passes_all_tests.md)
+- [Virtual time charged a sync for the watchdog's empty job](testing/virtual_time_charges_empty_job.md)
 
 ### upgrades
 
+- [A removal gave up nodes that only ran the wrong binary](upgrades/node_remove_gives_up_running_incompatible_node.md)
 - [The upgrade applied an old drop to a live shard](upgrades/upgrade_applies_old_drop_to_live_shard.md)
 - [An upgrade changed an error reply that ONCE stores](upgrades/upgrade_changes_stored_once_reply.md)
+- [After the upgrade, a lagging replica stored another XINFO reply](upgrades/upgrade_changes_stored_xinfo_reply.md)
 - [Deleted keys return from a retained copy after the upgrade](upgrades/upgrade_check_misses_retained_copy.md)
 - [The upgrade replayed a drop that an accepted loss had discarded](upgrades/upgrade_replays_discarded_drop.md)
 - [Keys that were deleted during the migration from format 2 returned](upgrades/upgrade_resurrects_deleted_keys.md)

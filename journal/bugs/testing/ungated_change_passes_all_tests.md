@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The state machines of 44e360f7 recorded about 11,000 commands and scripts and 3,000 catalog requests, with replies, records and work. The tests fail for an opcode, a payload kind or a request field without an entry. A further test rolls the real 44e360f7 forward, back and forward.
 
-**Test.** `TestEveryOpcodeKeepsItsEffects`, `TestEveryRequestKeepsItsEffects`, `TestRollingUpgradeFromPreviousRelease`. The first two failed for each of five changed constants: two sizes of list nodes, the size of rank nodes, the charge per script step and the step of term epochs.
+**Test.** `TestEveryOpcodeKeepsItsEffects`, `TestEveryRequestKeepsItsEffects`, `TestRollingUpgradeFromPreviousRelease`. The first two failed for each of five changed constants: two sizes of list nodes, the size of rank nodes, the charge per script step and the step of term epochs. The last failed with another size of list nodes, because the replicas differed.
 
 **Cost.** 90 s of the test suite.
 
