@@ -33,11 +33,10 @@
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
 | operations | [The most peers of a node depended on random node ids and on short pauses](operations/peer_count_depends_on_node_ids.md) | partly fixed |
-| overload | [A cache behind a slow link gets a lease every 5 s, and each one stops the home region's writes](overload/cache_behind_slow_link_stalls_writes.md) | open |
-| overload | [The fills of a leased cache make most forwarded reads fail](overload/cache_fills_starve_forwarded_reads.md) | open |
+| overload | [A cache behind a slow link stopped the home region's writes every 5 s](overload/cache_behind_slow_link_stalls_writes.md) | partly fixed |
+| overload | [The fills of a leased cache made most forwarded reads fail](overload/cache_fills_starve_forwarded_reads.md) | partly fixed |
 | overload | [A flood of forwarded reads succeeds at a fifth of the link's capacity](overload/forwarded_read_flood_wastes_link.md) | open |
 | overload | [Writes whose replies hold the largest values exceed a small memory limit](overload/largest_replies_exceed_memory_limit.md) | open |
-| overload | [A learner's backlog on one slow link makes every read and write of its region fail, without end](overload/learner_backlog_stops_all_requests_of_region.md) | open |
 | overload | [A mass arrival at small shards makes 15% of the home region's writes fail](overload/mass_arrival_fails_writes_of_home_region.md) | open |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [The failure of one node congests the links for as long as it is down](overload/r61_failure_of_one_node_congests_links.md) | open |
@@ -186,6 +185,7 @@
 - [A backup omitted a shard that a damaged catalog replica had lost](checksums/backup_omits_shards_of_damaged_catalog.md)
 - [A catch-up gave a damaged replica a second vote](checksums/catch_up_copies_damage.md)
 - [A check repairs nothing across a cut link](checksums/check_cannot_quarantine_across_cut_link.md)
+- [A check reported "equal" beside a damaged learner that it had not reached](checksums/check_ignores_silent_quarantined_learner.md)
 - [A repeated check forgot which replica was confirmed](checksums/check_quarantines_confirmed_voter.md)
 - [A damaged learner stopped three intact voters](checksums/damaged_learner_stops_intact_voters.md)
 - [A write that read a damaged record crashed its node at every start](checksums/damaged_record_crashes_node_forever.md)
@@ -465,6 +465,7 @@
 - [A flood hid the leader of a quiet shard](overload/flood_hides_leader_of_quiet_shard.md)
 - [The results of one pipeline blocked a link](overload/large_write_replies_block_link.md)
 - [A large write starved other shards](overload/large_write_starves_other_shards.md)
+- [A learner's backlog on a slow link failed all requests of its region](overload/learner_backlog_stops_all_requests_of_region.md)
 - [A new learner's backlog flooded its link](overload/new_learner_backlog_floods_link.md)
 - [Prefills took 30% of a busy link from live replication](overload/prefill_starves_live_replication.md)
 - [Pushes to new caches ignored the load of their link](overload/pushes_use_budget_of_opposite_direction.md)
@@ -578,6 +579,7 @@
 
 ### replication
 
+- [Brief disk stalls made leaders oscillate](replication/brief_disk_stalls_make_leaders_oscillate.md)
 - [A leased cache repeated its Release to a removed replica](replication/cache_repeats_release_to_absent_replica.md)
 - [Caches filled the link of a returning region](replication/caches_delay_a_returning_region.md)
 - [A leader stayed behind a cut link to its users](replication/cut_link_keeps_unreachable_leader.md)
@@ -599,6 +601,7 @@
 - [A rejected replica returned as a reader](replication/rejected_replica_returns_as_reader.md)
 - [A leader that was paused again and again kept its role](replication/repeatedly_paused_leader_keeps_role.md)
 - [A leader whose disk stalled repeatedly kept its role](replication/repeatedly_stalled_disk_keeps_leader.md)
+- [Pipelined appends kept a returned follower paused](replication/returned_follower_never_catches_up.md)
 - [An unrelated delayed node kept a slow leader in its role](replication/second_delayed_node_keeps_slow_leader.md)
 - [A leader with a slow disk kept its role](replication/slow_disk_leader_keeps_role.md)
 - [A slow leader with one cut link kept its role](replication/slow_leader_with_cut_link_keeps_role.md)
