@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/kv"
 	"sunkv/internal/storage"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -86,6 +87,26 @@ func TestRecordWithAChangedHeaderIsNotServed(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A shard with a sum epoch may have records of earlier formats, so a missing hash is no damage there.
+func TestRecordWithAChangedHeaderIsRepairedByACheck(t *testing.T) {
+	const hashBytes = 4
+	f := newFixture(t, virtualcluster.Options{})
+	f.stopWithoutRecordSums()
+	f.bootVoters()
+	f.expectRecordSums()
+	leader := f.FindLeader(f.id)
+	f.changeStoredBytes(leader, func(encoded []byte, record storage.Record) { encoded[len(encoded)-len(record.Value)-hashBytes-1] ^= 1 })
+	reply := f.MustRun(leader, "MGET", "{a}key")
+	f.runCheck("", adminapi.CheckRepaired)
+	f.expectOriginalValue()
+	knownbug.ExpectFailure(t, "journal/bugs/checksums/replica_serves_undetected_damage.md", `^MGET returned .*\$-1`, func() error {
+		if !strings.Contains(reply, originalValue) {
+			return fmt.Errorf("MGET returned %q before the check, expected %q", reply, originalValue)
+		}
+		return nil
+	})
 }
 
 func TestRecordsOfAnEarlierFormatNeedNoHash(t *testing.T) {

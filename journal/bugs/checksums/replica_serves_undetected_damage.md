@@ -10,4 +10,4 @@ Status: partly fixed
   A missing hash now counts as damage in every shard that has a record sum without a sum epoch. Only shards that were created with version 5 or later have that, until `--keep`, so it needs no stored flag.
   `TestRecordWithAChangedHeaderIsNotServed` and `TestRecordsOfAnEarlierFormatNeedNoHash` cover both sides.
 - **Still open.** A lost record has no hash to fail, and an outdated one has a valid hash. A record of an earlier release has none until it is written or copied, so a changed header goes unnoticed in such a shard, and after `--keep`.
-  A leased cache holds its records in memory without hashes. `TestReturnedCopyVerifiesItselfSoon` has the expected failure.
+  A leased cache holds its records in memory without hashes. `TestReturnedCopyVerifiesItselfSoon` and `TestRecordWithAChangedHeaderIsRepairedByACheck` have the expected failures.
