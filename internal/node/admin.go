@@ -57,9 +57,9 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.HandleHTTP("GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 	admin.AddDashboard(server)
 	admin.AddStopReservationEndpoints(server, b.services.StopReservations)
-	admin.AddCheckEndpoints(server, b.services.Checksum)
+	admin.AddCheckEndpoints(server, b.services.Checksum, b.backupJobs)
 	admin.AddShardEndpoints(server, b.services.Placement)
-	admin.AddLifecycleEndpoints(server, b.services.Lifecycle)
+	admin.AddLifecycleEndpoints(server, b.services.Lifecycle, b.backupJobs)
 	admin.AddBackupJobEndpoints(server, b.backupJobs)
 	admin.AddDemandEndpoints(server, b.services.Demand, b.services.Catalog, b.loop, b.services.ScenarioClock(), b.config.isBelowMinReserve)
 	return server

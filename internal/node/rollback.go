@@ -60,7 +60,7 @@ func (e endpoints) acceptLoss(request *http.Request) (any, error) {
 			if err != nil {
 				err = adminapi.Errorf(http.StatusBadRequest, "%v", err)
 			} else {
-				e.backupJobs.RecordAcceptedLoss()
+				e.backupJobs.RecordLoss("the loss of a node's disk was accepted", 0)
 			}
 			done(adminapi.Acceptance(acceptance), err)
 		})

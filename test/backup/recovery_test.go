@@ -173,3 +173,14 @@ func TestAcceptedLossSuspendsRetention(t *testing.T) {
 	f.waitForEnd(status.Jobs[3].ID)
 	f.expectOutput(first.ID, "backup", "list", "file://"+directory)
 }
+
+func TestCommandsThatGiveUpDataSuspendRetention(t *testing.T) {
+	t.Parallel()
+	f, location := startFixture(t, devcluster.Options{}), "file://"+t.TempDir()
+	f.writeKeys(dataset{}, "acme", 1, 1, 10)
+	for _, arguments := range [][]string{{"shard", "check", "acme", "--keep", f.Nodes()[0].Name}, {"shard", "drop", "acme", "--yes", "--force"}} {
+		f.expectOutput("every 1h", "backup", location, "--every", "1h", "--keep", "1")
+		f.expectOutput("", arguments...)
+		f.waitForSuspension()
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/catalog"
@@ -87,25 +88,30 @@ func (l *Ledger) suspendRetention(cause string) {
 	}
 }
 
-// RecordAcceptedLoss suspends the retention of the present schedule and of the running backup. It returns at once, because the catalog can be
-// unavailable for a time after the acceptance.
-func (s *Service) RecordAcceptedLoss() {
-	acceptanceMs := s.readTimeMs()
+// RecordLoss suspends the retention of the present schedule and of the running backup, because an operator gives up data.
+// It waits for at most waitTimeout, and continues in the background while the catalog is unavailable.
+func (s *Service) RecordLoss(cause string, waitTimeout time.Duration) {
+	lossMs, finished := s.readTimeMs(), make(chan struct{})
 	go func() {
+		defer close(finished)
 		if err := (&backoff{timeout: adminapi.DefaultBackupRetryTimeout}).retry(s.lifetime, func() error {
 			return s.updateLedger(s.lifetime, func(ledger *Ledger) error {
-				if ledger.Schedule.GetStartMs() <= acceptanceMs {
-					ledger.suspendRetention("the loss of a node's disk was accepted")
+				if ledger.Schedule.GetStartMs() <= lossMs {
+					ledger.suspendRetention(cause)
 				}
-				if job := ledger.findRunningJob(adminapi.BackupJobBackup); job != nil && job.findStartMs() <= acceptanceMs {
+				if job := ledger.findRunningJob(adminapi.BackupJobBackup); job != nil && job.findStartMs() <= lossMs {
 					job.HasAcceptedLoss = true
 				}
 				return nil
 			})
 		}); err != nil && s.lifetime.Err() == nil {
-			s.config.Logger.Warn("the retention of backups is not suspended after an accepted loss", "error", err)
+			s.config.Logger.Warn("the retention of backups is not suspended", "cause", cause, "error", err)
 		}
 	}()
+	select {
+	case <-finished:
+	case <-time.After(waitTimeout):
+	}
 }
 
 // readLastNoticeSequence returns 0 if there is no notice.

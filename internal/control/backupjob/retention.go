@@ -24,7 +24,7 @@ const (
 	// maxExpiredCount limits Job.ExpiredIds. The next backup deletes the others.
 	maxExpiredCount = 4096
 
-	acceptedLossCause = "a loss was accepted"
+	acceptedLossCause = "an operator has accepted a loss of data"
 )
 
 // errUnrestorable classifies a backup in which its own job has found damage.

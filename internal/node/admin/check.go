@@ -5,11 +5,12 @@ import (
 	"net/http"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupjob"
 	"sunkv/internal/replication/checksum"
 )
 
 // AddCheckEndpoints adds POST and GET /v1/shard/check.
-func AddCheckEndpoints(server *Server, service *checksum.Service) {
+func AddCheckEndpoints(server *Server, service *checksum.Service, backupJobs *backupjob.Service) {
 	server.Handle("POST /v1/shard/check", func(request *http.Request) (any, error) {
 		var body adminapi.CheckRequest
 		if err := DecodeJSON(request, &body); err != nil {
@@ -19,7 +20,12 @@ func AddCheckEndpoints(server *Server, service *checksum.Service) {
 			return nil, adminapi.Errorf(http.StatusBadRequest, "the field name is missing: expected a shard name")
 		}
 		return Await(request.Context(), server, func(done func(any, error)) {
-			service.StartCheck(body, func(err error) { done(nil, convertCheckError(err)) })
+			service.StartCheck(body, func(err error) {
+				if err == nil && body.KeepNode != "" {
+					backupJobs.RecordLoss("sunkv shard check --keep may have accepted damaged records", 0)
+				}
+				done(nil, convertCheckError(err))
+			})
 		})
 	})
 	server.Handle("GET /v1/shard/check", func(request *http.Request) (any, error) {

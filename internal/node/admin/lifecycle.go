@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backup"
@@ -19,6 +20,9 @@ import (
 // maxTransferCount bounds a node's concurrent backups, restores and recoveries, each of which buffers some tens of MiB at most.
 const maxTransferCount = 64
 
+// suspensionTimeout is how long a forced drop waits for the suspension of retention.
+const suspensionTimeout = 2 * time.Second
+
 type lifecycleEndpoints struct {
 	server  *Server
 	service *lifecycle.Service
@@ -27,7 +31,7 @@ type lifecycleEndpoints struct {
 }
 
 // AddLifecycleEndpoints adds the endpoints that list, create, restrict, drop, recover, back up and restore shards.
-func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
+func AddLifecycleEndpoints(server *Server, service *lifecycle.Service, backupJobs *backupjob.Service) {
 	e := lifecycleEndpoints{server: server, service: service, transfers: make(chan struct{}, maxTransferCount)}
 	e.handleOperation("GET /v1/shards", listShards)
 	e.handleOperation("GET /v1/shards/held", func(operator *lifecycle.Operator, _ *http.Request) (any, error) { return operator.ListHeldNames() })
@@ -43,7 +47,13 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 	e.handleOperation("POST /v1/shard/restrict", decodeBody(func(operator *lifecycle.Operator, body adminapi.Residency) (any, error) {
 		return nil, operator.Restrict(body)
 	}))
-	e.handleOperation("POST /v1/shard/drop", decodeBody((*lifecycle.Operator).Drop))
+	e.handleOperation("POST /v1/shard/drop", decodeBody(func(operator *lifecycle.Operator, body adminapi.Drop) (any, error) {
+		if body.IsForced {
+			// A running backup can end as soon as the shard is gone, so this comes first.
+			backupJobs.RecordLoss("a shard was dropped with --force", suspensionTimeout)
+		}
+		return operator.Drop(body)
+	}))
 	e.handleOperation("POST /v1/shard/delete-archive", decodeBody((*lifecycle.Operator).DeleteArchive))
 	e.handleOperation("POST /v1/shard/recover", e.limitTransfers(decodeBody((*lifecycle.Operator).Recover)))
 	e.handleOperation("POST /v1/shard/recover-if-lost", e.limitTransfers(decodeBody((*lifecycle.Operator).RecoverIfLost)))

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Retention took a forced drop for a deliberate deletion.
 
-**Fix.** A forced drop suspends the `--keep` of the schedule and of a running backup.
+**Fix.** A forced drop suspends the `--keep` of the schedule and of a running backup, even if the shard has a quorum. So does `shard check --keep`.
 
-**Test.** `TestForcedDropSuspendsRetention`.
+**Test.** `TestForcedDropSuspendsRetention` and `TestCommandsThatGiveUpDataSuspendRetention`.
