@@ -3,8 +3,10 @@ package router
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/testing/knownbug"
 )
 
 // A paused node stands for one whose event loop waits for its disk.
@@ -30,4 +32,20 @@ func TestClientsOfABlockedLoopGetRefusalsAtTheirDeadline(t *testing.T) {
 	if len(errs) != 2 || errs[1] != nil || !internal.isDone {
 		t.Errorf("the clients got %v and the internal write %+v, expected a success of the second write, and an end of all", errs, *internal)
 	}
+}
+
+func TestRequestThatABlockedLoopHasTakenEndsAtItsDeadline(t *testing.T) {
+	f, _ := newWarmFixture(t, 0)
+	node, executor, isDone := f.nodes[5], ClientExecutor{f.routers[5]}, false
+	executor.Submit(&kv.Request{Shard: "s", Write: true, Payload: []byte("client"), Deadline: node.Now().Add(clientDeadline)}, func(kv.Response) { isDone = true })
+	f.world.RunFor(time.Millisecond)
+	node.Pause()
+	f.world.RunFor(clientDeadline)
+	executor.RefuseExpiredRequests()
+	knownbug.ExpectFailure(t, "journal/bugs/storage/stalled_disk_suspends_request_deadlines.md", `no reply`, func() error {
+		if !isDone {
+			return errors.New("the write has no reply after its deadline")
+		}
+		return nil
+	})
 }

@@ -161,15 +161,14 @@ func TestPushesUseTheBudgetOfTheirDirection(t *testing.T) {
 	})
 }
 
-// Each reply has 4 bytes, and its fill 50,000.
-func TestFillsLeaveTheLinkToForwardedReads(t *testing.T) {
+// readLargeDocuments returns how many of 1,500 reads fail on links of 20 Mbit/s. Each reply has 4 bytes, and its fill 50,000.
+func (l *linkLoad) readLargeDocuments(configuredMbitS float64) (failedCount int) {
 	const keyCount = 600
-	l := startLinkLoad(t)
 	for key := range keyCount {
 		l.MustRun(l.home, "SET", fmt.Sprint("{documents}", key), l.generateValue(50_000))
 	}
-	l.capLinks(20)
-	failedCount := 0
+	l.capLinks(configuredMbitS)
+	l.SetLinkRate("tokyo", "frankfurt", 20)
 	for range 1500 {
 		l.visitor.Executor.Submit(l.NewRequest(l.visitor, "EXISTS", fmt.Sprint("{documents}", l.Rand().IntN(keyCount))), func(response kv.Response) {
 			if response.Err != nil {
@@ -179,8 +178,37 @@ func TestFillsLeaveTheLinkToForwardedReads(t *testing.T) {
 		l.RunFor(3 * time.Millisecond)
 	}
 	l.RunFor(virtualcluster.RequestTimeout)
-	if stats := l.visitor.Host.CacheStats(); failedCount > 0 || stats.HitCount == 0 {
-		t.Errorf("%d reads failed, and the counters are %+v, expected no failure and some hits", failedCount, stats)
+	return failedCount
+}
+
+func TestFillsLeaveTheLinkToForwardedReads(t *testing.T) {
+	for _, configuredMbitS := range []float64{20, 0} {
+		t.Run(fmt.Sprint("link_mbit_s ", configuredMbitS), func(t *testing.T) {
+			l := startLinkLoad(t)
+			failedCount := l.readLargeDocuments(configuredMbitS)
+			if stats := l.visitor.Host.CacheStats(); failedCount > 0 || stats.HitCount == 0 {
+				t.Errorf("%d reads failed, and the counters are %+v, expected no failure and some hits", failedCount, stats)
+			}
+		})
+	}
+}
+
+// The link carries half of the writes' effects, and frankfurt has no replica.
+func TestCacheBehindASlowLinkFailsNoWrite(t *testing.T) {
+	l := startLinkLoad(t)
+	names := l.createVisitedShards(4, 1)
+	l.capLinks(50)
+	l.startWrites(names, 10)
+	l.SetLinkRate("tokyo", "frankfurt", 5)
+	for index := range 300 {
+		if index == 100 {
+			l.writeCount, l.failedCount = 0, 0
+		}
+		l.visitor.Executor.Submit(l.NewRequest(l.visitor, "STRLEN", "{"+names[index%len(names)]+"}draft"), func(kv.Response) {})
+		l.RunFor(100 * time.Millisecond)
+	}
+	if count := l.visitor.Host.CacheStats().SubscriptionCount; l.failedCount > 0 || count == 0 {
+		t.Errorf("%d of %d writes failed from 10 s after the fault, with %d subscriptions, expected no failure and some subscriptions", l.failedCount, l.writeCount, count)
 	}
 }
 

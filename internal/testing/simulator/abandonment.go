@@ -22,7 +22,7 @@ func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
 		})
 	case !errors.Is(cause, redundancy.ErrUnverifiableID):
 		return false
-	case h.unwitnessedID == h.process.Self.ID, !h.process.hasVoter():
+	case h.unwitnessedID == h.process.Self.ID, !h.process.hasVoter() && s.hasFormerID(h):
 		return s.damage.count > 0 || s.plan.RepairAfterSeconds == quickRepairSeconds
 	}
 	return slices.ContainsFunc(s.loadWitnessSets(h), func(set *rollback.WitnessSet) bool {
@@ -31,6 +31,15 @@ func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
 		})
 		return 2*len(undamaged) <= len(set.Nodes)
 	})
+}
+
+func (s *simulation) hasFormerID(h *host) bool {
+	for id, other := range s.hostsByNode {
+		if other == h && id != h.process.Self.ID {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *process) hasVoter() bool {

@@ -10,6 +10,6 @@ Status: partly fixed
 
 **Fix.** [That learner is paused](learner_backlog_stops_all_requests_of_region.md), and its node gets no cache of the shard until it has caught up. The pause alone left 854 of 8,925 writes failing.
 
-**Remaining.** A node without a replica of the shard still gets a new cache 5 s after each revocation. Reasoned: if the effects exceed its link, each cycle delays writes by about a second. The penalty does not grow.
+**Remaining.** A node without a replica of the shard still gets a new cache 5 s after each revocation. The penalty does not grow. If the effects exceed its link, each cycle can delay writes (reasoned). None fails in `TestCacheBehindASlowLinkFailsNoWrite`, in virtual time and with a deadline of 2.5 s. That case was not run on real processes.
 
 **Test.** `TestLearnerBehindASlowLinkLeavesItToOtherRequests`. On real processes, 0 of 9,001 writes fail.

@@ -10,7 +10,7 @@ Status: partly fixed
 
 **Fix.** Whatever a fill has beyond twice its result and 4 KiB is charged to a quarter of the node's share of the link. A reply omits the fill once that budget is 400 ms behind, or while the requester's heartbeats are 150 ms late.
 
-**Remaining.** Without `link_mbit_s`, only late heartbeats limit such fills, which was not tested. A `GET` still carries its value twice.
+**Remaining.** Without `link_mbit_s`, only late heartbeats limit such fills. That suffices in virtual time, where heartbeats share the link's only queue, and was not run on real processes. A `GET` still carries its value twice.
 
 **Test.** `TestFillsLeaveTheLinkToForwardedReads`: 430 of 1,500 reads failed before. On real processes, 0 of 6,000 do.
 

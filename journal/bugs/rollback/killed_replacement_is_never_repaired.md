@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A node without voters also takes a new id if it has any unconfirmed boot and waits for a lost former id of its own. As before, the leader of each of its shards must first confirm a quorum without it.
 
-**Test.** `TestKillBeforeWitnessesHaveAnsweredBlocksNoRepair` drops the witnesses' replies, and failed on every stream. The simulator now allows a node without voters to give up an intact disk after damage or a quick repair.
+**Test.** `TestKillBeforeWitnessesHaveAnsweredBlocksNoRepair` drops the witnesses' replies, and failed on every stream. The simulator now allows a node with a former id and without voters to give up an intact disk after damage or a quick repair.
 
 **Rejected.** With voters, two such nodes could each count for the quorum without the other. Accepting any lost node, instead of the node's own former id, also gave up ids in two tests of cluster recovery that have no need for it.
 

@@ -12,6 +12,6 @@ Status: partly fixed
 
 **Remaining.** The reads are still on the loop. A request that the loop had taken before it blocked gets no reply, and neither do later ones on its connection, until the stall ends or that connection is closed.
 
-**Test.** `TestClientsOfABlockedLoopGetRefusalsAtTheirDeadline` and `TestWatchdogReportsOnlyABlockedLoop`.
+**Test.** `TestClientsOfABlockedLoopGetRefusalsAtTheirDeadline` and `TestWatchdogReportsOnlyABlockedLoop`. `TestRequestThatABlockedLoopHasTakenEndsAtItsDeadline` is expected to fail.
 
 **Cost.** The first refusals can come 2.2 s after the loop has blocked.
