@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -126,7 +127,8 @@ func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool
 	op := sent.op
 	r.lastAttemptID++
 	message.Id, message.ShardId, message.RouteVersion = r.lastAttemptID, op.state.route.ShardId, op.state.route.computeVersion()
-	message.SendTimeMs = uint64(time.Duration(r.loop.Now()).Milliseconds())
+	// A pause since the check of the caller counts as time in transit.
+	message.SendTimeMs = uint64(time.Duration(cmp.Or(op.checkedAt, r.loop.Now())).Milliseconds())
 	message.ResetsDelay = r.needsDelayReset[sent.nextHop]
 	delete(r.needsDelayReset, sent.nextHop)
 	if sent.nextHop != sent.target {

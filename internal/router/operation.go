@@ -104,6 +104,10 @@ type operation struct {
 	isApplied bool
 	// isInPopWindow records that popWindow.sentCount includes the write.
 	isInPopWindow bool
+	// isInLastExtension records that extendDeadline has found the caller gone.
+	isInLastExtension bool
+	// checkedAt precedes the last check of the request's Caller, or is 0.
+	checkedAt mono.Time
 	// appliedAt is when isApplied was set.
 	appliedAt mono.Time
 	baseIndex uint64

@@ -22,7 +22,7 @@ const (
 
 var (
 	errPopWindowFull = errors.New("the replies to earlier pops of this shard are still in transit")
-	errCallerGone    = errors.New("its client has disconnected")
+	errCallerGone    = errors.New("its client has disconnected, or its node was paused")
 )
 
 // popWindow limits the pops of one shard that this node has sent, by the expected size of their results.
@@ -105,11 +105,13 @@ func (r *Router) computeWriteTimeoutMs(op *operation) uint32 {
 	return r.computeTimeoutMs(op)
 }
 
-// checkCaller returns why a write that has waited in the router must not be sent, or nil.
+// checkCaller returns why a write must not be sent now, or nil. Even one that was just admitted can have waited in the inbox during a pause.
 func (r *Router) checkCaller(op *operation) error {
-	switch caller := op.request.Caller; {
-	case caller == nil || r.loop.Now().Sub(op.admittedAt) < checkGranularity:
+	caller := op.request.Caller
+	if caller == nil {
 		return nil
+	}
+	switch op.checkedAt = r.loop.Now(); {
 	case !op.mayHaveApplied():
 		return caller.CheckStart()
 	case !caller.IsConnected():
@@ -122,8 +124,13 @@ func (r *Router) checkCaller(op *operation) error {
 // new one could be applied too, and later writes could overtake one that has left the queue.
 func (r *Router) extendDeadline(op *operation) bool {
 	now := r.loop.Now()
-	if op.deadline >= op.request.ResolveUntil || !op.mayHaveApplied() || !op.request.Caller.IsConnected() {
+	if op.deadline >= op.request.ResolveUntil || !op.mayHaveApplied() || op.isInLastExtension {
 		return false
+	}
+	if !op.request.Caller.IsConnected() {
+		// After a pause, the client can still be there, and the reply unread.
+		op.deadline, op.isInLastExtension = now.Add(attemptTimeout), true
+		return true
 	}
 	if op.isApplied && !r.mayReceiveResult(op) {
 		return false

@@ -68,6 +68,20 @@ func TestPopOfDisconnectedCallerIsNotRepeated(t *testing.T) {
 	f.requireApplied(group, "b")
 }
 
+func TestWriteThatWaitedInTheInboxDuringAPauseChecksItsCaller(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	caller := new(fakeCaller)
+	f.nodes[5].Pause()
+	pop := f.submitPop(caller, "a")
+	f.world.RunFor(time.Second)
+	caller.isClosed = true
+	f.nodes[5].Resume()
+	if f.waitForCalls(pop); !errors.Is(pop.Err, kv.ErrUnavailable) {
+		t.Errorf("the pop has the error %v, expected a refusal", pop.Err)
+	}
+	f.requireApplied(group)
+}
+
 func TestQueuedPopOfDisconnectedCallerDoesNotStart(t *testing.T) {
 	f := newFixture(t, 0)
 	group, caller := f.addShard("s"), new(fakeCaller)

@@ -39,7 +39,7 @@ func writeBlocking(c *connection, plan command.WaitPlan, timeout time.Duration) 
 	w := &blockingWrite{connection: c, request: c.detachRequest(&c.request), plan: plan}
 	isBackground := c.session.isBackground
 	w.request.IsBackground, w.plan.Probe.IsBackground, w.plan.SharedProbe.IsBackground = isBackground, isBackground, isBackground
-	w.request.IsPop, w.request.Caller, w.request.ResolveUntil = true, blockingPopCaller{popCaller{c.socket}}, math.MaxInt64
+	w.request.IsPop, w.request.ResolveUntil = true, math.MaxInt64
 	c.WaitForEarlierCommands()
 	requestBytes := len(w.request.Payload) + len(plan.Probe.Payload) + len(plan.SharedProbe.Payload)
 	releaseMemory, err := c.backend.ReserveBlockingRead(requestBytes, c.transaction.reservedBytes+c.reader.RetainedBytes())
@@ -174,7 +174,7 @@ func (w *blockingWrite) submit(since mono.Time, onSubmitted, onResult func()) (h
 		}
 		return result
 	}}
-	added.Deadline = since.Add(timeout)
+	added.Deadline, added.Caller = since.Add(timeout), blockingPopCaller{popCaller{c.newClient(c.backend.Clock.Now())}}
 	err = c.queueRequest(added)
 	_ = c.pipeline.Flush(nil, 0) // Without replies, it cannot fail.
 	onSubmitted()

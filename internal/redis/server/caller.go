@@ -19,15 +19,36 @@ const (
 
 var (
 	errClientClosed = errors.New("the client has closed its connection")
+	errNodePaused   = errors.New("the node was paused after its receipt")
 	errNoPopMemory  = errors.New("the node's client buffers have no capacity for its reply")
 )
 
+// client is the sender of a write that the node has had since the time since.
+type client struct {
+	server *Server
+	socket *clientSocket
+	since  mono.Time
+}
+
+func (c *connection) newClient(since mono.Time) client { return client{c.server, c.socket, since} }
+
+// IsConnected implements kv.Caller. A close can be lost while the machine is paused, so such a pause counts as one.
+func (c client) IsConnected() bool { return c.checkConnection() == nil }
+
+// checkConnection returns why IsConnected is false, or nil.
+func (c client) checkConnection() error {
+	switch {
+	case c.server.hasPausedSince(c.since):
+		return errNodePaused
+	case c.socket.IsClosed():
+		return errClientClosed
+	}
+	return nil
+}
+
 // popCaller is the kv.Caller of a pop, which starts only if its reply can be delivered. A client that has closed only its sending
 // side is indistinguishable from one that has gone.
-type popCaller struct{ socket *clientSocket }
-
-// IsConnected implements kv.Caller.
-func (p popCaller) IsConnected() bool { return !p.socket.IsClosed() }
+type popCaller struct{ client }
 
 // CheckStart implements kv.Caller.
 func (p popCaller) CheckStart() error {
@@ -36,10 +57,8 @@ func (p popCaller) CheckStart() error {
 		return errNodeStopping
 	case !shared.Memory.AdmitsPop():
 		return errNoPopMemory
-	case !p.IsConnected():
-		return errClientClosed
 	}
-	return nil
+	return p.checkConnection()
 }
 
 // blockingPopCaller is the kv.Caller of a blocking pop, which has a null reply for a drain.
@@ -56,21 +75,19 @@ func (p blockingPopCaller) CheckStart() error {
 // sharedCaller is the kv.Caller of a write with an extended deadline. After deadline, the node's own, a load balancer may have moved the client
 // to another node, where the write must not follow its later ones.
 type sharedCaller struct {
-	socket   *clientSocket
+	client
 	deadline mono.Time
 }
 
 // IsConnected implements kv.Caller.
-func (s sharedCaller) IsConnected() bool {
-	return s.socket.backend.Clock.Now() < s.deadline || !s.socket.IsClosed()
-}
+func (s sharedCaller) IsConnected() bool { return s.CheckStart() == nil }
 
 // CheckStart implements kv.Caller.
 func (s sharedCaller) CheckStart() error {
-	if !s.IsConnected() {
-		return errClientClosed
+	if s.socket.backend.Clock.Now() < s.deadline {
+		return nil
 	}
-	return nil
+	return s.checkConnection()
 }
 
 // computeDeadlineExtension lets the requests of a shared connection outlast one failover. Those libraries resend nothing after a timeout,
@@ -89,7 +106,7 @@ func (c *connection) extendDeadline(request *pipeline.Request) {
 		return
 	}
 	if request.Write && request.Caller == nil {
-		request.Caller = sharedCaller{c.socket, request.Deadline}
+		request.Caller = sharedCaller{c.newClient(request.Deadline.Add(-c.backend.Deadline)), request.Deadline}
 	}
 	request.Deadline, request.DeadlineExtension = request.Deadline.Add(extension), extension
 }
@@ -97,7 +114,7 @@ func (c *connection) extendDeadline(request *pipeline.Request) {
 // prepareWrite returns the reply to a write that must not be queued, and marks a non-blocking pop.
 func (c *connection) prepareWrite(request *kv.Request) error {
 	if request.IsPop = request.Write && command.IsPop(request.Payload); request.IsPop {
-		request.Caller = popCaller{c.socket}
+		request.Caller = popCaller{c.newClient(c.backend.Clock.Now())}
 		switch {
 		case c.session.isShared():
 			request.ResolveUntil = request.Deadline.Add(maxSharedResolutionTime)

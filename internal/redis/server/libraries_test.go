@@ -155,6 +155,23 @@ func TestBlockingReadOfSharedConnectionOutlastsAFailover(t *testing.T) {
 	})
 }
 
+func TestWriteWithAnExtendedDeadlineIsNotSentAfterAPause(t *testing.T) {
+	for _, text := range []string{"SET {foo}k v", "SET {foo}k v GET"} {
+		f := newFixture(t)
+		f.client.Expect("CLIENT SETINFO LIB-NAME ioredis", "+OK")
+		f.client.Send(text)
+		write := f.takeSubmission(true)
+		f.clock.Suspend(3500 * time.Millisecond)
+		for _, state := range []string{"before", "after"} {
+			if caller := write.request.Caller; caller.CheckStart() == nil || caller.IsConnected() {
+				t.Errorf("%s may be sent %s the node has recorded the pause", text, state)
+			}
+			f.server.SimulatePause(3500*time.Millisecond, func() {})
+		}
+		f.execute(write)
+	}
+}
+
 func TestSlotChangeDoesNotAffectASharedConnection(t *testing.T) {
 	for _, library := range sharingLibraries {
 		synctest.Test(t, func(t *testing.T) {

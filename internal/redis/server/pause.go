@@ -144,8 +144,17 @@ func (s *clientSocket) updatePausedInput() {
 	}
 }
 
+// hasPausedSince reports whether the process has since been paused for so long that a load balancer may have moved its clients. It does not block.
+func (s *Server) hasPausedSince(since mono.Time) bool {
+	// The gap ends only after markPausedInput has run.
+	return s.pauses.measureGap(s.config.Clock.Now()) >= max(s.config.Deadline, minPause) || mono.Time(s.failoverPauseEnd.Load()) > since
+}
+
 // markPausedInput spares only the connections that wait for input and have none.
 func (s *Server) markPausedInput(duration time.Duration) {
+	if duration >= s.config.Deadline {
+		s.failoverPauseEnd.Store(int64(s.config.Clock.Now()))
+	}
 	s.visitConnections(func(c *connection) {
 		if duration >= longPause || c.socket.HasInput() || !c.socket.isReading.Load() {
 			c.socket.recordPause(duration)

@@ -89,6 +89,8 @@ type Server struct {
 	startTime    mono.Time
 	startMonitor sync.Once
 	pauses       *pauseDetector
+	// failoverPauseEnd is the mono.Time at which the last pause of at least the command deadline was noticed.
+	failoverPauseEnd atomic.Int64
 	// pausedConnectionCount counts those that wait for their clients because memory was scarce. They resume only when their clients read.
 	pausedConnectionCount atomic.Int64
 
