@@ -224,6 +224,7 @@
 - [The chat example skips trimmed events after a start in an empty workspace](clients/chat_resumption_from_zero_omits_reset.md)
 - [An ioredis Cluster's fetches failed the blocks of standalone clients on its host](clients/cluster_client_fails_standalone_blocks_on_its_host.md)
 - [Cluster clients lost their WATCH when a node returned](clients/cluster_clients_lose_watch_when_node_returns.md)
+- [A write with an extended deadline overtakes later ones after a pause](clients/extended_write_overtakes_after_pause.md)
 - [A failed WATCH aborted an unrelated block on a pooled connection](clients/failed_watch_aborts_unrelated_pooled_block.md)
 - [A failed WATCH hid the stored reply of ONCE](clients/failed_watch_hides_once_reply.md)
 - [A blocked `XRead` stayed at a paused node](clients/go_client_blocked_xread_never_fails_over.md)
