@@ -8,8 +8,8 @@ import (
 const (
 	// popWindowBytes limits the expected results of a shard's pops in flight to what a replica's result cache always holds.
 	popWindowBytes = 16 << 20
-	// nodePopWindowBytes limits those of all shards together, apart from one pop each.
-	nodePopWindowBytes = 32 << 20
+	// nodePopWindowBytes limits those of all shards together, apart from minPopWindowBytes each.
+	nodePopWindowBytes, minPopWindowBytes = 32 << 20, 256 << 10
 	// initialPopResultBytes is the expected result of a shard's first pop. A result raises the estimate at once, and lowers it with the weight 1/popResultWeight.
 	initialPopResultBytes, popResultWeight = 1 << 20, 4
 	// resolutionInterval is the step by which the deadline of an unresolved pop grows.
@@ -43,9 +43,9 @@ func (w *popWindow) estimateResultBytes() int {
 
 func (w *popWindow) estimateSentBytes() int { return w.sentCount * w.estimateResultBytes() }
 
-// isFull always admits one pop, so that a shard waits only for its own results.
+// isFull always admits one large pop or many small ones, so that a shard waits only for its own results.
 func (w *popWindow) isFull() bool {
-	return w.estimateSentBytes() >= popWindowBytes || w.sentCount > 0 && *w.nodeBytes >= nodePopWindowBytes
+	return w.estimateSentBytes() >= popWindowBytes || w.estimateSentBytes() >= minPopWindowBytes && *w.nodeBytes >= nodePopWindowBytes
 }
 
 func (w *popWindow) addSentCount(count int) {

@@ -150,3 +150,16 @@ func TestSmallPipelinedPopsTakeTwoRoundTrips(t *testing.T) {
 		t.Errorf("the last pop took %v, expected two round trips of 200 ms", pops[len(pops)-1].latency)
 	}
 }
+
+func TestLargePopsOfOtherShardsDelayNoSmallPops(t *testing.T) {
+	f, _ := newWarmFixture(t, 0)
+	f.requireSuccess(f.submitPop(new(fakeCaller), "a"))
+	f.routers[5].popBytes += nodePopWindowBytes
+	var pops []*call
+	for range 100 {
+		pops = append(pops, f.submitPop(new(fakeCaller), "a"))
+	}
+	if f.requireSuccess(pops...); pops[len(pops)-1].latency > 450*time.Millisecond {
+		t.Errorf("the last pop took %v, expected at most two round trips of 200 ms", pops[len(pops)-1].latency)
+	}
+}

@@ -30,6 +30,7 @@
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | open |
 | commands | [One old pending entry made XAUTOCLAIM scan all acknowledged ones](commands/old_pending_entry_stalls_shard.md) | partly fixed |
+| commands | [At the size limit, the repeat of an applied ONCE block got "not applied"](commands/size_limit_hides_once_reply.md) | partly fixed |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
 | operations | [The most peers of a node depended on random node ids and on short pauses](operations/peer_count_depends_on_node_ids.md) | partly fixed |
@@ -351,6 +352,7 @@
 - [A waiter that disconnects behind pipelined input takes an element](commands/disconnect_behind_pipelined_input_loses_element.md)
 - [Full client buffers discard popped elements](commands/full_client_buffers_discard_popped_elements.md)
 - [Waiting consumers of a group get large entries one at a time](commands/group_waiters_receive_large_entries_serially.md)
+- [Large pops in two shards throttled the small pops of a third](commands/large_pops_throttle_other_shards.md)
 - [Local reads waited for writes to other fields](commands/local_reads_wait_for_other_fields.md)
 - [`ONCE` blocks with a collection read are refused](commands/once_blocks_with_reads_are_refused.md)
 - [Unread replies of pipelined pops exceed the memory limit](commands/pipelined_pops_exceed_memory_limit.md)
@@ -362,7 +364,6 @@
 - [A repeated write reported "not applied" although it was](commands/repeat_with_token_reports_not_applied.md)
 - [A resumed node applied writes that their clients had repeated elsewhere](commands/resumed_node_replays_acknowledged_write.md)
 - [A second pause hid the first from connections in the listener's queue](commands/second_pause_hides_first_from_queued_connections.md)
-- [At the size limit, the repeat of an applied ONCE block got "not applied"](commands/size_limit_hides_once_reply.md)
 - [Small `ONCE` blocks with a read are refused on empty disks](commands/small_once_blocks_with_read_are_refused.md)
 - [SRANDMEMBER repeated its reply within a millisecond](commands/srandmember_repeats_within_millisecond.md)
 - [One stalled waiter stops the deliveries to all waiters of its key](commands/stalled_waiter_blocks_other_waiters.md)

@@ -1,6 +1,6 @@
 # At the size limit, the repeat of an applied ONCE block got "not applied"
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check (a model), on real processes.
 

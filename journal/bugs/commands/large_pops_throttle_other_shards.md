@@ -1,0 +1,17 @@
+# Large pops in two shards throttled the small pops of a third
+
+Status: fixed
+
+**Found by** an independent check of the fixes of pops (a model).
+
+**Symptom.** Beside pops of 1 MB in two shards, 153 of 521 pops of 10 bytes in a third got `UNAVAILABLE`. No release had this.
+
+**Cause.** Once the node's window of pops was full, each shard could have only one pop in flight, whatever its size.
+
+**Fix.** Each shard may have 256 KiB of expected results in flight.
+
+**Test.** `TestLargePopsOfOtherShardsDelayNoSmallPops`.
+
+**Cost.** The node's window can be exceeded by that much per shard.
+
+**Not traced.** The script passed three of four runs with the fix. In the other, beside four other scripts, 40 of 880 small pops got "the shard's replica is overloaded".
