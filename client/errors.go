@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/redis/go-redis/v9"
+
+	"sunkv/internal/kv"
 )
 
 var (
@@ -77,7 +79,8 @@ func classifyReply(text string) (kind failureKind, isAmbiguous bool) {
 	case code == "MOVED":
 		return redirected, false
 	case code == "TRYAGAIN" || code == "UNAVAILABLE" || code == "UNKNOWN":
-		return storeFailed, code == "UNKNOWN"
+		// The client knows the outcomes of its earlier attempts with a token.
+		return storeFailed, code == "UNKNOWN" && !strings.HasPrefix(text, "UNKNOWN "+kv.ErrAttemptRefused.Error())
 	case strings.HasPrefix(text, "ERR max number of clients"):
 		return connectionFailed, false
 	}

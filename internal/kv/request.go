@@ -95,6 +95,8 @@ var (
 	ErrUnavailable = errors.New("request was not applied")
 	// ErrOutcomeUnknown classifies a write that may have been applied, or may still be.
 	ErrOutcomeUnknown = errors.New("write may have been applied")
+	// ErrAttemptRefused starts the UNKNOWN reply to a refused block whose ONCE token the node could not look up.
+	ErrAttemptRefused = errors.New("this attempt was refused, but an earlier block with its ONCE token may have been applied")
 )
 
 // Executor runs requests from any goroutine, wherever their shard is.

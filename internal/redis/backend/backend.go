@@ -52,6 +52,7 @@ type Backend struct {
 	waitMemory  *budget.Memory
 	directReads *readSemaphore
 	largeReads  budget.Semaphore
+	shedLookups budget.Semaphore
 	draining    chan struct{}
 	isDraining  atomic.Bool
 	// drainTime is the mono.Time of the first StartDraining.
@@ -71,7 +72,7 @@ func New(config Config) *Backend {
 		Config: config, Memory: budget.NewMemory(config.MaxBufferBytes), Admission: budget.NewAdmission(config.Clock, config.Timers),
 		Failures: failure.NewCounter(config.Registerer), waitMemory: budget.NewMemory(config.MaxBufferBytes / waitMemoryDivisor),
 		directReads: newReadSemaphore(config.Timers), largeReads: make(budget.Semaphore, maxLargeReadCount), draining: make(chan struct{}),
-		readSeconds: readSeconds,
+		shedLookups: make(budget.Semaphore, maxShedLookupCount), readSeconds: readSeconds,
 	}
 }
 

@@ -46,6 +46,9 @@ type Spec struct {
 // IsWatch reports whether the command is WATCH, whose result belongs to Transaction.AddWatches.
 func (s *Spec) IsWatch() bool { return s.opcode == opcodeWatch }
 
+// IsOnce reports whether the command is ONCE.
+func (s *Spec) IsOnce() bool { return s.opcode == opcodeOnce }
+
 // Opcodes that code outside the table refers to.
 const (
 	opcodeOnce           = 1

@@ -37,6 +37,8 @@ func Classify(cause error, isWrite bool) Code {
 type Error struct {
 	Code Code
 	text string
+	// isTokenAbsent is set if the cause was an AbsentTokenError.
+	isTokenAbsent bool
 }
 
 func (e *Error) Error() string { return e.text }
@@ -47,7 +49,25 @@ func newError(code Code, cause error) *Error {
 		// A read that was pipelined behind a write is submitted as a write.
 		text = kv.ErrUnavailable.Error() + strings.TrimPrefix(text, kv.ErrOutcomeUnknown.Error())
 	}
-	return &Error{Code: code, text: string(code) + " " + text}
+	_, isTokenAbsent := errors.AsType[AbsentTokenError](cause)
+	return &Error{Code: code, text: string(code) + " " + text, isTokenAbsent: isTokenAbsent}
+}
+
+// AbsentTokenError is the refusal of a block whose ONCE token its shard does not have.
+type AbsentTokenError struct{ Refusal error }
+
+func (e AbsentTokenError) Error() string { return e.Refusal.Error() }
+func (e AbsentTokenError) Unwrap() error { return e.Refusal }
+
+// QualifyRefusal takes the error reply to a block with ONCE, or to one of its commands. It converts a refusal to Unknown unless the token is
+// known to be absent, because the block can be the repeat of an applied one.
+func QualifyRefusal(reply error) error {
+	refused, ok := errors.AsType[*Error](reply)
+	if !ok || refused.Code == Unknown || refused.isTokenAbsent {
+		return reply
+	}
+	cause := strings.TrimPrefix(refused.text[len(refused.Code)+1:], kv.ErrUnavailable.Error()+": ")
+	return &Error{Code: Unknown, text: string(Unknown) + " " + kv.ErrAttemptRefused.Error() + ": " + cause}
 }
 
 // HasCode reports whether err is an Error with code.
@@ -56,8 +76,11 @@ func HasCode(err error, code Code) bool {
 	return ok && failed.Code == code
 }
 
+// ErrNodeOverloaded is the cause of a write that was not admitted.
+var ErrNodeOverloaded = fmt.Errorf("%w: the node is overloaded", kv.ErrUnavailable)
+
 // errExcessWrite is built once, because a flood can need a million of them a second.
-var errExcessWrite = newError(Unavailable, fmt.Errorf("%w: the node is overloaded", kv.ErrUnavailable))
+var errExcessWrite = newError(Unavailable, ErrNodeOverloaded)
 
 // Counter builds Errors, and counts them in a metric. It is safe for concurrent use.
 type Counter struct{ series map[Code]prometheus.Counter }

@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/budget"
+	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/failure"
 	"sunkv/internal/redis/resp"
 )
@@ -33,6 +34,8 @@ type Request struct {
 	kv.Request
 	// IsAlone is set if the connection had no other unanswered command at the receipt of this one. AllowsTryAgain implies it.
 	IsAlone, AllowsTryAgain bool
+	// IsShed marks a block with ONCE that was not admitted, and can only get its stored reply.
+	IsShed bool
 	// DeadlineExtension is the part of the time to Deadline that exceeds the node's command deadline.
 	DeadlineExtension time.Duration
 	// Reservation is released when the request ends.
@@ -279,6 +282,10 @@ func (s *sequencer) fail(failed *operation, cause error) {
 	if code == failure.Unavailable && failed.request.AllowsTryAgain && !s.hasLaterInput.Load() && s.IsAtDeadline(failed.request.Deadline) {
 		code = failure.TryAgain
 	}
-	s.finish(failed, resp.AppendError(nil, s.Failures.Record(code, cause).Error()))
+	reply := s.Failures.Record(code, cause)
+	if command.HasToken(failed.request.Payload) {
+		reply = failure.QualifyRefusal(reply)
+	}
+	s.finish(failed, resp.AppendError(nil, reply.Error()))
 	s.charge(failed, len(failed.reply))
 }

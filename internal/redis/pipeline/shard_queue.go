@@ -158,7 +158,11 @@ func (s *sequencer) submit(queue *shardQueue, operations []*operation, asWrite b
 	if request.IsPop {
 		s.StartPop()
 	}
-	s.SubmitCommand(request, func(response kv.Response) {
+	submit := s.SubmitCommand
+	if operations[0].request.IsShed {
+		submit = s.SubmitShedBlock
+	}
+	submit(request, func(response kv.Response) {
 		s.post(completion{queue: queue, operations: operations, writeNumber: writeNumber, response: s.reserveResult(operations, response)})
 	})
 }

@@ -49,16 +49,17 @@ func (c *connection) recordRead(byteCount, capacity int) {
 func (s *Server) computeMaxAdmissionDelay() time.Duration { return s.config.Deadline * 2 / 5 }
 
 // admitRequest waits until the connection may queue request. It can flush, which resets c.request.Payload.
-func (c *connection) admitRequest(request *kv.Request) (reserved budget.Reservation, err error) {
+func (c *connection) admitRequest(request *kv.Request) (reserved budget.Reservation, isAdmitted bool) {
+	isAdmitted = true
 	inputBytes := len(request.Payload) + c.reader.Buffered()
 	pendingBytes := c.pipeline.PendingCount() * budget.ItemOverheadBytes
 	if request.Write && (inputBytes+pendingBytes >= largeInputBytes || c.backlog.isRefused) {
-		reserved, err = c.admitWrite(request.Shard, len(request.Payload)+budget.AdmissionOverheadBytes)
+		reserved, isAdmitted = c.admitWrite(request.Shard, len(request.Payload)+budget.AdmissionOverheadBytes)
 	}
 	if inputBytes >= largeInputBytes && !c.pipeline.Permit.IsHeld() {
 		c.acquirePermit()
 	}
-	return reserved, err
+	return reserved, isAdmitted
 }
 
 func (c *connection) acquirePermit() {
@@ -71,7 +72,7 @@ func (c *connection) addBacklogDelay(since mono.Time) {
 	b.delay, b.delayedAt = min(b.delay+now.Sub(since), c.server.computeMaxAdmissionDelay()), now
 }
 
-func (c *connection) admitWrite(shard string, byteCount int) (budget.Reservation, error) {
+func (c *connection) admitWrite(shard string, byteCount int) (budget.Reservation, bool) {
 	reserved, ok := c.backend.Admission.TryReserve(shard, byteCount)
 	if timeout := c.server.computeMaxAdmissionDelay() - c.backlog.delay; !ok && !c.backlog.isRefused && timeout > 0 {
 		c.flush() // The connection's queued writes hold reservations.
@@ -79,9 +80,6 @@ func (c *connection) admitWrite(shard string, byteCount int) (budget.Reservation
 		reserved, ok = c.backend.Admission.Reserve(shard, byteCount, timeout)
 		c.addBacklogDelay(start)
 	}
-	if !ok {
-		c.backlog.isRefused = true
-		return budget.Reservation{}, c.backend.Failures.RefuseExcessWrite()
-	}
-	return reserved, nil
+	c.backlog.isRefused = c.backlog.isRefused || !ok
+	return reserved, ok
 }

@@ -13,6 +13,7 @@ import (
 	"sunkv/internal/redis/backend"
 	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/cluster"
+	"sunkv/internal/redis/failure"
 	"sunkv/internal/redis/pipeline"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
@@ -134,14 +135,14 @@ func (c *connection) serve() (isSuspended bool) {
 			continue
 		}
 		c.commandCount++
+		hadToken := c.transaction.hasToken // EXEC resets it.
 		if err == nil {
 			err = c.dispatch(words)
 		} else if err = c.classifyReadError(err); err == nil {
 			break
 		}
 		if err != nil {
-			c.replies = resp.AppendError(c.replies, err.Error())
-			c.transaction.hasFailed = c.transaction.isOpen
+			c.failCommand(err, hadToken || c.transaction.hasToken)
 		}
 		c.startsBatch = false
 		if c.backlog.isDrained && c.reader.Buffered() == 0 {
@@ -152,6 +153,17 @@ func (c *connection) serve() (isSuspended bool) {
 		}
 	}
 	return false
+}
+
+// failCommand replies with err, and makes an open block fail. hasToken is set if the command belongs to a block with ONCE.
+func (c *connection) failCommand(err error, hasToken bool) {
+	if hasToken && failure.HasCode(err, failure.Unavailable) {
+		if err = failure.QualifyRefusal(err); c.transaction.isOpen && !c.transaction.hasFailed {
+			c.transaction.refusal = err
+		}
+	}
+	c.replies = resp.AppendError(c.replies, err.Error())
+	c.transaction.hasFailed = c.transaction.isOpen
 }
 
 // classifyReadError returns the reply to input that could not be decoded, or nil if the connection has ended.

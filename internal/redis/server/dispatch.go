@@ -17,6 +17,9 @@ const errNoAuth = spec.Error("NOAUTH Authentication required.")
 // dispatch handles one command. If it returns an error, that is the command's reply.
 func (c *connection) dispatch(words [][]byte) (err error) {
 	commandSpec := command.FindSpec(words[0])
+	if c.transaction.isOpen && commandSpec != nil && commandSpec.IsOnce() {
+		c.transaction.hasToken = true
+	}
 	switch {
 	case commandSpec == nil:
 		err = c.dispatchLocal(words)

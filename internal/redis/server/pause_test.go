@@ -25,7 +25,7 @@ func TestWritesThatWaitedDuringAPauseAreRefused(t *testing.T) {
 		queued = resptest.Dial(t, running.Address)
 		queued.Send("SET k stale")
 	})
-	writer.ExpectReplies("-UNAVAILABLE...", "+OK", "+QUEUED", "+QUEUED", "-UNAVAILABLE...", "$nil")
+	writer.ExpectReplies("-UNAVAILABLE...", "+OK", "+QUEUED", "+QUEUED", refusedAttemptPrefix+"...", "$nil")
 	queued.ExpectReplies("-UNAVAILABLE...")
 	for _, client := range []*resptest.Client{writer, idle, queued} {
 		client.Expect("SET k fresh", "+OK")

@@ -159,7 +159,7 @@ func TestOnceBlockAfterRepeatedWatchGetsAnError(t *testing.T) {
 	f.client.Send("WATCH k", "WATCH k", "MULTI", "ONCE k token", "INCR k", "EXEC")
 	f.takeSubmission(false).done(kv.Response{Err: kv.ErrUnavailable})
 	f.execute(f.takeSubmission(false))
-	f.client.ExpectReplies("-UNAVAILABLE...", "+OK", "+OK", "+QUEUED", "+QUEUED", "-UNAVAILABLE...")
+	f.client.ExpectReplies("-UNAVAILABLE...", "+OK", "+OK", "+QUEUED", "+QUEUED", refusedAttemptPrefix+"...")
 }
 
 // reorderingExecutor takes every liberty of the kv.Executor contract: reads overtake and lag writes and each other.

@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/budget"
+	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/pipeline"
 )
 
@@ -62,10 +63,12 @@ func (c *connection) recordReservation(response budget.Response) {
 }
 
 // queueRequest adds a request that may share the memory of c.request.
-func (c *connection) queueRequest(added *pipeline.Request) (err error) {
-	if added.Reservation, err = c.admitRequest(&added.Request); err != nil {
-		return err
+func (c *connection) queueRequest(added *pipeline.Request) error {
+	reserved, isAdmitted := c.admitRequest(&added.Request)
+	if !isAdmitted && (!command.HasToken(added.Payload) || !c.backend.AcceptsShedBlock()) {
+		return c.backend.Failures.RefuseExcessWrite()
 	}
+	added.Reservation, added.IsShed = reserved, !isAdmitted
 	added.Request = c.detachRequest(&added.Request)
 	c.extendDeadline(added)
 	if err := c.pipeline.Enqueue(c.replies, added); err != nil {

@@ -29,6 +29,9 @@ type transactionState struct {
 	isOpen bool
 	// hasFailed makes EXEC fail, because a command of the block was refused.
 	hasFailed bool
+	// hasToken is set from ONCE on. refusal, unless it is nil, is the reply to the shed command that made such a block fail, and to its EXEC.
+	hasToken bool
+	refusal  error
 	// watchErr, unless it is nil, makes EXEC fail, because a key is not watched as the client asked. A conflict would
 	// wrongly imply that no block with the same ONCE token has run.
 	watchErr error
@@ -161,6 +164,8 @@ func runExec(c *connection, _ [][]byte) error {
 		state.watchErr = nil
 	}
 	switch {
+	case state.refusal != nil:
+		return state.refusal
 	case state.hasFailed:
 		return spec.Error("EXECABORT Transaction discarded because of previous errors.")
 	case state.grant.isRevoked():
