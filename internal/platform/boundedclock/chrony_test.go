@@ -47,6 +47,29 @@ func TestChronyBoundsTheClockUntilItIsStaleOrStopped(t *testing.T) {
 	waitForCause(t, client.CommandAddress, "does not answer")
 }
 
+// The first update after an outage has the length of that outage as its interval.
+func TestChronyIsStaleAfterEightPollsDespiteAnEarlierOutage(t *testing.T) {
+	t.Parallel()
+	server := chronytest.StartServer(t)
+	source := ChronySource{Address: server.StartClient(t, "minpoll 0 maxpoll 0 iburst").CommandAddress}
+	waitForCause(t, source.Address, noError)
+	server.Stop()
+	waitForCause(t, source.Address, "is stale")
+	server = server.RestartServer(t)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := source.Query(); err == nil {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("chronyd has made no update after the outage: %v", err)
+		}
+	}
+	server.Stop()
+	time.Sleep((maxMissedUpdateCount + 1) * time.Second)
+	if report, err := source.Query(); !strings.Contains(fmt.Sprint(err), "is stale") {
+		t.Fatalf("the report is %+v with error %v, expected that chronyd is stale", report, err)
+	}
+}
+
 func TestChronyWithoutUsableBound(t *testing.T) {
 	t.Parallel()
 	server := chronytest.StartServer(t)

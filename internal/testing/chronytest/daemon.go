@@ -23,7 +23,17 @@ type Daemon struct {
 // StartServer starts a time server whose reference is the machine's clock. It skips the test if chronyd is not installed.
 func StartServer(t testing.TB) *Daemon {
 	t.Helper()
-	port := findFreeAddress(t).Port()
+	return startServer(t, findFreeAddress(t).Port())
+}
+
+// RestartServer starts another time server on the port of the stopped server d.
+func (d *Daemon) RestartServer(t testing.TB) *Daemon {
+	t.Helper()
+	return startServer(t, d.ntpPort)
+}
+
+func startServer(t testing.TB, port uint16) *Daemon {
+	t.Helper()
 	server := startDaemon(t, fmt.Sprint("port ", port), "bindaddress 127.0.0.1", "allow 127.0.0.1", "local stratum 1")
 	server.ntpPort = port
 	return server
