@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"sunkv/internal/platform/mono"
 )
 
@@ -35,11 +37,13 @@ type recentEffects struct {
 	index     uint64
 	appliedAt mono.Time
 	effects   Effects
+	hash      uint64
 }
 
 type pendingFill struct {
 	index uint64
 	fill  Fill
+	hash  uint64
 }
 
 // ReadObserver learns of the reads of a Cache.
@@ -114,7 +118,7 @@ func (c *Cache) Apply(index uint64, effects Effects) error {
 		return nil
 	}
 	if len(effects) > 0 {
-		c.recent = append(c.recent, recentEffects{index, c.pool.clock.Now(), bytes.Clone(effects)})
+		c.recent = append(c.recent, recentEffects{index, c.pool.clock.Now(), bytes.Clone(effects), xxh3.Hash(effects)})
 		c.recentBytes += len(effects) + bufferOverheadBytes
 	}
 	return c.advanceTo(index, effects)
@@ -146,7 +150,7 @@ func (c *Cache) advanceTo(index uint64, effects Effects) error {
 		if waiting.index > index {
 			return false
 		}
-		if !c.AcceptsFill(waiting.index, waiting.fill) || c.pool.scratch.workBytes > maxUpdateWorkBytes {
+		if !c.AcceptsFill(waiting.index, waiting.fill) || c.pool.scratch.workBytes > maxUpdateWorkBytes || xxh3.Hash(waiting.fill) != waiting.hash {
 			c.pool.statistics.DiscardedFillCount++
 		} else {
 			entries, _ := waiting.fill.appendEntries(c.pool.takeEntries())
@@ -175,7 +179,7 @@ func (c *Cache) Install(index uint64, fill Fill) error {
 	case index <= c.index:
 		c.installEntries(index, entries)
 	default:
-		c.pending = append(c.pending, pendingFill{index, bytes.Clone(fill)})
+		c.pending = append(c.pending, pendingFill{index, bytes.Clone(fill), xxh3.Hash(fill)})
 		c.pendingBytes += len(fill) + bufferOverheadBytes
 	}
 	c.pool.recycleEntries(entries)
@@ -190,7 +194,7 @@ func (c *Cache) installEntries(index uint64, entries []entry) {
 }
 
 // rollForward returns the entries of a fill of index as of c.index. Effects that the fill already has are harmless,
-// because each key ends with its last effect.
+// because each key ends with its last effect. It returns nil if an effect has changed in memory.
 func (c *Cache) rollForward(index uint64, entries []entry) []entry {
 	start := len(c.recent)
 	for start > 0 && c.recent[start-1].index > index {
@@ -198,6 +202,9 @@ func (c *Cache) rollForward(index uint64, entries []entry) []entry {
 	}
 	var changes []entry
 	for _, batch := range c.recent[start:] {
+		if xxh3.Hash(batch.effects) != batch.hash {
+			return nil
+		}
 		c.pool.scratch.workBytes += len(batch.effects)
 		for rest := []byte(batch.effects); len(rest) > 0; {
 			var effect entry

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 
 	entryCountOffset, pageHeaderBytes = 4, 6
 	offsetBytes                       = 2
-	// pageOverheadBytes estimates a page's share of the nodes of its tree.
+	// pageOverheadBytes estimates a page's share of the nodes of its tree, together with a short firstKey.
 	pageOverheadBytes = 112
 )
 
@@ -27,6 +29,10 @@ type page struct {
 	firstKey  []byte
 	// data holds the reference flag, the entry count, the offset of each entry, and the entries.
 	data []byte
+	// hash is the result of computeHash. Searches and evictions do not verify it, so they use only the other fields.
+	hash uint32
+	// lastGap holds the flags of the gap up to the next page.
+	lastGap entryFlags
 }
 
 // newPivot returns a page that only serves to search for key.
@@ -59,15 +65,20 @@ func cutPage(entries []entry, targetBytes int) (created page, rest []entry) {
 		binary.LittleEndian.PutUint16(data[pageHeaderBytes+offsetBytes*index:], uint16(len(data)))
 		data = appendEntry(data, current)
 	}
-	created.data = data
-	created = newPivot(created.decodeKey(0))
-	created.data = data
+	created = newPivot(bytes.Clone(entries[0].key))
+	created.data, created.lastGap = data, entries[entryCount-1].flags.computeGapFlags()
+	created.hash = created.computeHash()
 	return created, entries[entryCount:]
 }
 
+func (p *page) computeHash() uint32 { return uint32(xxh3.Hash(p.data[entryCountOffset:])) }
+
+// isDamaged reports whether the entries of p have changed since cutPage, as faulty memory can cause.
+func (p *page) isDamaged() bool { return p.computeHash() != p.hash }
+
 func (p *page) entryCount() int { return int(binary.LittleEndian.Uint16(p.data[entryCountOffset:])) }
 
-func (p *page) sizeBytes() int { return cap(p.data) + pageOverheadBytes }
+func (p *page) sizeBytes() int { return cap(p.data) + max(pageOverheadBytes, cap(p.firstKey)) }
 
 func (p *page) findEncoded(index int) []byte {
 	return p.data[binary.LittleEndian.Uint16(p.data[pageHeaderBytes+offsetBytes*index:]):]
@@ -80,11 +91,6 @@ func (p *page) decodeKey(index int) []byte {
 	}
 	key, _, _ := cutChunk(encoded[1:])
 	return key
-}
-
-// decodeLastGap returns the flags of the gap up to the next page.
-func (p *page) decodeLastGap() entryFlags {
-	return entryFlags(p.findEncoded(p.entryCount() - 1)[0]).computeGapFlags()
 }
 
 func (p *page) appendEntries(entries []entry) []entry {

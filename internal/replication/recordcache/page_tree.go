@@ -42,7 +42,7 @@ func (t *pageTree) findNext(key []byte) (next page, found bool) {
 // findGapBefore returns the flags of the gap before current.
 func (t *pageTree) findGapBefore(current page) entryFlags {
 	if previous, found := t.findFloor(current.firstKey, false); found {
-		return previous.decodeLastGap()
+		return previous.lastGap
 	}
 	return 0
 }
@@ -70,6 +70,17 @@ func (t *pageTree) evictPage(evicted page) {
 	t.insertPage(gapEnd)
 }
 
+// evictDamagedPage evicts the first of pages that isDamaged, so that no rewrite gives its entries a valid hash.
+func (t *pageTree) evictDamagedPage(pages []page) (hasEvicted bool) {
+	for _, current := range pages {
+		if current.isDamaged() {
+			t.evictPage(current)
+			return true
+		}
+	}
+	return false
+}
+
 // mergeScratch holds the buffers of mergeOverlay.
 type mergeScratch struct {
 	pages        []page
@@ -84,6 +95,10 @@ func (t *pageTree) mergeOverlay(overlay []entry, kind overlayKind, scratch *merg
 		var entryCount int
 		scratch.pages, entryCount = t.appendAffectedPages(scratch.pages[:0], overlay)
 		if scratch.workBytes <= maxUpdateWorkBytes {
+			if t.evictDamagedPage(scratch.pages) {
+				clear(scratch.pages)
+				continue
+			}
 			scratch.workBytes += t.rewritePages(overlay[:entryCount], kind, scratch)
 		} else if kind == overlayEffects {
 			for _, affected := range scratch.pages {

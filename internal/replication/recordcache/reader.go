@@ -2,6 +2,7 @@ package recordcache
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"sunkv/internal/kv"
@@ -23,6 +24,8 @@ type Reader struct {
 	isMiss bool
 	// bounds holds the last bound of each running scan.
 	bounds []byte
+	// verifiedPages identifies the pages whose hashes r has compared last. A command alternates between few of them.
+	verifiedPages [4]*byte
 }
 
 var _ kv.Reader = (*Reader)(nil)
@@ -63,7 +66,20 @@ func (r *Reader) AdmitLargeRead() bool {
 	return !r.isMiss
 }
 
-// cursor is at one entry of a pageTree.
+// verifyPage reports whether current is intact. A damaged page is a miss, and the fill of that miss replaces it.
+func (r *Reader) verifyPage(current *page) bool {
+	if address := &current.data[0]; !slices.Contains(r.verifiedPages[:], address) {
+		if current.isDamaged() {
+			r.isMiss = true
+			return false
+		}
+		copy(r.verifiedPages[1:], r.verifiedPages[:])
+		r.verifiedPages[0] = address
+	}
+	return true
+}
+
+// cursor is at one entry of the view of a Reader. It does not move to a damaged page.
 type cursor struct {
 	entry
 	page  page
@@ -76,29 +92,31 @@ func (c *cursor) moveTo(index int) {
 }
 
 // seekFloor moves to the last entry below key, or at key if isInclusive is set.
-func (c *cursor) seekFloor(tree *pageTree, key []byte, isInclusive bool) (found bool) {
-	if c.page, found = tree.findFloor(key, isInclusive); found {
+func (c *cursor) seekFloor(r *Reader, key []byte, isInclusive bool) (found bool) {
+	c.page, found = r.view.tree.findFloor(key, isInclusive)
+	if found = found && r.verifyPage(&c.page); found {
 		c.page.markReferenced()
 		c.moveTo(c.page.findFloor(key, isInclusive))
 	}
 	return found
 }
 
-func (c *cursor) moveToNext(tree *pageTree) (found bool) {
+func (c *cursor) moveToNext(r *Reader) (found bool) {
 	if c.index+1 < c.page.entryCount() {
 		c.moveTo(c.index + 1)
 		return true
 	}
-	if c.page, found = tree.findNext(c.key); found {
+	c.page, found = r.view.tree.findNext(c.key)
+	if found = found && r.verifyPage(&c.page); found {
 		c.page.markReferenced()
 		c.moveTo(0)
 	}
 	return found
 }
 
-func (c *cursor) moveToPrevious(tree *pageTree) (found bool) {
+func (c *cursor) moveToPrevious(r *Reader) (found bool) {
 	if c.index == 0 {
-		return c.seekFloor(tree, c.key, false)
+		return c.seekFloor(r, c.key, false)
 	}
 	c.moveTo(c.index - 1)
 	return true
@@ -107,7 +125,7 @@ func (c *cursor) moveToPrevious(tree *pageTree) (found bool) {
 // Get implements kv.Reader.
 func (r *Reader) Get(key []byte) (value []byte, found bool) {
 	var current cursor
-	if !r.isMiss && current.seekFloor(&r.view.tree, key, true) && !bytes.Equal(current.key, key) {
+	if !r.isMiss && current.seekFloor(r, key, true) && !bytes.Equal(current.key, key) {
 		current.entry = entry{flags: current.flags.computeGapFlags()}
 	}
 	r.isMiss = current.flags&flagCovered == 0
@@ -148,7 +166,7 @@ func (e *entry) isGapKnown(upper []byte) bool {
 
 func (r *Reader) scanAscending(lower, upper []byte, visit func(key, value []byte) bool) (isCovered bool) {
 	var current cursor
-	if !current.seekFloor(&r.view.tree, lower, true) {
+	if !current.seekFloor(r, lower, true) {
 		return false
 	}
 	for isInRange := bytes.Equal(current.key, lower); ; isInRange = true {
@@ -159,7 +177,7 @@ func (r *Reader) scanAscending(lower, upper []byte, visit func(key, value []byte
 			return true
 		}
 		previous := current.entry
-		if !current.moveToNext(&r.view.tree) || !isBelow(current.key, upper) {
+		if !current.moveToNext(r) || !isBelow(current.key, upper) {
 			return previous.isGapKnown(upper)
 		}
 		if !previous.isGapKnown(current.key) {
@@ -172,11 +190,14 @@ func (r *Reader) scanDescending(lower, upper []byte, visit func(key, value []byt
 	var current cursor
 	var found bool
 	if upper != nil {
-		found = current.seekFloor(&r.view.tree, upper, false)
+		found = current.seekFloor(r, upper, false)
 	} else if current.page, found = r.view.tree.pages.Max(); found {
+		if !r.verifyPage(&current.page) {
+			return false
+		}
 		current.moveTo(current.page.entryCount() - 1)
 	}
-	for ; found && current.isGapKnown(upper); found = current.moveToPrevious(&r.view.tree) {
+	for ; found && current.isGapKnown(upper); found = current.moveToPrevious(r) {
 		order := bytes.Compare(current.key, lower)
 		if order < 0 || current.flags&flagCovered == 0 {
 			return order < 0

@@ -9,5 +9,7 @@ Status: partly fixed
 - **Changed headers.** One flipped bit could make a record look like one of an earlier release, which has no hash. On real processes, such reads returned null, `WRONGTYPE` or wrong elements.
   A missing hash now counts as damage in every shard that has a record sum without a sum epoch. Only shards that were created with version 5 or later have that, until `--keep`, so it needs no stored flag.
   `TestRecordWithAChangedHeaderIsNotServed` and `TestRecordsOfAnEarlierFormatNeedNoHash` cover both sides.
+- **Leased caches.** Each page of a cache has a hash, and so have its buffered effects and fills. A read that reaches a changed page misses, and an update evicts that page instead of rewriting it.
+  `TestChangedPageIsNeverServed` flips every bit of three pages. A lookup in a page of 28 KiB now takes about 1 µs more (0.8 to 1.7 µs, one run each on a busy machine).
 - **Still open.** A lost record has no hash to fail, and an outdated one has a valid hash. A record of an earlier release has none until it is written or copied, so a changed header goes unnoticed in such a shard, and after `--keep`.
-  A leased cache holds its records in memory without hashes. `TestReturnedCopyVerifiesItselfSoon` and `TestRecordWithAChangedHeaderIsRepairedByACheck` have the expected failures.
+  `TestReturnedCopyVerifiesItselfSoon` and `TestRecordWithAChangedHeaderIsRepairedByACheck` have the expected failures.
