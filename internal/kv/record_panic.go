@@ -7,8 +7,8 @@ import (
 	"runtime/debug"
 )
 
-// A state machine trusts its records. A changed or lost one can make it panic, and a committed entry would do so again
-// at every start of the node.
+// A state machine trusts its records. A changed or lost one can make it panic, as can a bug, and a committed entry would
+// do so again at every start of the node.
 
 // ErrInconsistentRecords is the panic of a state machine whose records cannot be the result of its own writes. It also
 // classifies the errors of CatchRecordPanic.

@@ -85,10 +85,19 @@ type RecordBatch interface {
 	SkipCache()
 }
 
+// Reverter is implemented by a batch that can undo its latest writes.
+type Reverter interface {
+	// CountWrites returns the number of writes so far.
+	CountWrites() int
+	// RevertWrites undoes the writes after the call of CountWrites that has returned keptCount.
+	RevertWrites(keptCount int)
+}
+
 // IndexedBatch is a Batch that reads the engine's current state with its own writes on top.
 type IndexedBatch interface {
 	Batch
 	RecordBatch
+	Reverter
 }
 
 // MaxBulkBatchCount bounds the open bulk batches of an Engine, and so their files and memory.

@@ -16,8 +16,10 @@ type overlayWrite struct {
 
 // Overlay is a RecordBatch over any Reader, such as a Snapshot. Its writes stay in memory, and are never committed.
 type Overlay struct {
-	base      Reader
-	writes    *btree.BTreeG[overlayWrite]
+	base   Reader
+	writes *btree.BTreeG[overlayWrite]
+	// history holds all writes in their order, for RevertWrites.
+	history   []overlayWrite
 	sizeBytes int
 }
 
@@ -29,6 +31,19 @@ func NewOverlay(base Reader) *Overlay {
 func (o *Overlay) addWrite(write overlayWrite) {
 	o.sizeBytes += len(write.key) + len(write.value)
 	o.writes.ReplaceOrInsert(write)
+	o.history = append(o.history, write)
+}
+
+// CountWrites implements Reverter.
+func (o *Overlay) CountWrites() int { return len(o.history) }
+
+// RevertWrites implements Reverter.
+func (o *Overlay) RevertWrites(keptCount int) {
+	kept := o.history[:keptCount]
+	*o = *NewOverlay(o.base)
+	for _, write := range kept {
+		o.addWrite(write)
+	}
 }
 
 // Put implements Writer.

@@ -145,13 +145,10 @@ func (r *ShardReader) recordDamage(err error) {
 	}
 }
 
-// RunMachine returns the result of kv.CatchRecordPanic for run, which reads through r. Such a panic counts as a damaged
-// record, because a lost record has no hash that would reveal it.
+// RunMachine returns the result of kv.CatchRecordPanic for run, which reads through r. Such a panic also sets Err.
 func (r *ShardReader) RunMachine(run func()) error {
 	err := kv.CatchRecordPanic(run)
-	if err != nil {
-		r.recordDamage(fmt.Errorf("%w: %w", ErrDamagedRecord, err))
-	}
+	r.recordError(err)
 	return err
 }
 

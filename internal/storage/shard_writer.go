@@ -3,6 +3,8 @@ package storage
 import (
 	"bytes"
 	"sync"
+
+	"sunkv/internal/kv"
 )
 
 // summaryCacheLength is the number of recently used keys whose recordSummary a ShardWriter remembers.
@@ -54,8 +56,33 @@ func (w *ShardWriter) TakeDamage() (hasReadDamage bool) {
 	return hasReadDamage
 }
 
-// RunMachine is ShardReader.RunMachine. The writes before a panic remain.
-func (w *ShardWriter) RunMachine(run func()) error { return w.records.RunMachine(run) }
+// RunMachine returns the result of kv.CatchRecordPanic for run, which uses w. After such a panic it undoes the writes of
+// run, without telling the WriteObserver. If the batch is no Reverter, the panic counts as a read of damage instead.
+func (w *ShardWriter) RunMachine(run func()) error {
+	reverter, canRevert := w.batch.(Reverter)
+	var writeCount int
+	var recordSum uint64
+	if canRevert {
+		writeCount = reverter.CountWrites()
+	}
+	if w.recordSum != nil {
+		recordSum = *w.recordSum
+	}
+	byteDelta, deletionCount, deletedKeyBytes, changes := w.byteDelta, w.deletionCount, w.deletedKeyBytes, w.writer.changes
+	err := kv.CatchRecordPanic(run)
+	if err != nil && !canRevert {
+		w.records.hasReadDamage = true
+	} else if err != nil {
+		reverter.RevertWrites(writeCount)
+		w.byteDelta, w.deletionCount, w.deletedKeyBytes, w.writer.changes = byteDelta, deletionCount, deletedKeyBytes, changes
+		if clear(w.summaries[:]); w.recordSum != nil {
+			*w.recordSum = recordSum
+		}
+		// The filter may have scanned the shard while a reverted deletion hid a key.
+		w.filter.hashes = nil
+	}
+	return err
+}
 
 // TrackSum makes each write add the hash of its record to *recordSum, and subtract that of the replaced record's stored
 // bytes. So the difference that a damaged record causes between *recordSum and ComputeRecordSum outlasts that record.

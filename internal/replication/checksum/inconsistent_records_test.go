@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/adminapi"
+	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
@@ -44,38 +46,84 @@ func encodeWithNewHash(key []byte, record storage.Record) []byte {
 	return encoded.value
 }
 
-// The changed collection id makes the set's handler parse the records of a sorted set. With a new hash, nothing else reveals it.
-func TestPanicOnADamagedRecordQuarantinesOnlyItsReplica(t *testing.T) {
+// addCollections creates two sets and a sorted set with the same members.
+func (f *fixture) addCollections() {
 	const memberCount = 300
+	var members, scoredMembers []string
+	for number := range memberCount {
+		members, scoredMembers = append(members, fmt.Sprint("user", number)), append(scoredMembers, "1", fmt.Sprint("user", number))
+	}
+	f.MustRun(f.voters[0], append([]string{"SADD", "{a}members"}, members...)...)
+	f.MustRun(f.voters[0], append([]string{"SADD", "{a}guests"}, members...)...)
+	f.MustRun(f.voters[0], append([]string{"ZADD", "{a}ranking"}, scoredMembers...)...)
+}
+
+// changeCollectionID makes the handler of the set {a}members parse the records of the sorted set, and panic.
+func (f *fixture) changeCollectionID(node *virtualcluster.Node, keepsHash bool) {
+	f.rewriteRecords(node, func(key []byte, record storage.Record) []byte {
+		if !bytes.HasSuffix(key, []byte("{a}members")) {
+			return nil
+		}
+		_, versionBytes := binary.Uvarint(record.Value[1:])
+		record.Value = bytes.Clone(record.Value)
+		if record.Value[1+versionBytes] ^= 2; !keepsHash {
+			return encodeWithNewHash(key, record)
+		}
+		return record.Append(nil)
+	})
+}
+
+// With a new hash, only the record sum reveals the change.
+func TestPanicOnADamagedRecordQuarantinesOnlyItsReplica(t *testing.T) {
 	for _, command := range [][]string{{"SUNIONSTORE", "{a}union", "{a}members"}, {"SMEMBERS", "{a}members"}} {
 		for _, keepsHash := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s/keepsHash=%t", command[0], keepsHash), func(t *testing.T) {
 				f := newFixture(t, virtualcluster.Options{})
-				var members, scoredMembers []string
-				for number := range memberCount {
-					members, scoredMembers = append(members, fmt.Sprint("user", number)), append(scoredMembers, "1", fmt.Sprint("user", number))
-				}
-				f.MustRun(f.voters[0], append([]string{"SADD", "{a}members"}, members...)...)
-				f.MustRun(f.voters[0], append([]string{"SADD", "{a}guests"}, members...)...)
-				f.MustRun(f.voters[0], append([]string{"ZADD", "{a}ranking"}, scoredMembers...)...)
+				f.addCollections()
 				expected := f.MustRun(f.voters[0], command...)
-				f.rewriteRecords(f.voters[0], func(key []byte, record storage.Record) []byte {
-					if !bytes.HasSuffix(key, []byte("{a}members")) {
-						return nil
-					}
-					_, versionBytes := binary.Uvarint(record.Value[1:])
-					record.Value = bytes.Clone(record.Value)
-					if record.Value[1+versionBytes] ^= 2; !keepsHash {
-						return encodeWithNewHash(key, record)
-					}
-					return record.Append(nil)
-				})
+				f.changeCollectionID(f.voters[0], keepsHash)
 				if actual := f.MustRun(f.voters[0], command...); actual != expected {
 					t.Fatalf("%s returned %.80q, expected %.80q", command[0], actual, expected)
 				}
 				f.waitUntilRebuilt(f.voters[0])
 			})
 		}
+	}
+}
+
+// All replicas have the same records, which match their sums. To the store, the panic is therefore a bug of the command.
+func TestPanicOnIntactRecordsFailsOnlyItsCommand(t *testing.T) {
+	const script = "redis.call('SET', KEYS[1], 'modified') redis.call('DEL', KEYS[2]) return redis.call('SUNIONSTORE', KEYS[3], KEYS[4])"
+	for command, expectedErr := range map[*[]string]error{
+		{"SMEMBERS", "{a}members"}: kv.ErrUnavailable,
+		{"EVAL", script, "4", "{a}key", "{a}guests", "{a}union", "{a}members"}: kv.ErrOutcomeUnknown,
+	} {
+		t.Run((*command)[0], func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			f.addCollections()
+			f.RunFor(time.Second)
+			for _, node := range f.voters {
+				f.changeCollectionID(node, false)
+			}
+			f.stopWithoutRecordSums()
+			f.bootVoters()
+			f.expectRecordSums()
+			for range 3 {
+				if reply, err := f.Run(f.voters[0], *command...); !errors.Is(err, expectedErr) {
+					t.Fatalf("the command returned %.80q and the error %v, expected %v", reply, err, expectedErr)
+				}
+				f.MustRun(f.voters[1], "INCR", "{a}counter")
+				f.expectOriginalValue()
+				f.RunFor(40 * time.Second)
+			}
+			if reply := f.MustRun(f.voters[0], "SCARD", "{a}guests"); reply != ":300\r\n" {
+				t.Errorf("SCARD returned %q, expected 300", reply)
+			}
+			f.runCheck("", adminapi.CheckEqual)
+			if status, _ := f.voters[0].Host.Status(f.id); status.Config.GetSettings().GetQuarantineVersion() > 0 {
+				t.Error("a replica was quarantined")
+			}
+		})
 	}
 }
 

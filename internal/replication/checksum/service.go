@@ -52,6 +52,7 @@ type Host interface {
 	CancelRebuild(id shard.ID)
 	SetDamaged(id shard.ID, isDamaged bool)
 	OnDamage(callback func(*shard.State))
+	OnMachinePanic(callback func(shard.ID, error))
 }
 
 // Config holds a Service's dependencies.
@@ -84,6 +85,8 @@ type Service struct {
 	quarantinedShards map[shard.ID]bool
 	// These hold the shards for which handOffIfQuarantined or quarantineIfDamaged is scheduled.
 	pendingHandoffs, pendingQuarantines map[shard.ID]bool
+	// panics holds the replicas that were scanned for a panic within panicScanInterval, and any later panic of each.
+	panics map[shard.ID]error
 	// awaitedShards holds the replicas with a pending Host.CallAtIndex.
 	awaitedShards map[shard.ID]bool
 	// comparedArchives holds the ids of the archives whose comparison has ended, or is among the archiveComparisonCount running ones.
@@ -104,6 +107,7 @@ func New(config Config) *Service {
 		config: config, rebuilds: map[shard.ID]*rebuild{}, requested: map[string]*check{}, divergent: map[string]bool{},
 		quarantinedShards: map[shard.ID]bool{}, pendingHandoffs: map[shard.ID]bool{}, pendingQuarantines: map[shard.ID]bool{},
 		scans: map[uint64]*memberScan{}, awaitedShards: map[shard.ID]bool{}, comparedArchives: map[uint64]bool{}, announcements: map[shard.ID]*repairAnnouncement{},
+		panics: map[shard.ID]error{},
 	}
 	relayNetwork := peer.NewRelayNetwork(config.Network, config.Topology, kindRelay)
 	s.compare = peer.NewMethod(config.Loop, relayNetwork, kindCompare, s.serveComparison)
@@ -118,6 +122,7 @@ func New(config Config) *Service {
 	config.Network.Handle(kindLearnerVerification, s.receiveLearnerVerification)
 	config.Copier.OnDamageChange(s.quarantineIfDamaged)
 	config.Host.OnDamage(config.Copier.MarkDamaged)
+	config.Host.OnMachinePanic(s.scanAfterPanic)
 	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
 	config.Host.Observe(s)
 	s.schedule.start(s)

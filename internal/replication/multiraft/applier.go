@@ -230,7 +230,7 @@ func (h *Host) finishApplyJobs(jobs []applyJob) {
 			job.group.isCached = job.waits.isCached()
 		}
 		job.group.readAheadCount = max(job.group.readAheadCount-job.task.EntryCount(), 0)
-		h.logMachinePanic(job.group, job.task.PanicErr())
+		h.reportMachinePanic(job.group, job.task.PanicErr())
 		job.group.FinishApply(job.task)
 		h.reportDamagedState(job.group)
 		h.markDirty(job.group)

@@ -120,6 +120,8 @@ type Host struct {
 	held      []*group
 	observers []shard.Observer
 	onDamage  func(*shard.State)
+	// onMachinePanic may be nil.
+	onMachinePanic func(shard.ID, error)
 	// orphans holds shard.Inspection.OrphanOf for the groups that have one.
 	orphans map[shard.ID]topology.NodeID
 

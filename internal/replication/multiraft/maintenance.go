@@ -147,6 +147,7 @@ func (h *Host) planMaintenance(g *group) {
 		extraCount = h.reserveExtraMaintenance(g, timerCount)
 	}
 	var writes []kv.MaintenanceWrite
+	var panicErr error
 	view, acceptedIndex, isDamaged := g.ReadState().View(), g.State().AcceptedIndex, false
 	h.config.Loop.Submit(eventloop.QueueRead, func() error {
 		snapshot := h.config.Engine.NewSnapshot()
@@ -154,10 +155,10 @@ func (h *Host) planMaintenance(g *group) {
 		reader := storage.NewShardReader(snapshot, uint64(g.id))
 		defer reader.Release()
 		reader.AcceptedIndex, reader.RequiresHashes = acceptedIndex, view.RequiresHashes
-		h.logMachinePanic(g, reader.RunMachine(func() {
+		panicErr = reader.RunMachine(func() {
 			writes = g.machine.PlanMaintenance(reader, h.computeTimestamp(h.config.Loop.Now(), timestampMs), 1+extraCount)
-		}))
-		if isDamaged = errors.Is(reader.Err(), storage.ErrDamagedRecord); isDamaged {
+		})
+		if isDamaged = errors.Is(reader.Err(), storage.ErrDamagedRecord); isDamaged || errors.Is(reader.Err(), kv.ErrInconsistentRecords) {
 			writes = nil
 			return nil
 		}
@@ -167,6 +168,7 @@ func (h *Host) planMaintenance(g *group) {
 		if isDamaged {
 			h.reportDamage(g, &view, acceptedIndex)
 		}
+		h.reportMachinePanic(g, panicErr)
 		previous := g.Status()
 		g.ProposeMaintenance(writes, func(hasBacklog bool) {
 			h.maintenance.finishExtraWrites(extraCount, h.env.Now.Sub(startTime))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/replica"
@@ -49,6 +50,7 @@ func (g *group) finishReads(h *Host, reads []*replica.Read) {
 		if read.IsDamaged {
 			h.reportDamage(g, &read.View, read.AcceptedIndex)
 		}
+		h.reportMachinePanic(g, read.PanicErr)
 		g.FinishRead(read)
 	}
 	h.markDirty(g)
@@ -94,6 +96,7 @@ func (h *Host) runReads(source readSource, reads []*replica.Read, memory *readJo
 }
 
 func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory, snapshot *jobSnapshot) (isFinished bool, err error) {
+	read.PanicErr = nil
 	// Once a job has a snapshot, all its later reads use that, so that none returns an older state than its predecessor.
 	if snapshot.records == nil {
 		if g.tryReadWithoutSnapshot(h, read, memory) {
@@ -108,7 +111,9 @@ func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory, snap
 		return false, nil
 	}
 	memory.endRead(outcome.result)
-	h.logMachinePanic(g, outcome.err)
+	if errors.Is(outcome.err, kv.ErrInconsistentRecords) {
+		read.PanicErr, outcome.err = outcome.err, nil
+	}
 	// Records that are being replaced or deleted can look corrupt. FinishRead discards such a result.
 	read.IsDamaged = errors.Is(outcome.err, storage.ErrDamagedRecord)
 	if view := g.ReadState().View(); outcome.err != nil && !read.IsDamaged && view.HasSameRecords(&read.View) {

@@ -27,10 +27,14 @@ func (h *Host) reportDamage(g *group, view *replica.View, acceptedIndex uint64) 
 	}
 }
 
-// logMachinePanic logs err if it includes a panic of the state machine of g. It is safe for concurrent use.
-func (h *Host) logMachinePanic(g *group, err error) {
-	if errors.Is(err, kv.ErrInconsistentRecords) {
-		h.config.Logger.Error("a command has failed on the records of a replica, which counts as damaged", "shard", g.name, "error", err)
+// OnMachinePanic sets the callback for a replica whose state machine has panicked with err. The replica keeps serving.
+// The callback must not call the Host's mutating methods.
+func (h *Host) OnMachinePanic(callback func(id shard.ID, err error)) { h.onMachinePanic = callback }
+
+// reportMachinePanic does nothing unless err includes a panic of the state machine of g.
+func (h *Host) reportMachinePanic(g *group, err error) {
+	if errors.Is(err, kv.ErrInconsistentRecords) && h.onMachinePanic != nil {
+		h.onMachinePanic(g.id, err)
 	}
 }
 

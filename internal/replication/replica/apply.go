@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,8 @@ const (
 	// A task may scan a shard of up to maxKeyScanFactor times its own size, in which a deletion counts as tombstoneBytes.
 	maxKeyScanFactor = 8
 	tombstoneBytes   = 64
+	// maxPanicScanBytes is the size of the largest shard that a task scans after a panic.
+	maxPanicScanBytes = 1 << 20
 )
 
 type entryResult struct {
@@ -153,7 +156,7 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 			break
 		}
 		update.beginEntry(entry)
-		result := &t.results[position]
+		result, hadNoPanic := &t.results[position], t.panicErr == nil
 		switch {
 		case entry.members != nil:
 			result.isAccepted = applyMembers(t.state, entry)
@@ -162,6 +165,7 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 			update.AcceptDamage(t.state.AcceptedIndex)
 			update.RequireHashes(t.state.RequiresHashes())
 		case entry.command.Write != nil:
+			result.outcome = shard.OutcomeUnknown // It remains after a panic, because other replicas may have applied the write.
 			t.runMachine(update, func() { *result = applyWrite(update, machine, entry.command.Write) })
 			result.programKeys, result.hasProgramKeys = update.programKeys, true
 			t.watchIdleReads(result.programKeys)
@@ -169,7 +173,7 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 		t.state.TimestampMs = entry.command.advanceTimestamp(t.state.TimestampMs)
 		t.effects.finishEntry()
 		t.resultBytes += t.runWatches(update, machine, entry, maxTaskOutputBytes-t.resultBytes)
-		if update.TakeDamage() {
+		if update.TakeDamage() || hadNoPanic && t.panicErr != nil && hasWrongRecordSum(batch, t.state) {
 			t.state.RecordDamage()
 		}
 		t.isDamaged = t.isDamaged || t.state.HasReadDamage
@@ -186,11 +190,25 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 	return err
 }
 
-// runMachine calls run. After a panic, the state gets HasReadDamage, which discards the results of the task.
+// runMachine calls run. A panic undoes its effects, so that a bug fails only its command, alike on every replica. If the
+// cause is a lost record instead, the scan that follows PanicErr finds that.
 func (t *ApplyTask) runMachine(update *txn, run func()) {
-	if err := update.RunMachine(run); t.panicErr == nil {
-		t.panicErr = err
+	maintenanceDue := update.state.MaintenanceDue
+	if err := update.RunMachine(run); err != nil {
+		t.panicErr, update.state.MaintenanceDue = cmp.Or(t.panicErr, err), maintenanceDue
+		if t.effects != nil {
+			t.effects.current = nil
+		}
 	}
+}
+
+// hasWrongRecordSum scans a shard of up to maxPanicScanBytes at once, so that another replica can still return the result.
+func hasWrongRecordSum(reader storage.Reader, state *shard.State) bool {
+	if !state.HasRecordSum || state.UserBytes > maxPanicScanBytes {
+		return false
+	}
+	sum, err := storage.ComputeRecordSum(reader, state.Config.Id)
+	return err == nil && sum != state.RecordSum
 }
 
 // PanicErr returns the first panic of the state machine during Run, or nil.

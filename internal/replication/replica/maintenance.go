@@ -55,6 +55,10 @@ func (r *Replica) ProposeMaintenance(writes []kv.MaintenanceWrite, done func(has
 			done(hasBacklog)
 		}
 	}
+	if len(writes) == 0 {
+		pendingCount = 1
+		r.reply(finishWrite, shard.OutcomeRedirect, nil)
+	}
 	for _, write := range writes {
 		if outcome := r.checkWrite(false); outcome != shard.OutcomeDone {
 			r.reply(finishWrite, outcome, nil)

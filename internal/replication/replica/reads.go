@@ -47,6 +47,8 @@ type Read struct {
 	IsMiss bool
 	// IsDamaged is set instead if a record does not match its hash.
 	IsDamaged bool
+	// PanicErr is set instead if the state machine has panicked.
+	PanicErr error
 	// AcceptedIndex is 0 in the first attempt, and that of the applied state after one with IsDamaged.
 	AcceptedIndex uint64
 

@@ -82,7 +82,7 @@ func (r *Replica) FinishRead(read *Read) {
 		read.phase = awaitingLease
 	case read.IsDamaged && read.AcceptedIndex != r.state.AcceptedIndex:
 		read.phase, read.AcceptedIndex = awaitingLease, r.state.AcceptedIndex
-	case read.IsDamaged:
+	case read.IsDamaged || read.PanicErr != nil:
 		r.endRead(read, shard.OutcomeRedirect, nil)
 	case read.Status == kv.ReadConflict && read.isStale:
 		read.phase, read.tester = awaitingLease, nil

@@ -148,6 +148,10 @@ func (b *memoryBatch) DeleteRange(lower, upper []byte) {
 
 func (b *memoryBatch) SizeBytes() int { return b.sizeBytes }
 
+func (b *memoryBatch) CountWrites() int { return len(b.writes) }
+
+func (b *memoryBatch) RevertWrites(keptCount int) { b.writes, b.base = b.writes[:keptCount], tree{} }
+
 // updateViewLocked returns the engine's current state with all of the batch's writes.
 func (b *memoryBatch) updateViewLocked() tree {
 	if current := b.engine.versions[len(b.engine.versions)-1]; current != b.base {

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"testing"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/storage"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/version"
@@ -105,7 +106,14 @@ func (m *shardModel) applyEntry(t *rapid.T, engine storage.Engine, shardID, inde
 	for range rapid.IntRange(1, 14).Draw(t, "operationCount") {
 		key := keyGenerator.Draw(t, "key")
 		expected, exists := m.values[key]
-		switch rapid.IntRange(0, 2).Draw(t, "operation") {
+		switch rapid.IntRange(0, 3).Draw(t, "operation") {
+		case 3:
+			panickedKey := keyGenerator.Draw(t, "panickedKey")
+			_ = writer.RunMachine(func() {
+				writer.Delete([]byte(key))
+				writer.Put([]byte(panickedKey), []byte("undone"))
+				writer.Scan(nil, nil, false, func(_, _ []byte) bool { panic(kv.ErrInconsistentRecords) })
+			})
 		case 0:
 			m.values[key], m.indexes[key] = rapid.StringN(0, 5, -1).Draw(t, "value"), index
 			writer.Put([]byte(key), []byte(m.values[key]))

@@ -111,6 +111,22 @@ func (b *indexedBatch) DeleteRange(lower, upper []byte) {
 
 func (b *indexedBatch) SkipCache() { b.keepValues = false }
 
+func (b *indexedBatch) CountWrites() int { return len(b.writes) }
+
+func (b *indexedBatch) RevertWrites(keptCount int) {
+	b.writes = slices.Delete(b.writes, keptCount, len(b.writes))
+	clear(b.latest)
+	for index, write := range slices.Backward(b.writes) {
+		if _, b.writes[index].isReplaced = b.latest[string(write.key)]; !b.writes[index].isReplaced {
+			b.latest[string(write.key)] = index
+		}
+	}
+	if b.sorted != nil {
+		b.sorted.Discard()
+		b.sorted, b.sortedCount = nil, 0
+	}
+}
+
 func (b *indexedBatch) SizeBytes() int { return len(b.arena) }
 
 func (b *indexedBatch) Get(key, buffer []byte) ([]byte, bool, error) {

@@ -8,12 +8,10 @@ Status: fixed
 
 **Cause.** Handlers trust their records, and the replica was marked only after the handler had returned.
 
-**Fix.** Every call of a state machine on stored or cached records goes through `kv.CatchRecordPanic`. A runtime error counts as a read of damage: the stack is logged, and the replica is rebuilt.
+**Fix.** Every call of a state machine on stored or cached records goes through `kv.CatchRecordPanic`. A runtime error is logged with its stack, and [starts a scan](panic_quarantines_all_replicas.md), after which the replica is rebuilt.
 At a cache it counts as a miss. The trees of sorted sets and lists panic at a depth of 40, which ends every cycle. A record whose header cannot be decoded counts as damaged, and no longer stops the node.
 
 **Rejected.** Ending every handler at its first damaged record. An operator may later keep that replica, which would then lack those writes.
-
-**Cost.** A bug that panics on intact records now marks every replica of that shard, which needs `--keep`. Before, it stopped all their nodes.
 
 **Test.** `TestPanicOnADamagedRecordQuarantinesOnlyItsReplica`, `TestRecordWithoutAValidHeaderQuarantinesOnlyItsReplica` and `TestCyclicTreePanicsRecoverably`.
 `TestCommandsOnDamagedRecordsEndOrPanicRecoverably` changes or deletes random records. With `-damage-round-count 60000`, none of 1.2 million commands overflowed the stack or hung.
