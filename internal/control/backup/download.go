@@ -29,6 +29,7 @@ type Download struct {
 // openDownload starts an export at node. Each of up to attemptCount attempts has its own stream, and so its own snapshot.
 func (o *Operator) openDownload(node topology.Node, request *ExportRequest, attemptCount int) (*Download, error) {
 	s, d := o.service, &Download{caller: o.caller, node: node}
+	request.AllowsCounting = true
 	encoded, err := operation.Await(o.caller, func(done func([]byte, error)) {
 		peer.RetryOnTimeout(s.config.Topology, node.ID, attemptCount, func(done func([]byte, error)) {
 			if d.isClosed {
@@ -40,6 +41,9 @@ func (o *Operator) openDownload(node topology.Node, request *ExportRequest, atte
 		}, done)
 	})
 	chunk, err := d.decodeChunk(encoded, err)
+	for err == nil && chunk.IsCounting {
+		chunk, err = d.decodeChunk(operation.Await(o.caller, d.stream.TakeChunk))
+	}
 	if err != nil {
 		d.Close()
 		return nil, err
@@ -56,7 +60,7 @@ func (d *Download) decodeChunk(encoded []byte, err error) (*Chunk, error) {
 	case err != nil:
 	case chunk.Error != "":
 		err = errors.New(chunk.Error)
-	case d.header == nil && chunk.Header.GetOrigin() == nil:
+	case d.header == nil && !chunk.IsCounting && chunk.Header.GetOrigin() == nil:
 		err = errors.New("its first chunk has no header")
 	default:
 		return chunk, nil

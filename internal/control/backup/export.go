@@ -21,8 +21,6 @@ const (
 	// exportTimeout ends an export without pulls, whose snapshot keeps deleted data on disk.
 	exportTimeout  = 2 * time.Minute
 	maxExportCount = 256
-	// maxCountedBytes limits the shards whose size an export counts, because its first chunk must precede the pull's timeout.
-	maxCountedBytes = 256 << 20
 )
 
 const damageMessage = "its records are damaged: they do not match their sum"
@@ -34,6 +32,9 @@ type exportReader struct {
 	// wasDamaged reports that the source was known to be damaged before the export.
 	wasDamaged bool
 	source     sourceReader
+	// header and counter are nil once the first chunk has the header.
+	header  *backupfile.Header
+	counter *sizeCounter
 }
 
 func (s *Service) openExportReader(_ topology.Node, request []byte) recordstream.Reader {
@@ -51,12 +52,19 @@ func (r *exportReader) ReadChunk(options recordstream.ReadOptions) (_ recordstre
 	if r.wasDamaged && !r.request.AllowsDamage {
 		return encodeFailure(damageMessage), nil
 	}
-	chunk := &Chunk{}
 	if r.source.snapshot == nil {
-		if chunk.Header, err = r.openSource(); chunk.Header == nil {
+		if err = r.openSource(); r.header == nil {
 			return encodeFailure(cmp.Or(r.source.refusal, fmt.Sprintf("it holds no complete state of the shard from index %d on", r.request.MinIndex))), err
 		}
 	}
+	// One scan per chunk keeps each pull within its timeout, whatever the size of the shard.
+	if r.counter.isCounting() {
+		if err = r.counter.scan(); err != nil || r.counter.isCounting() {
+			return recordstream.ReadResult{Chunk: peer.Marshal(&Chunk{IsCounting: true})}, err
+		}
+	}
+	chunk := &Chunk{Header: r.header}
+	r.header, r.counter = nil, nil
 	records := bufferpool.Take(options.TargetBytes + recordstream.MinChunkTargetBytes) // The last record ends beyond TargetBytes.
 	defer bufferpool.Release(records)
 	err = r.source.scanRecords(func(key []byte, record storage.Record) bool {
@@ -89,16 +97,16 @@ func (r *exportReader) Close() {
 	r.service.config.Loop.Submit(eventloop.QueueScan, func() error { r.source.close(); return nil }, nil)
 }
 
-// openSource returns nil unless the source can be exported.
-func (r *exportReader) openSource() (header *backupfile.Header, err error) {
+// openSource sets header if the source can be exported.
+func (r *exportReader) openSource() error {
 	config := r.service.config
-	err = r.source.open(config.Engine, config.Machine, r.request.IsSalvage)
+	err := r.source.open(config.Engine, config.Machine, r.request.IsSalvage)
 	if state := r.source.state; state != nil && state.Index >= r.request.MinIndex {
-		if header = r.service.createHeader(&r.source); err == nil && state.UserBytes <= maxCountedBytes {
-			err = r.source.correctSize(header, func(scan func() error) error { return scan() })
+		if r.header = r.service.createHeader(&r.source); r.request.AllowsCounting {
+			r.counter = r.source.newSizeCounter(r.header)
 		}
 	}
-	return header, err
+	return err
 }
 
 // createHeader describes the state of source. It is safe for concurrent use.

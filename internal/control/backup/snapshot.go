@@ -90,7 +90,9 @@ func (o *Operator) OpenSnapshot(id shard.ID, minIndex uint64, termEpoch uint32) 
 	}
 	if err == nil {
 		s.header = o.service.createHeader(&s.source)
-		err = s.source.correctSize(s.header, s.runOnWorker)
+		for counter := s.source.newSizeCounter(s.header); err == nil && counter.isCounting(); {
+			err = s.runOnWorker(counter.scan)
+		}
 	}
 	if err != nil {
 		s.Close()

@@ -90,28 +90,31 @@ func (r *sourceReader) scanRecords(visit storage.RecordVisitor) (err error) {
 	return err
 }
 
-// correctSize counts the size in header if an operator has accepted damaged records, which State.UserBytes does not
-// reflect. runScan runs each part of the count.
-func (r *sourceReader) correctSize(header *backupfile.Header, runScan func(func() error) error) error {
+// sizeCounter counts the SizeBytes of a header in a pass of its own over the records.
+type sizeCounter struct {
+	source sourceReader
+	header *backupfile.Header
+}
+
+// newSizeCounter returns nil unless an operator has accepted damaged records, which State.UserBytes does not reflect.
+func (r *sourceReader) newSizeCounter(header *backupfile.Header) *sizeCounter {
 	if r.state.AcceptedIndex == 0 {
 		return nil
 	}
-	var sizeBytes uint64
-	for counter := *r; !counter.hasReadAll; {
-		err := runScan(func() error {
-			return counter.scanRecords(func(key []byte, record storage.Record) bool {
-				if !record.IsTombstone {
-					sizeBytes += uint64(len(key) + len(record.Value))
-				}
-				return true
-			})
-		})
-		if err != nil {
-			return err
+	header.SizeBytes = 0
+	return &sizeCounter{source: *r, header: header}
+}
+
+// isCounting reports whether the header needs another scan. c may be nil.
+func (c *sizeCounter) isCounting() bool { return c != nil && !c.source.hasReadAll }
+
+func (c *sizeCounter) scan() error {
+	return c.source.scanRecords(func(key []byte, record storage.Record) bool {
+		if !record.IsTombstone {
+			c.header.SizeBytes += uint64(len(key) + len(record.Value))
 		}
-	}
-	header.SizeBytes = sizeBytes
-	return nil
+		return true
+	})
 }
 
 // isDamaged reports whether a record has the wrong hash, or all were read and do not have the record sum of their state.

@@ -34,9 +34,11 @@ type ExportRequest struct {
 	// If not 0, the archive to export.
 	ArchiveId uint64 `protobuf:"fixed64,4,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	// Exports the records even if they do not match their record sum.
-	AllowsDamage  bool `protobuf:"varint,5,opt,name=allows_damage,json=allowsDamage,proto3" json:"allows_damage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowsDamage bool `protobuf:"varint,5,opt,name=allows_damage,json=allowsDamage,proto3" json:"allows_damage,omitempty"`
+	// The requester skips the chunks with is_counting. Otherwise the header has the state's size, which may be wrong.
+	AllowsCounting bool `protobuf:"varint,6,opt,name=allows_counting,json=allowsCounting,proto3" json:"allows_counting,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -100,6 +102,13 @@ func (x *ExportRequest) GetArchiveId() uint64 {
 func (x *ExportRequest) GetAllowsDamage() bool {
 	if x != nil {
 		return x.AllowsDamage
+	}
+	return false
+}
+
+func (x *ExportRequest) GetAllowsCounting() bool {
+	if x != nil {
+		return x.AllowsCounting
 	}
 	return false
 }
@@ -244,7 +253,9 @@ type Chunk struct {
 	// Set in the first chunk. For a copy it lacks the allowed regions.
 	Header *backupfile.Header `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
 	// An S2 block of records in the format of shard.AppendRecord.
-	Records       []byte `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	Records []byte `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	// The chunk is empty, and precedes the first one: the source is counting the size for its header.
+	IsCounting    bool `protobuf:"varint,4,opt,name=is_counting,json=isCounting,proto3" json:"is_counting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +309,13 @@ func (x *Chunk) GetRecords() []byte {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Chunk) GetIsCounting() bool {
+	if x != nil {
+		return x.IsCounting
+	}
+	return false
 }
 
 // Permit asks a node for bulk budget on the link from a region. In the reply, byte_count is the chunk size that suits
@@ -367,7 +385,7 @@ var File_internal_control_backup_transfer_proto protoreflect.FileDescriptor
 
 const file_internal_control_backup_transfer_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/backup/transfer.proto\x12\x0esunkv.transfer\x1a(internal/control/backupfile/backup.proto\"\xaa\x01\n" +
+	"&internal/control/backup/transfer.proto\x12\x0esunkv.transfer\x1a(internal/control/backupfile/backup.proto\"\xd3\x01\n" +
 	"\rExportRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x1d\n" +
@@ -375,7 +393,8 @@ const file_internal_control_backup_transfer_proto_rawDesc = "" +
 	"is_salvage\x18\x03 \x01(\bR\tisSalvage\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x04 \x01(\x06R\tarchiveId\x12#\n" +
-	"\rallows_damage\x18\x05 \x01(\bR\fallowsDamage\"i\n" +
+	"\rallows_damage\x18\x05 \x01(\bR\fallowsDamage\x12'\n" +
+	"\x0fallows_counting\x18\x06 \x01(\bR\x0eallowsCounting\"i\n" +
 	"\n" +
 	"SumRequest\x12!\n" +
 	"\fsummation_id\x18\x01 \x01(\x06R\vsummationId\x12\x19\n" +
@@ -388,11 +407,13 @@ const file_internal_control_backup_transfer_proto_rawDesc = "" +
 	"\thas_state\x18\x02 \x01(\bR\bhasState\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x04 \x01(\bR\tisDamaged\"e\n" +
+	"is_damaged\x18\x04 \x01(\bR\tisDamaged\"\x86\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12,\n" +
 	"\x06header\x18\x02 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\fR\arecords\"d\n" +
+	"\arecords\x18\x03 \x01(\fR\arecords\x12\x1f\n" +
+	"\vis_counting\x18\x04 \x01(\bR\n" +
+	"isCounting\"d\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +

@@ -31,6 +31,7 @@ func (m *ExportRequest) CloneVT() *ExportRequest {
 	r.IsSalvage = m.IsSalvage
 	r.ArchiveId = m.ArchiveId
 	r.AllowsDamage = m.AllowsDamage
+	r.AllowsCounting = m.AllowsCounting
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -87,6 +88,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	}
 	r := new(Chunk)
 	r.Error = m.Error
+	r.IsCounting = m.IsCounting
 	if rhs := m.Header; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backupfile.Header }); ok {
 			r.Header = vtpb.CloneVT()
@@ -158,6 +160,16 @@ func (m *ExportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllowsCounting {
+		i--
+		if m.AllowsCounting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.AllowsDamage {
 		i--
@@ -349,6 +361,16 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCounting {
+		i--
+		if m.IsCounting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Records) > 0 {
 		i -= len(m.Records)
 		copy(dAtA[i:], m.Records)
@@ -464,6 +486,9 @@ func (m *ExportRequest) SizeVT() (n int) {
 	if m.AllowsDamage {
 		n += 2
 	}
+	if m.AllowsCounting {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -532,6 +557,9 @@ func (m *Chunk) SizeVT() (n int) {
 	l = len(m.Records)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsCounting {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -665,6 +693,26 @@ func (m *ExportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsDamage = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsCounting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsCounting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1028,6 +1076,26 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				m.Records = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCounting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCounting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,8 +43,14 @@ func (s *Service) coordinate(ctx context.Context, jobID string) {
 	c.request = c.job.decodeRequest()
 	releaseLease := c.holdLease(ctx)
 	defer releaseLease(false)
+	rollbackErr := c.requireContinuousMemory(ctx)
 	for c.job.isRunning() {
-		err := c.runPhase(ctx)
+		err := rollbackErr
+		if err == nil {
+			stopUpdates := c.startMemoryUpdates(ctx)
+			err = c.runPhase(ctx)
+			stopUpdates()
+		}
 		if ctx.Err() != nil || errors.Is(err, errSuperseded) {
 			return
 		}

@@ -256,8 +256,10 @@ type Job struct {
 	HasRestoredUsers bool               `protobuf:"varint,22,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
 	// If false, a node of version 5 has created the job, and notice_sequence is unknown.
 	HasNoticeSequence bool `protobuf:"varint,23,opt,name=has_notice_sequence,json=hasNoticeSequence,proto3" json:"has_notice_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a job that changes shards, the last known rollback.Detector.MemoryID of each voter of the cluster shard. Empty before version 6.
+	Memories      []*NodeMemory `protobuf:"bytes,24,rep,name=memories,proto3" json:"memories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -451,6 +453,65 @@ func (x *Job) GetHasNoticeSequence() bool {
 	return false
 }
 
+func (x *Job) GetMemories() []*NodeMemory {
+	if x != nil {
+		return x.Memories
+	}
+	return nil
+}
+
+type NodeMemory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	MemoryId      uint64                 `protobuf:"fixed64,2,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeMemory) Reset() {
+	*x = NodeMemory{}
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeMemory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeMemory) ProtoMessage() {}
+
+func (x *NodeMemory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeMemory.ProtoReflect.Descriptor instead.
+func (*NodeMemory) Descriptor() ([]byte, []int) {
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeMemory) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeMemory) GetMemoryId() uint64 {
+	if x != nil {
+		return x.MemoryId
+	}
+	return 0
+}
+
 // ReplacementTarget is an adminapi.ReplacementTarget.
 type ReplacementTarget struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -462,7 +523,7 @@ type ReplacementTarget struct {
 
 func (x *ReplacementTarget) Reset() {
 	*x = ReplacementTarget{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[2]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +535,7 @@ func (x *ReplacementTarget) String() string {
 func (*ReplacementTarget) ProtoMessage() {}
 
 func (x *ReplacementTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[2]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +548,7 @@ func (x *ReplacementTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementTarget.ProtoReflect.Descriptor instead.
 func (*ReplacementTarget) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplacementTarget) GetShardId() uint64 {
@@ -516,7 +577,7 @@ type PartitionResult struct {
 
 func (x *PartitionResult) Reset() {
 	*x = PartitionResult{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +589,7 @@ func (x *PartitionResult) String() string {
 func (*PartitionResult) ProtoMessage() {}
 
 func (x *PartitionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[3]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +602,7 @@ func (x *PartitionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionResult.ProtoReflect.Descriptor instead.
 func (*PartitionResult) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PartitionResult) GetIsFinal() bool {
@@ -579,7 +640,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +652,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[4]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +665,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Checkpoint) GetKey() string {
@@ -662,13 +723,15 @@ type Task struct {
 	// Those of Job.
 	UnavailableRegions []string           `protobuf:"bytes,20,rep,name=unavailable_regions,json=unavailableRegions,proto3" json:"unavailable_regions,omitempty"`
 	Target             *ReplacementTarget `protobuf:"bytes,21,opt,name=target,proto3" json:"target,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only asks for TaskResult.memory_id.
+	IsMemoryQuery bool `protobuf:"varint,22,opt,name=is_memory_query,json=isMemoryQuery,proto3" json:"is_memory_query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +743,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[5]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +756,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Task) GetId() uint64 {
@@ -843,6 +906,13 @@ func (x *Task) GetTarget() *ReplacementTarget {
 	return nil
 }
 
+func (x *Task) GetIsMemoryQuery() bool {
+	if x != nil {
+		return x.IsMemoryQuery
+	}
+	return false
+}
+
 type RetainedManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -853,7 +923,7 @@ type RetainedManifest struct {
 
 func (x *RetainedManifest) Reset() {
 	*x = RetainedManifest{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[6]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +935,7 @@ func (x *RetainedManifest) String() string {
 func (*RetainedManifest) ProtoMessage() {}
 
 func (x *RetainedManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[6]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +948,7 @@ func (x *RetainedManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedManifest.ProtoReflect.Descriptor instead.
 func (*RetainedManifest) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RetainedManifest) GetKey() string {
@@ -919,13 +989,15 @@ type TaskResult struct {
 	DamagedLayerKeys []string `protobuf:"bytes,13,rep,name=damaged_layer_keys,json=damagedLayerKeys,proto3" json:"damaged_layer_keys,omitempty"`
 	// A shard is in a later term epoch than in the base, and so may have lost writes.
 	HasAcceptedLoss bool `protobuf:"varint,14,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node's rollback.Detector.MemoryID.
+	MemoryId      uint64 `protobuf:"fixed64,15,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[7]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1009,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backupjob_job_proto_msgTypes[7]
+	mi := &file_internal_control_backupjob_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1022,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_backupjob_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TaskResult) GetIsFinal() bool {
@@ -1051,6 +1123,13 @@ func (x *TaskResult) GetHasAcceptedLoss() bool {
 	return false
 }
 
+func (x *TaskResult) GetMemoryId() uint64 {
+	if x != nil {
+		return x.MemoryId
+	}
+	return 0
+}
+
 var File_internal_control_backupjob_job_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupjob_job_proto_rawDesc = "" +
@@ -1070,7 +1149,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x11next_retention_ms\x18\n" +
 	" \x01(\x03R\x0fnextRetentionMs\x12\x1f\n" +
 	"\vhas_history\x18\v \x01(\bR\n" +
-	"hasHistory\"\xe4\a\n" +
+	"hasHistory\"\x9d\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
@@ -1097,14 +1176,19 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x13unavailable_regions\x18\x14 \x03(\tR\x12unavailableRegions\x12:\n" +
 	"\x06target\x18\x15 \x01(\v2\".sunkv.backupjob.ReplacementTargetR\x06target\x12,\n" +
 	"\x12has_restored_users\x18\x16 \x01(\bR\x10hasRestoredUsers\x12.\n" +
-	"\x13has_notice_sequence\x18\x17 \x01(\bR\x11hasNoticeSequence\"u\n" +
+	"\x13has_notice_sequence\x18\x17 \x01(\bR\x11hasNoticeSequence\x127\n" +
+	"\bmemories\x18\x18 \x03(\v2\x1b.sunkv.backupjob.NodeMemoryR\bmemories\"u\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PREPARE\x10\x00\x12\x11\n" +
 	"\rPHASE_RESERVE\x10\x01\x12\x12\n" +
 	"\x0ePHASE_TRANSFER\x10\x02\x12\x10\n" +
 	"\fPHASE_COMMIT\x10\x03\x12\x0f\n" +
 	"\vPHASE_CLEAN\x10\x04\x12\x0f\n" +
-	"\vPHASE_ENDED\x10\x05\"^\n" +
+	"\vPHASE_ENDED\x10\x05\"B\n" +
+	"\n" +
+	"NodeMemory\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1b\n" +
+	"\tmemory_id\x18\x02 \x01(\x06R\bmemoryId\"^\n" +
 	"\x11ReplacementTarget\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12.\n" +
 	"\x13dropped_incoming_id\x18\x02 \x01(\x06R\x11droppedIncomingId\"\xaa\x01\n" +
@@ -1119,7 +1203,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12%\n" +
-	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xce\x06\n" +
+	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xf6\x06\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fis_cancellation\x18\x02 \x01(\bR\x0eisCancellation\x12\x15\n" +
@@ -1147,10 +1231,11 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\fis_key_query\x18\x13 \x01(\bR\n" +
 	"isKeyQuery\x12/\n" +
 	"\x13unavailable_regions\x18\x14 \x03(\tR\x12unavailableRegions\x12:\n" +
-	"\x06target\x18\x15 \x01(\v2\".sunkv.backupjob.ReplacementTargetR\x06target\"F\n" +
+	"\x06target\x18\x15 \x01(\v2\".sunkv.backupjob.ReplacementTargetR\x06target\x12&\n" +
+	"\x0fis_memory_query\x18\x16 \x01(\bR\risMemoryQuery\"F\n" +
 	"\x10RetainedManifest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xa2\x04\n" +
+	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xbf\x04\n" +
 	"\n" +
 	"TaskResult\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x14\n" +
@@ -1170,7 +1255,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18\f \x01(\bR\tisDamaged\x12,\n" +
 	"\x12damaged_layer_keys\x18\r \x03(\tR\x10damagedLayerKeys\x12*\n" +
-	"\x11has_accepted_loss\x18\x0e \x01(\bR\x0fhasAcceptedLossB\"Z sunkv/internal/control/backupjobb\x06proto3"
+	"\x11has_accepted_loss\x18\x0e \x01(\bR\x0fhasAcceptedLoss\x12\x1b\n" +
+	"\tmemory_id\x18\x0f \x01(\x06R\bmemoryIdB\"Z sunkv/internal/control/backupjobb\x06proto3"
 
 var (
 	file_internal_control_backupjob_job_proto_rawDescOnce sync.Once
@@ -1185,44 +1271,46 @@ func file_internal_control_backupjob_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_backupjob_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_backupjob_job_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_control_backupjob_job_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_control_backupjob_job_proto_goTypes = []any{
 	(Job_Phase)(0),                     // 0: sunkv.backupjob.Job.Phase
 	(*Ledger)(nil),                     // 1: sunkv.backupjob.Ledger
 	(*Job)(nil),                        // 2: sunkv.backupjob.Job
-	(*ReplacementTarget)(nil),          // 3: sunkv.backupjob.ReplacementTarget
-	(*PartitionResult)(nil),            // 4: sunkv.backupjob.PartitionResult
-	(*Checkpoint)(nil),                 // 5: sunkv.backupjob.Checkpoint
-	(*Task)(nil),                       // 6: sunkv.backupjob.Task
-	(*RetainedManifest)(nil),           // 7: sunkv.backupjob.RetainedManifest
-	(*TaskResult)(nil),                 // 8: sunkv.backupjob.TaskResult
-	(*backuprepository.Summary)(nil),   // 9: sunkv.backuprepository.Summary
-	(*backuprepository.Partition)(nil), // 10: sunkv.backuprepository.Partition
-	(*backuprepository.Shard)(nil),     // 11: sunkv.backuprepository.Shard
-	(*backuprepository.Totals)(nil),    // 12: sunkv.backuprepository.Totals
+	(*NodeMemory)(nil),                 // 3: sunkv.backupjob.NodeMemory
+	(*ReplacementTarget)(nil),          // 4: sunkv.backupjob.ReplacementTarget
+	(*PartitionResult)(nil),            // 5: sunkv.backupjob.PartitionResult
+	(*Checkpoint)(nil),                 // 6: sunkv.backupjob.Checkpoint
+	(*Task)(nil),                       // 7: sunkv.backupjob.Task
+	(*RetainedManifest)(nil),           // 8: sunkv.backupjob.RetainedManifest
+	(*TaskResult)(nil),                 // 9: sunkv.backupjob.TaskResult
+	(*backuprepository.Summary)(nil),   // 10: sunkv.backuprepository.Summary
+	(*backuprepository.Partition)(nil), // 11: sunkv.backuprepository.Partition
+	(*backuprepository.Shard)(nil),     // 12: sunkv.backuprepository.Shard
+	(*backuprepository.Totals)(nil),    // 13: sunkv.backuprepository.Totals
 }
 var file_internal_control_backupjob_job_proto_depIdxs = []int32{
 	2,  // 0: sunkv.backupjob.Ledger.jobs:type_name -> sunkv.backupjob.Job
 	2,  // 1: sunkv.backupjob.Ledger.schedule:type_name -> sunkv.backupjob.Job
 	0,  // 2: sunkv.backupjob.Job.phase:type_name -> sunkv.backupjob.Job.Phase
-	9,  // 3: sunkv.backupjob.Job.summary:type_name -> sunkv.backuprepository.Summary
-	4,  // 4: sunkv.backupjob.Job.results:type_name -> sunkv.backupjob.PartitionResult
-	3,  // 5: sunkv.backupjob.Job.target:type_name -> sunkv.backupjob.ReplacementTarget
-	10, // 6: sunkv.backupjob.PartitionResult.partition:type_name -> sunkv.backuprepository.Partition
-	5,  // 7: sunkv.backupjob.PartitionResult.checkpoint:type_name -> sunkv.backupjob.Checkpoint
-	0,  // 8: sunkv.backupjob.Task.phase:type_name -> sunkv.backupjob.Job.Phase
-	7,  // 9: sunkv.backupjob.Task.retained_manifests:type_name -> sunkv.backupjob.RetainedManifest
-	11, // 10: sunkv.backupjob.Task.shard:type_name -> sunkv.backuprepository.Shard
-	5,  // 11: sunkv.backupjob.Task.checkpoint:type_name -> sunkv.backupjob.Checkpoint
-	3,  // 12: sunkv.backupjob.Task.target:type_name -> sunkv.backupjob.ReplacementTarget
-	12, // 13: sunkv.backupjob.TaskResult.totals:type_name -> sunkv.backuprepository.Totals
-	11, // 14: sunkv.backupjob.TaskResult.shard:type_name -> sunkv.backuprepository.Shard
-	5,  // 15: sunkv.backupjob.TaskResult.checkpoint:type_name -> sunkv.backupjob.Checkpoint
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 3: sunkv.backupjob.Job.summary:type_name -> sunkv.backuprepository.Summary
+	5,  // 4: sunkv.backupjob.Job.results:type_name -> sunkv.backupjob.PartitionResult
+	4,  // 5: sunkv.backupjob.Job.target:type_name -> sunkv.backupjob.ReplacementTarget
+	3,  // 6: sunkv.backupjob.Job.memories:type_name -> sunkv.backupjob.NodeMemory
+	11, // 7: sunkv.backupjob.PartitionResult.partition:type_name -> sunkv.backuprepository.Partition
+	6,  // 8: sunkv.backupjob.PartitionResult.checkpoint:type_name -> sunkv.backupjob.Checkpoint
+	0,  // 9: sunkv.backupjob.Task.phase:type_name -> sunkv.backupjob.Job.Phase
+	8,  // 10: sunkv.backupjob.Task.retained_manifests:type_name -> sunkv.backupjob.RetainedManifest
+	12, // 11: sunkv.backupjob.Task.shard:type_name -> sunkv.backuprepository.Shard
+	6,  // 12: sunkv.backupjob.Task.checkpoint:type_name -> sunkv.backupjob.Checkpoint
+	4,  // 13: sunkv.backupjob.Task.target:type_name -> sunkv.backupjob.ReplacementTarget
+	13, // 14: sunkv.backupjob.TaskResult.totals:type_name -> sunkv.backuprepository.Totals
+	12, // 15: sunkv.backupjob.TaskResult.shard:type_name -> sunkv.backuprepository.Shard
+	6,  // 16: sunkv.backupjob.TaskResult.checkpoint:type_name -> sunkv.backupjob.Checkpoint
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_backupjob_job_proto_init() }
@@ -1236,7 +1324,7 @@ func file_internal_control_backupjob_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_backupjob_job_proto_rawDesc), len(file_internal_control_backupjob_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

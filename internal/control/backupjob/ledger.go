@@ -107,7 +107,7 @@ func (j *Job) listPartitions() (partitions []*backuprepository.Partition) {
 
 // end keeps only what the status shows.
 func (j *Job) end(nowMs int64, err error) {
-	j.Phase, j.EndMs, j.Summary.Partitions, j.ExpiredIds = Job_PHASE_ENDED, nowMs, nil, nil
+	j.Phase, j.EndMs, j.Summary.Partitions, j.ExpiredIds, j.Memories = Job_PHASE_ENDED, nowMs, nil, nil, nil
 	total := &backuprepository.Partition{Totals: backuprepository.SumTotals(j.listPartitions())}
 	for _, partition := range j.listPartitions() {
 		total.Error = cmp.Or(total.Error, partition.Error)

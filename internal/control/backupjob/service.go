@@ -45,7 +45,9 @@ type Config struct {
 	Placement       *controller.Service
 	Versions        *version.Gate
 	ReadClusterTime func() time.Time
-	Logger          *slog.Logger
+	// ReadMemoryID is rollback.Detector.MemoryID.
+	ReadMemoryID func() uint64
+	Logger       *slog.Logger
 }
 
 // Service is a node's part in all jobs. Its exported methods block, and must not be called on the event loop.

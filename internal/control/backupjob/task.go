@@ -121,6 +121,9 @@ func (e *execution) run(ctx context.Context) (err error) {
 	if e.task.IsKeyQuery {
 		return e.answerKeyQuery()
 	}
+	if e.task.IsMemoryQuery {
+		return e.answerMemoryQuery(ctx)
+	}
 	if e.request, err = decodeRequest(e.task.Request); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -56,10 +57,19 @@ func TestChangesOfAReplicaWithALostOrOutdatedRecordAreRefused(t *testing.T) {
 	}
 }
 
-func TestBackupAfterAnAcceptedLostRecordIsValid(t *testing.T) {
+func TestBackupAfterAnAcceptedLostRecordIsValid(t *testing.T) { checkBackupAfterAcceptedLoss(t, 0) }
+
+func TestBackupOfALargeShardAfterAnAcceptedLostRecordIsValid(t *testing.T) {
+	checkBackupAfterAcceptedLoss(t, 260)
+}
+
+func checkBackupAfterAcceptedLoss(t *testing.T, sizeMiB int) {
 	f := newFixture(t, virtualcluster.Options{})
 	id := f.CreateShard(f.Node("tokyo"), "s")
 	f.MustRun(f.Node("tokyo"), "MSET", "{s}lost", "original", "{s}other", "intact")
+	for index := range sizeMiB {
+		f.MustRun(f.Node("tokyo"), "SETRANGE", fmt.Sprint("{s}large:", index), fmt.Sprint(1<<20), "x")
+	}
 	f.RunFor(time.Second)
 	for _, node := range f.Nodes {
 		f.loseRecords(id, node, "original")

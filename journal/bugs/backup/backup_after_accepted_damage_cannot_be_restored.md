@@ -9,6 +9,8 @@ Status: fixed
 **Cause.** The header had the state's size, which accepted damage does not correct.
 
 **Fix.** A backup of such a shard counts its size first, so each one scans it. A full layer that differs from its header fails.
-A backup to a file counts only shards of up to 256 MiB, and still fails for a larger one whose size has changed.
+An export for a file counts 16 MiB per pull, and sends empty chunks until it has the header.
 
-**Test.** `TestBackupAfterAnAcceptedLostRecordIsValid`.
+**Failed attempt.** The export first counted within one pull, and so only up to 256 MiB. The file of a larger shard still failed.
+
+**Test.** `TestBackupAfterAnAcceptedLostRecordIsValid` and `TestBackupOfALargeShardAfterAnAcceptedLostRecordIsValid`.

@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** The ledger lists the committed backups, and is rolled back with the disks. A base that it lacks gives a full backup. The ledger also counts the valid shards of a checkpoint,
 for a snapshot that was taken during a job.
 
-**Test.** `TestBackupAfterARollbackOfAllDisksRestores`. A rollback into a running job is not tested.
+**Test.** `TestBackupAfterARollbackOfAllDisksRestores` and `TestBackupThatARollbackResumesOmitsTheDiscardedHistory`. Neither takes its snapshot between two checkpoints of one attempt.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The surviving voter had missed the cancellation, and the rebuilt ledger had the job as running.
 
-**Fix.** A recovery or an accepted loss of the cluster shard ends all jobs. A rollback of all disks looks like a restart, so it still resumes the restores that ran in its snapshots.
+**Fix.** A recovery or an accepted loss of the cluster shard ends all jobs. A [rollback of all disks](rollback_of_all_disks_resumes_restore.md) has its own rule.
 
 **Test.** `TestCatalogRecoveryEndsJobsAndSuspendsRetention`.

@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
+)
+
+func TestRollbackOfAllDisksDoesNotResumeACanceledReplacement(t *testing.T) {
+	t.Parallel()
+	directory, location, data := t.TempDir(), "file://"+t.TempDir(), dataset{}
+	f := startFixture(t, devcluster.Options{Directory: directory})
+	f.writeKeys(dataset{}, "acme", 3000, 1, 1000)
+	f.runJob("backup", location)
+	f.writeKeys(data, "acme", 1, 1, 10)
+	restore := []string{"restore", location, "--shard", "acme", "--replace", "--yes"}
+	job := f.runJob(append(restore, "--no-wait", "--max-rate", "0.2")...)
+	rollBack := f.snapshotAllDisks(directory)
+	f.expectOutput("is complete", append(restore, "--cancel")...)
+	rollBack()
+	if job = f.waitForEnd(job.ID); !strings.Contains(job.Error, "may have been rolled back") {
+		t.Errorf("the replacement is %+v, expected the rollback to end it", job)
+	}
+	f.expectData(data)
+	f.expectOutput("Replaced shard", restore...)
+}
+
+// rebootNode restarts node without the record in shared memory, which a reboot of its machine erases.
+func (f *fixture) rebootNode(node devcluster.Node) {
+	var status adminapi.Status
+	f.requireSuccess(f.NewAdminClient(node).Get(f.t.Context(), "/v1/status", &status))
+	id := status.Nodes[slices.IndexFunc(status.Nodes, func(other adminapi.NodeStatus) bool { return other.Name == node.Name })].ID
+	f.requireSuccess(os.Remove(fmt.Sprintf("/dev/shm/sunkv-%d/%016x", os.Getuid(), uint64(id))))
+	f.restartNode(node)
+}
+
+func TestRestoreSurvivesARollingReboot(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("the test needs /dev/shm")
+	}
+	f, location := startFixture(t, devcluster.Options{}), "file://"+t.TempDir()
+	f.writeKeys(dataset{}, "acme", 20_000, 1, 1000)
+	f.runJob("backup", location)
+	job := f.runJob("restore", location, "--shard", "acme", "--as", "copy", "--no-wait", "--max-rate", "0.1")
+	// The first coordinator reboots last, so the next one finds none of the job's first memory ids.
+	coordinator, _ := f.findCoordinator()
+	for _, node := range append(slices.DeleteFunc(f.Nodes(), func(node devcluster.Node) bool { return node.Name == coordinator.Name }), coordinator) {
+		f.rebootNode(node)
+		time.Sleep(5 * time.Second) // The ledger has the new id after about 2 s.
+	}
+	if job = f.waitForJob(job.ID, "is listed", func(adminapi.BackupJob) bool { return true }); job.State != adminapi.BackupJobRunning {
+		t.Errorf("the restore is %+v, expected it to run", job)
+	}
+}
+
+func TestBackupThatARollbackResumesOmitsTheDiscardedHistory(t *testing.T) {
+	t.Parallel()
+	directory, destination, data := t.TempDir(), filepath.Join(t.TempDir(), "backups"), dataset{}
+	f, location, smallName := startFixture(t, devcluster.Options{Directory: directory}), "file://"+destination, findNameInPartition("small", "large")
+	f.writeKeys(data, "large", 4600, 1, 1000)
+	f.writeKeys(data, smallName, 10, 1, 100)
+	job := f.runJob("backup", location, "--no-wait", "--max-rate", "0.2")
+	testwait.Until(t, "the upload has begun", func() bool {
+		paths, _ := filepath.Glob(destination + "/*/*/*.layer.partial-*")
+		return len(paths) > 0
+	})
+	// A link to itself in place of the destination holds the job back until the discarded writes are done.
+	f.requireSuccess(errors.Join(os.Rename(destination, destination+".hidden"), os.Symlink(destination, destination)))
+	rollBack := f.snapshotAllDisks(directory)
+	f.writeKeys(dataset{}, smallName, 10, 1, 100)
+	f.requireSuccess(errors.Join(os.Remove(destination), os.Rename(destination+".hidden", destination)))
+	testwait.Until(t, "a checkpoint has the discarded writes", func() bool { return len(listFiles(t, destination, "*.checkpoint")) > 0 })
+	rollBack()
+	f.waitForCompletion(job.ID)
+	resumedState := data.clone()
+	// The shard passes the index of the discarded state.
+	for range 30 {
+		f.writeKeys(data, smallName, 1, 1, 100)
+	}
+	for id, expected := range map[string]dataset{job.ID: resumedState, f.runJob("backup", location).ID: data} {
+		f.dropShards("large", smallName)
+		f.expectOutput("is complete", "restore", location, "--backup", id)
+		f.expectData(expected)
+	}
+}
