@@ -191,7 +191,7 @@ func (p *partitionBackup) readIntactShards(ctx context.Context, manifestKey stri
 		if p.regionErrors[saved.Region] != nil {
 			shards = append(shards, saved) // It remains the base of a later backup.
 		} else if key := p.findMissingLayer(saved); key != "" && p.objectSizes[saved.Region] != nil {
-			p.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its earlier layer %s is missing or has another size", saved.Name(), key))
+			p.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its earlier layer %s is missing, archived or has another size", saved.Name(), key))
 		} else if key == "" && len(saved.Layers) > 0 && slices.Contains(p.task.DamagedLayerKeys, saved.Layers[0].Key) {
 			p.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its earlier layers have failed a verification", saved.Name()))
 		} else if key == "" {

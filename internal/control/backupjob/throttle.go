@@ -17,7 +17,7 @@ const (
 	// An upload buffers one part of its object, and a verification or a load one chunk of each layer. A load of a small
 	// shard mostly waits for round trips.
 	maxUploadCount, maxVerificationCount, maxLoadCount = 16, 16, 64
-	// memoryDivisor gives each throttle a share of the node's memory limit for its open layers.
+	// memoryDivisor gives each throttle a share of the node's memory limit for its open layers or its large parts.
 	memoryDivisor = 32
 	burstBytes    = 1 << 20
 	// processorShare is the share of all processors that one transfer keeps while it yields to clients' reads.
@@ -48,16 +48,24 @@ func (t *throttle) run(ctx context.Context, request *adminapi.BackupRequest, tra
 	return transfer()
 }
 
-// readShard calls read with the records of saved, once their layers fit into the memory of t. A larger shard runs alone.
+// readShard calls read with the records of saved, once their layers fit into the memory of t.
 func (t *throttle) readShard(ctx context.Context, repository *backuprepository.Repository, saved *backuprepository.Shard, read func(backupfile.Source) error) error {
-	weight := int64(min(saved.EstimateReaderBytes(), t.maxMemoryBytes))
-	if err := t.memory.Acquire(ctx, weight); err != nil {
-		return err
+	return t.useMemory(ctx, saved.EstimateReaderBytes(), func() error {
+		reader := repository.NewShardReader(ctx, saved)
+		defer reader.Close()
+		return read(t.limitSource(ctx, reader))
+	})
+}
+
+// useMemory calls transfer once byteCount fits into the memory of t. A larger transfer runs alone.
+func (t *throttle) useMemory(ctx context.Context, byteCount uint64, transfer func() error) error {
+	if weight := int64(min(byteCount, t.maxMemoryBytes)); weight > 0 {
+		if err := t.memory.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		defer t.memory.Release(weight)
 	}
-	defer t.memory.Release(weight)
-	reader := repository.NewShardReader(ctx, saved)
-	defer reader.Close()
-	return read(t.limitSource(ctx, reader))
+	return transfer()
 }
 
 // meteredSource also counts the records that it skips.

@@ -7,6 +7,7 @@ import (
 
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/placement/controller"
+	"sunkv/internal/platform/objectstore"
 	"sunkv/internal/shard"
 )
 
@@ -47,11 +48,13 @@ func (e *execution) uploadShard(ctx context.Context) error {
 				return err
 			}
 			key := backuprepository.NewKey(e.formatDirectory(), e.task.JobId, "layer")
-			layer, err := repository.WriteLayer(ctx, key, e.uploads.limitSource(ctx, snapshot), hasChanges)
-			if err != nil {
+			if err := e.uploads.useMemory(ctx, objectstore.EstimateExtraPutBytes(header.SizeBytes), func() error {
+				layer, err := repository.WriteLayer(ctx, key, e.uploads.limitSource(ctx, snapshot), hasChanges)
+				saved.Layers = append(slices.Clip(saved.Layers), layer)
+				return err
+			}); err != nil {
 				return err
 			}
-			saved.Layers = append(slices.Clip(saved.Layers), layer)
 		}
 		saved.RecordSum = snapshot.RecordSum()
 		e.updateResult(func(result *TaskResult) {

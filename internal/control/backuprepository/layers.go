@@ -39,7 +39,7 @@ func (s *measuringSource) ReadRecords() ([]byte, error) {
 // WriteLayer stores all of source under key. An unencrypted layer that is not of changes is a valid backup file.
 func (r *Repository) WriteLayer(ctx context.Context, key string, source backupfile.Source, hasChanges bool) (*Layer, error) {
 	measured := &measuringSource{Source: source}
-	storedBytes, err := r.writeObject(ctx, key, func(output io.Writer) error {
+	storedBytes, err := r.writeObject(ctx, key, source.Header().SizeBytes, func(output io.Writer) error {
 		writer := backupfile.NewWriter(output)
 		writeSection := writer.WriteShard
 		if hasChanges {

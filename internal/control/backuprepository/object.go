@@ -25,11 +25,11 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 }
 
 // writeObject stores what fill writes, or nothing if that fails.
-func (r *Repository) writeObject(ctx context.Context, key string, fill func(io.Writer) error) (storedBytes uint64, err error) {
+func (r *Repository) writeObject(ctx context.Context, key string, expectedBytes uint64, fill func(io.Writer) error) (storedBytes uint64, err error) {
 	reader, writer := io.Pipe()
 	putErrors := make(chan error, 1)
 	go func() {
-		err := r.nameObject(key, r.store.Put(ctx, key, reader))
+		err := r.nameObject(key, r.store.Put(ctx, key, reader, expectedBytes))
 		reader.CloseWithError(err)
 		putErrors <- err
 	}()

@@ -129,7 +129,7 @@ func computeDigest(key string, block []byte) []byte {
 // WriteMessage stores the digest of content, followed by content as an S2 block.
 func (r *Repository) WriteMessage(ctx context.Context, key string, content message) error {
 	block := s2.Encode(nil, peer.Marshal(content))
-	_, err := r.writeObject(ctx, key, func(output io.Writer) error {
+	_, err := r.writeObject(ctx, key, uint64(len(block)), func(output io.Writer) error {
 		_, err := output.Write(append(computeDigest(key, block), block...))
 		return err
 	})

@@ -23,11 +23,10 @@ import (
 )
 
 const (
-	// An upload has at most 10,000 parts. They grow by minPartBytes every partsPerSize parts, which allows 460 GB.
-	minPartBytes, partsPerSize = 8 << 20, 1000
+	defaultRegion = "us-east-1"
 	// smallObjectBytes is the size from which an upload allocates a whole part.
 	smallObjectBytes = 256 << 10
-	// requestTimeout bounds the upload of one part, one read, and any other call, including the library's retries.
+	// requestTimeout bounds an upload without progress, one read, and any other call, including the library's retries.
 	requestTimeout = 2 * time.Minute
 	// completionTimeout bounds the assembly or the deletion of uploads' parts, and pageTimeout one attempt to read a page of a listing.
 	completionTimeout, pageTimeout = 15 * time.Minute, 30 * time.Second
@@ -45,7 +44,7 @@ type bucketStore struct {
 }
 
 // openBucket has no default endpoint and uses static credentials, so it contacts only the configured service.
-func openBucket(location *url.URL) (Store, error) {
+func openBucket(location *url.URL, transport http.RoundTripper) (Store, error) {
 	query := location.Query()
 	for name := range query {
 		if name != "endpoint" && name != "region" {
@@ -53,6 +52,9 @@ func openBucket(location *url.URL) (Store, error) {
 		}
 	}
 	endpointText := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
+	if strings.ContainsAny(endpointText, "@?#") {
+		return nil, fmt.Errorf("%w: the endpoint contains credentials or parameters: expected only https://HOST or http://HOST", ErrConfiguration)
+	}
 	endpoint, err := url.Parse(endpointText)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("%w: the endpoint is %.200q: expected https://HOST or http://HOST in the URL's parameter endpoint, or in the node's AWS_ENDPOINT_URL", ErrConfiguration, endpointText)
@@ -61,24 +63,37 @@ func openBucket(location *url.URL) (Store, error) {
 	if keyID == "" || secret == "" {
 		return nil, fmt.Errorf("%w: the node's environment lacks AWS_ACCESS_KEY_ID or AWS_SECRET_ACCESS_KEY", ErrConfiguration)
 	}
-	transport, err := sharedTransport()
-	if err != nil {
-		return nil, err
-	}
+	region := selectRegion(query, endpoint)
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: endpoint.Scheme == "https",
-		Transport: listingTransport{RoundTripper: transport, timeout: pageTimeout}, Region: selectRegion(query, endpoint),
+		Transport: listingTransport{RoundTripper: notFoundTransport{transport}, timeout: pageTimeout}, Region: region,
 	})
 	if err = cmp.Or(err, s3utils.CheckValidBucketName(location.Host)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrConfiguration, err)
 	}
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
+	if err := requireKnownRegion(client, location.Host, region); err != nil {
+		return nil, err
+	}
 	return &bucketStore{client: client, bucket: location.Host, prefix: strings.TrimLeft(path.Clean("/"+location.Path)+"/", "/")}, nil
 }
 
 // selectRegion prefers the region in the name of an AWS endpoint to the node's, because the library derives the host from it.
 func selectRegion(query url.Values, endpoint *url.URL) string {
-	return cmp.Or(query.Get("region"), s3utils.GetRegionFromURL(*endpoint), os.Getenv("AWS_REGION"), "us-east-1")
+	return cmp.Or(query.Get("region"), s3utils.GetRegionFromURL(*endpoint), os.Getenv("AWS_REGION"), defaultRegion)
+}
+
+// requireKnownRegion fails if the library would replace an AWS endpoint by that of defaultRegion, because it does not know region.
+func requireKnownRegion(client *minio.Core, bucket, region string) error {
+	if region == defaultRegion || !s3utils.IsAmazonEndpoint(*client.EndpointURL()) {
+		return nil
+	}
+	// With a region, presigning sends no request.
+	target, err := client.PresignedHeadObject(context.Background(), bucket, "key", time.Minute, nil)
+	if err == nil && strings.HasSuffix(target.Hostname(), "."+defaultRegion+".amazonaws.com") {
+		return fmt.Errorf("%w: this release does not know the AWS region %.200q, and would send its requests to %s", ErrConfiguration, region, defaultRegion)
+	}
+	return nil
 }
 
 func classifyError(err error) error {
@@ -93,31 +108,33 @@ func classifyError(err error) error {
 }
 
 // Put buffers one part at a time, so that the library can repeat its request. A small object takes one request.
-func (s *bucketStore) Put(ctx context.Context, key string, content io.Reader) error {
+func (s *bucketStore) Put(ctx context.Context, key string, content io.Reader, expectedBytes uint64) error {
 	buffer := partBuffers.Get().(*bytes.Buffer)
-	defer partBuffers.Put(buffer)
-	if err := readPart(buffer, content, 0); err != nil {
+	defer func() {
+		if buffer.Cap() < 2*minPartBytes {
+			partBuffers.Put(buffer)
+		}
+	}()
+	if err := readPart(buffer, content, computePartBytes(expectedBytes, 0)); err != nil {
 		return err
 	}
-	if buffer.Len() == minPartBytes {
-		return classifyError(s.putParts(ctx, s.prefix+key, buffer, content))
+	if buffer.Len() == computePartBytes(expectedBytes, 0) {
+		return classifyError(s.putParts(ctx, s.prefix+key, buffer, content, expectedBytes))
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	body := newRequestBody(buffer.Bytes())
-	defer body.release()
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, body, int64(buffer.Len()), computeMD5(buffer.Bytes()), "",
-		minio.PutObjectOptions{DisableContentSha256: true})
-	return classifyError(err)
+	return classifyError(sendBody(ctx, buffer.Bytes(), requestTimeout, func(ctx context.Context, body io.Reader) error {
+		_, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, body, int64(buffer.Len()), computeMD5(buffer.Bytes()), "",
+			minio.PutObjectOptions{DisableContentSha256: true})
+		return err
+	}))
 }
 
-func readPart(buffer *bytes.Buffer, content io.Reader, partIndex int) error {
+func readPart(buffer *bytes.Buffer, content io.Reader, partBytes int) error {
 	buffer.Reset()
 	if count, err := buffer.ReadFrom(io.LimitReader(content, smallObjectBytes)); err != nil || count < smallObjectBytes {
 		return err
 	}
 	// Growth by doubling would allocate four times the part.
-	remainingBytes := (1+partIndex/partsPerSize)*minPartBytes - smallObjectBytes
+	remainingBytes := partBytes - smallObjectBytes
 	buffer.Grow(remainingBytes + bytes.MinRead)
 	_, err := buffer.ReadFrom(io.LimitReader(content, int64(remainingBytes)))
 	return err
@@ -130,7 +147,7 @@ func computeMD5(data []byte) string {
 }
 
 // putParts uploads the first part from buffer, and the others from content.
-func (s *bucketStore) putParts(ctx context.Context, name string, buffer *bytes.Buffer, content io.Reader) error {
+func (s *bucketStore) putParts(ctx context.Context, name string, buffer *bytes.Buffer, content io.Reader, expectedBytes uint64) error {
 	startCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	uploadID, err := s.client.NewMultipartUpload(startCtx, s.bucket, name, minio.PutObjectOptions{})
@@ -140,15 +157,14 @@ func (s *bucketStore) putParts(ctx context.Context, name string, buffer *bytes.B
 	var parts []minio.CompletePart
 	for err == nil && buffer.Len() > 0 {
 		var part minio.ObjectPart
-		partCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-		body := newRequestBody(buffer.Bytes())
-		part, err = s.client.PutObjectPart(partCtx, s.bucket, name, uploadID, len(parts)+1, body, int64(buffer.Len()),
-			minio.PutObjectPartOptions{Md5Base64: computeMD5(buffer.Bytes()), DisableContentSha256: true})
-		cancel()
-		body.release()
+		err = sendBody(ctx, buffer.Bytes(), requestTimeout, func(ctx context.Context, body io.Reader) (err error) {
+			part, err = s.client.PutObjectPart(ctx, s.bucket, name, uploadID, len(parts)+1, body, int64(buffer.Len()),
+				minio.PutObjectPartOptions{Md5Base64: computeMD5(buffer.Bytes()), DisableContentSha256: true})
+			return err
+		})
 		if err == nil {
 			parts = append(parts, minio.CompletePart{PartNumber: part.PartNumber, ETag: part.ETag})
-			err = readPart(buffer, content, len(parts))
+			err = readPart(buffer, content, computePartBytes(expectedBytes, len(parts)))
 		}
 	}
 	if err == nil {
@@ -169,6 +185,9 @@ func (s *bucketStore) List(ctx context.Context, directory string) (map[string]in
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + directory + "/"}) {
 		if object.Err != nil {
 			return nil, classifyError(object.Err)
+		}
+		if object.StorageClass == "GLACIER" || object.StorageClass == "DEEP_ARCHIVE" {
+			object.Size = ArchivedSize
 		}
 		if !strings.HasSuffix(object.Key, "/") {
 			sizes[strings.TrimPrefix(object.Key, s.prefix)] = object.Size

@@ -25,7 +25,7 @@ type directoryStore struct {
 	timeout time.Duration
 }
 
-func (s directoryStore) Put(ctx context.Context, key string, content io.Reader) error {
+func (s directoryStore) Put(ctx context.Context, key string, content io.Reader, _ uint64) error {
 	return runWithWatchdog(ctx, s.timeout, func(w watchdog) error { return writeFile(filepath.Join(s.root, key), content, w) })
 }
 

@@ -2,7 +2,10 @@ package objectstore
 
 import (
 	"bytes"
+	"context"
+	"io"
 	"sync"
+	"time"
 )
 
 // requestBody is a bytes.Reader that is safe for concurrent use. The HTTP transport can still read the body of a failed attempt
@@ -10,14 +13,28 @@ import (
 type requestBody struct {
 	mutex  sync.Mutex
 	reader *bytes.Reader
+	// watchdog is reset by each read, until release.
+	watchdog watchdog
 }
 
-func newRequestBody(data []byte) *requestBody { return &requestBody{reader: bytes.NewReader(data)} }
+// sendBody calls send with a body of data, and cancels it once no byte has been read for timeout.
+func sendBody(ctx context.Context, data []byte, timeout time.Duration, send func(context.Context, io.Reader) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	body := &requestBody{reader: bytes.NewReader(data), watchdog: watchdog{timer: timer, timeout: timeout}}
+	defer body.release()
+	return send(ctx, body)
+}
 
 func (b *requestBody) Read(destination []byte) (int, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.reader.Read(destination)
+	count, err := b.reader.Read(destination)
+	if count > 0 {
+		b.watchdog.reset()
+	}
+	return count, err
 }
 
 func (b *requestBody) Seek(offset int64, whence int) (int64, error) {
@@ -31,4 +48,5 @@ func (b *requestBody) release() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.reader.Reset(nil)
+	b.watchdog.timer.Stop()
 }

@@ -17,13 +17,16 @@ var (
 	ErrConfiguration = errors.New("invalid destination")
 )
 
+// ArchivedSize stands for the size of an object that cannot be read until it is retrieved from an archive.
+const ArchivedSize = -1
+
 // Store is safe for concurrent use, and fails a call that makes no progress. A key is a relative path with slashes.
 type Store interface {
-	// Put stores all of content, atomically and durably, or nothing.
-	Put(ctx context.Context, key string, content io.Reader) error
+	// Put stores all of content, atomically and durably, or nothing. content may exceed expectedBytes by half, or have 170 GB.
+	Put(ctx context.Context, key string, content io.Reader, expectedBytes uint64) error
 	// Open returns the content of key. It or the first read fails with ErrNotFound if there is none.
 	Open(ctx context.Context, key string) (io.ReadCloser, error)
-	// List returns the size of each object in directory, by key.
+	// List returns the size of each object in directory, by key. That of an object in an archive class is ArchivedSize.
 	List(ctx context.Context, directory string) (map[string]int64, error)
 	// Delete succeeds also if key has no object.
 	Delete(ctx context.Context, key string) error
@@ -40,7 +43,11 @@ func Open(location string) (Store, error) {
 	case parsed.User != nil:
 		return nil, fmt.Errorf("%w: the URL contains credentials: expected them in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY of each node", ErrConfiguration)
 	case parsed.Scheme == "s3" && parsed.Host != "" && parsed.Fragment == "":
-		return openBucket(parsed)
+		transport, err := sharedTransport()
+		if err != nil {
+			return nil, err
+		}
+		return openBucket(parsed, transport)
 	case parsed.Scheme == "file" && parsed.Host+parsed.RawQuery+parsed.Fragment == "" && path.IsAbs(parsed.Path):
 		return directoryStore{root: path.Clean(parsed.Path), timeout: fileTimeout}, nil
 	}

@@ -32,14 +32,14 @@ func checkContract(t *testing.T, location string) {
 	for key, size := range sizes {
 		content := make([]byte, size)
 		_, _ = rand.Read(content)
-		if err := store.Put(t.Context(), key, bytes.NewReader(content)); err != nil {
+		if err := store.Put(t.Context(), key, bytes.NewReader(content), uint64(size)); err != nil {
 			t.Fatal(err)
 		}
 		if actual, err := readObject(t, store, key); err != nil || !bytes.Equal(actual, content) {
 			t.Fatalf("read %d bytes of %s with the error %v, expected the %d stored bytes", len(actual), key, err, size)
 		}
 		failing := io.MultiReader(bytes.NewReader(content), iotest.ErrReader(io.ErrClosedPipe))
-		if err := store.Put(t.Context(), "data/failed", failing); !errors.Is(err, io.ErrClosedPipe) {
+		if err := store.Put(t.Context(), "data/failed", failing, 0); !errors.Is(err, io.ErrClosedPipe) {
 			t.Fatalf("Put of a failing reader = %v, expected its error", err)
 		}
 	}
@@ -83,12 +83,13 @@ func TestOpenRefusesAnInvalidURL(t *testing.T) {
 	t.Setenv("AWS_ENDPOINT_URL_S3", "")
 	t.Setenv("AWS_ACCESS_KEY_ID", "")
 	for location, expected := range map[string]string{
-		"s3://bucket/prefix":                      `the endpoint is ""`,
-		"s3://bucket?endpoint=http://127.0.0.1:1": "lacks AWS_ACCESS_KEY_ID",
-		"s3://bucket?secret=text":                 "expected endpoint or region",
-		"s3://user:text@bucket":                   "contains credentials",
-		"file://relative/path":                    "expected s3://",
-		"ftp://bucket":                            "expected s3://",
+		"s3://bucket/prefix":                                `the endpoint is ""`,
+		"s3://bucket?endpoint=http://127.0.0.1:1":           "lacks AWS_ACCESS_KEY_ID",
+		"s3://bucket?secret=text":                           "expected endpoint or region",
+		"s3://user:text@bucket":                             "contains credentials",
+		"s3://bucket?endpoint=http://user:text@127.0.0.1:1": "contains credentials",
+		"file://relative/path":                              "expected s3://",
+		"ftp://bucket":                                      "expected s3://",
 	} {
 		if _, err := objectstore.Open(location); !errors.Is(err, objectstore.ErrConfiguration) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Open(%q) = %v, expected ErrConfiguration with %q", location, err, expected)

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// watchdog ends the wait for calls to a file system, which cannot be interrupted and block on an unresponsive mount.
+// watchdog ends the wait for a call without progress, such as one to a file system, which blocks on an unresponsive mount.
 type watchdog struct {
 	timer   *time.Timer
 	timeout time.Duration
