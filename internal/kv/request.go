@@ -38,6 +38,8 @@ type Request struct {
 	Payload []byte
 	// Deadline is when the request fails if it has no result yet.
 	Deadline mono.Time
+	// DeadlineExtension is the part of the time to Deadline that exceeds the node's command deadline.
+	DeadlineExtension time.Duration
 	// BlockFor lets a read whose status is ReadEmpty wait up to this long for a write to Keys. It can return the
 	// empty result earlier, and must be well below the time to Deadline.
 	BlockFor time.Duration
@@ -63,10 +65,14 @@ type Request struct {
 
 // Caller is the client that waits for a write. Its methods are safe for concurrent use, and do not block.
 type Caller interface {
-	// IsConnected reports whether the client can still receive the result.
+	// IsConnected reports whether the client's connection appears to be open.
 	IsConnected() bool
+	// FindInputTime returns when that connection last had input.
+	FindInputTime() mono.Time
 	// CheckStart returns why the write must not start now, or nil.
 	CheckStart() error
+	// EncodeRefusal returns a payload that changes nothing, and whose result tells the client that its write was not applied.
+	EncodeRefusal(cause error) []byte
 }
 
 // CountNewCommands returns what the request adds to its shard's demand.

@@ -71,6 +71,7 @@ func (r *Router) sendWrites(state *shardState, leader path) {
 		r.scheduleCheck(state, state.writeRetryAt)
 		return
 	}
+	r.updateIsolation()
 	r.shedWrites(state)
 	r.refuseLateWrites(state, leader)
 	for state.sentWriteCount < min(len(state.writes), maxSentWriteCount) {
@@ -79,7 +80,11 @@ func (r *Router) sendWrites(state *shardState, leader path) {
 			state.sentWriteCount++
 			continue
 		}
-		if err := r.checkCaller(op); err != nil {
+		if r.holdsWrite(op) {
+			return
+		}
+		payload, err := r.choosePayload(op)
+		if err != nil {
 			r.fail(op, err)
 			continue
 		}
@@ -91,7 +96,7 @@ func (r *Router) sendWrites(state *shardState, leader path) {
 		}
 		write := &shard.Write{
 			Sequence: op.sequence, BaseIndex: op.baseIndex,
-			KeyHashes: op.request.Keys.Hashes, AllKeys: op.request.Keys.All, Payload: op.request.Payload,
+			KeyHashes: op.request.Keys.Hashes, AllKeys: op.request.Keys.All, Payload: payload,
 		}
 		if state.sentWriteCount > 0 {
 			write.PreviousSequence = state.writes[state.sentWriteCount-1].sequence

@@ -14,15 +14,13 @@ const (
 	initialPopResultBytes, popResultWeight = 1 << 20, 4
 	// resolutionInterval is the step by which the deadline of an unresolved pop grows.
 	resolutionInterval = 2 * time.Second
-	// maxTransitTime is the default command deadline, after which a load balancer can move the client to another node.
-	maxTransitTime = 1800 * time.Millisecond
 	// maxResultTransferTime is how long an applied pop whose result is no longer cached waits for the reply to an earlier attempt.
 	maxResultTransferTime = time.Minute
 )
 
 var (
 	errPopWindowFull = errors.New("the replies to earlier pops of this shard are still in transit")
-	errCallerGone    = errors.New("its client has disconnected, or its node was paused")
+	errCallerGone    = errors.New("its client has closed its connection")
 )
 
 // popWindow limits the pops of one shard that this node has sent, by the expected size of their results.
@@ -94,30 +92,21 @@ func (r *Router) leavePopWindow(op *operation, result []byte) {
 }
 
 // mayOutlastYoungerWrites reports whether the deadline of op can be longer than the node's command deadline.
-func (op *operation) mayOutlastYoungerWrites() bool { return op.request.Caller != nil }
-
-// computeWriteTimeoutMs returns Attempt.WriteTimeoutMs. The leader cannot check the caller, so a long deadline does not extend the time for
-// which an attempt stays valid in transit.
-func (r *Router) computeWriteTimeoutMs(op *operation) uint32 {
-	if op.mayOutlastYoungerWrites() && !r.isLargeWrite(op) {
-		return min(r.computeTimeoutMs(op), uint32(maxTransitTime.Milliseconds()))
-	}
-	return r.computeTimeoutMs(op)
+func (op *operation) mayOutlastYoungerWrites() bool {
+	return op.request.IsPop || op.request.DeadlineExtension > 0
 }
 
-// checkCaller returns why a write must not be sent now, or nil. Even one that was just admitted can have waited in the inbox during a pause.
-func (r *Router) checkCaller(op *operation) error {
-	caller := op.request.Caller
-	if caller == nil {
-		return nil
+// choosePayload returns the payload for the next attempt of op, or the cause with which op must fail. A pop that must no longer take effect, but may
+// have, continues as a refusal with the same sequence. The shard applies only the first of the two, and answers both with its result.
+func (r *Router) choosePayload(op *operation) ([]byte, error) {
+	cause := r.checkCaller(op)
+	switch caller := op.request.Caller; {
+	case cause == nil:
+		return op.request.Payload, nil
+	case op.request.IsPop && op.mayHaveApplied() && caller.IsConnected():
+		return caller.EncodeRefusal(cause), nil
 	}
-	switch op.checkedAt = r.loop.Now(); {
-	case !op.mayHaveApplied():
-		return caller.CheckStart()
-	case !caller.IsConnected():
-		return errCallerGone
-	}
-	return nil
+	return nil, cause
 }
 
 // extendDeadline reports whether op, whose deadline has come, is a pop that continues. It remains the same operation, because a
@@ -128,7 +117,7 @@ func (r *Router) extendDeadline(op *operation) bool {
 		return false
 	}
 	if !op.request.Caller.IsConnected() {
-		// After a pause, the client can still be there, and the reply unread.
+		// A client that has closed only its sending side can still read the reply.
 		op.deadline, op.isInLastExtension = now.Add(attemptTimeout), true
 		return true
 	}

@@ -9,18 +9,29 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/testing/virtualtime"
 )
 
-type fakeCaller struct{ isClosed bool }
+type fakeCaller struct {
+	isClosed bool
+	// isPlain makes CheckStart ignore isClosed. refusal is its result otherwise.
+	isPlain   bool
+	refusal   error
+	inputTime mono.Time
+}
+
+func (c *fakeCaller) FindInputTime() mono.Time { return c.inputTime }
+
+func (*fakeCaller) EncodeRefusal(error) []byte { return []byte("refusal") }
 
 func (c *fakeCaller) IsConnected() bool { return !c.isClosed }
 
 func (c *fakeCaller) CheckStart() error {
-	if c.isClosed {
+	if c.isClosed && !c.isPlain {
 		return errCallerGone
 	}
-	return nil
+	return c.refusal
 }
 
 // submitPop submits a pop to the shard "s" at node 5. Its result is its payload.

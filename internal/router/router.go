@@ -91,14 +91,15 @@ type Stats struct {
 
 // Router is a node's kv.Executor. Except for TryRead, PrefetchReads and Submit, its methods must be called on the event loop.
 type Router struct {
-	config   Config
-	loop     eventloop.Loop
-	self     topology.NodeID
-	catalog  Catalog
-	probes   *peer.Method
-	server   *server
-	stats    Stats
-	timeouts timeoutSeries
+	config    Config
+	loop      eventloop.Loop
+	self      topology.NodeID
+	catalog   Catalog
+	probes    *peer.Method
+	server    *server
+	stats     Stats
+	timeouts  timeoutSeries
+	isolation isolation
 
 	inbox      inbox
 	spareInbox []*operation
@@ -300,6 +301,7 @@ func (r *Router) OnPeerChange(node topology.NodeID) {
 	if r.config.Liveness.IsResponsive(node) && !r.config.Liveness.IsSlow(node) {
 		delete(r.relays, node)
 	}
+	r.updateIsolation()
 	r.interruptLongBlocks(node)
 	now := r.loop.Now()
 	for _, state := range r.activeShards {

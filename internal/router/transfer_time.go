@@ -45,7 +45,12 @@ func (r *Router) refuseOversizedWrites(state *shardState, leader path) {
 		op := state.writes[index]
 		if r.isLargeWrite(op) && !op.mayHaveApplied() {
 			neededTime := r.estimateWriteTransferTime(op, leader) + r.estimateRoundTrip(leader.nextHop)
-			if timeLeft := op.deadline.Sub(r.loop.Now()); neededTime > timeLeft {
+			timeLeft := op.deadline.Sub(r.loop.Now())
+			// The extension of a deadline covers a failover, and no transfer: the leader would refuse the attempt as expired.
+			if transitTime := r.computeTransitTime(op); leader.target != r.self && !r.isInOwnRegion(leader.nextHop) && r.estimateTransferTime(op.byteCount) > transitTime {
+				timeLeft = transitTime
+			}
+			if neededTime > timeLeft {
 				r.stats.OverloadCount++
 				r.fail(op, fmt.Errorf("its %d bytes need %v at link_mbit_s %v, and its deadline is in %v", op.byteCount,
 					neededTime.Round(time.Millisecond), r.config.Topology.Settings().LinkMbitS, timeLeft.Round(time.Millisecond)))

@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/command"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
 
 const popElementBytes = 2 << 20
@@ -18,6 +21,10 @@ const popElementBytes = 2 << 20
 type bufferingCaller struct{ resultBytes, limitBytes, unknownCount int }
 
 func (*bufferingCaller) IsConnected() bool { return true }
+
+func (*bufferingCaller) FindInputTime() mono.Time { return 0 }
+
+func (*bufferingCaller) EncodeRefusal(cause error) []byte { return command.EncodeErrorReply(cause) }
 
 func (c *bufferingCaller) CheckStart() error {
 	if c.resultBytes >= c.limitBytes {
@@ -77,5 +84,36 @@ func TestLeaderBoundsTheResultsOfUnexpectedlyLargePops(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	if caller.unknownCount > 0 || caller.resultBytes < popElementBytes || caller.resultBytes > 64<<20+popElementBytes {
 		t.Errorf("%d pops have an unknown outcome, and the results have %d bytes, expected 0 and at most 66 MiB", caller.unknownCount, caller.resultBytes)
+	}
+}
+
+func TestPopThatMayNoLongerStartGetsItsElementOrARefusal(t *testing.T) {
+	t.Parallel()
+	for _, losesReply := range []bool{true, false} {
+		c := virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "mumbai", "frankfurt"}})
+		leader, client, caller := c.Node("tokyo"), c.Node("frankfurt"), &bufferingCaller{limitBytes: math.MaxInt}
+		c.CreateShard(leader, "s")
+		c.MustRun(client, "RPUSH", "{s}jobs", "a")
+		expectedReply, expectedLength := "-request was not applied\r\n", ":1\r\n"
+		if losesReply {
+			expectedReply, expectedLength = "$1\r\na\r\n", ":0\r\n"
+		}
+		c.SetFilter(func(packet *virtualtime.Packet) bool {
+			return losesReply && packet.To != client.Self.ID || !losesReply && packet.From != client.Self.ID
+		})
+		var response kv.Response
+		request := c.NewRequest(client, "LPOP", "{s}jobs")
+		request.IsPop, request.Caller, request.ResolveUntil = true, caller, math.MaxInt64
+		client.Executor.Submit(request, func(result kv.Response) { response = result })
+		c.RunFor(300 * time.Millisecond)
+		client.Pause()
+		c.RunFor(4 * time.Second)
+		c.SetFilter(nil)
+		caller.limitBytes = 0
+		client.Resume()
+		c.RunFor(5 * time.Second)
+		if length := c.MustRun(leader, "LLEN", "{s}jobs"); string(response.Result) != expectedReply || length != expectedLength {
+			t.Errorf("the pop got %q and %v, and the length is %q, expected %q and %q", response.Result, response.Err, length, expectedReply, expectedLength)
+		}
 	}
 }

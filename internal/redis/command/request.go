@@ -135,3 +135,8 @@ func SplitResults(result []byte) (replies [][]byte) {
 	}
 	return replies
 }
+
+// EncodeErrorReply returns the payload of a write that changes nothing, and whose result is the error reply err.
+func EncodeErrorReply(err error) []byte {
+	return appendChunk([]byte{encodeHeader(payloadSingle, resp.RESP2), opcodeLiteral}, resp.AppendError(nil, err.Error()))
+}

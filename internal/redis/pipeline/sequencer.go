@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
-	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
@@ -36,8 +35,6 @@ type Request struct {
 	IsAlone, AllowsTryAgain bool
 	// IsShed marks a block with ONCE that was not admitted, and can only get its stored reply.
 	IsShed bool
-	// DeadlineExtension is the part of the time to Deadline that exceeds the node's command deadline.
-	DeadlineExtension time.Duration
 	// Reservation is released when the request ends.
 	Reservation budget.Reservation
 	// OnResult, unless it is nil, receives the request's result or error reply, and the client's reply is OK.

@@ -35,7 +35,9 @@ type inputBacklog struct {
 // recordRead records a read that returned byteCount bytes into a buffer of capacity bytes.
 func (c *connection) recordRead(byteCount, capacity int) {
 	b, now := &c.backlog, c.backend.Clock.Now()
-	b.byteCount += byteCount
+	if b.byteCount += byteCount; byteCount > 0 {
+		c.socket.inputTime.Store(int64(now))
+	}
 	if b.byteCount > maxInputBacklogBytes || now.Sub(b.delayedAt) > c.backend.Deadline {
 		*b = inputBacklog{}
 	}

@@ -166,7 +166,7 @@ func (w *blockingWrite) waitAndSubmit() (hasReply bool, err error) {
 func (w *blockingWrite) submit(since mono.Time, onSubmitted, onResult func()) (hasReply bool, err error) {
 	c := w.connection
 	timeout := c.backend.ComputeFailoverDeadline()
-	added := &pipeline.Request{Request: w.request, IsAlone: true, DeadlineExtension: timeout - c.backend.Deadline, FilterReply: func(result []byte) []byte {
+	added := &pipeline.Request{Request: w.request, IsAlone: true, FilterReply: func(result []byte) []byte {
 		onResult()
 		isDrained := c.backend.IsDraining() && bytes.HasPrefix(result, []byte("-"+failure.Unavailable))
 		if hasReply = !isDrained && !command.IsNullReply(result); !hasReply {
@@ -174,7 +174,8 @@ func (w *blockingWrite) submit(since mono.Time, onSubmitted, onResult func()) (h
 		}
 		return result
 	}}
-	added.Deadline, added.Caller = since.Add(timeout), blockingPopCaller{popCaller{c.newClient(c.backend.Clock.Now())}}
+	added.Deadline, added.DeadlineExtension = since.Add(timeout), timeout-c.backend.Deadline
+	added.Caller = blockingPopCaller{popCaller{c.newClient(c.backend.Clock.Now())}}
 	err = c.queueRequest(added)
 	_ = c.pipeline.Flush(nil, 0) // Without replies, it cannot fail.
 	onSubmitted()

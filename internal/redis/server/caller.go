@@ -2,12 +2,14 @@ package server
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/failure"
 	"sunkv/internal/redis/pipeline"
 )
 
@@ -15,6 +17,8 @@ const (
 	// maxSharedResolutionTime limits the resolution of a non-blocking pop on a shared connection, where it delays the replies of all
 	// callers and shards.
 	maxSharedResolutionTime = 30 * time.Second
+	// resendMargin is how long before its library would resend it a pop gets its reply.
+	resendMargin = 200 * time.Millisecond
 )
 
 var (
@@ -23,24 +27,40 @@ var (
 	errNoPopMemory  = errors.New("the node's client buffers have no capacity for its reply")
 )
 
+// plainCaller is the kv.Caller of a write within the node's command deadline. It also runs after its client has closed the connection.
+type plainCaller struct{ socket *clientSocket }
+
+// IsConnected implements kv.Caller.
+func (p plainCaller) IsConnected() bool { return !p.socket.IsClosed() }
+
+// FindInputTime implements kv.Caller.
+func (p plainCaller) FindInputTime() mono.Time { return mono.Time(p.socket.inputTime.Load()) }
+
+// CheckStart implements kv.Caller.
+func (plainCaller) CheckStart() error { return nil }
+
+// EncodeRefusal implements kv.Caller.
+func (plainCaller) EncodeRefusal(cause error) []byte {
+	return command.EncodeErrorReply(fmt.Errorf("%s %w: %w", failure.Unavailable, kv.ErrUnavailable, cause))
+}
+
 // client is the sender of a write that the node has had since the time since.
 type client struct {
+	plainCaller
 	server *Server
-	socket *clientSocket
 	since  mono.Time
 }
 
-func (c *connection) newClient(since mono.Time) client { return client{c.server, c.socket, since} }
+func (c *connection) newClient(since mono.Time) client {
+	return client{plainCaller{c.socket}, c.server, since}
+}
 
-// IsConnected implements kv.Caller. A close can be lost while the machine is paused, so such a pause counts as one.
-func (c client) IsConnected() bool { return c.checkConnection() == nil }
-
-// checkConnection returns why IsConnected is false, or nil.
+// checkConnection returns why the client may have continued at another node, or nil. A close can be lost while the machine is paused.
 func (c client) checkConnection() error {
 	switch {
 	case c.server.hasPausedSince(c.since):
 		return errNodePaused
-	case c.socket.IsClosed():
+	case !c.IsConnected():
 		return errClientClosed
 	}
 	return nil
@@ -79,9 +99,6 @@ type sharedCaller struct {
 	deadline mono.Time
 }
 
-// IsConnected implements kv.Caller.
-func (s sharedCaller) IsConnected() bool { return s.CheckStart() == nil }
-
 // CheckStart implements kv.Caller.
 func (s sharedCaller) CheckStart() error {
 	if s.socket.backend.Clock.Now() < s.deadline {
@@ -105,20 +122,25 @@ func (c *connection) extendDeadline(request *pipeline.Request) {
 	if extension == 0 || request.DeadlineExtension > 0 {
 		return
 	}
-	if request.Write && request.Caller == nil {
+	if request.Write && !request.IsPop {
 		request.Caller = sharedCaller{c.newClient(request.Deadline.Add(-c.backend.Deadline)), request.Deadline}
 	}
 	request.Deadline, request.DeadlineExtension = request.Deadline.Add(extension), extension
 }
 
-// prepareWrite returns the reply to a write that must not be queued, and marks a non-blocking pop.
+// prepareWrite returns the reply to a write that must not be queued, sets its Caller, and marks a non-blocking pop.
 func (c *connection) prepareWrite(request *kv.Request) error {
+	if request.Write {
+		request.Caller = plainCaller{c.socket}
+	}
 	if request.IsPop = request.Write && command.IsPop(request.Payload); request.IsPop {
 		request.Caller = popCaller{c.newClient(c.backend.Clock.Now())}
 		switch {
 		case c.session.isShared():
 			request.ResolveUntil = request.Deadline.Add(maxSharedResolutionTime)
-		case !c.session.resendsAfterTimeout:
+		case c.session.resendTimeout > 0:
+			request.ResolveUntil = c.receiptTime.Add(c.session.resendTimeout - resendMargin)
+		default:
 			request.ResolveUntil = math.MaxInt64
 		}
 	}

@@ -2,8 +2,10 @@ package server
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"sunkv/internal/redis/spec"
 )
@@ -13,20 +15,32 @@ import (
 // WATCH at each reconnect. See journal/client-contract.md.
 var sharedConnectionLibraries = []string{"ioredis", "node-redis"}
 
-// resendingLibraries holds the LIB-NAME of each library that by default resends a non-blocking command after a timeout of 2 or 3 s.
-var resendingLibraries = []string{"jedis", "go-redis"}
+// resendTimeouts holds, by LIB-NAME, the default timeout after which a library resends a non-blocking command.
+var resendTimeouts = map[string]time.Duration{"jedis": 2 * time.Second, "go-redis": earlyGoRedisTimeout}
+
+// go-redis has changed its default timeout in version 9.22.
+const earlyGoRedisTimeout, goRedisTimeout = 3 * time.Second, 5 * time.Second
 
 // glideLibraryPrefix starts the LIB-NAME of Valkey GLIDE in each language. It also replaces its connection silently, but follows a slot map correctly.
 const glideLibraryPrefix = "Glide"
 
-// observeLibraryName records the name if words is CLIENT SETINFO LIB-NAME. It precedes all checks, because libraries ignore a refusal of that
-// command. A framework can append its own name in parentheses.
+// observeLibraryName records the name if words is CLIENT SETINFO LIB-NAME, and uses the LIB-VER that follows. It precedes all checks, because
+// libraries ignore a refusal of that command. A framework can append its own name in parentheses.
 func (s *session) observeLibraryName(words [][]byte) {
-	if len(words) != 4 || !spec.IsKeyword(words[0], "client") || !spec.IsKeyword(words[1], "setinfo") || !spec.IsKeyword(words[2], "lib-name") {
+	if len(words) != 4 || !spec.IsKeyword(words[0], "client") || !spec.IsKeyword(words[1], "setinfo") {
+		return
+	}
+	if spec.IsKeyword(words[2], "lib-ver") && s.resendTimeout == earlyGoRedisTimeout {
+		var major, minor int
+		if _, err := fmt.Sscanf(string(words[3]), "%d.%d", &major, &minor); err == nil && major == 9 && minor >= 22 {
+			s.resendTimeout = goRedisTimeout
+		}
+	}
+	if !spec.IsKeyword(words[2], "lib-name") {
 		return
 	}
 	name, _, _ := bytes.Cut(words[3], []byte("("))
-	s.sharingLibrary, s.reconnectingLibrary, s.resendsAfterTimeout = "", "", slices.Contains(resendingLibraries, string(name))
+	s.sharingLibrary, s.reconnectingLibrary, s.resendTimeout = "", "", resendTimeouts[string(name)]
 	if slices.Contains(sharedConnectionLibraries, string(name)) {
 		s.sharingLibrary, s.reconnectingLibrary = string(name), string(name)
 	} else if bytes.HasPrefix(name, []byte(glideLibraryPrefix)) {

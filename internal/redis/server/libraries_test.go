@@ -163,7 +163,7 @@ func TestWriteWithAnExtendedDeadlineIsNotSentAfterAPause(t *testing.T) {
 		write := f.takeSubmission(true)
 		f.clock.Suspend(3500 * time.Millisecond)
 		for _, state := range []string{"before", "after"} {
-			if caller := write.request.Caller; caller.CheckStart() == nil || caller.IsConnected() {
+			if caller := write.request.Caller; caller.CheckStart() == nil {
 				t.Errorf("%s may be sent %s the node has recorded the pause", text, state)
 			}
 			f.server.SimulatePause(3500*time.Millisecond, func() {})

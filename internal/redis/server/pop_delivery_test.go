@@ -14,6 +14,7 @@ import (
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
 )
@@ -97,7 +98,7 @@ func TestDrainStartsNoBlockingPop(t *testing.T) {
 }
 
 func TestPopsAreResolvedUnlessTheirLibraryResends(t *testing.T) {
-	for library, isResolved := range map[string]bool{"redis-py": true, "ioredis": true, "jedis": false, "go-redis(,go1.26)": false} {
+	for library, isResolved := range map[string]bool{"redis-py": true, "ioredis": true, "jedis": false} {
 		f := newFixture(t)
 		f.servesReads.Store(true)
 		f.applyCommand("RPUSH a 1 2")
@@ -112,6 +113,47 @@ func TestPopsAreResolvedUnlessTheirLibraryResends(t *testing.T) {
 			f.client.Receive()
 		}
 	}
+}
+
+func TestPopOfGoRedisIsResolvedUntilJustBeforeItsTimeout(t *testing.T) {
+	for libraryVersion, expected := range map[string]time.Duration{"9.21.0": 2800 * time.Millisecond, "9.22.0": 4800 * time.Millisecond} {
+		f := newFixture(t)
+		f.client.Expect("CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "+OK")
+		f.client.Expect("CLIENT SETINFO LIB-VER "+libraryVersion, "+OK")
+		f.client.Send("LPOP a")
+		pop := f.takeSubmission(true)
+		if actual := pop.request.ResolveUntil.Sub(f.clock.Now()); actual != expected {
+			t.Errorf("with version %s, the pop is resolved for %v, expected %v", libraryVersion, actual, expected)
+		}
+		f.execute(pop)
+	}
+}
+
+func TestPopOfJedisIsResolvedThroughAFailover(t *testing.T) {
+	f := newFixture(t)
+	f.client.Expect("CLIENT SETINFO LIB-NAME jedis", "+OK")
+	f.client.Send("LPOP a")
+	pop := f.takeSubmission(true)
+	defer f.execute(pop)
+	knownbug.ExpectFailure(t, "journal/bugs/commands/resending_libraries_lose_unresolved_pops.md", `resolved for 1\.8s`, func() error {
+		if duration := pop.request.ResolveUntil.Sub(f.clock.Now()); duration < 4500*time.Millisecond {
+			return fmt.Errorf("the pop is resolved for %v, expected 4.5s", duration)
+		}
+		return nil
+	})
+}
+
+func TestPopInFlightDuringAPauseContinuesAsARefusal(t *testing.T) {
+	f := newFixture(t)
+	f.client.Send("LPOP a")
+	pop := f.takeSubmission(true)
+	f.clock.Suspend(3500 * time.Millisecond)
+	caller := pop.request.Caller
+	if caller.CheckStart() == nil || !caller.IsConnected() {
+		t.Fatalf("CheckStart returned %v and IsConnected %t, expected an error and true", caller.CheckStart(), caller.IsConnected())
+	}
+	f.store.Submit(&kv.Request{Shard: pop.request.Shard, Write: true, Payload: caller.EncodeRefusal(caller.CheckStart())}, pop.done)
+	f.client.ExpectReplies("-UNAVAILABLE request was not applied: the node was paused after its receipt")
 }
 
 // orderedExecutor applies each write within Submit, and so in the order of submission.

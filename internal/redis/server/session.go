@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"sunkv/internal/redis/acl"
 	"sunkv/internal/redis/resp"
@@ -22,8 +23,8 @@ type session struct {
 	sharingLibrary string
 	// reconnectingLibrary is sharingLibrary, or the name of another library that loses a WATCH at a reconnect.
 	reconnectingLibrary string
-	// resendsAfterTimeout is set if the connection has declared one of resendingLibraries.
-	resendsAfterTimeout bool
+	// resendTimeout is the time after which the declared library resends a command by default, or 0.
+	resendTimeout time.Duration
 	// isBackground is kv.Request.IsBackground of the connection's requests.
 	isBackground bool
 	// isDemandOff is set by CLIENT DEMAND OFF.

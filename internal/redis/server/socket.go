@@ -24,6 +24,8 @@ type clientSocket struct {
 	pausedInput atomic.Pointer[pausedInput]
 	readBytes   atomic.Int64
 	isReading   atomic.Bool
+	// inputTime is the mono.Time of the last input.
+	inputTime atomic.Int64
 	// hasBufferedCommands keeps pausedInput during a read that precedes the commands of earlier input.
 	hasBufferedCommands bool
 	// mayReportIdle lets Read return errIdle. isReading then stays set.

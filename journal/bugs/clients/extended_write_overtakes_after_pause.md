@@ -10,6 +10,6 @@ Status: fixed
 since its admission. One that lay in the inbox during the pause was admitted afterwards, and sent unchecked.
 
 **Fix.** The router checks before every attempt, and the attempt's time in transit counts from that check. A pause of the command deadline also counts as a disconnect, since a paused machine can miss the close.
-The cost is that a pop in flight is not repeated after such a pause, and gets `UNKNOWN` unless its reply arrives.
+That [lost pops in flight](../commands/pause_loses_pop_in_flight.md) at first.
 
 **Tests.** `TestWriteThatWaitedInTheInboxDuringAPauseChecksItsCaller`, `TestWriteWithAnExtendedDeadlineIsNotSentAfterAPause`.
