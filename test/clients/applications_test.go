@@ -1,6 +1,7 @@
 package clients_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,9 +15,9 @@ import (
 // systemPython has the libraries of Debian's packages.
 const systemPython = "/usr/bin/python3"
 
-// libraryChecks maps each program in testdata/libraries to the package that it needs.
+// libraryChecks maps each program in testdata/libraries that needs no fault to the package that it needs.
 var libraryChecks = map[string]string{
-	"bullmq.mjs": "bullmq", "connect-redis.mjs": "connect-redis", "hocuspocus.mjs": "@hocuspocus/extension-redis",
+	"bullmq.mjs": "bullmq", "bullmq-retention.mjs": "bullmq", "connect-redis.mjs": "connect-redis", "hocuspocus.mjs": "@hocuspocus/extension-redis",
 	"hocuspocus-large.mjs": "@hocuspocus/extension-redis", "rate-limiter-flexible.mjs": "rate-limiter-flexible", "redlock.mjs": "redlock",
 	"valkey-glide.mjs": "@valkey/valkey-glide", "check_celery.py": "celery", "check_channels_redis.py": "channels_redis",
 	"check_rq.py": "rq", "check_sidekiq.rb": "sidekiq",
@@ -33,11 +34,10 @@ func requireInterpreter(t *testing.T, name, packageName string) string {
 	return words[0]
 }
 
-func TestApplicationLibrariesWorkBetweenRegions(t *testing.T) {
-	t.Parallel()
-	// Imports of ES modules ignore NODE_PATH, so the programs run beside a link to it.
+// copyChecks returns a directory with the programs of testdata/libraries, the guide's modules, and a link to NODE_PATH, which imports of ES modules ignore.
+func copyChecks(t *testing.T) string {
 	directory := t.TempDir()
-	if err := os.CopyFS(directory, os.DirFS("testdata/libraries")); err != nil {
+	if err := errors.Join(os.CopyFS(directory, os.DirFS("testdata/libraries")), os.CopyFS(directory, os.DirFS("../../examples/frameworks"))); err != nil {
 		t.Fatal(err)
 	}
 	if paths := filepath.SplitList(os.Getenv("NODE_PATH")); len(paths) > 0 {
@@ -45,6 +45,12 @@ func TestApplicationLibrariesWorkBetweenRegions(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	return directory
+}
+
+func TestApplicationLibrariesWorkBetweenRegions(t *testing.T) {
+	t.Parallel()
+	directory := copyChecks(t)
 	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions})
 	for name, packageName := range libraryChecks {
 		t.Run(name, func(t *testing.T) {

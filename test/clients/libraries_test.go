@@ -129,7 +129,7 @@ func runScriptDuring(t *testing.T, change func(), interpreter, path string, argu
 	defer func() {
 		stdin.Close()
 		if err := script.Wait(); err != nil || line != "counting\n" {
-			t.Fatalf("%s printed %q and ended with %v:\n%s", path, line, err, &stderr)
+			t.Fatalf("%s printed %q and ended with %v:\n%s", script, line, err, &stderr)
 		}
 	}()
 	if line == "counting\n" {

@@ -1,15 +1,13 @@
 # A Celery task with a result above 2 MiB stays PENDING forever
 
-Status: open
+Status: fixed
 
-**Found by** an independent check of the clients (a model). Its figures and line numbers are of 44e360f7. No fix has been attempted.
+**Found by** an independent check of the clients (a model), on real processes.
 
-- **Trigger:** a task returns 2.2 MB.
-- **Symptom:** the task runs, and its state stays `PENDING`, so `get()` never returns. Only the worker's log has `block of 4400462 bytes exceeds the limit of 4194304`. Valkey stores the result.
-- **Cause:** Celery sends each result twice in one block, with `SETEX` and `PUBLISH` (backends/redis.py:394), and the message counts toward the block's 4 MiB (internal/redis/command/transaction.go:95).
-  Celery then tries to store the failure, whose text quotes the refused command, so that is refused too.
-- **Repeated:** 3 of 3. Control (1.9 MB) and `--valkey`: exit 0.
-- **Same mistake:** none found. `celery_chord_hangs_on_result_above_one_kib` has the same effect through another limit.
-- **Untried fix:** state the limit of 2 MiB in frameworks.md, as it does for Hocuspocus. Or encode a message that equals an earlier argument of its block as a reference.
+**Symptom.** A task that returned 2.2 MB stayed `PENDING`, so `get()` never returned.
 
-**Test.** `test/knownbugs/testdata/slow/celery_loses_result_above_two_mib.py`.
+**Cause.** Celery sends each result twice in one block, with `SETEX` and `PUBLISH`, which exceeds 4 MiB. Its report of that failure quotes the command, and is refused too. A larger limit would only move that threshold.
+
+**Fix.** The guide's result backend, in [`sunkv_celery.py`](../../../examples/frameworks/sunkv_celery.py), publishes nothing. It stores up to 4 MiB less 1 KiB, and fails the task with a short error beyond that.
+
+**Test.** `TestApplicationLibrariesWorkBetweenRegions/check_celery.py`.

@@ -13,4 +13,5 @@ Status: partly fixed
 An ioredis without a name still loses its `WATCH` in a crash, or in a transaction that outlasts those 5 s, as on Valkey. Its block is indistinguishable from a plain one. Refusing `WATCH` for all unnamed clients would break Celery and RQ.
 The costs are that GLIDE needs `REQUIRE`, a script or `--allow-shared-watch`, and that an abandoned `WATCH` delays a stop by 5 s.
 
-**Test.** `TestDrainWaitsForTheBlockOfAWatch`, `TestWatchIsRefusedForGlideAndAfterARefusedLibraryName`.
+**Test.** `TestDrainWaitsForTheBlockOfAWatch`, `TestWatchIsRefusedForGlideAndAfterARefusedLibraryName`. `TestGuideRecipesLoseNothingDuringFaults` runs the guide's recipe, `REQUIRE`, with such clients (`require-faults.mjs`).
+`test/knownbugs/testdata/slow/r32_reconnect_loses_watch.py` shows the rest.

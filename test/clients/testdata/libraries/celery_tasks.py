@@ -1,0 +1,24 @@
+"""The guide's configuration of Celery, at the address in SUNKV_URL."""
+import os
+
+from celery import Celery
+
+url = os.environ["SUNKV_URL"]
+application = Celery(broker=url, backend=f"sunkv_celery:ResultBackend+{url}")
+application.conf.update(broker_transport="sunkv_celery:Transport", task_acks_late=True, worker_enable_remote_control=False,
+                        task_default_queue=os.environ["QUEUE_NAME"])
+
+
+@application.task(name="repeat_text")
+def repeat_text(text, count):
+    return text * count
+
+
+@application.task(name="join_texts")
+def join_texts(texts):
+    return "".join(texts)
+
+
+@application.task(name="get_worker_name", bind=True)
+def get_worker_name(task):
+    return task.request.hostname
