@@ -11,7 +11,6 @@ import (
 	"sunkv/internal/replication/checksum"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -124,22 +123,32 @@ func TestCopyVerifiesItselfWhenItIsDue(t *testing.T) {
 	f.WaitUntil("the damaged copy is deleted", 3*time.Minute, func() bool { return !f.outsider.Staging.HasCopy(f.id) })
 }
 
-func TestReturnedCopyVerifiesItselfSoon(t *testing.T) {
-	f := newFixture(t, virtualcluster.Options{})
-	f.stageFrom(f.voters[0])
-	f.replaceValue(f.outsider, "modified", 0)
-	f.outsider.Staging.CancelStage(f.id)
-	f.RunFor(5 * time.Second)
-	f.addLearner(f.outsider)
-	f.SetReaders(f.id, f.outsider)
-	f.RunFor(5 * time.Second)
-	reply := f.MustRun(f.outsider, "GET", "{a}key")
-	f.RunFor(time.Minute)
-	f.expectNoDamagedReply(f.outsider)
-	knownbug.ExpectFailure(t, "journal/bugs/checksums/replica_serves_undetected_damage.md", `^GET returned .*modified`, func() error {
-		if !strings.Contains(reply, originalValue) {
-			return fmt.Errorf("GET returned %q before the first scan, expected %q", reply, originalValue)
-		}
-		return nil
-	})
+func TestReturnedCopyIsScannedBeforeItServes(t *testing.T) {
+	for name, damage := range map[string]func(*fixture){
+		"outdated record": func(f *fixture) { f.replaceValue(f.outsider, "modified", 0) },
+		"lost record":     func(f *fixture) { f.deleteRecord(f.outsider) },
+		"intact":          nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			f.stageFrom(f.voters[0])
+			var expectedRestartCount uint64
+			if damage != nil {
+				damage(f)
+				expectedRestartCount = 1
+			}
+			f.outsider.Staging.CancelStage(f.id)
+			f.RunFor(5 * time.Second)
+			f.addLearner(f.outsider)
+			f.SetReaders(f.id, f.outsider)
+			f.RunFor(5 * time.Second)
+			if reply := f.MustRun(f.outsider, "GET", "{a}key"); !strings.Contains(reply, originalValue) {
+				t.Fatalf("damage was served: GET returned %q, expected %q", reply, originalValue)
+			}
+			if restartCount := f.outsider.Staging.Stats().RestartCount; restartCount != expectedRestartCount {
+				t.Errorf("the copy has restarted %d times, expected %d", restartCount, expectedRestartCount)
+			}
+			f.runCheck("", adminapi.CheckEqual)
+		})
+	}
 }

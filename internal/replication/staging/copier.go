@@ -67,9 +67,6 @@ func (s *Service) PrepareInstall(id shard.ID) func(storage.Batch) {
 	area, index := t.currentArea(), t.catchUp.state.Index
 	s.unverifiedIndexes[id] = index
 	putArchive := s.archiveIfDifferent(t)
-	if area == &t.copy && !t.verification.isNewCopy {
-		s.queueSelfCheck(id)
-	}
 	if t.verification = (verificationState{}); area == &t.spool && area.cursor.OriginIndex == 0 {
 		s.clearDamage(id)
 	}

@@ -2,8 +2,6 @@ package staging
 
 import (
 	"encoding/binary"
-	"slices"
-	"time"
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -66,30 +64,6 @@ func (s *Service) VerifyRecords(id shard.ID, bytesPerSecond uint64) {
 	if !s.IsDamaged(id) && !s.scanner.isScanning(id, bytesPerSecond) {
 		s.StartScan(id, bytesPerSecond, func(progress Scan) bool { return progress.State.GetHasRecordSum() })
 	}
-}
-
-// selfCheckDelay keeps the scan of a returned copy away from the move, and from the first reads of its users.
-const selfCheckDelay = time.Minute
-
-// queueSelfCheck makes a replica that was a retained copy scan the records that its delta has not verified.
-func (s *Service) queueSelfCheck(id shard.ID) {
-	s.config.Loop.NewTimer(func() {
-		if s.selfChecks = append(s.selfChecks, id); len(s.selfChecks) == 1 {
-			s.startSelfCheck()
-		}
-	}).Reset(selfCheckDelay)
-}
-
-func (s *Service) startSelfCheck() {
-	s.StartScan(s.selfChecks[0], BackgroundScanRate, func(progress Scan) bool {
-		if progress.State.GetHasRecordSum() && !progress.IsComplete {
-			return true
-		}
-		if s.selfChecks = slices.DeleteFunc(s.selfChecks, func(id shard.ID) bool { return id == progress.id }); len(s.selfChecks) > 0 {
-			s.config.Loop.NewTimer(s.startSelfCheck).Reset(convertSeconds(float64(min(progress.SizeBytes, scanStepBytes)) / BackgroundScanRate))
-		}
-		return false
-	})
 }
 
 // reportMismatch makes every member of config verify its records, because any of them may have been a source.

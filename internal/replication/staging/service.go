@@ -63,8 +63,6 @@ type Service struct {
 	unverifiedIndexes map[shard.ID]uint64
 	// damagedEpochs holds the shard.Settings.SumEpoch of each replica or copy that does not match its record sum.
 	damagedEpochs map[shard.ID]uint64
-	// selfChecks holds the replicas that wait for a scan. The first one is being scanned.
-	selfChecks []shard.ID
 	// bulkCount is the number of transfers with an openBulk.
 	bulkCount int
 

@@ -15,6 +15,8 @@ const (
 	maxDeltaMismatchCount = 2
 	// After a mismatch, the last source is avoided for mismatchBackoff beyond the duration of its scan.
 	mismatchBackoff = time.Second
+	// copyScanRetryDelay separates two attempts of scanRetainedCopy.
+	copyScanRetryDelay = 10 * time.Millisecond
 )
 
 // verificationState is the part of a transfer that concerns record sums.
@@ -25,7 +27,7 @@ type verificationState struct {
 	lastSource topology.NodeID
 	// deltaMismatchCount counts the spools of this catch-up that did not match together with the replica's records.
 	deltaMismatchCount int
-	// isNewCopy reports that this process has received all records of the copy, and has not retained it since.
+	// isNewCopy reports that this process has received or scanned all records of the copy, and has not retained it since.
 	isNewCopy bool
 }
 
@@ -74,6 +76,41 @@ func (s *Service) scanIfSumIsUnknown(t *transfer) {
 		}
 		return isCurrent
 	}})
+}
+
+// needsCopyScan reports whether t would install a retained copy, of which the passes have verified only the changed records.
+func (t *transfer) needsCopyScan() bool {
+	cursor := t.copy.cursor
+	return t.catchUp != nil && t.currentArea() == &t.copy && !t.verification.isNewCopy && cursor != nil && cursor.RecordSum != nil && cursor.ExpectedSum != nil
+}
+
+// scanRetainedCopy compares the copy of t with its record sum, while passes continue. A damaged one is fetched again.
+func (s *Service) scanRetainedCopy(t *transfer) {
+	if !t.needsCopyScan() || t.isScanningCopy || t.isRetaining || !t.copy.cursor.isExact() || t.copy.cursor.BaseIndex == 0 {
+		return
+	}
+	t.isScanningCopy = true
+	s.StartScan(t.id, UrgentScanRate, func(scan Scan) bool {
+		switch {
+		case !t.needsCopyScan():
+			t.isScanningCopy = false
+		case !scan.State.GetHasRecordSum():
+			// A chunk was stored before the snapshot, and has left the copy between two states.
+			s.config.Loop.NewTimer(func() {
+				t.isScanningCopy = false
+				s.advance(t)
+			}).Reset(copyScanRetryDelay)
+		case !scan.IsComplete:
+			return true
+		default:
+			if t.isScanningCopy, t.verification.isNewCopy = false, !scan.IsDamaged(); scan.IsDamaged() {
+				t.catchUp.state = nil
+				s.restartArea(t, "its records do not match their sum")
+			}
+			s.advance(t)
+		}
+		return false
+	})
 }
 
 // handleMismatch discards the current area. The damage is in a source, or in the records that the changes were added to.
