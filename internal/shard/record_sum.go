@@ -10,10 +10,21 @@ func (s *State) FindRecordSum() *uint64 {
 	return new(s.RecordSum)
 }
 
-// RequiresHashes reports whether s is that of a replica whose records must all have hashes. Only a shard that was created with
-// data format 5 or later, and in which no operator has kept damaged records, has a record sum without a sum epoch. s may be nil.
-func (s *State) RequiresHashes() bool {
-	return s.GetHasRecordSum() && s.Config.GetSettings().GetSumEpoch() == 0 && len(s.Config.GetMembers()) > 0
+// RequiresHashes is RequiresHashesIn for a replica that has added no hashes. s may be nil.
+func (s *State) RequiresHashes() bool { return s.RequiresHashesIn(0) }
+
+// RequiresHashesIn reports whether s is that of a replica whose records must all have hashes, if it has last added the
+// missing ones in the sum epoch hashedEpoch. Only a shard that was created with data format 5 or later, and in which no
+// operator has kept damaged records, has a record sum without a sum epoch. s may be nil.
+func (s *State) RequiresHashesIn(hashedEpoch uint64) bool {
+	return s.GetHasRecordSum() && s.Config.GetSettings().GetSumEpoch() == hashedEpoch && len(s.Config.GetMembers()) > 0
+}
+
+// AssumeHashes makes RequiresHashes true for a result of LoadState that only serves to read records. s must not be stored or sent.
+func (s *State) AssumeHashes() {
+	if settings := s.Config.Settings; settings != nil {
+		settings.SumEpoch = 0
+	}
 }
 
 // IsDamagedRecord reports whether record, whose Record.Hash is hash, cannot be one that s has stored. s may be nil.

@@ -89,16 +89,63 @@ func TestRecordWithAChangedHeaderIsNotServed(t *testing.T) {
 	}
 }
 
-// A shard with a sum epoch may have records of earlier formats, so a missing hash is no damage there.
-func TestRecordWithAChangedHeaderIsRepairedByACheck(t *testing.T) {
-	const hashBytes = 4
+// newEarlierFormatFixture has a shard whose record sum was established for records without hashes.
+func newEarlierFormatFixture(t *testing.T) *fixture {
 	f := newFixture(t, virtualcluster.Options{})
+	command := []string{"MSET"}
+	for number := range 1000 {
+		command = append(command, fmt.Sprint("{a}", number), "value")
+	}
+	f.MustRun(f.voters[0], command...)
+	f.RunFor(time.Second)
 	f.stopWithoutRecordSums()
+	for _, node := range f.voters {
+		f.rewriteRecords(node, func(_ []byte, record storage.Record) []byte {
+			return storage.Record{Index: record.Index, Value: record.Value}.Append(nil)
+		})
+	}
 	f.bootVoters()
 	f.expectRecordSums()
-	leader := f.FindLeader(f.id)
-	f.changeStoredBytes(leader, func(encoded []byte, record storage.Record) { encoded[len(encoded)-len(record.Value)-hashBytes-1] ^= 1 })
-	reply := f.MustRun(leader, "MGET", "{a}key")
+	return f
+}
+
+func TestChangedRecordOfAnEarlierFormatIsNotServed(t *testing.T) {
+	const hashBytes = 4
+	for name, change := range map[string]func([]byte, storage.Record){
+		"value": changeValueBytes,
+		"header": func(encoded []byte, record storage.Record) {
+			encoded[max(len(encoded)-len(record.Value)-hashBytes-1, 0)] ^= 1
+		},
+	} {
+		for _, command := range [][]string{{"MGET", "{a}key"}, {"SET", "{a}key", originalValue, "GET"}} {
+			for _, restarts := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%s/restarts=%t", name, command[0], restarts), func(t *testing.T) {
+					f := newEarlierFormatFixture(t)
+					f.RunFor(5 * time.Second)
+					if restarts {
+						for _, node := range f.voters {
+							f.Restart(node)
+						}
+						f.RunFor(8 * time.Second)
+					}
+					f.expectOriginalValue()
+					leader := f.FindLeader(f.id)
+					f.changeStoredBytes(leader, change)
+					if reply := f.MustRun(leader, command...); !strings.Contains(reply, originalValue) {
+						t.Fatalf("damage was served: %s returned %q, expected %q", command[0], reply, originalValue)
+					}
+					f.waitUntilRebuilt(leader)
+					f.expectOriginalValue()
+				})
+			}
+		}
+	}
+}
+
+func TestLostRecordIsRepairedByACheck(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.deleteRecord(f.voters[0])
+	reply := f.MustRun(f.voters[0], "MGET", "{a}key")
 	f.runCheck("", adminapi.CheckRepaired)
 	f.expectOriginalValue()
 	knownbug.ExpectFailure(t, "journal/bugs/checksums/replica_serves_undetected_damage.md", `^MGET returned .*\$-1`, func() error {
@@ -110,15 +157,7 @@ func TestRecordWithAChangedHeaderIsRepairedByACheck(t *testing.T) {
 }
 
 func TestRecordsOfAnEarlierFormatNeedNoHash(t *testing.T) {
-	f := newFixture(t, virtualcluster.Options{})
-	f.stopWithoutRecordSums()
-	for _, node := range f.voters {
-		f.rewriteRecords(node, func(_ []byte, record storage.Record) []byte {
-			return storage.Record{Index: record.Index, Value: record.Value}.Append(nil)
-		})
-	}
-	f.bootVoters()
-	f.expectRecordSums()
+	f := newEarlierFormatFixture(t)
 	f.expectOriginalValue()
 	f.runCheck("", adminapi.CheckEqual)
 }

@@ -121,6 +121,7 @@ func (s *schedule) trackShard(id shard.ID) {
 		delete(s.unsummedShards, id)
 		delete(s.unverifiableShards, id)
 	}
+	s.service.requireHashes(id)
 	if !s.unsummedShards[id] && !s.service.config.Copier.IsUnverified(id) {
 		delete(s.scannedShards, id)
 		return

@@ -20,6 +20,7 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -51,6 +52,7 @@ type Host interface {
 	IsRebuilding(id shard.ID) bool
 	CancelRebuild(id shard.ID)
 	SetDamaged(id shard.ID, isDamaged bool)
+	SetHashedEpoch(id shard.ID, epoch uint64)
 	OnDamage(callback func(*shard.State))
 	OnMachinePanic(callback func(shard.ID, error))
 }
@@ -64,6 +66,7 @@ type Config struct {
 	Liveness *liveness.Monitor
 	Host     Host
 	Copier   *staging.Service
+	Versions *version.Gate
 	// Resolve finds a shard's id and leader. Unless id is 0, it finds only that shard, also after a replacement has renamed it.
 	// It never calls done directly.
 	Resolve func(name string, id shard.ID, forceRefresh bool, done func(shard.ID, topology.NodeID, error))
@@ -121,6 +124,7 @@ func New(config Config) *Service {
 	relayNetwork.Handle(kindRepairConfirmation, s.receiveRepairConfirmation)
 	config.Network.Handle(kindLearnerVerification, s.receiveLearnerVerification)
 	config.Copier.OnDamageChange(s.quarantineIfDamaged)
+	config.Copier.OnHashed(s.requireHashes)
 	config.Host.OnDamage(config.Copier.MarkDamaged)
 	config.Host.OnMachinePanic(s.scanAfterPanic)
 	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
@@ -197,6 +201,14 @@ func (s *Service) recordDifference(name string, logAttributes ...any) bool {
 	s.stats.DifferenceCount++
 	s.config.Logger.With("shard", name).Error("replicas of a shard differ", logAttributes...)
 	return true
+}
+
+// requireHashes makes a missing hash count as damage in the local replica of id, as soon as all its records have one.
+func (s *Service) requireHashes(id shard.ID) {
+	s.config.Host.SetHashedEpoch(id, s.config.Copier.FindHashedEpoch(id))
+	if s.config.Versions.IsActive(staging.HashedEpochVersion) {
+		s.config.Copier.AddMissingHashes(id)
+	}
 }
 
 func (s *Service) runAfter(delay time.Duration, callback func()) {

@@ -53,6 +53,9 @@ func (s FillSource) Read(read func(snapshot storage.Reader, state *shard.State) 
 	snapshot := s.engine.NewSnapshot()
 	defer snapshot.Close()
 	state, err := shard.LoadState(snapshot, s.group.id)
+	if state != nil && s.view.RequiresHashes {
+		state.AssumeHashes()
+	}
 	if err != nil || state == nil || state.HasReadDamage || state.Config.IsQuarantined(s.group.ID()) || read(snapshot, state) != nil {
 		return nil, false
 	}

@@ -16,6 +16,13 @@ func (h *Host) SetDamaged(id shard.ID, isDamaged bool) {
 	}
 }
 
+// SetHashedEpoch is replica.Replica.SetHashedEpoch.
+func (h *Host) SetHashedEpoch(id shard.ID, epoch uint64) {
+	if g := h.findGroup(id); g != nil && g.SetHashedEpoch(epoch) {
+		h.markDirty(g)
+	}
+}
+
 // OnDamage sets the callback for a replica, with its state, that has read a damaged record and has stopped serving.
 // It can run more than once, and must not call the Host's mutating methods.
 func (h *Host) OnDamage(callback func(*shard.State)) { h.onDamage = callback }

@@ -74,6 +74,8 @@ type ApplyTask struct {
 	isIngestion  bool
 	// maxVersion is the highest version that Run applies.
 	maxVersion version.Number
+	// hashedEpoch is that of the Replica.
+	hashedEpoch uint64
 	// isStopped reports that Run has ended before an entry that this binary does not know.
 	isStopped bool
 	// isDamaged reports that the state had HasReadDamage after one of the entries.
@@ -142,6 +144,7 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 	t.state.Sessions = slices.Clone(t.state.Sessions)
 	update := &txn{ShardWriter: t.state.BeginWrites(batch), state: t.state}
 	defer update.Release()
+	update.RequireHashes(t.state.RequiresHashesIn(t.hashedEpoch))
 	if t.effects != nil {
 		update.ObserveWrites(t.effects)
 	}
@@ -163,7 +166,7 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 		case entry.command.Settings != nil:
 			applySettings(t.state, entry.command.Settings)
 			update.AcceptDamage(t.state.AcceptedIndex)
-			update.RequireHashes(t.state.RequiresHashes())
+			update.RequireHashes(t.state.RequiresHashesIn(t.hashedEpoch))
 		case entry.command.Write != nil:
 			result.outcome = shard.OutcomeUnknown // It remains after a panic, because other replicas may have applied the write.
 			t.runMachine(update, func() { *result = applyWrite(update, machine, entry.command.Write) })
@@ -346,7 +349,7 @@ func (r *Replica) startApply() {
 	}
 	task.entries, task.state, task.maxVersion, task.readState = r.unapplied[:count], r.state, r.findMaxVersion(), &r.readState
 	r.requests.addWatches(task, true)
-	task.effects = r.leadership.newEffectCapture()
+	task.effects, task.hashedEpoch = r.leadership.newEffectCapture(), r.hashedEpoch
 	r.io.isApplying, r.ensureOutput().Apply = true, task
 }
 

@@ -32,6 +32,12 @@ func (r *Replica) SetDamaged(isDamaged bool) (hasChanged bool) {
 	return true
 }
 
+// SetHashedEpoch sets the argument of shard.State.RequiresHashesIn.
+func (r *Replica) SetHashedEpoch(epoch uint64) (hasChanged bool) {
+	hasChanged, r.hashedEpoch = epoch != r.hashedEpoch, epoch
+	return hasChanged
+}
+
 // discardResults leaves the writes and the blocked reads of t to other replicas.
 func (t *ApplyTask) discardResults() {
 	for position, entry := range t.entries {

@@ -84,7 +84,7 @@ func (s *Service) PrepareInstall(id shard.ID) func(storage.Batch) {
 	return func(batch storage.Batch) {
 		putArchive(batch)
 		batch.Delete(encodeProgressKey(id, suffixCopy))
-		putUnverifiedIndex(batch, id, index)
+		putNumber(batch, id, suffixUnverified, index)
 		if tombstones != nil {
 			batch.Put(encodeProgressKey(id, suffixTombstones), tombstones)
 		}

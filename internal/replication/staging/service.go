@@ -72,6 +72,7 @@ type Service struct {
 	sweeper   sweeper
 	quota     quota
 	scanner   scanner
+	hasher    hasher
 
 	onReady, onRefusal func(shard.ID)
 	onDamageChange     func(shard.ID)
@@ -101,6 +102,7 @@ func New(config Config) (*Service, error) {
 	s.sender = recordstream.NewSender(config.Loop, config.Network, config.Topology)
 	s.sweeper.initialize(s)
 	s.quota.initialize(s)
+	s.hasher = hasher{service: s, epochs: map[shard.ID]uint64{}, isQueued: map[shard.ID]bool{}}
 	if err := cmp.Or(s.loadProgress(), s.loadArchives()); err != nil {
 		return nil, err
 	}

@@ -11,10 +11,11 @@ import (
 
 // The last byte of a key under storage.PrefixCopy. These values are part of the stored format.
 const (
-	suffixCopy       = storage.PrefixData
-	suffixSpool      = storage.PrefixSpool
-	suffixTombstones = 't'
-	suffixUnverified = 'v'
+	suffixCopy        = storage.PrefixData
+	suffixSpool       = storage.PrefixSpool
+	suffixHashedEpoch = 'h'
+	suffixTombstones  = 't'
+	suffixUnverified  = 'v'
 )
 
 const (
@@ -74,7 +75,9 @@ func (s *Service) restoreProgress(key, value []byte) error {
 		s.tombstones[id] = &Tombstones{}
 		return s.tombstones[id].UnmarshalVT(value)
 	case suffixUnverified:
-		return s.restoreUnverifiedIndex(id, value)
+		return restoreNumber(s.unverifiedIndexes, id, value)
+	case suffixHashedEpoch:
+		return restoreNumber(s.hasher.epochs, id, value)
 	case suffixCopy:
 		t := s.ensureTransfer(id)
 		if t.copy.cursor = cursor; len(value) == 0 {
@@ -90,6 +93,19 @@ func (s *Service) restoreProgress(key, value []byte) error {
 	s.transfers[id].isInstalling = s.transfers[id].isInstalling || cursor.IsInstalling
 	s.copies.update(s.transfers[id])
 	return err
+}
+
+func putNumber(batch storage.Writer, id shard.ID, suffix byte, number uint64) {
+	batch.Put(encodeProgressKey(id, suffix), binary.BigEndian.AppendUint64(nil, number))
+}
+
+// restoreNumber adds a value of putNumber to numbers.
+func restoreNumber(numbers map[shard.ID]uint64, id shard.ID, value []byte) error {
+	if len(value) != 8 {
+		return fmt.Errorf("number has %d bytes, expected 8", len(value))
+	}
+	numbers[id] = binary.BigEndian.Uint64(value)
+	return nil
 }
 
 // recordPrefixes lists where a replica or a copy has its records and what describes them.
@@ -142,6 +158,7 @@ func deleteArea(engine storage.Engine, prefix byte, id shard.ID, needsSync bool)
 			return deleteKeys(engine, batch, id, prefix)
 		}
 		batch.Delete(encodeProgressKey(id, suffixTombstones))
+		batch.Delete(encodeProgressKey(id, suffixHashedEpoch))
 		return deleteKeys(engine, batch, id, recordPrefixes...)
 	})
 }

@@ -1,9 +1,6 @@
 package staging
 
 import (
-	"encoding/binary"
-	"fmt"
-
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -31,16 +28,4 @@ func (s *Service) MarkVerified(id shard.ID, index uint64) {
 			return nil
 		})
 	}, func() {})
-}
-
-func putUnverifiedIndex(batch storage.Batch, id shard.ID, index uint64) {
-	batch.Put(encodeProgressKey(id, suffixUnverified), binary.BigEndian.AppendUint64(nil, index))
-}
-
-func (s *Service) restoreUnverifiedIndex(id shard.ID, value []byte) error {
-	if len(value) != 8 {
-		return fmt.Errorf("index has %d bytes, expected 8", len(value))
-	}
-	s.unverifiedIndexes[id] = binary.BigEndian.Uint64(value)
-	return nil
 }

@@ -3,13 +3,16 @@
 Status: partly fixed
 
 - **Symptom.** A read at a damaged replica returns the damaged value. That needs a software bug or faulty memory, because Pebble's checksums cover the disk.
-- **Cause.** The [record sum](../../record-sums.md) is compared only by a scan, a copy or a backup, which can be a week away. A delta verifies only the changed records, so a retained copy can return with damage in another.
-  Such a replica queues its scan a minute later. A node runs those one at a time, at 8 MiB/s.
+- **Cause.** The [record sum](../../record-sums.md) is compared only by a scan, a copy or a backup, which can be a week away. A delta verifies only the changed records, so a retained copy could return with damage in another.
 - **Fix.** A [hash in each record](../../record-hashes.md) stops a changed key or value at its first read. `TestReadOfADamagedRecordIsForwardedAndStartsTheRepair` covers that.
 - **Changed headers.** One flipped bit could make a record look like one of an earlier release, which has no hash. On real processes, such reads returned null, `WRONGTYPE` or wrong elements.
   A missing hash now counts as damage in every shard that has a record sum without a sum epoch. Only shards that were created with version 5 or later have that, until `--keep`, so it needs no stored flag.
   `TestRecordWithAChangedHeaderIsNotServed` and `TestRecordsOfAnEarlierFormatNeedNoHash` cover both sides.
 - **Leased caches.** Each page of a cache has a hash, and so have its buffered effects and fills. A read that reaches a changed page misses, and an update evicts that page instead of rewriting it.
   `TestChangedPageIsNeverServed` flips every bit of three pages. A lookup in a page of 28 KiB now takes about 1 µs more (0.8 to 1.7 µs, one run each on a busy machine).
-- **Still open.** A lost record has no hash to fail, and an outdated one has a valid hash. A record of an earlier release has none until it is written or copied, so a changed header goes unnoticed in such a shard, and after `--keep`.
-  `TestReturnedCopyVerifiesItselfSoon` and `TestRecordWithAChangedHeaderIsRepairedByACheck` have the expected failures.
+- **Earlier formats.** From version 6 on, each replica with a sum epoch rewrites its records that lack hashes, and then stores a local mark with that epoch. A missing hash is damage there too from then on.
+  `TestChangedRecordOfAnEarlierFormatIsNotServed` failed before. Each node reads those replicas once at 8 MiB/s and rewrites their old records, which takes about 3 days for 2 TB (reasoned).
+- **Returned copies.** A retained copy is scanned while its learner catches up, and is fetched again if it does not match. `TestReturnedCopyIsScannedBeforeItServes` replaces an expected failure.
+  The learner becomes ready a second later per 128 MiB, and all scans of a node share 256 MiB/s (reasoned). The node read the same bytes before, a minute later.
+- **Still open.** A lost record has no hash to fail, and an outdated one has a valid hash. Only an authenticated index over all keys, updated by every write and read by every lookup, would reveal them at once.
+  `TestLostRecordIsRepairedByACheck` has the expected failure.
