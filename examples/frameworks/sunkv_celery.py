@@ -1,8 +1,8 @@
 """A transport and a result backend for Celery that outlast failovers and restarts. See docs/guide/frameworks.md."""
 
 import socket
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from queue import Empty
 
@@ -97,6 +97,8 @@ class Channel(redis_transport.Channel):
     def __init__(self, *arguments, **options):
         self.has_backlog, self.no_ack_queues = False, set()
         self.timer_reader, self.timer_writer = socket.socketpair()
+        # Its thread also makes Celery defer SIGTERM to the event loop. An interrupted take would delay a task by its visibility timeout.
+        self.timer_executor = ThreadPoolExecutor(1)
         super().__init__(*arguments, **options)
         if self.global_keyprefix or not self.ack_emulation:
             raise ValueError("sunkv_celery supports neither global_keyprefix nor ack_emulation=False")
@@ -112,7 +114,8 @@ class Channel(redis_transport.Channel):
     def start_timer(self):
         """Make timer_reader readable when the next poll is due."""
         self._in_poll = True
-        threading.Timer(0 if self.has_backlog else POLL_INTERVAL_SECONDS, lambda: self.timer_writer.send(b".")).start()
+        self.timer_executor.submit(time.sleep, 0 if self.has_backlog else POLL_INTERVAL_SECONDS)
+        self.timer_executor.submit(lambda: self.timer_writer.send(b"."))
 
     def deliver_message(self):
         self.timer_reader.recv(1)

@@ -13,6 +13,8 @@ import (
 
 // checkpointHeader identifies an import.
 type checkpointHeader struct {
+	// ID is random.
+	ID      string `json:"id"`
 	Source  string `json:"source"`
 	Pattern []byte `json:"pattern"`
 	Target  string `json:"target"`
@@ -41,7 +43,7 @@ type checkpointRecord struct {
 
 type keyInterval struct{ first, last string }
 
-// checkpoint is an append-only file. The maps describe earlier runs. A lost suffix repeats work or leaves a temporary key, and
+// checkpoint is an append-only file. The maps describe earlier runs. A lost suffix needs --replace or leaves a temporary key, and
 // omits no key, so records are not synced.
 type checkpoint struct {
 	path            string
@@ -127,6 +129,21 @@ func (c *checkpoint) hasCopied(shard, key string) bool {
 	return index < len(intervals) && intervals[index].first <= key && !c.skippedKeys[key]
 }
 
+// addRanges marks keys of shard as copied, without a record in the file.
+func (c *checkpoint) addRanges(shard string, added []keyInterval) {
+	c.copiedIntervals[shard] = mergeIntervals(append(c.copiedIntervals[shard], added...))
+}
+
+// storeRanges makes all progress durable, including that of addRanges.
+func (c *checkpoint) storeRanges() (err error) {
+	for shard, intervals := range c.copiedIntervals {
+		for _, copied := range intervals {
+			err = errors.Join(err, c.appendRange(shard, copied))
+		}
+	}
+	return errors.Join(err, c.file.Sync())
+}
+
 // clearRanges makes the import copy all keys of shard again. open stores that.
 func (c *checkpoint) clearRanges(shard string) {
 	if c.copiedIntervals[shard] != nil {
@@ -155,6 +172,10 @@ func (c *checkpoint) open() (err error) {
 // append is safe for concurrent use.
 func (c *checkpoint) append(record checkpointRecord) error {
 	return json.NewEncoder(c.file).Encode(record)
+}
+
+func (c *checkpoint) appendRange(shard string, copied keyInterval) error {
+	return c.append(checkpointRecord{CopiedShard: shard, FirstKey: []byte(copied.first), LastKey: []byte(copied.last)})
 }
 
 func (c *checkpoint) appendSkippedKey(key string) error {

@@ -3,9 +3,12 @@
 package redisimport
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +16,8 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"sunkv/client"
 )
 
 const (
@@ -48,7 +53,7 @@ type Config struct {
 	// WindowBytes limits the data that has been read and is not committed, except for a single larger key.
 	WindowBytes int64
 	// IsCheckOnly writes nothing. SkipsUnsupported omits the keys that the cluster cannot store, instead of failing.
-	// ReplacesKeys allows shards that already have keys.
+	// ReplacesKeys allows shards that already have keys, and overwrites keys in those. In any other shard, an existing key is an error.
 	IsCheckOnly, SkipsUnsupported, ReplacesKeys bool
 	// ReportProblem receives one line for each item that is not copied. Calls are not concurrent.
 	ReportProblem func(text string)
@@ -77,11 +82,13 @@ type importer struct {
 
 	mutex       sync.Mutex
 	skippedKeys map[string]bool
+	// replacedShards are those whose keys may be overwritten.
+	replacedShards map[string]bool
 }
 
 // Run imports or checks the source.
 func Run(ctx context.Context, config Config) (result Result, err error) {
-	i := &importer{Config: config, skippedKeys: make(map[string]bool)}
+	i := &importer{Config: config, skippedKeys: make(map[string]bool), replacedShards: make(map[string]bool)}
 	if i.source, err = openSource(ctx, config.Source); err != nil {
 		return result, err
 	}
@@ -95,14 +102,15 @@ func Run(ctx context.Context, config Config) (result Result, err error) {
 	isFinished.Store(true)
 	// runPhases has checked the state after its last read, so a later failure of the source does not matter.
 	if stateErr := group.Wait(); errors.Is(err, context.Canceled) && ctx.Err() == nil {
-		err = stateErr
+		err = cmp.Or(stateErr, err)
 	}
 	return result, err
 }
 
 func (i *importer) runPhases(ctx context.Context) (result Result, err error) {
 	header := checkpointHeader{
-		Source: fmt.Sprintf("%s/%d", i.Source.Addr, i.Source.DB), Pattern: []byte(i.Pattern), Target: i.TargetID, ChangeCounters: i.source.info.formatChangeCounters(),
+		ID: rand.Text(), Source: fmt.Sprintf("%s/%d", i.Source.Addr, i.Source.DB), Pattern: []byte(i.Pattern), Target: i.TargetID,
+		ChangeCounters: i.source.info.formatChangeCounters(),
 	}
 	if i.checkpoint, err = loadCheckpoint(i.CheckpointPath, header); err != nil {
 		return result, err
@@ -113,7 +121,7 @@ func (i *importer) runPhases(ctx context.Context) (result Result, err error) {
 	if err := i.source.waitForPrimary(ctx); err != nil {
 		return result, err
 	}
-	if err := i.source.checkFreeMemory(ctx, nil); err != nil {
+	if err := i.checkFreeMemory(ctx, nil); err != nil {
 		return result, err
 	}
 	if i.keysByShard, err = i.source.listKeys(ctx, i.Pattern, i.Progress, i.skipKey); err != nil {
@@ -126,7 +134,7 @@ func (i *importer) runPhases(ctx context.Context) (result Result, err error) {
 	}
 	result.ResumedKeyCount = i.removeKeys(i.checkpoint.hasCopied)
 	ranges, _ := splitRanges(i.keysByShard)
-	if err := i.source.checkFreeMemory(ctx, ranges); err != nil {
+	if err := i.checkFreeMemory(ctx, ranges); err != nil {
 		return result, err
 	}
 	if err := i.checkKeys(ctx); err != nil {
@@ -153,7 +161,18 @@ func (i *importer) runPhases(ctx context.Context) (result Result, err error) {
 	if i.IsCheckOnly {
 		return result, nil
 	}
+	if err := i.deleteReceipts(ctx); err != nil {
+		return result, fmt.Errorf("%w; repeat the command to resume from %s", err, i.CheckpointPath)
+	}
 	return result, i.checkpoint.remove()
+}
+
+// checkFreeMemory applies only while the source serves. An import of all keys follows the stop of its writers, so a full source can be read.
+func (i *importer) checkFreeMemory(ctx context.Context, ranges []keyRange) error {
+	if !i.IsCheckOnly && i.Pattern == "*" {
+		return nil
+	}
+	return i.source.checkFreeMemory(ctx, ranges)
 }
 
 // explainRefusal returns nil if the problems that were reported allow the import.
@@ -203,6 +222,10 @@ func (i *importer) inspectShards(ctx context.Context) (occupiedCount int, err er
 				id, err = i.Target.FindShardID(ctx, shard)
 				isResumed = id == startedID
 			}
+			var receipts []keyInterval
+			if err == nil && hasKeys && isResumed {
+				receipts, err = i.Target.readReceipts(ctx, i.checkpoint.formatReceiptKey(shard))
+			}
 			if err != nil {
 				return err
 			}
@@ -210,7 +233,10 @@ func (i *importer) inspectShards(ctx context.Context) (occupiedCount int, err er
 			defer i.mutex.Unlock()
 			if !hasKeys || !isResumed {
 				i.checkpoint.clearRanges(shard)
+			} else {
+				i.checkpoint.addRanges(shard, receipts)
 			}
+			i.replacedShards[shard] = hasKeys && i.ReplacesKeys
 			if hasKeys && !isResumed && !i.ReplacesKeys {
 				occupiedCount++
 				i.ReportProblem(fmt.Sprintf("shard %q already has keys", shard))
@@ -284,8 +310,8 @@ func (i *importer) copyKeys(ctx context.Context) error {
 		}
 	}
 	for key := range i.checkpoint.temporaryKeys {
-		if err := i.Target.Client.Do(ctx, "del", key, key+sequenceSuffix).Err(); err != nil {
-			return fmt.Errorf("delete the temporary key %q: %w", key, err)
+		if err := i.Target.deleteKeys(ctx, key, key+sequenceSuffix); err != nil {
+			return err
 		}
 	}
 	var preparations sync.Map
@@ -294,8 +320,29 @@ func (i *importer) copyKeys(ctx context.Context) error {
 		if err := prepare.(func() error)(); err != nil {
 			return err
 		}
-		return i.copyRange(ctx, copied)
+		err := i.copyRange(ctx, copied)
+		if client.IsConditionFailed(err) {
+			return fmt.Errorf("a client has written a key that the import would overwrite: delete it from the cluster or the source, or pass --replace: %w", err)
+		}
+		return err
 	})
+}
+
+// deleteReceipts runs after the last write.
+func (i *importer) deleteReceipts(ctx context.Context) error {
+	if err := i.checkpoint.storeRanges(); err != nil {
+		return err
+	}
+	shards := maps.Clone(i.checkpoint.startedShardIDs)
+	for shard := range i.keysByShard {
+		shards[shard] = ""
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(MaxTaskCount)
+	for shard := range shards {
+		group.Go(func() error { return i.Target.deleteKeys(ctx, i.checkpoint.formatReceiptKey(shard)) })
+	}
+	return group.Wait()
 }
 
 func (i *importer) prepareShard(ctx context.Context, shard string) error {
@@ -310,7 +357,7 @@ func (i *importer) prepareShard(ctx context.Context, shard string) error {
 }
 
 func (i *importer) copyRange(ctx context.Context, copied keyRange) error {
-	writer := &rangeWriter{target: i.Target, checkpoint: i.checkpoint, progress: i.Progress, shard: copied.shard}
+	writer := &rangeWriter{target: i.Target, checkpoint: i.checkpoint, progress: i.Progress, shard: copied.shard, replacesKeys: i.replacedShards[copied.shard]}
 	err := i.source.readKeys(ctx, copied.keys, func(value *sourceValue) error {
 		err := writer.writeKey(ctx, value, i.source.convertValue)
 		if isUnsupported(err) && i.SkipsUnsupported { // The key has changed since the check.
@@ -327,6 +374,5 @@ func (i *importer) copyRange(ctx context.Context, copied keyRange) error {
 	if err != nil {
 		return err
 	}
-	first, last := copied.keys[0].name, copied.keys[len(copied.keys)-1].name
-	return i.checkpoint.append(checkpointRecord{CopiedShard: copied.shard, FirstKey: []byte(first), LastKey: []byte(last)})
+	return i.checkpoint.appendRange(copied.shard, keyInterval{copied.keys[0].name, copied.keys[len(copied.keys)-1].name})
 }

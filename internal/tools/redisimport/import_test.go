@@ -183,11 +183,12 @@ func TestInterruptedImportResumes(t *testing.T) {
 	f.expectRefusal("belongs to the import of")
 	f.config.Pattern = "*"
 	// An emptied shard is copied again, also after a run that has only begun with it.
-	for index := range 10 {
-		f.call(f.target, "del", fmt.Sprint("{a}\xff", index+1))
-	}
+	keys, _ := f.target.Scan(t.Context(), 0, "{a}*", 100).Val()
+	f.target.Del(t.Context(), keys...)
+	f.expectKeyCount("a", 0)
 	f.interruptImport(1)
-	f.call(f.target, "set", "{a}\xff1", "written by the interrupted run")
+	f.call(f.target, "set", "{a}\xff1", "written meanwhile")
+	f.config.ReplacesKeys = true
 	if result := f.expectImport(); result.ResumedKeyCount != 10 || result.KeyCount != 21 || result.MayHaveChanged {
 		t.Errorf("result %+v, expected 10 resumed keys and 21 copied ones", result)
 	}

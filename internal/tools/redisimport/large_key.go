@@ -41,7 +41,7 @@ type largeKeyWriter struct {
 
 func (w *rangeWriter) startLargeKey(ctx context.Context, isOrdered bool, commands []command) (*largeKeyWriter, error) {
 	large := &largeKeyWriter{
-		rangeWriter: w, temporaryKey: "{" + w.shard + "}sunkv-import:" + rand.Text(), isOrdered: isOrdered, open: new(block), previousDone: make(chan struct{}),
+		rangeWriter: w, temporaryKey: formatInternalKey(w.shard, rand.Text()), isOrdered: isOrdered, open: new(block), previousDone: make(chan struct{}),
 	}
 	close(large.previousDone)
 	large.inFlight, large.inFlightContext = errgroup.WithContext(ctx)
@@ -129,11 +129,12 @@ func (w *largeKeyWriter) finish(ctx context.Context, value *sourceValue, exists 
 	if !isComplete {
 		last.addBlock(newBlock(w.temporaryKey, newCommand("del")))
 	} else {
-		last.addBlock(newBlock(value.key, newCommand("del")))
+		last.addBlock(w.newKeyStart(value.key))
 		last.addBlock(newBlock(w.temporaryKey, newCommand("rename", value.key)))
 		if value.expiryMs > 0 {
 			last.addBlock(newBlock(value.key, newExpiryCommand(value)))
 		}
+		last.addBlock(w.newReceipt(keyInterval{value.key, value.key}))
 	}
 	// A hash ends when its last field expires.
 	if err := w.commitBlock(ctx, last); err != nil && (value.kind != hashKind || !redis.HasErrorPrefix(err, "no such key")) {

@@ -56,7 +56,7 @@ func openSource(ctx context.Context, given *redis.Options) (*source, error) {
 	s.client = redis.NewClient(&readOptions)
 	var err error
 	if s.info, err = fetchInfo(ctx, s.stateClient); err == nil {
-		err = s.detectCommands(ctx)
+		err = cmp.Or(s.detectCommands(ctx), s.info.checkEvictionPolicy())
 	}
 	if err != nil {
 		s.close()
@@ -163,7 +163,7 @@ func (s *source) listKeys(ctx context.Context, pattern string, progress *Progres
 func (s *source) describeKeys(ctx context.Context, names []string, skipKey func(string, error)) (keys []sourceKey, err error) {
 	var commands [][]any
 	sampleCount := defaultSampleCount
-	if s.info.mayEvict() {
+	if s.info.hasMemoryLimit() {
 		sampleCount = 0 // checkFreeMemory needs exact sizes, for which the source visits every element.
 	}
 	for _, name := range names {

@@ -18,7 +18,7 @@ const (
 	stateCheckInterval = 100 * time.Millisecond
 	// connectionMemoryBytes covers the source's buffers for the connections, and for the listing of keys.
 	connectionMemoryBytes = 8 << 20
-	// replyMemoryFactor estimates a reply's size from the MEMORY USAGE of its keys.
+	// replyMemoryFactor estimates a reply's size from the MEMORY USAGE of its keys. checkSince ends a run for which that is too low.
 	replyMemoryFactor = 2
 )
 
@@ -43,9 +43,16 @@ func (i sourceInfo) parseInteger(name string) int64 {
 
 func (i sourceInfo) isReplica() bool { return i["master_link_status"] != "" }
 
-// mayEvict reports whether the memory of replies can make the source delete keys. By default, a replica evicts nothing.
-func (i sourceInfo) mayEvict() bool {
-	return i.parseInteger("maxmemory") > 0 && i["maxmemory_policy"] != "noeviction" && !i.isReplica()
+// hasMemoryLimit reports whether replies count against a limit. By default, a replica ignores maxmemory.
+func (i sourceInfo) hasMemoryLimit() bool { return i.parseInteger("maxmemory") > 0 && !i.isReplica() }
+
+// checkEvictionPolicy refuses a source whose replies can make it delete keys. No free memory is safe, because the reply for a
+// compressed list or a stream can be any multiple of its MEMORY USAGE.
+func (i sourceInfo) checkEvictionPolicy() error {
+	if policy := i["maxmemory_policy"]; i.hasMemoryLimit() && policy != "noeviction" {
+		return fmt.Errorf("its maxmemory-policy is %s, so the memory for replies would evict keys: import from a replica, or set the policy to noeviction", policy)
+	}
+	return nil
 }
 
 // formatChangeCounters returns a text that changes with each write, save and restart of the source.
@@ -53,13 +60,15 @@ func (i sourceInfo) formatChangeCounters() string {
 	return strings.Join([]string{i["run_id"], i["rdb_saves"], i["rdb_last_save_time"], i["rdb_changes_since_last_save"]}, " ")
 }
 
-// checkSince returns an error if reads since the state start can have missed a key that no client has changed.
+// checkSince returns an error if reads since the state start can have harmed the source, or missed a key that no client has changed.
 func (i sourceInfo) checkSince(start sourceInfo) error {
 	switch evictedCount := i.parseInteger("evicted_keys") - start.parseInteger("evicted_keys"); {
 	case i["run_id"] != start["run_id"]:
 		return errors.New("it has restarted, or another server has its address, so a scan can have missed keys")
 	case evictedCount != 0:
-		return fmt.Errorf("it has evicted %d keys: raise maxmemory, or set maxmemory-policy to noeviction", evictedCount)
+		return fmt.Errorf("it has evicted %d keys: set maxmemory-policy to noeviction", evictedCount)
+	case i.hasMemoryLimit() && i["errorstat_OOM"] != start["errorstat_OOM"]:
+		return errors.New("it has refused writes for lack of memory: raise maxmemory, import from a replica, or stop its writers")
 	case i["master_sync_in_progress"] == "1":
 		return errors.New("it is a replica that has not finished its synchronization")
 	case i.isReplica() && i["master_link_status"] != "up":
@@ -101,10 +110,10 @@ func (s *source) waitForPrimary(ctx context.Context) error {
 	})
 }
 
-// checkFreeMemory returns an error if reading ranges can make the source evict keys. Each connection reads one range at a time.
+// checkFreeMemory returns an error if reading ranges is likely to make the source refuse writes. Each connection reads one range at a time.
 func (s *source) checkFreeMemory(ctx context.Context, ranges []keyRange) error {
 	info, err := s.checkState(ctx, s.stateClient)
-	if err != nil || !info.mayEvict() {
+	if err != nil || !info.hasMemoryLimit() {
 		return s.wrapError(err)
 	}
 	slices.SortFunc(ranges, func(a, b keyRange) int { return cmp.Compare(b.sizeBytes, a.sizeBytes) })
@@ -116,6 +125,6 @@ func (s *source) checkFreeMemory(ctx context.Context, ranges []keyRange) error {
 	if freeBytes >= neededBytes {
 		return nil
 	}
-	return s.wrapError(fmt.Errorf("it has %d bytes left below maxmemory, and replies can need %d, so it would evict keys: "+
-		"raise maxmemory, set maxmemory-policy to noeviction, or import from a replica", freeBytes, neededBytes))
+	return s.wrapError(fmt.Errorf("it has %d bytes left below maxmemory, and replies can need %d, so it would refuse writes: "+
+		"raise maxmemory, import from a replica, or stop its writers and import all keys", freeBytes, neededBytes))
 }

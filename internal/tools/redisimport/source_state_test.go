@@ -66,19 +66,37 @@ const (
 func TestSourceEvictsNoKey(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	// MEMORY USAGE samples only the first elements of the list.
 	f.runLua(volatileKeys + `for index = 1, 30000 do call('rpush', 'list', index) end for index = 1, 200 do call('rpush', 'list', string.rep('d', 100000)) end`)
 	usedBytes := f.readSourceCounter("Memory", "used_memory")
-	for _, freeBytes := range []int64{1 << 20, 18 << 20} {
+	for _, freeBytes := range []int64{1 << 20, 18 << 20, 1 << 30} {
 		f.call(f.source, "config", "set", "maxmemory", usedBytes+freeBytes, "maxmemory-policy", "volatile-lru")
 		f.expectRefusal("would evict keys")
 	}
-	f.call(f.source, "config", "set", "maxmemory", usedBytes+100<<20)
+	f.call(f.source, "config", "set", "maxmemory", usedBytes+1<<20, "maxmemory-policy", "noeviction")
 	f.expectImport()
 	if count := f.readSourceCounter("Stats", "evicted_keys"); count != 0 {
 		t.Errorf("the source has evicted %d keys", count)
 	}
 	f.expectKeyCount("default", 5001)
+}
+
+func TestCheckLeavesMemoryForTheWritersOfItsSource(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	// MEMORY USAGE samples only the first elements of the list.
+	f.runLua(`for index = 1, 30000 do call('rpush', 'list', index) end for index = 1, 200 do call('rpush', 'list', string.rep('d', 100000)) end`)
+	usedBytes := f.readSourceCounter("Memory", "used_memory")
+	f.config.IsCheckOnly = true
+	f.call(f.source, "config", "set", "maxmemory", usedBytes+18<<20)
+	f.expectRefusal("would refuse writes")
+	f.call(f.source, "config", "set", "maxmemory", usedBytes+100<<20)
+	f.expectImport()
+	f.runBeforeCommand("lrange", func() {
+		f.source.Do(t.Context(), "config", "set", "maxmemory", 1)
+		f.source.Set(t.Context(), "refused", 1, 0)
+		f.source.Do(t.Context(), "config", "set", "maxmemory", usedBytes+100<<20)
+	})
+	f.expectRefusal("it has refused writes")
 }
 
 func TestEvictionFailsTheImport(t *testing.T) {

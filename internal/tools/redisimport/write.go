@@ -72,15 +72,26 @@ type rangeWriter struct {
 	checkpoint *checkpoint
 	progress   *Progress
 	shard      string
-	// pending holds pendingKeyCount small keys.
+	// replacesKeys allows overwriting existing keys.
+	replacesKeys bool
+	// pending holds pendingKeyCount small keys, those of pendingKeys.
 	pending         block
+	pendingKeys     keyInterval
 	pendingKeyCount int64
+}
+
+// newKeyStart returns the command that precedes those that create key.
+func (w *rangeWriter) newKeyStart(key string) *block {
+	if w.replacesKeys {
+		return newBlock(key, newCommand("del"))
+	}
+	return newBlock(key, newCommand("require", "absent"))
 }
 
 type convertFunction func(context.Context, *sourceValue, func(command) error) (exists bool, err error)
 
 func (w *rangeWriter) writeKey(ctx context.Context, value *sourceValue, convert convertFunction) error {
-	small := newBlock(value.key, newCommand("del"))
+	small := w.newKeyStart(value.key)
 	var large *largeKeyWriter
 	exists, err := convert(ctx, value, func(added command) error {
 		if large != nil {
@@ -106,7 +117,11 @@ func (w *rangeWriter) writeKey(ctx context.Context, value *sourceValue, convert 
 	if !w.pending.canAdd(small) {
 		err = w.flush(ctx)
 	}
+	if w.pendingKeyCount == 0 {
+		w.pendingKeys.first = value.key
+	}
 	w.pending.addBlock(small)
+	w.pendingKeys.last = value.key
 	w.pendingKeyCount++
 	return err
 }
@@ -118,6 +133,10 @@ func newExpiryCommand(value *sourceValue) command {
 }
 
 func (w *rangeWriter) flush(ctx context.Context) error {
+	if w.pendingKeyCount == 0 {
+		return nil
+	}
+	w.pending.addBlock(w.newReceipt(w.pendingKeys))
 	if err := w.commitBlock(ctx, &w.pending); err != nil {
 		return err
 	}

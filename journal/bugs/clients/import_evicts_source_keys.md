@@ -16,4 +16,4 @@ Status: fixed
 
 **Cost.** Some sources that pages would have spared are refused until their policy is `noeviction`. `MEMORY USAGE ... SAMPLES 0` pauses an evicting source for each large collection. A large key takes up to nine more pages.
 
-**Limits.** The factor of two is an estimate. Compressed lists, and streams with long repeated field names, have larger replies. The source's own writers can also use up the free memory. The import then stops at the first eviction, but cannot undo it.
+**Limits.** The factor of two was too low for compact values, so the import now [refuses every source that may evict](import_evicts_source_with_compact_values.md).
