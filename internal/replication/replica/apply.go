@@ -349,7 +349,7 @@ func (r *Replica) startApply() {
 	}
 	task.entries, task.state, task.maxVersion, task.readState = r.unapplied[:count], r.state, r.findMaxVersion(), &r.readState
 	r.requests.addWatches(task, true)
-	task.effects, task.hashedEpoch = r.leadership.newEffectCapture(), r.hashedEpoch
+	task.effects, task.hashedEpoch = r.leadership.newEffectCapture(), uint64(r.hashedEpoch)
 	r.io.isApplying, r.ensureOutput().Apply = true, task
 }
 

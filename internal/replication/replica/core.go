@@ -43,6 +43,8 @@ type core struct {
 	ReplicaState
 	// hasHadVisibilityTime reports that an entry with a visibility time was ever appended.
 	hasHadVisibilityTime bool
+	// hashedEpoch is the argument of SetHashedEpoch.
+	hashedEpoch uint32
 
 	// windowWaiter is nil unless the replica waits for the node's write window. It outlives writes that were refused meanwhile, so
 	// that their next attempts keep its position. Once granted, it lasts until the end of the next Process.

@@ -140,7 +140,7 @@ func (r *Replica) buildView() View {
 	view := View{
 		TimestampMs: r.state.TimestampMs, lease: r.leases.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
 		visibleLimit: math.MaxUint64, generation: r.computeGeneration(), version: uint16(r.state.Version),
-		RequiresHashes: r.state.RequiresHashesIn(r.hashedEpoch),
+		RequiresHashes: r.state.RequiresHashesIn(uint64(r.hashedEpoch)),
 	}
 	if !r.ServesClients() || !r.CanRead() {
 		view.lease = lease.Lease{}

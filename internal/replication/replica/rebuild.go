@@ -34,7 +34,7 @@ func (r *Replica) SetDamaged(isDamaged bool) (hasChanged bool) {
 
 // SetHashedEpoch sets the argument of shard.State.RequiresHashesIn.
 func (r *Replica) SetHashedEpoch(epoch uint64) (hasChanged bool) {
-	hasChanged, r.hashedEpoch = epoch != r.hashedEpoch, epoch
+	hasChanged, r.hashedEpoch = uint32(epoch) != r.hashedEpoch, uint32(epoch)
 	return hasChanged
 }
 

@@ -45,8 +45,6 @@ type Replica struct {
 	catchUp    *catchUp
 	readState  ReadState
 
-	// hashedEpoch is the argument of SetHashedEpoch.
-	hashedEpoch uint64
 	matchedTerm uint64
 	reported    reportedStatus
 }
