@@ -32,6 +32,9 @@ type Policy struct {
 // NewPolicy returns the Policy of a new connection.
 func (v *View) NewPolicy() Policy { return Policy{view: v} }
 
+// HasSeveralNodes reports whether the connection has fetched a slot map with more than one node.
+func (p *Policy) HasSeveralNodes() bool { return hasSeveralNodes(p.fetched.ranges) }
+
 // Request describes a command to Route.
 type Request struct {
 	Shard       string

@@ -48,6 +48,10 @@ func (c *connection) dispatch(words [][]byte) (err error) {
 		return queueInBlock(c, c.transaction.block.AddCommand(commandSpec, words))
 	case commandSpec.IsWatch():
 		return watchKeys(c, commandSpec, words)
+	case len(words) == 1 && commandSpec.Name == "dbsize":
+		if err := c.checkPlainDBSize(); err != nil {
+			return err
+		}
 	}
 	if err := commandSpec.Encode(&c.request, c.session.protocol, words); err != nil {
 		_, isCrossShard := errors.AsType[command.CrossShardError](err)

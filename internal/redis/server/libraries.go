@@ -41,6 +41,7 @@ func (s *session) observeLibraryName(words [][]byte) {
 	}
 	name, _, _ := bytes.Cut(words[3], []byte("("))
 	s.sharingLibrary, s.reconnectingLibrary, s.resendTimeout = "", "", resendTimeouts[string(name)]
+	s.sumsKeyCounts = string(name) == "go-redis" || bytes.HasPrefix(name, []byte(glideLibraryPrefix))
 	if slices.Contains(sharedConnectionLibraries, string(name)) {
 		s.sharingLibrary, s.reconnectingLibrary = string(name), string(name)
 	} else if bytes.HasPrefix(name, []byte(glideLibraryPrefix)) {
@@ -70,4 +71,22 @@ func (s *session) checkWatchAllowed() error {
 	}
 	return spec.Errorf("ERR WATCH is refused, because %s loses it when it reconnects: use a script with EVAL or put REQUIRE in the MULTI block instead, "+
 		"or accept lost updates with `sunkv settings --allow-shared-watch`", s.reconnectingLibrary)
+}
+
+const errKeyCountIsSummed = spec.Error("ERR a cluster client adds the DBSIZE of all nodes, and each counts the whole shard: send DBSIZE SHARD default to one node")
+
+// recordSlotMapFetch follows each CLUSTER command.
+func (c *connection) recordSlotMapFetch() {
+	if c.session.sumsKeyCounts && c.routing.HasSeveralNodes() {
+		c.server.hasSummingClient.Store(true)
+	}
+}
+
+// checkPlainDBSize refuses a DBSIZE that a cluster client may add to those of other nodes. Its pooled connections look like those of a standalone client, so
+// only the node that has given it the slot map can tell. One refusal fails the client's whole call.
+func (c *connection) checkPlainDBSize() error {
+	if c.session.sumsKeyCounts && c.server.hasSummingClient.Load() {
+		return errKeyCountIsSummed
+	}
+	return nil
 }

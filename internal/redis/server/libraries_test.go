@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/server"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/topology"
@@ -193,4 +195,30 @@ func TestSlotChangeDoesNotAffectASharedConnection(t *testing.T) {
 			reader.ExpectReplies(`{"{foo}s" [["1-0"...`)
 		})
 	}
+}
+
+func TestPlainDBSizeIsRefusedOnceASummingLibraryHasFetchedTheSlotMap(t *testing.T) {
+	testLibraries(t, []string{"go-redis(,go1.26)", "GlideJS"}, func(t *testing.T, f *fixture) {
+		f.client.Expect("DBSIZE", ":0")
+		other := resptest.Dial(t, f.server.Address)
+		other.Expect("CLIENT SETINFO LIB-NAME go-redis", "+OK")
+		other.Call("CLUSTER", "SLOTS")
+		expectErrorWith(t, f.client.Call("DBSIZE"), "DBSIZE SHARD default")
+		f.client.Expect("DBSIZE SHARD default", ":0")
+		other.Expect("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+		other.Expect("DBSIZE", ":0")
+	})
+}
+
+func TestPlainDBSizeOfAnUnnamedClusterClientIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.servesReads.Store(true)
+	f.server.AssignRanges(splitSlots(secondNode, f.server.Self())...)
+	resptest.Dial(t, f.server.Address).Call("CLUSTER", "SLOTS")
+	knownbug.ExpectFailure(t, "journal/bugs/clients/cluster_clients_multiply_dbsize.md", `each node answers`, func() error {
+		if reply := f.client.Call("DBSIZE"); reply.Type != '-' {
+			return fmt.Errorf("each node answers with %v, which the client adds up", reply)
+		}
+		return nil
+	})
 }

@@ -189,6 +189,7 @@ func runHello(c *connection, arguments [][]byte) error {
 }
 
 func runCluster(c *connection, arguments [][]byte) error {
+	defer c.recordSlotMapFetch()
 	if command.IsSubcommand(arguments, "shards", 0) {
 		return c.setReplies(c.routing.AppendShards(c.replies, c.session.protocol, c.session.sharingLibrary, c.receiptTime))
 	}

@@ -91,6 +91,8 @@ type Server struct {
 	pauses       *pauseDetector
 	// failoverPauseEnd is the mono.Time at which the last pause of at least the command deadline was noticed.
 	failoverPauseEnd atomic.Int64
+	// hasSummingClient is set once a connection with sumsKeyCounts has fetched a slot map with several nodes.
+	hasSummingClient atomic.Bool
 	// pausedConnectionCount counts those that wait for their clients because memory was scarce. They resume only when their clients read.
 	pausedConnectionCount atomic.Int64
 

@@ -25,6 +25,8 @@ type session struct {
 	reconnectingLibrary string
 	// resendTimeout is the time after which the declared library resends a command by default, or 0.
 	resendTimeout time.Duration
+	// sumsKeyCounts is set if the cluster client of the declared library adds the DBSIZE of all nodes.
+	sumsKeyCounts bool
 	// isBackground is kv.Request.IsBackground of the connection's requests.
 	isBackground bool
 	// isDemandOff is set by CLIENT DEMAND OFF.

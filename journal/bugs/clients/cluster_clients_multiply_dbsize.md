@@ -1,14 +1,17 @@
 # Cluster clients multiply DBSIZE by the region's number of nodes
 
-Status: open
+Status: partly fixed
 
-**Found by** an independent check of the clients (a model). Its figures and line numbers are of 44e360f7. No fix has been attempted.
+**Found by** an independent check of the clients (a model), on real processes.
 
-- **Trigger:** `DBSize` of go-redis's `ClusterClient`, in a region with two nodes and 10 keys in `default`.
-- **Symptom:** 20. `dbsize()` of GLIDE's cluster client returned 20 too (one run). redis-py's cluster client asks one node, and returned 10.
-- **Cause:** such a client adds the replies of all primaries, and every node counts the whole shard (internal/redis/command/key_statistics.go:19).
-- **Repeated:** 3 of 3. Control (one node per region): exit 0.
-- **Same mistake:** `scan_iter` of redis-py's cluster client, which is documented.
-- **Untried fix:** document it beside `SCAN`, and recommend `DBSIZE SHARD name` through `Do`, which returned 10. A node cannot recognize the client, because its pooled connections have not fetched the slot map.
+**Symptom.** `DBSize` of go-redis's `ClusterClient` returned 20 for 10 keys, in a region with two nodes. So did GLIDE's cluster client.
 
-**Test.** `test/knownbugs/testdata/slow/cluster_clients_multiply_dbsize.py`.
+**Cause.** Such a client adds the replies of all primaries, and every node counts the whole shard. No number suits both it and a standalone client, and their connections send the same commands.
+
+**Fix.** A node that has given go-redis or GLIDE a slot map with several nodes refuses a plain `DBSIZE` from those libraries, which fails the client's call. The error names `DBSIZE SHARD default`.
+
+**Cost.** Their standalone clients get that error too, at a node that a cluster client uses.
+
+**What remains.** The sum is still wrong for a client that sends no library name, and after a restart of the node that gave it the map, until it fetches another. Refusing all unnamed clients would break `redis-cli`.
+
+**Tests.** `TestPlainDBSizeIsRefusedOnceASummingLibraryHasFetchedTheSlotMap`, and the expected failure `TestPlainDBSizeOfAnUnnamedClusterClientIsRefused`.
