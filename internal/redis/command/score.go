@@ -40,7 +40,11 @@ func parseScore(text []byte) (value float64, ok bool) {
 func (e *execution) parseChargedScore(text []byte) (value float64, ok bool) {
 	const maxShortScoreBytes, minNormalExponent = len("-1.2345678901234567e-308"), -1021
 	value, ok = parseScore(text)
-	if _, exponent := math.Frexp(value); e.version >= 4 && (len(text) > maxShortScoreBytes || exponent <= minNormalExponent) {
+	_, exponent := math.Frexp(value)
+	if isOutOfRange := !ok && (value == 0 || math.IsInf(value, 0)); e.version >= 6 && isOutOfRange && len(text) > 0 && len(text) < maxFloatBytes {
+		exponent = minNormalExponent
+	}
+	if e.version >= 4 && (len(text) > maxShortScoreBytes || exponent <= minNormalExponent) {
 		e.charge(max(exponent, -exponent) * (scoreExponentChargeBytes + len(text)/maxShortScoreBytes))
 	}
 	return value, ok

@@ -37,12 +37,16 @@ type rangeQuery struct {
 	offset, limit int
 }
 
-func (k rangeKind) parseBound(text []byte) (rangeBound, error) {
+func (k rangeKind) parseBound(e *execution, text []byte) (rangeBound, error) {
 	operand, isExclusive := bytes.CutPrefix(text, []byte("("))
 	switch k {
 	case rangeByScore:
+		parse := e.parseChargedScore
+		if e.version < 6 {
+			parse = parseScore
+		}
 		// Unlike a score, a bound may be empty or overflow.
-		value, ok := parseScore(operand)
+		value, ok := parse(operand)
 		if !ok && len(operand) > 0 && !math.IsInf(value, 0) {
 			return rangeBound{}, spec.Error("ERR min or max is not a float")
 		}
@@ -91,13 +95,13 @@ func (q *rangeQuery) parseOptions(options [][]byte) error {
 }
 
 // parseRangeQuery parses two bounds and the options after them.
-func parseRangeQuery(kind rangeKind, reverse bool, arguments [][]byte) (rangeQuery, error) {
+func parseRangeQuery(e *execution, kind rangeKind, reverse bool, arguments [][]byte) (rangeQuery, error) {
 	query := rangeQuery{kind: kind, reverse: reverse, limit: -1}
 	if err := query.parseOptions(arguments[2:]); err != nil {
 		return query, err
 	}
-	first, firstErr := query.kind.parseBound(arguments[0])
-	second, secondErr := query.kind.parseBound(arguments[1])
+	first, firstErr := query.kind.parseBound(e, arguments[0])
+	second, secondErr := query.kind.parseBound(e, arguments[1])
 	if query.lower, query.upper = first, second; query.reverse && query.kind != rangeByRank {
 		query.lower, query.upper = second, first
 	}
@@ -154,7 +158,7 @@ func (q *rangeQuery) applyLimit(start, end int) (limitedStart, limitedEnd int) {
 // newRangeHandler returns a handler for a key, two bounds and options.
 func newRangeHandler(kind rangeKind, reverse bool, run func(e *execution, z *sortedSet, query *rangeQuery) error) handler {
 	return func(e *execution, arguments [][]byte) error {
-		query, err := parseRangeQuery(kind, reverse, arguments[1:])
+		query, err := parseRangeQuery(e, kind, reverse, arguments[1:])
 		if err != nil {
 			return err
 		}

@@ -67,6 +67,13 @@ func TestMergedInstructionsTakeAStepForEachPart(t *testing.T) {
 	}
 }
 
+func TestComparisonInAConcatenationIsCharged(t *testing.T) {
+	const source = "local s, copied = ('a'):rep(1e6) .. 'a', ('a'):rep(1e6 + 1) for i = 1, 100 do local joined = copied .. '' end"
+	if _, stepCount, err := runProgram(compileScript(t, source)); stepCount < 400_000 || err != nil {
+		t.Errorf("100 comparisons of 1 MB took %d steps with the error %v, expected at least 400000", stepCount, err)
+	}
+}
+
 func TestWhileLoopsJumpToTheirCondition(t *testing.T) {
 	for _, condition := range []string{"(false and 5 or i) < 3", "(nil and i or {x = i < 3}).x", "(true and i) + 1 < 4", "(1 and assert)(i + 1) < 4"} {
 		body := "local i, count = 0, 0 if i == 0 then end count = count + 10 while " + condition + " do i = i + 1 count = count + 1 end return count"

@@ -140,7 +140,10 @@ func (c call) joinArguments(first, last int) lua.LString {
 	buffer := &c.lastConcatenation
 	if buffer.Len() > 0 && buffer.String() == parts[0] {
 		c.chargeSteps(buffer.Len() / (16 * copiedBytesPerStep))
-		parts, byteCount = parts[1:], byteCount-buffer.Len()
+		if parts, byteCount = parts[1:], byteCount-buffer.Len(); byteCount == 0 && c.version >= 6 {
+			// Only a loop that appends nothing can compare the same copy of the buffer again, byte by byte.
+			c.chargeSteps(buffer.Len() / (4 * copiedBytesPerStep))
+		}
 		// The buffer's own capacity depends on the version of Go.
 		if buffer.Len()+byteCount > c.concatenationCapacity {
 			c.concatenationCapacity = 2 * (buffer.Len() + byteCount)
