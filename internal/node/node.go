@@ -208,6 +208,7 @@ func (b *boot) createServices() (err error) {
 	b.status = status.New(status.Config{
 		Loop: b.loop, Network: b.transport, Topology: b.services.Topology, ClusterTime: b.services.Liveness.ClusterTime, BuildReport: b.buildReport,
 		BuildActivity: b.buildActivity, Host: b.services.Host, ReadRequestTotals: b.services.Demand.RequestTotals,
+		FindCutRegions: b.services.Membership.FindCutRegions,
 	})
 	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = router.ClientExecutor{Router: b.services.Router}, b.services.Topology, b.services.PubSub
 	serverConfig.HasNoResponsivePeer = b.services.Membership.HasNoResponsivePeer

@@ -1,6 +1,7 @@
 package status_test
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"testing"
@@ -27,6 +28,8 @@ type fixture struct {
 	*virtualcluster.Cluster
 	t     *testing.T
 	tokyo *virtualcluster.Node
+	// observer is the node that is asked for the warnings. It is tokyo by default.
+	observer *virtualcluster.Node
 	// statusServices holds the service of each boot, and usedBytes the disk use by node name.
 	statusServices map[*services.Services]*status.Service
 	usedBytes      map[string]int64
@@ -55,6 +58,7 @@ func (f *fixture) collectWarnings() (texts []string) {
 			f.statusServices[node.Services] = status.New(status.Config{
 				Loop: node.Node, Network: node.Node, Topology: node.Topology, ClusterTime: node.Liveness.ClusterTime,
 				BuildReport: node.BuildReport, BuildActivity: node.BuildActivity, ReadRequestTotals: node.Demand.RequestTotals,
+				FindCutRegions: node.Membership.FindCutRegions,
 			})
 		}
 	}
@@ -65,7 +69,7 @@ func (f *fixture) collectWarnings() (texts []string) {
 		}
 		texts = append(texts, string(text))
 	}
-	service := f.statusServices[f.tokyo.Services]
+	service := f.statusServices[cmp.Or(f.observer, f.tokyo).Services]
 	service.Collect(func(summary adminapi.Status) { addText(summary.Warnings) })
 	service.CollectOverview(func(overview adminapi.Overview) { addText(overview.Warnings) })
 	f.WaitUntil("both replies have arrived", time.Minute, func() bool { return len(texts) == 2 })

@@ -71,7 +71,7 @@ func (t *clusterTotals) findWarnings(clusterView topology.Topology) []adminapi.W
 	}
 	if failedCount > 0 && !t.HasIncompatibility {
 		warnings = append(warnings, adminapi.Warning{Code: "catalog_no_quorum", Message: fmt.Sprintf(
-			"%d of the catalog's %d shards have no quorum, which stops creations and repairs: bring back their nodes, "+
+			"%d of the catalog's %d shards have no quorum among the nodes that answer, which stops creations and repairs: bring back their nodes, "+
 				"or if their data directories are lost, run sunkv recover (or only sunkv catalog recover)", failedCount, len(t.CatalogVoterCounts))})
 	}
 	for _, node := range t.JoiningNodes {

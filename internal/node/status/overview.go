@@ -76,7 +76,9 @@ func (s *Service) CollectOverview(done func(adminapi.Overview)) {
 				finish()
 			})
 		}, func() {
-			s.relaySilentRegions(regions, func() { done(createOverview(clusterView, s.config.ClusterTime(), cacheTime, regions)) })
+			s.relaySilentRegions(regions, func() {
+				done(createOverview(clusterView, s.config.ClusterTime(), cacheTime, regions, s.cuts.summarizeCuts()))
+			})
 		})
 	}, done)
 }

@@ -51,6 +51,7 @@ func startTestCluster(t *testing.T, nodesPerRegion int) *testCluster {
 		c.services = append(c.services, New(Config{
 			Loop: node, Network: node, Topology: testTopology{c, self}, ClusterTime: node.WallTime, BuildActivity: buildTestActivity,
 			ReadRequestTotals: func() demand.RequestTotals { return demand.RequestTotals{} },
+			FindCutRegions:    func() map[topology.NodeID][]string { return nil },
 			BuildReport: func() adminapi.NodeReport {
 				c.reportCount++
 				return adminapi.NodeReport{Stats: adminapi.Stats{LeaderCount: 2000, OverdueLeaderCount: 1}}

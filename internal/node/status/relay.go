@@ -23,29 +23,38 @@ func (s *Service) findCutRegions(done func([]regionReport)) {
 	})
 }
 
-// relaySilentRegions requests the reports of silent regions through a third region, which tells a cut link from a failed region.
+// relaySilentRegions requests the reports of silent regions through all third regions, which tells cut links from a failed region.
 func (s *Service) relaySilentRegions(regions []regionReport, done func()) {
 	ownRegion := s.config.Topology.Self().Region
 	var relays []adminapi.NodeStatus
-	for _, region := range regions {
-		if len(relays) == 0 && region.AnswerCount > 0 && region.Name != ownRegion {
-			relays = s.listDelegates(region.Name)
+	var silentIndexes []int
+	for index, region := range regions {
+		switch {
+		case region.Name == ownRegion:
+		case region.AnswerCount > 0:
+			relays = append(relays, keepFirst(s.listDelegates(region.Name), 1)...)
+		default:
+			silentIndexes = append(silentIndexes, index)
 		}
 	}
-	runConcurrently(len(regions), func(index int, finish func()) {
-		name := regions[index].Name
-		if len(relays) == 0 || regions[index].AnswerCount > 0 || name == ownRegion {
-			finish()
-			return
-		}
-		s.regions.Call(relays[0].ID, peer.ClassReplication, []byte(name), regionTimeout, func(reply []byte, err error) {
-			if region := (regionReport{}); err == nil && json.Unmarshal(reply, &region) == nil && region.AnswerCount > 0 {
-				message := fmt.Sprintf("region %s does not answer %s, but answers %s: its nodes are running, so check the link", name, ownRegion, relays[0].Region)
-				region.Warnings = slices.Insert(region.Warnings, 0, adminapi.Warning{Code: codeLinkDown, Message: message})
-				region.WarningCount++
-				regions[index] = region
+	runConcurrently(len(silentIndexes), func(position int, finish func()) {
+		silent := &regions[silentIndexes[position]]
+		runConcurrently(len(relays), func(relayIndex int, finishRelay func()) {
+			relay := relays[relayIndex]
+			s.regions.Call(relay.ID, peer.ClassReplication, []byte(silent.Name), regionTimeout, func(reply []byte, err error) {
+				if region := (regionReport{}); err == nil && silent.AnswerCount == 0 && json.Unmarshal(reply, &region) == nil && region.AnswerCount > 0 {
+					message := fmt.Sprintf("region %s does not answer %s, but answers %s: its nodes are running, so check the link", silent.Name, ownRegion, relay.Region)
+					region.Warnings = slices.Insert(region.Warnings, 0, adminapi.Warning{Code: codeLinkDown, Message: message})
+					region.WarningCount++
+					*silent = region
+					finish()
+				}
+				finishRelay()
+			})
+		}, func() {
+			if silent.AnswerCount == 0 {
+				finish()
 			}
-			finish()
 		})
 	}, done)
 }

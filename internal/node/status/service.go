@@ -42,6 +42,8 @@ type Config struct {
 	// BuildActivity returns this node's activity, except for the request rates, which follow from ReadRequestTotals.
 	BuildActivity     func() adminapi.Activity
 	ReadRequestTotals func() demand.RequestTotals
+	// FindCutRegions maps each node that is silent for some nodes, but reachable through others, to the regions of the former.
+	FindCutRegions func() map[topology.NodeID][]string
 	// Host is scanned for the largest shards, unless it is nil.
 	Host shard.Host
 }
@@ -51,6 +53,7 @@ type Service struct {
 	config                       Config
 	reports, activities, regions *peer.Method
 	traffic                      *trafficMeter
+	cuts                         *cutTracker
 	region                       cachedValue[regionReport]
 	overview                     cachedValue[adminapi.Overview]
 	largestShards                cachedValue[[]adminapi.RankedShard]
@@ -58,7 +61,7 @@ type Service struct {
 
 // New registers the service with the network.
 func New(config Config) *Service {
-	s := &Service{config: config, traffic: startTrafficMeter(config)}
+	s := &Service{config: config, traffic: startTrafficMeter(config), cuts: startCutTracker(config)}
 	s.reports = peer.NewMethod(config.Loop, config.Network, kindReport, func(_ peer.Message, reply func([]byte)) { replyWithJSON(reply, s.BuildReport()) })
 	s.activities = peer.NewMethod(config.Loop, config.Network, kindActivity, s.serveActivity)
 	s.regions = peer.NewMethod(config.Loop, config.Network, kindRegion, s.serveRegion)
@@ -89,7 +92,9 @@ func (s *Service) Collect(done func(adminapi.Status)) {
 		} else {
 			s.findCutRegions(func(result []regionReport) { cutRegions = result; finish() })
 		}
-	}, func() { done(summarize(s.config.Topology, s.config.ClusterTime(), nodes, cutRegions)) })
+	}, func() {
+		done(summarize(s.config.Topology, s.config.ClusterTime(), nodes, cutRegions, s.cuts.summarizeCuts()))
+	})
 }
 
 func (s *Service) collectReports(done func([]adminapi.NodeStatus)) {

@@ -12,7 +12,7 @@ import (
 
 const maxListedWarningCount = 20
 
-func createOverview(clusterView topology.Topology, clusterTime time.Time, cacheTime time.Duration, regions []regionReport) adminapi.Overview {
+func createOverview(clusterView topology.Topology, clusterTime time.Time, cacheTime time.Duration, regions []regionReport, cuts cutSummary) adminapi.Overview {
 	self, settings := clusterView.Self(), clusterView.Settings()
 	overview := adminapi.Overview{
 		Node: self.Name, Region: self.Region, Time: settings.ScenarioClock.ToScenarioTime(clusterTime).UTC(), Speed: settings.ScenarioClock.Speed(),
@@ -20,7 +20,11 @@ func createOverview(clusterView topology.Topology, clusterTime time.Time, cacheT
 	}
 	var backlog adminapi.Backlog
 	var totals clusterTotals
+	var reachedRegions []string
 	for _, region := range regions {
+		if region.AnswerCount > 0 {
+			reachedRegions = append(reachedRegions, region.Name)
+		}
 		totals.add(region.Totals)
 		region.RoundTripMs = map[string]float64{}
 		for _, other := range regions {
@@ -31,8 +35,9 @@ func createOverview(clusterView topology.Topology, clusterTime time.Time, cacheT
 		overview.Warnings, overview.WarningCount = append(overview.Warnings, region.Warnings...), overview.WarningCount+region.WarningCount
 	}
 	clusterWarnings := append(totals.findWarnings(clusterView), findBacklogWarnings(backlog, overview.Speed)...)
-	overview.Warnings = keepFirst(append(clusterWarnings, overview.Warnings...), maxListedWarningCount)
-	overview.WarningCount += len(clusterWarnings)
+	warnings := addPartitionWarnings(clusterView, append(clusterWarnings, overview.Warnings...), cuts, reachedRegions, &totals)
+	overview.WarningCount += len(warnings) - len(overview.Warnings)
+	overview.Warnings = keepFirst(warnings, maxListedWarningCount)
 	return overview
 }
 

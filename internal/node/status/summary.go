@@ -10,13 +10,15 @@ import (
 )
 
 // summarize takes the cutRegions of findCutRegions.
-func summarize(clusterView topology.Topology, clusterTime time.Time, nodes []adminapi.NodeStatus, cutRegions []regionReport) adminapi.Status {
+func summarize(clusterView topology.Topology, clusterTime time.Time, nodes []adminapi.NodeStatus, cutRegions []regionReport, cuts cutSummary) adminapi.Status {
 	status := adminapi.Status{
 		Node: clusterView.Self().Name, ClusterTime: clusterTime.UTC(), Settings: clusterView.Settings(), Nodes: nodes,
 		Links: sumLinks(clusterView, nodes), Warnings: []adminapi.Warning{},
 	}
 	totals := sumClusterTotals(nodes)
+	var reachedRegions []string
 	for _, region := range cutRegions {
+		reachedRegions = append(reachedRegions, region.Name)
 		// A region that has answered directly after all is already in totals.
 		if !slices.ContainsFunc(nodes, func(node adminapi.NodeStatus) bool { return node.Region == region.Name && node.Report != nil }) {
 			status.Warnings = append(status.Warnings, region.Warnings[0])
@@ -26,11 +28,13 @@ func summarize(clusterView topology.Topology, clusterTime time.Time, nodes []adm
 	for _, node := range nodes {
 		status.Warnings = append(status.Warnings, findNodeWarnings(node)...)
 		if node.Report != nil {
+			reachedRegions = append(reachedRegions, node.Region)
 			addBacklog(&status.Staging, node.Report.Staging)
 		}
 	}
 	status.Warnings = append(status.Warnings, totals.findWarnings(clusterView)...)
 	status.Warnings = append(status.Warnings, findBacklogWarnings(status.Staging, status.Settings.ScenarioClock.Speed())...)
+	status.Warnings = addPartitionWarnings(clusterView, status.Warnings, cuts, reachedRegions, &totals)
 	status.IsHealthy = len(status.Warnings) == 0
 	return status
 }

@@ -16,7 +16,10 @@ import (
 
 type twoRegionTopology struct{ topology.Topology }
 
-func (twoRegionTopology) Self() topology.Node                  { return topology.Node{Name: "a-1"} }
+func (twoRegionTopology) Self() topology.Node { return topology.Node{Name: "a-1"} }
+func (twoRegionTopology) Nodes() []topology.Node {
+	return []topology.Node{{Region: "a"}, {Region: "b"}}
+}
 func (twoRegionTopology) Settings() topology.Settings          { return topology.Settings{} }
 func (twoRegionTopology) Regions() []string                    { return []string{"a", "b"} }
 func (twoRegionTopology) Locations() (_, _ topology.Locations) { return nil, nil }
@@ -38,7 +41,7 @@ func TestSummarize(t *testing.T) {
 		newNode("b-4", "live", &adminapi.NodeReport{ClockOffsetSeconds: -60, Stats: leaderless}),
 		newNode("b-6", "live", &adminapi.NodeReport{Stats: adminapi.Stats{OverdueLeaderCount: 1, DiskCheckWait: "waits"}}),
 		newNode("b-7", "live", &adminapi.NodeReport{Stats: adminapi.Stats{MissingShardCount: 1, OrphanCount: 1}}),
-	}, nil)
+	}, nil, cutSummary{})
 	var codes []string
 	for _, warning := range status.Warnings {
 		codes = append(codes, warning.Code)

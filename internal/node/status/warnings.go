@@ -60,7 +60,7 @@ var nodeChecks = []nodeCheck{
 		return formatIf(r.NotReadyReason != "" && r.Stats.DiskCheckWait == "", "is not ready: %s", r.NotReadyReason)
 	}},
 	{"shards_leaderless", func(r *adminapi.NodeReport) string {
-		return formatIf(r.Stats.OverdueLeaderCount > 0 && isServing(r), "knows no leader for %d of its shards: bring back their voters, or see sunkv recover",
+		return formatIf(r.Stats.OverdueLeaderCount > 0 && isServing(r), "knows no leader for %d of its shards: bring back their voters, or if their data directories are lost, see sunkv recover",
 			r.Stats.OverdueLeaderCount)
 	}},
 	{"requests_timing_out", func(r *adminapi.NodeReport) string {

@@ -46,6 +46,8 @@ func (s *Service) findBlocked(current *reconcileState) blockedShard {
 		failed := slices.DeleteFunc(unserved, func(name string) bool { return s.hasLiveTarget(current, name) })
 		if len(failed) > 0 {
 			addOperation(adminapi.OperationPin, describeRegionWait(failed))
+		} else if current.avoidsBrokenPath {
+			addOperation(adminapi.OperationPin, "waiting for a cut link, across which its pinned leader would not reach every region")
 		} else {
 			addOperation(adminapi.OperationPin, s.findVoterChangeBlocker(current))
 		}

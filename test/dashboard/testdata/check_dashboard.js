@@ -232,6 +232,26 @@ async function checkLossOfVoters(clusterPage, shardPage) {
   await saveScreenshot(shardPage, "unavailable");
 }
 
+/** The shard "spread" is last in each region, and first in total. */
+async function checkRankingsSumRegions(browser, origin, problems) {
+  const page = await openPage(browser, origin, problems);
+  await page.route("**/v1/overview", async (route) => {
+    const overview = await (await route.fetch()).json();
+    for (const region of overview.regions) {
+      const entries = [...[1, 2, 3].map((index) => [`${region.name}-${index}`, 200]), ["spread", 100]];
+      region.busiest_shards = entries.map(([shard, value]) => ({ shard, reads_per_hour: value }));
+      region.rankings.writes = entries.map(([shard, value]) => ({ shard, value }));
+    }
+    await route.fulfill({ json: overview });
+  });
+  await page.goto(origin);
+  for (const panel of ["#busiest", "#most-written"]) {
+    await waitForText(page, `${panel} tr:has(td) >> nth=0`, /^spread[abc], [abc], [abc]300$/);
+  }
+  await page.unrouteAll({ behavior: "wait" });
+  await page.close();
+}
+
 async function checkRankingsAndCutLink(browser, problems) {
   const origin = `http://${firstNode.admin_address}/`;
   const page = await openPage(browser, origin, problems);
@@ -246,6 +266,8 @@ async function checkRankingsAndCutLink(browser, problems) {
   await page.setViewportSize({ width: 390, height: 800 });
   assert.ok(await page.locator("a.shard").evaluateAll((links) => links.every((link) => link.scrollWidth <= link.clientWidth)), "a shard name is truncated");
   await page.setViewportSize({ width: 1440, height: 900 });
+
+  await checkRankingsSumRegions(browser, origin, problems);
 
   // A region that has just failed delays the overview, although the page's own node answers.
   let releaseOverview;

@@ -3,7 +3,7 @@
 import { renderDemand, renderLinks, renderStaging } from "./charts.js";
 import { createHTML, renderEmpty, renderPanel, renderShardLink, renderTable, renderTile } from "./dom.js";
 import { formatBytes, formatClock, formatCount, formatDayAndClock, formatQuantity, sumBy } from "./format.js";
-import { renderCapacityRankings, renderSlowReads } from "./rankings.js";
+import { rankShardTotals, renderCapacityRankings, renderSlowReads } from "./rankings.js";
 import { orderRegions, renderRegions } from "./regions.js";
 
 /** @import { Overview, Region } from "./api.js" */
@@ -65,9 +65,8 @@ function renderHealth(regions) {
 
 /** @param {Region[]} regions */
 function renderBusiestShards(regions) {
-  const rows = regions.flatMap((region) => region.busiest_shards.map((entry) => ({ ...entry, region: region.name })))
-    .sort((a, b) => b.reads_per_hour - a.reads_per_hour).slice(0, MAX_LISTED_SHARD_COUNT)
-    .map((entry) => [renderShardLink(entry.shard), entry.region, formatCount(entry.reads_per_hour)]);
+  const rows = rankShardTotals(regions.flatMap((region) =>
+    region.busiest_shards.map((entry) => ({ shard: entry.shard, region: region.name, value: entry.reads_per_hour }))));
   return renderPanel("busiest", "Busiest shards", [],
     rows.length === 0 ? renderEmpty("No shard has been read recently.") : renderTable(["Shard", "Read from", "Recent reads"], rows));
 }

@@ -26,6 +26,21 @@ function listEntries(regions, ranking, maxCountPerRegion = MAX_ROW_COUNT) {
     .sort((a, b) => b.value - a.value);
 }
 
+/**
+ * Ranks shards by the sum of their values in all regions, and names those regions by falling value.
+ * @param {{shard: string, region: string, value: number}[]} entries
+ */
+export function rankShardTotals(entries) {
+  /** @type {Map<string, {regions: Set<string>, total: number}>} */
+  const totals = new Map();
+  for (const { shard, region, value } of [...entries].sort((a, b) => b.value - a.value)) {
+    const sum = totals.get(shard) ?? { regions: new Set(), total: 0 };
+    totals.set(shard, { regions: sum.regions.add(region), total: sum.total + value });
+  }
+  return [...totals].sort(([, a], [, b]) => b.total - a.total).slice(0, MAX_ROW_COUNT)
+    .map(([shard, { regions, total }]) => [renderShardLink(shard), [...regions].join(", "), formatCount(total)]);
+}
+
 /** @param {string} id @param {string} title @param {string} emptyText @param {string[]} headings @param {Child[][]} rows */
 function renderRanking(id, title, emptyText, headings, rows) {
   return renderPanel(id, title, [], rows.length === 0 ? renderEmpty(emptyText) : renderTable(headings, rows));
@@ -35,12 +50,12 @@ function renderRanking(id, title, emptyText, headings, rows) {
 export function renderSlowReads(regions) {
   const rows = listEntries(regions, "slow_reads", MAX_SLOW_ROWS_PER_REGION).map(({ shard, region, cause = "", value }) =>
     [renderShardLink(shard), region, createHTML("span", {}, createHTML("b", {}, cause), `: ${CAUSE_DESCRIPTIONS[cause]}`), formatCount(value)]);
-  return renderRanking("slow-reads", "Reads over 10 ms, last minute", "No slow read was reported.", ["Shard", "Read from", "Cause", "Reads"], rows);
+  return renderRanking("slow-reads", `Reads over 10 ms, last minute, top ${MAX_SLOW_ROWS_PER_REGION} per region`, "No slow read was reported.", ["Shard", "Read from", "Cause", "Reads"], rows);
 }
 
 /** @param {Region[]} regions */
 export function renderCapacityRankings(regions) {
-  const writeRows = listEntries(regions, "writes").slice(0, MAX_ROW_COUNT).map((entry) => [renderShardLink(entry.shard), entry.region, formatCount(entry.value)]);
+  const writeRows = rankShardTotals(listEntries(regions, "writes"));
   const sizeRows = listEntries(regions, "sizes").filter((entry, index, entries) => entries.findIndex((other) => other.shard === entry.shard) === index)
     .slice(0, MAX_ROW_COUNT).map((entry) => [renderShardLink(entry.shard), formatBytes(entry.value)]);
   const diskRows = regions.flatMap((region) => region.fullest_nodes).sort((a, b) => b.used_share - a.used_share)
