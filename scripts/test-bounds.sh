@@ -2,7 +2,7 @@
 # Runs the fault and black-box tests that CI omits or shortens, with their bounds of time and memory.
 # It needs an idle machine with 8 cores, and root for loop devices. A failure does not stop the later tests.
 set -euo pipefail
-old_binary=$(realpath -e "${1:?usage: test-bounds.sh OLD_BINARY [TEST_FLAGS], where OLD_BINARY is a build of the previous release}")
+old_binary=$(realpath -e "${1:?usage: test-bounds.sh OLD_BINARY [TEST_FLAGS], where OLD_BINARY is a build of 3fe0432}")
 extra_flags=("${@:2}")
 cd "$(dirname "$0")/.."
 

@@ -11,9 +11,11 @@ import (
 // previousReleaseCommit has version 5, and rolls to this code.
 const previousReleaseCommit = "44e360f7"
 
-// buildRelease builds the binary of commit. It skips the test in a source tree without that part of the Git history.
+// buildRelease builds the binary of commit. Outside CI, it skips the test in a source tree without that part of the Git history.
 func buildRelease(t *testing.T, commit string) string {
-	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
+	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil && os.Getenv("SUNKV_REQUIRE_PROGRAMS") == "1" {
+		t.Fatalf("the Git history lacks the commit %s: %v", commit, err)
+	} else if err != nil {
 		t.Skipf("needs the commit %s in the Git history: %v", commit, err)
 	}
 	directory := t.TempDir()
