@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"time"
 
 	"sunkv/internal/adminapi"
 )
@@ -22,11 +23,13 @@ func (c nodeCollector) sampleBackups(s *samples) {
 	s.add(gauge, "backup_schedule_warning", "Whether the schedule must be set or deleted again after a loss of data.", convertBool(status.ScheduleWarning != ""))
 	var pendingCount uint64
 	var hasFailed bool
+	// A backup can end after later ones. Only after a correction of the clocks does a later one start earlier.
+	var lastStart, lastEnd time.Time
 	for _, job := range status.Jobs {
 		if job.State == adminapi.BackupJobRunning {
 			pendingCount += job.ShardCount - job.SucceededCount - job.FailedCount
-		} else if job.Kind == adminapi.BackupJobBackup {
-			hasFailed = job.State != adminapi.BackupJobComplete
+		} else if job.Kind == adminapi.BackupJobBackup && (!job.End.Before(lastEnd) || job.Start.Before(lastStart)) {
+			hasFailed, lastStart, lastEnd = job.State != adminapi.BackupJobComplete, job.Start, job.End
 		}
 	}
 	s.add(gauge, "backup_pending_shards", "Shards that running backup and restore jobs have yet to process.", float64(pendingCount))

@@ -201,3 +201,29 @@ func TestOutageOfARegionDestinationFailsOnlyItsShards(t *testing.T) {
 		t.Errorf("the backup after the outage is %+v, expected 2 shards without a new layer", job)
 	}
 }
+
+func TestBackupStartsWhileAnEarlierOneVerifies(t *testing.T) {
+	t.Parallel()
+	f, location, data := startFixture(t, devcluster.Options{}), "file://"+t.TempDir(), dataset{}
+	f.writeKeys(data, "acme", 3500, 1, 1000)
+	first := f.runJob("backup", location)
+	verifying := f.runJob("backup", location, "--keep", "1", "--no-wait", "--max-rate", "0.1")
+	f.writeKeys(data, "other", 1, 1, 10)
+	var output string
+	testwait.Until(t, "another backup is complete", func() bool {
+		var err error
+		output, err = f.runCommand("backup", location, "--keep", "1")
+		return err == nil
+	})
+	if !strings.Contains(output, verifying.ID+" is still doing that") {
+		t.Errorf("the later backup has the output %q, expected it to end during the verification", output)
+	}
+	f.waitForCompletion(verifying.ID)
+	backups := decodeOutput[[]adminapi.ListedBackup](f, "backup", "list", location)
+	if status := decodeOutput[adminapi.BackupStatus](f, "backup", "status"); len(backups) != 2 || backups[1].ID == first.ID || !status.LastCompleteStart.After(verifying.Start) {
+		t.Errorf("the backups are %+v with the status %+v, expected the last two, and the start of the last", backups, status)
+	}
+	f.dropShards("acme", "other")
+	f.expectOutput("is complete", "restore", location)
+	f.expectData(data)
+}

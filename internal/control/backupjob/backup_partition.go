@@ -38,6 +38,8 @@ type partitionBackup struct {
 	// listedIDs holds the id of each name in the first listing. hasChangedID reports that a name had another one since.
 	listedIDs    map[string]uint64
 	hasChangedID atomic.Bool
+	// bases holds the intact shards of the base, by name.
+	bases map[string]*backuprepository.Shard
 
 	// savedMutex guards saved, which holds the shards that this backup has, in the order of their completion.
 	savedMutex sync.Mutex
@@ -74,7 +76,11 @@ func (e *execution) backUpPartition(ctx context.Context) (err error) {
 		return err
 	}
 	manifest, key := p.createManifest(failures), backuprepository.NewKey(e.formatDirectory(), e.task.JobId, "manifest")
-	e.updateResult(func(result *TaskResult) { result.ManifestKey = key })
+	hasNewRestriction := slices.ContainsFunc(p.saved, func(saved *backuprepository.Shard) bool {
+		regions := saved.Header.AllowedRegions
+		return len(regions) > 0 && !slices.Equal(regions, p.bases[saved.Name()].GetHeader().GetAllowedRegions())
+	})
+	e.updateResult(func(result *TaskResult) { result.ManifestKey, result.HasNewRestriction = key, hasNewRestriction })
 	return newBackoff(e.request).retry(ctx, func() error { return p.repository.WriteMessage(ctx, key, manifest) })
 }
 
@@ -116,9 +122,10 @@ func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*bac
 	if p.saved, err = p.readIntactShards(ctx, p.task.Checkpoint.GetKey(), int(p.task.Checkpoint.GetShardCount())); err != nil {
 		return nil, err
 	}
-	bases, isSaved := map[string]*backuprepository.Shard{}, map[string]bool{}
+	p.bases = map[string]*backuprepository.Shard{}
+	isSaved := map[string]bool{}
 	for _, base := range baseShards {
-		bases[base.Name()] = base
+		p.bases[base.Name()] = base
 	}
 	for _, saved := range p.saved {
 		isSaved[saved.Name()] = true
@@ -128,7 +135,7 @@ func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*bac
 		p.listedIDs[string(config.Name)] = config.Id
 		// An incoming shard is a copy from a backup, which no client has written.
 		if !isSaved[string(config.Name)] && !topology.IsIncomingShard(string(config.Name)) {
-			pending = append(pending, cmp.Or(bases[string(config.Name)], &backuprepository.Shard{Header: &backupfile.Header{Name: config.Name}}))
+			pending = append(pending, cmp.Or(p.bases[string(config.Name)], &backuprepository.Shard{Header: &backupfile.Header{Name: config.Name}}))
 		}
 	}
 	p.addTotals(&backuprepository.Totals{ShardCount: uint64(len(pending))})

@@ -8,8 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/version"
 )
 
 func (c *coordinator) runBackupPhase(ctx context.Context) error {
@@ -54,18 +56,43 @@ func (c *coordinator) runBackupPhase(ctx context.Context) error {
 			}
 			return repository.WriteSummary(ctx, job.Summary)
 		}); err == nil {
-			job.Phase = Job_PHASE_CLEAN
-		}
-	default:
-		if c.request.KeepCount > 0 {
-			if err = c.applyRetention(ctx, repository); err != nil && !errors.Is(err, errUnrestorable) {
-				c.addWarning("expired objects remain: %v", err)
-				err = nil
+			if job.Phase = Job_PHASE_CLEAN; c.config.Versions.IsActive(version.Initial + 1) {
+				job.CleanStartMs = c.readTimeMs()
 			}
 		}
+	default:
+		err = c.cleanDestination(ctx, repository)
 		job.Phase = Job_PHASE_ENDED
 	}
 	return err
+}
+
+// cleanDestination applies the retention and the restrictions to the earlier backups. It fails only with errUnrestorable.
+func (c *coordinator) cleanDestination(ctx context.Context, repository *backuprepository.Repository) error {
+	if c.request.KeepCount == 0 && len(c.request.RegionDestinations) == 0 {
+		return nil
+	}
+	var ledger *Ledger
+	err := newBackoff(c.request).retry(ctx, func() (err error) { ledger, _, err = c.readLedger(ctx); return err })
+	if err != nil {
+		c.addWarning("no earlier backup was deleted or moved: %v", err)
+		return nil
+	}
+	if earlier := ledger.findRunningJob(adminapi.BackupJobBackup); earlier != nil && earlier.Id < c.job.Id {
+		c.addWarning("no earlier backup was deleted or moved, because the backup %s is still doing that", earlier.Id)
+		return nil
+	}
+	if c.request.KeepCount > 0 {
+		if err := c.applyRetention(ctx, repository); errors.Is(err, errUnrestorable) {
+			return err
+		} else if err != nil {
+			c.addWarning("expired objects remain: %v", err)
+		}
+	}
+	if err := c.relocateLayers(ctx, repository, ledger.RelocatedStartMs); err != nil {
+		c.addWarning("earlier layers of restricted shards may remain outside their allowed regions: %v", err)
+	}
+	return nil
 }
 
 // checkCommit fails unless the job's summary is stored, or the destination still accepts it as its newest.
@@ -106,6 +133,7 @@ func (c *coordinator) prepareBackup(ctx context.Context, repository *backuprepos
 			return err
 		}
 	}
+	c.job.BaseStartMs = base.GetStartMs()
 	summary.ClusterId, summary.StartMs, summary.Partitions = clusterID, c.job.StartMs, nil
 	isIncremental := !c.request.IsFull && len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint && base.Namespace == summary.Namespace
 	if isIncremental {

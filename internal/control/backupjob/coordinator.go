@@ -88,7 +88,8 @@ func (c *coordinator) storeJobWith(ctx context.Context, edit func(*Ledger, *Job)
 			ledger.suspendRetention(acceptedLossCause)
 		}
 		job.HasAcceptedLoss = job.HasAcceptedLoss || ledger.Jobs[index].HasAcceptedLoss
-		if ledger.Jobs[index] = job; c.request.Kind == adminapi.BackupJobBackup && (job.Phase == Job_PHASE_COMMIT || job.Phase == Job_PHASE_CLEAN) {
+		isNewPhase := job.Phase != ledger.Jobs[index].Phase
+		if ledger.Jobs[index] = job; isNewPhase && c.request.Kind == adminapi.BackupJobBackup && (job.Phase == Job_PHASE_COMMIT || job.Phase == Job_PHASE_CLEAN) {
 			ledger.recordCommit(job)
 		}
 		edit(ledger, job)
@@ -179,6 +180,7 @@ func (c *coordinator) runPartition(ctx context.Context, task *Task, stored *Part
 		stored.Partition = &backuprepository.Partition{ManifestKey: result.ManifestKey, Totals: result.Totals}
 	}
 	c.job.HasAcceptedLoss = c.job.HasAcceptedLoss || result.HasAcceptedLoss
+	c.job.HasNewRestriction = c.job.HasNewRestriction || result.HasNewRestriction
 	if result.Replacement != nil {
 		c.job.Replacement = result.Replacement
 	}

@@ -99,8 +99,10 @@ func (s *Service) RecordLoss(cause string, waitTimeout time.Duration) {
 				if ledger.Schedule.GetStartMs() <= lossMs {
 					ledger.suspendRetention(cause)
 				}
-				if job := ledger.findRunningJob(adminapi.BackupJobBackup); job != nil && job.findStartMs() <= lossMs {
-					job.HasAcceptedLoss = true
+				for _, job := range ledger.Jobs {
+					if job.isRunning() && job.exclusionClass() == adminapi.BackupJobBackup && job.findStartMs() <= lossMs {
+						job.HasAcceptedLoss = true
+					}
 				}
 				return nil
 			})

@@ -105,9 +105,11 @@ type Ledger struct {
 	// Until then, scheduled backups delete nothing, because the last verification was long.
 	NextRetentionMs int64 `protobuf:"varint,10,opt,name=next_retention_ms,json=nextRetentionMs,proto3" json:"next_retention_ms,omitempty"`
 	// If false, only nodes of version 5 have written the ledger, and incarnation and term_epoch are unknown.
-	HasHistory    bool `protobuf:"varint,11,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasHistory bool `protobuf:"varint,11,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
+	// The start of the last backup after which its destination had no layer outside the allowed regions of its shard.
+	RelocatedStartMs int64 `protobuf:"varint,12,opt,name=relocated_start_ms,json=relocatedStartMs,proto3" json:"relocated_start_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -217,6 +219,13 @@ func (x *Ledger) GetHasHistory() bool {
 	return false
 }
 
+func (x *Ledger) GetRelocatedStartMs() int64 {
+	if x != nil {
+		return x.RelocatedStartMs
+	}
+	return 0
+}
+
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -257,7 +266,13 @@ type Job struct {
 	// If false, a node of version 5 has created the job, and notice_sequence is unknown.
 	HasNoticeSequence bool `protobuf:"varint,23,opt,name=has_notice_sequence,json=hasNoticeSequence,proto3" json:"has_notice_sequence,omitempty"`
 	// In a job that changes shards, the last known rollback.Detector.MemoryID of each voter of the cluster shard. Empty before version 6.
-	Memories      []*NodeMemory `protobuf:"bytes,24,rep,name=memories,proto3" json:"memories,omitempty"`
+	Memories []*NodeMemory `protobuf:"bytes,24,rep,name=memories,proto3" json:"memories,omitempty"`
+	// That of TaskResult.
+	HasNewRestriction bool `protobuf:"varint,25,opt,name=has_new_restriction,json=hasNewRestriction,proto3" json:"has_new_restriction,omitempty"`
+	// The start of the backup that preceded this one in its destination, or 0.
+	BaseStartMs int64 `protobuf:"varint,26,opt,name=base_start_ms,json=baseStartMs,proto3" json:"base_start_ms,omitempty"`
+	// When a backup entered PHASE_CLEAN. 0 before version 6.
+	CleanStartMs  int64 `protobuf:"varint,27,opt,name=clean_start_ms,json=cleanStartMs,proto3" json:"clean_start_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +473,27 @@ func (x *Job) GetMemories() []*NodeMemory {
 		return x.Memories
 	}
 	return nil
+}
+
+func (x *Job) GetHasNewRestriction() bool {
+	if x != nil {
+		return x.HasNewRestriction
+	}
+	return false
+}
+
+func (x *Job) GetBaseStartMs() int64 {
+	if x != nil {
+		return x.BaseStartMs
+	}
+	return 0
+}
+
+func (x *Job) GetCleanStartMs() int64 {
+	if x != nil {
+		return x.CleanStartMs
+	}
+	return 0
 }
 
 type NodeMemory struct {
@@ -725,6 +761,10 @@ type Task struct {
 	Target             *ReplacementTarget `protobuf:"bytes,21,opt,name=target,proto3" json:"target,omitempty"`
 	// Only asks for TaskResult.memory_id.
 	IsMemoryQuery bool `protobuf:"varint,22,opt,name=is_memory_query,json=isMemoryQuery,proto3" json:"is_memory_query,omitempty"`
+	// In PHASE_CLEAN, moves the layers of retained_manifests to the destinations that their shards have in manifest_key.
+	IsRelocation bool `protobuf:"varint,23,opt,name=is_relocation,json=isRelocation,proto3" json:"is_relocation,omitempty"`
+	// With is_relocation, the region to whose destination a task for one shard copies its layers.
+	TargetRegion  string `protobuf:"bytes,24,opt,name=target_region,json=targetRegion,proto3" json:"target_region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +953,20 @@ func (x *Task) GetIsMemoryQuery() bool {
 	return false
 }
 
+func (x *Task) GetIsRelocation() bool {
+	if x != nil {
+		return x.IsRelocation
+	}
+	return false
+}
+
+func (x *Task) GetTargetRegion() string {
+	if x != nil {
+		return x.TargetRegion
+	}
+	return ""
+}
+
 type RetainedManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -990,9 +1044,11 @@ type TaskResult struct {
 	// A shard is in a later term epoch than in the base, and so may have lost writes.
 	HasAcceptedLoss bool `protobuf:"varint,14,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
 	// The node's rollback.Detector.MemoryID.
-	MemoryId      uint64 `protobuf:"fixed64,15,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MemoryId uint64 `protobuf:"fixed64,15,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
+	// A restricted shard is not in the base with the same allowed regions.
+	HasNewRestriction bool `protobuf:"varint,16,opt,name=has_new_restriction,json=hasNewRestriction,proto3" json:"has_new_restriction,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -1130,11 +1186,18 @@ func (x *TaskResult) GetMemoryId() uint64 {
 	return 0
 }
 
+func (x *TaskResult) GetHasNewRestriction() bool {
+	if x != nil {
+		return x.HasNewRestriction
+	}
+	return false
+}
+
 var File_internal_control_backupjob_job_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\n" +
-	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\xd2\x03\n" +
+	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\x80\x04\n" +
 	"\x06Ledger\x12(\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x14.sunkv.backupjob.JobR\x04jobs\x120\n" +
 	"\bschedule\x18\x02 \x01(\v2\x14.sunkv.backupjob.JobR\bschedule\x12\"\n" +
@@ -1149,7 +1212,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x11next_retention_ms\x18\n" +
 	" \x01(\x03R\x0fnextRetentionMs\x12\x1f\n" +
 	"\vhas_history\x18\v \x01(\bR\n" +
-	"hasHistory\"\x9d\b\n" +
+	"hasHistory\x12,\n" +
+	"\x12relocated_start_ms\x18\f \x01(\x03R\x10relocatedStartMs\"\x97\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
@@ -1177,7 +1241,10 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x06target\x18\x15 \x01(\v2\".sunkv.backupjob.ReplacementTargetR\x06target\x12,\n" +
 	"\x12has_restored_users\x18\x16 \x01(\bR\x10hasRestoredUsers\x12.\n" +
 	"\x13has_notice_sequence\x18\x17 \x01(\bR\x11hasNoticeSequence\x127\n" +
-	"\bmemories\x18\x18 \x03(\v2\x1b.sunkv.backupjob.NodeMemoryR\bmemories\"u\n" +
+	"\bmemories\x18\x18 \x03(\v2\x1b.sunkv.backupjob.NodeMemoryR\bmemories\x12.\n" +
+	"\x13has_new_restriction\x18\x19 \x01(\bR\x11hasNewRestriction\x12\"\n" +
+	"\rbase_start_ms\x18\x1a \x01(\x03R\vbaseStartMs\x12$\n" +
+	"\x0eclean_start_ms\x18\x1b \x01(\x03R\fcleanStartMs\"u\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PREPARE\x10\x00\x12\x11\n" +
 	"\rPHASE_RESERVE\x10\x01\x12\x12\n" +
@@ -1203,7 +1270,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12%\n" +
-	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xf6\x06\n" +
+	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xc0\a\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fis_cancellation\x18\x02 \x01(\bR\x0eisCancellation\x12\x15\n" +
@@ -1232,10 +1299,12 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"isKeyQuery\x12/\n" +
 	"\x13unavailable_regions\x18\x14 \x03(\tR\x12unavailableRegions\x12:\n" +
 	"\x06target\x18\x15 \x01(\v2\".sunkv.backupjob.ReplacementTargetR\x06target\x12&\n" +
-	"\x0fis_memory_query\x18\x16 \x01(\bR\risMemoryQuery\"F\n" +
+	"\x0fis_memory_query\x18\x16 \x01(\bR\risMemoryQuery\x12#\n" +
+	"\ris_relocation\x18\x17 \x01(\bR\fisRelocation\x12#\n" +
+	"\rtarget_region\x18\x18 \x01(\tR\ftargetRegion\"F\n" +
 	"\x10RetainedManifest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xbf\x04\n" +
+	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xef\x04\n" +
 	"\n" +
 	"TaskResult\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x14\n" +
@@ -1256,7 +1325,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"is_damaged\x18\f \x01(\bR\tisDamaged\x12,\n" +
 	"\x12damaged_layer_keys\x18\r \x03(\tR\x10damagedLayerKeys\x12*\n" +
 	"\x11has_accepted_loss\x18\x0e \x01(\bR\x0fhasAcceptedLoss\x12\x1b\n" +
-	"\tmemory_id\x18\x0f \x01(\x06R\bmemoryIdB\"Z sunkv/internal/control/backupjobb\x06proto3"
+	"\tmemory_id\x18\x0f \x01(\x06R\bmemoryId\x12.\n" +
+	"\x13has_new_restriction\x18\x10 \x01(\bR\x11hasNewRestrictionB\"Z sunkv/internal/control/backupjobb\x06proto3"
 
 var (
 	file_internal_control_backupjob_job_proto_rawDescOnce sync.Once

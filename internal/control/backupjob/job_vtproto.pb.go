@@ -34,6 +34,7 @@ func (m *Ledger) CloneVT() *Ledger {
 	r.ScheduleWarning = m.ScheduleWarning
 	r.NextRetentionMs = m.NextRetentionMs
 	r.HasHistory = m.HasHistory
+	r.RelocatedStartMs = m.RelocatedStartMs
 	if rhs := m.Jobs; rhs != nil {
 		tmpContainer := make([]*Job, len(rhs))
 		for k, v := range rhs {
@@ -82,6 +83,9 @@ func (m *Job) CloneVT() *Job {
 	r.Target = m.Target.CloneVT()
 	r.HasRestoredUsers = m.HasRestoredUsers
 	r.HasNoticeSequence = m.HasNoticeSequence
+	r.HasNewRestriction = m.HasNewRestriction
+	r.BaseStartMs = m.BaseStartMs
+	r.CleanStartMs = m.CleanStartMs
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -254,6 +258,8 @@ func (m *Task) CloneVT() *Task {
 	r.IsKeyQuery = m.IsKeyQuery
 	r.Target = m.Target.CloneVT()
 	r.IsMemoryQuery = m.IsMemoryQuery
+	r.IsRelocation = m.IsRelocation
+	r.TargetRegion = m.TargetRegion
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -328,6 +334,7 @@ func (m *TaskResult) CloneVT() *TaskResult {
 	r.IsDamaged = m.IsDamaged
 	r.HasAcceptedLoss = m.HasAcceptedLoss
 	r.MemoryId = m.MemoryId
+	r.HasNewRestriction = m.HasNewRestriction
 	if rhs := m.Totals; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *backuprepository.Totals
@@ -406,6 +413,11 @@ func (m *Ledger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RelocatedStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelocatedStartMs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.HasHistory {
 		i--
@@ -533,6 +545,32 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CleanStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CleanStartMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.BaseStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseStartMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.HasNewRestriction {
+		i--
+		if m.HasNewRestriction {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Memories) > 0 {
 		for iNdEx := len(m.Memories) - 1; iNdEx >= 0; iNdEx-- {
@@ -1003,6 +1041,27 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TargetRegion) > 0 {
+		i -= len(m.TargetRegion)
+		copy(dAtA[i:], m.TargetRegion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TargetRegion)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
+	}
+	if m.IsRelocation {
+		i--
+		if m.IsRelocation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.IsMemoryQuery {
 		i--
 		if m.IsMemoryQuery {
@@ -1278,6 +1337,18 @@ func (m *TaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasNewRestriction {
+		i--
+		if m.HasNewRestriction {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MemoryId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MemoryId))
@@ -1487,6 +1558,9 @@ func (m *Ledger) SizeVT() (n int) {
 	if m.HasHistory {
 		n += 2
 	}
+	if m.RelocatedStartMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelocatedStartMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1600,6 +1674,15 @@ func (m *Job) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasNewRestriction {
+		n += 3
+	}
+	if m.BaseStartMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BaseStartMs))
+	}
+	if m.CleanStartMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CleanStartMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1781,6 +1864,13 @@ func (m *Task) SizeVT() (n int) {
 	if m.IsMemoryQuery {
 		n += 3
 	}
+	if m.IsRelocation {
+		n += 3
+	}
+	l = len(m.TargetRegion)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1881,6 +1971,9 @@ func (m *TaskResult) SizeVT() (n int) {
 	}
 	if m.MemoryId != 0 {
 		n += 9
+	}
+	if m.HasNewRestriction {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2240,6 +2333,25 @@ func (m *Ledger) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasHistory = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelocatedStartMs", wireType)
+			}
+			m.RelocatedStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelocatedStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2938,6 +3050,64 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNewRestriction", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNewRestriction = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseStartMs", wireType)
+			}
+			m.BaseStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CleanStartMs", wireType)
+			}
+			m.CleanStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CleanStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4001,6 +4171,58 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMemoryQuery = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRelocation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRelocation = bool(v != 0)
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetRegion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TargetRegion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4607,6 +4829,26 @@ func (m *TaskResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MemoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNewRestriction", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNewRestriction = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

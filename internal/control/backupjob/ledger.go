@@ -27,6 +27,8 @@ const (
 	maxDamagedLayerCount = 1024
 	// maxClockCorrection is how far cluster time can step back without an additional scheduled backup.
 	maxClockCorrection = 10 * time.Second
+	// maxExclusiveCleanDuration is how long a backup in Job_PHASE_CLEAN delays the next one.
+	maxExclusiveCleanDuration = 10 * time.Second
 	// maxLedgerFailureCount bounds the unavailable attempts of one read or update of the ledger.
 	maxLedgerFailureCount = 3
 )
@@ -128,6 +130,23 @@ func (l *Ledger) findRunningJob(class adminapi.BackupJobKind) *Job {
 	return l.findJob(func(job *Job) bool { return job.isRunning() && job.exclusionClass() == class })
 }
 
+// findBlockingJob returns the running job for which one of class must wait, or nil.
+func (l *Ledger) findBlockingJob(class adminapi.BackupJobKind, nowMs int64) *Job {
+	return l.findJob(func(job *Job) bool {
+		return job.isRunning() && job.exclusionClass() == class && (job.CleanStartMs == 0 || nowMs < job.CleanStartMs+maxExclusiveCleanDuration.Milliseconds())
+	})
+}
+
+// listReadBackupIDs returns the backups that a running restore or check reads.
+func (l *Ledger) listReadBackupIDs() (ids []string) {
+	for _, job := range l.Jobs {
+		if job.isRunning() && job.exclusionClass() != adminapi.BackupJobBackup {
+			ids = append(ids, job.Summary.Id)
+		}
+	}
+	return ids
+}
+
 // addJob adds a copy of template, whose id is above all earlier ones.
 func (l *Ledger) addJob(template *Job, nowMs int64) *Job {
 	job := template.CloneVT()
@@ -173,7 +192,7 @@ func (l *Ledger) recordDamage(keys []string) {
 
 // isBackupDue reports whether the schedule starts a backup now. One that is due while another runs follows that one.
 func (l *Ledger) isBackupDue(nowMs int64) bool {
-	if l.Schedule == nil || l.findRunningJob(adminapi.BackupJobBackup) != nil {
+	if l.Schedule == nil || l.findBlockingJob(adminapi.BackupJobBackup, nowMs) != nil {
 		return false
 	}
 	// A later start was computed while the clocks were ahead.

@@ -223,7 +223,7 @@ func (s *Service) Start(ctx context.Context, request adminapi.BackupRequest) (st
 		return started, err
 	}
 	err = s.updateLedger(ctx, func(ledger *Ledger) error {
-		job, running := ledger.findJob(func(job *Job) bool { return job.Token == template.Token }), ledger.findRunningJob(template.exclusionClass())
+		job, running := ledger.findJob(func(job *Job) bool { return job.Token == template.Token }), ledger.findBlockingJob(template.exclusionClass(), s.readTimeMs())
 		switch {
 		case job != nil:
 		case ledger.findJob(func(job *Job) bool { return job.isRunning() && slices.Contains(job.ExpiredIds, template.Summary.Id) }) != nil:
@@ -271,7 +271,7 @@ var errCanceled = errors.New("it was canceled")
 // Cancel ends the job with jobID, or else the running backup.
 func (s *Service) Cancel(ctx context.Context, jobID string) (canceled adminapi.BackupJob, err error) {
 	err = s.updateLedger(ctx, func(ledger *Ledger) error {
-		job := ledger.findRunningJob(adminapi.BackupJobBackup)
+		job := cmp.Or(ledger.findBlockingJob(adminapi.BackupJobBackup, s.readTimeMs()), ledger.findRunningJob(adminapi.BackupJobBackup))
 		if jobID != "" {
 			job = ledger.findJob(func(job *Job) bool { return job.Id == jobID })
 		}

@@ -35,14 +35,7 @@ func (c *coordinator) applyRetention(ctx context.Context, repository *backuprepo
 	var ledger *Ledger
 	var backups []backuprepository.StoredBackup
 	if err := newBackoff(c.request).retry(ctx, func() (err error) {
-		if ledger, _, err = c.readLedger(ctx); err != nil {
-			return err
-		}
-		expectedIDs := []string{c.job.Id}
-		for _, startMs := range ledger.CommittedStartMs {
-			expectedIDs = append(expectedIDs, backuprepository.FormatID(startMs))
-		}
-		if backups, err = repository.ReadAllBackups(ctx, expectedIDs); err != nil {
+		if ledger, backups, err = c.readBackups(ctx, repository); err != nil {
 			return err
 		}
 		return c.requireKnownHistory(ctx, ledger, backups)
@@ -79,6 +72,27 @@ func (c *coordinator) applyRetention(ctx context.Context, repository *backuprepo
 	return err
 }
 
+// readBackups returns the backups of repository, and a ledger that is newer than their listing.
+func (c *coordinator) readBackups(ctx context.Context, repository *backuprepository.Repository) (*Ledger, []backuprepository.StoredBackup, error) {
+	ledger, _, err := c.readLedger(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	expectedIDs := []string{c.job.Id}
+	for _, startMs := range ledger.CommittedStartMs {
+		expectedIDs = append(expectedIDs, backuprepository.FormatID(startMs))
+	}
+	backups, err := repository.ReadAllBackups(ctx, expectedIDs)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !slices.ContainsFunc(backups, func(backup backuprepository.StoredBackup) bool { return backup.ID == c.job.Id && backup.Summary != nil }) {
+		return nil, nil, fmt.Errorf("the destination does not list the backup %s", c.job.Id)
+	}
+	ledger, _, err = c.readLedger(ctx)
+	return ledger, backups, err
+}
+
 // selectExpired returns the newest complete backup up to lastID, and the ids of those before keepCount such backups.
 func selectExpired(backups []backuprepository.StoredBackup, lastID string, keepCount int) (newest *backuprepository.Summary, expiredIDs []string) {
 	for _, backup := range backups {
@@ -94,9 +108,6 @@ func selectExpired(backups []backuprepository.StoredBackup, lastID string, keepC
 // requireKnownHistory fails if backups has one of another cluster, or if data may have been lost since the operator's
 // request. It then suspends the retention of the job's schedule.
 func (c *coordinator) requireKnownHistory(ctx context.Context, ledger *Ledger, backups []backuprepository.StoredBackup) error {
-	if !slices.ContainsFunc(backups, func(backup backuprepository.StoredBackup) bool { return backup.ID == c.job.Id && backup.Summary != nil }) {
-		return fmt.Errorf("the destination does not list the backup %s", c.job.Id)
-	}
 	lastSequence, err := c.readLastNoticeSequence(ctx)
 	if err != nil {
 		return err
@@ -156,7 +167,7 @@ func (c *coordinator) expireBackups(ctx context.Context, repository *backuprepos
 		// One write finds the running jobs, and makes Start refuse later ones.
 		if err := c.storeJobWith(ctx, func(ledger *Ledger, job *Job) {
 			expiredIDs = slices.DeleteFunc(slices.Clone(candidateIDs), func(id string) bool {
-				return slices.Contains(leasedIDs, id) || ledger.findJob(func(other *Job) bool { return other.isRunning() && other.Summary.Id == id }) != nil
+				return slices.Contains(leasedIDs, id) || slices.Contains(ledger.listReadBackupIDs(), id)
 			})
 			job.ExpiredIds, ledger.NextRetentionMs = expiredIDs, nextRetentionMs
 		}); err != nil {
@@ -218,7 +229,7 @@ func (c *coordinator) cleanNamespace(ctx context.Context, namespace string, isOw
 	if err != nil {
 		return err
 	}
-	references := map[string]bool{}
+	references := map[string]bool{c.job.MarkerKey: true}
 	for _, summary := range retained {
 		references[summary.ClusterDataKey] = true
 	}
@@ -228,20 +239,26 @@ func (c *coordinator) cleanNamespace(ctx context.Context, namespace string, isOw
 		return err
 	}
 	var group sync.WaitGroup
+	partitionErrors := make([]error, len(c.job.Summary.Partitions))
 	for index := range c.job.Summary.Partitions {
 		task := c.createTask(index)
-		task.Namespace, task.Request = namespace, encoded
-		for _, summary := range retained {
-			if index < len(summary.Partitions) && summary.Partitions[index].ManifestKey != "" {
-				task.RetainedManifests = append(task.RetainedManifests, &RetainedManifest{Key: summary.Partitions[index].ManifestKey, Fingerprint: summary.Fingerprint})
-			}
-		}
+		task.Namespace, task.Request, task.RetainedManifests = namespace, encoded, listManifests(retained, index)
 		group.Go(func() {
 			if _, err := c.dispatchPartition(ctx, task, func(*TaskResult) {}); err != nil {
-				c.addWarning("expired objects of partition %d remain: %v", index, err)
+				partitionErrors[index] = fmt.Errorf("partition %d: %w", index, err)
 			}
 		})
 	}
 	group.Wait()
-	return nil
+	return errors.Join(partitionErrors...)
+}
+
+// listManifests returns those of one partition in summaries.
+func listManifests(summaries []*backuprepository.Summary, partitionIndex int) (manifests []*RetainedManifest) {
+	for _, summary := range summaries {
+		if partitionIndex < len(summary.Partitions) && summary.Partitions[partitionIndex].ManifestKey != "" {
+			manifests = append(manifests, &RetainedManifest{Key: summary.Partitions[partitionIndex].ManifestKey, Fingerprint: summary.Fingerprint})
+		}
+	}
+	return manifests
 }

@@ -60,8 +60,8 @@ type Service struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	// The shard tasks of each kind share one throttle. Jobs that can run together share none: checks is that of a check,
-	// retentionChecks that of a backup, and verifications that of a restore.
-	uploads, checks, retentionChecks, verifications, loads *throttle
+	// retentionChecks and relocations those of a backup's last phase, and verifications that of a restore.
+	uploads, checks, retentionChecks, relocations, verifications, loads *throttle
 	// coordinatedLedger is nil unless this node coordinates.
 	coordinatedLedger atomic.Pointer[Ledger]
 }
@@ -71,7 +71,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, tasks: map[uint64]*runningTask{},
 		uploads: newThrottle(maxUploadCount), verifications: newThrottle(maxVerificationCount), loads: newThrottle(maxLoadCount),
-		checks: newThrottle(maxVerificationCount), retentionChecks: newThrottle(maxVerificationCount),
+		checks: newThrottle(maxVerificationCount), retentionChecks: newThrottle(maxVerificationCount), relocations: newThrottle(maxRelocationCount),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.taskMethod = peer.NewMethod(config.Loop, config.Network, operation.KindBackupTask, s.serveTask)

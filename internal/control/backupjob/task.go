@@ -128,6 +128,10 @@ func (e *execution) run(ctx context.Context) (err error) {
 		return err
 	}
 	switch isBackup := e.request.Kind == adminapi.BackupJobBackup; {
+	case e.task.IsRelocation && e.task.Shard != nil:
+		return e.copyLayers(ctx)
+	case e.task.IsRelocation:
+		return e.relocatePartition(ctx)
 	case e.task.Phase == Job_PHASE_CLEAN:
 		return e.cleanPartition(ctx)
 	case isBackup && e.task.Shard != nil:

@@ -2,6 +2,7 @@ package backupjob
 
 import (
 	"context"
+	"io"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -17,6 +18,8 @@ const (
 	// An upload buffers one part of its object, and a verification or a load one chunk of each layer. A load of a small
 	// shard mostly waits for round trips.
 	maxUploadCount, maxVerificationCount, maxLoadCount = 16, 16, 64
+	// A copy of a layer buffers one part, like an upload, and can run beside the uploads of the next backup.
+	maxRelocationCount = 4
 	// memoryDivisor gives each throttle a share of the node's memory limit for its open layers or its large parts.
 	memoryDivisor = 32
 	burstBytes    = 1 << 20
@@ -91,8 +94,29 @@ func (s *limitedSource) ReadRecords() ([]byte, error) {
 	s.pacer.Yield()
 	records, err := s.meteredSource.ReadRecords()
 	byteCount := max(len(records), int(s.ReadBytes()-s.chargedBytes))
-	for s.chargedBytes = s.ReadBytes(); byteCount > 0 && err == nil; byteCount -= burstBytes {
-		err = s.limiter.WaitN(s.ctx, min(byteCount, burstBytes))
+	if s.chargedBytes = s.ReadBytes(); err == nil {
+		err = waitForBytes(s.ctx, s.limiter, byteCount)
 	}
 	return records, err
+}
+
+func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) (err error) {
+	for ; byteCount > 0 && err == nil; byteCount -= burstBytes {
+		err = limiter.WaitN(ctx, min(byteCount, burstBytes))
+	}
+	return err
+}
+
+// limitedWriter is an io.Writer at the rate of limiter.
+type limitedWriter struct {
+	io.Writer
+	ctx     context.Context
+	limiter *rate.Limiter
+}
+
+func (w limitedWriter) Write(data []byte) (int, error) {
+	if err := waitForBytes(w.ctx, w.limiter, len(data)); err != nil {
+		return 0, err
+	}
+	return w.Writer.Write(data)
 }

@@ -75,7 +75,7 @@ func SumStoredBytes(layers []*Layer) (sum uint64) {
 
 // SumWrittenBytes returns the size of the layers that the backup id has written.
 func (s *Shard) SumWrittenBytes(id string) uint64 {
-	return SumStoredBytes(slices.DeleteFunc(slices.Clone(s.Layers), func(layer *Layer) bool { return findWriterID(layer.Key) != id }))
+	return SumStoredBytes(slices.DeleteFunc(slices.Clone(s.Layers), func(layer *Layer) bool { return FindWriterID(layer.Key) != id }))
 }
 
 // layerCursor is a position in the sorted records of one layer.

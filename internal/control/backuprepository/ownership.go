@@ -48,7 +48,7 @@ func (r *Repository) readSummaries(ctx context.Context, directory string) (map[s
 	sizes, err := r.ListObjects(ctx, directory)
 	summaries := map[string]*Summary{}
 	for key := range sizes {
-		if !IsID(findWriterID(key)) {
+		if !IsID(FindWriterID(key)) {
 			continue
 		}
 		summary := &Summary{}

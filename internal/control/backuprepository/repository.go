@@ -62,8 +62,8 @@ func NewKey(directory, id, extension string) string {
 	return fmt.Sprintf("%s/%s-%s.%s", directory, id, rand.Text()[:16], extension)
 }
 
-// findWriterID returns the id that NewKey has put into key.
-func findWriterID(key string) string {
+// FindWriterID returns the id that NewKey has put into key.
+func FindWriterID(key string) string {
 	name := path.Base(key)
 	return name[:min(len(name), len(idLayout))]
 }

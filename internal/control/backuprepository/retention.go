@@ -70,7 +70,7 @@ func (r *Repository) DeleteSummary(ctx context.Context, id string) error {
 	return r.nameObject(key, r.store.Delete(ctx, key))
 }
 
-// AddReferences adds manifestKey to references, with the keys of the layers that this manifest names.
+// AddReferences adds manifestKey to references, with the keys of the layers that this manifest names and their copies.
 func (r *Repository) AddReferences(ctx context.Context, manifestKey string, references map[string]bool) error {
 	manifest := &Manifest{}
 	if err := r.ReadMessage(ctx, manifestKey, manifest); err != nil {
@@ -79,7 +79,7 @@ func (r *Repository) AddReferences(ctx context.Context, manifestKey string, refe
 	references[manifestKey] = true
 	for _, saved := range manifest.Shards {
 		for _, layer := range saved.Layers {
-			references[layer.Key] = true
+			references[layer.Key], references[formatCopyPrefix(layer.Key)] = true, true
 		}
 	}
 	return nil
@@ -89,8 +89,8 @@ func (r *Repository) AddReferences(ctx context.Context, manifestKey string, refe
 // except for references. A later backup uses only its own objects and those of a retained backup, so it may run meanwhile.
 func (r *Repository) DeleteUnreferenced(ctx context.Context, directory, lastID string, references map[string]bool) error {
 	isUnreferenced := func(key string) bool {
-		id := findWriterID(key)
-		return IsID(id) && id <= lastID && !references[key]
+		id := FindWriterID(key)
+		return IsID(id) && id <= lastID && !isReferenced(references, key)
 	}
 	sizes, err := r.ListObjects(ctx, directory)
 	if err != nil {

@@ -1,14 +1,20 @@
-# A restricted shard's earlier layers stay in the main backup destination, and nothing reports them
+# A restricted shard's earlier layers stayed in the main backup destination
 
-Status: open
+Status: fixed
 
-**Found by** an independent check of access and residency (a model). Its figures and line numbers are of 44e360f7. No fix has been attempted.
+**Found by** an independent check of access and residency (a model).
 
-- **Trigger:** a backup job, `shard restrict --wait`, and two more backups with `--region-destination`, one of them `--full`, without `--keep`.
-- **Symptom:** the first layer, with the unencrypted value, stays in the main destination. `restrict --wait`, both backups and `status` do not mention it.
-- **Cause:** internal/control/backupjob/backup_partition.go:219 `selectRegion` chooses only the destination of new layers. Only retention deletes objects.
-- **Repeated:** 3 of 3. Control (the restriction precedes the first backup): exit 0.
-- **Same mistake:** a region's destination after a restriction that excludes that region, and a dropped shard (inferred).
-- **Untried fix:** a backup whose base has a shard in a destination that is no longer allowed should warn, and name those backups. Add a command that deletes or moves one shard's layers.
+**Symptom.** After `shard restrict --wait` and two backups with `--region-destination`, the first layer still had the value, and nothing reported it. Without `--keep`, it stayed forever.
 
-**Test.** `test/knownbugs/testdata/slow/restricted_shard_stays_in_main_backup_destination.py`.
+**Cause.** A restriction chose only the destination of new layers, and only retention deleted objects.
+
+**Fix.** The next backup copies the earlier layers to the shard's destination, verifies the copies, rewrites each manifest, and only then deletes the objects that no manifest names.
+It warns of any that it cannot move. This needs cluster version 6.
+
+**Rejected.** Deleting those layers, which destroys the history. Keeping their keys, because two URLs can name one store, and the deletion would then hit the copy.
+
+**Cost.** Restores of the earlier backups need `--region-destination`. A backup with a newly restricted shard reads the destination's manifests, and a move needs the permission to delete.
+
+**Limits.** A shard that is dropped before its next backup is not moved. Backup files are the operator's to place.
+
+**Test.** `TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`.

@@ -1,0 +1,157 @@
+package backupjob
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/platform/objectstore"
+	"sunkv/internal/topology"
+)
+
+// partitionRelocation moves the layers of one partition's restricted shards.
+type partitionRelocation struct {
+	*execution
+	// shardsByID and shardsByName hold the shards that the job's own backup has saved.
+	shardsByID   map[uint64]*backuprepository.Shard
+	shardsByName map[string]*backuprepository.Shard
+	// verifiedKeys holds the keys of the copies that this task has compared with their layers.
+	verifiedKeys sync.Map
+	// failedNames holds the shards that have a warning. They cost no second retry timeout in an earlier manifest.
+	failedNames map[string]bool
+}
+
+// relocatePartition counts in Totals.ShardCount the manifests that name a moved layer, also of an earlier attempt.
+func (e *execution) relocatePartition(ctx context.Context) error {
+	shards, err := e.readSelectedShards(ctx)
+	if err != nil {
+		return err
+	}
+	r := &partitionRelocation{
+		execution: e, shardsByID: map[uint64]*backuprepository.Shard{}, shardsByName: map[string]*backuprepository.Shard{}, failedNames: map[string]bool{},
+	}
+	var hasRestriction bool
+	for _, saved := range shards {
+		if saved.Error == "" {
+			r.shardsByID[saved.Header.Origin.ShardId], r.shardsByName[saved.Name()] = saved, saved
+			hasRestriction = hasRestriction || saved.Region != ""
+		}
+	}
+	for index := 0; index < len(e.task.RetainedManifests) && hasRestriction; index++ {
+		manifest := e.task.RetainedManifests[index]
+		if err := r.relocateManifest(ctx, manifest); isPermanent(err) {
+			e.recordWarnings(fmt.Sprintf("the manifest %s may name layers outside their allowed regions: %v", manifest.Key, err))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findTarget returns the present state of the shard earlier, if that is restricted and excludes the destination of earlier.
+// Another id under the same name is usually that of a successor.
+func (r *partitionRelocation) findTarget(earlier *backuprepository.Shard) *backuprepository.Shard {
+	current := cmp.Or(r.shardsByID[earlier.Header.GetOrigin().GetShardId()], r.shardsByName[earlier.Name()], r.shardsByName[topology.FindBaseName(earlier.Name())])
+	if len(earlier.Layers) == 0 || current.GetRegion() == "" || slices.Contains(current.Header.AllowedRegions, earlier.Region) {
+		return nil
+	}
+	return current
+}
+
+// relocateManifest rewrites the manifest once the copies of its layers are verified.
+func (r *partitionRelocation) relocateManifest(ctx context.Context, stored *RetainedManifest) error {
+	manifest := &backuprepository.Manifest{}
+	repository, err := openRepository(r.request, "", stored.Fingerprint)
+	if err == nil {
+		err = repository.ReadMessage(ctx, stored.Key, manifest)
+	}
+	if err != nil {
+		return err
+	}
+	misplaced := slices.DeleteFunc(slices.Clone(manifest.Shards), func(earlier *backuprepository.Shard) bool {
+		return r.findTarget(earlier) == nil || r.failedNames[earlier.Name()]
+	})
+	failures := r.runShards(ctx, misplaced, func(earlier *backuprepository.Shard, attemptIndex int) error {
+		return r.relocateShard(ctx, earlier, attemptIndex)
+	})
+	for earlier, err := range failures {
+		// A missing layer need not be part of an earlier backup.
+		r.failedNames[earlier.Name()] = !isPermanent(err)
+		r.recordWarnings(fmt.Sprintf("shard %q keeps layers outside its allowed regions, in the backup %s: %v", earlier.Name(), backuprepository.FindWriterID(stored.Key), err))
+	}
+	if slices.ContainsFunc(manifest.Shards, func(saved *backuprepository.Shard) bool { return len(saved.Layers) > 0 && saved.Layers[0].IsCopy() }) {
+		r.addTotals(&backuprepository.Totals{ShardCount: 1})
+	}
+	if len(failures) == len(misplaced) || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err := r.requireUnreadBackups(ctx, repository, func(id string) bool { return id == backuprepository.FindWriterID(stored.Key) }); err != nil {
+		return err
+	}
+	if _, err := r.requireRunningJob(ctx); err != nil {
+		return err
+	}
+	return repository.WriteMessage(ctx, stored.Key, manifest)
+}
+
+// relocateShard makes a node in an allowed region copy the layers of earlier, and then changes earlier to the copies.
+func (r *partitionRelocation) relocateShard(ctx context.Context, earlier *backuprepository.Shard, attemptIndex int) error {
+	current, moved := r.findTarget(earlier), earlier.CloneVT()
+	if len(earlier.Header.AllowedRegions) == 0 || earlier.Header.Origin.GetShardId() == current.Header.Origin.ShardId {
+		moved.Header.AllowedRegions = current.Header.AllowedRegions
+	} else if !slices.Contains(earlier.Header.AllowedRegions, current.Region) {
+		return newInvalidError("it had another id then, and the allowed regions %q, which exclude the destination of the region %s", earlier.Header.AllowedRegions, current.Region)
+	}
+	unverified := &backuprepository.Shard{Header: moved.Header, Region: earlier.Region}
+	for index, layer := range moved.Layers {
+		layer.Key = backuprepository.FormatCopyKey(r.formatDirectory(), layer.Key, current.Region)
+		if _, isVerified := r.verifiedKeys.Load(layer.Key); !isVerified {
+			unverified.Layers = append(unverified.Layers, earlier.Layers[index])
+		}
+	}
+	if len(unverified.Layers) > 0 {
+		candidates, err := r.listTargetNodes(ctx, moved)
+		if err == nil {
+			_, err = r.runShardTask(ctx, &Task{IsRelocation: true, Shard: unverified, TargetRegion: current.Region}, candidates, attemptIndex)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, layer := range moved.Layers {
+		r.verifiedKeys.Store(layer.Key, true)
+	}
+	earlier.Header, earlier.Layers, earlier.Region = moved.Header, moved.Layers, current.Region
+	r.addTotals(&backuprepository.Totals{SucceededCount: 1})
+	return nil
+}
+
+// copyLayers runs the task of relocateShard.
+func (e *execution) copyLayers(ctx context.Context) error {
+	source, err := e.openRepository(e.task.Shard.Region)
+	if err != nil {
+		return err
+	}
+	target, err := e.openForWriting(ctx, e.task.TargetRegion)
+	if err != nil {
+		return err
+	}
+	limitWriter := func(output io.Writer) io.Writer {
+		return limitedWriter{Writer: output, ctx: ctx, limiter: e.relocations.limiter}
+	}
+	return e.relocations.run(ctx, e.request, func() error {
+		for _, layer := range e.task.Shard.Layers {
+			key := backuprepository.FormatCopyKey(e.formatDirectory(), layer.Key, e.task.TargetRegion)
+			if err := e.relocations.useMemory(ctx, objectstore.EstimateExtraPutBytes(layer.StoredBytes), func() error {
+				return source.CopyLayer(ctx, layer, target, key, limitWriter)
+			}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

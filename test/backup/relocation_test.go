@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"crypto/rand"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
+)
+
+func TestRestrictionMovesEarlierLayersAndKeepsEachBackup(t *testing.T) {
+	t.Parallel()
+	f, main, first, second := startFixture(t, fiveRegions), t.TempDir(), t.TempDir(), t.TempDir()
+	location, toFirst, toSecond := "file://"+main, "--region-destination=a=file://"+first, "--region-destination=d=file://"+second
+	data, states, secret := dataset{}, map[string]dataset{}, rand.Text()
+	f.writeKeys(data, "private", 100, 1, 100)
+	f.writeKeys(data, findNameInPartition("public", "private"), 1, 1, 10)
+	data["private"]["{private}secret"] = secret
+	f.runRedis("SET", "{private}secret", secret)
+	runBackup := func(flags ...string) adminapi.BackupJob {
+		f.writeKeys(data, "private", 1, 1, 100)
+		job := f.runJob(append([]string{"backup", location}, flags...)...)
+		states[job.ID] = data.clone()
+		return job
+	}
+	expectSecretOnlyIn := func(job adminapi.BackupJob, expected string) {
+		t.Helper()
+		actual := slices.DeleteFunc([]string{main, first, second}, func(directory string) bool { return !containsText(t, directory, secret) })
+		if !slices.Equal(actual, []string{expected}) || len(job.Warnings) > 0 {
+			t.Fatalf("the value is in %q after the warnings %q, expected it only in %s, and none", actual, job.Warnings, expected)
+		}
+	}
+	runBackup()
+	runBackup()
+	runBackup("--full")
+	f.expectOutput("", "shard", "restrict", "private", "--regions", "a,b,c", "--wait")
+	expectSecretOnlyIn(runBackup(toFirst), first)
+
+	f.expectOutput("", "shard", "restrict", "private", "--regions", "c,d,e", "--wait")
+	if job := runBackup(toSecond); !strings.Contains(strings.Join(job.Warnings, " "), "--region-destination a=URL") {
+		t.Errorf("the backup without the former destination has the warnings %q, expected it to ask for that", job.Warnings)
+	}
+	expectSecretOnlyIn(runBackup(toFirst, toSecond, "--keep", "10"), second)
+	for id, expected := range states {
+		f.dropShards("private")
+		f.expectOutput("is complete", "restore", location, toSecond, "--backup", id, "--shard", "private")
+		f.expectData(expected)
+		f.expectOutput("is complete: 2 of 2", "restore", location, toSecond, "--backup", id, "--check")
+	}
+}
+
+func TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer(t *testing.T) {
+	t.Parallel()
+	f, directory, alias, data := startFixture(t, devcluster.Options{}), t.TempDir(), t.TempDir()+"/alias", dataset{}
+	f.requireSuccess(os.Symlink(directory, alias))
+	location, regional := "file://"+directory, "--region-destination="+processcluster.ThreeRegions[0]+"=file://"+alias
+	f.writeKeys(data, "acme", 20_000, 1, 1000)
+	first := f.runJob("backup", location)
+	f.expectOutput("", "shard", "restrict", "acme", "--regions", strings.Join(processcluster.ThreeRegions, ","), "--wait")
+	check := f.runJob("restore", location, "--check", "--no-wait", "--max-rate", "0.1")
+	f.expectOutput("a restore or a check uses the backup "+first.ID, "backup", location, regional)
+	f.expectOutput("Canceled", "backup", "cancel", check.ID)
+
+	copyPath := listFiles(t, directory, first.ID+"-*-*.layer")[0]
+	f.requireSuccess(os.Truncate(copyPath, 10))
+	f.expectOutput("it differs from the layer", "backup", location, regional, "--retry-timeout", "1s")
+	f.expectOutput("is complete", "restore", location, "--check", "--backup", first.ID)
+	f.requireSuccess(os.Remove(copyPath))
+	f.runJob("backup", location, regional)
+	if layers := listFiles(t, directory, first.ID+"*.layer"); !slices.Equal(layers, []string{copyPath}) {
+		t.Errorf("the first backup has the layers %q, expected only %s", layers, copyPath)
+	}
+	f.dropShards("acme")
+	f.expectOutput("is complete", "restore", location, regional, "--backup", first.ID)
+	f.expectData(data)
+}
