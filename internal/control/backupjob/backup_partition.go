@@ -247,7 +247,9 @@ func (p *partitionBackup) backUpShard(ctx context.Context, base *backuprepositor
 		p.hasChangedID.Store(true)
 	}
 	if origin := base.Header.Origin; origin.GetShardId() == leader.Config.Id && shard.ComputeTermEpoch(origin.Term) != leader.Config.TermEpoch {
-		p.updateResult(func(result *TaskResult) { result.HasAcceptedLoss = true })
+		p.updateResult(func(result *TaskResult) {
+			result.HasNewTermEpoch, result.HasAcceptedLoss = true, result.HasAcceptedLoss || attemptIndex > 0
+		})
 	}
 	region, err := p.selectRegion(leader.Config, base)
 	if err != nil {

@@ -84,10 +84,7 @@ func (c *coordinator) storeJobWith(ctx context.Context, edit func(*Ledger, *Job)
 		if index < 0 || !ledger.Jobs[index].isRunning() {
 			return errSuperseded
 		}
-		if job.HasAcceptedLoss && !ledger.Jobs[index].HasAcceptedLoss {
-			ledger.suspendRetention(acceptedLossCause)
-		}
-		job.HasAcceptedLoss = job.HasAcceptedLoss || ledger.Jobs[index].HasAcceptedLoss
+		ledger.recordLosses(job, ledger.Jobs[index])
 		isNewPhase := job.Phase != ledger.Jobs[index].Phase
 		if ledger.Jobs[index] = job; isNewPhase && c.request.Kind == adminapi.BackupJobBackup && (job.Phase == Job_PHASE_COMMIT || job.Phase == Job_PHASE_CLEAN) {
 			ledger.recordCommit(job)
@@ -180,6 +177,7 @@ func (c *coordinator) runPartition(ctx context.Context, task *Task, stored *Part
 		stored.Partition = &backuprepository.Partition{ManifestKey: result.ManifestKey, Totals: result.Totals}
 	}
 	c.job.HasAcceptedLoss = c.job.HasAcceptedLoss || result.HasAcceptedLoss
+	c.job.HasNewTermEpoch = c.job.HasNewTermEpoch || result.HasNewTermEpoch
 	c.job.HasNewRestriction = c.job.HasNewRestriction || result.HasNewRestriction
 	if result.Replacement != nil {
 		c.job.Replacement = result.Replacement

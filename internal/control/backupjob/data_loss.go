@@ -88,6 +88,26 @@ func (l *Ledger) suspendRetention(cause string) {
 	}
 }
 
+// recordLosses acts on the signs of a loss that job has found since its version stored, and keeps those of stored.
+func (l *Ledger) recordLosses(job, stored *Job) {
+	if job.HasAcceptedLoss && !stored.HasAcceptedLoss {
+		l.suspendRetention(acceptedLossCause)
+	}
+	job.HasAcceptedLoss = job.HasAcceptedLoss || stored.HasAcceptedLoss
+	if !job.HasNewTermEpoch || stored.HasNewTermEpoch {
+		return
+	}
+	// The first backup after a command finds the losses that the operator has confirmed with that command.
+	isScheduleConfirmed := l.Schedule != nil && job.BaseStartMs != 0 && job.BaseStartMs < l.Schedule.StartMs &&
+		job.findStartMs() < l.Schedule.StartMs+l.Schedule.computeIntervalMs()
+	if !isScheduleConfirmed {
+		l.suspendRetention(acceptedLossCause)
+	}
+	if job.computeIntervalMs() > 0 && (!isScheduleConfirmed || job.Token != l.Schedule.Token) {
+		job.HasAcceptedLoss = true
+	}
+}
+
 // RecordLoss suspends the retention of the present schedule and of the running backup, because an operator gives up data.
 // It waits for at most waitTimeout, and continues in the background while the catalog is unavailable.
 func (s *Service) RecordLoss(cause string, waitTimeout time.Duration) {

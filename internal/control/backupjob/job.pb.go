@@ -272,9 +272,11 @@ type Job struct {
 	// The start of the backup that preceded this one in its destination, or 0.
 	BaseStartMs int64 `protobuf:"varint,26,opt,name=base_start_ms,json=baseStartMs,proto3" json:"base_start_ms,omitempty"`
 	// When a backup entered PHASE_CLEAN. 0 before version 6.
-	CleanStartMs  int64 `protobuf:"varint,27,opt,name=clean_start_ms,json=cleanStartMs,proto3" json:"clean_start_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CleanStartMs int64 `protobuf:"varint,27,opt,name=clean_start_ms,json=cleanStartMs,proto3" json:"clean_start_ms,omitempty"`
+	// That of TaskResult.
+	HasNewTermEpoch bool `protobuf:"varint,28,opt,name=has_new_term_epoch,json=hasNewTermEpoch,proto3" json:"has_new_term_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -494,6 +496,13 @@ func (x *Job) GetCleanStartMs() int64 {
 		return x.CleanStartMs
 	}
 	return 0
+}
+
+func (x *Job) GetHasNewTermEpoch() bool {
+	if x != nil {
+		return x.HasNewTermEpoch
+	}
+	return false
 }
 
 type NodeMemory struct {
@@ -1041,14 +1050,16 @@ type TaskResult struct {
 	IsDamaged bool `protobuf:"varint,12,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// The full layers of the partition's shards that have such an error.
 	DamagedLayerKeys []string `protobuf:"bytes,13,rep,name=damaged_layer_keys,json=damagedLayerKeys,proto3" json:"damaged_layer_keys,omitempty"`
-	// A shard is in a later term epoch than in the base, and so may have lost writes.
+	// A shard that the job had to wait for is in a later term epoch than in the base, and so may have lost writes meanwhile.
 	HasAcceptedLoss bool `protobuf:"varint,14,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
 	// The node's rollback.Detector.MemoryID.
 	MemoryId uint64 `protobuf:"fixed64,15,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
 	// A restricted shard is not in the base with the same allowed regions.
 	HasNewRestriction bool `protobuf:"varint,16,opt,name=has_new_restriction,json=hasNewRestriction,proto3" json:"has_new_restriction,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Any shard is in a later term epoch than in the base.
+	HasNewTermEpoch bool `protobuf:"varint,17,opt,name=has_new_term_epoch,json=hasNewTermEpoch,proto3" json:"has_new_term_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -1193,6 +1204,13 @@ func (x *TaskResult) GetHasNewRestriction() bool {
 	return false
 }
 
+func (x *TaskResult) GetHasNewTermEpoch() bool {
+	if x != nil {
+		return x.HasNewTermEpoch
+	}
+	return false
+}
+
 var File_internal_control_backupjob_job_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupjob_job_proto_rawDesc = "" +
@@ -1213,7 +1231,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	" \x01(\x03R\x0fnextRetentionMs\x12\x1f\n" +
 	"\vhas_history\x18\v \x01(\bR\n" +
 	"hasHistory\x12,\n" +
-	"\x12relocated_start_ms\x18\f \x01(\x03R\x10relocatedStartMs\"\x97\t\n" +
+	"\x12relocated_start_ms\x18\f \x01(\x03R\x10relocatedStartMs\"\xc4\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
@@ -1244,7 +1262,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\bmemories\x18\x18 \x03(\v2\x1b.sunkv.backupjob.NodeMemoryR\bmemories\x12.\n" +
 	"\x13has_new_restriction\x18\x19 \x01(\bR\x11hasNewRestriction\x12\"\n" +
 	"\rbase_start_ms\x18\x1a \x01(\x03R\vbaseStartMs\x12$\n" +
-	"\x0eclean_start_ms\x18\x1b \x01(\x03R\fcleanStartMs\"u\n" +
+	"\x0eclean_start_ms\x18\x1b \x01(\x03R\fcleanStartMs\x12+\n" +
+	"\x12has_new_term_epoch\x18\x1c \x01(\bR\x0fhasNewTermEpoch\"u\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PREPARE\x10\x00\x12\x11\n" +
 	"\rPHASE_RESERVE\x10\x01\x12\x12\n" +
@@ -1304,7 +1323,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\rtarget_region\x18\x18 \x01(\tR\ftargetRegion\"F\n" +
 	"\x10RetainedManifest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xef\x04\n" +
+	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\x9c\x05\n" +
 	"\n" +
 	"TaskResult\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x14\n" +
@@ -1326,7 +1345,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x12damaged_layer_keys\x18\r \x03(\tR\x10damagedLayerKeys\x12*\n" +
 	"\x11has_accepted_loss\x18\x0e \x01(\bR\x0fhasAcceptedLoss\x12\x1b\n" +
 	"\tmemory_id\x18\x0f \x01(\x06R\bmemoryId\x12.\n" +
-	"\x13has_new_restriction\x18\x10 \x01(\bR\x11hasNewRestrictionB\"Z sunkv/internal/control/backupjobb\x06proto3"
+	"\x13has_new_restriction\x18\x10 \x01(\bR\x11hasNewRestriction\x12+\n" +
+	"\x12has_new_term_epoch\x18\x11 \x01(\bR\x0fhasNewTermEpochB\"Z sunkv/internal/control/backupjobb\x06proto3"
 
 var (
 	file_internal_control_backupjob_job_proto_rawDescOnce sync.Once

@@ -86,6 +86,7 @@ func (m *Job) CloneVT() *Job {
 	r.HasNewRestriction = m.HasNewRestriction
 	r.BaseStartMs = m.BaseStartMs
 	r.CleanStartMs = m.CleanStartMs
+	r.HasNewTermEpoch = m.HasNewTermEpoch
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -335,6 +336,7 @@ func (m *TaskResult) CloneVT() *TaskResult {
 	r.HasAcceptedLoss = m.HasAcceptedLoss
 	r.MemoryId = m.MemoryId
 	r.HasNewRestriction = m.HasNewRestriction
+	r.HasNewTermEpoch = m.HasNewTermEpoch
 	if rhs := m.Totals; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *backuprepository.Totals
@@ -545,6 +547,18 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasNewTermEpoch {
+		i--
+		if m.HasNewTermEpoch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.CleanStartMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CleanStartMs))
@@ -1337,6 +1351,18 @@ func (m *TaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasNewTermEpoch {
+		i--
+		if m.HasNewTermEpoch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.HasNewRestriction {
 		i--
 		if m.HasNewRestriction {
@@ -1684,6 +1710,9 @@ func (m *Job) SizeVT() (n int) {
 	if m.CleanStartMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CleanStartMs))
 	}
+	if m.HasNewTermEpoch {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1973,6 +2002,9 @@ func (m *TaskResult) SizeVT() (n int) {
 		n += 9
 	}
 	if m.HasNewRestriction {
+		n += 3
+	}
+	if m.HasNewTermEpoch {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3108,6 +3140,26 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNewTermEpoch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNewTermEpoch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4849,6 +4901,26 @@ func (m *TaskResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNewRestriction = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNewTermEpoch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNewTermEpoch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

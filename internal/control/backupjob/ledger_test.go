@@ -48,3 +48,25 @@ func TestUpgradeKeepsTheRetentionOfAnEarlierSchedule(t *testing.T) {
 		t.Error("the ledger is valid after another recovery")
 	}
 }
+
+func TestNewTermEpochSuspendsOnlyRetentionFromBeforeIt(t *testing.T) {
+	const scheduled, single = `{"kind": "backup", "keep_count": 1, "interval_seconds": 10}`, `{"kind": "backup", "keep_count": 1}`
+	const scheduleStartMs = 100_000
+	for _, test := range []struct {
+		request                     string
+		baseStartMs, startMs        int64
+		isSuspended, isLossRecorded bool
+	}{
+		{scheduled, 50_000, 100_000, false, false},
+		{scheduled, 50_000, 110_000, true, true},
+		{scheduled, 100_000, 110_000, true, true},
+		{scheduled, 0, 100_000, true, true},
+		{single, 100_000, 105_000, true, false},
+	} {
+		ledger := &Ledger{Schedule: &Job{Request: []byte(scheduled), StartMs: scheduleStartMs}}
+		job := &Job{Request: []byte(test.request), BaseStartMs: test.baseStartMs, StartMs: test.startMs, HasNewTermEpoch: true}
+		if ledger.recordLosses(job, &Job{}); (ledger.ScheduleWarning != "") != test.isSuspended || job.HasAcceptedLoss != test.isLossRecorded {
+			t.Errorf("the warning is %q and HasAcceptedLoss is %t, expected %+v", ledger.ScheduleWarning, job.HasAcceptedLoss, test)
+		}
+	}
+}

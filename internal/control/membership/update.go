@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"sunkv/internal/control/catalog"
@@ -42,7 +43,21 @@ type update struct {
 	edit     func(*clusterstate.Editor) error
 	deadline mono.Time
 	done     func(error)
+	// mayBeApplied reports that an attempt with the edit has an unknown outcome.
+	mayBeApplied bool
+
+	// maxGap, unless it is 0, is the time without a reply of the catalog after which the caller may have moved to another
+	// node. The edit then applies only to baseVersion, that of its last attempt, so it undoes no later change.
+	maxGap      time.Duration
+	contactAt   mono.Time
+	baseVersion uint64
 }
+
+func (u *update) hasLapsed(now mono.Time) bool {
+	return u.maxGap > 0 && now.Sub(u.contactAt) > u.maxGap
+}
+
+var errOvertaken = errors.New("the catalog has answered late, and the cluster state has changed meanwhile, so the change is not repeated, but may have taken effect")
 
 // UpdateSettings sets the fields that the JSON object patch contains, and yields the resulting settings.
 func (s *Service) UpdateSettings(patch []byte, done func(topology.Settings, error)) {
@@ -54,13 +69,18 @@ func (s *Service) UpdateSettings(patch []byte, done func(topology.Settings, erro
 }
 
 func (s *Service) submitUpdate(edit func(*clusterstate.Editor) error, done func(error)) {
-	switch u := &s.updates; {
+	s.submitUpdateWithGap(edit, 0, done)
+}
+
+// submitUpdateWithGap is submitUpdate with update.maxGap.
+func (s *Service) submitUpdateWithGap(edit func(*clusterstate.Editor) error, maxGap time.Duration, done func(error)) {
+	switch u, now := &s.updates, s.config.Loop.Now(); {
 	case s.self == nil:
 		s.config.Loop.Defer(func() { done(errNotJoined) })
 	case len(u.queue) >= maxUpdateCount:
 		s.config.Loop.Defer(func() { done(fmt.Errorf("%d changes are already waiting for the catalog", len(u.queue))) })
 	default:
-		u.queue = append(u.queue, &update{edit: edit, deadline: s.config.Loop.Now().Add(updateTimeout), done: done})
+		u.queue = append(u.queue, &update{edit: edit, deadline: now.Add(updateTimeout), done: done, maxGap: maxGap, contactAt: now, baseVersion: s.layout.State.Version})
 		if !u.isWriting {
 			u.isWriting = true
 			s.scheduleWrite()
@@ -74,7 +94,14 @@ func (s *Service) scheduleWrite() {
 
 // writeUpdates writes even if every edit was refused: only that shows that the refusals rest on the latest version.
 func (s *Service) writeUpdates() {
-	batch := s.updates.queue
+	var batch []*update
+	for _, u := range s.updates.queue {
+		if u.hasLapsed(s.config.Loop.Now()) && u.baseVersion != s.layout.State.Version {
+			s.config.Loop.Defer(func() { u.done(errOvertaken) })
+		} else {
+			u.baseVersion, batch = s.layout.State.Version, append(batch, u)
+		}
+	}
 	s.updates.queue = nil
 	if s.updates.isWriting = len(batch) > 0; !s.updates.isWriting {
 		return
@@ -91,14 +118,26 @@ func (s *Service) writeUpdates() {
 	}
 	s.updates.nextWriteTime = s.config.Loop.Now().Add(time.Duration(len(s.layout.Nodes)) * writeIntervalPerNode)
 	s.putState(next, func(isStored bool, err error) {
+		for _, u := range slices.Concat(batch, s.updates.queue) {
+			if now := s.config.Loop.Now(); err == nil && !u.hasLapsed(now) {
+				u.contactAt = now
+			}
+		}
 		switch {
 		case err != nil:
+			for index, u := range batch {
+				u.mayBeApplied = u.mayBeApplied || refusals[index] == nil
+			}
 			s.retryUpdates(batch, err, updateRetryDelay)
 		case !isStored:
 			s.retryUpdates(batch, errors.New("other nodes keep changing the cluster state"), 0)
 		default:
 			for index, u := range batch {
-				u.done(refusals[index])
+				if refusal := refusals[index]; refusal != nil && u.mayBeApplied && u.maxGap > 0 {
+					u.done(fmt.Errorf("an earlier attempt may have taken effect, and its repetition was refused: %s", refusal.Error()))
+				} else {
+					u.done(refusal)
+				}
 			}
 			s.scheduleWrite()
 		}
@@ -106,6 +145,7 @@ func (s *Service) writeUpdates() {
 }
 
 // putState writes the version after this node's, as a difference where possible, and adopts the version that the catalog has then.
+// Another node can have written the same bytes earlier, so they count as stored only while no later version exists.
 func (s *Service) putState(next *clusterstate.State, done func(isStored bool, err error)) {
 	u, baseVersion, deadline := &s.updates, s.layout.State.Version, s.config.Loop.Now().Add(catalogTimeout)
 	difference := next.Subtract(baseVersion)
@@ -113,14 +153,14 @@ func (s *Service) putState(next *clusterstate.State, done func(isStored bool, er
 		record := &catalog.Record{Version: next.Version, Value: peer.Marshal(next)}
 		s.config.Store.Put(topology.ClusterShardName, catalog.StateKey, record, deadline, func(stored *catalog.Record, err error) {
 			u.isCatalogBehind = u.isCatalogBehind && err != nil
-			done(bytes.Equal(stored.GetValue(), record.Value), s.adoptRecord(stored, err))
+			done(stored.GetVersion() == next.Version && bytes.Equal(stored.GetValue(), record.Value), s.adoptRecord(stored, err))
 		})
 		return
 	}
 	encoded := peer.Marshal(difference)
 	s.config.Store.PutDifference(topology.ClusterShardName, catalog.StateKey, baseVersion, encoded, deadline, func(stored *catalog.Record, err error) {
 		u.isCatalogBehind = err == nil && stored.Version < baseVersion
-		done(len(stored.GetDifferences()) > 0 && bytes.Equal(stored.Differences[0], encoded), s.adoptRecord(stored, err))
+		done(stored.GetVersion() == next.Version && len(stored.Differences) > 0 && bytes.Equal(stored.Differences[0], encoded), s.adoptRecord(stored, err))
 	})
 }
 

@@ -1,11 +1,13 @@
 package membership
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -17,13 +19,19 @@ const (
 	UserLifetime = 30 * time.Second
 	// catalogProbeDelay is the time without a contact from which a node reads the cluster state from the catalog.
 	catalogProbeDelay = UserLifetime / 6
+	// versionPollInterval is how often a change of the users checks which regions have it.
+	versionPollInterval = 25 * time.Millisecond
 )
 
 type userLifetime struct {
-	// contactAt is the time of the last contact, or of the first tick.
+	// contactAt is the time of the last contact, or 0 if this boot has had none.
 	contactAt mono.Time
 	isProbing bool
 	isExpired atomic.Bool
+}
+
+func (l *userLifetime) hasLapsed(now mono.Time) bool {
+	return l.contactAt == 0 || now.Sub(l.contactAt) >= UserLifetime
 }
 
 // AreUsersOutdated reports whether ListUsers may lack a change from over UserLifetime ago. It is safe for concurrent use.
@@ -31,13 +39,14 @@ func (s *Service) AreUsersOutdated() bool { return s.userLifetime.isExpired.Load
 
 func (s *Service) updateUserLifetime() {
 	l, now := &s.userLifetime, s.config.Loop.Now()
-	if l.contactAt == 0 || len(s.layout.State.Users) == 0 || s.hearsMostRegions() {
+	// After a restart or a pause, the health of the regions is only an assumption.
+	if len(s.layout.State.Users) == 0 || s.hearsMostRegions() && (!l.hasLapsed(now) || 2*s.gossip.CountRegionsWithoutLaterState() > len(s.layout.Regions)) {
 		l.contactAt = now
 	}
-	if isExpired := now.Sub(l.contactAt) >= UserLifetime; !l.isExpired.Swap(isExpired) && isExpired {
+	if isExpired := l.hasLapsed(now); !l.isExpired.Swap(isExpired) && isExpired {
 		s.config.Logger.Warn("refusing named users, because this node hears too few regions and cannot read the catalog")
 	}
-	if now.Sub(l.contactAt) >= catalogProbeDelay && !l.isProbing {
+	if (l.contactAt == 0 || now.Sub(l.contactAt) >= catalogProbeDelay) && !l.isProbing {
 		l.isProbing = true
 		s.config.Store.GetChanges(topology.ClusterShardName, catalog.StateKey, s.layout.State.Version, now.Add(catalogTimeout), func(record *catalog.Record, err error) {
 			if l.isProbing = false; s.adoptRecord(record, err) == nil {
@@ -55,4 +64,22 @@ func (s *Service) hearsMostRegions() bool {
 		}
 	}
 	return !view.HasNoResponsivePeer && 2*heardCount > len(view.RegionHealth)
+}
+
+// waitForHalfOfRegions calls done once each set of most regions includes one with the State of version. A quorum of the
+// catalog proves that only in a cluster of up to twice as many regions.
+func (s *Service) waitForHalfOfRegions(version uint64, deadline mono.Time, done func(error)) {
+	regionCount := len(s.layout.Regions)
+	if 2*(shard.SystemVoterCount/2+1) >= regionCount {
+		done(nil)
+		return
+	}
+	switch count := s.gossip.PollRegionsWithVersion(version); {
+	case 2*count >= regionCount:
+		done(nil)
+	case s.config.Loop.Now() >= deadline:
+		done(fmt.Errorf("the change is committed, but has reached only %d of %d regions, so the others may keep their users: repeat it once half of the regions are connected", count, regionCount))
+	default:
+		s.config.Loop.NewTimer(func() { s.waitForHalfOfRegions(version, deadline, done) }).Reset(versionPollInterval)
+	}
 }

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"time"
+
 	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/topology"
 )
@@ -19,7 +21,18 @@ func (s *Service) ListUsers() (users []topology.User) {
 	return users
 }
 
-// UpdateUsers commits edit. When done gets no error, ListUsers has the change.
+// maxUserUpdateGap is below the time after which clients and load balancers leave a silent node.
+const maxUserUpdateGap = 1800 * time.Millisecond
+
+// UpdateUsers commits edit. When done gets no error, ListUsers has the change, and every node adopts it or stops trusting
+// its users within about UserLifetime.
 func (s *Service) UpdateUsers(edit topology.UserEdit, done func(error)) {
-	s.submitUpdate(func(e *clusterstate.Editor) error { return e.EditUsers(edit) }, done)
+	deadline := s.config.Loop.Now().Add(updateTimeout)
+	s.submitUpdateWithGap(func(e *clusterstate.Editor) error { return e.EditUsers(edit) }, maxUserUpdateGap, func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			s.waitForHalfOfRegions(s.layout.State.UsersVersion, deadline, done)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package services_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -37,5 +38,40 @@ func TestUsersExpireOnlyWithoutMostRegionsAndTheCatalog(t *testing.T) {
 		if c.UnblockAll(); countOutdated(10*time.Second) != 0 {
 			t.Errorf("a node still refuses its users after the partition of %d nodes, expected none", sideCount)
 		}
+	}
+}
+
+func TestNodeThatRestartsBehindAPartitionDistrustsItsUsers(t *testing.T) {
+	c := startClusterWithUser(t, virtualcluster.Options{})
+	cutOff, connected := c.Nodes[0], c.Nodes[1]
+	c.partition(cutOff)
+	c.Kill(cutOff, connected)
+	c.Boot(cutOff)
+	c.Boot(connected)
+	if c.RunUntil(time.Minute, func() bool { return !cutOff.Membership.AreUsersOutdated() }) {
+		t.Error("the node behind the partition trusts its users after a restart")
+	}
+	c.Kill(connected)
+	c.Boot(connected)
+	c.WaitUntil("the connected node trusts its users", 1500*time.Millisecond, func() bool { return !connected.Membership.AreUsersOutdated() })
+}
+
+func TestChangeOfUsersNeedsHalfOfTheRegions(t *testing.T) {
+	regions := strings.Fields("a b c d e f g h")
+	c := startClusterWithUser(t, virtualcluster.Options{Regions: regions, FindRoundTrip: func(string, string) time.Duration { return 60 * time.Millisecond }})
+	var side []*virtualcluster.Node
+	for _, node := range c.Nodes {
+		if status, _ := node.Host.Status(node.Membership.SystemShards()[0].ShardID()); status.Config.FindNode(node.ID()).IsVoter() && len(side) < 3 {
+			side = append(side, node)
+		}
+	}
+	c.partition(side...)
+	c.RunFor(10 * time.Second)
+	if err := c.setUser(side[0], "off"); err == nil || !strings.Contains(err.Error(), "only 3 of 8 regions") {
+		t.Errorf("the change at the catalog's quorum = %v, expected an unknown outcome, because most regions keep their users", err)
+	}
+	c.UnblockAll()
+	if err := c.setUser(side[0], "off"); err != nil {
+		t.Errorf("the change after the partition = %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sunkv/internal/redis/acl"
 	"sunkv/internal/topology"
@@ -82,6 +83,21 @@ func (s *Server) loadAccounts() map[string]*account {
 		}
 	}
 	return table.byName
+}
+
+// A restarted node needs a round trip to learn that its users are current. Logins wait for that during startupGrace.
+const startupGrace, usersPollInterval = 3 * time.Second, 20 * time.Millisecond
+
+// waitForCurrentUsers reports whether the UserStore is not outdated.
+func (s *Server) waitForCurrentUsers() bool {
+	deadline := min(s.config.Clock.Now().Add(s.config.Deadline), s.startTime.Add(startupGrace))
+	for s.config.Users.AreUsersOutdated() {
+		if s.config.Clock.Now() >= deadline {
+			return false
+		}
+		<-s.config.Timers.After(usersPollInterval)
+	}
+	return true
 }
 
 // closeRevokedConnections closes those of deleted users, and those that wait for data under a permission that may be gone.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/redis/acl"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/failure"
@@ -119,6 +120,9 @@ func (c *connection) updateUsers(event string, names, rules []string, edit topol
 		return spec.Error("ERR this server stores no users")
 	}
 	c.WaitForEarlierCommands()
+	if err := c.checkPause(&kv.Request{}); err != nil {
+		return err
+	}
 	err, outcome := c.server.config.Users.UpdateUsers(edit), "ok"
 	if _, isRefused := errors.AsType[spec.Error](err); isRefused {
 		outcome, rules = "refused", nil // An invalid rule can be a password.

@@ -48,7 +48,7 @@ func (c *connection) authorize(command *spec.Command, words [][]byte) error {
 	decision := c.session.user.Check(command, words)
 	var err error
 	switch {
-	case c.server.accounts.isOutdated.Load() && !slices.Contains(sessionCommands, command.Name):
+	case c.server.config.Users.AreUsersOutdated() && !slices.Contains(sessionCommands, command.Name):
 		err = c.backend.Failures.Refuse(errUsersOutdated)
 	case decision.Reason == acl.Allowed:
 		return nil
@@ -73,7 +73,7 @@ func (c *connection) authenticate(name, password []byte) error {
 		isAccepted = c.server.config.CheckPassword == nil || c.server.config.CheckPassword(password)
 	} else if users := c.server.config.Users; users != nil && !users.KnowsUsers() {
 		return c.backend.Failures.Record(failure.TryAgain, errUsersUnknown)
-	} else if c.server.accounts.isOutdated.Load() {
+	} else if users != nil && !c.server.waitForCurrentUsers() {
 		return c.backend.Failures.Record(failure.TryAgain, errUsersOutdated)
 	} else if next = c.server.loadAccounts()[string(name)]; next != nil {
 		isAccepted = next.user.Load().AcceptsPassword(password)

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/server"
@@ -45,6 +47,26 @@ func TestNodeWithOutdatedUsersServesOnlyTheDefaultUser(t *testing.T) {
 		reply, err := client.TryReceive()
 		return err == nil && reply.Type != '-'
 	})
+}
+
+func TestLoginWaitsForTheUsersOfARestartedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := new(servertest.UserStore)
+		client := startServerWithSlots(t, server.Config{Users: store}, func(s *virtualServer) { s.assignOwners(s.Self(), s.Self()) }).dial("")
+		client.Expect("ACL SETUSER app on >secret", "+OK")
+		store.IsOutdated.Store(true)
+		time.AfterFunc(time.Second, func() { store.IsOutdated.Store(false) })
+		client.Expect("AUTH app secret", "+OK")
+	})
+}
+
+func TestChangeOfUsersThatWaitedDuringAPauseIsRefused(t *testing.T) {
+	running := servertest.StartServer(t, server.Config{Users: new(servertest.UserStore)})
+	client := resptest.Dial(t, running.Address)
+	client.Expect("ACL SETUSER kept on", "+OK")
+	running.SimulatePause(10*time.Second, func() { client.Send("ACL SETUSER stale on", "ACL DELUSER kept") })
+	client.ExpectReplies("-UNAVAILABLE...", "-UNAVAILABLE...")
+	client.Expect("ACL DELUSER stale kept", ":1")
 }
 
 // quorumlessUserStore never learns the outcome of an update.

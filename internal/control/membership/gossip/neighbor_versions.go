@@ -1,0 +1,34 @@
+package gossip
+
+import "time"
+
+// recentExchangeAge is the age up to which an exchange shows that a neighbor is connected.
+const recentExchangeAge = idleGossipInterval + 5*time.Second
+
+// countRegions returns the number of regions that have this node, or a neighbor that matches.
+func (s *Service) countRegions(matches func(*neighbor) bool) int {
+	regions := map[string]bool{s.config.Self.Region: true}
+	for _, n := range s.gossip.neighbors {
+		if member := s.layout.State.FindMember(n.id); matches(n) && member != nil {
+			regions[member.Region] = true
+		}
+	}
+	return len(regions)
+}
+
+// CountRegionsWithoutLaterState counts the regions from which a recent exchange has shown no later State than this node's.
+func (s *Service) CountRegionsWithoutLaterState() int {
+	return s.countRegions(func(n *neighbor) bool {
+		return n.lastExchange != 0 && s.config.Loop.Now().Sub(n.lastExchange) < recentExchangeAge && n.version <= s.layout.State.Version
+	})
+}
+
+// PollRegionsWithVersion counts the regions in which a node is known to have the State of version, and asks the other neighbors again.
+func (s *Service) PollRegionsWithVersion(version uint64) int {
+	return s.countRegions(func(n *neighbor) bool {
+		if n.version < version && !n.isCalling {
+			n.isVersionDue = true
+		}
+		return n.version >= version
+	})
+}
