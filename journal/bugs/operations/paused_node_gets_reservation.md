@@ -15,3 +15,4 @@ Status: fixed
 **Tests.** `TestSilentNodeIsRefusedBesideAFailureInAnotherRegion`, and `TestSilentNodeIsRefusedWhileAnotherVoterLags`, which fails without the second fix.
 
 **Cost.** The first rule also applies if the two share no shard. The second sends up to three requests to each node, 64 at a time. Only a node knows its witnesses, so those of a silent one are not checked.
+The first rule makes that unnecessary for its current witnesses: all other regions answer, and `ListWitnesses` keeps a majority outside the node's own region. Only a disk that still lists a replaced witness can wait.
