@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"sync/atomic"
 
 	"sunkv/internal/kv"
@@ -144,11 +145,11 @@ func readRecord(reader kv.Reader, key []byte) *Record {
 	return decodeRecord(value)
 }
 
-// decodeRecord decodes what Apply encoded. The engine verifies checksums, so a failure is a programming error.
+// decodeRecord decodes what Apply encoded. A write also gets a record that fails its hash, which can be malformed.
 func decodeRecord(value []byte) *Record {
 	record := &Record{}
 	if err := record.UnmarshalVT(value); err != nil {
-		panic(err)
+		panic(fmt.Errorf("%w: %w", kv.ErrInconsistentRecords, err))
 	}
 	return record
 }

@@ -160,3 +160,32 @@ func TestRecordThatFailsItsHashIsNotCopied(t *testing.T) {
 		return nil
 	})
 }
+
+func TestMalformedCatalogRecordQuarantinesOnlyItsReplica(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	droppedID, damaged := f.id, f.voters[0]
+	shardIDs, err := storage.ListShards(damaged.Engine, storage.PrefixData)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var catalogID shard.ID
+	for _, shardID := range shardIDs {
+		f.id = shard.ID(shardID)
+		f.rewriteRecords(damaged, func(key []byte, record storage.Record) []byte {
+			if string(key) != "a" {
+				return nil
+			}
+			catalogID, record.Value = f.id, bytes.Clone(record.Value)
+			record.Value[0] ^= 1
+			return record.Append(nil)
+		})
+	}
+	if f.id = catalogID; catalogID == 0 {
+		t.Fatalf("%s has no catalog record of the shard", damaged.Self.Name)
+	}
+	f.outsider.Catalog.Drop(shard.NewConfig(droppedID, "a", nil), f.outsider.Now().Add(virtualcluster.RequestTimeout), func(error) {})
+	f.WaitUntil("the catalog's replica is rebuilt and released", 2*time.Minute, func() bool {
+		status, _ := damaged.Host.Status(catalogID)
+		return len(damaged.Staging.ListArchives()) > 0 && len(status.Config.GetSettings().GetQuarantinedReplicas()) == 0
+	})
+}

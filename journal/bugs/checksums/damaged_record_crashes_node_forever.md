@@ -11,6 +11,9 @@ Status: fixed
 **Fix.** Every call of a state machine on stored or cached records goes through `kv.CatchRecordPanic`. A runtime error is logged with its stack, and [starts a scan](panic_quarantines_all_replicas.md), after which the replica is rebuilt.
 At a cache it counts as a miss. The trees of sorted sets and lists panic at a depth of 40, which ends every cycle. A record whose header cannot be decoded counts as damaged, and no longer stops the node.
 
+**The catalog.** The first fix missed the catalog's state machine, which panicked with a plain error. An independent check of the operator's tools (a model) found that with one changed bit and a drop.
+It now panics with the error that is caught. `TestMalformedCatalogRecordQuarantinesOnlyItsReplica` failed before.
+
 **Rejected.** Ending every handler at its first damaged record. An operator may later keep that replica, which would then lack those writes.
 
 **Test.** `TestPanicOnADamagedRecordQuarantinesOnlyItsReplica`, `TestRecordWithoutAValidHeaderQuarantinesOnlyItsReplica` and `TestCyclicTreePanicsRecoverably`.
