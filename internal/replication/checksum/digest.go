@@ -22,6 +22,7 @@ const (
 
 // memberScan is a scan of a local replica that a check polls.
 type memberScan struct {
+	index  uint64
 	digest *Digest
 	timer  eventloop.Timer
 }
@@ -107,7 +108,7 @@ func (s *Service) computeDigest(request *DigestRequest, done func([]byte)) {
 
 // startScan calls done after the first step, which completes a small shard. servePoll has the later ones.
 func (s *Service) startScan(request *DigestRequest, done func([]byte)) {
-	id, current := shard.ID(request.ShardId), &memberScan{}
+	id, current := shard.ID(request.ShardId), &memberScan{index: request.Index}
 	isUnverified := s.config.Copier.IsUnverified(id)
 	s.config.Copier.StartScan(id, request.BytesPerSecond, func(scan staging.Scan) bool {
 		state, isFirstStep := scan.State, current.digest == nil
@@ -132,7 +133,11 @@ func (s *Service) startScan(request *DigestRequest, done func([]byte)) {
 	})
 }
 
+// keepScan replaces the scan of an earlier attempt of the same check. The first step of such a scan can also end last.
 func (s *Service) keepScan(scanID uint64, scan *memberScan) {
+	if kept := s.scans[scanID]; kept != nil && kept.index > scan.index {
+		return
+	}
 	s.scans[scanID], scan.timer = scan, s.config.Loop.NewTimer(func() {
 		if s.scans[scanID] == scan {
 			delete(s.scans, scanID)
