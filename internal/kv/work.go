@@ -14,6 +14,12 @@ type ProgramDetector interface {
 	RunsProgram(payload []byte) bool
 }
 
+// PopDetector is implemented by a StateMachine that has pops.
+type PopDetector interface {
+	// IsPop returns Request.IsPop for payload. It affects no result.
+	IsPop(payload []byte) bool
+}
+
 // Growth describes what a write can add to the records of its shard.
 type Growth struct {
 	// AddsData reports that the write can store new user data, or a copy of some.

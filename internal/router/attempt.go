@@ -46,12 +46,16 @@ func (r *Router) forgetAttempt(sent *attempt) {
 	if sent.id != 0 {
 		delete(r.attempts, sent.id)
 	}
+	r.releaseWriteBytes(sent)
+	if sent.window != nil {
+		r.releaseWindow(sent.window, sent.windowBytes)
+	}
+}
+
+func (r *Router) releaseWriteBytes(sent *attempt) {
 	if sent.writeBytes.total > 0 {
 		r.addWriteBytes(sent, -1)
 		sent.writeBytes = writeBytes{}
-	}
-	if sent.window != nil {
-		r.releaseWindow(sent.window, sent.windowBytes)
 	}
 }
 
@@ -219,10 +223,10 @@ func (r *Router) handleOutcome(sent *attempt, outcome shard.Outcome, result []by
 		r.finish(op, kv.Response{Result: result, Empty: outcome == shard.OutcomeEmpty})
 	case outcome == shard.OutcomeLoading && sent == op.current && sent.target == op.state.route.leaderNode():
 		r.fail(op, errShardLoading)
-	case outcome == shard.OutcomeDiskFull && sent == op.current && len(op.unanswered) == 0:
-		r.fail(op, r.explainFullDisk(result))
-	case outcome == shard.OutcomeShardFull && sent == op.current && len(op.unanswered) == 0:
-		r.fail(op, explainFullShard(result))
+	case outcome == shard.OutcomeDiskFull && sent == op.current:
+		r.handleLackOfSpace(sent, outcome, r.explainFullDisk(result))
+	case outcome == shard.OutcomeShardFull && sent == op.current:
+		r.handleLackOfSpace(sent, outcome, explainFullShard(result))
 	case op.isWrite:
 		r.handleWriteFailure(sent, outcome)
 	case outcome == shard.OutcomeNeedsWrite:
@@ -232,20 +236,38 @@ func (r *Router) handleOutcome(sent *attempt, outcome shard.Outcome, result []by
 	}
 }
 
+// handleLackOfSpace fails the write of sent, unless an earlier attempt can still bring its result. A pop then continues as a refusal, which needs no space.
+func (r *Router) handleLackOfSpace(sent *attempt, outcome shard.Outcome, cause error) {
+	op := sent.op
+	if op.request.IsPop && op.request.Caller != nil && op.mayHaveApplied() {
+		op.refusal = cause
+	} else if len(op.unanswered) == 0 {
+		r.fail(op, cause)
+		return
+	}
+	r.handleWriteFailure(sent, outcome)
+}
+
 func (r *Router) handleWriteFailure(sent *attempt, outcome shard.Outcome) {
 	op, state := sent.op, sent.op.state
 	switch outcome {
 	case shard.OutcomeUnknown:
 		op.isUncertain = true
 	case shard.OutcomeResultLost:
-		// A later write passes this one only after this one has finished here, so it was applied. Only an earlier
-		// attempt can still bring its result.
-		op.isUncertain, op.isApplied, op.appliedAt, op.current = true, true, r.loop.Now(), nil
-		op.deadline = min(op.deadline, r.loop.Now().Add(attemptTimeout))
-		r.scheduleCheck(state, op.deadline.Add(-checkGranularity))
+		// A later write passes this one only after this one has finished here, so it was applied.
+		op.removeHolder(sent)
+		r.stopAttempts(op, maxResultTransferTime)
+	case shard.OutcomeStaleBase:
+		if op.request.IsPop && sent == op.current && op.mayHaveApplied() {
+			op.removeHolder(sent)
+			r.stopAttempts(op, maxUnappliedWait)
+		}
+	}
+	if op.isApplied && outcome != shard.OutcomeOverloaded {
+		op.removeHolder(sent)
 	}
 	switch {
-	case op.isApplied && len(op.unanswered) == 0:
+	case op.isApplied && len(op.unanswered)+len(op.holders) == 0:
 		r.fail(op, errResultLost)
 	case sent != op.current:
 	case outcome == shard.OutcomeStaleBase && op.isUncertain:

@@ -100,7 +100,7 @@ type operation struct {
 	unanswered []*attempt
 	// isUncertain records that a write's attempt was answered with neither a result nor a refusal.
 	isUncertain bool
-	// isApplied records that a write needs no further attempt, and waits only for an earlier one's result.
+	// isApplied records that no further attempt can apply a write, which waits only for its result.
 	isApplied bool
 	// isInPopWindow records that popWindow.sentCount includes the write.
 	isInPopWindow bool
@@ -108,8 +108,12 @@ type operation struct {
 	isInLastExtension bool
 	// checkedAt precedes the last check of the request's Caller, or is 0.
 	checkedAt mono.Time
-	// appliedAt is when isApplied was set.
-	appliedAt mono.Time
+	// resultWaitEnd limits the wait of a pop with isApplied.
+	resultWaitEnd mono.Time
+	// holders lists the nodes that may have applied a pop, and have not denied that they have its result.
+	holders []uint64
+	// refusal is the leader's reason not to log a pop, which an earlier attempt may have applied.
+	refusal   error
 	baseIndex uint64
 
 	// cause is the greatest of a read's attempts.

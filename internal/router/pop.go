@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -76,6 +77,7 @@ func (r *Router) enterPopWindow(op *operation) bool {
 		return false
 	}
 	op.isInPopWindow = true
+	op.recordHolders()
 	state.pops.addSentCount(1)
 	return true
 }
@@ -99,7 +101,7 @@ func (op *operation) mayOutlastYoungerWrites() bool {
 // choosePayload returns the payload for the next attempt of op, or the cause with which op must fail. A pop that must no longer take effect, but may
 // have, continues as a refusal with the same sequence. The shard applies only the first of the two, and answers both with its result.
 func (r *Router) choosePayload(op *operation) ([]byte, error) {
-	cause := r.checkCaller(op)
+	cause := cmp.Or(r.checkCaller(op), op.refusal)
 	switch caller := op.request.Caller; {
 	case cause == nil:
 		return op.request.Payload, nil
@@ -125,15 +127,9 @@ func (r *Router) extendDeadline(op *operation) bool {
 		return false
 	}
 	op.deadline = min(now.Add(resolutionInterval), op.request.ResolveUntil)
-	return true
-}
-
-// mayReceiveResult reports whether the reply to an earlier attempt of an applied write can still be in transit.
-func (r *Router) mayReceiveResult(op *operation) bool {
-	for _, sent := range op.unanswered {
-		if !r.isSilent(sent.nextHop) && r.loop.Now().Sub(op.appliedAt) < maxResultTransferTime {
-			return true
-		}
+	if r.releaseLostAttempts(op); op.isApplied {
+		op.deadline = min(op.deadline, op.resultWaitEnd)
+		r.askHolders(op)
 	}
-	return false
+	return true
 }

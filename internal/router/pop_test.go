@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualtime"
 )
 
@@ -173,4 +175,55 @@ func TestLargePopsOfOtherShardsDelayNoSmallPops(t *testing.T) {
 	if f.requireSuccess(pops...); pops[len(pops)-1].latency > 450*time.Millisecond {
 		t.Errorf("the last pop took %v, expected at most two round trips of 200 ms", pops[len(pops)-1].latency)
 	}
+}
+
+func TestLostAttemptsOfPopsLeaveTheWriteWindow(t *testing.T) {
+	f, _ := newWarmFixture(t, 4)
+	f.settings.LinkMbitS = 4
+	f.dropMessages(func(packet *virtualtime.Packet) bool { return packet.Kind == kindAttempt })
+	pop := f.submitPop(new(fakeCaller), strings.Repeat("a", 40_000))
+	f.world.RunFor(3 * time.Minute)
+	if count := len(f.routers[5].attempts); count > 100 {
+		t.Errorf("the router tracks %d attempts, expected those of one minute", count)
+	}
+	f.world.SetFilter(nil)
+	if f.world.RunFor(5 * time.Second); !pop.isDone || pop.Err != nil {
+		t.Errorf("the pop has ended: %t, with the error %v, expected its result", pop.isDone, pop.Err)
+	}
+}
+
+func TestPopWithALostAttemptEndsWithoutSpaceOrSession(t *testing.T) {
+	for _, outcome := range []shard.Outcome{shard.OutcomeShardFull, shard.OutcomeDiskFull, shard.OutcomeStaleBase} {
+		f, group := newWarmFixture(t, 0)
+		f.withholdFirst(kindAttempt)
+		pop := f.submitPop(new(fakeCaller), "a")
+		if f.world.RunFor(500 * time.Millisecond); outcome == shard.OutcomeStaleBase {
+			group.evictedIndex = 100
+		} else {
+			group.forcedOutcomes = []shard.Outcome{outcome}
+		}
+		f.world.RunFor(5 * time.Second)
+		if !pop.isDone || slices.Contains(group.applied, "a") {
+			t.Errorf("after outcome %d, the pop has ended: %t, and %q are applied, expected a refusal", outcome, pop.isDone, group.applied)
+		}
+		f.requireSuccess(f.submitWrites(5, "s", "b")...)
+	}
+}
+
+func TestResultBacklogOfOneShardRefusesNoSmallPopOfAnother(t *testing.T) {
+	f, group := newWarmFixture(t, 200)
+	other := f.addShard("other")
+	submitSmallPop := func() *call {
+		return f.submit(5, &kv.Request{Shard: "other", Write: true, Payload: []byte("small"), IsPop: true})
+	}
+	f.requireSuccess(submitSmallPop())
+	group.writeResultBytes = 3 << 20
+	for range 8 {
+		f.submitPop(new(fakeCaller), "large")
+	}
+	f.world.RunFor(regionSpacing)
+	pop := submitSmallPop()
+	f.world.RunFor(3 * regionSpacing)
+	f.requireApplied(other, "small", "small")
+	f.requireSuccess(pop)
 }

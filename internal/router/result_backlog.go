@@ -6,6 +6,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -20,9 +21,22 @@ type resultBacklog struct {
 	timer      eventloop.Timer
 }
 
-// hasResultBacklog reports whether so many results wait for the link to node that its further pops must wait.
-func (s *server) hasResultBacklog(node topology.NodeID) bool {
-	return s.resultBacklogs[node] != nil || s.router.config.Network.QueuedBytes(node, peer.ClassLargeWrite) >= popWindowBytes
+// hasResultBacklog reports whether so many results wait for the link to node that its further pops in the shard id must wait. That
+// spares the shards that have added no large result, until the network refuses results.
+func (s *server) hasResultBacklog(node topology.NodeID, id shard.ID) bool {
+	queuedBytes := s.router.config.Network.QueuedBytes(node, peer.ClassLargeWrite)
+	if queuedBytes == 0 {
+		delete(s.largePopShards, node)
+	}
+	return s.resultBacklogs[node] != nil || queuedBytes >= popWindowBytes && s.largePopShards[node][id]
+}
+
+// recordLargePop takes a pop whose result exceeds maxSmallResultBytes.
+func (s *server) recordLargePop(address replyAddress) {
+	if s.largePopShards[address.to] == nil {
+		s.largePopShards[address.to] = make(map[shard.ID]bool)
+	}
+	s.largePopShards[address.to][address.shardID] = true
 }
 
 // retainResult repeats an encoded reply until the network accepts it, or has accepted none for maxResultTransferTime.

@@ -40,6 +40,8 @@ type server struct {
 	// callers holds the nodes that have sent an attempt or a probe, and so may have a cached route to this one.
 	callers        map[topology.NodeID]bool
 	resultBacklogs map[topology.NodeID]*resultBacklog
+	// largePopShards holds, for each node, the shards whose pops have had large results since its link's queue was empty.
+	largePopShards map[topology.NodeID]map[shard.ID]bool
 	// fillEndTimes holds, for each region, when its budget will have covered the fills that were sent there.
 	fillEndTimes map[string]mono.Time
 }
@@ -48,7 +50,7 @@ func newServer(router *Router) *server {
 	return &server{
 		router: router, host: router.config.Host, longBlocks: make(map[attemptKey]struct{}), callers: make(map[topology.NodeID]bool),
 		lastWriteAttempts: make(map[topology.BootID]uint64), delayedProbes: make(map[shard.ID][]*delayedProbe),
-		resultBacklogs: make(map[topology.NodeID]*resultBacklog),
+		resultBacklogs: make(map[topology.NodeID]*resultBacklog), largePopShards: make(map[topology.NodeID]map[shard.ID]bool),
 	}
 }
 
@@ -103,7 +105,7 @@ func (s *server) receiveAttempt(message peer.Message) {
 	case received.RelayTo != 0 && received.Read != nil && s.router.isRelayCongested(topology.NodeID(received.RelayTo)):
 		address.shardID = 0
 		s.sendReply(address, shard.OutcomeOverloaded, nil)
-	case received.IsPop && s.hasResultBacklog(message.From):
+	case received.IsPop && s.hasResultBacklog(message.From, address.shardID):
 		done(shard.OutcomeOverloaded, nil)
 	case received.RelayTo != 0:
 		if !s.relayAttempt(&received, message) {
@@ -170,6 +172,9 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 		if mayBeDeposed || outcome == shard.OutcomeRedirect || computeStatusVersion(status) > address.routeVersion {
 			reply.Route = buildRoute(status)
 		}
+	}
+	if address.isPop && len(result) > maxSmallResultBytes {
+		s.recordLargePop(address)
 	}
 	encoded := peer.Marshal(reply)
 	if !s.router.config.Network.Send(address.to, address.class, kindReply, encoded) && address.isPop && address.class == peer.ClassLargeWrite {

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/node/services"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -115,5 +117,84 @@ func TestPopThatMayNoLongerStartGetsItsElementOrARefusal(t *testing.T) {
 		if length := c.MustRun(leader, "LLEN", "{s}jobs"); string(response.Result) != expectedReply || length != expectedLength {
 			t.Errorf("the pop got %q and %v, and the length is %q, expected %q and %q", response.Result, response.Err, length, expectedReply, expectedLength)
 		}
+	}
+}
+
+func TestPopWhoseReplyIsLostGetsItsElement(t *testing.T) {
+	t.Parallel()
+	for name, interfere := range map[string]func(c *virtualcluster.Cluster, id shard.ID){
+		"move": func(c *virtualcluster.Cluster, id shard.ID) {
+			c.ReplaceVoter(id, c.Node("mumbai"), c.Node("virginia"))
+			c.TransferLeader(id, c.Node("virginia"))
+		},
+		"restart of the leader": func(c *virtualcluster.Cluster, id shard.ID) {
+			c.RunFor(time.Minute)
+			c.Kill(c.Node("tokyo"))
+			c.Restart(c.Node("tokyo"))
+			if c.RunFor(10 * time.Second); c.FindLeader(id) != c.Node("tokyo") {
+				c.TransferLeader(id, c.Node("tokyo"))
+			}
+		},
+		"evicted session": func(c *virtualcluster.Cluster, _ shard.ID) {
+			for range 9 {
+				c.Kill(c.Node("virginia"))
+				c.Restart(c.Node("virginia"))
+				c.RunFor(10 * time.Second)
+				c.MustRun(c.Node("virginia"), "INCR", "{s}count")
+			}
+		},
+		"other results": func(c *virtualcluster.Cluster, _ shard.ID) {
+			c.MustRun(c.Node("tokyo"), "SET", "{s}large", strings.Repeat("x", popElementBytes))
+			for range 20 {
+				c.MustRun(c.Node("tokyo"), "GETEX", "{s}large", "PERSIST")
+				c.MustRun(c.Node("tokyo"), "GETSET", "{s}large", strings.Repeat("x", popElementBytes))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "mumbai", "frankfurt", "virginia"}})
+			client := c.Node("frankfurt")
+			id := c.CreateShard(c.Node("tokyo"), "s")
+			c.MustRun(client, "RPUSH", "{s}jobs", "a")
+			c.SetFilter(func(packet *virtualtime.Packet) bool { return packet.To != client.Self.ID })
+			var response kv.Response
+			request := c.NewRequest(client, "LPOP", "{s}jobs")
+			request.IsPop, request.Caller, request.ResolveUntil = true, &bufferingCaller{limitBytes: math.MaxInt}, math.MaxInt64
+			client.Executor.Submit(request, func(result kv.Response) { response = result })
+			c.RunFor(time.Second)
+			interfere(c, id)
+			c.SetFilter(nil)
+			if c.RunFor(10 * time.Second); string(response.Result) != "$1\r\na\r\n" {
+				t.Errorf("the pop got %q and the error %v, expected a", response.Result, response.Err)
+			}
+		})
+	}
+}
+
+func TestCostlyWritesDoNotStarvePops(t *testing.T) {
+	t.Parallel()
+	c := virtualcluster.Start(t, virtualcluster.Options{
+		Regions: []string{"tokyo", "singapore", "mumbai"}, Configure: func(config *services.Config) { config.MaxWorkWindowBytes = 16 << 20 },
+	})
+	leader := c.Node("tokyo")
+	c.CreateShard(leader, "s")
+	c.MustRun(leader, "RPUSH", "{s}jobs", "a", "b", "c")
+	isStopped := false
+	var runScript func()
+	runScript = func() {
+		leader.Executor.Submit(c.NewRequest(leader, "EVAL", "for index = 1, 50000 do end redis.call('INCR', KEYS[1])", "1", "{s}count"), func(kv.Response) {
+			if !isStopped {
+				c.After(0, runScript)
+			}
+		})
+	}
+	for range 6 {
+		runScript()
+		c.RunFor(10 * time.Millisecond)
+	}
+	defer func() { isStopped = true }()
+	if reply, err := c.Run(c.Node("singapore"), "LPOP", "{s}jobs"); reply != "$1\r\na\r\n" {
+		t.Errorf("the pop got %q and the error %v, expected a", reply, err)
 	}
 }

@@ -16,6 +16,8 @@ const (
 	AdmissionOverheadBytes = 1 << 10
 	// admissionResetDelay is how long after its last change the limit returns to initialAdmissionBytes.
 	admissionResetDelay = 10 * time.Second
+	// The writes of a shard that has completed none for stallDelay no longer count against the limit. They are pops that wait for the end of an outage.
+	stallDelay = 5 * time.Second
 )
 
 // Admission limits the large and the pipelined writes in flight to what the store completes without congestion. The
@@ -30,6 +32,8 @@ type Admission struct {
 	mutex     sync.Mutex
 	window    flow.Window
 	changedAt mono.Time
+	// stallCheckTime is when excludeStalledShards next visits the shards.
+	stallCheckTime mono.Time
 	// shards holds the shards with writes in flight.
 	shards map[string]*shardAdmission
 }
@@ -37,6 +41,9 @@ type Admission struct {
 type shardAdmission struct {
 	name      string
 	usedBytes int
+	// progressAt is the time of the first grant or the last release. excludedBytes is the part of usedBytes that the window omits.
+	progressAt    mono.Time
+	excludedBytes int
 	// waiters has the oldest first.
 	waiters []*admissionWaiter
 }
@@ -101,8 +108,9 @@ func (a *Admission) Release(reserved Reservation, response kv.Response) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.adjustLimit(reserved, response)
-	a.window.Used -= reserved.byteCount
-	shard.usedBytes -= reserved.byteCount
+	excludedBytes := min(shard.excludedBytes, reserved.byteCount)
+	a.window.Used -= reserved.byteCount - excludedBytes
+	shard.usedBytes, shard.excludedBytes, shard.progressAt = shard.usedBytes-reserved.byteCount, shard.excludedBytes-excludedBytes, a.clock.Now()
 	a.grantWaiters(shard)
 	if shard.usedBytes == 0 {
 		delete(a.shards, shard.name)
@@ -136,8 +144,24 @@ func (a *Admission) hasCapacity(shard *shardAdmission) bool {
 	return shard.usedBytes == 0 || shard.usedBytes < a.window.CountFree()
 }
 
+func (a *Admission) excludeStalledShards(now mono.Time) {
+	if now < a.stallCheckTime {
+		return
+	}
+	a.stallCheckTime = now.Add(time.Second)
+	for _, shard := range a.shards {
+		if now.Sub(shard.progressAt) >= stallDelay {
+			a.window.Used -= shard.usedBytes - shard.excludedBytes
+			shard.excludedBytes = shard.usedBytes
+		}
+	}
+}
+
 func (a *Admission) grant(shard *shardAdmission, byteCount int) Reservation {
 	now := a.clock.Now()
+	if a.excludeStalledShards(now); shard.usedBytes == 0 {
+		shard.progressAt = now
+	}
 	if now.Sub(a.changedAt) >= admissionResetDelay {
 		a.window.SetLimit(initialAdmissionBytes)
 	}

@@ -99,3 +99,20 @@ func TestAdmissionWakesAWaiterAndForgetsOneThatTimedOut(t *testing.T) {
 		t.Errorf("%d bytes of %d shards are still reserved", a.window.Used, len(a.shards))
 	}
 }
+
+func TestStalledShardsLeaveTheirAdmissionToOthers(t *testing.T) {
+	clock := &steppingClock{}
+	a := NewAdmission(clock, mono.SystemTimers{})
+	var stalled []Reservation
+	for index := range 10 {
+		stalled = append(stalled, fillShard(a, fmt.Sprint(index))...)
+	}
+	clock.now = clock.now.Add(stallDelay)
+	healthy := fillShard(a, "healthy")
+	if byteCount := len(healthy) * testWriteBytes; byteCount != initialAdmissionBytes/2 {
+		t.Errorf("the healthy shard reserved %d bytes, expected half of %d", byteCount, initialAdmissionBytes)
+	}
+	if releaseAll(a, append(stalled, healthy...), kv.Response{}); a.window.Used != 0 {
+		t.Errorf("%d bytes remain in flight, expected 0", a.window.Used)
+	}
+}

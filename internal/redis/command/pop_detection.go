@@ -74,6 +74,9 @@ func IsPop(payload []byte) bool {
 	return traits&traitPop != 0 || traits&traitRemoval != 0 && traits&(traitStringRead|traitElementRead) != 0
 }
 
+// IsPop implements kv.PopDetector.
+func (Machine) IsPop(payload []byte) bool { return IsPop(payload) }
+
 func findCommandTraits(encoded []byte) removalTraits {
 	if len(encoded) == 0 {
 		return 0

@@ -21,6 +21,8 @@ const (
 	// MaxExemptCount requests with an OnResult and ExemptPayloadBytes each do not count against them, since all tails of a
 	// client can share one connection.
 	MaxExemptCount, ExemptPayloadBytes = 50_000, 256
+	// maxBytesBehindPop replaces maxPendingBytes while memory is scarce and a pop has no result, which can last for a whole outage.
+	maxBytesBehindPop = 64 << 10
 )
 
 var (
@@ -78,7 +80,9 @@ type sequencer struct {
 	pendingBytes int
 	// exemptCount counts the pending operations with an OnResult.
 	exemptCount int
-	queues      map[string]*shardQueue
+	// popCount counts the pops without a result.
+	popCount int
+	queues   map[string]*shardQueue
 	// changedQueues may have requests to submit.
 	changedQueues []*shardQueue
 	replyBuffer   []byte
@@ -107,8 +111,12 @@ type completion struct {
 // isFull reports whether a limit is reached. While the memory budget is exhausted, only an empty sequencer takes a command.
 func (s *sequencer) isFull() bool {
 	exemptCount := min(s.exemptCount, MaxExemptCount)
-	return len(s.pending)-exemptCount >= maxPendingOperations || s.Memory.IsExhausted() ||
+	return len(s.pending)-exemptCount >= maxPendingOperations || s.Memory.IsExhausted() || s.isFullBehindPop() ||
 		s.pendingBytes-exemptCount*(budget.ItemOverheadBytes+ExemptPayloadBytes) >= maxPendingBytes
+}
+
+func (s *sequencer) isFullBehindPop() bool {
+	return s.popCount > 0 && s.pendingBytes >= maxBytesBehindPop && s.Memory.IsScarce()
 }
 
 func (s *sequencer) addRequest(precedingReplies []byte, request *Request) {
@@ -136,6 +144,9 @@ func (s *sequencer) addOperation(added *operation) {
 	s.charge(added, budget.ItemOverheadBytes+len(added.precedingReplies)+len(added.request.Payload)+len(added.reply))
 	if added.request.OnResult != nil {
 		s.exemptCount++
+	}
+	if added.request.IsPop {
+		s.popCount++
 	}
 	s.lastSequence++
 	added.sequence, s.pending = s.lastSequence, append(s.pending, added)
@@ -252,6 +263,9 @@ func (s *sequencer) finish(finished *operation, reply []byte) {
 	}
 	if finished.request.FilterReply != nil {
 		reply = finished.request.FilterReply(reply)
+	}
+	if finished.request.IsPop {
+		s.popCount--
 	}
 	finished.isDone, finished.reply = true, reply
 	histogram, now := s.readSeconds, s.Clock.Now()

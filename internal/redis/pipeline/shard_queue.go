@@ -116,6 +116,8 @@ func (s *sequencer) submitReady(queue *shardQueue) {
 			}
 			queue.writesInFlight++
 			s.submit(queue, queue.takeOperations(1), true)
+		case s.isFullBehindPop() && next != s.pending[0]:
+			s.refuseNext(queue, budget.ErrNoMemory)
 		default:
 			queue.isReadInFlight, queue.readTime = true, now
 			s.submit(queue, queue.takeOperations(queue.countMergeableReads()), false)

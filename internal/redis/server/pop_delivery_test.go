@@ -236,3 +236,22 @@ func TestBlockingPopOutlastsAFailoverAtItsStartAndTimeout(t *testing.T) {
 	}
 	f.client.ExpectReplies("*nil")
 }
+
+func TestRepliesBehindUnresolvedPopsLeaveMemoryForOtherClients(t *testing.T) {
+	const limitBytes = 8 << 20
+	f := &manualExecutor{t: t, store: kvtest.NewExecutor(command.Machine{}), submissions: make(chan submission, 100)}
+	f.servesReads.Store(true)
+	f.applyCommand("SET {docs}page " + strings.Repeat("x", 100_000))
+	running := servertest.StartServer(t, server.Config{Executor: f, MaxBufferBytes: limitBytes, Deadline: time.Hour})
+	worker := resptest.Dial(t, running.Address)
+	worker.Send(append([]string{"LPOP {jobs}queue"}, slices.Repeat([]string{"GET {docs}page"}, 100)...)...)
+	pop := f.takeSubmission(true)
+	testwait.Until(t, "the replies fill half of the buffers", func() bool { return running.BufferedBytes() >= limitBytes/2 })
+	other := resptest.Dial(t, running.Address)
+	for range 20 {
+		other.Send("GET {docs}page", "GET {docs}page")
+		other.ExpectReplies(`"xxx...`, `"xxx...`)
+	}
+	f.execute(pop)
+	worker.ExpectReplies(append([]string{"$nil"}, slices.Repeat([]string{`"xxx...`}, 100)...)...)
+}

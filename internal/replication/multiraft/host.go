@@ -245,6 +245,11 @@ func (h *Host) Observe(observer shard.Observer) { h.observers = append(h.observe
 
 // Propose implements shard.Host.
 func (h *Host) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome, []byte)) {
+	// An applied write has committed, so its repeat needs neither a leader nor space.
+	if result, found := h.env.Results.FindPop(id, write); found {
+		h.config.Loop.Defer(func() { done(shard.OutcomeDone, result) })
+		return
+	}
 	g := h.admitRequest(id, done)
 	if g == nil {
 		return

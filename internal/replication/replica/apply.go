@@ -51,6 +51,7 @@ type entryResult struct {
 	// programKeys holds the key hashes that the entry's programs have written, if hasProgramKeys is set.
 	programKeys    []uint64
 	hasProgramKeys bool
+	isPop          bool
 }
 
 // ApplyTask applies committed entries. Its result is the same on every replica.
@@ -238,7 +239,8 @@ func applyWrite(update *txn, machine kv.StateMachine, write *shard.Write) entryR
 		update.LoadRecords(func(visit func(key, value []byte)) { _ = shard.VisitRecords(write.Payload, visit) })
 		return entryResult{}
 	}
-	return entryResult{result: machine.Apply(update, write.Payload)}
+	detector, hasPops := machine.(kv.PopDetector)
+	return entryResult{result: machine.Apply(update, write.Payload), isPop: hasPops && detector.IsPop(write.Payload)}
 }
 
 func applyMembers(state *shard.State, entry *entry) (isAccepted bool) {
@@ -403,15 +405,10 @@ func (r *Replica) finishEntry(entry *entry, result entryResult) {
 		}
 	}
 	if write := entry.command.Write; write != nil && write.Session != 0 {
-		switch result.outcome {
-		case shard.OutcomeDone:
-			r.env.Results.add(write, result.result)
+		if result.outcome == shard.OutcomeDone {
 			r.reportOwnWrite(write, result.result)
-		case shard.OutcomeResultLost:
-			if stored, found := r.env.Results.find(write); found {
-				result = entryResult{outcome: shard.OutcomeDone, result: stored}
-			}
 		}
+		result = r.env.Results.record(r.state.Config.ShardID(), write, result)
 	}
 	if r.requests != nil {
 		r.requests.finishEntry(entry, result)

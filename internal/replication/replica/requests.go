@@ -33,6 +33,9 @@ type proposal struct {
 	mayRewrite     bool
 	isMaintenance  bool
 	isPop          bool
+	// hasPopWindow lowers the work limit of a pop. popResultBytes is that of requests when it was logged.
+	hasPopWindow   bool
+	popResultBytes uint64
 	// timerCount is the write's term of TakeTimerEstimate.
 	timerCount int
 	// minDuration is the part of the delay until the write's visibility time that no queue has caused, or 0.
@@ -66,6 +69,9 @@ type requests struct {
 	retainedBytes int
 	// paddingBytes sums the growth without a kv.Growth.ShardSizeFactor since no write was last pending.
 	paddingBytes int
+	// popResultBytes sums the results of the proposed pops. Until fullPopWindowEnd, a pop gets the work limit of other writes.
+	popResultBytes   uint64
+	fullPopWindowEnd mono.Time
 	// refusedAt is when a request last found no leader.
 	refusedAt mono.Time
 }
@@ -106,6 +112,7 @@ func (q *requests) proposeQueued(l *leadership) (hasProposed bool) {
 		// The entry counts against the window for a full timeout, however long it has waited.
 		q.queued[position].deadline = q.env.Now.Add(proposalTimeout)
 		l.addedTimerCount += q.queued[position].timerCount
+		q.choosePopWindow(&q.queued[position])
 	}
 	if err != nil || q.stepProposals(l, q.queued[:count], timestampMs) != nil {
 		q.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)
@@ -155,6 +162,7 @@ func (q *requests) finishProposal(p proposal, outcome shard.Outcome, result []by
 	q.writeBytes -= len(p.write.Payload)
 	if p.index != 0 {
 		q.releaseWriteWindow(&p)
+		q.observePop(&p, outcome, result)
 	}
 	q.reply(p.done, outcome, result)
 }

@@ -27,7 +27,10 @@ type resultGeneration struct {
 }
 
 // ResultCache keeps the results of a node's latest applied writes, so that a new leader can answer a repeated one.
-type ResultCache struct{ current, previous resultGeneration }
+type ResultCache struct {
+	current, previous resultGeneration
+	pops              popResultCache
+}
 
 func (c *ResultCache) add(write *shard.Write, result []byte) {
 	g := &c.current

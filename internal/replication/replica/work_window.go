@@ -3,8 +3,10 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/shard"
 )
 
 // The work of a write is known only once it is applied, and commit does not wait for that. A window in payload bytes would
@@ -17,6 +19,9 @@ const workWindowBytes = 512 << 20
 
 // popWindowDivisor lowers that window for a pop. Its result is kept until its client takes it, and is less than its work.
 const popWindowDivisor = 8
+
+// fullPopWindowTime is how long pops get the whole window after the work of other writes has made one miss its limit.
+const fullPopWindowTime = 10 * time.Second
 
 // minRewriteWindowBytes is the least to which a lack of disk space lowers that window.
 const minRewriteWindowBytes = 2 << 20
@@ -59,7 +64,7 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 		return 0 // Maintenance and loads have their own bounds.
 	}
 	limit, reserveFactor := l.state.WorkBytes+l.findWorkWindow(), diskspace.FollowerFactor
-	if p.isPop {
+	if p.hasPopWindow {
 		limit = l.state.WorkBytes + l.findWorkWindow()/popWindowDivisor
 	}
 	if p.amplifiedBytes > 0 {
@@ -82,4 +87,19 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 		}
 	}
 	return limit
+}
+
+func (q *requests) choosePopWindow(p *proposal) {
+	p.hasPopWindow, p.popResultBytes = p.isPop && q.env.Now >= q.fullPopWindowEnd, q.popResultBytes
+}
+
+// observePop takes the outcome of a logged write. Behind costly writes with small results, each repeat of a pop would miss its limit again.
+func (q *requests) observePop(p *proposal, outcome shard.Outcome, result []byte) {
+	if !p.isPop {
+		return
+	}
+	q.popResultBytes += uint64(len(result))
+	if p.hasPopWindow && outcome == shard.OutcomeWorkExceeded && q.popResultBytes-p.popResultBytes < q.findWorkWindow()/popWindowDivisor/popWindowDivisor {
+		q.fullPopWindowEnd = q.env.Now.Add(fullPopWindowTime)
+	}
 }

@@ -14,4 +14,5 @@ Status: fixed
 
 **Cost.** The node's window can be exceeded by that much per shard.
 
-**Not traced.** The script passed three of four runs with the fix. In the other, beside four other scripts, 40 of 880 small pops got "the shard's replica is overloaded".
+**The same mistake.** With that fix, 40 of 880 small pops got "the shard's replica is overloaded" in one run of four. A leader refused all pops of a node while 16 MiB of results were queued for it, which has that error.
+It now spares the shards without large results: `TestResultBacklogOfOneShardRefusesNoSmallPopOfAnother`.

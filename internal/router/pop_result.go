@@ -1,0 +1,84 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// A leader that has received its shard as a copy, or has restarted, lacks the results of earlier pops. Any node that has applied such a pop answers
+// its repeat, whether or not it is still a member.
+
+// maxUnappliedWait replaces maxResultTransferTime for a pop that may not have been applied, because later writes of its shard then wait for it.
+const maxUnappliedWait = time.Second
+
+// recordHolders adds the present members of the shard to op.holders, before an attempt of the pop op.
+func (op *operation) recordHolders() {
+	members := op.state.route.Members
+	if op.holders == nil {
+		op.holders = slices.Clip(members)
+		return
+	}
+	for _, member := range members {
+		if !slices.Contains(op.holders, member) {
+			op.holders = append(op.holders, member)
+		}
+	}
+}
+
+// stopAttempts takes a write that no further attempt can apply. Its result can still arrive within timeout, from an earlier attempt or a holder.
+func (r *Router) stopAttempts(op *operation, timeout time.Duration) {
+	if op.isApplied {
+		return
+	}
+	now := r.loop.Now()
+	op.isUncertain, op.isApplied, op.resultWaitEnd, op.current = true, true, now.Add(timeout), nil
+	op.deadline = min(op.deadline, now.Add(attemptTimeout))
+	r.scheduleCheck(op.state, op.deadline.Add(-checkGranularity))
+	r.askHolders(op)
+}
+
+// askHolders repeats op at each node that may have its result. The repeat is its own predecessor, so no leader can apply it.
+func (r *Router) askHolders(op *operation) {
+	if len(op.holders) == 0 || op.request.Caller == nil {
+		op.holders = nil
+		return
+	}
+	payload := op.request.Caller.EncodeRefusal(errResultLost)
+	op.checkedAt = r.loop.Now()
+	for _, holder := range op.holders {
+		node := topology.NodeID(holder)
+		r.sendWrite(op, path{target: node, nextHop: node}, &shard.Write{Sequence: op.sequence, PreviousSequence: op.sequence, BaseIndex: op.baseIndex, Payload: payload})
+	}
+	op.current = nil
+}
+
+// removeHolder records that the target of sent lacks the result of its operation.
+func (op *operation) removeHolder(sent *attempt) {
+	op.holders = slices.DeleteFunc(slices.Clone(op.holders), func(holder uint64) bool { return holder == uint64(sent.target) })
+}
+
+// mayReceiveResult reports whether the result of an applied write can still be in transit, or at a holder that answers.
+func (r *Router) mayReceiveResult(op *operation) bool {
+	return r.loop.Now().Add(2*checkGranularity) < op.resultWaitEnd && (slices.ContainsFunc(op.unanswered, func(sent *attempt) bool { return !r.isSilent(sent.nextHop) }) ||
+		slices.ContainsFunc(op.holders, func(holder uint64) bool { return !r.isSilent(topology.NodeID(holder)) }))
+}
+
+// releaseLostAttempts frees the link's window of the attempts of a pop that have timed out, and forgets those whose reply can no longer arrive.
+func (r *Router) releaseLostAttempts(op *operation) {
+	now := r.loop.Now()
+	op.unanswered = slices.DeleteFunc(op.unanswered, func(sent *attempt) bool {
+		switch {
+		case sent.id == 0 || now < sent.timeoutAt:
+		case sent != op.current && !op.isApplied && now >= sent.timeoutAt.Add(maxResultTransferTime):
+			op.isUncertain = true
+			r.forgetAttempt(sent)
+			return true
+		default:
+			r.releaseWriteBytes(sent)
+		}
+		return false
+	})
+}
