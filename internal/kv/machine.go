@@ -94,6 +94,16 @@ type TimeResetter interface {
 	EncodeTimeReset(timestampMs int64) (payload []byte)
 }
 
+// TokenImporter is implemented by a StateMachine whose shards pass the tokens of their requests to the shard that replaces them.
+type TokenImporter interface {
+	// FindTokenRange returns the keys of the tokens' records.
+	FindTokenRange() (lower, upper []byte)
+	// AppendToken adds one of those records to payload, an idempotent write or nil. It adds less than three quarters of MaxPayloadBytes, plus the key.
+	AppendToken(payload, key, record []byte) []byte
+	// IsTokenImport reports whether payload is a result of AppendToken.
+	IsTokenImport(payload []byte) bool
+}
+
 // VersionChecker is implemented by a StateMachine whose payloads can differ between versions.
 type VersionChecker interface {
 	// FindMinVersion returns the version that introduced the newest operation of payload, 0 if all predate version 6, or

@@ -18,7 +18,8 @@ const (
 )
 
 var (
-	errLeaderBusy = errors.New("its leader is changing or busy")
+	// ErrLeaderBusy is the cause of an attempt that the shard's leader has not completed.
+	ErrLeaderBusy = errors.New("its leader is changing or busy")
 	errStaleRoute = errors.New("the cached route leads to a shard that has lost its name")
 )
 
@@ -59,14 +60,14 @@ func (s *Service) Send(name string, command *Command, isRetry bool, done func(*C
 		address := &Command{ShardId: uint64(location.ID), Name: []byte(name)}
 		payload := peer.AppendMarshal(peer.AppendMarshal(make([]byte, 0, command.SizeVT()+address.SizeVT()), command), address)
 		class := peer.ClassReplication
-		if command.Action == Command_ACTION_LOAD {
+		if command.Action == Command_ACTION_LOAD || command.Action == Command_ACTION_IMPORT_TOKENS {
 			class = peer.ClassBulk
 		}
 		s.commands.Call(location.Leader, class, payload, commandCallTimeout, operation.DecodeReply(func(reply *CommandReply, err error) {
 			if reply.HasOtherName {
 				err = errStaleRoute
 			} else if reply.NeedsRetry {
-				err = errLeaderBusy
+				err = ErrLeaderBusy
 			} else if reply.Error != "" {
 				err = operation.NewError(operation.ErrConflict, "%s", reply.Error)
 			}

@@ -49,6 +49,15 @@ func (s *Service) executeCommand(command *Command, reply func(error)) {
 		s.runBarrier(id, reply)
 	case command.Action == Command_ACTION_LOAD:
 		s.acceptLoad(status.Config, &shard.Write{IsLoad: true, Payload: command.Records, FragmentEnd: command.FragmentEnd}, reply)
+	case command.Action == Command_ACTION_COPY_TOKENS:
+		reply(s.config.CopyTokens(status.Config, command.Renamed.GetSuccessorId()))
+	case command.Action == Command_ACTION_IMPORT_TOKENS:
+		s.config.Host.Propose(id, &shard.Write{AllKeys: true, Payload: command.Records}, func(outcome shard.Outcome, _ []byte) {
+			if outcome == shard.OutcomeLoading {
+				outcome = shard.OutcomeRedirect
+			}
+			reply(convertOutcome(outcome))
+		})
 	case status.IsChanging:
 		reply(shard.ErrBusy)
 	case command.Action == Command_ACTION_RENAME:

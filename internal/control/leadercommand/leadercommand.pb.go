@@ -36,6 +36,10 @@ const (
 	Command_ACTION_CANCEL_LOAD Command_Action = 4
 	// Adopts renamed. If that has a successor_id, the shard must have allowed_regions.
 	Command_ACTION_RENAME Command_Action = 5
+	// Since version 6. Replies once the shard with renamed.successor_id has most of this shard's ONCE tokens.
+	Command_ACTION_COPY_TOKENS Command_Action = 6
+	// Since version 6. Applies records, a payload of kv.TokenImporter, to a shard that is about to replace another.
+	Command_ACTION_IMPORT_TOKENS Command_Action = 7
 )
 
 // Enum value maps for Command_Action.
@@ -47,14 +51,18 @@ var (
 		3: "ACTION_LOAD",
 		4: "ACTION_CANCEL_LOAD",
 		5: "ACTION_RENAME",
+		6: "ACTION_COPY_TOKENS",
+		7: "ACTION_IMPORT_TOKENS",
 	}
 	Command_Action_value = map[string]int32{
-		"ACTION_BARRIER":     0,
-		"ACTION_SET_PHASE":   1,
-		"ACTION_SET_REGIONS": 2,
-		"ACTION_LOAD":        3,
-		"ACTION_CANCEL_LOAD": 4,
-		"ACTION_RENAME":      5,
+		"ACTION_BARRIER":       0,
+		"ACTION_SET_PHASE":     1,
+		"ACTION_SET_REGIONS":   2,
+		"ACTION_LOAD":          3,
+		"ACTION_CANCEL_LOAD":   4,
+		"ACTION_RENAME":        5,
+		"ACTION_COPY_TOKENS":   6,
+		"ACTION_IMPORT_TOKENS": 7,
 	}
 )
 
@@ -280,7 +288,7 @@ var File_internal_control_leadercommand_leadercommand_proto protoreflect.FileDes
 
 const file_internal_control_leadercommand_leadercommand_proto_rawDesc = "" +
 	"\n" +
-	"2internal/control/leadercommand/leadercommand.proto\x12\x13sunkv.leadercommand\x1a\x1ainternal/shard/shard.proto\"\xbf\x03\n" +
+	"2internal/control/leadercommand/leadercommand.proto\x12\x13sunkv.leadercommand\x1a\x1ainternal/shard/shard.proto\"\xf1\x03\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12;\n" +
 	"\x06action\x18\x02 \x01(\x0e2#.sunkv.leadercommand.Command.ActionR\x06action\x12(\n" +
@@ -289,14 +297,16 @@ const file_internal_control_leadercommand_leadercommand_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x01(\fR\arecords\x12!\n" +
 	"\ffragment_end\x18\x06 \x01(\rR\vfragmentEnd\x12\x12\n" +
 	"\x04name\x18\a \x01(\fR\x04name\x12/\n" +
-	"\arenamed\x18\b \x01(\v2\x15.sunkv.shard.SettingsR\arenamed\"\x86\x01\n" +
+	"\arenamed\x18\b \x01(\v2\x15.sunkv.shard.SettingsR\arenamed\"\xb8\x01\n" +
 	"\x06Action\x12\x12\n" +
 	"\x0eACTION_BARRIER\x10\x00\x12\x14\n" +
 	"\x10ACTION_SET_PHASE\x10\x01\x12\x16\n" +
 	"\x12ACTION_SET_REGIONS\x10\x02\x12\x0f\n" +
 	"\vACTION_LOAD\x10\x03\x12\x16\n" +
 	"\x12ACTION_CANCEL_LOAD\x10\x04\x12\x11\n" +
-	"\rACTION_RENAME\x10\x05\"\xd5\x01\n" +
+	"\rACTION_RENAME\x10\x05\x12\x16\n" +
+	"\x12ACTION_COPY_TOKENS\x10\x06\x12\x18\n" +
+	"\x14ACTION_IMPORT_TOKENS\x10\a\"\xd5\x01\n" +
 	"\fCommandReply\x12\x1f\n" +
 	"\vneeds_retry\x18\x01 \x01(\bR\n" +
 	"needsRetry\x12\x14\n" +

@@ -24,6 +24,8 @@ type Config struct {
 	Router   *router.Router
 	// ListPinnedRegions returns the regions that a shard's pin requires.
 	ListPinnedRegions func(*shard.Config) []string
+	// CopyTokens executes Command_ACTION_COPY_TOKENS, and returns shard.ErrBusy until that is complete.
+	CopyTokens func(source *shard.Config, successorID uint64) error
 }
 
 // Service sends commands, and executes those for the shards that this node leads. Its methods must be called on the event loop.

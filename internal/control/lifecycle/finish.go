@@ -52,7 +52,7 @@ func (s *Service) finishChange(id shard.ID) {
 		// The notice deletes this replica, so it comes last.
 		steps = append(s.listPredecessorSteps(config), s.newEraseStep(config), s.notices.NewAppendStep(newDropNotice(config)))
 	} else if config.Settings.SuccessorId != 0 {
-		steps = []operation.Step{func(done func(error)) { s.finishSwitch(config, done) }}
+		steps = []operation.Step{func(done func(error)) { s.copyRemainingTokens(config, done) }, func(done func(error)) { s.finishSwitch(config, done) }}
 	}
 	s.isFinishing[id] = true
 	operation.RunSteps(steps, func(error) {

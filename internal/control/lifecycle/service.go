@@ -84,11 +84,12 @@ type Service struct {
 	unfinished       *eventloop.KeyedTimer[shard.ID]
 	isFinishing      map[shard.ID]bool
 	archiveDeletions *peer.Method
+	tokenCopies      map[tokenCopyKey]*tokenCopy
 }
 
 // New loads the stored notices and starts the Service.
 func New(config Config) (*Service, error) {
-	s := &Service{config: config, isFinishing: make(map[shard.ID]bool), erasures: make(map[shard.ID]bool)}
+	s := &Service{config: config, isFinishing: make(map[shard.ID]bool), erasures: make(map[shard.ID]bool), tokenCopies: make(map[tokenCopyKey]*tokenCopy)}
 	s.unfinished = eventloop.NewKeyedTimer(config.Loop, s.finishChange)
 	config.Host.Observe(s)
 	if err := s.createSubsystems(); err != nil {
@@ -109,7 +110,7 @@ func (s *Service) createSubsystems() (err error) {
 	})
 	s.commands = leadercommand.New(leadercommand.Config{
 		Loop: c.Loop, Network: relayNetwork, Topology: c.Topology, Liveness: c.Liveness, Catalog: c.Catalog, Host: c.Host, Router: c.Router,
-		ListPinnedRegions: c.ListPinnedRegions,
+		ListPinnedRegions: c.ListPinnedRegions, CopyTokens: s.copyTokensEarly,
 	})
 	s.inventory = inventory.New(inventory.Config{
 		Loop: c.Loop, Network: c.Network, Engine: c.Engine, Topology: c.Topology, Liveness: c.Liveness, Detector: c.Detector, Store: c.Store,

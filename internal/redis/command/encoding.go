@@ -10,6 +10,7 @@ import "encoding/binary"
 //	maintenance  the 8-byte hash of each key that may be expired
 //	time reset   the shard's new timestamp as a varint
 //	reply lookup the body of a block with ONCE; only in reads
+//	token import since version 6, a token and its record as two chunks, for each token
 //
 // A chunk is a varint length and that many bytes.
 const (
@@ -19,6 +20,7 @@ const (
 	payloadMaintenance = 4
 	payloadTimeReset   = 5
 	payloadReplyLookup = 6
+	payloadTokenImport = 7
 	payloadKindMask    = 0x0f
 
 	// payloadVersionBits tell apart the payloads that were logged before entries had a version. See decodeVersion.

@@ -173,6 +173,12 @@ func (e *execution) runPayload(payload []byte) {
 		if e.requireTxn() {
 			e.runTimeReset(body)
 		}
+	case payloadTokenImport:
+		if e.version < 6 {
+			e.replyError(errMalformedPayload)
+		} else if e.requireTxn() {
+			e.runTokenImport(body)
+		}
 	case payloadMaintenance:
 		if e.requireTxn() && e.runMaintenance(body) {
 			e.reply = resp.AppendOK(e.reply)

@@ -20,6 +20,8 @@ func (m Machine) FindMinVersion(payload []byte) version.Number {
 	case kind == payloadBatch:
 		_, chunks := splitBatch(payload)
 		return findMaxChunkVersion(chunks, func(chunk []byte) version.Number { return m.FindMinVersion(dropNestedBatch(chunk)) })
+	case kind == payloadTokenImport:
+		return 6
 	case kind > payloadTimeReset:
 		return version.Unknown
 	}

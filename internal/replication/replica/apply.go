@@ -219,7 +219,7 @@ func hasWrongRecordSum(reader storage.Reader, state *shard.State) bool {
 func (t *ApplyTask) PanicErr() error { return t.panicErr }
 
 func applyWrite(update *txn, machine kv.StateMachine, write *shard.Write) entryResult {
-	outcome := checkPhase(update.state.Config, write.IsLoad)
+	outcome := checkWritePhase(update.state.Config, machine, write)
 	if outcome == shard.OutcomeDone && update.exceedsWorkLimit() {
 		outcome = shard.OutcomeWorkExceeded
 	}

@@ -60,7 +60,7 @@ func (r *Replica) ProposeMaintenance(writes []kv.MaintenanceWrite, done func(has
 		r.reply(finishWrite, shard.OutcomeRedirect, nil)
 	}
 	for _, write := range writes {
-		if outcome := r.checkWrite(false); outcome != shard.OutcomeDone {
+		if outcome := r.checkWrite(false, false); outcome != shard.OutcomeDone {
 			r.reply(finishWrite, outcome, nil)
 		} else {
 			r.ensureRequests().queueMaintenance(&shard.Write{Payload: write.Payload, KeyHashes: write.Keys.Hashes, AllKeys: write.Keys.All}, finishWrite)

@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/replication/raftlog"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/topology"
 	"sunkv/internal/version"
 )
 
@@ -20,6 +21,22 @@ func checkPhase(config *shard.Config, isLoad bool) shard.Outcome {
 		return shard.OutcomeLoading
 	}
 	return shard.OutcomeDone
+}
+
+// admitsTokens reports whether the shard has been loaded to replace another, whose tokens it takes before it takes its name.
+func admitsTokens(config *shard.Config) bool {
+	return config.Phase() == shard.Phase_PHASE_SERVING && topology.IsIncomingShard(string(config.Name))
+}
+
+// checkWritePhase is checkPhase for a logged write.
+func checkWritePhase(config *shard.Config, machine kv.StateMachine, write *shard.Write) shard.Outcome {
+	outcome := checkPhase(config, write.IsLoad)
+	if outcome != shard.OutcomeDone && !write.IsLoad && admitsTokens(config) {
+		if importer, canImport := machine.(kv.TokenImporter); canImport && importer.IsTokenImport(write.Payload) {
+			return shard.OutcomeDone
+		}
+	}
+	return outcome
 }
 
 // checkRequest is checkPhase for a request that this replica would answer from its own records.

@@ -35,18 +35,21 @@ func (r *Replica) AcceptsProposals() bool { return r.canQueueWrites() }
 func (r *Replica) hasQueuedWrites() bool { return r.requests != nil && len(r.requests.queued) > 0 }
 
 // checkWrite returns OutcomeDone if the replica may queue a write.
-func (r *Replica) checkWrite(isLoad bool) shard.Outcome {
+func (r *Replica) checkWrite(isLoad, mayImportTokens bool) shard.Outcome {
 	// A leader that is cut off refuses, because the outcome of an entry in its log would be unknown.
 	if !r.canQueueWrites() || r.leadership != nil && !r.leases.hasLease() && !r.hasResponsiveQuorum() {
 		r.RecordDemand()
 		return shard.OutcomeRedirect
+	}
+	if mayImportTokens && admitsTokens(r.state.Config) && !r.isQuarantined() && !r.IsStopped() {
+		return shard.OutcomeDone
 	}
 	return r.checkRequest(isLoad)
 }
 
 // Propose implements shard.Host.Propose.
 func (r *Replica) Propose(write *shard.Write, growth kv.Growth, done func(shard.Outcome, []byte)) {
-	if outcome := r.checkWrite(write.IsLoad); outcome != shard.OutcomeDone {
+	if outcome := r.checkWrite(write.IsLoad, write.Session == 0 && !write.IsLoad); outcome != shard.OutcomeDone {
 		r.reply(done, outcome, nil)
 		return
 	}
