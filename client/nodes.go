@@ -35,9 +35,12 @@ type node struct {
 	probePool *connectionPool
 	// regionProbePool has one connection, whose reads attract no shard.
 	regionProbePool *connectionPool
-	// nodeSet.mutex guards isProbing and nextProbe.
-	isProbing bool
-	nextProbe time.Time
+	// isolationStart is when the node began to refuse reads that another node serves, or nil.
+	isolationStart atomic.Pointer[time.Time]
+	// nodeSet.mutex guards the other fields.
+	isProbing, isProbingIsolation bool
+	nextProbe, nextIsolationProbe time.Time
+	isolationProbeCount           int
 }
 
 func (n *node) recordSuccess() {
@@ -207,10 +210,13 @@ func (r *route) chooseNode() *node {
 	return r.findNode(isUntried)
 }
 
-// admitCommand is node.admitCommand for a node that answers. It probes any other. The caller holds s.mutex.
+// admitCommand is node.admitCommand for a node that answers and is not isolated. It probes any other. The caller holds s.mutex.
 func (s *nodeSet) admitCommand(candidate *node) bool {
 	if candidate.isUnreachable.Load() {
 		s.startProbe(candidate)
+		return false
+	} else if candidate.hasBeenIsolated(0) {
+		s.startNodeProbe(candidate)
 		return false
 	}
 	return candidate.admitCommand()

@@ -25,6 +25,8 @@ type faultyNode struct {
 	lostReplyCount atomic.Int32
 	// fullWindowCount is how many of the next replies of 1 are replaced by kv.ErrPublishWindowFull.
 	fullWindowCount atomic.Int32
+	// isFull replaces the confirmations of SUBSCRIBE by the refusal of a node at its limit.
+	isFull atomic.Bool
 	// isSilent discards all replies.
 	isSilent atomic.Bool
 	// isDisconnecting replaces all replies by a disconnect.
@@ -79,6 +81,9 @@ func (n *faultyNode) relayConnection(accepted net.Conn) {
 		replies := buffer[:count]
 		if bytes.HasSuffix(replies, []byte(":1\r\n")) && n.fullWindowCount.Add(-1) >= 0 {
 			replies = fmt.Appendf(nil, "%s-UNAVAILABLE %v\r\n", bytes.TrimSuffix(replies, []byte(":1\r\n")), kv.ErrPublishWindowFull)
+		}
+		if n.isFull.Load() && bytes.Contains(replies, []byte("\r\nsubscribe\r\n")) {
+			replies = []byte("-ERR the node's subscriptions exceed the limit of 1 bytes\r\n")
 		}
 		if !n.isSilent.Load() {
 			_, _ = accepted.Write(replies)

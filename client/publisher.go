@@ -47,7 +47,8 @@ func (p *publisher) chooseNode(ctx context.Context, message *request, messageRou
 // keepsNode reports whether the current node is as good as candidate. The caller holds p.mutex.
 func (p *publisher) keepsNode(candidate *node, messageRoute *route) bool {
 	return candidate == p.node ||
-		p.node != nil && candidate.region == p.node.region && !p.node.isUnreachable.Load() && !slices.Contains(messageRoute.failed, p.node)
+		p.node != nil && candidate.region == p.node.region && !p.node.isUnreachable.Load() &&
+			!p.node.hasBeenIsolated(publisherFailoverDelay) && !slices.Contains(messageRoute.failed, p.node)
 }
 
 // chooseWriteNode is chooseNode for a write with messages. A write also fails because of its shard, so it neither changes the

@@ -63,16 +63,23 @@ func (s *nodeSet) canReadKey(tested *region, key string) bool {
 		// No route visits the nodes before firstIndex.
 		if known.isUnreachable.Load() {
 			s.startProbe(known)
+		} else if known.hasBeenIsolated(0) {
+			s.startNodeProbe(known)
 		}
 	}
 	s.mutex.Unlock()
-	probeRoute := s.newRoute(0)
+	probeRoute, hasRefused := s.newRoute(0), false
 	for _, target := range nodes {
-		if target.isUnreachable.Load() {
+		if target.isUnreachable.Load() || target.hasBeenIsolated(0) {
 			continue
 		}
 		kind, err := s.readKey(target, key)
-		if kind != connectionFailed {
+		if kind == storeFailed && !hasRefused {
+			// Only this node may be isolated.
+			s.probeNode(target)
+			hasRefused = true
+			continue
+		} else if kind != connectionFailed {
 			return kind != storeFailed
 		}
 		probeRoute.recordFailure(target, kind, err)
@@ -112,19 +119,21 @@ func (s *nodeSet) probeIsolation(failoverDelay time.Duration) {
 	s.startRegionProbe(key, failoverDelay)
 }
 
-// watchRegion probes the regions until ctx ends, and calls onIsolated once routes have skipped watched for isolationTickCount ticks.
-func (s *nodeSet) watchRegion(ctx context.Context, watched *region, onIsolated func()) {
+// watchRegion probes the regions until ctx ends, and calls onIsolated once watched is isolated, or routes have skipped its region for
+// isolationTickCount ticks.
+func (s *nodeSet) watchRegion(ctx context.Context, watched *node, onIsolated func()) {
 	// One probe can fail while a region's working nodes are marked unreachable.
 	const isolationTickCount = 3
-	for skippedCount := 0; skippedCount < isolationTickCount; {
+	for skippedCount := 0; skippedCount < isolationTickCount && !watched.hasBeenIsolated(0); {
 		sleepWithContext(ctx, pingInterval)
 		if ctx.Err() != nil {
 			return
 		}
 		s.mutex.Lock()
-		if skippedCount++; slices.Index(s.regions, watched) >= s.regionProbe.firstIndex {
+		if skippedCount++; slices.Index(s.regions, watched.region) >= s.regionProbe.firstIndex {
 			skippedCount = 0
 		}
+		s.startNodeProbe(watched)
 		s.mutex.Unlock()
 		s.probeIsolation(0)
 	}

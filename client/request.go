@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -49,6 +50,8 @@ type request struct {
 	isWrite  bool
 	// isPublish is set for PUBLISH and SPUBLISH without a write, which have no token and are not repeated once they may have run.
 	isPublish bool
+	// changesUser is set for ACL SETUSER and ACL DELUSER, to which the same applies.
+	changesUser bool
 	// hasMessage is set for any request with PUBLISH or SPUBLISH, which must use the publisher's node.
 	hasMessage bool
 	// These are the arguments of CLIENT PUBLISHER for the current attempt.
@@ -86,11 +89,19 @@ func formatArgument(argument any) string {
 
 func isPublish(sent redis.Cmder) bool { return sent.Name() == "publish" || sent.Name() == "spublish" }
 
+func isUserChange(sent redis.Cmder) bool {
+	arguments := sent.Args()
+	return sent.Name() == "acl" && len(arguments) > 1 && slices.Contains([]string{"setuser", "deluser"}, strings.ToLower(formatArgument(arguments[1])))
+}
+
+// hasEffect reports whether an attempt without a reply can have changed something.
+func (r *request) hasEffect() bool { return r.isWrite || r.isPublish || r.changesUser }
+
 func newRequest(commands ...redis.Cmder) *request {
 	r := &request{commands: commands, isBlock: len(commands) > 1}
 	for _, added := range commands {
 		known, arguments := spec.FindCommand([]byte(added.Name())), added.Args()
-		r.hasMessage = r.hasMessage || isPublish(added)
+		r.hasMessage, r.changesUser = r.hasMessage || isPublish(added), r.changesUser || isUserChange(added)
 		if known == nil || !known.AcceptsCount(len(arguments)) {
 			r.addLikelyKey(added)
 			continue
@@ -241,7 +252,7 @@ func (c *Client) runPipeline(ctx context.Context, commands []redis.Cmder) error 
 }
 
 func mayHaveTakenEffect(finished redis.Cmder) bool {
-	return (isPublish(finished) || newRequest(finished).isWrite) && !errors.Is(finished.Err(), ErrUnavailable)
+	return newRequest(finished).hasEffect() && !errors.Is(finished.Err(), ErrUnavailable)
 }
 
 // runByShard publishes the messages among commands last, in order.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -80,4 +81,21 @@ func TestSubscriptionOfRestrictedUserLeavesAnIsolatedRegion(t *testing.T) {
 	testwait.Receive(t, c.Subscribe(t.Context(), "{a}typing").ChannelWithSubscriptions())
 	near.failure.Store(&kv.ErrUnavailable)
 	testwait.Until(t, "the far node has the channel", func() bool { return far.publishMessage(t, "{a}typing") == 1 })
+}
+
+func TestChangeOfAUserWithoutAReplyIsUnknownAndNotRepeated(t *testing.T) {
+	t.Parallel()
+	store, config := kvtest.NewExecutor(command.Machine{}), server.Config{Users: new(servertest.UserStore), Deadline: time.Minute}
+	// The nodes have separate users, so that a repeat shows.
+	near, far := startFaultyNode(t, store, config), startFaultyNode(t, store, server.Config{Users: new(servertest.UserStore)})
+	for _, words := range [][]any{{"acl", "SETUSER", "app", "on"}, {"acl", "deluser", "app"}} {
+		c := openClient(t, []string{near.address}, []string{far.address})
+		near.isDisconnecting.Store(false)
+		expectResult(t, c.Ping(t.Context()), "PONG")
+		near.isDisconnecting.Store(true)
+		if err := c.Do(t.Context(), words...).Err(); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Errorf("%q returned %v, expected ErrOutcomeUnknown", words, err)
+		}
+	}
+	resptest.Dial(t, far.server.Address).Expect("ACL USERS", `["default"]`)
 }

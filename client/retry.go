@@ -47,6 +47,9 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		} else if target, attemptStart = c.publisher.chooseNode(ctx, r, route), time.Now(); ctx.Err() != nil {
 			break
 		}
+		if r.isPublish {
+			c.nodes.probeNode(target)
+		}
 		c.runAttempt(ctx, r, target, token, attemptStart)
 		kind, isAmbiguous, err := r.findFailure()
 		if r.publisherID != 0 && (kind == noFailure || isAmbiguous) {
@@ -64,7 +67,7 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 			cause = findFirstError(r.commands)
 			break
 		}
-		cause, mayHaveApplied = err, mayHaveApplied || isAmbiguous && (r.isWrite || r.isPublish)
+		cause, mayHaveApplied = err, mayHaveApplied || isAmbiguous && r.hasEffect()
 		// The context may have ended before a working node could answer.
 		deadline, hasDeadline := ctx.Deadline()
 		hasEnded := ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)

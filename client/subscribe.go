@@ -1,15 +1,19 @@
 package client
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"sunkv/internal/redis/resp"
 	"sunkv/internal/topology"
 )
 
@@ -42,7 +46,7 @@ func startPings(subscription *redis.PubSub) *redis.PubSub {
 	return subscription
 }
 
-// dialSubscription connects to the nearest node that accepts a connection.
+// dialSubscription connects to the nearest node that accepts a login.
 func (c *Client) dialSubscription(ctx context.Context, network, _ string) (connection net.Conn, err error) {
 	dial := redis.NewDialer(&redis.Options{TLSConfig: c.options.TLS, DialTimeout: c.options.AttemptTimeout})
 	// A subscription stays at its node, so it must not leave a region whose probes are pending.
@@ -52,9 +56,12 @@ func (c *Client) dialSubscription(ctx context.Context, network, _ string) (conne
 	for target := route.chooseNode(); !slices.Contains(tried, target); target = route.chooseNode() {
 		recordFailure := func(err error) { route.recordFailure(target, connectionFailed, err) }
 		if connection, err = dial(ctx, network, target.pool.address); err == nil {
+			err = c.checkLogin(ctx, connection)
+		}
+		if err == nil {
 			lifetime, cancel := context.WithCancel(context.Background())
 			monitored := newMonitoredConnection(connection, pingInterval+c.options.AttemptTimeout, recordFailure, cancel)
-			go c.nodes.watchRegion(lifetime, target.region, func() { monitored.Close() })
+			go c.nodes.watchRegion(lifetime, target, func() { monitored.Close() })
 			return monitored, nil
 		} else if ctx.Err() != nil {
 			break
@@ -63,4 +70,30 @@ func (c *Client) dialSubscription(ctx context.Context, network, _ string) (conne
 		tried = append(tried, target)
 	}
 	return nil, err
+}
+
+// checkLogin closes connection and returns an error if its node refuses logins for now. go-redis would dial the same node again.
+// A wrong password is left to the login of go-redis, which reports it.
+func (c *Client) checkLogin(ctx context.Context, connection net.Conn) (err error) {
+	words := []string{"ping"}
+	if c.options.Password != "" {
+		words = []string{"auth", cmp.Or(c.options.Username, "default"), c.options.Password}
+	}
+	_ = connection.SetDeadline(time.Now().Add(c.options.AttemptTimeout)) // If this fails, so does Write.
+	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
+	var reply string
+	if _, err = connection.Write(resp.AppendStrings(nil, words...)); err == nil {
+		reply, err = bufio.NewReader(connection).ReadString('\n')
+	}
+	reply = strings.TrimSpace(strings.TrimPrefix(reply, "-"))
+	if kind, _ := classifyReply(reply); kind != noFailure {
+		err = errors.New(reply)
+	}
+	if !stopClose() {
+		err = ctx.Err()
+	}
+	if err = cmp.Or(err, connection.SetDeadline(time.Time{})); err != nil {
+		connection.Close()
+	}
+	return err
 }

@@ -7,13 +7,22 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"sunkv/internal/redis/resp"
 )
 
+const (
+	// subscriptionLimitPrefix starts a node's refusal of a subscription that another node may accept.
+	subscriptionLimitPrefix = "ERR the node's subscriptions exceed"
+	// refusalFailoverDelay lets the accepted channels of a subscription work most of the time while all nodes refuse another one.
+	refusalFailoverDelay = 5 * time.Second
+)
+
 // monitoredConnection is the connection of a subscription. It closes itself once reads have waited for timeout without
-// data. The read deadline belongs to go-redis.
+// data, and after a temporary refusal, which go-redis would never repeat.
+// The read deadline belongs to go-redis.
 //
 // Only Read fails. After a failed Write, go-redis would reconnect without reporting the gap to the receiver.
 type monitoredConnection struct {
@@ -24,6 +33,9 @@ type monitoredConnection struct {
 	silentTime time.Duration
 	commands   *io.PipeWriter
 	onClose    func()
+	scanner    errorScanner
+	isRefused  bool
+	isClosed   atomic.Bool
 }
 
 func newMonitoredConnection(connection net.Conn, timeout time.Duration, onFailure func(error), onClose func()) *monitoredConnection {
@@ -41,6 +53,7 @@ func (m *monitoredConnection) fail(err error) {
 }
 
 func (m *monitoredConnection) Close() error {
+	m.isClosed.Store(true)
 	m.onClose()
 	m.commands.CloseWithError(net.ErrClosed)
 	return m.Conn.Close()
@@ -52,6 +65,16 @@ func (m *monitoredConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := m.Conn.Read(buffer)
 	if m.silentTime += time.Since(start); byteCount > 0 {
 		m.silentTime = 0
+	}
+	for _, text := range m.scanner.scanData(buffer[:byteCount]) {
+		if kind, _ := classifyReply(text); !m.isRefused && (kind == storeFailed || strings.HasPrefix(text, subscriptionLimitPrefix)) {
+			m.isRefused = true
+			time.AfterFunc(refusalFailoverDelay, func() {
+				if !m.isClosed.Load() {
+					m.fail(errors.New(text))
+				}
+			})
+		}
 	}
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		m.fail(err)

@@ -157,7 +157,8 @@ func (i *importer) runPhases(ctx context.Context) (result Result, err error) {
 		return result, i.source.wrapError(err)
 	}
 	result.KeyCount, result.Bytes, result.SkippedKeyCount = i.Progress.keyCount.Load(), i.Progress.byteCount.Load(), len(i.skippedKeys)
-	result.MayHaveChanged = info.formatChangeCounters() != i.checkpoint.header.ChangeCounters
+	// A full synchronization between two runs changes none of a replica's counters.
+	result.MayHaveChanged = info.formatChangeCounters() != i.checkpoint.header.ChangeCounters || info.isReplica() && i.checkpoint.header.ID != header.ID
 	if i.IsCheckOnly {
 		return result, nil
 	}

@@ -50,7 +50,10 @@ func openSource(ctx context.Context, given *redis.Options) (*source, error) {
 	s, readOptions := &source{stateClient: redis.NewClient(&options)}, options
 	// go-redis repeats a command on a new connection, and a cursor has another meaning in another process.
 	readOptions.OnConnect = func(ctx context.Context, connection *redis.Conn) error {
-		_, err := s.checkState(ctx, connection)
+		info, err := s.checkState(ctx, connection)
+		if err == nil && info.isReplica() && info["cluster_enabled"] == "1" {
+			err = connection.ReadOnly(ctx).Err()
+		}
 		return err
 	}
 	s.client = redis.NewClient(&readOptions)

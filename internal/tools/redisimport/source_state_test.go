@@ -239,3 +239,44 @@ func TestSmallHashThatLosesAFieldIsReadAgain(t *testing.T) {
 	f.expectImport()
 	f.expectEqualData()
 }
+
+func TestResumedImportFromAReplicaReportsAChange(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.startReplica()
+	f.interruptImport(1)
+	if result := f.expectImport(); !result.MayHaveChanged {
+		t.Errorf("result %+v, expected a possible change, because a full synchronization leaves no trace", result)
+	}
+}
+
+// startClusterNode returns a server in cluster mode, and the port of its bus.
+func startClusterNode(t *testing.T) (node *redis.Client, busPort string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, busPort, _ = net.SplitHostPort(listener.Addr().String())
+	listener.Close()
+	return valkeytest.StartServer(t, "--cluster-enabled", "yes", "--cluster-port", busPort, "--repl-diskless-sync-delay", "0", "--repl-ping-replica-period", "1"), busPort
+}
+
+func TestReplicaOfAClusterIsImported(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	primary, busPort := startClusterNode(t)
+	f.source, _ = startClusterNode(t)
+	f.config.Source.Addr = f.source.Options().Addr
+	host, port, _ := net.SplitHostPort(primary.Options().Addr)
+	f.call(primary, "cluster", "addslotsrange", 0, 16383)
+	f.call(f.source, "cluster", "meet", host, port, busPort)
+	testwait.Until(t, "the cluster has formed", func() bool {
+		return primary.Set(t.Context(), "key", "value", 0).Err() == nil && strings.Contains(f.source.ClusterInfo(t.Context()).Val(), "cluster_state:ok")
+	})
+	f.call(f.source, "cluster", "replicate", f.call(primary, "cluster", "myid"))
+	f.waitForLink("up")
+	f.expectImport()
+	if value := f.call(f.target, "get", "key"); value != "value" {
+		t.Errorf("the copy has the value %q", value)
+	}
+}
