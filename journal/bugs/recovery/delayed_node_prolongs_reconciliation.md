@@ -27,3 +27,6 @@ probably because `restoreNotices` waited 2 s for the crashed node. A scripted sc
 | 7400202478, 7400106394 | The shard does not exist yet, and one node has round trips of 1 to 2 s. Both system shards have leaders 4.7 and 3.2 s before the deadline. | That node's check. |
 | 7400112998 | A node pauses 0.5 s after the command. `}cluster` serves 1.5 s later, the catalog shard has a leader 2.3 s after that, and the shard enters its term epoch last. | The variant above. |
 | 6900006693 | The shard does not exist yet, and the links of two nodes fail briefly just after the command. `}cluster` serves only 3.3 s after the command. | That election, which leaves 2.1 s for both reconciliations and the creation. |
+
+Two more reproduce at `f79bbbda`. In 270110217723, one node is delayed, as above. In 270110202507, which was traced with the leader's attempts, a node gets an empty disk twice within 2 s. The accepted loss names its first id.
+The second id had just been admitted, so every attempt waits for it as a silent member. They succeed 7 s later, without a further command. That disk could have held a shard, so it cannot be skipped either.
