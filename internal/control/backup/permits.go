@@ -2,22 +2,16 @@ package backup
 
 import (
 	"slices"
-	"time"
 
 	"sunkv/internal/control/operation"
-	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/bandwidth"
 	"sunkv/internal/shard"
-	"sunkv/internal/topology"
 )
 
 const (
 	// maxWaiterCount bounds the permits that wait for one link.
 	maxWaiterCount = 1 << 14
-	permitTimeout  = 30 * time.Second
-	// healthCheckInterval is how often a request for a permit checks that its node is live.
-	healthCheckInterval = 250 * time.Millisecond
 	// creationLinkBytes is about what the creation of a shard sends on one link.
 	creationLinkBytes = 1 << 10
 )
@@ -49,34 +43,6 @@ func (s *Service) paceCreation(done func(error)) {
 	operation.RunConcurrently(len(regions), func(index int, done func(error)) {
 		s.findBudget(regions[index]).Acquire(creationLinkBytes, func() { done(nil) })
 	}, done)
-}
-
-// requestPermit calls done once, with the size of node's next grant. It passes bandwidth.MaxGrantBytes if the request fails,
-// or node stops being live, which loses its queued permits.
-func (s *Service) requestPermit(node topology.NodeID, permit *Permit, done func(grantBytes uint64)) {
-	var timer eventloop.Timer
-	finish := func(grantBytes uint64) {
-		if pending := done; pending != nil {
-			done = nil
-			timer.Stop()
-			pending(grantBytes)
-		}
-	}
-	timer = s.config.Loop.NewTimer(func() {
-		if s.config.Topology.Health(node) == topology.Live {
-			timer.Reset(healthCheckInterval)
-		} else {
-			finish(bandwidth.MaxGrantBytes)
-		}
-	})
-	timer.Reset(healthCheckInterval)
-	s.permits.Call(node, peer.ClassReplication, peer.Marshal(permit), permitTimeout, operation.DecodeReply(func(reply *Permit, err error) {
-		if err == nil {
-			finish(reply.ByteCount)
-		} else {
-			finish(bandwidth.MaxGrantBytes)
-		}
-	}))
 }
 
 func (s *Service) servePermit(message peer.Message, reply func([]byte)) {

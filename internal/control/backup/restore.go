@@ -74,6 +74,10 @@ func (o *Operator) RestoreShard(source backupfile.Source, regions []string, requ
 	if regions == nil {
 		regions = header.AllowedRegions
 	}
+	if slices.Contains(regions, UnknownRegion) {
+		return adminapi.Restored{}, operation.NewError(operation.ErrInvalid, "shard %q was salvaged from a copy that does not record its allowed regions: "+
+			"restore it with --shard and --regions, which may be '' to allow any", creation.Name)
+	}
 	regions, err := operation.NormalizeRegions(o.service.config.Topology, regions)
 	if err != nil {
 		err = fmt.Errorf("allowed regions of shard %q, which --regions can replace: %w", creation.Name, err)

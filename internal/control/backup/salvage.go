@@ -51,6 +51,10 @@ func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 		sources, err := o.inventory.CollectSources(&inventory.Query{ShardId: source.ShardId})
 		return nil, cmp.Or(err, sources.RequireIntact(name, source))
 	}
+	regions, err := o.findSalvageRegions(name, archiveID, first, source)
+	if err != nil {
+		return nil, err
+	}
 	download, err := o.OpenSalvage(source)
 	if err != nil {
 		return nil, err
@@ -59,13 +63,31 @@ func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 	if config := cmp.Or(newest, first); config != nil && source.Config == nil {
 		o.addMissingSettings(download.header, config)
 	}
-	if first != nil {
-		// The source may have missed a restriction. Without that part of the catalog, its own regions are the best known.
-		if regions, err := o.inventory.FindAllowedRegions(first, source); err == nil {
-			download.header.AllowedRegions = regions
-		}
+	if regions != nil {
+		download.header.AllowedRegions = regions.AllowedRegions
+	} else if source.Config == nil && source.ArchiveId == 0 && first == nil && newest == nil {
+		download.header.AllowedRegions = []string{UnknownRegion}
 	}
 	return download, nil
+}
+
+// UnknownRegion is the only allowed region of a salvaged copy from before version 6 whose regions are unknown. No cluster has it, so every
+// release refuses to restore the shard unless the operator chooses its regions.
+const UnknownRegion = "(unknown)"
+
+// findSalvageRegions returns settings with the newest allowed regions that are known, or nil. source may have missed a
+// restriction, or a drop, for which it returns ErrNotFound unless the operator has chosen source.
+func (o *Operator) findSalvageRegions(name, archiveID string, first *shard.Config, source inventory.Answer) (*shard.Settings, error) {
+	if first != nil {
+		if regions, err := o.inventory.FindAllowedRegions(first, source); err == nil {
+			return &shard.Settings{AllowedRegions: regions}, nil
+		}
+	}
+	answers, err := o.inventory.CollectSources(&inventory.Query{ShardId: cmp.Or(first.GetId(), source.ShardId), ReadsNotices: true})
+	if archiveID == "" && slices.ContainsFunc(answers.ReplicaInfos, inventory.Answer.GetHasDropNotice) {
+		return nil, fmt.Errorf("%w: %q was dropped, which node %s has missed", operation.ErrNotFound, name, source.Node.Name)
+	}
+	return answers.FindNewestSettings(), err
 }
 
 // findSalvageSource ignores the shards of this name that a replica or a complete copy shows to be outdated. newest is the

@@ -38,19 +38,21 @@ type Config struct {
 
 // Service is a node's part in all transfers.
 type Service struct {
-	config     Config
-	downloader *recordstream.Downloader
-	loadWindow loadWindow
-	budgets    map[string]*bandwidth.Queue
-	permits    *peer.Method
-	summations map[uint64]*summation
-	comparer   *staging.Comparer
-	sums       *peer.Method
+	config         Config
+	downloader     *recordstream.Downloader
+	loadWindow     loadWindow
+	budgets        map[string]*bandwidth.Queue
+	permits        *peer.Method
+	permitRequests map[permitQueueKey]*permitRequests
+	summations     map[uint64]*summation
+	comparer       *staging.Comparer
+	sums           *peer.Method
 }
 
 // New starts a Service.
 func New(config Config) *Service {
 	s := &Service{config: config, budgets: make(map[string]*bandwidth.Queue), summations: make(map[uint64]*summation)}
+	s.permitRequests = make(map[permitQueueKey]*permitRequests)
 	channel := recordstream.Channel{Network: config.Network, PullKind: operation.KindPull, FragmentKind: operation.KindFragment}
 	s.downloader = recordstream.NewDownloader(config.Loop, channel)
 	config.Staging.Sender().Serve(recordstream.Endpoint{

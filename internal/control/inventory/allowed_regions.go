@@ -6,7 +6,9 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
+	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
 
@@ -41,4 +43,32 @@ func (o *Operator) FindAllowedRegions(first *shard.Config, source Answer) ([]str
 	notice := &noticelog.Notice{}
 	err = notice.UnmarshalVT(record.Value)
 	return notice.AllowedRegions, err
+}
+
+func (s *Service) describeNotices(reader storage.Reader, replicaInfo *ReplicaInfo) error {
+	id := shard.ID(replicaInfo.ShardId)
+	notices, err := s.noticeIndex.FindNotices(reader, id)
+	if err == nil {
+		replicaInfo.AnnouncedSettings, err = staging.LoadCopyResidency(reader, id)
+	}
+	if replicaInfo.HasDropNotice = notices.IsDropped; notices.SettingsVersion > replicaInfo.AnnouncedSettings.GetVersion() {
+		replicaInfo.AnnouncedSettings = &shard.Settings{Version: notices.SettingsVersion, AllowedRegions: notices.AllowedRegions}
+	}
+	return err
+}
+
+// FindNewestSettings returns the settings with the newest allowed regions that a replica, a copy or a notice has, or nil.
+func (v Inventory) FindNewestSettings() (newest *shard.Settings) {
+	for _, answer := range v.ReplicaInfos {
+		candidates := []*shard.Settings{answer.AnnouncedSettings}
+		if answer.Config != nil {
+			candidates = append(candidates, cmp.Or(answer.Config.Settings, &shard.Settings{}))
+		}
+		for _, settings := range candidates {
+			if newest == nil || settings.GetVersion() > newest.Version {
+				newest = settings
+			}
+		}
+	}
+	return newest
 }

@@ -203,11 +203,18 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 	// The mark is visible on disk before it is durable, and before the replica is fenced.
 	isStoring := s.config.Notices.IsStoring()
 	var state *shard.State
-	s.config.Loop.Submit(eventloop.QueueRead, func() (err error) {
+	queue := eventloop.QueueRead
+	if query.ReadsNotices {
+		queue = eventloop.QueueScan
+	}
+	s.config.Loop.Submit(queue, func() (err error) {
 		snapshot := s.config.Engine.NewSnapshot()
 		defer snapshot.Close()
 		if replicaInfo.IsRetired, err = shard.IsRetired(snapshot, id); err == nil {
 			state, err = staging.LoadExactState(snapshot, id)
+		}
+		if err == nil && query.ReadsNotices {
+			err = s.describeNotices(snapshot, replicaInfo)
 		}
 		return err
 	}, func() {

@@ -35,8 +35,10 @@ type Query struct {
 	ListsNamedIds bool `protobuf:"varint,3,opt,name=lists_named_ids,json=listsNamedIds,proto3" json:"lists_named_ids,omitempty"`
 	// Asks for ReplicaInfo.responsive_peers.
 	ListsResponsivePeers bool `protobuf:"varint,4,opt,name=lists_responsive_peers,json=listsResponsivePeers,proto3" json:"lists_responsive_peers,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Asks for ReplicaInfo.has_drop_notice and ReplicaInfo.announced_settings.
+	ReadsNotices  bool `protobuf:"varint,5,opt,name=reads_notices,json=readsNotices,proto3" json:"reads_notices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -97,6 +99,13 @@ func (x *Query) GetListsResponsivePeers() bool {
 	return false
 }
 
+func (x *Query) GetReadsNotices() bool {
+	if x != nil {
+		return x.ReadsNotices
+	}
+	return false
+}
+
 // ReplicaInfo answers a Query.
 type ReplicaInfo struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -139,8 +148,12 @@ type ReplicaInfo struct {
 	CopyQuarantineVersion uint64 `protobuf:"varint,31,opt,name=copy_quarantine_version,json=copyQuarantineVersion,proto3" json:"copy_quarantine_version,omitempty"`
 	// The incarnation of the shard according to the node's copy, or 0.
 	CopyIncarnation uint64 `protobuf:"varint,50,opt,name=copy_incarnation,json=copyIncarnation,proto3" json:"copy_incarnation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node has stored the notice of the shard's drop.
+	HasDropNotice bool `protobuf:"varint,51,opt,name=has_drop_notice,json=hasDropNotice,proto3" json:"has_drop_notice,omitempty"`
+	// The version and the allowed regions of the newest settings among the node's notices and its copy.
+	AnnouncedSettings *shard.Settings `protobuf:"bytes,52,opt,name=announced_settings,json=announcedSettings,proto3" json:"announced_settings,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaInfo) Reset() {
@@ -341,6 +354,20 @@ func (x *ReplicaInfo) GetCopyIncarnation() uint64 {
 	return 0
 }
 
+func (x *ReplicaInfo) GetHasDropNotice() bool {
+	if x != nil {
+		return x.HasDropNotice
+	}
+	return false
+}
+
+func (x *ReplicaInfo) GetAnnouncedSettings() *shard.Settings {
+	if x != nil {
+		return x.AnnouncedSettings
+	}
+	return nil
+}
+
 // ShardList lists the shards of which a node holds data.
 type ShardList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -451,12 +478,13 @@ var File_internal_control_inventory_inventory_proto protoreflect.FileDescriptor
 
 const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/inventory/inventory.proto\x12\x0fsunkv.inventory\x1a;internal/control/membership/clusterstate/clusterstate.proto\x1a\x1ainternal/shard/shard.proto\"\x94\x01\n" +
+	"*internal/control/inventory/inventory.proto\x12\x0fsunkv.inventory\x1a;internal/control/membership/clusterstate/clusterstate.proto\x1a\x1ainternal/shard/shard.proto\"\xb9\x01\n" +
 	"\x05Query\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12&\n" +
 	"\x0flists_named_ids\x18\x03 \x01(\bR\rlistsNamedIds\x124\n" +
-	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\x93\a\n" +
+	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\x12#\n" +
+	"\rreads_notices\x18\x05 \x01(\bR\freadsNotices\"\x81\b\n" +
 	"\vReplicaInfo\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -487,7 +515,9 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"is_damaged\x18\x15 \x01(\bR\tisDamaged\x12#\n" +
 	"\ris_unverified\x18\x1e \x01(\bR\fisUnverified\x126\n" +
 	"\x17copy_quarantine_version\x18\x1f \x01(\x04R\x15copyQuarantineVersion\x12)\n" +
-	"\x10copy_incarnation\x182 \x01(\x04R\x0fcopyIncarnation\"\xb1\x02\n" +
+	"\x10copy_incarnation\x182 \x01(\x04R\x0fcopyIncarnation\x12&\n" +
+	"\x0fhas_drop_notice\x183 \x01(\bR\rhasDropNotice\x12D\n" +
+	"\x12announced_settings\x184 \x01(\v2\x15.sunkv.shard.SettingsR\x11announcedSettings\"\xb1\x02\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +
@@ -524,12 +554,13 @@ var file_internal_control_inventory_inventory_proto_depIdxs = []int32{
 	1, // 1: sunkv.inventory.ReplicaInfo.archives:type_name -> sunkv.inventory.ReplicaInfo
 	4, // 2: sunkv.inventory.ReplicaInfo.logged_settings:type_name -> sunkv.shard.Settings
 	5, // 3: sunkv.inventory.ReplicaInfo.unlisted_nodes:type_name -> sunkv.clusterstate.Member
-	3, // 4: sunkv.inventory.ShardList.leaderless_shards:type_name -> sunkv.shard.Config
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 4: sunkv.inventory.ReplicaInfo.announced_settings:type_name -> sunkv.shard.Settings
+	3, // 5: sunkv.inventory.ShardList.leaderless_shards:type_name -> sunkv.shard.Config
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_inventory_inventory_proto_init() }

@@ -30,6 +30,7 @@ func (m *Query) CloneVT() *Query {
 	r.ShardId = m.ShardId
 	r.ListsNamedIds = m.ListsNamedIds
 	r.ListsResponsivePeers = m.ListsResponsivePeers
+	r.ReadsNotices = m.ReadsNotices
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -69,6 +70,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.IsUnverified = m.IsUnverified
 	r.CopyQuarantineVersion = m.CopyQuarantineVersion
 	r.CopyIncarnation = m.CopyIncarnation
+	r.HasDropNotice = m.HasDropNotice
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Config }); ok {
 			r.Config = vtpb.CloneVT()
@@ -110,6 +112,13 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ResponsivePeers = tmpContainer
+	}
+	if rhs := m.AnnouncedSettings; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Settings }); ok {
+			r.AnnouncedSettings = vtpb.CloneVT()
+		} else {
+			r.AnnouncedSettings = proto.Clone(rhs).(*shard.Settings)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -226,6 +235,16 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadsNotices {
+		i--
+		if m.ReadsNotices {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ListsResponsivePeers {
 		i--
 		if m.ListsResponsivePeers {
@@ -291,6 +310,42 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnnouncedSettings != nil {
+		if vtmsg, ok := interface{}(m.AnnouncedSettings).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.AnnouncedSettings)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+	}
+	if m.HasDropNotice {
+		i--
+		if m.HasDropNotice {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.CopyIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyIncarnation))
@@ -688,6 +743,9 @@ func (m *Query) SizeVT() (n int) {
 	if m.ListsResponsivePeers {
 		n += 2
 	}
+	if m.ReadsNotices {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -795,6 +853,19 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if m.CopyIncarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyIncarnation))
+	}
+	if m.HasDropNotice {
+		n += 3
+	}
+	if m.AnnouncedSettings != nil {
+		if size, ok := interface{}(m.AnnouncedSettings).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.AnnouncedSettings)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -972,6 +1043,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListsResponsivePeers = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsNotices", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsNotices = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1622,6 +1713,70 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDropNotice", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDropNotice = bool(v != 0)
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedSettings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.AnnouncedSettings == nil {
+				m.AnnouncedSettings = &shard.Settings{}
+			}
+			if unmarshal, ok := interface{}(m.AnnouncedSettings).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AnnouncedSettings); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,6 +61,7 @@ type Config struct {
 type Service struct {
 	config              Config
 	queries, shardLists *peer.Method
+	noticeIndex         noticelog.NoticeIndex
 }
 
 // New starts a Service.

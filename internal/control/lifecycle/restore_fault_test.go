@@ -4,16 +4,32 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/control/operation"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
 
 func TestRestoreDoesNotWaitForAFailedFollower(t *testing.T) {
+	checkRestoreDuration(t, func(f *fixture) { f.Node("singapore").Crash() })
+}
+
+func TestRestoreDoesNotWaitForLostPermits(t *testing.T) {
+	// The longer loss takes all requests in flight, so that no later reply reveals it.
+	for _, duration := range []time.Duration{200 * time.Millisecond, 5 * time.Second} {
+		checkRestoreDuration(t, func(f *fixture) {
+			end := f.Now() + duration
+			f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Kind != operation.KindPermit || f.Now() > end })
+		})
+	}
+}
+
+func checkRestoreDuration(t *testing.T, injectFault func(*fixture)) {
 	f := newFixture(t, virtualcluster.Options{})
 	f.CreateShard(f.Node("tokyo"), "s")
 	f.fillShard("tokyo", "s", 2_000_000)
 	file := f.writeBackup(f.newOperator("tokyo").Backup("s"))
 	f = newFixture(t, virtualcluster.Options{Seed: 2, LinkMbitS: 2, Settings: `{"link_mbit_s": 2}`})
-	f.After(3*time.Second, f.Node("singapore").Crash)
+	f.After(3*time.Second, func() { injectFault(f) })
 	start := f.Now()
 	_, err := restoreBackup(f.newOperator("tokyo"), file)
 	f.requireSuccess(err)

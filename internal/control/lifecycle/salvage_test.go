@@ -9,7 +9,11 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/node/services"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/version"
 )
 
 func TestSalvageUnderWritesIsOneState(t *testing.T) {
@@ -108,4 +112,88 @@ func TestSalvageFromALaggingVoterHasTheCurrentRegions(t *testing.T) {
 	if regions := download.Header().AllowedRegions; !slices.Equal(regions, allowed) {
 		t.Fatalf("the salvage has the allowed regions %q, expected %q", regions, allowed)
 	}
+}
+
+// leaveOnly boots stale, and crashes all other nodes but survivors, which takes the catalog's quorum.
+func (f *fixture) leaveOnly(stale string, survivors ...string) {
+	for _, node := range f.Nodes {
+		if !slices.Contains(survivors, node.Self.Region) {
+			node.Crash()
+		}
+	}
+	f.RunFor(5 * time.Second)
+	f.Boot(f.Node(stale))
+	f.RunFor(10 * time.Second)
+}
+
+func TestSalvageWithoutTheCatalogUsesTheNoticesOfOtherNodes(t *testing.T) {
+	allowed := []string{"frankfurt", "mumbai", "virginia"}
+	for _, isDrop := range []bool{false, true} {
+		f := newFixture(t, virtualcluster.Options{})
+		f.createOutlyingShard("s")
+		f.Kill(f.Node("virginia"))
+		f.requireSuccess(f.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s", Regions: allowed}))
+		if isDrop {
+			_, err := f.newOperator("tokyo").Drop(adminapi.Drop{Name: "s"})
+			f.requireSuccess(err)
+		}
+		f.RunFor(5 * time.Second)
+		f.leaveOnly("virginia", "tokyo")
+		download, err := f.newOperator("virginia").Salvage("s")
+		if isDrop {
+			f.requireError(err, operation.ErrNotFound, "was dropped")
+			continue
+		}
+		f.requireSuccess(err)
+		if regions := download.Header().AllowedRegions; !slices.Equal(regions, allowed) {
+			t.Errorf("the salvage has the allowed regions %q, expected %q", regions, allowed)
+		}
+		download.Close()
+	}
+}
+
+func TestSalvageOfACopyWithoutTheCatalogHasItsRegions(t *testing.T) {
+	allowed := []string{"frankfurt", "mumbai", "oregon", "virginia"}
+	for _, isStaged := range []bool{false, true} {
+		f := newFixture(t, virtualcluster.Options{Settings: `{"retained_share": 100}`})
+		id, holder := f.createOutlyingShard("s"), f.Node("oregon")
+		// A change of the settings stands for a creation with regions, which has no notice either.
+		f.Change(id, func(leader *virtualcluster.Node, config *shard.Config) error {
+			return leader.Host.UpdateSettings(id, &shard.Settings{AllowedRegions: allowed})
+		})
+		if f.RunFor(time.Second); isStaged {
+			status, _ := f.FindLeader(id).Host.Status(id)
+			_, err := holder.Staging.Stage(staging.Request{Config: status.Config})
+			f.requireSuccess(err)
+		} else {
+			f.createRetainedCopy(id, holder)
+		}
+		f.RunFor(5 * time.Second)
+		f.leaveOnly("oregon")
+		download, err := f.newOperator("oregon").Salvage("s")
+		f.requireSuccess(err)
+		if regions := download.Header().AllowedRegions; !slices.Equal(regions, allowed) {
+			t.Errorf("the salvage of the copy (staged: %t) has the allowed regions %q, expected %q", isStaged, regions, allowed)
+		}
+		download.Close()
+	}
+}
+
+func TestSalvageOfACopyWithUnknownRegionsIsRestoredOnlyWithRegions(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{Settings: `{"retained_share": 100}`, Configure: func(config *services.Config) {
+		config.Versions = version.NewGate(version.Range{Min: version.Initial, Max: version.Initial})
+	}})
+	id := f.createOutlyingShard("s")
+	f.ReplaceVoter(id, f.Node("virginia"), f.Node("oregon"))
+	f.RunFor(2 * time.Second)
+	f.leaveOnly("virginia")
+	file := f.writeBackup(f.newOperator("virginia").Salvage("s"))
+	f = newFixture(t, virtualcluster.Options{Seed: 2})
+	_, err := restoreBackup(f.newOperator("tokyo"), file)
+	f.requireError(err, operation.ErrInvalid, "--regions")
+	_, err = restoreWith(f.newOperator("tokyo"), file, adminapi.RestoreOptions{As: "copy"})
+	f.requireError(err, operation.ErrInvalid, "--regions")
+	_, err = restoreWith(f.newOperator("tokyo"), file, adminapi.RestoreOptions{Regions: []string{}})
+	f.requireSuccess(err)
+	f.expectReply("tokyo", ":1\r\n", "EXISTS", "{s}seed")
 }

@@ -16,6 +16,8 @@ import (
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/control/reconciliation"
+	"sunkv/internal/placement/controller"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -212,7 +214,22 @@ func (o *Operator) planSuccessor(plan shardPlan, requestedRegions []string) (cat
 	if creation.Voters, err = catalog.ChooseSuccessorVoters(o.service.config.Topology, creation.Name, regions, responding); err != nil {
 		return creation, fmt.Errorf("shard %q is unchanged: %w", creation.Name, err)
 	}
+	creation.Settings.Placement = inheritPin(plan.inventory.FindNewestSettings(), creation)
 	return creation, nil
+}
+
+// inheritPin returns the placement of creation with the pin of settings, within the new allowed regions, or nil if none remains.
+func inheritPin(settings *shard.Settings, creation catalog.Creation) []byte {
+	pin, successor := controller.DecodeState(&shard.Config{Settings: settings}).Pin, &shard.Config{Settings: creation.Settings}
+	if pin == nil || !successor.AllowsRegion(pin.LeaderRegion) {
+		return nil
+	}
+	pin.ReaderRegions = slices.DeleteFunc(pin.ReaderRegions, func(region string) bool { return !successor.AllowsRegion(region) })
+	state := &controller.State{HomeRegion: creation.Voters[0].Region, LeaderRegion: creation.Voters[0].Region, Pin: pin}
+	for _, voter := range creation.Voters {
+		state.VoterRegions = append(state.VoterRegions, voter.Region)
+	}
+	return peer.Marshal(state)
 }
 
 // fenceAndSelectSource stops the shard of plan.first, and plans again: until the fence, a returning voter can bring or

@@ -199,6 +199,7 @@ func (c *Cursor) advance(chunk *Chunk, userBytes uint64) *Cursor {
 	if next.NextKey = chunk.NextKey; chunk.Index >= c.HighIndex {
 		next.HighIndex, next.IsLoading, next.IndexOffset = chunk.Index, chunk.IsLoading, chunk.IndexOffset
 		next.Term, next.Incarnation, next.TimestampMs, next.ExpectedSum = chunk.Term, chunk.Incarnation, chunk.TimestampMs, chunk.RecordSum
+		next.Residency = chunk.Residency
 	}
 	if len(c.NextKey) == 0 || chunk.Index < c.PassIndex {
 		next.PassIndex = chunk.Index

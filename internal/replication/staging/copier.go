@@ -143,7 +143,7 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 		ChangeIndexStart: state.ChangeIndexStart, ChangeIndexBytes: state.ChangeIndexBytes,
 		UpdateTime: s.config.Liveness.ClusterTime().UnixMilli(), TermEpoch: shard.ComputeTermEpoch(state.Term),
 		Term: state.Term, Incarnation: state.Config.Incarnation, TimestampMs: state.TimestampMs, QuarantineVersion: state.Config.GetSettings().GetQuarantineVersion(),
-		RecordSum: state.FindRecordSum(), ExpectedSum: state.FindRecordSum(),
+		RecordSum: state.FindRecordSum(), ExpectedSum: state.FindRecordSum(), Residency: describeResidency(state),
 		IsExcluded: len(state.Config.GetSettings().GetAllowedRegions()) > 0 && !state.Config.AllowsRegion(s.config.Topology.Self().Region),
 	}
 	if state.Index == 0 {

@@ -86,7 +86,7 @@ func (r *passReader) ReadChunk(options recordstream.ReadOptions) (recordstream.R
 	isLast := len(chunk.NextKey) == 0 || r.pass.LimitBytes > 0 && r.readBytes >= r.pass.LimitBytes
 	if isLast {
 		r.closeSnapshot()
-		chunk.RecordSum = r.state.FindRecordSum()
+		chunk.RecordSum, chunk.Residency = r.state.FindRecordSum(), describeResidency(r.state)
 		if r.pass.NeedsState {
 			chunk.State = peer.Marshal(r.state)
 		}

@@ -12,6 +12,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
+	shard "sunkv/internal/shard"
 	sync "sync"
 	unsafe "unsafe"
 )
@@ -67,7 +68,9 @@ type Cursor struct {
 	// and if the records predate their sum.
 	RecordSum *uint64 `protobuf:"fixed64,50,opt,name=record_sum,json=recordSum,proto3,oneof" json:"record_sum,omitempty"`
 	// The record_sum of the Chunk at high_index.
-	ExpectedSum   *uint64 `protobuf:"fixed64,51,opt,name=expected_sum,json=expectedSum,proto3,oneof" json:"expected_sum,omitempty"`
+	ExpectedSum *uint64 `protobuf:"fixed64,51,opt,name=expected_sum,json=expectedSum,proto3,oneof" json:"expected_sum,omitempty"`
+	// That of the Chunk at high_index.
+	Residency     *shard.Settings `protobuf:"bytes,60,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +264,13 @@ func (x *Cursor) GetExpectedSum() uint64 {
 		return *x.ExpectedSum
 	}
 	return 0
+}
+
+func (x *Cursor) GetResidency() *shard.Settings {
+	if x != nil {
+		return x.Residency
+	}
+	return nil
 }
 
 // Tombstones is the stored state of a shard's tombstone sweeps on one node.
@@ -492,7 +502,9 @@ type Chunk struct {
 	// That of the shard.State at index.
 	TimestampMs int64 `protobuf:"varint,42,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	// The established record sum at index, if the chunk ends its stream.
-	RecordSum     *uint64 `protobuf:"fixed64,50,opt,name=record_sum,json=recordSum,proto3,oneof" json:"record_sum,omitempty"`
+	RecordSum *uint64 `protobuf:"fixed64,50,opt,name=record_sum,json=recordSum,proto3,oneof" json:"record_sum,omitempty"`
+	// Only the version and the allowed regions of the settings at index, if the chunk ends its stream. Absent before version 6.
+	Residency     *shard.Settings `protobuf:"bytes,60,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,11 +658,18 @@ func (x *Chunk) GetRecordSum() uint64 {
 	return 0
 }
 
+func (x *Chunk) GetResidency() *shard.Settings {
+	if x != nil {
+		return x.Residency
+	}
+	return nil
+}
+
 var File_internal_replication_staging_staging_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xad\x06\n" +
+	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\x1a\x1ainternal/shard/shard.proto\"\xe2\x06\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -684,7 +703,8 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\ftimestamp_ms\x18* \x01(\x03R\vtimestampMs\x12\"\n" +
 	"\n" +
 	"record_sum\x182 \x01(\x06H\x00R\trecordSum\x88\x01\x01\x12&\n" +
-	"\fexpected_sum\x183 \x01(\x06H\x01R\vexpectedSum\x88\x01\x01B\r\n" +
+	"\fexpected_sum\x183 \x01(\x06H\x01R\vexpectedSum\x88\x01\x01\x123\n" +
+	"\tresidency\x18< \x01(\v2\x15.sunkv.shard.SettingsR\tresidencyB\r\n" +
 	"\v_record_sumB\x0f\n" +
 	"\r_expected_sum\"\xf0\x01\n" +
 	"\n" +
@@ -711,7 +731,7 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"skip_bytes\x18\x06 \x01(\x04R\tskipBytes\x12\x1f\n" +
 	"\vlimit_bytes\x18\a \x01(\x04R\n" +
 	"limitBytes\x12$\n" +
-	"\x0emin_term_epoch\x18\x0f \x01(\rR\fminTermEpoch\"\x9d\x04\n" +
+	"\x0emin_term_epoch\x18\x0f \x01(\rR\fminTermEpoch\"\xd2\x04\n" +
 	"\x05Chunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -734,7 +754,8 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\vincarnation\x18\x1f \x01(\x04R\vincarnation\x12!\n" +
 	"\ftimestamp_ms\x18* \x01(\x03R\vtimestampMs\x12\"\n" +
 	"\n" +
-	"record_sum\x182 \x01(\x06H\x00R\trecordSum\x88\x01\x01B\r\n" +
+	"record_sum\x182 \x01(\x06H\x00R\trecordSum\x88\x01\x01\x123\n" +
+	"\tresidency\x18< \x01(\v2\x15.sunkv.shard.SettingsR\tresidencyB\r\n" +
 	"\v_record_sumB$Z\"sunkv/internal/replication/stagingb\x06proto3"
 
 var (
@@ -751,17 +772,20 @@ func file_internal_replication_staging_staging_proto_rawDescGZIP() []byte {
 
 var file_internal_replication_staging_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_replication_staging_staging_proto_goTypes = []any{
-	(*Cursor)(nil),     // 0: sunkv.staging.Cursor
-	(*Tombstones)(nil), // 1: sunkv.staging.Tombstones
-	(*Pass)(nil),       // 2: sunkv.staging.Pass
-	(*Chunk)(nil),      // 3: sunkv.staging.Chunk
+	(*Cursor)(nil),         // 0: sunkv.staging.Cursor
+	(*Tombstones)(nil),     // 1: sunkv.staging.Tombstones
+	(*Pass)(nil),           // 2: sunkv.staging.Pass
+	(*Chunk)(nil),          // 3: sunkv.staging.Chunk
+	(*shard.Settings)(nil), // 4: sunkv.shard.Settings
 }
 var file_internal_replication_staging_staging_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: sunkv.staging.Cursor.residency:type_name -> sunkv.shard.Settings
+	4, // 1: sunkv.staging.Chunk.residency:type_name -> sunkv.shard.Settings
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_staging_staging_proto_init() }

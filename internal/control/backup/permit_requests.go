@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/control/operation"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/bandwidth"
+	"sunkv/internal/topology"
+)
+
+const (
+	permitTimeout = 30 * time.Second
+	// healthCheckInterval is how often the requests for permits check that their node is live.
+	healthCheckInterval = 250 * time.Millisecond
+	// probeInterval is the time without a reply after which an empty request shows whether the earlier ones are lost.
+	probeInterval = time.Second
+)
+
+// permitQueueKey identifies the queue of a node for the budget from one region.
+type permitQueueKey struct {
+	node   topology.NodeID
+	region string
+}
+
+// permitRequests holds the unanswered requests to one queue. That replies in order of arrival, so a reply shows that
+// all earlier requests or their replies are lost.
+type permitRequests struct {
+	service *Service
+	key     permitQueueKey
+	pending []*permitRequest
+	timer   eventloop.Timer
+	probeAt mono.Time
+}
+
+type permitRequest struct {
+	permit *Permit
+	// done is nil for a probe, and once it has been called.
+	done func(grantBytes uint64)
+}
+
+func (r *permitRequest) finish(grantBytes uint64) {
+	if done := r.done; done != nil {
+		r.done = nil
+		done(grantBytes)
+	}
+}
+
+// requestPermit calls done once, with the size of node's next grant. It passes bandwidth.MaxGrantBytes if the request fails,
+// or node stops being live, which loses its queued permits.
+func (s *Service) requestPermit(node topology.NodeID, permit *Permit, done func(grantBytes uint64)) {
+	key := permitQueueKey{node: node, region: permit.Region}
+	requests := s.permitRequests[key]
+	if requests == nil {
+		requests = &permitRequests{service: s, key: key, probeAt: s.config.Loop.Now().Add(probeInterval)}
+		requests.timer = s.config.Loop.NewTimer(requests.checkProgress)
+		requests.timer.Reset(healthCheckInterval)
+		s.permitRequests[key] = requests
+	}
+	requests.sendRequest(&permitRequest{permit: permit, done: done})
+}
+
+func (q *permitRequests) sendRequest(request *permitRequest) {
+	q.pending = append(q.pending, request)
+	q.service.permits.Call(q.key.node, peer.ClassReplication, peer.Marshal(request.permit), permitTimeout, operation.DecodeReply(func(reply *Permit, err error) {
+		index := slices.Index(q.pending, request)
+		if index < 0 {
+			return
+		}
+		if err != nil {
+			q.pending = slices.Delete(q.pending, index, index+1)
+			request.finish(bandwidth.MaxGrantBytes)
+			return
+		}
+		lost := q.pending[:index]
+		q.pending, q.probeAt = q.pending[index+1:], q.service.config.Loop.Now().Add(probeInterval)
+		for _, earlier := range lost {
+			if earlier.done != nil {
+				q.sendRequest(&permitRequest{permit: earlier.permit, done: earlier.done})
+			}
+		}
+		request.finish(reply.ByteCount)
+	}))
+}
+
+func (q *permitRequests) checkProgress() {
+	s := q.service
+	isWaiting := slices.ContainsFunc(q.pending, func(request *permitRequest) bool { return request.done != nil })
+	if !isWaiting || s.config.Topology.Health(q.key.node) != topology.Live {
+		delete(s.permitRequests, q.key)
+		pending := q.pending
+		q.pending = nil
+		for _, request := range pending {
+			request.finish(bandwidth.MaxGrantBytes)
+		}
+		return
+	}
+	if now := s.config.Loop.Now(); now >= q.probeAt {
+		q.probeAt = now.Add(probeInterval)
+		q.sendRequest(&permitRequest{permit: &Permit{Region: q.key.region}})
+	}
+	q.timer.Reset(healthCheckInterval)
+}

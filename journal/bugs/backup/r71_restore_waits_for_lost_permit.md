@@ -1,0 +1,13 @@
+# A restore waited 30 s for a lost permit
+
+Status: fixed
+
+**Found by** the work on [a failed follower](restore_waits_for_failed_follower.md) (a model).
+
+**Symptom.** In virtual time, the loss of the permits of 200 ms stretched a restore from 7 to 33 s. The shard refuses requests meanwhile.
+
+**Cause.** A permit may wait long for its link, so only its timeout ended one that was lost while its node stayed live.
+
+**Fix.** A node grants permits in order, so a reply shows that the earlier requests are lost, and they are sent again. After a second without a reply, an empty request gets one.
+
+**Test.** `TestRestoreDoesNotWaitForLostPermits`.
