@@ -20,6 +20,8 @@ import (
 const (
 	// runtimeLimitPercent leaves memory for the storage cache and the executable, which the runtime does not count.
 	runtimeLimitPercent = 80
+	// heapCeilingPercent of the runtime's limit leaves memory for the large buffers that all workers allocate at once.
+	heapCeilingPercent = 70
 	// maxHugePageHeapBytes bounds the part of the heap that uses huge pages. Its metadata takes 0.1% of that from the start.
 	maxHugePageHeapBytes = 4 << 30
 	// minHeapGrowthBytes is the allocation between two garbage collections of a small heap. With the default of
@@ -112,6 +114,8 @@ func (t *collectorTuner) adjustPercent() {
 		limitBytes = min(limitBytes, goalBytes+goalBytes/4)
 	}
 	heaplimit.SetLimit(limitBytes)
+	// A collection below this sum would free too little.
+	heaplimit.SetCeiling(max(t.configuredLimit/100*heapCeilingPercent, slices.Min(t.rapidSamples)+bufferedBytes+minHeapGrowthBytes))
 	if limitBytes != math.MaxInt64 {
 		t.limitHeap(limitBytes)
 	}

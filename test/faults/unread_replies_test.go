@@ -15,19 +15,30 @@ func TestUnreadRepliesOfWritesStayWithinTheMemoryBound(t *testing.T) {
 	if !*assertsBounds {
 		t.Skip("needs -bounds, because it saturates the machine")
 	}
-	const shardCount, connectionCount, boundMiB = 40, 500, 1536
-	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions, DisableEmulator: true}, 1)
-	home, value := f.connectRegion(sourceRegion), strings.Repeat("v", 1<<20)
+	t.Run("default limit", func(t *testing.T) { runUnreadReplies(t, devcluster.Options{}, 1<<20, 7, 1536) })
+	t.Run("largest values and 1 GiB", func(t *testing.T) {
+		prefix := func(devcluster.Node) []string { return []string{"env", "GOMEMLIMIT=1GiB", "GOMAXPROCS=24"} }
+		// A development cluster would derive its cache from the machine. 128 MiB is the default of a node with this limit.
+		runUnreadReplies(t, devcluster.Options{BuildCommandPrefix: prefix, NodeFlags: []string{"--cache-mib", "128"}}, 4<<20-1024, 2, 1024)
+	})
+}
+
+// runUnreadReplies pipelines blocks that write, and return valueCount values of sizeBytes.
+func runUnreadReplies(t *testing.T, options devcluster.Options, sizeBytes, valueCount int, boundMiB float64) {
+	const shardCount, connectionCount = 40, 500
+	options.Regions, options.DisableEmulator = processcluster.ThreeRegions, true
+	f := startFixture(t, options, 1)
+	home, value := f.connectRegion(sourceRegion), strings.Repeat("v", sizeBytes)
 	f.require(f.runForIndexes(shardCount, 1, func(shard int) error { return encodePipeline(shard, 1, "SET", value).send(home) }))
 	for index := range connectionCount {
 		tag := fmt.Sprintf(" {flood-%d}", index%shardCount)
-		block := "MULTI\nINCR" + tag + "count\nMGET" + strings.Repeat(tag+"key", 7) + "\nEXEC\n"
+		block := "MULTI\nINCR" + tag + "count\nMGET" + strings.Repeat(tag+"key", valueCount) + "\nEXEC\n"
 		resptest.Dial(t, f.listClientAddresses(sourceRegion)[0]).SendRaw([]byte(strings.Repeat(block, 100)))
 	}
 	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		for _, node := range f.nodes {
 			if residentMiB := f.readResidentMiB(node); residentMiB > boundMiB {
-				t.Fatalf("node %s has %.0f MiB resident, expected at most %d", node.Name, residentMiB, boundMiB)
+				t.Fatalf("node %s has %.0f MiB resident, expected at most %.0f", node.Name, residentMiB, boundMiB)
 			}
 		}
 	}

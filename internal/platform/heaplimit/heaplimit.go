@@ -3,6 +3,7 @@
 package heaplimit
 
 import (
+	"runtime"
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
@@ -10,18 +11,35 @@ import (
 
 const pollInterval, maxWaitDuration = 2 * time.Millisecond, 100 * time.Millisecond
 
-var limitBytes atomic.Int64
+var limitBytes, ceilingBytes atomic.Int64
 
 // SetLimit sets the size of the process's heap from which WaitForCapacity waits. 0, the initial value, is no limit.
 func SetLimit(heapBytes int64) { limitBytes.Store(heapBytes) }
 
-// WaitForCapacity returns once the heap is within its limit, or after maxWaitDuration.
-func WaitForCapacity() {
+// SetCeiling sets the size of the heap from which CollectAboveCeiling collects. 0, the initial value, is no ceiling.
+func SetCeiling(heapBytes int64) { ceilingBytes.Store(heapBytes) }
+
+func isHeapAbove(thresholdBytes int64) bool {
+	if thresholdBytes == 0 {
+		return false
+	}
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
-	for start := time.Now(); limitBytes.Load() != 0 && time.Since(start) < maxWaitDuration; time.Sleep(pollInterval) {
-		metrics.Read(samples)
-		if int64(samples[0].Value.Uint64()) <= limitBytes.Load() {
-			return
-		}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64()) > thresholdBytes
+}
+
+// WaitForCapacity returns once the heap is within its limit, or after maxWaitDuration and CollectAboveCeiling.
+func WaitForCapacity() {
+	for start := time.Now(); isHeapAbove(limitBytes.Load()) && time.Since(start) < maxWaitDuration; {
+		time.Sleep(pollInterval)
+	}
+	CollectAboveCeiling()
+}
+
+// CollectAboveCeiling waits for a whole collection if the heap exceeds its ceiling. Unlike a timeout, that also holds back
+// allocations on a machine so busy that collections take long. Concurrent callers share one collection.
+func CollectAboveCeiling() {
+	if isHeapAbove(ceilingBytes.Load()) {
+		runtime.GC()
 	}
 }

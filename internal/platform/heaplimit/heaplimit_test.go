@@ -2,6 +2,8 @@ package heaplimit
 
 import (
 	"math"
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,5 +20,19 @@ func TestWaitForCapacityWaitsOnlyAboveTheLimit(t *testing.T) {
 				t.Errorf("waited for %v with a limit of %d bytes, expected %v", time.Since(start), heapBytes, expected)
 			}
 		})
+	}
+}
+
+func TestCollectAboveCeilingFreesGarbage(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer SetCeiling(0)
+	const ceiling, bufferBytes = 64 << 20, 4 << 20
+	SetCeiling(ceiling)
+	for range 4 * ceiling / bufferBytes {
+		WaitForCapacity()
+		if isHeapAbove(ceiling) {
+			t.Fatalf("the heap exceeds its ceiling of %d bytes", ceiling)
+		}
+		runtime.KeepAlive(make([]byte, bufferBytes))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"sunkv/internal/platform/heaplimit"
 	"sunkv/internal/storage"
 	"sunkv/internal/storage/wal"
 
@@ -78,12 +79,18 @@ type pebbleReader struct {
 	reclaimer *reclaimer
 }
 
+// largeValueBytes is the size from which a copy of a value is allocated only below the heap's ceiling.
+const largeValueBytes = 1 << 20
+
 func (r pebbleReader) Get(key, buffer []byte) ([]byte, bool, error) {
 	value, closer, err := r.source.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return buffer, false, nil
 	} else if err != nil {
 		return buffer, false, fmt.Errorf("read from store: %w", classifyError(err))
+	}
+	if len(value) >= largeValueBytes {
+		heaplimit.CollectAboveCeiling()
 	}
 	return append(buffer, value...), true, closer.Close()
 }

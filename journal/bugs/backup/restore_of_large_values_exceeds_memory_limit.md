@@ -1,14 +1,16 @@
 # A restore of large values takes the voters beyond their memory limit
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of backups (a model).
 
 **Symptom.** With a limit of 1 GiB and 24 processors, restoring 32 shards of one value of 4 MiB each takes 1.1 to 1.6 GiB on all three voters. Most of the excess is outside the Go heap.
 
-**Cause.** Probably that each of a value's up to 64 fragments rewrites the whole record. It was not profiled.
+**Cause.** Each of a value's up to 64 fragments rewrites the whole record, so all workers read and free blocks of megabytes. glibc kept those in the arena of each thread.
 
-**Fix.** None yet. Weighting each fragment by its record's size in the window of loads left the peaks at 1.2 GiB, and made the restore slower.
-The next attempt is to store fragments under their own keys, and to join them once, which needs a cluster version.
+**Failed attempt.** Weighting each fragment by its record's size in the window of loads left the peaks at 1.2 GiB, and made the restore slower.
 
-**Test.** None.
+**Fix.** That of [large replies](../overload/largest_replies_exceed_memory_limit.md). The peaks are now 678 to 733 MiB (two runs), where a run just before had 1,194 to 1,410 MiB.
+The fragments still rewrite their record, so that restore of 134 MB took 34 and 51 s on a busy machine.
+
+**Test.** `TestReadsOfLargeValuesLeaveNoMemoryInTheAllocator` failed 4 of 4 times without the fix.

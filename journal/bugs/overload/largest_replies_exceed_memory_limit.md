@@ -1,6 +1,6 @@
 # Writes whose replies hold the largest values exceed a small memory limit
 
-Status: open
+Status: fixed
 
 **Found by** an independent check (a model), which ran the workload of [an earlier bug](unread_replies_exceed_memory_bound.md) with the value limit of 4 MiB.
 
@@ -23,6 +23,16 @@ gave 1,121 and 1,148 MiB without cgo. That still exceeds the limit, and delays o
 
 The [leak of batch buffers](../storage/large_writes_leak_batch_buffers.md) is not the cause: without it, one run of the first configuration with 24 processors peaked at 1,539 MiB.
 
-**Test.** `test/knownbugs/testdata/largest_replies_exceed_memory_limit.py` is expected to fail.
+**Fix.** There were two causes. glibc raises its `mmap` threshold to the largest freed block, so each thread's arena kept blocks of megabytes. The store now fixes that threshold at 256 KiB.
+And the wait for the collector ended after 100 ms, and did not cover the copies of stored values. Above 70% of the runtime's limit, each copy of a value of 1 MiB or more, and each large reply, now waits for a whole collection.
 
-**Workaround.** Read large values outside blocks that write, or leave the nodes 1 GiB more than `GOMEMLIMIT`.
+| Build, with 24 processors and a load of about 80 | Peak resident MiB |
+| --- | --- |
+| With cgo, and only the threshold | 964 |
+| With cgo | 797 and 837 |
+| Without cgo, before | 991 to 1,036 (3 runs) |
+| Without cgo | 721 and 764 |
+
+**Cost** (reasoned). With cgo, each uncached block above 256 KiB is mapped and unmapped. Near the limit, large reads and the entries behind them wait for a collection. No run used a real cgroup.
+
+**Test.** `TestUnreadRepliesOfWritesStayWithinTheMemoryBound` runs this workload with `-bounds`. `TestReadsOfLargeValuesLeaveNoMemoryInTheAllocator` and `TestCollectAboveCeilingFreesGarbage` cover the two rules.
