@@ -21,6 +21,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Recovery of all shards at once](mass-recovery.md) | Current |
 | [A region's return](region-return.md) | Partly superseded by [relayed-reads](relayed-reads.md): the refusals |
 | [Congestion after the return of a region with readers](return-congestion.md) | Current |
+| [A budget for the messages of placement](message-budget.md) | Current |
 | [Liveness traffic that sustains congestion](liveness-congestion.md) | Current |
 | [Refused reads after a failure or a return](relayed-reads.md) | Current |
 | [A machine fails at the peak](machine-failure.md) | Current |

@@ -242,6 +242,10 @@ func (r *Router) sendWaitingRead(sent *attempt, window *readWindow, byteCount in
 	case !op.wasSent && local.HasLease && local.Config.Id == op.state.route.GetShardId():
 		// The lease has arrived while the read was waiting.
 		r.sendRead(op, path{target: r.self, nextHop: r.self})
+	case window.countWaiting() > 0 && r.loop.Now().Add(r.estimatePathRoundTrip(sent.path)) > op.deadline:
+		// Its deadline would free its part of the window while its reply still occupies the link.
+		r.stats.OverloadCount++
+		r.finish(op, kv.Response{Err: errLinkOverloaded})
 	case op.state.route != nil && r.config.Liveness.SilentFor(sent.nextHop) == 0 && r.forwardRead(sent):
 		sent.window, sent.windowBytes = window, byteCount
 		window.Used += sent.windowBytes

@@ -2,13 +2,11 @@ package faults
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"sunkv/internal/replication/liveness"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/tools/netemu"
 )
@@ -32,12 +30,8 @@ func TestRegionWithReadersReturnsAtPeak(t *testing.T) {
 func TestRegionReturnsAtPeakOnSlowerLinks(t *testing.T) {
 	t.Parallel()
 	result := returnRegionWithReaders(t, 0.6)
-	knownbug.ExpectFailure(t, "journal/bugs/overload/returning_region_sustains_lease_expiries.md", `node leases expired`, func() error {
-		if result.expiredCount == 0 {
-			return nil
-		}
-		return fmt.Errorf("%d node leases expired after the return, and %.0f%% of the region's reads are still not local", result.expiredCount, 100*result.forwardedShare)
-	})
+	expectAtMost(t, "node leases that expired after the return", result.expiredCount, 0)
+	expectAtMost(t, "share of forwarded reads 25 s after the return", result.forwardedShare, 0.75)
 }
 
 // returnRegionWithReaders returns a region that leads shards and reads those of three others, in virtual time. Its forwarded

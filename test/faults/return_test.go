@@ -244,13 +244,7 @@ func TestMachineReturnsAtPeak(t *testing.T) {
 // capLinks limits every link to mbitS, tells the cluster, and compresses its day to peakDaySeconds.
 func capLinks(t *testing.T, c *virtualcluster.Cluster, mbitS float64) {
 	first := c.Nodes[0]
-	for _, from := range first.Topology.Regions() {
-		for _, to := range first.Topology.Regions() {
-			if from != to {
-				c.SetLinkRate(from, to, mbitS)
-			}
-		}
-	}
+	setLinkRates(c, mbitS)
 	now := first.Liveness.ClusterTime().Format(time.RFC3339Nano)
 	patch := fmt.Appendf(nil, `{"link_mbit_s": %v, "scenario_clock": {"real_origin": %q, "scenario_origin": %q, "day_seconds": %d}}`, mbitS, now, now, peakDaySeconds)
 	first.UpdateSettings(patch, func(_ topology.Settings, err error) {
@@ -258,6 +252,17 @@ func capLinks(t *testing.T, c *virtualcluster.Cluster, mbitS float64) {
 			t.Errorf("update the settings: %v", err)
 		}
 	})
+}
+
+func setLinkRates(c *virtualcluster.Cluster, mbitS float64) {
+	regions := c.Nodes[0].Topology.Regions()
+	for _, from := range regions {
+		for _, to := range regions {
+			if from != to {
+				c.SetLinkRate(from, to, mbitS)
+			}
+		}
+	}
 }
 
 func countExpiredNodeLeases(c *virtualcluster.Cluster) (count uint64) {

@@ -23,6 +23,7 @@ type Host interface {
 	Inspect(id shard.ID) (shard.Inspection, bool)
 	ListNamedConfigs(name string) []*shard.Config
 	OrphanCount() int
+	HasRecentQueue(node topology.NodeID) bool
 	ComputeLoggedSettings(id shard.ID) *shard.Settings
 	QueryMembership(id shard.ID, node topology.NodeID, replicaID uint64)
 	Fence(id shard.ID)

@@ -1,6 +1,7 @@
 package reconciliation
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/control/inventory"
@@ -48,6 +49,10 @@ func (s *leaderSearcher) searchLeader(id shard.ID) {
 	s.OnShardChange(id)
 	status, exists := config.Host.Status(id)
 	if !exists || status.Leader != 0 || s.pendingCount == maxLeaderSearchCount {
+		return
+	}
+	// The messages of a leader may be waiting behind those of other shards.
+	if slices.ContainsFunc(status.Config.Members, func(member *shard.Member) bool { return config.Host.HasRecentQueue(member.Node()) }) {
 		return
 	}
 	s.pendingCount++

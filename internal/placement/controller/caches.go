@@ -34,6 +34,9 @@ type CacheHost interface {
 	ListCaches(shard.ID) []shard.CacheInfo
 	CloseCache(shard.ID, topology.NodeID)
 	InviteCache(shard.ID, topology.NodeID)
+	// These two are those of replica.Host.
+	MeasureQueueDelay(topology.NodeID) time.Duration
+	HasRecentQueue(topology.NodeID) bool
 }
 
 // describeCaches fills in the regions with a cache.
@@ -46,12 +49,27 @@ func (s *Service) describeCaches(current *reconcileState) {
 
 // admitCache decides a node's request for a cache, which precedes the demand report of its first reads.
 func (s *Service) admitCache(request shard.CacheRequest) bool {
-	if request.IsResumption {
-		return true
+	led := s.shards[request.ID]
+	if led == nil {
+		return request.IsResumption
 	}
+	if index := slices.Index(led.invitedNodes, request.Node); index >= 0 {
+		led.invitedNodes = slices.Delete(led.invitedNodes, index, index+1)
+		return request.IsResumption || s.isCacheUseful(request)
+	}
+	cost := messageCost{request.Node, cacheBytes}
+	if exhausted, _ := s.findExhaustedBudget(2*cachePriority+1, []messageCost{cost}); exhausted != nil || !request.IsResumption && !s.isCacheUseful(request) {
+		return false
+	}
+	s.chargeBudgets(&reconcileState{led: led}, cachePriority, cost)
+	return true
+}
+
+// isCacheUseful reports whether the plan has a use for a new cache, or would have one if its first reads continued.
+func (s *Service) isCacheUseful(request shard.CacheRequest) bool {
 	led, region := s.shards[request.ID], s.view.findRegion(request.Region)
 	status, ok := s.config.Host.Status(request.ID)
-	if led == nil || !ok || status.Term != led.term || status.Config.IsJoint() || led.isSystem() || region == planner.NoRegion {
+	if !ok || status.Term != led.term || status.Config.IsJoint() || led.isSystem() || region == planner.NoRegion {
 		return false
 	}
 	current := s.planShard(led, status)
@@ -109,25 +127,37 @@ func (s *Service) updateCaches(current *reconcileState) {
 	}
 	for region := range (current.plan.Caches &^ input.Caches).Without(input.Leader).All() {
 		if !led.isSystem() && input.Now.Sub(input.Regions[region].Live.LastRequest).Seconds() < recentRequestAge.Seconds()*input.Speed {
-			s.inviteCache(current, region)
+			s.inviteCache(current, region, false)
 		}
 	}
 	for region := range (current.plan.Caches & input.Available &^ input.Members()).All() {
 		if prediction := input.Regions[region].Prediction; prediction != nil && prediction.At(input.Now.Add(presentWindow)).Presence >= invitationPresence {
-			s.inviteCache(current, region)
+			s.inviteCache(current, region, true)
 			s.schedule.Add(led.id, invitationInterval)
 		}
 	}
 }
 
 // inviteCache asks the node that takes the region's clients to open a cache, unless a replica can serve them.
-func (s *Service) inviteCache(current *reconcileState, region int) {
+func (s *Service) inviteCache(current *reconcileState, region int, hasSlack bool) {
 	node := current.regions[region].target
 	if s.readHealth(node) != topology.Live {
 		node = s.config.Topology.SlotSubstitute(s.view.regions[region], current.led.slot)
 	}
-	if node != 0 && !s.hasCaughtUpMember(current, region) {
-		s.config.Caches.InviteCache(current.led.id, node)
+	// Behind a queue, a cache would delay the catch-up of the node's own replica.
+	if node == 0 || s.hasCaughtUpMember(current, region) || current.status.Config.FindNode(node) != nil && s.config.Caches.HasRecentQueue(node) {
+		return
+	}
+	led, cost := current.led, messageCost{node, invitationBytes}
+	isNew := !current.input.Caches.Has(region)
+	if isNew {
+		cost.byteCount += cacheBytes
+	}
+	if s.reserveBudget(current, computeLivePriority(current, hasSlack), cost) {
+		if isNew && !slices.Contains(led.invitedNodes, node) {
+			led.invitedNodes = append(led.invitedNodes, node)
+		}
+		s.config.Caches.InviteCache(led.id, node)
 	}
 }
 

@@ -3,10 +3,8 @@ package controller
 import (
 	"math"
 	"slices"
-	"time"
 
-	"sunkv/internal/platform/flow"
-	"sunkv/internal/shard"
+	"sunkv/internal/replication/staging"
 	"sunkv/internal/topology"
 )
 
@@ -14,16 +12,15 @@ const (
 	// Steps with slack start only while fewer than maxSlackChangeCount changes run, which spreads a wave over the time
 	// that it has.
 	maxSlackChangeCount = 32
-	// For returnDuration after an outage of a member's region, a step starts only while the running ones, at changeBytes each, take less than
-	// maxReturnChangeDelay of the node's share of a link. More would delay revocations until node leases expire, which undoes
-	// the earlier steps. See journal/return-congestion.md.
-	changeBytes, maxReturnChangeDelay, returnDuration = 1 << 10, 100 * time.Millisecond, 2 * time.Minute
 	// Priority slackPriority is that of a step with slack, and idlePriority that of another for which no reads wait.
 	slackPriority, idlePriority = 0, 1
 	// Priority brokenPathPriority replaces idlePriority if the plan avoids a cut link. One cut affects all such shards at
 	// once, so their limit is at most maxBrokenPathChangeCount. Each doubling of the waiting reads adds 1 to this priority.
 	brokenPathPriority       = 2
 	maxBrokenPathChangeCount = 256
+	// At a budget, a shard that lacks a voter has repairPriority. A requested cache has cachePriority: it is the cheapest way
+	// to end forwarded reads, and the busiest shards ask most often.
+	repairPriority, cachePriority = shutdownPriority - 1, shutdownPriority - 2
 	// Priority shutdownPriority is that of a step that takes a lease from a node that is shutting down. DrainTimeout bounds
 	// their time, so their limit is at least minShutdownChangeCount.
 	shutdownPriority       = 32
@@ -53,8 +50,8 @@ func (l *changeLimiter) findLimit(priority int) int {
 	return l.maxChangeCount
 }
 
-func computePriority(current *reconcileState, next step) int {
-	if next.hasSlack {
+func computePriority(current *reconcileState, hasSlack bool) int {
+	if hasSlack {
 		return slackPriority
 	}
 	input := &current.input
@@ -62,37 +59,65 @@ func computePriority(current *reconcileState, next step) int {
 	for region := range (input.Eligible &^ input.Readers).Without(input.Leader).All() {
 		remoteReadsPerHour += estimatePresentReads(input, region)
 	}
-	priority := int(min(brokenPathPriority+math.Log2(1+remoteReadsPerHour/2), shutdownPriority-1))
+	priority := int(min(brokenPathPriority+math.Log2(1+remoteReadsPerHour/2), cachePriority))
 	if priority == brokenPathPriority && !current.avoidsBrokenPath {
 		return idlePriority
 	}
 	return priority
 }
 
-// admitChange reports whether the node has capacity for another change. If not, the shard is checked again once it has.
-func (s *Service) admitChange(current *reconcileState, next step) bool {
-	led, priority := current.led, computePriority(current, next)
+// computeLivePriority is computePriority for the reads that are being forwarded, without those of forecasts and hints.
+func computeLivePriority(current *reconcileState, hasSlack bool) int {
+	priority, input := computePriority(current, hasSlack), &current.input
+	for region := range (input.Eligible &^ input.Readers).Without(input.Leader).All() {
+		if input.Now.Sub(input.Regions[region].Live.LastRequest) < presentWindow {
+			return priority
+		}
+	}
+	if current.avoidsBrokenPath || input.Pin != nil {
+		return max(priority, brokenPathPriority)
+	}
+	return min(priority, idlePriority)
+}
+
+// computeBudgetPriority is computeLivePriority, except that repairs and the catalog precede all other work.
+func computeBudgetPriority(current *reconcileState, hasSlack bool) int {
+	if current.led.isSystem() || slices.ContainsFunc(current.replacements, func(added replacement) bool { return added.priority == staging.PriorityRepair }) {
+		return repairPriority
+	}
+	return computeLivePriority(current, hasSlack)
+}
+
+// estimateStepCosts returns the messages of next.
+func (s *Service) estimateStepCosts(current *reconcileState, next step) (costs []messageCost) {
+	for _, member := range current.status.Config.Members {
+		costs = append(costs, messageCost{member.Node(), stepBytes})
+	}
+	if next.kind == stepReconfigure {
+		for _, node := range s.planMemberChange(current).added {
+			costs = append(costs, messageCost{node.ID, stepBytes + learnerBytes})
+		}
+	}
+	return costs
+}
+
+// admitChange reports whether the node and its links have capacity for another change. If not, the shard is checked again once they have.
+func (s *Service) admitChange(current *reconcileState, next step, costs []messageCost) bool {
+	led, priority := current.led, computePriority(current, next.hasSlack)
 	if s.drain.isShuttingDown || slices.ContainsFunc(current.status.Config.GetSettings().GetReaderNodes(), func(node uint64) bool { return s.IsShuttingDown(topology.NodeID(node)) }) {
 		priority = shutdownPriority
 	}
-	if s.limiter.changeCount < s.limiter.findLimit(priority) && (priority == shutdownPriority || !s.exceedsReturnLimit(current)) {
-		return true
-	}
-	if !led.isWaiting || priority > led.waitingPriority {
+	if s.limiter.changeCount < s.limiter.findLimit(priority) {
+		if priority == shutdownPriority || s.pollBudgets(current, computeBudgetPriority(current, next.hasSlack), costs...) {
+			return true
+		}
+	} else if !led.isWaiting || priority > led.waitingPriority {
 		led.isWaiting, led.waitingPriority = true, priority
 		s.limiter.waiting[priority] = append(s.limiter.waiting[priority], led)
 	}
 	// The step may have become urgent by then.
 	s.schedule.Add(led.id, urgentSlack/2)
 	return false
-}
-
-func (s *Service) exceedsReturnLimit(current *reconcileState) bool {
-	isReturning := slices.ContainsFunc(current.status.Config.Members, func(member *shard.Member) bool {
-		returnTime := s.regionReturnTimes[member.Region]
-		return returnTime != 0 && s.config.Loop.Now().Sub(returnTime) < returnDuration
-	})
-	return isReturning && s.limiter.changeCount*changeBytes >= flow.LimitToLinkShare(s.config.Topology, math.MaxInt32, maxReturnChangeDelay)
 }
 
 func (s *Service) releaseLimit(led *ledShard) {

@@ -59,13 +59,7 @@ func (s *Service) recordOutages() {
 		s.outages.observe(node.id, node.health, s.config.Loop.Now())
 	}
 	maps.DeleteFunc(s.outages, func(node topology.NodeID, _ outage) bool { return !isMember[node] })
-	for region, name := range s.view.regions {
-		if returnTime, isKnown := s.regionReturnTimes[name]; s.view.regionHealth[region].IsSilent() {
-			s.regionReturnTimes[name] = 0
-		} else if isKnown && returnTime == 0 {
-			s.regionReturnTimes[name] = s.config.Loop.Now()
-		}
-	}
+	maps.DeleteFunc(s.budgets, func(node topology.NodeID, _ *peerBudget) bool { return !isMember[node] })
 }
 
 // pollHoldDown reports whether a live node is within its hold-down. If so, led is planned again when that ends.

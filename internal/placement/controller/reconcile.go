@@ -92,7 +92,8 @@ func (s *Service) tryStep(current *reconcileState, next step) {
 		s.schedule.Add(led.id, minRepeatDelay)
 		return
 	}
-	if !s.admitChange(current, next) {
+	costs := s.estimateStepCosts(current, next)
+	if !s.admitChange(current, next, costs) {
 		return
 	}
 	if err := s.startStep(current, next); err != nil {
@@ -110,5 +111,6 @@ func (s *Service) tryStep(current *reconcileState, next step) {
 		led.repeatCount = 0
 	}
 	s.limiter.changeCount++
+	s.chargeBudgets(current, computeBudgetPriority(current, next.hasSlack), costs...)
 	s.schedule.Add(led.id, pendingCheckInterval)
 }

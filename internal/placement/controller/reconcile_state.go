@@ -48,6 +48,8 @@ type reconcileState struct {
 	isFailback, listsLeader bool
 	// avoidsBrokenPath reports that avoidBrokenPaths has replaced plan.Leader.
 	avoidsBrokenPath bool
+	// chargedNodes holds the nodes whose budget has been charged for this plan.
+	chargedNodes map[topology.NodeID]bool
 }
 
 // isLeaving reports that the learner that replaces the region's voter exists.

@@ -92,6 +92,10 @@ type ledShard struct {
 	nextReplicaID uint64
 	// cacheClosedSecond is the Unix time on the scenario's clock at which the plan last closed a cache.
 	cacheClosedSecond int64
+	// chargedAt is when the shard's work was last charged to a budget, or 0.
+	chargedAt mono.Time
+	// invitedNodes have an invitation whose cache has been charged.
+	invitedNodes []topology.NodeID
 	// purgedRegions lists the forbidden regions that were told to delete their copy.
 	purgedRegions []string
 	ranks         shardRanks
@@ -131,10 +135,9 @@ type Service struct {
 	moves    map[string]*adminapi.ShardMoves
 	handoffs handoffLog
 	outages  outageLog
-	// regionReturnTimes holds when each region that has had an outage was first live again, or 0 until then.
-	regionReturnTimes map[string]mono.Time
-	ranking           holderRanking
-	blocked           map[shard.ID]blockedShard
+	budgets  map[topology.NodeID]*peerBudget
+	ranking  holderRanking
+	blocked  map[shard.ID]blockedShard
 
 	stageRequests *peer.Outbox[*stage]
 	readyNotices  *peer.Outbox[stageOutcome]
@@ -154,9 +157,9 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: config.Topology.Self(), planner: planner.New(planner.DefaultTuning(planner.Predictive)),
 		shards: make(map[shard.ID]*ledShard), moves: make(map[string]*adminapi.ShardMoves), outages: make(outageLog),
-		regionReturnTimes: make(map[string]mono.Time),
-		blocked:           make(map[shard.ID]blockedShard),
-		stageRequesters:   make(map[shard.ID]stageRequester), copyValues: make(map[shard.ID]copyValue),
+		budgets:         make(map[topology.NodeID]*peerBudget),
+		blocked:         make(map[shard.ID]blockedShard),
+		stageRequesters: make(map[shard.ID]stageRequester), copyValues: make(map[shard.ID]copyValue),
 		deferredStages: make(map[shard.ID]deferredStage),
 	}
 	loop, network := config.Loop, config.Network

@@ -91,12 +91,13 @@ func (s *Service) updateStages(current *reconcileState) {
 		return true
 	})
 	for _, added := range needed {
-		s.requestStage(led, added)
+		s.requestStage(current, added)
 	}
 }
 
 // requestStage sends a request if it is new, due for repetition, or materially more urgent than before.
-func (s *Service) requestStage(led *ledShard, added replacement) {
+func (s *Service) requestStage(current *reconcileState, added replacement) {
+	led := current.led
 	request := led.findStage(added.node)
 	if request == nil {
 		request = &stage{led: led, createdAt: s.config.Loop.Now()}
@@ -110,6 +111,10 @@ func (s *Service) requestStage(led *ledShard, added replacement) {
 		added.expectedReads > 2*request.sentReads || request.isStandby && !added.isStandby || added.isPinned && !request.isPinned
 	request.replacement = added
 	if request.readyAt == 0 && (now >= request.repeatAt || isMoreUrgent) {
+		if !s.reserveBudget(current, computeBudgetPriority(current, added.isStandby || s.hasSlack(added)), messageCost{added.node, stageBytes}) {
+			request.repeatAt = 0
+			return
+		}
 		interval := now.Sub(request.createdAt) / requestIntervalDivisor
 		if added.isPinned {
 			// An operator may be waiting, whatever the deadline.

@@ -27,9 +27,8 @@ func (h *Host) CloseCache(id shard.ID, node topology.NodeID) {
 }
 
 // InviteCache makes node subscribe to a shard that this node leads. To the cache, that counts as a read.
-// A congested node gets no invitation, and still subscribes to the shards whose reads it forwards most.
 func (h *Host) InviteCache(id shard.ID, node topology.NodeID) {
-	if status, _ := h.Status(id); status.IsLeader && node != h.config.Self.ID && !h.config.Liveness.IsCongested(node) {
+	if status, _ := h.Status(id); status.IsLeader && node != h.config.Self.ID {
 		h.queueMessage(node, &replica.Message{Kind: replica.Kind_KIND_INVITE, ShardId: uint64(id), Term: status.Term, Config: &shard.Config{Name: status.Config.Name}})
 		h.scheduleFlush()
 	}

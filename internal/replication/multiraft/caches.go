@@ -116,10 +116,10 @@ func (h *Host) ObserveCaches(observer func(cache *Cache, isOpen bool)) {
 
 // SubscribeCache implements shard.CacheHost.
 func (h *Host) SubscribeCache(target shard.CacheTarget, readCount uint32) (needsFills bool) {
-	if h.hasReturningReplica(target.ID) {
+	h.readClock()
+	if h.hasReturningReplica(target) {
 		return false
 	}
-	h.readClock()
 	c := h.ensureCache(target)
 	if c == nil {
 		return false
@@ -137,11 +137,12 @@ func (h *Host) SubscribeCache(target shard.CacheTarget, readCount uint32) (needs
 	return c.NeedsFills()
 }
 
-// hasReturningReplica reports whether this node has just restarted with a replica of the shard. Thousands of those usually get a lease
-// within seconds, and fills would only delay their catch-up.
-func (h *Host) hasReturningReplica(id shard.ID) bool {
+// hasReturningReplica reports whether this node has a replica of the shard, and has just restarted or has a queue to the leader.
+// Thousands of those usually get a lease within seconds, and fills would only delay their catch-up.
+func (h *Host) hasReturningReplica(target shard.CacheTarget) bool {
 	const returnDuration = 15 * time.Second
-	return !h.config.IsFirstBoot && h.config.Loop.Now().Sub(h.env.StartedAt) < returnDuration && h.groups[id] != nil
+	g, hasRestarted := h.groups[target.ID], !h.config.IsFirstBoot && h.env.Now.Sub(h.env.StartedAt) < returnDuration
+	return g != nil && (hasRestarted || g.IsInitialized() && h.HasRecentQueue(target.Leader))
 }
 
 // ensureCache returns nil if this node must not or cannot subscribe to target.

@@ -41,6 +41,9 @@ type link struct {
 	backlog  *backlogPacer
 	refusals []refusal
 	large    largeEntryQueue
+	delay    delayMeter
+	// revocations holds the encoded messages of the current flush that bypass the others.
+	revocations []byte
 }
 
 type links struct {
@@ -75,7 +78,7 @@ func (h *Host) queueMessage(to topology.NodeID, message *replica.Message) {
 	l := h.ensureLink(to)
 	defer h.env.RecycleMessage(message)
 	h.markPending(l)
-	if h.queueLargeEntry(l, message) {
+	if h.queueRevocation(l, message) || h.queueLargeEntry(l, message) {
 		return
 	}
 	if len(l.lastBatch) >= maxBatchBytes {
@@ -95,11 +98,18 @@ func (h *Host) IsDelivered(node topology.NodeID, sentAt mono.Time) bool {
 	if sentAt == 0 || l.echoedTime >= h.encodeTime(sentAt) {
 		return true
 	}
-	if h.env.Now.Sub(l.lastProbe) >= probeInterval {
-		l.lastProbe, l.needsEcho = h.env.Now, true
-		h.markPending(l)
-	}
+	h.requestEcho(l, h.env.Now)
 	return false
+}
+
+// requestEcho makes the current flush ask for an echo, at most once per probeInterval. It reports whether it did.
+func (h *Host) requestEcho(l *link, now mono.Time) bool {
+	if now.Sub(l.lastProbe) < probeInterval {
+		return false
+	}
+	l.lastProbe, l.needsEcho = now, true
+	h.markPending(l)
+	return true
 }
 
 // ReadLinkRate implements replica.Host.
@@ -121,12 +131,16 @@ func (h *Host) sendBatches() {
 			DurableSequence: h.config.Detector.DurableSequence(), SendTime: h.encodeTime(h.env.Now), EchoTime: l.peerTime, NeedsEcho: l.needsEcho,
 		}
 		if h.config.Detector.MaySend(l.node) {
+			if l.needsEcho {
+				l.delay.recordProbe(h.env.Now)
+			}
 			for _, batch := range append(l.fullBatches, l.lastBatch) {
 				l.lastBatch = peer.AppendMarshal(batch, header)
 				h.config.Network.Send(l.node, peer.ClassReplication, kindBatch, l.lastBatch)
 			}
 		}
 		h.sendLargeEntries(l, header.DurableSequence)
+		h.sendRevocations(l, header.DurableSequence)
 		for _, batch := range l.fullBatches {
 			bufferpool.Release(batch)
 		}
@@ -158,6 +172,7 @@ func (h *Host) receiveBatch(message peer.Message) {
 	if batch.EchoTime <= h.encodeTime(h.env.Now) {
 		l.echoedTime = max(l.echoedTime, batch.EchoTime)
 	}
+	h.observeDelayEcho(l)
 	if batch.NeedsEcho {
 		h.markPending(l)
 		h.scheduleFlush()

@@ -19,6 +19,11 @@ import (
 type Host interface {
 	// IsDelivered reports whether node has processed, or will never receive, what was sent to it up to sentAt.
 	IsDelivered(node topology.NodeID, sentAt mono.Time) bool
+	// MeasureQueueDelay returns how long a message to node and its answer now wait in queues, or 0 if node is not responsive.
+	// It requests an echo, so its result is current from one round trip after the first call.
+	MeasureQueueDelay(node topology.NodeID) time.Duration
+	// HasRecentQueue reports whether that delay has just exceeded flow.MaxQueueDelay.
+	HasRecentQueue(node topology.NodeID) bool
 	// MaySend reports whether messages to node leave this node now. They are dropped until contact with it is open.
 	MaySend(node topology.NodeID) bool
 	// QueueResync calls Resync once the link to node has free capacity, unless NotifyPeerChange comes first.

@@ -16,8 +16,10 @@ const (
 	// revokeTimeout is how long after a round trip an unanswered Revoke ends the node lease (rule 18).
 	revokeTimeout = 600 * time.Millisecond
 	// queuedRevokeTimeout replaces it while the Revoke is still queued behind other messages. Ending the node lease
-	// then would add the work of every other shard to that queue.
-	queuedRevokeTimeout = 1200 * time.Millisecond
+	// then would add the work of every other shard to that queue. idleRevokeTimeout applies while nothing waits for the release.
+	queuedRevokeTimeout, idleRevokeTimeout = 1200 * time.Millisecond, 10 * time.Second
+	// maxGrantQueueDelay is the queueing delay above which a leader issues no new read grant. Acknowledgements would soon be late.
+	maxGrantQueueDelay = ackTimeout / 2
 	// After a long pause, vote grants are confirmed within one to two times confirmationDelay, behind the node's backlog.
 	confirmationDelay = 10 * time.Second
 )
@@ -59,7 +61,16 @@ func (s *leases) IsResendDue(node topology.NodeID, lastSent mono.Time) bool {
 }
 
 func (s *leases) IsRevokeOverdue(node topology.NodeID, firstSent mono.Time) bool {
-	return s.pollDeadline(s.skipPause(firstSent).Add(queuedRevokeTimeout+s.env.Liveness.BaseRoundTrip(node))) || s.IsProbeOverdue(node, firstSent)
+	timeout := queuedRevokeTimeout
+	if !s.AwaitsReleases() && s.env.Liveness.IsResponsive(node) {
+		timeout = idleRevokeTimeout
+	}
+	return s.pollDeadline(s.skipPause(firstSent).Add(timeout+s.env.Liveness.BaseRoundTrip(node))) || s.IsProbeOverdue(node, firstSent)
+}
+
+// AwaitsReleases reports whether a revoked grant of this replica can now delay a commit, an election or a fence.
+func (c *core) AwaitsReleases() bool {
+	return c.leader == raft.None || c.lastIndex > c.commit || !c.IsInService()
 }
 
 func (s *leases) IsProbeOverdue(node topology.NodeID, firstSent mono.Time) bool {

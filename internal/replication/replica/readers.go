@@ -71,6 +71,17 @@ func (l *leadership) mayGrant(peer *peerState) bool {
 	return l.isGrantee(peer) && !l.env.Liveness.IsSlow(peer.Node)
 }
 
+// defersGrant reports whether a new grant to peer waits for the queue to its node. If so, Process runs again later.
+// Neither a handoff nor a reader of the previous leader waits.
+func (l *leadership) defersGrant(peer *peerState) bool {
+	if l.leases.grantor.HasReader(peer.Replica) || l.handoff != nil || slices.Contains(l.leases.list.replicas, peer.Replica) && l.leases.list.term != l.term ||
+		l.env.Host.MeasureQueueDelay(peer.Node) <= maxGrantQueueDelay {
+		return false
+	}
+	l.scheduleWakeup(l.env.Now.Add(l.drawDuration(resendInterval, 4*resendInterval)))
+	return true
+}
+
 // updateGrants implements the leader's part of rules 14, 18 and 19.
 func (l *leadership) updateGrants() {
 	l.leases.grantor.Revoke(l.leases, lease.VoteGrant, func(lease.Peer) bool { return true })
@@ -92,7 +103,7 @@ func (l *leadership) updateGrants() {
 	})
 	for _, peer := range l.peers {
 		f := peer.follower
-		if l.mayGrant(peer) && !f.needsResponse && l.isCaughtUp(peer) && l.leases.grantRead(peer) && f.commit < l.commit {
+		if l.mayGrant(peer) && !f.needsResponse && l.isCaughtUp(peer) && !l.defersGrant(peer) && l.leases.grantRead(peer) && f.commit < l.commit {
 			l.sendHeartbeat(peer)
 		}
 	}

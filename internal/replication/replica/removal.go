@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"sunkv/internal/platform/peer"
@@ -28,6 +29,12 @@ func (e *election) queryMembership() {
 	// A candidate that has asked for this replica's vote still counts it as a member.
 	since := max(e.lastInquiry, e.leaderlessSince, e.firstPermitAt, e.termSince, e.deferUntil)
 	if !e.pollDeadline(since.Add(min(max(waited, minInquiryInterval), maxInquiryInterval))) {
+		return
+	}
+	if !e.IsActive() && e.env.Now.Sub(since) < maxInquiryInterval &&
+		slices.ContainsFunc(e.peers, func(peer *peerState) bool { return e.env.Host.HasRecentQueue(peer.Node) }) {
+		// After a restart, the answers would delay the leaders' first messages, which make them needless.
+		e.scheduleWakeup(e.env.Now.Add(e.drawDuration(minInquiryInterval, 2*minInquiryInterval)))
 		return
 	}
 	e.lastInquiry = e.env.Now

@@ -17,6 +17,8 @@ const (
 	maxSubscriptionCount = 8
 	// subscriptionTimeout is how long a subscription may remain without its leader's grant, or its cache without a lease.
 	subscriptionTimeout = 2 * time.Second
+	// maxCachePenalty bounds subscription.penalty, which starts again after a subscription has lasted that long.
+	maxCachePenalty = 8 * grantPenalty
 )
 
 type subscriptionPhase uint8
@@ -43,6 +45,8 @@ type subscription struct {
 	isGranted bool
 	// refusedUntil keeps a closed subscription, and so its node from opening another.
 	refusedUntil mono.Time
+	// penalty is the length of that refusal, or of the last one before this subscription. It doubles with each repetition.
+	penalty time.Duration
 	updateStream
 }
 
@@ -66,7 +70,8 @@ func (r *Replica) AcceptSubscription(node topology.NodeID, region string, messag
 	}
 	isPenalized := func(s *subscription) bool { return s.Node == node && r.env.Now < s.refusedUntil }
 	switch {
-	case l == nil || !l.mayServeCache(node, region) || len(l.subscriptions) >= maxSubscriptionCount || slices.ContainsFunc(l.subscriptions, isPenalized):
+	case l == nil || !l.mayServeCache(node, region) || len(l.subscriptions) >= maxSubscriptionCount || slices.ContainsFunc(l.subscriptions, isPenalized),
+		r.env.Host.MeasureQueueDelay(node) > maxGrantQueueDelay:
 		r.send(from, &Message{Kind: Kind_KIND_CLOSE})
 	case !l.keepsCache(l.proposedSettings, region):
 		// The cache would not acknowledge that entry, so each new subscription's grants would delay its commit again.
@@ -74,7 +79,13 @@ func (r *Replica) AcceptSubscription(node topology.NodeID, region string, messag
 	case !admit(shard.CacheRequest{ID: r.shardID, Node: node, Region: region, IsResumption: data.GetIsResumption(), ForwardedReadCount: data.GetForwardedReadCount()}):
 		r.send(from, &Message{Kind: Kind_KIND_CLOSE, Reject: true, Subscription: &SubscriptionData{ForwardedReadCount: data.GetForwardedReadCount()}})
 	default:
-		l.subscriptions = append(l.subscriptions, &subscription{Peer: from, region: region, acceptedAt: r.env.Now, base: data.GetBase()})
+		added := &subscription{Peer: from, region: region, acceptedAt: r.env.Now, base: data.GetBase()}
+		for _, closed := range l.subscriptions {
+			if closed.Node == node {
+				added.penalty, closed.penalty = max(added.penalty, closed.penalty), 0
+			}
+		}
+		l.subscriptions = append(l.subscriptions, added)
 		r.lastActive, r.ensureOutput().IsChanged = r.env.Now, true
 	}
 }
@@ -137,7 +148,7 @@ func (l *leadership) processSubscriptions() {
 		l.processSubscription(s)
 	}
 	l.subscriptions = slices.DeleteFunc(l.subscriptions, func(s *subscription) bool {
-		return s.phase == subscriptionClosed && l.pollDeadline(s.refusedUntil)
+		return s.phase == subscriptionClosed && l.pollDeadline(s.refusedUntil.Add(s.penalty))
 	})
 }
 
@@ -206,9 +217,13 @@ func (l *leadership) closeSubscription(s *subscription, isRejected bool) {
 // penalizeSubscription is rule 18 for a cache that does not keep up.
 func (l *leadership) penalizeSubscription(s *subscription) {
 	l.closeSubscription(s, false)
-	if !l.env.Liveness.IsIsolated() {
-		s.refusedUntil = l.env.Now.Add(grantPenalty)
+	if l.env.Liveness.IsIsolated() {
+		return
 	}
+	if s.penalty = min(2*s.penalty, maxCachePenalty); s.penalty == 0 || l.env.Now.Sub(s.acceptedAt) >= maxCachePenalty {
+		s.penalty = grantPenalty
+	}
+	s.refusedUntil = l.env.Now.Add(s.penalty)
 }
 
 func (l *leadership) closeSubscriptions(matches func(*subscription) bool, isRejected bool) {

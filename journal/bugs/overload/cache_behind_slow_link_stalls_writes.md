@@ -1,6 +1,6 @@
 # A cache behind a slow link stopped the home region's writes every 5 s
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of congestion (a model), on real processes.
 
@@ -10,6 +10,6 @@ Status: partly fixed
 
 **Fix.** [That learner is paused](learner_backlog_stops_all_requests_of_region.md), and its node gets no cache of the shard until it has caught up. The pause alone left 854 of 8,925 writes failing.
 
-**Remaining.** A node without a replica of the shard still gets a new cache 5 s after each revocation. The penalty does not grow. If the effects exceed its link, each cycle can delay writes (reasoned). None fails in `TestCacheBehindASlowLinkFailsNoWrite`, in virtual time and with a deadline of 2.5 s. That case was not run on real processes.
+For a node without a replica, the penalty doubles with each repetition, up to 40 s. It also gets no cache while [its link has a queue](../../message-budget.md), and its revocation bypasses that queue.
 
-**Test.** `TestLearnerBehindASlowLinkLeavesItToOtherRequests`. On real processes, 0 of 9,001 writes fail.
+**Test.** `TestLearnerBehindASlowLinkLeavesItToOtherRequests`, `TestCacheBehindASlowLinkFailsNoWrite` and `TestPenaltyOfALateCacheGrows`. On real processes, 0 of 9,001 writes fail.

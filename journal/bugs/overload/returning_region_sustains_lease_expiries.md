@@ -1,17 +1,20 @@
-# A region that returns under load congests slow links
+# A region that returned under load congested slow links
 
-Status: open
+Status: partly fixed
 
 **Found by** [runs on 24 machines](../../cluster-runs.md#rehearsals-of-1002-nodes), with 2,000 leaders and 1.16 Mbit/s of each link per node.
 
-**Symptom.** A region restarts at its peak. Its clients' reads are forwarded, and need more than the links carry. Node leases between it and its neighbors then expire again and again, and most of
-its requests fail for about 40 s, and some for longer. Shards that other regions lead are affected too, if it has a voter or a reader of them. No run had a wrong answer.
+**Symptom.** A region restarted at its peak, and its forwarded reads needed more than the links carried. Node leases between it and its neighbors then expired again and again, and most of its requests failed for minutes.
 
-**Cause.** Each expiry ends the grants of about 1,000 shards of a pair of nodes. Their new grants, elections and changes of readers fill the link and the event loops, which delays the next heartbeats and revocations.
-Grants and releases are not paced, and no message has priority on a link.
+**Cause.** Failbacks, changes of readers and caches had no budget. Reads that were sent just before their deadline freed their window at once, so replies exceeded the links by up to 80%.
+Replicas without a leader filled a third of a link with their searches. Each late revocation then ended the grants of about 1,000 shards.
 
-**What was done.** [Smaller windows](../../return-congestion.md) and [bounded liveness traffic](../../liveness-congestion.md) lower the link rate at which this starts, and let the cluster recover by itself.
+**Fix.** Placement has [a budget per peer](../../message-budget.md), which forwarded reads cannot starve. Searches for leaders and caches beside replicas yield to a queue, and a read that cannot be answered in time is not sent.
+[Smaller windows](../../return-congestion.md) and [bounded liveness traffic](../../liveness-congestion.md) came earlier.
 
-**Test.** `TestRegionReturnsAtPeakOnSlowerLinks` is expected to fail. It has 0.6 Mbit/s per node, since virtual time charges for neither packet headers nor processors.
+**Remaining.** Reads beyond the links' capacity are refused until enough leases are back: for 8 s on real processes with links of 0.8 Mbit/s, of which the region's reads need 7.5 times one.
+Without `link_mbit_s`, that case still fails most reads and writes after 30 s in virtual time, because the smallest read window of 32 KiB is a third of a second of such a link.
 
-**Workaround.** Send clients back to a returned region gradually, or use faster links. `TestRegionReturnsAtPeak` passes with 4 Mbit/s per node, and links of 10 Gbit/s give each of 167 nodes 60.
+**Test.** `TestRegionReturnsAtPeakOnSlowerLinks`. On real processes, none of 197,937 requests fails from 20 s after the return.
+
+**Workaround.** Set `link_mbit_s`, and send clients back to a returned region gradually.

@@ -1,0 +1,119 @@
+package flow
+
+import (
+	"math"
+	"time"
+
+	"sunkv/internal/platform/mono"
+)
+
+const (
+	// MaxQueueDelay is the queueing delay above which messages that no request waits for are held back.
+	MaxQueueDelay = 100 * time.Millisecond
+	// maxAwaitedQueueDelay exceeds the queue that forwarded reads and missed entries keep, and leaves acknowledgements timely.
+	maxAwaitedQueueDelay = 250 * time.Millisecond
+	// A Budget starts at initialLinkShare of its node's share of a link, or at initialBudgetRate if the capacity is unknown.
+	initialLinkShare, initialBudgetRate Rate = 0.25, 128 << 10
+	// minBudgetRate remains under any queue, because a move can be what ends that queue. minRepairRate is added for repairs.
+	minBudgetRate, minRepairRate Rate = 2 << 10, 16 << 10
+	maxBudgetRate                Rate = 1 << 30
+	// The unused budget accumulates for burstDuration, and at least up to minBurstBytes.
+	burstDuration, minBurstBytes = 100 * time.Millisecond, 8 << 10
+	// A rate that is in use grows by steadyGrowth per second near a configured capacity and for steadyDuration after a
+	// queue, and otherwise by startupGrowth.
+	startupGrowth, steadyGrowth = 2.5, 1.1
+	steadyDuration              = 6 * time.Second
+	// A queue lowers the rate to budgetDecrease times the capacity that its length implies, and by at most minBudgetDecrease.
+	budgetDecrease, minBudgetDecrease = 0.85, 0.25
+	// feedbackDelay is how long the messages of admitted work take to show as a queue.
+	feedbackDelay = 700 * time.Millisecond
+)
+
+// Urgency is the class of the work that uses a Budget.
+type Urgency uint8
+
+const (
+	// Deferrable work yields from MaxQueueDelay.
+	Deferrable Urgency = iota
+	// Awaited work ends the forwarding of reads. It yields from maxAwaitedQueueDelay, so those reads cannot starve it.
+	Awaited
+	// Repair is Awaited work that restores a voter. It keeps minRepairRate under any queue.
+	Repair
+)
+
+// Budget is a token bucket for work that sends messages to one node beside live replication. Its rate follows the
+// queueing delay on the way to that node, so it holds at any capacity. It is not safe for concurrent use.
+type Budget struct {
+	rate, linkShare Rate
+	// The balances are negative after work that was larger than they were.
+	balanceBytes, repairBalanceBytes float64
+	updatedAt, decreasedAt           mono.Time
+	// peakExcess is the most by which the present queue has exceeded its limit, or 0 without one.
+	peakExcess time.Duration
+	// awaitedUntil is feedbackDelay after the last Update for work that is not Deferrable.
+	awaitedUntil mono.Time
+}
+
+// NewBudget returns a full Budget. linkShare is the node's share of the configured capacity, which may be unknown.
+func NewBudget(linkShare Rate, now mono.Time) *Budget {
+	b := &Budget{rate: initialBudgetRate, linkShare: linkShare, repairBalanceBytes: minBurstBytes, updatedAt: now}
+	if linkShare.IsKnown() {
+		b.rate = max(initialLinkShare*linkShare, minBudgetRate)
+	}
+	b.balanceBytes = computeBurstBytes(b.rate)
+	return b
+}
+
+func computeBurstBytes(rate Rate) float64 {
+	return max(rate.ComputeBytes(burstDuration), minBurstBytes)
+}
+
+// Update refills the budget up to now for work of urgency, and adapts its rate to queueDelay.
+func (b *Budget) Update(urgency Urgency, queueDelay time.Duration, now mono.Time) {
+	elapsed, maxDelay, refillRate := now.Sub(b.updatedAt), MaxQueueDelay, b.rate
+	if b.updatedAt = now; urgency != Deferrable {
+		b.awaitedUntil = now.Add(feedbackDelay)
+	}
+	if now < b.awaitedUntil {
+		maxDelay = maxAwaitedQueueDelay
+	}
+	if queueDelay > maxDelay {
+		refillRate, b.peakExcess = minBudgetRate, max(b.peakExcess, queueDelay-maxDelay)
+	} else if b.peakExcess > 0 {
+		// The excess has built up within feedbackDelay.
+		factor := max(budgetDecrease/(1+b.peakExcess.Seconds()/feedbackDelay.Seconds()), minBudgetDecrease)
+		if b.peakExcess = 0; b.decreasedAt == 0 || now.Sub(b.decreasedAt) >= feedbackDelay {
+			b.rate, b.decreasedAt = max(Rate(factor)*b.rate, minBudgetRate), now
+		}
+	}
+	b.balanceBytes = min(b.balanceBytes+refillRate.ComputeBytes(elapsed), computeBurstBytes(refillRate))
+	b.repairBalanceBytes = min(b.repairBalanceBytes+minRepairRate.ComputeBytes(elapsed), minBurstBytes)
+	// An unused rate says nothing about the link.
+	if queueDelay < maxDelay*2/3 && b.balanceBytes < computeBurstBytes(b.rate)/2 {
+		growth := startupGrowth
+		if b.decreasedAt != 0 && now.Sub(b.decreasedAt) < steadyDuration || b.linkShare.IsKnown() && b.rate > b.linkShare*3/4 {
+			growth = steadyGrowth
+		}
+		b.rate = min(b.rate*Rate(math.Pow(growth, min(elapsed, burstDuration).Seconds())), maxBudgetRate)
+	}
+}
+
+// CountFreeBytes returns the bytes that work of urgency may send now. Work of any size may start while the result is positive.
+func (b *Budget) CountFreeBytes(urgency Urgency) int {
+	if urgency == Repair {
+		return int(max(b.balanceBytes, 0) + max(b.repairBalanceBytes, 0))
+	}
+	return int(max(b.balanceBytes, 0))
+}
+
+// Charge takes byteCount from the budget.
+func (b *Budget) Charge(urgency Urgency, byteCount int) {
+	if urgency == Repair && b.balanceBytes <= 0 {
+		b.repairBalanceBytes -= float64(byteCount)
+	} else {
+		b.balanceBytes -= float64(byteCount)
+	}
+}
+
+// GetUpdateTime returns the time of the last Update.
+func (b *Budget) GetUpdateTime() mono.Time { return b.updatedAt }

@@ -1,0 +1,82 @@
+package multiraft
+
+import (
+	"time"
+
+	"sunkv/internal/platform/flow"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
+)
+
+const (
+	// maxPendingProbeCount bounds the probes that a link remembers. The oldest of them already shows a long queue.
+	maxPendingProbeCount = 32
+	// delaySampleLifetime is how long the delay of an echo stands for that of the link.
+	delaySampleLifetime = time.Second
+	// queueMemory spans the moments in which the windows of other senders leave a busy link without a queue.
+	queueMemory = 2 * time.Second
+	// From lostProbeDelay, a link is taken to lose its batches. Waiting for its queue would then never end.
+	lostProbeDelay = 5 * time.Second
+)
+
+// delayMeter measures the round trip of a link's batches. Heartbeats have their own connection, and so miss most of its queue.
+type delayMeter struct {
+	// probeTimes holds the send times of the batches whose requested echo has not arrived, oldest first.
+	probeTimes []mono.Time
+	// The last echo arrived at sampledAt, after roundTrip.
+	roundTrip time.Duration
+	sampledAt mono.Time
+	// queuedUntil is queueMemory after the last estimate above flow.MaxQueueDelay.
+	queuedUntil mono.Time
+}
+
+func (m *delayMeter) recordProbe(now mono.Time) {
+	if count := len(m.probeTimes); count == 0 || count < maxPendingProbeCount && now.Sub(m.probeTimes[count-1]) >= probeInterval {
+		m.probeTimes = append(m.probeTimes, now)
+	}
+}
+
+// observeDelayEcho takes a sample from the last probe of l that has been echoed.
+func (h *Host) observeDelayEcho(l *link) {
+	for m := &l.delay; len(m.probeTimes) > 0 && l.echoedTime >= h.encodeTime(m.probeTimes[0]); m.probeTimes = m.probeTimes[1:] {
+		m.roundTrip, m.sampledAt = h.env.Now.Sub(m.probeTimes[0]), h.env.Now
+	}
+}
+
+// MeasureQueueDelay implements replica.Host.
+func (h *Host) MeasureQueueDelay(node topology.NodeID) time.Duration {
+	monitor, now := h.config.Liveness, h.config.Loop.Now()
+	if node == h.config.Self.ID || !monitor.IsResponsive(node) || !h.MaySend(node) {
+		return 0
+	}
+	l, roundTrip := h.ensureLink(node), monitor.RoundTrip(node)
+	if h.requestEcho(l, now) {
+		h.scheduleFlush()
+	}
+	m := &l.delay
+	if now.Sub(m.sampledAt) < delaySampleLifetime {
+		roundTrip = max(roundTrip, m.roundTrip)
+	}
+	if len(m.probeTimes) > 0 {
+		roundTrip = max(roundTrip, now.Sub(m.probeTimes[0]))
+	}
+	delay := max(roundTrip-monitor.EstimatePathRoundTrip(node), 0)
+	if delay > flow.MaxQueueDelay && delay < lostProbeDelay {
+		m.queuedUntil = now.Add(queueMemory)
+	}
+	return delay
+}
+
+// HasRecentQueue implements replica.Host.
+func (h *Host) HasRecentQueue(node topology.NodeID) bool {
+	h.MeasureQueueDelay(node)
+	l := h.links.byNode[node]
+	return l != nil && h.config.Loop.Now() < l.delay.queuedUntil
+}
+
+// resetDelayMeter forgets the probes of node, which a silence or a restart may have lost.
+func (h *Host) resetDelayMeter(node topology.NodeID) {
+	if l := h.links.byNode[node]; l != nil && !h.config.Liveness.IsResponsive(node) {
+		l.delay = delayMeter{}
+	}
+}

@@ -1,0 +1,108 @@
+package faults
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sunkv/internal/placement/demand"
+	"sunkv/internal/placement/demandcsv"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/topology"
+)
+
+// The tests of this file move many small shards at once over slow links, in virtual time. The messages of those moves need
+// far more than the records.
+const waveShardCount, waveLinkMbitS, waveWriteRate, waveDuration = 1500, 1, 40, 15 * time.Second
+
+// startWaveLoad returns the writes of region to its shards, on capped links. isCapacityKnown sets link_mbit_s.
+func startWaveLoad(t *testing.T, c *virtualcluster.Cluster, region string, isCapacityKnown bool) *peakLoad {
+	home := createPeakLoad(t, c, region, waveShardCount)
+	for index := range home.cumulativeWeights {
+		home.cumulativeWeights[index] = float64(index + 1)
+	}
+	c.RunFor(3 * time.Second)
+	setLinkRates(c, waveLinkMbitS)
+	if isCapacityKnown {
+		c.Nodes[0].UpdateSettings(fmt.Appendf(nil, `{"link_mbit_s": %v}`, waveLinkMbitS), func(_ topology.Settings, err error) {
+			if err != nil {
+				t.Errorf("set link_mbit_s: %v", err)
+			}
+		})
+	}
+	home.startRequests(waveWriteRate, home.sendWrite)
+	c.RunFor(3 * time.Second)
+	return home
+}
+
+// startVisitors sends readRate reads a second to the shards of home, through the slot map of source.
+func startVisitors(home *peakLoad, source *virtualcluster.Node, readRate int) *peakLoad {
+	visitors := &peakLoad{Cluster: home.Cluster, t: home.t, cumulativeWeights: home.cumulativeWeights}
+	for _, visited := range home.shards {
+		visitors.shards = append(visitors.shards, &peakShard{name: visited.name})
+	}
+	visitors.routeByServingRanges(source)
+	visitors.startRequests(readRate, visitors.sendRead)
+	return visitors
+}
+
+func TestWaveOfNewReadersFailsNoWrite(t *testing.T) {
+	t.Parallel()
+	waves := map[string]func(*peakLoad){
+		"arrival": func(home *peakLoad) { startVisitors(home, home.Node(returningRegion), 80) },
+		"wrong hints": func(home *peakLoad) {
+			node := home.shards[0].node
+			hints, start := demand.NewImport(node.Topology), node.Liveness.ClusterTime().Add(time.Minute)
+			for _, hinted := range home.shards {
+				hints.AddHint(demandcsv.Hint{Shard: hinted.name, Region: returningRegion, Start: start, End: start.Add(2 * time.Hour), ReadsPerHour: 100_000})
+			}
+			node.Demand.Distribute(hints, func(err error) {
+				if err != nil {
+					home.t.Errorf("import the hints: %v", err)
+				}
+			})
+		},
+	}
+	for name, startWave := range waves {
+		for _, isCapacityKnown := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, link_mbit_s set: %v", name, isCapacityKnown), func(t *testing.T) {
+				t.Parallel()
+				c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, EnablePlanner: true})
+				home := startWaveLoad(t, c, "tokyo", isCapacityKnown)
+				startWave(home)
+				var maxBacklog time.Duration
+				c.RunUntil(waveDuration, func() bool {
+					maxBacklog = max(maxBacklog, c.LinkBacklog("tokyo", returningRegion))
+					return false
+				})
+				expectAtMost(t, "failed writes", home.failedWriteCount, 0)
+				expectAtMost(t, "expired node leases", countExpiredNodeLeases(c), 0)
+				expectAtMost(t, "longest backlog of the link", maxBacklog, 1500*time.Millisecond)
+				visited := c.Node(returningRegion).Host
+				expectAtMost(t, "shards without a lease in "+returningRegion, waveShardCount-visited.Stats().ReadLeaseCount-visited.CacheStats().OpenCount, waveShardCount*9/10)
+			})
+		}
+	}
+}
+
+// TestSubstitutesLeaveTheLinkToWrites kills one of two nodes of a region that reads the shards of another.
+func TestSubstitutesLeaveTheLinkToWrites(t *testing.T) {
+	t.Parallel()
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, NodesPerRegion: 2, EnablePlanner: true})
+	home := createPeakLoad(t, c, returningRegion, 2*waveShardCount)
+	c.RunFor(3 * time.Second)
+	capLinks(t, c, waveLinkMbitS)
+	home.startRequests(600, home.sendRead)
+	home.startRequests(waveWriteRate, home.sendWrite)
+	c.RunFor(5 * time.Second)
+
+	c.Kill(c.Node(returningRegion + "-1"))
+	c.RunFor(time.Second)
+	home.routeByServingRanges(c.Node(returningRegion + "-2"))
+	c.RunFor(maxOutage)
+	failedCount, expiredCount := home.failedWriteCount, countExpiredNodeLeases(c)
+	localShare, _ := home.runSeconds(10)
+	expectAtMost(t, "writes that failed over 5 s after the failure", home.failedWriteCount-failedCount, 0)
+	expectAtMost(t, "node leases that expired in that time", countExpiredNodeLeases(c)-expiredCount, 0)
+	expectAtMost(t, "share of forwarded reads at the end", 1-localShare, 0.25)
+}
