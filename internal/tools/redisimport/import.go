@@ -8,7 +8,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -84,11 +83,13 @@ type importer struct {
 	skippedKeys map[string]bool
 	// replacedShards are those whose keys may be overwritten.
 	replacedShards map[string]bool
+	// shardIDs holds the id of each shard that has imported keys.
+	shardIDs map[string]string
 }
 
 // Run imports or checks the source.
 func Run(ctx context.Context, config Config) (result Result, err error) {
-	i := &importer{Config: config, skippedKeys: make(map[string]bool), replacedShards: make(map[string]bool)}
+	i := &importer{Config: config, skippedKeys: make(map[string]bool), replacedShards: make(map[string]bool), shardIDs: make(map[string]string)}
 	if i.source, err = openSource(ctx, config.Source); err != nil {
 		return result, err
 	}
@@ -162,7 +163,7 @@ func (i *importer) runPhases(ctx context.Context) (result Result, err error) {
 	if i.IsCheckOnly {
 		return result, nil
 	}
-	if err := i.deleteReceipts(ctx); err != nil {
+	if err := i.finishShards(ctx); err != nil {
 		return result, fmt.Errorf("%w; repeat the command to resume from %s", err, i.CheckpointPath)
 	}
 	return result, i.checkpoint.remove()
@@ -236,6 +237,7 @@ func (i *importer) inspectShards(ctx context.Context) (occupiedCount int, err er
 				i.checkpoint.clearRanges(shard)
 			} else {
 				i.checkpoint.addRanges(shard, receipts)
+				i.shardIDs[shard] = startedID
 			}
 			i.replacedShards[shard] = hasKeys && i.ReplacesKeys
 			if hasKeys && !isResumed && !i.ReplacesKeys {
@@ -329,19 +331,27 @@ func (i *importer) copyKeys(ctx context.Context) error {
 	})
 }
 
-// deleteReceipts runs after the last write.
-func (i *importer) deleteReceipts(ctx context.Context) error {
+// finishShards runs after the last write. It checks that each shard still has the imported keys, and deletes its receipts.
+func (i *importer) finishShards(ctx context.Context) error {
 	if err := i.checkpoint.storeRanges(); err != nil {
 		return err
 	}
-	shards := maps.Clone(i.checkpoint.startedShardIDs)
-	for shard := range i.keysByShard {
-		shards[shard] = ""
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(MaxTaskCount)
-	for shard := range shards {
-		group.Go(func() error { return i.Target.deleteKeys(ctx, i.checkpoint.formatReceiptKey(shard)) })
+	for shard, startedID := range i.shardIDs {
+		group.Go(func() error {
+			if id, err := i.Target.FindShardID(ctx, shard); err != nil {
+				return fmt.Errorf("find the id of shard %q: %w", shard, err)
+			} else if id != startedID {
+				return fmt.Errorf("shard %q was dropped, replaced or recovered during the import, so it can lack keys", shard)
+			}
+			return i.Target.deleteKeys(ctx, i.checkpoint.formatReceiptKey(shard))
+		})
+	}
+	for shard := range i.checkpoint.startedShardIDs {
+		if _, isFinished := i.shardIDs[shard]; !isFinished { // The source no longer has its keys.
+			group.Go(func() error { return i.Target.deleteKeys(ctx, i.checkpoint.formatReceiptKey(shard)) })
+		}
 	}
 	return group.Wait()
 }
@@ -354,6 +364,9 @@ func (i *importer) prepareShard(ctx context.Context, shard string) error {
 	if err != nil {
 		return fmt.Errorf("find the id of shard %q: %w", shard, err)
 	}
+	i.mutex.Lock()
+	i.shardIDs[shard] = id
+	i.mutex.Unlock()
 	return i.checkpoint.append(checkpointRecord{StartedShard: shard, ShardID: id})
 }
 

@@ -325,3 +325,18 @@ func TestResumedImportChecksASkippedKeyAgain(t *testing.T) {
 		t.Errorf("result %+v, expected 2 resumed keys and 1 skipped one", result)
 	}
 }
+
+func TestShardThatIsReplacedDuringTheRunFailsTheImport(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.runLua(`call('set', '{a}key', 1)`)
+	id := "first"
+	f.config.Target.FindShardID = func(context.Context, string) (string, error) { return id, nil }
+	f.setBeforeBlock(func() { id = "second" })
+	f.expectRefusal(`shard "a" was dropped, replaced or recovered`)
+	f.config.ReplacesKeys = true
+	if result := f.expectImport(); result.KeyCount != 1 {
+		t.Errorf("result %+v, expected 1 copied key", result)
+	}
+	f.expectEqualData()
+}
