@@ -2,6 +2,7 @@ package kv
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -57,6 +58,8 @@ type Request struct {
 	MergedReadCount, RepeatedReadCount uint32
 	// IsBackground marks the request of an indexer or a worker, which is no demand and changes no placement.
 	IsBackground bool
+	// CreatesNoShard fails a read of a missing shard with ErrWouldCreateShard if its status is ReadNeedsWrite.
+	CreatesNoShard bool
 	// IsPop marks a write whose result can be the only copy of data that it removes.
 	IsPop bool
 	// DirectCause is an output of TryRead, which sets it to CauseCache if a leased cache has answered.
@@ -99,6 +102,8 @@ type Response struct {
 var (
 	// ErrUnavailable classifies a request that was not applied and never will be.
 	ErrUnavailable = errors.New("request was not applied")
+	// ErrWouldCreateShard is the error of Request.CreatesNoShard.
+	ErrWouldCreateShard = fmt.Errorf("%w: it would create its shard", ErrUnavailable)
 	// ErrOutcomeUnknown classifies a write that may have been applied, or may still be.
 	ErrOutcomeUnknown = errors.New("write may have been applied")
 	// ErrAttemptRefused starts the UNKNOWN reply to a refused block whose ONCE token the node could not look up.

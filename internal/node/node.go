@@ -33,6 +33,7 @@ import (
 	"sunkv/internal/redis/server"
 	"sunkv/internal/router"
 	"sunkv/internal/storage"
+	"sunkv/internal/storage/pebblestore"
 	"sunkv/internal/topology"
 	"sunkv/internal/version"
 )
@@ -65,6 +66,12 @@ func Run(ctx context.Context, config Config) (err error) {
 		err = (&boot{config: &config, credentials: credentials, engine: engine}).run(ctx)
 		if errors.Is(err, errDiskStalled) || errors.Is(err, errLoopBlocked) {
 			return err
+		}
+		if errors.Is(err, membership.ErrRemoved) {
+			// The node has deleted all its replicas and copies, and learns of no later drop or restriction.
+			if purgeErr := pebblestore.PurgeAllShards(ctx, engine); purgeErr != nil {
+				return errors.Join(fmt.Errorf("the node was removed, but its files may still have data: delete %s: %w", config.DataDirectory, purgeErr), engine.Close())
+			}
 		}
 		if !errors.Is(err, services.ErrRestart) {
 			return errors.Join(explainExit(&config, err), engine.Close())

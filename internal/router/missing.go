@@ -76,6 +76,8 @@ func (r *Router) readMissingShard(op *operation) {
 	}
 	result, status := op.dryRun.result, op.dryRun.status
 	switch {
+	case status == kv.ReadNeedsWrite && op.request.CreatesNoShard:
+		r.finish(op, kv.Response{Err: kv.ErrWouldCreateShard})
 	case status == kv.ReadNeedsWrite:
 		r.convertToWrite(op)
 	case status == kv.ReadEmpty && op.request.BlockFor > 0:

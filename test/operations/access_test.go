@@ -69,6 +69,8 @@ func TestAccessControlOnSecuredCluster(t *testing.T) {
 	f.checkMonitorPassword()
 	f.checkUserReplication()
 	f.checkSizeLimit()
+	f.checkWatchOfReadOnlyUser()
+	f.checkCrossOriginRequest()
 
 	log, err := os.ReadFile(filepath.Join(options.Directory, f.Nodes()[0].Name+".log"))
 	for _, expected := range []string{"credentials_reloaded", "admin_denied", "admin_ended", "max_shard_mib", "login_failed", "acl_setuser", "command_denied", "acl_deluser"} {
@@ -156,4 +158,37 @@ func (f *securedFixture) checkUserReplication() {
 		}
 	}
 	f.t.Logf("%d nodes closed the user's connections within %v", len(clients), time.Since(start))
+}
+
+func (f *securedFixture) checkWatchOfReadOnlyUser() {
+	admin := f.dialUser(f.Nodes()[0], "default", f.caller.Password)
+	f.waitForReply(admin, "+OK", "ACL", "SETUSER", "reader", "on", ">secret", "%R~*", "+@all")
+	f.waitForReply(admin, "+OK", "ACL", "SETUSER", "viewer", "on", ">secret", "~*", "+@read", "+watch")
+	f.waitForReply(admin, "+OK", "ACL", "SETUSER", "writer", "on", ">secret", "~*", "+set", "+watch")
+	for _, name := range []string{"reader", "viewer"} {
+		client := f.dialUser(f.Nodes()[0], name, "secret")
+		f.waitForReply(client, "NOPERM WATCH would create", "WATCH", "{watched}key")
+		f.waitForReply(client, "+OK", "WATCH", "{small}missing")
+	}
+	f.waitForReply(f.dialUser(f.Nodes()[0], "writer", "secret"), "+OK", "WATCH", "{watched}key")
+}
+
+func (f *securedFixture) checkCrossOriginRequest() {
+	admin, err := certs.LoadAdmin(filepath.Join(f.options.CertsDirectory, certs.AdminDirectory))
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	request, _ := http.NewRequest(http.MethodPost, "https://any:"+admin.Password+"@"+f.Nodes()[0].AdminAddress+"/v1/cross-origin", nil) // The URL is valid.
+	request.Header.Set("Sec-Fetch-Site", "cross-site")
+	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: admin.TLS, DisableKeepAlives: true}}).Do(request)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusForbidden {
+		f.t.Errorf("the cross-origin request returned %d, expected 403", response.StatusCode)
+	}
+	testwait.Until(f.t, "the log has the request", func() bool {
+		log, _ := os.ReadFile(filepath.Join(f.options.Directory, f.Nodes()[0].Name+".log"))
+		return strings.Contains(string(log), "/v1/cross-origin")
+	})
 }

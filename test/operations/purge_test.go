@@ -71,3 +71,22 @@ func TestRestrictAndDropRemoveValuesFromTheFilesOfIdleNodes(t *testing.T) {
 		t.Error("the search does not find the values of the unchanged shard")
 	}
 }
+
+func TestRemovedNodeLeavesNoValueInItsFiles(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	f := startFixture(t, devcluster.Options{Directory: directory, Regions: []string{"a", "b", "c", "d"}})
+	f.expectOutput("", "shard", "create", "acme")
+	f.expectOutput("", "shard", "pin", "acme", "--leader", "b", "--wait")
+	values := f.writeRandomValues("acme")
+	f.killRegion("b")() // A restart moves the values from logs to tables.
+	values = append(values, f.writeRandomValues("acme")...)
+	dataDirectory := filepath.Join(directory, "b-1")
+	testwait.Until(t, "region b stores the values", func() bool { return searchFiles(dataDirectory, values) })
+	f.expectOutput("", "shard", "unpin", "acme")
+	f.expectOutput("", "region", "remove", "b")
+	testwait.Until(t, "the node has exited, and its files have no value", func() bool {
+		time.Sleep(500 * time.Millisecond)
+		return searchFiles(dataDirectory+".log", []string{"node was removed"}) && !searchFiles(dataDirectory, values)
+	})
+}

@@ -264,6 +264,7 @@ func (p *partitionBackup) backUpShard(ctx context.Context, base *backuprepositor
 		return err
 	}
 	p.addTotals(result.Totals)
+	p.recordWarnings(result.Warnings...)
 	p.savedMutex.Lock()
 	defer p.savedMutex.Unlock()
 	p.saved = append(p.saved, result.Shard)

@@ -42,16 +42,19 @@ func (e *execution) verifyShard(ctx context.Context, repository *backuprepositor
 		verifications = e.checks
 	}
 	return verifications.run(ctx, e.request, func() error {
-		return verifications.readShard(ctx, repository, e.task.Shard, func(source backupfile.Source) error {
-			for {
-				if _, err := source.ReadRecords(); err == io.EOF { //nolint:errorlint // Only the reader's own result ends the shard.
-					return nil
-				} else if err != nil {
-					return err
-				}
-			}
-		})
+		return verifications.readShard(ctx, repository, e.task.Shard, discardRecords)
 	})
+}
+
+// discardRecords reads all of source.
+func discardRecords(source backupfile.Source) error {
+	for {
+		if _, err := source.ReadRecords(); err == io.EOF { //nolint:errorlint // Only the reader's own result ends the shard.
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 // loadShard reads the layers twice. A damaged shard thus stays reserved, and can be restored from another backup.

@@ -2,9 +2,11 @@ package backupjob
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/platform/objectstore"
@@ -17,54 +19,79 @@ const (
 	maxLayerCount, layerCountSpread = 64, 16
 )
 
+var errWrongMerge = errors.New("its layers do not yield its records")
+
 // uploadShard saves the state of this node's replica.
 func (e *execution) uploadShard(ctx context.Context) error {
 	return e.uploads.run(ctx, e.request, func() error {
 		base := e.task.Shard
-		snapshot, err := e.newOperator(ctx).OpenSnapshot(shard.ID(e.task.ShardId), e.task.MinIndex, e.task.TermEpoch)
+		err := e.saveSnapshot(ctx, base)
+		if errors.Is(err, errWrongMerge) {
+			e.recordWarnings(fmt.Sprintf("shard %q is saved in full, because %v", base.Name(), err))
+			err = e.saveSnapshot(ctx, &backuprepository.Shard{Header: base.Header, Region: base.Region})
+		}
+		return err
+	})
+}
+
+// saveSnapshot extends the layers of base if it can, and sets the task's result.
+func (e *execution) saveSnapshot(ctx context.Context, base *backuprepository.Shard) error {
+	snapshot, err := e.newOperator(ctx).OpenSnapshot(shard.ID(e.task.ShardId), e.task.MinIndex, e.task.TermEpoch)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	state, header := snapshot.State(), snapshot.Header()
+	if header.Name = base.Header.Name; len(header.AllowedRegions) > 0 && !slices.Contains(header.AllowedRegions, base.Region) {
+		return fmt.Errorf("its allowed regions have changed to %q", header.AllowedRegions)
+	}
+	pin := controller.DecodeState(state.Config).Pin
+	saved := &backuprepository.Shard{
+		Header: header, AppliedIndex: state.Index, QuarantineVersion: state.Config.GetSettings().GetQuarantineVersion(), Region: base.Region,
+		PinnedLeader: pin.GetLeaderRegion(), PinnedReaders: pin.GetReaderRegions(), SumEpoch: state.Config.GetSettings().GetSumEpoch(),
+	}
+	isContinuation := continuesHistory(saved, base)
+	if isContinuation && state.HasRecordSum && state.RecordSum == base.RecordSum && header.SizeBytes == base.Header.SizeBytes {
+		saved.Layers, saved.RecordSum = base.Layers, base.RecordSum
+	} else {
+		hasChanges := isContinuation && canAddLayer(base) && snapshot.SelectChanges(base.AppliedIndex)
+		if hasChanges {
+			saved.Layers = base.Layers
+		}
+		repository, err := e.openForWriting(ctx, base.Region)
 		if err != nil {
 			return err
 		}
-		defer snapshot.Close()
-		state, header := snapshot.State(), snapshot.Header()
-		if header.Name = base.Header.Name; len(header.AllowedRegions) > 0 && !slices.Contains(header.AllowedRegions, base.Region) {
-			return fmt.Errorf("its allowed regions have changed to %q", header.AllowedRegions)
+		key := backuprepository.NewKey(e.formatDirectory(), e.task.JobId, "layer")
+		if err := e.uploads.useMemory(ctx, objectstore.EstimateExtraPutBytes(header.SizeBytes), func() error {
+			layer, err := repository.WriteLayer(ctx, key, e.uploads.limitSource(ctx, snapshot), hasChanges)
+			saved.Layers = append(slices.Clip(saved.Layers), layer)
+			return err
+		}); err != nil {
+			return err
 		}
-		pin := controller.DecodeState(state.Config).Pin
-		saved := &backuprepository.Shard{
-			Header: header, AppliedIndex: state.Index, QuarantineVersion: state.Config.GetSettings().GetQuarantineVersion(), Region: base.Region,
-			PinnedLeader: pin.GetLeaderRegion(), PinnedReaders: pin.GetReaderRegions(), SumEpoch: state.Config.GetSettings().GetSumEpoch(),
-		}
-		isContinuation := continuesHistory(saved, base)
-		if isContinuation && state.HasRecordSum && state.RecordSum == base.RecordSum && header.SizeBytes == base.Header.SizeBytes {
-			saved.Layers = base.Layers
-		} else {
-			hasChanges := isContinuation && canAddLayer(base) && snapshot.SelectChanges(base.AppliedIndex)
-			if hasChanges {
-				saved.Layers = base.Layers
-			}
-			repository, err := e.openForWriting(ctx, base.Region)
-			if err != nil {
-				return err
-			}
-			key := backuprepository.NewKey(e.formatDirectory(), e.task.JobId, "layer")
-			if err := e.uploads.useMemory(ctx, objectstore.EstimateExtraPutBytes(header.SizeBytes), func() error {
-				layer, err := repository.WriteLayer(ctx, key, e.uploads.limitSource(ctx, snapshot), hasChanges)
-				saved.Layers = append(slices.Clip(saved.Layers), layer)
-				return err
-			}); err != nil {
+		if saved.RecordSum = snapshot.RecordSum(); hasChanges && !snapshot.HasListedChanges() {
+			if err := e.verifyMerge(ctx, repository, saved); err != nil {
 				return err
 			}
 		}
-		saved.RecordSum = snapshot.RecordSum()
-		e.updateResult(func(result *TaskResult) {
-			result.Shard = saved
-			result.Totals.Add(&backuprepository.Totals{
-				SucceededCount: 1, SizeBytes: header.SizeBytes, TransferredBytes: saved.SumWrittenBytes(e.task.JobId), ReadBytes: snapshot.ReadBytes(),
-			})
+	}
+	e.updateResult(func(result *TaskResult) {
+		result.Shard = saved
+		result.Totals.Add(&backuprepository.Totals{
+			SucceededCount: 1, SizeBytes: header.SizeBytes, TransferredBytes: saved.SumWrittenBytes(e.task.JobId), ReadBytes: snapshot.ReadBytes(),
 		})
-		return nil
 	})
+	return nil
+}
+
+// verifyMerge returns errWrongMerge unless the layers of saved have its record sum.
+func (e *execution) verifyMerge(ctx context.Context, repository *backuprepository.Repository, saved *backuprepository.Shard) error {
+	err := e.uploads.readShard(ctx, repository, saved, discardRecords)
+	if errors.Is(err, backupfile.ErrDamaged) || errors.Is(err, objectstore.ErrNotFound) {
+		return fmt.Errorf("%w: %w", errWrongMerge, err)
+	}
+	return err
 }
 
 // continuesHistory reports whether log entries alone lead from base to saved. An accepted loss, accepted damage or

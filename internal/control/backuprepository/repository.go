@@ -114,6 +114,7 @@ func (r *Repository) CheckExists(ctx context.Context, key string) error {
 
 // message is a generated protobuf message.
 type message interface {
+	SizeVT() int
 	MarshalVT() ([]byte, error)
 	UnmarshalVT([]byte) error
 }
@@ -128,6 +129,9 @@ func computeDigest(key string, block []byte) []byte {
 
 // WriteMessage stores the digest of content, followed by content as an S2 block.
 func (r *Repository) WriteMessage(ctx context.Context, key string, content message) error {
+	if sizeBytes := content.SizeVT(); s2.MaxEncodedLen(sizeBytes) > maxMetadataBytes-sha256.Size || sizeBytes > maxMetadataBytes {
+		return r.nameObject(key, operation.NewError(operation.ErrInvalid, "it has %d bytes: expected less than the %d that a restore reads", sizeBytes, maxMetadataBytes))
+	}
 	block := s2.Encode(nil, peer.Marshal(content))
 	_, err := r.writeObject(ctx, key, uint64(len(block)), func(output io.Writer) error {
 		_, err := output.Write(append(computeDigest(key, block), block...))

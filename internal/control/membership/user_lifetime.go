@@ -39,8 +39,8 @@ func (s *Service) AreUsersOutdated() bool { return s.userLifetime.isExpired.Load
 
 func (s *Service) updateUserLifetime() {
 	l, now := &s.userLifetime, s.config.Loop.Now()
-	// After a restart or a pause, the health of the regions is only an assumption.
-	if len(s.layout.State.Users) == 0 || s.hearsMostRegions() && (!l.hasLapsed(now) || 2*s.gossip.CountRegionsWithoutLaterState() > len(s.layout.Regions)) {
+	// After a restart or a pause, and among a few nodes that are cut off together, the health of the regions is only an assumption.
+	if len(s.layout.State.Users) == 0 || s.hearsMostRegions() && 2*s.gossip.CountRegionsWithoutLaterState() > len(s.layout.Regions) {
 		l.contactAt = now
 	}
 	if isExpired := l.hasLapsed(now); !l.isExpired.Swap(isExpired) && isExpired {

@@ -66,7 +66,7 @@ func recordBody(request *http.Request, body any) {
 const secretName = `\w*(?:secret|password|passphrase|key|token)\w*`
 
 // secretPattern matches the value of a JSON field or query parameter with a secretName, and the credentials in a URL.
-var secretPattern = regexp.MustCompile(`(?i)("` + secretName + `":")(?:[^"\\]|\\.)*|(` + secretName + `=)[^&"]*|(://)[^"@]*@`)
+var secretPattern = regexp.MustCompile(`(?i)("` + secretName + `":")(?:[^"\\]|\\.)*|((?:[?&]|\\u0026)` + secretName + `=)[^&"]*|(://)[^"@]*@`)
 
 func redactSecrets(text string) string {
 	return fmt.Sprintf("%.1024s", secretPattern.ReplaceAllString(text, "$1$2$3(redacted)"))

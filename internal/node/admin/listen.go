@@ -36,7 +36,12 @@ func IsTrusted(request *http.Request) bool { return request.Context().Value(untr
 // With nil, anyone who can connect is trusted, except web pages of other origins. ownAddresses have the host names
 // that belong to this node.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, credentials *certs.Reloader, ownAddresses ...string) {
-	handler := http.NewCrossOriginProtection().Handler(s.recordActions(s))
+	protection := http.NewCrossOriginProtection()
+	protection.SetDenyHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		s.audit.RecordRefusal("admin_denied", describeRequest(request)...)
+		s.WriteError(writer, request, adminapi.Errorf(http.StatusForbidden, "the request comes from a web page of another origin"))
+	}))
+	handler := protection.Handler(s.recordActions(s))
 	if credentials != nil {
 		listener, handler = tls.NewListener(listener, credentials.Server), s.requirePassword(credentials, handler)
 	} else {

@@ -1,6 +1,7 @@
 package services_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,5 +74,17 @@ func TestChangeOfUsersNeedsHalfOfTheRegions(t *testing.T) {
 	c.UnblockAll()
 	if err := c.setUser(side[0], "off"); err != nil {
 		t.Errorf("the change after the partition = %v", err)
+	}
+}
+
+func TestTwoNodesThatAreCutOffTogetherDistrustTheirUsers(t *testing.T) {
+	c := startClusterWithUser(t, virtualcluster.Options{NodesPerRegion: 6})
+	side := c.listRegion("tokyo")[:2]
+	c.partition(side...)
+	c.RunFor(membership.UserLifetime + 5*time.Second)
+	for _, node := range c.Nodes {
+		if actual := node.Membership.AreUsersOutdated(); actual != slices.Contains(side, node) {
+			t.Errorf("node %s distrusts its users: %t, expected only the two that are cut off to do so", node.Self.Name, actual)
+		}
 	}
 }

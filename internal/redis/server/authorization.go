@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/acl"
@@ -12,8 +13,9 @@ import (
 )
 
 const (
-	errRevokedInBlock = spec.Error("NOPERM ACLs rules changed between the moment the transaction was accumulated and the EXEC call.")
-	errUserChange     = spec.Error("ERR a connection with subscriptions or XTAIL cannot change its user: send RESET first")
+	errRevokedInBlock    = spec.Error("NOPERM ACLs rules changed between the moment the transaction was accumulated and the EXEC call.")
+	errWatchCreatesShard = spec.Error("NOPERM WATCH would create the shard of its keys, which needs write access to one of them")
+	errUserChange        = spec.Error("ERR a connection with subscriptions or XTAIL cannot change its user: send RESET first")
 )
 
 var (
@@ -60,6 +62,13 @@ func (c *connection) authorize(command *spec.Command, words [][]byte) error {
 		c.transaction.discardWatches(err)
 	}
 	return err
+}
+
+var loadCommandNames = sync.OnceValue(listCommandNames)
+
+// mayWriteAny reports whether the connection's user may write one of keys.
+func (c *connection) mayWriteAny(keys [][]byte) bool {
+	return c.session.account == nil || slices.ContainsFunc(keys, func(key []byte) bool { return c.session.account.user.Load().MayWrite(key, loadCommandNames()) })
 }
 
 // hasPushes reports whether the connection can receive data between its commands.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -121,7 +122,12 @@ func addWatches(c *connection, commandSpec *command.Spec, words [][]byte) error 
 	}
 	c.request.Deadline = c.computeDeadline()
 	start := c.backend.Clock.Now()
-	response := c.readNow(c.detachRequest(&c.request))
+	request := c.detachRequest(&c.request)
+	request.CreatesNoShard = !c.mayWriteAny(words[1:])
+	response := c.readNow(request)
+	if errors.Is(response.Err, kv.ErrWouldCreateShard) {
+		return errWatchCreatesShard
+	}
 	c.backend.ObserveRead(&c.request, response.Cause, start, response.Err)
 	if response.Err != nil {
 		return c.backend.Failures.Refuse(response.Err)

@@ -10,6 +10,6 @@ Status: documented limit
 
 **Test.** None, since no promise is broken.
 
-**Fix.** None has been attempted.
+**Fix.** None has been attempted. It needs new features: a certificate for each node, and a list of revoked ones.
 
 **Workaround.** Use `--certs-dir`. If a node's key leaks, create a new authority and replace the certificates of all nodes.

@@ -13,6 +13,7 @@ A restarted node starts in that state, until most regions have answered its goss
 so a change is acknowledged only once half of the regions have it.
 
 **Failed attempt.** A search for the catalog's leader is no proof of contact, because a leader that is cut off finds itself.
+Nor is the health of the regions: two nodes of a large region that are cut off together suspect only their neighbors. A node now also needs its own exchanges with most regions.
 
 **Rejected.** A lease from the catalog. It would stop all named users whenever the catalog has no quorum.
 
@@ -20,4 +21,4 @@ so a change is acknowledged only once half of the regions have it.
 After a restart, logins of named users wait for about one round trip. With seven regions or more, a change takes one more round trip, and gets `UNKNOWN` while most regions are down.
 
 **Test.** `TestUsersExpireOnlyWithoutMostRegionsAndTheCatalog`, `TestNodeWithOutdatedUsersServesOnlyTheDefaultUser`, `TestNodeThatRestartsBehindAPartitionDistrustsItsUsers`,
-`TestLoginWaitsForTheUsersOfARestartedNode` and `TestChangeOfUsersNeedsHalfOfTheRegions`.
+`TestLoginWaitsForTheUsersOfARestartedNode`, `TestTwoNodesThatAreCutOffTogetherDistrustTheirUsers` and `TestChangeOfUsersNeedsHalfOfTheRegions`.

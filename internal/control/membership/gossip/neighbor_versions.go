@@ -16,10 +16,11 @@ func (s *Service) countRegions(matches func(*neighbor) bool) int {
 	return len(regions)
 }
 
-// CountRegionsWithoutLaterState counts the regions from which a recent exchange has shown no later State than this node's.
+// CountRegionsWithoutLaterState counts the regions in which a recent exchange with a neighbor that still responds has shown no later State than this node's.
 func (s *Service) CountRegionsWithoutLaterState() int {
 	return s.countRegions(func(n *neighbor) bool {
-		return n.lastExchange != 0 && s.config.Loop.Now().Sub(n.lastExchange) < recentExchangeAge && n.version <= s.layout.State.Version
+		isRecent := n.lastExchange != 0 && s.config.Loop.Now().Sub(n.lastExchange) < recentExchangeAge
+		return isRecent && s.config.Liveness.SilentFor(n.id) == 0 && n.version <= s.layout.State.Version
 	})
 }
 

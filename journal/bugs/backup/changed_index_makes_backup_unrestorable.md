@@ -1,0 +1,17 @@
+# A changed index or a lost tombstone made a complete backup unrestorable
+
+Status: fixed
+
+**Found by** an independent check of the operator's tools (a model), with one changed bit in a stopped node's store.
+
+**Symptom.** The next backup was complete, and its restore refused the shard for a wrong record sum.
+
+**Cause.** A scan selects changes by each record's index and by tombstones. The record sum covers neither, so it still matched.
+
+**Fix.** Unless the change index confirms the changes, the node merges the shard's layers after the upload. If they do not have the record sum, it saves the shard in full.
+
+**Cost.** Each changed shard below 256 KiB, and each with too many changes for the index, is read back from the store in each backup.
+
+**Limits.** A lost entry of a large shard's change index is found only by `restore --check` and by the verification of `--keep`.
+
+**Test.** `TestBackupOfAReplicaWithALostTombstoneRestores`.
