@@ -35,3 +35,16 @@ func TestClusterRecoveryFindsShardsWhoseReplicasHaveFormerNames(t *testing.T) {
 		t.Errorf("PlanClusterRecovery after the recovery = %+v, %v, expected an empty plan", plan, err)
 	}
 }
+
+// No copy of the catalog remains, and neither shard has the name.
+func TestCatalogRecoveryDuringASwitchKeepsTheName(t *testing.T) {
+	f, file := startDamagedShard(t)
+	f.interruptReplacement(file, isArchived)
+	f.replaceDisks("tokyo", "singapore", "oregon")
+	_, err := confirmRecovery(f.newOperator("frankfurt"), adminapi.RecoverCatalog{IsForced: true})
+	f.requireSuccess(err)
+	f.expectFirstReply("frankfurt", formatBulk("saved"), "GET", "{s}key")
+	f.RunFor(20 * time.Second)
+	f.expectListing("frankfurt", "s", topology.FormatArchiveName("s", uint64(f.replacedID)))
+	f.expectReply("virginia", formatBulk("saved"), "GET", "{s}key")
+}

@@ -236,6 +236,15 @@ func (o *Operator) rebuildShardRecords(collected *catalogInventory, lost lostSys
 	evidence := slices.Clone(drops[uint32(lost.index)])
 	for _, reply := range replies {
 		evidence = append(evidence, reply.Evidence...)
+		for _, config := range reply.Evidence {
+			// During a switch neither shard has the name, and the switch continues only from the record of the replaced one.
+			if config.GetSettings().GetSuccessorId() != 0 {
+				replaced := config.CloneVT()
+				replaced.Name, replaced.Generation = []byte(topology.FindBaseName(string(config.Name))), 0
+				replaced.Settings.Name, replaced.Settings.SuccessorId = replaced.Name, 0
+				evidence = append(evidence, replaced)
+			}
+		}
 	}
 	// Copies have no members and no settings, and so count after the replicas of their shard.
 	slices.SortStableFunc(evidence, func(a, b *shard.Config) int {
