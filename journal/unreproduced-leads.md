@@ -18,5 +18,5 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | `/readyz/stop` shows a name, and stalled backups hold all slots | [Fixed](bugs/operations/stalled_requests_block_admin_port.md) |
 | A go-redis `ClusterClient` stays at a paused node | [Reproduced](bugs/clients/go_redis_cluster_stays_at_dead_node.md) |
 | A repeated `shard create` fails | [Fixed](bugs/routing/repeated_create_refuses_inherited_regions.md) |
-| A salvage fails whole just after two kills | Not reproduced: eight runs each of `50749f6` and `3e53ec6` saved all shards, with the second kill before or up to 4 s into the command. |
+| A salvage fails whole just after two kills | Not reproduced: eight runs each of `50749f6` and `3e53ec6` saved all shards, with the second kill before or up to 4 s into the command. So did twelve runs at cluster version 6. |
 | An open snapshot stops purges after a new node id | [Fixed](bugs/storage/open_snapshot_stops_purges.md) |

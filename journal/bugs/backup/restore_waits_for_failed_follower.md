@@ -12,4 +12,5 @@ Status: fixed
 
 **Test.** `TestRestoreDoesNotWaitForAFailedFollower`.
 
-**Limits.** A request that is lost while its node stays live still waits for the timeout. After a pause of 3 s, that restore took 27 s, against 32 s before. The cause of that delay was not traced.
+**Limits.** A request that was lost while its node stayed live was [another bug](r71_restore_waits_for_lost_permit.md). A pause of 3 s once stretched that restore to 27 s, which was not traced.
+With both fixes, four such pauses on real processes gave 25.5 to 29.2 s for a larger restore, against 27.4 s without one.
