@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
@@ -60,26 +61,17 @@ func TestClocksOfOneLocationExpireNoKey(t *testing.T) {
 }
 
 func TestNodeRestartsWhileALocationWithMostRegionsIsDown(t *testing.T) {
-	for name, test := range map[string]struct {
-		otherRegions []string
-		stop         func(*virtualcluster.Cluster, ...*virtualcluster.Node)
-	}{
-		"restart in three locations": {[]string{"singapore", "mumbai"}, (*virtualcluster.Cluster).Kill},
-		"restart in four locations":  {[]string{"singapore", "mumbai", "oregon"}, (*virtualcluster.Cluster).Kill},
-		"reboot in four locations":   {[]string{"singapore", "mumbai", "oregon"}, (*virtualcluster.Cluster).CutPower},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := startZonedFixture(t, "static", append([]string{"tokyo", "tokyo.b", "tokyo.c"}, test.otherRegions...)...)
-			f.RunFor(10 * time.Second)
-			node := f.Node("singapore")
-			f.CreateShard(node, "s")
-			f.CutPower(f.Nodes[:3]...)
-			f.RunFor(5 * time.Second)
-			f.MustRun(node, "SET", "{s}key", "value")
-			test.stop(f.Cluster, node)
-			f.Boot(node)
-			f.RunFor(15 * time.Second)
-			f.MustRun(node, "SET", "{s}key", "value")
-		})
-	}
+	f, zones := startMajorityLocationFixture(t)
+	node := f.Node("singapore")
+	f.CreateShard(node, "s")
+	f.CutPower(zones...)
+	f.RunFor(5 * time.Second)
+	f.MustRun(node, "SET", "{s}key", "value")
+	f.Kill(node)
+	f.Boot(node)
+	f.RunFor(15 * time.Second)
+	knownbug.ExpectFailure(t, "journal/bugs/rollback/witnesses_count_colocated_regions.md", `cannot prove that its data directory is current`, func() error {
+		_, err := f.Run(node, "SET", "{s}key", "value")
+		return err
+	})
 }

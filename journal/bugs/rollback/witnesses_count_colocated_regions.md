@@ -1,22 +1,23 @@
-# Witnesses counted colocated regions separately
+# Witnesses count colocated regions separately
 
-Status: fixed
+Status: open
 
 **Found by** the project's own analysis ([colocated-regions.md](../../colocated-regions.md)).
 
-**Symptom.** While a location with half of the regions or more was down, a node that restarted elsewhere refused requests, and its shards had no quorum.
+**Symptom.** While a location with half of the regions or more is down, a node that restarts elsewhere refuses requests, and its shards have no quorum. A recovery also needs empty nodes in those regions.
 
-**Cause.** A node has one witness in each other region, so that location held most of them.
+**Cause.** A node has one witness in each other region, so that location holds most of them.
 
-**No data was lost.** The rules rest on the intersection of majorities, wherever their members are, and witnesses that have rebooted together confirm no boot. In one run on real processes, four zones of six regions were
+**No data is lost.** The rules rest on the intersection of majorities, wherever their members are, and witnesses that have rebooted together confirm no boot. In one run on real processes, four zones of six regions were
 restored from old copies while the only other node with their last writes was down. Their shards waited for it, and all 913 keys then had their acknowledged values.
 
-**Fix.** `weighAgainstLocation` lists the witnesses outside such a location several times, until they are a majority. Weights keep the intersection of majorities, and the stored sets already allowed them.
-The new set replaces the old one by the ordinary change of witnesses, so no format or message changes.
+**Failed attempt** (`a03a808e`, reverted). The witnesses outside such a location counted several times, until they were a majority. A restart then worked in three and four locations, and a reboot in four.
+But an independent check of that fix (a model) lost an acknowledged write with it, in 3 of 3 runs on real processes. Four colocated regions of seven recovered a shard, which needs a majority of the regions.
+The other three then restarted behind a partition, verified each other's boots, and served the old shard. A boot learns of a fence only because its witnesses intersect every majority of the regions.
 
-**Rejected.** One witness per location gives the same quorums, but the failure of that one zone would count as the failure of its whole location.
+**Why it is open.** Any set of witnesses that works without that location, such as one per location, lacks that intersection. So the location could no longer recover a shard or the catalog by itself,
+and recoveries and forced drops would need a majority of the locations too. That trades this outage for another, and was not built.
 
-**Cost.** In three locations with one node per region, the rest is a single node, and gets half of the weight. As in three plain regions, a process can then restart while either other location is down, and a rebooted machine needs both.
-It used to need only the large one. No choice avoids that, because two disjoint sets cannot both be majorities. A recovery still counts regions, and so needs empty nodes in those of a lost location.
+**Test.** `TestNodeRestartsWhileALocationWithMostRegionsIsDown` is expected to fail.
 
-**Test.** `TestNodeRestartsWhileALocationWithMostRegionsIsDown`. Its three cases fail without the fix.
+**Workaround.** Give all zones of a city one region. Until then, restart no node while such a location is down.

@@ -9,42 +9,9 @@ import (
 // A majority of minWitnessCount witnesses survives the failure of one node, and of fullWitnessCount that of any two.
 const minWitnessCount, fullWitnessCount = 3, 5
 
-// ListWitnesses returns the witnesses of self. A node that is listed twice counts twice in a quorum.
+// ListWitnesses returns the counterpart of self in each other region. If those are fewer than fullWitnessCount, it adds
+// nodes where a majority still survives the loss of a region. A node that is listed twice counts twice in a quorum.
 func (l *Layout) ListWitnesses(self *Member) []topology.NodeID {
-	witnesses := l.listRegionWitnesses(self)
-	for _, location := range l.Locations {
-		if !slices.Contains(location, self.Region) {
-			witnesses = l.weighAgainstLocation(witnesses, location)
-		}
-	}
-	return witnesses
-}
-
-// weighAgainstLocation repeats the witnesses outside location until they are a majority. If they are all in one other
-// location, it stops at half, because two disjoint sets cannot both be majorities.
-func (l *Layout) weighAgainstLocation(witnesses []topology.NodeID, location []string) []topology.NodeID {
-	var outside []topology.NodeID
-	var outsideRegions []string
-	for _, id := range witnesses {
-		if region := l.State.FindMember(id).Region; !slices.Contains(location, region) {
-			if outside = append(outside, id); !slices.Contains(outsideRegions, region) {
-				outsideRegions = append(outsideRegions, region)
-			}
-		}
-	}
-	missingCount := len(witnesses) - 2*len(outside)
-	if l.Locations.Count(outsideRegions) > 1 {
-		missingCount++
-	}
-	for index := 0; index < missingCount && len(outside) > 0; index++ {
-		witnesses = append(witnesses, outside[index%len(outside)])
-	}
-	return witnesses
-}
-
-// listRegionWitnesses returns the counterpart of self in each other region. If those are fewer than fullWitnessCount, it adds
-// nodes where a majority still survives the loss of a region.
-func (l *Layout) listRegionWitnesses(self *Member) []topology.NodeID {
 	counterparts := l.ListCounterparts(self)
 	if len(counterparts) >= fullWitnessCount {
 		return counterparts
