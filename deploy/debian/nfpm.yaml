@@ -11,6 +11,7 @@ contents:
   - { src: deploy/sunkv.service, dst: /usr/lib/systemd/system/sunkv.service, file_info: { mode: 0644 } }
   - { src: deploy/alerts.yml, dst: /usr/share/sunkv/alerts.yml, file_info: { mode: 0644 } }
   - { src: deploy/haproxy.cfg, dst: /usr/share/sunkv/haproxy.cfg, file_info: { mode: 0644 } }
+  - { src: deploy/haproxy.lua, dst: /usr/share/sunkv/haproxy.lua, file_info: { mode: 0644 } }
   - { dst: /etc/sunkv, type: dir }
 scripts:
   postinstall: deploy/debian/postinst

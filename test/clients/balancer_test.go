@@ -23,6 +23,11 @@ import (
 
 // startHAProxy runs deploy/haproxy.cfg for nodes until the end of the test. authorityPath is "" without certificates.
 func startHAProxy(t *testing.T, nodes []devcluster.Node, authorityPath string) (address string) {
+	address, _ = startHAProxyProcess(t, nodes, authorityPath)
+	return address
+}
+
+func startHAProxyProcess(t *testing.T, nodes []devcluster.Node, authorityPath string) (address string, process *os.Process) {
 	template, readErr := os.ReadFile("../../deploy/haproxy.cfg")
 	address = fmt.Sprint("127.0.0.1:", processcluster.ReservePorts(t, 1))
 	omittedLines := `(?m)^ *server .*\n`
@@ -36,7 +41,7 @@ func startHAProxy(t *testing.T, nodes []devcluster.Node, authorityPath string) (
 	}
 	path := filepath.Join(t.TempDir(), "haproxy.cfg")
 	balancer := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", path)
-	balancer.Stderr = t.Output()
+	balancer.Stderr, balancer.Env = t.Output(), append(os.Environ(), "SUNKV_HAPROXY_SCRIPT=../../deploy/haproxy.lua")
 	if err := errors.Join(readErr, os.WriteFile(path, []byte(config), 0o600), balancer.Start()); err != nil {
 		t.Fatal(err)
 	}
@@ -45,7 +50,7 @@ func startHAProxy(t *testing.T, nodes []devcluster.Node, authorityPath string) (
 		connection, err := net.Dial("tcp", address)
 		return err == nil && connection.Close() == nil
 	})
-	return address
+	return address, balancer.Process
 }
 
 // setRegionalAddress returns once all nodes of tokyo have the setting.

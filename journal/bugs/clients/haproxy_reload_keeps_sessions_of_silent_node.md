@@ -1,6 +1,6 @@
 # After a reload of HAProxy, the earlier sessions of a silent node never end
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the shipped configurations (a model), on real processes.
 
@@ -8,7 +8,10 @@ Status: partly fixed
 
 **Cause.** The old process keeps its sessions, and runs no health checks.
 
-**Fix.** Keepalives to the nodes end an idle session of a dead or partitioned machine within 8 s. The kernel of a paused process still answers them. `hard-stop-after` ends those sessions too, but was rejected: every reload would
-then close healthy sessions, and lose the pops in flight without any fault. The deployment guide says how to avoid reloads.
+**Fix.** Lua tasks still run in that process. `deploy/haproxy.lua` probes the client port of each node that has sessions, and ends them after 2.2 s without an answer.
 
-**Test.** None for the keepalives, which need dropped packets. The HAProxy tests load the file.
+**Failed attempt.** TCP keepalives end the sessions of a dead machine, but the kernel of a paused process answers them. `hard-stop-after` was rejected: every reload would close healthy sessions, and lose the pops in flight.
+
+**Cost.** The configuration needs a second file, and a build of HAProxy with Lua, such as Debian's.
+
+**Test.** `TestReloadedHAProxyEndsOnlyTheSessionsOfASilentNode`.
