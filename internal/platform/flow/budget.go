@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	steadyDuration              = 6 * time.Second
 	// A queue lowers the rate to budgetDecrease times the capacity that its length implies, and by at most minBudgetDecrease.
 	budgetDecrease, minBudgetDecrease = 0.85, 0.25
+	// No queue lowers it below lowestRateShare of its initial value.
+	lowestRateShare = 0.25
 	// feedbackDelay is how long the messages of admitted work take to show as a queue.
 	feedbackDelay = 700 * time.Millisecond
 )
@@ -68,6 +71,11 @@ func computeBurstBytes(rate Rate) float64 {
 	return max(rate.ComputeBytes(burstDuration), minBurstBytes)
 }
 
+// computeLowestRate bounds the effect of queues that other senders or a busy process cause again and again.
+func (b *Budget) computeLowestRate() Rate {
+	return max(lowestRateShare*cmp.Or(initialLinkShare*b.linkShare, initialBudgetRate), minBudgetRate)
+}
+
 // Update refills the budget up to now for work of urgency, and adapts its rate to queueDelay.
 func (b *Budget) Update(urgency Urgency, queueDelay time.Duration, now mono.Time) {
 	elapsed, maxDelay, refillRate := now.Sub(b.updatedAt), MaxQueueDelay, b.rate
@@ -83,7 +91,7 @@ func (b *Budget) Update(urgency Urgency, queueDelay time.Duration, now mono.Time
 		// The excess has built up within feedbackDelay.
 		factor := max(budgetDecrease/(1+b.peakExcess.Seconds()/feedbackDelay.Seconds()), minBudgetDecrease)
 		if b.peakExcess = 0; b.decreasedAt == 0 || now.Sub(b.decreasedAt) >= feedbackDelay {
-			b.rate, b.decreasedAt = max(Rate(factor)*b.rate, minBudgetRate), now
+			b.rate, b.decreasedAt = max(Rate(factor)*b.rate, min(b.rate, b.computeLowestRate())), now
 		}
 	}
 	b.balanceBytes = min(b.balanceBytes+refillRate.ComputeBytes(elapsed), computeBurstBytes(refillRate))

@@ -55,3 +55,25 @@ func TestBudgetYieldsToAQueueByUrgency(t *testing.T) {
 		}
 	}
 }
+
+func TestShortQueuesOfOthersLeaveABudgetItsLowestRate(t *testing.T) {
+	const linkShare, step = 16e6, 20 * time.Millisecond
+	now, sentBytes := mono.Time(time.Second), 0
+	budget := NewBudget(linkShare, now)
+	for index := range int(time.Minute / step) {
+		var delay time.Duration
+		if now = now.Add(step); index%40 == 0 {
+			delay = 3 * MaxQueueDelay
+		}
+		budget.Update(Deferrable, delay, now)
+		if freeBytes := budget.CountFreeBytes(Deferrable); freeBytes > 0 {
+			budget.Charge(Deferrable, freeBytes)
+			if index >= int(50*time.Second/step) {
+				sentBytes += freeBytes
+			}
+		}
+	}
+	if sentRate := sentBytes / 10; sentRate < linkShare/20 {
+		t.Errorf("the budget allows %d bytes per second, expected at least a twentieth of %v", sentRate, linkShare)
+	}
+}
