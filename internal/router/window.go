@@ -234,6 +234,11 @@ func (r *Router) drainWindow(window *readWindow) {
 	}
 }
 
+// estimateReplyTime returns how long the reply to sent would take, if it is the last of inFlightBytes on the link.
+func (r *Router) estimateReplyTime(sent *attempt, inFlightBytes int) time.Duration {
+	return r.estimatePathRoundTrip(sent.path) + max(flow.ReadLinkRate(r.config.Topology).ComputeTransferTime(inFlightBytes), congestionDelay)
+}
+
 // sendWaitingRead charges byteCount to window if the read is still to be forwarded.
 func (r *Router) sendWaitingRead(sent *attempt, window *readWindow, byteCount int) {
 	op := sent.op
@@ -242,7 +247,7 @@ func (r *Router) sendWaitingRead(sent *attempt, window *readWindow, byteCount in
 	case !op.wasSent && local.HasLease && local.Config.Id == op.state.route.GetShardId():
 		// The lease has arrived while the read was waiting.
 		r.sendRead(op, path{target: r.self, nextHop: r.self})
-	case window.countWaiting() > 0 && r.loop.Now().Add(r.estimatePathRoundTrip(sent.path)) > op.deadline:
+	case window.countWaiting() > 0 && r.loop.Now().Add(r.estimateReplyTime(sent, window.Used+byteCount)) > op.deadline:
 		// Its deadline would free its part of the window while its reply still occupies the link.
 		r.stats.OverloadCount++
 		r.finish(op, kv.Response{Err: errLinkOverloaded})

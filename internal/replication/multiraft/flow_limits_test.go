@@ -22,12 +22,11 @@ func TestBacklogDoesNotFillALinkOfUnknownCapacity(t *testing.T) {
 
 func TestFloodOfForwardedReadsUsesHalfOfTheLink(t *testing.T) {
 	t.Parallel()
-	r := startFlowRun(t, 1, 10, 10, map[string]float64{})
-	r.runFlood("frankfurt", "GET")
-	knownbug.ExpectFailure(t, "journal/bugs/overload/forwarded_read_flood_wastes_link.md", `^[1-9]\d* reads succeeded`, func() error {
+	for _, configuredMbitS := range []float64{10, 0} {
+		r := startFlowRun(t, 1, 10, configuredMbitS, map[string]float64{})
+		r.runFlood("frankfurt", "GET")
 		if successCount := r.sums["successes"]; successCount < 500 {
-			return fmt.Errorf("%v reads succeeded, expected at least half of the 1000 that the link can carry", successCount)
+			t.Errorf("link_mbit_s %v: %v reads succeeded, expected at least half of the 1000 that the link can carry", configuredMbitS, successCount)
 		}
-		return nil
-	})
+	}
 }

@@ -1,14 +1,15 @@
-# A flood of forwarded reads succeeds at a fifth of the link's capacity
+# A flood of forwarded reads succeeded at a fifth of the link's capacity
 
-Status: open
+Status: fixed
 
 **Found by** `BenchmarkFlowControl` (written by a model), in virtual time.
 
-**Symptom.** A region without a lease reads values of 19 KB from one shard, at three times the capacity of its link of 10 Mbit/s. In 15 s, 175 reads succeed, although the link can carry 1,000 replies.
+**Symptom.** A region without a lease read values of 19 KB from one shard, at three times the capacity of its link of 10 Mbit/s. In 15 s, 175 reads succeeded, although the link can carry 1,000 replies.
 
-**Cause.** For 5 s, the router lets 512 reads wait for its window, whatever their size. That many need 8 s of this link, so most probably leave just before their deadline, and their replies arrive after it.
-With a limit of 32, 731 reads succeeded. That is no fix, because it would refuse the short bursts of small reads that the limit is for.
+**Cause.** Up to 512 reads wait for the window, so most left just before their deadline, and their replies arrived after it. The deadline also freed their part of the window while the reply still occupied the link.
 
-**Test.** `TestFloodOfForwardedReadsUsesHalfOfTheLink` is expected to fail.
+**Fix.** While others wait, a read is refused instead of sent unless its deadline leaves a round trip, and the time that the window's replies need on the link. 725 reads now succeed, and 711 without `link_mbit_s`.
 
-**Workaround.** Pin a reader to that region.
+**Failed attempts.** A limit of 32 waiting reads refused short bursts of small reads. With only the round trip as the margin, under 500 reads succeeded.
+
+**Test.** `TestFloodOfForwardedReadsUsesHalfOfTheLink` failed before the fix.
