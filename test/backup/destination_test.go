@@ -178,6 +178,8 @@ func TestRetentionKeepsABackupThatAnotherClusterRestores(t *testing.T) {
 	restored := decodeOutput[adminapi.BackupStatus](target, "backup", "status").Jobs[0]
 	source.runJob("backup", location, "--full", "--keep", "1")
 	target.expectOutput("Canceled", "backup", "cancel", restored.ID)
+	target.runJob("restore", location, "--backup", restored.BackupID, "--shard", "acme", "--as", "inspected")
+	source.runJob("backup", location, "--keep", "1")
 	target.runJob("restore", location, "--backup", restored.BackupID)
 	target.expectData(data)
 	source.runJob("backup", location, "--keep", "1")

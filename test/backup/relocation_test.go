@@ -9,6 +9,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
 )
 
@@ -77,4 +78,43 @@ func TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer(t *testing.T)
 	f.dropShards("acme")
 	f.expectOutput("is complete", "restore", location, regional, "--backup", first.ID)
 	f.expectData(data)
+}
+
+func TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers(t *testing.T) {
+	t.Parallel()
+	f, root, data := startFixture(t, fiveRegions), t.TempDir(), dataset{}
+	toFirst, toSecond := "--region-destination=a=file://"+root+"/first", "--region-destination=d=file://"+root+"/second"
+	f.expectOutput("", "shard", "create", "acme", "--regions", "a,b,c")
+	f.writeKeys(data, "acme", 10, 1, 100)
+	first := f.runJob("backup", "file://"+root+"/original", toFirst)
+	for _, name := range []string{"unused", "used"} {
+		f.requireSuccess(os.CopyFS(root+"/"+name, os.DirFS(root+"/original")))
+	}
+	f.expectOutput("", "shard", "restrict", "acme", "--regions", "c,d,e", "--wait")
+	f.expectOutput("was written through another URL", "backup", "file://"+root+"/used", toFirst, toSecond)
+	f.expectOutput("is complete", "restore", "file://"+root+"/original", toFirst, "--check")
+	f.runJob("backup", "file://"+root+"/original", toFirst, toSecond)
+	if layers := listFiles(t, root+"/first", "*.layer"); len(layers) > 0 {
+		t.Errorf("the excluded region's destination has the layers %q, expected none", layers)
+	}
+	f.expectOutput("is complete", "restore", "file://"+root+"/unused", toFirst, toSecond, "--backup", first.ID, "--check")
+	f.dropShards("acme")
+	f.expectOutput("is complete", "restore", "file://"+root+"/unused", toSecond, "--regions", "c,d,e")
+	f.expectData(data)
+}
+
+func TestRestrictionDeletesTheLayersOfACanceledBackup(t *testing.T) {
+	t.Parallel()
+	f, main := startFixture(t, devcluster.Options{}), t.TempDir()
+	f.writeKeys(dataset{}, "acme", 4000, 1, 1000)
+	canceled := f.runJob("backup", "file://"+main, "--no-wait", "--max-rate", "0.1")
+	testwait.Until(t, "the upload has begun", func() bool { return len(listFiles(t, main, "*.layer.partial-*")) > 0 })
+	leftPath := strings.Split(listFiles(t, main, "*.layer.partial-*")[0], ".partial-")[0]
+	f.expectOutput("Canceled the backup", "backup", "cancel", canceled.ID)
+	f.requireSuccess(os.WriteFile(leftPath, []byte("a layer that was finished before the cancellation"), 0o600))
+	f.expectOutput("", "shard", "restrict", "acme", "--regions", strings.Join(processcluster.ThreeRegions, ","), "--wait")
+	f.runJob("backup", "file://"+main, "--region-destination", processcluster.ThreeRegions[0]+"=file://"+t.TempDir())
+	if layers := listFiles(t, main, "*.layer"); len(layers) > 0 {
+		t.Errorf("the main destination has the layers %q, expected none", layers)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"sunkv/internal/control/backuprepository"
@@ -23,9 +24,11 @@ type partitionRelocation struct {
 	verifiedKeys sync.Map
 	// failedNames holds the shards that have a warning. They cost no second retry timeout in an earlier manifest.
 	failedNames map[string]bool
+	// foreignWarnings holds those of warnOfForeignLayers.
+	foreignWarnings map[string]bool
 }
 
-// relocatePartition counts in Totals.ShardCount the manifests that name a moved layer, also of an earlier attempt.
+// relocatePartition sets Totals.ShardCount to 1 if the partition has a restricted shard.
 func (e *execution) relocatePartition(ctx context.Context) error {
 	shards, err := e.readSelectedShards(ctx)
 	if err != nil {
@@ -33,6 +36,7 @@ func (e *execution) relocatePartition(ctx context.Context) error {
 	}
 	r := &partitionRelocation{
 		execution: e, shardsByID: map[uint64]*backuprepository.Shard{}, shardsByName: map[string]*backuprepository.Shard{}, failedNames: map[string]bool{},
+		foreignWarnings: map[string]bool{},
 	}
 	var hasRestriction bool
 	for _, saved := range shards {
@@ -40,6 +44,9 @@ func (e *execution) relocatePartition(ctx context.Context) error {
 			r.shardsByID[saved.Header.Origin.ShardId], r.shardsByName[saved.Name()] = saved, saved
 			hasRestriction = hasRestriction || saved.Region != ""
 		}
+	}
+	if hasRestriction {
+		e.addTotals(&backuprepository.Totals{ShardCount: 1})
 	}
 	for index := 0; index < len(e.task.RetainedManifests) && hasRestriction; index++ {
 		manifest := e.task.RetainedManifests[index]
@@ -75,6 +82,9 @@ func (r *partitionRelocation) relocateManifest(ctx context.Context, stored *Reta
 	misplaced := slices.DeleteFunc(slices.Clone(manifest.Shards), func(earlier *backuprepository.Shard) bool {
 		return r.findTarget(earlier) == nil || r.failedNames[earlier.Name()]
 	})
+	if err := r.warnOfForeignLayers(ctx, repository, misplaced); err != nil {
+		return err
+	}
 	failures := r.runShards(ctx, misplaced, func(earlier *backuprepository.Shard, attemptIndex int) error {
 		return r.relocateShard(ctx, earlier, attemptIndex)
 	})
@@ -82,9 +92,6 @@ func (r *partitionRelocation) relocateManifest(ctx context.Context, stored *Reta
 		// A missing layer need not be part of an earlier backup.
 		r.failedNames[earlier.Name()] = !isPermanent(err)
 		r.recordWarnings(fmt.Sprintf("shard %q keeps layers outside its allowed regions, in the backup %s: %v", earlier.Name(), backuprepository.FindWriterID(stored.Key), err))
-	}
-	if slices.ContainsFunc(manifest.Shards, func(saved *backuprepository.Shard) bool { return len(saved.Layers) > 0 && saved.Layers[0].IsCopy() }) {
-		r.addTotals(&backuprepository.Totals{ShardCount: 1})
 	}
 	if len(failures) == len(misplaced) || ctx.Err() != nil {
 		return ctx.Err()
@@ -96,6 +103,27 @@ func (r *partitionRelocation) relocateManifest(ctx context.Context, stored *Reta
 		return err
 	}
 	return repository.WriteMessage(ctx, stored.Key, manifest)
+}
+
+// warnOfForeignLayers names the directories from which no move deletes, because they belong to another URL.
+func (r *partitionRelocation) warnOfForeignLayers(ctx context.Context, repository *backuprepository.Repository, misplaced []*backuprepository.Shard) error {
+	for _, earlier := range misplaced {
+		if earlier.Region == "" {
+			continue
+		}
+		clusterID, _, err := r.describeCluster(ctx)
+		if err != nil {
+			return err
+		}
+		namespace, _, _ := strings.Cut(earlier.Layers[0].Key, "/")
+		warning := fmt.Sprintf("the directory %s of the destination of the region %s keeps layers outside their allowed regions, because it was written through another URL: "+
+			"delete it once no destination lists its backups", namespace, earlier.Region)
+		if !repository.OwnsNamespace(&backuprepository.Summary{ClusterId: clusterID, Namespace: namespace}) && !r.foreignWarnings[warning] {
+			r.foreignWarnings[warning] = true
+			r.recordWarnings(warning)
+		}
+	}
+	return nil
 }
 
 // relocateShard makes a node in an allowed region copy the layers of earlier, and then changes earlier to the copies.

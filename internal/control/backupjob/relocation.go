@@ -55,15 +55,15 @@ func (c *coordinator) relocatePartitions(ctx context.Context, repository *backup
 		}
 	}
 	group.Wait()
-	isComplete, hasMovedLayers := true, false
+	isComplete, hasRestriction := true, false
 	for _, result := range results {
 		for _, warning := range result.GetWarnings() {
 			c.addWarning("%s", warning)
 			isComplete = false
 		}
-		hasMovedLayers = hasMovedLayers || result.GetTotals().GetShardCount() > 0
+		hasRestriction = hasRestriction || result.GetTotals().GetShardCount() > 0
 	}
-	if err = errors.Join(partitionErrors...); hasMovedLayers {
+	if err = errors.Join(partitionErrors...); hasRestriction {
 		err = errors.Join(err, c.deleteMovedLayers(ctx, repository))
 	}
 	return isComplete, err

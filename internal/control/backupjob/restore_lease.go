@@ -39,7 +39,8 @@ func (c *coordinator) holdLease(ctx context.Context) (release func(isComplete bo
 	})
 	return func(isComplete bool) {
 		cancel()
-		if group.Wait(); isComplete {
+		// A restore of some shards shares its lease with an earlier one, whose other shards may still be missing.
+		if group.Wait(); isComplete && len(c.request.ShardNames) == 0 {
 			_ = repository.DeleteLease(ctx, id, clusterID) // It also expires.
 		}
 	}

@@ -11,13 +11,26 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/placement/controller"
+	"sunkv/internal/platform/objectstore"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
 // restoreShard verifies a shard, and then loads it unless the job is a check.
-func (e *execution) restoreShard(ctx context.Context) (err error) {
+func (e *execution) restoreShard(ctx context.Context) error {
+	err := e.restoreLayers(ctx)
+	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, operation.ErrInvalid) {
+		if moved := e.findMovedLayers(ctx); moved != nil {
+			e.task.Shard = moved
+			return e.restoreLayers(ctx)
+		}
+	}
+	return err
+}
+
+func (e *execution) restoreLayers(ctx context.Context) (err error) {
 	saved := e.task.Shard
 	repository, err := e.openRepository(saved.Region)
 	if err != nil {

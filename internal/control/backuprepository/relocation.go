@@ -30,9 +30,6 @@ func FormatCopyKey(directory, key, region string) string {
 	return fmt.Sprintf("%s/%s-%x.layer", directory, formatCopyPrefix(key), sum[:4])
 }
 
-// IsCopy reports whether the key of l is a result of FormatCopyKey.
-func (l *Layer) IsCopy() bool { return len(path.Base(l.Key)) > copyPrefixBytes+len(".layer") }
-
 // isReferenced reports whether AddReferences has added key, or the layer of which key is a copy. A manifest can
 // thus change to that copy during a deletion.
 func isReferenced(references map[string]bool, key string) bool {

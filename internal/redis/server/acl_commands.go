@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -18,6 +19,8 @@ import (
 )
 
 const defaultPasswordBits, maxPasswordBits = 256, 4096
+
+var errWaitedInPipeline = fmt.Errorf("%w: it has waited behind earlier commands until its deadline", kv.ErrUnavailable)
 
 func runACL(c *connection, arguments [][]byte) error {
 	switch subcommand, operands := arguments[0], arguments[1:]; {
@@ -123,7 +126,15 @@ func (c *connection) updateUsers(event string, names, rules []string, edit topol
 	if err := c.checkPause(&kv.Request{}); err != nil {
 		return err
 	}
+	// The client may have moved to another node while this command waited behind a slow one, in the buffer or in the socket.
+	if c.backend.IsAtDeadline(c.computeDeadline()) {
+		return c.backend.Failures.Refuse(errWaitedInPipeline)
+	}
+	start := c.backend.Clock.Now()
 	err, outcome := c.server.config.Users.UpdateUsers(edit), "ok"
+	if duration := c.backend.Clock.Now().Sub(start); duration >= c.backend.Deadline && c.socket.HasInput() {
+		c.socket.recordPause(duration)
+	}
 	if _, isRefused := errors.AsType[spec.Error](err); isRefused {
 		outcome, rules = "refused", nil // An invalid rule can be a password.
 	} else if err != nil {

@@ -69,6 +69,42 @@ func TestChangeOfUsersThatWaitedDuringAPauseIsRefused(t *testing.T) {
 	client.Expect("ACL DELUSER stale kept", ":1")
 }
 
+// slowUserStore takes delay for its second update, which it first announces in started.
+type slowUserStore struct {
+	servertest.UserStore
+	delay       time.Duration
+	started     chan struct{}
+	updateCount int
+}
+
+func (s *slowUserStore) UpdateUsers(edit topology.UserEdit) error {
+	if s.updateCount++; s.updateCount == 2 {
+		close(s.started)
+		time.Sleep(s.delay)
+	}
+	return s.UserStore.UpdateUsers(edit)
+}
+
+func TestChangeOfUsersBehindASlowOneIsRefused(t *testing.T) {
+	for name, isBuffered := range map[string]bool{"in the buffer": true, "in the socket": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store := &slowUserStore{delay: server.DefaultDeadline + 100*time.Millisecond, started: make(chan struct{})}
+			client := resptest.Dial(t, servertest.StartServer(t, server.Config{Users: store}).Address)
+			client.Expect("ACL SETUSER first on", "+OK")
+			if isBuffered {
+				client.Send("ACL SETUSER slow on", "ACL SETUSER stale on")
+			} else {
+				client.Send("ACL SETUSER slow on")
+				<-store.started
+				client.Send("ACL SETUSER stale on")
+			}
+			client.ExpectReplies("+OK", "-UNAVAILABLE...")
+			client.Expect("ACL DELUSER stale", ":0")
+		})
+	}
+}
+
 // quorumlessUserStore never learns the outcome of an update.
 type quorumlessUserStore struct{ servertest.UserStore }
 

@@ -11,6 +11,8 @@ Status: fixed
 **Fix.** They are refused after a pause. Once the catalog has been silent for 1.8 s, a change is repeated only on the state of its last attempt.
 A repetition that is refused after an unconfirmed attempt, as `<password` is, gets `UNKNOWN` and not an error that denies the change.
 
+**Failed attempt.** The first fix missed a change that waited behind a slow one in its pipeline. That is now refused too.
+
 **Cost.** A change gets `UNKNOWN` if the cluster state changes while it waits for a failover of the catalog.
 
-**Test.** `TestChangeOfUsersThatWaitedDuringAPauseIsRefused`, `TestChangeAtACutOffNodeDoesNotUndoALaterOne`, `TestChangeOfUsersOutlastsAFailoverOfTheCatalog` and `TestRefusedRepetitionOfAChangeHasAnUnknownOutcome`.
+**Test.** `TestChangeOfUsersBehindASlowOneIsRefused`, `TestChangeOfUsersThatWaitedDuringAPauseIsRefused`, `TestChangeAtACutOffNodeDoesNotUndoALaterOne`, `TestChangeOfUsersOutlastsAFailoverOfTheCatalog` and `TestRefusedRepetitionOfAChangeHasAnUnknownOutcome`.

@@ -11,10 +11,14 @@ Status: fixed
 **Fix.** The next backup copies the earlier layers to the shard's destination, verifies the copies, rewrites each manifest, and only then deletes the objects that no manifest names.
 It warns of any that it cannot move. This needs cluster version 6.
 
+**Failed attempt.** An independent check (a model) found three gaps in the first fix. A copy of the main destination still named the deleted originals, so a restore now looks for their copies.
+The layers of a canceled backup stayed unless another layer had moved. Those that another URL had written stayed without a warning.
+
 **Rejected.** Deleting those layers, which destroys the history. Keeping their keys, because two URLs can name one store, and the deletion would then hit the copy.
 
 **Cost.** Restores of the earlier backups need `--region-destination`. A backup with a newly restricted shard reads the destination's manifests, and a move needs the permission to delete.
 
 **Limits.** A shard that is dropped before its next backup is not moved. Backup files are the operator's to place.
 
-**Test.** `TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`.
+**Test.** `TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
+`TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`.
