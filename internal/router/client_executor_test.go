@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/testing/knownbug"
 )
 
 // A paused node stands for one whose event loop waits for its disk.
@@ -36,16 +35,17 @@ func TestClientsOfABlockedLoopGetRefusalsAtTheirDeadline(t *testing.T) {
 
 func TestRequestThatABlockedLoopHasTakenEndsAtItsDeadline(t *testing.T) {
 	f, _ := newWarmFixture(t, 0)
-	node, executor, isDone := f.nodes[5], ClientExecutor{f.routers[5]}, false
-	executor.Submit(&kv.Request{Shard: "s", Write: true, Payload: []byte("client"), Deadline: node.Now().Add(clientDeadline)}, func(kv.Response) { isDone = true })
+	node, executor := f.nodes[5], ClientExecutor{f.routers[5]}
+	var errs []error
+	executor.Submit(&kv.Request{Shard: "s", Write: true, Payload: []byte("client"), Deadline: node.Now().Add(clientDeadline)}, func(response kv.Response) { errs = append(errs, response.Err) })
 	f.world.RunFor(time.Millisecond)
 	node.Pause()
 	f.world.RunFor(clientDeadline)
-	executor.RefuseExpiredRequests()
-	knownbug.ExpectFailure(t, "journal/bugs/storage/stalled_disk_suspends_request_deadlines.md", `no reply`, func() error {
-		if !isDone {
-			return errors.New("the write has no reply after its deadline")
-		}
-		return nil
-	})
+	if executor.RefuseExpiredRequests(); len(errs) != 1 || !errors.Is(errs[0], kv.ErrOutcomeUnknown) {
+		t.Fatalf("the write got %v at its deadline, expected an unknown outcome", errs)
+	}
+	node.Resume()
+	if f.world.RunFor(clientDeadline); len(errs) != 1 || executor.unanswered.last != nil {
+		t.Errorf("the write got %v, expected one response and no remaining operation", errs)
+	}
 }

@@ -93,6 +93,7 @@ type operation struct {
 	isUncounted bool
 	// isFromClient marks an operation of ClientExecutor.
 	isFromClient bool
+	links        operationLinks
 
 	// current is the attempt whose refusal or timeout causes the next one, or nil.
 	current *attempt

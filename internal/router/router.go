@@ -103,6 +103,7 @@ type Router struct {
 
 	inbox      inbox
 	spareInbox []*operation
+	unanswered operationList
 
 	lastSequence  uint64
 	lastAttemptID uint64

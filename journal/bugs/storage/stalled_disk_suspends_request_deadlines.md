@@ -1,6 +1,6 @@
 # A stalled disk left a node's clients without any reply
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of disk faults (a model), on real processes.
 
@@ -8,10 +8,8 @@ Status: partly fixed
 
 **Cause.** The event loop read a tombstone, and blocked. The deadline of every submitted request is a timer of that loop.
 
-**Fix.** While the watchdog's probe waits for the loop, it refuses the clients' expired requests that the loop has not taken. Those were certainly not applied. When it fires after 30 s, it closes the connections.
+**Fix.** While the watchdog's probe waits for the loop, it refuses the clients' expired requests that the loop has not taken. Those were certainly not applied. It also ends the expired ones that the loop has taken, a write with `UNKNOWN`. When it fires after 30 s, it closes the connections.
 
-**Remaining.** The reads are still on the loop. A request that the loop had taken before it blocked gets no reply, and neither do later ones on its connection, until the stall ends or that connection is closed.
+**Test.** `TestClientsOfABlockedLoopGetRefusalsAtTheirDeadline`, `TestRequestThatABlockedLoopHasTakenEndsAtItsDeadline` and `TestWatchdogReportsOnlyABlockedLoop`.
 
-**Test.** `TestClientsOfABlockedLoopGetRefusalsAtTheirDeadline` and `TestWatchdogReportsOnlyABlockedLoop`. `TestRequestThatABlockedLoopHasTakenEndsAtItsDeadline` is expected to fail.
-
-**Cost.** The first refusals can come 2.2 s after the loop has blocked.
+**Cost.** The first refusals can come 2.2 s after the loop has blocked. A pop still waits for its result. Each submitted request takes an allocation and two more locks, which was not timed.
