@@ -244,6 +244,7 @@ func (b *boot) stopServices() error {
 	case <-stopped:
 		if b.services != nil {
 			b.services.Snapshots.CloseSnapshots()
+			b.services.Host.CloseSnapshots()
 		}
 		return nil
 	case <-time.After(timeout):

@@ -106,6 +106,9 @@ type group struct {
 
 // Host implements shard.Host.
 type Host struct {
+	// readSnapshots holds the snapshots of deferred reads.
+	readSnapshots storage.SnapshotTracker
+
 	config Config
 	env    replica.Environment
 
@@ -146,6 +149,7 @@ var _ shard.Host = (*Host)(nil)
 // New loads the node's replicas and starts them.
 func New(config Config) (*Host, error) {
 	h := &Host{config: config, readMemory: newReadMemory(), groups: make(map[shard.ID]*group), orphans: make(map[shard.ID]topology.NodeID)}
+	h.readSnapshots.Engine = config.Engine
 	now := config.Loop.Now()
 	h.env = replica.Environment{
 		Versions: config.Versions,

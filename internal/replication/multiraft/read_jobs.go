@@ -98,14 +98,18 @@ func (h *Host) runReads(source readSource, reads []*replica.Read, memory *readJo
 func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory, snapshot *jobSnapshot) (isFinished bool, err error) {
 	read.PanicErr = nil
 	// Once a job has a snapshot, all its later reads use that, so that none returns an older state than its predecessor.
-	if snapshot.records == nil {
+	if read.Point == nil && snapshot.records == nil {
 		if g.tryReadWithoutSnapshot(h, read, memory) {
 			return true, nil
 		}
 		snapshot.records = h.config.Engine.NewSnapshot()
 		snapshot.takenAt = h.config.Loop.Now()
 	}
-	outcome := h.readRecords(g, &read.View, read.Pending, snapshot.records, memory, read.AcceptedIndex, h.computeTimestamp(snapshot.takenAt, read.View.TimestampMs), read.Request.Payload, nil)
+	records, timestampMs := snapshot.records, h.computeTimestamp(snapshot.takenAt, read.View.TimestampMs)
+	if read.Point != nil {
+		records, timestampMs = read.Point.Snapshot, read.View.TimestampMs
+	}
+	outcome := h.readRecords(g, &read.View, read.Pending, records, memory, read.AcceptedIndex, timestampMs, read.Request.Payload, nil)
 	if errors.Is(outcome.err, storage.ErrLargeReadRefused) {
 		memory.endRead(nil)
 		return false, nil
@@ -140,3 +144,6 @@ func (g *group) tryReadWithoutSnapshot(h *Host, read *replica.Read, memory *read
 	read.Result, read.Status, read.IsDamaged = outcome.result, outcome.status, false
 	return true
 }
+
+// CloseSnapshots closes those of the unfinished reads once the loop has stopped, and returns their number.
+func (h *Host) CloseSnapshots() int { return h.readSnapshots.CloseSnapshots() }

@@ -190,6 +190,9 @@ func (h *Host) perform(g *group, output *replica.Output) {
 			h.markDirty(g)
 		})
 	}
+	for _, point := range output.ReadPoints {
+		point.Open(&h.readSnapshots)
+	}
 	if output.Apply != nil {
 		h.queueApply(g, output.Apply)
 	}

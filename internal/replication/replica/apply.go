@@ -331,7 +331,7 @@ func (r *Replica) countApplicable() int {
 }
 
 func (r *Replica) startApply() {
-	applicableCount := r.requests.countUnblockedEntries(r.unapplied[:r.limitApplyCount(r.countApplicable())])
+	applicableCount, needsReadPoint := r.requests.limitToReadPoint(r.unapplied[:r.limitApplyCount(r.countApplicable())])
 	if r.io.isApplying {
 		return
 	}
@@ -350,7 +350,9 @@ func (r *Replica) startApply() {
 		count, task.minBulkBytes = loadCount, r.env.MinBulkBytes // sizeBytes stays, since no other shard waits for this task.
 	}
 	task.entries, task.state, task.maxVersion, task.readState = r.unapplied[:count], r.state, r.findMaxVersion(), &r.readState
-	r.requests.addWatches(task, true)
+	if r.requests.addWatches(task, true); needsReadPoint {
+		r.requests.deferred.awaitsTask = true
+	}
 	task.effects, task.hashedEpoch = r.leadership.newEffectCapture(), uint64(r.hashedEpoch)
 	r.io.isApplying, r.ensureOutput().Apply = true, task
 }
@@ -385,7 +387,7 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 	for position, entry := range task.entries {
 		r.finishEntry(entry, task.results[position])
 	}
-	r.finishWatches(task.watches)
+	r.finishDeferringTask(r.finishWatches(task.watches))
 	*task = ApplyTask{results: recycleList(task.results)}
 	r.env.spareTasks.put(task)
 	if r.IsRemoved() {

@@ -110,59 +110,17 @@ func (t *ApplyTask) runWatches(update *txn, machine kv.StateMachine, applied *en
 	return resultBytes
 }
 
-func (r *Replica) finishWatches(watches []*watch) {
+// finishWatches returns the reads for finishDeferringTask.
+func (r *Replica) finishWatches(watches []*watch) (deferred []*Read) {
 	for _, w := range watches {
 		for _, read := range w.reads {
 			read.isWatched, read.isStale = false, read.isStale || w.isEnded
 			if read.phase == blocked && w.result != nil {
 				r.requests.completeBlockedRead(read, w.result)
 			} else if read.phase == blocked && w.isDeferred && !read.awaitsRenewal && r.checkRequest(false) == shard.OutcomeDone {
-				r.startDeferredRead(read)
+				deferred = append(deferred, read)
 			}
 		}
 	}
-}
-
-// deferredReads describes the running reads that must finish before their keys change again.
-type deferredReads struct {
-	count int
-	// keyHashes and hasAllKeys cover the reads that have started since count was 0.
-	keyHashes  map[uint64]bool
-	hasAllKeys bool
-}
-
-// startDeferredRead runs read on a worker, within the host's memory limit.
-func (r *Replica) startDeferredRead(read *Read) {
-	read.phase, read.View, read.isStale, read.isDeferred = running, r.buildView(), false, true
-	deferred := &r.requests.deferred
-	if deferred.count++; deferred.count == 1 {
-		deferred.keyHashes = make(map[uint64]bool)
-	}
-	deferred.hasAllKeys = deferred.hasAllKeys || read.Request.Keys.All
-	for _, hash := range read.Request.Keys.Hashes {
-		deferred.keyHashes[hash] = true
-	}
-	output := r.ensureOutput()
-	output.Reads = append(output.Reads, read)
-}
-
-func (q *requests) finishDeferredRead(read *Read) {
-	read.isDeferred = false
-	if q.deferred.count--; q.deferred.count == 0 {
-		q.deferred = deferredReads{}
-	}
-}
-
-// countUnblockedEntries returns the length of the prefix of entries that no deferred read must precede. q may be nil.
-func (q *requests) countUnblockedEntries(entries []*entry) int {
-	if q == nil || q.deferred.count == 0 {
-		return len(entries)
-	}
-	isDeferredKey := func(hash uint64) bool { return q.deferred.keyHashes[hash] }
-	for index, e := range entries {
-		if e.overlaps(kv.Keys{All: q.deferred.hasAllKeys}) || slices.ContainsFunc(e.command.Write.GetKeyHashes(), isDeferredKey) {
-			return index
-		}
-	}
-	return len(entries)
+	return deferred
 }

@@ -28,6 +28,8 @@ type Output struct {
 	Messages []Envelope
 	// LogWrites must be made durable in order, and each then passed to FinishLogWrite.
 	LogWrites []*LogWrite
+	// ReadPoints must be opened before Apply and Reads run.
+	ReadPoints []*ReadPoint
 	// Apply must be run, and then passed to FinishApply.
 	Apply *ApplyTask
 	// Reads must be run, and each then passed to FinishRead.

@@ -36,6 +36,8 @@ type Read struct {
 	Request *kv.Request
 	// View is the replica's view when the read was started.
 	View View
+	// Point, unless it is nil, has the records of a deferred read.
+	Point *ReadPoint
 	// Pending, if not empty, makes the host call kv.ConflictTester.ReadBefore.
 	Pending []kv.PendingWrite
 	// Result and Status are set by the host.
@@ -65,8 +67,6 @@ type Read struct {
 	isStale bool
 	// isWatched reports that the running ApplyTask repeats the read.
 	isWatched bool
-	// isDeferred reports that the read counts in requests.deferred.
-	isDeferred bool
 	// awaitsRenewal reports that done has been called.
 	awaitsRenewal bool
 	// isPlain reports that the request has no BlockFor.

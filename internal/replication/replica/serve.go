@@ -75,8 +75,8 @@ func (r *Replica) Read(request *kv.Request, tester kv.ConflictTester, done func(
 // FinishRead reports that the host has run read on a consistent snapshot.
 func (r *Replica) FinishRead(read *Read) {
 	read.Pending = nil
-	if read.isDeferred {
-		r.requests.finishDeferredRead(read)
+	if read.Point != nil && r.continueDeferredRead(read) {
+		return
 	}
 	switch {
 	case read.IsExpired:

@@ -8,11 +8,9 @@ Status: fixed
 
 **Cause.** An apply task repeats blocked reads only until its output reaches 4 MiB. The others ran again as ordinary reads, while the replica applied the deletion.
 
-**Fix.** Those reads start at once on the read workers, which limit their memory, and the next entry that changes their keys waits for them.
+**Fix.** Those reads start at once on the read workers, which limit their memory, and [read a snapshot](woken_reads_stall_shard_writes.md) of the state that woke them.
 A read that is between two renewals at that moment is still limited by the 2 MiB of kept results in ["A blocked read missed an entry that was added and deleted between two renewals"](blocked_read_misses_deleted_entry.md).
 
 **Rejected.** Sharing equal results within the task would only raise the threshold.
 
 **Test.** `TestBlockedReadsBeyondTaskOutputSeeDeletedEntry`, in which 42 of 100 reads returned the entry before.
-
-**Cost** (reasoned). After a write that wakes over 4 MiB of distinct reads, that replica applies the next change of their keys, [and all later entries](woken_reads_stall_shard_writes.md), only when they have run or reached their deadlines.
