@@ -96,6 +96,7 @@ func (s *State) ChangeIndex() storage.ChangeIndex {
 func (s *State) BeginWrites(batch storage.RecordBatch) *storage.ShardWriter {
 	writer := storage.NewShardWriter(batch, s.Config.Id)
 	writer.RecordWriter().TrackChanges(s.ChangeIndex(), s.Index, s.UserBytes)
+	writer.RecordWriter().TrackVersion(&s.Version)
 	writer.TrackSum(&s.RecordSum)
 	writer.AcceptDamage(s.AcceptedIndex)
 	writer.RequireHashes(s.RequiresHashes())

@@ -3,7 +3,10 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -34,6 +37,8 @@ type ChangeScanner struct {
 	err        error
 	// hasMissingRecord reports a listed write without a record.
 	hasMissingRecord bool
+	// hasDamagedTombstone reports one that does not match its stored hash.
+	hasDamagedTombstone bool
 }
 
 // NewChangeScanner returns a scanner of a Reader that does not change.
@@ -42,7 +47,7 @@ func NewChangeScanner(snapshot Reader, shardID uint64) *ChangeScanner {
 }
 
 // ListChanges limits s to the keys that changed after baseIndex in a shard of shardBytes. It has no effect if index
-// lacks some of them or is malformed, if a scan is cheaper, or if they need more than maxMemoryBytes.
+// lacks some of them or is damaged, if a scan is cheaper, or if they need more than maxMemoryBytes.
 func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uint64, maxMemoryBytes int) error {
 	if index.Start == 0 || index.Start-1 > baseIndex {
 		return nil
@@ -51,6 +56,9 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 	var entry changeDecoder
 	readBytes, isCheap := 0, true
 	s.err = scanChangeIndex(s.snapshot, s.shardID, baseIndex+1, func(key, encoded []byte, highIndex uint64) bool {
+		if isCheap = xxhash.Sum64(encoded) == binary.BigEndian.Uint64(key[changeKeyBytes-8:]); !isCheap {
+			return false
+		}
 		for entry.rest, entry.highIndex = encoded, highIndex; len(list.arena) <= maxListingBytes && entry.advance(); {
 			if entry.index > baseIndex {
 				list.add(entry.key, entry.index, entry.isDeletion)
@@ -74,6 +82,9 @@ func (s *ChangeScanner) IsListed() bool { return s.isListed }
 
 // HasMissingRecord reports whether Scan has visited a listed write as a tombstone, because its record is absent.
 func (s *ChangeScanner) HasMissingRecord() bool { return s.hasMissingRecord }
+
+// HasDamagedTombstone reports whether Scan has read a tombstone whose key or index has changed. No record sum reveals that.
+func (s *ChangeScanner) HasDamagedTombstone() bool { return s.hasDamagedTombstone }
 
 // MemoryBytes returns the size of the listed keys that remain.
 func (s *ChangeScanner) MemoryBytes() int { return len(s.listed.rest) }
@@ -161,6 +172,7 @@ func (s *ChangeScanner) loadTombstones(startKey []byte) (page []tombstone, nextK
 			nextKey = bytes.Clone(key)
 			return false
 		}
+		s.hasDamagedTombstone = s.hasDamagedTombstone || record.hasHash && !record.matchesHash(HashRecord(key, nil))
 		page, pageBytes = append(page, tombstone{bytes.Clone(key), record.Index}), pageBytes+len(key)+tombstoneOverheadBytes
 		return true
 	})

@@ -13,7 +13,7 @@ const ShardPrefixBytes = 9
 var ErrCorruptRecord = errors.New("record is corrupt")
 
 // storedHashBytes is what its hash adds to a record: a zero byte that extends the varint of the header, which no earlier
-// format has written, and the low 32 bits of HashRecord.
+// format has written, and 32 bits from Record.withHash.
 const storedHashBytes = 5
 
 // Record is a stored value under PrefixData, PrefixTombstone or PrefixSpool.
@@ -21,7 +21,7 @@ type Record struct {
 	// Index is the Raft index of the entry that last wrote the key.
 	Index       uint64
 	IsTombstone bool
-	// hasHash is false for tombstones, in transfers, and for the records that a format before 5 has written.
+	// hasHash is false in transfers, for the records of a format before 5, and for the tombstones of one before IndexHashVersion.
 	hasHash    bool
 	storedHash uint32
 	Value      []byte

@@ -6,16 +6,29 @@ import "github.com/zeebo/xxh3"
 // format. It omits the record's index, so a restored shard has the sum of its origin.
 func HashRecord(key, value []byte) uint64 { return xxh3.HashSeed(key, xxh3.Hash(value)) }
 
-// withHash returns the live record r with hash, its HashRecord, as the stored one.
-func (r Record) withHash(hash uint64) Record {
-	r.hasHash, r.storedHash = true, uint32(hash)
+// IndexHashVersion is the format from which a stored hash also covers the index, and from which tombstones have one.
+const IndexHashVersion = 6
+
+// hashIndex returns what index adds to a stored hash. The multiplier is odd, so a change of its low 32 bits always shows.
+func hashIndex(index uint64) uint32 { return uint32(index^index>>32) * 0x9e3779b1 }
+
+// withHash returns r with a stored hash, from hash, which is HashRecord of its key and value.
+func (r Record) withHash(hash uint64, coversIndex bool) Record {
+	if r.hasHash, r.storedHash = true, uint32(hash); coversIndex {
+		r.storedHash ^= hashIndex(r.Index)
+	}
 	return r
 }
 
-// IsDamaged reports whether r has a stored hash other than hash, which is the result of r.Hash. The records up to
-// acceptedIndex are never damaged, because an operator has kept them as they were.
+// matchesHash accepts both results of withHash, because a record does not show its format.
+func (r *Record) matchesHash(hash uint64) bool {
+	return r.storedHash == uint32(hash)^hashIndex(r.Index) || r.storedHash == uint32(hash)
+}
+
+// IsDamaged reports whether r, which is from PrefixData, has a stored hash that does not match hash, the result of r.Hash.
+// The records up to acceptedIndex are never damaged, because an operator has kept them as they were.
 func (r *Record) IsDamaged(hash, acceptedIndex uint64) bool {
-	return r.hasHash && (r.storedHash != uint32(hash) || r.IsTombstone) && (r.Index > acceptedIndex || acceptedIndex == 0)
+	return r.hasHash && (!r.matchesHash(hash) || r.IsTombstone) && (r.Index > acceptedIndex || acceptedIndex == 0)
 }
 
 // LacksHash reports whether r is a live record without a stored hash: one of a format before 5, or one with a damaged header.

@@ -59,6 +59,8 @@ type RecordWriter struct {
 	isListing  bool
 	changes    changeList
 	key, value []byte
+	// version is the argument of TrackVersion, or nil.
+	version *uint32
 }
 
 var recordWriterPool = sync.Pool{New: func() any { return new(RecordWriter) }}
@@ -93,10 +95,24 @@ func (w *RecordWriter) TrackChanges(index ChangeIndex, lastIndex, shardBytes uin
 	}
 }
 
+// TrackVersion makes each later write use the format of *version. Without it, w writes format 5.
+func (w *RecordWriter) TrackVersion(version *uint32) { w.version = version }
+
+// AdoptStoreVersion is TrackVersion with the format of the store that reader reads.
+func (w *RecordWriter) AdoptStoreVersion(reader Reader) error {
+	formatVersion, err := ReadFormatVersion(reader)
+	w.version = new(uint32(formatVersion))
+	return err
+}
+
+func (w *RecordWriter) hashesIndexes() bool {
+	return w.version != nil && *w.version >= IndexHashVersion
+}
+
 // WriteRecord stores record under key, with its hash. replacedBytes is the size of the key's value, SizeAbsent or SizeUnknown.
 func (w *RecordWriter) WriteRecord(key []byte, record Record, replacedBytes int) {
-	if !record.hasHash && !record.IsTombstone {
-		record = record.withHash(record.Hash(key))
+	if !record.hasHash && (!record.IsTombstone || w.hashesIndexes()) {
+		record = record.withHash(HashRecord(key, record.Value), w.hashesIndexes())
 	}
 	w.key, w.value = AppendShardKey(w.key[:0], PrefixData, w.shardID, key), record.Append(w.value[:0])
 	if record.IsTombstone {
@@ -104,7 +120,11 @@ func (w *RecordWriter) WriteRecord(key []byte, record Record, replacedBytes int)
 			w.batch.Delete(w.key)
 		} else if replacedBytes != SizeAbsent {
 			// The indexes of the record and of its tombstone almost always have the same length.
-			w.batch.DeleteSized(w.key, len(w.value)+storedHashBytes+replacedBytes)
+			headerBytes := len(w.value)
+			if !record.hasHash {
+				headerBytes += storedHashBytes
+			}
+			w.batch.DeleteSized(w.key, headerBytes+replacedBytes)
 		}
 		w.key[0] = PrefixTombstone
 	}

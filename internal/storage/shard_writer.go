@@ -161,7 +161,7 @@ func (w *ShardWriter) Put(key, value []byte) {
 		w.byteDelta += int64(len(value) - cached.size)
 	}
 	w.replaceSummary(cached, len(value), HashRecord(key, value))
-	w.writer.WriteRecord(key, Record{Index: w.index, Value: value}.withHash(cached.hash), SizeUnknown)
+	w.writer.WriteRecord(key, Record{Index: w.index, Value: value}.withHash(cached.hash, w.writer.hashesIndexes()), SizeUnknown)
 	w.filter.addKey(cached.engineKey)
 	if w.observer != nil {
 		w.observer.ObservePut(key, value)

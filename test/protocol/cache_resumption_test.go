@@ -165,3 +165,32 @@ func TestCacheDoesNotResumeWithARecordThatFailsItsHash(t *testing.T) {
 	f.require(f.MustRun(f.d, "GET", "{s0}changed") == "$3\r\nnew\r\n", "wrong hit: the cache has a damaged record")
 	f.RunFor(time.Minute) // The fixture compares the replicas after the rebuild.
 }
+
+func TestCacheDoesNotResumeWithoutARecordWhoseIndexHasChanged(t *testing.T) {
+	for name, test := range map[string]struct {
+		prefix             byte
+		key, expectedReply string
+	}{
+		"record":    {storage.PrefixData, "{s0}changed", "$3\r\nnew\r\n"},
+		"tombstone": {storage.PrefixTombstone, "{s0}deleted", "$-1\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startWithCache(t, shortLinks)
+			f.cacheStrings()
+			f.closeCache(f.d)
+			f.changeStrings(f.a)
+			batch := f.a.Engine.NewBatch()
+			err := storage.ScanPrefix(f.a.Engine, test.prefix, uint64(f.id), nil, nil, func(key []byte, record storage.Record) bool {
+				if record.Index = 1; strings.HasSuffix(string(key), test.key) {
+					batch.Put(storage.AppendShardKey(nil, test.prefix, uint64(f.id), key), record.Append(nil))
+				}
+				return true
+			})
+			f.require(err == nil && batch.SizeBytes() > 0 && batch.Commit(true) == nil, "the index was not changed")
+			f.a.Host.InviteCache(f.id, f.d.ID())
+			f.RunFor(recoveryTimeout)
+			f.require(f.MustRun(f.d, "GET", test.key) == test.expectedReply, "wrong hit: the cache has missed a write")
+			f.RunFor(time.Minute) // The fixture compares the replicas after the rebuild.
+		})
+	}
+}

@@ -148,7 +148,7 @@ func (h *Host) scanChanges(snapshot storage.Reader, state *shard.State, baseInde
 		switch isDamaged = state.IsDamagedRecord(&record, record.Hash(key)); {
 		case isDamaged:
 			return false
-		case record.Index <= baseIndex:
+		case record.Index <= baseIndex && !scanner.IsListed():
 		case record.IsTombstone:
 			changes = changes.AppendDelete(key)
 		default:
@@ -161,5 +161,5 @@ func (h *Host) scanChanges(snapshot storage.Reader, state *shard.State, baseInde
 	if isDamaged {
 		return nil, false, storage.ErrDamagedRecord
 	}
-	return changes, isComplete, err
+	return changes, isComplete && !scanner.HasDamagedTombstone(), err
 }

@@ -127,6 +127,9 @@ func (c *Chunk) copyRecords(reader storage.Reader, batch storage.Writer, cursor 
 	}
 	writer := storage.NewRecordWriter(batch, c.ShardId)
 	defer writer.Release()
+	if err := writer.AdoptStoreVersion(reader); err != nil {
+		return index, err
+	}
 	writer.TrackChanges(index, cursor.HighIndex, c.UserBytes)
 	for key, encoded, rest, ok := cutRecord(c.Records); ok; key, encoded, rest, ok = cutRecord(rest) {
 		record, _ := storage.DecodeRecord(encoded)

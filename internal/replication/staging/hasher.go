@@ -130,6 +130,9 @@ func (s *hashSweep) rewriteRecords(engine storage.Engine) error {
 	return writeBatch(engine, func(batch storage.Batch) error {
 		writer := storage.NewRecordWriter(batch, uint64(s.id))
 		defer writer.Release()
+		if err := writer.AdoptStoreVersion(engine); err != nil {
+			return err
+		}
 		for _, key := range s.keys {
 			value, found, err := engine.Get(storage.AppendShardKey(nil, storage.PrefixData, uint64(s.id), key), nil)
 			if err != nil {

@@ -74,6 +74,9 @@ func freeMergedRecords(engine storage.Engine, id shard.ID, cursor *Cursor) error
 func copySpooledRecords(reader storage.Reader, batch storage.Writer, id shard.ID, cursor *Cursor, limitBytes int) (next *Cursor, hasMore bool, err error) {
 	writer, initialBytes, replacedBytes := storage.NewRecordWriter(batch, uint64(id)), batch.SizeBytes(), storage.SizeUnknown
 	defer writer.Release()
+	if err := writer.AdoptStoreVersion(reader); err != nil {
+		return nil, false, err
+	}
 	if next = cursor.CloneVT(); cursor.OriginIndex == 0 {
 		replacedBytes = storage.SizeAbsent
 	}
