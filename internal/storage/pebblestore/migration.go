@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -47,28 +46,21 @@ func (e *pebbleEngine) ensureLog(options wal.Options, version int) (uint32, erro
 }
 
 // raiseFormatVersion bypasses the log, because every release checks the version in the tables before it replays the log.
-func (e *pebbleEngine) raiseFormatVersion(oldVersion int) (err error) {
+func (e *pebbleEngine) raiseFormatVersion(oldVersion int) error {
 	batch := e.newBatch(false)
 	defer batch.Discard()
 	storage.WriteFormatVersion(batch, storage.FormatVersion)
 	if oldVersion == 3 {
-		err = markUnreliableTombstones(e, batch)
+		// A store that never had format 2 may have copied an overwritten tombstone from one that had.
+		batch.Put([]byte(storage.UnreliableTombstonesKey), nil)
 	}
-	if err != nil || batch.err != nil {
-		return cmp.Or(err, batch.err)
+	if batch.err != nil {
+		return batch.err
 	}
 	if err := batch.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
 	return e.db.Flush()
-}
-
-// markUnreliableTombstones sets storage.UnreliableTombstonesKey in a store of format 3 that once had format 2.
-func markUnreliableTombstones(reader storage.Reader, batch storage.Writer) error {
-	return reader.Scan(markerPrefix, append(slices.Clip(markerPrefix), 0xff), false, func(_, _ []byte) bool {
-		batch.Put([]byte(storage.UnreliableTombstonesKey), nil)
-		return false
-	})
 }
 
 // scanConsecutive visits the values of the keys that consist of prefix and a number. It fails if one is missing before a later one.

@@ -195,7 +195,7 @@ func TestFormat3StaysUntilItsLogIsRewritten(t *testing.T) {
 	}
 }
 
-func TestOnlyTombstonesThatFormat3MovedAreUnreliable(t *testing.T) {
+func TestOnlyTombstonesOfFormat3AreUnreliable(t *testing.T) {
 	for _, wasFormat2 := range []bool{false, true} {
 		fileSystem := vfs.NewMem()
 		if wasFormat2 {
@@ -205,7 +205,7 @@ func TestOnlyTombstonesThatFormat3MovedAreUnreliable(t *testing.T) {
 			engine := openTestStore(t, "store", fileSystem)
 			_, isMarked, err := engine.Get([]byte(storage.UnreliableTombstonesKey), nil)
 			check(t, err)
-			if isMarked != (wasFormat2 && wasFormat3) {
+			if isMarked != wasFormat3 {
 				t.Errorf("with wasFormat2 %v and wasFormat3 %v, the presence of the mark is %v", wasFormat2, wasFormat3, isMarked)
 			}
 			put(t, engine, storage.FormatVersionKey, "3", true)

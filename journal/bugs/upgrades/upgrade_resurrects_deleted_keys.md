@@ -12,13 +12,15 @@ a tombstone with a low index, and put it over the real one. Passes from a higher
 
 **Fix.** The cache stores no value for an absent key, and the migration checks `found`.
 
-50749f6 may have overwritten tombstones already, and they cannot be told from real ones. So the first start on a store that it migrated from format 2,
-wholly or in part, raises the tombstone horizon of each shard to its applied index. Older copies are then replaced whole.
+50749f6 may have overwritten tombstones already, and they cannot be told from real ones. So the first start on any store of its format, 3,
+raises the tombstone horizon of each shard to its applied index. Older copies are then replaced whole.
 A key that has returned already is found by `sunkv shard check`.
 
 **Tests.** `TestCachedDeletionHasNoValue` and `TestRetainedCopyIgnoresUnreliableTombstones` failed before the fix.
-`TestOnlyTombstonesThatFormat3MovedAreUnreliable` checks which stores are marked.
+`TestOnlyTombstonesOfFormat3AreUnreliable` checks which stores are marked.
 
-**Limit.** A node that never had format 2 is not marked, although it may have copied an overwritten tombstone under 50749f6. That tombstone expires within 8 days.
+At first only stores that once had format 2 were marked, although others can have copied an overwritten tombstone from them.
 
-**Cost** (reasoned). In a cluster that ran both earlier releases, the first move to each retained copy transfers the whole shard, if that shard has tombstones.
+**Limit.** A store that a release for format 4 or 5 has left unmarked no longer shows that it had format 3. Such a tombstone expires within 8 days, and the record sum of version 5 rejects a copy that misses a deletion.
+
+**Cost** (reasoned). In a cluster that is upgraded from format 3, the first move to each retained copy transfers the whole shard, if that shard has tombstones.
