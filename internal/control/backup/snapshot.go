@@ -192,6 +192,8 @@ func checkReplicaState(state *shard.State, self topology.NodeID, minIndex uint64
 		return errors.New("it has no replica of the shard that serves")
 	case state.Config.IsQuarantined(state.Config.FindNode(self).ReplicaId):
 		return errors.New("its replica is quarantined")
+	case state.HasReadDamage:
+		return errors.New(damageMessage)
 	case state.Index < minIndex || shard.ComputeTermEpoch(state.Term) < termEpoch:
 		return fmt.Errorf("its replica has applied index %d in term %d: expected at least index %d in term epoch %d", state.Index, state.Term, minIndex, termEpoch)
 	}

@@ -46,6 +46,20 @@ func TestSnapshotNeedsACurrentReplica(t *testing.T) {
 	}
 }
 
+// An entry can read damage between the test of the node's mark and the snapshot.
+func TestSnapshotOfAStateThatHasReadDamageIsRefused(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.createSpreadShard("s")
+	state, batch := f.openSnapshot().State().CopyShallow(), f.Node("tokyo").Engine.NewBatch()
+	state.RecordDamage()
+	shard.PutState(batch, state, false)
+	f.requireSuccess(batch.Commit(true))
+	if snapshot, err := f.newOperator("tokyo").OpenSnapshot(id, 0, 0); err == nil {
+		snapshot.Close()
+		t.Error("OpenSnapshot has succeeded, expected an error")
+	}
+}
+
 func TestSnapshotListsChangesOnlyWhileItHasTheirTombstones(t *testing.T) {
 	const tombstoneLifetime = time.Minute
 	f := newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) { config.TombstoneLifetime = tombstoneLifetime }})
