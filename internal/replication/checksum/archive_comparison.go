@@ -2,6 +2,7 @@ package checksum
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"sunkv/internal/adminapi"
@@ -43,11 +44,31 @@ func (s *Service) compareArchive(archive *staging.Archive, comparison *staging.C
 			scannedBytes := comparison.ScannedBytes - previousBytes
 			switch s.stats.CheckedBytes += scannedBytes; {
 			case comparison.IsDifferent:
-				s.reportConflict(archive, done)
+				s.confirmConflict(archive, leader, done)
 			case err != nil || comparison.IsComplete || comparison.Earlier.ArchiveID == 0:
 				done(comparison.IsComplete)
 			default:
 				s.runAfter(time.Duration(scannedBytes)*(time.Second/staging.BackgroundScanRate), func() { s.compareArchive(archive, comparison, done) })
+			}
+		})
+	})
+}
+
+// confirmConflict reports the difference between archive and the replica on leader, unless one of them fails its own record
+// sum. A damaged archive proves nothing. A damaged replica is quarantined alone, and the comparison is then repeated.
+func (s *Service) confirmConflict(archive *staging.Archive, leader topology.NodeID, done func(isComplete bool)) {
+	s.config.Copier.VerifyArchive(archive, func(isDamaged bool) {
+		if isDamaged {
+			s.config.Logger.Error("an archive does not match its record sum", "shard", string(archive.Name), "archive", fmt.Sprintf("%016x", archive.Id))
+			done(true)
+			return
+		}
+		var started *check
+		started = s.startCheck(adminapi.CheckRequest{Name: string(archive.Name)}, staging.UrgentScanRate, func() {
+			if started.id == shard.ID(archive.ShardId) && slices.Contains(started.damagedNodes, leader) {
+				done(false)
+			} else {
+				s.reportConflict(archive, done)
 			}
 		})
 	})

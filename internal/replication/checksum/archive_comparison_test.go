@@ -1,6 +1,7 @@
 package checksum_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -104,6 +105,42 @@ func TestArchiveConflictsWithALostRecordInTheLastRange(t *testing.T) {
 	f.Boot(f.voters[1])
 	f.RunFor(2 * time.Minute)
 	f.expectRefusedReads()
+}
+
+func TestProvenDamageExplainsTheConflictOfAnArchive(t *testing.T) {
+	for name, damage := range map[string]func(*fixture){
+		// The first voter has copied nothing, so it can replace the records of the leader.
+		"leader": func(f *fixture) {
+			f.TransferLeader(f.id, f.outsider)
+			f.deleteRecord(f.outsider)
+		},
+		"archive": func(f *fixture) {
+			engine := f.voters[1].Engine
+			batch := engine.NewBatch()
+			err := engine.Scan([]byte{storage.PrefixArchive}, []byte{storage.PrefixArchive + 1}, false, func(key, value []byte) bool {
+				batch.Put(key, bytes.Replace(value, []byte(originalValue), []byte("modified"), 1))
+				return true
+			})
+			if err := errors.Join(err, batch.Commit(true)); err != nil {
+				f.t.Fatal(err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newCatchUpFixture(t)
+			f.catchUpWithoutSecondVoter()
+			f.replaceSecondVoter()
+			f.Boot(f.voters[1])
+			f.RunFor(58 * time.Second) // The comparison starts a minute after the boot.
+			f.expectArchive(f.voters[1], originalValue, false)
+			damage(f)
+			f.RunFor(3 * time.Minute)
+			if status, _ := f.voters[0].Host.Status(f.id); len(status.Config.GetSettings().GetReportedArchives()) > 0 {
+				t.Fatal("the archive has stopped the shard")
+			}
+			f.expectOriginalValue()
+		})
+	}
 }
 
 func TestConsistentArchiveInterruptsNoWrite(t *testing.T) {

@@ -30,6 +30,8 @@ type check struct {
 	firstConfig *shard.Config
 	// retriedNodes names the nodes whose rebuild was requested a second time.
 	retriedNodes []string
+	// damagedNodes holds those whose replica has contradicted its own state in any pass.
+	damagedNodes []topology.NodeID
 }
 
 func (s *Service) startCheck(request adminapi.CheckRequest, bytesPerSecond uint64, done func()) *check {
@@ -69,6 +71,9 @@ func (c *check) finishPass(comparison *Comparison) {
 		c.firstConfig = comparison.Config
 	}
 	c.report.Index, c.report.Replicas = comparison.Index, c.describeReplicas()
+	for _, digest := range comparison.listDigests(comparison.isDamaged) {
+		c.damagedNodes = append(c.damagedNodes, comparison.Config.FindReplica(digest.ReplicaId).Node())
+	}
 	settings, hasRequested := comparison.Config.GetSettings(), c.findRequestedDigest() != nil
 	switch {
 	case len(comparison.Digests) == 0:

@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/recordstream"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
@@ -125,6 +126,35 @@ func (s *Service) SetArchiveSum(archiveID, scannedSum uint64) {
 		archive.RecordSum = scannedSum
 		s.setArchive(archive)
 	}
+}
+
+// VerifyArchive scans a complete archive at UrgentScanRate, and reports whether it differs from its ExpectedSum.
+func (s *Service) VerifyArchive(archive *Archive, done func(isDamaged bool)) {
+	var sum uint64
+	var nextKey []byte
+	var runStep func()
+	runStep = func() {
+		s.config.Loop.Submit(eventloop.QueueScan, func() error {
+			startKey, scannedBytes := nextKey, 0
+			nextKey = nil
+			return ScanArchive(s.config.Engine, shard.ID(archive.ShardId), archive.Id, startKey, func(key []byte, record storage.Record) bool {
+				if scannedBytes >= scanStepBytes {
+					nextKey = bytes.Clone(key)
+					return false
+				}
+				sum, scannedBytes = sum+record.Hash(key), scannedBytes+recordstream.RecordScanBytes+len(key)+len(record.Value)
+				return true
+			})
+		}, func() {
+			if nextKey != nil {
+				s.config.Loop.NewTimer(runStep).Reset(convertSeconds(float64(scanStepBytes) / UrgentScanRate))
+				return
+			}
+			s.SetArchiveSum(archive.Id, sum)
+			done(archive.ExpectedSum != nil && sum != *archive.ExpectedSum)
+		})
+	}
+	runStep()
 }
 
 // ListArchives returns this node's archives, including incomplete ones, sorted by id.
