@@ -117,6 +117,8 @@ type BulkBatch interface {
 type ReadProgressReporter interface {
 	// CountDiskReads returns how many such reads have started and finished. It never blocks.
 	CountDiskReads() (startedCount, finishedCount uint64)
+	// FindOldestDiskRead returns the startedCount of the earliest read that the disk is working on, or 0. It never blocks.
+	FindOldestDiskRead() uint64
 }
 
 // Engine is safe for concurrent use, but two batches that write the same key must not be committed concurrently.

@@ -9,7 +9,9 @@ import (
 	"sunkv/internal/topology"
 )
 
-type diskReadCounts struct{ startedCount, finishedCount uint64 }
+type diskReadCounts struct{ startedCount, finishedCount, oldestRead uint64 }
+
+func (c *diskReadCounts) FindOldestDiskRead() uint64 { return c.oldestRead }
 
 func (c *diskReadCounts) CountDiskReads() (startedCount, finishedCount uint64) {
 	return c.startedCount, c.finishedCount
@@ -35,6 +37,27 @@ func TestOnlyReadsWithoutProgressCountAsAStall(t *testing.T) {
 	expectStall(readWatchInterval, false)
 	counts.startedCount++
 	if world.RunFor(MaxDiskStall + readWatchInterval); !errors.Is(failure, errReadStalled) {
+		t.Fatalf("failure = %v, expected errReadStalled", failure)
+	}
+}
+
+func TestOneStalledReadStopsTheNodeWhileOthersFinish(t *testing.T) {
+	var failure error
+	world := virtualtime.NewWorld(virtualtime.Config{OnFail: func(_ *virtualtime.Node, err error) { failure = err }})
+	counts := &diskReadCounts{startedCount: 1}
+	watchDiskReads(world.StartNode(topology.Node{ID: 1}), counts, func(bool) {})
+	finishOtherReads := func(duration time.Duration) {
+		for counts.oldestRead = counts.startedCount; duration > 0; duration -= readWatchInterval {
+			counts.startedCount, counts.finishedCount = counts.startedCount+1, counts.finishedCount+1
+			world.RunFor(readWatchInterval)
+		}
+	}
+	for range 3 {
+		if finishOtherReads(MaxDiskStall - time.Second); failure != nil {
+			t.Fatalf("failure = %v, expected none", failure)
+		}
+	}
+	if finishOtherReads(MaxDiskStall + time.Second); !errors.Is(failure, errReadStalled) {
 		t.Fatalf("failure = %v, expected errReadStalled", failure)
 	}
 }

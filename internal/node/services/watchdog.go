@@ -36,12 +36,13 @@ func watchQueue(loop eventloop.Loop, queue eventloop.Queue) {
 	timer.Reset(watchdogInterval)
 }
 
-var errReadStalled = fmt.Errorf("no read of the data directory has finished for %v; check the disk", MaxDiskStall)
+var errReadStalled = fmt.Errorf("a read of the data directory has not finished after %v; check the disk", MaxDiskStall)
 
 // watchDiskReads calls setStalled with whether reads are pending and none finishes, and stops the node after MaxDiskStall of that.
+// It also stops it if one read takes that long, which can hold up a shard's entry, for whose queue no watchQueue runs.
 func watchDiskReads(loop eventloop.Loop, engine storage.ReadProgressReporter, setStalled func(bool)) {
-	var stallDuration time.Duration
-	var lastStartedCount, lastFinishedCount uint64
+	var stallDuration, oldestReadDuration time.Duration
+	var lastStartedCount, lastFinishedCount, lastOldestRead uint64
 	var timer eventloop.Timer
 	timer = loop.NewTimer(func() {
 		timer.Reset(eventloop.AlignDelay(loop, readWatchInterval))
@@ -49,8 +50,12 @@ func watchDiskReads(loop eventloop.Loop, engine storage.ReadProgressReporter, se
 		if stallDuration += readWatchInterval; finishedCount != lastFinishedCount || lastStartedCount == lastFinishedCount {
 			stallDuration = 0
 		}
-		lastStartedCount, lastFinishedCount = startedCount, finishedCount
-		if setStalled(stallDuration >= maxReadStall); stallDuration >= MaxDiskStall {
+		oldestRead := engine.FindOldestDiskRead()
+		if oldestReadDuration += readWatchInterval; oldestRead != lastOldestRead || oldestRead == 0 {
+			oldestReadDuration = 0
+		}
+		lastStartedCount, lastFinishedCount, lastOldestRead = startedCount, finishedCount, oldestRead
+		if setStalled(stallDuration >= maxReadStall); max(stallDuration, oldestReadDuration) >= MaxDiskStall {
 			loop.Fail(errReadStalled)
 		}
 	})

@@ -3,6 +3,7 @@
 package pebblestore
 
 import (
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -13,14 +14,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// maxDiskReadCount bounds the threads that wait for reads from the disk.
-	maxDiskReadCount = 64
-	// The delay between the attempts of pollRead doubles from minPollDelay to maxPollDelay.
-	minPollDelay, maxPollDelay = 200 * time.Microsecond, 1600 * time.Microsecond
-)
+// The delay between the attempts of pollRead doubles from minPollDelay to maxPollDelay.
+const minPollDelay, maxPollDelay = 200 * time.Microsecond, 1600 * time.Microsecond
 
-var diskReadPermits = make(chan struct{}, maxDiskReadCount)
+// diskReadPermits holds the unused elements of runningDiskReads.
+var diskReadPermits = func() chan *atomic.Uint64 {
+	permits := make(chan *atomic.Uint64, maxDiskReadCount)
+	for index := range runningDiskReads {
+		permits <- &runningDiskReads[index]
+	}
+	return permits
+}()
 
 func (fs yieldingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
@@ -74,9 +78,13 @@ func (f *yieldingReadFile) readCached(buffer []byte, offset int64) (int, syscall
 }
 
 func (f *yieldingReadFile) readDisk(buffer []byte, offset int64) (int, syscall.Errno) {
-	startedDiskReadCount.Add(1)
+	number := startedDiskReadCount.Add(1)
 	defer finishedDiskReadCount.Add(1)
-	diskReadPermits <- struct{}{}
-	defer func() { <-diskReadPermits }()
+	permit := <-diskReadPermits
+	permit.Store(number)
+	defer func() {
+		permit.Store(0)
+		diskReadPermits <- permit
+	}()
 	return callBlocking(syscall.SYS_PREAD64, f.descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), uintptr(offset))
 }
