@@ -1,6 +1,8 @@
 package lifecycle
 
 import (
+	"cmp"
+
 	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/topology"
@@ -10,7 +12,7 @@ import (
 func (s *Service) BuildReport() adminapi.LifecycleReport {
 	report := adminapi.LifecycleReport{AwaitedNodes: s.Reconciliation.ListAwaitedNodes(), ForkCheckNodes: s.Reconciliation.ListForkCheckNodes(), ExcludedShards: s.Redundancy.SummarizeExcludedShards()}
 	if s.config.Topology.Health(s.config.Topology.Self().ID) == topology.Draining {
-		report.RemovalWait = s.Redundancy.DescribeRemovalWait()
+		report.RemovalWait = cmp.Or(s.Redundancy.DescribeRemovalWait(), s.config.Membership.DescribeWitnessWait())
 	}
 	// Only one batch is tested for a pending purge, so a larger count can include replicas that are about to be deleted.
 	ids := s.config.Host.ListFencedIDs()

@@ -36,6 +36,7 @@ type Host interface {
 
 // Membership is what this package needs of membership.Service.
 type Membership interface {
+	DescribeWitnessWait() string
 	noticelog.Membership
 	inventory.Membership
 	reconciliation.Membership

@@ -21,6 +21,8 @@ type maintenance struct {
 	isWaiting      bool
 	nextDrainCheck mono.Time
 	nextRefresh    mono.Time
+	// witnessWait is the result of the last findWitnessWait.
+	witnessWait string
 }
 
 func (s *Service) maintainState() {

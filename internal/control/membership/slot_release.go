@@ -40,6 +40,9 @@ func (s *Service) startDrainCheck() {
 		hasReplica = hasReplica || isInService
 		return true
 	}, func() {
+		if hasReplica {
+			m.witnessWait = ""
+		}
 		var edit *clusterstate.Edit
 		switch remaining := topology.NewSlotMap(occupied); {
 		case s.self.GetVersion() != self.Version || 2*remaining.CountSlots()[position] > earlier.CountSlots()[position]:
@@ -48,6 +51,7 @@ func (s *Service) startDrainCheck() {
 		case hasReplica:
 		case s.config.ReleaseCopies() > 0:
 			m.nextDrainCheck = s.config.Loop.Now().Add(releaseCheckInterval)
+		case s.checkWitnessWait():
 		default:
 			edit = s.layout.State.NewEdit(self.NodeID(), &clusterstate.Edit_IsDrained{IsDrained: true})
 		}
