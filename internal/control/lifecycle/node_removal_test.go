@@ -33,6 +33,8 @@ func TestRemovalWaitsForQuorumOfRetainedCopy(t *testing.T) {
 	f.createRetainedCopy(id, holder)
 	f.Restart(f.Node("oregon"))
 	f.crashOutlyingVoters()
+	// Until the two failed regions are lost, the holder would also stay as a witness.
+	f.Node("tokyo").UpdateSettings([]byte(`{"repair_after_seconds": 5, "region_repair_after_seconds": 5}`), func(_ topology.Settings, err error) { f.requireSuccess(err) })
 	f.expectBlockedRemoval(holder, func() {
 		_, err := recoverShard(f.newOperator("tokyo"), "s")
 		f.requireSuccess(err)

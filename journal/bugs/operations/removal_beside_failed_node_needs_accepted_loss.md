@@ -17,3 +17,5 @@ Status: fixed
 **Cost.** In three or four regions, a removal beside a failed node can last until that node's repair delay has passed.
 
 **Test.** `TestRemovalBesideAFailedDiskNeedsNoAcceptedLoss`, on six seeds, with and without a new disk.
+
+**Changed test.** `TestRemovalWaitsForQuorumOfRetainedCopy` ended its removal beside two failed regions, which is this bug. It now lets them become lost first, and still fails if the copy does not hold the node.
