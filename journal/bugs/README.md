@@ -6,52 +6,29 @@
 
 | Area | Entry | Status |
 | --- | --- | --- |
-| backup | [A restore of large values takes the voters beyond their memory limit](backup/restore_of_large_values_exceeds_memory_limit.md) | open |
 | blocking-reads | [XREAD BLOCK from $ returns an entry from before the call](blocking-reads/r47_xread_returns_entry_from_before_call.md) | partly fixed |
-| blocking-reads | [Gigabytes of woken reads stall their shard's writes](blocking-reads/woken_reads_stall_shard_writes.md) | partly fixed |
 | checksums | [A replica serves a lost or outdated record until something scans it](checksums/replica_serves_undetected_damage.md) | partly fixed |
 | checksums | [A wrong result that matches the record sum can reach all nodes](checksums/wrong_apply_is_copied.md) | open |
-| clients | [BullMQ fails every job once removeOnComplete meets 20,000 surplus jobs](clients/bullmq_completion_exceeds_script_limit.md) | open |
-| clients | [A Celery task with a result above 2 MiB stays PENDING forever](clients/celery_loses_result_above_two_mib.md) | open |
-| clients | [A planned restart makes Celery lose accepted tasks](clients/celery_loses_tasks_in_planned_restart.md) | partly fixed |
-| clients | [Idle Celery workers exit in a failover](clients/celery_workers_exit_in_failover.md) | partly fixed |
-| clients | [Django's channels_redis loses a connected user's messages whenever other users disconnect](clients/channels_redis_loses_messages_when_users_leave.md) | open |
-| clients | [Cluster clients multiply DBSIZE by the region's number of nodes](clients/cluster_clients_multiply_dbsize.md) | open |
-| clients | [After a reload of HAProxy, the earlier sessions of a silent node never end](clients/haproxy_reload_keeps_sessions_of_silent_node.md) | partly fixed |
-| clients | [Hocuspocus loses one of two edits that are saved in two regions within half a second](clients/hocuspocus_discards_concurrent_edit.md) | open |
-| clients | [Hocuspocus silently discards the edits of documents that are closed during a failover](clients/hocuspocus_discards_edits_in_failover.md) | open |
+| clients | [Cluster clients multiply DBSIZE by the region's number of nodes](clients/cluster_clients_multiply_dbsize.md) | partly fixed |
 | clients | [A reconnect runs a block without its WATCH](clients/r32_reconnect_loses_watch.md) | partly fixed |
-| clients | [redis-py's transaction() applies a write twice with the guide's configuration](clients/redis_py_transaction_applies_twice.md) | open |
-| clients | [The guide's recipe for large documents exceeds the work limit from about 16 MiB](clients/snapshot_recipe_exceeds_work_limit.md) | open |
-| clients | [Socket.IO reports a connection as recovered, although it has lost broadcasts](clients/socket_io_recovery_loses_broadcasts.md) | open |
-| clients | [A Socket.IO client needs 25 to 41 s to reconnect while another region broadcasts](clients/socket_io_recovery_stalls_beside_broadcasts.md) | open |
 | clocks | [Bounded clocks do not shorten the waits at a leased cache](clocks/cache_ignores_visibility_times.md) | open |
-| clocks | [After an outage of its time server, a node no longer notices that `chronyd` is stale](clocks/chronyd_outage_disables_staleness_check.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | open |
 | commands | [One old pending entry made XAUTOCLAIM scan all acknowledged ones](commands/old_pending_entry_stalls_shard.md) | partly fixed |
-| commands | [At the size limit, the repeat of an applied ONCE block got "not applied"](commands/size_limit_hides_once_reply.md) | partly fixed |
+| commands | [A failover loses a non-blocking pop of go-redis or Jedis](commands/resending_libraries_lose_unresolved_pops.md) | partly fixed |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
 | operations | [The most peers of a node depended on random node ids and on short pauses](operations/peer_count_depends_on_node_ids.md) | partly fixed |
-| overload | [A cache behind a slow link stopped the home region's writes every 5 s](overload/cache_behind_slow_link_stalls_writes.md) | partly fixed |
+| operations | [The removal of a live node beside a reboot counts as an accepted loss](operations/removal_of_live_node_counts_as_accepted_loss.md) | open |
 | overload | [The fills of a leased cache made most forwarded reads fail](overload/cache_fills_starve_forwarded_reads.md) | partly fixed |
-| overload | [A flood of forwarded reads succeeds at a fifth of the link's capacity](overload/forwarded_read_flood_wastes_link.md) | open |
-| overload | [Writes whose replies hold the largest values exceed a small memory limit](overload/largest_replies_exceed_memory_limit.md) | open |
-| overload | [A mass arrival at small shards makes 15% of the home region's writes fail](overload/mass_arrival_fails_writes_of_home_region.md) | open |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
-| overload | [The failure of one node congests the links for as long as it is down](overload/r61_failure_of_one_node_congests_links.md) | open |
-| overload | [A region that returns under load congests slow links](overload/returning_region_sustains_lease_expiries.md) | open |
+| overload | [A region that returned under load congested slow links](overload/returning_region_sustains_lease_expiries.md) | partly fixed |
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
-| overload | [Hints for users who never come make 30% of the home region's writes fail](overload/wrong_hints_fail_writes_of_home_region.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
 | placement | [Copies miss their targets in the first seconds after a link halves](placement/storm_misses_targets_after_link_halves.md) | partly fixed |
-| pubsub | [Celery's get() waits forever for a finished task](pubsub/celery_get_misses_finished_result.md) | partly fixed |
-| pubsub | [A message just after an unconfirmed subscription is missed](pubsub/channels_pubsub_misses_message_after_join.md) | partly fixed |
 | recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | open |
 | recovery | [A new shard that loses two disks blocks its name](recovery/new_shard_loses_two_disks.md) | partly fixed |
-| recovery | [A recovery discards the shard's pin without saying so](recovery/recovery_discards_pin.md) | open |
 | recovery | [Unreachable voters outlive a recovery](recovery/unreachable_voters_outlive_recovery.md) | partly fixed |
 | replication | [A delayed former leader serves its clients late](replication/delayed_former_leader_resumes_late.md) | partly fixed |
 | replication | [Voters with a slow link or slow disks elected no leader](replication/delayed_voter_elects_no_leader.md) | partly fixed |
@@ -67,11 +44,9 @@
 | routing | [Concurrent creations miss the bound after the catalog's failover](routing/creations_queue_after_catalog_failover.md) | open |
 | routing | [No write of a forwarded flood succeeded](routing/forwarded_flood_fails_all_writes.md) | partly fixed |
 | routing | [A first write takes over 5 s if the catalog's leader keeps pausing](routing/pausing_catalog_leader_delays_first_write.md) | partly fixed |
-| security | [A deleted user read and wrote data behind a partition](security/partitioned_node_accepts_deleted_user.md) | partly fixed |
-| security | [A restricted shard's earlier layers stay in the main backup destination, and nothing reports them](security/restricted_shard_stays_in_main_backup_destination.md) | open |
+| security | [Dropped or restricted data stays in some files](security/r53_purged_data_stays_in_files.md) | partly fixed |
 | storage | [Copies stalled and reads took seconds beyond the cache](storage/copies_stall_reads_beyond_cache.md) | partly fixed |
 | storage | [Large writes delay small ones in a mass expiry](storage/large_writes_stall_writes_in_mass_expiry.md) | open |
-| storage | [A stalled disk left a node's clients without any reply](storage/stalled_disk_suspends_request_deadlines.md) | partly fixed |
 
 ## Closed
 
@@ -98,18 +73,25 @@
 - [A job ran again after a catalog recovery, and overwrote its complete backup](backup/catalog_recovery_overwrites_complete_backup.md)
 - [A catalog recovery resumed a canceled replacement](backup/catalog_recovery_resumes_canceled_replacement.md)
 - [A catalog recovery brought back a deleted schedule, which deleted all backups](backup/catalog_recovery_revives_schedule_and_deletes_backups.md)
+- [A changed index or a lost tombstone made a complete backup unrestorable](backup/changed_index_makes_backup_unrestorable.md)
 - [A throttled check slowed a restore twentyfold](backup/check_and_restore_share_rate_limit.md)
+- [A schedule that was set after an accepted loss was suspended by its own first backup](backup/confirmed_schedule_is_suspended_again.md)
 - [A drop left the incoming shard of a running replacement](backup/drop_leaves_incoming_shard.md)
 - [A scan for changes ignored `--max-rate`](backup/incremental_backup_ignores_rate_limit.md)
 - [An incremental backup from a replica with a lost record was complete](backup/incremental_backup_omits_lost_record.md)
+- [A restore of one shard deleted the lease of a failed restore](backup/inspection_deletes_lease_of_failed_restore.md)
 - [`restore --as` made a concurrent backup incomplete](backup/inspection_makes_backup_incomplete.md)
 - [A trailing slash in the URL left regional layers forever](backup/keep_leaks_restricted_layers_after_other_url.md)
 - [An error with the status 200 ended a listing](backup/listing_error_with_status_200_restores_old_backup.md)
+- [A backup with a manifest above 1 GiB would have been complete and unreadable](backup/oversized_manifest_is_complete.md)
 - [An oversized reply of ONCE broke the backups of its shard](backup/oversized_once_reply_breaks_backup.md)
 - [An earlier release restored a newer backup, and lost lists](backup/previous_release_restores_newer_backup.md)
 - [Retention deleted the last restorable backup in favor of damaged ones](backup/r41_complete_backup_cannot_be_restored.md)
 - [Retention deleted the backup of another cluster's restore](backup/r42_retention_deletes_backup_of_other_restore.md)
 - [A write right after `restore --no-wait` created an empty shard](backup/r43_write_before_reservation_hides_backup.md)
+- [A salvage without the catalog revived a dropped shard, and omitted allowed regions](backup/r58_salvage_misses_drop_and_regions.md)
+- [A restore waited 30 s for a lost permit](backup/r71_restore_waits_for_lost_permit.md)
+- [A shard above 460 GB made every backup to S3 incomplete](backup/r72_large_shard_exceeds_part_count.md)
 - [After a recovery, the same replacement ran a second time](backup/recovered_shard_is_replaced_twice.md)
 - [A recovery reserved the incoming name of an interrupted replacement](backup/recovery_blocks_interrupted_replacement.md)
 - [The outage of one region's destination left a backup without any shard](backup/region_store_outage_fails_all_shards.md)
@@ -124,6 +106,7 @@
 - [A continued restore ignored `--regions`](backup/restore_ignores_regions_when_continued.md)
 - [A restore job loaded shards while other names were not reserved](backup/restore_job_leaves_names_unreserved.md)
 - [A restore job brought back a dropped shard](backup/restore_job_recreates_dropped_shard.md)
+- [A restore of large values takes the voters beyond their memory limit](backup/restore_of_large_values_exceeds_memory_limit.md)
 - [On a slow link, a restore of large values timed out, and live writes failed](backup/restore_of_large_values_times_out.md)
 - [A check or a restore of many layers exceeded the node's memory limit](backup/restore_of_many_layers_exceeds_memory_limit.md)
 - [Saved users could not log in while a restore was loading](backup/restore_refuses_logins_of_admitted_clients.md)
@@ -134,7 +117,10 @@
 - [Retention deleted a backup whose restore the cluster had accepted](backup/retention_deletes_backup_being_restored.md)
 - [Retention in a copied destination deleted the original's regional layers](backup/retention_deletes_regional_layers_of_copied_destination.md)
 - [One incomplete listing made retention destroy all earlier backups](backup/retention_trusts_incomplete_listing.md)
+- [No backup started while `--keep` verified one](backup/retention_verification_blocks_backups.md)
 - [The verification before a deletion slowed a restore](backup/retention_verification_throttles_restore.md)
+- [A rollback of all disks resumed a canceled restore](backup/rollback_of_all_disks_resumes_restore.md)
+- [The S3 client made five wrong assumptions about the service](backup/s3_client_misreads_service.md)
 - [A salvage under writes overflowed a node's stack](backup/salvage_crashes_node.md)
 - [A salvage from a lagging voter omitted a restriction](backup/salvage_ignores_restriction.md)
 - [A salvage omitted the source of an unfinished recovery](backup/salvage_omits_fenced_shard.md)
@@ -177,6 +163,7 @@
 - [A blocked read stayed at a reader without a lease](blocking-reads/tail_waits_at_reader_without_lease.md)
 - [A false TRIMMED error after XDEL and a trim](blocking-reads/trimmed_error_names_deleted_entry.md)
 - [The tails of an unavailable shard delayed those of healthy ones](blocking-reads/unavailable_shard_delays_other_tails.md)
+- [Gigabytes of woken reads stall their shard's writes](blocking-reads/woken_reads_stall_shard_writes.md)
 - [Writes of many keys stalled beside idle tails](blocking-reads/write_of_many_keys_stalls_beside_idle_tails.md)
 - [XTAIL took effect after its reply and after later commands](blocking-reads/xtail_takes_effect_after_later_write.md)
 
@@ -184,10 +171,13 @@
 
 - [A background check reverses `--keep` of a learner](checksums/background_check_reverses_kept_learner.md)
 - [A backup omitted a shard that a damaged catalog replica had lost](checksums/backup_omits_shards_of_damaged_catalog.md)
+- [A backup could open a state that had just read damage](checksums/backup_snapshot_ignores_read_damage.md)
 - [A catch-up gave a damaged replica a second vote](checksums/catch_up_copies_damage.md)
+- [One changed bit in a record's index made a resumed cache serve an overwritten value](checksums/changed_index_makes_cache_stale.md)
 - [A check repairs nothing across a cut link](checksums/check_cannot_quarantine_across_cut_link.md)
 - [A check reported "equal" beside a damaged learner that it had not reached](checksums/check_ignores_silent_quarantined_learner.md)
 - [A repeated check forgot which replica was confirmed](checksums/check_quarantines_confirmed_voter.md)
+- [Damage in an archive or in the leader stopped a shard with intact replicas](checksums/damaged_archive_stops_intact_shard.md)
 - [A damaged learner stopped three intact voters](checksums/damaged_learner_stops_intact_voters.md)
 - [A write that read a damaged record crashed its node at every start](checksums/damaged_record_crashes_node_forever.md)
 - [A delta spread the effect of a damaged record](checksums/delta_spreads_derived_damage.md)
@@ -196,9 +186,11 @@
 - [A blocked rebuild was blamed on disk space](checksums/keep_blames_disk_for_silent_voter.md)
 - [`--keep` cannot replace a kept replica that is lost](checksums/keep_cannot_replace_lost_kept_replica.md)
 - [`shard check --keep` failed its second rebuild](checksums/keep_fails_second_rebuild.md)
+- [A stalled scan made a check outvote an intact replica](checksums/late_scan_outvotes_intact_replica.md)
 - [One damaged voter and an ordinary move stopped a shard](checksums/move_beside_damaged_voter_stops_shard.md)
 - [A move gave a damaged replica a second vote](checksums/move_gives_damaged_replica_second_vote.md)
 - [A new learner reverses `--keep`](checksums/new_learner_reverses_keep.md)
+- [A bug in one command would have quarantined all replicas of its shard](checksums/panic_quarantines_all_replicas.md)
 - [The return of a voter reads the whole shard on every member](checksums/promotion_reads_whole_shard.md)
 - [A quarantined replica's id selected a replica of a later shard](checksums/quarantine_id_selects_later_incarnation.md)
 - [A quarantined replica became the leader, or the source of a running copy](checksums/quarantined_replica_leads_or_is_copied.md)
@@ -216,9 +208,14 @@
 ### clients
 
 - [A blocked read kept the memory of its watched keys](clients/blocked_read_with_watch_keeps_buffer_budget.md)
+- [BullMQ fails every job once removeOnComplete meets 20,000 surplus jobs](clients/bullmq_completion_exceeds_script_limit.md)
 - [BullMQ stores successful jobs as failed after a short partition](clients/bullmq_fails_successful_jobs_in_partition.md)
 - [A Celery chord never finished if a task returned 1 KB](clients/celery_chord_hangs_on_result_above_one_kib.md)
+- [A Celery task with a result above 2 MiB stays PENDING forever](clients/celery_loses_result_above_two_mib.md)
+- [A planned restart makes Celery lose accepted tasks](clients/celery_loses_tasks_in_planned_restart.md)
+- [Idle Celery workers exit in a failover](clients/celery_workers_exit_in_failover.md)
 - [channels_redis delivered nothing to a group of 20 users](clients/channels_redis_fails_for_groups_of_twenty.md)
+- [Django's channels_redis loses a connected user's messages whenever other users disconnect](clients/channels_redis_loses_messages_when_users_leave.md)
 - [The chat event stream missed a post that followed its 200](clients/chat_event_stream_misses_later_post.md)
 - [Accepted posts made the chat history fail](clients/chat_history_exceeds_reply_limit.md)
 - [The chat event stream sent `reset` at every reconnection](clients/chat_reset_event_repeats_forever.md)
@@ -242,6 +239,7 @@
 - [One publisher's messages arrived out of order](clients/go_client_reorders_published_messages.md)
 - [An applied block returned a plain error](clients/go_client_reports_applied_block_as_failed.md)
 - [The Go client reported an applied script as not applied](clients/go_client_reports_applied_script_as_unavailable.md)
+- [The Go client reports an applied ACL SETUSER as not applied](clients/go_client_reports_applied_setuser_as_unavailable.md)
 - [The Go client retried a local error for 20 s](clients/go_client_retries_small_buffer.md)
 - [With short contexts, the Go client never left a silent node](clients/go_client_short_deadline_never_fails_over.md)
 - [With short contexts, the Go client stayed in an isolated region](clients/go_client_short_deadline_stays_in_isolated_region.md)
@@ -250,27 +248,38 @@
 - [With a token, the Go client reported a false condition as an unknown outcome](clients/go_failed_condition_with_token_is_unknown.md)
 - [One forbidden tail ended all tails of a Go client](clients/go_forbidden_tail_ends_other_tails.md)
 - [A Go client's message overtook that of its earlier block](clients/go_message_overtakes_message_of_block.md)
+- [The Go client's subscriptions and messages stay at an isolated node](clients/go_messages_stay_at_isolated_node.md)
 - [The Go client's pipeline ran a script without keys out of order](clients/go_pipeline_reorders_keyless_script.md)
 - [A publishing Go client stayed in an isolated region](clients/go_publish_keeps_client_in_isolated_region.md)
 - [A Go client that only published never left an isolated region](clients/go_publisher_stays_in_isolated_region.md)
 - [A go-redis ClusterClient stays at a silent node for a minute](clients/go_redis_cluster_stays_at_dead_node.md)
 - [Revoking one channel ended all channels of a Go subscription](clients/go_revoked_channel_ends_permitted_subscriptions.md)
 - [A subscription alternated between two paused nodes](clients/go_subscription_cycles_between_silent_nodes.md)
+- [A Go subscription that fails over to a full node never resumes](clients/go_subscription_ends_silently_at_full_node.md)
 - [A subscription lost messages without an error](clients/go_subscription_fails_over_without_error.md)
 - [A subscription lost all its channels at a failover](clients/go_subscription_loses_all_channels_at_failover.md)
+- [A Go subscription never leaves a node that refuses its login](clients/go_subscription_of_named_user_stays_at_cut_off_node.md)
 - [A Go subscription of a restricted user never left an isolated region](clients/go_subscription_of_restricted_user_stays_in_isolated_region.md)
 - [A subscription got messages twice after a failover](clients/go_subscription_repeats_messages_after_failover.md)
 - [A Go subscription stayed in an isolated region](clients/go_subscription_stays_in_isolated_region.md)
+- [A Go subscription that has failed over never leaves an isolated region](clients/go_subscription_stays_in_isolated_second_region.md)
+- [A Go subscription whose user lacks TIME leaves an isolated region late](clients/go_subscription_without_time_permission_stays_isolated.md)
 - [A tail of large entries ended after a failover](clients/go_tail_of_large_entries_ends_after_failover.md)
+- [After a reload of HAProxy, the earlier sessions of a silent node never end](clients/haproxy_reload_keeps_sessions_of_silent_node.md)
 - [Behind HAProxy with TLS, a paused node's write overwrites a later one](clients/haproxy_tls_check_lets_paused_write_overtake.md)
 - [Held writes were reordered across a slot change](clients/held_writes_reorder_across_slot_change.md)
+- [Hocuspocus loses one of two edits that are saved in two regions within half a second](clients/hocuspocus_discards_concurrent_edit.md)
+- [Hocuspocus silently discards the edits of documents that are closed during a failover](clients/hocuspocus_discards_edits_in_failover.md)
 - [An idle ioredis Cluster fails its next commands after its master has restarted](clients/idle_ioredis_cluster_fails_after_planned_restart.md)
 - [ioredis overwrote a write after its idle connection was closed](clients/idle_watch_is_closed_and_ioredis_overwrites.md)
 - [An import copied the outdated data of a disconnected replica](clients/import_accepts_disconnected_replica.md)
+- [An import's check makes a source with noeviction refuse writes](clients/import_check_makes_source_refuse_writes.md)
 - [An import gave a changed small hash a state that it never had](clients/import_drops_fields_of_changed_hash.md)
 - [An import made its source evict keys, and reported success](clients/import_evicts_source_keys.md)
+- [An import's check makes a source with compact values evict keys](clients/import_evicts_source_with_compact_values.md)
 - [A large sorted set could not be imported](clients/import_fails_on_large_sorted_set.md)
 - [An import left a hash visible in part, and never finished](clients/import_leaves_partial_hash.md)
+- [An import succeeds although a shard was replaced during its run](clients/import_misses_shard_replaced_during_run.md)
 - [An import omitted unchanged keys after a restart of its source](clients/import_omits_keys_after_source_restart.md)
 - [A resumed import omitted the keys of a shard that was dropped meanwhile](clients/import_resumes_into_replaced_shard.md)
 - [Commands of ioredis 5 hang after a restart](clients/ioredis_5_commands_hang_after_planned_restart.md)
@@ -305,17 +314,24 @@
 - [A second WATCH of node-redis hides a lost one](clients/node_redis_second_watch_hides_lost_watch.md)
 - [An open WATCH fails the first block of new cluster clients](clients/open_watch_fails_new_cluster_clients.md)
 - [A peer's restart refuses a standalone client's held writes](clients/peer_restart_refuses_held_standalone_writes.md)
+- [An import overwrites a client's acknowledged write](clients/r92_import_overwrites_client_write.md)
 - [An ioredis Cluster that reconnects loses its WATCH](clients/reconnecting_ioredis_cluster_loses_watch.md)
 - [A redis-py cluster's blocks stay at a dead node](clients/redis_py_cluster_blocks_stay_at_dead_node.md)
 - [redis-py's cluster pipeline applies a write twice](clients/redis_py_cluster_pipeline_applies_write_twice.md)
+- [redis-py's transaction() applies a write twice with the guide's configuration](clients/redis_py_transaction_applies_twice.md)
+- [A resumed import creates a dropped shard in the wrong region](clients/resumed_import_ignores_home_of_dropped_shard.md)
+- [A resumed import from a resynchronized replica prints no warning](clients/resumed_import_misses_resynchronized_replica.md)
 - [A resumed import counted a skipped key as imported](clients/resumed_import_reports_skipped_key_as_imported.md)
 - [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](clients/scale_reads_overtake_writes_after_node_stops.md)
 - [A second WATCH hides a lost one](clients/second_watch_hides_lost_watch.md)
 - [XREAD BLOCK of ioredis fails in a failover](clients/shared_xread_block_fails_in_failover.md)
 - [Sidekiq lost every failed job above 1 KiB](clients/sidekiq_loses_failed_jobs_above_one_kib.md)
 - [A pause of 0.8 s reordered the writes of an ioredis Cluster](clients/slot_map_names_substitute_before_pause_limit.md)
+- [The guide's recipe for large documents exceeds the work limit from about 16 MiB](clients/snapshot_recipe_exceeds_work_limit.md)
 - [Socket.IO lost a room that a user left and joined again at once](clients/socket_io_loses_room_after_quick_rejoin.md)
 - [Socket.IO lost the broadcasts to rooms with braces](clients/socket_io_loses_rooms_with_braces.md)
+- [Socket.IO reports a connection as recovered, although it has lost broadcasts](clients/socket_io_recovery_loses_broadcasts.md)
+- [A Socket.IO client needs 25 to 41 s to reconnect while another region broadcasts](clients/socket_io_recovery_stalls_beside_broadcasts.md)
 - [A Socket.IO server exited during a failover](clients/socket_io_server_exits_in_failover.md)
 - [Socket.IO's Redis Streams adapter loses broadcasts](clients/socket_io_streams_adapter_loses_broadcasts.md)
 - [Socket.IO's Streams adapter missed its first broadcast](clients/socket_io_streams_adapter_loses_first_broadcast.md)
@@ -331,9 +347,11 @@
 - [An ioredis Cluster without a library name keeps losing WATCH after a restart](clients/unnamed_ioredis_cluster_routes_randomly.md)
 - [A shard refused every retry of a block for a minute](clients/watch_mark_refuses_blocks_for_a_minute.md)
 - [WATCH missed a key that was deleted and created again](clients/watch_misses_recreated_key.md)
+- [After a partition, the write of a closed session overwrites its client's later write](clients/write_of_closed_session_overtakes_after_partition.md)
 
 ### clocks
 
+- [After an outage of its time server, a node no longer notices that `chronyd` is stale](clocks/chronyd_outage_disables_staleness_check.md)
 - [A cold start adopted the time of half of the regions](clocks/cold_start_adopts_time_of_half_the_regions.md)
 - [Wrong clocks on a few nodes moved cluster time](clocks/few_wrong_nodes_move_cluster_time.md)
 - [The clocks of one location moved cluster time](clocks/one_location_moves_cluster_time.md)
@@ -349,12 +367,17 @@
 - [Waiters of one node are served out of their order of arrival](commands/blocked_pops_run_out_of_arrival_order.md)
 - [A busy connection refused writes without end after a pause](commands/busy_connection_refuses_writes_after_pause.md)
 - [A closed or killed connection keeps popping](commands/closed_connection_keeps_popping.md)
+- [Costly scripts stop all pops of their shard](commands/costly_writes_starve_pops.md)
 - [A waiter that disconnects behind pipelined input takes an element](commands/disconnect_behind_pipelined_input_loses_element.md)
 - [Full client buffers discard popped elements](commands/full_client_buffers_discard_popped_elements.md)
 - [Waiting consumers of a group get large entries one at a time](commands/group_waiters_receive_large_entries_serially.md)
+- [A partition of over a minute loses the element of a pop](commands/idle_session_loses_result_of_pop.md)
 - [Large pops in two shards throttled the small pops of a third](commands/large_pops_throttle_other_shards.md)
 - [Local reads waited for writes to other fields](commands/local_reads_wait_for_other_fields.md)
+- [Lost attempts of pops fill the write window of a link](commands/lost_pop_attempts_block_link.md)
+- [A move of its shard loses the element of an unresolved pop](commands/move_loses_result_of_pop.md)
 - [`ONCE` blocks with a collection read are refused](commands/once_blocks_with_reads_are_refused.md)
+- [A node's pause loses a pop in flight, although its client is connected](commands/pause_loses_pop_in_flight.md)
 - [Unread replies of pipelined pops exceed the memory limit](commands/pipelined_pops_exceed_memory_limit.md)
 - [A planned stop loses the elements of pipelined pops](commands/planned_stop_loses_pipelined_pops.md)
 - [A slow commit loses large pops that follow small ones](commands/polled_queue_loses_large_pops.md)
@@ -362,11 +385,17 @@
 - [A stream that one block created twice repeated its generated id](commands/r46_recreated_stream_repeats_id.md)
 - [A recreated stream started below the ids that a script had generated](commands/recreated_stream_starts_below_script_ids.md)
 - [A repeated write reported "not applied" although it was](commands/repeat_with_token_reports_not_applied.md)
+- [A ONCE block is applied twice across restore --replace](commands/replacement_discards_once_tokens.md)
 - [A resumed node applied writes that their clients had repeated elsewhere](commands/resumed_node_replays_acknowledged_write.md)
 - [A second pause hid the first from connections in the listener's queue](commands/second_pause_hides_first_from_queued_connections.md)
+- [At the size limit, the repeat of an applied ONCE block got "not applied"](commands/size_limit_hides_once_reply.md)
 - [Small `ONCE` blocks with a read are refused on empty disks](commands/small_once_blocks_with_read_are_refused.md)
+- [Small writes evict the result of an unresolved pop](commands/small_writes_evict_result_of_pop.md)
 - [SRANDMEMBER repeated its reply within a millisecond](commands/srandmember_repeats_within_millisecond.md)
+- [A pop whose node has no session in the shard is repeated forever](commands/stale_base_repeats_pop_forever.md)
 - [One stalled waiter stops the deliveries to all waiters of its key](commands/stalled_waiter_blocks_other_waiters.md)
+- [At the size limit, a pop with a lost attempt never ends](commands/unresolved_pop_blocks_deletions_of_full_shard.md)
+- [Unresolved pops hold client buffers and admission for a whole outage](commands/unresolved_pops_hold_client_buffers.md)
 - [XREADGROUP built replies of 23 MB](commands/xreadgroup_exceeds_reply_limit.md)
 
 ### disk-space
@@ -422,7 +451,9 @@
 
 - [A low change limit cut the handoffs of a shutdown](operations/change_limit_cuts_shutdown_handoffs.md)
 - [Changed addresses never spread](operations/changed_addresses_never_spread.md)
+- [The dashboard's busiest shards omitted one that every region reads](operations/dashboard_ranks_pairs_of_shard_and_region.md)
 - [One delayed region kept all restarted nodes from being ready](operations/delayed_region_delays_readiness.md)
+- [A pinned shard that a cut link had displaced was shown as settled](operations/displaced_pin_shown_as_settled.md)
 - [A draining region was reported as down](operations/draining_region_reported_down.md)
 - [A graceful stop failed a request that created a shard](operations/graceful_stop_fails_creation.md)
 - [Init hung after a restart](operations/init_hangs_after_restart.md)
@@ -443,6 +474,7 @@
 - [/readyz released the last copy of a shard](operations/readyz_releases_last_copy.md)
 - [A removal gave up the disk of a node that failed at its start](operations/region_remove_gives_up_failed_node.md)
 - [A release ended another tool's reservation](operations/release_ends_other_reservation.md)
+- [A removal that ended beside a failed node left the cluster in need of an accepted loss](operations/removal_beside_failed_node_needs_accepted_loss.md)
 - [Removing a lost node left two regions](operations/remove_lost_node_leaves_two_regions.md)
 - [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md)
 - [A restarted removed node did not exit after a recovery](operations/restarted_removed_node_never_exits.md)
@@ -451,6 +483,7 @@
 - [A returning replica never learned of its removal](operations/stale_replica_blocks_readyz.md)
 - [With a stalled disk, a planned stop took over 20 s](operations/stalled_disk_delays_planned_stop.md)
 - [Stalled requests without a password blocked the admin port](operations/stalled_requests_block_admin_port.md)
+- [`status` and the dashboard advised a recovery behind a partition](operations/status_advises_recovery_behind_partition.md)
 - [`status` omitted a removed node that stayed for its archive](operations/status_omits_removed_node.md)
 - [Cluster clients stayed at a node that no member could dial](operations/undialable_node_is_admitted.md)
 - [A voter swap made the removal of a region fail for lack of space](operations/voter_swap_refuses_region_removal.md)
@@ -460,22 +493,28 @@
 
 - [The pacing of a backlog delayed a failover](overload/backlog_pacing_delays_failover.md)
 - [STORE commands of busy shards starved other shards](overload/busy_stores_starve_other_shards.md)
+- [A cache behind a slow link stopped the home region's writes every 5 s](overload/cache_behind_slow_link_stalls_writes.md)
 - [The updates of leased caches saturated a link](overload/cache_updates_saturate_link.md)
 - [One pipeline of costly commands stopped its shard's writes for minutes](overload/costly_entries_outlast_their_load.md)
 - [Pipelined SUNIONSTORE commands blocked a shard for minutes](overload/costly_writes_block_shard_for_minutes.md)
 - [A distant cache kept the write window at its minimum](overload/distant_cache_shrinks_write_window.md)
 - [A flood hid the leader of a quiet shard](overload/flood_hides_leader_of_quiet_shard.md)
+- [A flood of forwarded reads succeeded at a fifth of the link's capacity](overload/forwarded_read_flood_wastes_link.md)
 - [The results of one pipeline blocked a link](overload/large_write_replies_block_link.md)
 - [A large write starved other shards](overload/large_write_starves_other_shards.md)
+- [Writes whose replies hold the largest values exceed a small memory limit](overload/largest_replies_exceed_memory_limit.md)
 - [A learner's backlog on a slow link failed all requests of its region](overload/learner_backlog_stops_all_requests_of_region.md)
+- [A mass arrival at small shards made 15% of the home region's writes fail](overload/mass_arrival_fails_writes_of_home_region.md)
 - [A new learner's backlog flooded its link](overload/new_learner_backlog_floods_link.md)
 - [Prefills took 30% of a busy link from live replication](overload/prefill_starves_live_replication.md)
 - [Pushes to new caches ignored the load of their link](overload/pushes_use_budget_of_opposite_direction.md)
+- [The failure of one node congested the links for as long as it was down](overload/r61_failure_of_one_node_congests_links.md)
 - [Each refused client connection leaked a descriptor](overload/refused_connections_leak_descriptors.md)
 - [One pipeline of slow reads blocked a node's large writes](overload/slow_reads_hold_input_permit.md)
 - [Connections that stalled inside MULTI kept the buffer budget](overload/stalled_blocks_hold_buffer_budget.md)
 - [Stalled blocks kept the client buffers](overload/stalled_blocks_keep_buffer_budget.md)
 - [Writes with large unread replies exceeded the memory bound](overload/unread_replies_exceed_memory_bound.md)
+- [Hints for users who never came made 30% of the home region's writes fail](overload/wrong_hints_fail_writes_of_home_region.md)
 
 ### placement
 
@@ -505,6 +544,8 @@
 - [Writes and messages that alternate between shards are delayed without bound](pubsub/alternating_publishes_delay_writes_without_bound.md)
 - [The message of a block without keys precedes an earlier write](pubsub/block_message_precedes_pipelined_write.md)
 - [PUBLISH reaches nobody just after a region gets slot owners again](pubsub/canceled_region_removal_loses_messages.md)
+- [Celery's get() waits forever for a finished task](pubsub/celery_get_misses_finished_result.md)
+- [A message just after an unconfirmed subscription is missed](pubsub/channels_pubsub_misses_message_after_join.md)
 - [Commands overtook an earlier SUBSCRIBE](pubsub/commands_overtake_subscribe.md)
 - [A restarted node confirmed a subscription that got no messages](pubsub/confirmed_subscription_misses_messages_after_restart.md)
 - [A cut link lost the messages of a third region](pubsub/cut_link_loses_messages_of_third_region.md)
@@ -541,6 +582,7 @@
 ### recovery
 
 - [An archive deleted records of a copy that a restart took for complete](recovery/archive_deletes_records_of_retained_copy.md)
+- [After a catalog recovery during a replacement's switch, the name read as empty](recovery/catalog_recovery_during_switch_empties_name.md)
 - [A catalog recovery lost the count of reserved names](recovery/catalog_recovery_hides_reserved_names.md)
 - [A catalog recovery ignored an old copy of a name that was once dropped](recovery/catalog_recovery_ignores_copy_of_format_3.md)
 - [A catalog recovery replayed a drop that an accepted loss had discarded](recovery/catalog_recovery_replays_discarded_drop.md)
@@ -566,6 +608,7 @@
 - [`sunkv recover` omits a shard whose last replica has missed a replacement](recovery/recover_omits_renamed_shards.md)
 - [`sunkv recover` deleted a newer archive without `--force`](recovery/recover_without_force_deletes_newer_archive.md)
 - [`sunkv recover` gave up a silent voter without `--force`](recovery/recover_without_force_skips_silent_voter.md)
+- [A recovery discarded the shard's pin](recovery/recovery_discards_pin.md)
 - [A recovery fenced a shard that had regained its quorum](recovery/recovery_fences_shard_with_regained_quorum.md)
 - [A repeated recovery denied that a copy exists](recovery/recovery_forgets_predecessor.md)
 - [A recovery loaded a voter that returned during its fence without comparing it](recovery/recovery_loads_uncompared_late_source.md)
@@ -683,6 +726,7 @@
 - [EVALSHA ran without cluster time, so two clients held one lock](scripts/evalsha_ignores_missing_cluster_time.md)
 - [Pipelined scripts filled the disks of all replicas](scripts/pipelined_scripts_fill_all_disks.md)
 - [Before finalizing, a block ran a script that EVAL refused](scripts/refused_script_runs_in_block_before_finalize.md)
+- [A short script with score ranges stops its shard for 18 s](scripts/score_ranges_in_script_stall_shard.md)
 - [Scripts that waited for a memory permit stalled the reads of other shards](scripts/script_permit_stalls_reads_of_other_shards.md)
 - [math.random repeated within a millisecond in reading scripts](scripts/script_random_repeats_within_millisecond.md)
 - [One script kept 2 GB of stacks alive on every replica](scripts/script_retains_gigabytes_of_stacks.md)
@@ -694,17 +738,24 @@
 
 ### security
 
+- [An acknowledged `ACL SETUSER name off` was lost](security/acknowledged_revocation_is_lost.md)
 - [All nodes share one key](security/all_nodes_share_one_key.md)
+- [The audit log omitted cross-origin requests, and parts of shard names](security/audit_log_omits_details.md)
 - [`sunkv certs` failed in a user namespace that does not map its group](security/certs_fails_with_unmapped_group.md)
 - [Other local users could read the data files](security/data_files_readable_by_other_users.md)
 - [A failed renewal erased the client password](security/failed_renewal_erases_client_password.md)
 - [With `--insecure`, the admin API allowed DNS rebinding](security/insecure_admin_allows_dns_rebinding.md)
 - [A misspelled subcommand in a denial was accepted](security/misspelled_subcommand_denial_is_accepted.md)
 - [A repeated ONCE block returned a script's reply to another user](security/once_reply_bypasses_script_permissions.md)
+- [A deleted user read and wrote data behind a partition](security/partitioned_node_accepts_deleted_user.md)
+- [A paused or cut-off node brought back a deleted user](security/paused_node_revives_deleted_user.md)
+- [The audit log can lack records, and its admin user is unverified](security/r57_audit_log_can_lack_records.md)
 - [A renewal by root changed the owner of the files](security/renewal_changes_owner_of_certificate_files.md)
 - [A node on a replaced disk answered a valid login with WRONGPASS](security/replaced_node_refuses_valid_password.md)
+- [A restricted shard's earlier layers stayed in the main backup destination](security/restricted_shard_stays_in_main_backup_destination.md)
 - [A tail of the default user survives AUTH as another user](security/tail_of_default_user_survives_auth.md)
 - [The audit log had the password of an invalid ACL SETUSER](security/unconfirmed_setuser_logs_password.md)
+- [A read-only user created shards with `WATCH`](security/watch_of_read_only_user_creates_shard.md)
 
 ### storage
 
@@ -717,6 +768,7 @@
 - [Maintenance fell behind expiring fields and stored sets](storage/maintenance_falls_behind_fields_and_stores.md)
 - [Maintenance fell behind a hot shard](storage/maintenance_falls_behind_hot_shard.md)
 - [Maintenance fell behind periodic bursts of writes](storage/maintenance_falls_behind_periodic_bursts.md)
+- [A node whose disk stalled on one read never exited](storage/one_stalled_read_never_stops_node.md)
 - [A node that took a new id never erased dropped data](storage/open_snapshot_stops_purges.md)
 - [A merge that had paused for disk space never resumed](storage/paused_merge_never_resumes.md)
 - [Reading ahead executed entries that the work limit skips](storage/read_ahead_executes_skipped_entries.md)
@@ -724,6 +776,7 @@
 - [A small `STORE` command delayed writes in a mass expiry](storage/small_store_command_stalls_writes_in_mass_expiry.md)
 - [A stalled disk blocked the watchdog](storage/stalled_disk_blocks_watchdog.md)
 - [A read from a stalled disk ignored its deadline](storage/stalled_disk_read_ignores_deadline.md)
+- [A stalled disk left a node's clients without any reply](storage/stalled_disk_suspends_request_deadlines.md)
 - [A node whose disk stalled only reads kept its leases](storage/stalled_reads_keep_lease.md)
 - [A spool that did not fit kept its node below the reserve](storage/stalled_spool_blocks_writes.md)
 - [Tombstones kept deleted members on the disk](storage/tombstones_keep_deleted_members.md)
