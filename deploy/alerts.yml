@@ -75,6 +75,11 @@ groups:
         expr: sunkv_warning{code="replicas_archived"} == 1
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps the records of a replica that differed or was replaced without a comparison. See replicas_archived in sunkv status."}
+      - alert: SunkvReplicasUnverified
+        expr: sunkv_warning{code="replicas_unverified"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has voters that no independent replica has confirmed. See replicas_unverified in sunkv status."}
       - alert: SunkvStagingLate
         expr: sum(sunkv_staging_late_shards) > 0
         for: 30m

@@ -56,4 +56,7 @@ type ChecksumStats struct {
 	DivergentName   string `json:"divergent_name,omitempty"`
 	// UnsummedCount is the number of the node's replicas whose record sum is not established yet.
 	UnsummedCount int `json:"unsummed_count"`
+	// UnverifiedCount of the node's voters, such as that of UnverifiedName, stay unverified until an operator keeps a replica.
+	UnverifiedCount int    `json:"unverified_count"`
+	UnverifiedName  string `json:"unverified_name,omitempty"`
 }

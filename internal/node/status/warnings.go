@@ -106,6 +106,11 @@ var nodeChecks = []nodeCheck{
 		return formatIf(stats.DivergentCount > 0, "has found %s whose replicas hold different records, such as %q: see sunkv shard check",
 			formatShardCount(stats.DivergentCount), stats.DivergentName)
 	}},
+	{"replicas_unverified", func(r *adminapi.NodeReport) string {
+		stats := r.Stats.Checksums
+		return formatIf(stats.UnverifiedCount > 0, "has voters of %s that may all be copies of one replica, such as %q: see sunkv shard check",
+			formatShardCount(stats.UnverifiedCount), stats.UnverifiedName)
+	}},
 	{"replicas_archived", func(r *adminapi.NodeReport) string {
 		stats := r.Stats.Archives
 		return formatIf(stats.Count > 0, "holds %s with %s of replicas that differed or were replaced without a comparison, such as %s of shard %q: see sunkv backup --archive, and sunkv shard delete-archive",

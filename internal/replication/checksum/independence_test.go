@@ -146,6 +146,9 @@ func TestVotersWithOneSourceAreVerifiedOnlyWithKeepNode(t *testing.T) {
 			if actual := node.Staging.IsUnverified(f.id); actual != expected {
 				t.Fatalf("IsUnverified on %s is %t, expected %t", node.Self.Name, actual, expected)
 			}
+			if stats := node.Checksum.Stats(); (stats.UnverifiedName == "a") != expected {
+				t.Fatalf("%s reports %+v, expected the shard a as unverified: %t", node.Self.Name, stats, expected)
+			}
 		}
 	}
 	f.runCheck("", adminapi.CheckUnverified)

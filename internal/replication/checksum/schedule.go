@@ -44,6 +44,8 @@ type schedule struct {
 	unsummedShards map[shard.ID]bool
 	// unverifiableShards holds those whose check has ended as adminapi.CheckUnverified, which a repetition cannot change.
 	unverifiableShards map[shard.ID]bool
+	// unconfirmedShards holds the unverified local voters beside an uncompared former one, with their shard's name.
+	unconfirmedShards map[shard.ID]string
 	// scannedShards holds the unverified replicas for which a check was queued.
 	scannedShards map[shard.ID]bool
 }
@@ -56,6 +58,7 @@ func (s *schedule) start(service *Service) {
 		establishments: newCheckQueue(service, establishmentCount),
 		repairs:        newCheckQueue(service, 1),
 		changedShards:  map[shard.ID]bool{}, unsummedShards: map[shard.ID]bool{}, unverifiableShards: map[shard.ID]bool{}, scannedShards: map[shard.ID]bool{},
+		unconfirmedShards: map[shard.ID]string{},
 	}
 	s.cursor = s.computeCursor()
 	s.timer.Reset(scanInterval)
@@ -115,14 +118,21 @@ func (s *schedule) queueDueShards() {
 
 // trackShard follows a change of a local replica, such as an installation or an election.
 func (s *schedule) trackShard(id shard.ID) {
-	if status, exists := s.service.config.Host.Status(id); exists && !status.HasRecordSum {
+	config := s.service.config
+	status, exists := config.Host.Status(id)
+	if config.Copier.IsUnverified(id) && status.Config.FindNode(config.Topology.Self().ID).IsVoter() && status.Config.HasUncomparedFormerVoter() {
+		s.unconfirmedShards[id] = string(status.Config.Name)
+	} else {
+		delete(s.unconfirmedShards, id)
+	}
+	if exists && !status.HasRecordSum {
 		s.unsummedShards[id] = true
 	} else {
 		delete(s.unsummedShards, id)
 		delete(s.unverifiableShards, id)
 	}
 	s.service.requireHashes(id)
-	if !s.unsummedShards[id] && !s.service.config.Copier.IsUnverified(id) {
+	if !s.unsummedShards[id] && !config.Copier.IsUnverified(id) {
 		delete(s.scannedShards, id)
 		return
 	}

@@ -182,6 +182,9 @@ func (s *Service) Stats() adminapi.ChecksumStats {
 	if stats.DivergentCount = len(s.divergent); stats.DivergentCount > 0 {
 		stats.DivergentName = slices.Min(slices.Collect(maps.Keys(s.divergent)))
 	}
+	if stats.UnverifiedCount = len(s.schedule.unconfirmedShards); stats.UnverifiedCount > 0 {
+		stats.UnverifiedName = slices.Min(slices.Collect(maps.Values(s.schedule.unconfirmedShards)))
+	}
 	return stats
 }
 
