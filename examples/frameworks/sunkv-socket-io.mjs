@@ -1,9 +1,10 @@
 // Socket.IO's Redis Streams adapter with a connection state recovery that works between regions. See docs/guide/frameworks.md.
+import { setTimeout as sleep } from 'node:timers/promises';
 import { deserialize, serialize } from 'node:v8';
 import { createAdapter } from '@socket.io/redis-streams-adapter';
 import { MessageType } from 'socket.io-adapter';
 
-const EVENT_PACKET_TYPE = 2;
+const EVENT_PACKET_TYPE = 2, RETRY_INTERVAL_MS = 200;
 
 function isRecoverable({ packet, opts }) {
   return packet.type === EVENT_PACKET_TYPE && packet.id === undefined && opts.flags?.volatile === undefined;
@@ -11,6 +12,29 @@ function isRecoverable({ packet, opts }) {
 
 function isAddressedTo(rooms, { opts }) {
   return (opts.rooms.length === 0 || rooms.some((room) => opts.rooms.includes(room))) && !rooms.some((room) => opts.except.includes(room));
+}
+
+async function readLastID(client, streamName) {
+  for (; client.status !== 'end'; await sleep(RETRY_INTERVAL_MS)) {
+    const entries = await client.xrevrange(streamName, '+', '-', 'COUNT', 1).catch((error) => console.error(`cannot read ${streamName}:`, error));
+    if (entries) return entries[0]?.[0] ?? '0-0';
+  }
+  return '$';
+}
+
+/** Makes the library read from an id that precedes its first XADD. It would read from $, and skip the entries that are added during a reconnect. */
+function wrapClient(client) {
+  const startIDs = new Map();
+  const getStartID = (streamName) => startIDs.get(streamName) ?? startIDs.set(streamName, readLastID(client, streamName)).get(streamName);
+  const overrides = {
+    xadd: (words) => getStartID(words[0]).then(() => client.xadd(words)),
+    duplicate() {
+      const reader = client.duplicate(), xread = reader.xread.bind(reader);
+      reader.xread = async (...words) => xread(...words.slice(0, -1), words.at(-1) === '$' ? await getStartID(words.at(-2)) : words.at(-1));
+      return reader;
+    },
+  };
+  return new Proxy(client, { get: (_, name) => Object.hasOwn(overrides, name) ? overrides[name] : (client[name]?.bind?.(client) ?? client[name]) });
 }
 
 /**
@@ -21,23 +45,29 @@ function isAddressedTo(rooms, { opts }) {
  */
 export function createRecoveryAdapter(client, options = {}) {
   const { maxLen = 10_000, sessionKeyPrefix = 'sio:session:' } = options;
-  const createStreamsAdapter = createAdapter(client, options);
+  const createStreamsAdapter = createAdapter(wrapClient(client), options);
   return function (namespace) {
     const adapter = createStreamsAdapter(namespace);
-    const { broadcast, onMessage } = Object.getPrototypeOf(adapter);
+    const library = Object.getPrototypeOf(adapter);
     const history = [];
 
-    adapter.broadcast = async (packet, opts) => {
-      if (opts.flags?.local) return broadcast.call(adapter, packet, opts);
-      const data = { packet, opts: { rooms: [...opts.rooms], except: [...opts.except], flags: opts.flags } };
-      await adapter.publishAndReturnOffset({ type: MessageType.BROADCAST, data }).catch((error) => console.error('a broadcast may be lost:', error));
+    // These only append to the stream. The library would apply them as soon as XADD replies.
+    const appendMessage = async (type, opts, fields, applyLocally) => {
+      if (opts.flags?.local) return applyLocally();
+      const data = { ...fields, opts: { rooms: [...opts.rooms], except: [...opts.except], flags: opts.flags } };
+      await adapter.publishAndReturnOffset({ type, data }).catch((error) => console.error('a broadcast may be lost:', error));
     };
+    adapter.broadcast = (packet, opts) => appendMessage(MessageType.BROADCAST, opts, { packet }, () => library.broadcast.call(adapter, packet, opts));
+    adapter.addSockets = (opts, rooms) => appendMessage(MessageType.SOCKETS_JOIN, opts, { rooms }, () => library.addSockets.call(adapter, opts, rooms));
+    adapter.delSockets = (opts, rooms) => appendMessage(MessageType.SOCKETS_LEAVE, opts, { rooms }, () => library.delSockets.call(adapter, opts, rooms));
+    adapter.disconnectSockets = (opts, close) =>
+      appendMessage(MessageType.DISCONNECT_SOCKETS, opts, { close }, () => library.disconnectSockets.call(adapter, opts, close));
 
     adapter.onMessage = (message, offset) => {
-      if (message.type !== MessageType.BROADCAST || !offset) return onMessage.call(adapter, message, offset);
-      // The library ignores messages with its own uid. It appends offset to the packet's data.
-      onMessage.call(adapter, { ...message, uid: '' }, offset);
-      if (isRecoverable(message.data) && history.push({ offset, ...message.data }) > maxLen) history.shift();
+      // Only the stream's messages have an offset. The library ignores its own uid, and appends offset to a packet's data.
+      library.onMessage.call(adapter, offset ? { ...message, uid: '' } : message, offset);
+      if (!offset || message.type !== MessageType.BROADCAST || !isRecoverable(message.data)) return;
+      if (history.push({ offset, ...message.data }) > maxLen) history.shift();
     };
 
     adapter.persistSession = (session) => {

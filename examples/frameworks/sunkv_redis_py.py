@@ -2,25 +2,27 @@
 
 import secrets
 import time
+from contextlib import suppress
 
 import redis
-from redis.exceptions import AuthenticationError, TryAgainError
+from redis.exceptions import AuthenticationError, MovedError, RedisClusterException, TryAgainError
 
 # A ONCE token lasts for 10 minutes.
 RETRY_TIMEOUT_SECONDS, RETRY_INTERVAL_SECONDS = 300, 0.2
 
 
 def is_transient(error):
-    if isinstance(error, (redis.ConnectionError, redis.TimeoutError, TryAgainError)):
+    if isinstance(error, (redis.ConnectionError, redis.TimeoutError, MovedError, TryAgainError)):
         return not isinstance(error, AuthenticationError)
-    return str(error).startswith(("TRYAGAIN", "UNAVAILABLE", "UNKNOWN"))
+    # A pipeline puts the failed command before the reply.
+    return str(error).rpartition(" of pipeline caused error: ")[2].startswith(("TRYAGAIN", "UNAVAILABLE", "UNKNOWN"))
 
 
 def is_condition_failed(error):
     return str(error).startswith("REQUIRE failed")
 
 
-def retry_call(call):
+def retry_call(call, client=None):
     """Repeat the idempotent call after transient errors. After RETRY_TIMEOUT_SECONDS, raise ConnectionError: the outcome is then unknown."""
     deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
     while True:
@@ -32,6 +34,9 @@ def retry_call(call):
             if time.monotonic() > deadline:
                 raise redis.ConnectionError(f"no result within {RETRY_TIMEOUT_SECONDS} s: {error}") from error
         time.sleep(RETRY_INTERVAL_SECONDS)
+        if isinstance(client, redis.RedisCluster):  # Its transactions would stay at a failed node.
+            with suppress(redis.RedisError, RedisClusterException):
+                client.nodes_manager.initialize()
 
 
 def execute_once(client, key, *commands):
@@ -44,13 +49,13 @@ def execute_once(client, key, *commands):
                 block.execute_command(*words)
             return block.execute()[1:]
 
-    return retry_call(send_block)
+    return retry_call(send_block, client)
 
 
 def update_value(client, key, compute_value):
     """Replace the string at key with compute_value(its value, or None), and return the new value. It replaces client.transaction()."""
     while True:
-        old_value = retry_call(lambda: client.get(key))
+        old_value = retry_call(lambda: client.get(key), client)
         new_value = compute_value(old_value)
         condition = ("ABSENT",) if old_value is None else ("EQ", old_value)
         try:

@@ -19,8 +19,8 @@ const systemPython = "/usr/bin/python3"
 var libraryChecks = map[string]string{
 	"bullmq.mjs": "bullmq", "bullmq-retention.mjs": "bullmq", "connect-redis.mjs": "connect-redis", "hocuspocus.mjs": "@hocuspocus/extension-redis",
 	"hocuspocus-large.mjs": "@hocuspocus/extension-redis", "rate-limiter-flexible.mjs": "rate-limiter-flexible", "redlock.mjs": "redlock",
-	"valkey-glide.mjs": "@valkey/valkey-glide", "check_celery.py": "celery", "check_channels_redis.py": "channels_redis",
-	"check_rq.py": "rq", "check_sidekiq.rb": "sidekiq",
+	"socket-io-start.mjs": "@socket.io/redis-streams-adapter", "valkey-glide.mjs": "@valkey/valkey-glide", "check_celery.py": "celery", "check_channels_redis.py": "channels_redis",
+	"check_pipeline_errors.py": "redis", "check_rq.py": "rq", "check_sidekiq.rb": "sidekiq",
 }
 
 // requireInterpreter returns the program that runs the file name, after processcluster.RequireProgram for packageName.
