@@ -60,6 +60,8 @@ type Request struct {
 	IsBackground bool
 	// CreatesNoShard fails a read of a missing shard with ErrWouldCreateShard if its status is ReadNeedsWrite.
 	CreatesNoShard bool
+	// IsOrderedRead marks a read that has Write set only to keep its order. It counts as a read.
+	IsOrderedRead bool
 	// IsPop marks a write whose result can be the only copy of data that it removes.
 	IsPop bool
 	// DirectCause is an output of TryRead, which sets it to CauseCache if a leased cache has answered.

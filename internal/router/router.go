@@ -233,17 +233,29 @@ func (r *Router) observeDemand(state *shardState, op *operation) {
 	}
 	if op.isWrite && state.route != nil {
 		op.isUncounted = false
-		r.config.Demand.ObserveRequest(state.name, commandCount, true, state.route.leaderNode() == r.self)
+		r.observeLoggedRequest(state, op, state.route.leaderNode())
 		return
 	}
 	status, hasReplica := r.findLocalStatus(state)
 	if op.isUncounted = state.route == nil && !hasReplica; op.isUncounted {
 		return
 	}
-	r.config.Demand.ObserveRequest(state.name, commandCount, op.isWrite, status.IsLeader || !op.isWrite && status.HasLease)
-	if !op.isWrite && status.HasLease && !status.IsLeader && op.request.BlockFor == 0 {
+	if op.isWrite {
+		r.observeLoggedRequest(state, op, status.Leader)
+		return
+	}
+	r.config.Demand.ObserveRequest(state.name, commandCount, false, status.IsLeader || status.HasLease)
+	if status.HasLease && !status.IsLeader && op.request.BlockFor == 0 {
 		r.config.Demand.ObserveWait(state.name, commandCount)
 	}
+}
+
+// observeLoggedRequest counts a write, or a read that keeps its order by passing through the log of leader.
+func (r *Router) observeLoggedRequest(state *shardState, op *operation, leader topology.NodeID) {
+	if op.request.IsOrderedRead {
+		r.recordReadTarget(op, leader)
+	}
+	r.config.Demand.ObserveRequest(state.name, op.request.CountNewCommands(), !op.request.IsOrderedRead, leader == r.self)
 }
 
 // Location says where a shard was last known to be.

@@ -202,6 +202,7 @@
 - [A retained copy keeps damage that a check has repaired](checksums/retained_copy_keeps_repaired_damage.md)
 - [A returning voter reverses `shard check --keep`](checksums/returning_voter_reverses_keep.md)
 - [An outdated check quarantined a repaired shard](checksums/stale_check_quarantines_repaired_shard.md)
+- [Nothing named the shards that stay unverified](checksums/status_omits_unverified_shards.md)
 - [An unverified voter blocks the repair of another](checksums/unverified_voter_blocks_repair.md)
 - [A full spool without a record sum overwrote the intact voter](checksums/upgrade_spool_overwrites_intact_voter.md)
 
@@ -211,6 +212,7 @@
 - [BullMQ fails every job once removeOnComplete meets 20,000 surplus jobs](clients/bullmq_completion_exceeds_script_limit.md)
 - [BullMQ stores successful jobs as failed after a short partition](clients/bullmq_fails_successful_jobs_in_partition.md)
 - [A Celery chord never finished if a task returned 1 KB](clients/celery_chord_hangs_on_result_above_one_kib.md)
+- [With the guide's Celery backend, a group's get() fails in an outage](clients/celery_group_get_fails_in_outage.md)
 - [A Celery task with a result above 2 MiB stays PENDING forever](clients/celery_loses_result_above_two_mib.md)
 - [A planned restart makes Celery lose accepted tasks](clients/celery_loses_tasks_in_planned_restart.md)
 - [Idle Celery workers exit in a failover](clients/celery_workers_exit_in_failover.md)
@@ -330,6 +332,7 @@
 - [The guide's recipe for large documents exceeds the work limit from about 16 MiB](clients/snapshot_recipe_exceeds_work_limit.md)
 - [Socket.IO lost a room that a user left and joined again at once](clients/socket_io_loses_room_after_quick_rejoin.md)
 - [Socket.IO lost the broadcasts to rooms with braces](clients/socket_io_loses_rooms_with_braces.md)
+- [The guide's Socket.IO adapter loses a quiet server's broadcasts](clients/socket_io_quiet_server_misses_broadcasts.md)
 - [Socket.IO reports a connection as recovered, although it has lost broadcasts](clients/socket_io_recovery_loses_broadcasts.md)
 - [A Socket.IO client needs 25 to 41 s to reconnect while another region broadcasts](clients/socket_io_recovery_stalls_beside_broadcasts.md)
 - [A Socket.IO server exited during a failover](clients/socket_io_server_exits_in_failover.md)
@@ -466,6 +469,7 @@
 - [With one cut link, backup and drop failed for shards that the same node served](operations/operator_commands_fail_on_one_cut_link.md)
 - [Canceling one node's removal blocked the removal of its region's other nodes](operations/partial_cancel_blocks_removal.md)
 - [A paused node was reserved without a check](operations/paused_node_gets_reservation.md)
+- [Reads before a write in a pipeline counted as writes](operations/pipelined_reads_count_as_writes.md)
 - [A stopping leader made no handoff to followers with slow disks](operations/planned_stop_skips_handoff_to_slow_disks.md)
 - [The probes allowed the stop of the last serving voter](operations/probes_allow_stop_of_last_serving_voter.md)
 - [`/readyz` ignored the shards of a failed node](operations/readyz_ignores_failed_node.md)

@@ -153,6 +153,7 @@ func (s *sequencer) submit(queue *shardQueue, operations []*operation, asWrite b
 		}
 	}
 	var writeNumber uint64
+	request.IsOrderedRead = asWrite && !request.Write
 	if request.Write = asWrite; asWrite {
 		s.writeCount++
 		writeNumber = s.writeCount

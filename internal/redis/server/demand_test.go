@@ -63,3 +63,15 @@ func TestClientDemandAppliesToLaterCommandsOnly(t *testing.T) {
 	}
 	f.client.ExpectReplies("$nil", "+OK", "$nil", "-ERR CLIENT DEMAND got '1', expected ON or OFF", "$nil", "+OK", "$nil", "+OK", "+RESET", "$nil")
 }
+
+func TestReadBeforeAPipelinedWriteIsMarkedAsARead(t *testing.T) {
+	f := newFixture(t)
+	f.client.Send("SET k v", "GET k", "SET k w")
+	for index, expected := range []bool{false, true, false} {
+		taken := f.takeSubmission(true)
+		if taken.request.IsOrderedRead != expected {
+			t.Errorf("request %d has IsOrderedRead %t, expected %t", index, taken.request.IsOrderedRead, expected)
+		}
+		defer f.execute(taken)
+	}
+}
