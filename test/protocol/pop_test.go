@@ -198,3 +198,25 @@ func TestCostlyWritesDoNotStarvePops(t *testing.T) {
 		t.Errorf("the pop got %q and the error %v, expected a", reply, err)
 	}
 }
+
+func TestShardsOfALeaderShareTheBoundOnUnexpectedlyLargePops(t *testing.T) {
+	t.Parallel()
+	const shardCount, elementBytes, popWindowBytes = 16, 128 << 10, 4 << 20
+	c := virtualcluster.Start(t, virtualcluster.Options{
+		Regions: []string{"tokyo", "singapore", "mumbai"}, Configure: func(config *services.Config) { config.MaxWorkWindowBytes = 8 * popWindowBytes },
+	})
+	leader, caller := c.Node("tokyo"), &bufferingCaller{limitBytes: 1 << 20}
+	for index := range shardCount {
+		c.CreateShard(leader, fmt.Sprint(index))
+		c.MustRun(leader, "RPUSH", fmt.Sprintf("{%d}ring", index), strings.Repeat("x", elementBytes))
+		caller.submitPops(c, leader, 50, "LPOP", fmt.Sprintf("{%d}empty", index))
+	}
+	c.RunFor(2 * time.Second)
+	for index := range shardCount {
+		key := fmt.Sprintf("{%d}ring", index)
+		caller.submitPops(c, leader, 40, "RPOPLPUSH", key, key)
+	}
+	if c.RunFor(5 * time.Second); caller.unknownCount > 0 || caller.resultBytes > 3*popWindowBytes {
+		t.Errorf("%d pops have an unknown outcome, and the results have %d bytes, expected 0 and at most %d", caller.unknownCount, caller.resultBytes, 3*popWindowBytes)
+	}
+}

@@ -33,8 +33,8 @@ type proposal struct {
 	mayRewrite     bool
 	isMaintenance  bool
 	isPop          bool
-	// hasPopWindow lowers the work limit of a pop. popResultBytes is that of requests when it was logged.
-	hasPopWindow   bool
+	// popWindowBytes, unless it is 0, replaces the work window for a pop. popResultBytes is that of requests when it was logged.
+	popWindowBytes uint64
 	popResultBytes uint64
 	// timerCount is the write's term of TakeTimerEstimate.
 	timerCount int

@@ -20,6 +20,9 @@ const workWindowBytes = 512 << 20
 // popWindowDivisor lowers that window for a pop. Its result is kept until its client takes it, and is less than its work.
 const popWindowDivisor = 8
 
+// Up to maxPopWindowShareCount shards with writes in flight share the window of pops.
+const maxPopWindowShareCount = 16
+
 // fullPopWindowTime is how long pops get the whole window after the work of other writes has made one miss its limit.
 const fullPopWindowTime = 10 * time.Second
 
@@ -64,8 +67,8 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 		return 0 // Maintenance and loads have their own bounds.
 	}
 	limit, reserveFactor := l.state.WorkBytes+l.findWorkWindow(), diskspace.FollowerFactor
-	if p.hasPopWindow {
-		limit = l.state.WorkBytes + l.findWorkWindow()/popWindowDivisor
+	if p.popWindowBytes > 0 {
+		limit = l.state.WorkBytes + p.popWindowBytes
 	}
 	if p.amplifiedBytes > 0 {
 		reserveFactor = diskspace.GrowthFactor
@@ -90,7 +93,10 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 }
 
 func (q *requests) choosePopWindow(p *proposal) {
-	p.hasPopWindow, p.popResultBytes = p.isPop && q.env.Now >= q.fullPopWindowEnd, q.popResultBytes
+	if p.isPop && q.env.Now >= q.fullPopWindowEnd {
+		shareCount := uint64(min(max(q.env.WriteWindow.ActiveShardCount, 1), maxPopWindowShareCount))
+		p.popWindowBytes, p.popResultBytes = q.findWorkWindow()/popWindowDivisor/shareCount, q.popResultBytes
+	}
 }
 
 // observePop takes the outcome of a logged write. Behind costly writes with small results, each repeat of a pop would miss its limit again.
@@ -99,7 +105,7 @@ func (q *requests) observePop(p *proposal, outcome shard.Outcome, result []byte)
 		return
 	}
 	q.popResultBytes += uint64(len(result))
-	if p.hasPopWindow && outcome == shard.OutcomeWorkExceeded && q.popResultBytes-p.popResultBytes < q.findWorkWindow()/popWindowDivisor/popWindowDivisor {
+	if outcome == shard.OutcomeWorkExceeded && q.popResultBytes-p.popResultBytes < p.popWindowBytes/popWindowDivisor {
 		q.fullPopWindowEnd = q.env.Now.Add(fullPopWindowTime)
 	}
 }
