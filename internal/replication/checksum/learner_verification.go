@@ -1,6 +1,8 @@
 package checksum
 
 import (
+	"slices"
+
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 )
@@ -11,11 +13,22 @@ import (
 // maxMarkAttemptCount bounds the calls of MarkVerified for one comparison, which are permitInterval apart.
 const maxMarkAttemptCount = 240
 
-// isVerifiedByMajority reports whether the member replicaID equals a majority of verified, unquarantined voters.
+// isVerifiedByMajority reports whether the member replicaID equals a majority of verified, unquarantined voters. One such
+// voter suffices if all others are equal too or quarantined, because a repair would then verify them from that one.
 func (c *Comparison) isVerifiedByMajority(replicaID uint64) bool {
 	own := c.findDigest(replicaID)
-	return own != nil && own.HasRecordSum && c.isServing(own) &&
-		c.hasMajority(func(digest *Digest) bool { return digest.isVerified() && c.isServing(digest) && digest.equals(own) })
+	if own == nil || !own.HasRecordSum || !c.isServing(own) {
+		return false
+	}
+	confirms := func(digest *Digest) bool {
+		return c.isVoter(digest) && digest.isVerified() && c.isServing(digest) && digest.equals(own)
+	}
+	mayDisagree := func(member *shard.Member) bool {
+		digest := c.findDigest(member.ReplicaId)
+		return member.IsVoter() && !c.Config.IsQuarantined(member.ReplicaId) && (digest == nil || digest.differsFrom(own))
+	}
+	return c.hasMajority(confirms) ||
+		slices.ContainsFunc(c.Digests, confirms) && !slices.ContainsFunc(c.Config.Members, mayDisagree) && !c.Config.HasUncomparedFormerVoter()
 }
 
 // sendLearnerVerification sends comparison to the learner replicaID, ahead of the entries that promote it. If the message

@@ -66,6 +66,26 @@ func TestMovesBesideADamagedVoterKeepTheShardRepairable(t *testing.T) {
 	f.expectOriginalValue()
 }
 
+func TestMovesBesideTwoDamagedVotersKeepTheShardRepairable(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	outsiders := f.listOutsiders()
+	f.Change(f.id, func(leader *virtualcluster.Node, config *shard.Config) error {
+		settings := config.Settings.CloneVT()
+		settings.QuarantinedReplicas = []uint64{config.FindNode(f.voters[1].ID()).ReplicaId, config.FindNode(f.voters[2].ID()).ReplicaId}
+		settings.QuarantineVersion = 1
+		return leader.Host.UpdateSettings(f.id, settings)
+	})
+	f.replaceValue(f.voters[1], "modified", 0)
+	f.replaceValue(f.voters[2], "modified", 0)
+	f.addLearner(outsiders[0])
+	f.addLearner(outsiders[1])
+	f.swapAfterVerification(outsiders[0], f.voters[1])
+	f.TransferLeader(f.id, outsiders[0])
+	f.swapAfterVerification(outsiders[1], f.voters[0])
+	f.runCheck("", adminapi.CheckRepaired)
+	f.expectOriginalValue()
+}
+
 func TestCheckIsIncompleteWithoutAQuarantinedLearner(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	learner := f.listOutsiders()[0]

@@ -10,4 +10,7 @@ Status: fixed
 
 **Fix.** The comparison before the promotion [verifies the learner](../drops/restriction_leaves_archive_on_returning_node.md).
 
-**Test.** `TestMovesBesideADamagedVoterKeepTheShardRepairable`.
+**Two damaged voters.** That needed a majority of serving voters, so with two quarantined ones a move still removed the only verified replica. An independent check of the operator's tools (a model) stopped 20 of 24 shards that way.
+One verified voter now suffices if every other is equal or quarantined. A repair without the move would have trusted that voter alike. A silent voter that is not quarantined still prevents it.
+
+**Test.** `TestMovesBesideADamagedVoterKeepTheShardRepairable`, and `TestMovesBesideTwoDamagedVotersKeepTheShardRepairable`, which failed before the second fix.
