@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -32,7 +33,7 @@ func startCutTracker(config Config) *cutTracker {
 func (t *cutTracker) findCuts() map[string]bool {
 	cuts := map[string]bool{}
 	for id, regions := range t.config.FindCutRegions() {
-		if node, isMember := t.config.Topology.Node(id); isMember {
+		if node, isMember := t.config.Topology.Node(id); isMember && t.config.Topology.Health(id) != topology.Lost {
 			for _, region := range regions {
 				cuts[min(region, node.Region)+"/"+max(region, node.Region)] = true
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -84,4 +85,13 @@ func TestPinThatACutLinkDisplacesIsNotSettled(t *testing.T) {
 	if description.LeaderRegion == "tokyo" || description.IsSettled {
 		t.Errorf("the leader is in %s and IsSettled is %t, expected an unsettled leader outside tokyo", description.LeaderRegion, description.IsSettled)
 	}
+}
+
+func TestLostOrReplacedNodeIsNoCutLink(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{Settings: `{"repair_after_seconds": 5, "region_repair_after_seconds": 5}`})
+	f.Kill(f.Node("mumbai"), f.Node("virginia"))
+	f.Node("virginia").Engine = memstore.New()
+	f.Boot(f.Node("virginia"))
+	f.RunFor(5 * time.Second)
+	f.forbidWarning(`link_down`, 30*time.Second)
 }

@@ -75,3 +75,20 @@ func TestNodeRestartsWhileALocationWithMostRegionsIsDown(t *testing.T) {
 		return err
 	})
 }
+
+// A location with most regions can recover a shard by itself, and a boot learns of that fence only from its witnesses.
+func TestNoBootIsVerifiedWithoutAMajorityOfRegions(t *testing.T) {
+	f := startZonedFixture(t, "static", "tokyo", "tokyo.b", "tokyo.c", "tokyo.d", "singapore", "mumbai", "oregon")
+	f.RunFor(10 * time.Second)
+	others := f.Nodes[4:]
+	f.Kill(f.Nodes...)
+	for _, node := range others {
+		f.Boot(node)
+	}
+	f.RunFor(30 * time.Second)
+	for _, node := range others {
+		if node.Detector.IsDiskVerified([]topology.NodeID{others[0].ID(), others[1].ID(), others[2].ID()}) {
+			t.Errorf("%s is verified by three of seven regions", node.Self.Name)
+		}
+	}
+}

@@ -14,6 +14,8 @@ every warning that names a command that can lose writes. It matches the text, so
 
 **Rejected.** Counting a voter as leaderless only while its quorum is silent hides one cut link, but not two, and says nothing about the other six warnings with such advice.
 
+**Regression.** An independent check of the fix (a model) got `link_down` for 30 s after a node was replaced or lost, because no failure report names such an id. `TestLostOrReplacedNodeIsNoCutLink` covers its fix.
+
 **Limit.** A minority of regions that is cut off from all others looks stopped. The advice then says that it is only for lost data directories. A restarted region can get `link_down` for the moment in which a relay hears it first, which is true then.
 
 **Cost.** A cluster that has really lost half of its regions gets no advice from `status`, only the link to the manual in the table of warnings. A cut between two other regions is named after 4 to 6 s. Each node reads its failure reports every 2 s.

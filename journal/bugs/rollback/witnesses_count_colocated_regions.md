@@ -18,6 +18,6 @@ The other three then restarted behind a partition, verified each other's boots, 
 **Why it is open.** Any set of witnesses that works without that location, such as one per location, lacks that intersection. So the location could no longer recover a shard or the catalog by itself,
 and recoveries and forced drops would need a majority of the locations too. That trades this outage for another, and was not built.
 
-**Test.** `TestNodeRestartsWhileALocationWithMostRegionsIsDown` is expected to fail.
+**Test.** `TestNodeRestartsWhileALocationWithMostRegionsIsDown` is expected to fail. `TestNoBootIsVerifiedWithoutAMajorityOfRegions` fails with the failed attempt.
 
 **Workaround.** Give all zones of a city one region. Until then, restart no node while such a location is down.
