@@ -44,7 +44,8 @@ function wrapClient(client) {
  * @param {object} options those of createAdapter
  */
 export function createRecoveryAdapter(client, options = {}) {
-  const { maxLen = 10_000, sessionKeyPrefix = 'sio:session:' } = options;
+  const { maxLen = 10_000, sessionKeyPrefix = 'sio:session:', streamName = 'socket.io', streamCount = 1 } = options;
+  if (streamCount !== 1) throw new RangeError(`streamCount is ${streamCount}, expected 1`);
   const createStreamsAdapter = createAdapter(wrapClient(client), options);
   return function (namespace) {
     const adapter = createStreamsAdapter(namespace);
@@ -77,8 +78,10 @@ export function createRecoveryAdapter(client, options = {}) {
 
     adapter.restoreSession = async (pid, offset) => {
       const stored = await client.getdelBuffer(sessionKeyPrefix + pid);
+      // While the offset is in the stream, no later entry was trimmed before this server read it.
+      const [offsetEntry] = await client.xrange(streamName, offset, offset);
       const index = history.findLastIndex((entry) => entry.offset === offset);
-      if (!stored || index < 0) return null;
+      if (!stored || !offsetEntry || index < 0) return null;
       const session = deserialize(stored);
       const missedPackets = history.slice(index + 1).filter((entry) => isAddressedTo(session.rooms, entry)).map((entry) => entry.packet.data);
       return { ...session, missedPackets };

@@ -11,11 +11,12 @@ from celery.backends.base import SyncBackendMixin
 from celery.backends.redis import RedisBackend
 from kombu.exceptions import EncodeError
 from kombu.transport import redis as redis_transport, virtual
-from kombu.utils.json import loads
+from kombu.utils.json import dumps, loads
 
-from sunkv_redis_py import execute_once, is_condition_failed, retry_call
+from sunkv_redis_py import execute_once, retry_call
 
-MAX_RESULT_BYTES = (4 << 20) - 1024
+# A task needs space for its record's other fields.
+MAX_RESULT_BYTES, MAX_TASK_BYTES = (4 << 20) - 1024, (4 << 20) - 8192
 # Celery's other writes are idempotent.
 NON_IDEMPOTENT_COMMANDS = {"LPUSH", "RPUSH", "INCRBY"}
 POLL_INTERVAL_SECONDS = 0.2
@@ -35,6 +36,29 @@ for index = 3, #KEYS do
   end
 end
 """
+# If the task ARGV[1] is still unacknowledged, it adds the message ARGV[3] to the queues KEYS[3...] with the command ARGV[2].
+RESTORE_SCRIPT = """
+if not ARGV[3] and redis.call('HEXISTS', KEYS[1], ARGV[1]) == 1 then return end
+redis.call('ZREM', KEYS[2], ARGV[1])
+if redis.call('HDEL', KEYS[1], ARGV[1]) == 1 then
+  for index = 3, #KEYS do redis.call(ARGV[2], KEYS[index], ARGV[3]) end
+end
+"""
+
+
+def configure_application(application, url):
+    """Make the Celery application use the node or regional address at url, which starts with redis:// or rediss://."""
+    # With another transport's name, kombu ignores the scheme, and uses TLS only if the URL has such an option.
+    if url.lower().startswith("rediss:") and "ssl_cert_reqs=" not in url:
+        url += ("&" if "?" in url else "?") + "ssl_cert_reqs=required"
+    application.conf.update(broker_url=url, broker_transport=f"{__name__}:Transport", result_backend=f"{__name__}:ResultBackend+{url}",
+                            task_acks_late=True, worker_enable_remote_control=False)
+
+
+def check_size(name, value, max_bytes):
+    byte_count = len(value if isinstance(value, bytes) else str(value).encode())
+    if byte_count > max_bytes:
+        raise EncodeError(f"the {name} of {byte_count} bytes exceeds the limit of {max_bytes}")
 
 
 class RetryingPipeline(redis.client.Pipeline):
@@ -70,16 +94,13 @@ class QoS(redis_transport.QoS):
         """Return a task to its queue. kombu watches the records of all tasks for that, and never succeeds while other workers are busy."""
         client = self.channel._create_client()
         record = client.hget(self.unacked_key, tag)
-        with client.pipeline() as block:
-            block.execute_command("REQUIRE", self.unacked_key, "FIELD", tag, *(("EQ", record) if record else ("ABSENT",)))
-            self._remove_from_indices(tag, block)
-            if record:
-                self.channel._do_restore_message(*loads(record), block, leftmost)
-            try:
-                block.execute()
-            except redis.ResponseError as error:
-                if not is_condition_failed(error):
-                    raise
+        pushes = client.pipeline()  # It only collects kombu's commands, which differ only in their keys.
+        if record:
+            self.channel._do_restore_message(*loads(record), pushes, leftmost)
+        commands = [words for words, _ in pushes.command_stack]
+        keys, push_arguments = [self.unacked_key, self.unacked_index_key, *(key for _, key, _ in commands)], commands[0][::2] if commands else ()
+        if commands or not record:
+            client.execute_once("EVAL", RESTORE_SCRIPT, len(keys), *keys, tag, *push_arguments)
 
     def reject(self, delivery_tag, requeue=False):
         if not requeue:
@@ -106,6 +127,10 @@ class Channel(redis_transport.Channel):
 
     def _create_client(self, asynchronous=False):
         return super()._create_client(asynchronous) if asynchronous else RetryingClient(connection_pool=self.pool)
+
+    def _put(self, queue, message, **options):
+        check_size("task", dumps(message), MAX_TASK_BYTES)
+        super()._put(queue, message, **options)
 
     def basic_consume(self, queue, no_ack, *arguments, **options):
         (self.no_ack_queues.add if no_ack else self.no_ack_queues.discard)(queue)
@@ -170,9 +195,7 @@ class ResultBackend(SyncBackendMixin, RedisBackend):
         pass
 
     def set(self, key, value, **retry_policy):
-        byte_count = len(value if isinstance(value, bytes) else str(value).encode())
-        if byte_count > MAX_RESULT_BYTES:
-            raise EncodeError(f"the result of {byte_count} bytes exceeds the limit of {MAX_RESULT_BYTES}")
+        check_size("result", value, MAX_RESULT_BYTES)
         self.client.set(key, value, ex=self.expires or None)
 
     def mget(self, keys):

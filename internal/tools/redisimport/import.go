@@ -325,7 +325,8 @@ func (i *importer) copyKeys(ctx context.Context) error {
 		}
 		err := i.copyRange(ctx, copied)
 		if client.IsConditionFailed(err) {
-			return fmt.Errorf("a client has written a key that the import would overwrite: delete it from the cluster or the source, or pass --replace: %w", err)
+			return fmt.Errorf("a client has written a key that the import would overwrite, or the shard has lost a temporary key: "+
+				"delete the client's key from the cluster or the source, or pass --replace: %w", err)
 		}
 		return err
 	})
@@ -363,6 +364,17 @@ func (i *importer) prepareShard(ctx context.Context, shard string) error {
 	id, err := i.Target.FindShardID(ctx, shard)
 	if err != nil {
 		return fmt.Errorf("find the id of shard %q: %w", shard, err)
+	}
+	i.mutex.Lock()
+	_, isResumed := i.shardIDs[shard]
+	i.mutex.Unlock()
+	if _, wasStarted := i.checkpoint.startedShardIDs[shard]; wasStarted && !isResumed {
+		// An earlier run can have continued in this successor of its shard.
+		if err := i.Target.deleteKeys(ctx, i.checkpoint.formatReceiptKey(shard)); err != nil {
+			return err
+		}
+	} else if isResumed {
+		return nil // finishShards compares the id that inspectShards has confirmed.
 	}
 	i.mutex.Lock()
 	i.shardIDs[shard] = id

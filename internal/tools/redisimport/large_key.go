@@ -16,7 +16,7 @@ import (
 const (
 	// maxKeyBlockCount limits the blocks of one key that are in flight.
 	maxKeyBlockCount = 8
-	// sequenceSuffix, after a temporary key, names the number of its ordered blocks that have been applied.
+	// sequenceSuffix, after a temporary key, names the number of its blocks that have been applied.
 	sequenceSuffix = ":sequence"
 )
 
@@ -30,8 +30,8 @@ type largeKeyWriter struct {
 	inFlight        *errgroup.Group
 	inFlightContext context.Context
 
+	sentCount int
 	// These concern ordered blocks. previousDone is closed once all sent ones are committed.
-	sentCount    int
 	previousDone chan struct{}
 	previousTime time.Time
 	// latencyNanoseconds is that of the last commit, or 0 before the first.
@@ -64,21 +64,31 @@ func (w *largeKeyWriter) addCommand(added command) error {
 
 func (w *largeKeyWriter) sendOpenBlock() {
 	sent := w.open
-	if w.open = new(block); w.isOrdered && len(sent.commands) > 0 {
-		w.sendOrderedBlock(w.inFlightContext, sent)
+	if w.open = new(block); len(sent.commands) == 0 {
 		return
 	}
-	w.inFlight.Go(func() error { return w.commitBlock(w.inFlightContext, sent) })
+	sent.addBlock(newBlock(w.temporaryKey+sequenceSuffix, newCommand("incr")))
+	if w.isOrdered {
+		w.sendOrderedBlock(w.inFlightContext, sent)
+	} else {
+		w.inFlight.Go(func() error { return w.commitBlock(w.inFlightContext, sent) })
+	}
+	w.sentCount++
+}
+
+// buildSequenceCondition requires that all sent blocks have been applied.
+func (w *largeKeyWriter) buildSequenceCondition() []any {
+	if w.sentCount == 0 {
+		return []any{"require", w.temporaryKey + sequenceSuffix, "absent"}
+	}
+	return []any{"require", w.temporaryKey + sequenceSuffix, "eq", w.sentCount}
 }
 
 // sendOrderedBlock spreads the blocks over one commit's latency, so that they usually arrive in order. One that overtakes its
 // predecessor fails its condition, and is sent again after that. The next new block then waits until none is in flight.
 func (w *largeKeyWriter) sendOrderedBlock(ctx context.Context, sent *block) {
-	sequenceKey, previousDone, done := w.temporaryKey+sequenceSuffix, w.previousDone, make(chan struct{})
-	if sent.condition = []any{"require", sequenceKey, "eq", w.sentCount}; w.sentCount == 0 {
-		sent.condition = []any{"require", sequenceKey, "absent"}
-	}
-	sent.addBlock(newBlock(sequenceKey, newCommand("incr")))
+	previousDone, done := w.previousDone, make(chan struct{})
+	sent.condition = w.buildSequenceCondition()
 	var intervalEnd <-chan time.Time
 	if latency := time.Duration(w.latencyNanoseconds.Load()); latency > 0 {
 		intervalEnd = time.After(time.Until(w.previousTime.Add(latency / maxKeyBlockCount)))
@@ -102,7 +112,7 @@ func (w *largeKeyWriter) sendOrderedBlock(ctx context.Context, sent *block) {
 		}
 		return err
 	})
-	w.sentCount, w.previousDone, w.previousTime = w.sentCount+1, done, time.Now()
+	w.previousDone, w.previousTime = done, time.Now()
 }
 
 // waitForBlock also returns when ctx ends, or at timeout unless that is nil.
@@ -129,6 +139,7 @@ func (w *largeKeyWriter) finish(ctx context.Context, value *sourceValue, exists 
 	if !isComplete {
 		last.addBlock(newBlock(w.temporaryKey, newCommand("del")))
 	} else {
+		last.condition = w.buildSequenceCondition() // A drop or a replacement of the shard loses the earlier blocks.
 		last.addBlock(w.newKeyStart(value.key))
 		last.addBlock(newBlock(w.temporaryKey, newCommand("rename", value.key)))
 		if value.expiryMs > 0 {

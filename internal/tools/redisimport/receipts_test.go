@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -105,6 +106,41 @@ func TestResumedImportCreatesADroppedShardBeforeItsFirstWrite(t *testing.T) {
 			return nil
 		},
 	}
+	f.expectImport()
+	f.expectEqualData()
+}
+
+func TestKeyWhoseShardIsDroppedDuringItsCopyIsNeverVisibleInPart(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.runLua(`for index = 1, 300 do call('hset', '{a}hash', index, string.rep('v', 50000)) end`)
+	var blockCount atomic.Int64
+	f.setBeforeBlock(func() {
+		if blockCount.Add(1) == 12 { // At most 8 blocks are in flight.
+			keys, _ := f.target.Scan(t.Context(), 0, "{a}*", 100).Val()
+			f.target.Del(t.Context(), keys...)
+		}
+	})
+	f.expectRefusal("the shard has lost a temporary key")
+	if count := f.call(f.target, "hlen", "{a}hash"); count != int64(0) {
+		t.Errorf("the hash is visible with %d fields", count)
+	}
+	f.expectImport()
+	if count := f.call(f.target, "hlen", "{a}hash"); count != int64(300) {
+		t.Errorf("the hash has %d fields, expected 300", count)
+	}
+	f.expectKeyCount("a", 1)
+}
+
+func TestReceiptsOfAReplacedShardAreForgotten(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.runLua(`call('set', '{a}key', 1) call('set', '{b}key', 2)`)
+	f.config.WindowBytes, f.config.ReplacesKeys = 1, true
+	f.interruptImport(2)
+	f.call(f.target, "set", "{a}key", "a key of the successor")
+	f.config.Target.FindShardID = func(context.Context, string) (string, error) { return "second", nil }
+	f.interruptImport(1)
 	f.expectImport()
 	f.expectEqualData()
 }

@@ -120,6 +120,8 @@ func (s *source) runPipeline(ctx context.Context, commands [][]any) ([]any, erro
 	finished, err := pipeline.Exec(ctx)
 	if _, isReply := errors.AsType[redis.Error](err); err != nil && !isReply {
 		return nil, s.wrapError(err)
+	} else if redis.IsOOMError(err) {
+		return nil, s.wrapError(fmt.Errorf("it refuses reads in MULTI while it is full: raise maxmemory, or import from a replica: %w", err))
 	}
 	replies := make([]any, len(commands))
 	for index, sent := range finished {

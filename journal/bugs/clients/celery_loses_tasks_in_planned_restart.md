@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Celery records a task in a second write after its `BRPOP`. If any of a worker's connections closes meanwhile, it abandons that pop.
 
 **Fix.** A stopping node starts no blocking pop, and closes idle connections only after its pops in flight are answered. It cannot know of a pop at another node, or prevent a crash. The guide's transport,
-[`sunkv_celery.py`](../../../examples/frameworks/sunkv_celery.py), therefore pops and records a task in one script with a `ONCE` token. It also returns a task to its queue with `REQUIRE`, because kombu's `WATCH` of all records kept failing beside busy workers.
+[`sunkv_celery.py`](../../../examples/frameworks/sunkv_celery.py), therefore pops and records a task in one script with a `ONCE` token. It also returns a task to its queue in a script, because kombu's `WATCH` of all records kept failing beside busy workers.
 
 **Failed attempt.** Waiting for the `BRPOP` in flight before a reconnect passed the planned restarts, but cannot help if that connection's node crashes.
 

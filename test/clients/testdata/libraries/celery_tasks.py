@@ -3,10 +3,11 @@ import os
 
 from celery import Celery
 
-url = os.environ["SUNKV_URL"]
-application = Celery(broker=url, backend=f"sunkv_celery:ResultBackend+{url}")
-application.conf.update(broker_transport="sunkv_celery:Transport", task_acks_late=True, worker_enable_remote_control=False,
-                        task_default_queue=os.environ["QUEUE_NAME"])
+from sunkv_celery import configure_application
+
+application = Celery()
+configure_application(application, os.environ["SUNKV_URL"])
+application.conf.task_default_queue = os.environ["QUEUE_NAME"]
 
 
 @application.task(name="repeat_text")

@@ -15,7 +15,7 @@ runCheck(async () => {
   await once(listener, 'listening');
   const server = new Server(listener, { adapter: createRecoveryAdapter(client, { streamName: `${hashTag}socket.io` }), connectionStateRecovery: {} });
   const messages = [];
-  io(`http://127.0.0.1:${listener.address().port}`, { transports: ['websocket'] }).on('chat', (text) => messages.push(text));
+  const user = io(`http://127.0.0.1:${listener.address().port}`, { transports: ['websocket'] }).on('chat', (text) => messages.push(text));
   const [socket] = await once(server, 'connection');
   socket.join('room');
   await waitUntil('all connections', () => duplicates.every(({ status }) => status === 'ready'));
@@ -26,4 +26,10 @@ runCheck(async () => {
   server.emit('chat', 'last');
   await waitUntil('the last broadcast', () => messages.includes('last'));
   assert.deepEqual(messages, ['before the leave', 'last']);
+
+  // After a trim of the user's offset, the server's history can have a gap.
+  await client.xtrim(`${hashTag}socket.io`, 'MAXLEN', 0);
+  user.io.engine.close();
+  await new Promise((resolve) => user.once('connect', resolve));
+  assert.equal(user.recovered, false);
 });
