@@ -2,6 +2,7 @@ package staging
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualtime"
 )
 
@@ -177,6 +179,19 @@ func TestStalledSpoolReturnsTheReserve(t *testing.T) {
 	s.checkRecords(d.node, 1)
 	d.deleteRecords(s, 300)
 	d.cluster.waitUntil(time.Minute, "finished catch-up", func() bool { return *isDone })
+}
+
+func TestSpoolOfOverwritesLeavesTheReserve(t *testing.T) {
+	d := startSmallDisk(t, Config{})
+	s := d.createShard(1, 450)
+	d.writeRecords(s, 450, d.cluster.generateValue)
+	d.node.startCatchUp(s, s.lastIndex())
+	knownbug.ExpectFailure(t, "journal/bugs/storage/stalled_spool_blocks_writes.md", `below its reserve`, func() error {
+		if d.cluster.world.RunUntil(time.Minute, d.node.service.config.DiskSpace.IsLow) {
+			return errors.New("a spool that does not fit has taken the disk below its reserve")
+		}
+		return nil
+	})
 }
 
 func TestCompressibleCatchUpMayExceedTheDisk(t *testing.T) {

@@ -11,6 +11,7 @@ and a nearly full disk should serve deletions. The shard resumes once that disk 
 an eighth of its free space, or about a fortieth if a flush needs that space.
 
 **Fix.** None exists for changes that exceed the free space: the follower cannot store them, and acknowledging without them would leave later writes usable in only one region.
-A larger budget for smaller changes was not tried, since a merge or flush that does not fit stops the node.
+Four times the budget for smaller changes was tried in virtual time only, and undone. It broke no test of disk space, and left this test failing, whose changes exceed the free space.
+Each byte is written four times, to the log and the tables by the spool and again by its merge, so at most twice the present budget could fit (reasoned). A flush that does not fit stops the node.
 
 **Test.** `TestDeletionWithFullFollowerThatLacksLargeWrites` in `test/protocol` is expected to fail. It also requires the shard to resume once there is space.

@@ -1,6 +1,6 @@
 # A spool that did not fit kept its node below the reserve
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check of disk limits (a model).
 
@@ -20,4 +20,6 @@ and nothing discarded the spool.
 `TestCompressibleCatchUpMayExceedTheDisk` guards against a refusal by the uncompressed size alone.
 
 **Cost** (reasoned). A catch-up that waits for space fetches a few chunks every 10 s. If another program fills the disk for that long, a catch-up loses its progress.
-A spool of overwrites that does not fit can still make the node's shards refuse growth once, for about half a minute.
+
+**Still open.** A spool of overwrites that does not fit makes the node's shards refuse growth once, for about half a minute. `TestSpoolOfOverwritesLeavesTheReserve` is expected to fail.
+Its size is unknown until it ends. Keeping it out of the reserve would also stop those that fit there, and leave their shards with two voters. That was not tried.
