@@ -17,6 +17,8 @@ const (
 	maxValueBacklog, maxEffectBacklog = 400 * time.Millisecond, 2 * time.Second
 	// maxUpdateQueueDelay reveals a link that other nodes load too, or whose capacity is unknown.
 	maxUpdateQueueDelay = 200 * time.Millisecond
+	// maxQueuedEffectBytes bounds the effects that keep their values behind such a queue, however large their entries are.
+	maxQueuedEffectBytes = 4 << 10
 	// maxReducedValueBytes keeps the records that describe a key, such as a stream's length.
 	maxReducedValueBytes = 128
 )
@@ -26,7 +28,8 @@ const (
 func (l *leadership) limitEffects(s *subscription, task *ApplyTask) (effects [][]byte, canSend bool) {
 	exemptBytes := maxEffectAmplification * task.sizeBytes
 	excessBytes := task.effects.sizeBytes - exemptBytes
-	if excessBytes <= 0 || !l.isUpdateQueued(s) && l.env.reserveEffectBytes(s.region, excessBytes, maxValueBacklog) {
+	isSmall := excessBytes <= 0 && task.effects.sizeBytes <= maxQueuedEffectBytes
+	if isSmall || !l.isUpdateQueued(s) && (excessBytes <= 0 || l.env.reserveEffectBytes(s.region, excessBytes, maxValueBacklog)) {
 		return task.effects.finished, true
 	}
 	excessBytes = -exemptBytes

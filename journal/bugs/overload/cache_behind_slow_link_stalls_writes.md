@@ -11,5 +11,6 @@ Status: fixed
 **Fix.** [That learner is paused](learner_backlog_stops_all_requests_of_region.md), and its node gets no cache of the shard until it has caught up. The pause alone left 854 of 8,925 writes failing.
 
 For a node without a replica, the penalty doubles with each repetition, up to 40 s. It also gets no cache while [its link has a queue](../../message-budget.md), and its revocation bypasses that queue.
+Each new subscription still built a queue of over a second, so after a change of timing up to 81 of 2,057 writes failed, in 10 of 12 schedules. Effects above 4 KiB now omit their values while acknowledgements are 200 ms late, and none fails in 18.
 
 **Test.** `TestLearnerBehindASlowLinkLeavesItToOtherRequests`, `TestCacheBehindASlowLinkFailsNoWrite` and `TestPenaltyOfALateCacheGrows`. On real processes, 0 of 9,001 writes fail.
