@@ -181,7 +181,7 @@ func (r *Router) receiveReply(message peer.Message) {
 		r.needsDelayReset[message.From] = true
 	}
 	if sent.window != nil && outcome == shard.OutcomeDone {
-		sent.window.observeReply(state, len(message.Payload))
+		sent.window.observeReply(state, len(message.Payload)-countExcessBytes(len(reply.Result), len(reply.Fill)))
 	}
 	if sent.window != nil && sent.nextHop != sent.target && outcome == shard.OutcomeOverloaded {
 		sent.window.relayRetryAt = r.loop.Now().Add(liveness.HeartbeatInterval)

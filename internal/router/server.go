@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -42,8 +43,8 @@ type server struct {
 	resultBacklogs map[topology.NodeID]*resultBacklog
 	// largePopShards holds, for each node, the shards whose pops have had large results since its link's queue was empty.
 	largePopShards map[topology.NodeID]map[shard.ID]bool
-	// fillEndTimes holds, for each region, when its budget will have covered the fills that were sent there.
-	fillEndTimes map[string]mono.Time
+	// fillBudgets holds the budget of the large fills to each region.
+	fillBudgets map[string]*flow.Budget
 }
 
 func newServer(router *Router) *server {

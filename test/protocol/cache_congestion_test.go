@@ -162,7 +162,7 @@ func TestPushesUseTheBudgetOfTheirDirection(t *testing.T) {
 }
 
 // readLargeDocuments returns how many of 1,500 reads fail on links of 20 Mbit/s. Each reply has 4 bytes, and its fill 50,000.
-func (l *linkLoad) readLargeDocuments(configuredMbitS float64) (failedCount int) {
+func (l *linkLoad) readLargeDocuments(configuredMbitS float64) (failedCount int, maxBacklog time.Duration) {
 	const keyCount = 600
 	for key := range keyCount {
 		l.MustRun(l.home, "SET", fmt.Sprint("{documents}", key), l.generateValue(50_000))
@@ -176,16 +176,20 @@ func (l *linkLoad) readLargeDocuments(configuredMbitS float64) (failedCount int)
 			}
 		})
 		l.RunFor(3 * time.Millisecond)
+		maxBacklog = max(maxBacklog, l.LinkBacklog("tokyo", "frankfurt"))
 	}
 	l.RunFor(virtualcluster.RequestTimeout)
-	return failedCount
+	return failedCount, maxBacklog
 }
 
 func TestFillsLeaveTheLinkToForwardedReads(t *testing.T) {
 	for _, configuredMbitS := range []float64{20, 0} {
 		t.Run(fmt.Sprint("link_mbit_s ", configuredMbitS), func(t *testing.T) {
 			l := startLinkLoad(t)
-			failedCount := l.readLargeDocuments(configuredMbitS)
+			failedCount, maxBacklog := l.readLargeDocuments(configuredMbitS)
+			if maxBacklog > time.Second {
+				t.Errorf("the link's backlog reached %v, expected at most 1s", maxBacklog)
+			}
 			if stats := l.visitor.Host.CacheStats(); failedCount > 0 || stats.HitCount == 0 {
 				t.Errorf("%d reads failed, and the counters are %+v, expected no failure and some hits", failedCount, stats)
 			}

@@ -20,8 +20,6 @@ const (
 	budgetInterval = 20 * time.Millisecond
 	// maxResumedCount bounds the shards that one check resumes.
 	maxResumedCount = 1024
-	// budgetLifetime is how long an unused budget keeps its rate.
-	budgetLifetime = 10 * time.Second
 	// followUpDuration is how long a shard's further work precedes the first work of other shards of its priority.
 	followUpDuration = readyLifetime
 	// A rank is twice a priority, plus 1 within followUpDuration.
@@ -36,7 +34,7 @@ type messageCost struct {
 
 // peerBudget is the budget of one node, with the shards that wait for it.
 type peerBudget struct {
-	*flow.Budget
+	flow.Budget
 	node topology.NodeID
 	// waiting holds the shards of each rank in order of arrival. An entry is obsolete unless waitingRanks has that rank for it.
 	waiting      [budgetRankCount][]budgetWaiter
@@ -70,10 +68,7 @@ func (s *Service) updateBudget(node topology.NodeID, urgency flow.Urgency) *peer
 		budget.timer = s.config.Loop.NewTimer(func() { s.resumeBudgetWaiters(budget) })
 		s.budgets[node] = budget
 	}
-	if budget.Budget == nil || now.Sub(budget.GetUpdateTime()) > budgetLifetime {
-		budget.Budget = flow.NewBudget(flow.ReadLinkRate(clusterView)/flow.Rate(flow.CountLinkUsers(clusterView)), now)
-	}
-	budget.Update(urgency, s.config.Caches.MeasureQueueDelay(node), now)
+	budget.Update(flow.ReadLinkShare(clusterView), urgency, s.config.Caches.MeasureQueueDelay(node), now)
 	return budget
 }
 

@@ -28,6 +28,8 @@ const (
 	budgetDecrease, minBudgetDecrease = 0.85, 0.25
 	// No queue lowers it below lowestRateShare of its initial value.
 	lowestRateShare = 0.25
+	// budgetLifetime is how long an unused Budget keeps its rate.
+	budgetLifetime = 10 * time.Second
 	// feedbackDelay is how long the messages of admitted work take to show as a queue.
 	feedbackDelay = 700 * time.Millisecond
 )
@@ -45,8 +47,11 @@ const (
 )
 
 // Budget is a token bucket for work that sends messages to one node beside live replication. Its rate follows the
-// queueing delay on the way to that node, so it holds at any capacity. It is not safe for concurrent use.
+// queueing delay on the way to that node, so it holds at any capacity. The zero value is ready for Update. It is not safe for concurrent use.
 type Budget struct {
+	// IsBounded keeps the rate from exceeding its initial value if the capacity is known.
+	IsBounded bool
+
 	rate, linkShare Rate
 	// The balances are negative after work that was larger than they were.
 	balanceBytes, repairBalanceBytes float64
@@ -57,14 +62,14 @@ type Budget struct {
 	awaitedUntil mono.Time
 }
 
-// NewBudget returns a full Budget. linkShare is the node's share of the configured capacity, which may be unknown.
-func NewBudget(linkShare Rate, now mono.Time) *Budget {
-	b := &Budget{rate: initialBudgetRate, linkShare: linkShare, repairBalanceBytes: minBurstBytes, updatedAt: now}
-	if linkShare.IsKnown() {
-		b.rate = max(initialLinkShare*linkShare, minBudgetRate)
-	}
-	b.balanceBytes = computeBurstBytes(b.rate)
-	return b
+// reset makes b a full Budget at its initial rate.
+func (b *Budget) reset(linkShare Rate, now mono.Time) {
+	rate := max(computeInitialRate(linkShare), minBudgetRate)
+	*b = Budget{IsBounded: b.IsBounded, rate: rate, linkShare: linkShare, balanceBytes: computeBurstBytes(rate), repairBalanceBytes: minBurstBytes, updatedAt: now}
+}
+
+func computeInitialRate(linkShare Rate) Rate {
+	return cmp.Or(initialLinkShare*linkShare, initialBudgetRate)
 }
 
 func computeBurstBytes(rate Rate) float64 {
@@ -73,11 +78,14 @@ func computeBurstBytes(rate Rate) float64 {
 
 // computeLowestRate bounds the effect of queues that other senders or a busy process cause again and again.
 func (b *Budget) computeLowestRate() Rate {
-	return max(lowestRateShare*cmp.Or(initialLinkShare*b.linkShare, initialBudgetRate), minBudgetRate)
+	return max(lowestRateShare*computeInitialRate(b.linkShare), minBudgetRate)
 }
 
-// Update refills the budget up to now for work of urgency, and adapts its rate to queueDelay.
-func (b *Budget) Update(urgency Urgency, queueDelay time.Duration, now mono.Time) {
+// Update refills the budget up to now for work of urgency, and adapts its rate to queueDelay. linkShare is the result of ReadLinkShare.
+func (b *Budget) Update(linkShare Rate, urgency Urgency, queueDelay time.Duration, now mono.Time) {
+	if b.rate == 0 || linkShare != b.linkShare || now.Sub(b.updatedAt) > budgetLifetime {
+		b.reset(linkShare, now)
+	}
 	elapsed, maxDelay, refillRate := now.Sub(b.updatedAt), MaxQueueDelay, b.rate
 	if b.updatedAt = now; urgency != Deferrable {
 		b.awaitedUntil = now.Add(feedbackDelay)
@@ -103,6 +111,9 @@ func (b *Budget) Update(urgency Urgency, queueDelay time.Duration, now mono.Time
 			growth = steadyGrowth
 		}
 		b.rate = min(b.rate*Rate(math.Pow(growth, min(elapsed, burstDuration).Seconds())), maxBudgetRate)
+		if b.IsBounded && linkShare.IsKnown() {
+			b.rate = min(b.rate, max(computeInitialRate(linkShare), minBudgetRate))
+		}
 	}
 }
 
@@ -122,6 +133,3 @@ func (b *Budget) Charge(urgency Urgency, byteCount int) {
 		b.balanceBytes -= float64(byteCount)
 	}
 }
-
-// GetUpdateTime returns the time of the last Update.
-func (b *Budget) GetUpdateTime() mono.Time { return b.updatedAt }

@@ -12,10 +12,10 @@ import (
 func runBudget(linkShare, capacity Rate, urgency Urgency, otherDelay time.Duration) (sentRate Rate, maxDelay time.Duration) {
 	const step, stepCount, workBytes = 10 * time.Millisecond, 3000, 1024
 	now := mono.Time(time.Second)
-	budget, delays := NewBudget(linkShare, now), make([]time.Duration, feedbackDelay/step)
+	budget, delays := &Budget{}, make([]time.Duration, feedbackDelay/step)
 	for index := range stepCount {
 		now = now.Add(step)
-		budget.Update(urgency, delays[index]+otherDelay, now)
+		budget.Update(linkShare, urgency, delays[index]+otherDelay, now)
 		sentBytes := 0
 		for ; budget.CountFreeBytes(urgency) > 0; sentBytes += workBytes {
 			budget.Charge(urgency, workBytes)
@@ -59,13 +59,13 @@ func TestBudgetYieldsToAQueueByUrgency(t *testing.T) {
 func TestShortQueuesOfOthersLeaveABudgetItsLowestRate(t *testing.T) {
 	const linkShare, step = 16e6, 20 * time.Millisecond
 	now, sentBytes := mono.Time(time.Second), 0
-	budget := NewBudget(linkShare, now)
+	budget := &Budget{}
 	for index := range int(time.Minute / step) {
 		var delay time.Duration
 		if now = now.Add(step); index%40 == 0 {
 			delay = 3 * MaxQueueDelay
 		}
-		budget.Update(Deferrable, delay, now)
+		budget.Update(linkShare, Deferrable, delay, now)
 		if freeBytes := budget.CountFreeBytes(Deferrable); freeBytes > 0 {
 			budget.Charge(Deferrable, freeBytes)
 			if index >= int(50*time.Second/step) {

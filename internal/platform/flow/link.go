@@ -50,6 +50,11 @@ func CountLinkUsers(clusterView topology.Topology) int {
 	return max(len(topology.ListRegionNodes(clusterView, clusterView.Self().Region)), 1)
 }
 
+// ReadLinkShare returns this node's share of the configured capacity of a link, which may be unknown.
+func ReadLinkShare(clusterView topology.Topology) Rate {
+	return ReadLinkRate(clusterView) / Rate(CountLinkUsers(clusterView))
+}
+
 // LimitToLinkShare returns byteCount, or what this node's share of a known link carries in duration if that is less. On a slow
 // link, fixed limits would together queue heartbeats until node leases expire.
 func LimitToLinkShare(clusterView topology.Topology, byteCount int, duration time.Duration) int {
