@@ -2,12 +2,14 @@ package backup
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
@@ -117,4 +119,22 @@ func TestRestrictionDeletesTheLayersOfACanceledBackup(t *testing.T) {
 	if layers := listFiles(t, main, "*.layer"); len(layers) > 0 {
 		t.Errorf("the main destination has the layers %q, expected none", layers)
 	}
+}
+
+func TestMoveDeletesTheLayersOfARenamedDestination(t *testing.T) {
+	t.Parallel()
+	f, root := startFixture(t, fiveRegions), t.TempDir()
+	toFirst, toSecond := "--region-destination=a=file://"+root+"/first", "--region-destination=d=file://"+root+"/second"
+	f.expectOutput("", "shard", "create", "acme", "--regions", "a,b,c")
+	f.writeKeys(dataset{}, "acme", 10, 1, 100)
+	f.runJob("backup", "file://"+root+"/original", toFirst)
+	f.requireSuccess(os.Rename(root+"/original", root+"/renamed"))
+	f.expectOutput("", "shard", "restrict", "acme", "--regions", "c,d,e", "--wait")
+	f.runJob("backup", "file://"+root+"/renamed", toFirst, toSecond)
+	knownbug.ExpectFailure(t, "journal/bugs/security/restricted_shard_stays_in_main_backup_destination.md", "the excluded region has the layers", func() error {
+		if layers := listFiles(t, root+"/first", "*.layer"); len(layers) > 0 {
+			return fmt.Errorf("the excluded region has the layers %q, expected none", layers)
+		}
+		return nil
+	})
 }

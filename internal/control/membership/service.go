@@ -131,7 +131,7 @@ func New(config Config) (*Service, error) {
 	s.editMethod = peer.NewMethod(config.Loop, peer.NewRelayNetwork(config.Network, s, kindRelayedEdit), kindEdit, s.serveEdit)
 	s.tickTimer = config.Loop.NewTimer(s.tick)
 	s.storedVersion = state.Version
-	s.userLifetime.isExpired.Store(len(state.Users) > 0)
+	s.userLifetime.start(state)
 	s.setLayout(loaded)
 	return s, nil
 }

@@ -2,10 +2,12 @@ package membership
 
 import (
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -27,30 +29,44 @@ type userLifetime struct {
 	// contactAt is the time of the last contact, or 0 if this boot has had none.
 	contactAt mono.Time
 	isProbing bool
-	isExpired atomic.Bool
+	// hasWarned reports that the log has the present expiry.
+	hasWarned bool
+	// trustEnd is a mono.Time. It is no flag, because a command can precede the first tick after a pause.
+	trustEnd atomic.Int64
 }
 
-func (l *userLifetime) hasLapsed(now mono.Time) bool {
-	return l.contactAt == 0 || now.Sub(l.contactAt) >= UserLifetime
+// start trusts the stored state only if it has no users.
+func (l *userLifetime) start(state *clusterstate.State) {
+	if l.hasWarned = len(state.Users) > 0; !l.hasWarned {
+		l.trustEnd.Store(math.MaxInt64)
+	}
+}
+
+func (l *userLifetime) recordContact(at mono.Time) {
+	l.contactAt = max(l.contactAt, at)
+	l.trustEnd.Store(int64(l.contactAt.Add(UserLifetime)))
 }
 
 // AreUsersOutdated reports whether ListUsers may lack a change from over UserLifetime ago. It is safe for concurrent use.
-func (s *Service) AreUsersOutdated() bool { return s.userLifetime.isExpired.Load() }
+func (s *Service) AreUsersOutdated() bool {
+	return s.config.Loop.Now() >= mono.Time(s.userLifetime.trustEnd.Load())
+}
 
 func (s *Service) updateUserLifetime() {
 	l, now := &s.userLifetime, s.config.Loop.Now()
 	// After a restart or a pause, and among a few nodes that are cut off together, the health of the regions is only an assumption.
 	if len(s.layout.State.Users) == 0 || s.hearsMostRegions() && 2*s.gossip.CountRegionsWithoutLaterState() > len(s.layout.Regions) {
-		l.contactAt = now
+		l.recordContact(now)
 	}
-	if isExpired := l.hasLapsed(now); !l.isExpired.Swap(isExpired) && isExpired {
+	hadWarned := l.hasWarned
+	if l.hasWarned = s.AreUsersOutdated(); l.hasWarned && !hadWarned {
 		s.config.Logger.Warn("refusing named users, because this node hears too few regions and cannot read the catalog")
 	}
 	if (l.contactAt == 0 || now.Sub(l.contactAt) >= catalogProbeDelay) && !l.isProbing {
 		l.isProbing = true
 		s.config.Store.GetChanges(topology.ClusterShardName, catalog.StateKey, s.layout.State.Version, now.Add(catalogTimeout), func(record *catalog.Record, err error) {
 			if l.isProbing = false; s.adoptRecord(record, err) == nil {
-				l.contactAt = max(l.contactAt, now)
+				l.recordContact(now)
 			}
 		})
 	}

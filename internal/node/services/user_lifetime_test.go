@@ -88,3 +88,14 @@ func TestTwoNodesThatAreCutOffTogetherDistrustTheirUsers(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedNodeDistrustsItsUsersBeforeItsNextTick(t *testing.T) {
+	c := startClusterWithUser(t, virtualcluster.Options{})
+	node := c.Nodes[0]
+	node.Pause()
+	if c.RunFor(membership.UserLifetime + time.Second); !node.Membership.AreUsersOutdated() {
+		t.Error("the node trusts its users at the end of its pause")
+	}
+	node.Resume()
+	c.WaitUntil("the node trusts its users again", 5*time.Second, func() bool { return !node.Membership.AreUsersOutdated() })
+}

@@ -20,7 +20,7 @@ import (
 
 const defaultPasswordBits, maxPasswordBits = 256, 4096
 
-var errWaitedInPipeline = fmt.Errorf("%w: it has waited behind earlier commands until its deadline", kv.ErrUnavailable)
+var errWaitedInPipeline = fmt.Errorf("%w: it may have waited behind earlier commands until its deadline", kv.ErrUnavailable)
 
 func runACL(c *connection, arguments [][]byte) error {
 	switch subcommand, operands := arguments[0], arguments[1:]; {
@@ -127,10 +127,12 @@ func (c *connection) updateUsers(event string, names, rules []string, edit topol
 		return err
 	}
 	// The client may have moved to another node while this command waited behind a slow one, in the buffer or in the socket.
-	if c.backend.IsAtDeadline(c.computeDeadline()) {
+	// After a close, only a short connection or an unbroken series of changes shows that it has not.
+	start := c.backend.Clock.Now()
+	if c.backend.IsAtDeadline(c.computeDeadline()) || c.socket.IsClosed() && start.Sub(max(c.acceptTime, c.userUpdateTime)) >= c.backend.Deadline {
 		return c.backend.Failures.Refuse(errWaitedInPipeline)
 	}
-	start := c.backend.Clock.Now()
+	c.userUpdateTime = start
 	err, outcome := c.server.config.Users.UpdateUsers(edit), "ok"
 	if duration := c.backend.Clock.Now().Sub(start); duration >= c.backend.Deadline && c.socket.HasInput() {
 		c.socket.recordPause(duration)

@@ -80,6 +80,8 @@ type connection struct {
 	lastPoll      streamPoll
 	subscriptions *subscription.Session
 	tails         *tail.Session
+	// userUpdateTime is the start of the connection's last change of users.
+	userUpdateTime mono.Time
 
 	// Any goroutine may read these.
 	acceptTime mono.Time

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/resptest"
@@ -102,6 +104,24 @@ func TestChangeOfUsersBehindASlowOneIsRefused(t *testing.T) {
 			client.ExpectReplies("+OK", "-UNAVAILABLE...")
 			client.Expect("ACL DELUSER stale", ":0")
 		})
+	}
+}
+
+func TestChangeOfUsersOfAClosedConnectionRunsOnlyWithoutAWait(t *testing.T) {
+	for delay, expected := range map[time.Duration]string{0: "+OK", server.DefaultDeadline: "-UNAVAILABLE..."} {
+		executor := &manualExecutor{t: t, store: kvtest.NewExecutor(command.Machine{}), submissions: make(chan submission, 10)}
+		running := servertest.StartServer(t, server.Config{Executor: executor, Users: new(servertest.UserStore)})
+		client := resptest.Dial(t, running.Address)
+		client.Send("WATCH key")
+		watch := executor.takeSubmission(false)
+		client.Send("ACL SETUSER stale on")
+		if err := client.Conn.(interface{ CloseWrite() error }).CloseWrite(); err != nil {
+			t.Fatal(err)
+		}
+		testwait.Until(t, "the close has arrived", running.HasClosedConnection)
+		time.Sleep(delay)
+		executor.execute(watch)
+		client.ExpectReplies("+OK", expected)
 	}
 }
 

@@ -14,11 +14,12 @@ so a change is acknowledged only once half of the regions have it.
 
 **Failed attempt.** A search for the catalog's leader is no proof of contact, because a leader that is cut off finds itself.
 Nor is the health of the regions: two nodes of a large region that are cut off together suspect only their neighbors. A node now also needs its own exchanges with most regions.
+A flag that each tick set let the commands that had waited in a long pause run first. Each command now compares the clock with the end of the trust.
 
 **Rejected.** A lease from the catalog. It would stop all named users whenever the catalog has no quorum.
 
 **Cost.** A shard with its quorum on the smaller side of a partition stops serving named users after 30 s. So do all shards once half of the regions and the catalog's quorum are down.
 After a restart, logins of named users wait for about one round trip. With seven regions or more, a change takes one more round trip, and gets `UNKNOWN` while most regions are down.
 
-**Test.** `TestUsersExpireOnlyWithoutMostRegionsAndTheCatalog`, `TestNodeWithOutdatedUsersServesOnlyTheDefaultUser`, `TestNodeThatRestartsBehindAPartitionDistrustsItsUsers`,
+**Test.** `TestPausedNodeDistrustsItsUsersBeforeItsNextTick`, `TestUsersExpireOnlyWithoutMostRegionsAndTheCatalog`, `TestNodeWithOutdatedUsersServesOnlyTheDefaultUser`, `TestNodeThatRestartsBehindAPartitionDistrustsItsUsers`,
 `TestLoginWaitsForTheUsersOfARestartedNode`, `TestTwoNodesThatAreCutOffTogetherDistrustTheirUsers` and `TestChangeOfUsersNeedsHalfOfTheRegions`.

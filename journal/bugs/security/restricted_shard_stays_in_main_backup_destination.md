@@ -1,6 +1,6 @@
 # A restricted shard's earlier layers stayed in the main backup destination
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check of access and residency (a model).
 
@@ -18,7 +18,10 @@ The layers of a canceled backup stayed unless another layer had moved. Those tha
 
 **Cost.** Restores of the earlier backups need `--region-destination`. A backup with a newly restricted shard reads the destination's manifests, and a move needs the permission to delete.
 
+**Still open.** Layers that another URL has written to a region's destination are copied, but the originals stay, with one warning. The cluster cannot tell a renamed destination from a copied one,
+whose original may have later backups on top of those layers. Deleting them was [a loss](../backup/retention_deletes_regional_layers_of_copied_destination.md) before. A fix needs a restore that reads one shard from two destinations, and was not attempted.
+
 **Limits.** A shard that is dropped before its next backup is not moved. Backup files are the operator's to place.
 
 **Test.** `TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
-`TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`.
+`TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. `TestMoveDeletesTheLayersOfARenamedDestination` is expected to fail.
