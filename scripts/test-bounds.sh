@@ -19,7 +19,7 @@ run_tests faults 'Wave|InsideSteps' -bounds -shard-count 20000
 run_tests faults 'TestAllNodes|TestAllLinks' -bounds -shard-count 10000 -link-mbit-s 9 -request-rate 6000
 run_tests faults 'TestAllLinks' -bounds -shard-count 10000 -link-mbit-s 9 -request-rate 6000 -outage 15s
 run_tests faults 'Corrupt|FailedWrite|Disk' -bounds -mount
-run_tests faults 'Overload|UnreadReplies' -bounds -duration 12s
+run_tests faults 'Overload|WithinTheMemoryBound' -bounds -duration 12s
 run_tests blackbox 'TestPromises' -strict-timing -faults all -duration 240s -shards 4 -nodes-per-region 2 -destroy-region
 run_tests blackbox 'TestPromises' -strict-timing -faults rolling -duration 120s -nodes-per-region 2
 run_tests blackbox 'TestRollingUpgrade' -strict-timing

@@ -17,10 +17,21 @@ func TestUnreadRepliesOfWritesStayWithinTheMemoryBound(t *testing.T) {
 	}
 	t.Run("default limit", func(t *testing.T) { runUnreadReplies(t, devcluster.Options{}, 1<<20, 7, 1536) })
 	t.Run("largest values and 1 GiB", func(t *testing.T) {
-		prefix := func(devcluster.Node) []string { return []string{"env", "GOMEMLIMIT=1GiB", "GOMAXPROCS=24"} }
-		// A development cluster would derive its cache from the machine. 128 MiB is the default of a node with this limit.
-		runUnreadReplies(t, devcluster.Options{BuildCommandPrefix: prefix, NodeFlags: []string{"--cache-mib", "128"}}, 4<<20-1024, 2, 1024)
+		runUnreadReplies(t, newSmallMemoryOptions(), 4<<20-1024, 2, smallMemoryLimitMiB)
 	})
+}
+
+const smallMemoryLimitMiB = 1024
+
+// newSmallMemoryOptions gives each node many processors, and smallMemoryLimitMiB with the default cache of that limit.
+// A development cluster would derive its cache from the machine.
+func newSmallMemoryOptions() devcluster.Options {
+	return devcluster.Options{
+		Regions: processcluster.ThreeRegions, DisableEmulator: true, NodeFlags: []string{"--cache-mib", fmt.Sprint(smallMemoryLimitMiB / 8)},
+		BuildCommandPrefix: func(devcluster.Node) []string {
+			return []string{"env", fmt.Sprintf("GOMEMLIMIT=%dMiB", smallMemoryLimitMiB), "GOMAXPROCS=24"}
+		},
+	}
 }
 
 // runUnreadReplies pipelines blocks that write, and return valueCount values of sizeBytes.
@@ -35,7 +46,7 @@ func runUnreadReplies(t *testing.T, options devcluster.Options, sizeBytes, value
 		block := "MULTI\nINCR" + tag + "count\nMGET" + strings.Repeat(tag+"key", valueCount) + "\nEXEC\n"
 		resptest.Dial(t, f.listClientAddresses(sourceRegion)[0]).SendRaw([]byte(strings.Repeat(block, 100)))
 	}
-	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+	for end := time.Now().Add(16 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		for _, node := range f.nodes {
 			if residentMiB := f.readResidentMiB(node); residentMiB > boundMiB {
 				t.Fatalf("node %s has %.0f MiB resident, expected at most %.0f", node.Name, residentMiB, boundMiB)

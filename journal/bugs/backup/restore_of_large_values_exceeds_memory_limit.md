@@ -13,4 +13,4 @@ Status: fixed
 **Fix.** That of [large replies](../overload/largest_replies_exceed_memory_limit.md). The peaks are now 678 to 733 MiB (two runs), where a run just before had 1,194 to 1,410 MiB.
 The fragments still rewrite their record, so that restore of 134 MB took 34 and 51 s on a busy machine.
 
-**Test.** `TestReadsOfLargeValuesLeaveNoMemoryInTheAllocator` failed 4 of 4 times without the fix.
+**Test.** `TestRestoreOfLargeValuesStaysWithinTheMemoryBound` runs that restore with `-bounds`. `TestReadsOfLargeValuesLeaveNoMemoryInTheAllocator` failed 4 of 4 times without the fix.
