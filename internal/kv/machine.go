@@ -98,8 +98,8 @@ type TimeResetter interface {
 type TokenImporter interface {
 	// FindTokenRange returns the keys of the tokens' records.
 	FindTokenRange() (lower, upper []byte)
-	// AppendToken adds one of those records to payload, an idempotent write or nil. It adds less than three quarters of MaxPayloadBytes, plus the key.
-	AppendToken(payload, key, record []byte) []byte
+	// AppendToken adds record[start:end] of one of those records to payload, an idempotent write or nil. Its fragments must be applied in order.
+	AppendToken(payload, key, record []byte, start, end int) []byte
 	// IsTokenImport reports whether payload is a result of AppendToken.
 	IsTokenImport(payload []byte) bool
 }

@@ -184,12 +184,17 @@ func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backu
 	if err != nil {
 		return 0, err
 	}
-	o.copyTokensBeforeSwitch(leader.Config, incoming.Id)
-	successor, err := o.commands.Run(name, &leadercommand.Command{ShardId: incoming.Id, Action: leadercommand.Command_ACTION_BARRIER})
-	if err == nil && (successor.Config.Phase() != shard.Phase_PHASE_SERVING || !proto.Equal(incoming.Settings.GetOrigin(), source.Header().Origin)) {
-		err = operation.NewError(operation.ErrConflict, "another command has dropped shard %q and created it again: run this one again", name)
+	checkSuccessor := func() error {
+		successor, err := o.commands.Run(name, &leadercommand.Command{ShardId: incoming.Id, Action: leadercommand.Command_ACTION_BARRIER})
+		if err == nil && (successor.Config.Phase() != shard.Phase_PHASE_SERVING || !proto.Equal(incoming.Settings.GetOrigin(), source.Header().Origin)) {
+			err = operation.NewError(operation.ErrConflict, "another command has dropped shard %q and created it again: run this one again", name)
+		}
+		return err
 	}
-	return incoming.Id, err
+	if err := o.copyTokensBeforeSwitch(leader.Config, incoming.Id, checkSuccessor); err != nil {
+		return 0, err
+	}
+	return incoming.Id, checkSuccessor()
 }
 
 // finishCancellation completes an interrupted drop of the shard incomingName, which can no longer become a successor.

@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -22,13 +22,16 @@ import (
 
 const (
 	tokenCopyVersion = 6
-	// A job reads up to tokenPageBytes of new tokens, among up to maxScannedTokenCount.
-	tokenPageBytes, maxScannedTokenCount = 512 << 10, 1 << 16
-	tokenPageTimeout                     = 2 * time.Second
+	// A job reads up to maxTokenPageBytes of new tokens, among up to maxScannedTokenCount.
+	maxScannedTokenCount = 1 << 16
+	// The size of a page starts at its minimum. It doubles after a page that took under half of tokenPageTime, and is halved after a slower
+	// or failed one, so that a page commits within the timeout of a command on any link.
+	minTokenPageBytes, maxTokenPageBytes = 32 << 10, 512 << 10
+	tokenPageTime                        = time.Second
 	// Before the switch, the leader makes up to maxEarlyPassCount passes, for which the command waits up to maxEarlyCopyTime.
-	maxEarlyPassCount, maxEarlyCopyTime = 4, 5 * time.Minute
-	// tokenCopyLifetime is how long a node remembers its progress. It is far below the lifetime of a copied token.
-	tokenCopyLifetime = 2 * maxEarlyCopyTime
+	maxEarlyPassCount, maxEarlyCopyTime = 4, 10 * time.Minute
+	// tokenCopyIdleTime is how long a node remembers the progress of a copy that has sent nothing.
+	tokenCopyIdleTime = 10 * time.Minute
 )
 
 type tokenCopyKey struct{ sourceID, successorID uint64 }
@@ -37,19 +40,28 @@ type tokenCopyKey struct{ sourceID, successorID uint64 }
 type tokenCopy struct {
 	tokenCopyKey
 	incomingName string
-	// The successor has all tokens up to copiedIndex. It also has those up to passIndex below nextKey, unless that is nil.
+	// The successor has all tokens up to copiedIndex. During a pass, it also has those up to passIndex below nextKey, apart from pending.
 	copiedIndex, passIndex uint64
-	nextKey                []byte
-	// pageCount counts the pages of the current or last pass.
-	pageCount, passCount int
-	isRunning            bool
-	// earlyErr is the unreported failure of a pass before the switch.
-	earlyErr error
+	isInPass               bool
+	// nextKey is nil once the pass has read all tokens.
+	nextKey []byte
+	// pending holds the tokens that are read, and pendingOffset is how much of the first one's record the successor has.
+	pending       []tokenRecord
+	pendingOffset int
+	// passBytes is what the current or last pass has sent.
+	pageBytes, passBytes, passCount int
+	isRunning                       bool
+	usedAt                          mono.Time
+	// readErr is the unreported failure of a job.
+	readErr error
 }
 
-// tokenPage is the result of one job.
-type tokenPage struct {
-	payload, nextKey []byte
+type tokenRecord struct{ key, value []byte }
+
+// tokenScan is the result of one job.
+type tokenScan struct {
+	records []tokenRecord
+	nextKey []byte
 	// state is nil if the replica has no consistent state.
 	state *shard.State
 	err   error
@@ -58,10 +70,22 @@ type tokenPage struct {
 func (s *Service) ensureTokenCopy(source *shard.Config, successorID uint64) *tokenCopy {
 	key := tokenCopyKey{source.Id, successorID}
 	if s.tokenCopies[key] == nil {
-		s.tokenCopies[key] = &tokenCopy{tokenCopyKey: key, incomingName: topology.FormatIncomingName(topology.FindBaseName(string(source.Name)), source.Id)}
-		operation.RunAfter(s.config.Loop, tokenCopyLifetime, func() { delete(s.tokenCopies, key) })
+		incomingName := topology.FormatIncomingName(topology.FindBaseName(string(source.Name)), source.Id)
+		s.tokenCopies[key] = &tokenCopy{tokenCopyKey: key, incomingName: incomingName, pageBytes: minTokenPageBytes}
+		s.scheduleTokenCopyExpiry(s.tokenCopies[key])
 	}
+	s.tokenCopies[key].usedAt = s.config.Loop.Now()
 	return s.tokenCopies[key]
+}
+
+func (s *Service) scheduleTokenCopyExpiry(c *tokenCopy) {
+	operation.RunAfter(s.config.Loop, tokenCopyIdleTime, func() {
+		if c.isRunning || s.config.Loop.Now().Sub(c.usedAt) < tokenCopyIdleTime {
+			s.scheduleTokenCopyExpiry(c)
+		} else {
+			delete(s.tokenCopies, c.tokenCopyKey)
+		}
+	})
 }
 
 // copyTokensEarly executes leadercommand.Command_ACTION_COPY_TOKENS. It returns shard.ErrBusy until a pass has found few new tokens.
@@ -69,13 +93,13 @@ func (s *Service) copyTokensEarly(source *shard.Config, successorID uint64) (err
 	c := s.ensureTokenCopy(source, successorID)
 	switch {
 	case c.isRunning:
-	case c.earlyErr != nil:
-		err, c.earlyErr = c.earlyErr, nil
+	case c.readErr != nil:
+		err, c.readErr = c.readErr, nil
 		return err
-	case c.nextKey == nil && (c.passCount > 0 && c.pageCount <= 1 || c.passCount >= maxEarlyPassCount):
+	case !c.isInPass && (c.passCount > 0 && c.passBytes <= c.pageBytes || c.passCount >= maxEarlyPassCount):
 		return nil
 	default:
-		s.runTokenPass(c, func(err error) { c.earlyErr = err })
+		s.runTokenPass(c, func(error) {})
 	}
 	return shard.ErrBusy
 }
@@ -89,7 +113,7 @@ func (s *Service) copyRemainingTokens(archived *shard.Config, done func(error)) 
 	case c.isRunning:
 		operation.RunAfter(s.config.Loop, operation.RetryDelay, func() { s.copyRemainingTokens(archived, done) })
 	default:
-		isResumed := c.nextKey != nil // That pass may have begun before the rename.
+		isResumed := c.isInPass // That pass may have begun before the rename.
 		s.runTokenPass(c, func(err error) {
 			if err != nil {
 				s.checkSwitchDecided(c, err, done)
@@ -121,83 +145,109 @@ func (s *Service) checkSwitchDecided(c *tokenCopy, copyErr error, done func(erro
 	})
 }
 
-// runTokenPass sends the tokens after c.copiedIndex, from c.nextKey on.
+// runTokenPass sends the tokens after c.copiedIndex, or continues the pass that has failed.
 func (s *Service) runTokenPass(c *tokenCopy, done func(error)) {
-	var page tokenPage
-	startKey, sinceIndex := c.nextKey, c.copiedIndex
-	finishPage := func(err error) {
+	continuePass := func(err error) {
 		if c.isRunning = false; err != nil {
 			done(err)
-		} else if c.nextKey = page.nextKey; c.nextKey != nil {
+		} else if len(c.pending) > 0 || c.nextKey != nil {
 			s.runTokenPass(c, done)
 		} else {
-			c.copiedIndex, c.passCount = c.passIndex, c.passCount+1
+			c.copiedIndex, c.passCount, c.isInPass = c.passIndex, c.passCount+1, false
 			done(nil)
 		}
 	}
-	c.isRunning = true
+	if c.isRunning = true; len(c.pending) > 0 {
+		s.sendTokenPage(c, continuePass)
+		return
+	}
+	var scan tokenScan
+	startKey, sinceIndex := c.nextKey, c.copiedIndex
 	s.config.Loop.Submit(eventloop.QueueScan, func() (err error) {
-		page, err = s.readTokenPage(shard.ID(c.sourceID), startKey, sinceIndex)
+		scan, err = s.scanTokens(shard.ID(c.sourceID), startKey, sinceIndex)
 		return err
 	}, func() {
-		if page.err != nil {
-			finishPage(page.err)
-			return
+		if c.readErr = scan.err; scan.err == nil {
+			if !c.isInPass {
+				c.passIndex, c.passBytes, c.isInPass = scan.state.Index, 0, true
+			}
+			c.pending, c.nextKey = scan.records, scan.nextKey
 		}
-		if startKey == nil {
-			c.passIndex, c.pageCount = page.state.Index, 0
-		}
-		if page.payload == nil {
-			finishPage(nil)
-			return
-		}
-		c.pageCount++
-		command := &leadercommand.Command{ShardId: c.successorID, Action: leadercommand.Command_ACTION_IMPORT_TOKENS, Records: page.payload}
-		s.commands.Run(c.incomingName, command, tokenPageTimeout, func(_ *leadercommand.CommandReply, err error) { finishPage(err) })
+		continuePass(scan.err)
 	})
 }
 
-// readTokenPage runs on a worker. Its error is one of the storage engine.
-func (s *Service) readTokenPage(id shard.ID, startKey []byte, sinceIndex uint64) (page tokenPage, err error) {
+// sendTokenPage removes about c.pageBytes from c.pending.
+func (s *Service) sendTokenPage(c *tokenCopy, done func(error)) {
+	var payload []byte
+	remaining, offset, startTime := c.pending, c.pendingOffset, s.config.Loop.Now()
+	for len(remaining) > 0 && len(payload) < c.pageBytes {
+		record := remaining[0]
+		end := min(len(record.value), offset+c.pageBytes)
+		payload = s.config.Machine.(kv.TokenImporter).AppendToken(payload, record.key, record.value, offset, end)
+		if offset = end; end == len(record.value) {
+			remaining, offset = remaining[1:], 0
+		}
+	}
+	command := &leadercommand.Command{ShardId: c.successorID, Action: leadercommand.Command_ACTION_IMPORT_TOKENS, Records: payload}
+	s.commands.Run(c.incomingName, command, tokenPageTime, func(_ *leadercommand.CommandReply, err error) {
+		if elapsed := s.config.Loop.Now().Sub(startTime); err != nil || elapsed > tokenPageTime {
+			c.pageBytes = max(c.pageBytes/2, minTokenPageBytes)
+		} else if elapsed < tokenPageTime/2 && len(payload) >= c.pageBytes {
+			c.pageBytes = min(2*c.pageBytes, maxTokenPageBytes)
+		}
+		if err == nil {
+			c.pending, c.pendingOffset, c.passBytes = remaining, offset, c.passBytes+len(payload)
+		}
+		done(err)
+	})
+}
+
+// scanTokens runs on a worker. Its error is one of the storage engine.
+func (s *Service) scanTokens(id shard.ID, startKey []byte, sinceIndex uint64) (scan tokenScan, err error) {
 	snapshot := s.config.Engine.NewSnapshot()
 	defer snapshot.Close()
-	if page.state, err = staging.LoadExactState(snapshot, id); page.state == nil || len(page.state.Config.Members) == 0 {
-		page.err = errors.New("this node has no complete replica of the replaced shard")
-		return page, err
+	if scan.state, err = staging.LoadExactState(snapshot, id); scan.state == nil || len(scan.state.Config.Members) == 0 {
+		scan.err = errors.New("this node has no complete replica of the replaced shard")
+		return scan, err
 	}
 	importer, hasTokens := s.config.Machine.(kv.TokenImporter)
 	if !hasTokens {
-		return page, nil
+		return scan, nil
 	}
 	lower, upper := importer.FindTokenRange()
 	if startKey != nil {
 		lower = startKey
 	}
-	scannedCount := 0
+	scannedCount, byteCount := 0, 0
 	err = storage.ScanPrefix(snapshot, storage.PrefixData, uint64(id), lower, upper, func(key []byte, record storage.Record) bool {
 		switch scannedCount++; {
-		case len(page.payload) >= tokenPageBytes || scannedCount > maxScannedTokenCount:
-			page.nextKey = bytes.Clone(key)
-		case page.state.IsDamagedRecord(&record, record.Hash(key)):
-			page.err = fmt.Errorf("a token of shard %q is damaged on this node: run sunkv shard check", page.state.Config.Name)
+		case byteCount >= maxTokenPageBytes || scannedCount > maxScannedTokenCount:
+			scan.nextKey = bytes.Clone(key)
+		case scan.state.IsDamagedRecord(&record, record.Hash(key)):
+			scan.err = fmt.Errorf("a token of shard %q is damaged on this node: run sunkv shard check", scan.state.Config.Name)
 		case !record.IsTombstone && record.Index > sinceIndex:
-			page.payload = importer.AppendToken(page.payload, key, record.Value)
+			scan.records, byteCount = append(scan.records, tokenRecord{bytes.Clone(key), bytes.Clone(record.Value)}), byteCount+len(key)+len(record.Value)
 		}
-		return page.nextKey == nil && page.err == nil
+		return scan.nextKey == nil && scan.err == nil
 	})
-	page.err = cmp.Or(page.err, err)
-	return page, err
+	return scan, err
 }
 
-// copyTokensBeforeSwitch only shortens the switch, so it reports no failure.
-func (o *Operator) copyTokensBeforeSwitch(replaced *shard.Config, successorID uint64) {
+// copyTokensBeforeSwitch fails only if the leader of replaced cannot finish its passes, because the switch would then stop the shard's
+// service for at least as long. The later steps report any other failure. checkSuccessor runs between two attempts.
+func (o *Operator) copyTokensBeforeSwitch(replaced *shard.Config, successorID uint64, checkSuccessor func() error) error {
 	if !o.service.config.Versions.IsActive(tokenCopyVersion) {
-		return
+		return nil
 	}
 	command := &leadercommand.Command{ShardId: replaced.Id, Action: leadercommand.Command_ACTION_COPY_TOKENS, Renamed: &shard.Settings{SuccessorId: successorID}}
 	for range maxEarlyCopyTime / leadercommand.CommandTimeout {
 		if _, err := o.commands.Run(string(replaced.Name), command); !errors.Is(err, leadercommand.ErrLeaderBusy) {
-			return
+			return nil
+		}
+		if err := checkSuccessor(); err != nil {
+			return err
 		}
 	}
+	return fmt.Errorf("shard %q has not copied its ONCE tokens within %v, and still has its present data: run the command again to continue", replaced.Name, maxEarlyCopyTime)
 }

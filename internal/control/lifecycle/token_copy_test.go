@@ -63,8 +63,8 @@ func TestReplacementKeepsTokens(t *testing.T) {
 			if result := f.runOnce("large-2", "GET {s}large"); len(result) < 2<<20 {
 				t.Errorf("the repeat of a read got %.80q, expected the stored value", result)
 			}
-			if result := f.runOnce("oversized", "MGET {s}large {s}large"); !strings.HasPrefix(result, "-ERR a block with this ONCE token was applied") {
-				t.Errorf("the repeat of a block with 4 MiB of replies got %.80q, expected an error that it was applied", result)
+			if result := f.runOnce("oversized", "MGET {s}large {s}large"); len(result) < 4<<20 {
+				t.Errorf("the repeat of a block with 4 MiB of replies got %.80q, expected the stored values", result)
 			}
 			f.expectReply("tokyo", ":0\r\n", "EXISTS", "{s}count")
 			f.RunFor(4 * time.Minute)
@@ -109,4 +109,25 @@ func TestSwitchWaitsOnlyForTheNewestTokens(t *testing.T) {
 		})
 	}
 	f.RunFor(6 * time.Second)
+}
+
+func TestSwitchOnSlowLinksWaitsForNoLargeToken(t *testing.T) {
+	f, file := startDamagedShard(t)
+	setLinkRates := func(mbitS float64) {
+		for _, from := range f.Nodes {
+			for _, to := range f.Nodes {
+				f.SetLinkRate(from.Self.Region, to.Self.Region, mbitS)
+			}
+		}
+	}
+	f.runUntilServed("tokyo", "SET", "{s}large", strings.Repeat("x", 3_000_000))
+	f.runOnce("large", "GET {s}large")
+	setLinkRates(3)
+	f.interruptReplacement(file, isArchived)
+	f.RunFor(3 * time.Second)
+	f.expectReply("tokyo", formatBulk("saved"), "GET", "{s}key")
+	setLinkRates(0)
+	if result := f.runOnce("large", "GET {s}large"); len(result) < 3_000_000 {
+		t.Errorf("the repeat got %.80q, expected the stored value", result)
+	}
 }

@@ -10,7 +10,7 @@ import "encoding/binary"
 //	maintenance  the 8-byte hash of each key that may be expired
 //	time reset   the shard's new timestamp as a varint
 //	reply lookup the body of a block with ONCE; only in reads
-//	token import since version 6, a token and its record as two chunks, for each token
+//	token import since version 6, for each fragment of a record: its token as a chunk, the record's size and the fragment's offset as varints, and a chunk
 //
 // A chunk is a varint length and that many bytes.
 const (

@@ -1,19 +1,18 @@
 package command
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
 )
 
-// maxImportedRecordBytes leaves space for other tokens within kv.MaxPayloadBytes.
-const maxImportedRecordBytes = 3 << 20
-
-const errReplyNotImported = spec.Error("ERR a block with this ONCE token was applied before its shard was replaced, and its reply was too large to keep")
-
 var _ kv.TokenImporter = Machine{}
+
+// partialTokenPrefix starts the token under which an incomplete record grows. That is longer than any client's.
+var partialTokenPrefix = bytes.Repeat([]byte{1}, spec.MaxTokenBytes)
 
 // FindTokenRange implements kv.TokenImporter.
 func (Machine) FindTokenRange() (lower, upper []byte) {
@@ -21,14 +20,12 @@ func (Machine) FindTokenRange() (lower, upper []byte) {
 }
 
 // AppendToken implements kv.TokenImporter.
-func (Machine) AppendToken(payload, key, record []byte) []byte {
+func (Machine) AppendToken(payload, key, record []byte, start, end int) []byte {
 	if len(payload) == 0 {
 		payload = append(payload, payloadTokenImport|payloadVersionBits)
 	}
-	if len(record) > maxImportedRecordBytes {
-		record = resp.AppendError(slices.Clone(record[:fingerprintBytes]), errReplyNotImported.Error())
-	}
-	return appendChunk(appendChunk(payload, key[1:]), record)
+	payload = binary.AppendUvarint(binary.AppendUvarint(appendChunk(payload, key[1:]), uint64(len(record))), uint64(start))
+	return appendChunk(payload, record[start:end])
 }
 
 // IsTokenImport implements kv.TokenImporter.
@@ -36,19 +33,44 @@ func (Machine) IsTokenImport(payload []byte) bool {
 	return len(payload) > 0 && payload[0]&payloadKindMask == payloadTokenImport
 }
 
-// runTokenImport gives each new token a whole lifetime.
 func (e *execution) runTokenImport(body []byte) {
 	for input := (decoder{data: body}); input.hasMore(); {
-		token, record := input.readChunk(), input.readChunk()
-		if input.failed {
-			return
+		token, recordBytes, start, fragment := input.readChunk(), input.readUvarint(), input.readUvarint(), input.readChunk()
+		switch {
+		case input.failed:
+		case uint64(len(fragment)) == recordBytes:
+			e.storeToken(token, fragment)
+		default:
+			e.importFragment(token, recordBytes, start, fragment)
 		}
-		key := encodeTokenKey(token)
-		if _, found := e.getRecord(key); found {
-			e.putRecord(key, record)
-		} else {
-			e.insertRecord(key, record)
-			e.retainToken(token)
-		}
+	}
+}
+
+// importFragment ignores what it already has, because several replicas can send one record at once, in fragments of different sizes.
+func (e *execution) importFragment(token []byte, recordBytes, start uint64, fragment []byte) {
+	partialToken := slices.Concat(partialTokenPrefix, token)
+	partial, _ := e.getRecord(encodeTokenKey(partialToken))
+	if start == 0 && !bytes.HasPrefix(partial, fragment) && !bytes.HasPrefix(fragment, partial) {
+		partial = nil
+	}
+	if length := uint64(len(partial)); length < start || length >= start+uint64(len(fragment)) {
+		return
+	}
+	if partial = slices.Concat(partial[:start], fragment); uint64(len(partial)) < recordBytes {
+		e.storeToken(partialToken, partial)
+		return
+	}
+	e.deleteRecord(encodeTokenKey(partialToken))
+	e.storeToken(token, partial)
+}
+
+// storeToken gives a new token a whole lifetime.
+func (e *execution) storeToken(token, record []byte) {
+	key := encodeTokenKey(token)
+	if _, found := e.getRecord(key); found {
+		e.putRecord(key, record)
+	} else {
+		e.insertRecord(key, record)
+		e.retainToken(token)
 	}
 }
