@@ -44,10 +44,23 @@ func (e *execution) parseChargedScore(text []byte) (value float64, ok bool) {
 	if isOutOfRange := !ok && (value == 0 || math.IsInf(value, 0)); e.version >= 6 && isOutOfRange && len(text) > 0 && len(text) < maxFloatBytes {
 		exponent = minNormalExponent
 	}
-	if e.version >= 4 && (len(text) > maxShortScoreBytes || exponent <= minNormalExponent) {
+	if e.version >= 4 && (len(text) > maxShortScoreBytes || exponent <= minNormalExponent) || e.version >= 6 && hasLongMantissa(text) {
 		e.charge(max(exponent, -exponent) * (scoreExponentChargeBytes + len(text)/maxShortScoreBytes))
 	}
 	return value, ok
+}
+
+// hasLongMantissa reports whether text has more digits than strconv always converts without arbitrary precision.
+func hasLongMantissa(text []byte) bool {
+	const maxFastDigitCount = 19
+	if len(text) <= maxFastDigitCount {
+		return false
+	}
+	if end := bytes.IndexAny(text, "eE"); end >= 0 {
+		text = text[:end]
+	}
+	text = bytes.TrimLeft(text, "+-")
+	return len(text)-bytes.Count(text, []byte(".")) > maxFastDigitCount
 }
 
 // appendScoreText appends the shortest digits that identify value, in the notation that Valkey chooses.

@@ -257,7 +257,7 @@ func TestSlowBoundsAndScoresOutOfRangeCountAgainstTheWorkLimit(t *testing.T) {
 		return h.decode(h.execute(h.encodeEval(fmt.Sprintf("for i = 1, 5000 do redis.pcall('%s', KEYS[1], '%s', '%[2]s') end return 1", name, number))))
 	}
 	for _, name := range []string{"ZCOUNT", "ZADD"} {
-		for number, isSlow := range map[string]bool{"7": false, "+inf": false, "5e-324": true, "1.8e308": true, "1e-330": true, strings.Repeat("7", 310): true} {
+		for number, isSlow := range map[string]bool{"7": false, "+inf": false, "5e-324": true, "12345000000000001774e288": true, "-1.2345678901234567e-300": false, "1.8e308": true, "1e-330": true, strings.Repeat("7", 310): true} {
 			if reply := run(name, number); isErrorReply(reply) != isSlow {
 				t.Errorf("5000 calls of %s with %.20s returned %v, expected an error: %t", name, number, reply, isSlow)
 			}
