@@ -35,3 +35,10 @@ func (e *DelayEstimator) EstimateDelay(request Message, sendTime, now mono.Time)
 
 // Reset forgets the earlier requests of sender.
 func (e *DelayEstimator) Reset(sender topology.NodeID) { delete(e.offsets, sender) }
+
+// Seed lets EstimateDelay measure the first request of a sender against Message.ClockOffset.
+func (e *DelayEstimator) Seed(request Message) {
+	if request.ClockOffset != 0 && e.offsets[request.From].boot != request.FromBoot {
+		e.EstimateDelay(request, 0, mono.Time(request.ClockOffset))
+	}
+}

@@ -1,7 +1,11 @@
 // Package peer defines messaging between nodes.
 package peer
 
-import "sunkv/internal/topology"
+import (
+	"time"
+
+	"sunkv/internal/topology"
+)
 
 // Class is a traffic class. Each has its own connection and its own bounded queue per peer.
 type Class uint8
@@ -79,6 +83,8 @@ type Message struct {
 	Payload  []byte
 	// Buffer is nil or the memory of Payload. A handler that keeps no part of Payload may pass it to bufferpool.Release.
 	Buffer []byte
+	// ClockOffset is this node's monotonic clock less the sender's, plus a one-way delay, as of the start of their connection. It is 0 if unknown.
+	ClockOffset time.Duration
 }
 
 // Network sends messages between nodes of one cluster. All methods are called, and all callbacks run, on the event

@@ -40,7 +40,9 @@ type receiver struct {
 	connection net.Conn
 	close      context.CancelFunc
 	dialer     hello
-	counters   *byteCounters
+	// clockOffset is peer.Message.ClockOffset.
+	clockOffset time.Duration
+	counters    *byteCounters
 	// postedReads holds one element per read that the loop has not processed.
 	postedReads chan struct{}
 	// post passes a callback to the loop.
@@ -103,6 +105,9 @@ func (r *receiver) answerHello() (helloBytes int, err error) {
 		err = r.transport.checkDialer(&r.dialer)
 	} else if !errors.Is(err, errRejected) {
 		return 0, err
+	}
+	if r.dialer.SendTimeMs != 0 {
+		r.clockOffset = time.Duration(r.transport.config.Loop.Now()) - time.Duration(r.dialer.SendTimeMs)*time.Millisecond
 	}
 	answer := r.transport.newHello()
 	if err != nil {
@@ -210,7 +215,7 @@ func (r *receiver) deliver(frames []frame) {
 
 func (r *receiver) dispatchFrame(received frame) {
 	r.transport.dispatch(received.kind, peer.Message{
-		From: r.dialer.Node.ID, FromBoot: r.dialer.BootID, Class: r.dialer.Class, Payload: received.payload, Buffer: received.buffer,
+		From: r.dialer.Node.ID, FromBoot: r.dialer.BootID, Class: r.dialer.Class, Payload: received.payload, Buffer: received.buffer, ClockOffset: r.clockOffset,
 	})
 }
 

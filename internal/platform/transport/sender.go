@@ -194,7 +194,7 @@ func (s *sender) transmit(connection *dialedConnection) error {
 	s.mutex.Lock() // Either the hello has a new cluster version, or closeBelowVersion sees the connection.
 	greeting := s.transport.newHello()
 	greeting.To, greeting.Class, greeting.ConnectionID = s.remote.node.Load().ID, s.class, connection.id
-	greeting.LaneIndex = s.laneIndex
+	greeting.LaneIndex, greeting.SendTimeMs = s.laneIndex, time.Duration(s.transport.config.Loop.Now()).Milliseconds()
 	encodedGreeting := greeting.encode()
 	s.pending, s.connection = append(encodedGreeting, s.pending...), connection
 	if s.class == peer.ClassLiveness {

@@ -254,3 +254,18 @@ func BenchmarkEcho(b *testing.B) {
 		})
 	}
 }
+
+func TestMessageHasTheClockOffsetOfItsConnection(t *testing.T) {
+	sender, receiver := startNode(t, 1, Config{}), startNode(t, 2, Config{})
+	time.Sleep(time.Millisecond) // A send time of 0 counts as absent.
+	start := time.Now()
+	sender.loop.Post(func() {
+		sender.AddNode(receiver.self)
+		sender.Send(receiver.self.ID, peer.ClassReplication, testKind, nil)
+	})
+	message := testwait.Receive(t, receiver.received)
+	delay := message.ClockOffset - receiver.loop.Now().Sub(sender.loop.Now())
+	if message.ClockOffset == 0 || delay.Abs() > time.Since(start)+time.Millisecond {
+		t.Errorf("the clock offset is %v, which is %v off, expected at most the time since the dial", message.ClockOffset, delay)
+	}
+}

@@ -16,7 +16,10 @@ With `link_mbit_s`, a large write of those libraries stayed valid in transit for
 **Cost.** After an isolation of 3 to 4.5 s, writes resume up to 0.1 s later. For up to 3 s after an isolation or a pause, a client that has closed only its sending side gets `UNAVAILABLE`. If a node with neighbors in its region
 hears no other node for 2 s, its idle waiters and the extended writes of idle connections get an error. A large write of ioredis must reach its leader within the node's command deadline, as in the previous release.
 
-**Not covered.** Only its relay checks the age of a relayed attempt, and a leader cannot tell the age of a node's first attempt.
+A check of that fix (a model) showed that a leader accepted a node's first attempt at any age. It now measures that against the clock in the connection's hello. From version 6 on, it also checks
+the time between a relay and itself.
+
+**Not covered.** A leader cannot tell the age of an attempt that a stall delays together with its connection's hello, or of the one that follows its refusal of an expired attempt.
 
 **Tests.** `TestNoWriteTakesEffectAfterTheBalancerHasClosedAnIsolatedNodesSession`, `TestExtendedWriteTakesNoEffectAfterItsNodeWasCutOffFromItsRegion`, `TestWaiterTakesNoElementAfterItsNodeWasCutOffFromItsRegion`,
-`TestExtendedDeadlineLetsNoLargeWriteStayInTransitForLonger`.
+`TestExtendedDeadlineLetsNoLargeWriteStayInTransitForLonger`, `TestFirstAttemptOfASenderIsNotExecutedAfterItsDeadline`, `TestRelayedAttemptIsNotExecutedAfterItsDeadline`.
