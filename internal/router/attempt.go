@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -133,7 +134,7 @@ func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool
 	message.Id, message.ShardId, message.RouteVersion = r.lastAttemptID, op.state.route.ShardId, op.state.route.computeVersion()
 	// A pause since the check of the caller counts as time in transit.
 	message.SendTimeMs = uint64(time.Duration(cmp.Or(op.checkedAt, r.loop.Now())).Milliseconds())
-	message.ResetsDelay = r.needsDelayReset[sent.nextHop]
+	message.ResetsDelay = r.loop.Now() < r.needsDelayReset[sent.nextHop]
 	delete(r.needsDelayReset, sent.nextHop)
 	if sent.nextHop != sent.target {
 		r.stats.RelayCount++
@@ -177,8 +178,9 @@ func (r *Router) receiveReply(message peer.Message) {
 	if reply.IsRemote {
 		sent.op.cause = kv.CauseRemote
 	}
-	if reply.IsExpired {
-		r.needsDelayReset[message.From] = true
+	// Only a timely refusal shows that its sender's estimate is wrong. The attempt that resets that is accepted at any age.
+	if now := r.loop.Now(); reply.IsExpired && now < sent.timeoutAt.Add(-sent.op.request.BlockFor) {
+		r.needsDelayReset[message.From] = now.Add(attemptTimeout)
 	}
 	if sent.window != nil && outcome == shard.OutcomeDone {
 		sent.window.observeReply(state, len(message.Payload)-countExcessBytes(len(reply.Result), len(reply.Fill)))
@@ -256,11 +258,12 @@ func (r *Router) handleWriteFailure(sent *attempt, outcome shard.Outcome) {
 	case shard.OutcomeResultLost:
 		// A later write passes this one only after this one has finished here, so it was applied.
 		op.removeHolder(sent)
-		r.stopAttempts(op, maxResultTransferTime)
+		r.stopAttempts(op)
 	case shard.OutcomeStaleBase:
 		if op.request.IsPop && sent == op.current && op.mayHaveApplied() {
 			op.removeHolder(sent)
-			r.stopAttempts(op, maxUnappliedWait)
+			op.lostUntil = math.MaxInt64 // Later writes wait for a pop that may not have been applied.
+			r.stopAttempts(op)
 		}
 	}
 	if op.isApplied && outcome != shard.OutcomeOverloaded {

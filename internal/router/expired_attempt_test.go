@@ -62,3 +62,23 @@ func TestRelayedAttemptIsNotExecutedAfterItsDeadline(t *testing.T) {
 	sendThroughRelay(2, "late")
 	f.requireApplied(group, "warm", "timely")
 }
+
+func TestRefusalOfAnExpiredAttemptExemptsNoLaterOne(t *testing.T) {
+	f, group := newWritingFixture(t)
+	caller := new(fakeCaller)
+	for _, payload := range []string{"first", "second"} {
+		withheld := f.withholdFirst(kindAttempt)
+		caller.isClosed = false
+		f.submitClientWrite(caller, payload, sharedExtension)
+		f.world.RunUntil(time.Second, func() bool { return withheld.From != 0 })
+		f.nodes[5].Pause()
+		f.world.RunFor(3 * time.Second)
+		f.world.Deliver(withheld)
+		f.world.RunFor(time.Second)
+		caller.isClosed = true
+		f.routers[5].receiveReply(peer.Message{From: 1, Payload: peer.Marshal(&Reply{Id: f.routers[5].lastAttemptID, Outcome: uint32(shard.OutcomeOverloaded), IsExpired: true})})
+		f.nodes[5].Resume()
+		f.world.RunFor(5 * time.Second)
+	}
+	f.requireApplied(group)
+}

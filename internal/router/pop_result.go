@@ -11,8 +11,8 @@ import (
 // A leader that has received its shard as a copy, or has restarted, lacks the results of earlier pops. Any node that has applied such a pop answers
 // its repeat, whether or not it is still a member.
 
-// maxUnappliedWait replaces maxResultTransferTime for a pop that may not have been applied, because later writes of its shard then wait for it.
-const maxUnappliedWait = time.Second
+// lossySilence is the silence of a node from which its connections have been aborted, with the replies in them.
+const lossySilence = 2 * time.Second
 
 // recordHolders adds the present members of the shard to op.holders, before an attempt of the pop op.
 func (op *operation) recordHolders() {
@@ -28,13 +28,13 @@ func (op *operation) recordHolders() {
 	}
 }
 
-// stopAttempts takes a write that no further attempt can apply. Its result can still arrive within timeout, from an earlier attempt or a holder.
-func (r *Router) stopAttempts(op *operation, timeout time.Duration) {
+// stopAttempts takes a write that no further attempt can apply. Its result can still arrive from an earlier attempt or a holder.
+func (r *Router) stopAttempts(op *operation) {
 	if op.isApplied {
 		return
 	}
 	now := r.loop.Now()
-	op.isUncertain, op.isApplied, op.resultWaitEnd, op.current = true, true, now.Add(timeout), nil
+	op.isUncertain, op.isApplied, op.resultWaitEnd, op.current = true, true, now.Add(maxResultTransferTime), nil
 	op.deadline = min(op.deadline, now.Add(attemptTimeout))
 	r.scheduleCheck(op.state, op.deadline.Add(-checkGranularity))
 	r.askHolders(op)
@@ -50,6 +50,7 @@ func (r *Router) askHolders(op *operation) {
 	op.checkedAt = r.loop.Now()
 	for _, holder := range op.holders {
 		node := topology.NodeID(holder)
+		r.startHeartbeats(node)
 		r.sendWrite(op, path{target: node, nextHop: node}, &shard.Write{Sequence: op.sequence, PreviousSequence: op.sequence, BaseIndex: op.baseIndex, Payload: payload})
 	}
 	op.current = nil
@@ -62,14 +63,24 @@ func (op *operation) removeHolder(sent *attempt) {
 
 // mayReceiveResult reports whether the result of an applied write can still be in transit, or at a holder that answers.
 func (r *Router) mayReceiveResult(op *operation) bool {
-	return r.loop.Now().Add(2*checkGranularity) < op.resultWaitEnd && (slices.ContainsFunc(op.unanswered, func(sent *attempt) bool { return !r.isSilent(sent.nextHop) }) ||
-		slices.ContainsFunc(op.holders, func(holder uint64) bool { return !r.isSilent(topology.NodeID(holder)) }))
+	mayBeAnswered := func(sent *attempt) bool {
+		return (sent.id == 0 || sent.timeoutAt > op.lostUntil) && !r.isSilent(sent.nextHop)
+	}
+	mayAnswer := func(holder uint64) bool {
+		_, isMember := r.config.Topology.Node(topology.NodeID(holder))
+		return isMember && !r.isSilent(topology.NodeID(holder))
+	}
+	return r.loop.Now().Add(2*checkGranularity) < op.resultWaitEnd && (slices.ContainsFunc(op.unanswered, mayBeAnswered) || slices.ContainsFunc(op.holders, mayAnswer))
 }
 
 // releaseLostAttempts frees the link's window of the attempts of a pop that have timed out, and forgets those whose reply can no longer arrive.
 func (r *Router) releaseLostAttempts(op *operation) {
 	now := r.loop.Now()
 	op.unanswered = slices.DeleteFunc(op.unanswered, func(sent *attempt) bool {
+		if r.config.Liveness.SilentFor(sent.nextHop) >= lossySilence {
+			// The silence can last until the next call.
+			op.lostUntil = max(op.lostUntil, now.Add(resolutionInterval+attemptTimeout+r.estimatePathRoundTrip(sent.path)))
+		}
 		switch {
 		case sent.id == 0 || now < sent.timeoutAt:
 		case sent != op.current && !op.isApplied && now >= sent.timeoutAt.Add(maxResultTransferTime):

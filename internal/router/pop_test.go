@@ -11,6 +11,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -226,4 +227,34 @@ func TestResultBacklogOfOneShardRefusesNoSmallPopOfAnother(t *testing.T) {
 	f.world.RunFor(3 * regionSpacing)
 	f.requireApplied(other, "small", "small")
 	f.requireSuccess(pop)
+}
+
+func TestPopWhoseResultIsGoneEndsSoonAfterAPartition(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	f.dropMessages(func(packet *virtualtime.Packet) bool { return packet.To == 5 })
+	pop := f.submitPop(new(fakeCaller), "a")
+	f.world.RunFor(20 * time.Second)
+	group.forcedOutcomes = slices.Repeat([]shard.Outcome{shard.OutcomeResultLost}, 100)
+	f.world.SetFilter(nil)
+	if f.world.RunFor(4 * time.Second); !errors.Is(pop.Err, kv.ErrOutcomeUnknown) {
+		t.Errorf("the pop has ended: %t, with the error %v, expected an unknown outcome", pop.isDone, pop.Err)
+	}
+}
+
+func TestPopOfAnEvictedSessionWaitsForASlowHolder(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	f.withholdFirst(kindAttempt)
+	pop := f.submitPop(new(fakeCaller), "a")
+	f.world.RunFor(500 * time.Millisecond)
+	group.evictedIndex = 100
+	var slowReply Reply
+	f.dropMessages(func(packet *virtualtime.Packet) bool {
+		return packet.Kind == kindReply && packet.From == 2 && slowReply.UnmarshalVT(packet.Payload) == nil
+	})
+	f.world.RunFor(10 * time.Second)
+	f.world.SetFilter(nil)
+	f.nodes[2].Send(5, peer.ClassLargeWrite, kindReply, peer.Marshal(&Reply{Id: slowReply.Id, Outcome: uint32(shard.OutcomeDone), Result: []byte("a")}))
+	if f.world.RunFor(time.Second); string(pop.Result) != "a" {
+		t.Errorf("the pop has the result %q and the error %v, expected a", pop.Result, pop.Err)
+	}
 }

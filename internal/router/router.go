@@ -132,8 +132,8 @@ type Router struct {
 	// bypassSearchTimes holds when searchBypass may next run for a node.
 	bypassSearchTimes map[topology.NodeID]mono.Time
 	sample            nodeSample
-	// needsDelayReset holds Attempt.ResetsDelay for the next attempt to each node.
-	needsDelayReset map[topology.NodeID]bool
+	// needsDelayReset holds until when the next attempt to each node has Attempt.ResetsDelay.
+	needsDelayReset map[topology.NodeID]mono.Time
 	// stopNoticeTimers holds the nodes that have called AnnounceStop.
 	stopNoticeTimers map[topology.NodeID]eventloop.Timer
 }
@@ -149,7 +149,7 @@ func New(config Config) *Router {
 		attempts:      make(map[uint64]*attempt), shards: make(map[string]*shardState), windows: make(map[string]*readWindow),
 		writeBytes: make(map[topology.NodeID]writeBytes), writeQueueLimits: make(map[topology.NodeID]writeQueueLimit),
 		relays: make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
-		bypassSearchTimes: make(map[topology.NodeID]mono.Time), needsDelayReset: make(map[topology.NodeID]bool),
+		bypassSearchTimes: make(map[topology.NodeID]mono.Time), needsDelayReset: make(map[topology.NodeID]mono.Time),
 	}
 	r.server, r.blockCheckTimer = newServer(r), config.Loop.NewTimer(r.checkLongBlocks)
 	r.probes = peer.NewMethod(config.Loop, config.Network, kindProbe, r.server.receiveProbe)

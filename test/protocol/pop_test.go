@@ -220,3 +220,37 @@ func TestShardsOfALeaderShareTheBoundOnUnexpectedlyLargePops(t *testing.T) {
 		t.Errorf("%d pops have an unknown outcome, and the results have %d bytes, expected 0 and at most %d", caller.unknownCount, caller.resultBytes, 3*popWindowBytes)
 	}
 }
+
+func TestLocalPopsBesideOtherShardsDoNotStarveARemotePop(t *testing.T) {
+	t.Parallel()
+	c := virtualcluster.Start(t, virtualcluster.Options{
+		Regions: []string{"tokyo", "singapore", "mumbai"}, Configure: func(config *services.Config) { config.MaxWorkWindowBytes = 32 << 20 },
+	})
+	leader, isStopped := c.Node("tokyo"), false
+	defer func() { isStopped = true }()
+	var repeatCommand func(words ...string)
+	repeatCommand = func(words ...string) {
+		leader.Executor.Submit(c.NewRequest(leader, words...), func(kv.Response) {
+			if !isStopped {
+				c.After(0, func() { repeatCommand(words...) })
+			}
+		})
+	}
+	for index := range 16 {
+		c.CreateShard(leader, fmt.Sprint(index))
+	}
+	c.MustRun(leader, "RPUSH", "{0}ring", strings.Repeat("x", 20_000))
+	for index := range 16 {
+		repeatCommand("INCR", fmt.Sprintf("{%d}count", index))
+		repeatCommand("RPOPLPUSH", "{0}ring", "{0}ring")
+		c.RunFor(5 * time.Millisecond)
+	}
+	c.RunFor(500 * time.Millisecond)
+	remote := c.Node("mumbai")
+	for range 10 {
+		c.MustRun(remote, "LPOP", "{0}empty")
+	}
+	if count := remote.Router.Stats().RetryCount; count > 2 {
+		t.Errorf("10 remote pops needed %d further attempts, expected at most 2", count)
+	}
+}

@@ -98,7 +98,7 @@ func TestDrainStartsNoBlockingPop(t *testing.T) {
 }
 
 func TestPopsAreResolvedUnlessTheirLibraryResends(t *testing.T) {
-	for library, isResolved := range map[string]bool{"redis-py": true, "ioredis": true, "jedis": false} {
+	for library, isResolved := range map[string]bool{"redis-py": true, "ioredis": true, "jedis": false, "go-redis(,go1.26)": true} {
 		f := newFixture(t)
 		f.servesReads.Store(true)
 		f.applyCommand("RPUSH a 1 2")
@@ -116,10 +116,12 @@ func TestPopsAreResolvedUnlessTheirLibraryResends(t *testing.T) {
 }
 
 func TestPopOfGoRedisIsResolvedUntilJustBeforeItsTimeout(t *testing.T) {
-	for libraryVersion, expected := range map[string]time.Duration{"9.21.0": 2800 * time.Millisecond, "9.22.0": 4800 * time.Millisecond} {
+	for libraryVersion, expected := range map[string]time.Duration{"": 2800 * time.Millisecond, "9.21.0": 2800 * time.Millisecond, "9.22.0": 4800 * time.Millisecond} {
 		f := newFixture(t)
 		f.client.Expect("CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "+OK")
-		f.client.Expect("CLIENT SETINFO LIB-VER "+libraryVersion, "+OK")
+		if libraryVersion != "" {
+			f.client.Expect("CLIENT SETINFO LIB-VER "+libraryVersion, "+OK")
+		}
 		f.client.Send("LPOP a")
 		pop := f.takeSubmission(true)
 		if actual := pop.request.ResolveUntil.Sub(f.clock.Now()); actual != expected {

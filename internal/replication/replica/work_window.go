@@ -20,7 +20,7 @@ const workWindowBytes = 512 << 20
 // popWindowDivisor lowers that window for a pop. Its result is kept until its client takes it, and is less than its work.
 const popWindowDivisor = 8
 
-// Up to maxPopWindowShareCount shards with writes in flight share the window of pops.
+// Up to maxPopWindowShareCount shards with writes in flight share the window of pops, until a pop misses its limit.
 const maxPopWindowShareCount = 16
 
 // fullPopWindowTime is how long pops get the whole window after the work of other writes has made one miss its limit.
@@ -94,7 +94,10 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 
 func (q *requests) choosePopWindow(p *proposal) {
 	if p.isPop && q.env.Now >= q.fullPopWindowEnd {
-		shareCount := uint64(min(max(q.env.WriteWindow.ActiveShardCount, 1), maxPopWindowShareCount))
+		shareCount := uint64(1)
+		if q.env.Now >= q.unsharedPopWindowEnd {
+			shareCount = uint64(min(max(q.env.WriteWindow.ActiveShardCount, 1), maxPopWindowShareCount))
+		}
 		p.popWindowBytes, p.popResultBytes = q.findWorkWindow()/popWindowDivisor/shareCount, q.popResultBytes
 	}
 }
@@ -105,7 +108,11 @@ func (q *requests) observePop(p *proposal, outcome shard.Outcome, result []byte)
 		return
 	}
 	q.popResultBytes += uint64(len(result))
-	if outcome == shard.OutcomeWorkExceeded && q.popResultBytes-p.popResultBytes < p.popWindowBytes/popWindowDivisor {
+	if outcome != shard.OutcomeWorkExceeded {
+		return
+	}
+	// The share has bounded the pops that were sent with a wrong estimate. Their routers now know the size of the results.
+	if q.unsharedPopWindowEnd = q.env.Now.Add(fullPopWindowTime); q.popResultBytes-p.popResultBytes < p.popWindowBytes/popWindowDivisor {
 		q.fullPopWindowEnd = q.env.Now.Add(fullPopWindowTime)
 	}
 }

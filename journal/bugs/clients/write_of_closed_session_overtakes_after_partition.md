@@ -17,9 +17,9 @@ With `link_mbit_s`, a large write of those libraries stayed valid in transit for
 hears no other node for 2 s, its idle waiters and the extended writes of idle connections get an error. A large write of ioredis must reach its leader within the node's command deadline, as in the previous release.
 
 A check of that fix (a model) showed that a leader accepted a node's first attempt at any age. It now measures that against the clock in the connection's hello. From version 6 on, it also checks
-the time between a relay and itself.
+the time between a relay and itself. The refusal of an expired attempt also exempted the sender's next attempt, however much later: it now does so only if that refusal was timely, and for 0.8 s.
 
-**Not covered.** A leader cannot tell the age of an attempt that a stall delays together with its connection's hello, or of the one that follows its refusal of an expired attempt.
+**Not covered.** A leader cannot tell the age of an attempt that a stall delays together with its connection's hello, or of the one that follows such a timely refusal.
 
 **Tests.** `TestNoWriteTakesEffectAfterTheBalancerHasClosedAnIsolatedNodesSession`, `TestExtendedWriteTakesNoEffectAfterItsNodeWasCutOffFromItsRegion`, `TestWaiterTakesNoElementAfterItsNodeWasCutOffFromItsRegion`,
 `TestExtendedDeadlineLetsNoLargeWriteStayInTransitForLonger`, `TestFirstAttemptOfASenderIsNotExecutedAfterItsDeadline`, `TestRelayedAttemptIsNotExecutedAfterItsDeadline`.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The leader logs a pop with a work limit of 64 MiB above its applied work, instead of 512 MiB, which bounds the results whatever the estimate. A skipped pop passes the window again, and a large result raises the estimate at once.
 The buffers then took 179 MiB. All shards share 32 MiB of expected results, beyond one pop each. With 64 MiB for each of 40 such shards, the leader's node still took 1,366 to 2,224 MiB at a limit of 1 GiB (three runs).
-A leader's active shards therefore share that limit, down to 4 MiB each, which gave 940 and 964 MiB. The cost is that a pop is repeated once more work than that precedes it.
+A leader's active shards therefore share that limit, down to 4 MiB each, which gave 940 to 993 MiB (three runs). The cost is that a pop is repeated once more work than that precedes it.
 
 **Test.** `TestLeaderBoundsTheResultsOfUnexpectedlyLargePops`, `TestShardsOfALeaderShareTheBoundOnUnexpectedlyLargePops`.

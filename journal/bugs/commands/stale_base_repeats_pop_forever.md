@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** It was a regression of [resolving pops beyond their deadline](r33_blocking_pop_loses_elements_without_fault.md), and no release had it. The shard had evicted the node's session, and refused each repeat. The router accepted that refusal only if no attempt was unanswered.
 
-**Fix.** The router stops repeating, asks the members for the result for a second, and then answers `UNKNOWN`.
+**Fix.** The router stops repeating, asks the members for the result, and answers `UNKNOWN` if none has it.
 
 **Test.** `TestPopWithALostAttemptEndsWithoutSpaceOrSession`.
