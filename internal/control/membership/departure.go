@@ -29,7 +29,7 @@ func (s *Service) findWitnessWait() string {
 		}
 		stayingCount, silentName := 0, ""
 		for _, witness := range witnesses {
-			if member := s.layout.State.FindMember(witness); witness != s.config.Self.ID && s.Health(witness).IsSilent() {
+			if member := s.layout.State.FindMember(witness); witness != s.config.Self.ID && s.Health(witness).IsSilent() && !s.IsHeardByPeer(witness) {
 				silentName = member.Name
 			} else if clusterstate.IsActive(member) {
 				stayingCount++

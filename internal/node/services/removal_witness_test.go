@@ -50,3 +50,19 @@ func TestRemovalBesideAFailedDiskNeedsNoAcceptedLoss(t *testing.T) {
 		})
 	}
 }
+
+func TestRemovalEndsBesideACutLinkOfTheRemovedNode(t *testing.T) {
+	c := virtualcluster.Start(t, virtualcluster.Options{
+		Regions: []string{"tokyo", "singapore", "mumbai", "frankfurt"}, EnablePlanner: true, ExpectedFailure: membership.ErrRemoved,
+	})
+	removed, other := c.Node("frankfurt"), c.Node("mumbai")
+	c.SetBlocked(removed.ID(), other.ID(), true)
+	c.SetBlocked(other.ID(), removed.ID(), true)
+	c.RunFor(10 * time.Second)
+	c.Node("tokyo").RemoveNode(removed.Self.Name, func(err error) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	c.WaitUntil("the node has left", 2*time.Minute, func() bool { return !removed.IsRunning() })
+}

@@ -12,6 +12,8 @@ Status: fixed
 
 **Rejected.** Waiting for any silent member would stop removals in large clusters, where five witnesses tolerate both absences.
 
+**Regression.** An independent check of the fix (a model) cut one link of the drained node, which then waited forever for a running witness. A witness that a peer hears no longer counts as silent (`TestRemovalEndsBesideACutLinkOfTheRemovedNode`).
+
 **Limit.** A failure in the last 2 s before the node leaves is not noticed in time, and counts as a second failure.
 
 **Cost.** In three or four regions, a removal beside a failed node can last until that node's repair delay has passed.
