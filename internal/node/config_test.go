@@ -57,5 +57,8 @@ func TestGCPercentFollowsLiveHeap(t *testing.T) {
 	ballast := make([]*byte, 2*minHeapGrowthBytes/8)
 	testwait.Until(t, "GOGC is 100 for a large heap of pointers", func() bool { percent := collectAndReadPercent(); return percent >= 95 && percent <= 100 })
 	runtime.KeepAlive(ballast)
+	unscannedBallast := make([]byte, 2*minHeapGrowthBytes)
+	testwait.Until(t, "GOGC is 50 for a large heap without pointers", func() bool { percent := collectAndReadPercent(); return percent >= 47 && percent <= 50 })
+	runtime.KeepAlive(unscannedBallast)
 	testwait.Until(t, "GOGC rises for a small heap", func() bool { return collectAndReadPercent() > 500 })
 }

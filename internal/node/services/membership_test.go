@@ -114,7 +114,7 @@ func TestSilentNodeIsSubstitutedThenLostThenRestored(t *testing.T) {
 	if !slices.Equal(listOwners(clusterView, "e"), before) {
 		t.Fatal("the node did not get its slots back")
 	}
-	c.WaitUntil("its substitutes have released them", 7*time.Second, func() bool { return isServing(c.Node("e0"), node) })
+	c.WaitUntil("its substitutes have released them", 6*time.Second, func() bool { return isServing(c.Node("e0"), node) })
 }
 
 func TestRegionIsLostOnlyAfterRegionRepairTime(t *testing.T) {

@@ -48,6 +48,20 @@ func TestRollbackOfDiskAndMemoryLosesNothing(t *testing.T) {
 	c.expectUndetectedRollback()
 }
 
+func TestRollbackOfTwoIsolatedVotersIsDetected(t *testing.T) {
+	c := startRollbackCluster(t, 4)
+	c.partition(c.leader, c.follower)
+	c.RunFor(time.Second)
+	restoreDisks := snapshotDisks(c.leader, c.follower)
+	c.executeWithin(recoveryTimeout, c.leader, testShard, "new")
+	c.CutPower(c.leader, c.follower)
+	c.RunFor(time.Second)
+	c.UnblockAll()
+	restoreDisks()
+	c.bootNodes(c.leader, c.follower)
+	knownbug.ExpectFailure(t, "journal/bugs/rollback/partitioned_follower_hides_rollback.md", `^read "old"`, func() error { return c.findOldRead(c.third) })
+}
+
 func TestRestoreOfAllListedNodesLosesNothing(t *testing.T) {
 	c := startRollbackCluster(t, 3)
 	restoreDisks := snapshotDisks(c.Nodes...)

@@ -17,6 +17,8 @@ const (
 	arrivalLinkMbitS = 5
 	// The push to a cache precedes the copy by a round trip and pushMargin.
 	pushMargin = 150 * time.Millisecond
+	// maxCacheDelay bounds the time until a leased cache serves the reads, at any shard size.
+	maxCacheDelay = time.Second
 )
 
 // fillShard stores sizeBytes of incompressible values of 300 bytes.
@@ -31,8 +33,8 @@ func (f *fixture) fillShard(sizeBytes int) {
 	}
 }
 
-// checkArrival requires that reads in region stay local from limit after its first request, and that only the push delays its
-// replica's lease beyond that. Besides 100 small reads and 2 writes a second, the region reads values at readShare of a link's rate.
+// checkArrival requires that reads in region stay local from maxCacheDelay after its first request, and that only the push delays its
+// replica's lease beyond limit. Besides 100 small reads and 2 writes a second, the region reads values at readShare of a link's rate.
 func (f *fixture) checkArrival(t *testing.T, region string, readShare float64, limit time.Duration) {
 	node, start := f.findOwner(region), f.Now()
 	var remoteDuration time.Duration
@@ -55,8 +57,8 @@ func (f *fixture) checkArrival(t *testing.T, region string, readShare float64, l
 	}
 	copyDuration, copyLimit := f.Now()-start, limit+node.Topology.RoundTrip("tokyo", region)+pushMargin
 	t.Logf("reads are local after %v, and the replica has a lease after %v", remoteDuration, copyDuration)
-	if remoteDuration > limit || copyDuration > copyLimit {
-		t.Errorf("expected at most %v and %v", limit, copyLimit)
+	if remoteDuration > maxCacheDelay || copyDuration > copyLimit {
+		t.Errorf("expected at most %v and %v", maxCacheDelay, copyLimit)
 	}
 }
 
