@@ -46,3 +46,5 @@ since an entry can also live and end while that read is on its way to the replic
 On real processes, 4 of 40 reads in a remote region missed such an entry with 50749f6 (one run), and none in three runs with the fix.
 
 **Cost.** A wait of a second or more that is not renewed holds its entry at the replica for 2 s longer. Peer protocol 4.
+
+**Review** by an independent check (a model), from the code. The argument for linearizability holds, so the remaining behavior is no wrong answer. A fix is possible, and its cost is the replicated history.

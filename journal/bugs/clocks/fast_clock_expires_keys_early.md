@@ -18,3 +18,6 @@ Status: partly fixed
 - **Test.** `TestDriftIsCorrectedWhileRegionsAreDown`, `TestKnownDriftIsCorrectedBetweenTwoRegions` and `TestDriftOfOnlyTheMonotonicClockIsCorrectedBetweenTwoRegions` in
   `internal/replication/liveness`. `TestDriftBetweenTwoRegions` shows the open part.
 - **Cost.** Every heartbeat response carries cluster time, in 7 bytes.
+
+**Review** by an independent check (a model), from the code. The argument shows that no node can find the right time, but not that keys must expire early: both attempts used one time for two purposes.
+Untried: while only two regions reach each other, compute relative expiries from the later of their times, and expire keys by the earlier. While either is right, keys then expire late, by up to the difference, and never early. Log entries would need both times.

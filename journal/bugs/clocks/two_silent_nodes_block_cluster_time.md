@@ -10,3 +10,6 @@ Status: open
 - **Why no fix exists.** The running nodes observe the same if all their clocks are equally wrong and the silent ones are right. Most regions' clocks are then not wrong, so no key may expire early.
 - **Test.** `TestCorrectMajorityOfNodesStartsFirst` is expected to fail.
 - **Workaround.** The wait ends when enough silent nodes start, or are declared lost after `repair-after`, which was tested on real processes. `node remove` does not shorten it. `status` has no condition for it.
+
+**Review** by an independent check (a model), from the code. The argument holds after reboots, but not after restarts of processes, whose machines' monotonic clocks have kept running. Cluster time is only in the process's memory.
+Untried: keep its offset from `CLOCK_BOOTTIME` in the shared memory of a warm boot, and adopt it after a short stop. That is the trust that a running node already has in its clock. The missing condition in `status` needs only `IsClusterTimeAgreed` in each node's report.

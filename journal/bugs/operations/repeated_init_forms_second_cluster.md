@@ -22,3 +22,6 @@ behind the same addresses, which returned nil for all acknowledged keys.
 **Test.** `TestInitFormsNoSecondCluster`.
 
 **Cost.** The first `init` takes up to 1 s longer. Each lost member gets four connection attempts a second from each witness (reasoned).
+
+**Review** by an independent check (a model), from the code. The limit is real while a node's only memory of its cluster is its data directory. Only a cluster id in each node's configuration could tell the two states apart, and an operator would have to add it after `init`.
+`TestInitFormsNoSecondClusterWhileNoMemberRuns` shows the limit as an expected failure.

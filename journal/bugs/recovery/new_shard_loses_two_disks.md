@@ -20,3 +20,6 @@ is expected to fail.
 other they did not. In both, the catalog has only the first record and the third voter has nothing, so an automatic empty shard would hide that write.
 
 **Cost.** A silent third voter holds its queue until it returns or is lost.
+
+**Review** by an independent check (a model), from the code. The two cases look alike only because a first write is acknowledged before any third disk knows that the shard has started.
+Untried: acknowledge it only after the third voter has started, or the catalog has recorded the start. Without either, the catalog could replace the record, provided that it also refuses a later start of the old id. A first write would wait for its farthest voter or for one more commit of the catalog.

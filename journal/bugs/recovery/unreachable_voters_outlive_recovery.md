@@ -30,3 +30,6 @@ The new shard still lacks those writes, and the two sides answer differently dur
 `TestKnownBugPartitionedVotersAcknowledgeWritesAfterRecovery` and `TestKnownBugForcedCatalogRecoveryHidesShardOfSilentNodes`.
 
 **Cost.** A recovery must run at a node that reaches every running member. One more field in a shard's settings and in a notice.
+
+**Review** by an independent check (a model), from the code. The argument holds for the partitioned voters, and for a name of which no record remains. It does not cover a name that is in a backup, because a catalog recovery reads none.
+Untried: `catalog recover --force` could reserve each name of the newest complete backup that it has not found. Such a name would refuse requests until its nodes return, or an operator restores or drops it.

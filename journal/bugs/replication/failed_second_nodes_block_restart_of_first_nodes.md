@@ -16,3 +16,6 @@ witnesses alone, since those sets are disjoint. The second is needed after two f
 `TestRestartNeedsOnlyTheComplementOfEachKnownWait` requires the disjoint set to suffice.
 
 **Cost.** In four regions, a node waits without one region and a further counterpart, as it did in the releases.
+
+**Review** by an independent check (a model), from the code. The argument holds: the two remaining witnesses can neither confirm a boot nor replace the three others, which may be a partitioned majority.
+The trigger is a failure in each of three regions, which is beyond the [tolerated failures](../../../docs/guarantees.md#what-a-cluster-tolerates).

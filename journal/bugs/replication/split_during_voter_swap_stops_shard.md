@@ -23,3 +23,6 @@ With the fix, the schedule of seed 41 had a gap in 1 of 2 runs.
 **Cost** (reasoned). A swap over an idle link starts one round trip later, and over a congested one up to 1 s later.
 
 **Workaround.** Restore a link between the two sides.
+
+**Review** by an independent check (a model), from the code. The argument covers only the round trip around the entry that leaves the joint configuration. B and D cannot serve alone before that entry exists, but `finishChange` proposes it as soon as A and C have committed the joint one.
+Untried: propose it only after B or D has acknowledged the joint entry, and otherwise let A and C commit a return to the old voters. That would about halve the period, but etcd's Raft cannot abandon a joint configuration, so it needs a change of that library and a proof.

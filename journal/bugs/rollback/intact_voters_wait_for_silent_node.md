@@ -20,3 +20,5 @@ A timeout only delays the wrong answer. A third synchronous copy of each sequenc
 
 **Workaround.** If no disk was restored and no recovery ran, `node accept-loss` loses nothing. Two nodes per region avoid the last two states.
 More witnesses do not change the first two, in which none has evidence that it could have kept.
+
+**Review** by an independent check (a model), from the code. The argument holds for all four states, as long as two voters may commit alone and disks may be restored. No part was found that could be fixed.

@@ -20,3 +20,6 @@ A first version took the new id at once, also while the relaying peer was silent
 **Test.** `TestRollbackOfPartitionedFollowerIsDetected`, which has no learner.
 
 **Cost** (reasoned). During such a partition, four small messages a second from each reached peer to each unreached witness.
+
+**Review** by an independent check (a model), from the code. The limit is real for two voters that reach nobody, which `TestRollbackOfTwoIsolatedVotersIsDetected` shows as an expected failure.
+The first second can be shortened, but not removed: a leader could relay a follower's sequence as soon as one beacon of a witness is overdue there, at the cost of more messages under jitter.

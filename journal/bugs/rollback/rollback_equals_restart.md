@@ -37,3 +37,9 @@ That takes one round trip, in which the node can still vote, and misses a snapsh
 `TestRestoreWithoutSilentNewLearnerLosesNothing` and `TestRollbackOfDiskAndMemoryLosesNothing` are expected to fail. `TestRestoreWithoutRunningNewLearnerLosesNothing` checks the workaround.
 
 **Workaround.** Restore disks only, never memory, and have every node running when the restored ones start.
+
+**Review** by an independent check (a model), from the code. The argument holds for the first case. The second is a choice between this loss and the bound of 5 s, and the third assumes that a process has no input but its disk, memory and messages.
+Two designs for the third are untried:
+
+- Where the hypervisor exposes a generation counter that a revert changes, read it before each vote and acknowledgment, and treat a change as a cold boot. A pause does not change it.
+- Send a hash of the times of all advances with the sequence, and let peers return the last pair that they have stored. A sequence that has caught up then still differs.

@@ -19,3 +19,6 @@ nodes](../replication/failed_second_nodes_block_restart_of_first_nodes.md), whic
 Seven witnesses with three votes for each counterpart and two for the others survived both, but failed `TestRestartNeedsOnlyTheComplementOfEachKnownWait`.
 
 **Cost.** None.
+
+**Review** by an independent check (a model), from the code. The argument holds, but shows only that one of two failure sets must wait. This one has three nodes in two regions, and its complement has four in three,
+so the weights favor the rarer failure. Reversing that would move the wait to a case that the releases serve.
