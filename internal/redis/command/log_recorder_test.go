@@ -223,6 +223,17 @@ func (g *logGenerator) appendScripts() {
 	}
 }
 
+// appendTokenImports imports tokens whole and in fragments, which can repeat, overlap or be missing, and then runs their timers.
+func (g *logGenerator) appendTokenImports() {
+	for range 100 {
+		key, record := encodeTokenKey([]byte(g.drawChoice([]string{"a", "b", "c"}))), []byte(g.drawChoice([]string{"fingerpr:1\r\n", "otherone:2\r\n"}))
+		start := 4 * g.random.IntN(3)
+		g.appendPayload(Machine{}.AppendToken(nil, key, record, start, min(start+4+4*g.random.IntN(3), len(record))))
+	}
+	g.now += 12 * 60 * 1000
+	g.log.Append(recordedlog.Entry{TimestampMs: g.now, Payload: Machine{}.PlanMaintenance(g.log.Shard, g.now, 1)[0].Payload})
+}
+
 func TestRecordLog(t *testing.T) {
 	const shardsPerType, entriesPerShard = 3, 450
 	recordedlog.Record(t, Machine{}, func(log *recordedlog.Log) {
@@ -233,6 +244,8 @@ func TestRecordLog(t *testing.T) {
 		}
 		g.startShard()
 		g.appendScripts()
+		g.startShard()
+		g.appendTokenImports()
 	})
 }
 
