@@ -80,6 +80,9 @@ func TestRemovedNodeLeavesNoValueInItsFiles(t *testing.T) {
 	f.expectOutput("", "shard", "pin", "acme", "--leader", "b", "--wait")
 	values := f.writeRandomValues("acme")
 	f.killRegion("b")() // A restart moves the values from logs to tables.
+	if err := f.WaitUntilReady(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	values = append(values, f.writeRandomValues("acme")...)
 	dataDirectory := filepath.Join(directory, "b-1")
 	testwait.Until(t, "region b stores the values", func() bool { return searchFiles(dataDirectory, values) })
