@@ -85,24 +85,30 @@ func TestWaveOfNewReadersFailsNoWrite(t *testing.T) {
 	}
 }
 
-// TestSubstitutesLeaveTheLinkToWrites kills one of two nodes of a region that reads the shards of another.
+// TestSubstitutesLeaveTheLinkToWrites kills one of two nodes of a region that leads shards, and reads those of another.
 func TestSubstitutesLeaveTheLinkToWrites(t *testing.T) {
 	t.Parallel()
 	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, NodesPerRegion: 2, EnablePlanner: true})
 	home := createPeakLoad(t, c, returningRegion, 2*waveShardCount)
+	visited := createPeakLoad(t, c, neighborRegion, waveShardCount)
 	c.RunFor(3 * time.Second)
-	capLinks(t, c, waveLinkMbitS)
-	home.startRequests(600, home.sendRead)
+	visitors := startVisitors(visited, c.Node(returningRegion), 300)
+	home.startRequests(300, home.sendRead)
 	home.startRequests(waveWriteRate, home.sendWrite)
-	c.RunFor(5 * time.Second)
+	visited.startRequests(waveWriteRate, visited.sendWrite)
+	c.RunFor(12 * time.Second)
+	capLinks(t, c, 2*waveLinkMbitS)
+	c.RunFor(3 * time.Second)
 
 	c.Kill(c.Node(returningRegion + "-1"))
+	killedAt := c.Now()
 	c.RunFor(time.Second)
 	home.routeByServingRanges(c.Node(returningRegion + "-2"))
-	c.RunFor(maxOutage)
-	failedCount, expiredCount := home.failedWriteCount, countExpiredNodeLeases(c)
+	visitors.routeByServingRanges(c.Node(returningRegion + "-2"))
+	c.RunFor(maxOutage - time.Second)
+	expiredCount := countExpiredNodeLeases(c)
 	localShare, _ := home.runSeconds(10)
-	expectAtMost(t, "writes that failed over 5 s after the failure", home.failedWriteCount-failedCount, 0)
-	expectAtMost(t, "node leases that expired in that time", countExpiredNodeLeases(c)-expiredCount, 0)
+	expectAtMost(t, "start of the last failed write after the failure", max(home.lastFailedWriteStart, visited.lastFailedWriteStart)-killedAt, maxOutage)
+	expectAtMost(t, "node leases that expired over 5 s after the failure", countExpiredNodeLeases(c)-expiredCount, 0)
 	expectAtMost(t, "share of forwarded reads at the end", 1-localShare, 0.25)
 }

@@ -51,6 +51,8 @@ type peakLoad struct {
 	pendingCount, readCount, localReadCount, refusedReadCount, failedWriteCount int
 	// lastRefusalAt is the virtual time at which a read last failed.
 	lastRefusalAt time.Duration
+	// lastFailedWriteStart is when the last write that has failed was sent.
+	lastFailedWriteStart time.Duration
 }
 
 func createPeakLoad(t *testing.T, c *virtualcluster.Cluster, region string, shardCount int) *peakLoad {
@@ -99,11 +101,11 @@ func (l *peakLoad) routeByServingRanges(source *virtualcluster.Node) {
 func (l *peakLoad) sendWrite(shard *peakShard) {
 	shard.sentVersion++
 	l.pendingCount++
-	version := shard.sentVersion
+	version, startedAt := shard.sentVersion, l.Now()
 	value := fmt.Sprintf("%08d", version) + strings.Repeat("v", peakValueBytes-8)
 	shard.node.Executor.Submit(l.NewRequest(shard.node, "SET", "{"+shard.name+"}key", value), func(response kv.Response) {
 		if l.pendingCount--; response.Err != nil {
-			l.failedWriteCount++
+			l.failedWriteCount, l.lastFailedWriteStart = l.failedWriteCount+1, max(l.lastFailedWriteStart, startedAt)
 		} else {
 			shard.durableVersion = max(shard.durableVersion, version)
 		}
