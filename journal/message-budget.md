@@ -35,8 +35,16 @@ One decrease per queue, sized by the queue's peak, with growth of 1.1 and 2.5, k
 
 The budget replaced the limit on steps after a region's return, and the rule that a peer with late heartbeats gets no invitation.
 
+## Cost
+
+With links of 1 Gbit/s in virtual time, hints for 4,000 shards give all of them a lease after 7 s, as before. Without `link_mbit_s`, that takes about a second longer. The scenarios of `sunkv bench` were not timed.
+
+The real-process scripts of the four cases pass. On a machine with a load average of 100 to 300, four of their runs failed. In two, all 30 node leases expired within one interval, once on nearly idle links, which suggests stalls of the shared disk.
+The other two lost 1 and 117 writes, and were not traced. Those three cases then passed once each on a memory file system.
+
 ## Not done
 
 - Costs are constants per kind of work, and only the leader's links are measured. The feedback corrects the former.
 - A failback after an expired node lease has no hold-down. It only waits for the queue.
+- Without `link_mbit_s`, the arrival displaces forwarded reads: 631 to 1,003 of them failed in its first 15 s, although no write did.
 - The penalty of a late replica does not grow. That of a cache does.

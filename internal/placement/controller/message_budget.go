@@ -5,6 +5,7 @@ import (
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/flow"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -59,7 +60,8 @@ func (b *peerBudget) findHighestRank() int {
 // updateBudget returns the current budget of node, or nil if messages to node use no link between regions.
 func (s *Service) updateBudget(node topology.NodeID, urgency flow.Urgency) *peerBudget {
 	clusterView, now := s.config.Topology, s.config.Loop.Now()
-	if member, isKnown := clusterView.Node(node); !isKnown || member.Region == s.self.Region || clusterView.Health(node).IsSilent() {
+	member, isKnown := clusterView.Node(node)
+	if !isKnown || member.Region == s.self.Region || clusterView.Health(node).IsSilent() {
 		return nil
 	}
 	budget := s.budgets[node]
@@ -68,8 +70,18 @@ func (s *Service) updateBudget(node topology.NodeID, urgency flow.Urgency) *peer
 		budget.timer = s.config.Loop.NewTimer(func() { s.resumeBudgetWaiters(budget) })
 		s.budgets[node] = budget
 	}
+	budget.RecordTraffic(s.countTrafficBytes(member.Region))
 	budget.Update(flow.ReadLinkShare(clusterView), urgency, s.config.Caches.MeasureQueueDelay(node), now)
 	return budget
+}
+
+// countTrafficBytes returns the bytes that this node has exchanged with region. A queue in either direction delays an echo.
+func (s *Service) countTrafficBytes(region string) (totalBytes uint64) {
+	for class := range peer.MeteredClassCount {
+		sentBytes, receivedBytes := s.config.Network.Traffic(region, class)
+		totalBytes += sentBytes + receivedBytes
+	}
+	return totalBytes
 }
 
 func (s *Service) computeBudgetRank(led *ledShard, priority int) int {

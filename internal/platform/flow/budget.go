@@ -23,11 +23,13 @@ const (
 	// A rate that is in use grows by steadyGrowth per second near a configured capacity and for steadyDuration after a
 	// queue, and otherwise by startupGrowth.
 	startupGrowth, steadyGrowth = 2.5, 1.1
-	steadyDuration              = 6 * time.Second
+	steadyDuration              = 12 * time.Second
 	// A queue lowers the rate to budgetDecrease times the capacity that its length implies, and by at most minBudgetDecrease.
 	budgetDecrease, minBudgetDecrease = 0.85, 0.25
-	// No queue lowers it below lowestRateShare of its initial value.
-	lowestRateShare = 0.25
+	// Only a queue that exceeds its limit by longQueueExcess lowers it below lowestRateShare of its initial value.
+	lowestRateShare, longQueueExcess = 0.25, 400 * time.Millisecond
+	// minTrafficShare of the link's measured rate remains under any queue, so that a flood does not stop repairs and moves.
+	minTrafficShare = 0.05
 	// budgetLifetime is how long an unused Budget keeps its rate.
 	budgetLifetime = 10 * time.Second
 	// feedbackDelay is how long the messages of admitted work take to show as a queue.
@@ -58,14 +60,28 @@ type Budget struct {
 	updatedAt, decreasedAt           mono.Time
 	// peakExcess is the most by which the present queue has exceeded its limit, or 0 without one.
 	peakExcess time.Duration
+	// lowestRate bounds the effect of short queues, which other senders or a busy process can cause again and again.
+	lowestRate Rate
+	// trafficBytes is the argument of RecordTraffic. The older of trafficSamples precedes the work that has caused a queue.
+	trafficBytes   uint64
+	trafficSamples [2]trafficSample
 	// awaitedUntil is feedbackDelay after the last Update for work that is not Deferrable.
 	awaitedUntil mono.Time
+}
+
+type trafficSample struct {
+	totalBytes uint64
+	sampledAt  mono.Time
 }
 
 // reset makes b a full Budget at its initial rate.
 func (b *Budget) reset(linkShare Rate, now mono.Time) {
 	rate := max(computeInitialRate(linkShare), minBudgetRate)
-	*b = Budget{IsBounded: b.IsBounded, rate: rate, linkShare: linkShare, balanceBytes: computeBurstBytes(rate), repairBalanceBytes: minBurstBytes, updatedAt: now}
+	sample := trafficSample{b.trafficBytes, now}
+	*b = Budget{
+		IsBounded: b.IsBounded, rate: rate, lowestRate: max(lowestRateShare*rate, minBudgetRate), linkShare: linkShare, updatedAt: now,
+		balanceBytes: computeBurstBytes(rate), repairBalanceBytes: minBurstBytes, trafficBytes: b.trafficBytes, trafficSamples: [2]trafficSample{sample, sample},
+	}
 }
 
 func computeInitialRate(linkShare Rate) Rate {
@@ -76,9 +92,20 @@ func computeBurstBytes(rate Rate) float64 {
 	return max(rate.ComputeBytes(burstDuration), minBurstBytes)
 }
 
-// computeLowestRate bounds the effect of queues that other senders or a busy process cause again and again.
-func (b *Budget) computeLowestRate() Rate {
-	return max(lowestRateShare*computeInitialRate(b.linkShare), minBudgetRate)
+// measureTrafficRate returns the mean rate of the link since before the present queue, which approximates its capacity.
+func (b *Budget) measureTrafficRate(now mono.Time) Rate {
+	first := b.trafficSamples[0]
+	return Rate(float64(b.trafficBytes-first.totalBytes) / max(now.Sub(first.sampledAt), feedbackDelay).Seconds())
+}
+
+// decreaseRate follows the end of a queue, whose excess has built up within feedbackDelay.
+func (b *Budget) decreaseRate(now mono.Time) {
+	rate := b.rate * Rate(max(budgetDecrease/(1+b.peakExcess.Seconds()/feedbackDelay.Seconds()), minBudgetDecrease))
+	if b.peakExcess >= longQueueExcess && b.trafficBytes > 0 {
+		// The configured capacity may be far too high.
+		rate, b.lowestRate = min(rate, budgetDecrease*b.measureTrafficRate(now)), min(b.lowestRate, lowestRateShare*initialBudgetRate)
+	}
+	b.rate, b.decreasedAt = max(rate, b.lowestRate), now
 }
 
 // Update refills the budget up to now for work of urgency, and adapts its rate to queueDelay. linkShare is the result of ReadLinkShare.
@@ -94,12 +121,14 @@ func (b *Budget) Update(linkShare Rate, urgency Urgency, queueDelay time.Duratio
 		maxDelay = maxAwaitedQueueDelay
 	}
 	if queueDelay > maxDelay {
-		refillRate, b.peakExcess = minBudgetRate, max(b.peakExcess, queueDelay-maxDelay)
-	} else if b.peakExcess > 0 {
-		// The excess has built up within feedbackDelay.
-		factor := max(budgetDecrease/(1+b.peakExcess.Seconds()/feedbackDelay.Seconds()), minBudgetDecrease)
-		if b.peakExcess = 0; b.decreasedAt == 0 || now.Sub(b.decreasedAt) >= feedbackDelay {
-			b.rate, b.decreasedAt = max(Rate(factor)*b.rate, min(b.rate, b.computeLowestRate())), now
+		refillRate, b.peakExcess = max(minTrafficShare*b.measureTrafficRate(now), minBudgetRate), max(b.peakExcess, queueDelay-maxDelay)
+	} else {
+		if b.peakExcess > 0 && (b.decreasedAt == 0 || now.Sub(b.decreasedAt) >= feedbackDelay) {
+			b.decreaseRate(now)
+			refillRate = b.rate
+		}
+		if b.peakExcess = 0; now.Sub(b.trafficSamples[1].sampledAt) >= feedbackDelay {
+			b.trafficSamples = [2]trafficSample{b.trafficSamples[1], {b.trafficBytes, now}}
 		}
 	}
 	b.balanceBytes = min(b.balanceBytes+refillRate.ComputeBytes(elapsed), computeBurstBytes(refillRate))
@@ -133,3 +162,6 @@ func (b *Budget) Charge(urgency Urgency, byteCount int) {
 		b.balanceBytes -= float64(byteCount)
 	}
 }
+
+// RecordTraffic takes the total bytes that the link has carried for this node so far, of all senders. It precedes Update.
+func (b *Budget) RecordTraffic(totalBytes uint64) { b.trafficBytes = totalBytes }
