@@ -155,3 +155,19 @@ Run 1 lost the records of two load processes, and run 2 had 34,642 keys without 
 
 **The run of 1,002 nodes was not made.** Its rehearsal already answers the question about the return with no, at a tenth of the cost. Whether 1,002 real nodes carry the wave remains open.
 I had expected virtual time to predict these runs. Its cases had four times the link share, no readers in other regions, and free processors.
+
+## The rehearsal with the message budget
+
+One run at `093cf26f`, like run 5 but without TLS: seed 270111, 200,018 shards, links of 19.6 Mbit/s, and 24 machines of 4 cores. In one sample, steal time was 17% to 54% on six machines. The [message budget](message-budget.md) was new.
+
+| | Run 5 | This run |
+| --- | --- | --- |
+| Slow arrival reads, and failed requests, before the faults | 4.5%, 3 | 3.8%, 0 |
+| One node's failure: last failed request elsewhere | 6.3 s | 4.8 s |
+| Region's failure: last failed request elsewhere, and last election | 2.1 s, 9.0 s | None, 7.5 s |
+| Failed reads from 5 s after its return | 301,955 | 82,279 |
+| Failed requests per second after the return | 11,800, and 3,100 after 48 s | 4,600 after 15 s, 900 after 30 s, and the last read after 49 s |
+| Violations | 0 | 0 in 20,018 shards |
+
+The return still misses its 5 s by far, although its script passes on one machine. Seven of ten failures were forwarded reads that exceeded their link, and 541 node leases expired from the first fault on.
+The cold wave expired no lease, against 162 on [960 nodes](time-at-full-size.md) before the budget, and took about 165 s instead of 150 s. Those two runs differ in size and in steal time.

@@ -10,6 +10,7 @@
 | checksums | [A replica serves a lost or outdated record until something scans it](checksums/replica_serves_undetected_damage.md) | partly fixed |
 | checksums | [A wrong result that matches the record sum can reach all nodes](checksums/wrong_apply_is_copied.md) | open |
 | clients | [Cluster clients multiply DBSIZE by the region's number of nodes](clients/cluster_clients_multiply_dbsize.md) | partly fixed |
+| clients | [After a reload of HAProxy, the earlier sessions of a silent node never end](clients/haproxy_reload_keeps_sessions_of_silent_node.md) | partly fixed |
 | clients | [A reconnect runs a block without its WATCH](clients/r32_reconnect_loses_watch.md) | partly fixed |
 | clocks | [Bounded clocks do not shorten the waits at a leased cache](clocks/cache_ignores_visibility_times.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
@@ -20,7 +21,8 @@
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
 | operations | [The most peers of a node depended on random node ids and on short pauses](operations/peer_count_depends_on_node_ids.md) | partly fixed |
 | operations | [The removal of a live node beside a reboot counts as an accepted loss](operations/removal_of_live_node_counts_as_accepted_loss.md) | open |
-| overload | [The fills of a leased cache made most forwarded reads fail](overload/cache_fills_starve_forwarded_reads.md) | partly fixed |
+| operations | [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md) | partly fixed |
+| overload | [A block of a bulk load is refused for over 10 s](overload/bulk_load_starves_single_blocks.md) | open |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [A region that returned under load congested slow links](overload/returning_region_sustains_lease_expiries.md) | partly fixed |
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
@@ -37,6 +39,7 @@
 | replication | [Writes wait over 5 s for the resync of a returned voter](replication/returned_voter_resync_blocks_writes.md) | partly fixed |
 | replication | [A split during a voter swap stops the shard](replication/split_during_voter_swap_stops_shard.md) | partly fixed |
 | rollback | [Two intact voters wait for a silent node](rollback/intact_voters_wait_for_silent_node.md) | open |
+| rollback | [A partition hid a follower's rollback](rollback/partitioned_follower_hides_rollback.md) | partly fixed |
 | rollback | [Rollbacks that equal a restart](rollback/rollback_equals_restart.md) | open |
 | rollback | [Unnamed nodes served writes whose loss was accepted](rollback/unnamed_nodes_serve_after_accepted_loss.md) | partly fixed |
 | rollback | [In four regions, a restart waits without one region and one counterpart](rollback/weighted_witnesses_block_restart.md) | open |
@@ -45,8 +48,10 @@
 | routing | [No write of a forwarded flood succeeded](routing/forwarded_flood_fails_all_writes.md) | partly fixed |
 | routing | [A first write takes over 5 s if the catalog's leader keeps pausing](routing/pausing_catalog_leader_delays_first_write.md) | partly fixed |
 | security | [Dropped or restricted data stays in some files](security/r53_purged_data_stays_in_files.md) | partly fixed |
+| security | [A restricted shard's earlier layers stayed in the main backup destination](security/restricted_shard_stays_in_main_backup_destination.md) | partly fixed |
 | storage | [Copies stalled and reads took seconds beyond the cache](storage/copies_stall_reads_beyond_cache.md) | partly fixed |
 | storage | [Large writes delay small ones in a mass expiry](storage/large_writes_stall_writes_in_mass_expiry.md) | open |
+| storage | [A spool that did not fit kept its node below the reserve](storage/stalled_spool_blocks_writes.md) | partly fixed |
 
 ## Closed
 
@@ -215,6 +220,8 @@
 - [With the guide's Celery backend, a group's get() fails in an outage](clients/celery_group_get_fails_in_outage.md)
 - [A Celery task with a result above 2 MiB stays PENDING forever](clients/celery_loses_result_above_two_mib.md)
 - [A planned restart makes Celery lose accepted tasks](clients/celery_loses_tasks_in_planned_restart.md)
+- [The guide's configuration of Celery ignores rediss://](clients/celery_recipe_drops_tls.md)
+- [With the guide's Celery transport, a task near the size limit ends its worker](clients/celery_task_near_limit_ends_workers.md)
 - [Idle Celery workers exit in a failover](clients/celery_workers_exit_in_failover.md)
 - [channels_redis delivered nothing to a group of 20 users](clients/channels_redis_fails_for_groups_of_twenty.md)
 - [Django's channels_redis loses a connected user's messages whenever other users disconnect](clients/channels_redis_loses_messages_when_users_leave.md)
@@ -267,7 +274,6 @@
 - [A Go subscription that has failed over never leaves an isolated region](clients/go_subscription_stays_in_isolated_second_region.md)
 - [A Go subscription whose user lacks TIME leaves an isolated region late](clients/go_subscription_without_time_permission_stays_isolated.md)
 - [A tail of large entries ended after a failover](clients/go_tail_of_large_entries_ends_after_failover.md)
-- [After a reload of HAProxy, the earlier sessions of a silent node never end](clients/haproxy_reload_keeps_sessions_of_silent_node.md)
 - [Behind HAProxy with TLS, a paused node's write overwrites a later one](clients/haproxy_tls_check_lets_paused_write_overtake.md)
 - [Held writes were reordered across a slot change](clients/held_writes_reorder_across_slot_change.md)
 - [Hocuspocus loses one of two edits that are saved in two regions within half a second](clients/hocuspocus_discards_concurrent_edit.md)
@@ -279,6 +285,7 @@
 - [An import gave a changed small hash a state that it never had](clients/import_drops_fields_of_changed_hash.md)
 - [An import made its source evict keys, and reported success](clients/import_evicts_source_keys.md)
 - [An import's check makes a source with compact values evict keys](clients/import_evicts_source_with_compact_values.md)
+- [An import cannot read a full Redis 7.0](clients/import_fails_on_full_source.md)
 - [A large sorted set could not be imported](clients/import_fails_on_large_sorted_set.md)
 - [An import left a hash visible in part, and never finished](clients/import_leaves_partial_hash.md)
 - [An import succeeds although a shard was replaced during its run](clients/import_misses_shard_replaced_during_run.md)
@@ -324,6 +331,7 @@
 - [A resumed import creates a dropped shard in the wrong region](clients/resumed_import_ignores_home_of_dropped_shard.md)
 - [A resumed import from a resynchronized replica prints no warning](clients/resumed_import_misses_resynchronized_replica.md)
 - [A resumed import counted a skipped key as imported](clients/resumed_import_reports_skipped_key_as_imported.md)
+- [A resumed import keeps a partial hash after its shard was dropped](clients/resumed_import_trusts_receipt_of_partial_key.md)
 - [With scaleReads, a read of an ioredis Cluster overtakes its write after a node stops](clients/scale_reads_overtake_writes_after_node_stops.md)
 - [A second WATCH hides a lost one](clients/second_watch_hides_lost_watch.md)
 - [XREAD BLOCK of ioredis fails in a failover](clients/shared_xread_block_fails_in_failover.md)
@@ -333,6 +341,7 @@
 - [Socket.IO lost a room that a user left and joined again at once](clients/socket_io_loses_room_after_quick_rejoin.md)
 - [Socket.IO lost the broadcasts to rooms with braces](clients/socket_io_loses_rooms_with_braces.md)
 - [The guide's Socket.IO adapter loses a quiet server's broadcasts](clients/socket_io_quiet_server_misses_broadcasts.md)
+- [The guide's Socket.IO adapter recovers a client across trimmed broadcasts](clients/socket_io_recovers_across_trimmed_gap.md)
 - [Socket.IO reports a connection as recovered, although it has lost broadcasts](clients/socket_io_recovery_loses_broadcasts.md)
 - [A Socket.IO client needs 25 to 41 s to reconnect while another region broadcasts](clients/socket_io_recovery_stalls_beside_broadcasts.md)
 - [A Socket.IO server exited during a failover](clients/socket_io_server_exits_in_failover.md)
@@ -372,12 +381,15 @@
 - [A closed or killed connection keeps popping](commands/closed_connection_keeps_popping.md)
 - [Costly scripts stop all pops of their shard](commands/costly_writes_starve_pops.md)
 - [A waiter that disconnects behind pipelined input takes an element](commands/disconnect_behind_pipelined_input_loses_element.md)
+- [After an evicted session, a pop waits only a second for a large element](commands/evicted_session_loses_large_pop.md)
 - [Full client buffers discard popped elements](commands/full_client_buffers_discard_popped_elements.md)
 - [Waiting consumers of a group get large entries one at a time](commands/group_waiters_receive_large_entries_serially.md)
 - [A partition of over a minute loses the element of a pop](commands/idle_session_loses_result_of_pop.md)
 - [Large pops in two shards throttled the small pops of a third](commands/large_pops_throttle_other_shards.md)
+- [Local pops of large elements make a distant region's writes fail](commands/local_pops_starve_remote_writes.md)
 - [Local reads waited for writes to other fields](commands/local_reads_wait_for_other_fields.md)
 - [Lost attempts of pops fill the write window of a link](commands/lost_pop_attempts_block_link.md)
+- [Pops whose results are gone block their shard's pops for a minute](commands/lost_pop_results_block_shard.md)
 - [A move of its shard loses the element of an unresolved pop](commands/move_loses_result_of_pop.md)
 - [`ONCE` blocks with a collection read are refused](commands/once_blocks_with_reads_are_refused.md)
 - [A node's pause loses a pop in flight, although its client is connected](commands/pause_loses_pop_in_flight.md)
@@ -480,7 +492,6 @@
 - [A release ended another tool's reservation](operations/release_ends_other_reservation.md)
 - [A removal that ended beside a failed node left the cluster in need of an accepted loss](operations/removal_beside_failed_node_needs_accepted_loss.md)
 - [Removing a lost node left two regions](operations/remove_lost_node_leaves_two_regions.md)
-- [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md)
 - [A restarted removed node did not exit after a recovery](operations/restarted_removed_node_never_exits.md)
 - [A shutdown can take longer than 20 s](operations/shutdown_exceeds_20_seconds.md)
 - [One slow link turned a graceful stop into a failover](operations/slow_link_fails_graceful_stop.md)
@@ -498,6 +509,7 @@
 - [The pacing of a backlog delayed a failover](overload/backlog_pacing_delays_failover.md)
 - [STORE commands of busy shards starved other shards](overload/busy_stores_starve_other_shards.md)
 - [A cache behind a slow link stopped the home region's writes every 5 s](overload/cache_behind_slow_link_stalls_writes.md)
+- [The fills of a leased cache made most forwarded reads fail](overload/cache_fills_starve_forwarded_reads.md)
 - [The updates of leased caches saturated a link](overload/cache_updates_saturate_link.md)
 - [One pipeline of costly commands stopped its shard's writes for minutes](overload/costly_entries_outlast_their_load.md)
 - [Pipelined SUNIONSTORE commands blocked a shard for minutes](overload/costly_writes_block_shard_for_minutes.md)
@@ -510,6 +522,7 @@
 - [A learner's backlog on a slow link failed all requests of its region](overload/learner_backlog_stops_all_requests_of_region.md)
 - [A mass arrival at small shards made 15% of the home region's writes fail](overload/mass_arrival_fails_writes_of_home_region.md)
 - [A new learner's backlog flooded its link](overload/new_learner_backlog_floods_link.md)
+- [With `link_mbit_s` far too high, a mass arrival still failed writes](overload/overstated_link_rate_defeats_message_budget.md)
 - [Prefills took 30% of a busy link from live replication](overload/prefill_starves_live_replication.md)
 - [Pushes to new caches ignored the load of their link](overload/pushes_use_budget_of_opposite_direction.md)
 - [The failure of one node congested the links for as long as it was down](overload/r61_failure_of_one_node_congests_links.md)
@@ -518,6 +531,7 @@
 - [Connections that stalled inside MULTI kept the buffer budget](overload/stalled_blocks_hold_buffer_budget.md)
 - [Stalled blocks kept the client buffers](overload/stalled_blocks_keep_buffer_budget.md)
 - [Writes with large unread replies exceeded the memory bound](overload/unread_replies_exceed_memory_bound.md)
+- [A flood of one shard slowed the repair of a region to one shard in two seconds](overload/write_flood_starves_region_repair.md)
 - [Hints for users who never came made 30% of the home region's writes fail](overload/wrong_hints_fail_writes_of_home_region.md)
 
 ### placement
@@ -676,7 +690,6 @@
 - [A replacement node that was killed early never got its voters back](rollback/killed_replacement_is_never_repaired.md)
 - [Long-lost members blocked the catalog after an accepted loss](rollback/lost_members_block_catalog_after_accept_loss.md)
 - [Two failed witnesses blocked repair](rollback/lost_witnesses_block_repair.md)
-- [A partition hid a follower's rollback](rollback/partitioned_follower_hides_rollback.md)
 - [A rebooted voter waited for a stopped learner](rollback/rebooted_voter_waits_for_stopped_learner.md)
 - [`sunkv recover` ignored a rollback wait of the catalog](rollback/recover_ignores_catalog_rollback_wait.md)
 - [`sunkv recover` left replaced witnesses in force](rollback/recover_leaves_replaced_witnesses.md)
@@ -756,7 +769,6 @@
 - [The audit log can lack records, and its admin user is unverified](security/r57_audit_log_can_lack_records.md)
 - [A renewal by root changed the owner of the files](security/renewal_changes_owner_of_certificate_files.md)
 - [A node on a replaced disk answered a valid login with WRONGPASS](security/replaced_node_refuses_valid_password.md)
-- [A restricted shard's earlier layers stayed in the main backup destination](security/restricted_shard_stays_in_main_backup_destination.md)
 - [A tail of the default user survives AUTH as another user](security/tail_of_default_user_survives_auth.md)
 - [The audit log had the password of an invalid ACL SETUSER](security/unconfirmed_setuser_logs_password.md)
 - [A read-only user created shards with `WATCH`](security/watch_of_read_only_user_creates_shard.md)
@@ -782,7 +794,6 @@
 - [A read from a stalled disk ignored its deadline](storage/stalled_disk_read_ignores_deadline.md)
 - [A stalled disk left a node's clients without any reply](storage/stalled_disk_suspends_request_deadlines.md)
 - [A node whose disk stalled only reads kept its leases](storage/stalled_reads_keep_lease.md)
-- [A spool that did not fit kept its node below the reserve](storage/stalled_spool_blocks_writes.md)
 - [Tombstones kept deleted members on the disk](storage/tombstones_keep_deleted_members.md)
 - [A restart left the seal of a segment unsynced](storage/unsynced_seal_prevents_restart.md)
 - [A write flood starved maintenance](storage/write_flood_starves_maintenance.md)

@@ -1,5 +1,5 @@
 # A repeated init formed a second cluster
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check of the operator's procedures (a model).
 

@@ -1,5 +1,5 @@
 # A partition hid a follower's rollback
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check of durability (a model).
 
