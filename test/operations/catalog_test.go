@@ -39,8 +39,8 @@ func checkRecoveryOfTwoLostDisks(t *testing.T, runRecovery func(*fixture)) {
 	restarts := []func(){f.killRegion("frankfurt")}
 	f.runRedis("SET", "{acme}key", "value")
 	restarts = append(restarts, f.killRegion("virginia"))
-	if output, _ := f.runCommand("status"); !strings.Contains(output, "sunkv catalog recover") {
-		t.Fatalf("status = %q, expected the name of the command", output)
+	if output, _ := f.runCommand("status"); !strings.Contains(output, "catalog_no_quorum") || strings.Contains(output, "recover") {
+		t.Fatalf("status = %q, expected the lost quorum, and no advice while a partition can explain it", output)
 	}
 	f.expectFailure("no node answers in frankfurt, virginia", "catalog", "recover", "--yes")
 	for index, restart := range restarts {
@@ -58,6 +58,10 @@ func checkRecoveryOfTwoLostDisks(t *testing.T, runRecovery func(*fixture)) {
 		return f.sumMetric("sunkv_catalog_leaders") == 0 && f.sumMetric("sunkv_joining_nodes") >= 2
 	})
 	f.expectOutput("node_not_admitted", "status")
+	testwait.Until(t, "status names the command", func() bool {
+		output, _ := f.runCommand("status")
+		return strings.Contains(output, "sunkv catalog recover")
+	})
 	runRecovery(f)
 	f.client = processcluster.NewRedisClient(t, f.Nodes()[2])
 	f.expectReply("value", "GET", "{acme}key")
