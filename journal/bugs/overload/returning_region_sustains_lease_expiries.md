@@ -12,9 +12,9 @@ Replicas without a leader filled a third of a link with their searches. Each lat
 **Fix.** Placement has [a budget per peer](../../message-budget.md), which forwarded reads cannot starve. Searches for leaders and caches beside replicas yield to a queue, and a read that cannot be answered in time is not sent.
 [Smaller windows](../../return-congestion.md) and [bounded liveness traffic](../../liveness-congestion.md) came earlier.
 
-**Remaining.** Reads beyond the links' capacity are refused until enough leases are back: for 8 s on real processes with links of 0.8 Mbit/s, of which the region's reads need 7.5 times one.
+**Remaining.** Reads beyond the links' capacity are refused until enough leases are back: for 8 s with six nodes on one machine. On [24 machines](../../cluster-runs.md), up to 30% of the region's requests still failed, the last read after 49 s.
 Without `link_mbit_s`, that case still fails most reads and writes after 30 s in virtual time, because the smallest read window of 32 KiB is a third of a second of such a link.
 
-**Test.** `TestRegionReturnsAtPeakOnSlowerLinks`. On real processes, none of 197,937 requests fails from 20 s after the return.
+**Test.** `TestRegionReturnsAtPeakOnSlowerLinks`. With six nodes on one machine, none of 197,937 requests fails from 20 s after the return.
 
 **Workaround.** Set `link_mbit_s`, and send clients back to a returned region gradually.
