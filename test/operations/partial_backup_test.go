@@ -66,6 +66,7 @@ func TestBackupWithAnUnavailableShardSavesTheOthers(t *testing.T) {
 	source.runRedis("SET", "{saved}key", "value")
 	source.killRegion("d")
 	source.killRegion("e")
+	testwait.Until(t, "the lease of the remaining voter has expired", func() bool { return source.client.Exists(t.Context(), "{unavailable}key").Err() != nil })
 	if _, err := source.runCommand("backup", path); err == nil || !strings.HasSuffix(strings.TrimSpace(err.Error()), `lacks 1 shard; the first is "unavailable"`) {
 		t.Fatalf("backup = %v, expected the unavailable shard as its only failure", err)
 	}

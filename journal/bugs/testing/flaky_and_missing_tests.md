@@ -12,3 +12,11 @@ Status: fixed
 | `TestStormFindsAQueueAtOneSender` failed on some seeds. | [Fixed](../placement/storm_queue_at_one_sender.md) in the product. |
 | `2ad4f4a`, which ends the wait for a stalled first voter, had no test. | Fixed: `TestStalledFirstVoterDelaysNewShardNoMoreThanCrashedOne` fails without that change, at 933 ms against 334 ms. |
 | The simulator omits drop, restore, recovery, residency and archives. | Fixed by a second seeded test, `TestRandomOperations`, with fewer kinds of fault. Seeds 0 to 899 pass, and it fails if an export omits a record. |
+
+## At a load average above 200
+
+Three tests failed once in a full run beside other work.
+
+- `TestBackupWithAnUnavailableShardSavesTheOthers` saved its shard within the last second of the leader's lease, which is correct. It now waits until a read fails.
+- `TestRestoreLoadsNothingUntilAllNamesAreReserved` failed with the error of a coordinator without the key, presumably because the catalog's leader had moved there. It is unchanged.
+- `TestIdleStoreFreesTheSpaceOfDeletedKeys/range` freed nothing in 60 s. Probably its round, 5 ms after the flush, preceded Pebble's statistics of the new table; nodes wait 15 s. It is unchanged, and was not traced.
