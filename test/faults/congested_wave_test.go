@@ -88,16 +88,31 @@ func TestWaveOfNewReadersFailsNoWrite(t *testing.T) {
 // TestSubstitutesLeaveTheLinkToWrites kills one of two nodes of a region that leads shards, and reads those of another.
 func TestSubstitutesLeaveTheLinkToWrites(t *testing.T) {
 	t.Parallel()
+	t.Run("only home reads", func(t *testing.T) { checkWritesBesideSubstitutes(t, waveLinkMbitS, false) })
+	t.Run("visitors", func(t *testing.T) { checkWritesBesideSubstitutes(t, 2*waveLinkMbitS, true) })
+}
+
+func checkWritesBesideSubstitutes(t *testing.T, linkMbitS float64, hasVisitors bool) {
+	t.Parallel()
 	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, NodesPerRegion: 2, EnablePlanner: true})
 	home := createPeakLoad(t, c, returningRegion, 2*waveShardCount)
-	visited := createPeakLoad(t, c, neighborRegion, waveShardCount)
+	visited, visitors := home, home
+	if hasVisitors {
+		visited = createPeakLoad(t, c, neighborRegion, waveShardCount)
+	}
 	c.RunFor(3 * time.Second)
-	visitors := startVisitors(visited, c.Node(returningRegion), 300)
-	home.startRequests(300, home.sendRead)
+	if hasVisitors {
+		visitors = startVisitors(visited, c.Node(returningRegion), 300)
+		home.startRequests(300, home.sendRead)
+	} else {
+		home.startRequests(600, home.sendRead)
+	}
 	home.startRequests(waveWriteRate, home.sendWrite)
-	visited.startRequests(waveWriteRate, visited.sendWrite)
+	if hasVisitors {
+		visited.startRequests(waveWriteRate, visited.sendWrite)
+	}
 	c.RunFor(12 * time.Second)
-	capLinks(t, c, 2*waveLinkMbitS)
+	capLinks(t, c, linkMbitS)
 	c.RunFor(3 * time.Second)
 
 	c.Kill(c.Node(returningRegion + "-1"))

@@ -10,20 +10,20 @@ import (
 )
 
 func TestRestoreDoesNotWaitForAFailedFollower(t *testing.T) {
-	checkRestoreDuration(t, 20*time.Second, func(f *fixture) { f.Node("singapore").Crash() })
+	checkRestoreDuration(t, func(f *fixture) { f.Node("singapore").Crash() })
 }
 
 func TestRestoreDoesNotWaitForLostPermits(t *testing.T) {
 	// The longer loss takes all requests in flight, so that no later reply reveals it.
 	for _, duration := range []time.Duration{200 * time.Millisecond, 5 * time.Second} {
-		checkRestoreDuration(t, 20*time.Second+duration, func(f *fixture) {
+		checkRestoreDuration(t, func(f *fixture) {
 			end := f.Now() + duration
 			f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Kind != operation.KindPermit || f.Now() > end })
 		})
 	}
 }
 
-func checkRestoreDuration(t *testing.T, limit time.Duration, injectFault func(*fixture)) {
+func checkRestoreDuration(t *testing.T, injectFault func(*fixture)) {
 	f := newFixture(t, virtualcluster.Options{})
 	f.CreateShard(f.Node("tokyo"), "s")
 	f.fillShard("tokyo", "s", 2_000_000)
@@ -34,7 +34,7 @@ func checkRestoreDuration(t *testing.T, limit time.Duration, injectFault func(*f
 	_, err := restoreBackup(f.newOperator("tokyo"), file)
 	f.requireSuccess(err)
 	// The link needs 10 s, and a request for a permit times out after 30 s.
-	if duration := f.Now() - start; duration > limit {
+	if duration, limit := f.Now()-start, 20*time.Second; duration > limit {
 		t.Errorf("the restore took %v, expected at most %v", duration, limit)
 	}
 }
