@@ -113,6 +113,8 @@ type operation struct {
 	resultWaitEnd mono.Time
 	// A pop does not wait for the attempts that time out by lostUntil. Its holders still answer.
 	lostUntil mono.Time
+	// lostUntilByNode is lostUntil for the attempts through a node that has been silent.
+	lostUntilByNode map[topology.NodeID]mono.Time
 	// holders lists the nodes that may have applied a pop, and have not denied that they have its result.
 	holders []uint64
 	// refusal is the leader's reason not to log a pop, which an earlier attempt may have applied.

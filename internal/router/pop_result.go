@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -64,7 +65,7 @@ func (op *operation) removeHolder(sent *attempt) {
 // mayReceiveResult reports whether the result of an applied write can still be in transit, or at a holder that answers.
 func (r *Router) mayReceiveResult(op *operation) bool {
 	mayBeAnswered := func(sent *attempt) bool {
-		return (sent.id == 0 || sent.timeoutAt > op.lostUntil) && !r.isSilent(sent.nextHop)
+		return (sent.id == 0 || sent.timeoutAt > max(op.lostUntil, op.lostUntilByNode[sent.nextHop])) && !r.isSilent(sent.nextHop)
 	}
 	mayAnswer := func(holder uint64) bool {
 		_, isMember := r.config.Topology.Node(topology.NodeID(holder))
@@ -79,7 +80,10 @@ func (r *Router) releaseLostAttempts(op *operation) {
 	op.unanswered = slices.DeleteFunc(op.unanswered, func(sent *attempt) bool {
 		if r.config.Liveness.SilentFor(sent.nextHop) >= lossySilence {
 			// The silence can last until the next call.
-			op.lostUntil = max(op.lostUntil, now.Add(resolutionInterval+attemptTimeout+r.estimatePathRoundTrip(sent.path)))
+			if op.lostUntilByNode == nil {
+				op.lostUntilByNode = make(map[topology.NodeID]mono.Time)
+			}
+			op.lostUntilByNode[sent.nextHop] = now.Add(resolutionInterval + attemptTimeout + r.estimatePathRoundTrip(sent.path))
 		}
 		switch {
 		case sent.id == 0 || now < sent.timeoutAt:

@@ -258,3 +258,18 @@ func TestPopOfAnEvictedSessionWaitsForASlowHolder(t *testing.T) {
 		t.Errorf("the pop has the result %q and the error %v, expected a", pop.Result, pop.Err)
 	}
 }
+
+func TestSilentFollowerEndsNoWaitForTheLeadersReply(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	f.nodes[3].Crash()
+	f.world.RunFor(5 * time.Second)
+	withheld := f.withholdFirst(kindReply)
+	pop := f.submitPop(new(fakeCaller), "a")
+	f.world.RunUntil(time.Second, func() bool { return withheld.From != 0 })
+	group.forcedOutcomes = slices.Repeat([]shard.Outcome{shard.OutcomeResultLost}, 100)
+	f.world.RunFor(15 * time.Second)
+	f.world.Deliver(withheld)
+	if f.world.RunFor(time.Second); string(pop.Result) != "a" {
+		t.Errorf("the pop has the result %q and the error %v, expected a", pop.Result, pop.Err)
+	}
+}

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** It no longer waits for an attempt whose target has since been silent for 2 s. A node that still has the result answers a later attempt.
 
-**Test.** `TestPopWhoseResultIsGoneEndsSoonAfterAPartition`.
+**Failed attempt.** At first, any node's silence ended the wait for all attempts. An independent check (a model) showed that a failed follower then made a pop abandon the leader's reply on a slow link.
+
+**Tests.** `TestPopWhoseResultIsGoneEndsSoonAfterAPartition`, `TestSilentFollowerEndsNoWaitForTheLeadersReply`.
