@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** A node grants permits in order, so a reply shows that the earlier requests are lost, and they are sent again. After a second without a reply, an empty request gets one.
 
 **Test.** `TestRestoreDoesNotWaitForLostPermits`.
+
+**Other seeds.** With an outage of 5 s, one other seed took 21.2 s, against the test's limit of 20 s. That was not traced.

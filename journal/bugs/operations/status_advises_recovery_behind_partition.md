@@ -21,3 +21,5 @@ every warning that names a command that can lose writes. It matches the text, so
 **Cost.** A cluster that has really lost half of its regions gets no advice from `status`, only the link to the manual in the table of warnings. A cut between two other regions is named after 4 to 6 s. Each node reads its failure reports every 2 s.
 
 **Test.** `TestNoLossIsAdvisedBesideAPartition` asks every node. `TestRecoveryIsAdvisedIfMostRegionsMissTheVoters` keeps the advice where it is right.
+
+**Changed test.** `checkRecoveryOfTwoLostDisks` expected the advice while one of three regions answered. It now forbids that, and expects the advice once new nodes ask to join. An independent check (a model) found that stricter.
