@@ -10,6 +10,7 @@ import (
 
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/testwait"
 )
 
 func TestPurgeRemovesKeyNamesFromEveryFile(t *testing.T) {
@@ -24,7 +25,12 @@ func TestPurgeRemovesKeyNamesFromEveryFile(t *testing.T) {
 		compactStore(t, engine)
 		deleteAndPurgeShard(t, engine, shardID)
 		check(t, PurgeAllShards(t.Context(), engine))
-		if contents, _ := readFiles(t, fileSystem); bytes.Contains(contents, []byte(name)) {
+		var contents []byte
+		testwait.Until(t, "no file is deleted during the search", func() (isComplete bool) {
+			contents, isComplete = readFiles(t, fileSystem)
+			return isComplete
+		})
+		if bytes.Contains(contents, []byte(name)) {
 			return errors.New("a file has the key's name")
 		}
 		return nil
