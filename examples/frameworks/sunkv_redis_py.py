@@ -12,6 +12,8 @@ RETRY_TIMEOUT_SECONDS, RETRY_INTERVAL_SECONDS = 300, 0.2
 
 
 def is_transient(error):
+    if isinstance(error, RedisClusterException) and error.__cause__:  # A cluster client has reached no node for its slot map.
+        return is_transient(error.__cause__)
     if isinstance(error, (redis.ConnectionError, redis.TimeoutError, MovedError, TryAgainError)):
         return not isinstance(error, AuthenticationError)
     # A pipeline puts the failed command before the reply.
@@ -28,7 +30,7 @@ def retry_call(call, client=None):
     while True:
         try:
             return call()
-        except redis.RedisError as error:
+        except (redis.RedisError, RedisClusterException) as error:
             if not is_transient(error):
                 raise
             if time.monotonic() > deadline:

@@ -11,3 +11,6 @@ Status: fixed
 **Fix.** The guide replaces `transaction()` with `update_value` of [`sunkv_redis_py.py`](../../../examples/frameworks/sunkv_redis_py.py), which uses `REQUIRE` and repeats a block with its `ONCE` token. `transaction()` itself still repeats writes.
 
 **Test.** `TestGuideRecipesLoseNothingDuringFaults`, with `check_update_value.py`.
+
+**Gap of the first module.** While no node of its region answered, a cluster client raised `RedisClusterException`, which the module did not retry. `TestGuideRecipesLoseNothingDuringFaults` showed that in one of three runs,
+and killing the only node showed it at once. The module now judges that exception by its cause.
