@@ -23,6 +23,7 @@
 | operations | [The removal of a live node beside a reboot counts as an accepted loss](operations/removal_of_live_node_counts_as_accepted_loss.md) | open |
 | operations | [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md) | partly fixed |
 | overload | [A block of a bulk load is refused for over 10 s](overload/bulk_load_starves_single_blocks.md) | open |
+| overload | [Writes whose replies hold the largest values exceed a small memory limit](overload/largest_replies_exceed_memory_limit.md) | partly fixed |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [A region that returned under load congested slow links](overload/returning_region_sustains_lease_expiries.md) | partly fixed |
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
@@ -518,7 +519,6 @@
 - [A flood of forwarded reads succeeded at a fifth of the link's capacity](overload/forwarded_read_flood_wastes_link.md)
 - [The results of one pipeline blocked a link](overload/large_write_replies_block_link.md)
 - [A large write starved other shards](overload/large_write_starves_other_shards.md)
-- [Writes whose replies hold the largest values exceed a small memory limit](overload/largest_replies_exceed_memory_limit.md)
 - [A learner's backlog on a slow link failed all requests of its region](overload/learner_backlog_stops_all_requests_of_region.md)
 - [A mass arrival at small shards made 15% of the home region's writes fail](overload/mass_arrival_fails_writes_of_home_region.md)
 - [A new learner's backlog flooded its link](overload/new_learner_backlog_floods_link.md)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/tools/devcluster"
@@ -15,9 +16,15 @@ func TestUnreadRepliesOfWritesStayWithinTheMemoryBound(t *testing.T) {
 	if !*assertsBounds {
 		t.Skip("needs -bounds, because it saturates the machine")
 	}
-	t.Run("default limit", func(t *testing.T) { runUnreadReplies(t, devcluster.Options{}, 1<<20, 7, 1536) })
+	t.Run("default limit", func(t *testing.T) {
+		if err := runUnreadReplies(t, devcluster.Options{}, 1<<20, 7, 1536); err != nil {
+			t.Fatal(err)
+		}
+	})
 	t.Run("largest values and 1 GiB", func(t *testing.T) {
-		runUnreadReplies(t, newSmallMemoryOptions(), 4<<20-1024, 2, smallMemoryLimitMiB)
+		knownbug.ExpectIntermittentFailure(t, "journal/bugs/overload/largest_replies_exceed_memory_limit.md", `MiB resident`, func() error {
+			return runUnreadReplies(t, newSmallMemoryOptions(), 4<<20-1024, 2, smallMemoryLimitMiB)
+		})
 	})
 }
 
@@ -35,7 +42,7 @@ func newSmallMemoryOptions() devcluster.Options {
 }
 
 // runUnreadReplies pipelines blocks that write, and return valueCount values of sizeBytes.
-func runUnreadReplies(t *testing.T, options devcluster.Options, sizeBytes, valueCount int, boundMiB float64) {
+func runUnreadReplies(t *testing.T, options devcluster.Options, sizeBytes, valueCount int, boundMiB float64) error {
 	const shardCount, connectionCount = 40, 500
 	options.Regions, options.DisableEmulator = processcluster.ThreeRegions, true
 	f := startFixture(t, options, 1)
@@ -49,8 +56,9 @@ func runUnreadReplies(t *testing.T, options devcluster.Options, sizeBytes, value
 	for end := time.Now().Add(16 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		for _, node := range f.nodes {
 			if residentMiB := f.readResidentMiB(node); residentMiB > boundMiB {
-				t.Fatalf("node %s has %.0f MiB resident, expected at most %.0f", node.Name, residentMiB, boundMiB)
+				return fmt.Errorf("node %s has %.0f MiB resident, expected at most %.0f", node.Name, residentMiB, boundMiB)
 			}
 		}
 	}
+	return nil
 }

@@ -1,6 +1,6 @@
 # Writes whose replies hold the largest values exceed a small memory limit
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check (a model), which ran the workload of [an earlier bug](unread_replies_exceed_memory_bound.md) with the value limit of 4 MiB.
 
@@ -33,6 +33,8 @@ And the wait for the collector ended after 100 ms, and did not cover the copies 
 | Without cgo, before | 991 to 1,036 (3 runs) |
 | Without cgo | 721 and 764 |
 
+**Remaining.** On an idle machine with 32 cores, the test then saw 1,047 MiB within seconds, and stopped there, so the peak is unknown. The figures above are from a busy machine, which probably slowed the allocations. That was not traced.
+
 **Cost** (reasoned). With cgo, each uncached block above 256 KiB is mapped and unmapped. Near the limit, large reads and the entries behind them wait for a collection. No run used a real cgroup.
 
-**Test.** `TestUnreadRepliesOfWritesStayWithinTheMemoryBound` runs this workload with `-bounds`. `TestReadsOfLargeValuesLeaveNoMemoryInTheAllocator` and `TestCollectAboveCeilingFreesGarbage` cover the two rules.
+**Test.** `TestUnreadRepliesOfWritesStayWithinTheMemoryBound` runs this workload with `-bounds`, as an intermittent expected failure. `TestReadsOfLargeValuesLeaveNoMemoryInTheAllocator` and `TestCollectAboveCeilingFreesGarbage` cover the two rules.
