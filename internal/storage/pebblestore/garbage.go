@@ -39,19 +39,28 @@ func (r *reclaimer) countDeletedBytes(byteCount uint64) {
 // tables may each hide half of that limit.
 func (r *reclaimer) freeSpace(ctx context.Context) error {
 	engine := r.engine
+	// Pebble estimates the garbage of a new table in the background, and has no event for that.
+	if isPending, err := engine.hasPendingTableStats(); err != nil {
+		return err
+	} else if isPending {
+		r.scheduleRound()
+	}
 	metrics := engine.db.Metrics()
 	limitBytes := uint64(metrics.Total().TablesSize) / storeGarbageDivisor
 	if usage, err := engine.options.FS.GetDiskUsage(engine.directory); err == nil { // A file system in memory has no size.
 		limitBytes = min(limitBytes, usage.AvailBytes/freeGarbageDivisor)
 	}
 	limitBytes = max(limitBytes, minGarbageLimitBytes) / 2
-	// A flush schedules a round, by which Pebble has estimated the garbage of the new tables.
 	if max(r.unflushedDeletedBytes.Load(), engine.trimmer.countFlushedBytes()) > limitBytes {
-		return FlushLog(engine)
+		return FlushLog(engine) // A flush schedules a round.
 	}
 	totalBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate +
 		metrics.Table.BackingTableSize - min(metrics.VirtualSize(), metrics.Table.BackingTableSize)
-	if totalBytes <= limitBytes || metrics.Compact.NumInProgress > 0 { // The end of a compaction schedules a round.
+	if totalBytes <= limitBytes {
+		return nil
+	}
+	if metrics.Compact.NumInProgress > 0 { // That includes a compaction whose CompactionEnd has scheduled this round.
+		r.scheduleRound()
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxGarbageRoundDuration)
@@ -61,6 +70,14 @@ func (r *reclaimer) freeSpace(ctx context.Context) error {
 	}
 	r.scheduleRound()
 	return nil
+}
+
+// hasPendingTableStats also covers the tables whose statistics are being loaded, which PendingStatsCollectionCount omits.
+func (e *pebbleEngine) hasPendingTableStats() (bool, error) {
+	levels, err := e.db.SSTables()
+	return slices.ContainsFunc(levels, func(tables []pebble.SSTableInfo) bool {
+		return slices.ContainsFunc(tables, func(table pebble.SSTableInfo) bool { return table.TableStats == pebble.SSTableInfo{}.TableStats })
+	}), err
 }
 
 func (r *reclaimer) collectGarbage(ctx context.Context, excessBytes uint64) error {

@@ -7,11 +7,13 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/testwait"
@@ -177,23 +179,36 @@ func TestIdleStoreFreesTheSpaceOfDeletedKeys(t *testing.T) {
 		},
 	}
 	for name, deleteKeys := range deletions {
-		t.Run(name, func(t *testing.T) {
-			fileSystem := vfs.NewMem()
-			engine := openReclaimingStore(t, fileSystem, shortReclaimDelay)
-			defer engine.Close()
-			fillShard(t, engine, storage.PrefixData, 0, 2000, 10)
-			fillShard(t, engine, storage.PrefixData, 1, keyCount, valueBytes)
-			fillShard(t, engine, storage.PrefixData, 2, 2000, 10)
-			compactStore(t, engine)
-			batch := engine.NewBatch()
-			deleteKeys(batch)
-			check(t, batch.Commit(false))
-			testwait.Until(t, "the files shrink", func() bool {
-				contents, isComplete := readFiles(t, fileSystem)
-				return isComplete && len(contents) < minGarbageLimitBytes
+		// Pebble opens a new table to load its statistics, so with openDelay they follow the rounds that its flush schedules.
+		for _, openDelay := range []time.Duration{0, 40 * shortReclaimDelay} {
+			t.Run(fmt.Sprintf("%s/openDelay=%v", name, openDelay), func(t *testing.T) {
+				t.Parallel()
+				fileSystem := vfs.NewMem()
+				engine := openReclaimingStore(t, delayTableOpens(fileSystem, openDelay), shortReclaimDelay)
+				defer engine.Close()
+				fillShard(t, engine, storage.PrefixData, 0, 2000, 10)
+				fillShard(t, engine, storage.PrefixData, 1, keyCount, valueBytes)
+				fillShard(t, engine, storage.PrefixData, 2, 2000, 10)
+				compactStore(t, engine)
+				batch := engine.NewBatch()
+				deleteKeys(batch)
+				check(t, batch.Commit(false))
+				testwait.Until(t, "the files shrink", func() bool {
+					contents, isComplete := readFiles(t, fileSystem)
+					return isComplete && len(contents) < minGarbageLimitBytes
+				})
 			})
-		})
+		}
 	}
+}
+
+func delayTableOpens(fileSystem vfs.FS, delay time.Duration) vfs.FS {
+	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".sst") {
+			time.Sleep(delay)
+		}
+		return nil
+	}))
 }
 
 func TestRepeatedScansStopSkippingDeletedKeys(t *testing.T) {
