@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -228,4 +229,32 @@ func TestBackupStartsWhileAnEarlierOneVerifies(t *testing.T) {
 	f.dropShards("acme", "other")
 	f.expectOutput("is complete", "restore", location)
 	f.expectData(data)
+}
+
+func TestRestoreCompletesIfItsCoordinatorLacksTheKey(t *testing.T) {
+	t.Parallel()
+	keyPath, keyDirectory, location, data := createKeyFile(t), t.TempDir(), "file://"+t.TempDir(), dataset{}
+	f := startFixture(t, devcluster.Options{BuildCommandPrefix: func(node devcluster.Node) []string {
+		return []string{"env", "SUNKV_BACKUP_KEY_FILE=" + filepath.Join(keyDirectory, node.Name)}
+	}})
+	for _, node := range f.Nodes() {
+		f.requireSuccess(os.Symlink(keyPath, filepath.Join(keyDirectory, node.Name)))
+	}
+	f.writeKeys(data, "acme", 1, 1, 10)
+	f.runRedis("ACL", "SETUSER", "indexer", "on", ">password")
+	f.runJob("backup", location)
+	f.dropShards("acme")
+	f.runRedis("ACL", "DELUSER", "indexer")
+
+	coordinator, _ := f.findCoordinator()
+	coordinatorKeyPath := filepath.Join(keyDirectory, coordinator.Name)
+	f.requireSuccess(errors.Join(os.Remove(coordinatorKeyPath), os.Symlink(createKeyFile(t), coordinatorKeyPath)))
+	other := slices.DeleteFunc(f.Nodes(), func(node devcluster.Node) bool { return node.Name == coordinator.Name })[0]
+	for _, flags := range [][]string{{"--check"}, nil} {
+		if output, err := processcluster.RunCommand(t, append([]string{"restore", location, "--admin", other.AdminAddress}, flags...)...); err != nil {
+			t.Fatalf("sunkv restore %q = %q, %v, expected a complete job", flags, output, err)
+		}
+	}
+	f.expectData(data)
+	testwait.Until(t, "the user exists", func() bool { return strings.Contains(fmt.Sprint(f.runRedis("ACL", "USERS")), "indexer") })
 }

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,6 +53,7 @@ func TestRestoreSurvivesARollingReboot(t *testing.T) {
 	f, location := startFixture(t, devcluster.Options{}), "file://"+t.TempDir()
 	f.writeKeys(dataset{}, "acme", 20_000, 1, 1000)
 	f.runJob("backup", location)
+	f.expectOutput("every 1h", "backup", location, "--every", "1h", "--keep", "5")
 	job := f.runJob("restore", location, "--shard", "acme", "--as", "copy", "--no-wait", "--max-rate", "0.1")
 	// The first coordinator reboots last, so the next one finds none of the job's first memory ids.
 	coordinator, _ := f.findCoordinator()
@@ -62,6 +64,7 @@ func TestRestoreSurvivesARollingReboot(t *testing.T) {
 	if job = f.waitForJob(job.ID, "is listed", func(adminapi.BackupJob) bool { return true }); job.State != adminapi.BackupJobRunning {
 		t.Errorf("the restore is %+v, expected it to run", job)
 	}
+	f.waitForStatus("the schedule has its --keep", func(status adminapi.BackupStatus) bool { return status.Schedule.KeepCount == 5 })
 }
 
 func TestBackupThatARollbackResumesOmitsTheDiscardedHistory(t *testing.T) {
@@ -93,4 +96,40 @@ func TestBackupThatARollbackResumesOmitsTheDiscardedHistory(t *testing.T) {
 		f.expectOutput("is complete", "restore", location, "--backup", id)
 		f.expectData(expected)
 	}
+}
+
+func TestRollbackWithoutALaterBackupSuspendsRetention(t *testing.T) {
+	t.Parallel()
+	directory, location := t.TempDir(), "file://"+t.TempDir()
+	f := startFixture(t, devcluster.Options{Directory: directory})
+	f.writeKeys(dataset{}, "acme", 1, 1, 10)
+	f.expectOutput("every 1h", "backup", location, "--every", "1h", "--keep", "1")
+	f.waitForEnd(f.waitForStatus("a backup has started", func(status adminapi.BackupStatus) bool { return len(status.Jobs) > 0 }).Jobs[0].ID)
+	rollBack := f.snapshotAllDisks(directory)
+	if status := f.waitForStatus("the status is available", func(adminapi.BackupStatus) bool { return true }); status.Schedule.KeepCount != 1 {
+		t.Fatalf("the schedule is %+v after a restart of all processes, expected its --keep", status.Schedule)
+	}
+	f.stopSchedule()
+	rollBack()
+	f.waitForSuspension()
+}
+
+func TestBackupThatARollbackResumesDeletesNothing(t *testing.T) {
+	t.Parallel()
+	directory, destination := t.TempDir(), filepath.Join(t.TempDir(), "backups")
+	f, location := startFixture(t, devcluster.Options{Directory: directory}), "file://"+destination
+	f.writeKeys(dataset{}, "acme", 1, 1, 10)
+	earlier := f.runJob("backup", location)
+	// The job's partition waits at a FIFO in place of the manifest of its base.
+	manifestPath := findManifest(t, destination, earlier.ID, "acme")
+	f.requireSuccess(errors.Join(os.Rename(manifestPath, manifestPath+".moved"), syscall.Mkfifo(manifestPath, 0o600)))
+	job := f.runJob("backup", location, "--keep", "1", "--no-wait")
+	rollBack := f.snapshotAllDisks(directory)
+	testwait.Until(t, "the job is canceled", func() bool { _, err := f.runCommand("backup", "cancel", job.ID); return err == nil })
+	f.requireSuccess(os.Rename(manifestPath+".moved", manifestPath))
+	rollBack()
+	if job = f.waitForCompletion(job.ID); !strings.Contains(strings.Join(job.Warnings, " "), "may have been rolled back") {
+		t.Errorf("the resumed job has the warnings %q, expected the suspension of --keep", job.Warnings)
+	}
+	f.expectOutput("is complete", "restore", location, "--check", "--backup", earlier.ID)
 }

@@ -13,7 +13,9 @@ import (
 	"sunkv/internal/control/operation"
 	"sunkv/internal/placement/demand"
 	"sunkv/internal/placement/demandcsv"
+	"sunkv/internal/platform/objectstore"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -77,6 +79,43 @@ func (c *coordinator) readClusterData(ctx context.Context) (*backuprepository.Cl
 		err = newBackoff(c.request).retry(ctx, func() error { return repository.ReadMessage(ctx, c.job.Summary.ClusterDataKey, data) })
 	}
 	return data, err
+}
+
+// dispatchClusterData runs processClusterData on this node, or on another after a configuration error, such as a missing key.
+func (c *coordinator) dispatchClusterData(ctx context.Context) error {
+	err := c.processClusterData(ctx)
+	if !errors.Is(err, objectstore.ErrConfiguration) || !c.config.Versions.IsActive(version.Initial+1) {
+		return err
+	}
+	task := c.createTask(0)
+	task.ClusterDataKey, task.HasRestoredUsers = c.job.Summary.ClusterDataKey, c.job.HasRestoredUsers
+	result, err := c.dispatchPartition(ctx, task, func(*TaskResult) {})
+	for _, warning := range result.GetWarnings() {
+		c.addWarning("%s", warning)
+	}
+	return err
+}
+
+// runClusterDataTask runs the task of dispatchClusterData.
+func (e *execution) runClusterDataTask(ctx context.Context) error {
+	if _, err := e.requireRunningJob(ctx); err != nil {
+		return err
+	}
+	delegate := &coordinator{Service: e.Service, request: e.request, job: &Job{
+		Phase: e.task.Phase, HasRestoredUsers: e.task.HasRestoredUsers,
+		Summary: &backuprepository.Summary{Fingerprint: e.task.Fingerprint, ClusterDataKey: e.task.ClusterDataKey},
+	}}
+	err := delegate.processClusterData(ctx)
+	e.recordWarnings(delegate.job.Warnings...)
+	return err
+}
+
+// processClusterData runs the step of the job's phase that reads the ClusterData.
+func (c *coordinator) processClusterData(ctx context.Context) error {
+	if c.job.Phase == Job_PHASE_RESERVE {
+		return c.restoreUsersEarly(ctx)
+	}
+	return c.restoreClusterData(ctx)
 }
 
 // restoreUsersEarly lets the saved users log in as soon as clients may be admitted.

@@ -43,11 +43,15 @@ func (s *Service) coordinate(ctx context.Context, jobID string) {
 	c.request = c.job.decodeRequest()
 	releaseLease := c.holdLease(ctx)
 	defer releaseLease(false)
-	rollbackErr := c.requireContinuousMemory(ctx)
+	var rollbackErr error
+	// A backup continues after a rollback, and checks before it deletes.
+	if c.request.Kind != adminapi.BackupJobBackup {
+		rollbackErr = c.requireContinuousMemory(ctx)
+	}
 	for c.job.isRunning() {
 		err := rollbackErr
 		if err == nil {
-			stopUpdates := c.startMemoryUpdates(ctx)
+			stopUpdates := repeatMemoryUpdate(ctx, c.updateJobMemories)
 			err = c.runPhase(ctx)
 			stopUpdates()
 		}

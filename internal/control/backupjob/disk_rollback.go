@@ -1,6 +1,7 @@
 package backupjob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,20 +15,26 @@ import (
 )
 
 // A rollback of all disks can bring back a job that has been finished or canceled, and looks like a reboot of all machines.
-// A job that changes shards therefore continues only while a voter of the cluster shard has had no cold boot.
+// It can also bring back an earlier schedule. A job therefore changes shards or deletes backups only while a voter of the
+// cluster shard has had no cold boot.
 
 const (
 	memoryQueryTimeout = 2 * time.Second
 	// memoryUpdateInterval is below the time in which a rolling reboot passes all voters.
 	memoryUpdateInterval = time.Second
+
+	possibleRollbackCause = "all voters of the catalog have rebooted, and their disks may have been rolled back to before a later command"
 )
 
 var errPossibleRollback = errors.New("a reboot of all voters of the catalog has ended it, " +
 	"because their disks may have been rolled back to before its end or its cancellation: run it again if you still need it")
 
+var errNoVoterResponds = errors.New("no voter of the catalog responds")
+
 // needsMemories reports whether the job of request has Job.Memories.
 func (s *Service) needsMemories(request *adminapi.BackupRequest) bool {
-	return (request.Kind == adminapi.BackupJobRestore || request.Kind == adminapi.BackupJobCancelRestore) && s.config.Versions.IsActive(version.Initial+1)
+	isDestructive := request.Kind == adminapi.BackupJobRestore || request.Kind == adminapi.BackupJobCancelRestore || request.KeepCount > 0
+	return isDestructive && s.config.Versions.IsActive(version.Initial+1)
 }
 
 func (e *execution) answerMemoryQuery(ctx context.Context) error {
@@ -65,50 +72,115 @@ func (s *Service) queryVoterMemories(ctx context.Context) ([]*NodeMemory, error)
 	if memories := s.queryMemories(ctx, listSourceNodes(leader)); len(memories) > 0 {
 		return memories, nil
 	}
-	return nil, errors.New("no voter of the catalog responds")
+	return nil, errNoVoterResponds
 }
 
-// requireContinuousMemory fails unless a node of the job's Memories answers with the same id within the retry timeout.
-func (c *coordinator) requireContinuousMemory(ctx context.Context) error {
-	if len(c.job.Memories) == 0 {
-		return nil
-	}
+// checkContinuity fails unless stored is empty, or one of its nodes answers with the same id. The error is permanent if all answer.
+func (s *Service) checkContinuity(ctx context.Context, stored []*NodeMemory) error {
 	var nodeIDs []topology.NodeID
-	for _, memory := range c.job.Memories {
+	for _, memory := range stored {
 		nodeIDs = append(nodeIDs, topology.NodeID(memory.NodeId))
 	}
-	return newBackoff(c.request).retry(ctx, func() error {
-		memories := c.queryMemories(ctx, nodeIDs)
-		for _, memory := range memories {
-			if slices.ContainsFunc(c.job.Memories, func(stored *NodeMemory) bool { return stored.MemoryId == memory.MemoryId }) {
-				return nil
-			}
-		}
-		if len(memories) == len(nodeIDs) {
-			return permanentError{errPossibleRollback}
-		}
-		return errPossibleRollback
-	})
+	memories := s.queryMemories(ctx, nodeIDs)
+	switch {
+	case len(stored) == 0 || hasCommonMemory(stored, memories):
+		return nil
+	case len(memories) == len(stored):
+		return permanentError{errPossibleRollback}
+	}
+	return errPossibleRollback
 }
 
-// startMemoryUpdates keeps the job's Memories current, so that it survives the reboot of one voter after another.
-func (c *coordinator) startMemoryUpdates(ctx context.Context) (stop func()) {
+func (m *NodeMemory) isEqual(other *NodeMemory) bool {
+	return m.NodeId == other.NodeId && m.MemoryId == other.MemoryId
+}
+
+func hasCommonMemory(first, second []*NodeMemory) bool {
+	return slices.ContainsFunc(first, func(memory *NodeMemory) bool { return slices.ContainsFunc(second, memory.isEqual) })
+}
+
+// requireContinuousMemory repeats checkContinuity for the job's Memories until the retry timeout.
+func (c *coordinator) requireContinuousMemory(ctx context.Context) error {
+	return newBackoff(c.request).retry(ctx, func() error { return c.checkContinuity(ctx, c.readMemories()) })
+}
+
+func (c *coordinator) readMemories() []*NodeMemory {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.job.Memories
+}
+
+// advanceMemories returns the present ids of the voters, unless checkContinuity fails for stored. It reads the voters from
+// this node's replica, so the cluster shard stays idle.
+func (s *Service) advanceMemories(ctx context.Context, stored []*NodeMemory) ([]*NodeMemory, error) {
+	status, err := s.readClusterShardStatus(ctx)
+	if err != nil || !status.IsLeader {
+		return nil, cmp.Or(err, errors.New("the node does not lead the cluster shard"))
+	}
+	var nodeIDs []topology.NodeID
+	for _, member := range status.Config.Members {
+		if member.IsVoter() {
+			nodeIDs = append(nodeIDs, member.Node())
+		}
+	}
+	memories := s.queryMemories(ctx, nodeIDs)
+	if len(memories) == 0 {
+		return nil, errNoVoterResponds
+	}
+	if !hasCommonMemory(stored, memories) {
+		err = s.checkContinuity(ctx, stored)
+	}
+	return memories, err
+}
+
+// repeatMemoryUpdate calls update at once, and then every memoryUpdateInterval until stop is called.
+func repeatMemoryUpdate(ctx context.Context, update func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
-	if c.needsMemories(c.request) {
-		group.Go(func() {
-			for ticks := time.Tick(memoryUpdateInterval); ctx.Err() == nil; {
-				if memories, err := c.queryVoterMemories(ctx); err == nil && ctx.Err() == nil {
-					c.mutex.Lock()
-					c.job.Memories = memories
-					c.mutex.Unlock()
-				}
-				select {
-				case <-ctx.Done():
-				case <-ticks:
-				}
+	group.Go(func() {
+		for ticks := time.Tick(memoryUpdateInterval); ctx.Err() == nil; {
+			update(ctx)
+			select {
+			case <-ctx.Done():
+			case <-ticks:
 			}
-		})
-	}
+		}
+	})
 	return func() { cancel(); group.Wait() }
+}
+
+// updateJobMemories keeps the job's Memories current, so that it survives the reboot of one voter after another.
+func (c *coordinator) updateJobMemories(ctx context.Context) {
+	if !c.needsMemories(c.request) {
+		return
+	}
+	if memories, err := c.advanceMemories(ctx, c.readMemories()); err == nil && ctx.Err() == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.job.Memories = memories
+	}
+}
+
+// updateScheduleMemories is updateJobMemories for the schedule, whose retention it suspends once all its nodes have rebooted.
+func (s *Service) updateScheduleMemories(ctx context.Context) {
+	schedule := s.coordinatedLedger.Load().GetSchedule()
+	if schedule == nil || !s.needsMemories(schedule.decodeRequest()) {
+		return
+	}
+	memories, err := s.advanceMemories(ctx, schedule.Memories)
+	isDiscontinuous := errors.Is(err, errPossibleRollback) && isPermanent(err)
+	if !isDiscontinuous && (err != nil || slices.EqualFunc(memories, schedule.Memories, (*NodeMemory).isEqual)) {
+		return
+	}
+	// The next call repeats a failed update.
+	_ = s.updateLedger(ctx, func(ledger *Ledger) error {
+		switch stored := ledger.Schedule; {
+		case stored.GetToken() != schedule.Token || !slices.EqualFunc(stored.Memories, schedule.Memories, (*NodeMemory).isEqual):
+		case isDiscontinuous:
+			ledger.suspendRetention(possibleRollbackCause)
+		default:
+			stored.Memories = memories
+		}
+		return nil
+	})
 }

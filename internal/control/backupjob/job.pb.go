@@ -265,7 +265,7 @@ type Job struct {
 	HasRestoredUsers bool               `protobuf:"varint,22,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
 	// If false, a node of version 5 has created the job, and notice_sequence is unknown.
 	HasNoticeSequence bool `protobuf:"varint,23,opt,name=has_notice_sequence,json=hasNoticeSequence,proto3" json:"has_notice_sequence,omitempty"`
-	// In a job that changes shards, the last known rollback.Detector.MemoryID of each voter of the cluster shard. Empty before version 6.
+	// In a job that changes shards or deletes backups, the last known rollback.Detector.MemoryID of each voter of the cluster shard. Empty before version 6.
 	Memories []*NodeMemory `protobuf:"bytes,24,rep,name=memories,proto3" json:"memories,omitempty"`
 	// That of TaskResult.
 	HasNewRestriction bool `protobuf:"varint,25,opt,name=has_new_restriction,json=hasNewRestriction,proto3" json:"has_new_restriction,omitempty"`
@@ -773,9 +773,13 @@ type Task struct {
 	// In PHASE_CLEAN, moves the layers of retained_manifests to the destinations that their shards have in manifest_key.
 	IsRelocation bool `protobuf:"varint,23,opt,name=is_relocation,json=isRelocation,proto3" json:"is_relocation,omitempty"`
 	// With is_relocation, the region to whose destination a task for one shard copies its layers.
-	TargetRegion  string `protobuf:"bytes,24,opt,name=target_region,json=targetRegion,proto3" json:"target_region,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TargetRegion string `protobuf:"bytes,24,opt,name=target_region,json=targetRegion,proto3" json:"target_region,omitempty"`
+	// If set, the task only processes this ClusterData, as the coordinator does in phase. Empty before version 6.
+	ClusterDataKey string `protobuf:"bytes,25,opt,name=cluster_data_key,json=clusterDataKey,proto3" json:"cluster_data_key,omitempty"`
+	// That of Job.
+	HasRestoredUsers bool `protobuf:"varint,26,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -976,6 +980,20 @@ func (x *Task) GetTargetRegion() string {
 	return ""
 }
 
+func (x *Task) GetClusterDataKey() string {
+	if x != nil {
+		return x.ClusterDataKey
+	}
+	return ""
+}
+
+func (x *Task) GetHasRestoredUsers() bool {
+	if x != nil {
+		return x.HasRestoredUsers
+	}
+	return false
+}
+
 type RetainedManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1058,6 +1076,8 @@ type TaskResult struct {
 	HasNewRestriction bool `protobuf:"varint,16,opt,name=has_new_restriction,json=hasNewRestriction,proto3" json:"has_new_restriction,omitempty"`
 	// Any shard is in a later term epoch than in the base.
 	HasNewTermEpoch bool `protobuf:"varint,17,opt,name=has_new_term_epoch,json=hasNewTermEpoch,proto3" json:"has_new_term_epoch,omitempty"`
+	// The error is about the node's configuration, such as a missing key, so another node may succeed.
+	IsMisconfigured bool `protobuf:"varint,18,opt,name=is_misconfigured,json=isMisconfigured,proto3" json:"is_misconfigured,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1211,6 +1231,13 @@ func (x *TaskResult) GetHasNewTermEpoch() bool {
 	return false
 }
 
+func (x *TaskResult) GetIsMisconfigured() bool {
+	if x != nil {
+		return x.IsMisconfigured
+	}
+	return false
+}
+
 var File_internal_control_backupjob_job_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupjob_job_proto_rawDesc = "" +
@@ -1289,7 +1316,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12%\n" +
-	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xc0\a\n" +
+	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\x98\b\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fis_cancellation\x18\x02 \x01(\bR\x0eisCancellation\x12\x15\n" +
@@ -1320,10 +1347,12 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x06target\x18\x15 \x01(\v2\".sunkv.backupjob.ReplacementTargetR\x06target\x12&\n" +
 	"\x0fis_memory_query\x18\x16 \x01(\bR\risMemoryQuery\x12#\n" +
 	"\ris_relocation\x18\x17 \x01(\bR\fisRelocation\x12#\n" +
-	"\rtarget_region\x18\x18 \x01(\tR\ftargetRegion\"F\n" +
+	"\rtarget_region\x18\x18 \x01(\tR\ftargetRegion\x12(\n" +
+	"\x10cluster_data_key\x18\x19 \x01(\tR\x0eclusterDataKey\x12,\n" +
+	"\x12has_restored_users\x18\x1a \x01(\bR\x10hasRestoredUsers\"F\n" +
 	"\x10RetainedManifest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\x9c\x05\n" +
+	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xc7\x05\n" +
 	"\n" +
 	"TaskResult\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x14\n" +
@@ -1346,7 +1375,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x11has_accepted_loss\x18\x0e \x01(\bR\x0fhasAcceptedLoss\x12\x1b\n" +
 	"\tmemory_id\x18\x0f \x01(\x06R\bmemoryId\x12.\n" +
 	"\x13has_new_restriction\x18\x10 \x01(\bR\x11hasNewRestriction\x12+\n" +
-	"\x12has_new_term_epoch\x18\x11 \x01(\bR\x0fhasNewTermEpochB\"Z sunkv/internal/control/backupjobb\x06proto3"
+	"\x12has_new_term_epoch\x18\x11 \x01(\bR\x0fhasNewTermEpoch\x12)\n" +
+	"\x10is_misconfigured\x18\x12 \x01(\bR\x0fisMisconfiguredB\"Z sunkv/internal/control/backupjobb\x06proto3"
 
 var (
 	file_internal_control_backupjob_job_proto_rawDescOnce sync.Once

@@ -261,6 +261,8 @@ func (m *Task) CloneVT() *Task {
 	r.IsMemoryQuery = m.IsMemoryQuery
 	r.IsRelocation = m.IsRelocation
 	r.TargetRegion = m.TargetRegion
+	r.ClusterDataKey = m.ClusterDataKey
+	r.HasRestoredUsers = m.HasRestoredUsers
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -337,6 +339,7 @@ func (m *TaskResult) CloneVT() *TaskResult {
 	r.MemoryId = m.MemoryId
 	r.HasNewRestriction = m.HasNewRestriction
 	r.HasNewTermEpoch = m.HasNewTermEpoch
+	r.IsMisconfigured = m.IsMisconfigured
 	if rhs := m.Totals; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *backuprepository.Totals
@@ -1055,6 +1058,27 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasRestoredUsers {
+		i--
+		if m.HasRestoredUsers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
+	if len(m.ClusterDataKey) > 0 {
+		i -= len(m.ClusterDataKey)
+		copy(dAtA[i:], m.ClusterDataKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClusterDataKey)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.TargetRegion) > 0 {
 		i -= len(m.TargetRegion)
 		copy(dAtA[i:], m.TargetRegion)
@@ -1350,6 +1374,18 @@ func (m *TaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsMisconfigured {
+		i--
+		if m.IsMisconfigured {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HasNewTermEpoch {
 		i--
@@ -1900,6 +1936,13 @@ func (m *Task) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.ClusterDataKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasRestoredUsers {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2005,6 +2048,9 @@ func (m *TaskResult) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasNewTermEpoch {
+		n += 3
+	}
+	if m.IsMisconfigured {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4275,6 +4321,58 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TargetRegion = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterDataKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterDataKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRestoredUsers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRestoredUsers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4921,6 +5019,26 @@ func (m *TaskResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNewTermEpoch = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMisconfigured", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMisconfigured = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

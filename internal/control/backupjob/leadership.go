@@ -33,6 +33,7 @@ type coordinationContext struct {
 // waits for no task or coordinator, which a directory that does not respond can block.
 func (s *Service) Run(ctx context.Context) {
 	defer s.endLifetime()
+	defer repeatMemoryUpdate(ctx, s.updateScheduleMemories)()
 	state := &leadership{Service: s, coordinations: map[string]coordinationContext{}}
 	for ticks := time.Tick(ledgerInterval); ; {
 		select {
@@ -46,13 +47,18 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// refreshLedger sets coordinatedLedger, and starts a scheduled backup. It sends no request while the cluster shard is idle.
-func (l *leadership) refreshLedger(ctx context.Context) error {
-	status, err := operation.Await(l.newCaller(ctx), func(done func(shard.Status, error)) {
-		id, _ := l.config.Host.FindShard(topology.ClusterShardName)
-		status, _ := l.config.Host.Status(id)
+// readClusterShardStatus returns the zero Status if this node has no replica of the cluster shard.
+func (s *Service) readClusterShardStatus(ctx context.Context) (shard.Status, error) {
+	return operation.Await(s.newCaller(ctx), func(done func(shard.Status, error)) {
+		id, _ := s.config.Host.FindShard(topology.ClusterShardName)
+		status, _ := s.config.Host.Status(id)
 		done(status, nil)
 	})
+}
+
+// refreshLedger sets coordinatedLedger, and starts a scheduled backup. It sends no request while the cluster shard is idle.
+func (l *leadership) refreshLedger(ctx context.Context) error {
+	status, err := l.readClusterShardStatus(ctx)
 	if err != nil || !status.IsLeader {
 		l.coordinatedLedger.Store(nil)
 		return err

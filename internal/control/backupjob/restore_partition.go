@@ -30,7 +30,7 @@ func (c *coordinator) runRestorePhase(ctx context.Context) (err error) {
 				"or pass --partial to let the unreserved names read as empty: %s", job.Failures[0])
 		} else if err == nil {
 			// The last phase reports a failure of the users again, and the next one that of a partition.
-			job.HasRestoredUsers = c.restoreUsersEarly(ctx) == nil
+			job.HasRestoredUsers = c.dispatchClusterData(ctx) == nil
 			job.Failures = nil
 			c.startPartitionPhase(Job_PHASE_TRANSFER)
 		}
@@ -40,7 +40,7 @@ func (c *coordinator) runRestorePhase(ctx context.Context) (err error) {
 		}
 	default:
 		if kind != adminapi.BackupJobCancelRestore && !hasOwnTarget(c.request) {
-			err = c.restoreClusterData(ctx)
+			err = c.dispatchClusterData(ctx)
 		}
 		job.Phase = Job_PHASE_ENDED
 	}

@@ -121,6 +121,10 @@ func (c *coordinator) requireKnownHistory(ctx context.Context, ledger *Ledger, b
 		cause = "a recovery, a forced drop or an accepted loss has followed the command"
 	} else if ledger.findJob(func(job *Job) bool { return job.Id == c.job.Id }).GetHasAcceptedLoss() {
 		cause = acceptedLossCause
+	} else if err := c.requireContinuousMemory(ctx); ctx.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		cause = possibleRollbackCause
 	}
 	for _, backup := range backups {
 		switch summary := backup.Summary; {

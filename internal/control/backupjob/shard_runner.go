@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/topology"
 )
@@ -52,14 +53,21 @@ func (e *execution) runShards(ctx context.Context, shards []*backuprepository.Sh
 }
 
 // runShardTask runs the partition's task for one shard, on the node of candidates that attemptIndex selects.
-func (e *execution) runShardTask(ctx context.Context, task *Task, candidates []topology.NodeID, attemptIndex int) (*TaskResult, error) {
+// A task that reads a backup continues with the next candidate after a configuration error, such as a missing key.
+func (e *execution) runShardTask(ctx context.Context, task *Task, candidates []topology.NodeID, attemptIndex int) (result *TaskResult, err error) {
 	candidates = slices.DeleteFunc(candidates, func(node topology.NodeID) bool { return node == 0 || e.config.Topology.Health(node).IsSilent() })
 	if len(candidates) == 0 {
 		return nil, errors.New("no node that may hold it is live")
 	}
 	task.JobId, task.Request, task.Phase, task.Namespace, task.Fingerprint, task.PartitionIndex, task.MarkerKey =
 		e.task.JobId, e.task.Request, e.task.Phase, e.task.Namespace, e.task.Fingerprint, e.task.PartitionIndex, e.task.MarkerKey
-	return e.runTask(ctx, candidates[attemptIndex/attemptsPerNode%len(candidates)], task, nil)
+	for offset := range candidates {
+		result, err = e.runTask(ctx, candidates[(attemptIndex/attemptsPerNode+offset)%len(candidates)], task, nil)
+		if reported, isReported := errors.AsType[reportedError](err); !isReported || !reported.result.IsMisconfigured || e.request.Kind == adminapi.BackupJobBackup {
+			break
+		}
+	}
+	return result, err
 }
 
 func (e *execution) addTotals(totals *backuprepository.Totals) {

@@ -13,6 +13,7 @@ import (
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/objectstore"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
@@ -110,6 +111,7 @@ func (s *Service) startTask(task *Task) *runningTask {
 			if running.finalResult, e.result.IsFinal = e.result, true; err != nil {
 				e.result.Error, e.result.IsPermanent = formatMessage(err.Error()), isPermanent(err)
 				e.result.IsDamaged = errors.Is(err, backupfile.ErrDamaged)
+				e.result.IsMisconfigured = errors.Is(err, objectstore.ErrConfiguration)
 			}
 			s.answerPoll(running)
 		})
@@ -128,6 +130,8 @@ func (e *execution) run(ctx context.Context) (err error) {
 		return err
 	}
 	switch isBackup := e.request.Kind == adminapi.BackupJobBackup; {
+	case e.task.ClusterDataKey != "":
+		return e.runClusterDataTask(ctx)
 	case e.task.IsRelocation && e.task.Shard != nil:
 		return e.copyLayers(ctx)
 	case e.task.IsRelocation:

@@ -18,5 +18,5 @@ Status: fixed
 Three tests failed in a full run beside other work.
 
 - `TestBackupWithAnUnavailableShardSavesTheOthers` saved its shard within the last second of the leader's lease, which is correct. It did so again under the race detector. It now waits until a read fails.
-- `TestRestoreLoadsNothingUntilAllNamesAreReserved` failed with the error of a coordinator without the key, presumably because the catalog's leader had moved there. It is unchanged.
+- `TestRestoreLoadsNothingUntilAllNamesAreReserved` failed with the error of a coordinator without the key, which is [fixed](../backup/keyless_coordinator_fails_restore.md) in the product.
 - `TestIdleStoreFreesTheSpaceOfDeletedKeys/range` freed nothing in 60 s. Probably its round, 5 ms after the flush, preceded Pebble's statistics of the new table; nodes wait 15 s. It is unchanged, and was not traced.
