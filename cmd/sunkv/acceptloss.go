@@ -18,7 +18,8 @@ Its shards refuse requests meanwhile, and sunkv status names the silent node. Th
 
 Nothing is lost unless a waiting node really runs on an old copy. In that case the writes that only the silent nodes
 and learners have are lost, and the replicas that hold them are rebuilt. Name every silent node, so that none of them
-can serve such writes when it returns. The command does not need the catalog.`,
+can serve such writes when it returns. The command refuses while any responding node hears a named one. It does not need
+the catalog.`,
 		Example: "  sunkv node accept-loss singapore-1",
 		Args:    cobra.MinimumNArgs(1),
 	}

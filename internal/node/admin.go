@@ -47,7 +47,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.Handle("POST /v1/region/add", e.newRegionHandler(b.services.Membership.AddRegion))
 	server.Handle("POST /v1/region/remove", e.newRegionHandler(b.services.Membership.RemoveRegion))
 	server.Handle("POST /v1/node/remove", e.newRemovalHandler(e.removeNodes))
-	server.Handle("POST /v1/node/cancel-removal", e.newRemovalHandler(b.services.Balancing.CancelRemoval))
+	server.Handle("POST /v1/node/cancel-removal", e.newRemovalHandler(e.cancelRemoval))
 	server.Handle("POST /v1/node/accept-loss", e.acceptLoss)
 	server.Handle("GET /v1/upgrade", e.getUpgradeStatus)
 	server.Handle("POST /v1/upgrade/finalize", e.finalizeUpgrade)
@@ -194,7 +194,7 @@ func (e endpoints) initializeCluster(request *http.Request) (any, error) {
 }
 
 // newRemovalHandler returns a handler that applies change to the nodes in the request's body.
-func (e endpoints) newRemovalHandler(change func(names []string, done func(error))) func(*http.Request) (any, error) {
+func (e endpoints) newRemovalHandler(change func(request *http.Request, names []string) error) func(*http.Request) (any, error) {
 	return func(request *http.Request) (any, error) {
 		var body adminapi.RemoveNode
 		if err := admin.DecodeJSON(request, &body); err != nil {
@@ -203,16 +203,25 @@ func (e endpoints) newRemovalHandler(change func(names []string, done func(error
 		if body.Name != "" {
 			body.Names = append(body.Names, body.Name)
 		}
-		return nil, e.changeMembership(request.Context(), func(done func(error)) { change(body.Names, done) })
+		return nil, change(request, body.Names)
 	}
 }
 
-func (e endpoints) removeNodes(names []string, done func(error)) {
-	if err := e.requireCompatibleNodes(names); err != nil {
-		done(fmt.Errorf("%w: %w", clusterstate.ErrInvalid, err))
-		return
+func (e endpoints) removeNodes(request *http.Request, names []string) error {
+	if err := e.newOperator(request).RequireLostNodesStopped(names); err != nil {
+		return adminapi.Errorf(http.StatusConflict, "%v", err)
 	}
-	e.services.Balancing.RemoveNodes(names, done)
+	return e.changeMembership(request.Context(), func(done func(error)) {
+		if err := e.requireCompatibleNodes(names); err != nil {
+			done(fmt.Errorf("%w: %w", clusterstate.ErrInvalid, err))
+			return
+		}
+		e.services.Balancing.RemoveNodes(names, done)
+	})
+}
+
+func (e endpoints) cancelRemoval(request *http.Request, names []string) error {
+	return e.changeMembership(request.Context(), func(done func(error)) { e.services.Balancing.CancelRemoval(names, done) })
 }
 
 func (e endpoints) listRegions(*http.Request) (any, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/node/admin"
 	"sunkv/internal/platform/sharedmemory"
@@ -44,6 +45,10 @@ func (e endpoints) requireCompatibleNodes(names []string) error {
 	return nil
 }
 
+func (e endpoints) newOperator(request *http.Request) *lifecycle.Operator {
+	return e.services.Lifecycle.NewOperator(operation.NewContextRunner(request.Context(), e.loop))
+}
+
 func (e endpoints) acceptLoss(request *http.Request) (any, error) {
 	var body adminapi.AcceptLoss
 	if err := admin.DecodeJSON(request, &body); err != nil {
@@ -55,8 +60,12 @@ func (e endpoints) acceptLoss(request *http.Request) (any, error) {
 	if err := e.requireCompatibleNodes(body.Names); err != nil {
 		return nil, err
 	}
+	acceptRequest, err := e.newOperator(request).BuildAcceptRequest(body.Names)
+	if err != nil {
+		return nil, adminapi.Errorf(http.StatusConflict, "%v", err)
+	}
 	return admin.Await(request.Context(), e.server, func(done func(adminapi.Acceptance, error)) {
-		e.services.Detector.AcceptLoss(body.Names, e.services.Topology.Nodes(), func(acceptance rollback.Acceptance, err error) {
+		e.services.Detector.SendAcceptRequest(acceptRequest, e.services.Topology.Nodes(), func(acceptance rollback.Acceptance, err error) {
 			if err != nil {
 				err = adminapi.Errorf(http.StatusBadRequest, "%v", err)
 			} else {

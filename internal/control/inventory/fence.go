@@ -80,14 +80,22 @@ func (s *Service) listResponsivePeers() (nodes []uint64) {
 	return nodes
 }
 
+// FindListener returns a node that has answered a query with ListsResponsivePeers, and is node or hears its heartbeats.
+func (v Inventory) FindListener(node topology.NodeID) (listener topology.Node, isFound bool) {
+	for _, answer := range v.ReplicaInfos {
+		if answer.Node.ID == node || slices.Contains(answer.ResponsivePeers, uint64(node)) {
+			return answer.Node, true
+		}
+	}
+	return listener, false
+}
+
 // describeRunningNode names a node that has not answered although another one hears its heartbeats, or returns "".
 func (v Inventory) describeRunningNode() string {
 	for _, silent := range v.SilentNodes {
-		for _, answer := range v.ReplicaInfos {
-			if slices.Contains(answer.ResponsivePeers, uint64(silent.ID)) {
-				return fmt.Sprintf("node %s is running according to node %s, and may still serve, but does not answer this node: pass --admin of a node that reaches it, or stop it",
-					silent.Name, answer.Node.Name)
-			}
+		if listener, isHeard := v.FindListener(silent.ID); isHeard {
+			return fmt.Sprintf("node %s is running according to node %s, and may still serve, but does not answer this node: pass --admin of a node that reaches it, or stop it",
+				silent.Name, listener.Name)
 		}
 	}
 	return ""

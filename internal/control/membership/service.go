@@ -168,6 +168,11 @@ func (s *Service) ListSilentNodes() []topology.NodeID { return s.gossip.ListSile
 // IsHeardByPeer implements rollback.Cluster.
 func (s *Service) IsHeardByPeer(node topology.NodeID) bool { return s.gossip.IsHeardByPeer(node) }
 
+// MeasureSilence implements rollback.Cluster.
+func (s *Service) MeasureSilence(node topology.NodeID) time.Duration {
+	return s.gossip.MeasureSilence(node)
+}
+
 // FindUnreadyCause returns what this node waits for before it can serve clients, or "" if it waits for nothing.
 func (s *Service) FindUnreadyCause() string {
 	switch {

@@ -25,6 +25,8 @@ type Membership interface {
 	EncodeState(baseVersion uint64) []byte
 	AdoptState(encoded []byte)
 	IsRetired(topology.NodeID) bool
+	IsReplaced(topology.NodeID) bool
+	ListLostNodes() []topology.Node
 	ListSlotHolders(first, last uint16) []topology.NodeID
 	AcceptsRegion(region string) bool
 	ReplaceClusterShard(successor *shard.Config, joining []topology.Node, isAlive func(topology.NodeID) bool) error

@@ -280,7 +280,7 @@ func (s *Services) createRouter() {
 
 func (s *Services) describeWait(config *shard.Config) string {
 	members := slices.Concat(config.ListVoterNodes(0), config.ListLearnerNodes(), s.Host.ListVoterNodes(config.ShardID()), s.Host.ListLearnerNodes(config.ShardID()))
-	if wait := s.Detector.DescribeWait(members); wait != "" {
+	if wait := s.Detector.DescribeWaitToClient(members); wait != "" {
 		return "node " + s.config.Self.Name + " " + wait
 	}
 	return ""

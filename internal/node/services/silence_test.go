@@ -2,6 +2,7 @@ package services_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,6 +29,39 @@ func TestAcceptLossIsNotAdvisedForRunningNodes(t *testing.T) {
 			getWait := func() string { return c.follower.Detector.DescribeWait(nil) }
 			if c.RunUntil(fault.duration, func() bool { return strings.Contains(getWait(), "accept-loss") }) || !strings.Contains(getWait(), "a0") {
 				t.Fatalf("the wait is %q, expected it to name a0 without advising accept-loss", getWait())
+			}
+		})
+	}
+}
+
+func TestPartitionedNodeAdvisesNoAcceptedLossToClients(t *testing.T) {
+	for name, fault := range map[string]struct {
+		nodesPerRegion int
+		// isCut reports whether the restarted node loses its link to the node at index.
+		isCut func(index, restartedIndex int) bool
+	}{
+		"from all nodes":                 {1, func(int, int) bool { return true }},
+		"from a voter and its witnesses": {2, func(index, restartedIndex int) bool { return index%2 == restartedIndex%2 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 6, fault.nodesPerRegion)
+			c.executeWithin(recoveryTimeout, c.Nodes[0], testShard, "old")
+			c.RunFor(time.Second)
+			restarted := c.listRunningVoters()[1]
+			for index, node := range c.Nodes {
+				if node != restarted && fault.isCut(index, slices.Index(c.Nodes, restarted)) {
+					c.SetBlocked(node.ID(), restarted.ID(), true)
+					c.SetBlocked(restarted.ID(), node.ID(), true)
+				}
+			}
+			c.Restart(restarted)
+			c.RunFor(8 * time.Second)
+			wait := restarted.Detector.DescribeWaitToClient(nil)
+			if !strings.Contains(wait, "which may be running") {
+				t.Errorf("the wait is %q, expected it to name nodes that may be running", wait)
+			}
+			if _, err := c.execute(restarted, testShard, "new"); err != nil && strings.Contains(err.Error(), "accept-loss") {
+				t.Errorf("a write returned %q, expected no advice to run accept-loss", err)
 			}
 		})
 	}

@@ -126,7 +126,7 @@ func (d *Detector) handleFailedCheck(c *contact, err error) {
 	if c.isAwaited() && !c.hasWarned && d.IsSilenceEstablished(c.node) {
 		c.hasWarned = true
 		d.config.Logger.Warn("replicas wait for a silent peer to confirm that this node's data directory is current; "+
-			"they resume when it answers, or after `"+acceptCommand+" NODE`", "node", d.formatName(c.node))
+			"they resume when it answers: start it, check the network, or ask `sunkv status` in another region", "node", d.formatName(c.node))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/eventloop"
@@ -61,6 +62,8 @@ type Cluster interface {
 	ListSilentNodes() []topology.NodeID
 	// IsHeardByPeer reports whether a node that answers this one's heartbeats also gets answers from node.
 	IsHeardByPeer(node topology.NodeID) bool
+	// MeasureSilence returns how long a majority of regions has reported the member node silent, or 0.
+	MeasureSilence(node topology.NodeID) time.Duration
 	// IsRetired reports whether node was removed by an operator, so that it never takes part again.
 	IsRetired(node topology.NodeID) bool
 	// IsReplaced reports whether another node id has taken the name of node.

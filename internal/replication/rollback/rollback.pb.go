@@ -693,8 +693,10 @@ func (x *Waivers) GetList() []*Waiver {
 
 // AcceptRequest asks a node to stop waiting for its unresponsive peers with these names.
 type AcceptRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// The ids that are exempt, because some node hears them. A node of version 5 ignores it, and acts as before.
+	RunningNodes  []uint64 `protobuf:"fixed64,2,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +734,13 @@ func (*AcceptRequest) Descriptor() ([]byte, []int) {
 func (x *AcceptRequest) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *AcceptRequest) GetRunningNodes() []uint64 {
+	if x != nil {
+		return x.RunningNodes
 	}
 	return nil
 }
@@ -1366,9 +1375,10 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\rskipped_nodes\x18\x05 \x03(\x06R\fskippedNodes\x120\n" +
 	"\x14heard_state_versions\x18\x06 \x03(\x04R\x12heardStateVersions\"5\n" +
 	"\aWaivers\x12*\n" +
-	"\x04list\x18\x01 \x03(\v2\x16.sunkv.rollback.WaiverR\x04list\"%\n" +
+	"\x04list\x18\x01 \x03(\v2\x16.sunkv.rollback.WaiverR\x04list\"J\n" +
 	"\rAcceptRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\",\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12#\n" +
+	"\rrunning_nodes\x18\x02 \x03(\x06R\frunningNodes\",\n" +
 	"\vAcceptReply\x12\x1d\n" +
 	"\n" +
 	"is_applied\x18\x01 \x01(\bR\tisApplied\"\xbd\x01\n" +

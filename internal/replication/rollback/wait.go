@@ -109,8 +109,16 @@ func (d *Detector) DescribeWait(members []topology.NodeID) string {
 	return d.FormatWait(d.FindWait(members))
 }
 
+// DescribeWaitToClient is DescribeWait for a reader that gets no report of another node. It needs isSilenceConfirmed to advise acceptCommand.
+func (d *Detector) DescribeWaitToClient(members []topology.NodeID) string {
+	return d.formatWait(d.FindWait(members), d.isSilenceConfirmed)
+}
+
 // FormatWait is DescribeWait for a given wait.
-func (d *Detector) FormatWait(wait Wait) string {
+func (d *Detector) FormatWait(wait Wait) string { return d.formatWait(wait, d.IsSilenceEstablished) }
+
+// formatWait advises acceptCommand only for the nodes that isStopped accepts.
+func (d *Detector) formatWait(wait Wait, isStopped func(topology.NodeID) bool) string {
 	if len(wait.SilentNodes) == 0 {
 		return ""
 	}
@@ -126,7 +134,7 @@ func (d *Detector) FormatWait(wait Wait) string {
 			return fmt.Sprintf("%s while %s", step, cause)
 		}
 	}
-	nodes := slices.DeleteFunc(slices.Clone(wait.SilentNodes), func(node topology.NodeID) bool { return !d.IsSilenceEstablished(node) })
+	nodes := slices.DeleteFunc(slices.Clone(wait.SilentNodes), func(node topology.NodeID) bool { return !isStopped(node) })
 	isEstablished := len(nodes) > 0
 	if !isEstablished {
 		nodes = wait.SilentNodes
@@ -150,6 +158,23 @@ func (d *Detector) FormatWait(wait Wait) string {
 func (d *Detector) IsSilenceEstablished(node topology.NodeID) bool {
 	return d.tickCount-d.ensureContact(node).lastHeardTick >= minSilentTickCount && !d.config.Cluster.IsHeardByPeer(node) &&
 		!d.hasIncompatibleMember()
+}
+
+// isSilenceConfirmed adds the evidence that this node is not the one behind a partition: it reaches a majority of regions, and
+// such a majority reports node silent. Nobody reports an id that is no member.
+func (d *Detector) isSilenceConfirmed(node topology.NodeID) bool {
+	_, isMember := d.config.Cluster.Node(node)
+	return d.IsSilenceEstablished(node) && (!isMember || d.config.Cluster.MeasureSilence(node) > 0) && d.reachesMostRegions()
+}
+
+func (d *Detector) reachesMostRegions() bool {
+	regions, reachedRegions := make(map[string]bool), make(map[string]bool)
+	for _, node := range d.config.Cluster.Nodes() {
+		if regions[node.Region] = true; d.config.Liveness.IsResponsive(node.ID) {
+			reachedRegions[node.Region] = true
+		}
+	}
+	return 2*len(reachedRegions) > len(regions)
 }
 
 func (d *Detector) hasIncompatibleMember() bool {

@@ -40,9 +40,7 @@ lacked, so the rule applied: the node cannot tell whether they changed its confi
 But the trace showed that the new id then cleared the issuer's disk for the old one. For a shard that the restored disk lacked, the issuer and a lagging voter elected a leader without a write that the unnamed voter had.
 The successor of an unnamed node now clears nothing, so such a shard waits for `shard recover`, which reads the orphan, or for `accept-loss` of that node. `TestWaiverForAnotherNodeLosesNoWriteOfUnnamedVoter` read the old value before. No release had this bug.
 
-**Review** by an independent check (a model), from the code. The argument holds for a total partition, but does not cover three parts, whose designs are untried:
+**Review** by an independent check (a model), from the code. The argument holds for a total partition, but did not cover a [partial one](accept_loss_gives_up_running_node.md). Two more designs are untried:
 
-- `accept-loss` lacks the guard of `shard recover`. `Detector.AcceptLoss` applies at each node that does not hear the named one, even while others do, so a running node's writes can be given up.
-  It could first ask all members whom they hear, and refuse as `CollectBeforeFence` does. The operator would then have to stop that node or repair the link.
 - The scan could ask all members instead of the slot's owners, once per waiver and in batches.
 - An archive could include the orphan's unapplied log entries, and a diverged learner could be archived like an orphan.
