@@ -72,17 +72,10 @@ The pipelines took 8.8 to 10.1 s, against 8.2 s with 3fe0432.
 
 - One acknowledgment per 10 ms or 8 KiB of a busy stream, and a copy of the messages in flight: up to 32 MiB per stream, and 256 MiB in all beyond 256 KiB each.
 - A path has at most one forwarder.
-- A relay that crashes loses the messages that it has acknowledged and not yet passed on.
 - A node that stops, also as planned, loses the messages that it keeps for an unreachable one.
 - Publishers wait while a returned node gets its backlog.
 
 ## Review of the remaining losses
 
-An independent check (a model) read the code. Messages that are not stored must be lost if their only holder or their subscriber fails, or a buffer is full. That does not cover three of the [listed cases](../docs/reference/messaging.md#lost-messages), whose designs are untried:
-
-- **A relay crashes.** It acknowledges a segment once the message is in its own outbox. It could acknowledge only what its region's nodes have acknowledged or it has given up, with no more messages between regions.
-  A new relay already gets the unacknowledged ones, and receivers discard duplicates. One silent node must not hold the sender's window for the others.
-- **64 KiB are unread while the client buffers are half full.** Any other client can fill them, and one large message can then disconnect a subscriber that reads. The node could disconnect only when the budget refuses a write, and start with the largest backlog.
-- **A planned stop with messages for a slow link.** It could wait while acknowledgments still arrive, up to the retention of 10 s.
-
-No expected-failure test shows any of the listed cases.
+An independent check (a model) read the code. Messages that are not stored must be lost if their only holder or their subscriber fails, or a buffer is full. That did not cover three cases, which are fixed:
+[a relay's crash](bugs/pubsub/crashed_relay_loses_acknowledged_messages.md), [half-full client buffers](bugs/pubsub/other_clients_disconnect_reading_subscriber.md) and [a planned stop](bugs/pubsub/planned_stop_loses_message_backlog.md).

@@ -29,7 +29,6 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/sharedmemory"
 	"sunkv/internal/platform/transport"
-	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/router"
 	"sunkv/internal/storage"
@@ -286,9 +285,9 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 	}
 }
 
-// stopRelaying returns once other nodes no longer send published messages through this one.
+// stopRelaying returns once other nodes no longer send published messages through this one, and have acknowledged those that it holds.
 func (b *boot) stopRelaying(lifetime context.Context) {
-	ctx, finish := context.WithTimeout(lifetime, pubsub.StopNoticeTimeout)
+	ctx, finish := context.WithTimeout(lifetime, computeMessageDrainTimeout(time.Since(b.drainStart)))
 	defer finish()
 	b.services.PubSub.AnnounceStop(finish)
 	<-ctx.Done()

@@ -21,6 +21,11 @@ func computeConnectionDrainTimeout(handoffTime time.Duration) time.Duration {
 	return min(connectionDrainTimeout, maxDrainTime-min(handoffTime, maxHandoffTime)-pubsub.StopNoticeTimeout-closeContactsTimeout)
 }
 
+// computeMessageDrainTimeout returns how long published messages may take to reach other nodes, if the drain has taken drainTime.
+func computeMessageDrainTimeout(drainTime time.Duration) time.Duration {
+	return max(maxDrainTime-drainTime-closeContactsTimeout, pubsub.StopNoticeTimeout)
+}
+
 // computeWorkerStopTimeout returns how long disk operations in progress may take, if the drain took drainTime.
 func computeWorkerStopTimeout(drainTime time.Duration) time.Duration {
 	const minTimeout = 400 * time.Millisecond

@@ -24,3 +24,11 @@ func TestWaitForAStalledDiskFitsInto20Seconds(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitForPublishedMessagesFitsInto20Seconds(t *testing.T) {
+	for _, drainTime := range []time.Duration{0, maxHandoffTime + computeConnectionDrainTimeout(maxHandoffTime)} {
+		if timeout := computeMessageDrainTimeout(drainTime); timeout < pubsub.StopNoticeTimeout || drainTime+timeout+closeContactsTimeout > maxDrainTime {
+			t.Errorf("after a drain of %v, messages get %v, expected at least %v and a total of at most %v", drainTime, timeout, pubsub.StopNoticeTimeout, maxDrainTime)
+		}
+	}
+}

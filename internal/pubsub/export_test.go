@@ -2,3 +2,6 @@ package pubsub
 
 // KindAcknowledgment is the peer.Kind of an Acknowledgment.
 const KindAcknowledgment = kindAcknowledgment
+
+// KindSegment is the peer.Kind of a Segment.
+const KindSegment = kindSegment

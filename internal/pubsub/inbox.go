@@ -30,17 +30,19 @@ type incomingStream struct {
 	// buffered holds the segments that follow a gap.
 	buffered                           *btree.BTreeG[*Segment]
 	bufferedBytes, unacknowledgedBytes int
+	// unforwarded holds the relayed segments from the first that has a copy in this node's outbox.
+	unforwarded []*relayedSegment
 }
 
 // inbox acknowledges the messages of other nodes' outboxes, and passes each to deliver once, in the order of its stream.
 type inbox struct {
 	*Config
-	deliver         func(message []byte)
+	deliver         func(message []byte, source *relayedSegment)
 	streams         map[streamID]*incomingStream
 	acknowledgments *eventloop.KeyedTimer[*incomingStream]
 }
 
-func startInbox(config *Config, deliver func(message []byte)) *inbox {
+func startInbox(config *Config, deliver func(message []byte, source *relayedSegment)) *inbox {
 	i := &inbox{Config: config, deliver: deliver, streams: make(map[streamID]*incomingStream)}
 	i.acknowledgments = eventloop.NewKeyedTimer(config.Loop, i.sendAcknowledgment)
 	config.Network.Handle(kindSegment, i.receiveSegment)
@@ -69,7 +71,8 @@ func (i *inbox) receiveSegment(received peer.Message) {
 	}
 	stream.previousHop, stream.nextSequence = i.routes.previousHop, max(stream.nextSequence, segment.FirstSequence)
 	isAccepted := segment.Sequence == stream.nextSequence || segment.Sequence > stream.nextSequence && stream.bufferedBytes < maxStreamBytes
-	if isAccepted && !stream.buffered.Has(segment) {
+	stream.discardUnforwarded(segment.FirstSequence)
+	if isAccepted && len(segment.Message) > 0 && !stream.buffered.Has(segment) {
 		stream.buffered.ReplaceOrInsert(segment)
 		stream.bufferedBytes += len(segment.Message)
 	}
@@ -92,12 +95,18 @@ func (i *inbox) deliverSegments(stream *incomingStream) {
 			continue
 		}
 		stream.nextSequence++
-		i.deliver(first.Message)
+		source := &relayedSegment{inbox: i, stream: stream, sequence: first.Sequence}
+		if i.deliver(first.Message, source); source.copyCount > 0 && i.Versions.IsActive(unforwardedVersion) {
+			stream.unforwarded = append(stream.unforwarded, source)
+		}
 	}
 }
 
 func (i *inbox) sendAcknowledgment(stream *incomingStream) {
 	stream.unacknowledgedBytes = 0
 	acknowledgment := &Acknowledgment{Boot: stream.boot, NextSequence: stream.nextSequence, HasGap: stream.buffered.Len() > 0}
+	if i.Versions.IsActive(unforwardedVersion) {
+		acknowledgment.UnforwardedCount, acknowledgment.ReceiverBoot = stream.countUnforwarded(), uint64(i.BootID)
+	}
 	i.routes.sendThrough(stream.previousHop, stream.source, peer.ClassSubscription, kindAcknowledgment, peer.Marshal(acknowledgment))
 }

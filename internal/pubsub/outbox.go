@@ -24,6 +24,8 @@ const (
 type retainedMessage struct {
 	data      []byte
 	queueTime mono.Time
+	// source is nil unless this node relays the message.
+	source *relayedSegment
 }
 
 // outgoingStream numbers the messages to one node. It is never deleted, so that its numbers are unique within this boot.
@@ -42,6 +44,12 @@ type outgoingStream struct {
 	acknowledgmentTime mono.Time
 	// hasGap is that of the last Acknowledgment.
 	hasGap bool
+	// relayed holds the encoded messages just before firstSequence that destination has received, but not passed on.
+	relayed      [][]byte
+	relayedBytes int
+	// receiverBoot and replyTime are those of the last Acknowledgment.
+	receiverBoot uint64
+	replyTime    mono.Time
 }
 
 // outbox retransmits each message until the inbox of the next node has it. A broken connection or a change of the path
@@ -51,6 +59,7 @@ type outbox struct {
 	droppedCount *atomic.Uint64
 	streams      map[topology.NodeID]*outgoingStream
 	byteCount    int
+	relayedBytes int
 	timeouts     *eventloop.KeyedTimer[*outgoingStream]
 	// windows is indexed by next hop.
 	windows   map[topology.NodeID]*window
@@ -82,6 +91,9 @@ func (o *outbox) removeFirst(stream *outgoingStream) retainedMessage {
 	if stream.sentCount > 0 {
 		stream.sentCount, stream.sentBytes = stream.sentCount-1, stream.sentBytes-len(removed.data)
 	}
+	if removed.source != nil {
+		removed.source.releaseCopy()
+	}
 	return removed
 }
 
@@ -93,7 +105,8 @@ func (o *outbox) countBytes(destination topology.NodeID) int {
 	return 0
 }
 
-func (o *outbox) sendMessage(destination topology.NodeID, data []byte) {
+// sendMessage queues data for destination. source is nil unless this node relays it.
+func (o *outbox) sendMessage(destination topology.NodeID, data []byte, source *relayedSegment) {
 	stream := o.streams[destination]
 	if stream == nil {
 		stream = &outgoingStream{destination: destination}
@@ -106,7 +119,10 @@ func (o *outbox) sendMessage(destination topology.NodeID, data []byte) {
 	if len(stream.messages) == 0 {
 		o.startTimeout(stream, o.routes.computeReplyTimeout(destination))
 	}
-	stream.messages = append(stream.messages, retainedMessage{data: data, queueTime: o.Loop.Now()})
+	if source != nil {
+		source.copyCount++
+	}
+	stream.messages = append(stream.messages, retainedMessage{data: data, queueTime: o.Loop.Now(), source: source})
 	stream.byteCount += len(data)
 	o.byteCount += len(data)
 	o.fillWindow(stream)
@@ -120,10 +136,13 @@ func (o *outbox) isFull(stream *outgoingStream) bool {
 	return stream.byteCount >= maxStreamBytes || o.byteCount >= memorybudget.OutgoingMessages.Bytes()
 }
 
-// transferMessages sends the unacknowledged messages of one relay to its successor.
+// transferMessages sends the messages that one relay has not passed on to its successor.
 func (o *outbox) transferMessages(from, to topology.NodeID) {
+	if stream := o.streams[from]; stream != nil {
+		o.restoreRelayed(stream)
+	}
 	for o.countBytes(from) > 0 {
-		o.sendMessage(to, o.removeFirst(o.streams[from]).data)
+		o.sendMessage(to, o.removeFirst(o.streams[from]).data, nil)
 	}
 }
 
@@ -133,10 +152,14 @@ func (o *outbox) fillWindow(stream *outgoingStream) {
 		message := &stream.messages[stream.sentCount]
 		stream.sentBytes += len(message.data)
 		o.windows[o.routes.findNextHop(stream.destination)].sampleBytes += len(message.data)
-		o.routes.sendRequest(stream.destination, peer.ClassPubSub, kindSegment, peer.Marshal(&Segment{
-			Boot: uint64(o.BootID), Sequence: stream.firstSequence + uint64(stream.sentCount), FirstSequence: stream.firstSequence, Message: message.data,
-		}))
+		o.sendSegment(stream, stream.firstSequence+uint64(stream.sentCount), message.data)
 	}
+}
+
+func (o *outbox) sendSegment(stream *outgoingStream, sequence uint64, data []byte) {
+	o.routes.sendRequest(stream.destination, peer.ClassPubSub, kindSegment, peer.Marshal(&Segment{
+		Boot: uint64(o.BootID), Sequence: sequence, FirstSequence: stream.findFirstRelayedSequence(), Message: data,
+	}))
 }
 
 func (o *outbox) startTimeout(stream *outgoingStream, timeout time.Duration) {
@@ -152,11 +175,15 @@ func (o *outbox) retransmit(stream *outgoingStream, nextTimeout time.Duration) {
 
 func (o *outbox) checkStream(stream *outgoingStream) {
 	now := o.Loop.Now()
+	if now.Sub(stream.replyTime) >= retentionTime {
+		o.releaseRelayed(stream, stream.firstSequence)
+	}
 	for len(stream.messages) > 0 && now.Sub(max(stream.messages[0].queueTime, stream.acknowledgmentTime)) >= retentionTime {
+		o.releaseRelayed(stream, stream.firstSequence)
 		o.removeFirst(stream)
 		o.droppedCount.Add(1)
 	}
-	if len(stream.messages) == 0 {
+	if len(stream.messages)+len(stream.relayed) == 0 {
 		return
 	}
 	if timeLeft := stream.timeout - now.Sub(stream.progressTime); timeLeft > 0 {
@@ -164,6 +191,10 @@ func (o *outbox) checkStream(stream *outgoingStream) {
 		return
 	}
 	o.onTimeout(stream.destination)
+	if len(stream.messages) == 0 {
+		o.pollRelay(stream)
+		return
+	}
 	// A retransmission would double the messages that only wait for a slow link.
 	isLost := stream.hasGap || o.Network.QueuedBytes(stream.destination, peer.ClassPubSub) == 0
 	if isLost && o.isWorking(stream.destination) {
@@ -177,7 +208,11 @@ func (o *outbox) checkStream(stream *outgoingStream) {
 func (o *outbox) receiveAcknowledgment(received peer.Message) {
 	var acknowledgment Acknowledgment
 	stream := o.streams[received.From]
-	if stream == nil || acknowledgment.UnmarshalVT(received.Payload) != nil || acknowledgment.Boot != uint64(o.BootID) || acknowledgment.NextSequence < stream.firstSequence {
+	if stream == nil || acknowledgment.UnmarshalVT(received.Payload) != nil || acknowledgment.Boot != uint64(o.BootID) {
+		return
+	}
+	o.recordReceiverBoot(stream, acknowledgment.ReceiverBoot)
+	if acknowledgment.NextSequence < stream.firstSequence {
 		return
 	}
 	stream.hasGap = acknowledgment.HasGap
@@ -186,7 +221,8 @@ func (o *outbox) receiveAcknowledgment(received peer.Message) {
 		o.startTimeout(stream, o.routes.computeReplyTimeout(stream.destination))
 	}
 	for len(stream.messages) > 0 && stream.firstSequence < acknowledgment.NextSequence {
-		o.removeFirst(stream)
+		o.retainRelayed(stream, o.removeFirst(stream).data)
 	}
+	o.releaseRelayed(stream, acknowledgment.NextSequence-acknowledgment.UnforwardedCount)
 	o.fillWindow(stream)
 }

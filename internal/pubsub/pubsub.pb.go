@@ -645,6 +645,7 @@ type Segment struct {
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The sender retransmits no earlier segment.
 	FirstSequence uint64 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// Empty if the Segment only requests an Acknowledgment. That follows one with an unforwarded_count.
 	Message       []byte `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -714,9 +715,12 @@ type Acknowledgment struct {
 	Boot         uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
 	NextSequence uint64                 `protobuf:"varint,2,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	// A later segment than next_sequence has arrived.
-	HasGap        bool `protobuf:"varint,3,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasGap bool `protobuf:"varint,3,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
+	// From version 6: the number of segments before next_sequence that a relay may not have passed on yet, and the receiver's boot.
+	UnforwardedCount uint64 `protobuf:"varint,4,opt,name=unforwarded_count,json=unforwardedCount,proto3" json:"unforwarded_count,omitempty"`
+	ReceiverBoot     uint64 `protobuf:"fixed64,5,opt,name=receiver_boot,json=receiverBoot,proto3" json:"receiver_boot,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Acknowledgment) Reset() {
@@ -768,6 +772,20 @@ func (x *Acknowledgment) GetHasGap() bool {
 		return x.HasGap
 	}
 	return false
+}
+
+func (x *Acknowledgment) GetUnforwardedCount() uint64 {
+	if x != nil {
+		return x.UnforwardedCount
+	}
+	return 0
+}
+
+func (x *Acknowledgment) GetReceiverBoot() uint64 {
+	if x != nil {
+		return x.ReceiverBoot
+	}
+	return 0
 }
 
 // Message is a published message.
@@ -982,11 +1000,13 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\fR\amessage\"b\n" +
+	"\amessage\x18\x04 \x01(\fR\amessage\"\xb4\x01\n" +
 	"\x0eAcknowledgment\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12\x17\n" +
-	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\"\xc8\x03\n" +
+	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\x12+\n" +
+	"\x11unforwarded_count\x18\x04 \x01(\x04R\x10unforwardedCount\x12#\n" +
+	"\rreceiver_boot\x18\x05 \x01(\x06R\freceiverBoot\"\xc8\x03\n" +
 	"\aMessage\x12\x1f\n" +
 	"\vorigin_boot\x18\x01 \x01(\x06R\n" +
 	"originBoot\x12\x1a\n" +

@@ -236,6 +236,8 @@ func (m *Acknowledgment) CloneVT() *Acknowledgment {
 	r.Boot = m.Boot
 	r.NextSequence = m.NextSequence
 	r.HasGap = m.HasGap
+	r.UnforwardedCount = m.UnforwardedCount
+	r.ReceiverBoot = m.ReceiverBoot
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -892,6 +894,17 @@ func (m *Acknowledgment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReceiverBoot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReceiverBoot))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.UnforwardedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnforwardedCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HasGap {
 		i--
 		if m.HasGap {
@@ -1278,6 +1291,12 @@ func (m *Acknowledgment) SizeVT() (n int) {
 	}
 	if m.HasGap {
 		n += 2
+	}
+	if m.UnforwardedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnforwardedCount))
+	}
+	if m.ReceiverBoot != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2610,6 +2629,35 @@ func (m *Acknowledgment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasGap = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnforwardedCount", wireType)
+			}
+			m.UnforwardedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnforwardedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverBoot", wireType)
+			}
+			m.ReceiverBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceiverBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

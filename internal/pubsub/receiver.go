@@ -27,7 +27,8 @@ func newReceiver(outbox *outbox) *receiver {
 	return &receiver{Config: outbox.Config, outbox: outbox, deliver: func(*Message) {}, lastSequences: make(map[uint64]uint64)}
 }
 
-func (r *receiver) receiveMessage(data []byte) {
+// receiveMessage handles an encoded Message. source is nil for a message of this node.
+func (r *receiver) receiveMessage(data []byte, source *relayedSegment) {
 	message := new(Message)
 	if message.UnmarshalVT(data) != nil || len(message.UpdateSequences) != len(message.Targets) || len(message.TargetBoots) != len(message.Targets) {
 		return
@@ -36,7 +37,7 @@ func (r *receiver) receiveMessage(data []byte) {
 	for index, target := range message.Targets {
 		message.Targets, message.TargetBoots, message.UpdateSequences = []uint64{target}, boots[index:index+1], updateSequences[index:index+1]
 		if topology.NodeID(target) != r.Topology.Self().ID {
-			r.outbox.sendMessage(topology.NodeID(target), peer.Marshal(message))
+			r.outbox.sendMessage(topology.NodeID(target), peer.Marshal(message), source)
 		} else if boots[index] == uint64(r.BootID) {
 			ownIndex = index
 		}

@@ -1,6 +1,7 @@
 package pubsub
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 const (
 	// StopNoticeTimeout bounds the wait of AnnounceStop for each node's reply.
 	StopNoticeTimeout = time.Second
-	// forwardingTime lets the last relayed messages leave the process.
+	// forwardingTime lets the last forwarded Envelopes leave the process.
 	forwardingTime = 50 * time.Millisecond
 	// stopNoticeLifetime exceeds the time until every node suspects one that has stopped.
 	stopNoticeLifetime = 5 * time.Second
@@ -48,6 +49,24 @@ func (n *stopNotices) announceStop(sources map[topology.NodeID]bool, done func()
 	replies.acknowledge()
 }
 
+// waitForAcknowledgments calls done once no message waits for a node that answers.
+func (s *sender) waitForAcknowledgments(done func()) {
+	for _, region := range slices.Sorted(maps.Keys(s.relays)) {
+		s.checkRelay(s.relays[region])
+	}
+	for _, node := range slices.Sorted(maps.Keys(s.outbox.streams)) {
+		if s.outbox.countBytes(node) > 0 && s.isAnswering(node) {
+			s.Loop.NewTimer(func() { s.waitForAcknowledgments(done) }).Reset(acknowledgmentDelay)
+			return
+		}
+	}
+	done()
+}
+
+func (s *sender) isAnswering(node topology.NodeID) bool {
+	return s.isWorking(node) && !s.routes.isSilent(node)
+}
+
 func (n *stopNotices) isStopping(node topology.NodeID) bool { return n.Loop.Now() < n.expiries[node] }
 
 func (n *stopNotices) canRelay(node topology.NodeID) bool {
@@ -60,7 +79,7 @@ func (c *Config) listPreferredRelays(source topology.Node, region string) []topo
 }
 
 // chooseRelay returns the node through which this one sends to the region of target. It changes only if the current one fails,
-// stops or is being removed. Its successor then gets the unacknowledged messages, and receivers discard the duplicates.
+// stops or is being removed. Its successor then gets the messages that it has not passed on, and receivers discard the duplicates.
 func (s *sender) chooseRelay(target topology.Node) topology.NodeID {
 	current := s.relays[target.Region]
 	if current != 0 && s.notices.canRelay(current) {

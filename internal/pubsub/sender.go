@@ -114,7 +114,7 @@ func (s *sender) drainQueue(publisherID int64) {
 // mustWait reports whether a publisher must wait for the window to next. It waits for no node that is failed or silent, whose
 // messages the outbox keeps instead.
 func (s *sender) mustWait(next hop) bool {
-	return s.outbox.isWindowFull(next.node, s.outbox.countBytes(next.node)) && s.isWorking(next.node) && !s.routes.isSilent(next.node)
+	return s.outbox.isWindowFull(next.node, s.outbox.countBytes(next.node)) && s.isAnswering(next.node)
 }
 
 // listHops returns the subscribers' nodes of this region, and the relay of each other region that has subscribers.
@@ -162,10 +162,10 @@ func (s *sender) sendMessage(sent *publication, hops []hop) {
 		}
 		if next.node == s.Topology.Self().ID {
 			message.ConnectionId, message.CommandNumber = sent.publisher.ConnectionID, sent.publisher.CommandNumber
-			s.receiver.receiveMessage(peer.Marshal(message))
+			s.receiver.receiveMessage(peer.Marshal(message), nil)
 		} else {
 			message.ConnectionId, message.CommandNumber = 0, 0
-			s.outbox.sendMessage(next.node, peer.Marshal(message))
+			s.outbox.sendMessage(next.node, peer.Marshal(message), nil)
 		}
 	}
 }

@@ -176,9 +176,11 @@ func (s *Service) ListChannels(filter Topic, done func(names []string, err error
 }
 
 // AnnounceStop makes the nodes that use this one as a relay choose another. done runs once this node can exit without losing a message for the
-// subscribers of other nodes.
+// subscribers of reachable nodes. That can take as long as a slow link needs for its backlog.
 func (s *Service) AnnounceStop(done func()) {
-	s.loop.Post(func() { s.sender.notices.announceStop(s.inbox.collectSources(), done) })
+	s.loop.Post(func() {
+		s.sender.notices.announceStop(s.inbox.collectSources(), func() { s.sender.waitForAcknowledgments(done) })
+	})
 }
 
 // DroppedCount returns how many copies of messages this node has discarded.

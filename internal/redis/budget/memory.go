@@ -86,16 +86,25 @@ type ReplyPolicy struct {
 	// IsPipelinedRead is set for a read that is not its connection's only unanswered command. It leaves a quarter of the
 	// limit, so that clients that do not read their replies lock out no others.
 	IsPipelinedRead bool
+	// IsMessage is set for published messages. They may exceed the limit by ComputeMessageShare, because their refusal disconnects the subscriber.
+	IsMessage bool
 }
 
 var (
 	SoleReplyPolicy     = ReplyPolicy{ExemptBytes: SmallItemBytes}
 	PipelinedReadPolicy = ReplyPolicy{ExemptBytes: SmallItemBytes, IsPipelinedRead: true}
+	MessagePolicy       = ReplyPolicy{ExemptBytes: SmallItemBytes, IsMessage: true}
 )
+
+// ComputeMessageShare returns the bytes of published messages that subscribers may hold whatever other clients do.
+func (m *Memory) ComputeMessageShare() int64 { return m.limit / 8 }
 
 func (m *Memory) computeLimit(policy ReplyPolicy) int64 {
 	if policy.IsPipelinedRead {
 		return m.limit - m.limit/4
+	}
+	if policy.IsMessage {
+		return m.limit + m.ComputeMessageShare()
 	}
 	return m.limit
 }

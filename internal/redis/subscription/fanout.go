@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/yield"
@@ -14,10 +15,6 @@ import (
 )
 
 const (
-	// maxSubscriberBacklogBytes is the unsent output at which a subscriber is disconnected. While the memory budget is
-	// scarce, that is scarceSubscriberBacklogBytes.
-	maxSubscriberBacklogBytes    = 32 << 20
-	scarceSubscriberBacklogBytes = 64 << 10
 	// Linux can queue a woken thread behind its waker, where a partition would wait for all writes of another. A long
 	// batch therefore yields at its start, but only maxYieldCount times, since each can cost a time slice on a busy machine.
 	writesPerYield, maxYieldCount = 16, 4
@@ -33,7 +30,10 @@ type subscriber struct {
 	// confirmedNumber is the number of the last subscribe command whose reply was written.
 	confirmedNumber uint64
 	isDirty         bool
-	isDisconnected  bool
+	// hasLargeBacklog is set while Hub.backlogs may hold this subscriber.
+	hasLargeBacklog bool
+	// isDisconnected can be set by any partition.
+	isDisconnected atomic.Bool
 }
 
 // subscriptionStart holds the number of the command that made a subscription, and pubsub.Service.ReadUpdateSequence at that time.
@@ -165,25 +165,20 @@ func encodeMessage(protocol resp.Protocol, topic pubsub.Topic, message *pubsub.M
 // writeUnsent writes the messages up to the first one of an unconfirmed subscription, and disconnects a slow subscriber.
 func (p *partition) writeUnsent(target *subscriber) {
 	count := 0
-	for ; count < len(target.unsent) && (target.unsent[count].commandNumber <= target.confirmedNumber || target.isDisconnected); count++ {
+	for ; count < len(target.unsent) && (target.unsent[count].commandNumber <= target.confirmedNumber || target.isDisconnected.Load()); count++ {
 		p.writeBuffer = append(p.writeBuffer, target.unsent[count].data...)
 	}
 	target.unsent, target.unsentBytes = slices.Delete(target.unsent, 0, count), target.unsentBytes-len(p.writeBuffer)
-	backlogBytes := target.output.BacklogBytes() + int64(target.unsentBytes)
-	switch {
-	case target.isDisconnected:
-	case backlogBytes > maxSubscriberBacklogBytes, backlogBytes > scarceSubscriberBacklogBytes && p.hub.Memory.IsScarce(),
-		count > 0 && !p.writeMessages(target.output):
-		target.isDisconnected = true
-		p.hub.slowSubscribers.Inc()
-		target.output.Close()
+	p.hub.limitBacklog(target)
+	if count > 0 && !target.isDisconnected.Load() && !p.writeMessages(target.output) {
+		p.hub.disconnectSubscriber(target)
 	}
 	p.writeBuffer = budget.RecycleBuffer(p.writeBuffer)
 }
 
 // writeMessages reports whether the memory budget admitted writeBuffer.
 func (p *partition) writeMessages(output backend.Output) bool {
-	reservedBytes, isAdmitted := p.hub.Memory.ReserveReply(len(p.writeBuffer), budget.SoleReplyPolicy)
+	reservedBytes, isAdmitted := p.hub.Memory.ReserveReply(len(p.writeBuffer), budget.MessagePolicy)
 	if isAdmitted {
 		// The connection's goroutine notices a broken connection by itself.
 		_, _ = output.Write(p.writeBuffer)

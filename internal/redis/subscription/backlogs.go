@@ -1,0 +1,85 @@
+package subscription
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+)
+
+const (
+	// maxSubscriberBacklogBytes is the unsent output at which a subscriber is disconnected.
+	maxSubscriberBacklogBytes = 32 << 20
+	// While the memory budget is scarce, the backlogs above largeBacklogBytes share budget.Memory.ComputeMessageShare.
+	largeBacklogBytes = 64 << 10
+)
+
+// backlogSize is the last measured backlog of a subscriber: the part in its socket, and subscriber.unsentBytes.
+type backlogSize struct{ outputBytes, unsentBytes int64 }
+
+func (s backlogSize) sumBytes() int64 { return s.outputBytes + s.unsentBytes }
+
+// largeBacklogs limits the total backlog of the subscribers of all partitions. It is safe for concurrent use.
+type largeBacklogs struct {
+	limitBytes int64
+
+	mutex      sync.Mutex
+	sizes      map[*subscriber]backlogSize
+	totalBytes int64
+}
+
+// recordBacklog stores the size of target's backlog, and returns the subscribers that must be disconnected, largest backlog first.
+func (b *largeBacklogs) recordBacklog(target *subscriber, size backlogSize) (evicted []*subscriber) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.setSize(target, size); b.totalBytes <= b.limitBytes {
+		return nil
+	}
+	for other, recorded := range b.sizes {
+		b.setSize(other, backlogSize{outputBytes: other.output.BacklogBytes(), unsentBytes: recorded.unsentBytes})
+	}
+	// The margin below limitBytes makes these scans rare.
+	for _, largest := range slices.SortedFunc(maps.Keys(b.sizes), func(x, y *subscriber) int { return cmp.Compare(b.sizes[y].sumBytes(), b.sizes[x].sumBytes()) }) {
+		if b.totalBytes <= b.limitBytes-b.limitBytes/8 {
+			break
+		}
+		b.setSize(largest, backlogSize{})
+		evicted = append(evicted, largest)
+	}
+	return evicted
+}
+
+func (b *largeBacklogs) setSize(target *subscriber, size backlogSize) {
+	b.totalBytes -= b.sizes[target].sumBytes()
+	if size.sumBytes() <= largeBacklogBytes || target.isDisconnected.Load() {
+		delete(b.sizes, target)
+		return
+	}
+	b.sizes[target] = size
+	b.totalBytes += size.sumBytes()
+}
+
+// limitBacklog disconnects target if its backlog exceeds its limit, or the subscribers with the largest backlogs if all exceed theirs.
+// The caller must hold the mutex of target's partition.
+func (h *Hub) limitBacklog(target *subscriber) {
+	size := backlogSize{outputBytes: target.output.BacklogBytes(), unsentBytes: int64(target.unsentBytes)}
+	switch isLarge := size.sumBytes() > largeBacklogBytes && h.Memory.IsScarce(); {
+	case size.sumBytes() > maxSubscriberBacklogBytes:
+		h.disconnectSubscriber(target)
+	case isLarge || target.hasLargeBacklog:
+		target.hasLargeBacklog = isLarge
+		if !isLarge {
+			size = backlogSize{}
+		}
+		for _, evicted := range h.backlogs.recordBacklog(target, size) {
+			h.disconnectSubscriber(evicted)
+		}
+	}
+}
+
+func (h *Hub) disconnectSubscriber(target *subscriber) {
+	if !target.isDisconnected.Swap(true) {
+		h.slowSubscribers.Inc()
+		target.output.Close()
+	}
+}

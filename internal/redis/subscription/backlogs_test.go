@@ -1,0 +1,83 @@
+package subscription
+
+import (
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"sunkv/internal/pubsub"
+	"sunkv/internal/redis/backend"
+	"sunkv/internal/redis/budget"
+)
+
+const bufferLimitBytes = 64 << 20
+
+// stalledOutput keeps all written bytes as its backlog.
+type stalledOutput struct {
+	memory       *budget.Memory
+	backlogBytes int
+	isClosed     bool
+}
+
+func (o *stalledOutput) Write(data []byte) (int, error) {
+	o.backlogBytes += len(data)
+	o.memory.Add(len(data))
+	return len(data), nil
+}
+
+func (o *stalledOutput) BacklogBytes() int64 { return int64(o.backlogBytes) }
+
+func (o *stalledOutput) drainBacklog() {
+	o.memory.Add(-o.backlogBytes)
+	o.backlogBytes = 0
+}
+
+func (o *stalledOutput) Close() error {
+	o.isClosed = true
+	o.drainBacklog()
+	return nil
+}
+
+// newLoadedHub returns a Hub of whose buffers other clients hold usedBytes.
+func newLoadedHub(usedBytes int) *Hub {
+	memory := budget.NewMemory(bufferLimitBytes)
+	memory.Add(usedBytes)
+	return newHub(&backend.Backend{Config: backend.Config{Registerer: prometheus.NewRegistry()}, Memory: memory}, nil)
+}
+
+// addStalledSubscriber returns the output of a new subscriber in its own partition, and a function that sends it messageCount messages of 1 MB.
+func addStalledSubscriber(hub *Hub) (output *stalledOutput, sendMessages func(messageCount int)) {
+	output = &stalledOutput{memory: hub.Memory}
+	topic, target := pubsub.Topic{Name: "news"}, &subscriber{output: output}
+	p := &partition{hub: hub, subscriptions: map[pubsub.Topic]map[*subscriber][]subscriptionStart{topic: {target: {{}}}}}
+	return output, func(messageCount int) {
+		for range messageCount {
+			p.addMessage(topic, &pubsub.Message{UpdateSequences: []uint64{1}, Payload: make([]byte, 1_000_000)})
+		}
+	}
+}
+
+func TestSubscriberKeepsItsBacklogWhileOthersFillTheBuffers(t *testing.T) {
+	for _, usedBytes := range []int{bufferLimitBytes / 2, bufferLimitBytes} {
+		output, sendMessages := addStalledSubscriber(newLoadedHub(usedBytes))
+		if sendMessages(4); output.isClosed || output.backlogBytes < 4_000_000 {
+			t.Errorf("beside %d used bytes, isClosed is %t with a backlog of %d bytes, expected false with 4 messages", usedBytes, output.isClosed, output.backlogBytes)
+		}
+	}
+}
+
+func TestLargestBacklogIsDisconnectedFirst(t *testing.T) {
+	hub := newLoadedHub(bufferLimitBytes / 2)
+	drained, sendToDrained := addStalledSubscriber(hub)
+	largest, sendToLargest := addStalledSubscriber(hub)
+	smaller, sendToSmaller := addStalledSubscriber(hub)
+	sendToDrained(8)
+	drained.drainBacklog()
+	sendToLargest(7)
+	if sendToSmaller(2); largest.isClosed {
+		t.Fatal("a subscriber was disconnected while all backlogs fit their share")
+	}
+	if sendToSmaller(2); !largest.isClosed || smaller.isClosed || drained.isClosed {
+		t.Errorf("isClosed is %t for the largest backlog, %t for the smaller and %t for the drained, expected true only for the largest", largest.isClosed, smaller.isClosed, drained.isClosed)
+	}
+}

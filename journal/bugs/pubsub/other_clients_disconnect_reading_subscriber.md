@@ -1,0 +1,15 @@
+# Other clients' buffers disconnect a subscriber that reads
+
+Status: fixed
+
+**Found by** an independent check of the known issues (a model), from the code.
+
+**Symptom.** While other clients held half of the node's client buffers, a large message and any later one disconnected a subscriber. While they held all, one message above 16 KiB did.
+
+**Cause.** A backlog of 64 KiB counted as slow while the budget was scarce, whoever had filled it.
+
+**Fix.** Subscribers then share an eighth of the budget, and the largest backlogs are disconnected first. Messages may exceed the budget by that eighth.
+
+**Cost.** The client buffers can exceed their limit by an eighth, which is within the quarter that pops may use.
+
+**Tests.** `TestSubscriberKeepsItsBacklogWhileOthersFillTheBuffers`, `TestLargestBacklogIsDisconnectedFirst`.
