@@ -128,3 +128,29 @@ func TestOnlyLargeWorkNeedsAMemoryPermit(t *testing.T) {
 		t.Errorf("%d permits were not released", len(usedPermits))
 	}
 }
+
+func TestInheritedFieldsAreChargedForEachLevel(t *testing.T) {
+	const loop = " local y for i = 1, 1000 do y = t.x end"
+	for source, isChain := range map[string]bool{
+		"local t = {x = 1} for level = 1, 14 do t = setmetatable({}, {__index = t}) end" + loop:                                                 true,
+		"local t = {} local last = t for level = 1, 14 do local base = {} setmetatable(last, {__index = base}) last = base end" + loop:          true,
+		"local t = {x = 1} for level = 1, 14 do local meta = {} local derived = setmetatable({}, meta) meta.__index = t t = derived end" + loop: true,
+		"local class, t = {x = 1} class.__index = class for i = 1, 14 do t = setmetatable({}, class) end" + loop:                                false,
+	} {
+		if _, stepCount, err := runProgram(compileScript(t, source)); (stepCount > 28_000) != isChain || err != nil {
+			t.Errorf("%s took %d steps with the error %v, expected over 28000: %t", source, stepCount, err, isChain)
+		}
+		if _, stepCount, _ := runProgram(compileForVersion(t, source, 5)); stepCount > 10_000 {
+			t.Errorf("%s took %d steps in version 5, expected at most 10000", source, stepCount)
+		}
+	}
+}
+
+func TestTableRemoveMovesNoIndexBeyondTheSequence(t *testing.T) {
+	const source = "local t = {'a', 'b', 'c'} t[100] = 'x' return table.remove(t, 1) .. #t .. table.concat(t, '', 1, 2) .. table.maxn(t)"
+	for entryVersion, expected := range map[version.Number]string{5: "a2bc99", 6: "a2bc100"} {
+		if reply, _, err := runProgram(compileForVersion(t, source, entryVersion)); string(reply) != string(resp.AppendBulk(nil, expected)) || err != nil {
+			t.Errorf("version %d returned %q and the error %v, expected %q", entryVersion, reply, err, expected)
+		}
+	}
+}

@@ -201,6 +201,7 @@ func runSetMetatable(c call) int {
 		c.raisef("cannot change a protected metatable")
 	}
 	table.Metatable = metatable
+	c.recordMetatable(table)
 	return c.returnValues(table)
 }
 

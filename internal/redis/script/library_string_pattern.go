@@ -142,6 +142,7 @@ func (s *search) appendReplacement(output *textBuffer, replacement lua.LValue) {
 	switch replacement.Type() {
 	case lua.LTTable:
 		s.chargeKey(s.getCapture(0))
+		s.chargeSteps(s.indexChainSteps)
 		replacement = s.thread.GetTable(replacement, s.getCapture(0))
 	case lua.LTFunction:
 		replacement = s.callFunction(replacement, s.listCaptures(1)...)

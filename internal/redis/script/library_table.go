@@ -53,7 +53,8 @@ func runTableRemove(c call) int {
 		return 0
 	}
 	removed := getElement(table, index)
-	if index < length && length < arrayIndexLimit {
+	// The engine also moves the elements after length.
+	if index < length && length < arrayIndexLimit && (c.version < 6 || length == table.Len()) {
 		c.chargeScan(length - index)
 		return c.returnValues(table.Remove(index))
 	}

@@ -111,7 +111,7 @@ func (r *run) dropClosedUpvalues() {
 
 // Done counts a step. A run is the context.Context of its threads, and the engine calls Done before each instruction.
 func (r *run) Done() <-chan struct{} {
-	r.chargeSteps(1 + len(r.openUpvalues)/upvaluesPerStep)
+	r.chargeSteps(1 + len(r.openUpvalues)/upvaluesPerStep + r.indexChainSteps)
 	return nil
 }
 

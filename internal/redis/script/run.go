@@ -64,6 +64,9 @@ type run struct {
 	idleThreads  []*lua.LState
 	keyOrders    map[*lua.LTable]*keyOrder
 	coroutines   coroutineSet
+	// indexTables maps each table that has been an __index to whether it counts in indexChainSteps, which each instruction adds.
+	indexTables     map[*lua.LTable]bool
+	indexChainSteps int
 	// objectIDs replaces addresses in the results of tostring.
 	objectIDs map[lua.LValue]int
 	json      jsonSettings

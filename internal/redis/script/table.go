@@ -136,6 +136,9 @@ func (r *run) setHashEntry(table *lua.LTable, key, value lua.LValue) {
 		r.recordKeyOrder(table)
 	}
 	table.RawSetH(key, value)
+	if name, _ := key.(lua.LString); name == "__index" {
+		r.recordIndexTable(value)
+	}
 }
 
 func (r *run) chargeHashEntry(key lua.LValue) {
