@@ -20,37 +20,63 @@ const (
 	// traitStringRead marks GET and its variants, and traitElementRead a command that returns elements of a collection.
 	traitStringRead
 	traitElementRead
+	// traitSet marks SET, which is a pop with its option GET. traitExpiry marks a command that removes data if its time has passed.
+	traitSet
+	traitExpiry
+
+	readTraits = traitStringRead | traitElementRead
 )
 
 // maxCommandNameBytes exceeds the length of every name in traitsByOpcode.
 const maxCommandNameBytes = 24
 
+// maxLockScriptBytes limits the sources that comparesEveryRead examines.
+const maxLockScriptBytes = 16 << 10
+
+// traitsByOpcode lists the exceptions to the rules of deriveTraits.
 var traitsByOpcode = indexRemovalTraits(map[removalTraits][]string{
-	traitPop: {
-		"getdel", "getset", "hgetdel", "spop", "zpopmin", "zpopmax", "zmpop", "bzpopmin", "bzpopmax", "bzmpop", "lpop", "rpop", "lmpop",
-		"lmove", "rpoplpush", "blpop", "brpop", "blmpop", "blmove", "brpoplpush", "xreadgroup",
-	},
-	traitRemoval: {
-		"del", "unlink", "hdel", "srem", "zrem", "zremrangebyrank", "zremrangebyscore", "zremrangebylex", "lrem", "ltrim", "xdel", "xtrim",
-	},
+	traitPop:        {"getset", "lmove", "rpoplpush", "blmove", "brpoplpush", "xreadgroup"},
 	traitStringRead: {"get", "mget", "getrange"},
-	traitElementRead: {
-		"hget", "hmget", "hgetall", "hvals", "hkeys", "hscan", "smembers", "srandmember", "sscan", "zrange", "zrevrange", "zrangebyscore",
-		"zrevrangebyscore", "zrangebylex", "zrevrangebylex", "zscan", "lrange", "lindex", "xrange", "xrevrange", "xread",
+	traitSet:        {"set"},
+	// findExpiryTraits decides for these.
+	traitExpiry:                    {"expire", "pexpire", "expireat", "pexpireat", "hexpire", "hpexpire", "hexpireat", "hpexpireat"},
+	traitExpiry | traitStringRead:  {"getex"},
+	traitExpiry | traitElementRead: {"hgetex"},
+	0: {
+		"once", "persist", "hpersist", "xack", "delifeq", "scan", "xinfo", "xpending", "sintercard", "lpos", "dbsize", "memory",
+		"eval", "eval_ro", "evalsha", "evalsha_ro",
 	},
 })
 
-var setOpcode = FindSpec([]byte("set")).opcode
-
-// argumentComparison marks a script that deletes a string only if the caller knows it. That releases a lock, which must also happen after
-// its client has closed the connection.
-var argumentComparison = regexp.MustCompile(`[=~]=\s*ARGV\b`)
+var (
+	// comparedRead matches a GET whose result is only compared with an argument, and assignedRead one whose result is assigned.
+	comparedRead = regexp.MustCompile(`(?i:['"]get['"])[^()]*\)\s*[=~]=\s*ARGV\b`)
+	assignedRead = regexp.MustCompile(`\blocal\s+(\w+)\s*=\s*[\w.]+\(\s*(?i:['"]get['"])`)
+	// getOption matches GET as an option of a command.
+	getOption = regexp.MustCompile(`,\s*(?i:['"]get['"])`)
+)
 
 // scriptTraits holds the traits of scripts by their code.
 var scriptTraits = boundedcache.Cache[removalTraits]{MaxBytes: 16 << 20}
 
-func indexRemovalTraits(namesByTrait map[removalTraits][]string) (byOpcode [256]removalTraits) {
-	for trait, names := range namesByTrait {
+// deriveTraits assumes that a command with a large reply returns stored data, and that a write which stores none removes some.
+func deriveTraits(commandSpec *Spec) removalTraits {
+	switch returnsData := commandSpec.needsResource(replyMemory); {
+	case returnsData && commandSpec.isNonGrowing:
+		return traitPop
+	case returnsData:
+		return traitElementRead
+	case commandSpec.isNonGrowing:
+		return traitRemoval
+	}
+	return 0
+}
+
+func indexRemovalTraits(exceptions map[removalTraits][]string) (byOpcode [256]removalTraits) {
+	for _, commandSpec := range publicSpecs {
+		byOpcode[commandSpec.opcode] = deriveTraits(commandSpec)
+	}
+	for trait, names := range exceptions {
 		for _, name := range names {
 			byOpcode[FindSpec([]byte(name)).opcode] = trait
 		}
@@ -71,7 +97,7 @@ func IsPop(payload []byte) bool {
 			traits |= findCommandTraits(input.readChunk())
 		}
 	}
-	return traits&traitPop != 0 || traits&traitRemoval != 0 && traits&(traitStringRead|traitElementRead) != 0
+	return traits&traitPop != 0 || traits&traitRemoval != 0 && traits&readTraits != 0
 }
 
 // IsPop implements kv.PopDetector.
@@ -82,32 +108,56 @@ func findCommandTraits(encoded []byte) removalTraits {
 		return 0
 	}
 	opcode, arguments := encoded[0], decoder{data: encoded[1:]}
-	switch opcode {
-	case setOpcode:
+	switch traits := traitsByOpcode[opcode]; {
+	case traits&traitExpiry != 0:
+		return traits | findExpiryTraits(specsByOpcode[opcode], arguments)
+	case traits == traitSet:
 		for index := 0; arguments.hasMore(); index++ {
 			if argument := arguments.readChunk(); index >= 2 && spec.IsKeyword(argument, "get") {
 				return traitPop
 			}
 		}
-	case opcodeEval:
+	case opcode == opcodeEval || opcode == opcodeEvalReadOnly:
 		envelope := decodeScriptEnvelope(arguments.readChunk())
 		traits := findScriptTraits(envelope.code)
 		// The flag is also set for a script that can call any command, whose arguments may then name it.
-		for envelope.flags&scriptMayPublish != 0 && arguments.hasMore() {
-			traits |= findNameTraits(arguments.readChunk())
+		for mayCallAny := envelope.flags&scriptMayPublish != 0; (mayCallAny || traits&traitSet != 0) && arguments.hasMore(); {
+			if argument := arguments.readChunk(); traits&traitSet != 0 && spec.IsKeyword(argument, "get") {
+				traits |= traitPop
+			} else if mayCallAny {
+				traits |= findNameTraits(argument)
+			}
 		}
 		return traits
 	}
 	return traitsByOpcode[opcode]
 }
 
-func findNameTraits(name []byte) removalTraits {
-	if len(name) <= maxCommandNameBytes {
-		if called := FindSpec(name); called != nil {
-			return traitsByOpcode[called.opcode]
-		}
+// findExpiryTraits returns traitRemoval if a command with traitExpiry sets an absolute time, or a duration that is not positive.
+func findExpiryTraits(commandSpec *Spec, arguments decoder) removalTraits {
+	arguments.readChunk() // The key.
+	isAbsolute := strings.HasSuffix(commandSpec.Name, "at")
+	if traitsByOpcode[commandSpec.opcode]&readTraits != 0 {
+		option := arguments.readChunk()
+		isAbsolute = spec.IsKeyword(option, "exat") || spec.IsKeyword(option, "pxat")
+	}
+	if duration, err := spec.ParseInteger(arguments.readChunk()); isAbsolute || err == nil && duration <= 0 {
+		return traitRemoval
 	}
 	return 0
+}
+
+// findNameTraits returns the traits of a command whose arguments are unknown.
+func findNameTraits(name []byte) (traits removalTraits) {
+	if len(name) <= maxCommandNameBytes {
+		if called := FindSpec(name); called != nil {
+			traits = traitsByOpcode[called.opcode]
+		}
+	}
+	if traits&traitExpiry != 0 && traits&readTraits != 0 {
+		return traitPop
+	}
+	return traits
 }
 
 // findScriptTraits returns the traits of all commands whose names are string literals in code.
@@ -117,12 +167,33 @@ func findScriptTraits(code []byte) removalTraits {
 		return traits
 	}
 	source, _ := decodeSource(code) // Malformed code runs nothing.
+	stringReadCount := 0
 	for literal := range bytes.FieldsFuncSeq(source, func(character rune) bool { return strings.ContainsRune(`'"[]`, character) }) {
-		traits |= findNameTraits(literal)
+		literalTraits := findNameTraits(literal)
+		if traits |= literalTraits; literalTraits == traitStringRead {
+			stringReadCount++
+		}
 	}
-	if traits&traitStringRead != 0 && argumentComparison.Match(source) {
+	switch {
+	case stringReadCount == 0:
+	case traits&traitSet != 0 && getOption.Match(source):
+		traits |= traitPop
+	case len(source) <= maxLockScriptBytes && comparesEveryRead(source, stringReadCount):
 		traits &^= traitStringRead
 	}
 	scriptTraits.Put(code, traits, len(code)+loadedScriptOverheadBytes)
 	return traits
+}
+
+// comparesEveryRead reports whether source only compares the results of its readCount string reads with its arguments. Such a script
+// releases a lock, which must also happen after its client has closed the connection.
+func comparesEveryRead(source []byte, readCount int) bool {
+	readCount -= len(comparedRead.FindAllIndex(source, -1))
+	assignment := assignedRead.FindSubmatch(source)
+	if readCount != 1 || assignment == nil {
+		return readCount == 0
+	}
+	variable := string(assignment[1])
+	condition := regexp.MustCompile(`\b` + variable + `\s*[=~]=\s*ARGV\b|\b(not|if)\s+` + variable + `\b`)
+	return len(regexp.MustCompile(`\b`+variable+`\b`).FindAllIndex(source, -1)) == 1+len(condition.FindAllIndex(source, -1))
 }

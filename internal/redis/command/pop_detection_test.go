@@ -17,6 +17,17 @@ func TestIsPop(t *testing.T) {
 		"INCR b;ZPOPMIN a": true, "LRANGE a 0 9;LTRIM a 10 -1": true, "GET a;DEL a": true,
 		"EVAL return{redis.call('get',KEYS[1]),redis.call('del',KEYS[1])} 1 a": true,
 		"EVAL return(redis.call(ARGV[1],KEYS[1])) 1 a spop":                    true,
+		"SUNION a b;DEL a": true, "ZDIFF 1 a;UNLINK a": true, "GETEX a;DEL a": true, "XAUTOCLAIM s g c 0 0;XDEL s 1": true,
+		"EVAL return(redis.call('lrange',KEYS[1],0,-1)) 1 a;DEL a":          true,
+		"EVAL return(redis.call('SET',KEYS[1],'','GET')) 1 a":               true,
+		"EVAL return(redis.call('SET',KEYS[1],unpack(ARGV))) 1 a value get": true,
+		"EVAL redis.call('SET',KEYS[1],redis.call('GET',KEYS[1])+1) 1 a":    false,
+		"HGETEX a EX 0 FIELDS 1 f":                                          true, "GETEX a PXAT 1": true, "HGETALL a;EXPIRE a 0": true, "GET a;PEXPIREAT a 1": true,
+		"HGETEX a EX 9 FIELDS 1 f": false, "HGETEX a FIELDS 1 0": false, "GETEX a": false, "GET a;EXPIRE a 9": false, "EXPIRE a 0": false,
+		"EVAL local·job=redis.call('GET',KEYS[1])if'take'==ARGV[1]then·redis.call('DEL',KEYS[1])end·return·job 1 a take":                true,
+		"EVAL local·job=redis.call('GET',KEYS[1])if·job~=ARGV[1]then·redis.call('DEL',KEYS[1])end·return·job 1 a old":                   true,
+		"EVAL if·redis.call('get',KEYS[1])==ARGV[1]then·return{redis.call('get',KEYS[2]),redis.call('del',KEYS[2])}end 2 a b token":     true,
+		"EVAL local·token=redis.call('get',KEYS[1])if·not·token·or·token~=ARGV[1]then·return·0·end·redis.call('del',KEYS[1]) 1 a token": false,
 		"DEL a;SET a 1": false, "ONCE a token;LPOP a": false,
 		"EVAL return(redis.call('RPOP',KEYS[1]))" + longComment + " 1 a":                    true,
 		`EVAL redis.call("zrem",KEYS[1],redis.call("zrange",KEYS[1],0,0)[1]) 1 a`:           true,
@@ -28,6 +39,7 @@ func TestIsPop(t *testing.T) {
 		var block Transaction
 		for text := range strings.SplitSeq(commands, ";") {
 			words := bytes.Fields([]byte(text))
+			words[1] = bytes.ReplaceAll(words[1], []byte("·"), []byte(" "))
 			commandSpec, err := FindSpec(words[0]), error(nil)
 			if commandSpec.IsScript() {
 				commandSpec, err = NewScriptRegistry().Resolve(ScriptContext{}, commandSpec, words, nil)
@@ -46,6 +58,25 @@ func TestIsPop(t *testing.T) {
 		}
 		if actual := IsPop(request.Payload); actual != expected {
 			t.Errorf("IsPop of %.80q is %t, expected %t", commands, actual, expected)
+		}
+	}
+}
+
+// A new command with a large reply, or one that stores nothing, must be added here or to the exceptions of traitsByOpcode.
+func TestEveryPopAndRemovalOfTheTableIsListed(t *testing.T) {
+	for trait, expected := range map[removalTraits]string{
+		traitPop: "getset getdel hgetdel xreadgroup spop zpopmin zpopmax zmpop bzpopmin bzpopmax bzmpop lpop rpop lmpop lmove rpoplpush " +
+			"blpop brpop blmpop blmove brpoplpush",
+		traitRemoval: "del unlink hdel xdel xtrim srem zrem zremrangebyrank zremrangebyscore zremrangebylex lrem ltrim",
+	} {
+		var names []string
+		for _, commandSpec := range ListSpecs() {
+			if traitsByOpcode[commandSpec.opcode] == trait {
+				names = append(names, commandSpec.Name)
+			}
+		}
+		if actual := strings.Join(names, " "); actual != expected {
+			t.Errorf("the commands with trait %d are %q, expected %q", trait, actual, expected)
 		}
 	}
 }
