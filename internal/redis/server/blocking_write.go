@@ -175,7 +175,7 @@ func (w *blockingWrite) submit(since mono.Time, onSubmitted, onResult func()) (h
 		return result
 	}}
 	added.Deadline, added.DeadlineExtension = since.Add(timeout), timeout-c.backend.Deadline
-	added.Caller = blockingPopCaller{popCaller{c.newClient(c.backend.Clock.Now())}}
+	added.Caller = blockingPopCaller{popCaller{c.newClient(c.backend.Clock.Now()), drainStartWindow}}
 	err = c.queueRequest(added)
 	_ = c.pipeline.Flush(nil, 0) // Without replies, it cannot fail.
 	onSubmitted()

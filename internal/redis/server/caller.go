@@ -68,12 +68,16 @@ func (c client) checkConnection() error {
 
 // popCaller is the kv.Caller of a pop, which starts only if its reply can be delivered. A client that has closed only its sending
 // side is indistinguishable from one that has gone.
-type popCaller struct{ client }
+type popCaller struct {
+	client
+	// drainWindow is how long after the start of a drain the pop may start.
+	drainWindow time.Duration
+}
 
 // CheckStart implements kv.Caller.
 func (p popCaller) CheckStart() error {
 	switch shared := p.socket.backend; {
-	case shared.HasDrainedFor(drainStartWindow):
+	case shared.HasDrainedFor(p.drainWindow):
 		return errNodeStopping
 	case !shared.Memory.AdmitsPop():
 		return errNoPopMemory
@@ -134,15 +138,16 @@ func (c *connection) prepareWrite(request *kv.Request) error {
 		request.Caller = plainCaller{c.socket}
 	}
 	if request.IsPop = request.Write && command.IsPop(request.Payload); request.IsPop {
-		request.Caller = popCaller{c.newClient(c.backend.Clock.Now())}
+		caller := popCaller{c.newClient(c.backend.Clock.Now()), drainStartWindow}
 		switch {
 		case c.session.isShared():
-			request.ResolveUntil = request.Deadline.Add(maxSharedResolutionTime)
+			request.ResolveUntil, caller.drainWindow = request.Deadline.Add(maxSharedResolutionTime), sharedDrainStartWindow
 		case c.session.resendTimeout > 0:
 			request.ResolveUntil = c.receiptTime.Add(c.session.resendTimeout - resendMargin)
 		default:
 			request.ResolveUntil = math.MaxInt64
 		}
+		request.Caller = caller
 	}
 	return c.checkPause(request)
 }

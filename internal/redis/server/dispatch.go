@@ -68,6 +68,11 @@ func (c *connection) dispatch(words [][]byte) (err error) {
 			return writeBlocking(c, plan, timeout)
 		}
 	}
+	if c.mustCloseBeforeRequest() {
+		c.isClosing = true
+		c.commandCount--
+		return nil
+	}
 	isAlone := c.isAlone()
 	routed := cluster.Request{Shard: c.request.Shard, ReceiptTime: c.receiptTime, IsWrite: commandSpec.Write, IsOrdered: !isAlone || c.transaction.block.Size() > 0}
 	if err := c.routing.Route(routed); err != nil {

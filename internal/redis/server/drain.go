@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/command"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	// drainStartWindow is how long after the start of a drain a non-blocking pop or a first WATCH may start. It covers the commands that
 	// the node had received, and leaves them most of the drain's time.
 	drainStartWindow = 500 * time.Millisecond
+	// sharedDrainStartWindow replaces it for the pops that a shared connection has accepted within drainStartWindow.
+	sharedDrainStartWindow = 2 * drainStartWindow
 )
 
 var (
@@ -26,6 +29,12 @@ var (
 // connection, without its WATCH.
 func (c *connection) isInTransaction() bool {
 	return c.transaction.isOpen || c.transaction.block.HasWatches()
+}
+
+// mustCloseBeforeRequest reports whether the connection ends without running c.request, a pop that the drain would refuse. A library that
+// shares its connection then sends it to another node, while the frameworks on it treat an error reply as final.
+func (c *connection) mustCloseBeforeRequest() bool {
+	return c.request.Write && c.session.isShared() && c.backend.HasDrainedFor(drainStartWindow) && !c.isInTransaction() && command.IsPop(c.request.Payload)
 }
 
 // readStream reads from c.stream. During a drain, an idle connection stays open while it watches keys, and until the node's pops are

@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/resptest"
+	"sunkv/internal/testing/testwait"
 )
 
 func TestDrainWaitsForTheBlockOfAWatch(t *testing.T) {
@@ -41,6 +42,23 @@ func TestDrainClosesIdleConnectionsAfterThePopsInFlight(t *testing.T) {
 	f.client.ExpectReplies(`"x"`)
 	f.clock.advance(time.Second)
 	expectClosed(t, idle)
+}
+
+func TestDrainClosesASharedConnectionInsteadOfRefusingItsPop(t *testing.T) {
+	f := newFixture(t)
+	shared := resptest.Dial(t, f.server.Address)
+	shared.Expect("CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	f.applyCommand("RPUSH a x y")
+	f.client.Send("LPOP a")
+	pop := f.takeSubmission(true)
+	go func() { _ = f.server.Shutdown(context.Background()) }()
+	testwait.Until(t, "the drain has started", f.server.IsDraining)
+	f.clock.advance(time.Second)
+	shared.Send("PING", "LPOP a", "PING")
+	shared.ExpectReplies("+PONG")
+	expectClosed(t, shared)
+	f.execute(pop)
+	f.client.ExpectReplies(`"x"`)
 }
 
 func TestWatchIsRefusedForGlideAndAfterARefusedLibraryName(t *testing.T) {

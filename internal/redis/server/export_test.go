@@ -20,6 +20,9 @@ func (s *Server) ConnectPipe() net.Conn {
 // HasPausedConnection reports whether a connection waits for its client because the memory budget is scarce.
 func (s *Server) HasPausedConnection() bool { return s.pausedConnectionCount.Load() > 0 }
 
+// IsDraining reports whether Shutdown has started.
+func (s *Server) IsDraining() bool { return s.backend.IsDraining() }
+
 // AddBufferedBytes counts byteCount against Config.MaxBufferBytes, as the unread replies of other clients do.
 func (s *Server) AddBufferedBytes(byteCount int) { s.backend.Memory.Add(byteCount) }
 
