@@ -47,6 +47,12 @@ type TermEpochReporter interface {
 	TermEpoch() uint32
 }
 
+// LatestTimeReporter is implemented by a Txn whose leader compares the cluster times of regions.
+type LatestTimeReporter interface {
+	// LatestTimestampMs returns the later of two times that differ, of which Txn.TimestampMs is the earlier. Otherwise it returns 0.
+	LatestTimestampMs() int64
+}
+
 // ReadStatus tells the store what to do with the result of StateMachine.Read.
 type ReadStatus uint8
 

@@ -151,3 +151,38 @@ func TestShardFollowsACorrectionOfAllClocks(t *testing.T) {
 		expectReply(":2", "EXISTS", "{s}invite", "{s}late")
 	}
 }
+
+// Both clocks of one region change their rate while only two regions run. Neither region can tell which one is right.
+func TestDriftBetweenTwoRegionsExpiresNoKeyEarly(t *testing.T) {
+	const driftDuration, lifetime, tolerance = 40 * time.Second, 20 * time.Second, 400 * time.Millisecond
+	for _, region := range []string{"tokyo", "singapore"} {
+		for _, rate := range []float64{0.95, 1.05} {
+			t.Run(fmt.Sprint(region, " at ", rate), func(t *testing.T) {
+				c := virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "oregon"}})
+				leader, stopped := c.Node("tokyo"), c.Node("oregon")
+				c.CreateShard(leader, "s")
+				expectKeyUntil := func(key string, end time.Duration) {
+					t.Helper()
+					c.RunFor(end - tolerance - c.Now())
+					if reply := c.MustRun(leader, "EXISTS", key); reply != ":1\r\n" {
+						t.Errorf("EXISTS %s returned %q %v before the expiry, expected 1", key, reply, tolerance)
+					}
+				}
+				firstEnd := c.Now() + driftDuration
+				c.MustRun(leader, "SET", "{s}before", "v", "PX", fmt.Sprint(driftDuration.Milliseconds()))
+				c.Kill(stopped)
+				c.Node(region).SetClockRate(rate)
+				expectKeyUntil("{s}before", firstEnd)
+
+				secondEnd := c.Now() + lifetime
+				c.MustRun(leader, "SET", "{s}during", "v", "PX", fmt.Sprint(lifetime.Milliseconds()))
+				c.Boot(stopped)
+				expectKeyUntil("{s}during", secondEnd)
+				c.RunFor(driftDuration/20 + 2*tolerance)
+				if reply := c.MustRun(leader, "EXISTS", "{s}before", "{s}during"); reply != ":0\r\n" {
+					t.Errorf("EXISTS returned %q after the expiry and the difference between the clocks, expected 0", reply)
+				}
+			})
+		}
+	}
+}

@@ -191,6 +191,7 @@ func (s *Services) createMembership() (err error) {
 	config := s.config
 	s.Liveness = liveness.NewMonitor(liveness.Config{
 		Loop: config.Loop, Network: config.Network, Self: config.Self, BootID: config.BootID, Logger: config.Logger, DiskSpace: &s.DiskSpace,
+		Versions: config.Versions,
 		FindRegion: func(id topology.NodeID) string {
 			node, _ := s.Topology.Node(id)
 			return node.Region

@@ -97,7 +97,12 @@ func (e *execution) computeExpiry(amount int64, unit expiryUnit) (int64, error) 
 	if unit.absolute {
 		return amount * unit.milliseconds, nil
 	}
-	expiry, err := addIntegers(e.now, amount*unit.milliseconds)
+	startMs := e.now
+	if amount > 0 {
+		// An effectDescriber lacks latestNow. Its expiry is then too early, which can only make a read wait.
+		startMs = max(e.now, e.latestNow)
+	}
+	expiry, err := addIntegers(startMs, amount*unit.milliseconds)
 	if err != nil {
 		return 0, e.newExpiryError()
 	}

@@ -54,6 +54,9 @@ func runWrite(txn kv.Txn, payload []byte, omitsValues bool) []byte {
 	if reporter, hasTermEpoch := txn.(kv.TermEpochReporter); hasTermEpoch {
 		e.termEpoch = reporter.TermEpoch()
 	}
+	if reporter, hasLatestTime := txn.(kv.LatestTimeReporter); hasLatestTime {
+		e.latestNow = reporter.LatestTimestampMs()
+	}
 	e.runPayload(payload)
 	if counter, countsWork := txn.(kv.WorkCounter); countsWork {
 		counter.AddWork(e.accessedBytes + e.skippedBytes + backlogChargeFactor*e.chargedBytes)
@@ -89,6 +92,8 @@ type execution struct {
 	entryVersion, version version.Number
 	// termEpoch is that of kv.TermEpochReporter, or 0.
 	termEpoch uint32
+	// latestNow is the timestamp of kv.LatestTimeReporter, or 0.
+	latestNow int64
 	// isResumed reports that the payload has payloadResumed.
 	isResumed bool
 	// hasRefusedWork reports that a command of the payload was refused at the work limit, perhaps by a prediction.

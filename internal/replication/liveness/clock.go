@@ -77,6 +77,8 @@ type clusterClock struct {
 	updatedAt mono.Time
 	region    regionClock
 	drift     driftDetector
+	// disagreement is zero until isAgreed is set.
+	disagreement disagreement
 
 	// Scratch space of collectRegionRanges.
 	samples []regionSample
@@ -162,6 +164,7 @@ func (m *Monitor) updateClock() {
 			offset = wall.clampOffset(offset)
 		}
 		c.drift.recordCorrection(offset-c.offset.Swap(offset), wallOffset, elapsed, isPrecise)
+		m.updateDisagreement(now, elapsed)
 	case isPrecise, hasMajority && spread <= maxInitialSpread && (wall.admitsOffset(wallOffset) || !m.hasPrecisePeer()):
 		c.adoptOffset(wall.clampOffset(wallOffset))
 	default:
@@ -191,7 +194,9 @@ func (m *Monitor) markClockPrecise() {
 
 // reportClocks adds this node's clock readings to its response to the peer of state.
 func (m *Monitor) reportClocks(state *peerState, response *HeartbeatResponse, now mono.Time) {
-	response.WallTimeMs, response.ClusterTimeMs = m.config.Loop.WallTime().UnixMilli(), m.ClusterTimeMs(now)
+	if response.WallTimeMs = m.config.Loop.WallTime().UnixMilli(); m.IsClusterTimeAgreed() {
+		response.ClusterTimeMs = m.clock.read(now).UnixMilli()
+	}
 	response.IsClusterTimePrecise, response.IsDrifting = m.clock.isPrecise, m.clock.drift.isDrifting()
 	wallOffset := response.WallTimeMs*int64(time.Millisecond) - int64(now)
 	if wall := m.clock.region.wall; wall != (offsetRange{}) {
@@ -254,12 +259,12 @@ func (m *Monitor) adoptPeerTime(clusterOffset, uncertainty int64, roundTrip time
 func (m *Monitor) ClusterTime() time.Time { return m.clock.read(m.config.Loop.Now()) }
 
 // ClusterTimeMs returns cluster time in Unix milliseconds for a recent reading of the monotonic clock, or 0 unless
-// IsClusterTimeAgreed. Whatever affects data uses this method. It is safe for concurrent use.
+// IsClusterTimeAgreed. During a disagreement, it is the earlier time. Whatever affects data uses this method. It is safe for concurrent use.
 func (m *Monitor) ClusterTimeMs(now mono.Time) int64 {
 	if !m.IsClusterTimeAgreed() {
 		return 0
 	}
-	return m.clock.read(now).UnixMilli()
+	return m.clock.read(now.Add(-time.Duration(m.clock.disagreement.behind.Load()))).UnixMilli()
 }
 
 // IsClusterTimeAgreed reports whether this node has learned cluster time since it started, from a peer that knows it or

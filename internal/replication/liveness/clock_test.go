@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // clockCluster is nodes that watch each other. The node at an index is in the region index % regionCount.
@@ -43,9 +44,11 @@ func (c *clockCluster) startNodes(indexes ...int) {
 		id := topology.NodeID(index + 1)
 		node := c.world.StartNode(topology.Node{ID: id, Region: c.findRegion(id)})
 		node.StepWallClock(c.wallErrors[index])
+		versions := version.NewGate(version.Supported)
+		versions.Activate(version.Max)
 		c.nodes[index], c.monitors[index] = node, NewMonitor(Config{
 			Loop: node, Network: node, Self: node.Self, BootID: node.Boot, FindRegion: c.findRegion, CountRegions: func() int { return c.regionCount },
-			CountRegionNodes: func() int { return len(c.nodes) / c.regionCount },
+			CountRegionNodes: func() int { return len(c.nodes) / c.regionCount }, Versions: versions,
 		})
 		for other := range c.nodes {
 			if !c.isSparse || other/c.regionCount == index/c.regionCount || other == (index+c.regionCount)%len(c.nodes) {
@@ -348,6 +351,23 @@ func TestDriftBetweenTwoRegions(t *testing.T) {
 		c.world.RunFor(time.Minute)
 		return c.checkTrueTime(0)
 	})
+}
+
+func TestStepOfAllWallClocksBetweenTwoRegionsBarelyMovesExpiries(t *testing.T) {
+	c := newClockCluster(t, 1, 3, 1)
+	c.startNodes(0, 1)
+	c.expectAgreement(2, 0)
+	c.setWallError(-time.Hour, 0, 1)
+	for range 300 {
+		c.world.RunFor(10 * time.Millisecond)
+		for index, monitor := range c.monitors[:2] {
+			now := c.nodes[index].Now()
+			if differenceMs := monitor.LatestTimeMs(now) - monitor.ClusterTimeMs(now); differenceMs > 200 {
+				t.Fatalf("node %d adds %d ms to a relative expiry, expected at most 200", index, differenceMs)
+			}
+		}
+	}
+	c.expectAgreement(2, -time.Hour)
 }
 
 func (c *clockCluster) checkTrueTime(index int) error {

@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -58,7 +59,8 @@ type Config struct {
 	ReadLocations func() topology.Locations
 	// CountRegionNodes returns the number of nodes in the region of Self, including unreachable ones. nil stands for 1.
 	CountRegionNodes func() int
-	// DiskSpace and Logger may be nil.
+	// Versions, DiskSpace and Logger may be nil.
+	Versions  *version.Gate
 	DiskSpace *diskspace.Ledger
 	Logger    *slog.Logger
 }

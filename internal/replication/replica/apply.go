@@ -109,6 +109,8 @@ type txn struct {
 	state          *shard.State
 	hasClusterTime bool
 	workLimit      uint64
+	// latestTimestampMs is that of the current entry.
+	latestTimestampMs int64
 	// programKeys holds the arguments of RecordKey in the current entry.
 	programKeys []uint64
 }
@@ -127,14 +129,20 @@ func (t *txn) SetMaintenanceDue(timestampMs int64) { t.state.MaintenanceDue = ti
 // TermEpoch implements kv.TermEpochReporter.
 func (t *txn) TermEpoch() uint32 { return shard.ComputeTermEpoch(t.state.Term) }
 
-var _ kv.TermEpochReporter = (*txn)(nil)
+// LatestTimestampMs implements kv.LatestTimeReporter.
+func (t *txn) LatestTimestampMs() int64 { return t.latestTimestampMs }
+
+var (
+	_ kv.TermEpochReporter  = (*txn)(nil)
+	_ kv.LatestTimeReporter = (*txn)(nil)
+)
 
 func (t *txn) beginEntry(entry *entry) {
 	t.state.Index, t.state.Term, t.state.TimestampMs = entry.index, entry.term, max(t.state.TimestampMs, entry.command.TimestampMs)
 	t.state.ElapsedMs += entry.command.ElapsedMs
 	t.programKeys = nil
 	t.state.Version = max(t.state.Version, entry.command.Version)
-	t.hasClusterTime, t.workLimit = entry.command.TimestampMs != 0, entry.command.WorkLimit
+	t.hasClusterTime, t.workLimit, t.latestTimestampMs = entry.command.TimestampMs != 0, entry.command.WorkLimit, entry.command.LatestTimestampMs
 }
 
 // Run adds the entries' effects and the new applied state to batch. It may run on any goroutine. It calls mayContinue

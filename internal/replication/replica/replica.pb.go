@@ -189,6 +189,8 @@ type Command struct {
 	VisibleAtNs int64 `protobuf:"fixed64,7,opt,name=visible_at_ns,json=visibleAtNs,proto3" json:"visible_at_ns,omitempty"`
 	// The most by which that time can have been ahead when the entry was proposed.
 	VisibilityDelayUs uint32 `protobuf:"varint,8,opt,name=visibility_delay_us,json=visibilityDelayUs,proto3" json:"visibility_delay_us,omitempty"`
+	// From version 6, the leader's Monitor.LatestTimeMs.
+	LatestTimestampMs int64 `protobuf:"varint,9,opt,name=latest_timestamp_ms,json=latestTimestampMs,proto3" json:"latest_timestamp_ms,omitempty"`
 	// The version that a binary must support to apply the entry. It is 0 before version 5.
 	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -284,6 +286,13 @@ func (x *Command) GetVisibleAtNs() int64 {
 func (x *Command) GetVisibilityDelayUs() uint32 {
 	if x != nil {
 		return x.VisibilityDelayUs
+	}
+	return 0
+}
+
+func (x *Command) GetLatestTimestampMs() int64 {
+	if x != nil {
+		return x.LatestTimestampMs
 	}
 	return 0
 }
@@ -867,7 +876,7 @@ var File_internal_replication_replica_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/cache.proto\x1a\x1ainternal/shard/shard.proto\"\xff\x02\n" +
+	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/cache.proto\x1a\x1ainternal/shard/shard.proto\"\xaf\x03\n" +
 	"\aCommand\x12!\n" +
 	"\ftimestamp_ms\x18\x01 \x01(\x03R\vtimestampMs\x12(\n" +
 	"\x05write\x18\x02 \x01(\v2\x12.sunkv.shard.WriteR\x05write\x121\n" +
@@ -880,7 +889,8 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\vresets_time\x18\x06 \x01(\bR\n" +
 	"resetsTime\x12\"\n" +
 	"\rvisible_at_ns\x18\a \x01(\x10R\vvisibleAtNs\x12.\n" +
-	"\x13visibility_delay_us\x18\b \x01(\rR\x11visibilityDelayUs\x12\x18\n" +
+	"\x13visibility_delay_us\x18\b \x01(\rR\x11visibilityDelayUs\x12.\n" +
+	"\x13latest_timestamp_ms\x18\t \x01(\x03R\x11latestTimestampMs\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\"\xed\a\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +

@@ -34,6 +34,7 @@ func (m *Command) CloneVT() *Command {
 	r.ResetsTime = m.ResetsTime
 	r.VisibleAtNs = m.VisibleAtNs
 	r.VisibilityDelayUs = m.VisibilityDelayUs
+	r.LatestTimestampMs = m.LatestTimestampMs
 	r.Version = m.Version
 	if rhs := m.Write; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Write }); ok {
@@ -286,6 +287,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
 		i--
 		dAtA[i] = 0x70
+	}
+	if m.LatestTimestampMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestTimestampMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.VisibilityDelayUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VisibilityDelayUs))
@@ -1007,6 +1013,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.VisibilityDelayUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VisibilityDelayUs))
 	}
+	if m.LatestTimestampMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestTimestampMs))
+	}
 	if m.ElapsedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
 	}
@@ -1472,6 +1481,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VisibilityDelayUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestTimestampMs", wireType)
+			}
+			m.LatestTimestampMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestTimestampMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

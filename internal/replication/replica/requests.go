@@ -133,6 +133,7 @@ type proposalBuffer struct {
 
 func (q *requests) stepProposals(l *leadership, proposals []proposal, timestampMs int64) error {
 	buffer, command := &q.env.proposed, &Command{TimestampMs: timestampMs, ElapsedMs: l.takeElapsedMs(), Version: l.computeEntryVersion()}
+	command.LatestTimestampMs = q.env.Liveness.LatestTimeMs(q.env.Now)
 	l.planCommit(command, proposals)
 	for position, p := range proposals {
 		if position == len(buffer.entries) {

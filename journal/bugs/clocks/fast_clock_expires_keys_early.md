@@ -19,5 +19,10 @@ Status: partly fixed
   `internal/replication/liveness`. `TestDriftBetweenTwoRegions` shows the open part.
 - **Cost.** Every heartbeat response carries cluster time, in 7 bytes.
 
-**Review** by an independent check (a model), from the code. The argument shows that no node can find the right time, but not that keys must expire early: both attempts used one time for two purposes.
-Untried: while only two regions reach each other, compute relative expiries from the later of their times, and expire keys by the earlier. While either is right, keys then expire late, by up to the difference, and never early. Log entries would need both times.
+**Second fix.** An independent check (a model) noted that no node can find the right time, but that keys need not expire early: both attempts used one time for two purposes.
+From version 6, a node whose time differs from that of half of the regions that it hears expires keys by the earlier time. A log entry also carries the later time, from which relative expiries count.
+While either region is right, keys then expire late, by up to the difference. The two times follow a growing difference by at most 12.5% of the elapsed time. Without that limit, a correction of all clocks by an hour briefly added that hour to relative expiries.
+
+- **Tests.** `TestDriftBetweenTwoRegionsExpiresNoKeyEarly` in `test/protocol`, in which a leader at the rates 1.05 and 0.95 failed before. `TestStepOfAllWallClocksBetweenTwoRegionsBarelyMovesExpiries`.
+- **Cost.** A leader with the right clock now also expires keys late during such an outage, and `TTL` then exceeds the lifetime that was set. Its entries grow by 7 bytes meanwhile.
+- **Limit** (reasoned). A node that restarts during the outage takes the time of one region, and forgets the difference. If it takes the fast one, keys can still expire early.
