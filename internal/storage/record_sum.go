@@ -25,10 +25,12 @@ func (r *Record) matchesHash(hash uint64) bool {
 	return r.storedHash == uint32(hash)^hashIndex(r.Index) || r.storedHash == uint32(hash)
 }
 
-// IsDamaged reports whether r, which is from PrefixData, has a stored hash that does not match hash, the result of r.Hash.
+// IsDamaged reports whether r, which is from PrefixData, has a stored hash that does not match hash, the result of r.Hash,
+// or is a tombstone with a hash or a value. Only those of format 2 are there, and they have neither.
 // The records up to acceptedIndex are never damaged, because an operator has kept them as they were.
 func (r *Record) IsDamaged(hash, acceptedIndex uint64) bool {
-	return r.hasHash && (!r.matchesHash(hash) || r.IsTombstone) && (r.Index > acceptedIndex || acceptedIndex == 0)
+	isChanged := r.hasHash && !r.matchesHash(hash) || r.IsTombstone && (r.hasHash || len(r.Value) > 0)
+	return isChanged && (r.Index > acceptedIndex || acceptedIndex == 0)
 }
 
 // LacksHash reports whether r is a live record without a stored hash: one of a format before 5, or one with a damaged header.

@@ -54,6 +54,28 @@ func TestReaderReturnsNoRecordWithAChangedKeyValueOrHash(t *testing.T) {
 	}
 }
 
+func TestReaderReturnsNoWrongResultForAChangedHeaderByte(t *testing.T) {
+	const key, expected, hashBytes = "key", "value", 4
+	engineKey := storage.AppendShardKey(nil, storage.PrefixData, 1, []byte(key))
+	for _, index := range []uint64{7, 300, 1 << 30} {
+		batch := memstore.New().NewIndexedBatch()
+		writer := storage.NewShardWriter(batch, 1)
+		writer.SetIndex(index)
+		writer.Put([]byte(key), []byte(expected))
+		encoded, _, _ := batch.Get(engineKey, nil)
+		for change := range 256 * (len(encoded) - len(expected) - hashBytes) {
+			changed, engine := slices.Clone(encoded), memstore.New().NewIndexedBatch()
+			changed[change/256] = byte(change)
+			engine.Put(engineKey, changed)
+			reader := storage.NewShardReader(engine, 1)
+			reader.RequiresHashes = true
+			if value, _ := reader.Get([]byte(key)); string(value) != expected && !errors.Is(reader.Err(), storage.ErrDamagedRecord) {
+				t.Fatalf("record %x: Get returned %q and the error %v, expected %q or ErrDamagedRecord", changed, value, reader.Err(), expected)
+			}
+		}
+	}
+}
+
 // The difference is 0 for an intact replica, and no write hides that of a damaged one.
 func TestWritesKeepTheDifferenceBetweenRecordSumAndScan(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

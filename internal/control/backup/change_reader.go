@@ -46,7 +46,7 @@ func (r *changeReader) scan(visit storage.RecordVisitor) (err error) {
 			r.hasOutdatedRecord = r.hasOutdatedRecord || isListed
 			return true
 		}
-		source.hasDamagedRecord = source.hasDamagedRecord || record.IsDamaged(hash, state.AcceptedIndex)
+		source.hasDamagedRecord = source.hasDamagedRecord || state.IsDamagedRecord(&record, hash)
 		return visit(key, record)
 	})
 	r.hasReadAll = r.nextKey == nil && err == nil
