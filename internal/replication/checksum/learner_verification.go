@@ -20,15 +20,25 @@ func (c *Comparison) isVerifiedByMajority(replicaID uint64) bool {
 	if own == nil || !own.HasRecordSum || !c.isServing(own) {
 		return false
 	}
-	confirms := func(digest *Digest) bool {
-		return c.isVoter(digest) && digest.isVerified() && c.isServing(digest) && digest.equals(own)
-	}
+	confirms := func(digest *Digest) bool { return c.isConfirmedBy(own, digest) }
 	mayDisagree := func(member *shard.Member) bool {
 		digest := c.findDigest(member.ReplicaId)
 		return member.IsVoter() && !c.Config.IsQuarantined(member.ReplicaId) && (digest == nil || digest.differsFrom(own))
 	}
 	return c.hasMajority(confirms) ||
 		slices.ContainsFunc(c.Digests, confirms) && !slices.ContainsFunc(c.Config.Members, mayDisagree) && !c.Config.HasUncomparedFormerVoter()
+}
+
+func (c *Comparison) isConfirmedBy(own, other *Digest) bool {
+	return c.isVoter(other) && other.isVerified() && c.isServing(other) && other.equals(own)
+}
+
+// isVerificationDisputed reports whether only a minority verifies the member replicaID, and another voter has made other
+// writes. A repair would trust that minority only after a scan has found it intact.
+func (c *Comparison) isVerificationDisputed(replicaID uint64) bool {
+	own := c.findDigest(replicaID)
+	return c.isVerifiedByMajority(replicaID) && !c.hasMajority(func(digest *Digest) bool { return c.isConfirmedBy(own, digest) }) &&
+		slices.ContainsFunc(c.Digests, func(digest *Digest) bool { return c.isVoter(digest) && digest.RecordSum != own.RecordSum })
 }
 
 // sendLearnerVerification sends comparison to the learner replicaID, ahead of the entries that promote it. If the message

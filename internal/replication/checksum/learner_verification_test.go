@@ -66,9 +66,8 @@ func TestMovesBesideADamagedVoterKeepTheShardRepairable(t *testing.T) {
 	f.expectOriginalValue()
 }
 
-func TestMovesBesideTwoDamagedVotersKeepTheShardRepairable(t *testing.T) {
-	f := newFixture(t, virtualcluster.Options{})
-	outsiders := f.listOutsiders()
+// quarantineFollowers also damages them, and starts no repair.
+func (f *fixture) quarantineFollowers() {
 	f.Change(f.id, func(leader *virtualcluster.Node, config *shard.Config) error {
 		settings := config.Settings.CloneVT()
 		settings.QuarantinedReplicas = []uint64{config.FindNode(f.voters[1].ID()).ReplicaId, config.FindNode(f.voters[2].ID()).ReplicaId}
@@ -77,6 +76,12 @@ func TestMovesBesideTwoDamagedVotersKeepTheShardRepairable(t *testing.T) {
 	})
 	f.replaceValue(f.voters[1], "modified", 0)
 	f.replaceValue(f.voters[2], "modified", 0)
+}
+
+func TestMovesBesideTwoDamagedVotersKeepTheShardRepairable(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	outsiders := f.listOutsiders()
+	f.quarantineFollowers()
 	f.addLearner(outsiders[0])
 	f.addLearner(outsiders[1])
 	f.swapAfterVerification(outsiders[0], f.voters[1])
@@ -84,6 +89,32 @@ func TestMovesBesideTwoDamagedVotersKeepTheShardRepairable(t *testing.T) {
 	f.swapAfterVerification(outsiders[1], f.voters[0])
 	f.runCheck("", adminapi.CheckRepaired)
 	f.expectOriginalValue()
+}
+
+func (f *fixture) ensureLeader(node *virtualcluster.Node) {
+	if f.FindLeader(f.id) != node {
+		f.TransferLeader(f.id, node)
+	}
+}
+
+func TestDamagedSoleVoterVerifiesNoLearnerAgainstOtherRecordSums(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	leader, learner := f.voters[0], f.outsider
+	f.MustRun(leader, "SET", "{a}other", originalValue)
+	f.RunFor(3 * time.Second)
+	f.applyWrongly(leader, "modified")
+	f.ensureLeader(leader)
+	f.quarantineFollowers()
+	f.addLearner(learner)
+	f.WaitUntil("the learner has caught up", time.Minute, func() bool { return leader.Host.Progress(f.id, learner.ID()).IsCaughtUp })
+	f.deleteRecord(leader)
+	leader.Checksum.VerifyLearner(f.id, learner.ID(), func() {})
+	f.RunFor(10 * time.Second)
+	if !learner.Staging.IsUnverified(f.id) {
+		t.Error("the learner is verified, although it equals only a damaged voter")
+	}
+	f.runCheck("", adminapi.CheckDifferent)
+	f.expectRefusedReads()
 }
 
 func TestCheckIsIncompleteWithoutAQuarantinedLearner(t *testing.T) {

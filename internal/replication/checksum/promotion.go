@@ -89,10 +89,11 @@ func (v *verifier) startComparison(current *verification) {
 	}
 }
 
-// receiveSums asks for a scan if the sums differ, or if the voters that have answered twice may have one damaged source.
+// receiveSums asks for a scan if the sums differ, if the voters that have answered twice may have one damaged source, or
+// if the learner's verification would rest on a minority that a quarantined voter contradicts.
 func (v *verifier) receiveSums(current *verification, comparison *Comparison) {
 	switch isIndependent := comparison.hasIndependentVoters(); {
-	case isIndependent && areEqual(comparison.listDigests(comparison.isServing)):
+	case isIndependent && areEqual(comparison.listDigests(comparison.isServing)) && !comparison.isVerificationDisputed(current.replicaID):
 		v.finishComparison(current, comparison)
 	case !isIndependent && !current.wasRepeated:
 		v.repeatComparison(current)
