@@ -107,6 +107,79 @@ func TestArchiveConflictsWithALostRecordInTheLastRange(t *testing.T) {
 	f.expectRefusedReads()
 }
 
+// replaceInArchive changes the keys and values of the second voter's archive, but not their hashes.
+func (f *fixture) replaceInArchive(old, replacement string) {
+	engine := f.voters[1].Engine
+	batch := engine.NewBatch()
+	err := engine.Scan([]byte{storage.PrefixArchive}, []byte{storage.PrefixArchive + 1}, false, func(key, value []byte) bool {
+		batch.Delete(key)
+		batch.Put(bytes.Replace(key, []byte(old), []byte(replacement), 1), bytes.Replace(value, []byte(old), []byte(replacement), 1))
+		return true
+	})
+	if err := errors.Join(err, batch.Commit(true)); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// bootUntilArchiveComparison boots the replaced second voter, and returns just before it compares its archive.
+func (f *fixture) bootUntilArchiveComparison() {
+	f.Boot(f.voters[1])
+	f.RunFor(58 * time.Second) // The comparison starts a minute after the boot.
+	f.expectArchive(f.voters[1], originalValue, false)
+}
+
+func TestDamagedRecordOfAnArchiveExplainsOnlyItself(t *testing.T) {
+	const otherKey, otherValue = "{a}second", "unrelated"
+	for name, damage := range map[string]func(*fixture){
+		"value": func(f *fixture) { f.replaceInArchive(otherValue, "different") },
+		"key":   func(f *fixture) { f.replaceInArchive("second", "fourth") },
+		"overwritten since": func(f *fixture) {
+			f.replaceInArchive(otherValue, "different")
+			f.MustRun(f.voters[0], "SET", otherKey, "later")
+		},
+	} {
+		for _, hasWrongApply := range []bool{false, true} {
+			for _, sweepsTombstones := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/hasWrongApply=%t/sweepsTombstones=%t", name, hasWrongApply, sweepsTombstones), func(t *testing.T) {
+					f := newCatchUpFixture(t)
+					f.MustRun(f.voters[0], "MSET", otherKey, otherValue, "{a}0", "value")
+					if f.RunFor(3 * time.Second); hasWrongApply {
+						f.applyWrongly(f.voters[0], "modified")
+					}
+					f.catchUpWithoutSecondVoter()
+					if f.replaceSecondVoter(); sweepsTombstones {
+						f.sweepDeletion()
+					}
+					f.bootUntilArchiveComparison()
+					damage(f)
+					if f.RunFor(time.Minute); hasWrongApply {
+						f.expectRefusedReads()
+					} else {
+						f.expectOriginalValue()
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestCheckNamesTheConflictingArchiveBesideADamagedLeader(t *testing.T) {
+	f := newCatchUpFixture(t)
+	f.MustRun(f.voters[0], "SET", "{a}other", originalValue)
+	f.RunFor(3 * time.Second)
+	f.copyWrongApply()
+	f.replaceSecondVoter()
+	f.deleteRecord(f.voters[0]) // The other voters are copies of this one, so they cannot rebuild it.
+	f.runCheck("", adminapi.CheckDifferent)
+	f.ensureLeader(f.voters[0])
+	f.Boot(f.voters[1])
+	f.RunFor(3 * time.Minute)
+	archiveID := fmt.Sprintf("%016x", f.voters[1].Staging.ListArchives()[0].Id)
+	if report := f.runCheck("", adminapi.CheckDifferent); !strings.Contains(report.Reason, archiveID) {
+		t.Errorf("the reason is %q, expected the archive id %s", report.Reason, archiveID)
+	}
+}
+
 func TestProvenDamageExplainsTheConflictOfAnArchive(t *testing.T) {
 	for name, damage := range map[string]func(*fixture){
 		// The first voter has copied nothing, so it can replace the records of the leader.
@@ -114,25 +187,13 @@ func TestProvenDamageExplainsTheConflictOfAnArchive(t *testing.T) {
 			f.TransferLeader(f.id, f.outsider)
 			f.deleteRecord(f.outsider)
 		},
-		"archive": func(f *fixture) {
-			engine := f.voters[1].Engine
-			batch := engine.NewBatch()
-			err := engine.Scan([]byte{storage.PrefixArchive}, []byte{storage.PrefixArchive + 1}, false, func(key, value []byte) bool {
-				batch.Put(key, bytes.Replace(value, []byte(originalValue), []byte("modified"), 1))
-				return true
-			})
-			if err := errors.Join(err, batch.Commit(true)); err != nil {
-				f.t.Fatal(err)
-			}
-		},
+		"archive": func(f *fixture) { f.replaceInArchive(originalValue, "modified") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newCatchUpFixture(t)
 			f.catchUpWithoutSecondVoter()
 			f.replaceSecondVoter()
-			f.Boot(f.voters[1])
-			f.RunFor(58 * time.Second) // The comparison starts a minute after the boot.
-			f.expectArchive(f.voters[1], originalValue, false)
+			f.bootUntilArchiveComparison()
 			damage(f)
 			f.RunFor(3 * time.Minute)
 			if status, _ := f.voters[0].Host.Status(f.id); len(status.Config.GetSettings().GetReportedArchives()) > 0 {

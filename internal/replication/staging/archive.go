@@ -128,10 +128,19 @@ func (s *Service) SetArchiveSum(archiveID, scannedSum uint64) {
 	}
 }
 
-// VerifyArchive scans a complete archive at UrgentScanRate, and reports whether it differs from its ExpectedSum.
-func (s *Service) VerifyArchive(archive *Archive, done func(isDamaged bool)) {
-	var sum uint64
-	var nextKey []byte
+// DamagedRecord describes the only record of an archive that has changed. The zero value is none.
+type DamagedRecord struct {
+	// key is the present one, and originalHash the record's term in the archive's ExpectedSum.
+	key          string
+	originalHash uint64
+}
+
+// VerifyArchive scans a complete archive at UrgentScanRate, and reports whether it differs from its ExpectedSum. record is
+// set if it accounts for the whole difference, which proves all other records intact.
+func (s *Service) VerifyArchive(archive *Archive, done func(isDamaged bool, record DamagedRecord)) {
+	var sum, damagedHash uint64
+	var nextKey, damagedKey []byte
+	var damaged storage.Record
 	var runStep func()
 	runStep = func() {
 		s.config.Loop.Submit(eventloop.QueueScan, func() error {
@@ -142,7 +151,12 @@ func (s *Service) VerifyArchive(archive *Archive, done func(isDamaged bool)) {
 					nextKey = bytes.Clone(key)
 					return false
 				}
-				sum, scannedBytes = sum+record.Hash(key), scannedBytes+recordstream.RecordScanBytes+len(key)+len(record.Value)
+				hash := record.Hash(key)
+				if record.IsDamaged(hash, 0) {
+					damagedKey, damagedHash, damaged = bytes.Clone(key), hash, record
+					damaged.Value = nil
+				}
+				sum, scannedBytes = sum+hash, scannedBytes+recordstream.RecordScanBytes+len(key)+len(record.Value)
 				return true
 			})
 		}, func() {
@@ -151,7 +165,11 @@ func (s *Service) VerifyArchive(archive *Archive, done func(isDamaged bool)) {
 				return
 			}
 			s.SetArchiveSum(archive.Id, sum)
-			done(archive.ExpectedSum != nil && sum != *archive.ExpectedSum)
+			isDamaged, record := archive.ExpectedSum != nil && sum != *archive.ExpectedSum, DamagedRecord{}
+			if originalHash := archive.GetExpectedSum() - (sum - damagedHash); isDamaged && damagedKey != nil && !damaged.IsDamaged(originalHash, 0) {
+				record = DamagedRecord{string(damagedKey), originalHash}
+			}
+			done(isDamaged, record)
 		})
 	}
 	runStep()

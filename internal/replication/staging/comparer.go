@@ -29,6 +29,8 @@ type StateLocation struct {
 type Comparison struct {
 	ShardID        shard.ID
 	Earlier, Later StateLocation
+	// DamagedRecord is a record of Earlier that is not compared.
+	DamagedRecord DamagedRecord
 	// IsComplete is also set for states of different term epochs, whose indexes are unrelated.
 	IsComplete, IsDifferent bool
 	ScannedBytes            uint64
@@ -69,13 +71,28 @@ func (c *Comparer) CompareRange(comparison *Comparison, done func(error)) {
 			done(nil)
 			return
 		}
-		call(comparison.Earlier, later.Summary, true, func(earlier *ComparisonReply) {
+		finishRange := func(earlier *ComparisonReply) {
 			if comparison.position = earlier; earlier.Index == position.Index && earlier.TermEpoch == position.TermEpoch {
 				comparison.nextKey, comparison.IsDifferent = later.Summary.NextKey, earlier.IsDifferent
 				comparison.IsComplete = earlier.IsDifferent || len(comparison.nextKey) == 0
 			}
 			comparison.ScannedBytes += later.ScannedBytes
 			done(nil)
+		}
+		damaged := comparison.DamagedRecord
+		if damaged == (DamagedRecord{}) {
+			call(comparison.Earlier, later.Summary, true, finishRange)
+			return
+		}
+		// The summary lacks the original if Later has overwritten it, or if its key is in another range.
+		later.Summary.skipKey([]byte(damaged.key))
+		call(comparison.Earlier, later.Summary, true, func(earlier *ComparisonReply) {
+			if !earlier.IsDifferent {
+				finishRange(earlier)
+				return
+			}
+			later.Summary.removeHash(damaged.originalHash)
+			call(comparison.Earlier, later.Summary, true, finishRange)
 		})
 	})
 }

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -48,6 +49,17 @@ func (s *RangeSummary) addRecords(scan scanFunc) (scannedBytes uint64, err error
 		return true
 	})
 	return scannedBytes, err
+}
+
+// skipKey makes contradicts ignore the earlier state's record with key.
+func (s *RangeSummary) skipKey(key []byte) {
+	s.ChangedKeyHashes = append(s.ChangedKeyHashes, xxhash.Sum64(key))
+}
+
+// removeHash makes s describe the later state without the record that has hash.
+func (s *RangeSummary) removeHash(hash uint64) {
+	s.UnchangedSum -= hash
+	s.UnchangedHashes = slices.DeleteFunc(s.UnchangedHashes, func(other uint64) bool { return other == hash })
 }
 
 // contradicts reports whether the records of a state at BaseIndex differ from s.

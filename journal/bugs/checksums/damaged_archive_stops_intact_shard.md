@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Every difference counted as a conflict, although a record sum could show which side was wrong.
 
-**Fix.** After a difference, the archive is scanned and the shard is checked. A damaged archive is ignored. A damaged leader is rebuilt alone, and the comparison is repeated.
+**Fix.** After a difference, the archive is scanned and the shard is checked. Damage in the archive [explains its own difference](damaged_archive_hides_conflict.md). A damaged leader is rebuilt alone, and the comparison is repeated.
 
 **Cost** (reasoned). A real conflict stops the shard two scans later, at 128 MiB/s each. If both sides match their sums, one has applied an entry wrongly, and no rule can tell which. That still needs an operator, as do replicas without a majority.
 

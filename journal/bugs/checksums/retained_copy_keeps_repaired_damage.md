@@ -18,11 +18,10 @@ The rest of this entry describes the state before that.
   A comparison instead would miss damage in a record that was written since.
 - **Its tests.** `TestRecoveryLoadsNoDamageThatACheckHasRepaired`, `TestRecoveryFromOneReplicaIgnoresADamagedCopyFromBeforeARepair` and `TestReturningNodeDeletesItsCopyFromBeforeARepair` fail without it.
   `TestSupersededCopyStaysWithoutAQuorum` covers a possibly last copy.
-- **Review.** A second reader (a model) found that the first version deleted a returning node's intact copy while the live voters shared new damage. The leader now announces only while all voters are up and caught up,
+- **Review, resolved.** A second reader (a model) found that the first version deleted a returning node's intact copy while the live voters shared new damage. The leader now announces only while all voters are up and caught up,
   and none was replaced without a comparison. `TestIntactCopyStaysWhileTheLiveVotersShareDamage` fails without either condition.
-- **Still open.** A node keeps the copy if it is never up together with all voters after the repair, or for less than a minute after an outage, or if the shard has an uncompared former voter.
-  If all members are then lost, a recovery serves the damaged value.
-  `TestRecoveryLoadsNoDamageFromANodeThatMissedTheRepair` shows this as an expected failure. No node that answers then holds the quarantine version. Storing it in the catalog was not attempted.
+- **Left to the final fix.** A node keeps the copy if it is never up together with all voters after the repair, or for less than a minute after an outage, or if the shard has an uncompared former voter.
+  If all members were then lost, a recovery served the damaged value. `TestRecoveryLoadsNoDamageFromANodeThatMissedTheRepair` showed that as an expected failure, and passes now.
   With one surviving replica, such a copy makes the recovery ask for `--archive`: the digests do not show which of the two is damaged.
 - **Cost** (reasoned). Two more fields in each answer to an inventory query. A repair also deletes the shard's intact retained copies, which no transfer would have used, but a recovery could.
   Each new leader of a shard that has had a quarantine sends one message to every node.

@@ -9,5 +9,5 @@ Status: open
   That stopped the test's shard, as intended, but also shards without any damage. 6 of the 300 simulator seeds from 7100000 on then missed the bound of 5 s, against none without the rule,
   and `TestDeposedLeaderVotesForAVoterThatItDoesNotKnow` acknowledged no write for 11 s. One failed voter and one that lags beyond the log would stop a shard until the first returns, so the rule was undone.
   It also would not keep the wrong voter from serving its own result.
-- **Mitigation.** A replaced intact voter archives its records when it returns. That archive, and a recovery's older copies, are compared with the newer state. They reveal nothing in a record that was written after their index.
+- **Mitigation.** A replaced intact voter archives its records when it returns. That archive, and a recovery's older copies, are compared with the newer state. They reveal nothing in a record that was written after their index, nor if the archive has lost a record or has several changed ones.
 - **Test.** `TestCopiedWrongApplyIsNotServedWhileTheIntactVoterIsDown`, which is expected to fail.
