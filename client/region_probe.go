@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -11,6 +13,8 @@ import (
 
 // isolationProbeKey is in a shard that need not exist, so that reading it moves no replica.
 const isolationProbeKey = "{sunkv-client-probe}"
+
+var errIsolatedNode = errors.New("the node reaches no other region")
 
 // publisherFailoverDelay exceeds the 10 s for which an isolated node keeps its messages. Those of a later node would discard them.
 const publisherFailoverDelay = 12 * time.Second
@@ -103,7 +107,20 @@ func (s *nodeSet) readKey(target *node, key string) (failureKind, error) {
 	}
 	// A node denies a command by itself, also in an isolated region. TIME reads the default shard, and needs access to no key.
 	read = newRequest(redis.NewTimeCmd(ctx, "time"))
-	target.regionProbePool.sendRequest(ctx, read, "")
+	if target.regionProbePool.sendRequest(ctx, read, ""); redis.IsPermissionError(read.commands[0].Err()) {
+		return fetchIsolation(ctx, target)
+	}
+	kind, _, err := read.findFailure()
+	return kind, err
+}
+
+// fetchIsolation replaces readKey for a user that may read no shard.
+func fetchIsolation(ctx context.Context, target *node) (failureKind, error) {
+	info := redis.NewStringCmd(ctx, "info", "isolation")
+	read := newRequest(info)
+	if target.regionProbePool.sendRequest(ctx, read, ""); strings.Contains(info.Val(), "isolated:1") {
+		return storeFailed, errIsolatedNode
+	}
 	kind, _, err := read.findFailure()
 	return kind, err
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,7 +22,11 @@ import (
 // startRestrictedClient returns a client of two regions, whose user has rules.
 func startRestrictedClient(t *testing.T, rules string) (c *client.Client, near, far *faultyNode) {
 	store, config := kvtest.NewExecutor(command.Machine{}), server.Config{Users: new(servertest.UserStore), Deadline: time.Minute}
-	near, far = startFaultyNode(t, store, config), startFaultyNode(t, store, config)
+	nearConfig := config
+	var nearNode atomic.Pointer[faultyNode]
+	nearConfig.IsIsolated = func() bool { return nearNode.Load().failure.Load() != nil }
+	near, far = startFaultyNode(t, store, nearConfig), startFaultyNode(t, store, config)
+	nearNode.Store(near)
 	resptest.Dial(t, near.server.Address).Expect("ACL SETUSER app on >secret +@all -@admin "+rules, "+OK")
 	c, err := client.New(client.Options{Regions: [][]string{{near.address}, {far.address}}, Username: "app", Password: "secret", AttemptTimeout: time.Minute})
 	if err != nil {
@@ -77,7 +82,16 @@ func TestForbiddenChannelEndsNoOtherSubscriptionAtAFailover(t *testing.T) {
 
 func TestSubscriptionOfRestrictedUserLeavesAnIsolatedRegion(t *testing.T) {
 	t.Parallel()
-	c, near, far := startRestrictedClient(t, "~{a}* &{a}*")
+	expectSubscriptionToLeaveIsolatedRegion(t, "~{a}* &{a}*")
+}
+
+func TestSubscriptionOfUserWithoutTimeLeavesAnIsolatedRegion(t *testing.T) {
+	t.Parallel()
+	expectSubscriptionToLeaveIsolatedRegion(t, "&{a}* -time")
+}
+
+func expectSubscriptionToLeaveIsolatedRegion(t *testing.T, rules string) {
+	c, near, far := startRestrictedClient(t, rules)
 	testwait.Receive(t, c.Subscribe(t.Context(), "{a}typing").ChannelWithSubscriptions())
 	near.failure.Store(&kv.ErrUnavailable)
 	testwait.Until(t, "the far node has the channel", func() bool { return far.publishMessage(t, "{a}typing") == 1 })

@@ -218,7 +218,14 @@ func (b *boot) createServices() (err error) {
 	})
 	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = router.ClientExecutor{Router: b.services.Router}, b.services.Topology, b.services.PubSub
 	serverConfig.HasNoResponsivePeer = b.services.Membership.HasNoResponsivePeer
-	serverConfig.Users = userStore{b.services.Membership, admin.NewServer(b.loop, config.Logger)}
+	loopServer := admin.NewServer(b.loop, config.Logger)
+	serverConfig.Users = userStore{b.services.Membership, loopServer}
+	serverConfig.IsIsolated = func() bool {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		cause, _ := admin.Call(ctx, loopServer, b.services.DescribeIsolation) // A blocked loop shows no isolation.
+		return cause != ""
+	}
 	b.redisServer = server.NewServer(serverConfig)
 	clientServer.Store(b.redisServer)
 	return nil

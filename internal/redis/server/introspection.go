@@ -30,6 +30,14 @@ func runInfo(c *connection, requested [][]byte) error {
 			texts = append(texts, "# "+section.name+"\n"+section.fields)
 		}
 	}
+	// This section waits for the event loop, so it must be named.
+	if isRequested("isolation") {
+		flag := 0
+		if server.config.IsIsolated != nil && server.config.IsIsolated() {
+			flag = 1
+		}
+		texts = append(texts, fmt.Sprintf("# Isolation\nisolated:%d\n", flag))
+	}
 	c.replies = resp.AppendBulk(c.replies, strings.ReplaceAll(strings.Join(texts, "\n"), "\n", "\r\n"))
 	return nil
 }

@@ -63,6 +63,8 @@ type Config struct {
 	MaxBufferBytes int64
 	// HasNoResponsivePeer, unless it is nil, reports that this node is cut from all others. It is called concurrently.
 	HasNoResponsivePeer func() bool
+	// IsIsolated, unless it is nil, reports that this node has reached no other region for some time. It is called concurrently, and may block.
+	IsIsolated func() bool
 	// Versions decides which commands clients may send.
 	Versions *version.Gate
 	// Version is the product's version, reported by HELLO and INFO.

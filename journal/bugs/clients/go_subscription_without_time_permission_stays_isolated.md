@@ -1,6 +1,6 @@
 # A Go subscription whose user lacks TIME leaves an isolated region late
 
-Status: documented limit
+Status: fixed
 
 **Found by** an independent check of the Go client (a model), on real processes.
 
@@ -8,6 +8,6 @@ Status: documented limit
 
 **Cause.** A user that may read no key probes with `TIME`, and the documented permissions omitted it. A node answers `NOPERM` by itself, as it does every command of `@connection`.
 
-**Fix.** The documented permissions include `+time`. A user without it still moves only after 30 s.
+**Fix.** If `TIME` is denied too, the client sends `INFO isolation`, which reports the same isolation as the node's readiness probe. Every library needs `+info`.
 
-**Test.** `TestSubscriptionOfRestrictedUserLeavesAnIsolatedRegion` covers a user with `TIME`.
+**Test.** `TestSubscriptionOfUserWithoutTimeLeavesAnIsolatedRegion`.
