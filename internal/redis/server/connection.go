@@ -189,6 +189,10 @@ func (c *connection) classifyReadError(err error) error {
 // Read is the source of c.reader. The reader calls it only when no complete command is left, so one flush serves a
 // whole pipeline.
 func (c *connection) Read(buffer []byte) (int, error) {
+	// This precedes the replies, so that the command with which a client answers them does not count as paused input.
+	if c.socket.hasBufferedCommands = c.inputTimeout > 0 && c.reader.Buffered() > 0; !c.socket.hasBufferedCommands {
+		c.socket.updatePausedInput()
+	}
 	c.flush()
 	if c.reader.IsEnlarged() || c.transaction.reservedBytes > budget.SmallItemBytes {
 		c.hasReadDeadline = true
@@ -205,7 +209,6 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if c.backend.IsDraining() {
 		c.socket.limitReadTime(drainReadTimeout)
 	}
-	c.socket.hasBufferedCommands = c.inputTimeout > 0 && c.reader.Buffered() > 0
 	c.socket.mayReportIdle = c.isBetweenCommands && c.hasReceivedInput
 	byteCount, err := c.readStream(buffer)
 	if byteCount == 0 && errors.Is(err, errIdle) {
