@@ -74,8 +74,11 @@ func (h *hash) checkFieldLookups(arguments [][]byte, step int) error {
 	return h.e.checkLookups(len(arguments)/step, func(index int) []byte { return h.encodeFieldKey(arguments[index*step]) })
 }
 
-// findInline returns the index of field in pairs, or -1.
+// findInline returns the index of field in pairs, or -1. It charges a byte of work for each element.
 func (h *hash) findInline(field []byte) int {
+	if h.e.version >= 6 {
+		h.e.charge(len(h.pairs))
+	}
 	for index := 0; index+1 < len(h.pairs); index += 2 {
 		if bytes.Equal(h.pairs[index], field) {
 			return index
