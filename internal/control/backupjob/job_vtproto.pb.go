@@ -263,6 +263,7 @@ func (m *Task) CloneVT() *Task {
 	r.TargetRegion = m.TargetRegion
 	r.ClusterDataKey = m.ClusterDataKey
 	r.HasRestoredUsers = m.HasRestoredUsers
+	r.DeletesOnlyMovedLayers = m.DeletesOnlyMovedLayers
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1057,6 +1058,18 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletesOnlyMovedLayers {
+		i--
+		if m.DeletesOnlyMovedLayers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.HasRestoredUsers {
 		i--
@@ -1941,6 +1954,9 @@ func (m *Task) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasRestoredUsers {
+		n += 3
+	}
+	if m.DeletesOnlyMovedLayers {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4373,6 +4389,26 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRestoredUsers = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletesOnlyMovedLayers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeletesOnlyMovedLayers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

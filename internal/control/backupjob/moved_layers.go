@@ -9,35 +9,51 @@ import (
 	"sunkv/internal/control/backuprepository"
 )
 
-// maxMoveCount is the number of consecutive moves that findMovedLayers follows.
-const maxMoveCount = 2
+// A move rewrites only the manifests of its own destination. The original or a copy of that destination names the same
+// layers, and can have later ones on top of them.
 
-// findMovedLayers returns the task's shard with the copies of its layers in a region's destination, or nil. A move rewrites
-// only the manifests of its own destination, and a copy of that destination names the same layers.
-func (e *execution) findMovedLayers(ctx context.Context) *backuprepository.Shard {
-	if len(e.task.Shard.Layers) == 0 {
-		return nil
+// maxLaterMoveCount is the number of consecutive moves that locateLayer follows.
+const maxLaterMoveCount = 8
+
+// openMovedLayers returns a Repository with all layers of the task's shard, or nil if one is missing or none has moved.
+func (e *execution) openMovedLayers(ctx context.Context) *backuprepository.Repository {
+	locations, hasMoved := map[string]backuprepository.ObjectLocation{}, false
+	for _, layer := range e.task.Shard.Layers {
+		location, exists := e.locateLayer(ctx, layer.Key)
+		if !exists {
+			return nil
+		}
+		locations[layer.Key], hasMoved = location, hasMoved || location.Key != layer.Key
 	}
-	candidates := []*backuprepository.Shard{e.task.Shard}
-	for range maxMoveCount {
-		earlierCandidates := candidates
-		candidates = nil
-		for _, earlier := range earlierCandidates {
-			for _, region := range slices.Sorted(maps.Keys(e.request.RegionDestinations)) {
-				if region == earlier.Region {
-					continue
-				}
-				moved := earlier.CloneVT()
-				moved.Region = region
-				for _, layer := range moved.Layers {
-					layer.Key = backuprepository.FormatCopyKey(path.Dir(layer.Key), layer.Key, region)
-				}
-				if repository, err := e.openRepository(region); err == nil && repository.CheckExists(ctx, moved.Layers[0].Key) == nil {
-					return moved
-				}
-				candidates = append(candidates, moved)
+	if repository, err := e.openRepository(""); err == nil && hasMoved {
+		return repository.WithMovedLayers(locations)
+	}
+	return nil
+}
+
+// locateLayer finds the layer key of the task's shard, or else its copy in a region's destination.
+func (e *execution) locateLayer(ctx context.Context, key string) (backuprepository.ObjectLocation, bool) {
+	findObject := func(region, key string) (backuprepository.ObjectLocation, bool) {
+		repository, err := e.openRepository(region)
+		return backuprepository.ObjectLocation{Repository: repository, Key: key}, err == nil && repository.CheckExists(ctx, key) == nil
+	}
+	location, exists := findObject(e.task.Shard.Region, key)
+	for moveCount := 1; !exists && moveCount <= backuprepository.FindMoveCount(key)+maxLaterMoveCount; moveCount++ {
+		for _, region := range slices.Sorted(maps.Keys(e.request.RegionDestinations)) {
+			if location, exists = findObject(region, backuprepository.FormatCopyKey(path.Dir(key), key, region, moveCount)); exists {
+				break
 			}
 		}
 	}
-	return nil
+	return location, exists
+}
+
+// formatCopyKey returns the key of the layer key after a move between the destinations of two regions. Main destinations
+// that were copied share those, so a layer there keeps its directory, in which all of them look for it.
+func (e *execution) formatCopyKey(key, sourceRegion, targetRegion string) string {
+	directory := path.Dir(key)
+	if sourceRegion == "" {
+		directory = e.formatDirectory()
+	}
+	return backuprepository.FormatCopyKey(directory, key, targetRegion, backuprepository.FindMoveCount(key)+1)
 }

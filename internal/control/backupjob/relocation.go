@@ -104,7 +104,10 @@ func (c *coordinator) deleteMovedLayers(ctx context.Context, repository *backupr
 	for _, summary := range summaries {
 		if !isCleaned[summary.Namespace] {
 			isCleaned[summary.Namespace] = true
-			err = errors.Join(err, c.cleanNamespace(ctx, summary.Namespace, repository.OwnsNamespace(summary), summaries))
+			isOwned := repository.OwnsNamespace(summary)
+			if err = errors.Join(err, c.cleanNamespace(ctx, summary.Namespace, isOwned, summaries)); !isOwned {
+				err = errors.Join(err, c.cleanPartitions(ctx, c.omitUnavailableRegions(), summary.Namespace, summaries, true))
+			}
 		}
 	}
 	return err

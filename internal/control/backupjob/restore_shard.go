@@ -20,29 +20,26 @@ import (
 
 // restoreShard verifies a shard, and then loads it unless the job is a check.
 func (e *execution) restoreShard(ctx context.Context) error {
-	err := e.restoreLayers(ctx)
+	repository, err := e.openRepository(e.task.Shard.Region)
+	if err == nil {
+		err = e.restoreLayers(ctx, repository)
+	}
 	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, operation.ErrInvalid) {
-		if moved := e.findMovedLayers(ctx); moved != nil {
-			e.task.Shard = moved
-			return e.restoreLayers(ctx)
+		if moved := e.openMovedLayers(ctx); moved != nil {
+			return e.restoreLayers(ctx, moved)
 		}
 	}
 	return err
 }
 
-func (e *execution) restoreLayers(ctx context.Context) (err error) {
-	saved := e.task.Shard
-	repository, err := e.openRepository(saved.Region)
-	if err != nil {
-		return err
-	}
+func (e *execution) restoreLayers(ctx context.Context, repository *backuprepository.Repository) (err error) {
 	if e.request.Kind == adminapi.BackupJobCheck {
 		err = e.verifyShard(ctx, repository)
 	} else {
 		err = e.loads.run(ctx, e.request, func() error { return e.loadShard(ctx, repository) })
 	}
 	if err == nil {
-		e.addTotals(describeRestoredShard(saved))
+		e.addTotals(describeRestoredShard(e.task.Shard))
 	}
 	return err
 }

@@ -224,22 +224,35 @@ func (c *coordinator) verifyBackup(ctx context.Context, summary *backuprepositor
 // cleanNamespace deletes the objects in namespace that no retained backup uses. A region's destination is shared with
 // the original of a copied destination, so it is cleaned only if the job's URL owns namespace.
 func (c *coordinator) cleanNamespace(ctx context.Context, namespace string, isOwned bool, retained []*backuprepository.Summary) error {
-	request := *c.request
-	request.RegionDestinations = maps.Clone(request.RegionDestinations)
-	maps.DeleteFunc(request.RegionDestinations, func(region, _ string) bool {
-		return !isOwned || slices.Contains(c.job.UnavailableRegions, region)
-	})
-	encoded, err := json.Marshal(request)
-	if err != nil {
-		return err
+	request := c.omitUnavailableRegions()
+	if !isOwned {
+		request.RegionDestinations = nil
 	}
 	references := map[string]bool{c.job.MarkerKey: true}
 	for _, summary := range retained {
 		references[summary.ClusterDataKey] = true
 	}
 	if err := newBackoff(c.request).retry(ctx, func() error {
-		return deleteUnreferenced(ctx, &request, backuprepository.FormatClusterDirectory(namespace), c.job.Id, references)
+		return deleteUnreferenced(ctx, request, backuprepository.FormatClusterDirectory(namespace), c.job.Id, references)
 	}); err != nil {
+		return err
+	}
+	return c.cleanPartitions(ctx, request, namespace, retained, false)
+}
+
+// omitUnavailableRegions returns a copy of the job's request without the destinations of its UnavailableRegions.
+func (c *coordinator) omitUnavailableRegions() *adminapi.BackupRequest {
+	request := *c.request
+	request.RegionDestinations = maps.Clone(request.RegionDestinations)
+	maps.DeleteFunc(request.RegionDestinations, func(region, _ string) bool { return slices.Contains(c.job.UnavailableRegions, region) })
+	return &request
+}
+
+// cleanPartitions runs cleanPartition for each partition of namespace, in the destinations of request.
+func (c *coordinator) cleanPartitions(ctx context.Context, request *adminapi.BackupRequest, namespace string, retained []*backuprepository.Summary,
+	deletesOnlyMovedLayers bool) error {
+	encoded, err := json.Marshal(request)
+	if err != nil {
 		return err
 	}
 	var group sync.WaitGroup
@@ -247,6 +260,7 @@ func (c *coordinator) cleanNamespace(ctx context.Context, namespace string, isOw
 	for index := range c.job.Summary.Partitions {
 		task := c.createTask(index)
 		task.Namespace, task.Request, task.RetainedManifests = namespace, encoded, listManifests(retained, index)
+		task.DeletesOnlyMovedLayers = deletesOnlyMovedLayers
 		group.Go(func() {
 			if _, err := c.dispatchPartition(ctx, task, func(*TaskResult) {}); err != nil {
 				partitionErrors[index] = fmt.Errorf("partition %d: %w", index, err)

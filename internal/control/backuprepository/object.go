@@ -86,7 +86,7 @@ func (r decryptingReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *Repository) openObject(ctx context.Context, key string) (io.ReadCloser, error) {
-	object, err := r.store.Open(ctx, key)
+	object, err := r.resolveKey(key).open(ctx)
 	if err != nil || r.cipher.identity == nil {
 		return object, err
 	}

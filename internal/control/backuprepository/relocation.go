@@ -2,44 +2,104 @@ package backuprepository
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"path"
+	"strconv"
+	"strings"
 
 	"sunkv/internal/platform/objectstore"
 )
 
-// A layer moves to another destination under another key, because two URLs can name one store. That key depends only on
-// the layer and the region, so a repeated or a stale move writes the same objects and manifests.
+// A layer moves to another destination under another key, because two URLs can name one store. That key has the name of the
+// original, the number of moves and the region, so a repeated or a stale move writes the same objects and manifests.
 
-// copyPrefixBytes is the length of a result of formatCopyPrefix.
-const copyPrefixBytes = len(idLayout) + len("-") + 16
+const (
+	layerSuffix = ".layer"
+	// maxMoveCount bounds the work for an object with an arbitrary name.
+	maxMoveCount = 1 << 16
+)
 
-// formatCopyPrefix returns the start of the base name of each copy of the layer key.
-func formatCopyPrefix(key string) string {
-	sum := sha256.Sum256([]byte(key))
-	return fmt.Sprintf("%s-%x", FindWriterID(key), sum[:8])
+// parseCopyKey returns the base name of the original of the layer key, without its suffix, and the number of moves since.
+func parseCopyKey(key string) (originalName string, moveCount int) {
+	originalName, move, _ := strings.Cut(strings.TrimSuffix(path.Base(key), layerSuffix), "-move")
+	countText, _, _ := strings.Cut(move, "-")
+	moveCount, _ = strconv.Atoi(countText) // An original has none.
+	return originalName, moveCount
 }
 
-// FormatCopyKey returns the key in directory to which the layer key moves in the destination of region.
-func FormatCopyKey(directory, key, region string) string {
+// FindMoveCount returns the number of moves that have led to the layer key.
+func FindMoveCount(key string) int {
+	_, moveCount := parseCopyKey(key)
+	return moveCount
+}
+
+// FormatCopyKey returns the key in directory that the layer key has in the destination of region, after moveCount moves in all.
+func FormatCopyKey(directory, key, region string, moveCount int) string {
+	originalName, _ := parseCopyKey(key)
 	sum := sha256.Sum256([]byte(region))
-	return fmt.Sprintf("%s/%s-%x.layer", directory, formatCopyPrefix(key), sum[:4])
+	return fmt.Sprintf("%s/%s-move%d-%x%s", directory, originalName, moveCount, sum[:4], layerSuffix)
 }
 
-// isReferenced reports whether AddReferences has added key, or the layer of which key is a copy. A manifest can
-// thus change to that copy during a deletion.
+// formatMoveReference returns the entry of AddReferences that protects the copies of originalName after more than moveCount moves.
+func formatMoveReference(originalName string, moveCount int) string {
+	return originalName + "#" + strconv.Itoa(moveCount)
+}
+
+// isReferenced reports whether AddReferences has added key, or the same layer after fewer moves. A manifest can thus
+// change to a copy during a deletion, and the copies of another destination's move remain.
 func isReferenced(references map[string]bool, key string) bool {
-	name := path.Base(key)
-	return references[key] || references[name[:min(len(name), copyPrefixBytes)]]
+	originalName, moveCount := parseCopyKey(key)
+	for earlierCount := range min(moveCount, maxMoveCount) {
+		if references[formatMoveReference(originalName, earlierCount)] {
+			return true
+		}
+	}
+	return references[key]
+}
+
+// ObjectLocation is an object's destination and key.
+type ObjectLocation struct {
+	Repository *Repository
+	Key        string
+}
+
+func (l ObjectLocation) open(ctx context.Context) (io.ReadCloser, error) {
+	return l.Repository.store.Open(ctx, l.Key)
+}
+
+// WithMovedLayers returns a view of r that reads each layer of locationsByKey from its location there.
+func (r *Repository) WithMovedLayers(locationsByKey map[string]ObjectLocation) *Repository {
+	view := *r
+	view.movedLayers = locationsByKey
+	return &view
+}
+
+func (r *Repository) resolveKey(key string) ObjectLocation {
+	return cmp.Or(r.movedLayers[key], ObjectLocation{Repository: r, Key: key})
+}
+
+// DeleteMovedLayers deletes the unreferenced layers in directory of which references has a later copy in directory.
+func (r *Repository) DeleteMovedLayers(ctx context.Context, directory string, references map[string]bool) error {
+	moveCountsByName := map[string]int{}
+	for key := range references {
+		if originalName, moveCount := parseCopyKey(key); path.Dir(key) == directory {
+			moveCountsByName[originalName] = max(moveCountsByName[originalName], moveCount)
+		}
+	}
+	return r.deleteObjects(ctx, directory, func(key string) bool {
+		originalName, moveCount := parseCopyKey(key)
+		return moveCount < moveCountsByName[originalName] && !isReferenced(references, key)
+	})
 }
 
 // copyObject writes the stored bytes of key to output, without decrypting them.
 func (r *Repository) copyObject(ctx context.Context, key string, output io.Writer) error {
-	object, err := r.store.Open(ctx, key)
+	object, err := r.resolveKey(key).open(ctx)
 	if err == nil {
 		defer object.Close()
 		_, err = io.Copy(output, object)

@@ -74,6 +74,8 @@ type Repository struct {
 	// location is the URL, and name is that without parameters.
 	location, name string
 	cipher         Cipher
+	// movedLayers holds the argument of WithMovedLayers.
+	movedLayers map[string]ObjectLocation
 }
 
 // Open returns the Repository at location, whose objects other than summaries pass through cipher. It sends no request.
@@ -93,7 +95,8 @@ func (r *Repository) nameObject(key string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s/%s: %w", r.name, key, err)
+	location := r.resolveKey(key)
+	return fmt.Errorf("%s/%s: %w", location.Repository.name, location.Key, err)
 }
 
 // ListObjects returns the size of each object in directory, by key.

@@ -79,7 +79,7 @@ func (r *Repository) AddReferences(ctx context.Context, manifestKey string, refe
 	references[manifestKey] = true
 	for _, saved := range manifest.Shards {
 		for _, layer := range saved.Layers {
-			references[layer.Key], references[formatCopyPrefix(layer.Key)] = true, true
+			references[layer.Key], references[formatMoveReference(parseCopyKey(layer.Key))] = true, true
 		}
 	}
 	return nil
@@ -92,6 +92,14 @@ func (r *Repository) DeleteUnreferenced(ctx context.Context, directory, lastID s
 		id := FindWriterID(key)
 		return IsID(id) && id <= lastID && !isReferenced(references, key)
 	}
+	if err := r.deleteObjects(ctx, directory, isUnreferenced); err != nil {
+		return err
+	}
+	return r.nameObject(directory, r.store.AbortUploads(ctx, directory, isUnreferenced))
+}
+
+// deleteObjects deletes the objects in directory whose key matches.
+func (r *Repository) deleteObjects(ctx context.Context, directory string, matches func(key string) bool) error {
 	sizes, err := r.ListObjects(ctx, directory)
 	if err != nil {
 		return err
@@ -99,12 +107,9 @@ func (r *Repository) DeleteUnreferenced(ctx context.Context, directory, lastID s
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(requestConcurrency)
 	for key := range sizes {
-		if isUnreferenced(key) {
+		if matches(key) {
 			group.Go(func() error { return r.nameObject(key, r.store.Delete(groupCtx, key)) })
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return r.nameObject(directory, r.store.AbortUploads(ctx, directory, isUnreferenced))
+	return group.Wait()
 }
