@@ -158,8 +158,11 @@ func TestRetentionSurvivesAnIncompleteListingAndRefusesALateRestore(t *testing.T
 	last := f.runJob("backup", location, "--keep", "2", "--no-wait")
 	testwait.Until(t, "retention deletes a summary", func() bool { return len(deletions) > 0 })
 	f.expectFailure("has expired", "restore", location, "--backup", <-deletions, "--shard", "acme", "--as", "copy", "--no-wait")
+	// Another cluster still finds the summary, and its lease follows the first listing of the leases.
+	startFixture(t, devcluster.Options{}).runJob("restore", location, "--backup", first.ID, "--shard", "acme", "--no-wait")
 	close(resumption)
 	f.waitForCompletion(last.ID)
+	f.expectOutput("is complete", "restore", location, "--check", "--backup", first.ID)
 }
 
 func TestRegionDestinationThatNodesDoNotShareFails(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
 )
@@ -183,4 +184,23 @@ func TestCommandsThatGiveUpDataSuspendRetention(t *testing.T) {
 		f.expectOutput("", arguments...)
 		f.waitForSuspension()
 	}
+}
+
+func TestFullBackupFindsANewTermEpoch(t *testing.T) {
+	t.Parallel()
+	f, directory := startFixture(t, devcluster.Options{}), t.TempDir()
+	location := "file://" + directory
+	f.writeKeys(dataset{}, "acme", 1, 1, 10)
+	f.expectOutput("every 1h", "backup", location, "--every", "1h", "--keep", "1", "--full")
+	base := f.waitForCompletion(f.waitForStatus("a backup has started", func(status adminapi.BackupStatus) bool { return len(status.Jobs) > 0 }).Jobs[0].ID)
+
+	// The removal of a silent node changes the epoch without a command that suspends retention.
+	repository, err := backuprepository.Open(location, backuprepository.Cipher{})
+	f.requireSuccess(err)
+	manifest, key := &backuprepository.Manifest{}, strings.TrimPrefix(findManifest(t, directory, base.ID, "acme"), directory+"/")
+	f.requireSuccess(repository.ReadMessage(t.Context(), key, manifest))
+	manifest.Shards[0].Header.Origin.Term += 1 << 32
+	f.requireSuccess(repository.WriteMessage(t.Context(), key, manifest))
+	f.runJob("backup", location, "--full")
+	f.waitForSuspension()
 }

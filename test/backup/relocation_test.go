@@ -155,3 +155,18 @@ func TestMoveDeletesTheLayersOfARenamedDestination(t *testing.T) {
 		return findLayers(expired.ID)
 	})
 }
+
+func TestRetentionKeepsABackupUntilItHasAllItsDestinations(t *testing.T) {
+	t.Parallel()
+	f, root, regions := startFixture(t, devcluster.Options{}), t.TempDir(), processcluster.ThreeRegions
+	location := "file://" + root + "/main"
+	toFirst, toSecond := "--region-destination="+regions[0]+"=file://"+root+"/first", "--region-destination="+regions[1]+"=file://"+root+"/second"
+	f.expectOutput("", "shard", "create", "acme", "--regions", strings.Join(regions, ","))
+	f.writeKeys(dataset{}, "acme", 10, 1, 100)
+	first := f.runJob("backup", location, toFirst)
+	f.expectOutput("the expired backup "+first.ID+" is kept", "backup", location, toSecond, "--keep", "1")
+	job := f.runJob("backup", location, toFirst, toSecond, "--keep", "1")
+	if objects := listFiles(t, root, first.ID+"*"); len(objects) > 0 || len(job.Warnings) > 0 {
+		t.Errorf("the expired backup has the objects %q after the warnings %q, expected neither", objects, job.Warnings)
+	}
+}

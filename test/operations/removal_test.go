@@ -40,4 +40,8 @@ func TestRemovalIsCanceledAndRegionIsRemovedThroughItsOwnNode(t *testing.T) {
 	}
 	f.client = processcluster.NewRedisClient(t, f.Nodes()[2])
 	f.expectReply("value", "GET", "{acme}key")
+	// A backup needs the destination of a removed region to move layers out of it.
+	if output, err := processcluster.RunCommand(t, "backup", "file://"+t.TempDir(), "--region-destination=a=file://"+t.TempDir(), "--admin", f.Nodes()[2].AdminAddress); err != nil {
+		t.Errorf("a backup with the destination of the removed region = %q, %v", output, err)
+	}
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,7 +38,16 @@ func (o *Operator) SetReserved(request adminapi.Reservation) error {
 // from the same state is completed, or left alone if it is complete. Any other shard of that name is an error.
 // Unless regions is nil, it replaces the allowed regions of source, and those of a dropped shard of that name.
 func (o *Operator) Restore(source backupfile.Source, regions []string) (adminapi.Restored, error) {
+	if err := o.ValidateRegions(regions); err != nil {
+		return adminapi.Restored{}, err
+	}
 	return o.RestoreShard(source, regions, false)
+}
+
+// ValidateRegions fails unless an operator may restrict a restored shard to regions.
+func (o *Operator) ValidateRegions(regions []string) error {
+	_, err := operation.NormalizeRegions(o.service.config.Topology, regions)
+	return err
 }
 
 // FindSourceRegions returns the regions that may store the data of header: those to which its shard, or the dropped
@@ -67,7 +75,8 @@ func (o *Operator) FindBaseRegions(name string) ([]string, error) {
 	return last.GetSettings().GetAllowedRegions(), err
 }
 
-// RestoreShard is Restore with catalog.Creation.RequiresReservation.
+// RestoreShard is Restore with catalog.Creation.RequiresReservation. The allowed regions may include some that the cluster
+// lacks, as those of a live shard do after a removal, if enough others remain for its voters.
 func (o *Operator) RestoreShard(source backupfile.Source, regions []string, requiresReservation bool) (adminapi.Restored, error) {
 	header := source.Header()
 	creation := catalog.Creation{Name: string(header.Name), OverridesRegions: regions != nil, RequiresReservation: requiresReservation, HomeRegion: header.HomeRegion}
@@ -78,12 +87,14 @@ func (o *Operator) RestoreShard(source backupfile.Source, regions []string, requ
 		return adminapi.Restored{}, operation.NewError(operation.ErrInvalid, "shard %q was salvaged from a copy that does not record its allowed regions: "+
 			"restore it with --shard and --regions, which may be '' to allow any", creation.Name)
 	}
-	regions, err := operation.NormalizeRegions(o.service.config.Topology, regions)
-	if err != nil {
-		err = fmt.Errorf("allowed regions of shard %q, which --regions can replace: %w", creation.Name, err)
-	}
-	if err := cmp.Or(operation.ValidateName(creation.Name), err); err != nil {
+	if err := operation.ValidateName(creation.Name); err != nil {
 		return adminapi.Restored{}, err
+	}
+	regions = slices.Compact(slices.Sorted(slices.Values(regions)))
+	clusterRegions := o.service.config.Topology.Regions()
+	knownRegions := slices.DeleteFunc(slices.Clone(regions), func(region string) bool { return !slices.Contains(clusterRegions, region) })
+	if err := o.ValidateRegions(regions); err != nil && len(knownRegions) < shard.VoterCount {
+		return adminapi.Restored{}, fmt.Errorf("allowed regions of shard %q, which --regions can replace: %w", creation.Name, err)
 	}
 	creation.Settings = &shard.Settings{AllowedRegions: regions}
 	if err := o.caller.RunStep(o.service.paceCreation); err != nil {

@@ -125,7 +125,9 @@ func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*bac
 	p.bases = map[string]*backuprepository.Shard{}
 	isSaved := map[string]bool{}
 	for _, base := range baseShards {
-		p.bases[base.Name()] = base
+		if p.bases[base.Name()] = base; p.request.IsFull {
+			base.Layers = nil
+		}
 	}
 	for _, saved := range p.saved {
 		isSaved[saved.Name()] = true

@@ -135,7 +135,9 @@ func (c *coordinator) prepareBackup(ctx context.Context, repository *backuprepos
 	}
 	c.job.BaseStartMs = base.GetStartMs()
 	summary.ClusterId, summary.StartMs, summary.Partitions = clusterID, c.job.StartMs, nil
-	isIncremental := !c.request.IsFull && len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint && base.Namespace == summary.Namespace
+	// A full backup reads its base only for signs of a loss, but a node of version 5 would extend it.
+	mayReadBase := !c.request.IsFull || c.config.Versions.IsActive(version.Initial+1)
+	isIncremental := mayReadBase && len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint && base.Namespace == summary.Namespace
 	if isIncremental {
 		ledger, _, err := c.readLedger(ctx)
 		if err != nil {

@@ -177,6 +177,9 @@ func (c *coordinator) runPartition(ctx context.Context, task *Task, stored *Part
 	if stored.IsFinal, stored.Checkpoint = true, nil; err != nil {
 		failure := formatMessage(fmt.Sprintf("all shards of partition %d: %v", task.PartitionIndex, err))
 		stored.Partition, result = &backuprepository.Partition{ManifestKey: task.ManifestKey, Error: failure}, &TaskResult{Failures: []string{failure}}
+		if c.request.IsFull {
+			stored.Partition.ManifestKey = "" // The next backup must not extend the layers that this one was to replace.
+		}
 	} else {
 		stored.Partition = &backuprepository.Partition{ManifestKey: result.ManifestKey, Totals: result.Totals}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -114,7 +115,7 @@ func (s *Service) RecordLoss(cause string, waitTimeout time.Duration) {
 	lossMs, finished := s.readTimeMs(), make(chan struct{})
 	go func() {
 		defer close(finished)
-		if err := (&backoff{timeout: adminapi.DefaultBackupRetryTimeout}).retry(s.lifetime, func() error {
+		if err := (&backoff{timeout: math.MaxInt64}).retry(s.lifetime, func() error {
 			return s.updateLedger(s.lifetime, func(ledger *Ledger) error {
 				if ledger.Schedule.GetStartMs() <= lossMs {
 					ledger.suspendRetention(cause)

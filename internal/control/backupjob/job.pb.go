@@ -780,8 +780,10 @@ type Task struct {
 	HasRestoredUsers bool `protobuf:"varint,26,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
 	// In PHASE_CLEAN, deletes only the layers in the regions' destinations whose copies retained_manifests name. False before version 6.
 	DeletesOnlyMovedLayers bool `protobuf:"varint,27,opt,name=deletes_only_moved_layers,json=deletesOnlyMovedLayers,proto3" json:"deletes_only_moved_layers,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// In PHASE_CLEAN, only asks for TaskResult.omitted_regions. False before version 6.
+	IsRegionQuery bool `protobuf:"varint,28,opt,name=is_region_query,json=isRegionQuery,proto3" json:"is_region_query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1003,6 +1005,13 @@ func (x *Task) GetDeletesOnlyMovedLayers() bool {
 	return false
 }
 
+func (x *Task) GetIsRegionQuery() bool {
+	if x != nil {
+		return x.IsRegionQuery
+	}
+	return false
+}
+
 type RetainedManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1087,8 +1096,10 @@ type TaskResult struct {
 	HasNewTermEpoch bool `protobuf:"varint,17,opt,name=has_new_term_epoch,json=hasNewTermEpoch,proto3" json:"has_new_term_epoch,omitempty"`
 	// The error is about the node's configuration, such as a missing key, so another node may succeed.
 	IsMisconfigured bool `protobuf:"varint,18,opt,name=is_misconfigured,json=isMisconfigured,proto3" json:"is_misconfigured,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For each of Task.retained_manifests, a region with layers whose destination the request omits, or the empty string.
+	OmittedRegions []string `protobuf:"bytes,19,rep,name=omitted_regions,json=omittedRegions,proto3" json:"omitted_regions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -1247,6 +1258,13 @@ func (x *TaskResult) GetIsMisconfigured() bool {
 	return false
 }
 
+func (x *TaskResult) GetOmittedRegions() []string {
+	if x != nil {
+		return x.OmittedRegions
+	}
+	return nil
+}
+
 var File_internal_control_backupjob_job_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupjob_job_proto_rawDesc = "" +
@@ -1325,7 +1343,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12%\n" +
-	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xd3\b\n" +
+	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xfb\b\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fis_cancellation\x18\x02 \x01(\bR\x0eisCancellation\x12\x15\n" +
@@ -1359,10 +1377,11 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\rtarget_region\x18\x18 \x01(\tR\ftargetRegion\x12(\n" +
 	"\x10cluster_data_key\x18\x19 \x01(\tR\x0eclusterDataKey\x12,\n" +
 	"\x12has_restored_users\x18\x1a \x01(\bR\x10hasRestoredUsers\x129\n" +
-	"\x19deletes_only_moved_layers\x18\x1b \x01(\bR\x16deletesOnlyMovedLayers\"F\n" +
+	"\x19deletes_only_moved_layers\x18\x1b \x01(\bR\x16deletesOnlyMovedLayers\x12&\n" +
+	"\x0fis_region_query\x18\x1c \x01(\bR\risRegionQuery\"F\n" +
 	"\x10RetainedManifest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xc7\x05\n" +
+	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xf0\x05\n" +
 	"\n" +
 	"TaskResult\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x14\n" +
@@ -1386,7 +1405,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\tmemory_id\x18\x0f \x01(\x06R\bmemoryId\x12.\n" +
 	"\x13has_new_restriction\x18\x10 \x01(\bR\x11hasNewRestriction\x12+\n" +
 	"\x12has_new_term_epoch\x18\x11 \x01(\bR\x0fhasNewTermEpoch\x12)\n" +
-	"\x10is_misconfigured\x18\x12 \x01(\bR\x0fisMisconfiguredB\"Z sunkv/internal/control/backupjobb\x06proto3"
+	"\x10is_misconfigured\x18\x12 \x01(\bR\x0fisMisconfigured\x12'\n" +
+	"\x0fomitted_regions\x18\x13 \x03(\tR\x0eomittedRegionsB\"Z sunkv/internal/control/backupjobb\x06proto3"
 
 var (
 	file_internal_control_backupjob_job_proto_rawDescOnce sync.Once

@@ -264,6 +264,7 @@ func (m *Task) CloneVT() *Task {
 	r.ClusterDataKey = m.ClusterDataKey
 	r.HasRestoredUsers = m.HasRestoredUsers
 	r.DeletesOnlyMovedLayers = m.DeletesOnlyMovedLayers
+	r.IsRegionQuery = m.IsRegionQuery
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -378,6 +379,11 @@ func (m *TaskResult) CloneVT() *TaskResult {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DamagedLayerKeys = tmpContainer
+	}
+	if rhs := m.OmittedRegions; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OmittedRegions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1059,6 +1065,18 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRegionQuery {
+		i--
+		if m.IsRegionQuery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DeletesOnlyMovedLayers {
 		i--
 		if m.DeletesOnlyMovedLayers {
@@ -1387,6 +1405,17 @@ func (m *TaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OmittedRegions) > 0 {
+		for iNdEx := len(m.OmittedRegions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OmittedRegions[iNdEx])
+			copy(dAtA[i:], m.OmittedRegions[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedRegions[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if m.IsMisconfigured {
 		i--
@@ -1959,6 +1988,9 @@ func (m *Task) SizeVT() (n int) {
 	if m.DeletesOnlyMovedLayers {
 		n += 3
 	}
+	if m.IsRegionQuery {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2068,6 +2100,12 @@ func (m *TaskResult) SizeVT() (n int) {
 	}
 	if m.IsMisconfigured {
 		n += 3
+	}
+	if len(m.OmittedRegions) > 0 {
+		for _, s := range m.OmittedRegions {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4409,6 +4447,26 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DeletesOnlyMovedLayers = bool(v != 0)
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRegionQuery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRegionQuery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5075,6 +5133,38 @@ func (m *TaskResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMisconfigured = bool(v != 0)
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedRegions", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OmittedRegions = append(m.OmittedRegions, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,6 +17,7 @@ import (
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/objectstore"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -79,8 +80,9 @@ func (s *Service) normalizeRequest(request *adminapi.BackupRequest) (err error) 
 func (s *Service) validateDestinations(request *adminapi.BackupRequest) error {
 	regions := s.config.Topology.Regions()
 	for region := range request.RegionDestinations {
-		// A restore can read the destination of a region that only the original cluster had.
-		if region == "" || request.Kind == adminapi.BackupJobBackup && !slices.Contains(regions, region) {
+		// A restore can read the destination of a region that only the original cluster had. A backup moves layers out of a removed one.
+		isRemoved := slices.ContainsFunc(s.config.Membership.ListLostNodes(), func(node topology.Node) bool { return node.Region == region })
+		if region == "" || request.Kind == adminapi.BackupJobBackup && !slices.Contains(regions, region) && !isRemoved {
 			return newInvalidError("a destination has the unknown region %.200q: expected one of %s", region, strings.Join(regions, ", "))
 		}
 	}
@@ -242,6 +244,9 @@ func (s *Service) Start(ctx context.Context, request adminapi.BackupRequest) (st
 		return nil
 	})
 	if err == nil && request.Kind != adminapi.BackupJobBackup {
+		if repository, clusterID := s.openForLease(ctx, &request, template.Summary); repository != nil {
+			_ = repository.RenewLease(ctx, template.Summary.Id, clusterID, s.readTimeMs()) // The coordinator repeats it, and logs a failure.
+		}
 		err = s.cancelIfExpired(ctx, started)
 	}
 	return started, err

@@ -164,7 +164,7 @@ func (e *execution) listTargetNodes(ctx context.Context, saved *backuprepository
 	allowedRegions := saved.Header.AllowedRegions
 	if e.request.Regions != nil {
 		allowedRegions = e.request.Regions
-	} else if e.request.As != "" && reservesNames(e.request) {
+	} else if e.request.Kind == adminapi.BackupJobRestore && hasOwnTarget(e.request) {
 		if allowedRegions, err = e.newOperator(ctx).FindSourceRegions(saved.Header); err != nil {
 			return nil, err
 		}

@@ -46,7 +46,12 @@ func (c *coordinator) applyRetention(ctx context.Context, repository *backuprepo
 	newest, candidateIDs := selectExpired(backups, c.job.Id, c.request.KeepCount)
 	if len(candidateIDs) > 0 && (c.request.IntervalSeconds == 0 || c.readTimeMs() >= ledger.NextRetentionMs) {
 		var err error
-		if expiredIDs, err = c.expireBackups(ctx, repository, newest, candidateIDs); err != nil {
+		if candidateIDs, err = c.selectDeletable(ctx, backups, candidateIDs); err == nil && len(candidateIDs) > 0 {
+			if expiredIDs, err = c.expireBackups(ctx, repository, newest, candidateIDs); err == nil {
+				expiredIDs, err = c.reinstateLeasedBackups(ctx, repository, backups, expiredIDs)
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}

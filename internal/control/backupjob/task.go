@@ -132,6 +132,8 @@ func (e *execution) run(ctx context.Context) (err error) {
 	switch isBackup := e.request.Kind == adminapi.BackupJobBackup; {
 	case e.task.ClusterDataKey != "":
 		return e.runClusterDataTask(ctx)
+	case e.task.IsRegionQuery:
+		return e.answerRegionQuery(ctx)
 	case e.task.IsRelocation && e.task.Shard != nil:
 		return e.copyLayers(ctx)
 	case e.task.IsRelocation:

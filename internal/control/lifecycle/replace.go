@@ -21,12 +21,21 @@ import (
 // RestoreWith is Restore under the name in options, and if options say so, in place of the shard with that name.
 func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.RestoreOptions) (adminapi.Restored, error) {
 	name := cmp.Or(options.As, string(source.Header().Name))
-	if options.Regions == nil && !options.Replace && name != string(source.Header().Name) {
-		// The regions of a dropped shard of that name were chosen for other data.
-		if regions, err := o.FindSourceRegions(source.Header()); err != nil {
+	if err := o.ValidateRegions(options.Regions); err != nil {
+		return adminapi.Restored{}, fmt.Errorf("allowed regions of shard %q: %w", name, err)
+	}
+	sourceName := string(source.Header().Name)
+	if options.Replace {
+		sourceName = topology.FindBaseName(sourceName)
+	}
+	// The regions of a shard with another name, dropped or not, were chosen for other data.
+	var sourceRegions []string
+	if options.Regions == nil && name != sourceName {
+		var err error
+		if sourceRegions, err = o.FindSourceRegions(source.Header()); err != nil {
 			return adminapi.Restored{}, err
-		} else if len(regions) > 0 {
-			options.Regions = regions
+		} else if len(sourceRegions) > 0 && !options.Replace {
+			options.Regions = sourceRegions
 		}
 	}
 	if options.As != "" || options.Replace {
@@ -63,7 +72,7 @@ func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.Restor
 	case options.Target.ShardID != 0 && options.Target.ShardID != current.Id:
 		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "shard %q was dropped, replaced or recovered after the job began: run it again if you still need it", name)
 	}
-	if current, err = o.replaceShard(current, source, options.Target); err != nil {
+	if current, err = o.replaceShard(current, source, sourceRegions, options.Target); err != nil {
 		return adminapi.Restored{}, err
 	}
 	return describeReplacement(current, source.Header(), false), nil
@@ -79,7 +88,8 @@ func describeReplacement(successor *shard.Config, header *backupfile.Header, was
 }
 
 // replaceShard loads source beside the shard of the record replaced, and returns the record of its name after the switch.
-func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source, target adminapi.ReplacementTarget) (*shard.Config, error) {
+// Unless sourceRegions is empty, it must include all allowed regions of that shard.
+func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source, sourceRegions []string, target adminapi.ReplacementTarget) (*shard.Config, error) {
 	name := string(replaced.Name)
 	leader, err := o.commands.Run(name, &leadercommand.Command{ShardId: replaced.Id, Action: leadercommand.Command_ACTION_BARRIER})
 	if errors.Is(err, operation.ErrConflict) {
@@ -92,6 +102,11 @@ func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source
 	}
 	if leader.Config.Phase() != shard.Phase_PHASE_SERVING {
 		return nil, operation.NewError(operation.ErrConflict, "shard %q is incomplete: finish its restore or recovery, or drop it", name)
+	}
+	regions := leader.Config.Settings.GetAllowedRegions()
+	if len(sourceRegions) > 0 && (len(regions) == 0 || slices.ContainsFunc(regions, func(region string) bool { return !slices.Contains(sourceRegions, region) })) {
+		return nil, operation.NewError(operation.ErrConflict, "the restored data is restricted to the regions %q, and shard %q allows others: "+
+			"restrict it to those first, with sunkv shard restrict --wait", sourceRegions, name)
 	}
 	if err := o.requireFreeArchiveName(replaced); err != nil {
 		return nil, err

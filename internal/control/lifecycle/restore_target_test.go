@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backup"
 	"sunkv/internal/control/backupfile"
+	"sunkv/internal/control/membership"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
@@ -49,6 +50,42 @@ func TestCopyGetsARestrictionThatFollowsItsBackup(t *testing.T) {
 		if name == "beside" {
 			f.dropShard("tokyo", "s")
 		}
+	}
+}
+
+func TestReplacementOfAnotherNameNeedsTheRestrictionOfItsSource(t *testing.T) {
+	t.Parallel()
+	f, westernRegions := newFixture(t, virtualcluster.Options{EnablePlanner: true}), []string{"frankfurt", "virginia", "oregon"}
+	operator := f.newOperator("tokyo")
+	f.requireSuccess(operator.Create(adminapi.Residency{Name: "s", Regions: westernRegions}))
+	file := f.damageAfterBackup("frankfurt")
+	for _, target := range []adminapi.Residency{{Name: "unrestricted"}, {Name: "wider", Regions: append([]string{"tokyo"}, westernRegions...)}} {
+		f.requireSuccess(operator.Create(target))
+		options := adminapi.RestoreOptions{As: target.Name, Replace: true}
+		_, err := restoreWith(operator, file, options)
+		f.requireError(err, operation.ErrConflict, "sunkv shard restrict")
+		f.requireSuccess(operator.Restrict(adminapi.Residency{Name: target.Name, Regions: westernRegions}))
+		_, err = restoreWith(operator, file, options)
+		f.requireSuccess(err)
+		f.expectAllowedRegions(target.Name, westernRegions)
+	}
+}
+
+func TestRestoreKeepsAllowedRegionsThatWereRemoved(t *testing.T) {
+	t.Parallel()
+	f, regions := newFixture(t, virtualcluster.Options{EnablePlanner: true, ExpectedFailure: membership.ErrRemoved}), []string{"frankfurt", "mumbai", "oregon", "virginia"}
+	operator, tokyo := f.newOperator("tokyo"), f.Node("tokyo")
+	f.requireSuccess(operator.Create(adminapi.Residency{Name: "s", Regions: regions}))
+	file := f.damageAfterBackup("frankfurt")
+	tokyo.RemoveNode("mumbai-1", f.requireSuccess)
+	f.WaitUntil("mumbai is removed", waitTimeout, func() bool { return len(tokyo.Topology.Regions()) == 5 })
+	f.dropShard("tokyo", "s")
+	_, err := restoreWith(operator, file, adminapi.RestoreOptions{Regions: regions})
+	f.requireError(err, operation.ErrInvalid, `unknown region "mumbai"`)
+	for _, name := range []string{"s", "copy"} {
+		_, err = restoreWith(operator, file, adminapi.RestoreOptions{As: name})
+		f.requireSuccess(err)
+		f.expectAllowedRegions(name, regions)
 	}
 }
 

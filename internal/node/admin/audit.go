@@ -68,6 +68,10 @@ const secretName = `\w*(?:secret|password|passphrase|key|token)\w*`
 // secretPattern matches the value of a JSON field or query parameter with a secretName, and the credentials in a URL.
 var secretPattern = regexp.MustCompile(`(?i)("` + secretName + `":")(?:[^"\\]|\\.)*|((?:[?&]|\\u0026)` + secretName + `=)[^&"]*|(://)[^"@]*@`)
 
+// encodedQueryPattern matches the query of a URL if it has percent-encoding, which can hide a secret from secretPattern.
+var encodedQueryPattern = regexp.MustCompile(`(://[^"?]*\?)(?:[^"\\%]|\\.)*%(?:[^"\\]|\\.)*`)
+
 func redactSecrets(text string) string {
+	text = encodedQueryPattern.ReplaceAllString(text, "$1(redacted)")
 	return fmt.Sprintf("%.1024s", secretPattern.ReplaceAllString(text, "$1$2$3(redacted)"))
 }

@@ -1,0 +1,83 @@
+package backupjob
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/version"
+)
+
+// Only manifests say which destinations hold layers. A backup that expired while the request omits one of them would
+// leave its layers there, and no later backup could report or move them.
+
+// selectDeletable returns those of candidateIDs whose layers are all in the available destinations of the job's request.
+func (c *coordinator) selectDeletable(ctx context.Context, backups []backuprepository.StoredBackup, candidateIDs []string) ([]string, error) {
+	if !c.config.Versions.IsActive(version.Initial + 1) {
+		return candidateIDs, nil
+	}
+	encoded, err := json.Marshal(c.omitUnavailableRegions())
+	if err != nil {
+		return nil, err
+	}
+	var candidates []*backuprepository.Summary
+	for _, backup := range backups {
+		if backup.Summary != nil && slices.Contains(candidateIDs, backup.ID) {
+			candidates = append(candidates, backup.Summary)
+		}
+	}
+	var group errgroup.Group
+	var regionsByManifestKey sync.Map
+	for index := range c.job.Summary.Partitions {
+		task := c.createTask(index)
+		task.IsRegionQuery, task.Request, task.RetainedManifests = true, encoded, listManifests(candidates, index)
+		group.Go(func() error {
+			result, err := c.dispatchPartition(ctx, task, func(*TaskResult) {})
+			for index, region := range result.GetOmittedRegions() {
+				if region != "" {
+					regionsByManifestKey.Store(task.RetainedManifests[index].Key, region)
+				}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for _, summary := range candidates {
+		for _, partition := range summary.Partitions {
+			if region, isOmitted := regionsByManifestKey.Load(partition.ManifestKey); isOmitted {
+				c.addWarning("the expired backup %s is kept, because it has layers in the destination of the region %s: pass that with --region-destination %[2]s=URL", summary.Id, region)
+				candidateIDs = slices.DeleteFunc(candidateIDs, func(id string) bool { return id == summary.Id })
+				break
+			}
+		}
+	}
+	return candidateIDs, nil
+}
+
+// answerRegionQuery reports no region for a manifest that is missing, damaged, or encrypted with a former key.
+func (e *execution) answerRegionQuery(ctx context.Context) error {
+	regions := make([]string, len(e.task.RetainedManifests))
+	for index, stored := range e.task.RetainedManifests {
+		manifest := &backuprepository.Manifest{}
+		repository, err := openRepository(e.request, "", stored.Fingerprint)
+		if err == nil {
+			err = repository.ReadMessage(ctx, stored.Key, manifest)
+		}
+		if err != nil && !isPermanent(err) {
+			return err
+		}
+		for _, saved := range manifest.Shards {
+			if saved.Region != "" && len(saved.Layers) > 0 && e.request.RegionDestinations[saved.Region] == "" {
+				regions[index] = saved.Region
+			}
+		}
+	}
+	e.updateResult(func(result *TaskResult) { result.OmittedRegions = regions })
+	return nil
+}

@@ -1,0 +1,15 @@
+# A schedule with --full kept its retention after an accepted loss
+
+Status: fixed
+
+**Found by** an independent check of the operator's tools (a model), by reading.
+
+**Symptom.** The removal of a silent node can give up writes. A schedule with `--full` then went on deleting the backups that had them.
+
+**Cause.** A backup finds a new term epoch by comparison with its base, which a full backup did not read. Commands that give up data suspend retention directly, but stopped trying after 5 minutes without a catalog.
+
+**Fix.** From cluster version 6 on, a full backup reads the manifests of its base too. The direct suspension is retried until the node stops.
+
+**Limit.** `shard check --keep` leaves no sign that a backup compares, so its suspension is lost if that node stops while the catalog is unavailable.
+
+**Test.** `TestFullBackupFindsANewTermEpoch`, which changes the epoch in the base's manifest. The longer retry has no test.

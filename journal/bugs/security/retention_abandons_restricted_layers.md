@@ -1,0 +1,15 @@
+# Retention left layers in a destination that the command omitted
+
+Status: fixed
+
+**Found by** an independent check of the operator's tools (a model).
+
+**Symptom.** After a change of a shard's regions, a backup with `--keep 1` and only the new `--region-destination` deleted the earlier summaries. Their layers stayed in the excluded region, and no later backup warned of them.
+
+**Cause.** Retention preceded the move, and only manifests say where layers are.
+
+**Fix.** A backup does not expire while one of its layers is in a destination that the command omits, or that is unavailable. Each backup warns of it. This needs cluster version 6.
+
+**Cost.** Retention reads the manifests of the expired backups. Those that name the omitted destination exceed `--keep`, and later ones expire as usual.
+
+**Test.** `TestRetentionKeepsABackupUntilItHasAllItsDestinations`.
