@@ -61,6 +61,8 @@ func TestIncrementalBackupsRestoreEachState(t *testing.T) {
 	target.writeKeys(data, "busy", 1, 1, 10)
 	target.expectOutput(`the user "indexer" is not restored`, "restore", location)
 	target.expectData(data)
+	target.runRedis("ACL", "DELUSER", "other")
+	target.expectOutput(`the user "indexer" is not restored`, "restore", location)
 
 	// A restored shard has another id, so its next layer is a full one.
 	f.dropShards("busy")

@@ -253,11 +253,10 @@ func TestRestoreCompletesIfItsCoordinatorLacksTheKey(t *testing.T) {
 	coordinatorKeyPath := filepath.Join(keyDirectory, coordinator.Name)
 	f.requireSuccess(errors.Join(os.Remove(coordinatorKeyPath), os.Symlink(createKeyFile(t), coordinatorKeyPath)))
 	other := slices.DeleteFunc(f.Nodes(), func(node devcluster.Node) bool { return node.Name == coordinator.Name })[0]
-	for _, flags := range [][]string{{"--check"}, nil} {
-		if output, err := processcluster.RunCommand(t, append([]string{"restore", location, "--admin", other.AdminAddress}, flags...)...); err != nil {
-			t.Fatalf("sunkv restore %q = %q, %v, expected a complete job", flags, output, err)
+	for flag, expected := range map[string]string{"--check=true": "is complete", "--check=false": `the user "indexer" is not restored`} {
+		if output, err := processcluster.RunCommand(t, "restore", location, "--admin", other.AdminAddress, flag); err != nil || !strings.Contains(output, expected) {
+			t.Fatalf("sunkv restore %s = %q, %v, expected a complete job with %q", flag, output, err, expected)
 		}
 	}
 	f.expectData(data)
-	testwait.Until(t, "the user exists", func() bool { return strings.Contains(fmt.Sprint(f.runRedis("ACL", "USERS")), "indexer") })
 }

@@ -151,11 +151,11 @@ func (c *coordinator) restoreClusterData(ctx context.Context) error {
 	return nil
 }
 
-// restoreUsers changes only a cluster without users, because an operator may have deleted a saved one on purpose.
+// restoreUsers changes only a cluster that has never had users, because an operator may have deleted a saved one on purpose.
 func (c *coordinator) restoreUsers(ctx context.Context, saved []*backuprepository.User) error {
 	if err := c.newCaller(ctx).RunStep(func(done func(error)) {
 		c.config.Membership.UpdateUsers(func(rulesByName map[string]string) error {
-			if len(rulesByName) == 0 {
+			if len(rulesByName) == 0 && c.config.Membership.UsersVersion() == 0 {
 				for _, user := range saved {
 					rulesByName[string(user.Name)] = string(user.Rules)
 				}
@@ -168,7 +168,7 @@ func (c *coordinator) restoreUsers(ctx context.Context, saved []*backuprepositor
 	current := c.config.Membership.ListUsers()
 	for _, user := range saved {
 		if !slices.ContainsFunc(current, func(other topology.User) bool { return other.Name == string(user.Name) }) {
-			c.addWarning("the user %q is not restored, because the cluster has other users", user.Name)
+			c.addWarning("the user %q is not restored, because the users of the cluster have been changed", user.Name)
 		}
 	}
 	return nil
