@@ -10,7 +10,7 @@ func TestLookupsInAnInlineSetCountAsWork(t *testing.T) {
 		for i = 1, %d do redis.call('sadd', KEYS[1], i) end
 		for i = 1, %d do redis.call('srem', KEYS[1], unpack(absent)) end`
 	h := newHarness(t)
-	for callCount, expected := range map[int]string{100: "_nil", 1000: "-ERR request reads and writes more..."} {
+	for callCount, expected := range map[int]string{100: "$nil", 1000: "-ERR request reads and writes more..."} {
 		h.expectReply(h.encodeEval(fmt.Sprintf(source, maxInlineHashFields, callCount)), expected)
 	}
 }
