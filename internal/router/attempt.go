@@ -11,11 +11,15 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // attemptTimeout is how long an attempt may take beyond its round trip and its BlockFor. It exceeds a commit across
 // the farthest regions, and leaves time for a probe and a second attempt within a client's deadline.
 const attemptTimeout = 800 * time.Millisecond
+
+// maxCommitSyncCount allows for the three syncs of a commit, each of which can wait for another.
+const maxCommitSyncCount = 6
 
 // attempt is one execution of an operation at one node.
 type attempt struct {
@@ -145,6 +149,9 @@ func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool
 		return false
 	}
 	sent.id, sent.timeoutAt = message.Id, r.loop.Now().Add(r.estimatePathRoundTrip(sent.path)+attemptTimeout+op.request.BlockFor)
+	if op.isWrite {
+		sent.timeoutAt = sent.timeoutAt.Add(r.computeSlowSyncDelay(sent.target))
+	}
 	if op.isWrite && r.isLargeWrite(op) {
 		sent.timeoutAt = sent.timeoutAt.Add(r.estimateWriteTransferTime(op, sent.path))
 	}
@@ -152,6 +159,12 @@ func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool
 	r.recordAttempt(sent)
 	r.scheduleCheck(op.state, sent.timeoutAt)
 	return true
+}
+
+// computeSlowSyncDelay returns how much longer than attemptTimeout the syncs of a commit can take at leader. A repeated write
+// is logged again, and its syncs would delay the first attempt.
+func (r *Router) computeSlowSyncDelay(leader topology.NodeID) time.Duration {
+	return max(maxCommitSyncCount*r.config.Liveness.FindSyncLatency(leader, r.loop.Now())-attemptTimeout, 0)
 }
 
 func (r *Router) estimatePathRoundTrip(via path) time.Duration {

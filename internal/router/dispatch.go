@@ -72,7 +72,7 @@ func (r *Router) sendWrites(state *shardState, leader path) {
 		return
 	}
 	r.updateIsolation()
-	r.shedWrites(state)
+	r.shedWrites(state, leader)
 	r.refuseLateWrites(state, leader)
 	for state.sentWriteCount < min(len(state.writes), maxSentWriteCount) {
 		op := state.writes[state.sentWriteCount]

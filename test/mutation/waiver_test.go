@@ -33,7 +33,10 @@ func init() {
 		{"damaged_log_tail", services + "TestDamageToLastSyncedWriteLosesNothing", oldValue, []patch{
 			{"replication/multiraft/acknowledgments.go", "h.config.Detector.HasStoredSequence(from)", "true"},
 		}},
-		{"deferred_vote", services + "TestRollbackOfOneVote", "takes a new node id", []patch{{"replication/multiraft/acknowledgments.go", "(isVote || ", "(!isVote && "}}},
+		{"deferred_vote", services + "TestRollbackOfOneVote", "takes a new node id", []patch{{"replication/replica/replica.go", "!r.leadership.isEstablished", "false"}}},
+		{"silent_winner", "TestWinnerIsSilentUntilItsTermIsDurable", "before its term was durable", []patch{
+			{"replication/replica/ready.go", "driver: r, ", "driver: r, isEstablished: true, "},
+		}},
 		{"joining_successor", services + "TestJoiningSuccessorAnswersPeerThatItsDiskLacks", "cannot prove", []patch{
 			{"replication/rollback/predecessor.go", "ListJoiningNodes()", "ListJoiningNodes()[:0]"},
 		}},

@@ -7,6 +7,8 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/replica"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
@@ -116,25 +118,59 @@ func measureSlowSyncFailover(t *testing.T, seed uint64, latency time.Duration) (
 
 func TestFailoverWithSlowSyncsRestoresWrites(t *testing.T) {
 	t.Parallel()
-	for latency, maxDelay := range map[time.Duration]time.Duration{260 * time.Millisecond: recoveryTimeout, 350 * time.Millisecond: 7500 * time.Millisecond} {
+	for _, latency := range []time.Duration{260 * time.Millisecond, 350 * time.Millisecond} {
 		times := measureSlowSyncFailover(t, 0, latency)
-		if times[0] > maxDelay || len(times) < 15 {
-			t.Errorf("with syncs of %v, writes succeeded at %v, expected at least 15, and the first within %v", latency, times, maxDelay)
+		if times[0] > recoveryTimeout || len(times) < 15 {
+			t.Errorf("with syncs of %v, writes succeeded at %v, expected at least 15, and the first within %v", latency, times, recoveryTimeout)
 		}
 	}
 }
 
 func TestFailoverWithSlowSyncsIsTimely(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "journal/bugs/replication/r18_slow_syncs_stop_writes.md", `first write succeeded after [5-7]\.`, func() error {
-		// About five seeds in six show the bug.
-		for seed := range uint64(10) {
-			if delay := measureSlowSyncFailover(t, seed, 350*time.Millisecond)[0]; delay > recoveryTimeout {
-				return fmt.Errorf("seed %d: the first write succeeded after %v, expected at most %v", seed, delay, recoveryTimeout)
-			}
-		}
-		return nil
+	if err := checkSlowSyncFailovers(t, 10, 350*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFailoverWithSlowerSyncsIsTimely(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "journal/bugs/replication/r18_slow_syncs_stop_writes.md", `first write succeeded after [5-9]\.`, func() error {
+		// At least one seed in six shows the bug.
+		return checkSlowSyncFailovers(t, 60, 400*time.Millisecond)
 	})
+}
+
+// checkSlowSyncFailovers returns an error for the first of seedCount seeds whose failover exceeds recoveryTimeout.
+func checkSlowSyncFailovers(t *testing.T, seedCount uint64, latency time.Duration) error {
+	for seed := range seedCount {
+		if delay := measureSlowSyncFailover(t, seed, latency)[0]; delay > recoveryTimeout {
+			return fmt.Errorf("seed %d: the first write succeeded after %v, expected at most %v", seed, delay, recoveryTimeout)
+		}
+	}
+	return nil
+}
+
+// The winner has both other votes while its own term is not durable. After a power cut, it could win that term with another log.
+func TestWinnerIsSilentUntilItsTermIsDurable(t *testing.T) {
+	const syncStall = 550 * time.Millisecond
+	f := startFixture(t, shortLinks)
+	f.dropCampaigns(f.a, f.c)
+	preVotes := f.drop(f.b, nil, hasKind(replica.Kind_KIND_PRE_VOTE))
+	f.restartAndJoin(f.a)
+	f.RunFor(2 * liveness.NodeLeaseDuration)
+	votes := f.record(nil, f.b, hasKind(replica.Kind_KIND_VOTE_RESPONSE))
+	leaderMessages := f.record(f.b, nil, func(message *replica.Message) bool { return message.Kind.IsFromLeader() })
+	responses := f.record(nil, f.b, hasKind(replica.Kind_KIND_PRE_VOTE_RESPONSE))
+	f.removeFilters(preVotes)
+	f.waitForCapture(responses)
+	f.b.StallQueue(eventloop.QueueLog, syncStall)
+	isExposed := f.RunUntil(syncStall-time.Millisecond, func() bool { return len(leaderMessages.captured) > 0 || f.readStatus(f.b).IsLeader })
+	f.require(len(votes.captured) == 2, "needless work: %d votes arrived during the candidate's sync, expected 2", len(votes.captured))
+	f.require(!isExposed, "the winner has acted as the leader before its term was durable")
+	f.restartKeeping(f.b, 0)
+	f.removeFilters(f.filters...)
+	f.expectRecovery(f.c)
 }
 
 // Between two stalls, the leader's disk finishes several batches at its usual speed.

@@ -11,8 +11,9 @@ import (
 // maxDeferredAckCount bounds the acknowledgments that wait for a stalled disk. Later ones are dropped.
 const maxDeferredAckCount = 1 << 17
 
-// deferredAck is an append response or a granted vote that waits until the sender's write sequence is durable here. If it
-// counted earlier, a crash would erase the only proof that a restored disk of the sender lacks that entry or vote.
+// deferredAck is an append response that waits until the sender's write sequence is durable here. If it counted earlier, a crash
+// would erase the only proof that a restored disk of the sender lacks that entry. A vote does not wait, because the winner
+// of an election stays unknown until the batch with its first entry has stored the sequences of its voters.
 type deferredAck struct {
 	from    topology.NodeID
 	message *replica.Message
@@ -29,14 +30,13 @@ func (h *Host) receiveMessage(from topology.NodeID, message *replica.Message) {
 	}
 }
 
-// mayCompleteQuorum reports whether message may commit an entry or elect a leader.
+// mayCompleteQuorum reports whether message may commit an entry.
 func (h *Host) mayCompleteQuorum(message *replica.Message) bool {
-	isVote := message.Kind == replica.Kind_KIND_VOTE_RESPONSE
-	if !isVote && message.Kind != replica.Kind_KIND_APPEND_RESPONSE || message.Reject {
+	if message.Kind != replica.Kind_KIND_APPEND_RESPONSE || message.Reject {
 		return false
 	}
 	g := h.groups[shard.ID(message.ShardId)]
-	return g != nil && (isVote || message.Index > g.CommitIndex())
+	return g != nil && message.Index > g.CommitIndex()
 }
 
 func (h *Host) dispatchDeferredAck(ack deferredAck) {

@@ -18,6 +18,10 @@ const (
 	// A node is busy for busyDuration after a sync that serves minBusyJobCount writes and acknowledgments.
 	minBusyJobCount = 32
 	busyDuration    = 100 * time.Millisecond
+	// From minGroupCommitLatency per sync, an idle log waits for further writes for 1/groupCommitDivisor of a sync. The elections
+	// of a failover start milliseconds apart, and each step of one would otherwise wait for a whole sync of another.
+	minGroupCommitLatency = 125 * time.Millisecond
+	groupCommitDivisor    = 32
 )
 
 // logJob is a replica's write, or its destruction if write is nil.
@@ -53,6 +57,8 @@ type logWriter struct {
 	deferredAcks []deferredAck
 	// measuredBytes is what the disk writes in targetLogBatchTime, or 0 before the first large batch.
 	measuredBytes int
+	// isIdle reports that nothing was queued when the last batch ended.
+	isIdle bool
 }
 
 func (h *Host) queueLogWrite(g *group, write *replica.LogWrite) {
@@ -89,7 +95,11 @@ func (w *logWriter) recordBatch(sizeBytes int, duration time.Duration) {
 
 func (h *Host) startLogWrite() {
 	w := &h.logWriter
-	if w.isBusy || len(w.queued) == 0 && len(w.deferredAcks) == 0 {
+	if w.isBusy {
+		return
+	}
+	wasIdle := w.isIdle
+	if w.isIdle = len(w.queued) == 0 && len(w.deferredAcks) == 0; w.isIdle || wasIdle && h.delayGroupCommit() {
 		return
 	}
 	jobs, sizeBytes := w.takeBatch()
@@ -132,6 +142,20 @@ func (h *Host) startLogWrite() {
 		h.dispatchRedundantAcks()
 		w.endBatch(jobs)
 	})
+}
+
+// delayGroupCommit reports whether the next batch waits for further writes.
+func (h *Host) delayGroupCommit() bool {
+	latency := h.config.Liveness.FindSyncLatency(h.config.Self.ID, h.env.Now)
+	if latency < minGroupCommitLatency {
+		return false
+	}
+	h.logWriter.isBusy = true
+	h.config.Loop.NewTimer(func() {
+		h.logWriter.isBusy = false
+		h.scheduleFlush()
+	}).Reset(latency / groupCommitDivisor)
+	return true
 }
 
 func (h *Host) finishLogJobs(jobs []logJob) {

@@ -51,6 +51,9 @@ type leadership struct {
 	driver driver
 	// firstIndex is the leader's first entry of its term.
 	firstIndex uint64
+	// isEstablished reports that this entry is durable, and with it the term and the write sequences of the voters. Until then, the
+	// leader sends nothing to its followers and is not reported, so that after a crash the election has had no effect (rule 21).
+	isEstablished bool
 	// changeIndex is the last entry that may change the members or the settings.
 	changeIndex uint64
 	// abandonedIndex is the last entry whose proposal timed out.
@@ -144,10 +147,21 @@ func (l *leadership) extendFirstAppend() {
 	}
 }
 
+// recordDurableEntries establishes the leadership if entries end with one of its term.
+func (l *leadership) recordDurableEntries(entries []*raftpb.Entry) {
+	if !l.isEstablished && len(entries) > 0 && entries[len(entries)-1].GetTerm() == l.term {
+		l.isEstablished = true
+		l.leases.inviteListedCaches()
+	}
+}
+
 func (l *leadership) process() {
-	if !l.isSuspended || l.hasResponsiveQuorum() {
+	switch {
+	case !l.isEstablished:
+		l.driver.proposeQueued()
+	case !l.isSuspended || l.hasResponsiveQuorum():
 		l.replicateLog()
-	} else {
+	default:
 		l.closeSubscriptions(func(*subscription) bool { return true }, false)
 		l.leases.grantor.Revoke(l.leases, lease.ReadGrant, isCache)
 	}
@@ -312,6 +326,9 @@ func (l *leadership) sendHeartbeat(peer *peerState) {
 }
 
 func (l *leadership) sendToFollower(peer *peerState, message *Message) {
+	if !l.isEstablished {
+		return
+	}
 	peer.follower.lastSent, peer.follower.needsContact = l.env.Now, false
 	if len(message.Entries) > 0 {
 		peer.follower.sentIndex = message.Index + uint64(len(message.Entries))

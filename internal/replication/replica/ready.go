@@ -116,9 +116,16 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 		write.responses = joinMessages(write.responses, message.Responses)
 	case raftpb.MsgStorageApply:
 		// The replica has these entries already. FinishApply reports when they are applied.
-	case raftpb.MsgVote, raftpb.MsgApp:
-		// These wait for the sync. A candidate that won with an unsynced term could crash, and then lead the same term
-		// with another log. And a follower that has an entry must know a write sequence of the leader that covers it.
+	case raftpb.MsgVote:
+		// The candidate's term is synced beside the votes, since it cannot use them before it is established. The request must
+		// describe a durable log, because a vote can outlast a crash. A handoff waits, so that a stalled disk deposes no leader.
+		if r.io.pendingWriteCount > 0 || len(write.Entries) > 0 || len(message.Context) > 0 {
+			write.responses = append(write.responses, message)
+		} else {
+			r.sendRaft(message)
+		}
+	case raftpb.MsgApp:
+		// It waits for the sync, because a follower that has an entry must know a write sequence of the leader that covers it.
 		if r.leadership == nil || !r.leadership.canOmit(message) {
 			write.responses = append(write.responses, message)
 			if peer := r.findPeer(message.GetTo()); peer != nil && peer.follower != nil {
@@ -210,6 +217,9 @@ func (r *Replica) FinishLogWrite(write *LogWrite) {
 	}
 	r.log.Append(write.Entries)
 	if !r.IsRemoved() {
+		if r.leadership != nil {
+			r.leadership.recordDurableEntries(write.Entries)
+		}
 		r.deliverResponses(write.responses)
 		r.drainReady()
 	}
@@ -305,7 +315,6 @@ func (r *Replica) beginLeadership() {
 	for _, peer := range r.peers {
 		peer.follower, peer.noGrantUntil = r.leadership.allocateFollower(), 0
 	}
-	r.leases.inviteListedCaches()
 	r.leadership.lastTimestampMs = r.state.TimestampMs
 	for _, entry := range r.unapplied {
 		r.leadership.lastTimestampMs = entry.command.advanceTimestamp(r.leadership.lastTimestampMs)

@@ -138,7 +138,7 @@ func (r *Replica) Status() shard.Status {
 	return shard.Status{
 		Config: r.state.Config, Term: r.term, CommitIndex: r.commit, AppliedIndex: r.state.Index, UserBytes: r.state.UserBytes,
 		DeletionCount: r.state.DeletionCount, DeletedKeyBytes: r.state.DeletedKeyBytes, HasRecordSum: r.state.HasRecordSum, HasWorkBacklog: r.hasWorkBacklog(),
-		Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.IsRemoved() && !r.IsSuspendedLeader(),
+		Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.IsRemoved() && !r.isUnreportedLeader(),
 		HasLease: r.leases.hasLease(), IsChanging: r.isChanging(), IsFailover: r.election.isFailover, Predecessor: r.election.findPredecessorNode(),
 	}
 }
@@ -185,12 +185,16 @@ func (r *Replica) takeOutput() *Output {
 	return output
 }
 
+func (r *Replica) isUnreportedLeader() bool {
+	return r.IsSuspendedLeader() || r.leadership != nil && !r.leadership.isEstablished
+}
+
 func (r *Replica) findLeaderNode() topology.NodeID {
 	leader := r.leader
 	if leader == raft.None && r.env.Now < r.election.successorUntil {
 		leader = r.vote
 	}
-	if r.IsRemoved() || r.IsSuspendedLeader() {
+	if r.IsRemoved() || r.isUnreportedLeader() {
 		return 0
 	}
 	if leader == r.id {

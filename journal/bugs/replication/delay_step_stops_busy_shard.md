@@ -17,6 +17,9 @@ was still falling behind after 45 s. On real processes, `50749f6` had a gap of 9
 **Fix.** A leader holds writes while every quorum includes a paused follower. Rounds compare with the shortest round trip since the interruption, and so does the node's window if that has varied by at most an eighth, unless its link is configured as slow.
 A turn rounds its budget up. The gap is now 0.5 s, in virtual time and on real processes.
 
+**A later fix.** With a round trip of 870 ms, one seed in 16 still had a gap of 1.8 s. The router retried congested writes that had 1.25 s left, and the leader's queue and the commit took 1.4 s, so they filled the window and missed their deadline.
+A retry now needs 650 ms more than the round trip to the leader, or to its nearest member, if that is longer. The longest gap of those seeds is 0.9 s.
+
 **Test.** `TestBusyShardKeepsWritingAfterADelayIncrease` and `TestNodeWindowDoesNotTakeALongerPathForAQueue` failed before the fix.
 
 **Failed attempt.** Without the bound on that variation, the window accepted a flood's own queue, and `TestCreationKeepsItsRateAtPeak` failed.

@@ -11,17 +11,27 @@ Status: partly fixed
 **Fix.** From 125 ms per sync, the detector's batches wait for those of the log, which carry its changes. Its periodic one waits until the disk has been idle for three syncs, and comes at least every 1.5 s. A batch that stores nothing is not synced.
 The limits for a [slow leader](slow_disk_leader_keeps_role.md) had included the wait for the detector. They are now 200 ms for 2 s, and 125 ms for a campaign or a handoff.
 
-**Result.** On real processes, the first write succeeds after 5.4 s. In 61 schedules in virtual time:
+That left 5.2 to 5.4 s on real processes, because the election and the first commit took six syncs in sequence, and other batches came between them. Four further changes remove that:
 
-| Syncs | First write | Writes of two clients in 20 s |
+1. The router allows a forwarded write six of the leader's syncs before it repeats it. The repeats had been logged too, and kept both disks busy.
+2. A vote counts at once. The batch with the winner's first entry stores the voters' write sequences, and until then the winner sends nothing to its followers and is not reported. So a crash leaves no trace of an election whose votes a rollback could hide.
+3. A candidate whose log is durable sends its vote requests while it syncs its term. The same rule keeps it from leading in a term that it could forget. A handoff still waits for the sync.
+4. From 125 ms per sync, an idle log waits a 32nd of a sync for further writes. The catalog's election began 2 ms after the shard's, and each step of one had waited for a whole sync of the other.
+
+**Result.** On real processes, the first write succeeds after 3.7 s (one run). With syncs of 0.35 s, in 60 schedules in virtual time:
+
+| Changes | First write | Schedules above 5 s |
 | --- | --- | --- |
-| 0.26 s | 3.1 to 4.6 s | about 30 |
-| 0.35 s | 3.7 to 5.9 s, and once 7.2 s | about 22 |
+| None of the four | 3.8 to 7.3 s | 51 |
+| 1 | 3.6 to 5.4 s | 44 |
+| 1 and 2 | 3.6 to 5.3 s | 21 |
+| 1 to 3 | 3.3 to 5.2 s | 10 |
+| All | 3.0 to 3.8 s | 0 |
 
-With only the detector's change, 0.35 s gave 5.1 to 7.0 s in 11 schedules.
+**Remaining.** With syncs of 0.4 and 0.45 s, at least a sixth of the schedules take 5.7 to 7.4 s. A write needs three syncs, each of which can wait for another batch, so it can miss its deadline of 1.8 s even without a failover.
 
-**Remaining.** The node lease, the election and the first commit take 1.5 s and six syncs, or 3.7 s. A write that began over 1.8 s before that fails, and its retry needs three more syncs. Other shards' batches and the closing of the failed node's contact can each add one. From about 0.45 s per sync, writes would miss their deadline even without a failover (reasoned).
+**Test.** `TestFailoverWithSlowSyncsRestoresWrites` and `TestFailoverWithSlowSyncsIsTimely` failed before their fixes. `TestWinnerIsSilentUntilItsTermIsDurable` and `TestRollbackOfOneVote` fail without the rule of the second change.
+`TestFailoverWithSlowerSyncsIsTimely` is expected to fail.
 
-**Test.** `TestFailoverWithSlowSyncsRestoresWrites` failed before the fix. `TestFailoverWithSlowSyncsIsTimely` is expected to fail.
-
-**Cost.** Reasoned: peers learn the sequence of an idle node with such a disk every 1.5 s instead of after every sync. The sequences that cover acknowledgments and votes are stored as before.
+**Cost.** Reasoned: peers learn the sequence of an idle node with such a disk every 1.5 s instead of after every sync. A write waits up to 3% longer for such a disk, and a lost one is repeated later.
+A candidate whose disk stalls just as it campaigns now takes the votes of that term, so another voter waits for the election timeout. No lease's duration has changed.
