@@ -1,11 +1,13 @@
 package server_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"sunkv/internal/redis/server"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/resptest"
 )
 
@@ -30,6 +32,26 @@ func TestRepeatedPollMissesNoEntry(t *testing.T) {
 			client.Expect(poll, test.expected)
 		})
 	}
+}
+
+// The commands are those of TestRepeatedPollMissesNoEntry, which expects the opposite reply.
+func TestSecondCallerOfAPollingLoopStartsAtItsCall(t *testing.T) {
+	const poll = "XREAD BLOCK 5000 COUNT 100 STREAMS s $"
+	var reply resptest.Reply
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		client := s.dial("ioredis")
+		client.Expect(poll, "_nil")
+		s.dial("").Expect("XADD s 1-0 f v", `"1-0"`)
+		client.Send(poll)
+		reply = client.Receive()
+	})
+	knownbug.ExpectFailure(t, "journal/bugs/blocking-reads/r47_xread_returns_entry_from_before_call.md", `precedes the call`, func() error {
+		if !reply.Matches("_nil") {
+			return fmt.Errorf("the entry in %v precedes the call", reply)
+		}
+		return nil
+	})
 }
 
 func TestRoomWithBracesReachesThePatternOfItsNamespace(t *testing.T) {
