@@ -88,6 +88,7 @@
 - [A restore of one shard deleted the lease of a failed restore](backup/inspection_deletes_lease_of_failed_restore.md)
 - [`restore --as` made a concurrent backup incomplete](backup/inspection_makes_backup_incomplete.md)
 - [A trailing slash in the URL left regional layers forever](backup/keep_leaks_restricted_layers_after_other_url.md)
+- [A restore failed if its coordinator lacked the key](backup/keyless_coordinator_fails_restore.md)
 - [An error with the status 200 ended a listing](backup/listing_error_with_status_200_restores_old_backup.md)
 - [A backup with a manifest above 1 GiB would have been complete and unreadable](backup/oversized_manifest_is_complete.md)
 - [An oversized reply of ONCE broke the backups of its shard](backup/oversized_once_reply_breaks_backup.md)
@@ -126,6 +127,7 @@
 - [No backup started while `--keep` verified one](backup/retention_verification_blocks_backups.md)
 - [The verification before a deletion slowed a restore](backup/retention_verification_throttles_restore.md)
 - [A rollback of all disks resumed a canceled restore](backup/rollback_of_all_disks_resumes_restore.md)
+- [A rollback of all disks resumed a canceled retention](backup/rollback_of_all_disks_resumes_retention.md)
 - [The S3 client made five wrong assumptions about the service](backup/s3_client_misreads_service.md)
 - [A salvage under writes overflowed a node's stack](backup/salvage_crashes_node.md)
 - [A salvage from a lagging voter omitted a restriction](backup/salvage_ignores_restriction.md)
@@ -217,6 +219,7 @@
 - [A blocked read kept the memory of its watched keys](clients/blocked_read_with_watch_keeps_buffer_budget.md)
 - [BullMQ fails every job once removeOnComplete meets 20,000 surplus jobs](clients/bullmq_completion_exceeds_script_limit.md)
 - [BullMQ stores successful jobs as failed after a short partition](clients/bullmq_fails_successful_jobs_in_partition.md)
+- [A planned restart makes BullMQ store successful jobs as failed](clients/bullmq_fails_successful_jobs_in_planned_restart.md)
 - [A Celery chord never finished if a task returned 1 KB](clients/celery_chord_hangs_on_result_above_one_kib.md)
 - [With the guide's Celery backend, a group's get() fails in an outage](clients/celery_group_get_fails_in_outage.md)
 - [A Celery task with a result above 2 MiB stays PENDING forever](clients/celery_loses_result_above_two_mib.md)
@@ -397,6 +400,7 @@
 - [Unread replies of pipelined pops exceed the memory limit](commands/pipelined_pops_exceed_memory_limit.md)
 - [A planned stop loses the elements of pipelined pops](commands/planned_stop_loses_pipelined_pops.md)
 - [A slow commit loses large pops that follow small ones](commands/polled_queue_loses_large_pops.md)
+- [Some forms of a pop are not detected, and lose their element](commands/pop_forms_lose_elements.md)
 - [Pops lose elements whose replies miss the deadline](commands/r33_blocking_pop_loses_elements_without_fault.md)
 - [A stream that one block created twice repeated its generated id](commands/r46_recreated_stream_repeats_id.md)
 - [A recreated stream started below the ids that a script had generated](commands/recreated_stream_starts_below_script_ids.md)
@@ -422,6 +426,7 @@
 - [A follower with a full disk never rejoined its quorum](disk-space/full_follower_never_rejoins_quorum.md)
 - [A follower with a full disk refused its quorum beside a cut link](disk-space/full_follower_refuses_quorum_across_cut_link.md)
 - [Each handoff admitted writes beyond the size limit](disk-space/handoff_admits_writes_beyond_size_limit.md)
+- [An idle store could keep the space of a deleted range](disk-space/idle_store_keeps_deleted_range.md)
 - [A large import filled the disk](disk-space/import_passes_disk_reserve.md)
 - [The write-ahead log alone used up the disk reserve](disk-space/log_alone_exhausts_disk_reserve.md)
 - [Bursts of maintenance filled the disks](disk-space/maintenance_bursts_fill_disk.md)
@@ -566,6 +571,7 @@
 - [A message just after an unconfirmed subscription is missed](pubsub/channels_pubsub_misses_message_after_join.md)
 - [Commands overtook an earlier SUBSCRIBE](pubsub/commands_overtake_subscribe.md)
 - [A restarted node confirmed a subscription that got no messages](pubsub/confirmed_subscription_misses_messages_after_restart.md)
+- [A relay's crash loses the messages that it has acknowledged](pubsub/crashed_relay_loses_acknowledged_messages.md)
 - [A cut link lost the messages of a third region](pubsub/cut_link_loses_messages_of_third_region.md)
 - [A cut link within a region loses published messages](pubsub/cut_link_within_region_loses_messages.md)
 - [Four cut links lost the messages on the fifth](pubsub/four_cut_links_lose_messages_on_intact_link.md)
@@ -575,9 +581,11 @@
 - [A long burst of writes and messages was held for over 4.5 s](pubsub/long_publish_burst_exceeds_hold_limit.md)
 - [A node with many subscriptions stopped when another node restarted](pubsub/many_subscriptions_block_event_loop.md)
 - [A pipelined PUBLISH is delivered before the write that it announces](pubsub/message_precedes_delayed_write.md)
+- [Other clients' buffers disconnect a subscriber that reads](pubsub/other_clients_disconnect_reading_subscriber.md)
 - [A paused node published an outdated message](pubsub/paused_node_publishes_outdated_message.md)
 - [A peer's failure put a node with many subscriptions into a livelock](pubsub/peer_restart_stalls_subscriber_node.md)
 - [A pipelined PUBLISH made later writes fail](pubsub/pipelined_publish_fails_later_writes.md)
+- [A planned stop loses the messages that wait for a slow link](pubsub/planned_stop_loses_message_backlog.md)
 - [A connection that publishes and unsubscribes gets ever later replies](pubsub/publish_and_unsubscribe_delay_connection_without_bound.md)
 - [PUBLISH discarded accepted messages on a slow link](pubsub/publish_drops_accepted_messages_on_slow_link.md)
 - [PUBLISH counted a subscriber that had just left](pubsub/publish_overtakes_unsubscribe.md)
@@ -678,6 +686,7 @@
 
 - [Accept-loss was advised for running nodes](rollback/accept_loss_advised_for_running_nodes.md)
 - [`accept-loss` at a replacement node denied the silent peer](rollback/accept_loss_at_replacement_denies_silent_peer.md)
+- [Accept-loss gave up a node that others still heard](rollback/accept_loss_gives_up_running_node.md)
 - [An accepted loss hid an intact shard](rollback/accept_loss_hides_intact_shard.md)
 - [A batched start ignored a relayed position](rollback/batched_start_ignores_relayed_position.md)
 - [A closed contact dropped a delayed leader's release](rollback/closed_contact_drops_release.md)
@@ -741,6 +750,7 @@
 - [Other clients' requests changed the shard of a script without keys](scripts/earlier_request_changes_shard_of_script.md)
 - [A block of 90 KB was refused as over 4 MiB](scripts/evalsha_block_counts_source_of_each_call.md)
 - [EVALSHA ran without cluster time, so two clients held one lock](scripts/evalsha_ignores_missing_cluster_time.md)
+- [A loop over inherited fields stops its shard for 14 s](scripts/index_chain_in_script_stalls_shard.md)
 - [Pipelined scripts filled the disks of all replicas](scripts/pipelined_scripts_fill_all_disks.md)
 - [Before finalizing, a block ran a script that EVAL refused](scripts/refused_script_runs_in_block_before_finalize.md)
 - [A short script with score ranges stops its shard for 18 s](scripts/score_ranges_in_script_stall_shard.md)
@@ -751,6 +761,7 @@
 - [A pipeline of scripts for missing shards exhausted a node's memory](scripts/scripts_for_missing_shards_exhaust_memory.md)
 - [A script of 100 bytes stopped its shard for minutes in the compiler](scripts/short_script_stalls_shard_in_compiler.md)
 - [SRANDMEMBER returned the same member to every call of a writing script](scripts/srandmember_in_script_is_constant.md)
+- [table.remove moves keys beyond the sequence, without a charge](scripts/table_remove_moves_distant_indexes.md)
 - [A while loop jumped to earlier statements](scripts/while_loop_repeats_earlier_statements.md)
 
 ### security
