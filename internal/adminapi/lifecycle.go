@@ -135,7 +135,7 @@ type ClusterPlan struct {
 	// ReplacedNodes run on another data directory than one that some node waits for.
 	ReplacedNodes []string    `json:"replaced_nodes"`
 	Catalog       CatalogPlan `json:"catalog"`
-	// ShardNames lists the shards that some node holds and none leads.
+	// ShardNames lists the shards that no node leads, and that some node holds or an audit of the catalog has found missing.
 	ShardNames []string `json:"shard_names"`
 	// CatalogWait describes a rollback wait that blocks the responding quorum of a catalog shard, if there is one.
 	CatalogWait string `json:"catalog_wait,omitempty"`

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"sunkv/internal/adminapi"
@@ -61,6 +62,16 @@ func (c *Catalog) StartAudits(network peer.Network, host shard.Host) {
 func (c *Catalog) CountMissingShards() (count int, name string) {
 	shards := c.sumAudits(false)
 	return shards.Count, shards.Name
+}
+
+// ListMissingShards returns the names of the shards that CountMissingShards and DescribeUnreachableShards count.
+func (c *Catalog) ListMissingShards() (names [][]byte) {
+	for _, position := range slices.Sorted(maps.Keys(c.auditResults)) {
+		for _, name := range c.auditResults[position].missing {
+			names = append(names, []byte(name))
+		}
+	}
+	return names
 }
 
 // DescribeUnreachableShards is CountMissingShards for the shards that may still have a voter on a silent node.

@@ -384,8 +384,10 @@ type ShardList struct {
 	// The shard id of each of its retained copies, and the copy's index in names. Such a copy keeps the name from before a rename.
 	CopyIds         []uint64 `protobuf:"fixed64,7,rep,packed,name=copy_ids,json=copyIds,proto3" json:"copy_ids,omitempty"`
 	CopyNameIndexes []uint32 `protobuf:"varint,8,rep,packed,name=copy_name_indexes,json=copyNameIndexes,proto3" json:"copy_name_indexes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The shards without a voter among the catalog records that it leads.
+	MissingNames  [][]byte `protobuf:"bytes,9,rep,name=missing_names,json=missingNames,proto3" json:"missing_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardList) Reset() {
@@ -474,6 +476,13 @@ func (x *ShardList) GetCopyNameIndexes() []uint32 {
 	return nil
 }
 
+func (x *ShardList) GetMissingNames() [][]byte {
+	if x != nil {
+		return x.MissingNames
+	}
+	return nil
+}
+
 var File_internal_control_inventory_inventory_proto protoreflect.FileDescriptor
 
 const file_internal_control_inventory_inventory_proto_rawDesc = "" +
@@ -517,7 +526,7 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\x17copy_quarantine_version\x18\x1f \x01(\x04R\x15copyQuarantineVersion\x12)\n" +
 	"\x10copy_incarnation\x182 \x01(\x04R\x0fcopyIncarnation\x12&\n" +
 	"\x0fhas_drop_notice\x183 \x01(\bR\rhasDropNotice\x12D\n" +
-	"\x12announced_settings\x184 \x01(\v2\x15.sunkv.shard.SettingsR\x11announcedSettings\"\xb1\x02\n" +
+	"\x12announced_settings\x184 \x01(\v2\x15.sunkv.shard.SettingsR\x11announcedSettings\"\xd6\x02\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +
@@ -526,7 +535,8 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\x11leaderless_shards\x18\x05 \x03(\v2\x13.sunkv.shard.ConfigR\x10leaderlessShards\x12\x17\n" +
 	"\aled_ids\x18\x06 \x03(\x06R\x06ledIds\x12\x19\n" +
 	"\bcopy_ids\x18\a \x03(\x06R\acopyIds\x12*\n" +
-	"\x11copy_name_indexes\x18\b \x03(\rR\x0fcopyNameIndexesB\"Z sunkv/internal/control/inventoryb\x06proto3"
+	"\x11copy_name_indexes\x18\b \x03(\rR\x0fcopyNameIndexes\x12#\n" +
+	"\rmissing_names\x18\t \x03(\fR\fmissingNamesB\"Z sunkv/internal/control/inventoryb\x06proto3"
 
 var (
 	file_internal_control_inventory_inventory_proto_rawDescOnce sync.Once

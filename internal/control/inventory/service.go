@@ -53,6 +53,8 @@ type Config struct {
 	Membership Membership
 	Staging    *staging.Service
 	Notices    *noticelog.Log
+	// ListMissingShards returns the shards without a voter among the catalog records that this node leads.
+	ListMissingShards func() [][]byte
 	// FindUnlistedNodes yields the running nodes that Topology.Nodes leaves out.
 	FindUnlistedNodes func(done func([]topology.Node))
 }

@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/replication/rollback"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -60,4 +62,21 @@ func TestRecoverIfLostReportsRollbackWaitOfRecoveredShard(t *testing.T) {
 	f.RunFor(15 * time.Second)
 	_, err := f.newOperator("tokyo").RecoverIfLost(adminapi.RecoverIfLost{Name: "s", IsForced: true})
 	f.requireError(err, operation.ErrConflict, "`sunkv node accept-loss mumbai-1`")
+}
+
+func TestClusterPlanListsShardWithoutAnyCopy(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{EnablePlanner: true, Settings: `{"policy": "static"}`})
+	f.createOutlyingShard("s")
+	f.runUntilServed("frankfurt", "SET", "{s}key", lastValue)
+	for _, region := range []string{"frankfurt", "mumbai", "virginia"} {
+		f.Node(region).Engine = memstore.New()
+		f.Restart(f.Node(region))
+	}
+	f.RunFor(time.Minute)
+	plan, err := f.newOperator("tokyo").PlanClusterRecovery()
+	if err != nil || !slices.Equal(plan.ShardNames, []string{"s"}) {
+		t.Fatalf("PlanClusterRecovery = %+v, %v, expected the shard s", plan, err)
+	}
+	_, err = f.newOperator("tokyo").RecoverIfLost(adminapi.RecoverIfLost{Name: "s", IsForced: true})
+	f.requireError(err, operation.ErrConflict, "--force")
 }

@@ -60,7 +60,7 @@ func (o *Operator) addAffectedShards(collected *catalogInventory, plan *adminapi
 		for _, id := range list.LedIds {
 			isLed[id] = true
 		}
-		for _, name := range slices.Concat(list.Names, list.FencedNames) {
+		for _, name := range slices.Concat(list.Names, list.FencedNames, list.MissingNames) {
 			if !isServing[string(name)] {
 				isServing[string(name)] = topology.IsSystemShard(string(name))
 			}
