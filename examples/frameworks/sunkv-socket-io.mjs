@@ -1,4 +1,5 @@
 // Socket.IO's Redis Streams adapter with a connection state recovery that works between regions. See docs/guide/frameworks.md.
+import { randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { deserialize, serialize } from 'node:v8';
 import { createAdapter } from '@socket.io/redis-streams-adapter';
@@ -22,15 +23,33 @@ async function readLastID(client, streamName) {
   return '$';
 }
 
-/** Makes the library read from an id that precedes its first XADD. It would read from $, and skip the entries that are added during a reconnect. */
+/** Returns a function that removes the fields of each repeated entry from a reply of XREAD, so that the library skips it. */
+function createRepeatFilter() {
+  const lastSequences = new Map();
+  return (reply) => {
+    for (const entry of reply?.[0][1] ?? []) {
+      const [fieldName, writerID, , sequence] = entry[1].slice(-4);
+      if (fieldName !== 'writer') continue;
+      if (Number(sequence) <= lastSequences.get(writerID)) entry[1] = [];
+      else lastSequences.set(writerID, Number(sequence));
+    }
+    return reply;
+  };
+}
+
+/**
+ * Makes the library read from an id that precedes its first XADD. It would read from $, and skip the entries that are added during a reconnect.
+ * Also numbers the entries, because ioredis resends an unanswered XADD after a reconnect.
+ */
 function wrapClient(client) {
-  const startIDs = new Map();
+  const startIDs = new Map(), writerID = randomUUID();
+  let sequence = 0;
   const getStartID = (streamName) => startIDs.get(streamName) ?? startIDs.set(streamName, readLastID(client, streamName)).get(streamName);
   const overrides = {
-    xadd: (words) => getStartID(words[0]).then(() => client.xadd(words)),
+    xadd: (words) => getStartID(words[0]).then(() => client.xadd([...words, 'writer', writerID, 'sequence', ++sequence])),
     duplicate() {
-      const reader = client.duplicate(), xread = reader.xread.bind(reader);
-      reader.xread = async (...words) => xread(...words.slice(0, -1), words.at(-1) === '$' ? await getStartID(words.at(-2)) : words.at(-1));
+      const reader = client.duplicate(), xread = reader.xread.bind(reader), removeRepeats = createRepeatFilter();
+      reader.xread = async (...words) => xread(...words.slice(0, -1), words.at(-1) === '$' ? await getStartID(words.at(-2)) : words.at(-1)).then(removeRepeats);
       return reader;
     },
   };

@@ -95,3 +95,17 @@ func TestSnapshotRecipeHasConstantCost(t *testing.T) {
 	writer.Expect("PERSIST {w42}doc:7:snapshot:b81f", ":0")
 	writer.Expect("EXPIRE {w42}doc:7:snapshot:3a9c 61 GT", ":1")
 }
+
+func TestBullMQFailsNoJobInAnOutageBeyondTheDeadline(t *testing.T) {
+	t.Parallel()
+	const name = "bullmq-outage.mjs"
+	interpreter := requireInterpreter(t, name, "bullmq")
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions})
+	runScriptDuring(t, func() {
+		fault := devcluster.Fault{Action: "partition", Target: "frankfurt", Duration: 8 * time.Second}
+		if err := cluster.StartFault(fault); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(fault.Duration + 2*time.Second)
+	}, interpreter, filepath.Join(copyChecks(t), name), listAddresses(cluster, "tokyo")[0], listAddresses(cluster, "frankfurt")[0])
+}

@@ -52,6 +52,11 @@ runCheck(async () => {
   await waitUntil('the last message', () => [witness, ...recovered].every(({ messages }) => messages.includes('last')));
   const listMessages = ({ messages }) => messages.slice(0, messages.indexOf('last'));
   recovered.forEach((user) => assert.deepEqual(listMessages(user), listMessages(witness)));
+  for (const serverIndex of [0, 1]) {
+    const numbers = listMessages(witness).filter((number) => number % 2 === serverIndex);
+    const index = numbers.findIndex((number, index) => number <= numbers[index - 1]);
+    assert(index < 0, `broadcast ${numbers[index]} arrived after ${numbers[index - 1]}`);
+  }
   assert(recovered.length > USER_COUNT / 2, `only ${recovered.length} of ${USER_COUNT} users recovered`);
   assert(new Set(witness.messages).size > sentCount * 0.8, `only ${new Set(witness.messages).size} of ${sentCount} broadcasts arrived`);
   const medianMs = (await reconnects).sort((first, second) => first - second)[USER_COUNT / 2];
