@@ -181,13 +181,16 @@
 - [A backup omitted a shard that a damaged catalog replica had lost](checksums/backup_omits_shards_of_damaged_catalog.md)
 - [A backup could open a state that had just read damage](checksums/backup_snapshot_ignores_read_damage.md)
 - [A catch-up gave a damaged replica a second vote](checksums/catch_up_copies_damage.md)
+- [A record with a changed header was served as a missing key](checksums/changed_header_reads_as_missing_key.md)
 - [One changed bit in a record's index made a resumed cache serve an overwritten value](checksums/changed_index_makes_cache_stale.md)
 - [A check repairs nothing across a cut link](checksums/check_cannot_quarantine_across_cut_link.md)
 - [A check reported "equal" beside a damaged learner that it had not reached](checksums/check_ignores_silent_quarantined_learner.md)
 - [A repeated check forgot which replica was confirmed](checksums/check_quarantines_confirmed_voter.md)
+- [Unrelated damage hid the conflict between an archive and its shard](checksums/damaged_archive_hides_conflict.md)
 - [Damage in an archive or in the leader stopped a shard with intact replicas](checksums/damaged_archive_stops_intact_shard.md)
 - [A damaged learner stopped three intact voters](checksums/damaged_learner_stops_intact_voters.md)
 - [A write that read a damaged record crashed its node at every start](checksums/damaged_record_crashes_node_forever.md)
+- [A damaged voter verified a learner against two quarantined voters](checksums/damaged_sole_voter_verifies_learner.md)
 - [A delta spread the effect of a damaged record](checksums/delta_spreads_derived_damage.md)
 - [A failure just after a move left a shard unverified forever](checksums/failure_after_move_disables_rebuild.md)
 - [An interrupted check could not be repeated](checksums/interrupted_check_cannot_be_repeated.md)
@@ -218,6 +221,7 @@
 
 - [A blocked read kept the memory of its watched keys](clients/blocked_read_with_watch_keeps_buffer_budget.md)
 - [BullMQ fails every job once removeOnComplete meets 20,000 surplus jobs](clients/bullmq_completion_exceeds_script_limit.md)
+- [BullMQ stored successful jobs as failed after an outage of over 4.5 s](clients/bullmq_fails_successful_jobs_after_longer_outage.md)
 - [BullMQ stores successful jobs as failed after a short partition](clients/bullmq_fails_successful_jobs_in_partition.md)
 - [A planned restart makes BullMQ store successful jobs as failed](clients/bullmq_fails_successful_jobs_in_planned_restart.md)
 - [A Celery chord never finished if a task returned 1 KB](clients/celery_chord_hangs_on_result_above_one_kib.md)
@@ -348,6 +352,7 @@
 - [The guide's Socket.IO adapter recovers a client across trimmed broadcasts](clients/socket_io_recovers_across_trimmed_gap.md)
 - [Socket.IO reports a connection as recovered, although it has lost broadcasts](clients/socket_io_recovery_loses_broadcasts.md)
 - [A Socket.IO client needs 25 to 41 s to reconnect while another region broadcasts](clients/socket_io_recovery_stalls_beside_broadcasts.md)
+- [Socket.IO repeated broadcasts after a node's crash](clients/socket_io_repeats_broadcasts_after_crash.md)
 - [A Socket.IO server exited during a failover](clients/socket_io_server_exits_in_failover.md)
 - [Socket.IO's Redis Streams adapter loses broadcasts](clients/socket_io_streams_adapter_loses_broadcasts.md)
 - [Socket.IO's Streams adapter missed its first broadcast](clients/socket_io_streams_adapter_loses_first_broadcast.md)
@@ -627,6 +632,7 @@
 - [A removed node exited with the only intact archive](recovery/node_remove_discards_archive.md)
 - [Parallel recoveries exhausted a disk](recovery/parallel_recovery_exhausts_disk.md)
 - [`/readyz` released the source of an unfinished recovery](recovery/readyz_releases_recovery_source.md)
+- [`recover` found nothing to do for a shard that had lost all its copies](recovery/recover_denies_missing_shards.md)
 - [`sunkv recover` discarded the orphan of an unnamed voter](recovery/recover_discards_orphan_of_unnamed_voter.md)
 - [The refusal of `shard recover --archive` gave wrong advice](recovery/recover_from_archive_gives_wrong_advice.md)
 - [Recovery missed nodes that had asked another member to join](recovery/recover_misses_joining_nodes.md)
