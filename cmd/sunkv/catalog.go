@@ -70,6 +70,13 @@ func recoverCatalog(command *cobra.Command, client *adminapi.Client, plan *admin
 	} else if err != nil {
 		return fmt.Errorf("the recovery is incomplete, and running it again continues it: %w", err)
 	}
+	if plan.ReservedNameCount > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "Only a backup knows of %s, which sunkv shard list shows as reserved: start the silent nodes, or run sunkv restore.\n",
+			english.Plural(plan.ReservedNameCount, "shard", ""))
+	}
+	if plan.BackupError != "" {
+		fmt.Fprintf(command.ErrOrStderr(), "Shards of which only a backup knows may read as empty until sunkv restore, because a backup is unreadable: %s\n", plan.BackupError)
+	}
 	return nil
 }
 

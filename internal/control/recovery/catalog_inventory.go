@@ -22,6 +22,7 @@ type catalogInventory struct {
 	lostShards             []lostSystemShard
 	// leaderlessShards have a responding quorum, but no lease holder.
 	leaderlessShards []leaderlessSystemShard
+	reserver         nameReserver
 }
 
 type leaderlessSystemShard struct {
@@ -46,6 +47,7 @@ func (v *catalogInventory) isResponding(id topology.NodeID) bool {
 
 func (v *catalogInventory) describe() adminapi.CatalogPlan {
 	plan := adminapi.CatalogPlan{Shards: []adminapi.LostCatalogShard{}, SilentNodes: inventory.ListNodeNames(v.silent), JoiningNodes: inventory.ListNodeNames(v.joining)}
+	plan.ReservedNameCount, plan.BackupError = v.reserver.reservedCount, v.reserver.failure
 	for _, lost := range v.lostShards {
 		plan.Shards = append(plan.Shards, adminapi.LostCatalogShard{Name: string(lost.first.Name), ID: lost.first.ShardID().FormatHex(), SourceNode: lost.source.Node.Name})
 	}

@@ -49,9 +49,17 @@ func (o *Operator) ReadLostClusterRecord(plan adminapi.CatalogPlan, key string) 
 // RecoverCatalog replaces each system shard without a quorum by a new one, whose records it rebuilds from the newest
 // copy and from what all responding nodes hold. The old replicas are fenced first, and deleted once the new shard serves.
 func (o *Operator) RecoverCatalog(request adminapi.RecoverCatalog) (adminapi.CatalogPlan, error) {
+	return o.RecoverCatalogWithBackups(request, nil)
+}
+
+// RecoverCatalogWithBackups is RecoverCatalog. If request is forced, it also reserves the names of listSavedNames that it does not find.
+func (o *Operator) RecoverCatalogWithBackups(request adminapi.RecoverCatalog, listSavedNames SavedNameLister) (adminapi.CatalogPlan, error) {
 	collected, err := o.collectCatalogInventory()
 	if err != nil {
 		return adminapi.CatalogPlan{}, err
+	}
+	if request.IsForced {
+		collected.reserver.listNames = listSavedNames
 	}
 	lostShards := collected.lostShards
 	for _, lost := range lostShards {
@@ -263,6 +271,7 @@ func (o *Operator) rebuildShardRecords(collected *catalogInventory, lost lostSys
 			records[string(config.Name)] = next
 		}
 	}
+	collected.reserver.reserveMissingNames(lost.index, records)
 	catalog.AddReservedCount(records)
 	return records, nil
 }

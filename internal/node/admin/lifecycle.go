@@ -67,7 +67,11 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service, backupJob
 		plan.Backups = backupjob.DescribeLostLedger(operator, plan)
 		return plan, err
 	})
-	e.handleOperation("POST /v1/catalog/recover", decodeBody((*lifecycle.Operator).RecoverCatalog))
+	e.handleOperation("POST /v1/catalog/recover", func(operator *lifecycle.Operator, request *http.Request) (any, error) {
+		return decodeBody(func(operator *lifecycle.Operator, body adminapi.RecoverCatalog) (adminapi.CatalogPlan, error) {
+			return operator.RecoverCatalogWithBackups(body, backupJobs.NewSavedNameLister(request.Context()))
+		})(operator, request)
+	})
 	e.handleOperation("POST /v1/restore/reserve", decodeBody(func(operator *lifecycle.Operator, body adminapi.Reservation) (any, error) {
 		return nil, operator.SetReserved(body)
 	}))

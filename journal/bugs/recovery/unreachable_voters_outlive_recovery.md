@@ -31,5 +31,9 @@ The new shard still lacks those writes, and the two sides answer differently dur
 
 **Cost.** A recovery must run at a node that reaches every running member. One more field in a shard's settings and in a notice.
 
-**Review** by an independent check (a model), from the code. The argument holds for the partitioned voters, and for a name of which no record remains. It does not cover a name that is in a backup, because a catalog recovery reads none.
-Untried: `catalog recover --force` could reserve each name of the newest complete backup that it has not found. Such a name would refuse requests until its nodes return, or an operator restores or drops it.
+**Names in backups.** An independent check (a model) found that the argument holds for the partitioned voters, and for a name of which no record remains, but not for a name that is in a backup.
+A forced recovery of the catalog now reads the manifests of the newest backup in each destination of the ledger, and reserves each name that has no rebuilt record, before the record shard serves.
+A returning node's evidence replaces that reservation. `TestForcedRecoveryReservesNameThatOnlyBackupHas` and `TestForcedRecoveryReservesNameOfBackup` show it.
+
+An unreadable destination delays the recovery by up to 10 s, and is reported. The name still reads as empty if the ledger is lost too, if the shard is newer than the backup, if the surviving copy
+of the catalog has the drop of an earlier shard of that name, and after an accepted loss without a recovery.
