@@ -8,7 +8,10 @@ import (
 	"sunkv/internal/topology"
 )
 
-// forkEvidence is what the owners of a shard's slot show of groups that omit this node's replica.
+// maxQueriedIssuerCount bounds the queries about one replica after an accepted loss for which most nodes have issued a waiver.
+const maxQueriedIssuerCount = 16
+
+// forkEvidence is what the owners of a shard's slot and the issuers of waivers show of groups that omit this node's replica.
 type forkEvidence struct {
 	// config and replicaID are those of this node's replica.
 	config    *shard.Config
@@ -32,7 +35,7 @@ func (e forkEvidence) hasRemovedReplica() bool {
 // collectForkEvidence yields the zero value if this node has no member of shard id in service.
 func (s *Service) collectForkEvidence(id shard.ID, done func(forkEvidence)) {
 	own, _ := s.config.Host.Inspect(id)
-	s.config.Inventory.QueryNodes(s.listResponsiveOwners(string(own.Config.GetName())), &inventory.Query{ShardId: uint64(id)}, func(result inventory.Inventory, _ error) {
+	s.config.Inventory.QueryNodes(s.listForkSources(own), &inventory.Query{ShardId: uint64(id)}, func(result inventory.Inventory, _ error) {
 		own, _ := s.config.Host.Inspect(id)
 		if member := own.Config.FindNode(s.config.Topology.Self().ID); member == nil || own.IsFenced {
 			done(forkEvidence{})
@@ -40,6 +43,22 @@ func (s *Service) collectForkEvidence(id shard.ID, done func(forkEvidence)) {
 			done(s.buildForkEvidence(own, member, result))
 		}
 	})
+}
+
+// listForkSources returns the nodes to ask about other groups of the replica own. Such a group began at the issuer of a
+// waiver, which need not be an owner of the slot.
+func (s *Service) listForkSources(own shard.Inspection) []topology.Node {
+	nodes := s.listResponsiveOwners(string(own.Config.GetName()))
+	maxCount := len(nodes) + maxQueriedIssuerCount
+	for _, id := range s.config.Detector.ListWaiverIssuers(shard.ComputeTermEpoch(own.LastTerm)) {
+		if len(nodes) == maxCount {
+			break
+		}
+		if node, _ := s.config.Topology.Node(id); !s.config.Topology.Health(id).IsSilent() && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 func (s *Service) buildForkEvidence(own shard.Inspection, member *shard.Member, result inventory.Inventory) forkEvidence {

@@ -55,6 +55,7 @@ type Detector interface {
 	HasMissedWaivers() bool
 	LastWaiverID() uint64
 	ListWaivedNodes() []uint64
+	ListWaiverIssuers(termEpoch uint32) []topology.NodeID
 	RequestWaivers(node topology.NodeID)
 	FindTermEpochs(nodes ...topology.NodeID) (first, own uint32)
 	FindIntactStateVersion(members []topology.NodeID, termEpoch uint32) uint64

@@ -76,6 +76,14 @@ func TestSecondGroupEndsAfterItsPartition(t *testing.T) {
 	}
 }
 
+func TestForkCheckFindsGroupOutsideSlotOwners(t *testing.T) {
+	c := startCluster(t, 6, 4)
+	unnamed := c.acceptLossOfMoves(false, crashNodes)
+	c.bootNodes(unnamed...)
+	c.expectNoLostValue(3*recoveryTimeout, unnamed)
+	c.expectValue(recoveryTimeout, unnamed[0], testShard, "later")
+}
+
 // missWaiver moves two voters to the nodes that it returns, which are down while the loss of the third is accepted. No disk is restored.
 func (c *testCluster) missWaiver() (moved []*virtualcluster.Node, position int) {
 	if err := c.updateSettings(c.Nodes[0], `{"repair_after_seconds": 600, "region_repair_after_seconds": 600}`); err != nil {

@@ -37,7 +37,13 @@ func (c *testCluster) loseMoves(hearsIssuer bool, silenceNodes func(...*virtualc
 	leader := c.FindLeader(id)
 	position := slices.Index(c.Nodes, leader)
 	follower, third := c.listRegion("b")[position], c.listRegion("c")[position]
-	unnamed = []*virtualcluster.Node{c.listRegion("b")[1-position], c.listRegion("e")[1-position]}
+	unnamed = []*virtualcluster.Node{c.listRegion("b")[position^1], c.listRegion("e")[position^1]}
+	if len(c.listRegion("b")) > 2 {
+		// The voters that survive are then no owners of the shard's slot.
+		c.ReplaceVoter(id, follower, c.listRegion("b")[position^2])
+		c.ReplaceVoter(id, third, c.listRegion("c")[position^2])
+		follower, third = c.listRegion("b")[position^2], c.listRegion("c")[position^2]
+	}
 	follower.Liveness.Watch(unnamed[1].ID())
 	leader.Liveness.Watch(unnamed[0].ID())
 	c.RunFor(2 * time.Second)

@@ -109,6 +109,16 @@ func (d *Detector) RequestWaivers(node topology.NodeID) { d.requestCheck(d.ensur
 // HasWaivers reports whether any log on this node may have reused the index of a committed entry.
 func (d *Detector) HasWaivers() bool { return len(d.waivers.List) > 0 }
 
+// ListWaiverIssuers returns the other nodes that have issued a waiver after termEpoch, newest first. It repeats an issuer of several.
+func (d *Detector) ListWaiverIssuers(termEpoch uint32) (issuers []topology.NodeID) {
+	for _, waiver := range slices.Backward(d.waivers.List[min(int(termEpoch), len(d.waivers.List)):]) {
+		if waiver.NodeId != d.identity.NodeId {
+			issuers = append(issuers, topology.NodeID(waiver.NodeId))
+		}
+	}
+	return issuers
+}
+
 // HasMissedWaivers reports whether this boot has learned of a waiver before its witnesses had verified it.
 func (d *Detector) HasMissedWaivers() bool { return d.hasMissedWaivers }
 

@@ -26,7 +26,7 @@ A node that keeps its id after the waivers now archives nothing (`TestRemovedNod
 
 **Open.** A quorum that keeps running behind a partition gets no waiver, and cannot tell that partition from any other. Stopping it
 [was tried](../recovery/unreachable_voters_outlive_recovery.md), and stops shards in ordinary partitions. Running nodes that never heard the issuer serve until their scan finds the other group, within 3 s of reaching it in the test.
-The scan misses a group that has no replica on a current or earlier owner of its slot.
+The scan misses a group that has no replica on a current or earlier owner of its slot, nor on one of the last 16 issuers that answer.
 The archive lacks entries that the orphan had not applied, and a diverged learner is removed without one.
 
 **Tests.** `TestUnnamedNodesFormNoSecondGroup`, `TestNodesThatNeverHeardIssuerFormNoSecondGroup` and `TestOrphanWithLostWritesIsArchived`. `TestPartitionedNodesFormNoSecondGroup` shows the open part.
@@ -40,7 +40,8 @@ lacked, so the rule applied: the node cannot tell whether they changed its confi
 But the trace showed that the new id then cleared the issuer's disk for the old one. For a shard that the restored disk lacked, the issuer and a lagging voter elected a leader without a write that the unnamed voter had.
 The successor of an unnamed node now clears nothing, so such a shard waits for `shard recover`, which reads the orphan, or for `accept-loss` of that node. `TestWaiverForAnotherNodeLosesNoWriteOfUnnamedVoter` read the old value before. No release had this bug.
 
-**Review** by an independent check (a model), from the code. The argument holds for a total partition, but did not cover a [partial one](accept_loss_gives_up_running_node.md). Two more designs are untried:
+**Review** by an independent check (a model), from the code. The argument holds for a total partition, but did not cover a [partial one](accept_loss_gives_up_running_node.md). It found two more gaps:
 
-- The scan could ask all members instead of the slot's owners, once per waiver and in batches.
-- An archive could include the orphan's unapplied log entries, and a diverged learner could be archived like an orphan.
+- The scan asked only the slot's owners, so a group on other nodes stayed beside the old one for good. It now also asks the issuers of the waivers, at which such a group begins.
+  `TestForkCheckFindsGroupOutsideSlotOwners` read the lost value before. Asking all members was rejected: 960 nodes with 6,000 moved replicas each would send 5.8 million queries each (calculated).
+- Untried: an archive could include the orphan's unapplied log entries, and a diverged learner could be archived like an orphan.
