@@ -18,7 +18,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} shards on {{ $labels.instance }} have no leader, and refuse requests."}
       - alert: SunkvShardsUnavailable
-        expr: max by (code) (sunkv_warning{code=~"shards_missing|shards_unreachable|disk_check_waiting|requests_timing_out"}) == 1
+        expr: max by (code) (sunkv_warning{code=~"shards_missing|shards_unreachable|disk_check_waiting|requests_timing_out|cluster_time_unknown"}) == 1
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Shards refuse requests. See {{ $labels.code }} in sunkv status."}

@@ -52,6 +52,8 @@ type NodeReport struct {
 	Incompatibility string `json:"incompatibility,omitempty"`
 	// NotReadyReason is empty while the node serves.
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
+	// LacksClusterTime reports that the node has not learned cluster time since it started.
+	LacksClusterTime bool `json:"lacks_cluster_time,omitempty"`
 	// ClockOffsetSeconds is the node's wall clock minus cluster time.
 	ClockOffsetSeconds float64     `json:"clock_offset_seconds"`
 	Stats              Stats       `json:"stats"`

@@ -207,6 +207,9 @@ func (b *boot) createServices() (err error) {
 	if err != nil {
 		return err
 	}
+	if b.sequenceRecord != nil {
+		b.services.Liveness.UseTimeStore(b.sequenceRecord)
+	}
 	if b.services.Membership.ClusterID() != 0 {
 		b.rejoinTime = b.loop.Now().Add(controller.RejoinDelay)
 	}

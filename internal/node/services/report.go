@@ -16,6 +16,7 @@ func (s *Services) BuildReport() adminapi.NodeReport {
 		},
 		Blocked: blocked, UnreachableShards: s.Catalog.DescribeUnreachableShards(), ReservedNameCount: s.Catalog.CountReservedNames(s.Host),
 		OversizedCopyCount: s.Staging.CountOversizedCopies(), JoiningNodes: s.Membership.ListJoiningNodes(), Timeouts: s.Router.DescribeTimeouts(),
+		LacksClusterTime: !s.Liveness.IsClusterTimeAgreed(),
 	}
 }
 

@@ -301,3 +301,16 @@ func TestStalledApplyIsReported(t *testing.T) {
 	f.waitForWarning(`apply_stalled: node oregon`)
 	f.waitUntilHealthy()
 }
+
+func TestUnknownClusterTimeIsReported(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{})
+	f.Restart(f.Nodes...)
+	for index, node := range f.Nodes {
+		node.StepWallClock(time.Duration(index) * time.Hour)
+	}
+	f.waitForWarning(`cluster_time_unknown: node `)
+	for index, node := range f.Nodes {
+		node.StepWallClock(-time.Duration(index) * time.Hour)
+	}
+	f.waitUntilHealthy()
+}

@@ -63,6 +63,10 @@ var nodeChecks = []nodeCheck{
 		return formatIf(r.Stats.OverdueLeaderCount > 0 && isServing(r), "knows no leader for %d of its shards: bring back their voters, or if their data directories are lost, see sunkv recover",
 			r.Stats.OverdueLeaderCount)
 	}},
+	{"cluster_time_unknown", func(r *adminapi.NodeReport) string {
+		return formatIf(r.LacksClusterTime && isServing(r), "does not know cluster time, so the shards that it leads refuse relative expiries and generated stream ids: "+
+			"start most nodes of most regions, and check their clocks")
+	}},
 	{"requests_timing_out", func(r *adminapi.NodeReport) string {
 		return formatIf(r.Timeouts.RequestCount > 0, "has just had %d requests time out, the last for shard %q: %s", r.Timeouts.RequestCount, r.Timeouts.Shard, r.Timeouts.Cause)
 	}},

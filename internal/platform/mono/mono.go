@@ -4,7 +4,7 @@ package mono
 import "time"
 
 // Time is a reading of one process's monotonic clock, in nanoseconds. Readings are positive, so 0 means "unset".
-// Readings of different boots are not comparable.
+// Readings of different processes are comparable only if both are of the system clock, between two reboots of one machine.
 type Time int64
 
 // Add returns t plus duration.

@@ -15,16 +15,28 @@ import (
 )
 
 const (
-	recordBytes = 16
+	// recordBytes holds five words. The third is unused, because a process of version 5 writes a byte there.
+	recordBytes = 40
 	// retention is how long after its last Open or Close a record that no process holds is deleted.
 	retention = 30 * 24 * time.Hour
 )
 
-// Record is a boot id and a sequence. One process holds it at a time. It is not safe for concurrent use.
+// Record is a boot id with a sequence, and two readings of time. One process holds it at a time. It is not safe for concurrent use.
 type Record struct {
-	file             *os.File
-	mapping          []byte
-	bootID, sequence *atomic.Uint64
+	file           *os.File
+	mapping        []byte
+	position, time *wordPair
+}
+
+// wordPair is a key, which is 0 while its value changes to that of another key.
+type wordPair struct{ key, value atomic.Uint64 }
+
+func (p *wordPair) store(key, value uint64) {
+	if p.key.Load() != key {
+		p.key.Store(0)
+	}
+	p.value.Store(value)
+	p.key.Store(key)
 }
 
 // Open returns the current user's record with name, which holds zeros if it is new. It fails if another process holds it.
@@ -49,8 +61,7 @@ func openInDirectory(directory, name string) (*Record, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	deleteExpiredRecords(directory)
-	words := (*[2]atomic.Uint64)(unsafe.Pointer(&mapping[0]))
-	return &Record{file: file, mapping: mapping, bootID: &words[0], sequence: &words[1]}, nil
+	return &Record{file: file, mapping: mapping, position: (*wordPair)(unsafe.Pointer(&mapping[0])), time: (*wordPair)(unsafe.Pointer(&mapping[24]))}, nil
 }
 
 func createPrivateDirectory(directory string) error {
@@ -105,15 +116,21 @@ func deleteExpiredRecords(directory string) {
 }
 
 // Load returns the arguments of the last Store. bootID is 0 if there was none, or if a crash interrupted it.
-func (r *Record) Load() (bootID, sequence uint64) { return r.bootID.Load(), r.sequence.Load() }
+func (r *Record) Load() (bootID, sequence uint64) {
+	return r.position.key.Load(), r.position.value.Load()
+}
 
-// Store replaces the record without a system call.
-func (r *Record) Store(bootID, sequence uint64) {
-	if r.bootID.Load() != bootID {
-		r.bootID.Store(0)
-	}
-	r.sequence.Store(sequence)
-	r.bootID.Store(bootID)
+// Store replaces them without a system call.
+func (r *Record) Store(bootID, sequence uint64) { r.position.store(bootID, sequence) }
+
+// LoadTime is Load for StoreTime.
+func (r *Record) LoadTime() (monotonicNs, unixNs int64) {
+	return int64(r.time.key.Load()), int64(r.time.value.Load())
+}
+
+// StoreTime is Store for a reading of the monotonic clock, and the time at that reading.
+func (r *Record) StoreTime(monotonicNs, unixNs int64) {
+	r.time.store(uint64(monotonicNs), uint64(unixNs))
 }
 
 // Close releases the record and keeps its value.

@@ -29,6 +29,7 @@ func TestRecordHasOneHolderAndOutlivesIt(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "records")
 	record := openRecord(t, directory, "a")
 	record.Store(7, 42)
+	record.StoreTime(8, 43)
 	if _, err := openInDirectory(directory, "a"); !errors.Is(err, syscall.EWOULDBLOCK) {
 		t.Errorf("a second Open returned %v, expected EWOULDBLOCK", err)
 	}
@@ -37,6 +38,9 @@ func TestRecordHasOneHolderAndOutlivesIt(t *testing.T) {
 	defer closeRecord(t, record)
 	if bootID, sequence := record.Load(); bootID != 7 || sequence != 42 {
 		t.Errorf("Load returned %d and %d, expected 7 and 42", bootID, sequence)
+	}
+	if monotonicNs, unixNs := record.LoadTime(); monotonicNs != 8 || unixNs != 43 {
+		t.Errorf("LoadTime returned %d and %d, expected 8 and 43", monotonicNs, unixNs)
 	}
 }
 

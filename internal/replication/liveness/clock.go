@@ -77,6 +77,7 @@ type clusterClock struct {
 	updatedAt mono.Time
 	region    regionClock
 	drift     driftDetector
+	stored    storedTime
 	// disagreement is zero until isAgreed is set.
 	disagreement disagreement
 
@@ -165,6 +166,7 @@ func (m *Monitor) updateClock() {
 		}
 		c.drift.recordCorrection(offset-c.offset.Swap(offset), wallOffset, elapsed, isPrecise)
 		m.updateDisagreement(now, elapsed)
+		c.storeTime(now)
 	case isPrecise, hasMajority && spread <= maxInitialSpread && (wall.admitsOffset(wallOffset) || !m.hasPrecisePeer()):
 		c.adoptOffset(wall.clampOffset(wallOffset))
 	default:

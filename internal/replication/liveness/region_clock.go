@@ -70,7 +70,10 @@ func (m *Monitor) updateRegionClock(wallOffset int64, now mono.Time) {
 	if m.config.CountRegionNodes != nil {
 		nodeCount = m.config.CountRegionNodes()
 	}
-	c.wall, _ = computeMajorityRange(c.ranges, nodeCount)
+	var hasMajority bool
+	if c.wall, hasMajority = computeMajorityRange(c.ranges, nodeCount); !hasMajority && m.clock.isWallClockConfirmed(wallOffset, now) {
+		c.wall = newOffsetRange(wallOffset, 0)
+	}
 }
 
 // listRelayedClocks returns the samples that contradict cluster time, or all of them unless IsClusterTimeAgreed.
