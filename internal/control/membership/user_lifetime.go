@@ -3,13 +3,13 @@ package membership
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -72,10 +72,12 @@ func (s *Service) updateUserLifetime() {
 	}
 }
 
+// hearsMostRegions counts a region only if most of its nodes respond, because the other half could acknowledge a change.
 func (s *Service) hearsMostRegions() bool {
 	view, heardCount := s.gossip.View(), 0
-	for _, health := range view.RegionHealth {
-		if !health.IsSilent() {
+	for _, region := range view.Regions {
+		responsive := slices.DeleteFunc(slices.Clone(region.Working), func(member *clusterstate.Member) bool { return view.Suspects[member.NodeID()] })
+		if 2*len(responsive) > len(region.Working) {
 			heardCount++
 		}
 	}
@@ -83,18 +85,14 @@ func (s *Service) hearsMostRegions() bool {
 }
 
 // waitForHalfOfRegions calls done once each set of most regions includes one with the State of version. A quorum of the
-// catalog proves that only in a cluster of up to twice as many regions.
+// catalog does not prove that, because its voters can be in few regions, and be cut off from the other nodes there.
 func (s *Service) waitForHalfOfRegions(version uint64, deadline mono.Time, done func(error)) {
 	regionCount := len(s.layout.Regions)
-	if 2*(shard.SystemVoterCount/2+1) >= regionCount {
-		done(nil)
-		return
-	}
 	switch count := s.gossip.PollRegionsWithVersion(version); {
 	case 2*count >= regionCount:
 		done(nil)
 	case s.config.Loop.Now() >= deadline:
-		done(fmt.Errorf("the change is committed, but has reached only %d of %d regions, so the others may keep their users: repeat it once half of the regions are connected", count, regionCount))
+		done(fmt.Errorf("the change is committed, but has reached only %d of %d regions, so the others may keep their users: repeat it at a node that reaches half of the nodes of its own region, and of half of all regions", count, regionCount))
 	default:
 		s.config.Loop.NewTimer(func() { s.waitForHalfOfRegions(version, deadline, done) }).Reset(versionPollInterval)
 	}

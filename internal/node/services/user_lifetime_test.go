@@ -1,6 +1,7 @@
 package services_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"sunkv/internal/control/membership"
 	"sunkv/internal/shard"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -98,4 +100,83 @@ func TestPausedNodeDistrustsItsUsersBeforeItsNextTick(t *testing.T) {
 	}
 	node.Resume()
 	c.WaitUntil("the node trusts its users again", 5*time.Second, func() bool { return !node.Membership.AreUsersOutdated() })
+}
+
+// findStaleUsers partitions side from the other nodes, and changes a user there after delay. If that is acknowledged, it fails for each node that keeps trusting the earlier rules.
+func (c *testCluster) findStaleUsers(side []*virtualcluster.Node, delay time.Duration) error {
+	c.partition(side...)
+	c.RunFor(delay)
+	if c.setUser(side[0], "off") != nil {
+		return nil
+	}
+	c.RunFor(membership.UserLifetime + 10*time.Second)
+	for _, node := range c.Nodes {
+		if !slices.Contains(side, node) && !node.Membership.AreUsersOutdated() {
+			return fmt.Errorf("node %s trusts its users after an acknowledged change that it has missed", node.Self.Name)
+		}
+	}
+	return nil
+}
+
+func (c *testCluster) listClusterShardVoters() []*virtualcluster.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *virtualcluster.Node) bool {
+		status, _ := node.Host.Status(node.Membership.SystemShards()[0].ShardID())
+		return !status.Config.FindNode(node.ID()).IsVoter()
+	})
+}
+
+func TestAcknowledgedChangeOfUsersEndsTheTrustBehindAnyPartition(t *testing.T) {
+	for _, test := range []struct {
+		name                                  string
+		regions                               []string
+		nodesPerRegion, voterCount, sideCount int
+	}{
+		{"colocated regions", strings.Fields("a b c d d2"), 1, 3, 2},
+		{"halves of all regions", strings.Fields("a b c"), 2, 3, 3},
+		{"only a quorum of large regions", strings.Fields("a b c"), 6, 3, 2},
+		{"only the voters of large regions", strings.Fields("a b c"), 8, 3, 3},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := &testCluster{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{
+				EnablePlanner: true, Regions: test.regions, NodesPerRegion: test.nodesPerRegion,
+				FindRoundTrip: findRoundTripByInitial,
+			})}
+			if err := c.setUser(c.Nodes[0], "on"); err != nil {
+				t.Fatal(err)
+			}
+			c.RunFor(time.Minute)
+			voters := c.listClusterShardVoters()
+			if len(voters) != test.voterCount {
+				t.Fatalf("the cluster shard has %d voters, expected %d", len(voters), test.voterCount)
+			}
+			if err := c.findStaleUsers(voters[:test.sideCount], 10*time.Second); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestChangeOfUsersAtTheStartOfAPartitionOfLargeRegions(t *testing.T) {
+	const nodesPerRegion, sideCount = 12, 5
+	c := &testCluster{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{
+		EnablePlanner: true, Regions: strings.Fields("a b c"), NodesPerRegion: nodesPerRegion, FindRoundTrip: findRoundTripByInitial,
+	})}
+	if err := c.setUser(c.Nodes[0], "on"); err != nil {
+		t.Fatal(err)
+	}
+	c.RunFor(30 * time.Second)
+	var side []*virtualcluster.Node
+	for _, voter := range c.listClusterShardVoters() {
+		nodes := c.listRegion(voter.Self.Region)
+		side = append(side, slices.Concat(nodes, nodes)[slices.Index(nodes, voter):][:sideCount]...)
+	}
+	knownbug.ExpectIntermittentFailure(t, "journal/bugs/security/split_regions_keep_deleted_user.md", "trusts its users", func() error { return c.findStaleUsers(side, 0) })
+}
+
+// findRoundTripByInitial colocates the regions whose names start with the same letter.
+func findRoundTripByInitial(from, to string) time.Duration {
+	if from[0] == to[0] {
+		return time.Millisecond
+	}
+	return 60 * time.Millisecond
 }

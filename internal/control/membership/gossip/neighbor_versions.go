@@ -24,12 +24,25 @@ func (s *Service) CountRegionsWithoutLaterState() int {
 	})
 }
 
-// PollRegionsWithVersion counts the regions in which a node is known to have the State of version, and asks the other neighbors again.
+// PollRegionsWithVersion counts the regions in which half of the nodes respond, and one is known to have the State of version.
+// It asks the other neighbors again. It returns 0 until half of this node's neighbors in its own region, itself included, have that
+// State, because a few nodes that are cut off together suspect only their neighbors.
 func (s *Service) PollRegionsWithVersion(version uint64) int {
-	return s.countRegions(func(n *neighbor) bool {
+	localCount, informedLocalCount := 1, 1
+	regionCount := s.countRegions(func(n *neighbor) bool {
 		if n.version < version && !n.isCalling {
 			n.isVersionDue = true
 		}
-		return n.version >= version
+		member := s.layout.State.FindMember(n.id)
+		if member != nil && member.Region == s.config.Self.Region {
+			if localCount++; n.version >= version {
+				informedLocalCount++
+			}
+		}
+		return n.version >= version && member != nil && !s.View().RegionHealth[member.Region].IsSilent()
 	})
+	if 2*informedLocalCount < localCount {
+		return 0
+	}
+	return regionCount
 }
