@@ -14,7 +14,7 @@
 | clients | [A reconnect runs a block without its WATCH](clients/r32_reconnect_loses_watch.md) | partly fixed |
 | clocks | [Bounded clocks do not shorten the waits at a leased cache](clocks/cache_ignores_visibility_times.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
-| clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | open |
+| clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | partly fixed |
 | commands | [One old pending entry made XAUTOCLAIM scan all acknowledged ones](commands/old_pending_entry_stalls_shard.md) | partly fixed |
 | commands | [A failover loses a non-blocking pop of go-redis or Jedis](commands/resending_libraries_lose_unresolved_pops.md) | partly fixed |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
@@ -50,6 +50,7 @@
 | routing | [A first write takes over 5 s if the catalog's leader keeps pausing](routing/pausing_catalog_leader_delays_first_write.md) | partly fixed |
 | security | [Dropped or restricted data stays in some files](security/r53_purged_data_stays_in_files.md) | partly fixed |
 | security | [A restricted shard's earlier layers stayed in the main backup destination](security/restricted_shard_stays_in_main_backup_destination.md) | partly fixed |
+| security | [A partition within the regions kept a deleted user working](security/split_regions_keep_deleted_user.md) | partly fixed |
 | storage | [Copies stalled and reads took seconds beyond the cache](storage/copies_stall_reads_beyond_cache.md) | partly fixed |
 | storage | [Large writes delay small ones in a mass expiry](storage/large_writes_stall_writes_in_mass_expiry.md) | open |
 | storage | [A spool that did not fit kept its node below the reserve](storage/stalled_spool_blocks_writes.md) | partly fixed |
@@ -60,6 +61,7 @@
 
 - [The advised forced drop of a lost shard made retention delete its last backup](backup/advised_forced_drop_deletes_last_backup.md)
 - [After `shard check --keep`, no backup of the shard restored](backup/backup_after_accepted_damage_cannot_be_restored.md)
+- [After a region's removal, a restricted shard did not restore](backup/backup_after_region_removal_cannot_be_restored.md)
 - [The id of a quarantined replica saved its rebuilt records](backup/backup_archive_saves_rebuilt_replica.md)
 - [A backup during a move omitted the shard's regions](backup/backup_during_move_loses_allowed_regions.md)
 - [A backup during a replacement lacked earlier writes](backup/backup_during_replacement_omits_writes.md)
@@ -83,6 +85,7 @@
 - [A throttled check slowed a restore twentyfold](backup/check_and_restore_share_rate_limit.md)
 - [A schedule that was set after an accepted loss was suspended by its own first backup](backup/confirmed_schedule_is_suspended_again.md)
 - [A drop left the incoming shard of a running replacement](backup/drop_leaves_incoming_shard.md)
+- [A schedule with --full kept its retention after an accepted loss](backup/full_backup_misses_accepted_loss.md)
 - [A scan for changes ignored `--max-rate`](backup/incremental_backup_ignores_rate_limit.md)
 - [An incremental backup from a replica with a lost record was complete](backup/incremental_backup_omits_lost_record.md)
 - [A restore of one shard deleted the lease of a failed restore](backup/inspection_deletes_lease_of_failed_restore.md)
@@ -123,6 +126,7 @@
 - [A restriction or a drop missed an archive that a restore had only reserved](backup/restriction_misses_reserved_archive.md)
 - [Retention deleted a backup whose restore the cluster had accepted](backup/retention_deletes_backup_being_restored.md)
 - [Retention in a copied destination deleted the original's regional layers](backup/retention_deletes_regional_layers_of_copied_destination.md)
+- [Retention deleted a backup whose restore had just begun in another cluster](backup/retention_misses_late_lease.md)
 - [One incomplete listing made retention destroy all earlier backups](backup/retention_trusts_incomplete_listing.md)
 - [No backup started while `--keep` verified one](backup/retention_verification_blocks_backups.md)
 - [The verification before a deletion slowed a restore](backup/retention_verification_throttles_restore.md)
@@ -383,6 +387,7 @@
 
 ### commands
 
+- [The command that follows a refusal after a pause is refused too](commands/answer_to_refusal_counts_as_paused_input.md)
 - [After UNKNOWN, a BLMOVE worker does not find its job](commands/blmove_recovery_misses_job.md)
 - [A block continued after a refusal at the work limit](commands/block_continues_after_work_limit.md)
 - [Waiters of one node are served out of their order of arrival](commands/blocked_pops_run_out_of_arrival_order.md)
@@ -757,6 +762,7 @@
 - [A block of 90 KB was refused as over 4 MiB](scripts/evalsha_block_counts_source_of_each_call.md)
 - [EVALSHA ran without cluster time, so two clients held one lock](scripts/evalsha_ignores_missing_cluster_time.md)
 - [A loop over inherited fields stops its shard for 14 s](scripts/index_chain_in_script_stalls_shard.md)
+- [Lookups in a small hash or set are not charged](scripts/inline_hash_lookups_stall_shard.md)
 - [Pipelined scripts filled the disks of all replicas](scripts/pipelined_scripts_fill_all_disks.md)
 - [Before finalizing, a block ran a script that EVAL refused](scripts/refused_script_runs_in_block_before_finalize.md)
 - [A short script with score ranges stops its shard for 18 s](scripts/score_ranges_in_script_stall_shard.md)
@@ -776,7 +782,9 @@
 - [All nodes share one key](security/all_nodes_share_one_key.md)
 - [The audit log omitted cross-origin requests, and parts of shard names](security/audit_log_omits_details.md)
 - [`sunkv certs` failed in a user namespace that does not map its group](security/certs_fails_with_unmapped_group.md)
+- [With colocated regions, a deleted user kept working behind a partition](security/colocated_regions_keep_deleted_user.md)
 - [Other local users could read the data files](security/data_files_readable_by_other_users.md)
+- [The audit log had the password of a percent-encoded endpoint](security/encoded_endpoint_logs_password.md)
 - [A failed renewal erased the client password](security/failed_renewal_erases_client_password.md)
 - [With `--insecure`, the admin API allowed DNS rebinding](security/insecure_admin_allows_dns_rebinding.md)
 - [A misspelled subcommand in a denial was accepted](security/misspelled_subcommand_denial_is_accepted.md)
@@ -784,8 +792,12 @@
 - [A deleted user read and wrote data behind a partition](security/partitioned_node_accepts_deleted_user.md)
 - [A paused or cut-off node brought back a deleted user](security/paused_node_revives_deleted_user.md)
 - [The audit log can lack records, and its admin user is unverified](security/r57_audit_log_can_lack_records.md)
+- [No backup could move layers out of a removed region](security/removed_region_keeps_restricted_layers.md)
 - [A renewal by root changed the owner of the files](security/renewal_changes_owner_of_certificate_files.md)
 - [A node on a replaced disk answered a valid login with WRONGPASS](security/replaced_node_refuses_valid_password.md)
+- [A replacement under another name ignored the restriction of its data](security/replacement_of_other_name_ignores_restriction.md)
+- [A restore brought back a cluster's last deleted user](security/restore_revives_deleted_user.md)
+- [Retention left layers in a destination that the command omitted](security/retention_abandons_restricted_layers.md)
 - [A tail of the default user survives AUTH as another user](security/tail_of_default_user_survives_auth.md)
 - [The audit log had the password of an invalid ACL SETUSER](security/unconfirmed_setuser_logs_password.md)
 - [A read-only user created shards with `WATCH`](security/watch_of_read_only_user_creates_shard.md)
