@@ -106,7 +106,10 @@ func TestPausedNodeDistrustsItsUsersBeforeItsNextTick(t *testing.T) {
 func (c *testCluster) findStaleUsers(side []*virtualcluster.Node, delay time.Duration) error {
 	c.partition(side...)
 	c.RunFor(delay)
-	if c.setUser(side[0], "off") != nil {
+	if err := c.setUser(side[0], "off"); err != nil {
+		if !strings.Contains(err.Error(), "has reached only") {
+			c.t.Errorf("the change at the catalog's quorum = %v, expected it to be committed", err)
+		}
 		return nil
 	}
 	c.RunFor(membership.UserLifetime + 10*time.Second)
