@@ -140,6 +140,9 @@ func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool
 	message.SendTimeMs = uint64(time.Duration(cmp.Or(op.checkedAt, r.loop.Now())).Milliseconds())
 	message.ResetsDelay = r.loop.Now() < r.needsDelayReset[sent.nextHop]
 	delete(r.needsDelayReset, sent.nextHop)
+	if message.Write != nil {
+		message.ClusterOffsetMs = r.computeClusterOffsetMs()
+	}
 	if sent.nextHop != sent.target {
 		r.stats.RelayCount++
 		message.RelayTo = uint64(sent.target)
@@ -191,7 +194,7 @@ func (r *Router) receiveReply(message peer.Message) {
 	if reply.IsRemote {
 		sent.op.cause = kv.CauseRemote
 	}
-	// Only a timely refusal shows that its sender's estimate is wrong. The attempt that resets that is accepted at any age.
+	// Only a timely refusal shows that its sender's estimate is wrong. Before clockExchangeVersion, the attempt that resets that is accepted at any age.
 	if now := r.loop.Now(); reply.IsExpired && now < sent.timeoutAt.Add(-sent.op.request.BlockFor) {
 		r.needsDelayReset[message.From] = now.Add(attemptTimeout)
 	}

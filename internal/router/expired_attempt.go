@@ -17,14 +17,18 @@ func (s *server) refuseIfExpired(received *Attempt, message peer.Message) (isRef
 	if received.SendTimeMs == 0 || received.OriginNode != 0 && !s.router.config.Versions.IsActive(relayTimeVersion) {
 		return false
 	}
-	if received.ResetsDelay {
+	verifiesClocks := s.router.config.Versions.IsActive(clockExchangeVersion)
+	if received.ResetsDelay && !verifiesClocks {
 		s.delays.Reset(message.From)
 	} else {
 		s.delays.Seed(message)
 	}
-	now := s.router.loop.Now()
+	now, isAgeUnknown := s.router.loop.Now(), verifiesClocks && received.Write != nil && !s.verifyClock(received, message)
 	delayMs := s.delays.EstimateDelay(message, mono.Time(received.SendTimeMs)*mono.Time(time.Millisecond), now).Milliseconds()
-	if delayMs > int64(max(received.WriteTimeoutMs, received.Read.GetTimeoutMs())) {
+	if isAgeUnknown || delayMs > int64(max(received.WriteTimeoutMs, received.Read.GetTimeoutMs())) {
+		if verifiesClocks {
+			s.requestClock(message)
+		}
 		reply := &Reply{Id: received.Id, Outcome: uint32(shard.OutcomeOverloaded), IsExpired: true, RelayTo: received.OriginNode}
 		s.router.config.Network.Send(message.From, message.Class, kindReply, peer.Marshal(reply))
 		return true
@@ -32,6 +36,7 @@ func (s *server) refuseIfExpired(received *Attempt, message peer.Message) (isRef
 	if received.RelayTo != 0 {
 		if received.SendTimeMs = uint64(time.Duration(now).Milliseconds()); received.Write != nil {
 			received.WriteTimeoutMs -= uint32(delayMs)
+			received.ClusterOffsetMs = s.router.computeClusterOffsetMs()
 		}
 	}
 	return false

@@ -286,14 +286,16 @@ type Attempt struct {
 	WriteTimeoutMs uint32 `protobuf:"varint,9,opt,name=write_timeout_ms,json=writeTimeoutMs,proto3" json:"write_timeout_ms,omitempty"`
 	// The sender's monotonic clock, for peer.DelayEstimator.
 	SendTimeMs uint64 `protobuf:"varint,13,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
-	// Set if the receiver has refused an attempt as expired, although it was not.
+	// Set if the receiver has refused an attempt as expired, although it was not. From version 6, a ClockExchange replaces it.
 	ResetsDelay bool `protobuf:"varint,14,opt,name=resets_delay,json=resetsDelay,proto3" json:"resets_delay,omitempty"`
 	// Set instead of id, shard_id, write and read: the ascending ids of long blocked reads, each less its predecessor.
 	BlockedIdDeltas []uint64 `protobuf:"varint,15,rep,packed,name=blocked_id_deltas,json=blockedIdDeltas,proto3" json:"blocked_id_deltas,omitempty"`
 	// Set if write is a pop, whose result the receiver sends even after write_timeout_ms.
-	IsPop         bool `protobuf:"varint,16,opt,name=is_pop,json=isPop,proto3" json:"is_pop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPop bool `protobuf:"varint,16,opt,name=is_pop,json=isPop,proto3" json:"is_pop,omitempty"`
+	// Set with write, from version 6: the sender's cluster time less its monotonic clock, or 0 if it lacks cluster time.
+	ClusterOffsetMs int64 `protobuf:"zigzag64,17,opt,name=cluster_offset_ms,json=clusterOffsetMs,proto3" json:"cluster_offset_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -417,6 +419,76 @@ func (x *Attempt) GetIsPop() bool {
 	return false
 }
 
+func (x *Attempt) GetClusterOffsetMs() int64 {
+	if x != nil {
+		return x.ClusterOffsetMs
+	}
+	return 0
+}
+
+// ClockExchange lets a node bound the clock of one that sends it attempts. It exists from version 6.
+type ClockExchange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The requester's boot and monotonic clock, which the reply repeats.
+	RequesterBoot uint64 `protobuf:"fixed64,1,opt,name=requester_boot,json=requesterBoot,proto3" json:"requester_boot,omitempty"`
+	RequestTime   int64  `protobuf:"varint,2,opt,name=request_time,json=requestTime,proto3" json:"request_time,omitempty"`
+	// The replier's monotonic clock, or 0 in the request.
+	ReplyTime     int64 `protobuf:"varint,3,opt,name=reply_time,json=replyTime,proto3" json:"reply_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockExchange) Reset() {
+	*x = ClockExchange{}
+	mi := &file_internal_router_router_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockExchange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockExchange) ProtoMessage() {}
+
+func (x *ClockExchange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_router_router_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
+func (*ClockExchange) Descriptor() ([]byte, []int) {
+	return file_internal_router_router_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClockExchange) GetRequesterBoot() uint64 {
+	if x != nil {
+		return x.RequesterBoot
+	}
+	return 0
+}
+
+func (x *ClockExchange) GetRequestTime() int64 {
+	if x != nil {
+		return x.RequestTime
+	}
+	return 0
+}
+
+func (x *ClockExchange) GetReplyTime() int64 {
+	if x != nil {
+		return x.ReplyTime
+	}
+	return 0
+}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -440,7 +512,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_router_router_proto_msgTypes[3]
+	mi := &file_internal_router_router_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +524,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_router_proto_msgTypes[3]
+	mi := &file_internal_router_router_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +537,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_router_router_proto_rawDescGZIP(), []int{3}
+	return file_internal_router_router_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -557,7 +629,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_router_router_proto_msgTypes[4]
+	mi := &file_internal_router_router_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +641,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_router_proto_msgTypes[4]
+	mi := &file_internal_router_router_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +654,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_router_router_proto_rawDescGZIP(), []int{4}
+	return file_internal_router_router_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Probe) GetName() []byte {
@@ -662,7 +734,7 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\n" +
 	"needs_fill\x18\a \x01(\bR\tneedsFill\x12\x1f\n" +
 	"\vcache_shard\x18\b \x01(\fR\n" +
-	"cacheShard\"\xba\x03\n" +
+	"cacheShard\"\xe6\x03\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12#\n" +
@@ -679,7 +751,13 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"sendTimeMs\x12!\n" +
 	"\fresets_delay\x18\x0e \x01(\bR\vresetsDelay\x12*\n" +
 	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\x12\x15\n" +
-	"\x06is_pop\x18\x10 \x01(\bR\x05isPop\"\xbe\x02\n" +
+	"\x06is_pop\x18\x10 \x01(\bR\x05isPop\x12*\n" +
+	"\x11cluster_offset_ms\x18\x11 \x01(\x12R\x0fclusterOffsetMs\"x\n" +
+	"\rClockExchange\x12%\n" +
+	"\x0erequester_boot\x18\x01 \x01(\x06R\rrequesterBoot\x12!\n" +
+	"\frequest_time\x18\x02 \x01(\x03R\vrequestTime\x12\x1d\n" +
+	"\n" +
+	"reply_time\x18\x03 \x01(\x03R\treplyTime\"\xbe\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x12\x16\n" +
@@ -713,23 +791,24 @@ func file_internal_router_router_proto_rawDescGZIP() []byte {
 	return file_internal_router_router_proto_rawDescData
 }
 
-var file_internal_router_router_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_router_router_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_router_router_proto_goTypes = []any{
 	(*Route)(nil),            // 0: sunkv.router.Route
 	(*Read)(nil),             // 1: sunkv.router.Read
 	(*Attempt)(nil),          // 2: sunkv.router.Attempt
-	(*Reply)(nil),            // 3: sunkv.router.Reply
-	(*Probe)(nil),            // 4: sunkv.router.Probe
-	(*shard.Write)(nil),      // 5: sunkv.shard.Write
-	(*shard.FillOrigin)(nil), // 6: sunkv.shard.FillOrigin
-	(*shard.Config)(nil),     // 7: sunkv.shard.Config
+	(*ClockExchange)(nil),    // 3: sunkv.router.ClockExchange
+	(*Reply)(nil),            // 4: sunkv.router.Reply
+	(*Probe)(nil),            // 5: sunkv.router.Probe
+	(*shard.Write)(nil),      // 6: sunkv.shard.Write
+	(*shard.FillOrigin)(nil), // 7: sunkv.shard.FillOrigin
+	(*shard.Config)(nil),     // 8: sunkv.shard.Config
 }
 var file_internal_router_router_proto_depIdxs = []int32{
-	5, // 0: sunkv.router.Attempt.write:type_name -> sunkv.shard.Write
+	6, // 0: sunkv.router.Attempt.write:type_name -> sunkv.shard.Write
 	1, // 1: sunkv.router.Attempt.read:type_name -> sunkv.router.Read
 	0, // 2: sunkv.router.Reply.route:type_name -> sunkv.router.Route
-	6, // 3: sunkv.router.Reply.fill_origin:type_name -> sunkv.shard.FillOrigin
-	7, // 4: sunkv.router.Probe.first_config:type_name -> sunkv.shard.Config
+	7, // 3: sunkv.router.Reply.fill_origin:type_name -> sunkv.shard.FillOrigin
+	8, // 4: sunkv.router.Probe.first_config:type_name -> sunkv.shard.Config
 	0, // 5: sunkv.router.Probe.route:type_name -> sunkv.router.Route
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
@@ -749,7 +828,7 @@ func file_internal_router_router_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_router_router_proto_rawDesc), len(file_internal_router_router_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

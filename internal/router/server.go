@@ -38,6 +38,7 @@ type server struct {
 	// longBlocks holds the unanswered reads whose BlockFor exceeds maxUnwatchedBlock.
 	longBlocks map[attemptKey]struct{}
 	delays     peer.DelayEstimator
+	clocks     map[topology.NodeID]senderClock
 	// callers holds the nodes that have sent an attempt or a probe, and so may have a cached route to this one.
 	callers        map[topology.NodeID]bool
 	resultBacklogs map[topology.NodeID]*resultBacklog
@@ -48,11 +49,14 @@ type server struct {
 }
 
 func newServer(router *Router) *server {
-	return &server{
+	s := &server{
 		router: router, host: router.config.Host, longBlocks: make(map[attemptKey]struct{}), callers: make(map[topology.NodeID]bool),
 		lastWriteAttempts: make(map[topology.BootID]uint64), delayedProbes: make(map[shard.ID][]*delayedProbe),
+		clocks:         make(map[topology.NodeID]senderClock),
 		resultBacklogs: make(map[topology.NodeID]*resultBacklog), largePopShards: make(map[topology.NodeID]map[shard.ID]bool),
 	}
+	router.config.Network.Handle(kindClockExchange, s.receiveClockExchange)
+	return s
 }
 
 // replyAddress is what the reply to an attempt needs of it.

@@ -36,6 +36,15 @@ func (e *DelayEstimator) EstimateDelay(request Message, sendTime, now mono.Time)
 // Reset forgets the earlier requests of sender.
 func (e *DelayEstimator) Reset(sender topology.NodeID) { delete(e.offsets, sender) }
 
+// RaiseOffset corrects the estimate of a sender whose clock has fallen behind. offset is a proven lower bound of the least
+// difference between the receipt time and the send time of its requests.
+func (e *DelayEstimator) RaiseOffset(message Message, offset time.Duration) {
+	if least, isKnown := e.offsets[message.From]; !isKnown || least.boot != message.FromBoot || least.offset < offset {
+		e.Reset(message.From)
+		e.EstimateDelay(message, 0, mono.Time(offset))
+	}
+}
+
 // Seed lets EstimateDelay measure the first request of a sender against Message.ClockOffset.
 func (e *DelayEstimator) Seed(request Message) {
 	if request.ClockOffset != 0 && e.offsets[request.From].boot != request.FromBoot {

@@ -19,7 +19,11 @@ hears no other node for 2 s, its idle waiters and the extended writes of idle co
 A check of that fix (a model) showed that a leader accepted a node's first attempt at any age. It now measures that against the clock in the connection's hello. From version 6 on, it also checks
 the time between a relay and itself. The refusal of an expired attempt also exempted the sender's next attempt, however much later: it now does so only if that refusal was timely, and for 0.8 s.
 
-**Not covered.** A leader cannot tell the age of an attempt that a stall delays together with its connection's hello, or of the one that follows such a timely refusal.
+Tests then showed three more gaps: an attempt that a stall delays together with its connection's hello, the one that follows such a timely refusal, and the first of a sender whose clock has run ahead while it was idle.
+From version 6, a sender's first write, and its first after a minute, are measured against cluster time. Without cluster time, the first is refused. A refusal exempts no attempt: the receiver instead reads the sender's clock in a round trip
+of its own, which no stall can make too favorable. That costs 7 bytes per forwarded write, and a round trip for the first write between two nodes of which one lacks cluster time.
+Such a first write relies on the two nodes' cluster times, so a stall and an error of over 0.4 s between them would have to coincide.
 
 **Tests.** `TestNoWriteTakesEffectAfterTheBalancerHasClosedAnIsolatedNodesSession`, `TestExtendedWriteTakesNoEffectAfterItsNodeWasCutOffFromItsRegion`, `TestWaiterTakesNoElementAfterItsNodeWasCutOffFromItsRegion`,
-`TestExtendedDeadlineLetsNoLargeWriteStayInTransitForLonger`, `TestFirstAttemptOfASenderIsNotExecutedAfterItsDeadline`, `TestRelayedAttemptIsNotExecutedAfterItsDeadline`.
+`TestExtendedDeadlineLetsNoLargeWriteStayInTransitForLonger`, `TestFirstAttemptOfASenderIsNotExecutedAfterItsDeadline`, `TestRelayedAttemptIsNotExecutedAfterItsDeadline`,
+`TestAttemptThatIsDelayedWithItsHelloIsNotExecuted`, `TestAttemptAfterATimelyRefusalIsNotExecutedAfterItsDeadline`, `TestAttemptIsNotExecutedAfterItsDeadlineIfAnIdleSendersClockRanAhead`.
