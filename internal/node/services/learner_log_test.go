@@ -138,9 +138,7 @@ func TestCandidateFetchesEntriesForVoterBehindLearnerLog(t *testing.T) {
 func (f *lossFixture) restorePartitionedFollower() {
 	f.removeReader()
 	f.Kill(f.third)
-	f.SetFilter(func(packet *virtualtime.Packet) bool {
-		return packet.From != f.follower.ID() && packet.To != f.follower.ID() || packet.From == f.leader.ID() || packet.To == f.leader.ID()
-	})
+	f.partitionFollower()
 	f.RunFor(3 * time.Second)
 	restoreDisks := snapshotDisks(f.leader, f.follower)
 	f.MustRun(f.leader, "INCR", "{s}count")
@@ -151,9 +149,33 @@ func (f *lossFixture) restorePartitionedFollower() {
 	restoreDisks()
 }
 
+// partitionFollower lets the follower reach only the leader.
+func (f *lossFixture) partitionFollower() {
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.From != f.follower.ID() && packet.To != f.follower.ID() || packet.From == f.leader.ID() || packet.To == f.leader.ID()
+	})
+}
+
 func TestRollbackOfPartitionedFollowerIsDetected(t *testing.T) {
 	f := newLossFixture(t, nil)
 	f.restorePartitionedFollower()
+	f.Restart(f.leader, f.follower, f.third)
+	f.expectRefusal()
+}
+
+func TestRollbackEarlyInPartitionIsDetected(t *testing.T) {
+	f := newLossFixture(t, nil)
+	f.removeReader()
+	f.Kill(f.third)
+	f.RunFor(4 * time.Second)
+	f.partitionFollower()
+	powerLossTime, restoreDisks := f.Now()+600*time.Millisecond, snapshotDisks(f.leader, f.follower)
+	f.MustRun(f.leader, "INCR", "{s}count")
+	f.RunFor(powerLossTime - f.Now())
+	f.CutPower(f.leader, f.follower)
+	f.RunFor(time.Second)
+	f.SetFilter(nil)
+	restoreDisks()
 	f.Restart(f.leader, f.follower, f.third)
 	f.expectRefusal()
 }

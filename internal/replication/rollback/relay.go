@@ -19,19 +19,24 @@ type relayState struct {
 	missingPosition *Position
 }
 
-// listUnreachedWitnesses returns the silent witnesses, unless the others suffice to store this node's sequence.
+// listUnreachedWitnesses returns the witnesses that are silent or overdue, unless the others suffice to store this node's sequence.
 func (d *Detector) listUnreachedWitnesses() (nodes []uint64) {
-	if !d.hasWitnessVerification || d.hasResponsiveWitnesses() {
+	if !d.hasWitnessVerification || d.hasHalfOfWitnesses(func(node topology.NodeID) bool { return d.config.Liveness.IsResponsive(node) && !d.isBeaconOverdue(node) }) {
 		return nil
 	}
 	for _, set := range d.witnesses.stored.Sets {
 		for _, node := range set.Nodes {
-			if d.config.Liveness.SilentFor(topology.NodeID(node)) > 0 {
+			if d.config.Liveness.SilentFor(topology.NodeID(node)) > 0 || d.isBeaconOverdue(topology.NodeID(node)) {
 				nodes = append(nodes, node)
 			}
 		}
 	}
 	return nodes
+}
+
+// isBeaconOverdue reports whether a whole tick has passed without a beacon of node, which still counts as responsive.
+func (d *Detector) isBeaconOverdue(node topology.NodeID) bool {
+	return d.config.Liveness.IsResponsive(node) && d.tickCount-d.ensureContact(node).lastHeardTick > 1
 }
 
 // relayPosition sends the last position of the peer to those of witnesses that are not silent here.

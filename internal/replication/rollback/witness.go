@@ -55,10 +55,15 @@ func (d *Detector) listMissingWitnesses(set *WitnessSet, sequence uint64, countQ
 }
 
 func (d *Detector) hasResponsiveWitnesses() bool {
+	return d.hasHalfOfWitnesses(d.config.Liveness.IsResponsive)
+}
+
+// hasHalfOfWitnesses reports whether isReached accepts half of each set, or all of its witnesses that are not excluded.
+func (d *Detector) hasHalfOfWitnesses(isReached func(topology.NodeID) bool) bool {
 	for _, set := range d.witnesses.stored.Sets {
 		responsiveCount, silentCount := 0, 0
 		for _, node := range set.Nodes {
-			if d.config.Liveness.IsResponsive(topology.NodeID(node)) {
+			if isReached(topology.NodeID(node)) {
 				responsiveCount++
 			} else if !d.isExcluded(d.ensureContact(topology.NodeID(node))) {
 				silentCount++

@@ -25,3 +25,5 @@ behind the same addresses, which returned nil for all acknowledged keys.
 
 **Review** by an independent check (a model), from the code. The limit is real while a node's only memory of its cluster is its data directory. Only a cluster id in each node's configuration could tell the two states apart, and an operator would have to add it after `init`.
 `TestInitFormsNoSecondClusterWhileNoMemberRuns` shows the limit as an expected failure.
+That id was not built, because it would be an option that protects only those who set it. Each place that sunkv could fill by itself fails in the same case. A replaced machine has neither the old shared memory
+nor any other file, and on a reused machine such a record would refuse the `init` of a cluster that really is new.
