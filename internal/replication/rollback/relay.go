@@ -21,7 +21,9 @@ type relayState struct {
 
 // listUnreachedWitnesses returns the witnesses that are silent or overdue, unless the others suffice to store this node's sequence.
 func (d *Detector) listUnreachedWitnesses() (nodes []uint64) {
-	if !d.hasWitnessVerification || d.hasHalfOfWitnesses(func(node topology.NodeID) bool { return d.config.Liveness.IsResponsive(node) && !d.isBeaconOverdue(node) }) {
+	if !d.hasWitnessVerification || d.hasHalfOfWitnesses(func(node topology.NodeID) bool {
+		return d.config.Liveness.IsResponsive(node) && !d.isBeaconOverdue(node)
+	}) {
 		return nil
 	}
 	for _, set := range d.witnesses.stored.Sets {
