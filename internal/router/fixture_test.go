@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -83,6 +84,7 @@ func newFixture(t testing.TB, linkMbitS float64) *fixture {
 		f.nodes[id], f.routers[id] = node, New(Config{
 			Loop: node, Network: node, Host: services, Topology: services, Liveness: monitor, BootID: node.Boot, Demand: f,
 			SelectMachine:     func(string) kv.StateMachine { return missingKeyMachine{} },
+			FindQueueLimit:    func(topology.NodeID) int { return math.MaxInt },
 			AddForwardedBytes: func(byteCount int) { f.forwardedBytes += byteCount },
 		})
 		f.routers[id].SetCatalog(services)

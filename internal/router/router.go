@@ -70,6 +70,8 @@ type Config struct {
 	DescribeWait func(*shard.Config) string
 	// AddForwardedBytes receives each change of the size of the unanswered writes to other regions.
 	AddForwardedBytes func(byteCount int)
+	// FindQueueLimit is flow.BacklogMeter.FindQueueLimit for Network.
+	FindQueueLimit func(topology.NodeID) int
 	// Caches and Demand may be nil.
 	Caches shard.CacheHost
 	Demand DemandObserver

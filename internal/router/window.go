@@ -118,8 +118,7 @@ func (r *Router) computeMinWindowBytes() int {
 	return flow.LimitToLinkShare(r.config.Topology, minWindowBytes, congestionDelay)
 }
 
-// minQueuedBytes exceeds what the transport delivers before it acknowledges, and still counts as queued.
-const minQueuedBytes = 256 << 10
+const minQueuedBytes = flow.MinBacklogBytes
 
 // isLinkFull reports whether so much of class is queued for a node of another region that more would only wait.
 func (r *Router) isLinkFull(node topology.NodeID, class peer.Class, isQuiet bool) bool {

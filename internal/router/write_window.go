@@ -25,7 +25,8 @@ func (r *Router) isWriteWindowFull(node topology.NodeID, isQuiet bool) bool {
 	if usedBytes < 2*minWindowBytes {
 		return false
 	}
-	if limit, isLimited := r.writeQueueLimits[node]; isLimited && r.config.Network.QueuedBytes(node, peer.ClassReplication) >= limit.Limit() {
+	queuedBytes := r.config.Network.QueuedBytes(node, peer.ClassReplication)
+	if limit, isLimited := r.writeQueueLimits[node]; isLimited && queuedBytes >= limit.Limit() || queuedBytes >= r.config.FindQueueLimit(node) {
 		return true
 	}
 	clusterView := r.config.Topology

@@ -25,6 +25,7 @@ import (
 	"sunkv/internal/platform/boundedclock"
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
@@ -125,6 +126,7 @@ type Services struct {
 
 	config         Config
 	store          *catalog.Store
+	backlog        *flow.BacklogMeter
 	unreadyCause   atomic.Pointer[string]
 	readinessTimer eventloop.Timer
 	hasStarted     bool
@@ -138,6 +140,7 @@ func New(config Config) (*Services, error) {
 		config.Machine = command.Machine{}
 	}
 	s := &Services{Snapshots: &storage.SnapshotTracker{Engine: config.Engine}, config: config, store: &catalog.Store{Loop: config.Loop}}
+	s.backlog = flow.NewBacklogMeter(config.Network, config.Loop)
 	for _, create := range []func() error{s.createMembership, s.createUpgrade, s.createHost, s.createDemand} {
 		if err := create(); err != nil {
 			return nil, err
@@ -239,7 +242,7 @@ func (s *Services) createHost() (err error) {
 	if err == nil {
 		s.Host, err = multiraft.New(multiraft.Config{
 			Versions: config.Versions,
-			Loop:     config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Topology: s.Topology, DiskSpace: &s.DiskSpace, Self: config.Self,
+			Loop:     config.Loop, Network: s.backlog, Engine: config.Engine, Liveness: s.Liveness, Topology: s.Topology, DiskSpace: &s.DiskSpace, Self: config.Self,
 			Copier: s.Staging, Detector: s.Detector, Gate: &s.Gate, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
 			ScanBatchCount: config.ScanBatchCount, LoadTombstoneHorizon: staging.LoadTombstoneHorizon,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
@@ -266,9 +269,9 @@ func (s *Services) createDemand() (err error) {
 func (s *Services) createRouter() {
 	config := router.Config{
 		Versions: s.config.Versions,
-		Loop:     s.config.Loop, Network: s.config.Network, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
+		Loop:     s.config.Loop, Network: s.backlog, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
 		BootID: s.config.BootID, SelectMachine: s.selectMachine, DescribeWait: s.describeWait,
-		AddForwardedBytes: s.Host.AddForwardedBytes, Caches: s.Host,
+		AddForwardedBytes: s.Host.AddForwardedBytes, FindQueueLimit: s.Host.FindQueueLimit, Caches: s.Host,
 	}
 	if s.Demand != nil {
 		config.Demand = s.Demand

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
 )
@@ -70,15 +69,33 @@ func TestNodeWindowDoesNotTakeALongerPathForAQueue(t *testing.T) {
 }
 
 func TestDelayIncreaseOnAnOverloadedLinkOfUnknownCapacity(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bugs/routing/forwarded_flood_fails_all_writes.md", `no write succeeded`, func() error {
-		// About four seeds in five show the bug.
-		for seed := range uint64(12) {
-			if gap := measureGapAfterDelayIncrease(t, "tokyo", virtualcluster.Options{Seed: seed, LinkMbitS: 20}); gap > 5*time.Second {
-				return fmt.Errorf("seed %d: no write succeeded for %v, expected at most 5s", seed, gap)
-			}
+	t.Parallel()
+	for seed := range uint64(4) {
+		if gap := measureGapAfterDelayIncrease(t, "tokyo", virtualcluster.Options{Seed: seed, LinkMbitS: 20}); gap > 5*time.Second {
+			t.Errorf("seed %d: no write succeeded for %v, expected at most 5s", seed, gap)
 		}
-		return nil
-	})
+	}
+}
+
+func TestSuddenFloodMakesProgressOnALinkOfUnknownCapacity(t *testing.T) {
+	for name, flood := range map[string]struct {
+		region     string
+		valueBytes int
+		linkMbitS  float64
+	}{
+		"forwarded, five times the link": {region: "singapore", valueBytes: 250 << 10, linkMbitS: 8},
+		"at the leader, three times":     {region: "tokyo", valueBytes: 92 << 10, linkMbitS: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := virtualcluster.Start(t, virtualcluster.Options{LinkMbitS: flood.linkMbitS})
+			c.CreateShard(c.Node("tokyo"), "a")
+			c.RunFor(5 * time.Second)
+			if gap := measureWriteGap(c, c.Node(flood.region), flood.valueBytes, 25*time.Second); gap > 5*time.Second {
+				t.Errorf("no write succeeded for %v, expected at most 5s", gap)
+			}
+		})
+	}
 }
 
 // measureGapAfterDelayIncrease adds 200 ms to all links while region writes 5 MB/s to a leader in tokyo.

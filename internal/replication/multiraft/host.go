@@ -15,7 +15,6 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/prefill"
@@ -34,7 +33,7 @@ const (
 // Config holds a Host's dependencies.
 type Config struct {
 	Loop      eventloop.Loop
-	Network   peer.Network
+	Network   *flow.BacklogMeter
 	Engine    storage.Engine
 	Liveness  *liveness.Monitor
 	Topology  topology.Topology

@@ -67,6 +67,11 @@ func (h *Host) MeasureQueueDelay(node topology.NodeID) time.Duration {
 	return delay
 }
 
+// FindQueueLimit implements replica.Host.
+func (h *Host) FindQueueLimit(node topology.NodeID) int {
+	return h.config.Network.FindQueueLimit(node, h.config.Liveness.EstimatePathRoundTrip(node))
+}
+
 // HasRecentQueue implements replica.Host.
 func (h *Host) HasRecentQueue(node topology.NodeID) bool {
 	h.MeasureQueueDelay(node)

@@ -32,6 +32,8 @@ type Host interface {
 	RaiseResyncBudget(node topology.NodeID, budgetBytes int)
 	// ReserveBacklogTime returns when byteCount bytes of committed entries may be sent to node. isAwaited reports that commits wait for them.
 	ReserveBacklogTime(node topology.NodeID, byteCount int, isAwaited bool) mono.Time
+	// FindQueueLimit is flow.BacklogMeter.FindQueueLimit.
+	FindQueueLimit(node topology.NodeID) int
 	// OfferPush returns the bytes per second at which node may push records to an empty cache that subscribes now, or 0.
 	OfferPush(node topology.NodeID) uint32
 	// ReadLinkRate is flow.ReadLinkRate.

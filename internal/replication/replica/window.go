@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"sunkv/internal/platform/flow"
@@ -62,7 +63,7 @@ func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 	q.cacheRoundTrip = l.findCacheRoundTrip()
 	windowBytes := q.limitWindow(minWriteWindowBytes)
 	if w.Used+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
-		windowBytes = q.computeWriteWindow(l.findCommitRoundTrip())
+		windowBytes = min(q.computeWriteWindow(l.findCommitRoundTrip()), l.findQuorumQueueLimit())
 	}
 	linkLimitBytes, disk := flow.ShardWindowCount*windowBytes, diskAdmission{}
 	for grantedBytes := q.releaseGrantedBytes(); count < len(q.queued) && q.proposedBytes < windowBytes && l.admitProposal(&disk, &q.queued[count]); count++ {
@@ -77,6 +78,28 @@ func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 	}
 	w.GrantWaiters()
 	return count
+}
+
+// findQuorumQueueLimit returns the highest queue limit that the links to some quorum all have. The node's window would react to
+// a flood only once a write has crossed its queue.
+func (l *leadership) findQuorumQueueLimit() int {
+	findLimit := func(member *shard.Member) int {
+		if member.ReplicaId == l.id {
+			return math.MaxInt
+		}
+		if peer := l.findPeer(member.ReplicaId); peer == nil || peer.follower.resync.isPaused {
+			return 0
+		}
+		return l.env.Host.FindQueueLimit(member.Node())
+	}
+	highestBytes := flow.MinBacklogBytes
+	for _, candidate := range l.state.Config.Members {
+		limitBytes := findLimit(candidate)
+		if limitBytes > highestBytes && l.state.Config.HasQuorum(func(member *shard.Member) bool { return findLimit(member) >= limitBytes }) {
+			highestBytes = limitBytes
+		}
+	}
+	return highestBytes
 }
 
 // isExemptFromNodeWindow keeps shards creatable through an overload. A creation leaves its first write no time to wait.

@@ -17,8 +17,25 @@ On real processes, the longest time without a success was 20 s with `50749f6`, a
 
 **Failed attempt.** Halving at every long round trip also throttled a longer path without a queue: 244 of 800 writes succeeded instead of 755. It left a gap of 6 s in the case below.
 
-**What remains.** The limit acts only once a heartbeat has crossed the queue, so the start of a flood can still fill it. At five times the capacity, the longest time without a success was 6.1 s.
-At twice the capacity, with 200 ms more delay from its second second, it was 8.8 s: `TestDelayIncreaseOnAnOverloadedLinkOfUnknownCapacity` shows that. With a correct `link_mbit_s` it is 0.6 s.
-A flood at the leader of three times a link of 5 Mbit/s still has gaps of 15 s.
+**Second fix.** That limit acts only once a heartbeat has crossed the queue, and the leaders' window once a write has. A [backlog meter](../../../docs/internals/flow-control.md#links-and-windows) now follows the transport's acknowledgments,
+and limits both from the first overdue bytes. These are the longest times without a success, over six seeds in virtual time, without `link_mbit_s`:
 
-**Cost.** Reasoned: after one such heartbeat on a busy link, the limit needs 3 s to double again.
+| Flood | Before | After |
+| --- | --- | --- |
+| Forwarded, five times 8 Mbit/s | 4.7 to 10.4 s | 1.5 to 2.8 s |
+| The same after 5 s at 60% of the link | 6.0 to 9.8 s | 1.3 to 2.7 s |
+| At the leader, three times 5 Mbit/s | 8.8 to 11.5 s | 0.2 to 3.6 s |
+| The same over 20 shards | 2.4 to 9.5 s | 1.4 to 3.1 s |
+| At the leader, twice 20 Mbit/s, with 200 ms more delay | 4.3 to 12.9 s | 0.6 to 1.2 s |
+| No flood: forwarded writes of 5 MB/s, with 200 ms more delay | 1.0 to 1.2 s | 1.0 to 1.2 s |
+
+`TestSuddenFloodMakesProgressOnALinkOfUnknownCapacity` and `TestDelayIncreaseOnAnOverloadedLinkOfUnknownCapacity` failed before it.
+
+**Failed attempts at it.**
+
+- A limit that ended with the queue released all waiting writes at once: 22 s in the first case.
+- A limit from the highest recent rate, or with 550 ms instead of 400, left 6 to 9 s in the first and fifth case.
+- Taking every overdue byte for a queue gave the last case gaps of over 6 s in 3 of 24 seeds, even with a floor of one second of its earlier deliveries.
+
+**Cost.** Reasoned: after one late heartbeat on a busy link, the first limit needs 3 s to double again. Forwarded writes at three times 5 Mbit/s succeeded 102 to 156 times in 25 s, against 104 to 139.
+The flood over 20 shards still expires node leases, as before, because the shards together get twice the limit.
