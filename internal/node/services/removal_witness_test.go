@@ -66,3 +66,31 @@ func TestRemovalEndsBesideACutLinkOfTheRemovedNode(t *testing.T) {
 	})
 	c.WaitUntil("the node has left", 2*time.Minute, func() bool { return !removed.IsRunning() })
 }
+
+func TestRemovalBesideARebootNeedsNoWaiver(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			c := virtualcluster.Start(t, virtualcluster.Options{
+				Seed: seed, Regions: []string{"tokyo", "singapore", "mumbai", "frankfurt"}, EnablePlanner: true, ExpectedFailure: membership.ErrRemoved,
+				Settings: `{"repair_after_seconds": 10, "region_repair_after_seconds": 10}`,
+			})
+			tokyo, rebooted, removed := c.Node("tokyo"), c.Node("singapore"), c.Node("mumbai")
+			c.MustRun(tokyo, "SET", "{s}key", "value")
+			c.RunFor(15 * time.Second)
+			tokyo.RemoveNode(removed.Self.Name, func(err error) {
+				if err != nil {
+					t.Error(err)
+				}
+			})
+			c.RunFor(500 * time.Millisecond)
+			c.CutPower(rebooted)
+			c.WaitUntil("the node has left", 2*time.Minute, func() bool { return !removed.IsRunning() })
+			c.RunFor(time.Minute)
+			c.Boot(rebooted)
+			c.RunFor(30 * time.Second)
+			if rebooted.Detector.HasWaivers() || !rebooted.IsReady() {
+				t.Errorf("the rebooted node has a waiver: %t, is ready: %t, and reports the wait %q", rebooted.Detector.HasWaivers(), rebooted.IsReady(), rebooted.Detector.DescribeWait(nil))
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
 
@@ -23,6 +24,8 @@ type attestationState struct {
 
 	// relayed holds the peer's attestations about other nodes.
 	relayed []*Attestation
+	// relayedUntil is the earliest time at which a retired peer's contact is deleted, if it has relayed.
+	relayedUntil mono.Time
 }
 
 func (s *attestationState) awaitsRevocation() bool { return s.peerRevokedSequence < s.attestedSequence }
@@ -52,6 +55,19 @@ func (d *Detector) storeRelayed(c *contact, attestations []*Attestation) {
 		c.relayed = attestations
 		d.markDirty(c)
 	}
+}
+
+// hasPendingAttestations reports whether the subject of one of a retired peer's attestations is silent, or was within
+// gossipDelay. Without that attestation, its next cold boot would issue a waiver.
+func (d *Detector) hasPendingAttestations(c *contact) bool {
+	now := d.config.Loop.Now()
+	if slices.ContainsFunc(c.relayed, func(attestation *Attestation) bool {
+		subject := topology.NodeID(attestation.Subject)
+		return !d.config.Cluster.IsRetired(subject) && (c.relayedUntil == 0 || d.isSilent(subject))
+	}) {
+		c.relayedUntil = now.Add(gossipDelay)
+	}
+	return now < c.relayedUntil
 }
 
 // receiveAttestation handles an attestation about this node. If the attester has sent it itself, it requests to open contact.

@@ -360,7 +360,7 @@ func (d *Detector) deleteRetiredContacts() {
 	d.contactOrder = slices.DeleteFunc(d.contactOrder, func(c *contact) bool {
 		// Without its contact, a peer that was cleared for an unconfirmed boot would be in doubt again.
 		holdsClearance := len(d.continuity.UnconfirmedBoots) > 0 && !d.isInDoubt(c) || c.requiredSequence != 0
-		if c.isAwaited() || d.config.Gate.IsRechecking() || !c.isVerified || holdsClearance || !d.config.Cluster.IsRetired(c.node) {
+		if c.isAwaited() || d.config.Gate.IsRechecking() || !c.isVerified || holdsClearance || !d.config.Cluster.IsRetired(c.node) || d.hasPendingAttestations(c) {
 			return false
 		}
 		delete(d.contacts, c.node)

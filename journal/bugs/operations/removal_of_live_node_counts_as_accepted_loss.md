@@ -1,15 +1,16 @@
-# The removal of a live node beside a reboot counts as an accepted loss
+# The removal of a live node beside a reboot counted as an accepted loss
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the operator's tools (a model), in 5 of 7 runs on real processes.
 
-**Symptom.** A machine is down while another node is removed, and boots afterwards. The schedule of backups then loses its `--keep`, with a warning about a loss, and running jobs can end. No data is lost.
+**Symptom.** A machine was down while another node was removed, and booted afterwards. The schedule of backups then lost its `--keep`, with a warning about a loss, and running jobs could end. No data was lost.
 
-**Cause.** The booting node cannot get the removed one's check of its disk, and issues a waiver for it, whether that node was drained or given up. The new term epoch looks like an accepted loss to the backups.
+**Cause.** The booting node could not get the removed one's check of its disk, and issued a waiver for it. The new term epoch looked like an accepted loss to the backups.
+The removed node had left an attestation that answers this check, but its peers deleted that with its contact.
 
-**Why it is open.** No fix was tried. The removed node may have been the only one to know that the disk is old, so the waiver is needed unless it leaves an attestation behind. That needs a new field of the member list.
+**Fix.** A node keeps a removed peer's contact while the subject of one of its attestations is silent, and for 10 s afterwards.
 
-**Test.** The script of this name in `test/knownbugs/testdata/slow`.
+**Limits.** The waiver remains if the attestation does not arrive before the witnesses' checks, or does not count because the boot is unconfirmed. Peers store only the 16 newest attestations of a node.
 
-**Workaround.** Set the schedule again.
+**Test.** `TestRemovalBesideARebootNeedsNoWaiver`, which failed on 30 of 30 seeds before, and passes on them.
