@@ -37,6 +37,8 @@ const (
 	PrefixPurge = 'p'
 	// PrefixRedo holds the batches that format 2 had not stored under their own keys yet.
 	PrefixRedo = 'w'
+	// PrefixPadding has only deletions, with which an engine forces the rotation of its manifest.
+	PrefixPadding = 'z'
 )
 
 // Reader reads keys. One call sees each batch completely or not at all.

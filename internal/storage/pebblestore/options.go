@@ -80,6 +80,7 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		LBaseMaxBytes:              max(baseLevelFactor*memTableBytes, minBaseLevelBytes),
 		MaxOpenFiles:               max(cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)-nonTableFileCount-excessTablesPerProcessor*runtime.GOMAXPROCS(0), 1),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		MaxManifestFileSize:        maxManifestBytes,
 		FlushDelayDeleteRange:      10 * time.Second,
 		EventListener: &pebble.EventListener{
 			BackgroundError: logger.handleBackgroundError,

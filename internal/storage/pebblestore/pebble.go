@@ -41,6 +41,7 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	}
 	pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { reclaimer.scheduleRound() }
 	pebbleOptions.EventListener.TableStatsLoaded = func(pebble.TableStatsInfo) { reclaimer.scheduleRound() }
+	pebbleOptions.EventListener.ManifestCreated = engine.manifests.observeCreation
 	fs.urgentFlushBytes, engine.fileSystem = pebbleOptions.MemTableSize/2, fs
 	pebbleOptions.Cache = pebble.NewCache(pebbleOptions.CacheSize)
 	defer pebbleOptions.Cache.Unref() // The DB holds its own reference.
@@ -164,6 +165,7 @@ type pebbleEngine struct {
 	ingestionMutex sync.RWMutex
 	// incomingCount numbers the files in incomingDirectory.
 	incomingCount atomic.Uint64
+	manifests     manifestRotation
 	// snapshots is the set of open snapshots, which a stopped service may have left.
 	snapshots sync.Map
 }

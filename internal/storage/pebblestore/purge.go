@@ -150,6 +150,7 @@ func (e *pebbleEngine) purgeRanges(ctx context.Context, ranges []keyRange) error
 			return err
 		}
 	}
+	e.manifests.markStale()
 	return nil
 }
 

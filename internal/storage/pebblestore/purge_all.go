@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"cmp"
 	"context"
 
 	"sunkv/internal/storage"
@@ -13,5 +14,10 @@ func PurgeAllShards(ctx context.Context, engine storage.Engine) error {
 	for _, prefix := range storage.ShardPrefixes {
 		ranges = append(ranges, keyRange{[]byte{prefix}, []byte{prefix + 1}})
 	}
-	return engine.(*pebbleEngine).purgeRanges(ctx, ranges)
+	store := engine.(*pebbleEngine)
+	err := store.purgeRanges(ctx, ranges)
+	for isStale := true; err == nil && isStale; isStale = store.manifests.isStale() {
+		err = store.advanceManifestRotation(ctx)
+	}
+	return cmp.Or(err, store.deleteEarlierManifests())
 }

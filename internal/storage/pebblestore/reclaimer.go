@@ -33,8 +33,10 @@ func newReclaimer() *reclaimer {
 func (r *reclaimer) start(engine *pebbleEngine, delay time.Duration, onError func(error)) {
 	r.engine = engine
 	r.runRounds(delay, func(ctx context.Context) {
-		if err := errors.Join(r.purgeShards(ctx), r.compactSlowScans(ctx), r.freeSpace(ctx)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(r.purgeShards(ctx), r.compactSlowScans(ctx), r.freeSpace(ctx), engine.advanceManifestRotation(ctx)); err != nil && ctx.Err() == nil {
 			onError(err)
+			r.scheduleRound()
+		} else if engine.manifests.isStale() {
 			r.scheduleRound()
 		}
 	})
