@@ -60,6 +60,8 @@ func (d *Downloader) receiveFragment(message peer.Message) {
 	d.fragmentBuffer = fragment.Data[:0]
 	if download := d.downloads[fragment.StreamId]; download != nil && download.source == message.From {
 		download.receiveFragment(&fragment, len(message.Payload))
+	} else if fragment.Attempt == probeAttempt {
+		d.channel.Network.Send(message.From, peer.ClassBulk, d.channel.PullKind, peer.Marshal(&Pull{StreamId: fragment.StreamId}))
 	}
 }
 

@@ -38,10 +38,14 @@ func (r *randomReader) ReadChunk(ReadOptions) (ReadResult, error) {
 func (r *randomReader) FinishRead(*ReadResult) {}
 func (r *randomReader) Close()                 { r.isClosed = true }
 
-type emptyTopology struct{ topology.Topology }
+type emptyTopology struct {
+	topology.Topology
+	health topology.Health
+}
 
 func (emptyTopology) Node(topology.NodeID) (topology.Node, bool) { return topology.Node{}, false }
 func (emptyTopology) Settings() topology.Settings                { return topology.Settings{} }
+func (v *emptyTopology) Health(topology.NodeID) topology.Health  { return v.health }
 
 type fixture struct {
 	*virtualtime.World
@@ -49,11 +53,12 @@ type fixture struct {
 	endpoint *servedEndpoint
 	readers  []*randomReader
 	download *Download
+	view     *emptyTopology
 }
 
 // startDownload requests a stream of chunkCount chunks.
 func startDownload(t *testing.T, seed uint64, chunkCount byte) *fixture {
-	f := &fixture{World: virtualtime.NewWorld(virtualtime.Config{Seed: seed}), t: t}
+	f := &fixture{World: virtualtime.NewWorld(virtualtime.Config{Seed: seed}), t: t, view: &emptyTopology{health: topology.Live}}
 	source, receiver := f.StartNode(topology.Node{ID: senderID, Region: "a"}), f.StartNode(topology.Node{ID: receiverID, Region: "b"})
 	channel := Channel{Network: source, PullKind: peer.KindBaseStaging, FragmentKind: peer.KindBaseStaging + 1}
 	f.endpoint = &servedEndpoint{Endpoint: Endpoint{Channel: channel, IsReliable: true, IdleTimeout: idleTimeout, MaxStreamCount: 1}}
@@ -62,7 +67,7 @@ func startDownload(t *testing.T, seed uint64, chunkCount byte) *fixture {
 		f.readers = append(f.readers, reader)
 		return reader
 	}
-	sender := NewSender(source, source, emptyTopology{})
+	sender := NewSender(source, source, f.view)
 	source.Handle(channel.PullKind, func(message peer.Message) { sender.receivePull(f.endpoint, message) })
 	channel.Network = receiver
 	f.download = NewDownloader(receiver, channel).Open(senderID, bandwidth.NewQueue(receiver, nil), []byte{chunkCount})
@@ -128,6 +133,29 @@ func TestStalledConsumerBoundsTheReadsUntilItsStreamExpires(t *testing.T) {
 	}
 	f.expectNoStream()
 	f.expectError(ErrStreamLost)
+}
+
+func TestIdleStreamEndsOnceItsReceiverHasFailed(t *testing.T) {
+	for name, failReceiver := range map[string]func(*fixture){
+		"restarted": func(f *fixture) { clear(f.download.downloader.downloads) },
+		"silent":    func(f *fixture) { f.view.health = topology.Suspect },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startDownload(t, 0, 100)
+			f.RunFor(5 * time.Second)
+			failReceiver(f)
+			f.RunFor(silentReceiverTimeout + probeInterval)
+			f.expectNoStream()
+		})
+	}
+}
+
+func TestProbesKeepTheStreamOfAStalledConsumer(t *testing.T) {
+	f := startDownload(t, 0, 100)
+	f.RunFor(idleTimeout - time.Second)
+	if chunks, err := f.takeChunks(); !errors.Is(err, io.EOF) || !slices.EqualFunc(chunks, f.readers[0].chunks, bytes.Equal) {
+		t.Errorf("%d chunks and error %v, expected the reader's 100 chunks and io.EOF", len(chunks), err)
+	}
 }
 
 func TestCloseEndsTheStream(t *testing.T) {

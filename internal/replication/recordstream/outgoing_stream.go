@@ -31,11 +31,11 @@ type outgoingStream struct {
 	hasReadAll bool
 	isClosed   bool
 	// chunks ends at readOffset. The first chunkSentBytes of it were sent, up to sentOffset.
-	chunkSentBytes                int
-	chunks                        [][]byte
-	sentOffset, readOffset, limit uint64
-	openTime, activeTime          mono.Time
-	timer                         eventloop.Timer
+	chunkSentBytes                  int
+	chunks                          [][]byte
+	sentOffset, readOffset, limit   uint64
+	openTime, activeTime, probeTime mono.Time
+	timer                           eventloop.Timer
 
 	// Only a reliable stream has the remaining fields. unacknowledged holds the sent chunks from unacknowledgedOffset up to chunks.
 	unacknowledged       [][]byte

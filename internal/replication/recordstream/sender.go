@@ -1,6 +1,7 @@
 package recordstream
 
 import (
+	"math"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
@@ -13,6 +14,13 @@ const (
 	// A source that is behind looks again every pollInterval, for maxBehindWait, before it refuses.
 	pollInterval  = 20 * time.Millisecond
 	maxBehindWait = 200 * time.Millisecond
+
+	// An idle reliable stream is probed every probeInterval, because its reader keeps deleted data on disk. It is closed after
+	// silentReceiverTimeout if its receiver is silent, which is when a Download that waits for it has failed too.
+	probeInterval         = 10 * time.Second
+	silentReceiverTimeout = maxTimeoutCount * retransmissionTimeout
+	// probeAttempt marks a Fragment that every Download ignores. A Downloader without that stream closes it.
+	probeAttempt = math.MaxUint32
 
 	// maxBufferedBytes bounds the chunks of one Endpoint that are being read or wait to be sent. A reliable stream may always
 	// have one chunk, because those of a crashed receiver keep theirs for much longer than a Download waits.
@@ -109,18 +117,34 @@ func (s *Sender) openStream(endpoint *servedEndpoint, to topology.NodeID, pull *
 	if endpoint.IsReliable {
 		stream.readerID = s.loop.Rand().Uint64()
 	}
-	stream.timer = s.loop.NewTimer(func() {
-		if s.loop.Now().Sub(stream.activeTime) >= endpoint.IdleTimeout {
-			s.closeStream(stream)
-			return
-		}
-		stream.timer.Reset(endpoint.IdleTimeout / 2)
-		s.readAhead(stream)
-	})
-	stream.timer.Reset(endpoint.IdleTimeout)
+	stream.timer = s.loop.NewTimer(func() { s.handleTimer(stream) })
+	stream.resetTimer(endpoint.IdleTimeout)
 	stream.destination.addStream(stream)
 	stream.endpoint.streamCount++
 	return stream
+}
+
+func (s *Sender) handleTimer(stream *outgoingStream) {
+	endpoint, now, receiver := stream.endpoint, s.loop.Now(), stream.destination.to.ID
+	idleDuration := now.Sub(stream.activeTime)
+	if idleDuration >= endpoint.IdleTimeout || endpoint.IsReliable && idleDuration >= silentReceiverTimeout && s.clusterView.Health(receiver).IsSilent() {
+		s.closeStream(stream)
+		return
+	}
+	if endpoint.IsReliable && now.Sub(max(stream.activeTime, stream.probeTime)) >= probeInterval {
+		stream.probeTime = now
+		endpoint.Network.Send(receiver, peer.ClassBulk, endpoint.FragmentKind, peer.Marshal(&Fragment{StreamId: stream.id, ReaderId: stream.readerID, Attempt: probeAttempt}))
+	}
+	stream.resetTimer(endpoint.IdleTimeout / 2)
+	s.readAhead(stream)
+}
+
+// resetTimer shortens delay to probeInterval in a reliable stream.
+func (s *outgoingStream) resetTimer(delay time.Duration) {
+	if s.endpoint.IsReliable {
+		delay = min(delay, probeInterval)
+	}
+	s.timer.Reset(delay)
 }
 
 func (s *Sender) closeStream(stream *outgoingStream) {
