@@ -86,12 +86,21 @@ func (r decryptingReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *Repository) openObject(ctx context.Context, key string) (io.ReadCloser, error) {
-	object, err := r.resolveKey(key).open(ctx)
+	location := r.resolveKey(key)
+	if r.cipher.identity == nil && FindMoveCount(location.Key) > 0 {
+		return location.openCopy(ctx)
+	}
+	object, err := location.open(ctx)
 	if err != nil || r.cipher.identity == nil {
 		return object, err
 	}
+	return decryptObject(object, r.cipher.identity)
+}
+
+// decryptObject closes object if it fails.
+func decryptObject(object io.ReadCloser, identities ...age.Identity) (io.ReadCloser, error) {
 	input := &storeReader{ReadCloser: object}
-	plaintext, err := age.Decrypt(input, r.cipher.identity)
+	plaintext, err := age.Decrypt(input, identities...)
 	if err != nil {
 		object.Close()
 		return nil, input.classifyError(fmt.Errorf("decrypt: %w", err))

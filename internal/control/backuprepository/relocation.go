@@ -97,9 +97,9 @@ func (r *Repository) DeleteMovedLayers(ctx context.Context, directory string, re
 	})
 }
 
-// copyObject writes the stored bytes of key to output, without decrypting them.
-func (r *Repository) copyObject(ctx context.Context, key string, output io.Writer) error {
-	object, err := r.resolveKey(key).open(ctx)
+// copyObject writes the result of open for key to output.
+func (r *Repository) copyObject(ctx context.Context, key string, open func(ObjectLocation, context.Context) (io.ReadCloser, error), output io.Writer) error {
+	object, err := open(r.resolveKey(key), ctx)
 	if err == nil {
 		defer object.Close()
 		_, err = io.Copy(output, object)
@@ -107,21 +107,31 @@ func (r *Repository) copyObject(ctx context.Context, key string, output io.Write
 	return r.nameObject(key, err)
 }
 
-// CopyLayer succeeds once it has read the same bytes from layer and from targetKey in target. It never replaces an
-// object. All bytes that it reads pass through a result of limitWriter.
+// CopyLayer succeeds once it has read the same bytes from layer and from targetKey in target. It copies an encrypted layer
+// as it is, and passes any other through the cipher of target. It never replaces an object. All bytes that it reads pass
+// through a result of limitWriter.
 func (r *Repository) CopyLayer(ctx context.Context, layer *Layer, target *Repository, targetKey string, limitWriter func(io.Writer) io.Writer) error {
+	object, isEncrypted, err := r.resolveKey(layer.Key).openAndDetectEncryption(ctx)
+	if err != nil {
+		return r.nameObject(layer.Key, err)
+	}
+	object.Close()
+	openTarget := ObjectLocation.openCopy
+	if isEncrypted {
+		target, openTarget = target.withoutCipher(), ObjectLocation.open
+	}
 	expected, actual := sha256.New(), sha256.New()
-	err := target.CheckExists(ctx, targetKey)
+	err = target.CheckExists(ctx, targetKey)
 	isNew := errors.Is(err, objectstore.ErrNotFound)
 	if isNew {
-		_, err = target.withoutCipher().writeObject(ctx, targetKey, layer.StoredBytes, func(output io.Writer) error {
-			return r.copyObject(ctx, layer.Key, limitWriter(io.MultiWriter(output, expected)))
+		_, err = target.writeObject(ctx, targetKey, layer.StoredBytes, func(output io.Writer) error {
+			return r.copyObject(ctx, layer.Key, ObjectLocation.open, limitWriter(io.MultiWriter(output, expected)))
 		})
 	} else if err == nil {
-		err = r.copyObject(ctx, layer.Key, limitWriter(expected))
+		err = r.copyObject(ctx, layer.Key, ObjectLocation.open, limitWriter(expected))
 	}
 	if err == nil {
-		err = target.copyObject(ctx, targetKey, limitWriter(actual))
+		err = target.copyObject(ctx, targetKey, openTarget, limitWriter(actual))
 	}
 	if err != nil || bytes.Equal(expected.Sum(nil), actual.Sum(nil)) {
 		return err
