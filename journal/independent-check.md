@@ -119,7 +119,7 @@ Still not checked here: power loss, full disks, field expiry by elapsed time, an
 | 9 | Two voters with one damaged ancestor made a background check overwrite the good replica, and nothing was kept. | Without evidence from sizes or indexes, only `shard check` follows the majority. A damaged replica then serves until an operator acts on the warning. |
 | 10 | `catalog recover` could hide a shard whose voters were all silent. | It needs `--force` then. A shard that the third voter and the surviving record shard both missed can still be hidden. |
 | 11 | A joining node was known only to the member that tried to admit it, so `catalog recover` failed at random. | It announces itself at every join address. |
-| 12 | `shard pin --wait` did not return for 120 s after the leader had arrived, while a voter was planned for an hour later (seed 6, in one of two runs). | Not traced. A matching hang in virtual time is fixed: a restart lost the request to stage. |
+| 12 | `shard pin --wait` did not return for 120 s after the leader had arrived, while a voter was planned for an hour later (seed 6, in one of two runs). | Not traced. A matching hang in virtual time is fixed: a restart lost the request to stage. It did not recur in 400 later seeds of virtual time, each with 10 random pins beside hints, kills and power losses. |
 | 13 | Writes to a new shard failed during a graceful restart of another node (seeds 101 and 104), on a busy machine. | Not traced. |
 
 Options for finding 6:

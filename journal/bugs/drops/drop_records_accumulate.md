@@ -36,6 +36,10 @@ Either ends only the notice. The name's placeholder in the catalog also stays, b
 Deleting it needs a floor for both in each record shard, which a rebuild must restore too. The placeholder of a restricted shard can never go, because the next shard of its name inherits its regions. The retired marks must stay while a quorum of old disks can return.
 A million drops leave about 100 MB on each node that stores them, which is a third of an average shard.
 
+**Why a fix is a new format.** The stored data has no order of shards: an id is random, and no field says when its record shard created it. With such ids, two histories that differ in one drop must leave different states,
+or one of them answers a returning disk wrongly, so the state grows with every drop. A bound needs an order, which every replica, retained copy and archive must store from its creation on, and which rebuilds of the catalog must preserve.
+The shards and disk snapshots that exist today can never get it, so their notices stay in any case.
+
 **Failed attempt for waivers.** A prototype emptied each waiver once all members had stored it. `TestFormerDirectoryGetsWaiverThatAllMembersHadStored` then failed: the given-up directory returned,
 found no waiver, and made the issuer abandon its id. Such a directory can return at any time. A waiver's position is also its term epoch, so the list cannot shrink. Each accepted loss adds at most one waiver per node.
 
