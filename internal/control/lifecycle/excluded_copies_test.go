@@ -1,12 +1,14 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/shard"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -61,6 +63,21 @@ func TestRestrictionKeepsRemovedReplicaUntilQuorumReturns(t *testing.T) {
 	}
 	f.Boot(f.Node("frankfurt"))
 	f.waitForHolders(id, "frankfurt", "mumbai", "oregon")
+}
+
+func TestRestrictionMovesArchive(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.createOutvotedShard(0, true)
+	f.waitForArchive()
+	f.excludeVirginia()
+	f.ReplaceVoter(id, f.Node("virginia"), f.Node("tokyo"))
+	f.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, "journal/bugs/security/r53_purged_data_stays_in_files.md", "the excluded node has", func() error {
+		if archives := f.Node("virginia").Staging.ListArchives(); len(archives) > 0 {
+			return fmt.Errorf("the excluded node has %d archives, expected their move to an allowed region", len(archives))
+		}
+		return nil
+	})
 }
 
 func TestRestrictionKeepsArchive(t *testing.T) {

@@ -1,6 +1,6 @@
-# Dropped or restricted data stayed in some files
+# Dropped or restricted data stays in some files
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a review of the manual's limits (a model).
 
@@ -15,7 +15,9 @@ After a purge, the store ingests and excises up to 256 tables without values in 
 
 **Cost.** A purge writes and syncs half as many small files as the store has tables. At 256 in 15 s, the names in a store of 60,000 tables stay for about 30 minutes (computed; the test has 768 tables).
 
-**Limits.** An archive can be the only copy of acknowledged writes, so only an operator deletes it. `shard restrict --wait` fails while one remains, and `status` names it.
-Nothing can erase the directory of a node that was removed while silent, and never runs again.
+**Still open.** A restriction leaves the archive of a damaged replica in an excluded region. It can be the only copy of acknowledged writes, so only an operator deletes it. `shard restrict --wait` fails while one remains,
+and `status` names it. A fix would move it to another node, which needs a new transfer of records that match no sum, and was not attempted.
 
-**Test.** `TestRemovedNodeLeavesNoValueInItsFiles` and `TestPurgeRemovesKeyNamesFromEveryFile`.
+**Limit.** Nothing can erase the directory of a node that was removed while silent, and never runs again.
+
+**Test.** `TestRemovedNodeLeavesNoValueInItsFiles` and `TestPurgeRemovesKeyNamesFromEveryFile`. `TestRestrictionMovesArchive` is expected to fail.
