@@ -59,7 +59,7 @@ func (e *pebbleEngine) advanceManifestRotation(ctx context.Context) error {
 	return e.deleteEarlierManifests()
 }
 
-// padManifest ingests tables that each have one deletion, and excises them.
+// padManifest ingests tables that each have one deletion, and excises them. Each table thus counts as two changes.
 func (e *pebbleEngine) padManifest(ctx context.Context) error {
 	if err := e.fileSystem.checkCompactionSpace(); err != nil {
 		return err
