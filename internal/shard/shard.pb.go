@@ -806,6 +806,7 @@ type State struct {
 	// The storage.ChangeIndex of this replica. Unlike the other fields, it differs between replicas.
 	ChangeIndexStart uint64 `protobuf:"varint,10,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
 	ChangeIndexBytes uint64 `protobuf:"varint,11,opt,name=change_index_bytes,json=changeIndexBytes,proto3" json:"change_index_bytes,omitempty"`
+	ChangeIndexHigh  uint64 `protobuf:"varint,54,opt,name=change_index_high,json=changeIndexHigh,proto3" json:"change_index_high,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -969,6 +970,13 @@ func (x *State) GetChangeIndexStart() uint64 {
 func (x *State) GetChangeIndexBytes() uint64 {
 	if x != nil {
 		return x.ChangeIndexBytes
+	}
+	return 0
+}
+
+func (x *State) GetChangeIndexHigh() uint64 {
+	if x != nil {
+		return x.ChangeIndexHigh
 	}
 	return 0
 }
@@ -1161,7 +1169,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
-	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xbb\x05\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xe7\x05\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -1186,7 +1194,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x0eaccepted_index\x185 \x01(\x04R\racceptedIndex\x12,\n" +
 	"\x12change_index_start\x18\n" +
 	" \x01(\x04R\x10changeIndexStart\x12,\n" +
-	"\x12change_index_bytes\x18\v \x01(\x04R\x10changeIndexBytes\"\x99\x02\n" +
+	"\x12change_index_bytes\x18\v \x01(\x04R\x10changeIndexBytes\x12*\n" +
+	"\x11change_index_high\x186 \x01(\x04R\x0fchangeIndexHigh\"\x99\x02\n" +
 	"\x05Write\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12+\n" +

@@ -229,6 +229,7 @@ func (m *State) CloneVT() *State {
 	r.AcceptedIndex = m.AcceptedIndex
 	r.ChangeIndexStart = m.ChangeIndexStart
 	r.ChangeIndexBytes = m.ChangeIndexBytes
+	r.ChangeIndexHigh = m.ChangeIndexHigh
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*Session, len(rhs))
 		for k, v := range rhs {
@@ -901,6 +902,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeIndexHigh != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndexHigh))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.AcceptedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedIndex))
 		i--
@@ -1432,6 +1440,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.AcceptedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptedIndex))
+	}
+	if m.ChangeIndexHigh != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeIndexHigh))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3473,6 +3484,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AcceptedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndexHigh", wireType)
+			}
+			m.ChangeIndexHigh = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeIndexHigh |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

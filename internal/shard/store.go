@@ -75,6 +75,7 @@ func (s *State) CopyShallow() *State {
 		DeletionCount: s.DeletionCount, Sessions: s.Sessions, EvictedIndex: s.EvictedIndex, Config: s.Config, ElapsedMs: s.ElapsedMs,
 		DeletedKeyBytes: s.DeletedKeyBytes, ChangeIndexStart: s.ChangeIndexStart, ChangeIndexBytes: s.ChangeIndexBytes, WorkBytes: s.WorkBytes,
 		RecordSum: s.RecordSum, HasRecordSum: s.HasRecordSum, HasReadDamage: s.HasReadDamage, AcceptedIndex: s.AcceptedIndex,
+		ChangeIndexHigh: s.ChangeIndexHigh,
 	}
 }
 
@@ -89,7 +90,12 @@ func (s *State) TxnIndex() uint64 { return s.Index + s.Config.GetSettings().GetO
 
 // ChangeIndex describes the replica's index of changes.
 func (s *State) ChangeIndex() storage.ChangeIndex {
-	return storage.ChangeIndex{Start: s.ChangeIndexStart, SizeBytes: s.ChangeIndexBytes}
+	return storage.ChangeIndex{Start: s.ChangeIndexStart, SizeBytes: s.ChangeIndexBytes, High: s.ChangeIndexHigh}
+}
+
+// SetChangeIndex sets the result of ChangeIndex.
+func (s *State) SetChangeIndex(index storage.ChangeIndex) {
+	s.ChangeIndexStart, s.ChangeIndexBytes, s.ChangeIndexHigh = index.Start, index.SizeBytes, index.High
 }
 
 // BeginWrites returns a writer for the entries that follow s. Each write changes s.RecordSum at once.
@@ -109,6 +115,6 @@ func (s *State) FinishWrites(batch storage.RecordBatch, writer *storage.ShardWri
 	s.DeletionCount += writer.DeletionCount()
 	s.DeletedKeyBytes += writer.DeletedKeyBytes()
 	index, err := writer.RecordWriter().FinishChanges(batch, s.UserBytes)
-	s.ChangeIndexStart, s.ChangeIndexBytes = index.Start, index.SizeBytes
+	s.SetChangeIndex(index)
 	return cmp.Or(writer.Err(), err)
 }

@@ -3,10 +3,7 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -54,11 +51,12 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 	}
 	var list changeList
 	var entry changeDecoder
-	readBytes, isCheap := 0, true
+	readBytes, isCheap, lastIndex := 0, true, baseIndex
 	s.err = scanChangeIndex(s.snapshot, s.shardID, baseIndex+1, func(key, encoded []byte, highIndex uint64) bool {
-		if isCheap = xxhash.Sum64(encoded) == binary.BigEndian.Uint64(key[changeKeyBytes-8:]); !isCheap {
+		if isCheap = checkChangeEntry(key, encoded, lastIndex); !isCheap {
 			return false
 		}
+		lastIndex = highIndex
 		for entry.rest, entry.highIndex = encoded, highIndex; len(list.arena) <= maxListingBytes && entry.advance(); {
 			if entry.index > baseIndex {
 				list.add(entry.key, entry.index, entry.isDeletion)
@@ -68,7 +66,7 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 		isCheap = max(readBytes, len(list.arena)) <= maxListingBytes && uint64(len(list.changes))*lookupCostBytes <= shardBytes
 		return isCheap && len(entry.rest) == 0
 	})
-	if isCheap && len(entry.rest) == 0 && s.err == nil {
+	if isCheap && lastIndex >= index.High && len(entry.rest) == 0 && s.err == nil {
 		if encoded := list.appendTo(nil, 0); len(encoded) <= max(maxMemoryBytes, 0) {
 			s.isListed, s.listed = true, changeDecoder{rest: encoded, highIndex: list.highIndex}
 			s.listed.advance()
@@ -83,7 +81,7 @@ func (s *ChangeScanner) IsListed() bool { return s.isListed }
 // HasMissingRecord reports whether Scan has visited a listed write as a tombstone, because its record is absent.
 func (s *ChangeScanner) HasMissingRecord() bool { return s.hasMissingRecord }
 
-// HasDamagedTombstone reports whether Scan has read a tombstone whose key or index has changed. No record sum reveals that.
+// HasDamagedTombstone reports whether Scan has skipped a tombstone whose key or index has changed. No record sum reveals that.
 func (s *ChangeScanner) HasDamagedTombstone() bool { return s.hasDamagedTombstone }
 
 // MemoryBytes returns the size of the listed keys that remain.
@@ -172,8 +170,11 @@ func (s *ChangeScanner) loadTombstones(startKey []byte) (page []tombstone, nextK
 			nextKey = bytes.Clone(key)
 			return false
 		}
-		s.hasDamagedTombstone = s.hasDamagedTombstone || record.hasHash && !record.matchesHash(HashRecord(key, nil))
-		page, pageBytes = append(page, tombstone{bytes.Clone(key), record.Index}), pageBytes+len(key)+tombstoneOverheadBytes
+		if pageBytes += len(key) + tombstoneOverheadBytes; record.IsDamagedTombstone(key) {
+			s.hasDamagedTombstone = true
+		} else {
+			page = append(page, tombstone{bytes.Clone(key), record.Index})
+		}
 		return true
 	})
 	return page, nextKey

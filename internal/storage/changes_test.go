@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -25,6 +26,7 @@ type changeModel struct {
 	engine    *memstore.Engine
 	index     storage.ChangeIndex
 	lastIndex uint64
+	version   uint32
 	records   map[string]storage.Record
 }
 
@@ -33,6 +35,7 @@ func (m *changeModel) writeBatch() {
 	batch := m.engine.NewBatch()
 	writer := storage.NewRecordWriter(batch, 1)
 	writer.TrackChanges(m.index, m.lastIndex, modelShardBytes)
+	writer.TrackVersion(&m.version)
 	number, step := m.random.IntN(modelKeyCount), []int{0, 1, 1, 37}[m.random.IntN(4)]
 	m.lastIndex++
 	for range m.random.IntN(300) {
@@ -92,7 +95,10 @@ func (m *changeModel) checkIndexSize() {
 func TestChangeScannerMatchesModel(t *testing.T) {
 	for seed := range uint64(4) {
 		m := &changeModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), engine: memstore.New(), records: make(map[string]storage.Record)}
-		for range 80 {
+		for batchNumber := range uint64(80) {
+			if batchNumber >= 30*seed {
+				m.version = storage.IndexHashVersion
+			}
 			m.writeBatch()
 			m.checkIndexSize()
 			m.checkPass(m.index.Start - 1)
@@ -102,4 +108,42 @@ func TestChangeScannerMatchesModel(t *testing.T) {
 			t.Error("the change index was never trimmed")
 		}
 	}
+}
+
+func TestChangeIndexIsNotUsedWithAChangedOrLostEntry(t *testing.T) {
+	engine, version := memstore.New(), uint32(storage.IndexHashVersion)
+	var index storage.ChangeIndex
+	const baseIndex, lastIndex = 12, 15
+	for recordIndex := uint64(10); recordIndex <= lastIndex; recordIndex++ {
+		batch := engine.NewBatch()
+		writer := storage.NewRecordWriter(batch, 1)
+		writer.TrackChanges(index, recordIndex-1, modelShardBytes)
+		writer.TrackVersion(&version)
+		writer.WriteRecord([]byte("key"), storage.Record{Index: recordIndex, IsTombstone: recordIndex%2 == 0}, storage.SizeUnknown)
+		var err error
+		if index, err = writer.FinishChanges(engine, modelShardBytes); cmp.Or(err, batch.Commit(true)) != nil {
+			t.Fatal(err)
+		}
+	}
+	isListed := func(reader storage.Reader) bool {
+		scanner := storage.NewChangeScanner(reader, 1)
+		return scanner.ListChanges(index, baseIndex, math.MaxUint64, math.MaxInt) == nil && scanner.IsListed()
+	}
+	if !isListed(engine) {
+		t.Fatal("the intact change index is not used")
+	}
+	lower := binary.BigEndian.AppendUint64(storage.AppendShardKey(nil, storage.PrefixChanges, 1, nil), baseIndex+1)
+	_ = engine.Scan(lower, []byte{storage.PrefixChanges + 1}, false, func(key, list []byte) bool {
+		// A change of the key's prefix loses the entry.
+		for bit := range 8 * len(key) {
+			batch, changedKey := engine.NewIndexedBatch(), slices.Clone(key)
+			changedKey[bit/8] ^= 1 << (bit % 8)
+			batch.Delete(key)
+			if batch.Put(changedKey, list); isListed(batch) {
+				t.Fatalf("the change index is used although the key %x has become %x", key, changedKey)
+			}
+			batch.Discard()
+		}
+		return true
+	})
 }

@@ -12,7 +12,7 @@ func ScanRecentChanges(reader Reader, shardID, limitIndex uint64, visit func(key
 	var change changeDecoder
 	isCorrupt := false
 	err = reader.Scan(appendChangeKey(nil, shardID, 0), appendChangeKey(nil, shardID, limitIndex), true, func(key, list []byte) bool {
-		if isCorrupt = len(key) != changeKeyBytes; isCorrupt {
+		if isCorrupt = !isChangeKey(key); isCorrupt {
 			return false
 		}
 		for change.rest = list; change.advance(); {

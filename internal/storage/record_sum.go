@@ -33,6 +33,11 @@ func (r *Record) IsDamaged(hash, acceptedIndex uint64) bool {
 	return isChanged && (r.Index > acceptedIndex || acceptedIndex == 0)
 }
 
+// IsDamagedTombstone reports whether r, which is from PrefixTombstone, is no tombstone or does not match its stored hash.
+func (r *Record) IsDamagedTombstone(key []byte) bool {
+	return !r.IsTombstone || len(r.Value) > 0 || r.hasHash && !r.matchesHash(HashRecord(key, nil))
+}
+
 // LacksHash reports whether r is a live record without a stored hash: one of a format before 5, or one with a damaged header.
 func (r *Record) LacksHash() bool { return !r.hasHash && !r.IsTombstone }
 

@@ -15,7 +15,8 @@ const (
 	// maxTrimSlackBytes bounds the excess from which a change index is trimmed, and so the work of doing that.
 	maxTrimSlackBytes = 64 << 10
 	// The key of an entry of a change index ends with the highest index in its changeList, and a hash of that list.
-	changeKeyBytes = ShardPrefixBytes + 16
+	// From IndexHashVersion on, the ChangeIndex.High before the entry is between the two, and the hash covers the key too.
+	changeKeyBytes, chainedChangeKeyBytes = ShardPrefixBytes + 16, ShardPrefixBytes + 24
 )
 
 // These values stand for the size of the value that a write replaces.
@@ -31,6 +32,28 @@ type ChangeIndex struct {
 	// Every stored record or tombstone whose index is at least Start is listed. 0 means that none is.
 	Start     uint64
 	SizeBytes uint64
+	// High is the highest index in the key of an entry of IndexHashVersion, or 0. Each such entry names the one before,
+	// so that a missing entry shows.
+	High uint64
+}
+
+func isChangeKey(key []byte) bool {
+	return len(key) == changeKeyBytes || len(key) == chainedChangeKeyBytes
+}
+
+// hashChangeEntry returns the hash that follows keyStart in the key of the entry with list.
+func hashChangeEntry(keyStart, list []byte) uint64 {
+	if len(keyStart)+8 == changeKeyBytes {
+		return xxhash.Sum64(list)
+	}
+	return HashRecord(keyStart[ShardPrefixBytes:], list)
+}
+
+// checkChangeEntry reports whether an entry matches its hash, and the entry before it is not above previousIndex.
+func checkChangeEntry(key, list []byte, previousIndex uint64) bool {
+	keyStart, hash := key[:len(key)-8], binary.BigEndian.Uint64(key[len(key)-8:])
+	return hashChangeEntry(keyStart, list) == hash &&
+		(len(key) == changeKeyBytes || binary.BigEndian.Uint64(keyStart[ShardPrefixBytes+8:]) <= previousIndex)
 }
 
 func appendChangeKey(buffer []byte, shardID, index uint64) []byte {
@@ -41,7 +64,7 @@ func appendChangeKey(buffer []byte, shardID, index uint64) []byte {
 func scanChangeIndex(reader Reader, shardID, minIndex uint64, visit func(key, list []byte, highIndex uint64) bool) error {
 	isCorrupt := false
 	err := reader.Scan(appendChangeKey(nil, shardID, minIndex), AppendShardLimit(nil, PrefixChanges, shardID), false, func(key, list []byte) bool {
-		isCorrupt = len(key) != changeKeyBytes
+		isCorrupt = !isChangeKey(key)
 		return !isCorrupt && visit(key, list, binary.BigEndian.Uint64(key[ShardPrefixBytes:]))
 	})
 	if isCorrupt {
@@ -145,7 +168,15 @@ func (w *RecordWriter) FinishChanges(reader Reader, shardBytes uint64) (ChangeIn
 	}
 	err := w.trimIndex(reader, shardBytes/changeIndexDivisor)
 	if w.value = w.changes.appendTo(w.value[:0], w.index.Start); len(w.value) > 0 {
-		w.key = binary.BigEndian.AppendUint64(appendChangeKey(w.key[:0], w.shardID, w.changes.highIndex), xxhash.Sum64(w.value))
+		highIndex := w.changes.highIndex
+		if w.key = appendChangeKey(w.key[:0], w.shardID, highIndex); w.hashesIndexes() {
+			var previousIndex uint64
+			if highIndex > w.index.High { // The entries of a copy have no order.
+				previousIndex, w.index.High = w.index.High, highIndex
+			}
+			w.key = binary.BigEndian.AppendUint64(w.key, previousIndex)
+		}
+		w.key = binary.BigEndian.AppendUint64(w.key, hashChangeEntry(w.key, w.value))
 		w.batch.Put(w.key, w.value)
 		w.index.SizeBytes += uint64(len(w.key) + len(w.value))
 	}

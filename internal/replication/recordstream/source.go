@@ -33,6 +33,8 @@ type Source struct {
 	// Tombstones up to tombstoneHorizon may be missing.
 	tombstoneHorizon uint64
 	memoryBytes      int
+	// hasDamagedTombstone is the result of HasDamagedTombstone.
+	hasDamagedTombstone bool
 }
 
 // NewReplicaSource returns the records and tombstones of the replica or the copy that has state in snapshot. It uses up to
@@ -42,9 +44,14 @@ func NewReplicaSource(snapshot storage.Reader, state *shard.State, tombstoneHori
 	var scanner *storage.ChangeScanner
 	var listedIndex uint64
 	var lastKey []byte
+	runScanner := func(scanner *storage.ChangeScanner, startKey []byte, visit storage.RecordVisitor) error {
+		err := scanner.Scan(startKey, visit)
+		source.hasDamagedTombstone = source.hasDamagedTombstone || scanner.HasDamagedTombstone()
+		return err
+	}
 	source.scan = func(startKey []byte, sinceIndex uint64, visit storage.RecordVisitor) error {
 		if sinceIndex == 0 {
-			return storage.NewChangeScanner(snapshot, state.Config.Id).Scan(startKey, visit)
+			return runScanner(storage.NewChangeScanner(snapshot, state.Config.Id), startKey, visit)
 		}
 		if sinceIndex >= state.Index {
 			return nil
@@ -58,7 +65,7 @@ func NewReplicaSource(snapshot storage.Reader, state *shard.State, tombstoneHori
 			source.memoryBytes = scanner.MemoryBytes()
 		}
 		lastKey = append(lastKey[:0], startKey...)
-		return scanner.Scan(startKey, func(key []byte, record storage.Record) bool {
+		return runScanner(scanner, startKey, func(key []byte, record storage.Record) bool {
 			if !visit(key, record) {
 				return false
 			}
@@ -78,6 +85,9 @@ func NewLiveSource(scanRecords func(startKey []byte, visit storage.RecordVisitor
 		},
 	}
 }
+
+// HasDamagedTombstone reports whether a Scan has skipped a damaged tombstone, so that it may have missed a deletion at any index.
+func (s *Source) HasDamagedTombstone() bool { return s.hasDamagedTombstone }
 
 // MemoryBytes returns the size of the list of changed keys.
 func (s *Source) MemoryBytes() int { return s.memoryBytes }

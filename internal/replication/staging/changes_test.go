@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -130,6 +131,66 @@ func TestRetainedCopyIgnoresUnreliableTombstones(t *testing.T) {
 	target.catchUp(s)
 	if target.service.Stats().RestartCount != 1 {
 		t.Errorf("the copy started again %d times, expected only its first catch-up to", target.service.Stats().RestartCount)
+	}
+}
+
+// changeTombstoneIndex rewrites the tombstone of key000001 with a hash, and then changes its index.
+func (n *testNode) changeTombstoneIndex(s *testShard, changedIndex uint64) {
+	batch, key := n.engine.NewIndexedBatch(), []byte("key000001")
+	writer := storage.NewRecordWriter(batch, 1)
+	writer.TrackVersion(new(uint32(storage.IndexHashVersion)))
+	writer.WriteRecord(key, storage.Record{Index: s.lastIndex(), IsTombstone: true}, storage.SizeAbsent)
+	engineKey := storage.AppendShardKey(nil, storage.PrefixTombstone, 1, key)
+	encoded, _, _ := batch.Get(engineKey, nil)
+	record, err := storage.DecodeRecord(encoded)
+	record.Index = changedIndex
+	batch.Put(engineKey, record.Append(nil))
+	s.cluster.check(errors.Join(err, batch.Commit(true)))
+}
+
+func TestSourceWithADamagedTombstoneServesAFullCopyAndRaisesItsHorizon(t *testing.T) {
+	for _, changedIndex := range []uint64{1, 1 << 20} {
+		for _, hasCopy := range []bool{false, true} {
+			t.Run(fmt.Sprintf("changedIndex=%d/hasCopy=%t", changedIndex, hasCopy), func(t *testing.T) {
+				c, members, target := startSlowCluster(t, Config{})
+				source, replicas := members[0], members[:1]
+				if hasCopy {
+					target, replicas = members[1], members[:2]
+				}
+				s := c.createShard(1, 10, 10, replicas...)
+				if hasCopy {
+					target.retain(s)
+				}
+				s.appendEntry("key000001", nil)
+				s.applyAll(source)
+				source.changeTombstoneIndex(s, changedIndex)
+				target.catchUp(s)
+				c.world.RunFor(10 * time.Second)
+				for _, node := range []*testNode{source, target} {
+					horizon, keyCount := node.service.tombstones[1].GetHorizon(), node.countKeys(storage.PrefixTombstone, 1)
+					if horizon != s.lastIndex() || keyCount != 0 {
+						t.Errorf("the horizon is %d with %d tombstones, expected %d and none", horizon, keyCount, s.lastIndex())
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestSweepRaisesTheHorizonAboveADamagedTombstone(t *testing.T) {
+	c, sources, _ := startSlowCluster(t, Config{TombstoneLifetime: 20 * time.Second})
+	source := sources[0]
+	s := c.createShard(1, 10, 10, source)
+	s.appendEntry("key000000", nil)
+	s.applyAll(source)
+	c.waitUntil(time.Minute, "mark", func() bool { return source.service.tombstones[1] != nil })
+	s.appendEntry("key000001", nil)
+	s.applyAll(source)
+	source.changeTombstoneIndex(s, 1)
+	c.waitUntil(time.Minute, "sweep", func() bool { return source.countKeys(storage.PrefixTombstone, 1) == 0 })
+	c.world.RunFor(time.Second)
+	if horizon := source.service.tombstones[1].GetHorizon(); horizon != s.lastIndex() {
+		t.Errorf("the horizon is %d, expected the index %d of the deleted tombstone", horizon, s.lastIndex())
 	}
 }
 

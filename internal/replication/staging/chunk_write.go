@@ -119,7 +119,7 @@ func (w *chunkWrite) addChunk(reader storage.Reader, batch storage.Writer, chunk
 		index, err = chunk.copyRecords(reader, batch, w.cursor)
 	}
 	if w.next.ChangeIndexStart, w.next.ChangeIndexBytes = index.Start, index.SizeBytes; w.state != nil {
-		w.state.ChangeIndexStart, w.state.ChangeIndexBytes = index.Start, index.SizeBytes
+		w.state.SetChangeIndex(index)
 	}
 	batch.Put(encodeProgressKey(w.id, w.prefix), peer.Marshal(w.next))
 	return err

@@ -125,7 +125,8 @@ func (s *Service) serveComparison(message peer.Message, reply func([]byte)) {
 }
 
 func (r *ComparisonReply) readRange(snapshot storage.Reader, request *ComparisonRequest) (err error) {
-	id, scan, summary := shard.ID(request.ShardId), storage.NewChangeScanner(snapshot, request.ShardId).Scan, request.Summary
+	scanner := storage.NewChangeScanner(snapshot, request.ShardId)
+	id, scan, summary := shard.ID(request.ShardId), scanner.Scan, request.Summary
 	var state *shard.State
 	if request.ArchiveId != 0 {
 		state, err = LoadArchiveState(snapshot, id, request.ArchiveId)
@@ -145,6 +146,10 @@ func (r *ComparisonReply) readRange(snapshot storage.Reader, request *Comparison
 		if horizon, err = LoadTombstoneHorizon(snapshot, state); err == nil {
 			r.Summary, summary.AllowsExtraRecords = summary, summary.AllowsExtraRecords || horizon > summary.BaseIndex
 			r.ScannedBytes, err = summary.addRecords(scan)
+		}
+		if err == nil && scanner.HasDamagedTombstone() && !summary.AllowsExtraRecords {
+			r.Summary = &RangeSummary{BaseIndex: summary.BaseIndex, StartKey: summary.StartKey, AllowsExtraRecords: true}
+			r.ScannedBytes, err = r.Summary.addRecords(scan)
 		}
 	}
 	return err

@@ -81,6 +81,11 @@ func (r *passReader) ReadChunk(options recordstream.ReadOptions) (recordstream.R
 	if err := chunk.fillRecords(r.source, targetBytes, r.state); err != nil {
 		return recordstream.ReadResult{Refusal: recordstream.Refusal_REFUSAL_UNAVAILABLE}, r.recordDamage(err)
 	}
+	if r.source.HasDamagedTombstone() {
+		if chunk.Horizon = chunk.Index; chunk.BaseIndex > 0 {
+			return recordstream.ReadResult{Refusal: recordstream.Refusal_REFUSAL_HORIZON, AppliedIndex: chunk.Index}, nil
+		}
+	}
 	r.readBytes += uint64(len(chunk.Records))
 	r.pass.StartKey, r.pass.MinIndex = chunk.NextKey, chunk.Index
 	isLast := len(chunk.NextKey) == 0 || r.pass.LimitBytes > 0 && r.readBytes >= r.pass.LimitBytes

@@ -39,7 +39,11 @@ func (r *passReader) FinishRead(result *recordstream.ReadResult) {
 	if r.hasReadDamage {
 		r.service.MarkDamaged(r.state)
 	}
-	if id := shard.ID(r.pass.ShardId); r.service.IsDamaged(id) {
+	id := shard.ID(r.pass.ShardId)
+	if r.source != nil && r.source.HasDamagedTombstone() {
+		r.service.sweeper.reportDamage(id)
+	}
+	if r.service.IsDamaged(id) {
 		result.Refusal = recordstream.Refusal_REFUSAL_UNAVAILABLE
 	} else if result.Refusal == recordstream.Refusal_REFUSAL_NONE {
 		r.service.sweeper.recordPass(id)

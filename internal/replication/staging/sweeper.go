@@ -3,6 +3,7 @@ package staging
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"sunkv/internal/platform/diskspace"
@@ -49,6 +50,8 @@ type sweeper struct {
 	nodeBytes, checkedBytes uint64
 	// unmigrated holds the shards that were under storage.PrefixUnmigrated at the start, and may still be.
 	unmigrated map[shard.ID]bool
+	// damaged holds the shards in which a damaged tombstone was found since the last round.
+	damaged []shard.ID
 }
 
 func (s *sweeper) initialize(service *Service) {
@@ -57,7 +60,35 @@ func (s *sweeper) initialize(service *Service) {
 
 func (s *sweeper) recordPass(id shard.ID) { s.passTimes[id] = s.service.config.Loop.Now() }
 
+// reportDamage makes the sweeper delete all tombstones of id. If the replica has other work then, the next reader reports it again.
+func (s *sweeper) reportDamage(id shard.ID) {
+	if !slices.Contains(s.damaged, id) {
+		s.damaged = append(s.damaged, id)
+	}
+}
+
+func (s *sweeper) repairShard(id shard.ID) {
+	status, ok := s.findStatus(id)
+	if !ok {
+		return
+	}
+	s.service.config.Logger.Error("deleting the tombstones of a shard, because one does not match its hash", "shard", string(status.Config.Name))
+	var next *Tombstones
+	s.isRunning = true
+	s.service.submitJob(s.service.ensureTransfer(id), eventloop.QueueApply, func() (err error) {
+		next, err = deleteAllTombstones(s.service.config.Engine, id)
+		return err
+	}, func() {
+		if s.isRunning = false; next != nil {
+			s.service.tombstones[id] = next
+		}
+	})
+}
+
 func (s *sweeper) checkShards() {
+	for ; len(s.damaged) > 0 && !s.isRunning; s.damaged = s.damaged[1:] {
+		s.repairShard(s.damaged[0])
+	}
 	now := s.service.config.Loop.Now()
 	if len(s.unchecked) == 0 && now.Sub(s.listTime) >= listInterval {
 		s.unchecked, s.listTime = s.service.host.ListShardsWithDeletions(), now
@@ -152,6 +183,8 @@ func (s *sweeper) runSweep(sweep *tombstoneSweep, done func()) {
 	}, func() {
 		s.runJob(sweep.id, eventloop.QueueApply, func() error { return sweep.removeKeys(engine) }, func() {
 			switch {
+			case sweep.hasDamage:
+				s.reportDamage(sweep.id)
 			case sweep.nextKey == nil:
 				done()
 			case sweep.prefix == storage.PrefixTombstone:

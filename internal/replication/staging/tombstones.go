@@ -21,6 +21,8 @@ type tombstoneSweep struct {
 	// keys holds the tombstones that were found last. nextKey is where the search continues, or nil at both ends.
 	keys    [][]byte
 	nextKey []byte
+	// hasDamage reports a damaged tombstone, which stays because it may be from after horizon.
+	hasDamage bool
 }
 
 func (s *tombstoneSweep) matches(record storage.Record) bool {
@@ -36,7 +38,9 @@ func (s *tombstoneSweep) findKeys(reader storage.Reader) (scannedBytes int, err 
 			s.nextKey = bytes.Clone(key)
 			return false
 		}
-		if scannedBytes += recordstream.RecordScanBytes + len(key) + len(record.Value); s.matches(record) {
+		if scannedBytes += recordstream.RecordScanBytes + len(key) + len(record.Value); s.prefix == storage.PrefixTombstone && record.IsDamagedTombstone(key) {
+			s.hasDamage = true
+		} else if s.matches(record) {
 			s.keys = append(s.keys, bytes.Clone(key))
 		}
 		return true
@@ -65,6 +69,22 @@ func (s *tombstoneSweep) removeKeys(engine storage.Engine) error {
 			}
 		}
 		return nil
+	})
+}
+
+// deleteAllTombstones raises the horizon of the replica of id to its applied index. It must run on eventloop.QueueApply.
+func deleteAllTombstones(engine storage.Engine, id shard.ID) (*Tombstones, error) {
+	lock := storage.FindShardLock(uint64(id))
+	lock.Lock()
+	defer lock.Unlock()
+	state, err := shard.LoadState(engine, id)
+	if state == nil || err != nil {
+		return nil, err
+	}
+	next := &Tombstones{Horizon: state.Index, SweptCount: state.DeletionCount, SweptKeyBytes: state.DeletedKeyBytes}
+	return next, writeBatch(engine, func(batch storage.Batch) error {
+		batch.Put(encodeProgressKey(id, suffixTombstones), peer.Marshal(next))
+		return deleteKeys(engine, batch, id, storage.PrefixTombstone)
 	})
 }
 
