@@ -2,7 +2,6 @@ package pubsub
 
 import (
 	"strings"
-	"time"
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
@@ -12,7 +11,7 @@ import (
 
 const (
 	// sessionTimeout is how long a directory keeps the registrations of a node that sends no Update. A longer idle interval extends it.
-	sessionTimeout = 10 * time.Second
+	sessionTimeout = retentionTime
 	// contactTimeout is how long an Update overrules the topology, which reports a restarted node as live only later.
 	contactTimeout = 2 * renewalInterval
 	// maxQueryWork bounds the bytes that a query examines and returns, including topicWork for each registration.

@@ -50,3 +50,23 @@ func TestRegionWithoutSlotOwnersLosesNoMessage(t *testing.T) {
 	f.publishFor(time.Second)
 	f.expectAcceptedMessages("after the return of the owners", 100)
 }
+
+func TestRestartBesideAPausedSubscriberLosesNoMessage(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("frankfurt-1")
+	f.Node("frankfurt-1").Pause()
+	f.After(7*time.Second, f.Node("frankfurt-1").Resume)
+	f.Restart(f.publisher, f.Node("tokyo-2"), f.Node("tokyo-3"))
+	f.publishFor(10 * time.Second)
+	f.expectAcceptedMessages("restart", 900)
+	f.expectLocalQueries()
+}
+
+// expectLocalQueries fails if a message waits for the directory of another region.
+func (f *fixture) expectLocalQueries() {
+	f.t.Helper()
+	f.maxDelay = 0
+	if f.expectDelivery(24); f.maxDelay >= roundTrip {
+		f.t.Errorf("messages took up to %v, expected less than %v", f.maxDelay, roundTrip)
+	}
+}

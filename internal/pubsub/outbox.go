@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// retentionTime is how long a message is kept while its stream has no message acknowledged.
-	retentionTime = 10 * time.Second
+	// An outage below maxOutage loses no message.
+	maxOutage = 10 * time.Second
+	// retentionTime is how long a message is kept while its stream has no message acknowledged. Its margin covers the last
+	// renewal before an outage, and the reconnection and retransmission after it.
+	retentionTime = maxOutage + 4*time.Second
 	// maxStreamBytes limits the messages that each end of a stream holds.
 	maxStreamBytes = 32 << 20
 	// maxRetransmissionTimeout ends the doubling of outgoingStream.timeout.
@@ -213,6 +216,8 @@ func (o *outbox) receiveAcknowledgment(received peer.Message) {
 	}
 	o.recordReceiverBoot(stream, acknowledgment.ReceiverBoot)
 	if acknowledgment.NextSequence < stream.firstSequence {
+		// While messages expire, every acknowledgment is outdated.
+		stream.hasGap = stream.hasGap || acknowledgment.HasGap
 		return
 	}
 	stream.hasGap = acknowledgment.HasGap

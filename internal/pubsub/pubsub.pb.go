@@ -322,8 +322,10 @@ func (x *UpdateReply) GetBoot() uint64 {
 
 // Poll asks a node whether the directory of the sender's boot has all its registrations.
 type Poll struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Boot  uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	// From version 6: the UpdateReply.session that the directory has for the receiver, or an even number if it has none.
+	Session       uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +363,13 @@ func (*Poll) Descriptor() ([]byte, []int) {
 func (x *Poll) GetBoot() uint64 {
 	if x != nil {
 		return x.Boot
+	}
+	return 0
+}
+
+func (x *Poll) GetSession() uint64 {
+	if x != nil {
+		return x.Session
 	}
 	return 0
 }
@@ -574,7 +583,9 @@ type QueryReply struct {
 	// The directory's node has just started, and may lack registrations.
 	IsIncomplete bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The query waited too long behind others, and did not run.
-	IsOverloaded  bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	IsOverloaded bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// From version 6: the directory's node has started or been isolated, and may lack registrations that other regions have.
+	IsUnproven    bool `protobuf:"varint,5,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +644,13 @@ func (x *QueryReply) GetIsIncomplete() bool {
 func (x *QueryReply) GetIsOverloaded() bool {
 	if x != nil {
 		return x.IsOverloaded
+	}
+	return false
+}
+
+func (x *QueryReply) GetIsUnproven() bool {
+	if x != nil {
+		return x.IsUnproven
 	}
 	return false
 }
@@ -972,9 +990,10 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\vUpdateReply\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x1a\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"4\n" +
 	"\x04Poll\x12\x12\n" +
-	"\x04boot\x18\x01 \x01(\x06R\x04boot\"0\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\"0\n" +
 	"\tPollReply\x12#\n" +
 	"\ris_registered\x18\x01 \x01(\bR\fisRegistered\"r\n" +
 	"\bEnvelope\x12\x16\n" +
@@ -989,13 +1008,15 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\n" +
 	"is_listing\x18\x04 \x01(\bR\tisListing\x12+\n" +
 	"\x11includes_patterns\x18\x05 \x01(\bR\x10includesPatterns\x12\x19\n" +
-	"\bis_retry\x18\x06 \x01(\bR\aisRetry\"\xc6\x01\n" +
+	"\bis_retry\x18\x06 \x01(\bR\aisRetry\"\xe7\x01\n" +
 	"\n" +
 	"QueryReply\x12@\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12,\n" +
 	"\x12exceeds_work_limit\x18\x02 \x01(\bR\x10exceedsWorkLimit\x12#\n" +
 	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12#\n" +
-	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"z\n" +
+	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\x1f\n" +
+	"\vis_unproven\x18\x05 \x01(\bR\n" +
+	"isUnproven\"z\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +

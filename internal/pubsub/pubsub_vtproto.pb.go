@@ -100,6 +100,7 @@ func (m *Poll) CloneVT() *Poll {
 	}
 	r := new(Poll)
 	r.Boot = m.Boot
+	r.Session = m.Session
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -186,6 +187,7 @@ func (m *QueryReply) CloneVT() *QueryReply {
 	r.ExceedsWorkLimit = m.ExceedsWorkLimit
 	r.IsIncomplete = m.IsIncomplete
 	r.IsOverloaded = m.IsOverloaded
+	r.IsUnproven = m.IsUnproven
 	if rhs := m.Registrations; rhs != nil {
 		tmpContainer := make([]*Registration, len(rhs))
 		for k, v := range rhs {
@@ -542,6 +544,12 @@ func (m *Poll) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Session != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Session))
+		i--
+		dAtA[i] = 0x11
+	}
 	if m.Boot != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
@@ -762,6 +770,16 @@ func (m *QueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnproven {
+		i--
+		if m.IsUnproven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsOverloaded {
 		i--
@@ -1159,6 +1177,9 @@ func (m *Poll) SizeVT() (n int) {
 	if m.Boot != 0 {
 		n += 9
 	}
+	if m.Session != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1248,6 +1269,9 @@ func (m *QueryReply) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsOverloaded {
+		n += 2
+	}
+	if m.IsUnproven {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1860,6 +1884,16 @@ func (m *Poll) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Session", wireType)
+			}
+			m.Session = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Session = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2396,6 +2430,26 @@ func (m *QueryReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverloaded = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnproven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnproven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

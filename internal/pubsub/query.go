@@ -58,6 +58,9 @@ type pendingQuery struct {
 	err          error
 	isRetryable  bool
 	isFinished   bool
+	// unprovenNodes holds the nodes whose replies were complete but unproven. isProven is set by any other complete reply.
+	unprovenNodes []topology.NodeID
+	isProven      bool
 }
 
 func newQuerier(config *Config, local *directory, startup *recovery) *querier {
@@ -79,9 +82,11 @@ func newQuery(topic Topic) *Query {
 }
 
 func (q *querier) serveQuery(query *Query, reply func(*QueryReply)) {
-	isComplete := q.recovery.checkCompletion()
-	if !isComplete && query.IsRetry {
+	isComplete, isProven := q.recovery.checkCompletion(), q.recovery.checkProof()
+	if !isProven && query.IsRetry {
 		q.recovery.startPolling()
+	}
+	if !isComplete && query.IsRetry {
 		reply(&QueryReply{IsIncomplete: true})
 		return
 	}
@@ -92,7 +97,7 @@ func (q *querier) serveQuery(query *Query, reply func(*QueryReply)) {
 			return 0
 		}
 		result, work := q.local.answerQuery(query)
-		result.IsIncomplete = !isComplete
+		result.IsIncomplete, result.IsUnproven = !isComplete, isComplete && !isProven
 		reply(result)
 		return work
 	})
@@ -121,6 +126,9 @@ func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Regi
 			if reply != nil && !trustsReplacements && slices.Contains(replacements, node) {
 				reply.IsIncomplete = true
 			}
+			if reply.GetIsUnproven() {
+				pending.unprovenNodes = append(pending.unprovenNodes, node)
+			}
 			q.addReply(pending, reply)
 		}
 		if node == self.ID {
@@ -137,15 +145,15 @@ func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Regi
 	}
 }
 
-// requestPolling makes node complete its directory while an earlier owner still answers, so that no query waits once that releases the slot.
+// requestPolling makes node complete and prove its directory. If an earlier owner still answers, no query then waits once that releases the slot.
 func (q *querier) requestPolling(node topology.NodeID) {
 	q.calls.Call(node, peer.ClassReplication, peer.Marshal(&Query{IsRetry: true}), queryTimeout, func([]byte, error) {})
 }
 
-// mayReturnWithSubscribers reports whether node has been silent for less time than its messages are kept. It cannot have registered
+// mayReturnWithSubscribers reports whether node has been silent for less than maxOutage. It cannot have registered
 // with the directory that replaces its own, and neither can the nodes that fell silent with it.
 func (q *querier) mayReturnWithSubscribers(node topology.NodeID) bool {
-	return q.Loop.Now().Sub(q.FindSuspectTime(node)) < retentionTime
+	return q.Loop.Now().Sub(q.FindSuspectTime(node)) < maxOutage
 }
 
 // measureOutage returns for how long queries have found that all regular directories of owner's slots have failed.
@@ -164,7 +172,7 @@ func (q *querier) addReply(pending *pendingQuery, reply *QueryReply) {
 	if pending.isFinished {
 		return
 	}
-	pending.found = append(pending.found, reply.GetRegistrations()...)
+	pending.found, pending.isProven = append(pending.found, reply.GetRegistrations()...), pending.isProven || reply.isProven()
 	switch {
 	case reply.GetExceedsWorkLimit():
 		pending.err, pending.missingCount, pending.isRetryable = errTooMuchWork, 0, false
@@ -190,6 +198,8 @@ func (q *querier) finishQuery(pending *pendingQuery) {
 		pending.timer.Stop()
 	}
 	switch {
+	case pending.err == nil && !pending.isProven:
+		q.queryOtherRegions(pending)
 	case pending.err == nil:
 		q.recovery.registrar.correctOwnCounts(pending.request.Shard, pending.found)
 		slices.SortStableFunc(pending.found, compareRegistrations)

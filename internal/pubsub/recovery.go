@@ -15,10 +15,17 @@ const (
 	// discoveryTimeout is the time after a start by which every node that can reach this one has begun to register.
 	discoveryTimeout = 30 * time.Second
 	pollInterval     = 100 * time.Millisecond
+	// proofVersion is the cluster version from which a QueryReply has IsUnproven, and a Poll has Session.
+	proofVersion = 6
+	// missingSession is the Poll.Session for a node without a session. The id of every session is odd.
+	missingSession = 2
 )
 
 // recovery decides when the directory of a node that has started has the registrations of all reachable nodes. It polls
 // them only if a query finds no complete directory, because a poll connects to every node of the cluster.
+//
+// A complete directory can still lack the registrations of silent nodes, and those that have expired or changed while its own
+// node was isolated. It is unproven until those nodes have confirmed theirs, or their messages would no longer be kept.
 type recovery struct {
 	*Config
 	local                    *directory
@@ -28,15 +35,19 @@ type recovery struct {
 	startTime, pollStartTime mono.Time
 	// pendingNodes have not confirmed their registrations. It is nil until polling starts.
 	pendingNodes map[topology.NodeID]struct{}
-	isComplete   bool
+	// silentNodes have not confirmed theirs either, but only the proof waits for them.
+	silentNodes map[topology.NodeID]struct{}
+	// proofStartTime is startTime, or the end of the last isolation.
+	proofStartTime       mono.Time
+	isComplete, isProven bool
 }
 
 func newRecovery(config *Config, local *directory, registrations *registrar) *recovery {
-	r := &recovery{Config: config, local: local, registrar: registrations, startTime: config.Loop.Now()}
+	r := &recovery{Config: config, local: local, registrar: registrations, startTime: config.Loop.Now(), proofStartTime: config.Loop.Now()}
 	r.timer = config.Loop.NewTimer(r.pollNodes)
 	r.polls = peer.NewMethod(config.Loop, config.Network, kindPoll, func(request peer.Message, reply func([]byte)) {
 		if poll := new(Poll); poll.UnmarshalVT(request.Payload) == nil {
-			reply(peer.Marshal(&PollReply{IsRegistered: registrations.verifyRegistration(request.From, topology.BootID(poll.Boot))}))
+			reply(peer.Marshal(&PollReply{IsRegistered: registrations.verifyRegistration(request.From, poll)}))
 		}
 	})
 	return r
@@ -49,11 +60,25 @@ func (r *recovery) checkCompletion() bool {
 	return r.isComplete
 }
 
+// checkProof reports whether the directory is complete and proven. An isolation ends that.
+func (r *recovery) checkProof() bool {
+	if !r.checkCompletion() || !r.Versions.IsActive(proofVersion) {
+		return r.isComplete
+	}
+	now := r.Loop.Now()
+	if isolationEnd := r.FindIsolationEnd(now); isolationEnd > r.proofStartTime {
+		r.proofStartTime, r.isProven, r.pendingNodes = isolationEnd, false, nil
+	}
+	r.isProven = r.isProven || r.proofStartTime == r.startTime && r.IsInitialBoot() || r.pendingNodes != nil && len(r.pendingNodes)+len(r.silentNodes) == 0 ||
+		now.Sub(r.proofStartTime) >= discoveryTimeout && !r.local.hasPartialSession()
+	return r.isProven
+}
+
 func (r *recovery) startPolling() {
 	if r.pendingNodes != nil {
 		return
 	}
-	r.pendingNodes, r.pollStartTime = make(map[topology.NodeID]struct{}), r.Loop.Now()
+	r.pendingNodes, r.silentNodes, r.pollStartTime = make(map[topology.NodeID]struct{}), make(map[topology.NodeID]struct{}), r.Loop.Now()
 	for _, node := range r.Topology.Nodes() {
 		r.pendingNodes[node.ID] = struct{}{}
 	}
@@ -65,27 +90,47 @@ func (r *recovery) startPolling() {
 }
 
 func (r *recovery) pollNodes() {
-	if r.checkCompletion() {
+	if r.checkProof() || r.pendingNodes == nil {
 		return
 	}
-	request := peer.Marshal(&Poll{Boot: uint64(r.BootID)})
+	now := r.Loop.Now()
+	for _, node := range slices.Sorted(maps.Keys(r.silentNodes)) {
+		if r.isWorking(node) {
+			r.pollNode(node)
+		} else if now.Sub(max(r.FindSuspectTime(node), r.proofStartTime)) >= retentionTime {
+			delete(r.silentNodes, node)
+		}
+	}
 	for _, node := range slices.Sorted(maps.Keys(r.pendingNodes)) {
 		// A node that has just started can suspect a peer to which it is still connecting.
-		if !r.isWorking(node) && r.Loop.Now().Sub(r.pollStartTime) >= silenceTimeout {
+		if !r.isWorking(node) && now.Sub(r.pollStartTime) >= silenceTimeout {
 			delete(r.pendingNodes, node)
-			continue
+			r.silentNodes[node] = struct{}{}
+		} else {
+			r.pollNode(node)
 		}
-		var gateway topology.NodeID
-		if r.Loop.Now().Sub(r.pollStartTime) < silenceTimeout {
-			gateway = r.routes.findGateway(node)
-		}
-		r.routes.useGateway(gateway, func() {
-			r.polls.Call(node, peer.ClassReplication, request, callTimeout, func(payload []byte, err error) {
-				if reply := new(PollReply); err == nil && reply.UnmarshalVT(payload) == nil && reply.IsRegistered {
-					delete(r.pendingNodes, node)
-				}
-			})
-		})
 	}
 	r.timer.Reset(pollInterval)
+}
+
+func (r *recovery) pollNode(node topology.NodeID) {
+	poll, pendingNodes, silentNodes := &Poll{Boot: uint64(r.BootID)}, r.pendingNodes, r.silentNodes
+	if r.Versions.IsActive(proofVersion) {
+		poll.Session = missingSession
+		if current := r.local.sessions[node]; current != nil {
+			poll.Session = current.id
+		}
+	}
+	var gateway topology.NodeID
+	if r.Loop.Now().Sub(r.pollStartTime) < silenceTimeout {
+		gateway = r.routes.findGateway(node)
+	}
+	r.routes.useGateway(gateway, func() {
+		r.polls.Call(node, peer.ClassReplication, peer.Marshal(poll), callTimeout, func(payload []byte, err error) {
+			if reply := new(PollReply); err == nil && reply.UnmarshalVT(payload) == nil && reply.IsRegistered {
+				delete(pendingNodes, node)
+				delete(silentNodes, node)
+			}
+		})
+	})
 }

@@ -285,11 +285,11 @@ func (r *registrar) assignStaleSlots() (hasMoreWork bool) {
 	return len(r.staleSlots) > 0
 }
 
-// verifyRegistration reports whether boot of node has all its registrations from this node, and will get later ones.
-func (r *registrar) verifyRegistration(node topology.NodeID, boot topology.BootID) bool {
+// verifyRegistration reports whether node, which has sent poll, has all its registrations from this node, and will get later ones.
+func (r *registrar) verifyRegistration(node topology.NodeID, poll *Poll) bool {
 	r.pollView()
 	target := r.directories[node]
-	if target != nil && target.boot != boot {
+	if target != nil && (target.boot != topology.BootID(poll.Boot) || poll.Session != 0 && target.session != poll.Session) {
 		target.sendUpdate(new(updateBatch))
 		return false
 	}

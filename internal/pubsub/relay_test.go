@@ -59,6 +59,19 @@ func TestCrashedRelayLosesNoMessageThatItHasAcknowledged(t *testing.T) {
 	}
 }
 
+func TestPausedRelayLosesNoMessageForASilentSubscriber(t *testing.T) {
+	f := newFixture(t, 0)
+	relay, subscriberNames := f.findRelay()
+	subscriber := f.Node(subscriberNames[0])
+	f.subscribe(subscriberNames[0])
+	f.Isolate(subscriber.ID())
+	f.After(3*time.Second, relay.Pause)
+	f.After(5*time.Second, f.UnblockAll)
+	f.After(8*time.Second, relay.Resume)
+	f.publishFor(9 * time.Second)
+	f.expectAcceptedMessages("pauses", 500)
+}
+
 func TestSilentSubscriberNodeDelaysNoMessageForItsNeighbor(t *testing.T) {
 	f := newFixture(t, 0)
 	_, subscriberNames := f.findRelay()

@@ -76,7 +76,9 @@ type Config struct {
 	FindCutRegions func() map[topology.NodeID][]string
 	// FindSuspectTime returns since when a node has been silent for this one, or 0.
 	FindSuspectTime func(topology.NodeID) mono.Time
-	Versions        *version.Gate
+	// FindIsolationEnd, unless it is nil, returns the last time up to now at which this node reached no other region, or 0.
+	FindIsolationEnd func(now mono.Time) mono.Time
+	Versions         *version.Gate
 	// IsInitialBoot reports whether this boot has been a member since the cluster was initialized, and so has missed no
 	// registration.
 	IsInitialBoot func() bool
@@ -111,6 +113,9 @@ func (l seededLoop) Rand() *rand.Rand { return l.random }
 // New returns a Service. Without subscriptions, it runs no timer and sends nothing.
 func New(config Config) *Service {
 	config.Loop = seededLoop{Loop: config.Loop, random: rand.New(rand.NewPCG(uint64(config.BootID), 0))}
+	if config.FindIsolationEnd == nil {
+		config.FindIsolationEnd = func(mono.Time) mono.Time { return 0 }
+	}
 	s := &Service{loop: config.Loop}
 	config.routes = newRoutedNetwork(&config)
 	config.Network = config.routes
