@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestRestoreDoesNotWaitForLostPermits`.
 
-**Other seeds.** With an outage of 5 s, one other seed took 21.2 s, against the test's limit of 20 s. That was not traced.
+**Other seeds.** With an outage of 5 s, 3 of 24 seeds take about 23 s, against the test's limit of 20 s, and 20 take 16 to 17 s. That was not traced.

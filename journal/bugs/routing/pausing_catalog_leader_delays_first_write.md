@@ -20,9 +20,10 @@ If the candidate loses, it refuses them. The margin stays small, because the lat
 - The leader stepped down after its second pause instead of its third. Scripted schedules with pauses of 0.9 to 1.3 s were no faster.
 - A voter kept an early pre-vote, and answered it when the node lease ended. That saved the retry in a scripted election, but the seed still missed the bound, and the schedule below was no faster.
 - A creation had 5 s from its first call of the catalog, so that it was not repeated after 2 s. The schedule below was no faster, and an isolated node's error lost its cause.
+- The node withheld renewal after its first pause. The schedule below then took 3.7 s instead of 4.9 s, and 4.8 s instead of 5.7 s with round trips of 400 ms.
+  But a single pause of 1.1 s caused a failover in 10 of 10 seeds, and one of 0.9 s in 5, against none. That makes a far more common fault worse, in all shards of the node.
 
 A new shard could skip its election if its voters started with a vote for the first one. That was rejected by reasoning: a replica that an earlier release had started, or a rolled-back first voter, could give that term two leaders.
-Withholding renewal after the first pause was not tried: it would turn every single pause of about 1 s into a failover.
 
 **Tests.** `TestFirstWriteWithPausingCatalogLeader` runs that seed, which now takes 4.7 s; the change that did this was not traced. It keeps its mark, because the seed uses Pebble and is not deterministic.
 `TestFirstWriteWithLongPausesOfCatalogLeader` in `test/protocol` failed before the fix, and takes up to 4.93 s instead of 5.25 s in ten schedules, with pauses of 1.3 s and round trips of 320 ms.
