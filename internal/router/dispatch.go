@@ -213,6 +213,7 @@ func (r *Router) abandonAttempt(op *operation) {
 		r.markLeaderSuspect(state)
 	}
 	if op.isWrite {
+		r.recordTimeout(op.current.nextHop)
 		state.rewindWrites(state.findWrite(op))
 	} else {
 		r.retryRead(op)

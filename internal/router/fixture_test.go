@@ -85,6 +85,7 @@ func newFixture(t testing.TB, linkMbitS float64) *fixture {
 			Loop: node, Network: node, Host: services, Topology: services, Liveness: monitor, BootID: node.Boot, Demand: f,
 			SelectMachine:     func(string) kv.StateMachine { return missingKeyMachine{} },
 			FindQueueLimit:    func(topology.NodeID) int { return math.MaxInt },
+			MeasureQueueDelay: func(topology.NodeID) time.Duration { return 0 },
 			AddForwardedBytes: func(byteCount int) { f.forwardedBytes += byteCount },
 		})
 		f.routers[id].SetCatalog(services)

@@ -58,7 +58,7 @@ func (r *Router) probeUnreachableVoters(state *shardState, config *shard.Config)
 
 // searchBypass looks for a relay to leader if that is slow. Attempts use the direct link meanwhile.
 func (r *Router) searchBypass(state *shardState, leader topology.NodeID) {
-	if r.config.Liveness.IsSlow(leader) && r.loop.Now() >= r.bypassSearchTimes[leader] {
+	if r.isSlow(leader) && r.loop.Now() >= r.bypassSearchTimes[leader] {
 		r.bypassSearchTimes[leader] = r.loop.Now().Add(bypassSearchInterval)
 		r.sendRelayedProbes(state, leader)
 	}
@@ -66,13 +66,13 @@ func (r *Router) searchBypass(state *shardState, leader topology.NodeID) {
 
 // probeSlowLeader accompanies each round, whose direct probe may never return in time. An impaired leader is slow for relays too.
 func (r *Router) probeSlowLeader(state *shardState) {
-	if leader := state.route.leaderNode(); r.config.Liveness.IsSlow(leader) && !r.config.Liveness.IsImpaired(leader) {
+	if leader := state.route.leaderNode(); r.isSlow(leader) && !r.config.Liveness.IsImpaired(leader) {
 		r.sendRelayedProbes(state, leader)
 	}
 }
 
 func (r *Router) canRelay(node topology.NodeID) bool {
-	return node != 0 && node != r.self && !r.isKnownSilent(node) && !r.config.Liveness.IsSlow(node)
+	return node != 0 && node != r.self && !r.isKnownSilent(node) && !r.isSlow(node)
 }
 
 func (r *Router) listRelayCandidates(state *shardState, target topology.NodeID) (relays []topology.NodeID) {
@@ -95,7 +95,7 @@ func (r *Router) sendRelayedProbes(state *shardState, target topology.NodeID) {
 			}
 			r.mergeRoute(state, received)
 			isLeader := received.leaderNode() == target && state.route.leaderNode() == target && received.Term == state.route.Term
-			isFaster := !monitor.IsResponsive(target) || monitor.IsSlow(target) && r.loop.Now().Sub(startedAt) < monitor.RoundTrip(target)*2/3
+			isFaster := !monitor.IsResponsive(target) || r.isSlow(target) && r.loop.Now().Sub(startedAt) < r.measureWriteRoundTrip(target)*2/3
 			if !isLeader || !isFaster || startedAt < state.leaderSuspectedAt {
 				return
 			}

@@ -232,8 +232,9 @@ func (r *Router) findLeaderPath(state *shardState, local shard.Status) path {
 	case leader == 0 || leader == r.self || state.leaderSuspectedAt != 0:
 		return path{}
 	}
+	r.updateQueuedLink(leader)
 	isSilent := r.isSilent(leader)
-	if relay := r.relays[leader]; relay != 0 && !r.isSilent(relay) && (isSilent || !r.config.Liveness.IsSlow(relay)) {
+	if relay := r.relays[leader]; relay != 0 && !r.isSilent(relay) && (isSilent || !r.isSlow(relay)) {
 		r.startHeartbeats(leader) // They end the use of the relay.
 		return path{target: leader, nextHop: relay}
 	}

@@ -72,6 +72,8 @@ type Config struct {
 	AddForwardedBytes func(byteCount int)
 	// FindQueueLimit is flow.BacklogMeter.FindQueueLimit for Network.
 	FindQueueLimit func(topology.NodeID) int
+	// MeasureQueueDelay returns how long a write to a responsive node and its reply wait in queues. It is current a round trip after a call.
+	MeasureQueueDelay func(topology.NodeID) time.Duration
 	// Caches and Demand may be nil.
 	Caches shard.CacheHost
 	Demand DemandObserver
@@ -131,6 +133,8 @@ type Router struct {
 	writeQueueLimits map[topology.NodeID]writeQueueLimit
 	// relays maps a node that is silent or slow for this one to a node that it answers.
 	relays map[topology.NodeID]topology.NodeID
+	// queuedLinks holds the nodes to which messages have timed out behind a queue, and until when their links count as slow.
+	queuedLinks map[topology.NodeID]mono.Time
 	// bypassSearchTimes holds when searchBypass may next run for a node.
 	bypassSearchTimes map[topology.NodeID]mono.Time
 	sample            nodeSample
@@ -150,7 +154,7 @@ func New(config Config) *Router {
 		lastAttemptID: config.Loop.Rand().Uint64() >> 1,
 		attempts:      make(map[uint64]*attempt), shards: make(map[string]*shardState), windows: make(map[string]*readWindow),
 		writeBytes: make(map[topology.NodeID]writeBytes), writeQueueLimits: make(map[topology.NodeID]writeQueueLimit),
-		relays: make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
+		queuedLinks: make(map[topology.NodeID]mono.Time), relays: make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
 		bypassSearchTimes: make(map[topology.NodeID]mono.Time), needsDelayReset: make(map[topology.NodeID]mono.Time),
 	}
 	r.server, r.blockCheckTimer = newServer(r), config.Loop.NewTimer(r.checkLongBlocks)
@@ -313,9 +317,7 @@ func (r *Router) OnShardChange(id shard.ID) {
 
 // OnPeerChange implements liveness.Observer.
 func (r *Router) OnPeerChange(node topology.NodeID) {
-	if r.config.Liveness.IsResponsive(node) && !r.config.Liveness.IsSlow(node) {
-		delete(r.relays, node)
-	}
+	r.dropUnneededRelay(node)
 	r.updateIsolation()
 	r.interruptLongBlocks(node)
 	now := r.loop.Now()

@@ -164,6 +164,7 @@ func (r *Router) sendProbes(state *shardState, current *round, nodes []topology.
 			route := &Route{}
 			if err != nil && node == state.route.leaderNode() {
 				r.startHeartbeats(node)
+				r.recordTimeout(node)
 			}
 			if err == nil && route.UnmarshalVT(reply) == nil && route.ShardId != 0 {
 				r.handleProbeReply(state, current, node, route)
