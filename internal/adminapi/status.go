@@ -54,6 +54,8 @@ type NodeReport struct {
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
 	// LacksClusterTime reports that the node has not learned cluster time since it started.
 	LacksClusterTime bool `json:"lacks_cluster_time,omitempty"`
+	// HearsOverdueQuorums reports that Stats.OverdueLeaderCount is not 0, although too few voters of those shards are silent to end a quorum.
+	HearsOverdueQuorums bool `json:"hears_overdue_quorums,omitempty"`
 	// ClockOffsetSeconds is the node's wall clock minus cluster time.
 	ClockOffsetSeconds float64     `json:"clock_offset_seconds"`
 	Stats              Stats       `json:"stats"`

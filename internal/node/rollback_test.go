@@ -36,6 +36,14 @@ func TestTwoOfThreeKilledProcessesServeAgain(t *testing.T) {
 	})
 }
 
+func TestAcceptLossOfRunningNodeIsRefused(t *testing.T) {
+	t.Parallel()
+	nodes := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions}).Nodes()
+	if _, err := processcluster.RunCommand(t, "node", "accept-loss", nodes[0].Name, "--admin", nodes[0].AdminAddress); err == nil || !strings.Contains(err.Error(), "is running") {
+		t.Errorf("accept-loss gave %v, expected an error that the node is running", err)
+	}
+}
+
 func TestAcceptLossAtUnjoinedNodeNamesTheCause(t *testing.T) {
 	t.Parallel()
 	node := startStandaloneNode(t, "tokyo-1")

@@ -1,6 +1,10 @@
 package services
 
-import "sunkv/internal/adminapi"
+import (
+	"sunkv/internal/adminapi"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
 
 // BuildReport returns the part of the node's report that does not depend on its process. The planner must be enabled.
 func (s *Services) BuildReport() adminapi.NodeReport {
@@ -16,8 +20,13 @@ func (s *Services) BuildReport() adminapi.NodeReport {
 		},
 		Blocked: blocked, UnreachableShards: s.Catalog.DescribeUnreachableShards(), ReservedNameCount: s.Catalog.CountReservedNames(s.Host),
 		OversizedCopyCount: s.Staging.CountOversizedCopies(), JoiningNodes: s.Membership.ListJoiningNodes(), Timeouts: s.Router.DescribeTimeouts(),
-		LacksClusterTime: !s.Liveness.IsClusterTimeAgreed(),
+		LacksClusterTime: !s.Liveness.IsClusterTimeAgreed(), HearsOverdueQuorums: s.hearsOverdueQuorums(),
 	}
+}
+
+func (s *Services) hearsOverdueQuorums() bool {
+	silentCount := s.Host.CountOverdueVoterNodes(func(node topology.NodeID) bool { return s.Topology.Health(node).IsSilent() })
+	return s.Host.Stats().OverdueLeaderCount > 0 && silentCount <= shard.VoterCount/2
 }
 
 // BuildActivity returns the node's activity, except for its request rates. The planner must be enabled.

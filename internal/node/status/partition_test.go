@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
 
 func (f *fixture) cutLinks(region string, others ...string) {
@@ -63,6 +65,21 @@ func TestNoLossIsAdvisedBesideAPartition(t *testing.T) {
 			f.waitUntilHealthy()
 		})
 	}
+}
+
+// The filter prolongs the moment after a partition in which the returned node hears all voters, and knows no leader yet.
+func TestNoRecoveryIsAdvisedAfterAPartition(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{})
+	f.cutLinks("oregon", "singapore", "tokyo", "mumbai", "frankfurt", "virginia")
+	f.RunFor(5 * time.Second)
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.To != f.Node("oregon").ID() || packet.Kind != peer.KindBaseMultiraft
+	})
+	f.UnblockAll()
+	f.RunFor(2 * time.Second)
+	f.observer = f.Node("mumbai")
+	f.waitForWarning(`shards_leaderless: node oregon`)
+	f.forbidWarning(lossAdvicePattern, 5*time.Second)
 }
 
 func TestRecoveryIsAdvisedIfMostRegionsMissTheVoters(t *testing.T) {

@@ -60,8 +60,11 @@ var nodeChecks = []nodeCheck{
 		return formatIf(r.NotReadyReason != "" && r.Stats.DiskCheckWait == "", "is not ready: %s", r.NotReadyReason)
 	}},
 	{"shards_leaderless", func(r *adminapi.NodeReport) string {
-		return formatIf(r.Stats.OverdueLeaderCount > 0 && isServing(r), "knows no leader for %d of its shards: bring back their voters, or if their data directories are lost, see sunkv recover",
-			r.Stats.OverdueLeaderCount)
+		advice := "bring back their voters, or if their data directories are lost, see sunkv recover"
+		if r.HearsOverdueQuorums {
+			advice = "a quorum of their voters answers, so wait, or act on the other warnings"
+		}
+		return formatIf(r.Stats.OverdueLeaderCount > 0 && isServing(r), "knows no leader for %d of its shards: %s", r.Stats.OverdueLeaderCount, advice)
 	}},
 	{"cluster_time_unknown", func(r *adminapi.NodeReport) string {
 		return formatIf(r.LacksClusterTime && isServing(r), "does not know cluster time, so the shards that it leads refuse relative expiries and generated stream ids: "+

@@ -34,8 +34,10 @@ type totals struct {
 	stats Stats
 	// ledCountByVoter counts the led shards, system shards included, that have a voter on each node.
 	ledCountByVoter map[topology.NodeID]int
-	withDeletions   shard.IDSet
-	electionCounts  map[int64]int
+	// overdueCountByVoter is the same for the user shards in Stats.OverdueLeaderCount.
+	overdueCountByVoter map[topology.NodeID]int
+	withDeletions       shard.IDSet
+	electionCounts      map[int64]int
 }
 
 func (g *group) summarize() summary {
@@ -108,13 +110,25 @@ func (t *totals) addCounts(added summary, sign int) {
 	addIf(added.isHandingOff, &stats.HandoffCount)
 	addIf(added.isLeaderless, &stats.LeaderlessCount)
 	addIf(added.isOverdue, &stats.OverdueLeaderCount)
+	if added.isOverdue {
+		if t.overdueCountByVoter == nil {
+			t.overdueCountByVoter = map[topology.NodeID]int{}
+		}
+		addVoterCounts(t.overdueCountByVoter, added.config, sign)
+	}
 }
 
 func (t *totals) addVoters(added summary, sign int) {
-	for _, member := range added.config.GetMembers() {
-		if node := member.Node(); added.isLeader && member.IsVoter() {
-			if t.ledCountByVoter[node] += sign; t.ledCountByVoter[node] == 0 {
-				delete(t.ledCountByVoter, node)
+	if added.isLeader {
+		addVoterCounts(t.ledCountByVoter, added.config, sign)
+	}
+}
+
+func addVoterCounts(countByVoter map[topology.NodeID]int, config *shard.Config, sign int) {
+	for _, member := range config.GetMembers() {
+		if node := member.Node(); member.IsVoter() {
+			if countByVoter[node] += sign; countByVoter[node] == 0 {
+				delete(countByVoter, node)
 			}
 		}
 	}
@@ -144,6 +158,16 @@ func (h *Host) CountLedVoters(matches func(topology.NodeID) bool) (count int) {
 	for node, ledCount := range h.totals.ledCountByVoter {
 		if matches(node) {
 			count += ledCount
+		}
+	}
+	return count
+}
+
+// CountOverdueVoterNodes returns how many of the nodes that match have a voter of a shard in Stats.OverdueLeaderCount.
+func (h *Host) CountOverdueVoterNodes(matches func(topology.NodeID) bool) (count int) {
+	for node := range h.totals.overdueCountByVoter {
+		if matches(node) {
+			count++
 		}
 	}
 	return count

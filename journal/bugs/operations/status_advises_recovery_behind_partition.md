@@ -23,3 +23,6 @@ every warning that names a command that can lose writes. It matches the text, so
 **Test.** `TestNoLossIsAdvisedBesideAPartition` asks every node. `TestRecoveryIsAdvisedIfMostRegionsMissTheVoters` keeps the advice where it is right.
 
 **Changed test.** `checkRecoveryOfTwoLostDisks` expected the advice while one of three regions answered. It now forbids that, and expects the advice once new nodes ask to join. An independent check (a model) found that stricter.
+
+**After a partition.** An independent check of the operator's tools (a model) still got the advice for about a second after an isolated node had returned, in 2 of 3 runs on real processes. That node knew no leader yet,
+and the signs of the partition had ended. `shards_leaderless` now advises a recovery only while the reporting node finds at least two voters of its leaderless shards silent. `TestNoRecoveryIsAdvisedAfterAPartition` fails without that.
