@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
 
 // The injected beacon stands for one that the process sent before its machine was reverted to a running snapshot.
@@ -20,6 +21,33 @@ func TestResumedSnapshotTakesANewNodeID(t *testing.T) {
 	beacon := &rollback.Beacon{Sequence: c.follower.Detector.DurableSequence() + 100}
 	c.follower.Send(c.leader.ID(), peer.ClassLiveness, peer.KindBaseRollback, peer.Marshal(beacon))
 	c.WaitUntil("the follower has a new node id", time.Second, func() bool { return c.follower.ID() != oldID })
+}
+
+// Here the resumed process is isolated until its sequence has passed that of the injected beacon.
+func TestResumedSnapshotWhoseSequenceCatchesUpTakesANewNodeID(t *testing.T) {
+	c := startRollbackCluster(t, 4)
+	oldID := c.follower.ID()
+	beacon := &rollback.Beacon{Sequence: c.follower.Detector.DurableSequence() + 4, Nonce: 1}
+	c.follower.Send(c.leader.ID(), peer.ClassLiveness, peer.KindBaseRollback, peer.Marshal(beacon))
+	c.SetFilter(func(packet *virtualtime.Packet) bool { return packet.From != oldID })
+	c.RunFor(3 * time.Second)
+	c.SetFilter(nil)
+	c.WaitUntil("the follower has a new node id", time.Second, func() bool { return c.follower.ID() != oldID })
+}
+
+func TestIsolationBeyondNonceHistoryKeepsNodeID(t *testing.T) {
+	c := startRollbackCluster(t, 3)
+	oldID := c.follower.ID()
+	for _, duration := range []time.Duration{3 * time.Second, time.Hour + time.Minute} {
+		c.SetFilter(func(packet *virtualtime.Packet) bool {
+			return packet.From != oldID || packet.Kind != peer.KindBaseRollback
+		})
+		c.RunFor(duration)
+		c.SetFilter(nil)
+		if c.RunUntil(3*time.Second, func() bool { return c.follower.ID() != oldID }) {
+			t.Fatalf("the follower has a new node id after %v without beacons, expected %x", duration, oldID)
+		}
+	}
 }
 
 func (c rollbackCluster) expectUndetectedRollback() {

@@ -23,6 +23,7 @@ type beaconState struct {
 	publishedSequence uint64
 	// needsRelayed is Beacon.NeedsRelayedAttestations of the peer's last beacon.
 	needsRelayed bool
+	heardNonce   heardNonce
 }
 
 // sendBeacons tells nodes the durable sequence, which advances with every tick, so that they can detect a rollback
@@ -37,7 +38,7 @@ func (d *Detector) sendBeacons(nodes ...topology.NodeID) {
 		beacon := Beacon{RevokedSequence: c.confirmedRevokedSequence, UnreachedWitnesses: unreachedWitnesses, NeedsRelayedAttestations: needsRelayed}
 		// A peer that first heard this boot, and then got the waiver of an earlier one, would take this boot for a lost one.
 		if c.recordedSequence != 0 || d.bootKind == bootFirst || d.hasSharedWaivers(c) {
-			beacon.Sequence = d.writer.durable
+			beacon.Sequence, beacon.Nonce = d.writer.durable, d.ensureNonce()
 		}
 		d.addOwnAttestations(&beacon, c, own)
 		d.addRelayedAttestations(&beacon, c)
@@ -128,6 +129,7 @@ func (d *Detector) receiveBeacon(message peer.Message) {
 		}
 		d.receiveRevocation(c, beacon.RevokedSequence)
 		d.relayPosition(c, beacon.UnreachedWitnesses)
+		d.recordNonce(c, &beacon)
 		if beacon.Sequence != 0 && beacon.Sequence < c.seenSequence {
 			// Only the peer can tell whether the beacon was delayed, or its memory was rolled back with its disk.
 			d.sendSeenPosition(c, c.node)

@@ -118,6 +118,8 @@ type Detector struct {
 	verifiedFenceSequence, announcedFenceSequence uint64
 	// waitResetTick is the tickCount at which resetWaitsForAbandonedIDs runs.
 	waitResetTick int
+	// nonces holds those of the last maxNonceCount ticks, oldest first.
+	nonces []issuedNonce
 	// isStopping is set by CloseContacts.
 	isStopping bool
 	// minimalQuorumBoots holds the cold boots that this process has confirmed without a spare witness.

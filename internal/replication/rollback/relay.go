@@ -64,7 +64,7 @@ func (d *Detector) receiveRelayedPosition(message peer.Message) {
 	if relayed.UnmarshalVT(message.Payload) != nil || relayed.Seen == nil {
 		return
 	}
-	if relayed.Subject == d.identity.NodeId && relayed.Seen.BootId == d.currentBoot().BootId && relayed.Seen.Sequence > d.writer.prepared {
+	if relayed.Subject == d.identity.NodeId && relayed.Seen.BootId == d.currentBoot().BootId && (relayed.Seen.Sequence > d.writer.prepared || d.lacksNonce(relayed)) {
 		// This process was resumed from a snapshot of its running machine.
 		d.abandonOldDisk(message.From, relayed.Seen)
 	}

@@ -800,8 +800,10 @@ type Attestation struct {
 	Seen     *Position `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
 	// That of Contact. It is set only in Identity.predecessor_attestations.
 	HasVoidedPosition bool `protobuf:"varint,5,opt,name=has_voided_position,json=hasVoidedPosition,proto3" json:"has_voided_position,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The Beacon.nonce that came with seen. It is set only in a position that is returned to the subject.
+	Nonce         uint32 `protobuf:"fixed32,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attestation) Reset() {
@@ -869,6 +871,13 @@ func (x *Attestation) GetHasVoidedPosition() bool {
 	return false
 }
 
+func (x *Attestation) GetNonce() uint32 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 type Beacon struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's durable sequence.
@@ -883,8 +892,10 @@ type Beacon struct {
 	OmitsOwnAttestations bool `protobuf:"varint,5,opt,name=omits_own_attestations,json=omitsOwnAttestations,proto3" json:"omits_own_attestations,omitempty"`
 	// Asks for the attestations of other nodes about the sender in every beacon.
 	NeedsRelayedAttestations bool `protobuf:"varint,6,opt,name=needs_relayed_attestations,json=needsRelayedAttestations,proto3" json:"needs_relayed_attestations,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Identifies the sender's tick among all runs from a snapshot of its memory, or is 0. A node of version 5 ignores it.
+	Nonce         uint32 `protobuf:"fixed32,7,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Beacon) Reset() {
@@ -957,6 +968,13 @@ func (x *Beacon) GetNeedsRelayedAttestations() bool {
 		return x.NeedsRelayedAttestations
 	}
 	return false
+}
+
+func (x *Beacon) GetNonce() uint32 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 type WitnessSet struct {
@@ -1381,20 +1399,22 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\rrunning_nodes\x18\x02 \x03(\x06R\frunningNodes\",\n" +
 	"\vAcceptReply\x12\x1d\n" +
 	"\n" +
-	"is_applied\x18\x01 \x01(\bR\tisApplied\"\xbd\x01\n" +
+	"is_applied\x18\x01 \x01(\bR\tisApplied\"\xd3\x01\n" +
 	"\vAttestation\x12\x1a\n" +
 	"\battester\x18\x01 \x01(\x06R\battester\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\x06R\asubject\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12,\n" +
 	"\x04seen\x18\x04 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12.\n" +
-	"\x13has_voided_position\x18\x05 \x01(\bR\x11hasVoidedPosition\"\xb5\x02\n" +
+	"\x13has_voided_position\x18\x05 \x01(\bR\x11hasVoidedPosition\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\aR\x05nonce\"\xcb\x02\n" +
 	"\x06Beacon\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12?\n" +
 	"\fattestations\x18\x02 \x03(\v2\x1b.sunkv.rollback.AttestationR\fattestations\x12)\n" +
 	"\x10revoked_sequence\x18\x03 \x01(\x04R\x0frevokedSequence\x12/\n" +
 	"\x13unreached_witnesses\x18\x04 \x03(\x06R\x12unreachedWitnesses\x124\n" +
 	"\x16omits_own_attestations\x18\x05 \x01(\bR\x14omitsOwnAttestations\x12<\n" +
-	"\x1aneeds_relayed_attestations\x18\x06 \x01(\bR\x18needsRelayedAttestations\"\"\n" +
+	"\x1aneeds_relayed_attestations\x18\x06 \x01(\bR\x18needsRelayedAttestations\x12\x14\n" +
+	"\x05nonce\x18\a \x01(\aR\x05nonce\"\"\n" +
 	"\n" +
 	"WitnessSet\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\";\n" +

@@ -308,6 +308,7 @@ func (m *Attestation) CloneVT() *Attestation {
 	r.Sequence = m.Sequence
 	r.Seen = m.Seen.CloneVT()
 	r.HasVoidedPosition = m.HasVoidedPosition
+	r.Nonce = m.Nonce
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -328,6 +329,7 @@ func (m *Beacon) CloneVT() *Beacon {
 	r.RevokedSequence = m.RevokedSequence
 	r.OmitsOwnAttestations = m.OmitsOwnAttestations
 	r.NeedsRelayedAttestations = m.NeedsRelayedAttestations
+	r.Nonce = m.Nonce
 	if rhs := m.Attestations; rhs != nil {
 		tmpContainer := make([]*Attestation, len(rhs))
 		for k, v := range rhs {
@@ -1224,6 +1226,12 @@ func (m *Attestation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Nonce != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Nonce))
+		i--
+		dAtA[i] = 0x35
+	}
 	if m.HasVoidedPosition {
 		i--
 		if m.HasVoidedPosition {
@@ -1293,6 +1301,12 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Nonce != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Nonce))
+		i--
+		dAtA[i] = 0x3d
 	}
 	if m.NeedsRelayedAttestations {
 		i--
@@ -1983,6 +1997,9 @@ func (m *Attestation) SizeVT() (n int) {
 	if m.HasVoidedPosition {
 		n += 2
 	}
+	if m.Nonce != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2013,6 +2030,9 @@ func (m *Beacon) SizeVT() (n int) {
 	}
 	if m.NeedsRelayedAttestations {
 		n += 2
+	}
+	if m.Nonce != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3953,6 +3973,16 @@ func (m *Attestation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasVoidedPosition = bool(v != 0)
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nonce = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4168,6 +4198,16 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsRelayedAttestations = bool(v != 0)
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nonce = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,7 +31,7 @@ Clocks do not help: a long outage looks like an old snapshot.
 
 **What was fixed.** A process that resumes from a snapshot of its running machine keeps its boot id, so no check ever ran, even when peers that knew better answered.
 A peer now returns the highest sequence that it has seen when a beacon carries a lower one. A node that has never made that write takes a new id.
-That takes one round trip, in which the node can still vote, and misses a snapshot whose sequence catches up before it reaches a peer.
+That takes one round trip, in which the node can still vote.
 
 **Tests.** `TestResumedSnapshotTakesANewNodeID` injects the later beacon; no real virtual machine was reverted. `TestRestoreOfAllListedNodesLosesNothing`,
 `TestRestoreWithoutSilentNewLearnerLosesNothing` and `TestRollbackOfDiskAndMemoryLosesNothing` are expected to fail. `TestRestoreWithoutRunningNewLearnerLosesNothing` checks the workaround.
@@ -39,7 +39,10 @@ That takes one round trip, in which the node can still vote, and misses a snapsh
 **Workaround.** Restore disks only, never memory, and have every node running when the restored ones start.
 
 **Review** by an independent check (a model), from the code. The argument holds for the first case. The second is a choice between this loss and the bound of 5 s, and the third assumes that a process has no input but its disk, memory and messages.
-Two designs for the third are untried:
+It proposed two designs for the third:
 
-- Where the hypervisor exposes a generation counter that a revert changes, read it before each vote and acknowledgment, and treat a change as a cold boot. A pause does not change it.
-- Send a hash of the times of all advances with the sequence, and let peers return the last pair that they have stored. A sequence that has caught up then still differs.
+- **Built.** The comparison of sequences missed a snapshot whose sequence caught up before it reached a peer. Each beacon now has a nonce for its tick, and a node keeps those of the last hour. A peer returns the last one
+  after a second of silence, and a node that has never sent it takes a new id. That costs 5 bytes per beacon and 230 KB of memory. It still needs a running peer that has heard the lost beacons.
+  `TestResumedSnapshotWhoseSequenceCatchesUpTakesANewNodeID` injects such a beacon, and fails without the fix. `TestIsolationBeyondNonceHistoryKeepsNodeID` checks that an evicted nonce costs no id.
+- **Untried.** Where the hypervisor exposes a generation counter that a revert changes, read it before each vote and acknowledgment, and treat a change as a cold boot. A pause does not change it.
+  The development machine has no device with such a counter, and cannot be reverted.
