@@ -126,6 +126,8 @@ func TestUsersAreRestoredBeforeTheShards(t *testing.T) {
 	f.runRedis("ACL", "SETUSER", "indexer", "on", ">password")
 	f.runJob("backup", location)
 	target := startFixture(t, devcluster.Options{})
+	target.runRedis("ACL", "SETUSER", "temporary")
+	target.runRedis("ACL", "DELUSER", "temporary")
 	target.runJob("restore", location, "--no-wait", "--max-rate", "0.1")
 	testwait.Until(t, "the user exists", func() bool { return strings.Contains(fmt.Sprint(target.runRedis("ACL", "USERS")), "indexer") })
 	target.expectReserved("acme")

@@ -260,3 +260,17 @@ func TestRestoreCompletesIfItsCoordinatorLacksTheKey(t *testing.T) {
 	}
 	f.expectData(data)
 }
+
+func TestFullBackupReplacesOneWithAnUnreadableManifest(t *testing.T) {
+	t.Parallel()
+	f, directory := startFixture(t, devcluster.Options{}), t.TempDir()
+	location := "file://" + directory
+	f.writeKeys(dataset{}, "acme", 1, 1, 10)
+	// Each read of a directory fails with an error that is neither a missing nor a damaged object.
+	manifestPath := findManifest(t, directory, f.runJob("backup", location).ID, "acme")
+	f.requireSuccess(errors.Join(os.Remove(manifestPath), os.Mkdir(manifestPath, 0o700)))
+	f.expectOutput("is complete: 1 of 1", "backup", location, "--full", "--keep", "1", "--retry-timeout", "5s")
+	if backups := decodeOutput[[]adminapi.ListedBackup](f, "backup", "list", location); len(backups) != 1 {
+		t.Errorf("the destination has the backups %+v, expected 1", backups)
+	}
+}

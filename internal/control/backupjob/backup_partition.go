@@ -115,7 +115,7 @@ func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*bac
 	if err := p.listObjects(ctx); err != nil {
 		return nil, err
 	}
-	baseShards, err := p.readIntactShards(ctx, p.task.ManifestKey, math.MaxInt)
+	baseShards, err := p.readBaseShards(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -143,6 +143,16 @@ func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*bac
 	p.addTotals(&backuprepository.Totals{ShardCount: uint64(len(pending))})
 	sortLargestFirst(pending)
 	return pending, nil
+}
+
+// readBaseShards returns none to a full backup whose base is unreadable, because that must be able to replace any base.
+func (p *partitionBackup) readBaseShards(ctx context.Context) (shards []*backuprepository.Shard, err error) {
+	err = (&backoff{}).retry(ctx, func() (err error) { shards, err = p.readIntactShards(ctx, p.task.ManifestKey, math.MaxInt); return err })
+	if err != nil && p.request.IsFull && ctx.Err() == nil {
+		p.recordWarnings(fmt.Sprintf("partition %d is not compared with the previous backup for signs of a loss: %v", p.task.PartitionIndex, err))
+		return nil, nil
+	}
+	return shards, err
 }
 
 // sortLargestFirst keeps a large shard from starting last.

@@ -98,14 +98,16 @@ func (c *coordinator) dispatchClusterData(ctx context.Context) error {
 
 // runClusterDataTask runs the task of dispatchClusterData.
 func (e *execution) runClusterDataTask(ctx context.Context) error {
-	if _, err := e.requireRunningJob(ctx); err != nil {
+	ledger, err := e.requireRunningJob(ctx)
+	if err != nil {
 		return err
 	}
+	clusterID := ledger.findJob(func(job *Job) bool { return job.Id == e.task.JobId }).Summary.ClusterId
 	delegate := &coordinator{Service: e.Service, request: e.request, job: &Job{
 		Phase: e.task.Phase, HasRestoredUsers: e.task.HasRestoredUsers,
-		Summary: &backuprepository.Summary{Fingerprint: e.task.Fingerprint, ClusterDataKey: e.task.ClusterDataKey},
+		Summary: &backuprepository.Summary{ClusterId: clusterID, Fingerprint: e.task.Fingerprint, ClusterDataKey: e.task.ClusterDataKey},
 	}}
-	err := delegate.processClusterData(ctx)
+	err = delegate.processClusterData(ctx)
 	e.recordWarnings(delegate.job.Warnings...)
 	return err
 }
@@ -151,11 +153,17 @@ func (c *coordinator) restoreClusterData(ctx context.Context) error {
 	return nil
 }
 
-// restoreUsers changes only a cluster that has never had users, because an operator may have deleted a saved one on purpose.
+// restoreUsers changes only a cluster without users, and none that has had the saved ones, because an operator may have
+// deleted one on purpose.
 func (c *coordinator) restoreUsers(ctx context.Context, saved []*backuprepository.User) error {
+	ledger, _, err := c.readLedger(ctx)
+	if err != nil {
+		return err
+	}
+	hasHadUsers := ledger.HasRestoredUsers || c.config.Membership.ClusterID() == c.job.Summary.ClusterId
 	if err := c.newCaller(ctx).RunStep(func(done func(error)) {
 		c.config.Membership.UpdateUsers(func(rulesByName map[string]string) error {
-			if len(rulesByName) == 0 && c.config.Membership.UsersVersion() == 0 {
+			if len(rulesByName) == 0 && (!hasHadUsers || c.config.Membership.UsersVersion() == 0) {
 				for _, user := range saved {
 					rulesByName[string(user.Name)] = string(user.Rules)
 				}
@@ -166,10 +174,16 @@ func (c *coordinator) restoreUsers(ctx context.Context, saved []*backuprepositor
 		return err
 	}
 	current := c.config.Membership.ListUsers()
-	for _, user := range saved {
-		if !slices.ContainsFunc(current, func(other topology.User) bool { return other.Name == string(user.Name) }) {
-			c.addWarning("the user %q is not restored, because the users of the cluster have been changed", user.Name)
+	missing := slices.DeleteFunc(slices.Clone(saved), func(user *backuprepository.User) bool {
+		return slices.ContainsFunc(current, func(other topology.User) bool { return other.Name == string(user.Name) })
+	})
+	if len(missing) < len(saved) && c.config.Versions.IsActive(version.Initial+1) {
+		if err := c.updateLedger(ctx, func(ledger *Ledger) error { ledger.HasRestoredUsers = true; return nil }); err != nil {
+			return err
 		}
+	}
+	for _, user := range missing {
+		c.addWarning("the user %q is not restored, because the cluster has other users, or has deleted it", user.Name)
 	}
 	return nil
 }

@@ -108,6 +108,8 @@ type Ledger struct {
 	HasHistory bool `protobuf:"varint,11,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
 	// The start of the last backup after which its destination had no layer outside the allowed regions of its shard.
 	RelocatedStartMs int64 `protobuf:"varint,12,opt,name=relocated_start_ms,json=relocatedStartMs,proto3" json:"relocated_start_ms,omitempty"`
+	// The cluster has had users of a backup that it has restored. False before version 6.
+	HasRestoredUsers bool `protobuf:"varint,13,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *Ledger) GetRelocatedStartMs() int64 {
 		return x.RelocatedStartMs
 	}
 	return 0
+}
+
+func (x *Ledger) GetHasRestoredUsers() bool {
+	if x != nil {
+		return x.HasRestoredUsers
+	}
+	return false
 }
 
 type Job struct {
@@ -1269,7 +1278,7 @@ var File_internal_control_backupjob_job_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\n" +
-	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\x80\x04\n" +
+	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\xae\x04\n" +
 	"\x06Ledger\x12(\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x14.sunkv.backupjob.JobR\x04jobs\x120\n" +
 	"\bschedule\x18\x02 \x01(\v2\x14.sunkv.backupjob.JobR\bschedule\x12\"\n" +
@@ -1285,7 +1294,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	" \x01(\x03R\x0fnextRetentionMs\x12\x1f\n" +
 	"\vhas_history\x18\v \x01(\bR\n" +
 	"hasHistory\x12,\n" +
-	"\x12relocated_start_ms\x18\f \x01(\x03R\x10relocatedStartMs\"\xc4\t\n" +
+	"\x12relocated_start_ms\x18\f \x01(\x03R\x10relocatedStartMs\x12,\n" +
+	"\x12has_restored_users\x18\r \x01(\bR\x10hasRestoredUsers\"\xc4\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +

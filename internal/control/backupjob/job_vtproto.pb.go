@@ -35,6 +35,7 @@ func (m *Ledger) CloneVT() *Ledger {
 	r.NextRetentionMs = m.NextRetentionMs
 	r.HasHistory = m.HasHistory
 	r.RelocatedStartMs = m.RelocatedStartMs
+	r.HasRestoredUsers = m.HasRestoredUsers
 	if rhs := m.Jobs; rhs != nil {
 		tmpContainer := make([]*Job, len(rhs))
 		for k, v := range rhs {
@@ -425,6 +426,16 @@ func (m *Ledger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRestoredUsers {
+		i--
+		if m.HasRestoredUsers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.RelocatedStartMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelocatedStartMs))
@@ -1665,6 +1676,9 @@ func (m *Ledger) SizeVT() (n int) {
 	if m.RelocatedStartMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelocatedStartMs))
 	}
+	if m.HasRestoredUsers {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2484,6 +2498,26 @@ func (m *Ledger) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRestoredUsers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRestoredUsers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package backupjob
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -37,6 +38,9 @@ func (c *coordinator) selectDeletable(ctx context.Context, backups []backuprepos
 		task.IsRegionQuery, task.Request, task.RetainedManifests = true, encoded, listManifests(candidates, index)
 		group.Go(func() error {
 			result, err := c.dispatchPartition(ctx, task, func(*TaskResult) {})
+			for _, warning := range result.GetWarnings() {
+				c.addWarning("%s", warning)
+			}
 			for index, region := range result.GetOmittedRegions() {
 				if region != "" {
 					regionsByManifestKey.Store(task.RetainedManifests[index].Key, region)
@@ -60,17 +64,19 @@ func (c *coordinator) selectDeletable(ctx context.Context, backups []backuprepos
 	return candidateIDs, nil
 }
 
-// answerRegionQuery reports no region for a manifest that is missing, damaged, or encrypted with a former key.
+// answerRegionQuery reports no region for a manifest that is missing, damaged, unreadable, or encrypted with a former key.
 func (e *execution) answerRegionQuery(ctx context.Context) error {
 	regions := make([]string, len(e.task.RetainedManifests))
 	for index, stored := range e.task.RetainedManifests {
 		manifest := &backuprepository.Manifest{}
 		repository, err := openRepository(e.request, "", stored.Fingerprint)
 		if err == nil {
-			err = repository.ReadMessage(ctx, stored.Key, manifest)
+			err = (&backoff{}).retry(ctx, func() error { return repository.ReadMessage(ctx, stored.Key, manifest) })
 		}
-		if err != nil && !isPermanent(err) {
-			return err
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil && !isPermanent(err) {
+			e.recordWarnings(fmt.Sprintf("an expired manifest is unreadable, so any layers that it names in an omitted destination remain: %v", err))
 		}
 		for _, saved := range manifest.Shards {
 			if saved.Region != "" && len(saved.Layers) > 0 && e.request.RegionDestinations[saved.Region] == "" {

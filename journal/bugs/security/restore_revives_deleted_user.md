@@ -8,6 +8,8 @@ Status: fixed
 
 **Cause.** A restore took a cluster without users for a new one.
 
-**Fix.** It restores users only if the cluster's users have never been changed, and otherwise warns of each missing one.
+**Fix.** It restores no user into the backup's own cluster, or into one that has restored users before, and warns of each missing one.
 
-**Test.** `TestIncrementalBackupsRestoreEachState` and `TestRestoreCompletesIfItsCoordinatorLacksTheKey`.
+**Failed attempt.** The first fix required that the users had never been changed. An independent check (a model) found that an `ACL DELUSER` in a new cluster then blocked their restore for good.
+
+**Test.** `TestIncrementalBackupsRestoreEachState`, `TestUsersAreRestoredBeforeTheShards` and `TestRestoreCompletesIfItsCoordinatorLacksTheKey`.

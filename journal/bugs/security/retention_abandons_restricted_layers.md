@@ -12,4 +12,7 @@ Status: fixed
 
 **Cost.** Retention reads the manifests of the expired backups. Those that name the omitted destination exceed `--keep`, and later ones expire as usual.
 
+**Regression.** An independent check (a model) made one expired manifest unreadable, which stopped all retention, and made a backup with `--full` incomplete. Both now continue with a warning after three attempts
+(`TestFullBackupReplacesOneWithAnUnreadableManifest`).
+
 **Test.** `TestRetentionKeepsABackupUntilItHasAllItsDestinations`.
