@@ -5,7 +5,7 @@ import { deserialize, serialize } from 'node:v8';
 import { createAdapter } from '@socket.io/redis-streams-adapter';
 import { MessageType } from 'socket.io-adapter';
 
-const EVENT_PACKET_TYPE = 2, RETRY_INTERVAL_MS = 200;
+const EVENT_PACKET_TYPE = 2, RETRY_INTERVAL_MS = 200, REMEMBERED_ENTRY_COUNT = 100_000;
 
 function isRecoverable({ packet, opts }) {
   return packet.type === EVENT_PACKET_TYPE && packet.id === undefined && opts.flags?.volatile === undefined;
@@ -25,13 +25,13 @@ async function readLastID(client, streamName) {
 
 /** Returns a function that removes the fields of each repeated entry from a reply of XREAD, so that the library skips it. */
 function createRepeatFilter() {
-  const lastSequences = new Map();
+  let recentTokens = new Set(), olderTokens = new Set();
   return (reply) => {
     for (const entry of reply?.[0][1] ?? []) {
-      const [fieldName, writerID, , sequence] = entry[1].slice(-4);
-      if (fieldName !== 'writer') continue;
-      if (Number(sequence) <= lastSequences.get(writerID)) entry[1] = [];
-      else lastSequences.set(writerID, Number(sequence));
+      const [fieldName, token] = entry[1].slice(-2);
+      if (fieldName !== 'token') continue;
+      if (recentTokens.has(token) || olderTokens.has(token)) entry[1] = [];
+      else if (recentTokens.add(token).size >= REMEMBERED_ENTRY_COUNT) [olderTokens, recentTokens] = [recentTokens, new Set()];
     }
     return reply;
   };
@@ -39,14 +39,13 @@ function createRepeatFilter() {
 
 /**
  * Makes the library read from an id that precedes its first XADD. It would read from $, and skip the entries that are added during a reconnect.
- * Also numbers the entries, because ioredis resends an unanswered XADD after a reconnect.
+ * Also gives each entry a token, because ioredis resends an unanswered XADD after a reconnect.
  */
 function wrapClient(client) {
-  const startIDs = new Map(), writerID = randomUUID();
-  let sequence = 0;
+  const startIDs = new Map();
   const getStartID = (streamName) => startIDs.get(streamName) ?? startIDs.set(streamName, readLastID(client, streamName)).get(streamName);
   const overrides = {
-    xadd: (words) => getStartID(words[0]).then(() => client.xadd([...words, 'writer', writerID, 'sequence', ++sequence])),
+    xadd: (words) => getStartID(words[0]).then(() => client.xadd([...words, 'token', randomUUID()])),
     duplicate() {
       const reader = client.duplicate(), xread = reader.xread.bind(reader), removeRepeats = createRepeatFilter();
       reader.xread = async (...words) => xread(...words.slice(0, -1), words.at(-1) === '$' ? await getStartID(words.at(-2)) : words.at(-1)).then(removeRepeats);
