@@ -12,6 +12,7 @@
 | clients | [Cluster clients multiply DBSIZE by the region's number of nodes](clients/cluster_clients_multiply_dbsize.md) | partly fixed |
 | clients | [After a reload of HAProxy, the earlier sessions of a silent node never end](clients/haproxy_reload_keeps_sessions_of_silent_node.md) | partly fixed |
 | clients | [A reconnect runs a block without its WATCH](clients/r32_reconnect_loses_watch.md) | partly fixed |
+| clients | [A new regional address reorders the commands of cluster clients](clients/r91_new_regional_address_reorders_commands.md) | open |
 | clocks | [Bounded clocks do not shorten the waits at a leased cache](clocks/cache_ignores_visibility_times.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | partly fixed |
@@ -20,7 +21,6 @@
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
 | operations | [The most peers of a node depended on random node ids and on short pauses](operations/peer_count_depends_on_node_ids.md) | partly fixed |
-| operations | [The removal of a live node beside a reboot counts as an accepted loss](operations/removal_of_live_node_counts_as_accepted_loss.md) | open |
 | operations | [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md) | partly fixed |
 | overload | [A block of a bulk load is refused for over 10 s](overload/bulk_load_starves_single_blocks.md) | open |
 | overload | [Writes whose replies hold the largest values exceed a small memory limit](overload/largest_replies_exceed_memory_limit.md) | partly fixed |
@@ -31,6 +31,7 @@
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
 | placement | [Copies miss their targets in the first seconds after a link halves](placement/storm_misses_targets_after_link_halves.md) | partly fixed |
 | recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | open |
+| recovery | [A voter that missed a rename stops its shard after an accepted loss](recovery/missed_rename_fences_shard.md) | open |
 | recovery | [A new shard that loses two disks blocks its name](recovery/new_shard_loses_two_disks.md) | partly fixed |
 | recovery | [Unreachable voters outlive a recovery](recovery/unreachable_voters_outlive_recovery.md) | partly fixed |
 | replication | [A delayed former leader serves its clients late](replication/delayed_former_leader_resumes_late.md) | partly fixed |
@@ -185,8 +186,10 @@
 - [A backup omitted a shard that a damaged catalog replica had lost](checksums/backup_omits_shards_of_damaged_catalog.md)
 - [A backup could open a state that had just read damage](checksums/backup_snapshot_ignores_read_damage.md)
 - [A catch-up gave a damaged replica a second vote](checksums/catch_up_copies_damage.md)
+- [One changed bit in a change index made a resumed cache lose a key](checksums/changed_change_index_deletes_cached_key.md)
 - [A record with a changed header was served as a missing key](checksums/changed_header_reads_as_missing_key.md)
 - [One changed bit in a record's index made a resumed cache serve an overwritten value](checksums/changed_index_makes_cache_stale.md)
+- [A changed tombstone made a replica useless as a source](checksums/changed_tombstone_blocks_copies.md)
 - [A check repairs nothing across a cut link](checksums/check_cannot_quarantine_across_cut_link.md)
 - [A check reported "equal" beside a damaged learner that it had not reached](checksums/check_ignores_silent_quarantined_learner.md)
 - [A repeated check forgot which replica was confirmed](checksums/check_quarantines_confirmed_voter.md)
@@ -507,6 +510,7 @@
 - [A removal gave up the disk of a node that failed at its start](operations/region_remove_gives_up_failed_node.md)
 - [A release ended another tool's reservation](operations/release_ends_other_reservation.md)
 - [A removal that ended beside a failed node left the cluster in need of an accepted loss](operations/removal_beside_failed_node_needs_accepted_loss.md)
+- [The removal of a live node beside a reboot counted as an accepted loss](operations/removal_of_live_node_counts_as_accepted_loss.md)
 - [Removing a lost node left two regions](operations/remove_lost_node_leaves_two_regions.md)
 - [A restarted removed node did not exit after a recovery](operations/restarted_removed_node_never_exits.md)
 - [A shutdown can take longer than 20 s](operations/shutdown_exceeds_20_seconds.md)
@@ -592,6 +596,8 @@
 - [A node with many subscriptions stopped when another node restarted](pubsub/many_subscriptions_block_event_loop.md)
 - [A pipelined PUBLISH is delivered before the write that it announces](pubsub/message_precedes_delayed_write.md)
 - [Other clients' buffers disconnect a subscriber that reads](pubsub/other_clients_disconnect_reading_subscriber.md)
+- [Overlapping pauses of a subscriber's node and its relay lose messages](pubsub/overlapping_pauses_lose_relayed_messages.md)
+- [A partition of 9 to 10 s loses messages](pubsub/partition_below_ten_seconds_loses_messages.md)
 - [A paused node published an outdated message](pubsub/paused_node_publishes_outdated_message.md)
 - [A peer's failure put a node with many subscriptions into a livelock](pubsub/peer_restart_stalls_subscriber_node.md)
 - [A pipelined PUBLISH made later writes fail](pubsub/pipelined_publish_fails_later_writes.md)
@@ -603,6 +609,7 @@
 - [Publishers reached no remote subscriber after a region's only node restarted](pubsub/publishers_miss_subscribers_after_restart.md)
 - [Reads between messages of two remote shards timed out](pubsub/reads_between_publishes_time_out.md)
 - [RESET overtook a PUBLISH](pubsub/reset_overtakes_publish.md)
+- [A restart loses messages while a subscriber's node is paused](pubsub/restart_beside_paused_subscriber_loses_messages.md)
 - [A connection that subscribes again after publishing to the channel falls behind](pubsub/resubscriptions_delay_connection_without_bound.md)
 - [A ready node refuses PUBLISH while its region has no slot owners](pubsub/returned_node_refuses_publish.md)
 - [A connection that published to its rooms before leaving them got ever later replies](pubsub/room_changes_delay_connection_without_bound.md)
@@ -785,9 +792,11 @@
 - [With colocated regions, a deleted user kept working behind a partition](security/colocated_regions_keep_deleted_user.md)
 - [Other local users could read the data files](security/data_files_readable_by_other_users.md)
 - [The audit log had the password of a percent-encoded endpoint](security/encoded_endpoint_logs_password.md)
+- [A failed backup kept a dropped shard's values on disk for minutes](security/failed_backup_delays_erasure.md)
 - [A failed renewal erased the client password](security/failed_renewal_erases_client_password.md)
 - [With `--insecure`, the admin API allowed DNS rebinding](security/insecure_admin_allows_dns_rebinding.md)
 - [A misspelled subcommand in a denial was accepted](security/misspelled_subcommand_denial_is_accepted.md)
+- [An encrypted backup moved an earlier layer in plaintext](security/move_of_layers_writes_plaintext.md)
 - [A repeated ONCE block returned a script's reply to another user](security/once_reply_bypasses_script_permissions.md)
 - [A deleted user read and wrote data behind a partition](security/partitioned_node_accepts_deleted_user.md)
 - [A paused or cut-off node brought back a deleted user](security/paused_node_revives_deleted_user.md)

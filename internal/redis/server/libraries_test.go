@@ -91,6 +91,20 @@ func TestSharedConnectionGetsAConstantSlotMap(t *testing.T) {
 	})
 }
 
+func TestSlotMapOfASharedConnectionSurvivesANewRegionalAddress(t *testing.T) {
+	f := newFixture(t)
+	f.client.Expect("CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	f.server.SetSettings(balancedSettings)
+	before := f.client.Call("CLUSTER", "SLOTS").String()
+	f.server.SetSettings(topology.Settings{RegionalAddresses: map[string]string{"tokyo": "successor:6379"}})
+	knownbug.ExpectFailure(t, "journal/bugs/clients/r91_new_regional_address_reorders_commands.md", `slot map has changed`, func() error {
+		if after := f.client.Call("CLUSTER", "SLOTS").String(); after != before {
+			return fmt.Errorf("the slot map has changed from %s to %s, so the client continues on a second connection", before, after)
+		}
+		return nil
+	})
+}
+
 func TestOtherLibrariesGetTheExactSlotMap(t *testing.T) {
 	testLibraries(t, otherLibraries, func(_ *testing.T, f *fixture) {
 		f.server.SetSettings(balancedSettings)
