@@ -3,7 +3,6 @@ package membership
 import (
 	"fmt"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -72,12 +71,10 @@ func (s *Service) updateUserLifetime() {
 	}
 }
 
-// hearsMostRegions counts a region only if most of its nodes respond, because the other half could acknowledge a change.
 func (s *Service) hearsMostRegions() bool {
 	view, heardCount := s.gossip.View(), 0
-	for _, region := range view.Regions {
-		responsive := slices.DeleteFunc(slices.Clone(region.Working), func(member *clusterstate.Member) bool { return view.Suspects[member.NodeID()] })
-		if 2*len(responsive) > len(region.Working) {
+	for _, health := range view.RegionHealth {
+		if !health.IsSilent() {
 			heardCount++
 		}
 	}
@@ -92,7 +89,7 @@ func (s *Service) waitForHalfOfRegions(version uint64, deadline mono.Time, done 
 	case 2*count >= regionCount:
 		done(nil)
 	case s.config.Loop.Now() >= deadline:
-		done(fmt.Errorf("the change is committed, but has reached only %d of %d regions, so the others may keep their users: repeat it at a node that reaches half of the nodes of its own region, and of half of all regions", count, regionCount))
+		done(fmt.Errorf("the change is committed, but has reached only %d of %d regions, so the others may keep their users: repeat it at a node that reaches half of the nodes of its own region, and most nodes of half of all regions", count, regionCount))
 	default:
 		s.config.Loop.NewTimer(func() { s.waitForHalfOfRegions(version, deadline, done) }).Reset(versionPollInterval)
 	}

@@ -183,3 +183,20 @@ func findRoundTripByInitial(from, to string) time.Duration {
 	}
 	return 60 * time.Millisecond
 }
+
+func TestUsersStayValidWhileHalfOfEachRegionRuns(t *testing.T) {
+	c := &testCluster{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{
+		EnablePlanner: true, Regions: strings.Fields("a b c"), NodesPerRegion: 2, FindRoundTrip: findRoundTripByInitial,
+	})}
+	if err := c.setUser(c.Nodes[0], "on"); err != nil {
+		t.Fatal(err)
+	}
+	c.RunFor(time.Minute)
+	c.Kill(c.listClusterShardVoters()[:2]...)
+	c.RunFor(2 * membership.UserLifetime)
+	for _, node := range c.Nodes {
+		if node.IsRunning() && node.Membership.AreUsersOutdated() {
+			t.Errorf("node %s refuses its users", node.Self.Name)
+		}
+	}
+}
