@@ -194,6 +194,6 @@ func comparesEveryRead(source []byte, readCount int) bool {
 		return readCount == 0
 	}
 	variable := string(assignment[1])
-	condition := regexp.MustCompile(`\b` + variable + `\s*[=~]=\s*ARGV\b|\b(not|if)\s+` + variable + `\b`)
+	condition := regexp.MustCompile(`\b` + variable + `\s*[=~]=\s*(ARGV|false|nil)\b|\b(not|if|elseif)\s+` + variable + `\b`)
 	return len(regexp.MustCompile(`\b`+variable+`\b`).FindAllIndex(source, -1)) == 1+len(condition.FindAllIndex(source, -1))
 }
