@@ -33,8 +33,6 @@ type source struct {
 	// info is the state at the start.
 	info           sourceInfo
 	hasFieldExpiry bool
-	// usesScriptBlocks is the result of needsScriptBlocks.
-	usesScriptBlocks bool
 }
 
 // sourceKey is a key as it was listed.
@@ -67,7 +65,6 @@ func openSource(ctx context.Context, given *redis.Options) (*source, error) {
 		s.close()
 		return nil, s.wrapError(err)
 	}
-	s.usesScriptBlocks = s.needsScriptBlocks(ctx)
 	return s, nil
 }
 
@@ -116,27 +113,19 @@ func (s *source) listOmissions() (texts []string) {
 
 // runPipeline returns the reply to each command, which is nil for a null. It fails if any is an error.
 func (s *source) runPipeline(ctx context.Context, commands [][]any) ([]any, error) {
-	if s.usesScriptBlocks {
-		commands = replaceBlocks(commands)
+	pipeline := s.client.Pipeline()
+	for _, arguments := range commands {
+		pipeline.Do(ctx, arguments...)
 	}
-	pipeline, results := s.client.Pipeline(), make([]*redis.Cmd, len(commands))
-	for index, arguments := range commands {
-		if arguments != nil {
-			results[index] = pipeline.Do(ctx, arguments...)
-		}
-	}
-	_, err := pipeline.Exec(ctx)
+	finished, err := pipeline.Exec(ctx)
 	if _, isReply := errors.AsType[redis.Error](err); err != nil && !isReply {
 		return nil, s.wrapError(err)
 	} else if redis.IsOOMError(err) {
-		return nil, s.wrapError(fmt.Errorf("it refuses reads in MULTI while it is full: run the import again with a user that may run EVAL_RO, or import from a replica: %w", err))
+		return nil, s.wrapError(fmt.Errorf("it refuses reads in MULTI while it is full: raise maxmemory, or import from a replica: %w", err))
 	}
 	replies := make([]any, len(commands))
-	for index, sent := range results {
-		if sent == nil {
-			continue
-		}
-		if replies[index], err = sent.Result(); err != nil && !errors.Is(err, redis.Nil) {
+	for index, sent := range finished {
+		if replies[index], err = sent.(*redis.Cmd).Result(); err != nil && !errors.Is(err, redis.Nil) {
 			return nil, s.wrapError(fmt.Errorf("%.200q: %w", commands[index][:min(2, len(commands[index]))], err))
 		}
 	}

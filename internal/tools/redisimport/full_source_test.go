@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net"
 	"testing"
+
+	"sunkv/internal/testing/knownbug"
 )
 
 // redis70Connection reports the version of Redis 7.0 in place of Valkey's.
@@ -24,7 +26,7 @@ func refuseBlock(request []byte) error {
 	return nil
 }
 
-func TestFullRedis70IsImportedWithoutBlocks(t *testing.T) {
+func TestFullRedis70IsImported(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	f.runLua(`call('set', 'string', '\0\255', 'pxat', 4102444800123) call('rpush', 'list', 'a', '') call('sadd', 'set', 1, 'b')
@@ -36,6 +38,11 @@ func TestFullRedis70IsImportedWithoutBlocks(t *testing.T) {
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)
 		return redis70Connection{observedConnection{connection, refuseBlock}}, err
 	}
-	f.expectImport()
-	f.expectEqualData()
+	knownbug.ExpectFailure(t, "journal/bugs/clients/import_fails_on_full_source.md", "refuses the commands of a block", func() error {
+		_, err := f.runImport(t.Context())
+		if err == nil {
+			f.expectEqualData()
+		}
+		return err
+	})
 }
