@@ -11,6 +11,7 @@
 | checksums | [A wrong result that matches the record sum can reach all nodes](checksums/wrong_apply_is_copied.md) | open |
 | clients | [Cluster clients multiply DBSIZE by the region's number of nodes](clients/cluster_clients_multiply_dbsize.md) | partly fixed |
 | clients | [After a reload of HAProxy, the earlier sessions of a silent node never end](clients/haproxy_reload_keeps_sessions_of_silent_node.md) | partly fixed |
+| clients | [An import cannot read a full Redis 7.0](clients/import_fails_on_full_source.md) | open |
 | clients | [A reconnect runs a block without its WATCH](clients/r32_reconnect_loses_watch.md) | partly fixed |
 | clients | [A new regional address reorders the commands of cluster clients](clients/r91_new_regional_address_reorders_commands.md) | open |
 | clocks | [Bounded clocks do not shorten the waits at a leased cache](clocks/cache_ignores_visibility_times.md) | open |
@@ -300,7 +301,6 @@
 - [An import gave a changed small hash a state that it never had](clients/import_drops_fields_of_changed_hash.md)
 - [An import made its source evict keys, and reported success](clients/import_evicts_source_keys.md)
 - [An import's check makes a source with compact values evict keys](clients/import_evicts_source_with_compact_values.md)
-- [An import cannot read a full Redis 7.0](clients/import_fails_on_full_source.md)
 - [A large sorted set could not be imported](clients/import_fails_on_large_sorted_set.md)
 - [An import left a hash visible in part, and never finished](clients/import_leaves_partial_hash.md)
 - [An import succeeds although a shard was replaced during its run](clients/import_misses_shard_replaced_during_run.md)
@@ -747,6 +747,7 @@
 - [A forwarded pipeline was refused on an idle slow link](routing/forwarded_pipeline_is_refused_on_idle_link.md)
 - [A late reply of the catalog skipped writes inside a pipeline](routing/late_catalog_reply_skips_pipelined_writes.md)
 - [One later write fails part of a forwarded pipeline on a slow link](routing/later_write_fails_forwarded_pipeline.md)
+- [A link that slowed down during an arrival stopped the writes of the arriving region](routing/link_slowdown_in_arrival_stops_writes.md)
 - [One pipeline of remote reads failed the reads of other shards](routing/merged_remote_reads_fail_other_shards.md)
 - [Reads of missing shards kept memory](routing/missing_names_keep_memory.md)
 - [One block for a missing shard stopped a node for 30 s](routing/missing_shard_write_blocks_event_loop.md)
