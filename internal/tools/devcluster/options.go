@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -43,6 +44,8 @@ type Options struct {
 	NodeFlags []string
 	// BuildCommandPrefix, if set, returns a command that executes a node's command line, such as taskset.
 	BuildCommandPrefix func(Node) []string
+	// MemoryLimitBytes, unless it is 0, replaces each node's share of the memory. A GOMEMLIMIT in BuildCommandPrefix has no effect.
+	MemoryLimitBytes int64
 	// Logger receives faults and unexpected exits of nodes. It may be nil.
 	Logger *slog.Logger
 }
@@ -96,5 +99,5 @@ func (o *Options) computeCacheMiB() string {
 // cluster overlap, since its nodes are unevenly loaded.
 func (o *Options) formatMemoryLimit() string {
 	const minLimitBytes = 2 << 30
-	return fmt.Sprint("GOMEMLIMIT=", max(memorybudget.DetectLimit()/int64(o.nodeCount()), minLimitBytes))
+	return fmt.Sprint("GOMEMLIMIT=", cmp.Or(o.MemoryLimitBytes, max(memorybudget.DetectLimit()/int64(o.nodeCount()), minLimitBytes)))
 }
