@@ -22,4 +22,16 @@ and nothing discarded the spool.
 **Cost** (reasoned). A catch-up that waits for space fetches a few chunks every 10 s. If another program fills the disk for that long, a catch-up loses its progress.
 
 **Still open.** A spool of overwrites that does not fit makes the node's shards refuse growth once, for about half a minute. `TestSpoolOfOverwritesLeavesTheReserve` is expected to fail.
-Its size is unknown until it ends. Keeping it out of the reserve would also stop those that fit there, and leave their shards with two voters. That was not tried.
+Its size is unknown until it ends, unless its source first scans all changes, which was not tried.
+
+**Failed attempt.** A spool used the reserve only if the whole shard fit, or a quorum needed it. That stopped the spools that fit, and left their shards with two voters, so it was undone.
+These runs are in virtual time, on a disk of 1,000 records with a reserve of 500 and a shard of 450:
+
+| Overwritten records | 40 | 100 | 200 | 280 | 450 |
+| --- | --- | --- | --- | --- | --- |
+| Today: caught up within 5 minutes | yes | yes | yes | yes | no |
+| Today: seconds below the reserve | 0 | 0.5 | 1.6 | 2.5 | 13 |
+| Stopping at the reserve: caught up | yes | no | no | no | no |
+| Stopping at the reserve: seconds below it | 0 | 11 | 10 | 10 | 10 |
+
+Stopping at 1.125 times the reserve kept the node above it in all five cases, and none caught up.
