@@ -20,8 +20,11 @@ import (
 const (
 	// runtimeLimitPercent leaves memory for the storage cache and the executable, which the runtime does not count.
 	runtimeLimitPercent = 80
-	// heapCeilingPercent of the runtime's limit leaves memory for the large buffers that all workers allocate at once.
-	heapCeilingPercent = 70
+	// The heap's ceiling is heapCeilingPercent of the runtime's limit, less workerBufferBytes. Those are the large values that
+	// all workers copy at once, and the storage blocks that hold them. The number of workers does not follow the limit.
+	heapCeilingPercent, workerBufferBytes = 70, 128 << 20
+	// limitBytesPerPermit of the memory limit allow one heaplimit.Permit. A write with the largest reply holds about 24 MiB.
+	limitBytesPerPermit = 256 << 20
 	// maxHugePageHeapBytes bounds the part of the heap that uses huge pages. Its metadata takes 0.1% of that from the start.
 	maxHugePageHeapBytes = 4 << 30
 	// minHeapGrowthBytes is the allocation between two garbage collections of a small heap. With the default of
@@ -75,6 +78,7 @@ func LimitMemory(cacheBytes int64) {
 	hugepages.AdviseHeap(int(min(memorybudget.LimitBytes()/4, maxHugePageHeapBytes)))
 	runtimeLimitBytes := memorybudget.LimitBytes() / 100 * runtimeLimitPercent
 	debug.SetMemoryLimit(runtimeLimitBytes)
+	heaplimit.SetPermitCount(int(memorybudget.LimitBytes() / limitBytesPerPermit))
 	if os.Getenv("GOGC") == "" {
 		tuner := &collectorTuner{configuredLimit: runtimeLimitBytes, cacheBytes: cacheBytes, maxGrowthBytes: int64(memorybudget.HeapGrowth.Bytes())}
 		tuner.idleTimer = time.AfterFunc(idleCollectorDelay, tuner.stopPeriodicCollections)
@@ -115,7 +119,7 @@ func (t *collectorTuner) adjustPercent() {
 	}
 	heaplimit.SetLimit(limitBytes)
 	// A collection below this sum would free too little.
-	heaplimit.SetCeiling(max(t.configuredLimit/100*heapCeilingPercent, slices.Min(t.rapidSamples)+bufferedBytes+minHeapGrowthBytes))
+	heaplimit.SetCeiling(max(t.configuredLimit/100*heapCeilingPercent-workerBufferBytes, slices.Min(t.rapidSamples)+bufferedBytes+minHeapGrowthBytes))
 	if limitBytes != math.MaxInt64 {
 		t.limitHeap(limitBytes)
 	}

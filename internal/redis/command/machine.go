@@ -127,6 +127,8 @@ type execution struct {
 	skippedBytes, skippingScanCount int
 	// isLarge reports that checkReadSize has found the request above kv.LargeReadBytes.
 	isLarge bool
+	// permit is acquired by a write above largeWriteBytes.
+	permit heaplimit.Permit
 	// scanCache is nil up to uncachedScanCount scans.
 	scanCache *scanCache
 
@@ -146,6 +148,7 @@ func acquireExecution(reader kv.Reader, now int64, buffer []byte) *execution {
 }
 
 func (e *execution) release() {
+	e.permit.Release()
 	if cap(e.recordScratch) > retainedScratchBytes || cap(e.arguments) > retainedArgumentCount {
 		e.recordScratch, e.arguments = nil, nil
 	}

@@ -14,6 +14,8 @@ import (
 const (
 	// maxWorkBytes limits a request's work. A command that has begun to write finishes, and later commands fail.
 	maxWorkBytes = 64 << 20
+	// largeWriteBytes is the size of its records and its reply together from which a write needs a heaplimit.Permit.
+	largeWriteBytes = 2 << 20
 
 	// backlogChargeFactor weights the charges in the work of a shard's backlog, since copying large records is fast.
 	backlogChargeFactor = 4
@@ -57,6 +59,10 @@ func (e *execution) countAccess(recordBytes, chargeBytes int) {
 func (e *execution) checkReadSize() {
 	if e.workBytes()+len(e.reply) > kv.LargeReadBytes && !e.isLarge {
 		e.admitLargeRead()
+	}
+	// A script has a memory permit of its own, whose holder must wait for no other.
+	if e.accessedBytes+len(e.reply) > largeWriteBytes && e.txn != nil && !e.omitsValues && !e.inScript {
+		e.permit.Acquire()
 	}
 }
 

@@ -1,6 +1,6 @@
 # Writes whose replies hold the largest values exceed a small memory limit
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check (a model), which ran the workload of [an earlier bug](unread_replies_exceed_memory_bound.md) with the value limit of 4 MiB.
 
@@ -33,8 +33,19 @@ And the wait for the collector ended after 100 ms, and did not cover the copies 
 | Without cgo, before | 991 to 1,036 (3 runs) |
 | Without cgo | 721 and 764 |
 
-**Remaining.** On an idle machine with 32 cores, the test then saw 1,047 MiB within seconds, and stopped there, so the peak is unknown. The figures above are from a busy machine, which probably slowed the allocations. That was not traced.
+**Reopened by a wrong test.** The test then saw 1,047 to 1,103 MiB on an idle machine. But the development cluster replaced the test's `GOMEMLIMIT` by a third of the machine, about 41 GiB.
+A heap profile showed 358 MiB of unsent replies, where a limit of 1 GiB allows 128. The test now sets the limit through an option, and asserts that a node has it. The figures above are from a script with the right limit.
 
-**Cost** (reasoned). With cgo, each uncached block above 256 KiB is mapped and unmapped. Near the limit, large reads and the entries behind them wait for a collection. No run used a real cgroup.
+**Margin.** With the right limit, a profile showed 306 MB of records and replies of writes that no budget counted, because 16 workers apply at once. A write above 2 MiB now needs one of the permits, of which
+there is one per 256 MiB of the limit, and that figure fell to 113 MB. The heap's ceiling is also 128 MiB lower.
 
-**Test.** `TestUnreadRepliesOfWritesStayWithinTheMemoryBound` runs this workload with `-bounds`, as an intermittent expected failure. `TestReadsOfLargeValuesLeaveNoMemoryInTheAllocator` and `TestCollectAboveCeilingFreesGarbage` cover the two rules.
+| Peak resident MiB with cgo, 24 processors and a load of 70 to 120 | Before | After |
+| --- | --- | --- |
+| The test (2 runs each) | 785 and 796 | 666 and 671 |
+| The script (2 runs each) | 777 and 811 | 686 and 729 |
+| The script, with a collector that runs only at the ceiling or the runtime's limit, from 3 s on | 849 | 700 |
+
+**Cost** (reasoned). With cgo, each uncached block above 256 KiB is mapped and unmapped. Near the limit, large reads and the entries behind them wait for a collection.
+With a limit of up to 4 GiB, a large write can wait up to 1 s for its permit, and delays the entries on its worker. No run used a real cgroup or an idle machine.
+
+**Test.** `TestUnreadRepliesOfWritesStayWithinTheMemoryBound` runs this workload with `-bounds`. `TestReadsOfLargeValuesLeaveNoMemoryInTheAllocator`, `TestCollectAboveCeilingFreesGarbage` and `TestOnlyALargeWriteWaitsForAPermit` cover the rules.
