@@ -2,6 +2,7 @@ package budget
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -44,13 +45,14 @@ type shardAdmission struct {
 	// progressAt is the time of the first grant or the last release. excludedBytes is the part of usedBytes that the window omits.
 	progressAt    mono.Time
 	excludedBytes int
-	// waiters has the oldest first.
+	// waiters is ordered by requestedAt.
 	waiters []*admissionWaiter
 }
 
 type admissionWaiter struct {
-	byteCount int
-	granted   chan Reservation
+	byteCount   int
+	requestedAt mono.Time
+	granted     chan Reservation
 }
 
 // Reservation is the share of one write. The zero value reserves nothing.
@@ -76,12 +78,13 @@ func (a *Admission) TryReserve(shardName string, byteCount int) (reserved Reserv
 	return Reservation{}, false
 }
 
-// Reserve is TryReserve, but waits up to timeout.
-func (a *Admission) Reserve(shardName string, byteCount int, timeout time.Duration) (reserved Reservation, ok bool) {
-	waiter := &admissionWaiter{byteCount: byteCount, granted: make(chan Reservation, 1)}
+// Reserve is TryReserve, but waits up to timeout. It precedes the waiters of shardName with a later requestedAt.
+func (a *Admission) Reserve(shardName string, byteCount int, requestedAt mono.Time, timeout time.Duration) (reserved Reservation, ok bool) {
+	waiter := &admissionWaiter{byteCount: byteCount, requestedAt: requestedAt, granted: make(chan Reservation, 1)}
 	a.mutex.Lock()
 	shard := a.ensureShard(shardName)
-	shard.waiters = append(shard.waiters, waiter)
+	position := sort.Search(len(shard.waiters), func(index int) bool { return shard.waiters[index].requestedAt > requestedAt })
+	shard.waiters = slices.Insert(shard.waiters, position, waiter)
 	a.grantWaiters(shard)
 	a.mutex.Unlock()
 	select {

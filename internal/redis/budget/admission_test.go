@@ -84,12 +84,12 @@ func TestAdmissionLimitFollowsCongestion(t *testing.T) {
 func TestAdmissionWakesAWaiterAndForgetsOneThatTimedOut(t *testing.T) {
 	a := NewAdmission(&steppingClock{}, mono.SystemTimers{})
 	reservations := fillShard(a, "s")
-	if _, ok := a.Reserve("s", testWriteBytes, time.Millisecond); ok {
+	if _, ok := a.Reserve("s", testWriteBytes, 0, time.Millisecond); ok {
 		t.Fatal("a full shard got a Reservation")
 	}
 	granted := make(chan Reservation)
 	go func() {
-		reserved, _ := a.Reserve("s", testWriteBytes, time.Hour)
+		reserved, _ := a.Reserve("s", testWriteBytes, 0, time.Hour)
 		granted <- reserved
 	}()
 	testwait.Until(t, "the write waits", func() bool { return a.CountWaiters() == 1 })

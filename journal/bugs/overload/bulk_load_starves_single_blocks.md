@@ -1,14 +1,24 @@
 # A block of a bulk load is refused for over 10 s
 
-Status: open
+Status: partly fixed
 
 **Found by** the chat benchmark's preload of shards of 3 GB, whose retry was then raised to 2 minutes.
 
 **Symptom.** A node refused one block of 3 MB for longer than 10 s. That was attributed to lagging compactions.
 
-**Cause.** Not established at that size. In one run of 891 MB with 11 connections on a busy machine, the store logged no write stall, and the shard never paused for over 0.9 s.
-Yet single blocks took up to 7.6 s: 137 attempts were refused as overloaded, and a repeated attempt has no precedence over a new one. A slower disk would lengthen that.
+**Cause.** A write waits for admission for at most 0.72 s. If the queue of its shard was longer, each repeat joined its end, and chance decided which attempt was at its head in time.
+In a run of 891 MB the store logged no write stall, and the shard never paused for over 0.9 s. No run has repeated the 3 GB, so compactions may add to that.
 
-**Fix.** None was attempted. Use fewer connections per shard.
+**Fix.** A connection keeps its position in that queue until one of its writes is admitted. With 30 connections that repeat blocks of 3 MB on real processes, on a busy machine:
 
-**Test.** None, because no run has shown the 10 s again.
+| Three runs of 20 s each | Before | After |
+| --- | --- | --- |
+| Longest block | 11, 24 and 16 s | 13, 12 and 10 s |
+| Most other blocks that finished during one (two runs) | 128 and 121 | 56 and 54 |
+| Finished blocks | 205, 133 and 167 | 142, 127 and 119 |
+
+**Cost.** The last row may show a lower throughput, but the machine's load varied from 57 to 95. In a flooded shard, a first attempt now waits behind all repeats.
+
+**Still open.** A write that is admitted, and then refused by its shard, waits for a second round. A round takes as long as one write of every connection, so the benchmark keeps its retry.
+
+**Test.** `TestRepeatedWriteKeepsItsTurnForAdmission` failed before the fix. `TestWriteKeepsItsTurnAfterARefusalByItsShard` is expected to fail.
