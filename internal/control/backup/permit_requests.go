@@ -18,6 +18,9 @@ const (
 	healthCheckInterval = 250 * time.Millisecond
 	// probeInterval is the time without a reply after which an empty request shows whether the earlier ones are lost.
 	probeInterval = time.Second
+	// Each reply lets resendCount lost requests be sent again. All at once would delay a heartbeat on a link that their loss has
+	// left idle, and the receiver would take that idle rate for the link's capacity.
+	resendCount = 8
 )
 
 // permitQueueKey identifies the queue of a node for the budget from one region.
@@ -32,6 +35,8 @@ type permitRequests struct {
 	service *Service
 	key     permitQueueKey
 	pending []*permitRequest
+	// unsent holds the lost requests, and those that follow them, in order.
+	unsent  []*permitRequest
 	timer   eventloop.Timer
 	probeAt mono.Time
 }
@@ -60,7 +65,11 @@ func (s *Service) requestPermit(node topology.NodeID, permit *Permit, done func(
 		requests.timer.Reset(healthCheckInterval)
 		s.permitRequests[key] = requests
 	}
-	requests.sendRequest(&permitRequest{permit: permit, done: done})
+	if request := (&permitRequest{permit: permit, done: done}); len(requests.unsent) > 0 {
+		requests.unsent = append(requests.unsent, request)
+	} else {
+		requests.sendRequest(request)
+	}
 }
 
 func (q *permitRequests) sendRequest(request *permitRequest) {
@@ -72,27 +81,38 @@ func (q *permitRequests) sendRequest(request *permitRequest) {
 		}
 		if err != nil {
 			q.pending = slices.Delete(q.pending, index, index+1)
+			q.resendRequests()
 			request.finish(bandwidth.MaxGrantBytes)
 			return
 		}
-		lost := q.pending[:index]
-		q.pending, q.probeAt = q.pending[index+1:], q.service.config.Loop.Now().Add(probeInterval)
-		for _, earlier := range lost {
+		var lost []*permitRequest
+		for _, earlier := range q.pending[:index] {
 			if earlier.done != nil {
-				q.sendRequest(&permitRequest{permit: earlier.permit, done: earlier.done})
+				lost = append(lost, &permitRequest{permit: earlier.permit, done: earlier.done})
 			}
 		}
+		q.pending, q.probeAt = q.pending[index+1:], q.service.config.Loop.Now().Add(probeInterval)
+		q.unsent = slices.Insert(q.unsent, 0, lost...)
+		q.resendRequests()
 		request.finish(reply.ByteCount)
 	}))
 }
 
+func (q *permitRequests) resendRequests() {
+	for range min(len(q.unsent), resendCount) {
+		request := q.unsent[0]
+		q.unsent = q.unsent[1:]
+		q.sendRequest(request)
+	}
+}
+
 func (q *permitRequests) checkProgress() {
 	s := q.service
-	isWaiting := slices.ContainsFunc(q.pending, func(request *permitRequest) bool { return request.done != nil })
+	isWaiting := len(q.unsent) > 0 || slices.ContainsFunc(q.pending, func(request *permitRequest) bool { return request.done != nil })
 	if !isWaiting || s.config.Topology.Health(q.key.node) != topology.Live {
 		delete(s.permitRequests, q.key)
-		pending := q.pending
-		q.pending = nil
+		pending := slices.Concat(q.pending, q.unsent)
+		q.pending, q.unsent = nil, nil
 		for _, request := range pending {
 			request.finish(bandwidth.MaxGrantBytes)
 		}

@@ -1,6 +1,8 @@
 package lifecycle_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +22,23 @@ func TestRestoreDoesNotWaitForLostPermits(t *testing.T) {
 			end := f.Now() + duration
 			f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Kind != operation.KindPermit || f.Now() > end })
 		})
+	}
+}
+
+func TestRestoreRepeatsLostPermitsWithoutABurst(t *testing.T) {
+	const maxBurstCount = 32
+	packetCounts := make(map[time.Duration]int)
+	checkRestoreDuration(t, func(f *fixture) {
+		end := f.Now() + 5*time.Second
+		f.SetFilter(func(packet *virtualtime.Packet) bool {
+			if packet.Kind == operation.KindPermit && f.Now() > end {
+				packetCounts[f.Now()]++
+			}
+			return packet.Kind != operation.KindPermit || f.Now() > end
+		})
+	})
+	if count := slices.Max(slices.Collect(maps.Values(packetCounts))); count > maxBurstCount {
+		t.Errorf("%d messages about permits were sent at once, expected at most %d", count, maxBurstCount)
 	}
 }
 

@@ -12,4 +12,5 @@ Status: fixed
 
 **Test.** `TestRestoreDoesNotWaitForLostPermits`.
 
-**Other seeds.** With an outage of 5 s, 3 of 24 seeds take about 23 s, against the test's limit of 20 s, and 20 take 16 to 17 s. That was not traced.
+**Other seeds.** With an outage of 5 s, 7 of 48 seeds took 21 to 23 s instead of 16 s, against the test's limit of 20 s. The 250 lost requests were sent again at once, and the permits then resumed at a seventh of their rate.
+Probably that burst delayed a heartbeat, and the receiver took the idle link's rate for its capacity. Each reply now releases eight of them (`TestRestoreRepeatsLostPermitsWithoutABurst`). One of the 48 seeds still takes 22.6 s, which was not traced.
