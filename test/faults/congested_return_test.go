@@ -2,11 +2,13 @@ package faults
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/tools/netemu"
 )
@@ -17,6 +19,8 @@ type regionReturn struct {
 	expiredCount uint64
 	// forwardedShare is that of the region's reads in the last second.
 	forwardedShare float64
+	// refusalDuration is the time to the last refused read of the region's own shards.
+	refusalDuration time.Duration
 }
 
 func TestRegionWithReadersReturnsAtPeak(t *testing.T) {
@@ -32,6 +36,14 @@ func TestRegionReturnsAtPeakOnSlowerLinks(t *testing.T) {
 	result := returnRegionWithReaders(t, 0.6)
 	expectAtMost(t, "node leases that expired after the return", result.expiredCount, 0)
 	expectAtMost(t, "share of forwarded reads 25 s after the return", result.forwardedShare, 0.75)
+	t.Run("reads resume in time", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "journal/bugs/overload/returning_region_sustains_lease_expiries.md", `refused a read`, func() error {
+			if result.refusalDuration > maxOutage {
+				return fmt.Errorf("%s refused a read %v after its restart, expected at most %v", returningRegion, result.refusalDuration, maxOutage)
+			}
+			return nil
+		})
+	})
 }
 
 // returnRegionWithReaders returns a region that leads shards and reads those of three others, in virtual time. Its forwarded
@@ -67,7 +79,7 @@ func returnRegionWithReaders(t *testing.T, nodeLinkMbitS float64) regionReturn {
 	for _, node := range failed {
 		c.Boot(node)
 	}
-	expiredCount := countExpiredNodeLeases(c)
+	expiredCount, restartedAt := countExpiredNodeLeases(c), c.Now()
 	var maxBacklog time.Duration
 	c.RunUntil(25*time.Second, func() bool {
 		for _, region := range netemu.DefaultRegions {
@@ -76,5 +88,5 @@ func returnRegionWithReaders(t *testing.T, nodeLinkMbitS float64) regionReturn {
 		return false
 	})
 	localShare, _ := homes[0].runSeconds(1)
-	return regionReturn{maxBacklog, countExpiredNodeLeases(c) - expiredCount, 1 - localShare}
+	return regionReturn{maxBacklog, countExpiredNodeLeases(c) - expiredCount, 1 - localShare, max(homes[0].lastRefusalAt-restartedAt, 0)}
 }

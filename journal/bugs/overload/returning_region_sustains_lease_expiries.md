@@ -15,6 +15,24 @@ Replicas without a leader filled a third of a link with their searches. Each lat
 **Remaining.** Reads beyond the links' capacity are refused until enough leases are back: for 8 s with six nodes on one machine. On [24 machines](../../cluster-runs.md), up to 30% of the region's requests still failed, the last read after 49 s.
 Without `link_mbit_s`, that case still fails most reads and writes after 30 s in virtual time, because the smallest read window of 32 KiB is a third of a second of such a link.
 
-**Test.** `TestRegionReturnsAtPeakOnSlowerLinks`. With six nodes on one machine, none of 197,937 requests fails from 20 s after the return.
+**The rest in virtual time.** Each node has 2,000 leaders and 900 reads per second, whose replies need 3.7 times its 1.16 Mbit/s. Each row has one seed, or two where it has two values.
+
+| Case | Last refused read | Refused reads per node | Expired node leases |
+| --- | --- | --- | --- |
+| With `link_mbit_s`, one node per region | 8 s | 1,789 | 0 |
+| The same with four nodes | 8 s | 1,509 | 0 |
+| The same with one node and 0.7 Mbit/s | 22 s | 8,124 | 0 |
+| Without `link_mbit_s` | 26 and 30 s | 8,203 and 10,434 | 4 and 4 |
+| Attempt: no handoff for 10 s after an expiry | 22 and 36 s | 8,795 and 15,368 | 4 and 7 |
+| Attempt: rounds of missed entries down to 4 KiB | 30 s | 13,085 | 0 |
+| Attempt: a read window down to 6 KiB | 18 s | 7,536 | 1 |
+| Attempt: both lower minimums | 18 s | 7,304 | 0 |
+
+With `link_mbit_s`, the link is full from the second second on, of missed entries, grants, probes and forwarded replies. By estimate, the leases for 80% of the reads alone need 3 s of it. The expiries of the real machines did not show.
+
+No attempt was kept. The hold-down has little to hold, because the budget admits only a few failbacks while leases expire. The lower minimums end the expiries, but not the refusals. They would also apply whenever a busy processor
+or a longer path delays heartbeats, and then leave a fifth of the forwarded reads (reasoned). Ranks that age were not tried: the lowest ranks hold only work for which no read waits.
+
+**Test.** `TestRegionReturnsAtPeakOnSlowerLinks`, whose bound of 5 s is expected to fail, with 11 s. With six nodes on one machine, none of 197,937 requests fails from 20 s after the return.
 
 **Workaround.** Set `link_mbit_s`, and send clients back to a returned region gradually.
