@@ -47,6 +47,7 @@ func TestForcedRecoveryReservesNameThatOnlyBackupHas(t *testing.T) {
 	}
 	f.runUntilServed("oregon", "SET", "{intact}key", "new")
 	f.runUntilServed("oregon", "SET", "{dropped}key", "new")
+	f.expectListing("oregon", "dropped", "intact", "s")
 	for _, words := range [][]string{{"GET", "{s}key"}, {"SET", "{s}key", "new"}} {
 		if reply, err := f.Run(f.Node("oregon"), words...); !errors.Is(err, shard.ErrReserved) {
 			t.Fatalf("%s = %q, %v, expected shard.ErrReserved", words[0], reply, err)

@@ -3,6 +3,8 @@ package recovery
 import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/noticelog"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -31,7 +33,7 @@ func (r *nameReserver) reserveMissingNames(index int, records noticelog.RecordSe
 	}
 	for _, name := range names {
 		if records[name] == nil && !topology.IsDetachedShard(name) {
-			records[name] = &catalog.Record{Version: 1, IsReserved: true}
+			records[name] = &catalog.Record{Version: 1, IsReserved: true, Placeholder: peer.Marshal(&shard.Config{Name: []byte(name)})}
 			r.reservedCount++
 		}
 	}
