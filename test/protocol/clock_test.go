@@ -186,3 +186,22 @@ func TestDriftBetweenTwoRegionsExpiresNoKeyEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestDriftDuringAnInterruptionOfTwoRegionsExpiresNoKeyEarly(t *testing.T) {
+	const interruption, lifetime, tolerance = 60 * time.Second, 68 * time.Second, 400 * time.Millisecond
+	c := virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "oregon"}})
+	leader, follower := c.Node("tokyo"), c.Node("singapore")
+	c.CreateShard(leader, "s")
+	end := c.Now() + lifetime
+	c.MustRun(leader, "SET", "{s}key", "v", "PX", fmt.Sprint(lifetime.Milliseconds()))
+	c.Kill(c.Node("oregon"))
+	leader.SetClockRate(1.05)
+	c.SetBlocked(leader.ID(), follower.ID(), true)
+	c.SetBlocked(follower.ID(), leader.ID(), true)
+	c.RunFor(interruption)
+	c.UnblockAll()
+	c.RunFor(end - tolerance - c.Now())
+	if reply := c.MustRun(leader, "EXISTS", "{s}key"); reply != ":1\r\n" {
+		t.Errorf("EXISTS returned %q %v before the expiry, expected 1", reply, tolerance)
+	}
+}

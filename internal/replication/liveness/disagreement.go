@@ -16,16 +16,22 @@ const disagreementVersion = 6
 // disagreement is how far the cluster times of half of the regions that are heard differ from this node's, in nanoseconds. If
 // only two regions reach each other and their times diverge, neither can tell which is right. Keys then expire by the earlier
 // time, and relative expiries count from the later one, so that no key expires early while either is right.
-type disagreement struct{ behind, ahead atomic.Int64 }
+type disagreement struct {
+	behind, ahead atomic.Int64
+	// uncomparedTime is the time since the last comparison with another region.
+	uncomparedTime time.Duration
+}
 
 // updateDisagreement follows a growing difference only as fast as clock rates can cause it. A step of cluster time, which
 // reaches the regions one after another, therefore moves no expiry. A node that hears no other region keeps its values.
 func (m *Monitor) updateDisagreement(now mono.Time, elapsed time.Duration) {
 	offset := m.clock.offset.Load()
 	ranges := m.collectRegionRanges(now, newOffsetRange(offset, 0), nil, func(clocks *peerClocks) offsetRange { return clocks.clusterTime })
+	m.clock.disagreement.uncomparedTime += elapsed
 	if len(ranges) < 2 || !m.config.Versions.IsActive(disagreementVersion) {
 		return
 	}
+	elapsed, m.clock.disagreement.uncomparedTime = m.clock.disagreement.uncomparedTime, 0
 	follow := func(stored *atomic.Int64, difference int64) {
 		stored.Store(max(min(difference, stored.Load()+limitSlew(difference, elapsed)), 0))
 	}
