@@ -82,7 +82,7 @@ func TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer(t *testing.T)
 	f.expectData(data)
 }
 
-func TestMoveThroughACopiedDestinationKeepsTheBackupsOfAllCopies(t *testing.T) {
+func TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers(t *testing.T) {
 	t.Parallel()
 	f, root, data := startFixture(t, fiveRegions), t.TempDir(), dataset{}
 	toFirst, toSecond := "--region-destination=a=file://"+root+"/first", "--region-destination=d=file://"+root+"/second"
@@ -92,21 +92,10 @@ func TestMoveThroughACopiedDestinationKeepsTheBackupsOfAllCopies(t *testing.T) {
 	for _, name := range []string{"unused", "used"} {
 		f.requireSuccess(os.CopyFS(root+"/"+name, os.DirFS(root+"/original")))
 	}
-	// Only the original names this layer of changes.
-	f.writeKeys(dataset{}, "acme", 1, 1, 100)
-	later := f.runJob("backup", "file://"+root+"/original", toFirst)
 	f.expectOutput("", "shard", "restrict", "acme", "--regions", "c,d,e", "--wait")
-	for _, name := range []string{"used", "original"} {
-		job := f.runJob("backup", "file://"+root+"/"+name, toFirst, toSecond)
-		if strings.Contains(strings.Join(job.Warnings, " "), "allowed regions") {
-			t.Errorf("the backup to %s has the warnings %q, expected a complete move", name, job.Warnings)
-		}
-		if layers := listFiles(t, root+"/first", first.ID+"*.layer"); len(layers) > 0 {
-			t.Errorf("the excluded region's destination has the layers %q after the backup to %s, expected none of the first backup", layers, name)
-		}
-		f.expectOutput("is complete", "restore", "file://"+root+"/original", toFirst, toSecond, "--backup", later.ID, "--check")
-		f.expectOutput("is complete", "restore", "file://"+root+"/used", toSecond, "--backup", first.ID, "--check")
-	}
+	f.expectOutput("was written through another URL", "backup", "file://"+root+"/used", toFirst, toSecond)
+	f.expectOutput("is complete", "restore", "file://"+root+"/original", toFirst, "--check")
+	f.runJob("backup", "file://"+root+"/original", toFirst, toSecond)
 	if layers := listFiles(t, root+"/first", "*.layer"); len(layers) > 0 {
 		t.Errorf("the excluded region's destination has the layers %q, expected none", layers)
 	}
@@ -138,21 +127,15 @@ func TestMoveDeletesTheLayersOfARenamedDestination(t *testing.T) {
 	toFirst, toSecond := "--region-destination=a=file://"+root+"/first", "--region-destination=d=file://"+root+"/second"
 	f.expectOutput("", "shard", "create", "acme", "--regions", "a,b,c")
 	f.writeKeys(dataset{}, "acme", 10, 1, 100)
-	expired := f.runJob("backup", "file://"+root+"/original", toFirst)
-	retained := f.runJob("backup", "file://"+root+"/original", toFirst, "--full")
+	f.runJob("backup", "file://"+root+"/original", toFirst)
 	f.requireSuccess(os.Rename(root+"/original", root+"/renamed"))
 	f.expectOutput("", "shard", "restrict", "acme", "--regions", "c,d,e", "--wait")
-	f.expectOutput("was written through another URL", "backup", "file://"+root+"/renamed", toFirst, toSecond, "--keep", "2")
-	f.expectOutput("is complete", "restore", "file://"+root+"/renamed", toSecond, "--backup", retained.ID, "--check")
-	findLayers := func(id string) error {
-		if layers := listFiles(t, root+"/first", id+"*.layer"); len(layers) > 0 {
+	f.runJob("backup", "file://"+root+"/renamed", toFirst, toSecond)
+	knownbug.ExpectFailure(t, "journal/bugs/security/restricted_shard_stays_in_main_backup_destination.md", "the excluded region has the layers", func() error {
+		if layers := listFiles(t, root+"/first", "*.layer"); len(layers) > 0 {
 			return fmt.Errorf("the excluded region has the layers %q, expected none", layers)
 		}
 		return nil
-	}
-	f.requireSuccess(findLayers(retained.ID))
-	knownbug.ExpectFailure(t, "journal/bugs/security/restricted_shard_stays_in_main_backup_destination.md", "the excluded region has the layers", func() error {
-		return findLayers(expired.ID)
 	})
 }
 

@@ -19,24 +19,7 @@ func (e *execution) cleanPartition(ctx context.Context) error {
 			return err
 		}
 	}
-	if e.task.DeletesOnlyMovedLayers {
-		return e.deleteOriginals(ctx, references)
-	}
 	return deleteUnreferenced(ctx, e.request, e.formatDirectory(), e.task.JobId, references)
-}
-
-// deleteOriginals is Repository.DeleteMovedLayers in the destinations of all regions.
-func (e *execution) deleteOriginals(ctx context.Context, references map[string]bool) error {
-	for region := range e.request.RegionDestinations {
-		repository, err := openRepository(e.request, region, "")
-		if err == nil {
-			err = repository.DeleteMovedLayers(ctx, e.formatDirectory(), references)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // deleteUnreferenced is Repository.DeleteUnreferenced in all destinations of request.

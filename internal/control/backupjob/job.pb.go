@@ -787,10 +787,8 @@ type Task struct {
 	ClusterDataKey string `protobuf:"bytes,25,opt,name=cluster_data_key,json=clusterDataKey,proto3" json:"cluster_data_key,omitempty"`
 	// That of Job.
 	HasRestoredUsers bool `protobuf:"varint,26,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
-	// In PHASE_CLEAN, deletes only the layers in the regions' destinations whose copies retained_manifests name. False before version 6.
-	DeletesOnlyMovedLayers bool `protobuf:"varint,27,opt,name=deletes_only_moved_layers,json=deletesOnlyMovedLayers,proto3" json:"deletes_only_moved_layers,omitempty"`
 	// In PHASE_CLEAN, only asks for TaskResult.omitted_regions. False before version 6.
-	IsRegionQuery bool `protobuf:"varint,28,opt,name=is_region_query,json=isRegionQuery,proto3" json:"is_region_query,omitempty"`
+	IsRegionQuery bool `protobuf:"varint,27,opt,name=is_region_query,json=isRegionQuery,proto3" json:"is_region_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,13 +1001,6 @@ func (x *Task) GetClusterDataKey() string {
 func (x *Task) GetHasRestoredUsers() bool {
 	if x != nil {
 		return x.HasRestoredUsers
-	}
-	return false
-}
-
-func (x *Task) GetDeletesOnlyMovedLayers() bool {
-	if x != nil {
-		return x.DeletesOnlyMovedLayers
 	}
 	return false
 }
@@ -1353,7 +1344,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12%\n" +
-	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xfb\b\n" +
+	"\x0erestored_flags\x18\x03 \x01(\fR\rrestoredFlags\"\xc0\b\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fis_cancellation\x18\x02 \x01(\bR\x0eisCancellation\x12\x15\n" +
@@ -1386,9 +1377,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\ris_relocation\x18\x17 \x01(\bR\fisRelocation\x12#\n" +
 	"\rtarget_region\x18\x18 \x01(\tR\ftargetRegion\x12(\n" +
 	"\x10cluster_data_key\x18\x19 \x01(\tR\x0eclusterDataKey\x12,\n" +
-	"\x12has_restored_users\x18\x1a \x01(\bR\x10hasRestoredUsers\x129\n" +
-	"\x19deletes_only_moved_layers\x18\x1b \x01(\bR\x16deletesOnlyMovedLayers\x12&\n" +
-	"\x0fis_region_query\x18\x1c \x01(\bR\risRegionQuery\"F\n" +
+	"\x12has_restored_users\x18\x1a \x01(\bR\x10hasRestoredUsers\x12&\n" +
+	"\x0fis_region_query\x18\x1b \x01(\bR\risRegionQuery\"F\n" +
 	"\x10RetainedManifest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xf0\x05\n" +

@@ -264,7 +264,6 @@ func (m *Task) CloneVT() *Task {
 	r.TargetRegion = m.TargetRegion
 	r.ClusterDataKey = m.ClusterDataKey
 	r.HasRestoredUsers = m.HasRestoredUsers
-	r.DeletesOnlyMovedLayers = m.DeletesOnlyMovedLayers
 	r.IsRegionQuery = m.IsRegionQuery
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1079,18 +1078,6 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.IsRegionQuery {
 		i--
 		if m.IsRegionQuery {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xe0
-	}
-	if m.DeletesOnlyMovedLayers {
-		i--
-		if m.DeletesOnlyMovedLayers {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1997,9 +1984,6 @@ func (m *Task) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasRestoredUsers {
-		n += 3
-	}
-	if m.DeletesOnlyMovedLayers {
 		n += 3
 	}
 	if m.IsRegionQuery {
@@ -4462,26 +4446,6 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HasRestoredUsers = bool(v != 0)
 		case 27:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeletesOnlyMovedLayers", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.DeletesOnlyMovedLayers = bool(v != 0)
-		case 28:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRegionQuery", wireType)
 			}

@@ -9,8 +9,8 @@ import (
 	"sunkv/internal/control/backuprepository"
 )
 
-// A move rewrites only the manifests of its own destination. The original or a copy of that destination names the same
-// layers, and can have later ones on top of them.
+// A move rewrites only the manifests of its own destination. A copy of that destination names the same
+// layers, so it looks for their copies.
 
 // maxLaterMoveCount is the number of consecutive moves that locateLayer follows.
 const maxLaterMoveCount = 8
@@ -48,12 +48,7 @@ func (e *execution) locateLayer(ctx context.Context, key string) (backupreposito
 	return location, exists
 }
 
-// formatCopyKey returns the key of the layer key after a move between the destinations of two regions. Main destinations
-// that were copied share those, so a layer there keeps its directory, in which all of them look for it.
-func (e *execution) formatCopyKey(key, sourceRegion, targetRegion string) string {
-	directory := path.Dir(key)
-	if sourceRegion == "" {
-		directory = e.formatDirectory()
-	}
-	return backuprepository.FormatCopyKey(directory, key, targetRegion, backuprepository.FindMoveCount(key)+1)
+// formatCopyKey returns the key of the layer key after its move to the destination of region.
+func (e *execution) formatCopyKey(key, region string) string {
+	return backuprepository.FormatCopyKey(e.formatDirectory(), key, region, backuprepository.FindMoveCount(key)+1)
 }

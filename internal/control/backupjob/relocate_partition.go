@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"sunkv/internal/control/backuprepository"
@@ -24,6 +25,8 @@ type partitionRelocation struct {
 	verifiedKeys sync.Map
 	// failedNames holds the shards that have a warning. They cost no second retry timeout in an earlier manifest.
 	failedNames map[string]bool
+	// foreignWarnings holds those of warnOfForeignLayers.
+	foreignWarnings map[string]bool
 }
 
 // relocatePartition sets Totals.ShardCount to 1 if the partition has a restricted shard.
@@ -34,6 +37,7 @@ func (e *execution) relocatePartition(ctx context.Context) error {
 	}
 	r := &partitionRelocation{
 		execution: e, shardsByID: map[uint64]*backuprepository.Shard{}, shardsByName: map[string]*backuprepository.Shard{}, failedNames: map[string]bool{},
+		foreignWarnings: map[string]bool{},
 	}
 	var hasRestriction bool
 	for _, saved := range shards {
@@ -79,6 +83,9 @@ func (r *partitionRelocation) relocateManifest(ctx context.Context, stored *Reta
 	misplaced := slices.DeleteFunc(slices.Clone(manifest.Shards), func(earlier *backuprepository.Shard) bool {
 		return r.findTarget(earlier) == nil || r.failedNames[earlier.Name()]
 	})
+	if err := r.warnOfForeignLayers(ctx, repository, misplaced); err != nil {
+		return err
+	}
 	failures := r.runShards(ctx, misplaced, func(earlier *backuprepository.Shard, attemptIndex int) error {
 		return r.relocateShard(ctx, earlier, attemptIndex)
 	})
@@ -99,6 +106,27 @@ func (r *partitionRelocation) relocateManifest(ctx context.Context, stored *Reta
 	return repository.WriteMessage(ctx, stored.Key, manifest)
 }
 
+// warnOfForeignLayers names the directories from which no move deletes, because they belong to another URL.
+func (r *partitionRelocation) warnOfForeignLayers(ctx context.Context, repository *backuprepository.Repository, misplaced []*backuprepository.Shard) error {
+	for _, earlier := range misplaced {
+		if earlier.Region == "" {
+			continue
+		}
+		clusterID, _, err := r.describeCluster(ctx)
+		if err != nil {
+			return err
+		}
+		namespace, _, _ := strings.Cut(earlier.Layers[0].Key, "/")
+		warning := fmt.Sprintf("the directory %s of the destination of the region %s keeps layers outside their allowed regions, because it was written through another URL: "+
+			"delete it once no destination lists its backups", namespace, earlier.Region)
+		if !repository.OwnsNamespace(&backuprepository.Summary{ClusterId: clusterID, Namespace: namespace}) && !r.foreignWarnings[warning] {
+			r.foreignWarnings[warning] = true
+			r.recordWarnings(warning)
+		}
+	}
+	return nil
+}
+
 // relocateShard makes a node in an allowed region copy the layers of earlier, and then changes earlier to the copies.
 func (r *partitionRelocation) relocateShard(ctx context.Context, earlier *backuprepository.Shard, attemptIndex int) error {
 	current, moved := r.findTarget(earlier), earlier.CloneVT()
@@ -109,7 +137,7 @@ func (r *partitionRelocation) relocateShard(ctx context.Context, earlier *backup
 	}
 	unverified := &backuprepository.Shard{Header: moved.Header, Region: earlier.Region}
 	for index, layer := range moved.Layers {
-		layer.Key = r.formatCopyKey(layer.Key, earlier.Region, current.Region)
+		layer.Key = r.formatCopyKey(layer.Key, current.Region)
 		if _, isVerified := r.verifiedKeys.Load(layer.Key); !isVerified {
 			unverified.Layers = append(unverified.Layers, earlier.Layers[index])
 		}
@@ -155,7 +183,7 @@ func (e *execution) copyLayersFrom(ctx context.Context, source *backuprepository
 	}
 	return e.relocations.run(ctx, e.request, func() error {
 		for _, layer := range e.task.Shard.Layers {
-			key := e.formatCopyKey(layer.Key, e.task.Shard.Region, e.task.TargetRegion)
+			key := e.formatCopyKey(layer.Key, e.task.TargetRegion)
 			if err := e.relocations.useMemory(ctx, objectstore.EstimateExtraPutBytes(layer.StoredBytes), func() error {
 				return source.CopyLayer(ctx, layer, target, key, limitWriter)
 			}); err != nil {

@@ -104,10 +104,7 @@ func (c *coordinator) deleteMovedLayers(ctx context.Context, repository *backupr
 	for _, summary := range summaries {
 		if !isCleaned[summary.Namespace] {
 			isCleaned[summary.Namespace] = true
-			isOwned := repository.OwnsNamespace(summary)
-			if err = errors.Join(err, c.cleanNamespace(ctx, summary.Namespace, isOwned, summaries)); !isOwned {
-				err = errors.Join(err, c.cleanPartitions(ctx, c.omitUnavailableRegions(), summary.Namespace, summaries, true))
-			}
+			err = errors.Join(err, c.cleanNamespace(ctx, summary.Namespace, repository.OwnsNamespace(summary), summaries))
 		}
 	}
 	return err

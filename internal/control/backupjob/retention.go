@@ -242,7 +242,7 @@ func (c *coordinator) cleanNamespace(ctx context.Context, namespace string, isOw
 	}); err != nil {
 		return err
 	}
-	return c.cleanPartitions(ctx, request, namespace, retained, false)
+	return c.cleanPartitions(ctx, request, namespace, retained)
 }
 
 // omitUnavailableRegions returns a copy of the job's request without the destinations of its UnavailableRegions.
@@ -254,8 +254,7 @@ func (c *coordinator) omitUnavailableRegions() *adminapi.BackupRequest {
 }
 
 // cleanPartitions runs cleanPartition for each partition of namespace, in the destinations of request.
-func (c *coordinator) cleanPartitions(ctx context.Context, request *adminapi.BackupRequest, namespace string, retained []*backuprepository.Summary,
-	deletesOnlyMovedLayers bool) error {
+func (c *coordinator) cleanPartitions(ctx context.Context, request *adminapi.BackupRequest, namespace string, retained []*backuprepository.Summary) error {
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return err
@@ -265,7 +264,6 @@ func (c *coordinator) cleanPartitions(ctx context.Context, request *adminapi.Bac
 	for index := range c.job.Summary.Partitions {
 		task := c.createTask(index)
 		task.Namespace, task.Request, task.RetainedManifests = namespace, encoded, listManifests(retained, index)
-		task.DeletesOnlyMovedLayers = deletesOnlyMovedLayers
 		group.Go(func() {
 			if _, err := c.dispatchPartition(ctx, task, func(*TaskResult) {}); err != nil {
 				partitionErrors[index] = fmt.Errorf("partition %d: %w", index, err)

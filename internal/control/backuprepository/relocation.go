@@ -83,20 +83,6 @@ func (r *Repository) resolveKey(key string) ObjectLocation {
 	return cmp.Or(r.movedLayers[key], ObjectLocation{Repository: r, Key: key})
 }
 
-// DeleteMovedLayers deletes the unreferenced layers in directory of which references has a later copy in directory.
-func (r *Repository) DeleteMovedLayers(ctx context.Context, directory string, references map[string]bool) error {
-	moveCountsByName := map[string]int{}
-	for key := range references {
-		if originalName, moveCount := parseCopyKey(key); path.Dir(key) == directory {
-			moveCountsByName[originalName] = max(moveCountsByName[originalName], moveCount)
-		}
-	}
-	return r.deleteObjects(ctx, directory, func(key string) bool {
-		originalName, moveCount := parseCopyKey(key)
-		return moveCount < moveCountsByName[originalName] && !isReferenced(references, key)
-	})
-}
-
 // copyObject writes the result of open for key to output.
 func (r *Repository) copyObject(ctx context.Context, key string, open func(ObjectLocation, context.Context) (io.ReadCloser, error), output io.Writer) error {
 	object, err := open(r.resolveKey(key), ctx)

@@ -62,13 +62,10 @@ func TestDeletionsKeepTheLatestCopyOfALayer(t *testing.T) {
 	first, third := FormatCopyKey(directory, original, "a", 1), FormatCopyKey(directory, original, "b", 3)
 	for name, test := range map[string]struct {
 		namedKey     string
-		isOwned      bool
 		expectedKeys []string
 	}{
-		"the owner keeps the copies of another destination's moves": {original, true, []string{original, first, third}},
-		"the owner deletes what it has moved":                       {third, true, []string{third}},
-		"another destination deletes only what it has moved":        {first, false, []string{unknown, first, third}},
-		"another destination keeps a layer without a named copy":    {original, false, []string{unknown, original, first, third}},
+		"a layer protects its later copies": {original, []string{original, first, third}},
+		"a copy protects no earlier one":    {third, []string{third}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			repository, err := Open("file://"+t.TempDir(), Cipher{})
@@ -79,11 +76,7 @@ func TestDeletionsKeepTheLatestCopyOfALayer(t *testing.T) {
 			references := map[string]bool{}
 			requireSuccess(t, repository.WriteMessage(t.Context(), "other/manifest", &Manifest{Shards: []*Shard{{Layers: []*Layer{{Key: test.namedKey}}}}}))
 			requireSuccess(t, repository.AddReferences(t.Context(), "other/manifest", references))
-			if test.isOwned {
-				requireSuccess(t, repository.DeleteUnreferenced(t.Context(), directory, id, references))
-			} else {
-				requireSuccess(t, repository.DeleteMovedLayers(t.Context(), directory, references))
-			}
+			requireSuccess(t, repository.DeleteUnreferenced(t.Context(), directory, id, references))
 			sizes, err := repository.ListObjects(t.Context(), directory)
 			if actual := slices.Sorted(maps.Keys(sizes)); err != nil || !slices.Equal(actual, slices.Sorted(slices.Values(test.expectedKeys))) {
 				t.Errorf("the objects are %q, %v, expected %q", actual, err, test.expectedKeys)

@@ -18,14 +18,13 @@ The layers of a canceled backup stayed unless another layer had moved. Those tha
 
 **Cost.** Restores of the earlier backups need `--region-destination`. A backup with a newly restricted shard reads the destination's manifests, and a move needs the permission to delete.
 
-**Second fix.** Layers that another URL had written to a region's destination were copied, but the originals stayed. The cluster cannot tell a renamed destination from a copied one, whose original may have
-later backups on top of those layers, and deleting them was [a loss](../backup/retention_deletes_regional_layers_of_copied_destination.md) before. The copies now stay in that URL's namespace, under keys that it can derive and
-that its retention keeps. A restore locates each layer by itself, so the originals can go. That URL's restores then need the new `--region-destination` too, and its next backup saves the shard in full.
+**Still open.** Layers that another URL has written to a region's destination are copied, but the originals stay, with one warning. The cluster cannot tell a renamed destination from a copied one,
+whose original may have later backups on top of those layers. Deleting them was [a loss](../backup/retention_deletes_regional_layers_of_copied_destination.md) before.
 
-**Still open.** Layers of another URL that no backup of this destination names, because `--keep` has deleted it or it was canceled. Only the manifests of that URL say whether they are in use, and it may be gone or unreachable.
-`--keep` warns of the directory once.
+**Second failed attempt.** A move wrote the copies into the other URL's namespace, under keys that it could derive, and then deleted the originals. A restore located each layer by itself. That was undone, because an independent check (a model)
+gave the copied destination its own store for the new region. In 3 of 3 runs, the original's backup then failed with all destinations that it had ever had. Nothing shows which stores another URL uses.
 
 **Limits.** A shard that is dropped before its next backup is not moved. Backup files are the operator's to place.
 
-**Test.** `TestMoveThroughACopiedDestinationKeepsTheBackupsOfAllCopies`, `TestDeletionsKeepTheLatestCopyOfALayer`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
-`TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. The last step of `TestMoveDeletesTheLayersOfARenamedDestination` is expected to fail.
+**Test.** `TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers`, `TestDeletionsKeepTheLatestCopyOfALayer`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
+`TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. `TestMoveDeletesTheLayersOfARenamedDestination` is expected to fail.
