@@ -62,6 +62,21 @@ func TestRestartBesideAPausedSubscriberLosesNoMessage(t *testing.T) {
 	f.expectLocalQueries()
 }
 
+func TestDirectoriesThatReturnFromAPartitionLoseNoMessage(t *testing.T) {
+	for _, outage := range []time.Duration{13500 * time.Millisecond, 17 * time.Second} {
+		f := newFixture(t, 0)
+		f.publisher = f.Node("tokyo-3")
+		f.subscribe("frankfurt-1")
+		f.Isolate(f.Node("tokyo-1").ID())
+		f.Isolate(f.Node("tokyo-2").ID())
+		f.RunFor(outage)
+		f.UnblockAll()
+		f.publishFor(4 * time.Second)
+		f.expectAcceptedMessages(outage.String(), 300)
+		f.expectLocalQueries()
+	}
+}
+
 // expectLocalQueries fails if a message waits for the directory of another region.
 func (f *fixture) expectLocalQueries() {
 	f.t.Helper()

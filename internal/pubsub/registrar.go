@@ -20,6 +20,8 @@ const (
 	checkInterval = 250 * time.Millisecond
 	// joinTimeout is how long after its start a node that knows no region, and so no directory, defers its changes.
 	joinTimeout = 5 * time.Second
+	// releaseDelay is how long after a change of the view a former directory keeps its slots. Publishers can learn of that change later.
+	releaseDelay = 3 * time.Second
 )
 
 // waiter is a call that waits for acknowledgements.
@@ -106,6 +108,9 @@ type registrar struct {
 	batchingEnd mono.Time
 
 	viewVersion uint64
+	// releaseTime is releaseDelay after the last change of viewVersion. hasDeferredRelease is set if a slot waits for it.
+	releaseTime        mono.Time
+	hasDeferredRelease bool
 	// epoch increases whenever the directories of a slot may have changed. staleSlots have not been reviewed since.
 	epoch          uint64
 	staleSlots     []uint16
@@ -251,7 +256,9 @@ func (r *registrar) assignSlot(slot uint16) []*remoteDirectory {
 	}
 	for _, target := range state.directories {
 		// A suspect directory keeps its slots, so that a short silence causes no transfer.
-		if isAssigned := slices.Contains(nodes, target.node); isAssigned || r.Topology.Health(target.node) != topology.Suspect {
+		if isAssigned := slices.Contains(nodes, target.node); !isAssigned && r.Loop.Now() < r.releaseTime && r.isWorking(target.node) {
+			r.hasDeferredRelease = true
+		} else if isAssigned || r.Topology.Health(target.node) != topology.Suspect {
 			target.setAssignment(slot, isAssigned)
 		}
 	}
@@ -261,7 +268,7 @@ func (r *registrar) assignSlot(slot uint16) []*remoteDirectory {
 func (r *registrar) pollView() {
 	r.routes.pollView()
 	if r.routes.viewVersion != r.viewVersion {
-		r.viewVersion = r.routes.viewVersion
+		r.viewVersion, r.releaseTime = r.routes.viewVersion, r.Loop.Now().Add(releaseDelay)
 		r.invalidateAssignments()
 	}
 }
@@ -289,7 +296,8 @@ func (r *registrar) assignStaleSlots() (hasMoreWork bool) {
 func (r *registrar) verifyRegistration(node topology.NodeID, poll *Poll) bool {
 	r.pollView()
 	target := r.directories[node]
-	if target != nil && (target.boot != topology.BootID(poll.Boot) || poll.Session != 0 && target.session != poll.Session) {
+	// The session of a silent directory may be about to expire.
+	if target != nil && (target.boot != topology.BootID(poll.Boot) || poll.Session != 0 && (target.session != poll.Session || target.isSilentFor(silenceTimeout))) {
 		target.sendUpdate(new(updateBatch))
 		return false
 	}
@@ -319,7 +327,8 @@ func (r *registrar) checkDirectories() {
 			r.flushes.Add(target, 0)
 		}
 	}
-	if hasExpiredSession {
+	if hasExpiredSession || r.hasDeferredRelease && r.Loop.Now() >= r.releaseTime {
+		r.hasDeferredRelease = false
 		r.invalidateAssignments()
 	}
 	if len(r.changes) > 0 {

@@ -157,7 +157,7 @@ func New(config Config) (*Services, error) {
 	s.PubSub = pubsub.New(pubsub.Config{
 		Loop: config.Loop, Network: config.Network, Topology: s.Topology, BootID: config.BootID,
 		ReadViewSequence: s.Membership.ViewSequence, FindCutRegions: s.Membership.FindCutRegions, MatchPattern: glob.Match,
-		FindSuspectTime: s.Membership.FindSuspectTime, Versions: config.Versions,
+		FindSuspectTime: s.Membership.FindSuspectTime, FindIsolationEnd: s.Liveness.FindIsolationEnd, Versions: config.Versions,
 		IsInitialBoot: func() bool { return isUninitialized && s.Membership.IsInitialMember() },
 	})
 	s.Staging.Start(s.Host)

@@ -1,0 +1,18 @@
+# Directories that return from a partition are empty, and count as complete
+
+Status: fixed
+
+**Found by** an independent check of clients and scripts (a model), on real processes.
+
+**Symptom.** Both directories of a shard in the publisher's region were cut off for 13 s. For about 0.6 s after their return, `PUBLISH` succeeded and lost its message.
+
+**Cause.** An isolated directory expires the sessions of all other nodes, but stayed complete. Queries left its replacement before the subscribers' nodes had registered again.
+
+**Fix.** From version 6, an isolation makes a directory [unproven](restart_beside_paused_subscriber_loses_messages.md) again. Its polls name the session that it has, so that a node notices an expired one.
+
+That alone still lost 6 of 3,876 messages in one run. Two further causes were found by reading, and have no test of their own: a session could expire just after its poll, and a subscriber's node could leave the
+replacement before the publisher's node did. A poll now renews a silent session first, and a former directory keeps its slots for 3 s.
+
+**Cost.** After both directories have been isolated, they poll all nodes at the next query, and `PUBLISH` takes a round trip to another region until those have answered.
+
+**Test.** `TestDirectoriesThatReturnFromAPartitionLoseNoMessage`.
