@@ -138,6 +138,9 @@ func (r pebbleReader) reportSlowScan(iterator *pebble.Iterator, keys keyRange, r
 	if r.reclaimer.slowScans.add(keys, skippedCount) {
 		r.reclaimer.scheduleRound()
 	}
+	if skippedCount >= minCompactedSkipCount && r.reclaimer.slowScans.isUrgent(keys) {
+		r.reclaimer.endDelay()
+	}
 }
 
 // pebbleEngine is Pebble with a record cache, and with a write-ahead log in place of Pebble's own. That log holds every

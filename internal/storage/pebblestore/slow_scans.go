@@ -18,6 +18,8 @@ const (
 	skippedCountFactor = 4
 	// minCompactedSkipCount is the number of keys that the slow scans of a shard skip before their range is compacted.
 	minCompactedSkipCount = 100_000
+	// From minUrgentSkipCount on, a single scan that skips minCompactedSkipCount keys starts that compaction at once.
+	minUrgentSkipCount = 10 * minCompactedSkipCount
 	// maxSlowShardCount bounds the shards whose slow scans are counted.
 	maxSlowShardCount = 1024
 	// After a compaction for slow scans, the next waits slowScanPauseFactor times as long as it took.
@@ -37,7 +39,7 @@ type slowScans struct {
 	mutex sync.Mutex
 	// ranges has the prefix and the shard id as its key.
 	ranges map[string]slowRange
-	// resumeTime belongs to the reclaimer's goroutine.
+	// resumeTime is written only by the reclaimer's goroutine.
 	resumeTime time.Time
 }
 
@@ -48,7 +50,7 @@ func (s *slowScans) add(keys keyRange, skippedCount uint64) (isDue bool) {
 	if s.ranges == nil || len(s.ranges) > maxSlowShardCount {
 		s.ranges = make(map[string]slowRange)
 	}
-	shardKey := string(keys.lower[:min(len(keys.lower), storage.ShardPrefixBytes)])
+	shardKey := findShardKey(keys)
 	merged, exists := s.ranges[shardKey]
 	if !exists || bytes.Compare(keys.lower, merged.lower) < 0 {
 		merged.lower = bytes.Clone(keys.lower)
@@ -59,6 +61,17 @@ func (s *slowScans) add(keys keyRange, skippedCount uint64) (isDue bool) {
 	merged.skippedCount += skippedCount
 	s.ranges[shardKey] = merged
 	return merged.skippedCount >= minCompactedSkipCount
+}
+
+func findShardKey(keys keyRange) string {
+	return string(keys.lower[:min(len(keys.lower), storage.ShardPrefixBytes)])
+}
+
+// isUrgent reports whether the compaction for the shard of keys should not wait for the delay of a round.
+func (s *slowScans) isUrgent(keys keyRange) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.ranges[findShardKey(keys)].skippedCount >= minUrgentSkipCount && time.Now().After(s.resumeTime)
 }
 
 // findSlowest returns the range that has wasted most, if it is due for a compaction.
@@ -73,10 +86,11 @@ func (s *slowScans) findSlowest() (shardKey string, slowest slowRange, isDue boo
 	return shardKey, slowest, slowest.skippedCount >= minCompactedSkipCount
 }
 
-func (s *slowScans) remove(shardKey string) {
+func (s *slowScans) remove(shardKey string, resumeTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.ranges, shardKey)
+	s.resumeTime = resumeTime
 }
 
 // compactSlowScans removes the deleted keys from the ranges in which scans have skipped most of them.
@@ -94,9 +108,8 @@ func (r *reclaimer) compactSlowScans(ctx context.Context) error {
 		if err := r.engine.removeSkippedKeys(ctx, slowest.keyRange); err != nil {
 			return err
 		}
-		r.slowScans.remove(shardKey)
 		spent += time.Since(startTime)
-		r.slowScans.resumeTime = time.Now().Add(slowScanPauseFactor * spent)
+		r.slowScans.remove(shardKey, time.Now().Add(slowScanPauseFactor*spent))
 	}
 }
 

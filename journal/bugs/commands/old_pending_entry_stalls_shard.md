@@ -12,5 +12,7 @@ Status: partly fixed
 Ending the scan after the last pending entry was rejected, since one old and one new entry defeat that.
 
 Two scans still pass tombstones until a compaction: that of a large set or hash that has shrunk to a few elements, such as `SPOP` with 45 to 95 ms after 500,000 removals, and that of a group that `XGROUP SETID` has moved back.
+That compaction waited for the store's next round, up to 15 s. It now starts once such scans have skipped a million keys, of which the last one 100,000. The scans until its end stay slow.
+Tombstones differ between replicas, so they cannot count as a request's work.
 
-**Test.** `TestOldPendingEntriesCostNoScanOfAcknowledgedOnes`, `TestPendingIndexChangesNoReply`.
+**Test.** `TestOldPendingEntriesCostNoScanOfAcknowledgedOnes`, `TestPendingIndexChangesNoReply`. `TestVerySlowScansStartTheirCompactionAtOnce` also shows the slow first scan as an expected failure.
