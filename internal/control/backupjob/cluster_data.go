@@ -162,7 +162,7 @@ func (c *coordinator) restoreUsers(ctx context.Context, saved []*backuprepositor
 	}
 	hasHadUsers := ledger.HasRestoredUsers || c.config.Membership.ClusterID() == c.job.Summary.ClusterId
 	if err := c.newCaller(ctx).RunStep(func(done func(error)) {
-		c.config.Membership.UpdateUsers(func(rulesByName map[string]string) error {
+		c.config.Membership.CommitUsers(func(rulesByName map[string]string) error {
 			if len(rulesByName) == 0 && (!hasHadUsers || c.config.Membership.UsersVersion() == 0) {
 				for _, user := range saved {
 					rulesByName[string(user.Name)] = string(user.Rules)

@@ -24,11 +24,16 @@ func (s *Service) ListUsers() (users []topology.User) {
 // maxUserUpdateGap is below the time after which clients and load balancers leave a silent node.
 const maxUserUpdateGap = 1800 * time.Millisecond
 
+// CommitUsers is UpdateUsers for an edit that revokes nothing, so that other nodes may keep their users.
+func (s *Service) CommitUsers(edit topology.UserEdit, done func(error)) {
+	s.submitUpdateWithGap(func(e *clusterstate.Editor) error { return e.EditUsers(edit) }, maxUserUpdateGap, done)
+}
+
 // UpdateUsers commits edit. When done gets no error, ListUsers has the change, and every node adopts it or stops trusting
 // its users within about UserLifetime.
 func (s *Service) UpdateUsers(edit topology.UserEdit, done func(error)) {
 	deadline := s.config.Loop.Now().Add(updateTimeout)
-	s.submitUpdateWithGap(func(e *clusterstate.Editor) error { return e.EditUsers(edit) }, maxUserUpdateGap, func(err error) {
+	s.CommitUsers(edit, func(err error) {
 		if err != nil {
 			done(err)
 		} else {

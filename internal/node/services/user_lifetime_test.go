@@ -200,3 +200,13 @@ func TestUsersStayValidWhileHalfOfEachRegionRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitOfUsersNeedsOnlyTheCatalog(t *testing.T) {
+	c := startClusterWithUser(t, virtualcluster.Options{NodesPerRegion: 2})
+	voters := c.listClusterShardVoters()
+	c.Kill(slices.DeleteFunc(slices.Clone(c.Nodes), func(node *virtualcluster.Node) bool { return slices.Contains(voters, node) })...)
+	c.RunFor(3 * time.Second)
+	c.expectSuccess(func(done func(error)) {
+		voters[0].Membership.CommitUsers(func(rulesByName map[string]string) error { rulesByName["restored"] = "on"; return nil }, done)
+	})
+}
