@@ -74,12 +74,39 @@ func (j *restoreJob) run(command *cobra.Command, sections []backupfile.Section) 
 	if !j.options.Replace {
 		fmt.Fprintf(command.ErrOrStderr(), "Reserved %s. Each refuses requests until it is restored.\n", english.Plural(len(sections), "shard name", ""))
 	}
-	for _, batch := range splitBatches(sections) {
+	batches := splitBatches(sections)
+	failures := make([]batchFailure, len(batches))
+	for index, batch := range batches {
 		if groupCtx.Err() == nil {
-			group.Go(func() error { return j.restoreBatch(groupCtx, batch) })
+			group.Go(func() (err error) {
+				failures[index], err = j.restoreBatch(groupCtx, batch)
+				return err
+			})
 		}
 	}
-	return cmp.Or(group.Wait(), ctx.Err())
+	err = group.Wait()
+	return cmp.Or(err, j.finishFailures(ctx, failures, err == nil), ctx.Err())
+}
+
+// batchFailure holds the sections of a batch that have no result yet, and the node's last reply to them.
+type batchFailure struct {
+	sections []backupfile.Section
+	reply    error
+}
+
+// finishFailures records a result for each section of failures. The parallel uploads can themselves overload the cluster, so
+// it first repeats the temporary failures one at a time, until one fails again.
+func (j *restoreJob) finishFailures(ctx context.Context, failures []batchFailure, canRepeat bool) (err error) {
+	for _, failure := range failures {
+		if canRepeat && adminapi.HasStatus(failure.reply, http.StatusServiceUnavailable) {
+			failure, err = j.restoreBatch(ctx, failure.sections)
+			canRepeat = err == nil && failure.reply == nil
+		}
+		for _, section := range failure.sections {
+			j.recordResult(section, adminapi.Restored{}, failure.reply)
+		}
+	}
+	return err
 }
 
 // splitBatches returns the intact sections. The large ones come first, each alone, so that none starts last.
@@ -104,7 +131,7 @@ func splitBatches(sections []backupfile.Section) (batches [][]backupfile.Section
 
 // restoreBatch returns an error only if the node does not reply. It verifies each section first, so that a damaged shard
 // stays reserved for another backup.
-func (j *restoreJob) restoreBatch(ctx context.Context, pending []backupfile.Section) error {
+func (j *restoreJob) restoreBatch(ctx context.Context, pending []backupfile.Section) (batchFailure, error) {
 	pending = slices.DeleteFunc(pending, func(section backupfile.Section) bool {
 		err := section.Verify(j.file)
 		if err != nil {
@@ -132,12 +159,9 @@ func (j *restoreJob) restoreBatch(ctx context.Context, pending []backupfile.Sect
 		return err
 	})
 	if _, isReply := errors.AsType[*adminapi.Error](err); err != nil && !isReply {
-		return err
+		return batchFailure{}, err
 	}
-	for _, section := range pending {
-		j.recordResult(section, adminapi.Restored{}, err)
-	}
-	return nil
+	return batchFailure{pending, err}, nil
 }
 
 // upload returns one result for each of sections.
