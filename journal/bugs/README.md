@@ -23,8 +23,7 @@
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
 | operations | [The most peers of a node depended on random node ids and on short pauses](operations/peer_count_depends_on_node_ids.md) | partly fixed |
 | operations | [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md) | partly fixed |
-| overload | [A block of a bulk load is refused for over 10 s](overload/bulk_load_starves_single_blocks.md) | open |
-| overload | [Writes whose replies hold the largest values exceed a small memory limit](overload/largest_replies_exceed_memory_limit.md) | partly fixed |
+| overload | [A block of a bulk load is refused for over 10 s](overload/bulk_load_starves_single_blocks.md) | partly fixed |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [A region that returned under load congested slow links](overload/returning_region_sustains_lease_expiries.md) | partly fixed |
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
@@ -115,6 +114,7 @@
 - [`restore --as` used the regions of an unrelated, dropped shard](backup/restore_as_inherits_other_shards_regions.md)
 - [`restore --cancel` left most names unavailable](backup/restore_cancel_leaves_names_unavailable.md)
 - [A half-restored shard without a quorum could not be restored](backup/restore_cannot_continue_after_lost_quorum.md)
+- [A restore from a file gave up in an overload that it had caused](backup/restore_gives_up_in_its_own_overload.md)
 - [A continued restore ignored `--regions`](backup/restore_ignores_regions_when_continued.md)
 - [A restore job loaded shards while other names were not reserved](backup/restore_job_leaves_names_unreserved.md)
 - [A restore job brought back a dropped shard](backup/restore_job_recreates_dropped_shard.md)
@@ -538,6 +538,7 @@
 - [A flood of forwarded reads succeeded at a fifth of the link's capacity](overload/forwarded_read_flood_wastes_link.md)
 - [The results of one pipeline blocked a link](overload/large_write_replies_block_link.md)
 - [A large write starved other shards](overload/large_write_starves_other_shards.md)
+- [Writes whose replies hold the largest values exceed a small memory limit](overload/largest_replies_exceed_memory_limit.md)
 - [A learner's backlog on a slow link failed all requests of its region](overload/learner_backlog_stops_all_requests_of_region.md)
 - [A mass arrival at small shards made 15% of the home region's writes fail](overload/mass_arrival_fails_writes_of_home_region.md)
 - [A new learner's backlog flooded its link](overload/new_learner_backlog_floods_link.md)
@@ -611,6 +612,7 @@
 - [RESET overtook a PUBLISH](pubsub/reset_overtakes_publish.md)
 - [A restart loses messages while a subscriber's node is paused](pubsub/restart_beside_paused_subscriber_loses_messages.md)
 - [A connection that subscribes again after publishing to the channel falls behind](pubsub/resubscriptions_delay_connection_without_bound.md)
+- [Directories that return from a partition are empty, and count as complete](pubsub/returned_directories_lose_messages.md)
 - [A ready node refuses PUBLISH while its region has no slot owners](pubsub/returned_node_refuses_publish.md)
 - [A connection that published to its rooms before leaving them got ever later replies](pubsub/room_changes_delay_connection_without_bound.md)
 - [An outage of 5 s loses published messages](pubsub/short_pause_loses_published_messages.md)
