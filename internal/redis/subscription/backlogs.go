@@ -35,12 +35,36 @@ func (b *largeBacklogs) recordBacklog(target *subscriber, size backlogSize) (evi
 	if b.setSize(target, size); b.totalBytes <= b.limitBytes {
 		return nil
 	}
+	b.refreshSizes()
+	return b.evictDownTo(b.limitBytes - b.limitBytes/8) // The margin makes these scans rare.
+}
+
+// storeSize is recordBacklog without evictions.
+func (b *largeBacklogs) storeSize(target *subscriber, size backlogSize) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.setSize(target, size)
+}
+
+// freeBytes returns the subscribers with the largest backlogs that together hold byteCount, or none if all hold less.
+func (b *largeBacklogs) freeBytes(byteCount int64) (evicted []*subscriber) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.refreshSizes(); b.totalBytes < byteCount {
+		return nil
+	}
+	return b.evictDownTo(b.totalBytes - byteCount)
+}
+
+func (b *largeBacklogs) refreshSizes() {
 	for other, recorded := range b.sizes {
 		b.setSize(other, backlogSize{outputBytes: other.output.BacklogBytes(), unsentBytes: recorded.unsentBytes})
 	}
-	// The margin below limitBytes makes these scans rare.
+}
+
+func (b *largeBacklogs) evictDownTo(remainingBytes int64) (evicted []*subscriber) {
 	for _, largest := range slices.SortedFunc(maps.Keys(b.sizes), func(x, y *subscriber) int { return cmp.Compare(b.sizes[y].sumBytes(), b.sizes[x].sumBytes()) }) {
-		if b.totalBytes <= b.limitBytes-b.limitBytes/8 {
+		if b.totalBytes <= remainingBytes {
 			break
 		}
 		b.setSize(largest, backlogSize{})
@@ -62,7 +86,7 @@ func (b *largeBacklogs) setSize(target *subscriber, size backlogSize) {
 // limitBacklog disconnects target if its backlog exceeds its limit, or the subscribers with the largest backlogs if all exceed theirs.
 // The caller must hold the mutex of target's partition.
 func (h *Hub) limitBacklog(target *subscriber) {
-	size := backlogSize{outputBytes: target.output.BacklogBytes(), unsentBytes: int64(target.unsentBytes)}
+	size := measureBacklog(target)
 	switch isLarge := size.sumBytes() > largeBacklogBytes && h.Memory.IsScarce(); {
 	case size.sumBytes() > maxSubscriberBacklogBytes:
 		h.disconnectSubscriber(target)
@@ -75,6 +99,27 @@ func (h *Hub) limitBacklog(target *subscriber) {
 			h.disconnectSubscriber(evicted)
 		}
 	}
+}
+
+// recordWrite follows each write to target, under the mutex of its partition. It lets a refused write displace the new backlog.
+func (h *Hub) recordWrite(target *subscriber) {
+	if size := measureBacklog(target); size.sumBytes() > largeBacklogBytes && h.Memory.IsScarce() {
+		target.hasLargeBacklog = true
+		h.backlogs.storeSize(target, size)
+	}
+}
+
+// displaceBacklogs reports whether it has disconnected subscribers that held byteCount.
+func (h *Hub) displaceBacklogs(byteCount int) bool {
+	evicted := h.backlogs.freeBytes(int64(byteCount))
+	for _, target := range evicted {
+		h.disconnectSubscriber(target)
+	}
+	return len(evicted) > 0
+}
+
+func measureBacklog(target *subscriber) backlogSize {
+	return backlogSize{outputBytes: target.output.BacklogBytes(), unsentBytes: int64(target.unsentBytes)}
 }
 
 func (h *Hub) disconnectSubscriber(target *subscriber) {

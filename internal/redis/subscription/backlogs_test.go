@@ -81,3 +81,15 @@ func TestLargestBacklogIsDisconnectedFirst(t *testing.T) {
 		t.Errorf("isClosed is %t for the largest backlog, %t for the smaller and %t for the drained, expected true only for the largest", largest.isClosed, smaller.isClosed, drained.isClosed)
 	}
 }
+
+func TestFanOutBeyondTheBudgetDisconnectsNoSubscriberWithoutABacklog(t *testing.T) {
+	hub := newLoadedHub(0)
+	for range 2 * bufferLimitBytes / 1_000_000 {
+		_, sendToStalled := addStalledSubscriber(hub)
+		sendToStalled(1)
+	}
+	reader, sendToReader := addStalledSubscriber(hub)
+	if sendToReader(1); reader.isClosed || hub.Memory.UsedBytes() > bufferLimitBytes+bufferLimitBytes/8 {
+		t.Errorf("isClosed is %t with %d used bytes, expected false within the limit and its eighth", reader.isClosed, hub.Memory.UsedBytes())
+	}
+}

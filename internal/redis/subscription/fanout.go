@@ -170,18 +170,19 @@ func (p *partition) writeUnsent(target *subscriber) {
 	}
 	target.unsent, target.unsentBytes = slices.Delete(target.unsent, 0, count), target.unsentBytes-len(p.writeBuffer)
 	p.hub.limitBacklog(target)
-	if count > 0 && !target.isDisconnected.Load() && !p.writeMessages(target.output) {
+	if count > 0 && !target.isDisconnected.Load() && !p.writeMessages(target) {
 		p.hub.disconnectSubscriber(target)
 	}
 	p.writeBuffer = budget.RecycleBuffer(p.writeBuffer)
 }
 
-// writeMessages reports whether the memory budget admitted writeBuffer.
-func (p *partition) writeMessages(output backend.Output) bool {
+// writeMessages reports whether the memory budget admitted writeBuffer, if need be in place of the largest backlogs.
+func (p *partition) writeMessages(target *subscriber) bool {
 	reservedBytes, isAdmitted := p.hub.Memory.ReserveReply(len(p.writeBuffer), budget.MessagePolicy)
-	if isAdmitted {
+	if isAdmitted = isAdmitted || p.hub.displaceBacklogs(len(p.writeBuffer)); isAdmitted {
 		// The connection's goroutine notices a broken connection by itself.
-		_, _ = output.Write(p.writeBuffer)
+		_, _ = target.output.Write(p.writeBuffer)
+		p.hub.recordWrite(target)
 	}
 	p.hub.Memory.Add(-reservedBytes)
 	return isAdmitted

@@ -9,7 +9,8 @@ Status: fixed
 **Cause.** A backlog of 64 KiB counted as slow while the budget was scarce, whoever had filled it.
 
 **Fix.** Subscribers then share an eighth of the budget, and the largest backlogs are disconnected first. Messages may exceed the budget by that eighth.
+A second check (a model) showed that one message to many stalled subscribers still exceeded both, and disconnected a reader. A refused write now displaces the largest backlogs.
 
 **Cost.** The client buffers can exceed their limit by an eighth, which is within the quarter that pops may use.
 
-**Tests.** `TestSubscriberKeepsItsBacklogWhileOthersFillTheBuffers`, `TestLargestBacklogIsDisconnectedFirst`.
+**Tests.** `TestSubscriberKeepsItsBacklogWhileOthersFillTheBuffers`, `TestLargestBacklogIsDisconnectedFirst`, `TestFanOutBeyondTheBudgetDisconnectsNoSubscriberWithoutABacklog`.
