@@ -78,7 +78,7 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 		return true
 	}
 	isQuiet := op.state.isQuiet()
-	if !op.state.isSystem && (r.isLinkFull(leader.nextHop, peer.ClassReplication, isQuiet) || r.isWriteWindowFull(leader.nextHop, isQuiet)) {
+	if !op.state.isSystem && (r.isLinkFull(leader.nextHop, peer.ClassReplication, isQuiet) || r.isWriteWindowFull(leader.nextHop, isQuiet) || r.isTooLateForQueue(op, leader)) {
 		r.recordCongestion(op.state, errLinkFull)
 		return false
 	}

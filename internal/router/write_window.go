@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"time"
 
 	"sunkv/internal/platform/flow"
@@ -34,6 +35,22 @@ func (r *Router) isWriteWindowFull(node topology.NodeID, isQuiet bool) bool {
 	link := flow.EstimateLink(clusterView, member.Region)
 	limitBytes := link.ComputeBytes(link.RoundTrip + forwardedCommitTime)
 	return member.Region != clusterView.Self().Region && limitBytes > 0 && float64(usedBytes) > limitBytes && (isQuiet || limitBytes < minQueuedBytes)
+}
+
+// isTooLateForQueue reports whether op would miss its deadline behind a measured queue, which the leader's links can have too.
+// A write that has waited for admission has only a part of its time left.
+func (r *Router) isTooLateForQueue(op *operation, leader path) bool {
+	queuedBytes := r.config.Network.QueuedBytes(leader.nextHop, peer.ClassReplication)
+	if queuedBytes < 2*minWindowBytes {
+		return false
+	}
+	limitBytes := r.config.FindQueueLimit(leader.nextHop)
+	if limitBytes == math.MaxInt {
+		return false
+	}
+	roundTrip := r.config.Liveness.BaseRoundTrip(leader.nextHop)
+	queueTime := (roundTrip + flow.MaxBacklogDelay) * time.Duration(queuedBytes+op.byteCount) / time.Duration(limitBytes)
+	return op.deadline.Sub(r.loop.Now()) < roundTrip+commitAllowance+2*queueTime
 }
 
 // writeQueueLimit bounds the queue that forwarded writes may join on a link whose capacity is unknown or configured

@@ -14,8 +14,8 @@ import (
 const (
 	// MinBacklogBytes exceeds what the transport delivers before it acknowledges, and still counts as queued.
 	MinBacklogBytes = 256 << 10
-	// maxBacklogDelay is the wait beyond the round trip that leaves a write time for its other links.
-	maxBacklogDelay = 400 * time.Millisecond
+	// MaxBacklogDelay is the wait beyond the round trip that leaves a write time for its other links.
+	MaxBacklogDelay = 400 * time.Millisecond
 	// A queue exists once minOverdueBytes are unacknowledged overdueDelay after their round trip.
 	minOverdueBytes, overdueDelay = 32 << 10, 50 * time.Millisecond
 	// The limit outlasts a queue by backlogMemory. Otherwise all writes that have waited for its end would be sent at once.
@@ -114,7 +114,7 @@ func (l *deliveryLog) detectQueue(deliveredBytes int64, roundTrip time.Duration,
 	}
 }
 
-// FindQueueLimit returns the queued bytes behind which a message to node would wait for maxBacklogDelay, or math.MaxInt if
+// FindQueueLimit returns the queued bytes behind which a message to node would wait for MaxBacklogDelay, or math.MaxInt if
 // the link has had no queue recently, so that a burst passes. roundTrip excludes queueing.
 func (m *BacklogMeter) FindQueueLimit(node topology.NodeID, roundTrip time.Duration) int {
 	log, now := m.peers[node], m.loop.Now()
@@ -126,11 +126,11 @@ func (m *BacklogMeter) FindQueueLimit(node topology.NodeID, roundTrip time.Durat
 	}
 	queuedBytes := int64(m.QueuedBytes(node, peer.ClassReplication))
 	deliveredBytes := log.sentBytes - queuedBytes
-	if queuedBytes >= MinBacklogBytes {
+	if queuedBytes >= MinBacklogBytes || now < log.limitedUntil {
 		m.updateLog(node).detectQueue(deliveredBytes, roundTrip, now)
 	}
 	if now >= log.limitedUntil {
 		return math.MaxInt
 	}
-	return int(max(deliveredBytes-log.findSample(now.Add(-roundTrip-maxBacklogDelay)).deliveredBytes, MinBacklogBytes))
+	return int(max(deliveredBytes-log.findSample(now.Add(-roundTrip-MaxBacklogDelay)).deliveredBytes, MinBacklogBytes))
 }

@@ -98,6 +98,29 @@ func TestSuddenFloodMakesProgressOnALinkOfUnknownCapacity(t *testing.T) {
 	}
 }
 
+// The Redis server's admission leaves the writes of a flood only a part of their deadline.
+func TestFloodWithShortDeadlinesMakesProgressOnALinkOfUnknownCapacity(t *testing.T) {
+	t.Parallel()
+	c := virtualcluster.Start(t, virtualcluster.Options{LinkMbitS: 5})
+	c.CreateShard(c.Node("tokyo"), "a")
+	c.RunFor(5 * time.Second)
+	node, value, successCount := c.Node("singapore"), strings.Repeat("x", 92<<10), 0
+	for range 400 {
+		request := c.NewRequest(node, "SET", "{a}key", value)
+		request.Deadline = node.Now().Add(900 * time.Millisecond)
+		node.Executor.Submit(request, func(response kv.Response) {
+			if response.Err == nil {
+				successCount++
+			}
+		})
+		c.RunFor(50 * time.Millisecond)
+	}
+	// The link carries 133 of these writes.
+	if successCount < 44 {
+		t.Errorf("%d writes succeeded, expected at least 44", successCount)
+	}
+}
+
 // measureGapAfterDelayIncrease adds 200 ms to all links while region writes 5 MB/s to a leader in tokyo.
 func measureGapAfterDelayIncrease(t *testing.T, region string, options virtualcluster.Options) time.Duration {
 	t.Helper()

@@ -1,6 +1,6 @@
 # No write of a forwarded flood succeeded
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the developer of [the fix for sudden delays](../replication/delay_step_stops_busy_shard.md) (a model), in virtual time.
 
@@ -31,11 +31,16 @@ and limits both from the first overdue bytes. These are the longest times withou
 
 `TestSuddenFloodMakesProgressOnALinkOfUnknownCapacity` and `TestDelayIncreaseOnAnOverloadedLinkOfUnknownCapacity` failed before it.
 
-**Failed attempts at it.**
+**Third fix.** On real processes, at three times 5 Mbit/s, that ended the gaps at the leader (0.3 s instead of 11.3 s), but left 8.5 to 15.6 s of 22.8 s in a forwarded flood. The link was full of writes that
+had spent a part of their deadline in admission, and then missed it in the two queues. The router now holds a write back unless its time covers twice the measured queue, and the gap is 0.6 s (one run).
+In virtual time, the first two cases above now have 0.9 to 1.8 s. `TestFloodWithShortDeadlinesMakesProgressOnALinkOfUnknownCapacity` failed before it, with 15 successes against 57 to 70.
 
+**Failed attempts at these two.**
+
+- A limit on the unanswered writes left 13 and 15 s on real processes.
 - A limit that ended with the queue released all waiting writes at once: 22 s in the first case.
 - A limit from the highest recent rate, or with 550 ms instead of 400, left 6 to 9 s in the first and fifth case.
 - Taking every overdue byte for a queue gave the last case gaps of over 6 s in 3 of 24 seeds, even with a floor of one second of its earlier deliveries.
 
-**Cost.** Reasoned: after one late heartbeat on a busy link, the first limit needs 3 s to double again. Forwarded writes at three times 5 Mbit/s succeeded 102 to 156 times in 25 s, against 104 to 139.
+**Cost.** Reasoned: after one late heartbeat on a busy link, the first limit needs 3 s to double again. Writes that frankfurt forwards to tokyo at three times 5 Mbit/s succeed 64 to 94 times in 25 s, against 104 to 139, but with gaps of 0.8 s instead of up to 6 s.
 The flood over 20 shards still expires node leases, as before, because the shards together get twice the limit.
