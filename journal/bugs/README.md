@@ -47,7 +47,6 @@
 | rollback | [In four regions, a restart waits without one region and one counterpart](rollback/weighted_witnesses_block_restart.md) | open |
 | rollback | [Witnesses count colocated regions separately](rollback/witnesses_count_colocated_regions.md) | open |
 | routing | [Concurrent creations miss the bound after the catalog's failover](routing/creations_queue_after_catalog_failover.md) | open |
-| routing | [No write of a forwarded flood succeeded](routing/forwarded_flood_fails_all_writes.md) | partly fixed |
 | routing | [A first write takes over 5 s if the catalog's leader keeps pausing](routing/pausing_catalog_leader_delays_first_write.md) | partly fixed |
 | security | [Dropped or restricted data stays in some files](security/r53_purged_data_stays_in_files.md) | partly fixed |
 | security | [A restricted shard's earlier layers stayed in the main backup destination](security/restricted_shard_stays_in_main_backup_destination.md) | partly fixed |
@@ -746,6 +745,7 @@
 - [First writes waited for a delayed node while another was down](routing/delayed_node_fails_first_writes_while_another_is_down.md)
 - [A first write took over 5 s after an isolation, while another region kept pausing](routing/first_write_after_isolation_is_late.md)
 - [A first write took over 5 s](routing/first_write_exceeds_bound.md)
+- [No write of a forwarded flood succeeded](routing/forwarded_flood_fails_all_writes.md)
 - [A forwarded pipeline was refused on an idle slow link](routing/forwarded_pipeline_is_refused_on_idle_link.md)
 - [A late reply of the catalog skipped writes inside a pipeline](routing/late_catalog_reply_skips_pipelined_writes.md)
 - [One later write fails part of a forwarded pipeline on a slow link](routing/later_write_fails_forwarded_pipeline.md)

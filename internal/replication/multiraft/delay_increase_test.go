@@ -70,7 +70,7 @@ func TestNodeWindowDoesNotTakeALongerPathForAQueue(t *testing.T) {
 
 func TestDelayIncreaseOnAnOverloadedLinkOfUnknownCapacity(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range uint64(12) {
 		if gap := measureGapAfterDelayIncrease(t, "tokyo", virtualcluster.Options{Seed: seed, LinkMbitS: 20}); gap > 5*time.Second {
 			t.Errorf("seed %d: no write succeeded for %v, expected at most 5s", seed, gap)
 		}
