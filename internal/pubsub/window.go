@@ -15,12 +15,10 @@ const (
 	minSharedWindowBytes = 12 << 10
 	// burstBytes pass at once on an idle link of unknown capacity.
 	burstBytes = 256 << 10
-	// sharedBurstBytes replaces burstBytes on a shared link, and nothing does for saturationMemory after that has had a queue.
-	sharedBurstBytes, saturationMemory = burstBytes / 2, 2 * time.Second
 	// minSampleInterval stands in for a shorter round trip, and covers the delay of acknowledgements.
 	minSampleInterval = 50 * time.Millisecond
 	// The nodes that share a link use it in bursts, so their samples span sharedSampleFactor round trips.
-	sharedSampleFactor = 3
+	sharedSampleFactor = 4
 )
 
 // window limits the bytes in flight to one node, so that a flood of messages leaves a link's queue short.
@@ -30,10 +28,6 @@ type window struct {
 	// sampleBytes were in flight at sampleTime, or have been sent since.
 	sampleBytes int
 	sampleTime  mono.Time
-	// wasFull reports that a message has waited for the window since sampleTime.
-	wasFull bool
-	// saturatedUntil is saturationMemory after the last sample in which the link delivered too little to keep the window.
-	saturatedUntil mono.Time
 }
 
 // updateLimit allows half of a link whose capacity is known, and otherwise 1.5 times what the last round trip delivered.
@@ -47,25 +41,7 @@ func (w *window) updateLimit(now mono.Time, queuedBytes int, link flow.Link, isS
 	if link.IsKnown() {
 		w.regionBytes, w.measuredBytes = int(link.ComputeBytes(roundTrip)/2), 0
 	}
-	if isShared && w.wasFull && w.measuredBytes < queuedBytes {
-		w.saturatedUntil = now.Add(saturationMemory)
-	}
-	w.sampleBytes, w.sampleTime, w.wasFull = queuedBytes, now, false
-}
-
-// computeShare returns the bytes that this node may have in flight whatever the link has delivered.
-func (w *window) computeShare(now mono.Time, link flow.Link, userCount int) int {
-	regionBytes := max(w.regionBytes, minWindowBytes)
-	switch {
-	case userCount == 1:
-		return regionBytes
-	case link.IsKnown():
-	case now < w.saturatedUntil:
-		return minSharedWindowBytes
-	default:
-		regionBytes = sharedBurstBytes
-	}
-	return max(regionBytes/(userCount+1), minSharedWindowBytes) // Each node can exceed its share by one message.
+	w.sampleBytes, w.sampleTime = queuedBytes, now
 }
 
 // isWindowFull reports whether unacknowledgedBytes, or the bytes in the transport's queue, fill the window to destination.
@@ -85,10 +61,13 @@ func (o *outbox) isWindowFull(destination topology.NodeID, unacknowledgedBytes i
 	}
 	limitBytes := maxWindowBytes
 	if region != o.Topology.Self().Region {
-		userCount, link := o.linkUsers.countUsers(region, queuedBytes), flow.EstimateLink(o.Topology, region)
-		w.updateLimit(now, queuedBytes, link, userCount > 1)
-		limitBytes = min(max(w.computeShare(now, link, userCount), w.measuredBytes), maxWindowBytes)
+		userCount := o.linkUsers.countUsers(region, queuedBytes)
+		w.updateLimit(now, queuedBytes, flow.EstimateLink(o.Topology, region), userCount > 1)
+		shareBytes := max(w.regionBytes, minWindowBytes)
+		if userCount > 1 {
+			shareBytes = max(shareBytes/(userCount+1), minSharedWindowBytes) // Each node can exceed its share by one message.
+		}
+		limitBytes = min(max(shareBytes, w.measuredBytes), maxWindowBytes)
 	}
-	w.wasFull = w.wasFull || queuedBytes >= limitBytes
 	return queuedBytes >= limitBytes
 }

@@ -17,18 +17,12 @@ With the first minimum of 64 KiB, three nodes kept a queue of 476 ms on a link o
 (`TestLastingFloodFromSeveralNodesDoesNotFillASlowLinkOfKnownCapacity`).
 
 **Test.** `TestFloodFromSeveralNodesDoesNotFillTheLink` in `internal/pubsub` failed before the fix, with 246 ms on the link against a limit of 100 ms.
-
-**Without `link_mbit_s`,** the nodes divided 256 KiB whatever the link carried. They now divide 128 KiB, and a node whose full window the link has not delivered keeps only 12 KiB or its measured rate for 2 s.
-Samples take three round trips instead of four. With two, the lasting flood below kept 116 ms.
-
-| Flood of three nodes, in virtual time | Before | After | Test |
-| --- | --- | --- | --- |
-| Queue at its start, on 10 Mbit/s | 149 ms | Below 100 ms | `TestFloodFromSeveralNodesDoesNotFillASlowLink` |
-| Queue after 2 s, on 3 Mbit/s | 470 ms | Below 100 ms | `TestLastingFloodFromSeveralNodesDoesNotFillASlowLinkOfUnknownCapacity` |
-| Queue at its start, on 3 Mbit/s | 544 ms | 363 ms | `TestStartOfFloodFromSeveralNodesDoesNotFillASlowerLink`, expected to fail |
-| Messages accepted in its first 2 s, on 100 Mbit/s | 816 | 646 | |
+`TestFloodFromSeveralNodesDoesNotFillASlowLink` has half of that capacity and no `link_mbit_s`, and is expected to fail.
 
 **Failed attempt.** A fixed share for each node of the region left 197 ms, and delayed one node's burst of 200 kB by two round trips.
+
+**Second failed attempt.** In f5d3ce8e, nodes without `link_mbit_s` divided 128 KiB, and one whose window the link had not delivered kept only 12 KiB for 2 s. The queue of a lasting flood on 3 Mbit/s fell from 470 ms to below 100 ms.
+But an independent check (a model) found that plain bursts from three nodes, on a link without a cap, got 29 to 100 refusals in 1,200 messages. Without the change they get none, so it is undone.
 
 **Cost.** One notice per second from a flooding node to each node of its region. Published messages are acknowledged after 8 KiB instead of 128 KiB.
 Three nodes that flood a link of 10 Mbit/s now get 44% of it instead of 98%.
@@ -37,7 +31,7 @@ Three nodes that flood a link of 10 Mbit/s now get 44% of it instead of 98%.
 
 **Fix of the third case.** Shards whose last long task took 100 ms leave 2 of the 16 workers to the others (`TestCostlyShardsLeaveAWorkerToOthers`). Costly blocks thus lose up to an eighth of their rate.
 
-**Still open.** The first windows of a flood are sent before any notice or sample, and queue for about 350 ms on a link of 3 Mbit/s.
+**Still open.** Until the notices arrive, each node sends a whole window: that queue reaches 336 ms. Without `link_mbit_s`, the nodes divide 256 KiB, and the lower minimum changed nothing.
 
 A leader whose disk [becomes slow](../replication/slow_disk_leader_keeps_role.md) is replaced. The second and third fixes have only unit tests, and the original runs were not repeated. Leases can still expire if a disk slows down suddenly, or if flushes leave the log under 2 MiB/s.
 

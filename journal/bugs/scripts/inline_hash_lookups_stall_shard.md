@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** From version 6, each search costs two bytes of work per field of the hash. That is at most half the charge of a lookup in a large hash.
 
+**Cost.** `SDIFF` against a set of 64 members reaches the work limit at 175,000 to 200,000 members, instead of over 300,000.
+
 **Test.** `TestLookupsInAnInlineSetCountAsWork`.
