@@ -8,11 +8,11 @@ Status: open
 
 **Cause.** That version queues no command in `MULTI` above `maxmemory`, and the import needs a block to read a key's type, expiry and value at once.
 
-**Failed attempt.** 6c8b927b made each block one `EVAL_RO` if a Redis 7.0 used over half of its `maxmemory`. That imported a full source, but another independent check (a model) found two worse bugs with Redis 7.0.12, so it is undone:
+**Failed attempt.** 6c8b927b made each block one `EVAL_RO` if a Redis 7.0 used over half of its `maxmemory`. That imported a full source, but an independent check of the fixes for commands (a model) found two worse bugs with Redis 7.0.12, so it is undone:
 
 - Lua's numbers rounded integers above 2^53, and a key with the largest expiry arrived without one, in a run that reported success.
 - The source built each reply in Lua too. A list of 4 million elements blocked its other clients for over 12 s instead of 1 s, and its peak memory rose from 1.2 to 1.8 GB.
 
 Reading without a block is untried. It could give a changed key the expiry of another of its states.
 
-**Test.** `TestFullRedis70IsImported` uses a Valkey that reports that version and gets no `MULTI`, because CI has no Redis 7.0.
+**Test.** The expected failure `TestFullRedis70IsImported` uses a Valkey that reports that version and gets no `MULTI`, because CI has no Redis 7.0.

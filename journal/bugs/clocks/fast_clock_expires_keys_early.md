@@ -25,6 +25,6 @@ While either region is right, keys then expire late, by up to the difference. Th
 
 - **Tests.** `TestDriftBetweenTwoRegionsExpiresNoKeyEarly` in `test/protocol`, in which a leader at the rates 1.05 and 0.95 failed before. `TestStepOfAllWallClocksBetweenTwoRegionsBarelyMovesExpiries`.
 - **Cost.** A leader with the right clock now also expires keys late during such an outage, and `TTL` then exceeds the lifetime that was set. Its entries grow by 7 bytes meanwhile.
-- **Interruptions.** An independent check (a model) saw keys expire 1.6 s early after the two regions' link had been cut for 40 s, because the 12.5% counted only one heartbeat interval. They now count from the last comparison, which `TestDriftDuringAnInterruptionOfTwoRegionsExpiresNoKeyEarly` shows.
+- **Interruptions.** An independent check of the fixes for the core (a model) saw keys expire 1.6 s early after the two regions' link had been cut for 40 s, because the 12.5% counted only one heartbeat interval. They now count from the last comparison, which `TestDriftDuringAnInterruptionOfTwoRegionsExpiresNoKeyEarly` shows.
   That check also reasoned that one delayed heartbeat can lower the difference by up to 1 s, which is not fixed.
 - **Limit** (reasoned). A node that restarts during the outage takes the time of one region, and forgets the difference. If it takes the fast one, keys can still expire early.

@@ -14,4 +14,4 @@ Status: fixed
 
 **Tests.** `TestIsPop`, `TestEveryPopAndRemovalOfTheTableIsListed`.
 
-**Regression.** An independent check (a model) found that the first rule took redsync's release, which compares its read with `false`, for a pop. That left 44 of 50 locks held after their clients had closed. A comparison with `false` or `nil` now keeps a script a release.
+**Regression.** An independent check of the fixes for commands (a model) found that the first rule took redsync's release, which compares its read with `false`, for a pop. That left 44 of 50 locks held after their clients had closed. A comparison with `false` or `nil` now keeps a script a release.

@@ -9,7 +9,9 @@ Status: fixed
 **Cause.** A backlog of 64 KiB counted as slow while the budget was scarce, whoever had filled it.
 
 **Fix.** Subscribers then share an eighth of the budget, and the largest backlogs are disconnected first. Messages may exceed the budget by that eighth.
-A second check (a model) showed that one message to many stalled subscribers still exceeded both, and disconnected a reader. A refused write now displaces the largest backlogs.
+An independent check of the fixes for commands (a model) showed that one message to many stalled subscribers still exceeded both, and disconnected a reader. A refused write now displaces the largest backlogs.
+
+**Limit.** With messages of 3 MB and 100 stalled subscribers, that check still saw a reading subscriber disconnected in 3 of 4 runs. It may have had a backlog, which was not traced.
 
 **Cost.** The client buffers can exceed their limit by an eighth, which is within the quarter that pops may use.
 

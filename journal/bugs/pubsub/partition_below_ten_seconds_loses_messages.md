@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an independent check (a model), on real processes.
+**Found by** an independent check of the core (a model), on real processes.
 
 **Symptom.** A partition of 9.3 s lost messages, also some that were published after its end. In some runs, later messages were delayed by 10 s.
 

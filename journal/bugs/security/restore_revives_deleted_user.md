@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** It restores no user into the backup's own cluster, or into one that has restored users before, and warns of each missing one.
 
-**Failed attempt.** The first fix required that the users had never been changed. An independent check (a model) found that an `ACL DELUSER` in a new cluster then blocked their restore for good.
+**Failed attempt.** The first fix required that the users had never been changed. An independent check of the fixes for operators (a model) found that an `ACL DELUSER` in a new cluster then blocked their restore for good.
+
+**Limit.** A restore of users is recorded only from version 6 on. That check saw a cluster that had restored another's users under `44e360f7` bring a deleted one back. No test shows that.
 
 **Test.** `TestIncrementalBackupsRestoreEachState`, `TestUsersAreRestoredBeforeTheShards` and `TestRestoreCompletesIfItsCoordinatorLacksTheKey`.

@@ -21,7 +21,7 @@ The layers of a canceled backup stayed unless another layer had moved. Those tha
 **Still open.** Layers that another URL has written to a region's destination are copied, but the originals stay, with one warning. The cluster cannot tell a renamed destination from a copied one,
 whose original may have later backups on top of those layers. Deleting them was [a loss](../backup/retention_deletes_regional_layers_of_copied_destination.md) before.
 
-**Second failed attempt.** A move wrote the copies into the other URL's namespace, under keys that it could derive, and then deleted the originals. A restore located each layer by itself. That was undone, because an independent check (a model)
+**Second failed attempt.** A move wrote the copies into the other URL's namespace, under keys that it could derive, and then deleted the originals. A restore located each layer by itself. That was undone, because an independent check of the fixes for operators (a model)
 gave the copied destination its own store for the new region. In 3 of 3 runs, the original's backup then failed with all destinations that it had ever had. Nothing shows which stores another URL uses.
 
 **Limits.** A shard that is dropped before its next backup is not moved. Backup files are the operator's to place.

@@ -12,7 +12,9 @@ Status: fixed
 
 **Cost.** Retention reads the manifests of the expired backups. Those that name the omitted destination exceed `--keep`, and later ones expire as usual.
 
-**Regression.** An independent check (a model) made one expired manifest unreadable, which stopped all retention, and made a backup with `--full` incomplete. Both now continue with a warning after three attempts
+**Regression.** An independent check of the fixes for operators (a model) made one expired manifest unreadable, which stopped all retention, and made a backup with `--full` incomplete. Both now continue with a warning after three attempts
 (`TestFullBackupReplacesOneWithAnUnreadableManifest`).
+
+**Limit.** A manifest that the answering node cannot read or decrypt names no destination, so its backup expires, and its layers in an omitted one remain.
 
 **Test.** `TestRetentionKeepsABackupUntilItHasAllItsDestinations`.

@@ -10,7 +10,7 @@ Status: partly fixed
 
 **Fix.** A node's trust counts the regions in which half of the nodes respond. An acknowledgment now counts only those in which most nodes respond, and needs the change at half of the writer's neighbors in its own region.
 
-**Failed attempt.** The tie first went the other way. An independent check (a model) showed that two stopped voters of the catalog then made all six nodes of three regions refuse every named user.
+**Failed attempt.** The tie first went the other way. An independent check of the fixes for operators (a model) showed that two stopped voters of the catalog, among six nodes in three regions, then made the other four refuse every named user.
 That check then found that a restore failed beside two stopped nodes, because it waited too. It revokes nothing, so it now only commits its users.
 
 **Cost.** A change of users is committed, but gets `UNKNOWN`, while most regions have lost half of their nodes, or its node most of its local neighbors. That ends when they return or count as lost.
