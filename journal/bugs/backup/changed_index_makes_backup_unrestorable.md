@@ -12,6 +12,6 @@ Status: fixed
 
 **Cost.** Each changed shard below 256 KiB, and each with too many changes for the index, is read back from the store in each backup.
 
-**Limits.** A lost entry of a large shard's change index is found only by `restore --check` and by the verification of `--keep`.
+**Limits.** A lost entry of a large shard's change index [shows from version 6 on](../checksums/changed_change_index_deletes_cached_key.md). An earlier one, or one that a copy wrote, is found only by `restore --check` and by the verification of `--keep`.
 
 **Test.** `TestBackupOfAReplicaWithALostTombstoneRestores`.

@@ -16,4 +16,4 @@ Status: fixed
 
 **Cost.** One further connection per node for such users.
 
-**Limits.** A user who may run neither `EXISTS` on that key nor `TIME` and `CLIENT DEMAND` still does not notice an isolation.
+**Limits.** A user without `TIME` needs [`INFO isolation`](go_subscription_without_time_permission_stays_isolated.md).

@@ -19,4 +19,4 @@ Three tests failed in a full run beside other work.
 
 - `TestBackupWithAnUnavailableShardSavesTheOthers` saved its shard within the last second of the leader's lease, which is correct. It did so again under the race detector. It now waits until a read fails.
 - `TestRestoreLoadsNothingUntilAllNamesAreReserved` failed with the error of a coordinator without the key, which is [fixed](../backup/keyless_coordinator_fails_restore.md) in the product.
-- `TestIdleStoreFreesTheSpaceOfDeletedKeys/range` freed nothing in 60 s. Probably its round, 5 ms after the flush, preceded Pebble's statistics of the new table; nodes wait 15 s. It is unchanged, and was not traced.
+- `TestIdleStoreFreesTheSpaceOfDeletedKeys/range` freed nothing in 60 s. Its round preceded Pebble's statistics of the new table, which is [fixed](../disk-space/idle_store_keeps_deleted_range.md) in the product.
