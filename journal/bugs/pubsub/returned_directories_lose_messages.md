@@ -14,7 +14,7 @@ That alone still lost 6 of 3,876 messages in one run. Two further causes were fo
 replacement before the publisher's node did. A poll now renews a silent session first, and a former directory keeps its slots for 3 s.
 
 **Incomplete fix.** An independent check of the fixes for commands (a model) still lost 27 and 34 messages on real processes, after a partition of 17 s. The node did not pass the end of its isolation to the directory,
-so that rule never ran, and the longer retention had hidden it from the first script. With that and the two changes above, the second script passed in three runs.
+so that rule never ran, and the longer retention had mostly hidden it from the first script. With that and the two changes above, the second script passed in three runs.
 
 **Cost.** After both directories have been isolated, they poll all nodes at the next query, and `PUBLISH` takes a round trip to another region until those have answered.
 
