@@ -237,28 +237,30 @@ func TestBackupStartsWhileAnEarlierOneVerifies(t *testing.T) {
 func TestRestoreCompletesIfItsCoordinatorLacksTheKey(t *testing.T) {
 	t.Parallel()
 	keyPath, keyDirectory, location, data := createKeyFile(t), t.TempDir(), "file://"+t.TempDir(), dataset{}
-	f := startFixture(t, devcluster.Options{BuildCommandPrefix: func(node devcluster.Node) []string {
+	options := devcluster.Options{BuildCommandPrefix: func(node devcluster.Node) []string {
 		return []string{"env", "SUNKV_BACKUP_KEY_FILE=" + filepath.Join(keyDirectory, node.Name)}
-	}})
+	}}
+	f := startFixture(t, options)
 	for _, node := range f.Nodes() {
 		f.requireSuccess(os.Symlink(keyPath, filepath.Join(keyDirectory, node.Name)))
 	}
 	f.writeKeys(data, "acme", 1, 1, 10)
 	f.runRedis("ACL", "SETUSER", "indexer", "on", ">password")
 	f.runJob("backup", location)
-	f.dropShards("acme")
-	f.runRedis("ACL", "DELUSER", "indexer")
 
+	// Users are restored only into another cluster.
+	f = startFixture(t, options)
 	coordinator, _ := f.findCoordinator()
 	coordinatorKeyPath := filepath.Join(keyDirectory, coordinator.Name)
 	f.requireSuccess(errors.Join(os.Remove(coordinatorKeyPath), os.Symlink(createKeyFile(t), coordinatorKeyPath)))
 	other := slices.DeleteFunc(f.Nodes(), func(node devcluster.Node) bool { return node.Name == coordinator.Name })[0]
-	for flag, expected := range map[string]string{"--check=true": "is complete", "--check=false": `the user "indexer" is not restored`} {
-		if output, err := processcluster.RunCommand(t, "restore", location, "--admin", other.AdminAddress, flag); err != nil || !strings.Contains(output, expected) {
-			t.Fatalf("sunkv restore %s = %q, %v, expected a complete job with %q", flag, output, err, expected)
+	for _, flag := range []string{"--check=true", "--check=false"} {
+		if output, err := processcluster.RunCommand(t, "restore", location, "--admin", other.AdminAddress, flag); err != nil || !strings.Contains(output, "is complete") {
+			t.Fatalf("sunkv restore %s = %q, %v, expected a complete job", flag, output, err)
 		}
 	}
 	f.expectData(data)
+	testwait.Until(t, "the user exists", func() bool { return strings.Contains(fmt.Sprint(f.runRedis("ACL", "USERS")), "indexer") })
 }
 
 func TestFullBackupReplacesOneWithAnUnreadableManifest(t *testing.T) {
