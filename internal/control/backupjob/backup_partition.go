@@ -147,8 +147,14 @@ func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*bac
 
 // readBaseShards returns none to a full backup whose base is unreadable, because that must be able to replace any base.
 func (p *partitionBackup) readBaseShards(ctx context.Context) (shards []*backuprepository.Shard, err error) {
-	err = (&backoff{}).retry(ctx, func() (err error) { shards, err = p.readIntactShards(ctx, p.task.ManifestKey, math.MaxInt); return err })
-	if err != nil && p.request.IsFull && ctx.Err() == nil {
+	read := func() (err error) { shards, err = p.readIntactShards(ctx, p.task.ManifestKey, math.MaxInt); return err }
+	if !p.request.IsFull {
+		// The coordinator repeats the task, and further attempts here would multiply its timeout.
+		err = read()
+		return shards, err
+	}
+	err = (&backoff{}).retry(ctx, read)
+	if err != nil && ctx.Err() == nil {
 		p.recordWarnings(fmt.Sprintf("partition %d is not compared with the previous backup for signs of a loss: %v", p.task.PartitionIndex, err))
 		return nil, nil
 	}

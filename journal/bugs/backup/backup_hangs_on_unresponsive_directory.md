@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** Its calls run in a goroutine that is abandoned after 30 s without progress. That goroutine keeps a thread until the file system answers.
 
 **Test.** `TestBlockedDirectoryTimesOut`.
+
+**Regression.** A later change repeated the read of the base's manifest inside each attempt of a task, which multiplied the timeouts: the job still ran after 150 s. Only a full backup now repeats that read. The original script showed this, and no Go test does.
