@@ -1,7 +1,10 @@
 // Package storage defines the interface of a node's ordered key-value store, and the layout of shards' records in it.
 package storage
 
-import "errors"
+import (
+	"errors"
+	"sync"
+)
 
 // RebuildAdvice tells an operator what to do about ErrCorruptStore.
 const RebuildAdvice = "start on an empty directory to rebuild this node from the others"
@@ -142,5 +145,8 @@ type Engine interface {
 	// FreeRange frees the disk space of the deleted range [lower, upper) now, without a compaction. Open snapshots may lose
 	// its keys, and no batch may write to it meanwhile.
 	FreeRange(lower, upper []byte) error
+	// FindShardLock returns the lock that keeps the removal of a shard's tombstones, which holds it exclusively, from
+	// deleting a record that a concurrent apply has just written. Shards can share a lock.
+	FindShardLock(shardID uint64) *sync.RWMutex
 	Close() error
 }

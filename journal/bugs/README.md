@@ -850,6 +850,7 @@
 - [Flaky and missing tests](testing/flaky_and_missing_tests.md)
 - [The test of a late wave waited for a number of copies that need not arise](testing/late_wave_test_counts_other_copies.md)
 - [Two tests of learners' logs revealed the rollback that they must hide](testing/learner_log_tests_reveal_rollback.md)
+- [Parallel simulations shared their shard locks](testing/parallel_simulations_share_shard_locks.md)
 - [The test of the copy quota assumed an order of equal requests](testing/quota_test_assumes_order.md)
 - [A scenario clock without origins broke the overview](testing/scenario_clock_without_origins_breaks_overview.md)
 - [The simulator took a dry run for a log entry](testing/simulator_takes_dry_run_for_entry.md)

@@ -7,7 +7,6 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/replica"
-	"sunkv/internal/storage"
 )
 
 const (
@@ -188,7 +187,7 @@ func (h *Host) startLongTask(job applyJob) {
 	a, loop, jobs, startTime := &h.applier, h.config.Loop, []applyJob{job}, h.env.Now
 	a.longStartTimes = append(a.longStartTimes, startTime)
 	loop.Submit(eventloop.QueueLongApply, func() error {
-		lock := storage.FindShardLock(uint64(job.group.id))
+		lock := h.config.Engine.FindShardLock(uint64(job.group.id))
 		lock.RLock()
 		defer lock.RUnlock()
 		if job.task.PrepareIngestion() {

@@ -121,7 +121,7 @@ func (s *hashSweep) findKeys(reader storage.Reader) error {
 // rewriteRecords reads each record again, because an entry may have written it since findKeys. It changes no index or value,
 // so the record sum still reveals a record that was damaged before.
 func (s *hashSweep) rewriteRecords(engine storage.Engine) error {
-	lock := storage.FindShardLock(uint64(s.id))
+	lock := engine.FindShardLock(uint64(s.id))
 	// Waiting for a long entry of this shard would delay the entries of all others.
 	if s.isRewritten = lock.TryLock(); !s.isRewritten {
 		return nil

@@ -50,7 +50,7 @@ func (s *tombstoneSweep) findKeys(reader storage.Reader) (scannedBytes int, err 
 
 // removeKeys checks each key again, because an entry may have rewritten it since findKeys.
 func (s *tombstoneSweep) removeKeys(engine storage.Engine) error {
-	lock := storage.FindShardLock(uint64(s.id))
+	lock := engine.FindShardLock(uint64(s.id))
 	lock.Lock()
 	defer lock.Unlock()
 	return writeBatch(engine, func(batch storage.Batch) error {
@@ -74,7 +74,7 @@ func (s *tombstoneSweep) removeKeys(engine storage.Engine) error {
 
 // deleteAllTombstones raises the horizon of the replica of id to its applied index. It must run on eventloop.QueueApply.
 func deleteAllTombstones(engine storage.Engine, id shard.ID) (*Tombstones, error) {
-	lock := storage.FindShardLock(uint64(id))
+	lock := engine.FindShardLock(uint64(id))
 	lock.Lock()
 	defer lock.Unlock()
 	state, err := shard.LoadState(engine, id)

@@ -39,6 +39,8 @@ func (tree) Close() {}
 
 // Engine is a deterministic storage.Engine in memory that models which batches survive a crash.
 type Engine struct {
+	storage.ShardLocks
+
 	mutex sync.Mutex
 	// versions holds the durable state, followed by the state after each unsynced batch.
 	versions []tree

@@ -146,6 +146,8 @@ func (r pebbleReader) reportSlowScan(iterator *pebble.Iterator, keys keyRange, r
 // pebbleEngine is Pebble with a record cache, and with a write-ahead log in place of Pebble's own. That log holds every
 // batch, and is the only place of a Raft log entry until the entry is deleted or its segment is removed.
 type pebbleEngine struct {
+	storage.ShardLocks
+
 	pebbleReader
 	db        *pebble.DB
 	directory string
