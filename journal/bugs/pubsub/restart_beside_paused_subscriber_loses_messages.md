@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** `PUBLISH` takes a round trip to another region during that time. If those directories are unproven or unreachable too, it succeeds with the subscriptions that it has found.
 
 **Test.** `TestRestartBesideAPausedSubscriberLosesNoMessage`.
+
+**Rest.** The script still fails in about a third of its runs. In the three that an independent check (a model) traced, every lost message was waiting at the stopping node for the paused one, which is a [listed case](../../../docs/reference/messaging.md#lost-messages).

@@ -12,3 +12,4 @@ Status: fixed
 In version 6 that also refuses a reading script within a write, and `XGROUP CREATECONSUMER`.
 
 **Test.** `TestScriptByDigestNeedsClusterTimeInEveryVersion`, `TestNoCommandStoresAnOutdatedTime`, `TestNewCommandNeedsAllResources`.
+The original script's setup no longer holds, because cluster time now survives its outage of 31 s. It passes with an outage of 65 s.
