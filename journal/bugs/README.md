@@ -848,6 +848,7 @@
 - [An expected failure accepted any error](testing/expected_failure_accepts_any_error.md)
 - [Two expected failures showed only with some seeds](testing/expected_failures_depend_on_seed.md)
 - [Flaky and missing tests](testing/flaky_and_missing_tests.md)
+- [The test of bulk lanes assumed that no lane times out](testing/lane_test_assumes_no_stall.md)
 - [The test of a late wave waited for a number of copies that need not arise](testing/late_wave_test_counts_other_copies.md)
 - [Two tests of learners' logs revealed the rollback that they must hide](testing/learner_log_tests_reveal_rollback.md)
 - [Parallel simulations shared their shard locks](testing/parallel_simulations_share_shard_locks.md)

@@ -54,18 +54,44 @@ func (n *testNode) waitUntilLanesClose(t *testing.T) {
 	})
 }
 
-func TestBulkMessagesOverflowIntoLanesAndStayInOrder(t *testing.T) {
+// checkBulkOverflow reports false if a lane fails, as it does after a stall of one second. The transport may then lose messages.
+func checkBulkOverflow(t *testing.T) bool {
 	const messageCount = (maxLaneCount + 2) * laneBytes / bulkMessageBytes
 	a, b := startPair(t, Config{})
+	defer a.stop()
+	defer b.stop()
+	var lanes *laneSet
+	a.runOnLoop(func() { lanes = &a.remotes[2].lanes })
+	hasFailed := func() bool { return lanes.endedEpochCount.Load() > 0 }
 	for _, step := range []struct{ first, end, laneCount uint32 }{{0, 4, 1}, {4, messageCount, maxLaneCount}} {
 		a.sendBulkRange(t, step.first, step.end)
-		b.requireBulkRange(t, step.first, step.end)
+		testwait.Until(t, "all messages have arrived", func() bool { return hasFailed() || len(b.received) >= int(step.end-step.first) })
+		var connectionCount int
 		b.runOnLoop(func() {
-			if connectionCount := len(b.remotes[1].receivers); connectionCount != int(step.laneCount) {
-				t.Errorf("%d messages used %d connections: expected %d", step.end, connectionCount, step.laneCount)
+			if sender := b.remotes[1]; sender != nil {
+				connectionCount = len(sender.receivers)
 			}
 		})
+		if hasFailed() {
+			return false
+		}
+		b.requireBulkRange(t, step.first, step.end)
+		if connectionCount != int(step.laneCount) {
+			t.Errorf("%d messages used %d connections: expected %d", step.end, connectionCount, step.laneCount)
+		}
 	}
+	return true
+}
+
+func TestBulkMessagesOverflowIntoLanesAndStayInOrder(t *testing.T) {
+	const maxAttemptCount = 10
+	for range maxAttemptCount {
+		if checkBulkOverflow(t) {
+			return
+		}
+		t.Log("a lane has failed, so the attempt shows nothing")
+	}
+	t.Errorf("a lane has failed in each of %d attempts, expected one without a failure", maxAttemptCount)
 }
 
 func TestBulkMessagesResumeAfterALaneFails(t *testing.T) {
