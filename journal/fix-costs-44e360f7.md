@@ -28,3 +28,61 @@ The same method at `fa3d2aea`, on an idle machine of that kind, with 60,000 requ
 | `LPOP` | 15,167; 14,684; 14,866 | 14,038; 13,310; 15,117 |
 
 Only the median of `LPOP` is outside the earlier range, and 6% lower. These runs cover no scenario either.
+
+## Scenarios at `5f6d2c4d`
+
+`44e360f7` and `5f6d2c4d` ran alternately, three times each, without warm-up runs or cgo, on an otherwise idle machine of that kind. Each cell lists the seeds 9700000101 to 9700000103, and no run is left out.
+The commands were `sunkv bench chat WORKLOAD --seed SEED`, and `sunkv bench SCENARIO` for a `small-irregular` of that seed. Each commit used its own load generator.
+
+No scenario setting was changed. To save time, the four ran concurrently on one disk and on disjoint cores: `surprise` on 8, `machine-failure` on 8, `overlap` on 6 and `small-irregular` on 10.
+`overlap` started 190 s late, after the others' preloads. Steal time was 0.06%, 0.06% and 0.23% for `44e360f7`, and 0.02%, 0.10% and 0.49% for `5f6d2c4d`.
+
+All 24 runs had no failed request and no violation. The chat workloads retry a request for 10 s, which only `machine-failure` needed. `small-irregular` had no unchecked key and no expired node lease.
+
+| `surprise` | `44e360f7` | `5f6d2c4d` |
+| --- | --- | --- |
+| Slow reads of the arriving teams, % | 4.96, 3.98, 3.04 | 5.03, 4.03, 3.04 |
+| Their remote reads after the first minute, % | 0.03, 0.34, 0.20 | 0.03, 0.34, 0.20 |
+| Slow reads of the home teams, % | 0, 0, 0 | 0.15, 0.03, 0.26 |
+| Write ratio of the home teams | 3.48, 3.46, 3.48 | 3.48, 3.46, 3.48 |
+| Write ratio of the arriving teams | 5.59, 5.59, 5.59 | 5.59, 5.59, 5.59 |
+| MB between regions | 41.2, 41.1, 38.1 | 41.2, 40.9, 38.7 |
+| Preload, s | 56, 58, 61 | 68, 71, 67 |
+
+| `machine-failure` | `44e360f7` | `5f6d2c4d` |
+| --- | --- | --- |
+| Frankfurt's remote reads in the first 10 s, % | 10.3, 9.0, 8.3 | 10.1, 8.1, 8.2 |
+| From then until the node returns, % | 0.03, 0.03, 0.05 | 0.03, 0.03, 0.05 |
+| In the 30 s after its return, % | 0, 0, 0 | 0, 0, 0 |
+| Write ratio | 1.69, 1.64, 1.62 | 1.68, 1.64, 1.62 |
+| Retries | 12, 9, 15 | 8, 8, 16 |
+| MB between regions | 666, 665, 663 | 666, 665, 663 |
+| Preload, s | 27, 31, 26 | 32, 34, 32 |
+
+| `overlap`, without bounded clocks | `44e360f7` | `5f6d2c4d` |
+| --- | --- | --- |
+| Slow actions without local delay, % | 2.34, 3.49, 3.18 | 2.34, 3.71, 3.17 |
+| Write ratio | 2.34, 2.52, 2.28 | 2.33, 2.54, 2.28 |
+| Write p99, ms | 325, 409, 324 | 324, 324, 325 |
+| Deliveries of 500 ms or more, % | 0.69, 3.15, 0.39 | 0.67, 0.49, 0.39 |
+| MB between regions | 50.3, 47.5, 51.8 | 50.4, 48.4, 51.9 |
+
+| `small-irregular` | `44e360f7` | `5f6d2c4d` |
+| --- | --- | --- |
+| Slow arrival reads, % | 0.45, 0.44, 0.66 | 0.46, 0.48, 0.63 |
+| Slow reads, % | 0.11, 0.09, 0.12 | 0.11, 0.10, 0.11 |
+| Write ratio | 1.22, 1.19, 1.19 | 1.22, 1.21, 1.19 |
+| That of multi-region shards | 1.53, 1.54, 1.50 | 1.54, 1.62, 1.50 |
+| Write p99, ms | 256, 253, 254 | 256, 269, 254 |
+| Stored copies | 3.38, 3.36, 3.47 | 3.38, 3.36, 3.47 |
+| MB between regions | 496, 469, 571 | 496, 471, 570 |
+| The generator's delay at p99.9, ms | 1.8, 1.8, 2.2 | 1.6, 1.7, 2.5 |
+| Whole run with preload and check, s | 451, 460, 461 | 464, 467, 468 |
+
+Two costs appear on every seed, and neither was traced:
+
+- The preloads of `surprise` and `machine-failure` took 10% to 23% longer. They shared the disk with each other and with that of `small-irregular`.
+- The home teams of `surprise` had 0.03% to 0.26% of slow reads instead of none.
+
+On the second seed alone, `small-irregular` had slower writes and more slow arrival reads, and `overlap` had more slow actions but a lower write p99. One run per seed cannot separate that from variation between runs.
+Both commits miss the target of 0.35% for slow arrival reads on every seed, and that of 2.5 for the write ratio of `overlap` on the second.
