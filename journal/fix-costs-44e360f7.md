@@ -86,3 +86,19 @@ Two costs appear on every seed, and neither was traced:
 
 On the second seed alone, `small-irregular` had slower writes and more slow arrival reads, and `overlap` had more slow actions but a lower write p99. One run per seed cannot separate that from variation between runs.
 Both commits miss the target of 0.35% for slow arrival reads on every seed, and that of 2.5 for the write ratio of `overlap` on the second.
+
+## Throughput at `5f6d2c4d`
+
+The method of the first section, without cgo or warm-up runs, and with `valkey-benchmark` 9.1.0. Steal time was at most 0.02%. Each command had 120,000 requests, and `GET` 500,000.
+`SET`, `GET` and the script used 10,000 keys of one shard, and `RPUSH` and `LPOP` one list.
+
+| Requests per second | `44e360f7` | `5f6d2c4d` | Change of the median |
+| --- | --- | --- | --- |
+| `GET` | 70,028; 66,916; 59,418 | 63,890; 64,944; 69,252 | -3% |
+| `SET` | 15,611; 14,762; 14,037 | 13,996; 14,071; 15,769 | -5% |
+| Script | 15,605; 14,274; 13,581 | 12,862; 12,612; 14,510 | -10% |
+| `RPUSH` | 12,709; 14,907; 15,129 | 13,870; 13,463; 15,478 | -7% |
+| `LPOP` | 13,803; 14,767; 15,510 | 13,274; 13,765; 14,757 | -7% |
+
+Every median is lower, and those of the script and `LPOP` are below the range of `44e360f7`. All ranges overlap, and one commit's runs differ by up to 19%, so three runs do not establish the size of the cost.
+`valkey-benchmark` reported no error. In every run the script's counters added up to 120,000, and the list had 120,000 elements after the pushes and none after the pops. Other replies were not checked.
