@@ -32,6 +32,10 @@ func newOffsetRange(offset, uncertainty int64) offsetRange {
 	return offsetRange{low: offset - uncertainty, high: offset + uncertainty}
 }
 
+func (r offsetRange) shiftBy(change int64) offsetRange {
+	return offsetRange{low: r.low + change, high: r.high + change}
+}
+
 func (r offsetRange) clampOffset(offset int64) int64 { return min(max(offset, r.low), r.high) }
 
 // admitsOffset reports whether offset is at most clockTolerance outside the range.
@@ -57,8 +61,11 @@ func computeMajorityRange(ranges []offsetRange, clockCount int) (supported offse
 type peerClocks struct {
 	region                  string
 	regionWall, clusterTime offsetRange
-	expiresAt               mono.Time
-	isDrifting              bool
+	// estimate is clusterTime plus the peer's disagreement.bias. Queueing has widened it by queueDelay.
+	estimate   offsetRange
+	queueDelay int64
+	expiresAt  mono.Time
+	isDrifting bool
 }
 
 // regionSample is a range that one node of region has reported.
@@ -127,10 +134,11 @@ func (m *Monitor) collectRegionRanges(now mono.Time, own offsetRange, locations 
 	return c.ranges
 }
 
+func selectWall(clocks *peerClocks) offsetRange { return clocks.regionWall }
+
 // computeWallRange returns the range that a majority of regions requires, and from minLocationCount also one of locations.
 func (m *Monitor) computeWallRange(now mono.Time) (wall offsetRange, hasMajority bool) {
-	own, selectWall := m.clock.region.wall, func(clocks *peerClocks) offsetRange { return clocks.regionWall }
-	regionCount := m.config.CountRegions()
+	own, regionCount := m.clock.region.wall, m.config.CountRegions()
 	wall, hasMajority = computeMajorityRange(m.collectRegionRanges(now, own, nil, selectWall), regionCount)
 	if !hasMajority || m.config.ReadLocations == nil {
 		return wall, hasMajority
@@ -165,10 +173,13 @@ func (m *Monitor) updateClock() {
 			offset = wall.clampOffset(offset)
 		}
 		c.drift.recordCorrection(offset-c.offset.Swap(offset), wallOffset, elapsed, isPrecise)
-		m.updateDisagreement(now, elapsed)
+		m.updateDisagreement(now, elapsed, isPrecise)
 		c.storeTime(now)
 	case isPrecise, hasMajority && spread <= maxInitialSpread && (wall.admitsOffset(wallOffset) || !m.hasPrecisePeer()):
 		c.adoptOffset(wall.clampOffset(wallOffset))
+		if !isPrecise {
+			m.startDisagreement(now)
+		}
 	default:
 		c.offset.Store(wallOffset)
 	}
@@ -197,7 +208,7 @@ func (m *Monitor) markClockPrecise() {
 // reportClocks adds this node's clock readings to its response to the peer of state.
 func (m *Monitor) reportClocks(state *peerState, response *HeartbeatResponse, now mono.Time) {
 	if response.WallTimeMs = m.config.Loop.WallTime().UnixMilli(); m.IsClusterTimeAgreed() {
-		response.ClusterTimeMs = m.clock.read(now).UnixMilli()
+		response.ClusterTimeMs, response.Disagreement = m.clock.read(now).UnixMilli(), m.clock.disagreement.buildMessage()
 	}
 	response.IsClusterTimePrecise, response.IsDrifting = m.clock.isPrecise, m.clock.drift.isDrifting()
 	wallOffset := response.WallTimeMs*int64(time.Millisecond) - int64(now)
@@ -230,12 +241,18 @@ func (m *Monitor) observeClocks(state *peerState, response *HeartbeatResponse, n
 	if response.ClusterTimeMs != 0 {
 		// Nodes follow each other's cluster time, so any bias would accumulate. This range assumes no symmetry.
 		state.clocks.clusterTime = newOffsetRange(clusterOffset, max(roundTrip, 0)/2+int64(clockTolerance))
+		state.clocks.estimate = state.clocks.clusterTime.shiftBy(response.Disagreement.GetBiasNs())
+		state.clocks.queueDelay = max(roundTrip-int64(state.baseRoundTrip), 0)
 	}
+	wasAgreed := m.IsClusterTimeAgreed()
 	if response.IsClusterTimePrecise && !m.clock.isPrecise || response.ClusterTimeMs != 0 && !m.IsClusterTimeAgreed() {
 		m.adoptPeerTime(clusterOffset, uncertainty, time.Duration(roundTrip), response.IsClusterTimePrecise)
 	}
 	if !m.IsClusterTimeAgreed() {
 		m.updateClock()
+	}
+	if !wasAgreed && m.IsClusterTimeAgreed() && response.Disagreement != nil {
+		m.inheritDisagreement(response.Disagreement, state.clocks.clusterTime, now)
 	}
 }
 

@@ -273,8 +273,10 @@ type HeartbeatResponse struct {
 	// The claim of the sender's bounded clock when it received the heartbeat, or 0.
 	EarliestTimeNs int64 `protobuf:"fixed64,11,opt,name=earliest_time_ns,json=earliestTimeNs,proto3" json:"earliest_time_ns,omitempty"`
 	TimeRangeNs    int64 `protobuf:"varint,12,opt,name=time_range_ns,json=timeRangeNs,proto3" json:"time_range_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent while all its fields are 0.
+	Disagreement  *Disagreement `protobuf:"bytes,13,opt,name=disagreement,proto3" json:"disagreement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -391,6 +393,82 @@ func (x *HeartbeatResponse) GetTimeRangeNs() int64 {
 	return 0
 }
 
+func (x *HeartbeatResponse) GetDisagreement() *Disagreement {
+	if x != nil {
+		return x.Disagreement
+	}
+	return nil
+}
+
+// Disagreement holds the fields of the sender's struct disagreement, in nanoseconds.
+type Disagreement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BehindNs      int64                  `protobuf:"varint,1,opt,name=behind_ns,json=behindNs,proto3" json:"behind_ns,omitempty"`
+	AheadNs       int64                  `protobuf:"varint,2,opt,name=ahead_ns,json=aheadNs,proto3" json:"ahead_ns,omitempty"`
+	UncomparedNs  int64                  `protobuf:"varint,3,opt,name=uncompared_ns,json=uncomparedNs,proto3" json:"uncompared_ns,omitempty"`
+	BiasNs        int64                  `protobuf:"zigzag64,4,opt,name=bias_ns,json=biasNs,proto3" json:"bias_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Disagreement) Reset() {
+	*x = Disagreement{}
+	mi := &file_internal_replication_liveness_liveness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Disagreement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Disagreement) ProtoMessage() {}
+
+func (x *Disagreement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_liveness_liveness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Disagreement.ProtoReflect.Descriptor instead.
+func (*Disagreement) Descriptor() ([]byte, []int) {
+	return file_internal_replication_liveness_liveness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Disagreement) GetBehindNs() int64 {
+	if x != nil {
+		return x.BehindNs
+	}
+	return 0
+}
+
+func (x *Disagreement) GetAheadNs() int64 {
+	if x != nil {
+		return x.AheadNs
+	}
+	return 0
+}
+
+func (x *Disagreement) GetUncomparedNs() int64 {
+	if x != nil {
+		return x.UncomparedNs
+	}
+	return 0
+}
+
+func (x *Disagreement) GetBiasNs() int64 {
+	if x != nil {
+		return x.BiasNs
+	}
+	return 0
+}
+
 // ClockReading is a range of times, in microseconds after HeartbeatResponse.wall_time_ms.
 type ClockReading struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -405,7 +483,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_internal_replication_liveness_liveness_proto_msgTypes[2]
+	mi := &file_internal_replication_liveness_liveness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +495,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_liveness_liveness_proto_msgTypes[2]
+	mi := &file_internal_replication_liveness_liveness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +508,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_internal_replication_liveness_liveness_proto_rawDescGZIP(), []int{2}
+	return file_internal_replication_liveness_liveness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClockReading) GetLowUs() int64 {
@@ -485,7 +563,7 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\r \x01(\x03R\x12diskAvailableBytes\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\x12&\n" +
 	"\x0fsync_latency_ms\x18\x0f \x01(\rR\rsyncLatencyMs\x122\n" +
-	"\x15omits_unhealthy_nodes\x18\x10 \x01(\bR\x13omitsUnhealthyNodes\"\x80\x04\n" +
+	"\x15omits_unhealthy_nodes\x18\x10 \x01(\bR\x13omitsUnhealthyNodes\"\xc2\x04\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +
@@ -501,7 +579,13 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isDrifting\x12(\n" +
 	"\x10earliest_time_ns\x18\v \x01(\x10R\x0eearliestTimeNs\x12\"\n" +
-	"\rtime_range_ns\x18\f \x01(\x03R\vtimeRangeNs\"x\n" +
+	"\rtime_range_ns\x18\f \x01(\x03R\vtimeRangeNs\x12@\n" +
+	"\fdisagreement\x18\r \x01(\v2\x1c.sunkv.liveness.DisagreementR\fdisagreement\"\x84\x01\n" +
+	"\fDisagreement\x12\x1b\n" +
+	"\tbehind_ns\x18\x01 \x01(\x03R\bbehindNs\x12\x19\n" +
+	"\bahead_ns\x18\x02 \x01(\x03R\aaheadNs\x12#\n" +
+	"\runcompared_ns\x18\x03 \x01(\x03R\funcomparedNs\x12\x17\n" +
+	"\abias_ns\x18\x04 \x01(\x12R\x06biasNs\"x\n" +
 	"\fClockReading\x12\x15\n" +
 	"\x06low_us\x18\x01 \x01(\x12R\x05lowUs\x12\x17\n" +
 	"\ahigh_us\x18\x02 \x01(\x12R\x06highUs\x12\x17\n" +
@@ -527,22 +611,24 @@ func file_internal_replication_liveness_liveness_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_replication_liveness_liveness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_replication_liveness_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_replication_liveness_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_replication_liveness_liveness_proto_goTypes = []any{
 	(Role)(0),                 // 0: sunkv.liveness.Role
 	(*Heartbeat)(nil),         // 1: sunkv.liveness.Heartbeat
 	(*HeartbeatResponse)(nil), // 2: sunkv.liveness.HeartbeatResponse
-	(*ClockReading)(nil),      // 3: sunkv.liveness.ClockReading
+	(*Disagreement)(nil),      // 3: sunkv.liveness.Disagreement
+	(*ClockReading)(nil),      // 4: sunkv.liveness.ClockReading
 }
 var file_internal_replication_liveness_liveness_proto_depIdxs = []int32{
 	0, // 0: sunkv.liveness.Heartbeat.role:type_name -> sunkv.liveness.Role
-	3, // 1: sunkv.liveness.HeartbeatResponse.region_clock:type_name -> sunkv.liveness.ClockReading
-	3, // 2: sunkv.liveness.HeartbeatResponse.relayed_clocks:type_name -> sunkv.liveness.ClockReading
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 1: sunkv.liveness.HeartbeatResponse.region_clock:type_name -> sunkv.liveness.ClockReading
+	4, // 2: sunkv.liveness.HeartbeatResponse.relayed_clocks:type_name -> sunkv.liveness.ClockReading
+	3, // 3: sunkv.liveness.HeartbeatResponse.disagreement:type_name -> sunkv.liveness.Disagreement
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_liveness_liveness_proto_init() }
@@ -556,7 +642,7 @@ func file_internal_replication_liveness_liveness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_liveness_liveness_proto_rawDesc), len(file_internal_replication_liveness_liveness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

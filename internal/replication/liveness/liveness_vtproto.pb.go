@@ -72,6 +72,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.IsDrifting = m.IsDrifting
 	r.EarliestTimeNs = m.EarliestTimeNs
 	r.TimeRangeNs = m.TimeRangeNs
+	r.Disagreement = m.Disagreement.CloneVT()
 	if rhs := m.RelayedClocks; rhs != nil {
 		tmpContainer := make([]*ClockReading, len(rhs))
 		for k, v := range rhs {
@@ -87,6 +88,26 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 }
 
 func (m *HeartbeatResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Disagreement) CloneVT() *Disagreement {
+	if m == nil {
+		return (*Disagreement)(nil)
+	}
+	r := new(Disagreement)
+	r.BehindNs = m.BehindNs
+	r.AheadNs = m.AheadNs
+	r.UncomparedNs = m.UncomparedNs
+	r.BiasNs = m.BiasNs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Disagreement) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -299,6 +320,16 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disagreement != nil {
+		size, err := m.Disagreement.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.TimeRangeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeRangeNs))
 		i--
@@ -383,6 +414,59 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Disagreement) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Disagreement) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Disagreement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BiasNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.BiasNs)<<1)^uint64((m.BiasNs>>63))))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.UncomparedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncomparedNs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.AheadNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadNs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.BehindNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BehindNs))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -544,6 +628,32 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.TimeRangeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeRangeNs))
+	}
+	if m.Disagreement != nil {
+		l = m.Disagreement.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Disagreement) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BehindNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BehindNs))
+	}
+	if m.AheadNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadNs))
+	}
+	if m.UncomparedNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncomparedNs))
+	}
+	if m.BiasNs != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.BiasNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1231,6 +1341,171 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disagreement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Disagreement == nil {
+				m.Disagreement = &Disagreement{}
+			}
+			if err := m.Disagreement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Disagreement) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Disagreement: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Disagreement: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BehindNs", wireType)
+			}
+			m.BehindNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BehindNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AheadNs", wireType)
+			}
+			m.AheadNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AheadNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncomparedNs", wireType)
+			}
+			m.UncomparedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncomparedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BiasNs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.BiasNs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

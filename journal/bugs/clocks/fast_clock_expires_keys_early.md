@@ -26,5 +26,16 @@ While either region is right, keys then expire late, by up to the difference. Th
 - **Tests.** `TestDriftBetweenTwoRegionsExpiresNoKeyEarly` in `test/protocol`, in which a leader at the rates 1.05 and 0.95 failed before. `TestStepOfAllWallClocksBetweenTwoRegionsBarelyMovesExpiries`.
 - **Cost.** A leader with the right clock now also expires keys late during such an outage, and `TTL` then exceeds the lifetime that was set. Its entries grow by 7 bytes meanwhile.
 - **Interruptions.** An independent check of the fixes for the core (a model) saw keys expire 1.6 s early after the two regions' link had been cut for 40 s, because the 12.5% counted only one heartbeat interval. They now count from the last comparison, which `TestDriftDuringAnInterruptionOfTwoRegionsExpiresNoKeyEarly` shows.
-  That check also reasoned that one delayed heartbeat can lower the difference by up to 1 s, which is not fixed.
-- **Limit** (reasoned). A node that restarts during the outage takes the time of one region, and forgets the difference. If it takes the fast one, keys can still expire early.
+
+**Third fix.** That check also reasoned two more cases, which both reproduced in virtual time after a drift of one minute.
+
+| Case | Error before | Cause | Fix |
+| --- | --- | --- | --- |
+| Heartbeats are delayed by 1.2 s in one direction. | 1.3 s | A delayed sample proves a smaller difference, which replaced the known one. | The difference falls only to what that sample could have proven without its queueing delay. |
+| A node restarts. | 3 s | It adopted the other region's time, so both regions saw no difference any more. | A response carries the sender's difference. The starting node inherits it, and compares by its own wall clock if a drift of that peer can explain it. Its cluster time is adopted as before. |
+| Both regions restart. | 1.5 s | Each took its own wall clock, and the difference grew from zero. | The difference starts at that of the wall clocks. |
+
+- **Tests.** `TestDelayedHeartbeatsKeepDisagreement`, `TestRestartBetweenTwoDriftingRegionsExpiresNoKeyEarly`, `TestDriftDuringDowntimeOfSecondRegionExpiresNoKeyEarly` and `TestRestartOfBothDriftingRegionsExpiresNoKeyEarly` failed before.
+  `TestRestartWithWrongWallClockMovesNoExpiry` checks that a wall clock which no drift explains is ignored.
+- **Cost** (reasoned). A node that starts with a wrong wall clock, beside a region that has been alone for some time, can delay expiries by up to 12.5% of that time, until a third region returns. Responses grow by up to 30 bytes during a disagreement.
+- **Limit.** While a node hears no other region, it has no comparison at all, so its reads and its first entries afterwards use its own time. If the wall clock of a restarted node is wrong too, no right clock remains.
