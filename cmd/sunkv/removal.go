@@ -40,7 +40,7 @@ func newNodeRemoveCommand() *cobra.Command {
 		Use:   "remove NAME...",
 		Short: "Move the replicas of nodes away and remove them from the cluster",
 		Long: `Move the replicas of nodes to the others, and wait until they have left the cluster. Their processes then exit.
-Nothing is removed if the other nodes lack the disk space.
+Nothing is removed if the other nodes lack the disk space, or if a restricted shard would keep fewer than three regions.
 The removal continues if this command is interrupted, and is canceled for a node that is declared lost meanwhile.
 Removing a node that does not answer gives up its disk, as sunkv node accept-loss does.`,
 		Example: "  sunkv node remove tokyo-2 tokyo-3\n  sunkv node remove --cancel tokyo-3",
@@ -201,11 +201,28 @@ func (c removalCommand) waitForRemoval(ctx context.Context, targets []adminapi.N
 				hasAnswered[node.Name], waits = hasAnswered[node.Name] || node.Report != nil, append(waits, describeRemovalWait(node))
 			}
 		}
-		if len(waits) > 1 {
-			return fmt.Sprintf("%d nodes remain; %s", len(waits), waits[0]), nil
+		if len(waits) == 0 {
+			return "", nil
 		}
-		return strings.Join(waits, ""), nil
+		progress := waits[0] + describeBlockedDrain(status.Nodes)
+		if len(waits) > 1 {
+			progress = fmt.Sprintf("%d nodes remain; %s", len(waits), progress)
+		}
+		return progress, nil
 	})
+}
+
+// describeBlockedDrain returns a clause about one shard whose voter cannot leave a draining node, or "".
+func describeBlockedDrain(nodes []adminapi.NodeStatus) string {
+	for _, node := range nodes {
+		if node.Report == nil {
+			continue
+		}
+		if shards := node.Report.Blocked[adminapi.OperationDrain]; shards.Count > 0 {
+			return fmt.Sprintf("; shard %q cannot move: %s", shards.Name, shards.Cause)
+		}
+	}
+	return ""
 }
 
 func describeRemovalWait(node adminapi.NodeStatus) string {

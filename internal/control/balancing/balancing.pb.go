@@ -30,7 +30,9 @@ type Report struct {
 	// Sorted, and without the slots that have neither bytes nor load.
 	Slots []*SlotUsage `protobuf:"bytes,2,rep,name=slots,proto3" json:"slots,omitempty"`
 	// The user data in the node's voters whose shards have a voter in each region. That of the node's own region is the total.
-	VoterBytes    []*RegionBytes `protobuf:"bytes,3,rep,name=voter_bytes,json=voterBytes,proto3" json:"voter_bytes,omitempty"`
+	VoterBytes []*RegionBytes `protobuf:"bytes,3,rep,name=voter_bytes,json=voterBytes,proto3" json:"voter_bytes,omitempty"`
+	// One element for each distinct list of allowed regions among the node's replicas, up to maxRestrictionCount.
+	Restrictions  []*Restriction `protobuf:"bytes,4,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,66 @@ func (x *Report) GetVoterBytes() []*RegionBytes {
 	return nil
 }
 
+func (x *Report) GetRestrictions() []*Restriction {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
+type Restriction struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AllowedRegions []string               `protobuf:"bytes,1,rep,name=allowed_regions,json=allowedRegions,proto3" json:"allowed_regions,omitempty"`
+	// One of the shards that have it.
+	ShardName     []byte `protobuf:"bytes,2,opt,name=shard_name,json=shardName,proto3" json:"shard_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restriction) Reset() {
+	*x = Restriction{}
+	mi := &file_internal_control_balancing_balancing_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restriction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restriction) ProtoMessage() {}
+
+func (x *Restriction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_balancing_balancing_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
+func (*Restriction) Descriptor() ([]byte, []int) {
+	return file_internal_control_balancing_balancing_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Restriction) GetAllowedRegions() []string {
+	if x != nil {
+		return x.AllowedRegions
+	}
+	return nil
+}
+
+func (x *Restriction) GetShardName() []byte {
+	if x != nil {
+		return x.ShardName
+	}
+	return nil
+}
+
 type SlotUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Slot  uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
@@ -99,7 +161,7 @@ type SlotUsage struct {
 
 func (x *SlotUsage) Reset() {
 	*x = SlotUsage{}
-	mi := &file_internal_control_balancing_balancing_proto_msgTypes[1]
+	mi := &file_internal_control_balancing_balancing_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +173,7 @@ func (x *SlotUsage) String() string {
 func (*SlotUsage) ProtoMessage() {}
 
 func (x *SlotUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_balancing_balancing_proto_msgTypes[1]
+	mi := &file_internal_control_balancing_balancing_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +186,7 @@ func (x *SlotUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotUsage.ProtoReflect.Descriptor instead.
 func (*SlotUsage) Descriptor() ([]byte, []int) {
-	return file_internal_control_balancing_balancing_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_balancing_balancing_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SlotUsage) GetSlot() uint32 {
@@ -158,7 +220,7 @@ type RegionBytes struct {
 
 func (x *RegionBytes) Reset() {
 	*x = RegionBytes{}
-	mi := &file_internal_control_balancing_balancing_proto_msgTypes[2]
+	mi := &file_internal_control_balancing_balancing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +232,7 @@ func (x *RegionBytes) String() string {
 func (*RegionBytes) ProtoMessage() {}
 
 func (x *RegionBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_balancing_balancing_proto_msgTypes[2]
+	mi := &file_internal_control_balancing_balancing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +245,7 @@ func (x *RegionBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionBytes.ProtoReflect.Descriptor instead.
 func (*RegionBytes) Descriptor() ([]byte, []int) {
-	return file_internal_control_balancing_balancing_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_balancing_balancing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RegionBytes) GetRegion() string {
@@ -204,12 +266,17 @@ var File_internal_control_balancing_balancing_proto protoreflect.FileDescriptor
 
 const file_internal_control_balancing_balancing_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/balancing/balancing.proto\x12\x0fsunkv.balancing\"\xa0\x01\n" +
+	"*internal/control/balancing/balancing.proto\x12\x0fsunkv.balancing\"\xe2\x01\n" +
 	"\x06Report\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x120\n" +
 	"\x05slots\x18\x02 \x03(\v2\x1a.sunkv.balancing.SlotUsageR\x05slots\x12=\n" +
 	"\vvoter_bytes\x18\x03 \x03(\v2\x1c.sunkv.balancing.RegionBytesR\n" +
-	"voterBytes\"I\n" +
+	"voterBytes\x12@\n" +
+	"\frestrictions\x18\x04 \x03(\v2\x1c.sunkv.balancing.RestrictionR\frestrictions\"U\n" +
+	"\vRestriction\x12'\n" +
+	"\x0fallowed_regions\x18\x01 \x03(\tR\x0eallowedRegions\x12\x1d\n" +
+	"\n" +
+	"shard_name\x18\x02 \x01(\fR\tshardName\"I\n" +
 	"\tSlotUsage\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +
@@ -230,20 +297,22 @@ func file_internal_control_balancing_balancing_proto_rawDescGZIP() []byte {
 	return file_internal_control_balancing_balancing_proto_rawDescData
 }
 
-var file_internal_control_balancing_balancing_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_control_balancing_balancing_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_control_balancing_balancing_proto_goTypes = []any{
 	(*Report)(nil),      // 0: sunkv.balancing.Report
-	(*SlotUsage)(nil),   // 1: sunkv.balancing.SlotUsage
-	(*RegionBytes)(nil), // 2: sunkv.balancing.RegionBytes
+	(*Restriction)(nil), // 1: sunkv.balancing.Restriction
+	(*SlotUsage)(nil),   // 2: sunkv.balancing.SlotUsage
+	(*RegionBytes)(nil), // 3: sunkv.balancing.RegionBytes
 }
 var file_internal_control_balancing_balancing_proto_depIdxs = []int32{
-	1, // 0: sunkv.balancing.Report.slots:type_name -> sunkv.balancing.SlotUsage
-	2, // 1: sunkv.balancing.Report.voter_bytes:type_name -> sunkv.balancing.RegionBytes
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: sunkv.balancing.Report.slots:type_name -> sunkv.balancing.SlotUsage
+	3, // 1: sunkv.balancing.Report.voter_bytes:type_name -> sunkv.balancing.RegionBytes
+	1, // 2: sunkv.balancing.Report.restrictions:type_name -> sunkv.balancing.Restriction
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_balancing_balancing_proto_init() }
@@ -257,7 +326,7 @@ func file_internal_control_balancing_balancing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_balancing_balancing_proto_rawDesc), len(file_internal_control_balancing_balancing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

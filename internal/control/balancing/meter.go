@@ -3,6 +3,7 @@ package balancing
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"sunkv/internal/platform/diskspace"
@@ -20,6 +21,8 @@ const (
 	// scanIntervalPerReplica keeps the scans of the replicas below about 1% of the event loop's time.
 	scanIntervalPerReplica = time.Millisecond
 	maxWaitingReplyCount   = 16
+	// maxRestrictionCount bounds the size of a report. Nine regions have 466 possible restrictions.
+	maxRestrictionCount = 512
 	// usableHeadroomShare leaves space for the growth of the reserve with the data.
 	usableHeadroomShare = 0.94
 	// maxCapacityBytes is the capacity of a disk that is not measured.
@@ -34,9 +37,10 @@ type meter struct {
 	counts, loads map[uint16]int64
 	windowStart   mono.Time
 
-	// slotBytes and voterBytes are the results of the last scan, which began when the replicas had scannedBytes.
+	// slotBytes, voterBytes and restrictions are the results of the last scan, which began when the replicas had scannedBytes.
 	slotBytes      map[uint16]int64
 	voterBytes     map[string]int64
+	restrictions   map[string]*Restriction
 	scannedBytes   uint64
 	hasShardChange bool
 	nextScanTime   mono.Time
@@ -79,11 +83,25 @@ func findRegionMember(config *shard.Config, region string) (found *shard.Member)
 	return found
 }
 
+func (m *meter) recordRestriction(config *shard.Config) {
+	allowedRegions := config.GetSettings().GetAllowedRegions()
+	if len(allowedRegions) == 0 || len(m.restrictions) >= maxRestrictionCount {
+		return
+	}
+	if _, isInService := m.config.Host.Status(config.ShardID()); isInService && config.Phase() != shard.Phase_PHASE_DROPPED {
+		if key := strings.Join(allowedRegions, ","); m.restrictions[key] == nil {
+			m.restrictions[key] = &Restriction{AllowedRegions: allowedRegions, ShardName: config.Name}
+		}
+	}
+}
+
 func (m *meter) scanReplicas() {
 	host, self, replicaCount := m.config.Host, m.config.Membership.Self(), 0
 	m.slotBytes, m.voterBytes, m.scannedBytes, m.hasShardChange = make(map[uint16]int64), make(map[string]int64), host.ReplicaBytes(), false
+	m.restrictions = make(map[string]*Restriction)
 	host.ScanReplicas(func(config *shard.Config) bool {
 		replicaCount++
+		m.recordRestriction(config)
 		status, _ := host.Status(config.ShardID())
 		if status.UserBytes == 0 || findRegionMember(config, self.Region).Node() != self.ID || topology.IsSystemShard(string(config.Name)) {
 			return true
@@ -122,6 +140,9 @@ func (m *meter) encodeReport() []byte {
 	}
 	for _, region := range slices.Sorted(maps.Keys(m.voterBytes)) {
 		report.VoterBytes = append(report.VoterBytes, &RegionBytes{Region: region, Bytes: m.voterBytes[region]})
+	}
+	for _, key := range slices.Sorted(maps.Keys(m.restrictions)) {
+		report.Restrictions = append(report.Restrictions, m.restrictions[key])
 	}
 	return peer.Marshal(report)
 }

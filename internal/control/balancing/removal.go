@@ -8,9 +8,11 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/shard"
 )
 
-// RemoveNodes starts to drain the nodes with these names, or none of them if the other nodes lack the space for their data.
+// RemoveNodes starts to drain the nodes with these names, or none of them if the other nodes lack the space for their data,
+// or a restricted shard would have too few regions.
 // A node leaves once it holds no replica, unless it is declared lost first. A node that is already lost leaves at once.
 func (s *Service) RemoveNodes(names []string, done func(error)) {
 	submitRemoval := func(moves []move) {
@@ -35,6 +37,10 @@ func (s *Service) RemoveNodes(names []string, done func(error)) {
 		}
 	}
 	s.collectReports(members, func(reports reportSet) {
+		if err := checkRestrictions(layout, closing, reports); err != nil {
+			done(fmt.Errorf("%w: %w", clusterstate.ErrInvalid, err))
+			return
+		}
 		var moves []move
 		err := checkOtherRegions(layout, closing, names, reports)
 		for _, name := range shrinking {
@@ -82,6 +88,27 @@ func planRemoval(layout *clusterstate.Layout, model *regionModel, leavingNames [
 		model.freeSpace(node)
 		if len(node.slots) > 0 {
 			return fmt.Errorf("%s of node %q do not fit on the remaining nodes of region %q that answer", humanize.Bytes(uint64(node.bytes)), member.Name, member.Region)
+		}
+	}
+	return nil
+}
+
+// checkRestrictions fails if a shard with a replica in a closing region would keep too few allowed regions for its voters.
+// Its voter could then never leave.
+func checkRestrictions(layout *clusterstate.Layout, closing []string, reports reportSet) error {
+	isUnusable := func(name string) bool {
+		region := layout.Regions[name]
+		return region == nil || slices.Contains(closing, name) || !slices.ContainsFunc(region.Working, clusterstate.IsActive)
+	}
+	for _, name := range closing {
+		for _, member := range layout.Regions[name].Working {
+			for _, restriction := range reports[member.NodeID()].GetRestrictions() {
+				remaining := slices.DeleteFunc(slices.Clone(restriction.AllowedRegions), isUnusable)
+				if len(remaining) < shard.VoterCount && slices.Contains(restriction.AllowedRegions, name) {
+					return fmt.Errorf("shard %.200q has the allowed regions %q, of which only %q would have nodes, and needs %d: "+
+						"first allow another region with sunkv shard restrict, for each such shard", restriction.ShardName, restriction.AllowedRegions, remaining, shard.VoterCount)
+				}
+			}
 		}
 	}
 	return nil

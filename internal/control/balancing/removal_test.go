@@ -1,6 +1,7 @@
 package balancing_test
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/placement/controller"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -130,4 +132,25 @@ func TestVoterSwapsRefuseNoRemovalOfARegion(t *testing.T) {
 	if err := f.removeNodes("singapore-1"); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestRemovalOfARegionThatARestrictedShardNeedsIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, options{nodeCounts: []int{2, 1, 1, 1}, diskBytes: 1 << 40})
+	id := f.CreateShard(f.Node("singapore"), "s")
+	restrictShard := func(regions ...string) {
+		t.Helper()
+		f.Change(id, func(leader *node, config *shard.Config) error {
+			settings := cmp.Or(config.Settings.CloneVT(), &shard.Settings{})
+			settings.AllowedRegions = slices.Sorted(slices.Values(regions))
+			return leader.Host.UpdateSettings(id, settings)
+		})
+		f.RunFor(30 * time.Second)
+	}
+	restrictShard("tokyo", "singapore", "mumbai")
+	f.requireRefusedRemoval(`shard "s" has the allowed regions ["mumbai" "singapore" "tokyo"], of which only ["mumbai" "singapore"]`, "tokyo-1", "tokyo-2")
+	f.requireRemoval("tokyo-2")
+	f.requireRefusedRemoval("sunkv shard restrict", "tokyo-1")
+	restrictShard("tokyo", "singapore", "mumbai", "frankfurt")
+	f.requireRemoval("tokyo-1")
 }
