@@ -82,16 +82,38 @@ func (o *Operator) Restrict(request adminapi.Residency) error {
 	if _, err = o.commands.Run(request.Name, command); err != nil {
 		return err
 	}
-	names, err := o.listDetachedNames(request.Name)
-	for index := 0; index < len(names) && err == nil; index++ {
-		// The restore of a reserved name takes the regions from its base name.
-		_, err = o.commands.Run(names[index], command)
-		err = ignoreReservation(err)
-	}
-	if err != nil {
+	if err := o.restrictDetachedShards(request.Name, regions); err != nil {
 		return fmt.Errorf("shard %q is restricted, but not every archive of its replacements: %w", request.Name, err)
 	}
 	return nil
+}
+
+// Recover is recovery.Operator.Recover. Like Restrict, it gives the regions of request to the detached shards too.
+func (o *Operator) Recover(request adminapi.Recover) (adminapi.Restored, error) {
+	result, err := o.recoveryOperator.Recover(request)
+	if err != nil || request.Regions == nil || result.IsReserved {
+		return result, err
+	}
+	regions, err := operation.NormalizeRegions(o.service.config.Topology, request.Regions)
+	if err == nil {
+		err = o.restrictDetachedShards(request.Name, regions)
+	}
+	if err != nil {
+		return result, operation.NewError(operation.ErrConflict, "shard %q is recovered and serves, but an archive of its replacements keeps its former regions: %v. "+
+			"Recover each archive that has no quorum with the same --regions, and then run sunkv shard restrict", request.Name, err)
+	}
+	return result, nil
+}
+
+// restrictDetachedShards gives regions, which are the new allowed regions of the shard baseName, to its detached shards.
+func (o *Operator) restrictDetachedShards(baseName string, regions []string) error {
+	names, err := o.listDetachedNames(baseName)
+	for index := 0; index < len(names) && err == nil; index++ {
+		// The restore of a reserved name takes the regions from its base name.
+		_, err = o.commands.Run(names[index], &leadercommand.Command{Action: leadercommand.Command_ACTION_SET_REGIONS, AllowedRegions: regions})
+		err = ignoreReservation(err)
+	}
+	return err
 }
 
 // List returns a page of the shards, possibly empty. The zero cursor is the start.
