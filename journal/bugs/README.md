@@ -21,7 +21,6 @@
 | commands | [A failover loses a non-blocking pop of go-redis or Jedis](commands/resending_libraries_lose_unresolved_pops.md) | partly fixed |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
-| operations | [The most peers of a node depended on random node ids and on short pauses](operations/peer_count_depends_on_node_ids.md) | partly fixed |
 | operations | [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md) | partly fixed |
 | overload | [A block of a bulk load is refused for over 10 s](overload/bulk_load_starves_single_blocks.md) | partly fixed |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
@@ -499,6 +498,7 @@
 - [With one cut link, backup and drop failed for shards that the same node served](operations/operator_commands_fail_on_one_cut_link.md)
 - [Canceling one node's removal blocked the removal of its region's other nodes](operations/partial_cancel_blocks_removal.md)
 - [A paused node was reserved without a check](operations/paused_node_gets_reservation.md)
+- [The most peers of a node depended on random node ids and on short pauses](operations/peer_count_depends_on_node_ids.md)
 - [Reads before a write in a pipeline counted as writes](operations/pipelined_reads_count_as_writes.md)
 - [A stopping leader made no handoff to followers with slow disks](operations/planned_stop_skips_handoff_to_slow_disks.md)
 - [The probes allowed the stop of the last serving voter](operations/probes_allow_stop_of_last_serving_voter.md)

@@ -79,20 +79,20 @@ func (m *Monitor) sendHeldResponse(state *peerState, now mono.Time) {
 }
 
 // sendReply answers a heartbeat whose role invites that with one of its own. Replies overlap the rounds by one interval when
-// pairing begins or ends, so that neither heartbeats nor responses are ever further apart than without it.
+// pairing begins or ends, so that no heartbeats, responses or messages of OnReply are ever further apart than without it.
 func (m *Monitor) sendReply(state *peerState, role Role, now mono.Time) {
 	hadReplied := state.hasReplied
 	state.hasReplied, state.skipUntil = role == Role_ROLE_INVITATION && now >= m.idleAt && state.isNeeded(now), 0
-	if !state.hasReplied {
-		if hadReplied {
-			m.sendHeartbeat(state, Role_ROLE_UNPAIRED)
-		}
+	if !state.hasReplied && !hadReplied {
 		return
 	}
-	if hadReplied {
-		state.skipUntil = now.Add(HeartbeatInterval)
+	replyRole := Role_ROLE_UNPAIRED
+	if state.hasReplied {
+		if replyRole = Role_ROLE_REPLY; hadReplied {
+			state.skipUntil = now.Add(HeartbeatInterval)
+		}
 	}
-	m.sendHeartbeat(state, Role_ROLE_REPLY)
+	m.sendHeartbeat(state, replyRole)
 	if m.replyHandler != nil {
 		m.replyHandler(state.id)
 	}
