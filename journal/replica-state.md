@@ -40,6 +40,7 @@ Each move left about 1,000 simulator fingerprints equal, except that the first t
 Removing the hold for unread notices fails none of the lifecycle's tests of accepted losses, including the one that was written for it. The later drop check
 probably covers that schedule. The hold stays, because nothing shows that the drop check covers every schedule.
 Its test and its mutant therefore check the rule itself: no replica is created while a notice is unread.
+`TestLeaderCreatesNoReplicaBeforeItsNoticesAreReadAfterAcceptedLoss` has a real drop, and a leader's message, which the drop check does not cover. It fails without the hold.
 
 After the changes of behavior here and in the [ledger](flow-control.md#the-ledger), 20,000 fresh seeds gave no wrong answer. Two missed the 5 s bound, 35012324 and 35015440, and both miss it without those changes too.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -79,4 +80,32 @@ func TestUnreadNoticeHoldsCreationAfterAcceptedLoss(t *testing.T) {
 	if !createsReplica(3, f.Node("virginia")) {
 		t.Error("the unread notice held a shard without a waived voter")
 	}
+}
+
+// The drop check does not cover a leader's messages, which also create replicas.
+func TestLeaderCreatesNoReplicaBeforeItsNoticesAreReadAfterAcceptedLoss(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	waived, learner := f.Node("tokyo"), f.Node("virginia")
+	id := f.CreateShard(waived, "s")
+	f.CreateShard(waived, "dropped")
+	f.CutPower(f.Nodes...)
+	f.Restart(slices.DeleteFunc(slices.Clone(f.Nodes), func(node *virtualcluster.Node) bool { return node == waived })...)
+	f.acceptLoss("tokyo-1")
+	f.RunFor(10 * time.Second)
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.From != learner.ID() || !bytes.Contains(packet.Payload, []byte("~notice/"))
+	})
+	// The command would wait until the learner's node has read the notice.
+	deadline := f.Now() + 5*time.Second
+	_, err := f.newInterruptedOperator("oregon", func() bool { return f.Now() >= deadline }).Drop(adminapi.Drop{Name: "dropped"})
+	f.requireError(err, errInterrupted, "")
+	f.StartChange(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.AddLearner(id, learner.Self)
+	})
+	isCreated := func() bool { return learner.Host.HasStarted(id) }
+	if f.RunUntil(5*time.Second, isCreated) {
+		t.Fatal("the leader's message created a replica before the notice was read")
+	}
+	f.SetFilter(nil)
+	f.WaitUntil("the learner is created", waitTimeout, isCreated)
 }
