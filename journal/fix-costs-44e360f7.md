@@ -102,3 +102,9 @@ The method of the first section, without cgo or warm-up runs, and with `valkey-b
 
 Every median is lower, and those of the script and `LPOP` are below the range of `44e360f7`. All ranges overlap, and one commit's runs differ by up to 19%, so three runs do not establish the size of the cost.
 `valkey-benchmark` reported no error. In every run the script's counters added up to 120,000, and the list had 120,000 elements after the pushes and none after the pops. Other replies were not checked.
+
+## Returning to a retained copy
+
+A shard of 300 MB returned to a region that had kept its copy, after 1% was appended. Until the move had ended, all nodes together read under 1 MB from files and sockets at `44e360f7`, and 321 MB at `49fccf11` (one run each).
+The receiver now [scans its copy before it serves](bugs/checksums/replica_serves_undetected_damage.md), which `44e360f7` did a minute later. That misses the earlier limit of 30 MB for this case.
+A scan at the time of retention would meet the limit, but would serve damage that arises in the hours until the return.
