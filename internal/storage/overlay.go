@@ -14,7 +14,7 @@ type overlayWrite struct {
 	isDeletion bool
 }
 
-// Overlay is a RecordBatch over any Reader, such as a Snapshot. Its writes stay in memory, and are never committed.
+// Overlay is a RecordBatch over any Reader, such as a Snapshot. Its writes stay in memory.
 type Overlay struct {
 	base   Reader
 	writes *btree.BTreeG[overlayWrite]
@@ -44,6 +44,18 @@ func (o *Overlay) RevertWrites(keptCount int) {
 	for _, write := range kept {
 		o.addWrite(write)
 	}
+}
+
+// CopyWrites adds the last write of each key to writer.
+func (o *Overlay) CopyWrites(writer Writer) {
+	o.writes.Ascend(func(write overlayWrite) bool {
+		if write.isDeletion {
+			writer.Delete(write.key)
+		} else {
+			writer.Put(write.key, write.value)
+		}
+		return true
+	})
 }
 
 // Put implements Writer.

@@ -36,6 +36,7 @@ func (h *Host) stepGroup(g *group, from topology.NodeID, message *replica.Messag
 	case message.TermEpoch == 0 || !g.IsSuspect(message.TermEpoch):
 		g.Step(from, message)
 	case message.Kind.IsFromLeader() && g.NeedsMatch(message.Term):
+		g.unmatchedTerm = message.Term
 		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_SUSPECT, Index: g.CommitIndex(), LogTerm: g.CommitTerm()})
 	case message.Kind == replica.Kind_KIND_VERDICT && message.Reject:
 		h.config.Detector.Abandon(fmt.Errorf("the voter of shard %q has applied entries whose loss an operator has accepted", g.name))

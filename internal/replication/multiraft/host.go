@@ -98,6 +98,10 @@ type group struct {
 	// These report which of the host's queues hold the group.
 	isDirty, isInBackground, isChanged, isInCampaignQueue bool
 	disposal                                              disposal
+	// unmatchedTerm is that of the last leader which this replica has asked to match its last committed entry, or 0.
+	unmatchedTerm uint64
+	// replay is nil until the group is about to be archived with unapplied entries.
+	replay *logReplay
 	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.
 	hasMaintenanceBacklog bool
 	backlogGrowth         backlogGrowth

@@ -237,11 +237,22 @@ func (h *Host) finishInstall(g *group) {
 
 // destroyGroup deletes a removed replica, and hands its records to the Copier.
 func (h *Host) destroyGroup(g *group) {
-	job := logJob{group: g, extraWrites: []func(storage.Batch){g.PrepareDestroy()}}
+	if g.isDivergedLearner() {
+		g.disposal = archiveRecords
+	}
+	if h.awaitsLogReplay(g) {
+		return
+	}
+	job, archivedState := logJob{group: g}, g.State()
+	if replay := g.replay; replay != nil && replay.state != nil {
+		// PrepareDestroy deletes the applied state that these writes include.
+		job.extraWrites, archivedState = append(job.extraWrites, func(batch storage.Batch) { replay.writes.CopyWrites(batch) }), replay.state
+	}
+	job.extraWrites = append(job.extraWrites, g.PrepareDestroy())
 	if g.IsInitialized() {
 		isQuarantined, isUncompared := g.State().Config.IsQuarantined(g.ID()), g.BuildTombstone().Config.IsUncompared(g.ID())
 		if isQuarantined || g.disposal == archiveRecords || isUncompared {
-			job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(g.State(), isUncompared && !isQuarantined))
+			job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(archivedState, isUncompared && !isQuarantined))
 		}
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(h.findRetainedState(g)))
 	}

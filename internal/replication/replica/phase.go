@@ -66,8 +66,7 @@ func enterPhase(state *shard.State, settings *shard.Settings) bool {
 var ErrUnknownEntry = errors.New("the log entry needs a newer sunkv binary")
 
 // ReplayLog applies the stored log entries after state to batch, committed or not, and returns the resulting state.
-// It serves a shard without a quorum, whose survivor cannot learn which entries were acknowledged. The caller reads
-// the records through batch, and never commits it.
+// It serves a replica that cannot learn which entries were acknowledged. The caller commits batch only as it destroys that replica.
 func ReplayLog(reader storage.EntryReader, state *shard.State, batch storage.RecordBatch, machine kv.StateMachine, maxVersion version.Number) (*shard.State, error) {
 	id, start := state.Config.ShardID(), &raftlog.Position{Index: state.Index, Term: state.Term}
 	log, err := raftlog.LoadLog(reader, id, start, state.Index)

@@ -27,7 +27,6 @@ A node that keeps its id after the waivers now archives nothing (`TestRemovedNod
 **Open.** A quorum that keeps running behind a partition gets no waiver, and cannot tell that partition from any other. Stopping it
 [was tried](../recovery/unreachable_voters_outlive_recovery.md), and stops shards in ordinary partitions. Running nodes that never heard the issuer serve until their scan finds the other group, within 3 s of reaching it in the test.
 The scan misses a group that has no replica on a current or earlier owner of its slot, nor on one of the last 16 issuers that answer.
-The archive lacks entries that the orphan had not applied, and a diverged learner is removed without one.
 
 **Tests.** `TestUnnamedNodesFormNoSecondGroup`, `TestNodesThatNeverHeardIssuerFormNoSecondGroup` and `TestOrphanWithLostWritesIsArchived`. `TestPartitionedNodesFormNoSecondGroup` shows the open part.
 
@@ -44,4 +43,7 @@ The successor of an unnamed node now clears nothing, so such a shard waits for `
 
 - The scan asked only the slot's owners, so a group on other nodes stayed beside the old one for good. It now also asks the issuers of the waivers, at which such a group begins.
   `TestForkCheckFindsGroupOutsideSlotOwners` read the lost value before. Asking all members was rejected: 960 nodes with 6,000 moved replicas each would send 5.8 million queries each (calculated).
-- Untried: an archive could include the orphan's unapplied log entries, and a diverged learner could be archived like an orphan.
+- An orphan's archive lacked the entries that it had not applied, which a power loss makes of its last acknowledged writes, and a diverged learner was removed without an archive.
+  The orphan's log is now replayed first, as in a salvage, and written in the same batch as the archive's record. A learner is archived if it is removed while a leader of a later term epoch has not matched it.
+  `TestArchiveOfOrphanHasItsUnappliedEntries` and `TestDivergedLearnerIsArchived` failed before, and `TestMatchedLearnerIsRemovedWithoutArchive` checks the other case.
+  Each such learner's archive takes disk space, and blocks its node's removal, until `shard delete-archive`. A learner whose last committed entry the leader's log no longer has cannot be compared, and copies the new history without an archive.
