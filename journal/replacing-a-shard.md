@@ -34,7 +34,7 @@ Both names hash to the slot of the base name. All three records are therefore in
 
 ## Left as it is
 
-A replica that has missed a rename, and then starts after an accepted loss, is fenced with its whole shard, which then needs `shard recover`. The lost entries
+A replica that has missed a rename, and then starts after an accepted loss, is fenced with its whole shard [unless another voter has the rename](bugs/recovery/missed_rename_fences_shard.md). The lost entries
 may include the rename, and the old shard would otherwise serve under its former name.
 
 ## Measurements

@@ -117,8 +117,7 @@ func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Confi
 		case next != nil:
 			putRecord(done)
 		case mayServe && recordedID != evidence.ShardID():
-			// Even if the shard was only renamed, the accepted loss may include that entry.
-			s.retireSuperseded(evidence.ShardID(), done)
+			s.retireUnlessRenameSurvives(evidence, done)
 		case isInService && recordedID != evidence.ShardID():
 			s.retireUnlessRenamed(name, evidence.ShardID(), done)
 		case isInService && len(record.Value) == 0:

@@ -121,7 +121,7 @@ func (s *Service) checkForLaterShard(config *shard.Config, done func(error)) {
 		if slices.ContainsFunc(result.ReplicaInfos, func(other inventory.Answer) bool {
 			return other.ShardId != config.Id && !other.IsRetired && other.Config.GetIncarnation() > config.Incarnation
 		}) {
-			s.retireSuperseded(config.ShardID(), done)
+			s.retireUnlessRenameSurvives(config, done)
 		} else if len(s.findSilentQuorum(string(config.Name), result)) > 0 {
 			s.checkReconciledRecord(config, done)
 		} else {

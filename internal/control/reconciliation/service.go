@@ -26,6 +26,7 @@ type Host interface {
 	HasRecentQueue(node topology.NodeID) bool
 	ComputeLoggedSettings(id shard.ID) *shard.Settings
 	QueryMembership(id shard.ID, node topology.NodeID, replicaID uint64)
+	RequireLogForElection(id shard.ID, term, index uint64) bool
 	Fence(id shard.ID)
 	Purge(id shard.ID)
 	PurgeOrphan(id shard.ID, termEpoch uint32)

@@ -100,6 +100,8 @@ type group struct {
 	disposal                                              disposal
 	// unmatchedTerm is that of the last leader which this replica has asked to match its last committed entry, or 0.
 	unmatchedTerm uint64
+	// minElectableEntry is the argument of RequireLogForElection, or zero.
+	minElectableEntry replica.EntryID
 	// replay is nil until the group is about to be archived with unapplied entries.
 	replay *logReplay
 	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.

@@ -189,11 +189,27 @@ func (h *Host) serveLogQuery(message peer.Message, reply func([]byte)) {
 	reply(peer.Marshal(&batch))
 }
 
+// RequireLogForElection makes the replica of id send and answer no vote request for a log that is less up to date than one
+// that ends at term and index. That lasts until a restart. It reports whether an initialized replica of id exists.
+func (h *Host) RequireLogForElection(id shard.ID, term, index uint64) bool {
+	g := h.groups[id]
+	if g == nil || !g.IsInitialized() {
+		return false
+	}
+	if required := (replica.EntryID{Term: term, Index: index}); g.minElectableEntry.Precedes(required) {
+		g.minElectableEntry = required
+	}
+	return true
+}
+
 // admitVoteRequest reports whether message, from a replica on the node candidate, may be sent or stepped. If it requests
 // a vote for a log that is behind a learner's, the candidate is made to fetch that learner's entries instead.
 func (h *Host) admitVoteRequest(g *group, candidate topology.NodeID, message *replica.Message) bool {
 	if !message.Kind.IsVoteRequest() {
 		return true
+	}
+	if message.EntryID().Precedes(g.minElectableEntry) {
+		return false
 	}
 	lastEntries := h.learnerLogs.lastEntries[g.id]
 	learners := slices.DeleteFunc(slices.Sorted(maps.Keys(lastEntries)), func(learner topology.NodeID) bool {
