@@ -44,7 +44,7 @@ func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
 		}
 		return false
 	})
-	growth.AddsData, growth.IsPop = growth.AddsData || replyBytes > 0, IsPop(payload)
+	growth.AddsData, growth.IsPop = growth.AddsData || replyBytes > 0, Machine{}.IsPop(payload)
 	if !repeatsMembers && growth.AmplifiedBytes == storeCount*maxWorkBytes {
 		growth.ShardSizeFactor = storeCount*storeSizeFactor + readCount*replySizeFactor
 	}

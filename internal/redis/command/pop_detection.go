@@ -33,6 +33,16 @@ const maxCommandNameBytes = 24
 // maxLockScriptBytes limits the sources that comparesEveryRead examines.
 const maxLockScriptBytes = 16 << 10
 
+// The search of uncached sources takes up to 0.1 s per MiB. These limit it for one payload, which otherwise counts as a pop.
+const (
+	// maxConnectionSearchBytes fits the largest script.
+	maxConnectionSearchBytes = 1 << 20
+	// maxReplicaSearchBytes applies on the event loop and the apply worker, where a needless pop only takes a share of their windows.
+	maxReplicaSearchBytes = 64 << 10
+	// minSearchChargeBytes covers the regular expressions that a short source needs.
+	minSearchChargeBytes = 512
+)
+
 // traitsByOpcode lists the exceptions to the rules of deriveTraits.
 var traitsByOpcode = indexRemovalTraits(map[removalTraits][]string{
 	traitPop:        {"getset", "lmove", "rpoplpush", "blmove", "brpoplpush", "xreadgroup"},
@@ -86,24 +96,26 @@ func indexRemovalTraits(exceptions map[removalTraits][]string) (byOpcode [256]re
 
 // IsPop reports whether the reply to payload, a write, can be the only copy of data that it removes. That holds for the commands
 // with traitPop, and for a block or a script that has one of them, or both reads and removes. A block with ONCE stores its reply.
-func IsPop(payload []byte) bool {
+func IsPop(payload []byte) bool { return isPopWithinLimit(payload, maxConnectionSearchBytes) }
+
+func isPopWithinLimit(payload []byte, remainingBytes int) bool {
 	var traits removalTraits
 	switch {
 	case len(payload) == 0:
 	case payload[0]&payloadKindMask == payloadSingle:
-		traits = findCommandTraits(payload[1:])
+		traits = findCommandTraits(payload[1:], &remainingBytes)
 	case payload[0]&payloadKindMask == payloadBlock && !HasToken(payload):
-		for input := (decoder{data: payload[1:]}); input.hasMore(); {
-			traits |= findCommandTraits(input.readChunk())
+		for input := (decoder{data: payload[1:]}); traits&traitPop == 0 && input.hasMore(); {
+			traits |= findCommandTraits(input.readChunk(), &remainingBytes)
 		}
 	}
 	return traits&traitPop != 0 || traits&traitRemoval != 0 && traits&readTraits != 0
 }
 
 // IsPop implements kv.PopDetector.
-func (Machine) IsPop(payload []byte) bool { return IsPop(payload) }
+func (Machine) IsPop(payload []byte) bool { return isPopWithinLimit(payload, maxReplicaSearchBytes) }
 
-func findCommandTraits(encoded []byte) removalTraits {
+func findCommandTraits(encoded []byte, remainingBytes *int) removalTraits {
 	if len(encoded) == 0 {
 		return 0
 	}
@@ -119,7 +131,7 @@ func findCommandTraits(encoded []byte) removalTraits {
 		}
 	case opcode == opcodeEval || opcode == opcodeEvalReadOnly:
 		envelope := decodeScriptEnvelope(arguments.readChunk())
-		traits := findScriptTraits(envelope.code)
+		traits := findScriptTraits(envelope.code, remainingBytes)
 		// The flag is also set for a script that can call any command, whose arguments may then name it.
 		for mayCallAny := envelope.flags&scriptMayPublish != 0; (mayCallAny || traits&traitSet != 0) && arguments.hasMore(); {
 			if argument := arguments.readChunk(); traits&traitSet != 0 && spec.IsKeyword(argument, "get") {
@@ -160,13 +172,18 @@ func findNameTraits(name []byte) (traits removalTraits) {
 	return traits
 }
 
-// findScriptTraits returns the traits of all commands whose names are string literals in code.
-func findScriptTraits(code []byte) removalTraits {
+// findScriptTraits returns the traits of all commands whose names are string literals in code. It subtracts an uncached
+// source from remainingBytes, and returns traitPop if that is too long.
+func findScriptTraits(code []byte, remainingBytes *int) removalTraits {
 	traits, found := scriptTraits.Get(code)
 	if found || len(code) == 0 {
 		return traits
 	}
-	source, _ := decodeSource(code) // Malformed code runs nothing.
+	source, _ := decodeSource(code, *remainingBytes+1) // Malformed code runs nothing.
+	if len(source) > *remainingBytes {
+		return traitPop
+	}
+	*remainingBytes -= max(len(source), min(minSearchChargeBytes, *remainingBytes))
 	stringReadCount := 0
 	for literal := range bytes.FieldsFuncSeq(source, func(character rune) bool { return strings.ContainsRune(`'"[]`, character) }) {
 		literalTraits := findNameTraits(literal)

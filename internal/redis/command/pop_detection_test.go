@@ -2,6 +2,9 @@ package command
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -78,6 +81,42 @@ func TestEveryPopAndRemovalOfTheTableIsListed(t *testing.T) {
 		}
 		if actual := strings.Join(names, " "); actual != expected {
 			t.Errorf("the commands with trait %d are %q, expected %q", trait, actual, expected)
+		}
+	}
+}
+
+func TestPopDetectionSearchesBoundedSourceBytes(t *testing.T) {
+	for name, test := range map[string]struct {
+		isPop                      func([]byte) bool
+		sourceBytes, searchedCount int
+	}{
+		"connection":             {IsPop, 400 << 10, 2},
+		"replica":                {Machine{}.IsPop, 30 << 10, 2},
+		"replica, short sources": {Machine{}.IsPop, 0, 128},
+	} {
+		var block Transaction
+		var codes [][]byte
+		for range test.searchedCount + 2 {
+			// The number keeps the source out of the process's cache.
+			source := fmt.Sprintf("return redis.call('incr', KEYS[1]) --%d %s", rand.Uint64(), strings.Repeat("x", test.sourceBytes))
+			words := [][]byte{[]byte("EVAL"), []byte(source), []byte("1"), []byte("a")}
+			commandSpec, err := NewScriptRegistry().Resolve(ScriptContext{}, FindSpec(words[0]), words, nil)
+			if err == nil {
+				err = block.AddCommand(commandSpec, words)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			codes = append(codes, decodeScriptEnvelope(words[1]).code)
+		}
+		payload := block.Finish(resp.RESP2).Payload
+		isPop := test.isPop(payload)
+		searchedCount := slices.IndexFunc(codes, func(code []byte) bool { _, isCached := scriptTraits.Get(code); return !isCached })
+		if !isPop || searchedCount != test.searchedCount {
+			t.Errorf("%s: IsPop is %t, and the first unsearched source has index %d, expected true and %d", name, isPop, searchedCount, test.searchedCount)
+		}
+		if test.isPop(payload) {
+			t.Errorf("%s: the block is still a pop after all sources were searched", name)
 		}
 	}
 }

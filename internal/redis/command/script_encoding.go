@@ -5,8 +5,6 @@ import (
 	"compress/flate"
 	"encoding/binary"
 	"io"
-
-	"sunkv/internal/redis/spec"
 )
 
 // scriptFlags describe a script in a payload. The state machine enforces each permission, so it does not rely on the analysis.
@@ -82,10 +80,10 @@ func encodeSource(source []byte) (code []byte) {
 	return output.Bytes()
 }
 
-// decodeSource takes code that is not empty.
-func decodeSource(code []byte) ([]byte, error) {
+// decodeSource takes code that is not empty, and inflates at most maxBytes.
+func decodeSource(code []byte, maxBytes int) ([]byte, error) {
 	if code[0] != codeDeflated {
 		return code[1:], nil
 	}
-	return io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(code[1:])), spec.MaxRequestBytes))
+	return io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(code[1:])), int64(maxBytes)))
 }

@@ -32,7 +32,7 @@ func loadProgram(code []byte, entryVersion version.Number, mayWait bool) (progra
 	if program, found := programs.Get(code); found {
 		return program, nil
 	}
-	source, err := decodeSource(code)
+	source, err := decodeSource(code, spec.MaxRequestBytes)
 	if err != nil {
 		return nil, errMalformedPayload
 	}
