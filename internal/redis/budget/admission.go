@@ -60,6 +60,9 @@ type Reservation struct {
 	shard     *shardAdmission
 	byteCount int
 	startedAt mono.Time
+	// Turn.TransferTo sets turn and requestedAt.
+	turn        *Turn
+	requestedAt mono.Time
 }
 
 // NewAdmission returns an Admission with the initial limit.
@@ -108,6 +111,7 @@ func (a *Admission) Release(reserved Reservation, response kv.Response) {
 	if shard == nil {
 		return
 	}
+	reserved.restoreTurn(response.Err)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.adjustLimit(reserved, response)

@@ -14,7 +14,6 @@ import (
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
-	"sunkv/internal/testing/knownbug"
 )
 
 const congestedWriteDuration = 300 * time.Millisecond
@@ -75,6 +74,7 @@ func TestRepeatedWriteKeepsItsTurnForAdmission(t *testing.T) {
 }
 
 func TestWriteKeepsItsTurnAfterARefusalByItsShard(t *testing.T) {
-	err := runBulkLoad(t, 5)
-	knownbug.ExpectFailure(t, "journal/bugs/overload/bulk_load_starves_single_blocks.md", `^a write took`, func() error { return err })
+	if err := runBulkLoad(t, 5); err != nil {
+		t.Error(err)
+	}
 }

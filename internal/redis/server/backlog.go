@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"time"
 
 	"sunkv/internal/kv"
@@ -80,12 +79,11 @@ func (c *connection) admitWrite(shard string, byteCount int) (budget.Reservation
 	if timeout := c.server.computeMaxAdmissionDelay() - c.backlog.delay; !ok && !c.backlog.isRefused && timeout > 0 {
 		c.flush() // The connection's queued writes hold reservations.
 		start := c.backend.Clock.Now()
-		c.admissionRequestedAt = cmp.Or(c.admissionRequestedAt, start)
-		reserved, ok = c.backend.Admission.Reserve(shard, byteCount, c.admissionRequestedAt, timeout)
+		reserved, ok = c.backend.Admission.Reserve(shard, byteCount, c.admissionTurn.StartWait(start), timeout)
 		c.addBacklogDelay(start)
 	}
 	if ok {
-		c.admissionRequestedAt = 0
+		c.admissionTurn.TransferTo(&reserved)
 	}
 	c.backlog.isRefused = c.backlog.isRefused || !ok
 	return reserved, ok

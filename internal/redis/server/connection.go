@@ -60,10 +60,9 @@ type connection struct {
 	// submitTime is that of the last flush by submitOverdueRequests.
 	submitTime mono.Time
 	// request is reused, so that a local read allocates nothing.
-	request kv.Request
-	backlog inputBacklog
-	// admissionRequestedAt is the start of the first wait since a write was last admitted, or 0. A repeat thus keeps its turn.
-	admissionRequestedAt mono.Time
+	request       kv.Request
+	backlog       inputBacklog
+	admissionTurn budget.Turn
 	// receiptTime is when the socket last returned data, less the delay of backlog. commandCount counts the commands
 	// since the last flush.
 	receiptTime     mono.Time

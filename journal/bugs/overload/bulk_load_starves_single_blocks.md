@@ -1,6 +1,6 @@
-# A block of a bulk load is refused for over 10 s
+# A block of a bulk load was refused for over 10 s
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the chat benchmark's preload of shards of 3 GB, whose retry was then raised to 2 minutes.
 
@@ -19,6 +19,9 @@ In a run of 891 MB the store logged no write stall, and the shard never paused f
 
 **Cost.** The last row may show a lower throughput, but the machine's load varied from 57 to 95. In a flooded shard, a first attempt now waits behind all repeats.
 
-**Still open.** A write that is admitted, and then refused by its shard, waits for a second round. A round takes as long as one write of every connection, so the benchmark keeps its retry.
+**Refusals by the shard.** A write that was admitted, and then refused by its shard, at first waited for a second round. It now gets its position back.
+A write with an unknown outcome does not, because a block that always times out would otherwise hold the head of the queue.
 
-**Test.** `TestRepeatedWriteKeepsItsTurnForAdmission` failed before the fix. `TestWriteKeepsItsTurnAfterARefusalByItsShard` is expected to fail.
+**Limit.** A round takes as long as one write of every connection, since the shard applies one at a time. No order shortens that for all of them, so the benchmark keeps its retry.
+
+**Test.** `TestRepeatedWriteKeepsItsTurnForAdmission` and `TestWriteKeepsItsTurnAfterARefusalByItsShard` each failed before its fix.
