@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/control/membership/gossip"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
@@ -20,14 +21,19 @@ const (
 	UserLifetime = 30 * time.Second
 	// catalogProbeDelay is the time without a contact from which a node reads the cluster state from the catalog.
 	catalogProbeDelay = UserLifetime / 6
+	// maxPollDuration is the age from which the confirmations of an unfinished poll are requested again.
+	maxPollDuration = UserLifetime / 3
 	// versionPollInterval is how often a change of the users checks which regions have it.
 	versionPollInterval = 25 * time.Millisecond
 )
 
 type userLifetime struct {
 	// contactAt is the time of the last contact, or 0 if this boot has had none.
-	contactAt mono.Time
-	isProbing bool
+	contactAt                 mono.Time
+	isProbing, hasProbeFailed bool
+	// poll is nil unless verifyRegions has started one since the last contact.
+	poll          *gossip.VersionPoll
+	pollStartTime mono.Time
 	// hasWarned reports that the log has the present expiry.
 	hasWarned bool
 	// trustEnd is a mono.Time. It is no flag, because a command can precede the first tick after a pause.
@@ -42,7 +48,7 @@ func (l *userLifetime) start(state *clusterstate.State) {
 }
 
 func (l *userLifetime) recordContact(at mono.Time) {
-	l.contactAt = max(l.contactAt, at)
+	l.contactAt, l.poll, l.hasProbeFailed = max(l.contactAt, at), nil, false
 	l.trustEnd.Store(int64(l.contactAt.Add(UserLifetime)))
 }
 
@@ -54,7 +60,13 @@ func (s *Service) AreUsersOutdated() bool {
 func (s *Service) updateUserLifetime() {
 	l, now := &s.userLifetime, s.config.Loop.Now()
 	// After a restart or a pause, and among a few nodes that are cut off together, the health of the regions is only an assumption.
-	if len(s.layout.State.Users) == 0 || s.hearsMostRegions() && 2*s.gossip.CountRegionsWithoutLaterState() > len(s.layout.Regions) {
+	switch {
+	case len(s.layout.State.Users) == 0:
+		l.recordContact(now)
+	case !s.hearsMostRegions() || 2*s.gossip.CountRegionsWithoutLaterState() <= len(s.layout.Regions):
+	case s.gossip.MayLackReports():
+		s.verifyRegions()
+	default:
 		l.recordContact(now)
 	}
 	hadWarned := l.hasWarned
@@ -64,10 +76,22 @@ func (s *Service) updateUserLifetime() {
 	if (l.contactAt == 0 || now.Sub(l.contactAt) >= catalogProbeDelay) && !l.isProbing {
 		l.isProbing = true
 		s.config.Store.GetChanges(topology.ClusterShardName, catalog.StateKey, s.layout.State.Version, now.Add(catalogTimeout), func(record *catalog.Record, err error) {
-			if l.isProbing = false; s.adoptRecord(record, err) == nil {
+			if l.isProbing, l.hasProbeFailed = false, s.adoptRecord(record, err) != nil; !l.hasProbeFailed {
 				l.recordContact(now)
 			}
 		})
+	}
+}
+
+// verifyRegions records a contact once a poll has confirmed that half of the nodes of most regions respond. That is
+// expensive in a large cluster, so a poll starts only after a failed read of the catalog.
+func (s *Service) verifyRegions() {
+	l, now := &s.userLifetime, s.config.Loop.Now()
+	if l.hasProbeFailed && (l.poll == nil || now.Sub(l.pollStartTime) >= maxPollDuration) {
+		l.poll, l.pollStartTime, l.hasProbeFailed = s.gossip.NewLaterStatePoll(), now, false
+	}
+	if l.poll != nil && 2*l.poll.PollRegions() > len(s.layout.Regions) {
+		l.recordContact(l.pollStartTime)
 	}
 }
 
@@ -81,16 +105,16 @@ func (s *Service) hearsMostRegions() bool {
 	return !view.HasNoResponsivePeer && 2*heardCount > len(view.RegionHealth)
 }
 
-// waitForHalfOfRegions calls done once each set of most regions includes one with the State of version. A quorum of the
-// catalog does not prove that, because its voters can be in few regions, and be cut off from the other nodes there.
-func (s *Service) waitForHalfOfRegions(version uint64, deadline mono.Time, done func(error)) {
+// waitForHalfOfRegions calls done once each set of most regions includes one in which most nodes have the version of poll. A quorum
+// of the catalog does not prove that, because its voters can be in few regions, and be cut off from the other nodes there.
+func (s *Service) waitForHalfOfRegions(poll *gossip.VersionPoll, deadline mono.Time, done func(error)) {
 	regionCount := len(s.layout.Regions)
-	switch count := s.gossip.PollRegionsWithVersion(version); {
+	switch count := poll.PollRegions(); {
 	case 2*count >= regionCount:
 		done(nil)
 	case s.config.Loop.Now() >= deadline:
-		done(fmt.Errorf("the change is committed, but has reached only %d of %d regions, so the others may keep their users: repeat it at a node that reaches half of the nodes of its own region, and most nodes of half of all regions", count, regionCount))
+		done(fmt.Errorf("the change is committed, but has reached only %d of %d regions, so the others may keep their users: repeat it at a node that reaches most nodes of half of all regions", count, regionCount))
 	default:
-		s.config.Loop.NewTimer(func() { s.waitForHalfOfRegions(version, deadline, done) }).Reset(versionPollInterval)
+		s.config.Loop.NewTimer(func() { s.waitForHalfOfRegions(poll, deadline, done) }).Reset(versionPollInterval)
 	}
 }

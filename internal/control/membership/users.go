@@ -37,7 +37,7 @@ func (s *Service) UpdateUsers(edit topology.UserEdit, done func(error)) {
 		if err != nil {
 			done(err)
 		} else {
-			s.waitForHalfOfRegions(s.layout.State.UsersVersion, deadline, done)
+			s.waitForHalfOfRegions(s.gossip.NewVersionPoll(s.layout.State.UsersVersion), deadline, done)
 		}
 	})
 }

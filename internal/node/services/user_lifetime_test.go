@@ -9,7 +9,6 @@ import (
 
 	"sunkv/internal/control/membership"
 	"sunkv/internal/shard"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -160,20 +159,32 @@ func TestAcknowledgedChangeOfUsersEndsTheTrustBehindAnyPartition(t *testing.T) {
 }
 
 func TestChangeOfUsersAtTheStartOfAPartitionOfLargeRegions(t *testing.T) {
-	const nodesPerRegion, sideCount = 12, 5
-	c := &testCluster{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{
-		EnablePlanner: true, Regions: strings.Fields("a b c"), NodesPerRegion: nodesPerRegion, FindRoundTrip: findRoundTripByInitial,
-	})}
-	if err := c.setUser(c.Nodes[0], "on"); err != nil {
-		t.Fatal(err)
+	// Each case lists the nodes of the catalog's side, by their distance from its voter in the ring of each region.
+	for name, distances := range map[string][]int{
+		"minority of each region":  {0, 1, 2, 3, 4},
+		"majority of each region":  {0, 1, 2, 3, 4, 5, 6, 7, 8},
+		"several gaps in the ring": {0, 1, 2, 3, 6, 7, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &testCluster{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{
+				EnablePlanner: true, Regions: strings.Fields("a b c"), NodesPerRegion: 12, FindRoundTrip: findRoundTripByInitial,
+			})}
+			if err := c.setUser(c.Nodes[0], "on"); err != nil {
+				t.Fatal(err)
+			}
+			c.RunFor(30 * time.Second)
+			var side []*virtualcluster.Node
+			for _, voter := range c.listClusterShardVoters() {
+				nodes := c.listRegion(voter.Self.Region)
+				for _, distance := range distances {
+					side = append(side, nodes[(slices.Index(nodes, voter)+distance)%len(nodes)])
+				}
+			}
+			if err := c.findStaleUsers(side, 0); err != nil {
+				t.Error(err)
+			}
+		})
 	}
-	c.RunFor(30 * time.Second)
-	var side []*virtualcluster.Node
-	for _, voter := range c.listClusterShardVoters() {
-		nodes := c.listRegion(voter.Self.Region)
-		side = append(side, slices.Concat(nodes, nodes)[slices.Index(nodes, voter):][:sideCount]...)
-	}
-	knownbug.ExpectIntermittentFailure(t, "journal/bugs/security/split_regions_keep_deleted_user.md", "trusts its users", func() error { return c.findStaleUsers(side, 0) })
 }
 
 // findRoundTripByInitial colocates the regions whose names start with the same letter.
@@ -209,4 +220,23 @@ func TestCommitOfUsersNeedsOnlyTheCatalog(t *testing.T) {
 	c.expectSuccess(func(done func(error)) {
 		voters[0].Membership.CommitUsers(func(rulesByName map[string]string) error { rulesByName["restored"] = "on"; return nil }, done)
 	})
+}
+
+func TestUsersStayValidInSplitRingsWithoutTheCatalog(t *testing.T) {
+	c := &testCluster{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{
+		EnablePlanner: true, Regions: strings.Fields("a b c"), NodesPerRegion: 6, FindRoundTrip: findRoundTripByInitial,
+	})}
+	if err := c.setUser(c.Nodes[0], "on"); err != nil {
+		t.Fatal(err)
+	}
+	c.RunFor(30 * time.Second)
+	for _, voter := range c.listClusterShardVoters() {
+		nodes := c.listRegion(voter.Self.Region)
+		index := slices.Index(nodes, voter)
+		c.Kill(voter, nodes[(index+1)%len(nodes)], nodes[(index+3)%len(nodes)])
+	}
+	isRefusing := func(node *virtualcluster.Node) bool { return node.IsRunning() && node.Membership.AreUsersOutdated() }
+	if c.RunUntil(3*membership.UserLifetime, func() bool { return slices.ContainsFunc(c.Nodes, isRefusing) }) {
+		t.Error("a node refuses its users, although half of the nodes of each region respond")
+	}
 }

@@ -1,6 +1,6 @@
 # A partition within the regions kept a deleted user working
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the access guards (a model), on real processes.
 
@@ -8,14 +8,28 @@ Status: partly fixed
 
 **Cause.** Both sides counted all regions: one for its acknowledgment, and one for [its trust](partitioned_node_accepts_deleted_user.md).
 
-**Fix.** A node's trust counts the regions in which half of the nodes respond. An acknowledgment now counts only those in which most nodes respond, and needs the change at half of the writer's neighbors in its own region.
+**Fix.** A node's trust counts the regions in which half of the nodes respond. An acknowledgment now counts only those in which most nodes have confirmed the change.
 
 **Failed attempt.** The tie first went the other way. An independent check of the fixes for operators (a model) showed that two stopped voters of the catalog, among six nodes in three regions, then made the other four refuse every named user.
 That check then found that a restore failed beside two stopped nodes, because it waited too. It revokes nothing, so it now only commits its users.
 
-**Cost.** A change of users is committed, but gets `UNKNOWN`, while most regions have lost half of their nodes, or its node most of its local neighbors. That ends when they return or count as lost.
+**Cost.** A change of users is committed, but gets `UNKNOWN`, while most regions have lost half of their nodes. That ends when they return or count as lost.
 
-**Rest.** The health of the nodes is out of date for the first seconds of a partition. In three regions of 12 nodes, a side with the catalog's voters and five consecutive nodes of each region acknowledged a change at once,
-and the larger side kept its users. Sides of two to four nodes did not, and after 10 s none did. A proof needs a confirmation from half of the nodes of half of the regions, which gossip does not collect. That is unbuilt.
+**Large regions.** Both sides first took their counts from the health that gossip reports. In three regions of 12 nodes, in virtual time, that failed in three ways:
 
-**Test.** `TestUsersStayValidWhileHalfOfEachRegionRuns` and `TestAcknowledgedChangeOfUsersEndsTheTrustBehindAnyPartition`. `TestChangeOfUsersAtTheStartOfAPartitionOfLargeRegions` shows the rest.
+| Nodes of each region on the catalog's side | Cause | Seeds with a stale user after 40 s |
+| --- | --- | --- |
+| 5 or 6 in a row | The health is out of date in the first seconds, so that side acknowledged the change. | 10 of 10 |
+| 9 in a row | The other three detect the silence of a node only after that of its neighbor. | 10 of 10 |
+| 7 to 10 at random | Reports do not cross the gaps in a region's ring. | 3 of 10, with the rule below |
+
+Counting no region with a suspect of the last 10 s fixed the second row but not the third, and was undone.
+
+The writer now asks most nodes of each region for their version directly. A node that knows of two silent nodes in its own region no longer relies on the health.
+It reads the catalog, and if that fails, it asks half of the nodes of each region. Any two such sets share a node. All three rows then pass on 10 seeds, and 15 of 24 nodes on 2.
+
+**Cost of the polls** (reasoned). A change of users opens connections to half of all nodes. In a cluster with named users, each node of a region with two silent nodes reads the catalog every 5 s.
+While the catalog is unavailable too, each of them contacts half of all nodes about every 10 s.
+
+**Test.** `TestUsersStayValidWhileHalfOfEachRegionRuns`, `TestAcknowledgedChangeOfUsersEndsTheTrustBehindAnyPartition` and `TestUsersStayValidInSplitRingsWithoutTheCatalog`.
+`TestChangeOfUsersAtTheStartOfAPartitionOfLargeRegions` fails without the polls.

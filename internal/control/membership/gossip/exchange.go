@@ -67,8 +67,6 @@ type neighbor struct {
 	receivedChange uint64
 	isCalling      bool
 	lastExchange   mono.Time
-	// isVersionDue requests an exchange, because a neighbor that has fetched a State does not report that.
-	isVersionDue bool
 	// reportExchangeCount counts the exchanges with reports, less one per TickInterval.
 	reportExchangeCount int
 }
@@ -122,7 +120,7 @@ func (s *Service) spreadGossip() {
 
 // isStateDue reports whether n must learn of this node's version, or this node must request that of n.
 func (s *Service) isStateDue(n *neighbor) bool {
-	return max(n.version, n.announcedVersion) < s.layout.State.Version || s.mayRequestState(n) || n.isVersionDue
+	return max(n.version, n.announcedVersion) < s.layout.State.Version || s.mayRequestState(n)
 }
 
 func (s *Service) mayRequestState(n *neighbor) bool {
@@ -168,7 +166,7 @@ func (s *Service) exchangeGossip(n *neighbor) {
 	if n.receivedChange != 0 {
 		request.LastChange, request.LastChangeBoot = n.receivedChange, boot
 	}
-	n.isCalling, n.isVersionDue = true, false
+	n.isCalling = true
 	s.gossip.method.Call(n.id, peer.ClassReplication, peer.Marshal(request), gossipTimeout, func(payload []byte, err error) {
 		n.isCalling = false
 		var reply Gossip
