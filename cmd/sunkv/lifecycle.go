@@ -162,7 +162,7 @@ func newShardRestrictCommand(admin *adminFlags, output *outputFlags) *cobra.Comm
 		Short: "Set the regions that may hold a shard's replicas and copies",
 		Long: `Set the regions that may hold a shard's replicas and copies. The shard moves out of all others, and their copies are
 deleted once a quorum has their data, also on a node that is down now. That continues if this command is interrupted.
-An archive stays until sunkv shard delete-archive, and makes --wait fail. So does a silent node that may keep one.`,
+An archive moves to the shard's leader. --wait fails if one cannot move, or if a silent node may keep one.`,
 		Example: "  sunkv shard restrict acme --regions tokyo,singapore,mumbai --wait\n  sunkv shard restrict acme --any",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -205,7 +205,7 @@ func waitForResidency(ctx context.Context, output io.Writer, client *adminapi.Cl
 	return err
 }
 
-// describeResidencyWait names the nodes with data outside regions. It fails if only archives and superseded shards remain there, which no wait deletes.
+// describeResidencyWait names the nodes with data outside regions. It fails if only immovable archives and superseded shards remain there, which no wait deletes.
 func describeResidencyWait(copies adminapi.Copies, regions []string) (progress string, err error) {
 	var nodes []string
 	for _, held := range slices.Concat(copies.PresumedCopies, copies.Copies) {
@@ -214,9 +214,9 @@ func describeResidencyWait(copies adminapi.Copies, regions []string) (progress s
 		case held.Kind == adminapi.CopyKindArchive && held.ArchiveID == "":
 			err = fmt.Errorf("shard %q has moved, but node %s does not answer, and may keep an archive of it, because a replica has differed or was replaced "+
 				"without a comparison: start or remove that node, and repeat this command", copies.Name, held.Node)
-		case held.Kind == adminapi.CopyKindArchive:
-			err = fmt.Errorf("shard %q has moved, but its archive %s stays on node %s, because it may be the only intact copy: "+
-				"save it with sunkv backup --archive, and run sunkv shard delete-archive", copies.Name, held.ArchiveID, held.Node)
+		case held.Kind == adminapi.CopyKindArchive && !held.IsMovable:
+			err = fmt.Errorf("shard %q has moved, but its archive %s stays on node %s, because it may be the only intact copy, "+
+				"and its move needs a finalized upgrade and a leader with disk space: provide those, or save it with sunkv backup --archive, and run sunkv shard delete-archive", copies.Name, held.ArchiveID, held.Node)
 		case held.PredecessorID != "":
 			err = fmt.Errorf("shard %q has moved, but its predecessor %s stays on node %s: finish any recovery, "+
 				"or pass that id to sunkv backup --archive and sunkv shard delete-archive", copies.Name, held.PredecessorID, held.Node)

@@ -79,6 +79,8 @@ type Copy struct {
 	SizeBytes uint64    `json:"size_bytes"`
 	// IsDamaged reports that the records are known not to match their record sum.
 	IsDamaged bool `json:"is_damaged,omitempty"`
+	// IsMovable reports that an archive leaves an excluded region without an operator.
+	IsMovable bool `json:"is_movable,omitempty"`
 }
 
 // Copies is the reply to GET /v1/shard/copies?name=NAME and to POST /v1/shard/drop.

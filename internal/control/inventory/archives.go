@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -22,6 +23,7 @@ func (s *Service) DescribeArchives(id shard.ID) (archives []*ReplicaInfo) {
 			continue
 		}
 		described := &ReplicaInfo{ShardId: archive.ShardId, ArchiveId: archive.Id, TimestampMs: archive.TimestampMs, SizeBytes: archive.SizeBytes, IsDamaged: archive.IsDamaged()}
+		described.IsMovable = s.config.Staging.IsArchiveMovable(archive.Id)
 		if archive.IsComplete {
 			described.Index = archive.Index
 		}
@@ -39,12 +41,20 @@ func (v Inventory) listArchives() (archives []Answer) {
 	return archives
 }
 
+// ListArchivesWithID has several elements while the archive moves.
+func (v Inventory) ListArchivesWithID(archiveID uint64) []Answer {
+	return slices.DeleteFunc(v.listArchives(), func(archive Answer) bool { return archive.ArchiveId != archiveID })
+}
+
 // FindSource returns the archive or the replica with archiveID, or the result of FindNewest if archiveID is empty.
 func (v Inventory) FindSource(name, archiveID string) (Answer, error) {
 	if archiveID == "" {
 		return v.FindNewest(name)
 	}
-	for _, source := range slices.Concat(v.listArchives(), v.ReplicaInfos) {
+	// The target of a move lists the same id, but no index until it has all records.
+	archives := v.listArchives()
+	slices.SortStableFunc(archives, func(a, b Answer) int { return cmp.Compare(b.Index, a.Index) })
+	for _, source := range slices.Concat(archives, v.ReplicaInfos) {
 		source.AllowsDamage = source.IsDamaged || source.IsQuarantined
 		source.IsSelected = source.Index > 0 && source.FormatSelectionID() == archiveID
 		if source.Describe().ArchiveID == archiveID {

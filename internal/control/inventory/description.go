@@ -49,7 +49,7 @@ func (v Inventory) ListPresumedCopies(record *shard.Config) (presumed []adminapi
 func (h Answer) Describe() adminapi.Copy {
 	described := adminapi.Copy{Node: h.Node.Name, Region: h.Node.Region, Kind: adminapi.CopyKindIncomplete, Index: h.Index, SizeBytes: h.SizeBytes, IsDamaged: h.IsDamaged}
 	if h.ArchiveId != 0 {
-		described.Kind, described.ArchiveID = adminapi.CopyKindArchive, FormatArchiveID(h.ArchiveId)
+		described.Kind, described.ArchiveID, described.IsMovable = adminapi.CopyKindArchive, FormatArchiveID(h.ArchiveId), h.IsMovable
 	} else if h.IsQuarantined {
 		described.Kind, described.ArchiveID = adminapi.CopyKindQuarantined, h.formatQuarantineID()
 	} else if h.IsOrphan {

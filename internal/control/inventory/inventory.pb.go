@@ -152,8 +152,10 @@ type ReplicaInfo struct {
 	HasDropNotice bool `protobuf:"varint,51,opt,name=has_drop_notice,json=hasDropNotice,proto3" json:"has_drop_notice,omitempty"`
 	// The version and the allowed regions of the newest settings among the node's notices and its copy.
 	AnnouncedSettings *shard.Settings `protobuf:"bytes,52,opt,name=announced_settings,json=announcedSettings,proto3" json:"announced_settings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The result of staging.Service.IsArchiveMovable.
+	IsMovable     bool `protobuf:"varint,60,opt,name=is_movable,json=isMovable,proto3" json:"is_movable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaInfo) Reset() {
@@ -368,6 +370,13 @@ func (x *ReplicaInfo) GetAnnouncedSettings() *shard.Settings {
 	return nil
 }
 
+func (x *ReplicaInfo) GetIsMovable() bool {
+	if x != nil {
+		return x.IsMovable
+	}
+	return false
+}
+
 // ShardList lists the shards of which a node holds data.
 type ShardList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -493,7 +502,7 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12&\n" +
 	"\x0flists_named_ids\x18\x03 \x01(\bR\rlistsNamedIds\x124\n" +
 	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\x12#\n" +
-	"\rreads_notices\x18\x05 \x01(\bR\freadsNotices\"\x81\b\n" +
+	"\rreads_notices\x18\x05 \x01(\bR\freadsNotices\"\xa0\b\n" +
 	"\vReplicaInfo\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -526,7 +535,9 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\x17copy_quarantine_version\x18\x1f \x01(\x04R\x15copyQuarantineVersion\x12)\n" +
 	"\x10copy_incarnation\x182 \x01(\x04R\x0fcopyIncarnation\x12&\n" +
 	"\x0fhas_drop_notice\x183 \x01(\bR\rhasDropNotice\x12D\n" +
-	"\x12announced_settings\x184 \x01(\v2\x15.sunkv.shard.SettingsR\x11announcedSettings\"\xd6\x02\n" +
+	"\x12announced_settings\x184 \x01(\v2\x15.sunkv.shard.SettingsR\x11announcedSettings\x12\x1d\n" +
+	"\n" +
+	"is_movable\x18< \x01(\bR\tisMovable\"\xd6\x02\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +

@@ -71,6 +71,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.CopyQuarantineVersion = m.CopyQuarantineVersion
 	r.CopyIncarnation = m.CopyIncarnation
 	r.HasDropNotice = m.HasDropNotice
+	r.IsMovable = m.IsMovable
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Config }); ok {
 			r.Config = vtpb.CloneVT()
@@ -319,6 +320,18 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsMovable {
+		i--
+		if m.IsMovable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.AnnouncedSettings != nil {
 		if vtmsg, ok := interface{}(m.AnnouncedSettings).(interface {
@@ -884,6 +897,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 			l = proto.Size(m.AnnouncedSettings)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsMovable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1801,6 +1817,26 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMovable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMovable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

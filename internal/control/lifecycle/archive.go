@@ -57,14 +57,34 @@ func (o *Operator) DeleteArchive(request adminapi.ArchiveDeletion) (adminapi.Cop
 	if archive.IsQuarantined {
 		return adminapi.Copy{}, operation.NewError(operation.ErrConflict, "%s is a quarantined replica of shard %q, expected an archive: run sunkv shard check", request.ArchiveID, request.Name)
 	}
+	if err := o.requestArchiveDeletion(archive); err != nil {
+		return adminapi.Copy{}, err
+	}
+	// A restriction may have moved the archive, or a part of it, until now.
+	remaining, err := o.inventory.CollectSources(&inventory.Query{ShardId: archive.ShardId})
+	if err != nil {
+		return adminapi.Copy{}, err
+	}
+	for _, held := range remaining.ListArchivesWithID(archive.ArchiveId) {
+		if err := o.requestArchiveDeletion(held); err != nil {
+			return adminapi.Copy{}, err
+		}
+	}
+	_, err = o.inventory.WaitForNodes(shard.ID(archive.ShardId), "deleted the archive", func(replicaInfo *inventory.ReplicaInfo) bool {
+		// A chunk that was in flight can leave a part without an index, which its node deletes after a timeout.
+		return !slices.ContainsFunc(replicaInfo.Archives, func(other *inventory.ReplicaInfo) bool {
+			return other.ArchiveId == archive.ArchiveId && other.Index >= archive.Index
+		})
+	})
+	return archive.Describe(), err
+}
+
+func (o *Operator) requestArchiveDeletion(archive inventory.Answer) error {
 	if err := o.caller.RunStep(func(done func(error)) {
 		payload := binary.AppendUvarint(nil, archive.ArchiveId)
 		o.service.archiveDeletions.Call(archive.Node.ID, peer.ClassReplication, payload, inventory.QueryTimeout, func(_ []byte, err error) { done(err) })
 	}); err != nil {
-		return adminapi.Copy{}, fmt.Errorf("delete archive %s on node %s: %w", request.ArchiveID, archive.Node.Name, err)
+		return fmt.Errorf("delete archive %s on node %s: %w", inventory.FormatArchiveID(archive.ArchiveId), archive.Node.Name, err)
 	}
-	_, err = o.inventory.WaitForNodes(shard.ID(archive.ShardId), "deleted the archive", func(replicaInfo *inventory.ReplicaInfo) bool {
-		return !slices.ContainsFunc(replicaInfo.Archives, func(other *inventory.ReplicaInfo) bool { return other.ArchiveId == archive.ArchiveId })
-	})
-	return archive.Describe(), err
+	return nil
 }

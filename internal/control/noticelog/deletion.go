@@ -94,7 +94,11 @@ func (l *Log) advanceDeletion(id shard.ID, notice *Notice) (isComplete bool) {
 	}
 	if !notice.Purges {
 		l.config.Staging.ExcludeCopy(id)
-		return !l.config.Staging.HasRecords(id) && len(l.listArchives(id)) == 0
+		archives := l.listArchives(id)
+		for _, archive := range archives {
+			l.config.Staging.MoveArchive(archive)
+		}
+		return !l.config.Staging.HasRecords(id) && len(archives) == 0
 	}
 	for _, archive := range l.listArchives(id) {
 		l.config.Staging.DeleteArchive(archive.Id)

@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/router"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -52,7 +53,18 @@ func StartChecker(config Config) *Checker {
 	c.timer = config.Loop.NewTimer(c.startRound)
 	config.Host.Observe(c)
 	config.Staging.SetRedundancyCheck(c.isCopyRedundant)
+	config.Staging.SetLeaderResolver(c.resolveLeader)
 	return c
+}
+
+func (c *Checker) resolveLeader(archive *staging.Archive, done func(topology.NodeID)) {
+	c.config.Router.ResolveID(string(archive.Name), shard.ID(archive.ShardId), true, func(location router.Location, err error) {
+		if err != nil {
+			done(0)
+		} else {
+			done(location.Leader)
+		}
+	})
 }
 
 // isCopyRedundant always asks the leader. This node's view of failures proves no quorum: it is incomplete after a start or a

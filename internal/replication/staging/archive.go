@@ -29,6 +29,8 @@ func encodeArchiveKey(archiveID uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(archiveKeyPrefix), archiveID)
 }
 
+func formatArchiveID(archiveID uint64) string { return fmt.Sprintf("%016x", archiveID) }
+
 // encodeRecordBounds returns the prefix of the archive's records within its shard's range, and the limit of those keys.
 func (a *Archive) encodeRecordBounds() (prefix, limit []byte) {
 	return binary.BigEndian.AppendUint64(nil, a.Id), binary.BigEndian.AppendUint64(nil, a.Id+1)
@@ -50,7 +52,7 @@ func (s *Service) loadArchives() error {
 }
 
 func (s *Service) setArchive(archive *Archive) {
-	if s.archives[archive.Id] = archive; !archive.IsComplete {
+	if s.archives[archive.Id] = archive; !archive.IsComplete && !archive.IsMoved {
 		s.ensureTransfer(shard.ID(archive.ShardId)).openArchive = archive
 	}
 }
@@ -67,7 +69,7 @@ func (s *Service) PrepareArchive(state *shard.State, isUncompared bool) func(sto
 		ExpectedSum: state.FindRecordSum(),
 	}
 	s.config.Logger.Warn("archiving the records of a replica that differs or was not compared",
-		"shard", string(config.Name), "archive", fmt.Sprintf("%016x", archive.Id), "needs_comparison", isUncompared)
+		"shard", string(config.Name), "archive", formatArchiveID(archive.Id), "needs_comparison", isUncompared)
 	s.setArchive(archive)
 	return func(batch storage.Batch) { batch.Put(encodeArchiveKey(archive.Id), peer.Marshal(archive)) }
 }
@@ -183,13 +185,17 @@ func (s *Service) ListArchives() []*Archive {
 // DeleteArchive starts to delete an archive, if it exists. ListArchives and HasRecords report it until that is durable.
 func (s *Service) DeleteArchive(archiveID uint64) {
 	archive := s.archives[archiveID]
-	if archive == nil {
+	if archive == nil || s.isDeletingArchive(archive) {
 		return
 	}
-	if t := s.ensureTransfer(shard.ID(archive.ShardId)); !slices.Contains(t.deletedArchiveIDs, archiveID) {
-		t.deletedArchiveIDs = append(t.deletedArchiveIDs, archiveID)
-		s.advance(t)
-	}
+	t := s.ensureTransfer(shard.ID(archive.ShardId))
+	t.deletedArchiveIDs = append(t.deletedArchiveIDs, archiveID)
+	s.advance(t)
+}
+
+func (s *Service) isDeletingArchive(archive *Archive) bool {
+	t := s.transfers[shard.ID(archive.ShardId)]
+	return t != nil && slices.Contains(t.deletedArchiveIDs, archive.Id)
 }
 
 func (s *Service) startArchiveDeletion(t *transfer) {
@@ -207,6 +213,8 @@ func (s *Service) startArchiveDeletion(t *transfer) {
 	}, func() {
 		t.deletedArchiveIDs = t.deletedArchiveIDs[1:]
 		delete(s.archives, archive.Id)
+		delete(s.archiveMoves, archive.Id)
+		delete(s.archiveChunkTimes, archive.Id)
 	})
 }
 
@@ -234,10 +242,10 @@ func ScanArchive(reader storage.Reader, id shard.ID, archiveID uint64, startKey 
 }
 
 // MayRebuild reports whether the disk has space for the spool and the archive of the replica of id. Without isRequested,
-// it also requires that the shard has no archive here: a replica that always differs would fill the disk with them.
+// it also requires that the shard has no archive of this node: a replica that always differs would fill the disk with them.
 func (s *Service) MayRebuild(id shard.ID, isRequested bool) bool {
 	if status, _ := s.host.Status(id); 2*int64(status.UserBytes) > s.config.DiskSpace.ComputeHeadroom(diskspace.CatchUpFactor) {
 		return false
 	}
-	return isRequested || !slices.ContainsFunc(s.ListArchives(), func(archive *Archive) bool { return archive.ShardId == uint64(id) })
+	return isRequested || !slices.ContainsFunc(s.ListArchives(), func(archive *Archive) bool { return archive.ShardId == uint64(id) && !archive.IsMoved })
 }

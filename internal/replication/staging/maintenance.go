@@ -17,6 +17,7 @@ const maintenanceInterval = time.Second
 // a round spans callbacks, so each step tests a transfer again before it acts on it.
 func (s *Service) runMaintenance() {
 	s.maintenanceTimer.Reset(eventloop.AlignDelay(s.config.Loop, maintenanceInterval))
+	s.deleteAbandonedArchives()
 	if !s.isMaintaining {
 		s.runMaintenanceSteps(s.expireTransfers, s.evictCopies, s.allocateDiskSpace, s.quota.enforce, s.checkProgress)
 	}

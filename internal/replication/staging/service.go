@@ -25,6 +25,7 @@ const (
 	kindPull = peer.KindBaseStaging + iota
 	kindFragment
 	kindMismatch
+	kindArchiveChunk
 )
 
 // Config holds a Service's dependencies.
@@ -59,6 +60,11 @@ type Service struct {
 	// tombstones holds the sweep state of the shards that have one. A change replaces the value.
 	tombstones map[shard.ID]*Tombstones
 	archives   map[uint64]*Archive
+	// archiveMoves holds the archives that this node sends, and archiveChunkTimes the last chunk of each that it receives.
+	archiveMoves      map[uint64]*archiveMove
+	archiveChunkTimes map[uint64]mono.Time
+	archiveMethod     *peer.Method
+	resolveLeader     LeaderResolver
 	// unverifiedIndexes holds the index of the last installation of each unverified replica.
 	unverifiedIndexes map[shard.ID]uint64
 	// damagedEpochs holds the shard.Settings.SumEpoch of each replica or copy that does not match its record sum.
@@ -94,6 +100,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, startTime: config.Loop.Now(),
 		transfers: make(map[shard.ID]*transfer), tombstones: make(map[shard.ID]*Tombstones), archives: make(map[uint64]*Archive),
+		archiveMoves: make(map[uint64]*archiveMove), archiveChunkTimes: make(map[uint64]mono.Time),
 		unverifiedIndexes: make(map[shard.ID]uint64), damagedEpochs: make(map[shard.ID]uint64), scanner: scanner{config: config},
 	}
 	s.copies.idsByName = make(map[string][]shard.ID)
@@ -121,6 +128,7 @@ func (s *Service) Start(host shard.Host) {
 	s.servePasses()
 	config.Network.Handle(kindMismatch, s.receiveMismatch)
 	config.Network.Handle(kindFragment, s.receiver.receiveFragment)
+	s.archiveMethod = peer.NewMethod(config.Loop, config.Network, kindArchiveChunk, s.serveArchiveChunk)
 	s.maintenanceTimer = config.Loop.NewTimer(s.runMaintenance)
 	s.maintenanceTimer.Reset(eventloop.AlignDelay(s.config.Loop, maintenanceInterval))
 	s.visitTransfers(s.transferIDs.List(), func(t *transfer) {

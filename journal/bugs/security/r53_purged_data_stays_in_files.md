@@ -1,6 +1,6 @@
-# Dropped or restricted data stays in some files
+# Dropped or restricted data stayed in some files
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a review of the manual's limits (a model).
 
@@ -15,9 +15,14 @@ After a purge, the store ingests and excises up to 256 tables without values in 
 
 **Cost.** A purge writes and syncs half as many small files as the store has tables. At 256 in 15 s, the names in a store of 60,000 tables stay for about 30 minutes (computed; the test has 768 tables).
 
-**Still open.** A restriction leaves the archive of a damaged replica in an excluded region. It can be the only copy of acknowledged writes, so only an operator deletes it. `shard restrict --wait` fails while one remains,
-and `status` names it. A fix would move it to another node, which needs a new transfer of records that match no sum, and was not attempted.
+**Archives.** A restriction also left the archive of a damaged replica in an excluded region, because it can be the only copy of acknowledged writes. That node now sends the stored bytes to the shard's leader,
+within the link's budget for copies, and deletes its own once the leader has synced the last chunk. The move resumes after a restart of either node. The leader deletes a part that gets no chunk for 3 minutes.
+It accepts chunks only while it has an allowed replica, so a drop or another restriction covers the new archive.
+
+The move needs cluster version 6, and space at the leader. Until it has both, `shard restrict --wait` fails and `status` names the archive, as before. One chunk is in flight at a time.
+If the last reply is lost and the next attempt fails too, two allowed nodes can end up with the archive. `shard delete-archive` deletes both.
 
 **Limit.** Nothing can erase the directory of a node that was removed while silent, and never runs again.
 
-**Test.** `TestRemovedNodeLeavesNoValueInItsFiles` and `TestPurgeRemovesKeyNamesFromEveryFile`. `TestRestrictionMovesArchive` is expected to fail.
+**Test.** `TestRemovedNodeLeavesNoValueInItsFiles` and `TestPurgeRemovesKeyNamesFromEveryFile`. `TestRestrictionMovesArchive` was an expected failure before the move.
+It replaces `TestRestrictionKeepsArchive`, together with `TestRestrictionMovesArchiveOfRemovedQuarantinedReplica` and `TestRestrictionKeepsArchiveThatCannotMove`. Each restores the archive and reads its value.
