@@ -37,6 +37,7 @@ the catalog.`,
 		if len(acceptance.UnreachedNodes) > 0 {
 			fmt.Fprintf(command.OutOrStdout(), "These nodes did not answer, and may still wait: %s.\n", strings.Join(acceptance.UnreachedNodes, ", "))
 		}
+		fmt.Fprint(command.ErrOrStderr(), usersNotice)
 		return nil
 	}
 	return command

@@ -102,5 +102,6 @@ MAY BE LOST: shards, drops and settings that no responding node knows of. Such a
 of its nodes returns. A silent node that a waiting one replaces is given up, as by sunkv node accept-loss.
 The nodes that do not answer must be stopped: behind a partition they would keep using the old catalog.
 `)
+	fmt.Fprint(output, "\n"+usersNotice)
 	printBackupNotice(output, plan)
 }

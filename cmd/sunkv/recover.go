@@ -24,6 +24,11 @@ func init() { commandConstructors = append(commandConstructors, newRecoverComman
 // maxPrintedNameCount bounds the shards that the text of a plan names.
 const maxPrintedNameCount = 20
 
+// usersNotice accompanies each command that can continue the cluster state from an older copy.
+const usersNotice = `USERS: a change of a user that only absent data directories have is undone, even a deletion or a removed password.
+Afterwards, check ACL LIST, and repeat all recent revocations.
+`
+
 type recoverySummary struct {
 	RecoveredCount int `json:"recovered_count"`
 	// FailedShards holds the reason for each shard that is not recovered.
@@ -157,6 +162,7 @@ MAY BE LOST: every write, shard and drop that only absent data directories have,
 still have such a directory, start its node on it instead. A recovered shard's other copies and archives are deleted.
 The nodes that do not answer must be stopped: behind a partition they would keep accepting writes.
 `)
+	fmt.Fprint(output, "\n"+usersNotice)
 	printBackupNotice(output, plan.Catalog)
 }
 

@@ -37,3 +37,15 @@ func TestRecoverFailsOnlyIfCatalogWaitRemains(t *testing.T) {
 		}
 	}
 }
+
+func TestPlansOfRecoveriesAdviseACheckOfUsers(t *testing.T) {
+	plan := adminapi.CatalogPlan{Shards: []adminapi.LostCatalogShard{{Name: "}cluster"}}}
+	var catalogText, clusterText strings.Builder
+	printCatalogPlan(&catalogText, plan)
+	printClusterPlan(&clusterText, adminapi.ClusterPlan{Catalog: plan})
+	for _, text := range []string{catalogText.String(), clusterText.String()} {
+		if !strings.Contains(text, "check ACL LIST") {
+			t.Errorf("the plan is %q, expected the advice to check ACL LIST", text)
+		}
+	}
+}

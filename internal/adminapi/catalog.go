@@ -9,7 +9,7 @@ type CatalogPlan struct {
 	JoiningNodes []string `json:"joining_nodes"`
 	// Backups holds the jobs and the schedule in the newest copy of the cluster shard, if that is in Shards and is readable.
 	Backups *BackupStatus `json:"backups,omitempty"`
-	// ReservedNameCount is the number of shards that a forced recovery has found only in a backup, and whose names it has reserved.
+	// ReservedNameCount is the number of shards that a recovery has found only in a backup, and whose names it has reserved.
 	ReservedNameCount int `json:"reserved_name_count,omitempty"`
 	// BackupError is why that recovery could not read all names of the backups.
 	BackupError string `json:"backup_error,omitempty"`

@@ -12,8 +12,12 @@ import (
 	"sunkv/internal/tools/devcluster"
 )
 
+func TestForcedRecoveryReservesNameOfBackup(t *testing.T) { checkRecoveryReservesName(t, "--force") }
+
+func TestUnforcedRecoveryReservesNameOfBackup(t *testing.T) { checkRecoveryReservesName(t) }
+
 // The surviving node knows the destination, but neither the shard nor its record.
-func TestForcedRecoveryReservesNameOfBackup(t *testing.T) {
+func checkRecoveryReservesName(t *testing.T, flags ...string) {
 	t.Parallel()
 	f, location := startFixture(t, devcluster.Options{}), "file://"+t.TempDir()
 	stopNode := func(nodeIndex int, action string) (restart func()) {
@@ -34,7 +38,7 @@ func TestForcedRecoveryReservesNameOfBackup(t *testing.T) {
 	for _, restart := range []func(){stopNode(1, "wipe"), stopNode(2, "wipe"), restartSurvivor} {
 		restart()
 	}
-	runUntilOutput("catalog", 0, "catalog", "recover", "--yes", "--force")
+	runUntilOutput("catalog", 0, append([]string{"catalog", "recover", "--yes"}, flags...)...)
 	testwait.Until(t, "a read gets a final reply", func() bool {
 		err := f.client.Get(t.Context(), "{acme}key").Err()
 		return errors.Is(err, redis.Nil) || err != nil && strings.Contains(err.Error(), "not been restored")

@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/recovery"
+	"sunkv/internal/shard"
 )
 
 // savedNamesTimeout bounds each step of a recovery.SavedNameLister, for which a part of the catalog stays unavailable.
@@ -39,16 +40,17 @@ func (b *savedBackup) readManifest(ctx context.Context, index int) (*backuprepos
 // NewSavedNameLister returns a lister for the newest backup in each destination of the ledger's schedule and backups.
 func (s *Service) NewSavedNameLister(ctx context.Context) recovery.SavedNameLister {
 	findBackups := sync.OnceValues(func() ([]*savedBackup, error) { return s.findNewestBackups(ctx) })
-	return func(index int) (names []string, err error) {
+	return func(index int) (shards []*shard.Config, err error) {
 		backups, err := findBackups()
 		for _, backup := range backups {
 			manifest, readErr := backup.readManifest(ctx, index-1)
 			err = errors.Join(err, readErr)
 			for _, saved := range manifest.Shards {
-				names = append(names, saved.Name())
+				header := saved.GetHeader()
+				shards = append(shards, &shard.Config{Id: header.GetOrigin().GetShardId(), Name: header.GetName(), Settings: &shard.Settings{AllowedRegions: header.GetAllowedRegions()}})
 			}
 		}
-		return names, err
+		return shards, err
 	}
 }
 

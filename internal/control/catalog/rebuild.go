@@ -113,6 +113,19 @@ func MergeEvidence(record *Record, evidence *shard.Config) (next *Record, record
 	return next, recorded.ShardID(), nil
 }
 
+// BuildSavedReservation returns the next version of record, which reserves its name for the shard saved of a backup. It
+// returns nil if record is reserved, has a shard, or shows that saved was dropped. The drop of another shard of that name may be older than saved.
+func BuildSavedReservation(record *Record, saved *shard.Config) (*Record, error) {
+	dropped, err := decodeRecordedShard(record)
+	if err != nil || record.GetIsReserved() || len(record.GetValue()) > 0 || dropped.Id != 0 && dropped.Id == saved.Id {
+		return nil, err
+	}
+	if dropped.Name = saved.Name; len(saved.Settings.GetAllowedRegions()) > 0 {
+		dropped.Settings = saved.Settings
+	}
+	return &Record{Version: record.GetVersion() + 1, IsReserved: true, Placeholder: encodePlaceholder(dropped)}, nil
+}
+
 // DescribeVoters reports of which system shards host has a voter.
 func (c *Catalog) DescribeVoters(host shard.Host) adminapi.CatalogVoters {
 	voters := adminapi.CatalogVoters{ShardCount: len(c.cluster.SystemShards())}

@@ -3,14 +3,13 @@ package recovery
 import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/noticelog"
-	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
-// SavedNameLister returns the names that backups have in the record shard with index, which starts at 1, also together
-// with an error. It is first called once the cluster shard serves.
-type SavedNameLister func(index int) ([]string, error)
+// SavedNameLister returns the name, id and allowed regions of the shards that backups have in the record shard with index, which
+// starts at 1, also together with an error. It is first called once the cluster shard serves.
+type SavedNameLister func(index int) ([]*shard.Config, error)
 
 // nameReserver reserves the names of shards of which only a backup knows, so that they do not read as empty. The evidence of a
 // returning node replaces such a reservation, as does a restore.
@@ -18,23 +17,35 @@ type nameReserver struct {
 	// listNames is nil if no name is to be reserved.
 	listNames     SavedNameLister
 	reservedCount int
-	// failure is the first error of listNames. It ends no recovery, since that was forced.
+	// failure is the first error of listNames. It ends no recovery, which would leave the catalog unavailable.
 	failure string
 }
 
-// reserveMissingNames adds to the rebuilt records of the record shard with index. A dropped name has a record already.
-func (r *nameReserver) reserveMissingNames(index int, records noticelog.RecordSet) {
+// reserveMissingNames adds to the rebuilt records of the record shard with index. drops lists that one's dropped shards.
+func (r *nameReserver) reserveMissingNames(index int, records noticelog.RecordSet, drops []*shard.Config) error {
 	if r.listNames == nil {
-		return
+		return nil
 	}
-	names, err := r.listNames(index)
+	savedShards, err := r.listNames(index)
 	if err != nil && r.failure == "" {
 		r.failure = err.Error()
 	}
-	for _, name := range names {
-		if records[name] == nil && !topology.IsDetachedShard(name) {
-			records[name] = &catalog.Record{Version: 1, IsReserved: true, Placeholder: peer.Marshal(&shard.Config{Name: []byte(name)})}
+	isDropped := make(map[uint64]bool)
+	for _, dropped := range drops {
+		isDropped[dropped.Id] = true
+	}
+	for _, saved := range savedShards {
+		name := string(saved.Name)
+		if isDropped[saved.Id] || topology.IsDetachedShard(name) {
+			continue
+		}
+		reservation, err := catalog.BuildSavedReservation(records[name], saved)
+		if err != nil {
+			return err
+		} else if reservation != nil {
+			records[name] = reservation
 			r.reservedCount++
 		}
 	}
+	return nil
 }

@@ -52,15 +52,13 @@ func (o *Operator) RecoverCatalog(request adminapi.RecoverCatalog) (adminapi.Cat
 	return o.RecoverCatalogWithBackups(request, nil)
 }
 
-// RecoverCatalogWithBackups is RecoverCatalog. If request is forced, it also reserves the names of listSavedNames that it does not find.
+// RecoverCatalogWithBackups is RecoverCatalog. It also reserves the names of listSavedNames that it does not find.
 func (o *Operator) RecoverCatalogWithBackups(request adminapi.RecoverCatalog, listSavedNames SavedNameLister) (adminapi.CatalogPlan, error) {
 	collected, err := o.collectCatalogInventory()
 	if err != nil {
 		return adminapi.CatalogPlan{}, err
 	}
-	if request.IsForced {
-		collected.reserver.listNames = listSavedNames
-	}
+	collected.reserver.listNames = listSavedNames
 	lostShards := collected.lostShards
 	for _, lost := range lostShards {
 		if !slices.Contains(request.IDs, lost.first.ShardID().FormatHex()) {
@@ -271,7 +269,9 @@ func (o *Operator) rebuildShardRecords(collected *catalogInventory, lost lostSys
 			records[string(config.Name)] = next
 		}
 	}
-	collected.reserver.reserveMissingNames(lost.index, records)
+	if err := collected.reserver.reserveMissingNames(lost.index, records, drops[uint32(lost.index)]); err != nil {
+		return nil, err
+	}
 	catalog.AddReservedCount(records)
 	return records, nil
 }
