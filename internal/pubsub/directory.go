@@ -38,11 +38,13 @@ type directory struct {
 	sessions map[topology.NodeID]*session
 	expiry   *eventloop.KeyedTimer[topology.NodeID]
 	index    *registrationIndex
+	// hasExpiredInIsolation is set when a session expires while this node is isolated. The recovery clears it after the isolation.
+	hasExpiredInIsolation bool
 }
 
 func newDirectory(config *Config) *directory {
 	d := &directory{Config: config, sessions: make(map[topology.NodeID]*session), index: newRegistrationIndex(config.Loop)}
-	d.expiry = eventloop.NewKeyedTimer(config.Loop, d.endSession)
+	d.expiry = eventloop.NewKeyedTimer(config.Loop, d.expireSession)
 	return d
 }
 
@@ -71,6 +73,12 @@ func (d *directory) applyUpdate(request peer.Message, reply func([]byte)) {
 	reply(peer.Marshal(result))
 }
 
+func (d *directory) expireSession(node topology.NodeID) {
+	now := d.Loop.Now()
+	d.hasExpiredInIsolation = d.hasExpiredInIsolation || d.FindIsolationEnd(now) == now
+	d.endSession(node)
+}
+
 func (d *directory) endSession(node topology.NodeID) {
 	if ended := d.sessions[node]; ended != nil {
 		d.index.removeSession(ended)
@@ -81,6 +89,16 @@ func (d *directory) endSession(node topology.NodeID) {
 func (d *directory) hasPartialSession() bool {
 	for _, current := range d.sessions {
 		if current.isPartial && d.isActive(current) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasInterruptedSession reports whether a node has fallen silent during the transfer of its registrations.
+func (d *directory) hasInterruptedSession() bool {
+	for _, current := range d.sessions {
+		if current.isPartial && !d.isActive(current) {
 			return true
 		}
 	}

@@ -5,3 +5,6 @@ const KindAcknowledgment = kindAcknowledgment
 
 // KindSegment is the peer.Kind of a Segment.
 const KindSegment = kindSegment
+
+// KindQuery is the peer.Kind of a Query.
+const KindQuery = kindQuery

@@ -585,9 +585,13 @@ type QueryReply struct {
 	// The query waited too long behind others, and did not run.
 	IsOverloaded bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// From version 6: the directory's node has started or been isolated, and may lack registrations that other regions have.
-	IsUnproven    bool `protobuf:"varint,5,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnproven bool `protobuf:"varint,5,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
+	// With is_unproven: it may lack registrations whose messages must still be kept, so it cannot answer a query alone.
+	MayLackSessions bool `protobuf:"varint,6,opt,name=may_lack_sessions,json=mayLackSessions,proto3" json:"may_lack_sessions,omitempty"`
+	// With is_unproven: its node is isolated, and sessions have expired meanwhile. It answers alone only for a node that reaches no other region either.
+	HasExpiredSessions bool `protobuf:"varint,7,opt,name=has_expired_sessions,json=hasExpiredSessions,proto3" json:"has_expired_sessions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *QueryReply) Reset() {
@@ -651,6 +655,20 @@ func (x *QueryReply) GetIsOverloaded() bool {
 func (x *QueryReply) GetIsUnproven() bool {
 	if x != nil {
 		return x.IsUnproven
+	}
+	return false
+}
+
+func (x *QueryReply) GetMayLackSessions() bool {
+	if x != nil {
+		return x.MayLackSessions
+	}
+	return false
+}
+
+func (x *QueryReply) GetHasExpiredSessions() bool {
+	if x != nil {
+		return x.HasExpiredSessions
 	}
 	return false
 }
@@ -1008,7 +1026,7 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\n" +
 	"is_listing\x18\x04 \x01(\bR\tisListing\x12+\n" +
 	"\x11includes_patterns\x18\x05 \x01(\bR\x10includesPatterns\x12\x19\n" +
-	"\bis_retry\x18\x06 \x01(\bR\aisRetry\"\xe7\x01\n" +
+	"\bis_retry\x18\x06 \x01(\bR\aisRetry\"\xc5\x02\n" +
 	"\n" +
 	"QueryReply\x12@\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12,\n" +
@@ -1016,7 +1034,9 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12#\n" +
 	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\x1f\n" +
 	"\vis_unproven\x18\x05 \x01(\bR\n" +
-	"isUnproven\"z\n" +
+	"isUnproven\x12*\n" +
+	"\x11may_lack_sessions\x18\x06 \x01(\bR\x0fmayLackSessions\x120\n" +
+	"\x14has_expired_sessions\x18\a \x01(\bR\x12hasExpiredSessions\"z\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +

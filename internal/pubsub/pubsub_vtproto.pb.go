@@ -188,6 +188,8 @@ func (m *QueryReply) CloneVT() *QueryReply {
 	r.IsIncomplete = m.IsIncomplete
 	r.IsOverloaded = m.IsOverloaded
 	r.IsUnproven = m.IsUnproven
+	r.MayLackSessions = m.MayLackSessions
+	r.HasExpiredSessions = m.HasExpiredSessions
 	if rhs := m.Registrations; rhs != nil {
 		tmpContainer := make([]*Registration, len(rhs))
 		for k, v := range rhs {
@@ -771,6 +773,26 @@ func (m *QueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasExpiredSessions {
+		i--
+		if m.HasExpiredSessions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.MayLackSessions {
+		i--
+		if m.MayLackSessions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsUnproven {
 		i--
 		if m.IsUnproven {
@@ -1272,6 +1294,12 @@ func (m *QueryReply) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsUnproven {
+		n += 2
+	}
+	if m.MayLackSessions {
+		n += 2
+	}
+	if m.HasExpiredSessions {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2450,6 +2478,46 @@ func (m *QueryReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnproven = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackSessions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackSessions = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExpiredSessions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExpiredSessions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

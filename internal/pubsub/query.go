@@ -32,6 +32,7 @@ var (
 	errNoDirectory = fmt.Errorf("%w: no node with the shard's subscriptions replied", kv.ErrUnavailable)
 	errTooMuchWork = fmt.Errorf("%w: matching the shard's subscriptions examines more than the limit of %d bytes", kv.ErrUnavailable, maxQueryWork)
 	errOverloaded  = fmt.Errorf("%w: matching the shard's subscriptions for earlier commands took more than %v", kv.ErrUnavailable, maxQueueTime)
+	errUnproven    = fmt.Errorf("%w: the nodes with the shard's subscriptions have restarted or been isolated, and may lack those of a silent node", kv.ErrUnavailable)
 	errIncomplete  = fmt.Errorf("%w: a node that has just started or replaced another is still receiving the shard's subscriptions", kv.ErrUnavailable)
 )
 
@@ -61,6 +62,8 @@ type pendingQuery struct {
 	// unprovenNodes holds the nodes whose replies were complete but unproven. isProven is set by any other complete reply.
 	unprovenNodes []topology.NodeID
 	isProven      bool
+	// hasAllSessions is set by a reply that suffices without a proof, and hasIsolatedReply by one that does if this node reaches no other region.
+	hasAllSessions, hasIsolatedReply bool
 }
 
 func newQuerier(config *Config, local *directory, startup *recovery) *querier {
@@ -83,6 +86,7 @@ func newQuery(topic Topic) *Query {
 
 func (q *querier) serveQuery(query *Query, reply func(*QueryReply)) {
 	isComplete, isProven := q.recovery.checkCompletion(), q.recovery.checkProof()
+	mayLackSessions, hasExpiredSessions := q.recovery.mayLackSessions(), q.local.hasExpiredInIsolation
 	if !isProven && query.IsRetry {
 		q.recovery.startPolling()
 	}
@@ -98,6 +102,7 @@ func (q *querier) serveQuery(query *Query, reply func(*QueryReply)) {
 		}
 		result, work := q.local.answerQuery(query)
 		result.IsIncomplete, result.IsUnproven = !isComplete, isComplete && !isProven
+		result.MayLackSessions, result.HasExpiredSessions = result.IsUnproven && mayLackSessions, result.IsUnproven && hasExpiredSessions
 		reply(result)
 		return work
 	})
@@ -173,6 +178,8 @@ func (q *querier) addReply(pending *pendingQuery, reply *QueryReply) {
 		return
 	}
 	pending.found, pending.isProven = append(pending.found, reply.GetRegistrations()...), pending.isProven || reply.isProven()
+	pending.hasAllSessions = pending.hasAllSessions || reply.hasAllSessions()
+	pending.hasIsolatedReply = pending.hasIsolatedReply || reply.GetHasExpiredSessions() && !reply.IsIncomplete && !reply.MayLackSessions
 	switch {
 	case reply.GetExceedsWorkLimit():
 		pending.err, pending.missingCount, pending.isRetryable = errTooMuchWork, 0, false
@@ -200,6 +207,10 @@ func (q *querier) finishQuery(pending *pendingQuery) {
 	switch {
 	case pending.err == nil && !pending.isProven:
 		q.queryOtherRegions(pending)
+	case pending.err == nil && !pending.hasAllSessions && q.Loop.Now().Add(pollInterval) < pending.deadline:
+		q.retries.Add(pending, pollInterval)
+	case pending.err == nil && !pending.hasAllSessions:
+		pending.done(nil, errUnproven)
 	case pending.err == nil:
 		q.recovery.registrar.correctOwnCounts(pending.request.Shard, pending.found)
 		slices.SortStableFunc(pending.found, compareRegistrations)

@@ -30,6 +30,7 @@ type recovery struct {
 	*Config
 	local                    *directory
 	registrar                *registrar
+	notices                  *stopNotices
 	polls                    *peer.Method
 	timer                    eventloop.Timer
 	startTime, pollStartTime mono.Time
@@ -40,10 +41,14 @@ type recovery struct {
 	// proofStartTime is startTime, or the end of the last isolation.
 	proofStartTime       mono.Time
 	isComplete, isProven bool
+	// sessionLossTime is startTime, or the end of the last isolation in which a session expired. hasLostSessions is set from then until a proof.
+	sessionLossTime mono.Time
+	hasLostSessions bool
 }
 
-func newRecovery(config *Config, local *directory, registrations *registrar) *recovery {
-	r := &recovery{Config: config, local: local, registrar: registrations, startTime: config.Loop.Now(), proofStartTime: config.Loop.Now()}
+func newRecovery(config *Config, local *directory, registrations *registrar, notices *stopNotices) *recovery {
+	now := config.Loop.Now()
+	r := &recovery{Config: config, local: local, registrar: registrations, notices: notices, startTime: now, proofStartTime: now, sessionLossTime: now, hasLostSessions: true}
 	r.timer = config.Loop.NewTimer(r.pollNodes)
 	r.polls = peer.NewMethod(config.Loop, config.Network, kindPoll, func(request peer.Message, reply func([]byte)) {
 		if poll := new(Poll); poll.UnmarshalVT(request.Payload) == nil {
@@ -66,12 +71,23 @@ func (r *recovery) checkProof() bool {
 		return r.isComplete
 	}
 	now := r.Loop.Now()
-	if isolationEnd := r.FindIsolationEnd(now); isolationEnd > r.proofStartTime {
+	isolationEnd := r.FindIsolationEnd(now)
+	if isolationEnd > r.proofStartTime {
 		r.proofStartTime, r.isProven, r.pendingNodes = isolationEnd, false, nil
+	}
+	if r.local.hasExpiredInIsolation && isolationEnd != now {
+		r.local.hasExpiredInIsolation, r.sessionLossTime, r.hasLostSessions = false, isolationEnd, true
 	}
 	r.isProven = r.isProven || r.proofStartTime == r.startTime && r.IsInitialBoot() || r.pendingNodes != nil && len(r.pendingNodes)+len(r.silentNodes) == 0 ||
 		now.Sub(r.proofStartTime) >= discoveryTimeout && !r.local.hasPartialSession()
+	r.hasLostSessions = r.hasLostSessions && !r.isProven && (r.sessionLossTime != r.startTime || !r.IsInitialBoot())
 	return r.isProven
+}
+
+// mayLackSessions follows checkProof. It reports whether a node that has not registered since sessionLossTime can have been
+// silent for less than retentionTime. A node that runs begins to register within its idle interval.
+func (r *recovery) mayLackSessions() bool {
+	return r.hasLostSessions && (r.Loop.Now().Sub(r.sessionLossTime) < r.computeIdleInterval()+retentionTime || r.local.hasInterruptedSession())
 }
 
 func (r *recovery) startPolling() {
@@ -103,7 +119,9 @@ func (r *recovery) pollNodes() {
 	}
 	for _, node := range slices.Sorted(maps.Keys(r.pendingNodes)) {
 		// A node that has just started can suspect a peer to which it is still connecting.
-		if !r.isWorking(node) && now.Sub(r.pollStartTime) >= silenceTimeout {
+		if r.notices.hasStoppedSince(node, r.proofStartTime) && !r.isWorking(node) {
+			delete(r.pendingNodes, node)
+		} else if !r.isWorking(node) && now.Sub(r.pollStartTime) >= silenceTimeout {
 			delete(r.pendingNodes, node)
 			r.silentNodes[node] = struct{}{}
 		} else {

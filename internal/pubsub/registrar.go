@@ -296,8 +296,8 @@ func (r *registrar) assignStaleSlots() (hasMoreWork bool) {
 func (r *registrar) verifyRegistration(node topology.NodeID, poll *Poll) bool {
 	r.pollView()
 	target := r.directories[node]
-	// The session of a silent directory may be about to expire.
-	if target != nil && (target.boot != topology.BootID(poll.Boot) || poll.Session != 0 && (target.session != poll.Session || target.isSilentFor(silenceTimeout))) {
+	// A session without a recent renewal may be about to expire.
+	if target != nil && (target.boot != topology.BootID(poll.Boot) || poll.Session != 0 && (target.session != poll.Session || !target.isRecentlyRenewed())) {
 		target.sendUpdate(new(updateBatch))
 		return false
 	}

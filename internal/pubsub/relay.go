@@ -35,13 +35,13 @@ func newStopNotices(config *Config) *stopNotices {
 	return n
 }
 
-// announceStop tells sources, and the nodes that would choose this one as their next relay.
+// announceStop tells sources, this region, and the nodes that would choose this one as their next relay.
 // It uses the class of messages, so that each reply follows the last message that its node relays here.
 func (n *stopNotices) announceStop(sources map[topology.NodeID]bool, done func()) {
 	replies := &waiter{missingCount: 1, done: func() { n.Loop.NewTimer(done).Reset(forwardingTime) }}
 	self := n.Topology.Self()
 	for _, node := range n.Topology.Nodes() {
-		if n.isWorking(node.ID) && (node.ID == self.ID || sources[node.ID] || slices.Contains(n.listPreferredRelays(node, self.Region), self.ID)) {
+		if n.isWorking(node.ID) && (node.Region == self.Region || sources[node.ID] || slices.Contains(n.listPreferredRelays(node, self.Region), self.ID)) {
 			replies.missingCount++
 			n.calls.Call(node.ID, peer.ClassPubSub, nil, StopNoticeTimeout, func([]byte, error) { replies.acknowledge() })
 		}
@@ -49,13 +49,13 @@ func (n *stopNotices) announceStop(sources map[topology.NodeID]bool, done func()
 	replies.acknowledge()
 }
 
-// waitForAcknowledgments calls done once no message waits for a node that answers.
+// waitForAcknowledgments calls done once no message waits for a working node. A silent relay counts until it is a suspect, and is then replaced.
 func (s *sender) waitForAcknowledgments(done func()) {
 	for _, region := range slices.Sorted(maps.Keys(s.relays)) {
 		s.checkRelay(s.relays[region])
 	}
 	for _, node := range slices.Sorted(maps.Keys(s.outbox.streams)) {
-		if s.outbox.countBytes(node) > 0 && s.isAnswering(node) {
+		if s.outbox.countBytes(node) > 0 && s.isWorking(node) {
 			s.Loop.NewTimer(func() { s.waitForAcknowledgments(done) }).Reset(acknowledgmentDelay)
 			return
 		}
@@ -68,6 +68,11 @@ func (s *sender) isAnswering(node topology.NodeID) bool {
 }
 
 func (n *stopNotices) isStopping(node topology.NodeID) bool { return n.Loop.Now() < n.expiries[node] }
+
+// hasStoppedSince reports whether node has sent a notice after startTime. It had closed its subscribers' connections by then.
+func (n *stopNotices) hasStoppedSince(node topology.NodeID, startTime mono.Time) bool {
+	return n.expiries[node] > startTime.Add(stopNoticeLifetime)
+}
 
 func (n *stopNotices) canRelay(node topology.NodeID) bool {
 	return n.isWorking(node) && n.Topology.Health(node) != topology.Draining && !n.isStopping(node)

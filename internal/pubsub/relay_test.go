@@ -124,3 +124,30 @@ func TestPlannedStopWaitsForNoFailedNode(t *testing.T) {
 	f.publishFor(3 * time.Second)
 	f.stopNode(f.publisher, 3*roundTrip)
 }
+
+func TestPlannedStopBesideAPausedRelayLosesNoMessageOfOtherNodes(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, time.Second} {
+		f := newFixture(t, 0)
+		relay, subscriberNames := f.findRelay()
+		f.subscribe(subscriberNames...)
+		relay.Pause()
+		f.publishFor(delay)
+		f.WaitUntil("all messages are accepted", time.Second, func() bool { return len(f.accepted) == len(f.sendTimes) })
+		f.stopNode(f.publisher, 5*time.Second)
+		f.expectAcceptedMessages(delay.String(), 1)
+	}
+}
+
+func TestPlannedStopWaitsForTheReplacementOfASilentRelay(t *testing.T) {
+	f := newFixture(t, 0)
+	relay, subscriberNames := f.findRelay()
+	f.subscribe(subscriberNames...)
+	// The relay's heartbeats outlast its messages, as when the report of its failure is late.
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.To != relay.ID() || packet.Kind&^(peer.KindsPerService-1) != peer.KindBasePubSub
+	})
+	f.After(2*time.Second, relay.Pause)
+	f.publishFor(100 * time.Millisecond)
+	f.stopNode(f.publisher, 10*time.Second)
+	f.expectAcceptedMessages("stop", 10)
+}

@@ -67,7 +67,7 @@ type remoteDirectory struct {
 	// session and boot are from the reply to the Update with replySequence, the latest that was answered.
 	session, replySequence uint64
 	boot                   topology.BootID
-	sendTime               mono.Time
+	sendTime, replyTime    mono.Time
 	// unansweredSince is when the first Update after the last reply was sent, or 0.
 	unansweredSince mono.Time
 	// wasPartial is Update.IsPartial of the last Update.
@@ -104,6 +104,10 @@ func (d *remoteDirectory) isUnused() bool {
 
 func (d *remoteDirectory) isSilentFor(duration time.Duration) bool {
 	return d.unansweredSince != 0 && d.registrar.Loop.Now().Sub(d.unansweredSince) >= duration
+}
+
+func (d *remoteDirectory) isRecentlyRenewed() bool {
+	return d.registrar.Loop.Now().Sub(d.replyTime) < d.registrar.computeIdleInterval()+silenceTimeout
 }
 
 // isAwaited reports whether subscribers wait for the directory's acknowledgments.
@@ -248,7 +252,7 @@ func (d *remoteDirectory) sendUpdate(batch *updateBatch) {
 }
 
 func (d *remoteDirectory) handleReply(batch *updateBatch, sequence uint64, reply *UpdateReply) {
-	d.unansweredSince = 0
+	d.unansweredSince, d.replyTime = 0, d.registrar.Loop.Now()
 	if sequence > d.replySequence {
 		if d.session != 0 && d.session != reply.Session {
 			for _, slot := range slices.Sorted(maps.Keys(d.slots)) {

@@ -12,8 +12,11 @@ import (
 const remoteDirectoryCount = 2
 
 // isProven reports whether r, which can be nil, has all registrations that its query asked for.
-func (r *QueryReply) isProven() bool {
-	return r != nil && !r.IsIncomplete && !r.IsUnproven && !r.IsOverloaded && !r.ExceedsWorkLimit
+func (r *QueryReply) isProven() bool { return r.hasAllSessions() && !r.IsUnproven }
+
+// hasAllSessions reports whether r, which can be nil, lacks at most the registrations that were confirmed while its node was silent.
+func (r *QueryReply) hasAllSessions() bool {
+	return r != nil && !r.IsIncomplete && !r.MayLackSessions && !r.HasExpiredSessions && !r.IsOverloaded && !r.ExceedsWorkLimit
 }
 
 // listRemoteDirectories returns one working directory of shard in each of the nearest other regions that have one.
@@ -31,27 +34,26 @@ func (q *querier) listRemoteDirectories(shard string) (directories []topology.No
 }
 
 // queryOtherRegions adds the registrations of other regions to those of unproven directories, and finishes pending. It also succeeds
-// without them, since messages need no other region.
+// without them, since messages need no other region, unless all directories that have replied may lack sessions.
 func (q *querier) queryOtherRegions(pending *pendingQuery) {
 	pending.isProven = true
 	now, isFinished := q.Loop.Now(), false
 	var directories []topology.NodeID
-	if q.FindIsolationEnd(now) != now && now < pending.deadline {
+	if q.FindIsolationEnd(now) != now {
 		directories = q.listRemoteDirectories(pending.request.Shard)
 		for _, node := range pending.unprovenNodes {
 			q.requestPolling(node)
 		}
 	}
 	missingCount := len(directories)
-	if missingCount == 0 {
+	pending.hasAllSessions = pending.hasAllSessions || missingCount == 0 && pending.hasIsolatedReply
+	if missingCount == 0 || now >= pending.deadline {
 		q.finishQuery(pending)
 		return
 	}
-	request := pending.request.CloneVT()
-	request.IsRetry = false
 	for _, node := range directories {
 		timeout := min(2*q.routes.computeReplyTimeout(node), pending.deadline.Sub(now))
-		q.calls.Call(node, peer.ClassSubscription, peer.Marshal(request), timeout, func(payload []byte, err error) {
+		q.calls.Call(node, peer.ClassSubscription, peer.Marshal(pending.request), timeout, func(payload []byte, err error) {
 			reply := new(QueryReply)
 			if err != nil || reply.UnmarshalVT(payload) != nil {
 				reply = nil
@@ -60,6 +62,7 @@ func (q *querier) queryOtherRegions(pending *pendingQuery) {
 				return
 			}
 			pending.found = append(pending.found, reply.GetRegistrations()...)
+			pending.hasAllSessions = pending.hasAllSessions || reply.hasAllSessions()
 			if isFinished = missingCount == 0 || reply.isProven(); isFinished {
 				q.finishQuery(pending)
 			}

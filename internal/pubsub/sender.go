@@ -59,7 +59,7 @@ func newSender(queries *querier, local *receiver) *sender {
 	s := &sender{
 		Config: config, querier: queries, receiver: local, outbox: local.outbox,
 		queues:  make(map[int64][]*publication),
-		notices: newStopNotices(config), relays: make(map[string]topology.NodeID),
+		notices: queries.recovery.notices, relays: make(map[string]topology.NodeID),
 	}
 	s.retries = eventloop.NewKeyedTimer(config.Loop, s.drainQueue)
 	s.outbox.onTimeout = s.checkRelay

@@ -121,7 +121,7 @@ func New(config Config) *Service {
 	config.Network = config.routes
 	local := newDirectory(&config)
 	s.registrar = newRegistrar(&config, local)
-	s.querier = newQuerier(&config, local, newRecovery(&config, local, s.registrar))
+	s.querier = newQuerier(&config, local, newRecovery(&config, local, s.registrar, newStopNotices(&config)))
 	s.receiver = newReceiver(newOutbox(&config, &s.droppedCount))
 	s.sender = newSender(s.querier, s.receiver)
 	s.inbox = startInbox(&config, s.receiver.receiveMessage)

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** It waited only for the replies to its stop notices, for at most 1 s.
 
-**Fix.** It also waits until every node that answers has acknowledged its messages, for the remainder of the stop's 20 s.
+**Fix.** It also waits until every working node has acknowledged its messages, for the remainder of the stop's 20 s.
 
-**Cost.** Such a stop takes longer. A node that has just failed delays it by up to 1.5 s.
+**Cost.** Such a stop takes longer. A node that has just failed delays it [until it is a suspect](planned_stop_abandons_silent_relay.md).
 
 **Tests.** `TestPlannedStopSendsTheBacklogOfASlowLink`, `TestPlannedStopWaitsForNoFailedNode`, `TestWaitForPublishedMessagesFitsInto20Seconds`.
