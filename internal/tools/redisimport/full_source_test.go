@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"regexp"
+	"strings"
+	"sync/atomic"
 	"testing"
 
-	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/testwait"
 )
 
 // redis70Connection reports the version of Redis 7.0 in place of Valkey's.
@@ -19,8 +23,11 @@ func (c redis70Connection) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// blockCommandPattern matches MULTI before a command with arguments.
+var blockCommandPattern = regexp.MustCompile(`\r\nmulti\r\n\*([2-9]|\d\d)`)
+
 func refuseBlock(request []byte) error {
-	if bytes.Contains(request, []byte("\r\nmulti\r\n")) {
+	if blockCommandPattern.Match(request) {
 		return errors.New("a full Redis 7.0 refuses the commands of a block")
 	}
 	return nil
@@ -38,11 +45,51 @@ func TestFullRedis70IsImported(t *testing.T) {
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)
 		return redis70Connection{observedConnection{connection, refuseBlock}}, err
 	}
-	knownbug.ExpectFailure(t, "journal/bugs/clients/import_fails_on_full_source.md", "refuses the commands of a block", func() error {
-		_, err := f.runImport(t.Context())
-		if err == nil {
-			f.expectEqualData()
+	f.expectImport()
+	f.expectEqualData()
+}
+
+// splittingConnection calls change between the reads of a key's expiry and of its string.
+type splittingConnection struct {
+	net.Conn
+	change func()
+}
+
+func (c splittingConnection) Write(request []byte) (int, error) {
+	index := bytes.Index(request, []byte("*2\r\n$3\r\nget\r\n"))
+	if index < 0 {
+		return c.Conn.Write(request)
+	}
+	if _, err := c.Conn.Write(request[:index]); err != nil {
+		return 0, err
+	}
+	c.change()
+	byteCount, err := c.Conn.Write(request[index:])
+	return index + byteCount, err
+}
+
+func TestKeyThatChangesBetweenTheReadsOfRedis70KeepsItsOwnExpiry(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.call(f.source, "set", "key", "first", "pxat", 4102444800000)
+	f.call(f.source, "config", "set", "maxmemory", 1<<30, "maxmemory-policy", "noeviction")
+	const changeCount = 3
+	var readCount atomic.Int64
+	change := func() {
+		if number := readCount.Add(1); number <= changeCount {
+			testwait.Until(t, "the source has read the expiry", func() bool {
+				return strings.Contains(f.source.Info(t.Context(), "commandstats").Val(), fmt.Sprintf("cmdstat_pexpiretime:calls=%d,", number))
+			})
+			f.call(f.source, "set", "key", number, "pxat", 4102444800000+number)
 		}
-		return err
-	})
+	}
+	f.config.Source.Dialer = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		return redis70Connection{observedConnection{splittingConnection{connection, change}, refuseBlock}}, err
+	}
+	f.expectImport()
+	if value := f.call(f.target, "get", "key"); value != fmt.Sprint(changeCount) {
+		t.Errorf("the value is %v, expected %d", value, changeCount)
+	}
+	f.expectEqualData()
 }

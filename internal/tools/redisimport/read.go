@@ -75,17 +75,17 @@ func (v *sourceValue) elements() []any {
 
 // readKeys reads keys in one pipeline, and calls visit for each that still exists.
 func (s *source) readKeys(ctx context.Context, keys []sourceKey, visit func(*sourceValue) error) error {
-	values, commands := make([]*sourceValue, len(keys)), make([][]any, 0, 5*len(keys))
+	values, blocks := make([]*sourceValue, len(keys)), make([][][]any, len(keys))
 	for index, key := range keys {
 		values[index] = &sourceValue{key: key.name, kind: key.kind, isScanned: key.sizeBytes > maxRangeBytes && key.kind.scanName != ""}
 		if values[index].pageElementCount = maxPageElementCount; key.sizeBytes > maxRangeBytes {
 			values[index].pageElementCount = firstPageElementCount
 		}
-		commands = values[index].appendReadBlock(commands, values[index].pageElementCount)
+		blocks[index] = values[index].buildReadBlock(values[index].pageElementCount)
 	}
-	replies, err := s.runPipeline(ctx, commands)
+	replies, err := s.runBlocks(ctx, blocks...)
 	for index := 0; index < len(values) && err == nil; index++ {
-		err = s.completeRead(ctx, values[index], replies[5*index+4])
+		err = s.completeRead(ctx, values[index], replies[index])
 	}
 	if err == nil {
 		err = s.readFieldExpiries(ctx, values)
@@ -106,9 +106,9 @@ func (s *source) rereadChangedHash(ctx context.Context, value *sourceValue) erro
 			return s.wrapError(fmt.Errorf("hash %.200q lost a field during each of %d reads: stop its writers", value.key, maxReadCount))
 		}
 		value.fieldExpiries = nil
-		replies, err := s.runPipeline(ctx, value.appendReadBlock(nil, value.pageElementCount))
+		replies, err := s.runBlocks(ctx, value.buildReadBlock(value.pageElementCount))
 		if err == nil {
-			err = s.completeRead(ctx, value, replies[4])
+			err = s.completeRead(ctx, value, replies[0])
 		}
 		if err == nil {
 			err = s.readFieldExpiries(ctx, []*sourceValue{value})
@@ -120,12 +120,12 @@ func (s *source) rereadChangedHash(ctx context.Context, value *sourceValue) erro
 	return nil
 }
 
-// appendReadBlock adds five commands, which read the type, the expiry and the value atomically.
-func (v *sourceValue) appendReadBlock(commands [][]any, streamCount int64) [][]any {
-	return append(commands, []any{"multi"}, []any{"type", v.key}, []any{"pexpiretime", v.key}, v.buildReadCommand(streamCount), []any{"exec"})
+// buildReadBlock returns the commands that read the type, the expiry and the value.
+func (v *sourceValue) buildReadBlock(streamCount int64) [][]any {
+	return [][]any{{"type", v.key}, {"pexpiretime", v.key}, v.buildReadCommand(streamCount)}
 }
 
-// completeRead stores the reply to EXEC in value. It reads again if the type has changed, or the reply omits pending entries.
+// completeRead stores the replies to a read block in value. It reads again if the type has changed, or the reply omits pending entries.
 func (s *source) completeRead(ctx context.Context, value *sourceValue, reply any) error {
 	streamCount := value.pageElementCount
 	for range maxReadCount {
@@ -144,11 +144,11 @@ func (s *source) completeRead(ctx context.Context, value *sourceValue, reply any
 		default:
 			return nil
 		}
-		replies, err := s.runPipeline(ctx, value.appendReadBlock(nil, streamCount))
+		replies, err := s.runBlocks(ctx, value.buildReadBlock(streamCount))
 		if err != nil {
 			return err
 		}
-		reply = replies[4]
+		reply = replies[0]
 	}
 	return s.wrapError(fmt.Errorf("key %.200q changed its type or its pending entries during %d reads", value.key, maxReadCount))
 }
@@ -156,7 +156,7 @@ func (s *source) completeRead(ctx context.Context, value *sourceValue, reply any
 // readFieldExpiries sets fieldExpiries of the hashes among values.
 func (s *source) readFieldExpiries(ctx context.Context, values []*sourceValue) error {
 	var hashes []*sourceValue
-	var commands [][]any
+	var blocks [][][]any
 	for _, value := range values {
 		if pairs := value.elements(); s.hasFieldExpiry && value.kind == hashKind && len(pairs) > 0 {
 			arguments := append(make([]any, 0, 4+len(pairs)/2), "hpexpiretime", value.key, "fields", len(pairs)/2)
@@ -164,13 +164,13 @@ func (s *source) readFieldExpiries(ctx context.Context, values []*sourceValue) e
 				arguments = append(arguments, pairs[index])
 			}
 			// In a block, WRONGTYPE is an element of the reply.
-			hashes, commands = append(hashes, value), append(commands, []any{"multi"}, arguments, []any{"exec"})
+			hashes, blocks = append(hashes, value), append(blocks, [][]any{arguments})
 		}
 	}
-	replies, err := s.runPipeline(ctx, commands)
+	replies, err := s.runBlocks(ctx, blocks...)
 	for index := 0; index < len(hashes) && err == nil; index++ {
 		value := hashes[index]
-		if value.fieldExpiries = asArray(getElement(replies[3*index+2], 0)); value.fieldExpiries == nil { // The hash is gone.
+		if value.fieldExpiries = asArray(getElement(replies[index], 0)); value.fieldExpiries == nil { // The hash is gone.
 			value.fieldExpiries = slices.Repeat([]any{int64(missingExpiry)}, len(value.elements())/2)
 		}
 	}
@@ -182,14 +182,14 @@ func (s *source) readFieldExpiries(ctx context.Context, values []*sourceValue) e
 func (s *source) readPage(ctx context.Context, value *sourceValue, previousPage any, arguments ...any) (any, error) {
 	fittingCount := value.pageElementCount * maxRangeBytes / max(countTextBytes(previousPage), 1)
 	value.pageElementCount = max(min(fittingCount, 2*value.pageElementCount, maxPageElementCount), 1)
-	replies, err := s.runPipeline(ctx, [][]any{{"multi"}, {"type", value.key}, append(arguments, "count", value.pageElementCount), {"exec"}})
+	replies, err := s.runBlocks(ctx, [][]any{{"type", value.key}, append(arguments, "count", value.pageElementCount)})
 	if err != nil {
 		return nil, err
 	}
-	if asText(getElement(replies[3], 0)) != value.typeName {
+	if asText(getElement(replies[0], 0)) != value.typeName {
 		value.expiryMs = missingExpiry
 		return nil, nil
 	}
-	err, _ = getElement(replies[3], 1).(error)
-	return getElement(replies[3], 1), s.wrapError(err)
+	err, _ = getElement(replies[0], 1).(error)
+	return getElement(replies[0], 1), s.wrapError(err)
 }

@@ -111,8 +111,17 @@ func (s *source) listOmissions() (texts []string) {
 	return texts
 }
 
-// runPipeline returns the reply to each command, which is nil for a null. It fails if any is an error.
+// runPipeline is sendPipeline, but fails if any reply is an error.
 func (s *source) runPipeline(ctx context.Context, commands [][]any) ([]any, error) {
+	replies, err := s.sendPipeline(ctx, commands)
+	if err != nil {
+		return nil, err
+	}
+	return replies, s.checkReplies(commands, replies)
+}
+
+// sendPipeline returns the reply to each command, which is nil for a null.
+func (s *source) sendPipeline(ctx context.Context, commands [][]any) ([]any, error) {
 	pipeline := s.client.Pipeline()
 	for _, arguments := range commands {
 		pipeline.Do(ctx, arguments...)
@@ -126,10 +135,20 @@ func (s *source) runPipeline(ctx context.Context, commands [][]any) ([]any, erro
 	replies := make([]any, len(commands))
 	for index, sent := range finished {
 		if replies[index], err = sent.(*redis.Cmd).Result(); err != nil && !errors.Is(err, redis.Nil) {
-			return nil, s.wrapError(fmt.Errorf("%.200q: %w", commands[index][:min(2, len(commands[index]))], err))
+			replies[index] = err
 		}
 	}
 	return replies, nil
+}
+
+// checkReplies returns the first error among the replies to commands.
+func (s *source) checkReplies(commands [][]any, replies []any) error {
+	for index, reply := range replies {
+		if err, isError := reply.(error); isError {
+			return s.wrapError(fmt.Errorf("%.200q: %w", commands[index][:min(2, len(commands[index]))], err))
+		}
+	}
+	return nil
 }
 
 // listKeys returns each shard's keys in order. It passes the keys that no shard can store to skipKey, concurrently.
