@@ -190,6 +190,7 @@ func (b *boot) createServices() (err error) {
 	serverConfig := server.Config{
 		Clock: config.Clock, Deadline: config.CommandDeadline, MaxConnections: b.limits.client,
 		Version: Version(), Versions: versions, Logger: config.Logger, Registerer: b.registry,
+		HasSummingClient: config.hasSummingClient(), StoreSummingClient: config.storeSummingClient,
 	}
 	if config.PeerProxy != "" {
 		transportConfig.Proxy, _ = url.Parse(config.PeerProxy) // validate has checked it.

@@ -77,8 +77,11 @@ const errKeyCountIsSummed = spec.Error("ERR a cluster client adds the DBSIZE of 
 
 // recordSlotMapFetch follows each CLUSTER command.
 func (c *connection) recordSlotMapFetch() {
-	if c.session.sumsKeyCounts && c.routing.HasSeveralNodes() {
-		c.server.hasSummingClient.Store(true)
+	config := &c.server.config
+	if c.session.sumsKeyCounts && c.routing.HasSeveralNodes() && !c.server.hasSummingClient.Swap(true) && config.StoreSummingClient != nil {
+		if err := config.StoreSummingClient(); err != nil {
+			config.Logger.Warn("cannot record a cluster client, so its plain DBSIZE can be too high after a restart", "error", err)
+		}
 	}
 }
 

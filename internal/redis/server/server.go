@@ -65,6 +65,9 @@ type Config struct {
 	HasNoResponsivePeer func() bool
 	// IsIsolated, unless it is nil, reports that this node has reached no other region for some time. It is called concurrently, and may block.
 	IsIsolated func() bool
+	// HasSummingClient reports that an earlier boot has called StoreSummingClient, which may be nil. The Server calls that once it refuses a plain DBSIZE.
+	HasSummingClient   bool
+	StoreSummingClient func() error
 	// Versions decides which commands clients may send.
 	Versions *version.Gate
 	// Version is the product's version, reported by HELLO and INFO.
@@ -126,6 +129,7 @@ func NewServer(config Config) *Server {
 		scripts:    command.NewScriptRegistry(), audit: audit.NewLog(config.Logger),
 		startTime: config.Clock.Now(), drained: make(chan struct{}), connections: make(map[*connection]struct{}),
 	}
+	s.hasSummingClient.Store(config.HasSummingClient)
 	s.metrics, s.pauses = newMetrics(s), newPauseDetector(config.Clock, s.markPausedInput)
 	return s
 }
