@@ -1,8 +1,10 @@
 package backupjob
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -16,7 +18,7 @@ import (
 // savedNamesTimeout bounds each step of a recovery.SavedNameLister, for which a part of the catalog stays unavailable.
 const savedNamesTimeout = 10 * time.Second
 
-// savedBackup is the newest backup of a destination.
+// savedBackup is the newest backup of a destination that lists some partitions.
 type savedBackup struct {
 	repository *backuprepository.Repository
 	summary    *backuprepository.Summary
@@ -75,25 +77,72 @@ func (s *Service) findNewestBackups(ctx context.Context) (backups []*savedBackup
 			continue
 		}
 		destinations = append(destinations, request.Destination)
-		backup, findErr := s.findNewestBackup(ctx, request)
-		if err = errors.Join(err, findErr); findErr == nil && backup.summary != nil {
-			backups = append(backups, &backup)
+		found, findErr := s.findCoveringBackups(ctx, request)
+		backups, err = append(backups, found...), errors.Join(err, findErr)
+	}
+	return backups, err
+}
+
+// findCoveringBackups returns the newest backup in the destination of request, if there is one. For each partition that it
+// has failed to list, the newest earlier backup with a manifest follows. It also returns them together with an error.
+func (s *Service) findCoveringBackups(ctx context.Context, request *adminapi.BackupRequest) (backups []*savedBackup, err error) {
+	fingerprint, err := backuprepository.LoadFingerprint()
+	if err != nil {
+		return nil, err
+	}
+	repository, err := openRepository(request, "", "")
+	if err != nil {
+		return nil, err
+	}
+	newest, err := s.findBase(ctx, repository, fingerprint)
+	if newest == nil {
+		return nil, err
+	}
+	summaries, err := listCoveringSummaries(ctx, repository, newest)
+	for _, summary := range summaries {
+		decrypting, openErr := openRepository(request, "", summary.Fingerprint)
+		if err = errors.Join(err, openErr); openErr == nil {
+			backups = append(backups, &savedBackup{repository: decrypting, summary: summary})
 		}
 	}
 	return backups, err
 }
 
-// findNewestBackup leaves the summary nil if the destination of request has no backup.
-func (s *Service) findNewestBackup(ctx context.Context, request *adminapi.BackupRequest) (backup savedBackup, err error) {
-	fingerprint, err := backuprepository.LoadFingerprint()
-	if err == nil {
-		backup.repository, err = openRepository(request, "", "")
+// listCoveringSummaries returns newest, and the earlier summaries that list a partition which all later ones have failed to.
+// Those keep only the manifests of such partitions. It fails, with the same result, if a partition stays unlisted.
+func listCoveringSummaries(ctx context.Context, repository *backuprepository.Repository, newest *backuprepository.Summary) ([]*backuprepository.Summary, error) {
+	isUnlisted := func(partition *backuprepository.Partition) bool {
+		return partition.ManifestKey == "" && partition.Error != ""
 	}
-	if err == nil {
-		backup.summary, err = s.findBase(ctx, backup.repository, fingerprint)
+	summaries, unlisted := []*backuprepository.Summary{newest}, make(map[int]bool)
+	for index, partition := range newest.Partitions {
+		if isUnlisted(partition) {
+			unlisted[index] = true
+		}
 	}
-	if err == nil && backup.summary != nil {
-		backup.repository, err = openRepository(request, "", backup.summary.Fingerprint)
+	if len(unlisted) == 0 {
+		return summaries, nil
 	}
-	return backup, err
+	ids, err := repository.ListIDs(ctx)
+	for _, id := range ids[slices.Index(ids, newest.Id)+1:] {
+		earlier, readErr := repository.ReadSummary(ctx, id)
+		if err = cmp.Or(err, readErr); readErr != nil || earlier.ClusterId != newest.ClusterId {
+			continue
+		}
+		previousCount := len(unlisted)
+		for index, partition := range earlier.Partitions {
+			if !unlisted[index] {
+				partition.ManifestKey = ""
+			} else if !isUnlisted(partition) {
+				delete(unlisted, index)
+			}
+		}
+		if len(unlisted) < previousCount {
+			summaries = append(summaries, earlier)
+		}
+		if len(unlisted) == 0 {
+			return summaries, err
+		}
+	}
+	return summaries, cmp.Or(err, fmt.Errorf("neither the backup %s nor an earlier one lists the shards of %d parts of the catalog", newest.Id, len(unlisted)))
 }
