@@ -166,6 +166,10 @@ func (c *Checker) serveCheck(message peer.Message, reply func([]byte)) {
 	if check.UnmarshalVT(message.Payload) != nil {
 		return
 	}
+	if check.AsksForVerifiability {
+		reply(peer.Marshal(&RedundancyCheckReply{IsUnverifiable: c.isUnverifiable()}))
+		return
+	}
 	host, id := c.config.Host, shard.ID(check.ShardId)
 	leader, _ := host.Inspect(id)
 	hasEntries := func(member *shard.Member) bool {
@@ -173,8 +177,8 @@ func (c *Checker) serveCheck(message peer.Message, reply func([]byte)) {
 		if leader.Config.IsQuarantined(member.ReplicaId) || member.Node() == leader.Leader && c.config.Staging.IsDamaged(id) {
 			return false
 		}
-		return member.Node() == leader.Leader ||
-			member.NodeId != check.OrphanOf && progress.IsCaughtUp && progress.MatchIndex >= min(check.LastIndex, leader.LastIndex)
+		return member.NodeId != check.OrphanOf &&
+			(member.Node() == leader.Leader || progress.IsCaughtUp && progress.MatchIndex >= min(check.LastIndex, leader.LastIndex))
 	}
 	isRedundant := leader.IsLeader && leader.HasLease && !leader.IsFenced && leader.Config.HasQuorum(hasEntries)
 	reply(peer.Marshal(&RedundancyCheckReply{

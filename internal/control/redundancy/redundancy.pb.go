@@ -29,9 +29,11 @@ type RedundancyCheck struct {
 	ShardId   uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	LastIndex uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The node id of an orphan, which does not count toward the quorum.
-	OrphanOf      uint64 `protobuf:"fixed64,3,opt,name=orphan_of,json=orphanOf,proto3" json:"orphan_of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OrphanOf uint64 `protobuf:"fixed64,3,opt,name=orphan_of,json=orphanOf,proto3" json:"orphan_of,omitempty"`
+	// Any node answers such a check, and only with is_unverifiable.
+	AsksForVerifiability bool `protobuf:"varint,4,opt,name=asks_for_verifiability,json=asksForVerifiability,proto3" json:"asks_for_verifiability,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RedundancyCheck) Reset() {
@@ -85,15 +87,24 @@ func (x *RedundancyCheck) GetOrphanOf() uint64 {
 	return 0
 }
 
+func (x *RedundancyCheck) GetAsksForVerifiability() bool {
+	if x != nil {
+		return x.AsksForVerifiability
+	}
+	return false
+}
+
 type RedundancyCheckReply struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	IsRedundant bool                   `protobuf:"varint,1,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
 	// The leader knows of no waiver, so its history contains every entry that was ever committed.
 	HasWholeHistory bool `protobuf:"varint,2,opt,name=has_whole_history,json=hasWholeHistory,proto3" json:"has_whole_history,omitempty"`
 	// The term epoch of the leader's term.
-	TermEpoch     uint32 `protobuf:"varint,3,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermEpoch uint32 `protobuf:"varint,3,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	// The node may be about to give up its id.
+	IsUnverifiable bool `protobuf:"varint,4,opt,name=is_unverifiable,json=isUnverifiable,proto3" json:"is_unverifiable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RedundancyCheckReply) Reset() {
@@ -147,21 +158,30 @@ func (x *RedundancyCheckReply) GetTermEpoch() uint32 {
 	return 0
 }
 
+func (x *RedundancyCheckReply) GetIsUnverifiable() bool {
+	if x != nil {
+		return x.IsUnverifiable
+	}
+	return false
+}
+
 var File_internal_control_redundancy_redundancy_proto protoreflect.FileDescriptor
 
 const file_internal_control_redundancy_redundancy_proto_rawDesc = "" +
 	"\n" +
-	",internal/control/redundancy/redundancy.proto\x12\x10sunkv.redundancy\"h\n" +
+	",internal/control/redundancy/redundancy.proto\x12\x10sunkv.redundancy\"\x9e\x01\n" +
 	"\x0fRedundancyCheck\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\torphan_of\x18\x03 \x01(\x06R\borphanOf\"\x84\x01\n" +
+	"\torphan_of\x18\x03 \x01(\x06R\borphanOf\x124\n" +
+	"\x16asks_for_verifiability\x18\x04 \x01(\bR\x14asksForVerifiability\"\xad\x01\n" +
 	"\x14RedundancyCheckReply\x12!\n" +
 	"\fis_redundant\x18\x01 \x01(\bR\visRedundant\x12*\n" +
 	"\x11has_whole_history\x18\x02 \x01(\bR\x0fhasWholeHistory\x12\x1d\n" +
 	"\n" +
-	"term_epoch\x18\x03 \x01(\rR\ttermEpochB#Z!sunkv/internal/control/redundancyb\x06proto3"
+	"term_epoch\x18\x03 \x01(\rR\ttermEpoch\x12'\n" +
+	"\x0fis_unverifiable\x18\x04 \x01(\bR\x0eisUnverifiableB#Z!sunkv/internal/control/redundancyb\x06proto3"
 
 var (
 	file_internal_control_redundancy_redundancy_proto_rawDescOnce sync.Once

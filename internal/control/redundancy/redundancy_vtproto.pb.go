@@ -28,6 +28,7 @@ func (m *RedundancyCheck) CloneVT() *RedundancyCheck {
 	r.ShardId = m.ShardId
 	r.LastIndex = m.LastIndex
 	r.OrphanOf = m.OrphanOf
+	r.AsksForVerifiability = m.AsksForVerifiability
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -47,6 +48,7 @@ func (m *RedundancyCheckReply) CloneVT() *RedundancyCheckReply {
 	r.IsRedundant = m.IsRedundant
 	r.HasWholeHistory = m.HasWholeHistory
 	r.TermEpoch = m.TermEpoch
+	r.IsUnverifiable = m.IsUnverifiable
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -87,6 +89,16 @@ func (m *RedundancyCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AsksForVerifiability {
+		i--
+		if m.AsksForVerifiability {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.OrphanOf != 0 {
 		i -= 8
@@ -138,6 +150,16 @@ func (m *RedundancyCheckReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnverifiable {
+		i--
+		if m.IsUnverifiable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.TermEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
 		i--
@@ -181,6 +203,9 @@ func (m *RedundancyCheck) SizeVT() (n int) {
 	if m.OrphanOf != 0 {
 		n += 9
 	}
+	if m.AsksForVerifiability {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -199,6 +224,9 @@ func (m *RedundancyCheckReply) SizeVT() (n int) {
 	}
 	if m.TermEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
+	}
+	if m.IsUnverifiable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -272,6 +300,26 @@ func (m *RedundancyCheck) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OrphanOf = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksForVerifiability", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsksForVerifiability = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -382,6 +430,26 @@ func (m *RedundancyCheckReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnverifiable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnverifiable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

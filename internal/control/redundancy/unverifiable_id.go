@@ -2,11 +2,19 @@ package redundancy
 
 import (
 	"errors"
+	"maps"
+	"slices"
+	"time"
 
+	"sunkv/internal/control/inventory"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
+
+// repeatedCheckDelay exceeds the time in which a new shard elects its leader, and its voters catch up.
+const repeatedCheckDelay = 2 * time.Second
 
 var (
 	// ErrUnverifiableID is the cause with which a node abandons an id that no shard needs.
@@ -18,59 +26,85 @@ var (
 // AbandonUnverifiableID gives up an id that waits for lost nodes, once the leader of each of its shards has a quorum without
 // it. Unlike an accepted loss, that risks no write: a new id needs no verification, and the replicas stay as orphans.
 func (c *Checker) AbandonUnverifiableID() {
-	config := c.config
-	if c.isCheckingAbandonment || !c.isUnverifiable(false) {
+	config, self := c.config, c.config.Topology.Self().ID
+	if c.isCheckingAbandonment || !c.isUnverifiable() {
 		return
 	}
 	c.isCheckingAbandonment = true
 	var shards []*shard.Config
-	hasVoter, isUnverifiable := false, true
+	otherVoters := make(map[topology.NodeID]bool)
 	config.Host.ScanReplicas(func(held *shard.Config) bool {
-		shards = append(shards, held)
-		if !hasVoter && held.FindNode(config.Topology.Self().ID).IsVoter() {
-			hasVoter, isUnverifiable = true, c.isUnverifiable(true)
+		if shards = append(shards, held); held.FindNode(self).IsVoter() {
+			for _, voter := range held.ListVoterNodes(self) {
+				otherVoters[voter] = true
+			}
 		}
-		return isUnverifiable
+		return true
 	}, func() {
-		if c.isCheckingAbandonment = isUnverifiable; isUnverifiable {
-			// The cluster shard must admit the new id.
-			c.abandonIfRedundant(append(shards, config.Membership.SystemShards()[0]), hasVoter)
+		// The cluster shard must admit the new id.
+		shards = append(shards, config.Membership.SystemShards()[0])
+		steps := []operation.Step{func(done func(error)) {
+			operation.RunInPages(shards, maxRedundancyCheckCount, c.requireQuorumWithoutSelf, done)
+		}}
+		if !config.Detector.IsUnverifiable(c.isLost) {
+			// After a power loss, two voters can both wait for a former id, and each could count for the quorum without the other.
+			steps = slices.Insert(steps, 0, func(done func(error)) {
+				operation.RunInPages(slices.Sorted(maps.Keys(otherVoters)), maxRedundancyCheckCount, c.requireVerifiable, done)
+			})
 		}
+		operation.RunSteps(steps, func(err error) {
+			// An accepted loss or a returning node can end the wait during the checks.
+			if c.isCheckingAbandonment = false; err == nil && c.isUnverifiable() {
+				config.Detector.Abandon(ErrUnverifiableID)
+			}
+		})
 	})
 }
 
-// isUnverifiable includes any unconfirmed boot that waits for a former id of this node, whose voters it could never take
-// over. That requires !hasVoter: after a power loss, two voters can both have such a boot, and each could count for the
-// quorum without the other.
-func (c *Checker) isUnverifiable(hasVoter bool) bool {
-	isLost := func(node topology.NodeID) bool { return c.config.Topology.Health(node) == topology.Lost }
-	isLostPredecessor := func(id topology.NodeID) bool {
-		node, isKnown := c.config.Topology.Node(id)
-		return isKnown && node.Name == c.config.Topology.Self().Name && isLost(id)
-	}
-	return c.config.Detector.IsUnverifiable(isLost) || !hasVoter && c.config.Detector.IsUnconfirmedAndAwaitsLostNode(isLostPredecessor)
+func (c *Checker) isLost(node topology.NodeID) bool {
+	return c.config.Topology.Health(node) == topology.Lost
 }
 
-func (c *Checker) abandonIfRedundant(shards []*shard.Config, hasVoter bool) {
-	config := c.config
-	operation.RunInPages(shards, maxRedundancyCheckCount, func(held *shard.Config, done func(error)) {
-		replica, _ := config.Host.Inspect(held.ShardID())
-		if replica.IsFenced {
+// isUnverifiable includes any unconfirmed boot that waits for a former id of this node, whose voters it could never take over.
+func (c *Checker) isUnverifiable() bool {
+	isLostPredecessor := func(id topology.NodeID) bool {
+		node, isKnown := c.config.Topology.Node(id)
+		return isKnown && node.Name == c.config.Topology.Self().Name && c.isLost(id)
+	}
+	return c.config.Detector.IsUnverifiable(c.isLost) || c.config.Detector.IsUnconfirmedAndAwaitsLostNode(isLostPredecessor)
+}
+
+// requireVerifiable fails unless node answers that it keeps its id. This node already gives the opposite answer, so at most one of the two proceeds.
+func (c *Checker) requireVerifiable(node topology.NodeID, done func(error)) {
+	c.method.Call(node, peer.ClassReplication, peer.Marshal(&RedundancyCheck{AsksForVerifiability: true}), inventory.QueryTimeout, operation.DecodeReply(func(reply *RedundancyCheckReply, err error) {
+		if err == nil && reply.IsUnverifiable {
+			err = errNotRedundant
+		}
+		done(err)
+	}))
+}
+
+// requireQuorumWithoutSelf repeats a failed check once, since the other voters can lack this node's last entry, and a new shard its leader.
+func (c *Checker) requireQuorumWithoutSelf(held *shard.Config, done func(error)) {
+	replica, _ := c.config.Host.Inspect(held.ShardID())
+	if replica.IsFenced {
+		done(nil)
+		return
+	}
+	check := &RedundancyCheck{ShardId: held.Id, LastIndex: replica.LastIndex, OrphanOf: uint64(c.config.Topology.Self().ID)}
+	c.sendCheck(string(held.Name), check, func(reply *RedundancyCheckReply) {
+		if reply.IsRedundant {
 			done(nil)
 			return
 		}
-		check := &RedundancyCheck{ShardId: held.Id, LastIndex: replica.LastIndex, OrphanOf: uint64(config.Topology.Self().ID)}
-		c.sendCheck(string(held.Name), check, func(reply *RedundancyCheckReply) {
-			if current, _ := config.Host.Status(held.ShardID()); reply.IsRedundant && !current.IsLeader {
-				done(nil)
-			} else {
-				done(errNotRedundant)
-			}
+		operation.RunAfter(c.config.Loop, repeatedCheckDelay, func() {
+			c.sendCheck(string(held.Name), check, func(reply *RedundancyCheckReply) {
+				if reply.IsRedundant {
+					done(nil)
+				} else {
+					done(errNotRedundant)
+				}
+			})
 		})
-	}, func(err error) {
-		// An accepted loss or a returning node can end the wait during the checks.
-		if c.isCheckingAbandonment = false; err == nil && c.isUnverifiable(hasVoter) {
-			config.Detector.Abandon(ErrUnverifiableID)
-		}
 	})
 }

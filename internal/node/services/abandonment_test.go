@@ -1,10 +1,19 @@
 package services_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
+	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage/memstore"
+	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
 )
 
 func TestNodeKeepsIDThatIsVerifiedDuringRedundancyChecks(t *testing.T) {
@@ -28,4 +37,95 @@ func TestNodeKeepsIDThatIsVerifiedDuringRedundancyChecks(t *testing.T) {
 		t.Fatalf("node id = %x and hasSentCheck = %t, expected %x and true", returning.ID(), hasSentCheck, id)
 	}
 	c.expectAllShardsServe()
+}
+
+// replaceDiskAndKill leaves each of nodes stopped on a new disk whose next boot no witness can confirm. With storesWitnesses,
+// it has stored its witnesses, but none of their memory ids.
+func (c *testCluster) replaceDiskAndKill(storesWitnesses bool, nodes ...*virtualcluster.Node) {
+	const kindCheck = peer.KindBaseRollback + 1
+	for _, node := range nodes {
+		c.restartOn(node, memstore.New())
+		if storesWitnesses {
+			c.SetFilter(func(packet *virtualtime.Packet) bool { return packet.To != node.ID() || packet.Kind != kindCheck })
+			c.RunFor(time.Second)
+		} else {
+			c.WaitUntil("the node is admitted", recoveryTimeout, func() bool {
+				return slices.ContainsFunc(c.Nodes[0].Topology.Nodes(), func(member topology.Node) bool { return member.ID == node.ID() })
+			})
+		}
+		c.Kill(node)
+		c.RunFor(time.Second)
+		c.SetFilter(nil)
+	}
+}
+
+// The new shards do not list the node's former id, so it votes in them and leads them.
+func TestReplacedNodeWithNewShardsTakesNewID(t *testing.T) {
+	for _, storesWitnesses := range []bool{false, true} {
+		t.Run(fmt.Sprint("stores witnesses ", storesWitnesses), func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			c.hasPlanner = true
+			c.initialize(3, 1)
+			c.executeWithin(virtualcluster.RequestTimeout, c.Nodes[0], testShard, "old")
+			node := c.Node("c0")
+			c.replaceDiskAndKill(storesWitnesses, node)
+			id := node.ID()
+			c.Boot(node)
+			var writtenNames []string
+			for index := 0; node.ID() == id; index++ {
+				if index == 100 {
+					t.Fatalf("the node still has the id %x, and waits: %s", id, node.Detector.DescribeWait(nil))
+				}
+				name := fmt.Sprint("new", index)
+				if _, err := c.execute(node, name, "value"); err == nil {
+					writtenNames = append(writtenNames, name)
+				}
+				c.RunFor(200 * time.Millisecond)
+			}
+			c.RunFor(3 * recoveryTimeout)
+			node.RestartGate.PollCause()
+			c.waitForRestartGate(node)
+			c.expectValue(recoveryTimeout, node, testShard, "old")
+			for _, name := range writtenNames {
+				c.expectValue(recoveryTimeout, node, name, "value")
+			}
+			if len(writtenNames) == 0 {
+				t.Error("no new shard was written before the new id")
+			}
+		})
+	}
+}
+
+// createInRegions writes "value" to a new shard whose voters are in regions.
+func (c *testCluster) createInRegions(creator *virtualcluster.Node, name string, regions ...string) {
+	c.expectSuccess(func(done func(error)) {
+		creation := catalog.Creation{Name: name, Settings: &shard.Settings{AllowedRegions: regions}}
+		creator.Catalog.CreateWith(creation, creator.Now().Add(recoveryTimeout), func(_ *shard.Config, err error) { done(err) })
+	})
+	c.executeWithin(recoveryTimeout, creator, name, "value")
+}
+
+// Each of the two nodes could count for the quorum of the new shard without the other.
+func TestTwoUnverifiableVotersDoNotBothTakeNewIDs(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.hasPlanner = true
+	c.initialize(6, 1)
+	creator, nodes := c.Nodes[0], []*virtualcluster.Node{c.Node("e0"), c.Node("f0")}
+	c.createInRegions(creator, "first", "a", "b", "e")
+	c.createInRegions(creator, "second", "a", "b", "f")
+	c.replaceDiskAndKill(true, nodes...)
+	ids := c.listIDs(nodes...)
+	c.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Kind != operation.KindRedundancyCheck })
+	c.bootNodes(nodes...)
+	c.RunFor(3 * time.Second)
+	c.createInRegions(creator, "shared", "a", "e", "f")
+	c.RunFor(3 * recoveryTimeout)
+	c.SetFilter(nil)
+	c.RunFor(3 * recoveryTimeout)
+	for index, node := range nodes {
+		if node.ID() != ids[index] || len(node.Detector.FindWait(nil).SilentNodes) == 0 {
+			t.Errorf("node %s has the id %x and the wait %+v, expected %x and a wait", node.Self.Name, node.ID(), node.Detector.FindWait(nil), ids[index])
+		}
+	}
+	c.expectValue(recoveryTimeout, creator, "shared", "value")
 }

@@ -8,7 +8,6 @@ import (
 
 	"sunkv/internal/control/redundancy"
 	"sunkv/internal/replication/rollback"
-	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
@@ -22,7 +21,7 @@ func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
 		})
 	case !errors.Is(cause, redundancy.ErrUnverifiableID):
 		return false
-	case h.unwitnessedID == h.process.Self.ID, !h.process.hasVoter() && s.hasFormerID(h):
+	case h.unwitnessedID == h.process.Self.ID, s.hasFormerID(h):
 		return s.damage.count > 0 || s.plan.RepairAfterSeconds == quickRepairSeconds
 	}
 	return slices.ContainsFunc(s.loadWitnessSets(h), func(set *rollback.WitnessSet) bool {
@@ -40,13 +39,6 @@ func (s *simulation) hasFormerID(h *host) bool {
 		}
 	}
 	return false
-}
-
-func (p *process) hasVoter() bool {
-	return slices.ContainsFunc(p.services.Host.ListShards(), func(id shard.ID) bool {
-		status, _ := p.services.Host.Status(id)
-		return status.Config.FindNode(p.Self.ID).IsVoter()
-	})
 }
 
 func (s *simulation) loadWitnessSets(h *host) []*rollback.WitnessSet {

@@ -12,6 +12,6 @@ Status: fixed
 
 **Test.** `TestKillBeforeWitnessesHaveAnsweredBlocksNoRepair` drops the witnesses' replies, and failed on every stream. The simulator now allows a node with a former id and without voters to give up an intact disk after damage or a quick repair.
 
-**Rejected.** With voters, two such nodes could each count for the quorum without the other. Accepting any lost node, instead of the node's own former id, also gave up ids in two tests of cluster recovery that have no need for it.
+**Rejected.** With voters, two such nodes could each count for the quorum without the other, which [a later fix](replaced_node_with_new_shards_keeps_id.md) excludes. Accepting any lost node, instead of the node's own former id, also gave up ids in two tests of cluster recovery that have no need for it.
 
 **Cost.** The node's learners become orphans, and their shards add them again.

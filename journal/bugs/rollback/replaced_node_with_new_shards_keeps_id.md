@@ -1,0 +1,19 @@
+# A node on a replaced disk waited for its former id once it had a new shard
+
+Status: fixed
+
+**Found by** an independent check of the operator's procedures (a model), on real processes.
+
+**Symptom.** A node on a replaced disk stopped once more during its admission. After its restart, a client created a shard in its region. The node never got its earlier replicas, stayed unready, and `status` advised `node accept-loss`.
+
+**Cause.** Such a node [takes a new id](killed_replacement_is_never_repaired.md), but only while it led no shard, and after it had stored its witnesses only while it had no voter. A new shard does not list the former id, so it started there, and ended that remedy.
+
+**Fix.** A leader's own replica no longer counts in a check for a quorum without it, so the node may lead. A failed check is repeated after 2 s, which lets busy and new shards pass.
+A node with voters first asks their other voters whether they wait in the same way, and continues only if none does.
+
+**Limit.** Two such nodes that vote in one shard both keep waiting, as they did before, until `node accept-loss`.
+
+**Test.** `TestReplacedNodeWithNewShardsTakesNewID` failed before the fix. `TestTwoUnverifiableVotersDoNotBothTakeNewIDs` loses a quorum without the question.
+The simulator now also accepts the new id of a node that has a former id and voters. Its checks of durability and availability are unchanged.
+
+**Cost.** The shards that the node leads fail over.
