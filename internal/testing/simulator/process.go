@@ -133,7 +133,7 @@ func (s *simulation) configureBoot(config *services.Config) {
 	s.hostsByNode[config.Self.ID], h.volume.nodeIDs = h, append(h.volume.nodeIDs, config.Self.ID)
 	h.machine.SetClockRate(h.clockRate)
 	h.machine.StepWallClock(h.wallStep)
-	config.TimeSource = s.createTimeSource(h)
+	config.Loop, config.TimeSource = replayHidingLoop{Loop: config.Loop, simulation: s}, s.createTimeSource(h)
 	config.Machine, config.Logger = machine{simulation: s, isOldBinary: h.runsOldBinary()}, s.createLogger(h)
 	config.CatalogShardCount, config.MaxLogEntryCount, config.MaxLogBytes = 1, s.plan.MaxLogEntryCount, s.plan.MaxLogBytes
 	config.MaxWriteWindowBytes, config.TombstoneLifetime = s.plan.MaxWriteWindowBytes, s.plan.TombstoneLifetime
