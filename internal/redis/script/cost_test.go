@@ -26,10 +26,9 @@ func (h callbackHost) Call(words [][]byte, protocol resp.Protocol) ([]byte, erro
 	return h.echoHost.Call(words, protocol)
 }
 
-func TestClosuresRetainNoDiscardedStack(t *testing.T) {
-	source := `local closures = {} local function recurse() local ` + manyNames + ` recurse() end
-		for i = 1, 100 do pcall(function() local value = i closures[i] = function() value = value + 1 return value end recurse() end) end
-		redis.call('ping') return closures[7]() + closures[7]()`
+// expectSmallLiveHeap measures the heap at the command of source, in every version.
+func expectSmallLiveHeap(t *testing.T, source, expectedReply string) {
+	t.Helper()
 	for entryVersion := version.Number(version.Initial); entryVersion <= version.Max; entryVersion++ {
 		var memory runtime.MemStats
 		host := callbackHost{onCall: func() {
@@ -37,10 +36,28 @@ func TestClosuresRetainNoDiscardedStack(t *testing.T) {
 			runtime.ReadMemStats(&memory)
 		}}
 		reply, _, err := compileForVersion(t, source, entryVersion).Run(Invocation{Host: host, MaxReplyBytes: 100})
-		if string(reply) != ":17\r\n" || memory.HeapAlloc > 32<<20 {
-			t.Errorf("version %d returned %q and the error %v with a live heap of %d bytes, expected 17 and at most 32 MiB", entryVersion, reply, err, memory.HeapAlloc)
+		if string(reply) != expectedReply || memory.HeapAlloc > 32<<20 {
+			t.Errorf("version %d returned %q and the error %v with a live heap of %d bytes, expected %q and at most 32 MiB", entryVersion, reply, err, memory.HeapAlloc, expectedReply)
 		}
 	}
+}
+
+func TestClosuresRetainNoDiscardedStack(t *testing.T) {
+	for name, closure := range map[string]string{
+		"upvalue":   "function() value = value + 1 return value end",
+		"gmatch":    "string.gmatch('8 9', '%d')",
+		"coroutine": "coroutine.wrap(function() coroutine.yield(8) return 9 end)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			expectSmallLiveHeap(t, `local closures = {} local function recurse() local `+manyNames+` recurse() end
+				for i = 1, 100 do pcall(function() local value = i closures[i] = `+closure+` recurse() end) end
+				redis.call('ping') return closures[7]() + closures[7]()`, ":17\r\n")
+		})
+	}
+}
+
+func TestTrailingNilsTakeNoCapacity(t *testing.T) {
+	expectSmallLiveHeap(t, "local tables = {} for i = 1, 400 do tables[i] = {unpack({i}, 1, 7900)} end redis.call('ping') return tables[17][1]", ":17\r\n")
 }
 
 // The expected step count is that of the release of version 5, whose compiler takes 9 s for this source.

@@ -23,8 +23,12 @@ func listIntrinsics() library {
 		"setField":  setField,
 		"setGlobal": func(c call) int { return c.raisef(readOnlyMessage) },
 		"constructTable": func(c call) int {
-			keyedCount := strings.Count(c.checkString(1), string(layoutKeyed))
-			return fillTable(c, c.newTable(c.argumentCount()-1-2*keyedCount), 0)
+			// A trailing nil is not stored, so its capacity would not be charged.
+			lastIndex, keyedCount := c.argumentCount(), strings.Count(c.checkString(1), string(layoutKeyed))
+			for c.getArgument(lastIndex) == lua.LNil {
+				lastIndex--
+			}
+			return fillTable(c, c.newTable(lastIndex-1-2*keyedCount), 0)
 		},
 		"convertLoopBound": func(c call) int {
 			number, isNumber := c.convertToNumber(c.getArgument(1))

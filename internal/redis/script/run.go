@@ -183,17 +183,19 @@ func (r *run) callProtected(function lua.LValue, arguments ...lua.LValue) (resul
 	earlierStepCount := r.stepCount
 	r.threadCount++
 	r.ensurePermit()
+	thread := r.takeThread()
 	defer func() {
 		r.threadCount--
 		if cause := recover(); cause != nil {
 			if raised, _ = cause.(*raisedError); raised == nil {
 				panic(cause)
 			}
+			// A library function's closure can still refer to the thread, whose stacks are not charged.
+			*thread = lua.LState{}
 			r.mayHaveLostLargeStack = r.stepCount-earlierStepCount >= largeStackStepCount
 			r.chargeSteps(errorSteps)
 		}
 	}()
-	thread := r.takeThread()
 	thread.Push(function)
 	for _, argument := range arguments {
 		thread.Push(argument)

@@ -11,4 +11,7 @@ Status: fixed
 **Fix.** The run already tracks upvalues, and now resets each closed one to its value alone. That changes no result or step count, so it also applies to logged entries.
 Three nodes of the previous release that this script had stopped served again after 4.6 s with the new binary, with equal checksums and at most 223 MiB. Version 6 also charges for functions with many registers.
 
-**Test.** `TestClosuresRetainNoDiscardedStack`.
+**Second fix.** An independent check of the core (a model) kept the same stacks through iterators of `string.gmatch` and through coroutines: four scripts took all voters to 1.7 GB. A discarded thread is now cleared, whatever refers to it.
+A table constructor also reserves no capacity for trailing nils, which were not charged. Neither changes a result.
+
+**Test.** `TestClosuresRetainNoDiscardedStack` and `TestTrailingNilsTakeNoCapacity` failed before.
