@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"sunkv/internal/redis/spec"
+	"sunkv/internal/testing/recordedlog"
+	"sunkv/internal/version"
 )
 
 // addMembers runs prefix with count members in total. format has one verb, for the member's index.
@@ -37,6 +39,26 @@ func TestBlockStopsAtPredictedWorkLimit(t *testing.T) {
 			reply := h.call("INCR earlier; %s; DEL source", refused)
 			if !reply.Matches("[:1 -ERR ...") || h.call("EXISTS source").Matches(":0") != isFormat3 {
 				t.Errorf("block with %s returned %.300s, expected a refusal, and DEL to run only in format 3 (isFormat3 is %t)", refused, reply, isFormat3)
+			}
+		}
+	}
+}
+
+func TestBlockRemovesNothingAfterARefusedReply(t *testing.T) {
+	const script = "EVAL return{redis.call('lrange',KEYS[1],0,4),redis.call('lrange',KEYS[1],5,9)} 1 list"
+	for _, read := range []string{"LRANGE list 0 -1", "ONCE list token; LRANGE list 0 -1", "LRANGE list 0 4; LRANGE list 5 9", script} {
+		for entryVersion, expectedLength := range map[version.Number]string{5: ":0", 6: ":10"} {
+			h, log := newHarness(t), recordedlog.NewLog(Machine{}, entryVersion)
+			apply := func(commands string, startsShard bool) string {
+				request := h.encodeScripts(NewScriptRegistry(), strings.Split(strings.ReplaceAll(commands, " ", "|"), ";|")...)
+				return string(log.Append(recordedlog.Entry{StartsShard: startsShard, TimestampMs: startTimestampMs, Payload: request.Payload}))
+			}
+			for index := range 10 {
+				apply("RPUSH list "+strings.Repeat("x", 1_000_000), index == 0)
+			}
+			reply := apply(read+"; LTRIM list 10 -1; EXISTS other", false)
+			if length := apply("LLEN list", false); length != expectedLength+"\r\n" || !strings.HasSuffix(reply, "\r\n:0\r\n") {
+				t.Errorf("version %d: %s and LTRIM ended with %q and left the length %q, expected :0 and %s", entryVersion, read, reply[max(len(reply)-200, 0):], length, expectedLength)
 			}
 		}
 	}

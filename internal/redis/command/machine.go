@@ -98,6 +98,8 @@ type execution struct {
 	isResumed bool
 	// hasRefusedWork reports that a command of the payload was refused at the work limit, perhaps by a prediction.
 	hasRefusedWork bool
+	// hasRefusedReply reports that a command of the payload returned no data because of a limit. A later write could remove that data.
+	hasRefusedReply bool
 	// spec is the running command.
 	spec *Spec
 	// pending is nil outside ReadBefore.
@@ -164,7 +166,7 @@ func (e *execution) runPayload(payload []byte) {
 	}
 	header, body, start := payload[0], payload[1:], len(e.reply)
 	e.protocol, e.version = decodeProtocol(header), decodeVersion(header, e.entryVersion)
-	e.replyLimit, e.hasRefusedWork = len(e.reply)+spec.MaxReplyBytes, false
+	e.replyLimit, e.hasRefusedWork, e.hasRefusedReply = len(e.reply)+spec.MaxReplyBytes, false, false
 	e.inBlock, e.isResumed = header&payloadKindMask == payloadBlock, header&payloadResumed != 0
 	switch header & payloadKindMask {
 	case payloadSingle:
@@ -278,6 +280,8 @@ func (e *execution) runHandler(arguments [][]byte) (err error) {
 		err = errMalformedPayload
 	case e.exceedsWorkLimit() || e.hasRefusedWork:
 		err = errTooMuchWork
+	case e.spec.Write && e.hasRefusedReply && e.version >= 6:
+		err = errAfterRefusedReply
 	case !e.spec.Write || e.requireTxn():
 		if e.inScript && e.keyRecorder != nil {
 			e.spec.visitWrittenKeys(arguments, e.keyRecorder.RecordKey)
@@ -302,6 +306,7 @@ func (e *execution) failCommand(err error) {
 	case errorBytes > maxExemptErrorBytes && len(e.reply)+errorBytes > e.replyLimit:
 		err = errReplyTooLarge
 	}
+	e.hasRefusedReply = e.hasRefusedReply || errors.Is(err, errReplyTooLarge)
 	e.replyError(err)
 }
 

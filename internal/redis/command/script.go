@@ -82,7 +82,7 @@ func runScript(e *execution, arguments [][]byte) error {
 	if err != nil {
 		e.requireTxnForPermit(err)
 		undo.rollBack()
-		e.messages, e.scanCache = e.messages[:messageCount], nil
+		e.messages, e.scanCache, e.hasRefusedReply = e.messages[:messageCount], nil, true
 		return err
 	}
 	e.reply = append(e.reply, reply...)
