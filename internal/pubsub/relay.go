@@ -49,16 +49,15 @@ func (n *stopNotices) announceStop(sources map[topology.NodeID]bool, done func()
 	replies.acknowledge()
 }
 
-// waitForAcknowledgments calls done once no message waits for a working node. A silent relay counts until it is a suspect, and is then replaced.
+// waitForAcknowledgments calls done once no message is held, or waits for a working node. A silent relay counts until it is a suspect, and is then replaced.
 func (s *sender) waitForAcknowledgments(done func()) {
 	for _, region := range slices.Sorted(maps.Keys(s.relays)) {
 		s.checkRelay(s.relays[region])
 	}
-	for _, node := range slices.Sorted(maps.Keys(s.outbox.streams)) {
-		if s.outbox.countBytes(node) > 0 && s.isWorking(node) {
-			s.Loop.NewTimer(func() { s.waitForAcknowledgments(done) }).Reset(acknowledgmentDelay)
-			return
-		}
+	isAwaited := func(node topology.NodeID) bool { return s.outbox.countBytes(node) > 0 && s.isWorking(node) }
+	if s.heldBytes > 0 || slices.ContainsFunc(slices.Sorted(maps.Keys(s.outbox.streams)), isAwaited) {
+		s.Loop.NewTimer(func() { s.waitForAcknowledgments(done) }).Reset(acknowledgmentDelay)
+		return
 	}
 	done()
 }

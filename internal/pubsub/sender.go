@@ -26,6 +26,9 @@ type publication struct {
 	isResolved    bool
 	registrations []*Registration
 	err           error
+	// heldBytes is positive once the publication is held. needsQuery is set while its last query has failed.
+	heldBytes  int
+	needsQuery bool
 }
 
 // hop is a node that gets one copy of a message, for targets.
@@ -46,12 +49,13 @@ type sender struct {
 	querier  *querier
 	receiver *receiver
 	outbox   *outbox
-	// queues holds each publisher's unsent messages. The callers of Publish bound it.
-	queues       map[int64][]*publication
-	retries      *eventloop.KeyedTimer[int64]
-	notices      *stopNotices
-	relays       map[string]topology.NodeID
-	lastSequence uint64
+	// queues holds each publisher's unsent messages. The callers of Publish and maxHeldBytes bound it.
+	queues              map[int64][]*publication
+	retries, heldChecks *eventloop.KeyedTimer[int64]
+	heldBytes           int
+	notices             *stopNotices
+	relays              map[string]topology.NodeID
+	lastSequence        uint64
 }
 
 func newSender(queries *querier, local *receiver) *sender {
@@ -62,21 +66,31 @@ func newSender(queries *querier, local *receiver) *sender {
 		notices: queries.recovery.notices, relays: make(map[string]topology.NodeID),
 	}
 	s.retries = eventloop.NewKeyedTimer(config.Loop, s.drainQueue)
+	s.heldChecks = eventloop.NewKeyedTimer(config.Loop, s.checkHeldMessages)
 	s.outbox.onTimeout = s.checkRelay
 	return s
 }
 
 func (s *sender) publish(publisherID int64, added *publication) {
 	s.queues[publisherID] = append(s.queues[publisherID], added)
-	query := newQuery(added.channel)
-	query.IncludesPatterns = added.channel.Kind == Kind_KIND_CHANNEL
-	s.querier.runQuery(query, added.deadline, func(found []*Registration, err error) {
-		if own := s.querier.recovery.registrar.findOwnRegistration(added.channel); own != nil && err == nil {
+	s.resolveMessage(added, added.deadline, nil)
+}
+
+// resolveMessage queries the registrations of queued. onSuccess may be nil, and runs before queued is sent.
+func (s *sender) resolveMessage(queued *publication, deadline mono.Time, onSuccess func()) {
+	query := newQuery(queued.channel)
+	query.IncludesPatterns, queued.needsQuery = queued.channel.Kind == Kind_KIND_CHANNEL, false
+	s.querier.runQuery(query, deadline, func(found []*Registration, err error) {
+		if own := s.querier.recovery.registrar.findOwnRegistration(queued.channel); own != nil && err == nil {
 			found = mergeRegistration(found, own)
 		}
-		added.isResolved, added.registrations, added.err = true, found, err
-		if s.queues[publisherID][0] == added {
-			s.drainQueue(publisherID)
+		queued.registrations, queued.err = found, err
+		queued.needsQuery = err != nil && s.holdMessage(queued)
+		if err == nil && onSuccess != nil {
+			onSuccess()
+		}
+		if queued.isResolved = !queued.needsQuery; s.queues[queued.publisher.ConnectionID][0] == queued {
+			s.drainQueue(queued.publisher.ConnectionID)
 		}
 	})
 }
@@ -95,11 +109,13 @@ func (s *sender) drainQueue(publisherID int64) {
 	queue := s.queues[publisherID]
 	for ; len(queue) > 0 && queue[0].isResolved; queue[0], queue = nil, queue[1:] {
 		next := queue[0]
-		if hops := s.listHops(next.registrations); !slices.ContainsFunc(hops, s.mustWait) {
+		isOverdue := s.Loop.Now() >= next.deadline
+		// The outbox holds what exceeds its window.
+		if hops := s.listHops(next.registrations); isOverdue && next.publisher.IsApplied || !slices.ContainsFunc(hops, s.mustWait) {
 			s.sendMessage(next, hops)
-			next.done(sumSubscribers(next.registrations), next.err)
-		} else if s.Loop.Now() >= next.deadline {
-			next.done(0, kv.ErrPublishWindowFull)
+			s.finishMessage(next, sumSubscribers(next.registrations), next.err)
+		} else if isOverdue {
+			s.finishMessage(next, 0, kv.ErrPublishWindowFull)
 		} else {
 			s.retries.Add(publisherID, windowPollInterval)
 			break

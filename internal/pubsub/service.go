@@ -62,6 +62,8 @@ type Publisher struct {
 	// ClientID is random, or 0 for none. ClientEpoch increases whenever that client changes its node. A message that one
 	// of a later epoch has overtaken is discarded.
 	ClientID, ClientEpoch uint64
+	// IsApplied marks the message of a request that has taken effect. If it cannot be sent by its deadline, Publish succeeds, and sends it later.
+	IsApplied bool
 }
 
 // Config holds a Service's dependencies.
@@ -147,7 +149,7 @@ func (s *Service) CountPatterns(done func(patternCount int)) {
 }
 
 // Publish sends payload to the subscribers of channel, after the earlier messages of the same connection. After an
-// error, which wraps kv.ErrUnavailable, no subscriber gets it. This node's handler gets it before done runs.
+// error, which wraps kv.ErrUnavailable, no subscriber gets it. This node's handler gets it before done runs, unless it is sent later.
 func (s *Service) Publish(publisher Publisher, channel Topic, payload []byte, deadline mono.Time, done func(subscriberCount int, err error)) {
 	s.loop.Post(func() {
 		s.sender.publish(publisher.ConnectionID, &publication{publisher: publisher, channel: channel, payload: payload, deadline: deadline, done: done})

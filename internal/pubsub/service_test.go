@@ -31,6 +31,8 @@ type fixture struct {
 	accepted []int
 	received map[string][]int
 	maxDelay time.Duration
+	// refusedCount counts the messages for which Publish failed.
+	refusedCount int
 }
 
 func newFixture(t *testing.T, linkMbitS float64, extraRegions ...string) *fixture {
@@ -65,6 +67,8 @@ func (f *fixture) publishNext() {
 		func(_ int, err error) {
 			if err == nil {
 				f.accepted = append(f.accepted, number)
+			} else {
+				f.refusedCount++
 			}
 		})
 }

@@ -35,11 +35,11 @@ func (r *ResultMessages) listChannelShards() (shards []string) {
 }
 
 // PublishResult queues the messages that held gets from the connection's last request, which is in shard, and then its reply.
-// They take the position of a PUBLISH at this point. A message that cannot be sent by deadline is dropped.
+// They take the position of a PUBLISH at this point. A message that cannot be sent by deadline follows the reply.
 func (s *Session) PublishResult(held *ResultMessages, shard string, deadline mono.Time) {
 	s.commandCount++
 	publisher := s.publisher
-	publisher.CommandNumber = s.commandCount
+	publisher.CommandNumber, publisher.IsApplied = s.commandCount, true
 	shards := []string{shard}
 	if shard == "" {
 		// The request has already run, and has changed nothing, so it can still be refused.

@@ -1,0 +1,79 @@
+package pubsub
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/kv"
+)
+
+// The message of an applied request cannot be refused. If no directory answers in time, its caller gets the reply, and the
+// sender holds the message in its publisher's queue.
+
+const (
+	// maxHoldTime exceeds the longest time for which directories refuse queries after a restart or a failure.
+	maxHoldTime = maxIdleInterval + retentionTime + 3*time.Second
+	// maxHeldBytes limits the held messages of a node, each of which also counts heldOverheadBytes.
+	maxHeldBytes, heldOverheadBytes = 32 << 20, 256
+)
+
+var errEarlierMessageHeld = fmt.Errorf("%w: an earlier message of this connection waits for its shard's subscriptions", kv.ErrUnavailable)
+
+// holdMessage reports whether held stays in its queue beyond its reply.
+func (s *sender) holdMessage(held *publication) bool {
+	if held.heldBytes > 0 {
+		return true
+	}
+	byteCount := len(held.channel.Name) + len(held.payload) + heldOverheadBytes
+	if !held.publisher.IsApplied || errors.Is(held.err, errTooMuchWork) || s.heldBytes+byteCount > maxHeldBytes {
+		return false
+	}
+	s.heldBytes += byteCount
+	held.heldBytes, held.payload = byteCount, bytes.Clone(held.payload)
+	held.done(sumSubscribers(held.registrations), nil)
+	s.heldChecks.Add(held.publisher.ConnectionID, pollInterval)
+	return true
+}
+
+// finishMessage ends a publication that leaves its queue.
+func (s *sender) finishMessage(finished *publication, subscriberCount int, err error) {
+	if finished.heldBytes == 0 {
+		finished.done(subscriberCount, err)
+		return
+	}
+	if s.heldBytes -= finished.heldBytes; err != nil {
+		s.outbox.droppedCount.Add(1)
+	}
+}
+
+// checkHeldMessages applies the deadlines in a queue with held messages, and repeats the query of its first.
+func (s *sender) checkHeldMessages(publisherID int64) {
+	s.drainQueue(publisherID)
+	if !slices.ContainsFunc(s.queues[publisherID], func(queued *publication) bool { return queued.heldBytes > 0 }) {
+		return
+	}
+	s.heldChecks.Add(publisherID, pollInterval)
+	now := s.Loop.Now()
+	s.queues[publisherID] = slices.DeleteFunc(s.queues[publisherID], func(queued *publication) bool {
+		isExpired := queued.needsQuery && now >= queued.deadline.Add(maxHoldTime)
+		isRefused := queued.isResolved && now >= queued.deadline && !s.holdMessage(queued)
+		if isExpired || isRefused {
+			s.finishMessage(queued, 0, errEarlierMessageHeld)
+		}
+		return isExpired || isRefused
+	})
+	s.drainQueue(publisherID)
+	if queue := s.queues[publisherID]; len(queue) > 0 && queue[0].needsQuery {
+		// The others follow only its success, so that an outage costs one query at a time.
+		s.resolveMessage(queue[0], now.Add(queryRetryTimeout), func() {
+			for _, queued := range s.queues[publisherID][1:] {
+				if queued.needsQuery {
+					s.resolveMessage(queued, s.Loop.Now().Add(queryRetryTimeout), nil)
+				}
+			}
+		})
+	}
+}

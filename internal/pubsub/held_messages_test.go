@@ -1,0 +1,63 @@
+package pubsub_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/pubsub"
+	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
+)
+
+func TestMessagesOfAppliedRequestsOutlastTheFailureOfBothDirectories(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("frankfurt-1")
+	f.Kill(f.Node("tokyo-2"), f.Node("tokyo-3"))
+	f.source.IsApplied = true
+	f.publishFor(3 * time.Second)
+	if f.RunFor(3 * time.Second); len(f.accepted) != len(f.sendTimes) {
+		t.Fatalf("%d of %d messages have their reply after their deadline, expected all", len(f.accepted), len(f.sendTimes))
+	}
+	f.source.IsApplied = false
+	f.publishFor(time.Second)
+	if f.RunFor(3 * time.Second); f.refusedCount != 100 {
+		t.Errorf("%d plain messages behind them were refused by their deadline, expected 100", f.refusedCount)
+	}
+	f.stopNode(f.publisher, 15*time.Second)
+	slices.Sort(f.accepted) // A held message can get its reply before an earlier one.
+	f.expectAcceptedMessages("failure", 300)
+}
+
+func TestHeldMessagesAreLimitedInSizeAndTime(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("frankfurt-1")
+	// The publisher's node is no directory of the slots of its ring successor.
+	f.channels = slices.DeleteFunc(f.channels, func(channel pubsub.Topic) bool {
+		return f.publisher.Topology.SlotOwner("tokyo", topology.ComputeSlot(channel.Shard)) != f.Node("tokyo-2").ID()
+	})
+	f.source.IsApplied, f.padding = true, strings.Repeat(" ", 1<<20)
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.From != f.publisher.ID() || packet.Kind&^(peer.KindsPerService-1) != peer.KindBasePubSub
+	})
+	for range 2 {
+		f.accepted, f.refusedCount = nil, 0
+		droppedCount := f.publisher.PubSub.DroppedCount()
+		f.publish(40, time.Millisecond)
+		f.RunFor(30 * time.Second)
+		if droppedCount = f.publisher.PubSub.DroppedCount() - droppedCount; len(f.accepted) != 31 || f.refusedCount != 9 || droppedCount != 31 {
+			t.Fatalf("%d messages were held, %d refused and %d dropped later, expected 31, 9 and 31", len(f.accepted), f.refusedCount, droppedCount)
+		}
+	}
+}
+
+func TestMessagesOfAnAppliedRequestOutlastAFullWindow(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("frankfurt-1")
+	f.SetClassRate("tokyo", "frankfurt", 8)
+	f.source.IsApplied, f.padding = true, strings.Repeat(" ", 4000)
+	f.publish(1000, 0)
+	f.expectAcceptedMessages("burst", 1000)
+}

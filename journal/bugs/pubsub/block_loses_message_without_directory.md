@@ -1,0 +1,19 @@
+# A successful block loses its messages whenever PUBLISH would be refused
+
+Status: fixed
+
+**Found by** an independent check of the clients (a model), on real processes.
+
+**Symptom.** After two of a region's three nodes had crashed, `EXEC` succeeded, and each message in the affected shards reached nobody. Without a fault, a script with 10,000 messages of 350 bytes lost two thirds of them on an idle link.
+
+**Cause.** The messages of an applied request followed the rules of `PUBLISH`, but their refusal was only counted. In the first case no directory answered. In the second, the window of an unknown link grew too slowly for the deadline.
+
+**Fix.** At the deadline, such a message enters the outbox whatever its window. If its query fails, the client gets the reply, and the node holds the message in its connection's queue, and repeats the query for 25 s.
+That exceeds every refusal after a restart or a failure of directories. A planned stop waits for held messages.
+
+**Rejected.** A later reply would make libraries resend the write. An error would discard the request's result.
+
+**Cost.** Up to 32 MiB of held messages per node. A plain `PUBLISH` behind them on that connection gets `UNAVAILABLE`, in any shard, as it can behind a script's backlog on a slow link.
+A subscription that begins while a message is held can receive it. A message is still dropped beyond those two limits, or if matching its channel exceeds the limit of work, and the list of lost messages now says so.
+
+**Tests.** `TestMessagesOfAppliedRequestsOutlastTheFailureOfBothDirectories` and `TestMessagesOfAnAppliedRequestOutlastAFullWindow` fail without the fix. `TestHeldMessagesAreLimitedInSizeAndTime`.
