@@ -1,12 +1,31 @@
 """A layer for Django Channels whose subscriptions work between regions. See docs/guide/frameworks.md."""
 
 import asyncio
+import os
 import secrets
+import threading
 from contextlib import suppress
 
 from channels_redis.pubsub import RedisPubSubChannelLayer, RedisSingleShardConnection
 
 PING_TIMEOUT_SECONDS = 2
+
+
+class Publisher:
+    """Publishes the messages of all event loops on one connection per host, because only one connection's messages have an order."""
+
+    def __init__(self):
+        self.process_id, self.connections, self.loop = os.getpid(), {}, asyncio.new_event_loop()
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
+
+    async def publish(self, host, channel, message):
+        await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(self.send_message(host, channel, message), self.loop))
+
+    async def send_message(self, host, channel, message):
+        if repr(host) not in self.connections:
+            self.connections[repr(host)] = RedisSingleShardConnection(host, None)
+        # A cancellation would close the connection, or leave its reply to the next message.
+        await asyncio.shield(self.connections[repr(host)].publish(channel, message))
 
 
 class ConfirmingConnection(RedisSingleShardConnection):
@@ -15,6 +34,10 @@ class ConfirmingConnection(RedisSingleShardConnection):
     def __init__(self, host, channel_layer):
         super().__init__(host, channel_layer)
         self.pong_events = {}
+        self.original_host = host
+
+    async def publish(self, channel, message):
+        await self.channel_layer.channel_layer.ensure_publisher().publish(self.original_host, channel, message)
 
     async def subscribe(self, channel):
         await super().subscribe(channel)
@@ -40,7 +63,15 @@ class ConfirmingConnection(RedisSingleShardConnection):
 
 
 class ChannelLayer(RedisPubSubChannelLayer):
-    """The pub/sub layer, except that a message sent after new_channel or group_add has returned reaches that channel."""
+    """The pub/sub layer, except that a message sent after new_channel or group_add has returned reaches that channel, and a process's messages keep their order."""
+
+    publisher, publisher_lock = None, threading.Lock()
+
+    def ensure_publisher(self):
+        with self.publisher_lock:
+            if self.publisher is None or self.publisher.process_id != os.getpid():  # A thread does not survive a fork.
+                self.publisher = Publisher()
+            return self.publisher
 
     def _get_layer(self):
         is_new = asyncio.get_running_loop() not in self._layers
