@@ -42,3 +42,12 @@ func TestRedisPyOptionsApplyAWriteOnce(t *testing.T) {
 		return nil
 	})
 }
+
+func TestIoredis5OptionsCauseNoSecondDisconnect(t *testing.T) {
+	t.Parallel()
+	processcluster.RequireProgram(t, "node", "--eval", "require('ioredis5')")
+	address := servertest.StartServer(t, server.Config{}).Address
+	if output, err := exec.CommandContext(t.Context(), "node", "testdata/check_ioredis5_reconnect.js", address).CombinedOutput(); err != nil {
+		t.Fatalf("the script ended with %v:\n%s", err, output)
+	}
+}

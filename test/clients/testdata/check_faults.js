@@ -6,7 +6,6 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { createClient, createCluster } = require("redis");
 
 const [url, writerURL] = process.argv.slice(2, 4).map((address) => `redis://${address}`);
-const redisOptions = { autoResendUnfulfilledCommands: false, maxRetriesPerRequest: 0, socketTimeout: 5000, commandTimeout: 5000 };
 let isInputOpen = true;
 
 /** @type {Record<string, (isSubscriber: boolean) => any>} */
@@ -16,6 +15,7 @@ const constructors = {
 };
 for (const name of process.argv.slice(4)) {
   const Redis = require(name);
+  const redisOptions = { autoResendUnfulfilledCommands: false, maxRetriesPerRequest: 0, commandTimeout: 5000, ...(name !== "ioredis5" && { socketTimeout: 5000 }) };
   constructors[`${name} standalone`] = () => new Redis(url, redisOptions);
   for (const scaleReads of ["master", "slave"]) {
     constructors[`${name} cluster, scaleReads ${scaleReads}`] = (shardedSubscribers) =>
