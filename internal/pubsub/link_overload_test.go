@@ -36,6 +36,21 @@ func TestLastingFloodFromSeveralNodesDoesNotFillASlowLinkOfKnownCapacity(t *test
 	}
 }
 
+func TestBurstsFromSeveralNodesPassAnIdleLink(t *testing.T) {
+	f := newFixture(t, 0)
+	f.padding = strings.Repeat(" ", 100_000)
+	f.subscribe("frankfurt-1")
+	for index := range 300 {
+		f.publisher = f.Node(fmt.Sprint("tokyo-", 1+index%3))
+		f.publishNext()
+		f.RunFor(200 * time.Microsecond)
+	}
+	f.RunFor(3 * time.Second)
+	if count := len(f.received["frankfurt-1"]); count != len(f.sendTimes) {
+		t.Errorf("%d of %d messages arrived, expected all", count, len(f.sendTimes))
+	}
+}
+
 // checkFloodFromSeveralNodes ignores the backlog during the first warmupCount messages.
 func (f *fixture) checkFloodFromSeveralNodes(warmupCount int) error {
 	f.padding = strings.Repeat(" ", 10_000)

@@ -226,6 +226,7 @@ func (o *outbox) receiveAcknowledgment(received peer.Message) {
 		o.startTimeout(stream, o.routes.computeReplyTimeout(stream.destination))
 	}
 	for len(stream.messages) > 0 && stream.firstSequence < acknowledgment.NextSequence {
+		o.recordAckTime(stream.destination, stream.messages[0].queueTime)
 		o.retainRelayed(stream, o.removeFirst(stream).data)
 	}
 	o.releaseRelayed(stream, acknowledgment.NextSequence-acknowledgment.UnforwardedCount)

@@ -23,7 +23,7 @@ With the first minimum of 64 KiB, three nodes kept a queue of 476 ms on a link o
 
 **Second failed attempt.** In f5d3ce8e, nodes without `link_mbit_s` divided 128 KiB, and one whose window the link had not delivered kept only 12 KiB for 2 s. The queue of a lasting flood on 3 Mbit/s fell from 470 ms to below 100 ms.
 But an independent check of the fixes for commands (a model) found that plain bursts from three nodes, on a link without a cap, got 29 to 100 refusals in 1,200 messages, so it is undone.
-A later run without the change had none. That check, at a load average of about 85, saw 6 or 7 at 0164c36d and 26 at 1db033d7, which both lack the change. No test shows those refusals.
+A later run without the change had none. That check, at a load average of about 85, saw 6 or 7 at 0164c36d and 26 at 1db033d7, which both lack the change. Those refusals have [their own cause and fix](publish_bursts_refused_on_idle_link.md).
 
 **Cost.** One notice per second from a flooding node to each node of its region. Published messages are acknowledged after 8 KiB instead of 128 KiB.
 Three nodes that flood a link of 10 Mbit/s now get 44% of it instead of 98%.
