@@ -46,5 +46,4 @@ The other two lost 1 and 117 writes, and were not traced. Those three cases then
 
 - Costs are constants per kind of work, and only the leader's links are measured. The feedback corrects the former.
 - A failback after an expired node lease has no hold-down. It only waits for the queue.
-- Without `link_mbit_s`, the arrival displaces forwarded reads: 631 to 1,003 of them failed in its first 15 s, although no write did.
 - The penalty of a late replica does not grow. That of a cache does.

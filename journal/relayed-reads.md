@@ -26,7 +26,7 @@ link also carries grants, handoffs and catch-up. No order of recovery avoids ref
 | **Relay the excess through the slot's owner in a third region** | Kept (713c11c). Relays existed for broken links. |
 
 The relay's window is charged only for the first hop's share of the round trip. The relay refuses while its own heartbeats to the holder are late. One shard's flood stays
-on its own link, and nothing is relayed without `link_mbit_s`, since the second hop would have no bound.
+on its own link, and nothing was relayed without `link_mbit_s`, since the second hop had no bound. It [now has one](bugs/overload/arrival_on_unknown_links_fails_reads.md).
 
 My first version chose the path when a read arrived. Two of four seeds still had a few timeouts after 5 s: traced reads had joined a short queue, whose link then slowed down,
 and later reads passed them through relays. Letting repeated attempts go first did not help. The oldest read is now relayed, once it has waited as long as the relay adds.

@@ -4,18 +4,20 @@ import (
 	"time"
 
 	"sunkv/internal/platform/flow"
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
 
 // A region without leases can ask for more than the links from its lease holders carry, while its other links are idle.
 // The excess reads are therefore relayed through the slot's owner in a third region.
 
+// unmeasuredRelayBytes replaces the window of a relay's link if its capacity is unknown. That window starts at maxWindowBytes,
+// and would not bound the queue between the relay and the holder.
+const unmeasuredRelayBytes = minWindowBytes / 4
+
 // relayOldestRead reports whether it has taken a read from the quiet queue of direct. A busy shard's flood thus stays on
 // one link. Unless the queue isFull, the read must have waited for as long as the relay adds.
 func (r *Router) relayOldestRead(direct *readWindow, isFull bool) bool {
-	// Without a known capacity, nothing would bound the queue on the relay's link to the holder.
-	if len(direct.quiet.attempts) == 0 || !flow.ReadLinkRate(r.config.Topology).IsKnown() {
+	if len(direct.quiet.attempts) == 0 {
 		return false
 	}
 	oldest, now := direct.quiet.attempts[0], r.loop.Now()
@@ -54,15 +56,17 @@ func (r *Router) findRelay(read *attempt, maxRoundTrip time.Duration) (relay top
 			continue
 		}
 		owner := clusterView.SlotOwner(region, slot)
-		if window := r.findWindow(owner); window != nil && window.canRelay(r.loop.Now()) && !r.isKnownSilent(owner) {
+		if window := r.findWindow(owner); window != nil && r.hasRelayCapacity(window, read.op) && !r.isKnownSilent(owner) {
 			relay, firstHopShare, maxRoundTrip = owner, float64(firstHop)/float64(roundTrip), roundTrip
 		}
 	}
 	return relay, firstHopShare
 }
 
-func (w *readWindow) canRelay(now mono.Time) bool {
-	return !w.IsFull() && w.countWaiting() == 0 && now >= w.relayRetryAt
+// hasRelayCapacity reports whether w admits op as a relayed read.
+func (r *Router) hasRelayCapacity(w *readWindow, op *operation) bool {
+	isBounded := flow.ReadLinkRate(r.config.Topology).IsKnown() || w.Used+w.estimateBytes(op) <= unmeasuredRelayBytes
+	return isBounded && !w.IsFull() && w.countWaiting() == 0 && r.loop.Now() >= w.relayRetryAt
 }
 
 // isRelayCongested reports whether the link from holder has no capacity for the reply to a relayed read.

@@ -46,3 +46,23 @@ func TestRelayedReadsEndNoNodeLeaseOnASlowLink(t *testing.T) {
 		t.Fatalf("%d node leases expired, expected none, and at least 1,500 reads a second", expiredCount)
 	}
 }
+
+func TestLargeReadsAreNotRelayedOverLinksOfUnknownCapacity(t *testing.T) {
+	const shardCount = 40
+	f := newFixture(t, 7)
+	f.settings.LinkMbitS = 0
+	for index := range shardCount {
+		f.addShard(strconv.Itoa(index)).resultBytes = 200_000
+		f.requireSuccess(f.submitRead(5, strconv.Itoa(index)))
+	}
+	f.world.SetLinkRate("a", "c", 0.5)
+	var maxBacklog time.Duration
+	for index := range 150 {
+		f.submitRead(5, strconv.Itoa(index%shardCount))
+		f.world.RunFor(100 * time.Millisecond)
+		maxBacklog = max(maxBacklog, f.world.LinkBacklog("a", "c"))
+	}
+	if maxBacklog > 300*time.Millisecond {
+		t.Fatalf("the longest backlog of the slow link is %v, expected at most 300 ms", maxBacklog)
+	}
+}

@@ -85,6 +85,18 @@ func TestWaveOfNewReadersFailsNoWrite(t *testing.T) {
 	}
 }
 
+// The replies alone nearly fill the direct link, which the caches and learners need too.
+func TestArrivalOnLinksOfUnknownCapacityFailsNoRead(t *testing.T) {
+	t.Parallel()
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, EnablePlanner: true})
+	home := startWaveLoad(t, c, "tokyo", false)
+	visitors := startVisitors(home, c.Node(returningRegion), 120)
+	c.RunFor(waveDuration)
+	expectAtMost(t, "refused reads", visitors.refusedReadCount, 0)
+	expectAtMost(t, "failed writes", home.failedWriteCount, 0)
+	expectAtMost(t, "expired node leases", countExpiredNodeLeases(c), 0)
+}
+
 // TestSubstitutesLeaveTheLinkToWrites kills one of two nodes of a region that leads shards, and reads those of another.
 func TestSubstitutesLeaveTheLinkToWrites(t *testing.T) {
 	t.Parallel()

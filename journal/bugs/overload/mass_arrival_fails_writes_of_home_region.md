@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestWaveOfNewReadersFailsNoWrite` and `TestNodeBehindABacklogGetsNoLease`. On real processes, 0 of 6,248 writes fail.
 
-**Cost.** In virtual time, after 30 s, 37% of the reads are local, against 38% before. Without `link_mbit_s`, up to a sixth of the forwarded reads still fail in the first 15 s.
+**Cost.** In virtual time, after 30 s, 37% of the reads are local, against 38% before. Without `link_mbit_s`, forwarded reads failed until [a later fix](arrival_on_unknown_links_fails_reads.md).
