@@ -46,4 +46,3 @@ The other two lost 1 and 117 writes, and were not traced. Those three cases then
 
 - Costs are constants per kind of work, and only the leader's links are measured. The feedback corrects the former.
 - A failback after an expired node lease has no hold-down. It only waits for the queue.
-- The penalty of a late replica does not grow. That of a cache does.

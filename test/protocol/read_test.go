@@ -118,3 +118,34 @@ func TestReaderServesNothingWhileInstallingSnapshot(t *testing.T) {
 		})
 	}
 }
+
+// makeReaderLate drops the acknowledgements of reader whenever it holds a lease during the writes of the next duration.
+// It returns how often reader has held one.
+func (f *fixture) makeReaderLate(reader *node, duration time.Duration) (leaseCount int) {
+	for end := f.Now() + duration; f.Now() < end; f.RunFor(100 * time.Millisecond) {
+		if f.readStatus(reader).HasLease {
+			leaseCount++
+			acknowledgements := f.drop(reader, f.a, isAppendResponse)
+			f.await(f.propose(f.a))
+			f.removeFilters(acknowledgements)
+		}
+	}
+	return leaseCount
+}
+
+func TestPenaltyOfALateReaderGrows(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.SetReaders(f.id, f.b)
+	leaseCount := f.makeReaderLate(f.b, 45*time.Second)
+	f.require(leaseCount == 4, "outage: the reader delayed a write %d times in 45 s, expected 4, with penalties of 5, 10 and 20 s between them", leaseCount)
+	f.WaitUntil("the reader holds a lease again", 40*time.Second, func() bool { return f.readStatus(f.b).HasLease })
+}
+
+func TestRepeatedPenaltyDelaysNoHandoff(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.SetReaders(f.id, f.b)
+	f.makeReaderLate(f.b, 45*time.Second)
+	startTime := f.Now()
+	f.TransferLeader(f.id, f.b)
+	f.require(f.Now()-startTime < time.Second, "the handoff took %v, expected less than 1s", f.Now()-startTime)
+}

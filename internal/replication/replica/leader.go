@@ -20,6 +20,8 @@ const (
 	// then gets no grant (rule 18).
 	ackTimeout   = 750 * time.Millisecond
 	grantPenalty = 5 * time.Second
+	// maxGrantPenalty bounds a repeated penalty, which starts again after a holder has been timely for that long.
+	maxGrantPenalty = 8 * grantPenalty
 	// maxContactInterval bounds the backoff between heartbeats to a follower that is behind.
 	maxContactInterval = 2 * time.Second
 	// idleContactInterval replaces shorter intervals after an election, in a shard without a request for that long. In a
@@ -131,7 +133,10 @@ type follower struct {
 	needsResponse   bool
 	unansweredCount uint8
 	lastSent        mono.Time
-	resync          resync
+	// penalty is how long the peer has got no read grant after it was last late, until penalizedUntil.
+	penalty        time.Duration
+	penalizedUntil mono.Time
+	resync         resync
 }
 
 // extendFirstAppend sends new entries to the followers that have not answered in this term yet. Raft would wait for

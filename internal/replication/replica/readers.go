@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -71,11 +72,33 @@ func (l *leadership) mayGrant(peer *peerState) bool {
 	return l.isGrantee(peer) && !l.env.Liveness.IsSlow(peer.Node)
 }
 
-// defersGrant reports whether a new grant to peer waits for the queue to its node. If so, Process runs again later.
-// Neither a handoff nor a reader of the previous leader waits.
+// computePenalty returns the penalty of a late holder, which has been timely for timelyDuration since its previous penalty.
+func computePenalty(previous, timelyDuration time.Duration) time.Duration {
+	if previous == 0 || timelyDuration >= maxGrantPenalty {
+		return grantPenalty
+	}
+	return min(2*previous, maxGrantPenalty)
+}
+
+// penalizeReader is rule 18 for a member. Only the penalty of a node that answers heartbeats grows, so that a restart leaves it short.
+func (l *leadership) penalizeReader(peer *peerState) {
+	peer.noGrantUntil = l.env.Now.Add(grantPenalty)
+	if f := peer.follower; l.env.Liveness.IsResponsive(peer.Node) {
+		f.penalty = computePenalty(f.penalty, l.env.Now.Sub(f.penalizedUntil))
+		f.penalizedUntil = l.env.Now.Add(f.penalty)
+	}
+}
+
+// defersGrant reports whether a new grant to peer waits for a repeated penalty, or for the queue to its node. If so, Process
+// runs again later. Neither a handoff nor a reader of the previous leader waits.
 func (l *leadership) defersGrant(peer *peerState) bool {
-	if l.leases.grantor.HasReader(peer.Replica) || l.handoff != nil || slices.Contains(l.leases.list.replicas, peer.Replica) && l.leases.list.term != l.term ||
-		l.env.Host.MeasureQueueDelay(peer.Node) <= maxGrantQueueDelay {
+	if l.leases.grantor.HasReader(peer.Replica) || l.handoff != nil || slices.Contains(l.leases.list.replicas, peer.Replica) && l.leases.list.term != l.term {
+		return false
+	}
+	if !l.pollDeadline(peer.follower.penalizedUntil) {
+		return true
+	}
+	if l.env.Host.MeasureQueueDelay(peer.Node) <= maxGrantQueueDelay {
 		return false
 	}
 	l.scheduleWakeup(l.env.Now.Add(l.drawDuration(resendInterval, 4*resendInterval)))
@@ -97,7 +120,7 @@ func (l *leadership) updateGrants() {
 			return false
 		}
 		if !l.env.Liveness.IsIsolated() {
-			peer.noGrantUntil = l.env.Now.Add(grantPenalty)
+			l.penalizeReader(peer)
 		}
 		return true
 	})

@@ -17,8 +17,6 @@ const (
 	maxSubscriptionCount = 8
 	// subscriptionTimeout is how long a subscription may remain without its leader's grant, or its cache without a lease.
 	subscriptionTimeout = 2 * time.Second
-	// maxCachePenalty bounds subscription.penalty, which starts again after a subscription has lasted that long.
-	maxCachePenalty = 8 * grantPenalty
 )
 
 type subscriptionPhase uint8
@@ -220,9 +218,7 @@ func (l *leadership) penalizeSubscription(s *subscription) {
 	if l.env.Liveness.IsIsolated() {
 		return
 	}
-	if s.penalty = min(2*s.penalty, maxCachePenalty); s.penalty == 0 || l.env.Now.Sub(s.acceptedAt) >= maxCachePenalty {
-		s.penalty = grantPenalty
-	}
+	s.penalty = computePenalty(s.penalty, l.env.Now.Sub(s.acceptedAt))
 	s.refusedUntil = l.env.Now.Add(s.penalty)
 }
 
