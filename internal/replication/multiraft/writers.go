@@ -15,6 +15,8 @@ const (
 	// Within these sizes, a synced batch should take targetLogBatchTime, so that a backlog is not mistaken for a stalled disk.
 	minLogBatchBytes, maxLogBatchBytes = 1 << 20, 8 << 20
 	targetLogBatchTime                 = liveness.SilenceTimeout / 2
+	// maxAdvancedBytes bounds the small appends that join a full batch.
+	maxAdvancedBytes = 32 << 10
 	// A node is busy for busyDuration after a sync that serves minBusyJobCount writes and acknowledgments.
 	minBusyJobCount = 32
 	busyDuration    = 100 * time.Millisecond
@@ -32,6 +34,20 @@ type logJob struct {
 }
 
 func (j logJob) needsSync() bool { return j.write == nil || j.write.NeedsSync() }
+
+// isAppend reports whether j changes only its shard's log and hard state.
+func (j logJob) isAppend() bool {
+	return j.write != nil && j.write.State == nil && len(j.extraWrites) == 0
+}
+
+func (j logJob) countEntryBytes() (byteCount int) {
+	if j.write != nil {
+		for _, entry := range j.write.Entries {
+			byteCount += len(entry.Data)
+		}
+	}
+	return byteCount
+}
 
 // jobQueue runs one batch of jobs at a time. What is queued meanwhile forms the next batch.
 type jobQueue[Job any] struct {
@@ -77,13 +93,29 @@ func (w *logWriter) takeBatch() (jobs []logJob, sizeBytes int) {
 	count, limitBytes := 0, min(max(w.measuredBytes, minLogBatchBytes), maxLogBatchBytes)
 	end := findBatchEnd(w.queued, func(job logJob) shard.ID { return job.group.id })
 	for ; count < end && sizeBytes < limitBytes; count++ {
-		if write := w.queued[count].write; write != nil {
-			for _, entry := range write.Entries {
-				sizeBytes += len(entry.Data)
-			}
+		sizeBytes += w.queued[count].countEntryBytes()
+	}
+	advancedCount, advancedBytes := advanceSmallAppends(w.queued[count:end])
+	return w.beginBatch(count + advancedCount), sizeBytes + advancedBytes
+}
+
+// advanceSmallAppends moves appends of up to maxAdvancedBytes in all to the front of jobs, so that they do not wait for the backlog
+// of other shards. No job passes one of its own shard, or one that is not an append.
+func advanceSmallAppends(jobs []logJob) (count, sizeBytes int) {
+	var passedJobs []logJob
+	isPassed := make(map[shard.ID]bool)
+	for _, job := range jobs {
+		if !job.isAppend() {
+			break
+		}
+		if jobBytes := job.countEntryBytes(); isPassed[job.group.id] || sizeBytes+jobBytes > maxAdvancedBytes {
+			isPassed[job.group.id], passedJobs = true, append(passedJobs, job)
+		} else {
+			jobs[count], count, sizeBytes = job, count+1, sizeBytes+jobBytes
 		}
 	}
-	return w.beginBatch(count), sizeBytes
+	copy(jobs[count:], passedJobs)
+	return count, sizeBytes
 }
 
 // recordBatch ignores a small batch, whose duration shows the disk's latency and not its rate.

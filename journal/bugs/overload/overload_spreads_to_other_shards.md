@@ -30,10 +30,24 @@ Three nodes that flood a link of 10 Mbit/s now get 44% of it instead of 98%.
 
 **Fix of the second case.** A synced batch has what the disk last wrote in 300 ms, from 1 to 8 MiB, instead of always 8 MiB (`TestLogBatchFollowsTheRateOfTheDisk`).
 
+**Second fix of the second case.** Other shards' entries also waited behind the flood's whole backlog in the log's queue. Up to 32 KiB of appends now join a full batch, unless they would pass a job of their own shard or one that is no append.
+In virtual time, one shard got 64 MiB/s while disks fell from 200 MiB/s. These are another shard's failed writes in the next 8 s, of 80, and its longest time without a success. Each cell is one seed.
+
+| Slow disks | Before | Attempt: batches from 256 KiB | **Small appends pass** | Attempt: both |
+| --- | --- | --- | --- | --- |
+| All, 4 MiB/s | 0, 1.3 s | 0, 1.2 s | 0, 1.0 s | 0, 1.0 s |
+| The leader's, 2 MiB/s | 32, 4.6 s | 39, 5.5 s | 1, 1.5 s | 0, 1.0 s |
+| All, 2 MiB/s | 45, 3.7 s | 22, 2.0 s | 23, 2.2 s | 0, 1.7 s |
+| The leader's, 1 MiB/s | 41, 4.4 s | 53, 6.6 s | 41, 4.4 s | 13, 1.3 s |
+| All, 1 MiB/s | 56, 8 s | 56, 8 s | 56, 8 s | 32, 3.5 s |
+
+The smaller batches were not kept, although they help these disks. A disk with slow syncs looks the same, and loses throughput: with syncs of 330 ms the flood had 14 successes instead of 26, and with 280 ms the other shard had 12 failures instead of none.
+`TestQuietShardPassesTheLogBacklogOfAFlood` failed before the fix. `TestQuietShardSurvivesAFloodOfVerySlowDisks` has the last row, and is expected to fail. The fix costs one scan of the queue per full batch.
+
 **Fix of the third case.** Shards whose last long task took 100 ms leave 2 of the 16 workers to the others (`TestCostlyShardsLeaveAWorkerToOthers`). Costly blocks thus lose up to an eighth of their rate.
 
 **Still open.** Until the notices arrive, each node sends a whole window: that queue reaches 336 ms. Without `link_mbit_s`, the nodes divide 256 KiB, and the lower minimum changed nothing.
 
-A leader whose disk [becomes slow](../replication/slow_disk_leader_keeps_role.md) is replaced. The second and third fixes have only unit tests, and the original runs were not repeated. Leases can still expire if a disk slows down suddenly, or if flushes leave the log under 2 MiB/s.
+A leader whose disk [becomes slow](../replication/slow_disk_leader_keeps_role.md) is replaced. The original runs of the second and third case on real processes were not repeated. Leases can still expire, and other shards' writes fail, if a flooded log gets 2 MiB/s or less.
 
 **Workaround.** Disks of 100 MiB/s let no lease expire.
