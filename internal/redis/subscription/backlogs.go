@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	maxSubscriberBacklogBytes = 32 << 20
 	// While the memory budget is scarce, the backlogs above largeBacklogBytes share budget.Memory.ComputeMessageShare.
 	largeBacklogBytes = 64 << 10
+	// candidateLifetime spares the refused writes of one fan-out a scan of all backlogs each.
+	candidateLifetime = 100 * time.Millisecond
 )
 
 // backlogSize is the last measured backlog of a subscriber: the part in its socket, and subscriber.unsentBytes.
@@ -26,6 +29,9 @@ type largeBacklogs struct {
 	mutex      sync.Mutex
 	sizes      map[*subscriber]backlogSize
 	totalBytes int64
+	// candidates holds the largest eighth of the backlogs that remained at scanTime, largest first.
+	candidates []*subscriber
+	scanTime   time.Time
 }
 
 // recordBacklog stores the size of target's backlog, and returns the subscribers that must be disconnected, largest backlog first.
@@ -50,26 +56,54 @@ func (b *largeBacklogs) storeSize(target *subscriber, size backlogSize) {
 func (b *largeBacklogs) freeBytes(byteCount int64) (evicted []*subscriber) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if evicted = b.evictCandidates(byteCount); evicted != nil {
+		return evicted
+	}
 	if b.refreshSizes(); b.totalBytes < byteCount {
 		return nil
 	}
 	return b.evictDownTo(b.totalBytes - byteCount)
 }
 
+// evictCandidates is freeBytes among the candidates of a recent scan.
+func (b *largeBacklogs) evictCandidates(byteCount int64) (evicted []*subscriber) {
+	for time.Since(b.scanTime) < candidateLifetime && len(b.candidates) > 0 && byteCount > 0 {
+		next := b.candidates[0]
+		if b.candidates = b.candidates[1:]; b.refreshSize(next) > 0 {
+			evicted, byteCount = append(evicted, next), byteCount-b.sizes[next].sumBytes()
+		}
+	}
+	if byteCount > 0 {
+		b.candidates = nil
+		return nil
+	}
+	for _, target := range evicted {
+		b.setSize(target, backlogSize{})
+	}
+	return evicted
+}
+
+// refreshSize measures the backlog of target again, and returns its size, or 0 if it is not large.
+func (b *largeBacklogs) refreshSize(target *subscriber) int64 {
+	if recorded, isRecorded := b.sizes[target]; isRecorded {
+		b.setSize(target, backlogSize{outputBytes: target.output.BacklogBytes(), unsentBytes: recorded.unsentBytes})
+	}
+	return b.sizes[target].sumBytes()
+}
+
 func (b *largeBacklogs) refreshSizes() {
-	for other, recorded := range b.sizes {
-		b.setSize(other, backlogSize{outputBytes: other.output.BacklogBytes(), unsentBytes: recorded.unsentBytes})
+	for other := range b.sizes {
+		b.refreshSize(other)
 	}
 }
 
 func (b *largeBacklogs) evictDownTo(remainingBytes int64) (evicted []*subscriber) {
-	for _, largest := range slices.SortedFunc(maps.Keys(b.sizes), func(x, y *subscriber) int { return cmp.Compare(b.sizes[y].sumBytes(), b.sizes[x].sumBytes()) }) {
-		if b.totalBytes <= remainingBytes {
-			break
-		}
-		b.setSize(largest, backlogSize{})
-		evicted = append(evicted, largest)
+	sorted := slices.SortedFunc(maps.Keys(b.sizes), func(x, y *subscriber) int { return cmp.Compare(b.sizes[y].sumBytes(), b.sizes[x].sumBytes()) })
+	for ; len(sorted) > 0 && b.totalBytes > remainingBytes; sorted = sorted[1:] {
+		b.setSize(sorted[0], backlogSize{})
+		evicted = append(evicted, sorted[0])
 	}
+	b.candidates, b.scanTime = slices.Clone(sorted[:len(sorted)/8]), time.Now()
 	return evicted
 }
 

@@ -2,6 +2,7 @@ package subscription
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -17,6 +18,8 @@ type stalledOutput struct {
 	memory       *budget.Memory
 	backlogBytes int
 	isClosed     bool
+	// measurementCount is the number of calls of BacklogBytes.
+	measurementCount int
 }
 
 func (o *stalledOutput) Write(data []byte) (int, error) {
@@ -25,7 +28,10 @@ func (o *stalledOutput) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (o *stalledOutput) BacklogBytes() int64 { return int64(o.backlogBytes) }
+func (o *stalledOutput) BacklogBytes() int64 {
+	o.measurementCount++
+	return int64(o.backlogBytes)
+}
 
 func (o *stalledOutput) drainBacklog() {
 	o.memory.Add(-o.backlogBytes)
@@ -92,4 +98,25 @@ func TestFanOutBeyondTheBudgetDisconnectsNoSubscriberWithoutABacklog(t *testing.
 	if sendToReader(1); reader.isClosed || hub.Memory.UsedBytes() > bufferLimitBytes+bufferLimitBytes/8 {
 		t.Errorf("isClosed is %t with %d used bytes, expected false within the limit and its eighth", reader.isClosed, hub.Memory.UsedBytes())
 	}
+}
+
+func TestFanOutBeyondTheBudgetScansTheBacklogsRarely(t *testing.T) {
+	const subscriberCount, maxMeanCount = 2000, 20
+	synctest.Test(t, func(t *testing.T) {
+		topic, subscribers := pubsub.Topic{Name: "news"}, make(map[*subscriber][]subscriptionStart)
+		p := &partition{hub: newLoadedHub(0), subscriptions: map[pubsub.Topic]map[*subscriber][]subscriptionStart{topic: subscribers}}
+		outputs := make([]stalledOutput, subscriberCount)
+		for index := range outputs {
+			outputs[index].memory = p.hub.Memory
+			subscribers[&subscriber{output: &outputs[index]}] = []subscriptionStart{{}}
+		}
+		p.addMessage(topic, &pubsub.Message{UpdateSequences: []uint64{1}, Payload: make([]byte, 70_000)})
+		measurementCount := 0
+		for _, output := range outputs {
+			measurementCount += output.measurementCount
+		}
+		if usedBytes := p.hub.Memory.UsedBytes(); measurementCount > maxMeanCount*subscriberCount || usedBytes > bufferLimitBytes+bufferLimitBytes/8 {
+			t.Errorf("each backlog was measured %d times, with %d used bytes, expected at most %d times within the limit and its eighth", measurementCount/subscriberCount, usedBytes, maxMeanCount)
+		}
+	})
 }
