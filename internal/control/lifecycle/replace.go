@@ -104,6 +104,10 @@ func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source
 		return nil, operation.NewError(operation.ErrConflict, "shard %q is incomplete: finish its restore or recovery, or drop it", name)
 	}
 	regions := leader.Config.Settings.GetAllowedRegions()
+	// Only in the backup's own shard has an operator lifted its restriction.
+	if header := source.Header(); len(sourceRegions) == 0 && len(regions) == 0 && header.Origin.GetShardId() != replaced.Id {
+		sourceRegions = header.AllowedRegions
+	}
 	if len(sourceRegions) > 0 && (len(regions) == 0 || slices.ContainsFunc(regions, func(region string) bool { return !slices.Contains(sourceRegions, region) })) {
 		return nil, operation.NewError(operation.ErrConflict, "the restored data is restricted to the regions %q, and shard %q allows others: "+
 			"restrict it to those first, with sunkv shard restrict --wait", sourceRegions, name)

@@ -248,3 +248,20 @@ func TestReplacementOfADroppedShardLeavesNoIncomingShard(t *testing.T) {
 	f.requireError(err, operation.ErrConflict, "dropped or replaced")
 	f.expectListing("tokyo")
 }
+
+func TestReplacementOfAnUnrelatedShardNeedsTheRestrictionOfItsBackup(t *testing.T) {
+	t.Parallel()
+	source, f := newFixture(t, virtualcluster.Options{}), newFixture(t, virtualcluster.Options{Seed: 1})
+	source.requireSuccess(source.newOperator("tokyo").Create(adminapi.Residency{Name: "s", Regions: asianRegions}))
+	file, operator := source.damageAfterBackup("tokyo"), f.newOperator("tokyo")
+	f.createOutlyingShard("s")
+	_, err := restoreWith(operator, file, replaceOptions)
+	f.requireError(err, operation.ErrConflict, "restrict it to those first")
+	f.requireSuccess(operator.Restrict(adminapi.Residency{Name: "s", Regions: asianRegions}))
+	f.repeatOperation(func() error { _, err := restoreWith(operator, file, replaceOptions); return err })
+	f.expectReply("tokyo", formatBulk("saved"), "GET", "{s}key")
+
+	// The operator of the backup's own shard has lifted its restriction on purpose.
+	source.requireSuccess(source.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s"}))
+	source.repeatOperation(func() error { _, err := restoreWith(source.newOperator("tokyo"), file, replaceOptions); return err })
+}
