@@ -29,6 +29,8 @@ type ChangeScanner struct {
 	// If isListed, listed is at the first changed key that no visitor has accepted.
 	isListed bool
 	listed   changeDecoder
+	// hasUnhashedIndex reports that the list rests on entries from before IndexHashVersion, whose loss or changed index does not show.
+	hasUnhashedIndex bool
 	// key and value are the buffers of lookups.
 	key, value []byte
 	err        error
@@ -49,14 +51,16 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 	if index.Start == 0 || index.Start-1 > baseIndex {
 		return nil
 	}
+	s.hasUnhashedIndex = index.High == 0
 	var list changeList
 	var entry changeDecoder
-	readBytes, isCheap, lastIndex := 0, true, baseIndex
+	readBytes, isCheap, lastIndex, hasUnchainedEntry := 0, true, baseIndex, false
 	s.err = scanChangeIndex(s.snapshot, s.shardID, baseIndex+1, func(key, encoded []byte, highIndex uint64) bool {
 		if isCheap = checkChangeEntry(key, encoded, lastIndex); !isCheap {
 			return false
 		}
-		lastIndex = highIndex
+		lastIndex, hasUnchainedEntry = highIndex, hasUnchainedEntry || isUnchainedEntry(key)
+		s.hasUnhashedIndex = s.hasUnhashedIndex || len(key) == changeKeyBytes
 		for entry.rest, entry.highIndex = encoded, highIndex; len(list.arena) <= maxListingBytes && entry.advance(); {
 			if entry.index > baseIndex {
 				list.add(entry.key, entry.index, entry.isDeletion)
@@ -67,7 +71,7 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 		return isCheap && len(entry.rest) == 0
 	})
 	if isCheap && lastIndex >= index.High && len(entry.rest) == 0 && s.err == nil {
-		if encoded := list.appendTo(nil, 0); len(encoded) <= max(maxMemoryBytes, 0) {
+		if encoded := list.appendTo(nil, 0); len(encoded) <= max(maxMemoryBytes, 0) && (!hasUnchainedEntry || s.hasAllEntries(index, baseIndex, readBytes)) {
 			s.isListed, s.listed = true, changeDecoder{rest: encoded, highIndex: list.highIndex}
 			s.listed.advance()
 		}
@@ -75,8 +79,27 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 	return s.wrapError()
 }
 
+// hasAllEntries reports whether the entries up to baseIndex are intact, and have the size of index together with the
+// laterBytes after them. Only that reveals the loss of an entry that no other one names.
+func (s *ChangeScanner) hasAllEntries(index ChangeIndex, baseIndex uint64, laterBytes int) bool {
+	if index.SizeBytes > maxListingBytes {
+		return false
+	}
+	sizeBytes := uint64(laterBytes)
+	s.err = scanChangeIndex(s.snapshot, s.shardID, index.Start, func(key, list []byte, highIndex uint64) bool {
+		if s.hasUnhashedIndex = s.hasUnhashedIndex || len(key) == changeKeyBytes; highIndex <= baseIndex && checkChangeEntry(key, list, highIndex) {
+			sizeBytes += uint64(len(key) + len(list))
+		}
+		return highIndex <= baseIndex
+	})
+	return s.err == nil && sizeBytes >= index.SizeBytes
+}
+
 // IsListed reports whether Scan visits only the keys of ListChanges.
 func (s *ChangeScanner) IsListed() bool { return s.isListed }
+
+// IsListVerified is IsListed, and false if damage to the change index may have hidden a change.
+func (s *ChangeScanner) IsListVerified() bool { return s.isListed && !s.hasUnhashedIndex }
 
 // HasMissingRecord reports whether Scan has visited a listed write as a tombstone, because its record is absent.
 func (s *ChangeScanner) HasMissingRecord() bool { return s.hasMissingRecord }

@@ -56,6 +56,11 @@ func checkChangeEntry(key, list []byte, previousIndex uint64) bool {
 		(len(key) == changeKeyBytes || binary.BigEndian.Uint64(keyStart[ShardPrefixBytes+8:]) <= previousIndex)
 }
 
+// isUnchainedEntry reports whether key is that of an entry of IndexHashVersion that names no entry before it, as those of a copy.
+func isUnchainedEntry(key []byte) bool {
+	return len(key) == chainedChangeKeyBytes && binary.BigEndian.Uint64(key[ShardPrefixBytes+8:]) == 0
+}
+
 func appendChangeKey(buffer []byte, shardID, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(AppendShardKey(buffer, PrefixChanges, shardID, nil), index)
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/version"
 )
 
 const nilReply = "$-1\r\n"
@@ -191,6 +194,38 @@ func TestCacheDoesNotResumeWithoutARecordWhoseIndexHasChanged(t *testing.T) {
 			f.RunFor(recoveryTimeout)
 			f.require(f.MustRun(f.d, "GET", test.key) == test.expectedReply, "wrong hit: the cache has missed a write")
 			f.RunFor(time.Minute) // The fixture compares the replicas after the rebuild.
+		})
+	}
+}
+
+func TestKnownBugCacheResumesWithoutALostChangeOfVersion5(t *testing.T) {
+	// Only the large shard has an index of changes.
+	for prefix, paddingBytes := range map[byte]int{storage.PrefixTombstone: 1, storage.PrefixChanges: 3 << 20} {
+		t.Run(string(prefix), func(t *testing.T) {
+			options := shortLinks
+			options.Configure = func(config *services.Config) {
+				config.Versions = version.NewGate(version.Range{Min: version.Initial, Max: version.Initial})
+			}
+			f := startFixture(t, options)
+			f.proposePadding(f.a, f.id, 0, paddingBytes)
+			f.RunFor(recoveryTimeout)
+			f.enableCaches()
+			f.cacheStrings()
+			requests := f.drop(f.d, nil, isSubscribe)
+			f.closeCache(f.d)
+			f.changeStrings(f.a)
+			f.RunFor(time.Second)
+			batch := f.a.Engine.NewBatch()
+			batch.DeleteRange(storage.AppendShardKey(nil, prefix, uint64(f.id), nil), storage.AppendShardLimit(nil, prefix, uint64(f.id)))
+			f.require(batch.Commit(true) == nil, "the store of %s has failed", f.a.Self.Name)
+			f.removeFilters(requests)
+			f.fillCache(f.d)
+			knownbug.ExpectFailure(t, "journal/bugs/checksums/unhashed_changes_reach_caches.md", `^the deleted key is .*old`, func() error {
+				if reply := f.fillCache(f.d, "GET", "{s0}deleted"); reply != nilReply {
+					return fmt.Errorf("the deleted key is %q after the loss of the prefix %q", reply, prefix)
+				}
+				return nil
+			})
 		})
 	}
 }

@@ -39,6 +39,8 @@ func (s *Service) OnShardChange(id shard.ID) {
 		s.unfinished.Add(id, 0)
 	} else if config != nil {
 		s.unfinished.Add(id, followerDelay)
+	} else {
+		delete(s.announcedSwitches, id)
 	}
 }
 

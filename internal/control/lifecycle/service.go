@@ -81,6 +81,8 @@ type Service struct {
 
 	// erasures holds the forced drops whose record is being erased, as false, and those whose record is erased.
 	erasures map[shard.ID]bool
+	// announcedSwitches holds the archives with an unfinished switch whose notice this node has appended.
+	announcedSwitches map[shard.ID]bool
 	// unfinished schedules the shards whose log holds a change that is not announced yet.
 	unfinished       *eventloop.KeyedTimer[shard.ID]
 	isFinishing      map[shard.ID]bool
@@ -91,6 +93,7 @@ type Service struct {
 // New loads the stored notices and starts the Service.
 func New(config Config) (*Service, error) {
 	s := &Service{config: config, isFinishing: make(map[shard.ID]bool), erasures: make(map[shard.ID]bool), tokenCopies: make(map[tokenCopyKey]*tokenCopy)}
+	s.announcedSwitches = make(map[shard.ID]bool)
 	s.unfinished = eventloop.NewKeyedTimer(config.Loop, s.finishChange)
 	config.Host.Observe(s)
 	if err := s.createSubsystems(); err != nil {

@@ -25,7 +25,7 @@ func (s *Service) finishSwitch(archived *shard.Config, done func(error)) {
 	s.config.Catalog.Replace(archived, operation.ComputeCatalogDeadline(s.config.Loop), func(current *shard.Config, err error) {
 		steps := []operation.Step{
 			s.newReleaseStep(topology.FormatIncomingName(name, archived.Id), successorID),
-			s.notices.NewAppendStep(&noticelog.Notice{ShardId: archived.Id, FormerName: []byte(name)}),
+			s.newSwitchNoticeStep(archived),
 			newSettingsStep(func(settings *shard.Settings) { settings.Placement = nil }), // The pin has moved to the successor.
 		}
 		switch {
@@ -39,6 +39,21 @@ func (s *Service) finishSwitch(archived *shard.Config, done func(error)) {
 		}
 		operation.RunSteps(steps, done)
 	})
+}
+
+// newSwitchNoticeStep returns the step that announces the former name of archived. It succeeds only once on this node,
+// because a follower repeats the switch for as long as archived lacks a quorum.
+func (s *Service) newSwitchNoticeStep(archived *shard.Config) operation.Step {
+	return func(done func(error)) {
+		if s.announcedSwitches[archived.ShardID()] {
+			done(nil)
+			return
+		}
+		s.notices.Append(&noticelog.Notice{ShardId: archived.Id, FormerName: []byte(topology.FindBaseName(string(archived.Name)))}, func(err error) {
+			s.announcedSwitches[archived.ShardID()] = err == nil
+			done(err)
+		})
+	}
 }
 
 // newAttachStep returns the step that renames the shard of the record successor, and then erases its incoming name.

@@ -46,7 +46,11 @@ func (s *Service) findEvidence(id shard.ID) *shard.Config {
 		return replica.Config
 	}
 	if copied, exists := s.config.Staging.FindCopy(id); exists {
-		return &shard.Config{Id: uint64(id), Name: []byte(copied.Name), Incarnation: copied.Incarnation}
+		evidence := &shard.Config{Id: uint64(id), Name: []byte(copied.Name), Incarnation: copied.Incarnation}
+		if copied.ReplacedID != 0 {
+			evidence.Settings = &shard.Settings{ReplacedId: copied.ReplacedID}
+		}
+		return evidence
 	}
 	return nil
 }

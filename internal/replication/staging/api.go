@@ -81,6 +81,8 @@ type Copy struct {
 	BaseIndex uint64
 	// Incarnation is that of the shard, or 0 in a copy from before data format 4.
 	Incarnation uint64
+	// ReplacedID is that of shard.Settings, or 0 in a copy from before version 6.
+	ReplacedID uint64
 	// IsRecoverable reports that the records are exactly one state of the shard in shard.Phase_PHASE_SERVING.
 	IsRecoverable bool
 	// IsRequested reports that a Request or a catch-up protects the copy from eviction.

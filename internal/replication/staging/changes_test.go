@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -206,4 +207,47 @@ func TestCopyFromBeforeFormat4IsReplacedWhole(t *testing.T) {
 	target.restart(0)
 	target.catchUp(s)
 	s.checkRecords(target, s.lastIndex())
+}
+
+func TestChangeIndexOfACopyIsNotUsedWithALostEntry(t *testing.T) {
+	c, sources, target := startSlowCluster(t, Config{})
+	c.check(writeBatch(target.engine, func(batch storage.Batch) error {
+		storage.WriteFormatVersion(batch, storage.IndexHashVersion)
+		return nil
+	}))
+	s := c.createShard(1, 5000, 300, sources...)
+	changeKeys := func(numbers ...int) {
+		for _, number := range numbers {
+			s.appendEntry(fmt.Sprintf("key%06d", number), []byte("changed"))
+		}
+		s.applyAll(sources...)
+		target.catchUp(s)
+	}
+	// The chunks follow the order of the keys, and not that of their indexes.
+	changeKeys(2500, 4900, 10, 1200)
+	target.retain(s)
+	changeKeys(4000, 20)
+	index := target.replicas[1].ChangeIndex()
+	isListed := func(reader storage.Reader, baseIndex uint64) bool {
+		scanner := storage.NewChangeScanner(reader, 1)
+		c.check(scanner.ListChanges(index, baseIndex, math.MaxUint64, math.MaxInt))
+		return scanner.IsListed()
+	}
+	entryCount := 0
+	lower := storage.AppendShardKey(nil, storage.PrefixChanges, 1, nil)
+	c.check(target.engine.Scan(lower, storage.AppendShardLimit(nil, storage.PrefixChanges, 1), false, func(key, _ []byte) bool {
+		entryCount++
+		batch := target.engine.NewIndexedBatch()
+		defer batch.Discard()
+		batch.Delete(key)
+		for baseIndex := index.Start - 1; baseIndex < binary.BigEndian.Uint64(key[len(lower):]); baseIndex++ {
+			if isIntactListed, isLossListed := isListed(target.engine, baseIndex), isListed(batch, baseIndex); !isIntactListed || isLossListed {
+				t.Errorf("after index %d, the use of the change index is %t with the entry %x and %t without, expected only the former", baseIndex, isIntactListed, key, isLossListed)
+			}
+		}
+		return true
+	}))
+	if entryCount < 3 {
+		t.Errorf("the copies have written %d entries, expected at least 3", entryCount)
+	}
 }

@@ -116,9 +116,11 @@ func (w *chunkWrite) addChunk(reader storage.Reader, batch storage.Writer, chunk
 	if w.prefix == storage.PrefixSpool {
 		chunk.spoolRecords(batch)
 	} else {
+		// The entries of a copy have no order, so each is written without a predecessor.
 		index, err = chunk.copyRecords(reader, batch, w.cursor)
+		index.High = max(index.High, w.cursor.ChangeIndexHigh)
 	}
-	if w.next.ChangeIndexStart, w.next.ChangeIndexBytes = index.Start, index.SizeBytes; w.state != nil {
+	if w.next.ChangeIndexStart, w.next.ChangeIndexBytes, w.next.ChangeIndexHigh = index.Start, index.SizeBytes, index.High; w.state != nil {
 		w.state.SetChangeIndex(index)
 	}
 	batch.Put(encodeProgressKey(w.id, w.prefix), peer.Marshal(w.next))

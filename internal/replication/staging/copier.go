@@ -140,7 +140,7 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 	t.copy.cursor = &Cursor{
 		Name: state.Config.Name, BaseIndex: state.Index, HighIndex: state.Index, SizeBytes: state.UserBytes,
 		IsLoading: state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: state.TxnIndex() - state.Index,
-		ChangeIndexStart: state.ChangeIndexStart, ChangeIndexBytes: state.ChangeIndexBytes,
+		ChangeIndexStart: state.ChangeIndexStart, ChangeIndexBytes: state.ChangeIndexBytes, ChangeIndexHigh: state.ChangeIndexHigh,
 		UpdateTime: s.config.Liveness.ClusterTime().UnixMilli(), TermEpoch: shard.ComputeTermEpoch(state.Term),
 		Term: state.Term, Incarnation: state.Config.Incarnation, TimestampMs: state.TimestampMs, QuarantineVersion: state.Config.GetSettings().GetQuarantineVersion(),
 		RecordSum: state.FindRecordSum(), ExpectedSum: state.FindRecordSum(), Residency: describeResidency(state),

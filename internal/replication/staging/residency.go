@@ -12,7 +12,7 @@ func describeResidency(state *shard.State) *shard.Settings {
 		return nil
 	}
 	settings := state.Config.GetSettings()
-	return &shard.Settings{Version: settings.GetVersion(), AllowedRegions: settings.GetAllowedRegions()}
+	return &shard.Settings{Version: settings.GetVersion(), AllowedRegions: settings.GetAllowedRegions(), ReplacedId: settings.GetReplacedId()}
 }
 
 // LoadCopyResidency returns settings with the version and the allowed regions of the copy of id, or nil if it has none.

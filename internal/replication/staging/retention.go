@@ -67,7 +67,7 @@ func (s *Service) describeCopy(t *transfer) Copy {
 	cursor := t.copy.cursor
 	return Copy{
 		ID: t.id, Name: string(cursor.Name), SizeBytes: cursor.SizeBytes, BaseIndex: cursor.BaseIndex, Incarnation: cursor.Incarnation,
-		IsRecoverable: cursor.isRecoverable(), IsRequested: t.isRequested(), IsExcluded: t.isExcluded || cursor.IsExcluded,
+		ReplacedID: cursor.Residency.GetReplacedId(), IsRecoverable: cursor.isRecoverable(), IsRequested: t.isRequested(), IsExcluded: t.isExcluded || cursor.IsExcluded,
 	}
 }
 

@@ -48,6 +48,7 @@ type Cursor struct {
 	// The storage.ChangeIndex of a copy.
 	ChangeIndexStart uint64 `protobuf:"varint,11,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
 	ChangeIndexBytes uint64 `protobuf:"varint,12,opt,name=change_index_bytes,json=changeIndexBytes,proto3" json:"change_index_bytes,omitempty"`
+	ChangeIndexHigh  uint64 `protobuf:"varint,70,opt,name=change_index_high,json=changeIndexHigh,proto3" json:"change_index_high,omitempty"`
 	// Those of the Chunk at high_index.
 	IsLoading   bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	IndexOffset uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
@@ -185,6 +186,13 @@ func (x *Cursor) GetChangeIndexStart() uint64 {
 func (x *Cursor) GetChangeIndexBytes() uint64 {
 	if x != nil {
 		return x.ChangeIndexBytes
+	}
+	return 0
+}
+
+func (x *Cursor) GetChangeIndexHigh() uint64 {
+	if x != nil {
+		return x.ChangeIndexHigh
 	}
 	return 0
 }
@@ -669,7 +677,7 @@ var File_internal_replication_staging_staging_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\x1a\x1ainternal/shard/shard.proto\"\xe2\x06\n" +
+	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\x1a\x1ainternal/shard/shard.proto\"\x8e\a\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -688,7 +696,8 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\ris_installing\x18\n" +
 	" \x01(\bR\fisInstalling\x12,\n" +
 	"\x12change_index_start\x18\v \x01(\x04R\x10changeIndexStart\x12,\n" +
-	"\x12change_index_bytes\x18\f \x01(\x04R\x10changeIndexBytes\x12\x1d\n" +
+	"\x12change_index_bytes\x18\f \x01(\x04R\x10changeIndexBytes\x12*\n" +
+	"\x11change_index_high\x18F \x01(\x04R\x0fchangeIndexHigh\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18\x0e \x01(\bR\tisLoading\x12!\n" +
 	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset\x12\x1d\n" +

@@ -36,6 +36,7 @@ func (m *Cursor) CloneVT() *Cursor {
 	r.IsInstalling = m.IsInstalling
 	r.ChangeIndexStart = m.ChangeIndexStart
 	r.ChangeIndexBytes = m.ChangeIndexBytes
+	r.ChangeIndexHigh = m.ChangeIndexHigh
 	r.IsLoading = m.IsLoading
 	r.IndexOffset = m.IndexOffset
 	r.TermEpoch = m.TermEpoch
@@ -220,6 +221,13 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangeIndexHigh != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndexHigh))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Residency != nil {
 		if vtmsg, ok := interface{}(m.Residency).(interface {
@@ -807,6 +815,9 @@ func (m *Cursor) SizeVT() (n int) {
 			l = proto.Size(m.Residency)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChangeIndexHigh != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeIndexHigh))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1480,6 +1491,25 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndexHigh", wireType)
+			}
+			m.ChangeIndexHigh = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeIndexHigh |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
