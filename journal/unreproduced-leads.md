@@ -20,3 +20,37 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | A repeated `shard create` fails | [Fixed](bugs/routing/repeated_create_refuses_inherited_regions.md) |
 | A salvage fails whole just after two kills | Not reproduced: eight runs each of `50749f6` and `3e53ec6` saved all shards, with the second kill before or up to 4 s into the command. So did twelve runs at cluster version 6. |
 | An open snapshot stops purges after a new node id | [Fixed](bugs/storage/open_snapshot_stops_purges.md) |
+
+## Leads about backups, recoveries and other systems, from the checks of `44e360f7`
+
+"By reading" means that nothing was run.
+
+| Lead | Outcome |
+| --- | --- |
+| A clone of all disks deletes the original's backups | By reading, it is a [rollback of all disks](bugs/backup/rollback_of_all_disks_resumes_retention.md) to the clone, and a backup without a record to the original. Both suspend `--keep`. |
+| A catalog recovery loses the schedule silently | [Fixed](bugs/backup/catalog_recovery_deletes_backup_schedule.md) |
+| A manifest exceeds what a restore reads | [Fixed](bugs/backup/oversized_manifest_is_complete.md). Its checkpoints are still as large. |
+| Users are restored last | [Fixed](bugs/backup/restore_refuses_logins_of_admitted_clients.md) |
+| A paused coordinator writes the summary of a deleted backup | [Fixed](bugs/backup/delayed_summary_lists_deleted_backup.md) |
+| `--as` ignores a later restriction | [Fixed](bugs/backup/restore_as_ignores_later_restriction.md) |
+| A resumed replacement reports "an earlier run", and a repeated restore counts unchanged shards as transferred | Unchanged, by reading. The data is right in both. |
+| `backup list` has 25 s for all summaries | Unchanged, and not run. At 50 ms per read, that suffices for about 8,000 backups. |
+| A failed `restore --as` keeps its name, and later backups are incomplete | Reproduced, and intended. Clients may be admitted once the name is reserved, so a release would let them read an empty shard. `--cancel` releases it (`TestFailedRestoreUnderAnotherNameKeepsItUntilTheCancellation`). |
+| A catalog recovery during a switch empties the name | [Fixed](bugs/recovery/catalog_recovery_during_switch_empties_name.md) |
+| A forced drop lets `--keep` delete the last backup | [Fixed](bugs/backup/advised_forced_drop_deletes_last_backup.md) |
+| An accepted loss in the cluster shard resumes ended jobs | By reading, its new term epoch ends them, as [a recovery does](bugs/backup/catalog_recovery_resumes_canceled_replacement.md). |
+| An unfinished switch repeats its notice | [Fixed](bugs/recovery/unfinished_switch_repeats_notice.md) |
+| A retained copy of a successor fences the archive | [Fixed](bugs/recovery/copy_of_successor_fences_archive.md) |
+| A recovered shard is led from the region of `--admin` | [Fixed](bugs/recovery/recovery_discards_pin.md) for a pinned shard. The planner moves any other. |
+| `shard recover --regions` leaves the archives in their regions | See [data that stays in files](bugs/security/r53_purged_data_stays_in_files.md). |
+| AWS endpoints, the statuses 403 and 404, archived objects, and the timeout of a part | [Fixed](bugs/backup/s3_client_misreads_service.md) |
+| Parts of unequal size | [Fixed](bugs/backup/r72_large_shard_exceeds_part_count.md) |
+| An unmounted destination gets local copies, or a summary | [Fixed](bugs/backup/unmounted_region_destination_reports_complete.md). A coordinator looks for the marker before it commits too. |
+| The directory store hangs, or does not sync a deletion | [Fixed](bugs/backup/backup_hangs_on_unresponsive_directory.md). It syncs the directory, which has no test. |
+| Versioned buckets, session tokens, numeric user ids on NFS, and the mode of `node.env` | These are settings outside sunkv, which the manual now names. |
+| An import reads pages of 2,000 large elements, or fails at a replica of a cluster | [Fixed](bugs/clients/import_evicts_source_keys.md), and it sends `READONLY`. |
+| An import resets the source's LRU order, or raises a stream's last id to a pending id | Unchanged, by reading. A source that evicts is [refused](bugs/clients/import_evicts_source_with_compact_values.md), and the guide names the second. |
+| A time server with `local`, or a daemon with `manual`, reports a small error | Not run. The manual forbids both. |
+| A resume from suspension moves both clocks together | Not run. [Suspensions are excluded](../docs/guarantees.md). |
+| HAProxy resolves names once, and `MemoryHigh=` is ignored | Unchanged, by reading. The manual names both. |
+| The package's script fails if only the group `sunkv` exists | [Fixed](bugs/operations/package_fails_with_existing_group.md) |

@@ -361,6 +361,8 @@ type Settings struct {
 	KeptReplica uint64 `protobuf:"varint,42,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
 	// Increases with every change of quarantined_replicas or kept_replica. Checksums and copies of an earlier one are outdated.
 	QuarantineVersion uint64 `protobuf:"varint,43,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
+	// The last quarantine_version that an operator's choice of a replica has caused, or 0. It is 0 before version 6.
+	KeptVersion uint64 `protobuf:"varint,47,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
 	// The ids of the voters that missed a comparison before a swap, in which all answers may have had one source.
 	// They may hold the only intact records, and archive them when they are removed.
 	UncomparedReplicas []uint64 `protobuf:"varint,44,rep,packed,name=uncompared_replicas,json=uncomparedReplicas,proto3" json:"uncompared_replicas,omitempty"`
@@ -529,6 +531,13 @@ func (x *Settings) GetKeptReplica() uint64 {
 func (x *Settings) GetQuarantineVersion() uint64 {
 	if x != nil {
 		return x.QuarantineVersion
+	}
+	return 0
+}
+
+func (x *Settings) GetKeptVersion() uint64 {
+	if x != nil {
+		return x.KeptVersion
 	}
 	return 0
 }
@@ -1125,7 +1134,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\n" +
 	" \x01(\rR\ttermEpoch\x12#\n" +
-	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xd7\t\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\xfa\t\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -1142,7 +1151,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x14has_restored_regions\x18( \x01(\bR\x12hasRestoredRegions\x12+\n" +
 	"\x11inherited_regions\x18) \x03(\tR\x10inheritedRegions\x12!\n" +
 	"\fkept_replica\x18* \x01(\x04R\vkeptReplica\x12-\n" +
-	"\x12quarantine_version\x18+ \x01(\x04R\x11quarantineVersion\x12/\n" +
+	"\x12quarantine_version\x18+ \x01(\x04R\x11quarantineVersion\x12!\n" +
+	"\fkept_version\x18/ \x01(\x04R\vkeptVersion\x12/\n" +
 	"\x13uncompared_replicas\x18, \x03(\x04R\x12uncomparedReplicas\x12/\n" +
 	"\x13conflicting_archive\x18- \x01(\x06R\x12conflictingArchive\x12+\n" +
 	"\x11reported_archives\x18. \x03(\x06R\x10reportedArchives\x12\x1b\n" +

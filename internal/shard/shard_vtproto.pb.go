@@ -92,6 +92,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.HasRestoredRegions = m.HasRestoredRegions
 	r.KeptReplica = m.KeptReplica
 	r.QuarantineVersion = m.QuarantineVersion
+	r.KeptVersion = m.KeptVersion
 	r.ConflictingArchive = m.ConflictingArchive
 	r.SumEpoch = m.SumEpoch
 	r.AcceptsDamage = m.AcceptsDamage
@@ -570,6 +571,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.KeptVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.ReportedArchives) > 0 {
 		for iNdEx := len(m.ReportedArchives) - 1; iNdEx >= 0; iNdEx-- {
@@ -1286,6 +1294,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if len(m.ReportedArchives) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ReportedArchives)*8)) + len(m.ReportedArchives)*8
+	}
+	if m.KeptVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptVersion))
 	}
 	if m.SumEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SumEpoch))
@@ -2559,6 +2570,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportedArchives", wireType)
+			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptVersion", wireType)
+			}
+			m.KeptVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 50:
 			if wireType != 0 {

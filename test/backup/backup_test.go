@@ -279,3 +279,17 @@ func TestDirectoryThatNodesDoNotShareFails(t *testing.T) {
 	f.writeKeys(dataset{}, "acme", 1, 1, 10)
 	f.expectFailure("a destination that all nodes share", "backup", "file:///proc/self/cwd/backups")
 }
+
+func TestFailedRestoreUnderAnotherNameKeepsItUntilTheCancellation(t *testing.T) {
+	t.Parallel()
+	f, directory := startFixture(t, devcluster.Options{}), t.TempDir()
+	f.writeKeys(dataset{}, "acme", 10, 1, 10)
+	restore := []string{"restore", "file://" + directory, "--backup", f.runJob("backup", "file://"+directory).ID, "--shard", "acme", "--as", "copy"}
+	f.requireSuccess(os.Remove(listFiles(t, directory, "*.layer")[0]))
+	f.expectFailure("the object does not exist", restore...)
+	f.expectReserved("copy")
+	f.expectFailure("release the name with sunkv shard drop", "backup", "file://"+directory)
+	f.expectOutput("is complete", append(restore, "--cancel")...)
+	f.expectData(dataset{"copy": {"{copy}key:0": ""}})
+	f.expectOutput("is complete: 1 of 1", "backup", "file://"+directory)
+}

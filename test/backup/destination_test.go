@@ -276,3 +276,44 @@ func TestFullBackupReplacesOneWithAnUnreadableManifest(t *testing.T) {
 		t.Errorf("the destination has the backups %+v, expected 1", backups)
 	}
 }
+
+// Each read of an unresponsive destination takes its whole timeout, so their number bounds the duration of the job.
+func TestUnreadableBaseIsReadOncePerAttemptOfItsPartition(t *testing.T) {
+	t.Parallel()
+	var readCount atomic.Int32
+	location := formatLocation(startProxy(t, s3server.Start(t), func(writer http.ResponseWriter, request *http.Request) bool {
+		if matches, _ := path.Match("/backups/chat/*/partition-0/*.manifest", request.URL.Path); !matches || request.Method != http.MethodGet || readCount.Load() == 0 {
+			return false
+		}
+		readCount.Add(1)
+		writer.WriteHeader(http.StatusBadRequest) // The library does not repeat this status.
+		return true
+	}))
+	f := startFixture(t, devcluster.Options{})
+	f.runJob("backup", location)
+	readCount.Store(1)
+	f.expectFailure("all shards of partition 0", "backup", location, "--retry-timeout", "1ms")
+	// A task starts again if its reply is lost. Attempts within each attempt would make 9 reads.
+	if count := readCount.Load() - 1; count == 0 || count >= 9 {
+		t.Errorf("the job has read the manifest %d times, expected once in each of 3 attempts", count)
+	}
+}
+
+func TestSummaryThatArrivesAfterItsDeletionIsNotListedAsComplete(t *testing.T) {
+	t.Parallel()
+	f, directory := startFixture(t, devcluster.Options{}), t.TempDir()
+	location := "file://" + directory
+	summaryPath := filepath.Join(directory, "backups", f.runJob("backup", location).ID)
+	summary, err := os.ReadFile(summaryPath)
+	f.requireSuccess(err)
+	f.runJob("backup", location, "--keep", "1")
+	// A coordinator that was paused before its write repeats it.
+	f.requireSuccess(os.WriteFile(summaryPath, summary, 0o600))
+	if backups := decodeOutput[[]adminapi.ListedBackup](f, "backup", "list", location); len(backups) != 2 || !backups[0].IsComplete || backups[1].IsComplete {
+		t.Errorf("the destination has the backups %+v, expected only the newer of 2 to be complete", backups)
+	}
+	f.runJob("backup", location, "--keep", "1")
+	if backups := decodeOutput[[]adminapi.ListedBackup](f, "backup", "list", location); len(backups) != 1 {
+		t.Errorf("the destination has the backups %+v, expected 1", backups)
+	}
+}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -152,4 +153,69 @@ func TestRetentionKeepsABackupUntilItHasAllItsDestinations(t *testing.T) {
 	if objects := listFiles(t, root, first.ID+"*"); len(objects) > 0 || len(job.Warnings) > 0 {
 		t.Errorf("the expired backup has the objects %q after the warnings %q, expected neither", objects, job.Warnings)
 	}
+}
+
+func TestRetentionAsksANodeWithTheFormerKeyForTheDestinations(t *testing.T) {
+	t.Parallel()
+	root, regions := t.TempDir(), processcluster.ThreeRegions
+	f := startFixture(t, devcluster.Options{BuildCommandPrefix: func(node devcluster.Node) []string {
+		return []string{"env", "SUNKV_BACKUP_KEY_FILE=" + root + "/" + node.Region + ".key"}
+	}})
+	formerKey, formerErr := os.ReadFile(createKeyFile(t))
+	key, err := os.ReadFile(createKeyFile(t))
+	f.requireSuccess(errors.Join(formerErr, err))
+	// writeKeyFiles gives each node commonKey, and the node in formerKeyRegion also formerKey.
+	writeKeyFiles := func(commonKey []byte, formerKeyRegion string) {
+		for _, region := range regions {
+			content := commonKey
+			if region == formerKeyRegion {
+				content = slices.Concat(commonKey, formerKey)
+			}
+			f.requireSuccess(os.WriteFile(root+"/"+region+".key", content, 0o600))
+		}
+	}
+	location := "file://" + root + "/main"
+	toFirst, toSecond := "--region-destination="+regions[0]+"=file://"+root+"/first", "--region-destination="+regions[1]+"=file://"+root+"/second"
+	f.expectOutput("", "shard", "create", "acme", "--regions", strings.Join(regions, ","))
+	f.writeKeys(dataset{}, "acme", 10, 1, 100)
+	writeKeyFiles(formerKey, "")
+	first := f.runJob("backup", location, toFirst)
+	for _, region := range regions {
+		writeKeyFiles(key, region)
+		f.expectOutput("the expired backup "+first.ID+" is kept", "backup", location, toSecond, "--keep", "1")
+	}
+	writeKeyFiles(key, "")
+	f.expectOutput("no live node has the key", "backup", location, toSecond, "--keep", "1")
+	if backups := decodeOutput[[]adminapi.ListedBackup](f, "backup", "list", location); len(backups) != 1 {
+		t.Errorf("the destination has the backups %+v, expected 1", backups)
+	}
+}
+
+func TestRestrictionMovesTheLayersOfADroppedShard(t *testing.T) {
+	t.Parallel()
+	f, root, regions := startFixture(t, devcluster.Options{}), t.TempDir(), processcluster.ThreeRegions
+	location, regional := "file://"+root+"/main", "--region-destination="+regions[0]+"=file://"+root+"/regional"
+	data := dataset{}
+	for _, name := range []string{"first", "second", "public"} {
+		f.writeKeys(data, name, 10, 1, 100)
+	}
+	earlier := f.runJob("backup", location, regional)
+	restrictAndDrop := func(name string) {
+		f.expectOutput("", "shard", "restrict", name, "--regions", strings.Join(regions, ","), "--wait")
+		f.dropShards(name)
+	}
+	expectMainLayerCount := func(job adminapi.BackupJob, expected int) {
+		t.Helper()
+		if layers := listFiles(t, root+"/main", "*.layer"); len(layers) != expected || len(job.Warnings) > 0 {
+			t.Fatalf("the main destination has the layers %q after the warnings %q, expected %d and no warning", layers, job.Warnings, expected)
+		}
+	}
+	restrictAndDrop("first")
+	expectMainLayerCount(f.runJob("backup", location, regional), 2)
+	restrictAndDrop("second")
+	f.dropShards("public")
+	f.expectOutput(`the dropped shard "second" keeps layers outside`, "backup", location)
+	expectMainLayerCount(f.runJob("backup", location, regional), 1)
+	f.expectOutput("is complete", "restore", location, regional, "--backup", earlier.ID)
+	f.expectData(data)
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"sunkv/internal/testing/release"
 )
 
 // jobBackup is a backup file or repository with at least jobCount jobs.
@@ -38,7 +40,7 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts four node processes")
 	}
-	previousBinary, currentBinary := buildRelease(t, previousReleaseCommit), findBinary(t)
+	previousBinary, currentBinary := release.BuildBinary(t, release.PreviousCommit), findBinary(t)
 	defer func(all []string) { regions = all }(regions)
 	regions = regions[:4]
 	p := startOperator(t, previousBinary)

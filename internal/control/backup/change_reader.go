@@ -55,7 +55,7 @@ func (r *changeReader) scan(visit storage.RecordVisitor) (err error) {
 }
 
 // HasListedChanges reports whether the change index has confirmed the changes that ReadRecords has returned. Otherwise
-// they rest on the records' indexes and on tombstones alone, which no record sum covers.
+// they rest on the records' indexes and on tombstones, or on a change index from before version 6, which no record sum covers.
 func (s *Snapshot) HasListedChanges() bool {
-	return s.changes.scanner.IsListed() && !s.changes.needsFullScan()
+	return s.changes.scanner.IsListVerified() && !s.changes.needsFullScan()
 }

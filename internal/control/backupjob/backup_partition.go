@@ -38,8 +38,11 @@ type partitionBackup struct {
 	// listedIDs holds the id of each name in the first listing. hasChangedID reports that a name had another one since.
 	listedIDs    map[string]uint64
 	hasChangedID atomic.Bool
-	// bases holds the intact shards of the base, by name.
-	bases map[string]*backuprepository.Shard
+	// skippedNames holds the listed names whose shards were dropped before their upload.
+	skippedNames sync.Map
+	// bases and basesByID hold the intact shards of the base, by name and by shard id.
+	bases     map[string]*backuprepository.Shard
+	basesByID map[uint64]*backuprepository.Shard
 
 	// savedMutex guards saved, which holds the shards that this backup has, in the order of their completion.
 	savedMutex sync.Mutex
@@ -80,6 +83,7 @@ func (e *execution) backUpPartition(ctx context.Context) (err error) {
 		regions := saved.Header.AllowedRegions
 		return len(regions) > 0 && !slices.Equal(regions, p.bases[saved.Name()].GetHeader().GetAllowedRegions())
 	})
+	hasNewRestriction = p.hasRestrictedDroppedShard(ctx) || hasNewRestriction
 	e.updateResult(func(result *TaskResult) { result.ManifestKey, result.HasNewRestriction = key, hasNewRestriction })
 	return newBackoff(e.request).retry(ctx, func() error { return p.repository.WriteMessage(ctx, key, manifest) })
 }
@@ -122,15 +126,16 @@ func (p *partitionBackup) listPendingShards(ctx context.Context) (pending []*bac
 	if p.saved, err = p.readIntactShards(ctx, p.task.Checkpoint.GetKey(), int(p.task.Checkpoint.GetShardCount())); err != nil {
 		return nil, err
 	}
-	p.bases = map[string]*backuprepository.Shard{}
+	p.bases, p.basesByID = map[string]*backuprepository.Shard{}, map[uint64]*backuprepository.Shard{}
 	isSaved := map[string]bool{}
 	for _, base := range baseShards {
-		if p.bases[base.Name()] = base; p.request.IsFull {
+		if p.bases[base.Name()], p.basesByID[base.Header.Origin.GetShardId()] = base, base; p.request.IsFull {
 			base.Layers = nil
 		}
 	}
 	for _, saved := range p.saved {
 		isSaved[saved.Name()] = true
+		p.reportLoss(saved, false)
 		p.addTotals(&backuprepository.Totals{ShardCount: 1, SucceededCount: 1, SizeBytes: saved.Header.SizeBytes, TransferredBytes: saved.SumWrittenBytes(p.task.JobId)})
 	}
 	for _, config := range configs {
@@ -264,11 +269,6 @@ func (p *partitionBackup) backUpShard(ctx context.Context, base *backuprepositor
 	if leader.Config.Id != p.listedIDs[base.Name()] {
 		p.hasChangedID.Store(true)
 	}
-	if origin := base.Header.Origin; origin.GetShardId() == leader.Config.Id && shard.ComputeTermEpoch(origin.Term) != leader.Config.TermEpoch {
-		p.updateResult(func(result *TaskResult) {
-			result.HasNewTermEpoch, result.HasAcceptedLoss = true, result.HasAcceptedLoss || attemptIndex > 0
-		})
-	}
 	region, err := p.selectRegion(leader.Config, base)
 	if err != nil {
 		return err
@@ -281,6 +281,7 @@ func (p *partitionBackup) backUpShard(ctx context.Context, base *backuprepositor
 	if err != nil {
 		return err
 	}
+	p.reportLoss(result.Shard, attemptIndex > 0)
 	p.addTotals(result.Totals)
 	p.recordWarnings(result.Warnings...)
 	p.savedMutex.Lock()
@@ -305,6 +306,7 @@ func (p *partitionBackup) skipDroppedShard(ctx context.Context, name string) err
 	if config != nil || err != nil {
 		return cmp.Or(err, errors.New("it is being dropped or created"))
 	}
+	p.skippedNames.Store(name, true)
 	p.updateResult(func(result *TaskResult) { result.Totals.ShardCount-- })
 	return nil
 }

@@ -177,7 +177,7 @@ func (c *coordinator) restoreUsers(ctx context.Context, saved []*backuprepositor
 	missing := slices.DeleteFunc(slices.Clone(saved), func(user *backuprepository.User) bool {
 		return slices.ContainsFunc(current, func(other topology.User) bool { return other.Name == string(user.Name) })
 	})
-	if len(missing) < len(saved) && c.config.Versions.IsActive(version.Initial+1) {
+	if len(missing) < len(saved) {
 		if err := c.updateLedger(ctx, func(ledger *Ledger) error { ledger.HasRestoredUsers = true; return nil }); err != nil {
 			return err
 		}
@@ -186,6 +186,16 @@ func (c *coordinator) restoreUsers(ctx context.Context, saved []*backuprepositor
 		c.addWarning("the user %q is not restored, because the cluster has other users, or has deleted it", user.Name)
 	}
 	return nil
+}
+
+// inferRestoredUsers sets HasRestoredUsers, which a binary of version 5 does not, in a cluster that has changed its users.
+// It does so if a restore of all shards has ended without an error, or if the ledger may have evicted such a job.
+func (l *Ledger) inferRestoredUsers() {
+	ended := slices.DeleteFunc(slices.Clone(l.Jobs), (*Job).isRunning)
+	l.HasRestoredUsers = l.HasRestoredUsers || len(l.Jobs) > maxEndedJobCount || slices.ContainsFunc(ended, func(job *Job) bool {
+		request := job.decodeRequest()
+		return request.Kind == adminapi.BackupJobRestore && len(request.ShardNames) == 0 && job.Error == ""
+	})
 }
 
 // restoreHints imports the pending hints of the selected shards, in the regions that this cluster has.

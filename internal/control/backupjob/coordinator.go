@@ -183,8 +183,11 @@ func (c *coordinator) runPartition(ctx context.Context, task *Task, stored *Part
 	} else {
 		stored.Partition = &backuprepository.Partition{ManifestKey: result.ManifestKey, Totals: result.Totals}
 	}
-	c.job.HasAcceptedLoss = c.job.HasAcceptedLoss || result.HasAcceptedLoss
-	c.job.HasNewTermEpoch = c.job.HasNewTermEpoch || result.HasNewTermEpoch
+	// The first backup of a destination cannot lack data of an earlier one. A job of version 5 has no BaseStartMs.
+	if c.job.BaseStartMs != 0 || task.ManifestKey != "" {
+		c.job.HasAcceptedLoss = c.job.HasAcceptedLoss || result.HasAcceptedLoss
+		c.job.HasNewTermEpoch = c.job.HasNewTermEpoch || result.HasNewTermEpoch
+	}
 	c.job.HasNewRestriction = c.job.HasNewRestriction || result.HasNewRestriction
 	if result.Replacement != nil {
 		c.job.Replacement = result.Replacement

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
@@ -31,6 +32,9 @@ func (s *Service) updateHistory(ctx context.Context, ledger *Ledger) error {
 	}
 	// A leader of this binary writes the history at once, so only a loss can have removed it after the upgrade.
 	isUpgraded := s.config.Versions.IsActive(version.Initial + 1)
+	if !isUpgraded && s.config.Membership.UsersVersion() != 0 {
+		ledger.inferRestoredUsers()
+	}
 	if !ledger.HasHistory && !isUpgraded {
 		recovered, err := operation.Await(s.newCaller(ctx), func(done func(*catalog.Record, error)) {
 			s.config.Store.Get(topology.ClusterShardName, recovery.RecoveredKey, operation.ComputeCatalogDeadline(s.config.Loop), done)
@@ -86,6 +90,25 @@ func (l *Ledger) suspendRetention(cause string) {
 		l.ScheduleWarning = formatMessage(fmt.Sprintf("--keep %d of the schedule is suspended, because %s", request.KeepCount, cause))
 		request.KeepCount = 0
 		l.Schedule.Request, _ = json.Marshal(request) // It was decoded from JSON.
+	}
+}
+
+// reportLoss sets the partition's signs of a loss if saved may lack data of an earlier backup. Without a base, any loss
+// or quarantine in its history counts. wasDelayed reports that the job had to wait for the shard.
+func (p *partitionBackup) reportLoss(saved *backuprepository.Shard, wasDelayed bool) {
+	base := p.basesByID[saved.Header.Origin.ShardId]
+	// Before version 6, a full backup reads no base.
+	if base == nil && p.request.IsFull && !p.config.Versions.IsActive(version.Initial+1) {
+		return
+	}
+	keptVersion := saved.KeptVersion
+	if base.GetHeader().GetVersion() <= version.Initial {
+		keptVersion = saved.QuarantineVersion // Version 5 does not record whether an operator has caused a quarantine.
+	}
+	if shard.ComputeTermEpoch(saved.Header.Origin.Term) != shard.ComputeTermEpoch(base.GetHeader().GetOrigin().GetTerm()) || keptVersion > base.GetQuarantineVersion() {
+		p.updateResult(func(result *TaskResult) {
+			result.HasNewTermEpoch, result.HasAcceptedLoss = true, result.HasAcceptedLoss || wasDelayed
+		})
 	}
 }
 

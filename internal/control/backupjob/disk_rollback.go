@@ -31,10 +31,10 @@ var errPossibleRollback = errors.New("a reboot of all voters of the catalog has 
 
 var errNoVoterResponds = errors.New("no voter of the catalog responds")
 
-// needsMemories reports whether the job of request has Job.Memories.
+// needsMemories reports whether the job of request has Job.Memories. A binary of version 5 neither updates them nor answers a query.
 func (s *Service) needsMemories(request *adminapi.BackupRequest) bool {
 	isDestructive := request.Kind == adminapi.BackupJobRestore || request.Kind == adminapi.BackupJobCancelRestore || request.KeepCount > 0
-	return isDestructive && s.config.Versions.IsActive(version.Initial+1)
+	return isDestructive && (s.config.Versions.IsActive(version.Initial+1) || s.config.Membership.IsVersionSupported(version.Initial+1))
 }
 
 func (e *execution) answerMemoryQuery(ctx context.Context) error {
@@ -101,6 +101,9 @@ func hasCommonMemory(first, second []*NodeMemory) bool {
 
 // requireContinuousMemory repeats checkContinuity for the job's Memories until the retry timeout.
 func (c *coordinator) requireContinuousMemory(ctx context.Context) error {
+	if !c.needsMemories(c.request) {
+		return nil
+	}
 	return newBackoff(c.request).retry(ctx, func() error { return c.checkContinuity(ctx, c.readMemories()) })
 }
 

@@ -108,7 +108,7 @@ type Ledger struct {
 	HasHistory bool `protobuf:"varint,11,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
 	// The start of the last backup after which its destination had no layer outside the allowed regions of its shard.
 	RelocatedStartMs int64 `protobuf:"varint,12,opt,name=relocated_start_ms,json=relocatedStartMs,proto3" json:"relocated_start_ms,omitempty"`
-	// The cluster has had users of a backup that it has restored. False before version 6.
+	// The cluster has had users of a backup that it has restored, or may have had them under a binary of version 5.
 	HasRestoredUsers bool `protobuf:"varint,13,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -274,7 +274,8 @@ type Job struct {
 	HasRestoredUsers bool               `protobuf:"varint,22,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
 	// If false, a node of version 5 has created the job, and notice_sequence is unknown.
 	HasNoticeSequence bool `protobuf:"varint,23,opt,name=has_notice_sequence,json=hasNoticeSequence,proto3" json:"has_notice_sequence,omitempty"`
-	// In a job that changes shards or deletes backups, the last known rollback.Detector.MemoryID of each voter of the cluster shard. Empty before version 6.
+	// In a job that changes shards or deletes backups, the last known rollback.Detector.MemoryID of each voter of the cluster shard.
+	// Empty until all nodes have supported version 6.
 	Memories []*NodeMemory `protobuf:"bytes,24,rep,name=memories,proto3" json:"memories,omitempty"`
 	// That of TaskResult.
 	HasNewRestriction bool `protobuf:"varint,25,opt,name=has_new_restriction,json=hasNewRestriction,proto3" json:"has_new_restriction,omitempty"`
@@ -1086,20 +1087,22 @@ type TaskResult struct {
 	IsDamaged bool `protobuf:"varint,12,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// The full layers of the partition's shards that have such an error.
 	DamagedLayerKeys []string `protobuf:"bytes,13,rep,name=damaged_layer_keys,json=damagedLayerKeys,proto3" json:"damaged_layer_keys,omitempty"`
-	// A shard that the job had to wait for is in a later term epoch than in the base, and so may have lost writes meanwhile.
+	// A shard that the job had to wait for has caused has_new_term_epoch, and so may have lost writes meanwhile.
 	HasAcceptedLoss bool `protobuf:"varint,14,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
 	// The node's rollback.Detector.MemoryID.
 	MemoryId uint64 `protobuf:"fixed64,15,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
 	// A restricted shard is not in the base with the same allowed regions.
 	HasNewRestriction bool `protobuf:"varint,16,opt,name=has_new_restriction,json=hasNewRestriction,proto3" json:"has_new_restriction,omitempty"`
-	// Any shard is in a later term epoch than in the base.
+	// Any shard is in a later term epoch than in the base, or an operator has chosen one of its replicas since.
 	HasNewTermEpoch bool `protobuf:"varint,17,opt,name=has_new_term_epoch,json=hasNewTermEpoch,proto3" json:"has_new_term_epoch,omitempty"`
 	// The error is about the node's configuration, such as a missing key, so another node may succeed.
 	IsMisconfigured bool `protobuf:"varint,18,opt,name=is_misconfigured,json=isMisconfigured,proto3" json:"is_misconfigured,omitempty"`
 	// For each of Task.retained_manifests, a region with layers whose destination the request omits, or the empty string.
 	OmittedRegions []string `protobuf:"bytes,19,rep,name=omitted_regions,json=omittedRegions,proto3" json:"omitted_regions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those of Task.retained_manifests that the node's configuration, such as a missing key, has kept it from reading.
+	UnreadManifests []*RetainedManifest `protobuf:"bytes,20,rep,name=unread_manifests,json=unreadManifests,proto3" json:"unread_manifests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -1265,6 +1268,13 @@ func (x *TaskResult) GetOmittedRegions() []string {
 	return nil
 }
 
+func (x *TaskResult) GetUnreadManifests() []*RetainedManifest {
+	if x != nil {
+		return x.UnreadManifests
+	}
+	return nil
+}
+
 var File_internal_control_backupjob_job_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupjob_job_proto_rawDesc = "" +
@@ -1381,7 +1391,7 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x0fis_region_query\x18\x1b \x01(\bR\risRegionQuery\"F\n" +
 	"\x10RetainedManifest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xf0\x05\n" +
+	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"\xbe\x06\n" +
 	"\n" +
 	"TaskResult\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x14\n" +
@@ -1406,7 +1416,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\x13has_new_restriction\x18\x10 \x01(\bR\x11hasNewRestriction\x12+\n" +
 	"\x12has_new_term_epoch\x18\x11 \x01(\bR\x0fhasNewTermEpoch\x12)\n" +
 	"\x10is_misconfigured\x18\x12 \x01(\bR\x0fisMisconfigured\x12'\n" +
-	"\x0fomitted_regions\x18\x13 \x03(\tR\x0eomittedRegionsB\"Z sunkv/internal/control/backupjobb\x06proto3"
+	"\x0fomitted_regions\x18\x13 \x03(\tR\x0eomittedRegions\x12L\n" +
+	"\x10unread_manifests\x18\x14 \x03(\v2!.sunkv.backupjob.RetainedManifestR\x0funreadManifestsB\"Z sunkv/internal/control/backupjobb\x06proto3"
 
 var (
 	file_internal_control_backupjob_job_proto_rawDescOnce sync.Once
@@ -1456,11 +1467,12 @@ var file_internal_control_backupjob_job_proto_depIdxs = []int32{
 	13, // 14: sunkv.backupjob.TaskResult.totals:type_name -> sunkv.backuprepository.Totals
 	12, // 15: sunkv.backupjob.TaskResult.shard:type_name -> sunkv.backuprepository.Shard
 	6,  // 16: sunkv.backupjob.TaskResult.checkpoint:type_name -> sunkv.backupjob.Checkpoint
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 17: sunkv.backupjob.TaskResult.unread_manifests:type_name -> sunkv.backupjob.RetainedManifest
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_backupjob_job_proto_init() }

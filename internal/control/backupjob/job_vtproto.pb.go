@@ -385,6 +385,13 @@ func (m *TaskResult) CloneVT() *TaskResult {
 		copy(tmpContainer, rhs)
 		r.OmittedRegions = tmpContainer
 	}
+	if rhs := m.UnreadManifests; rhs != nil {
+		tmpContainer := make([]*RetainedManifest, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnreadManifests = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1404,6 +1411,20 @@ func (m *TaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnreadManifests) > 0 {
+		for iNdEx := len(m.UnreadManifests) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnreadManifests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.OmittedRegions) > 0 {
 		for iNdEx := len(m.OmittedRegions) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OmittedRegions[iNdEx])
@@ -2102,6 +2123,12 @@ func (m *TaskResult) SizeVT() (n int) {
 	if len(m.OmittedRegions) > 0 {
 		for _, s := range m.OmittedRegions {
 			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnreadManifests) > 0 {
+		for _, e := range m.UnreadManifests {
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5162,6 +5189,40 @@ func (m *TaskResult) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OmittedRegions = append(m.OmittedRegions, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadManifests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreadManifests = append(m.UnreadManifests, &RetainedManifest{})
+			if err := m.UnreadManifests[len(m.UnreadManifests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -3,6 +3,7 @@ package backupjob
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/platform/objectstore"
 	"sunkv/internal/version"
 )
 
@@ -36,18 +38,7 @@ func (c *coordinator) selectDeletable(ctx context.Context, backups []backuprepos
 	for index := range c.job.Summary.Partitions {
 		task := c.createTask(index)
 		task.IsRegionQuery, task.Request, task.RetainedManifests = true, encoded, listManifests(candidates, index)
-		group.Go(func() error {
-			result, err := c.dispatchPartition(ctx, task, func(*TaskResult) {})
-			for _, warning := range result.GetWarnings() {
-				c.addWarning("%s", warning)
-			}
-			for index, region := range result.GetOmittedRegions() {
-				if region != "" {
-					regionsByManifestKey.Store(task.RetainedManifests[index].Key, region)
-				}
-			}
-			return err
-		})
+		group.Go(func() error { return c.queryRegions(ctx, task, &regionsByManifestKey) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -64,18 +55,46 @@ func (c *coordinator) selectDeletable(ctx context.Context, backups []backuprepos
 	return candidateIDs, nil
 }
 
-// answerRegionQuery reports no region for a manifest that is missing, damaged, unreadable, or encrypted with a former key.
+// queryRegions runs task, and repeats it on each live node for the manifests whose key the others lack.
+func (c *coordinator) queryRegions(ctx context.Context, task *Task, regionsByManifestKey *sync.Map) error {
+	result, err := c.dispatchPartition(ctx, task, func(*TaskResult) {})
+	for nodes := c.listLiveNodes(); err == nil; nodes = nodes[1:] {
+		for _, warning := range result.Warnings {
+			c.addWarning("%s", warning)
+		}
+		for index, region := range result.OmittedRegions {
+			if region != "" {
+				regionsByManifestKey.Store(task.RetainedManifests[index].Key, region)
+			}
+		}
+		if task.RetainedManifests = result.UnreadManifests; len(task.RetainedManifests) == 0 {
+			break
+		} else if len(nodes) == 0 {
+			c.addWarning("no live node has the key of the expired manifest %s or may read it, so any layers that it names in an omitted destination remain", task.RetainedManifests[0].Key)
+			break
+		}
+		result, err = c.runTask(ctx, nodes[0].ID, task, nil)
+	}
+	return err
+}
+
+// answerRegionQuery reports no region for a manifest that is missing, damaged, or unreadable for the retry timeout.
 func (e *execution) answerRegionQuery(ctx context.Context) error {
-	regions := make([]string, len(e.task.RetainedManifests))
+	regions, attempts := make([]string, len(e.task.RetainedManifests)), newBackoff(e.request)
 	for index, stored := range e.task.RetainedManifests {
 		manifest := &backuprepository.Manifest{}
 		repository, err := openRepository(e.request, "", stored.Fingerprint)
 		if err == nil {
-			err = (&backoff{}).retry(ctx, func() error { return repository.ReadMessage(ctx, stored.Key, manifest) })
+			err = attempts.retry(ctx, func() error { return repository.ReadMessage(ctx, stored.Key, manifest) })
 		}
-		if ctx.Err() != nil {
+		switch {
+		case ctx.Err() != nil:
 			return ctx.Err()
-		} else if err != nil && !isPermanent(err) {
+		case err == nil:
+			attempts.reset()
+		case errors.Is(err, objectstore.ErrConfiguration):
+			e.updateResult(func(result *TaskResult) { result.UnreadManifests = append(result.UnreadManifests, stored) })
+		case !isPermanent(err):
 			e.recordWarnings(fmt.Sprintf("an expired manifest is unreadable, so any layers that it names in an omitted destination remain: %v", err))
 		}
 		for _, saved := range manifest.Shards {

@@ -18,9 +18,13 @@ import (
 // partitionRelocation moves the layers of one partition's restricted shards.
 type partitionRelocation struct {
 	*execution
-	// shardsByID and shardsByName hold the shards that the job's own backup has saved.
+	// shardsByID and shardsByName hold the shards that the job's own backup has saved. shardsByName also has those of addDroppedShards.
 	shardsByID   map[uint64]*backuprepository.Shard
 	shardsByName map[string]*backuprepository.Shard
+	// listedNames holds the names in the job's own backup, and those that addDroppedShards has looked up.
+	listedNames map[string]bool
+	// hasRestriction reports that any of shardsByName is restricted.
+	hasRestriction bool
 	// verifiedKeys holds the keys of the copies that this task has compared with their layers.
 	verifiedKeys sync.Map
 	// failedNames holds the shards that have a warning. They cost no second retry timeout in an earlier manifest.
@@ -37,25 +41,26 @@ func (e *execution) relocatePartition(ctx context.Context) error {
 	}
 	r := &partitionRelocation{
 		execution: e, shardsByID: map[uint64]*backuprepository.Shard{}, shardsByName: map[string]*backuprepository.Shard{}, failedNames: map[string]bool{},
-		foreignWarnings: map[string]bool{},
+		foreignWarnings: map[string]bool{}, listedNames: map[string]bool{},
 	}
-	var hasRestriction bool
 	for _, saved := range shards {
-		if saved.Error == "" {
+		if r.listedNames[saved.Name()] = true; saved.Error == "" {
 			r.shardsByID[saved.Header.Origin.ShardId], r.shardsByName[saved.Name()] = saved, saved
-			hasRestriction = hasRestriction || saved.Region != ""
+			r.hasRestriction = r.hasRestriction || saved.Region != ""
 		}
 	}
-	if hasRestriction {
-		e.addTotals(&backuprepository.Totals{ShardCount: 1})
-	}
-	for index := 0; index < len(e.task.RetainedManifests) && hasRestriction; index++ {
-		manifest := e.task.RetainedManifests[index]
-		if err := r.relocateManifest(ctx, manifest); isPermanent(err) {
+	for _, manifest := range e.task.RetainedManifests {
+		// An unreadable manifest is no reason for a warning in a partition without restrictions.
+		if err := r.relocateManifest(ctx, manifest); isPermanent(err) && !r.hasRestriction {
+			continue
+		} else if isPermanent(err) {
 			e.recordWarnings(fmt.Sprintf("the manifest %s may name layers outside their allowed regions: %v", manifest.Key, err))
 		} else if err != nil {
 			return err
 		}
+	}
+	if r.hasRestriction {
+		e.addTotals(&backuprepository.Totals{ShardCount: 1})
 	}
 	return nil
 }
@@ -76,6 +81,9 @@ func (r *partitionRelocation) relocateManifest(ctx context.Context, stored *Reta
 	repository, err := openRepository(r.request, "", stored.Fingerprint)
 	if err == nil {
 		err = repository.ReadMessage(ctx, stored.Key, manifest)
+	}
+	if err == nil {
+		err = r.addDroppedShards(ctx, manifest.Shards)
 	}
 	if err != nil {
 		return err
@@ -130,6 +138,9 @@ func (r *partitionRelocation) warnOfForeignLayers(ctx context.Context, repositor
 // relocateShard makes a node in an allowed region copy the layers of earlier, and then changes earlier to the copies.
 func (r *partitionRelocation) relocateShard(ctx context.Context, earlier *backuprepository.Shard, attemptIndex int) error {
 	current, moved := r.findTarget(earlier), earlier.CloneVT()
+	if r.request.RegionDestinations[current.Region] == "" {
+		return newInvalidError("its name is restricted to the regions %q: pass --region-destination for one of them", current.Header.AllowedRegions)
+	}
 	if len(earlier.Header.AllowedRegions) == 0 || earlier.Header.Origin.GetShardId() == current.Header.Origin.ShardId {
 		moved.Header.AllowedRegions = current.Header.AllowedRegions
 	} else if !slices.Contains(earlier.Header.AllowedRegions, current.Region) {

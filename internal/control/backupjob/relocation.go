@@ -104,7 +104,7 @@ func (c *coordinator) deleteMovedLayers(ctx context.Context, repository *backupr
 	for _, summary := range summaries {
 		if !isCleaned[summary.Namespace] {
 			isCleaned[summary.Namespace] = true
-			err = errors.Join(err, c.cleanNamespace(ctx, summary.Namespace, repository.OwnsNamespace(summary), summaries))
+			err = errors.Join(err, c.cleanNamespace(ctx, repository, summary.Namespace, repository.OwnsNamespace(summary), summaries))
 		}
 	}
 	return err

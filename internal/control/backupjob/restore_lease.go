@@ -2,6 +2,7 @@ package backupjob
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +43,18 @@ func (c *coordinator) reinstateLeasedBackups(ctx context.Context, repository *ba
 		return err
 	})
 	return expiredIDs, err
+}
+
+// requireRetainedLeases fails if a backup up to the job's own has a lease, and is not in retained. A coordinator has then
+// failed before reinstateLeasedBackups, and the objects that the restore reads are unknown.
+func (c *coordinator) requireRetainedLeases(ctx context.Context, repository *backuprepository.Repository, retained []*backuprepository.Summary) error {
+	leasedIDs, err := repository.ListLeasedIDs(ctx, c.readTimeMs())
+	for _, id := range leasedIDs {
+		if id <= c.job.Id && !slices.ContainsFunc(retained, func(summary *backuprepository.Summary) bool { return summary.Id == id }) {
+			return permanentError{fmt.Errorf("another cluster has a lease on the deleted backup %s, so no object is deleted until that lease ends", id)}
+		}
+	}
+	return err
 }
 
 // holdLease keeps the retention of another cluster from deleting the backup that the job restores, if this one may

@@ -72,7 +72,7 @@ func (c *coordinator) applyRetention(ctx context.Context, repository *backuprepo
 		if !isOwned[namespace] && len(c.request.RegionDestinations) > 0 {
 			c.addWarning("the directory %s of each region's destination remains, because it was written through another URL: delete it once no destination lists its backups", namespace)
 		}
-		err = errors.Join(err, c.cleanNamespace(ctx, namespace, isOwned[namespace], retained))
+		err = errors.Join(err, c.cleanNamespace(ctx, repository, namespace, isOwned[namespace], retained))
 	}
 	return err
 }
@@ -228,7 +228,7 @@ func (c *coordinator) verifyBackup(ctx context.Context, summary *backuprepositor
 
 // cleanNamespace deletes the objects in namespace that no retained backup uses. A region's destination is shared with
 // the original of a copied destination, so it is cleaned only if the job's URL owns namespace.
-func (c *coordinator) cleanNamespace(ctx context.Context, namespace string, isOwned bool, retained []*backuprepository.Summary) error {
+func (c *coordinator) cleanNamespace(ctx context.Context, repository *backuprepository.Repository, namespace string, isOwned bool, retained []*backuprepository.Summary) error {
 	request := c.omitUnavailableRegions()
 	if !isOwned {
 		request.RegionDestinations = nil
@@ -238,6 +238,9 @@ func (c *coordinator) cleanNamespace(ctx context.Context, namespace string, isOw
 		references[summary.ClusterDataKey] = true
 	}
 	if err := newBackoff(c.request).retry(ctx, func() error {
+		if err := c.requireRetainedLeases(ctx, repository, retained); err != nil {
+			return err
+		}
 		return deleteUnreferenced(ctx, request, backuprepository.FormatClusterDirectory(namespace), c.job.Id, references)
 	}); err != nil {
 		return err

@@ -3,6 +3,7 @@ package backupjob
 import (
 	"context"
 	"encoding/json"
+	"path"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -100,6 +101,7 @@ func ListBackups(ctx context.Context, location string) ([]adminapi.ListedBackup,
 		return nil, err
 	}
 	backups := make([]adminapi.ListedBackup, len(ids))
+	clusterDataKeys := make([]string, len(ids))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(listingConcurrency)
 	for index, id := range ids {
@@ -110,6 +112,7 @@ func ListBackups(ctx context.Context, location string) ([]adminapi.ListedBackup,
 			case err != nil:
 				return err
 			default:
+				clusterDataKeys[index] = summary.ClusterDataKey
 				backups[index] = adminapi.ListedBackup{
 					ID: id, IsComplete: backuprepository.AreComplete(summary.Partitions), IsEncrypted: summary.Fingerprint != "", BackupTotals: describeTotals(summary.Partitions),
 				}
@@ -117,5 +120,29 @@ func ListBackups(ctx context.Context, location string) ([]adminapi.ListedBackup,
 			return nil
 		})
 	}
-	return backups, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return backups, markDeletedBackups(ctx, repository, backups, clusterDataKeys)
+}
+
+// markDeletedBackups sets the Error of each of backups whose element of clusterDataKeys is missing. Retention deletes that object
+// first, and the delayed write of a former coordinator can bring back the summary afterwards.
+func markDeletedBackups(ctx context.Context, repository *backuprepository.Repository, backups []adminapi.ListedBackup, clusterDataKeys []string) (err error) {
+	sizesByDirectory := map[string]map[string]int64{}
+	for index, key := range clusterDataKeys {
+		if key == "" {
+			continue
+		}
+		directory := path.Dir(key)
+		if sizesByDirectory[directory] == nil {
+			if sizesByDirectory[directory], err = repository.ListObjects(ctx, directory); err != nil {
+				return err
+			}
+		}
+		if _, exists := sizesByDirectory[directory][key]; !exists {
+			backups[index] = adminapi.ListedBackup{ID: backups[index].ID, Error: "its object " + key + " does not exist"}
+		}
+	}
+	return nil
 }

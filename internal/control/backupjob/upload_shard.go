@@ -49,6 +49,7 @@ func (e *execution) saveSnapshot(ctx context.Context, base *backuprepository.Sha
 	saved := &backuprepository.Shard{
 		Header: header, AppliedIndex: state.Index, QuarantineVersion: state.Config.GetSettings().GetQuarantineVersion(), Region: base.Region,
 		PinnedLeader: pin.GetLeaderRegion(), PinnedReaders: pin.GetReaderRegions(), SumEpoch: state.Config.GetSettings().GetSumEpoch(),
+		KeptVersion: state.Config.GetSettings().GetKeptVersion(),
 	}
 	isContinuation := continuesHistory(saved, base)
 	if isContinuation && state.HasRecordSum && state.RecordSum == base.RecordSum && header.SizeBytes == base.Header.SizeBytes {

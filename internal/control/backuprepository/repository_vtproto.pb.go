@@ -127,6 +127,7 @@ func (m *Shard) CloneVT() *Shard {
 	r.Region = m.Region
 	r.PinnedLeader = m.PinnedLeader
 	r.SumEpoch = m.SumEpoch
+	r.KeptVersion = m.KeptVersion
 	if rhs := m.Header; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backupfile.Header }); ok {
 			r.Header = vtpb.CloneVT()
@@ -537,6 +538,11 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptVersion))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.SumEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SumEpoch))
@@ -1010,6 +1016,9 @@ func (m *Shard) SizeVT() (n int) {
 	}
 	if m.SumEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SumEpoch))
+	}
+	if m.KeptVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2050,6 +2059,25 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SumEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptVersion", wireType)
+			}
+			m.KeptVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -142,3 +142,18 @@ func TestUploadSizesItsPartsByTheExpectedSize(t *testing.T) {
 		t.Errorf("Put = %v with the parts %v, expected two of 10 MB and the rest", err, partSizes)
 	}
 }
+
+func TestSkewedClockIsNoErrorOfTheConfiguration(t *testing.T) {
+	for code, isPermanent := range map[string]bool{"RequestTimeTooSkewed": false, "AccessDenied": true} {
+		store, _, err := openRecordedBucket(t, loopbackParameters, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusForbidden)
+			_, _ = io.WriteString(writer, "<Error><Code>"+code+"</Code></Error>")
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := store.Delete(t.Context(), "key"); err == nil || errors.Is(err, ErrConfiguration) != isPermanent {
+			t.Errorf("the deletion with the code %s = %v, expected an error that is ErrConfiguration: %t", code, err, isPermanent)
+		}
+	}
+}

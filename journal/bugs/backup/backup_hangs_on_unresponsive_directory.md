@@ -12,4 +12,5 @@ Status: fixed
 
 **Test.** `TestBlockedDirectoryTimesOut`.
 
-**Regression.** A later change repeated the read of the base's manifest inside each attempt of a task, which multiplied the timeouts: the job still ran after 150 s. Only a full backup now repeats that read. The original script showed this, and no Go test does.
+**Regression.** A later change repeated the read of the base's manifest inside each attempt of a task, which multiplied the timeouts: the job still ran after 150 s. Only a full backup now repeats that read. The original script showed this.
+`TestUnreadableBaseIsReadOncePerAttemptOfItsPartition` counts the reads, and fails with that change: 9 instead of 3.

@@ -12,6 +12,7 @@ Status: fixed
 
 **Cost.** Each changed shard below 256 KiB, and each with too many changes for the index, is read back from the store in each backup.
 
-**Limits.** A lost entry of a large shard's change index [shows from version 6 on](../checksums/changed_change_index_deletes_cached_key.md). An earlier one, or one that a copy wrote, is found only by `restore --check` and by the verification of `--keep`.
+**Change indexes.** A lost entry of a large shard's change index [shows from version 6 on](../checksums/changed_change_index_deletes_cached_key.md). Entries of version 5 confirm nothing, so their shard is read back too.
+Before `upgrade finalize`, and once after it, each backup therefore reads all layers of every changed shard from the store.
 
-**Test.** `TestBackupOfAReplicaWithALostTombstoneRestores`.
+**Test.** `TestBackupOfAReplicaWithALostTombstoneRestores`. `TestBackupOfAReplicaWithALostChangeIndexOfThePreviousReleaseRestores` failed while entries of version 5 were trusted.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** From cluster version 6 on, a full backup reads the manifests of its base too. The direct suspension is retried until the node stops.
 
-**Limit.** `shard check --keep` leaves no sign that a backup compares, so its suspension is lost if that node stops while the catalog is unavailable.
+A backup also [finds the losses that have no new term epoch or no base](backup_misses_loss_without_sign.md).
 
 **Test.** `TestFullBackupFindsANewTermEpoch`, which changes the epoch in the base's manifest. The longer retry has no test.

@@ -10,6 +10,10 @@ Status: fixed
 
 **Fix.** The command writes the lease, and then reads the summary again. Retention lists the leases again after it has deleted the summaries, and writes back those with a lease. A failed write of a lease is retried.
 
-**Limit.** If the coordinator fails between that deletion and the second listing, the summary stays deleted.
+**Second fix.** If the coordinator failed between that deletion and the second listing, its successor deleted the objects. No object is now deleted while a lease names a backup without a summary, so the restore completes.
 
-**Test.** `TestRetentionSurvivesAnIncompleteListingAndRefusesALateRestore`.
+**Rejected.** Writing the summary back from the lease. A lease can also arrive after the deletion of the objects, and the backup would then be listed without them.
+
+**Cost.** That backup is no longer listed, so its restore cannot be repeated. The lease of a failed restore then delays all deletions of objects for up to a day, with a warning.
+
+**Test.** `TestRetentionSurvivesAnIncompleteListingAndRefusesALateRestore`. `TestRestoreSurvivesTheFailureOfACoordinatorThatDeletesItsSummary` failed before the second fix.

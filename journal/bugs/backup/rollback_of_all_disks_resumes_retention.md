@@ -1,6 +1,6 @@
 # A rollback of all disks resumed a canceled retention
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the project's own review of [the same bug of restores](rollback_of_all_disks_resumes_restore.md) (a model).
 
@@ -9,8 +9,12 @@ Status: fixed
 **Cause.** Retention recognized a rollback only by a later backup in the destination.
 
 **Fix.** The schedule and each backup with `--keep` store the memory ids of the catalog's voters. They delete only while one of those voters has had no cold boot.
-The coordinator suspends the schedule's `--keep` as soon as all of them answer with other ids. This needs cluster version 6.
+The coordinator suspends the schedule's `--keep` as soon as all of them answer with other ids. This applies as soon as every working node has reported a binary of version 6, also before `upgrade finalize`.
+
+**Still open.** `44e360f7` stores no memory ids, so a snapshot from while any node ran it still brings back its schedule. No fix exists: a rollback of all disks to that snapshot equals the upgrade of a cluster
+whose machines have rebooted, and which must keep its schedule. A later backup in the destination still reveals the rollback.
 
 **Cost.** After a simultaneous reboot of all the catalog's voters, the operator must set the schedule again, and backups accumulate until then. While a schedule has `--keep`, the coordinator sends each voter one query per second.
 
 **Test.** `TestRollbackWithoutALaterBackupSuspendsRetention`, `TestBackupThatARollbackResumesDeletesNothing` and `TestRestoreSurvivesARollingReboot`.
+`TestRollbackBeforeFinalizingSuspendsRetention` failed while the fix waited for `upgrade finalize`. `TestRollbackToThePreviousReleaseSuspendsRetention` is expected to fail.

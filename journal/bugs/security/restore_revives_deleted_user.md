@@ -12,6 +12,10 @@ Status: fixed
 
 **Failed attempt.** The first fix required that the users had never been changed. An independent check of the fixes for operators (a model) found that an `ACL DELUSER` in a new cluster then blocked their restore for good.
 
-**Limit.** A restore of users is recorded only from version 6 on. That check saw a cluster that had restored another's users under `44e360f7` bring a deleted one back. No test shows that.
+**Second fix.** That check also saw a cluster that had restored another's users under `44e360f7` bring a deleted one back. A restore now records its users before `upgrade finalize` too.
+Until then, a cluster that has ever changed its users also counts as restored if its ledger has a restore of all shards without an error, or is so full that it may have evicted one.
+
+**Cost.** Such a cluster gets no users from a backup even if it has never had those. The job warns of each.
 
 **Test.** `TestIncrementalBackupsRestoreEachState`, `TestUsersAreRestoredBeforeTheShards` and `TestRestoreCompletesIfItsCoordinatorLacksTheKey`.
+`TestRestoreKeepsAUserDeletedThatThePreviousReleaseRestored` failed before the second fix.

@@ -24,7 +24,14 @@ whose original may have later backups on top of those layers. Deleting them was 
 **Second failed attempt.** A move wrote the copies into the other URL's namespace, under keys that it could derive, and then deleted the originals. A restore located each layer by itself. That was undone, because an independent check of the fixes for operators (a model)
 gave the copied destination its own store for the new region. In 3 of 3 runs, the original's backup then failed with all destinations that it had ever had. Nothing shows which stores another URL uses.
 
-**Limits.** A shard that is dropped before its next backup is not moved. Backup files are the operator's to place.
+**Dropped shards.** A shard that was restricted and dropped between two backups was in no later manifest, so nothing moved its layers. A backup now looks up the allowed regions that the catalog keeps for the name of each dropped shard of its base,
+and a move does so for those of all manifests. That costs one lookup per dropped shard, and a move now reads the manifests of all partitions. `TestRestrictionMovesTheLayersOfADroppedShard` failed before.
+
+**Manifests that one node cannot read.** `--keep` keeps a backup with layers in a destination that the command omits. A node without that backup's key reported no such layers, and so did one after three failed reads. The backup then expired, and its layers stayed.
+The coordinator now asks every live node, and a read is repeated for the retry timeout. `TestRetentionAsksANodeWithTheFormerKeyForTheDestinations` failed before.
+If no node can read the manifest, the backup expires with a warning. No fix exists for that: only the manifest names the destination, and a retained backup with an unreadable manifest stops all deletions of objects.
+
+**Limits.** Backup files are the operator's to place. A backup without a usable base does not notice a dropped shard, whose layers then wait for the next move.
 
 **Test.** `TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers`, `TestDeletionsKeepTheLatestCopyOfALayer`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
 `TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. `TestMoveDeletesTheLayersOfARenamedDestination` is expected to fail.

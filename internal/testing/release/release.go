@@ -1,4 +1,5 @@
-package blackbox
+// Package release builds the binaries of earlier releases from the Git history.
+package release
 
 import (
 	"bytes"
@@ -8,11 +9,12 @@ import (
 	"testing"
 )
 
-// previousReleaseCommit has version 5, and rolls to this code.
-const previousReleaseCommit = "44e360f7"
+// PreviousCommit has version 5, and rolls to this code.
+const PreviousCommit = "44e360f7"
 
-// buildRelease builds the binary of commit. Outside CI, it skips the test in a source tree without that part of the Git history.
-func buildRelease(t *testing.T, commit string) string {
+// BuildBinary builds the binary of commit, for a test in a directory of test/.
+// Outside CI, it skips the test in a source tree without that part of the Git history.
+func BuildBinary(t *testing.T, commit string) string {
 	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil && os.Getenv("SUNKV_REQUIRE_PROGRAMS") == "1" {
 		t.Fatalf("the Git history lacks the commit %s: %v", commit, err)
 	} else if err != nil {
