@@ -225,7 +225,10 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 	case count < 0:
 		return len(received)
 	}
-	if refused := (EntryID{Term: c.term, Index: received[count].index}); refused.Index <= commitIndex && c.io.refusedEntry != refused {
+	refused, previous := EntryID{Term: c.term, Index: received[count].index}, c.io.refusedEntry
+	// The appends in flight behind a refused one must not restart diskFullTimeout.
+	followsPrevious := previous.Term == c.term && c.lastIndex < previous.Index && previous.Index < refused.Index
+	if refused.Index <= commitIndex && refused != previous && !followsPrevious {
 		c.io.refusedEntry, c.io.refusedSince = refused, c.env.Now
 	}
 	return count

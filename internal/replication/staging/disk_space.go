@@ -26,6 +26,8 @@ const (
 	minOverflowBytes = 32 << 20
 	// A spool is small if it takes at most the inverse of smallSpoolDivisor of the available space.
 	smallSpoolDivisor = 8
+	// quorumSpoolDivisor replaces it if a quorum needs the replica. With a lower one, canWriteLocalCopy could pause the merge halfway.
+	quorumSpoolDivisor = 2 * diskspace.StoredCopyCount
 	// batchOverheadBytes covers a cursor and a state.
 	batchOverheadBytes = 1 << 10
 )
@@ -59,7 +61,7 @@ func (s *Service) hasDiskSpace(t *transfer) bool {
 }
 
 // fitsBelowReserve reports whether the disk is below diskspace.CatchUpFactor, and t is a small catch-up of a replica whose shard
-// has not grown. Such a replica may have no other way to get deletions.
+// has not grown, or that a quorum needs. Such a replica may have no other way to get deletions.
 func (s *Service) fitsBelowReserve(t *transfer) bool {
 	if t.currentArea() != &t.spool || t.space.isRefusedBelowReserve || !s.isDiskNearlyFull() {
 		return false
@@ -72,11 +74,11 @@ func (s *Service) isDiskNearlyFull() bool {
 }
 
 func (s *Service) computeMaxSpoolBytes(t *transfer) uint64 {
-	headroomBytes := s.config.DiskSpace.ComputeHeadroom(0)
+	disk := s.config.DiskSpace
 	if s.isNeededForQuorum(t) {
-		headroomBytes = s.config.DiskSpace.ComputeQuorumHeadroom()
+		return uint64(max(disk.ComputeHeadroom(0)/quorumSpoolDivisor, disk.ComputeQuorumHeadroom()/smallSpoolDivisor, 0))
 	}
-	return uint64(max(headroomBytes, 0)) / smallSpoolDivisor
+	return uint64(max(disk.ComputeHeadroom(0), 0)) / smallSpoolDivisor
 }
 
 // isNeededForQuorum reports whether t is a voter's catch-up, and the voters that have enough space and reach the leader are no quorum.
@@ -92,6 +94,10 @@ func (s *Service) computeMaxShardBytes(t *transfer) uint64 {
 	status, _ := s.host.Status(t.id)
 	if 2*t.space.overflowBytes > s.computeMaxSpoolBytes(t) {
 		return min(status.UserBytes, subtractSaturating(t.space.overflowShardBytes, 1))
+	}
+	if s.isNeededForQuorum(t) {
+		// The shard cannot shrink until this replica has caught up.
+		return status.UserBytes + s.computeMaxSpoolBytes(t)
 	}
 	return status.UserBytes
 }

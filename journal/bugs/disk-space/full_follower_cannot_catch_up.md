@@ -1,17 +1,38 @@
 # A shard stops if its quorum needs a full follower that lacks large writes
 
-Status: open
+Status: partly fixed
 
 **Found by** a review of the cost of the [previous fix](full_follower_never_rejoins_quorum.md) (a model).
 
 **Symptom.** A follower missed 12 MB of writes, and returned with 10 MiB free. Another voter then failed. A minute later, a `DEL` still timed out, although two voters reached each other
 and a nearly full disk should serve deletions. The shard resumes once that disk has space.
 
-**Cause.** A deletion commits only when two voters have it and all earlier writes. Below half of its reserve, a follower copies the state only if the shard has not grown, and the changes take at most
-an eighth of its free space, or about a fortieth if a flush needs that space.
+**Cause.** A deletion commits only when two voters have it and all earlier writes. Two more causes stopped a follower whose missed writes did fit:
 
-**Fix.** None exists for changes that exceed the free space: the follower cannot store them, and acknowledging without them would leave later writes usable in only one region.
-Four times the budget for smaller changes was tried in virtual time only, and undone. It broke no test of disk space, and left this test failing, whose changes exceed the free space.
-Each byte is written four times, to the log and the tables by the spool and again by its merge, so at most twice the present budget could fit (reasoned). A flush that does not fit stops the node.
+- Below half of its reserve, it copied the state only if the shard had not grown, and the changes took at most an eighth of its free space.
+- It asks for the state once an entry has not fit for 5 s. Each further append in flight restarted that time, so on real processes it never asked.
 
-**Test.** `TestDeletionWithFullFollowerThatLacksLargeWrites` in `test/protocol` is expected to fail. It also requires the shard to resume once there is space.
+**Fix.** If a quorum needs the follower, the shard may have grown, and the changes may take a quarter of the space that a flush does not need. Later appends no longer restart the time.
+These runs use real processes and a file system of 1 GiB, once each. They show the seconds from the other voter's failure to a successful `DEL`, within 25 s:
+
+| Free MiB | Missed MiB | Before | A quarter | A half |
+| --- | --- | --- | --- | --- |
+| 200 | 60 | none | 0.8 | 11.7 |
+| 200 | 60, overwritten | none | 7.3 | not run |
+| 120 | 35 | none | 6.7 | 5.6 |
+| 60 | 10 | none | 9.9 | 10.0 |
+| 30 | 6 | none | 10.3 | 10.9 |
+| 60 | 18 | none | none | 16.9 |
+| 250 | 90 | not run | none | none |
+
+The follower kept running in all of them, also after a restart. It takes a part of the backlog from the log first, so some rows exceed a quarter.
+
+**Failed attempt.** A budget of a half saved one more case, but in the last row its spool took 68 MiB, stalled and was discarded. Each byte is written to the log and the tables twice, by the spool and by its merge.
+A spool beyond a quarter can therefore also end and then pause in its merge, which cannot be discarded, and holds the space that other shards need for deletions (reasoned). It was undone.
+
+**Still open.** Larger changes wait for space. No fix exists for those that exceed the free space: the follower cannot store them, and acknowledging without them would leave later writes usable in only one region.
+
+**Cost** (reasoned). Such a catch-up grows a shard on a disk that is already below half of its reserve.
+
+**Test.** `TestDeletionWithNearlyFullFollowerWhoseMissedWritesFit` in `test/protocol` fails without either part of the fix.
+`TestDeletionWithFullFollowerThatLacksLargeWrites` is expected to fail. It also requires the shard to resume once there is space.
