@@ -22,10 +22,10 @@ func (r *Router) isPathBroken(region string, node topology.NodeID) bool {
 	return slices.Contains(r.config.Topology.BrokenPaths(), topology.BrokenPath{FromRegion: region, To: node})
 }
 
-// probeCutMembers follows a failed round, and probes the members that only other regions hear.
+// probeCutMembers follows a failed round, and probes the members that only other regions hear. Without a route, any candidate may be a member.
 func (r *Router) probeCutMembers(state *shardState) {
 	for _, node := range state.search.silentNodes {
-		isMember := node == state.route.leaderNode() || slices.Contains(state.route.GetMembers(), uint64(node))
+		isMember := state.route == nil || node == state.route.leaderNode() || slices.Contains(state.route.GetMembers(), uint64(node))
 		if isMember && r.isPathBroken(r.config.Topology.Self().Region, node) {
 			r.sendRelayedProbes(state, node)
 		}
@@ -56,9 +56,9 @@ func (r *Router) probeUnreachableVoters(state *shardState, config *shard.Config)
 	r.scheduleCheck(state, search.nextVoterProbeAt)
 }
 
-// searchBypass looks for a relay to leader if that is slow. Attempts use the direct link meanwhile.
+// searchBypass looks for a relay to leader if that or its present relay is slow. Attempts use the slow path meanwhile.
 func (r *Router) searchBypass(state *shardState, leader topology.NodeID) {
-	if r.isSlow(leader) && r.loop.Now() >= r.bypassSearchTimes[leader] {
+	if (r.isSlow(leader) || r.isSlow(r.relays[leader])) && r.loop.Now() >= r.bypassSearchTimes[leader] {
 		r.bypassSearchTimes[leader] = r.loop.Now().Add(bypassSearchInterval)
 		r.sendRelayedProbes(state, leader)
 	}
@@ -90,7 +90,7 @@ func (r *Router) sendRelayedProbes(state *shardState, target topology.NodeID) {
 		timeout := r.estimatePathRoundTrip(path{target: target, nextHop: relay}) + probeTimeout
 		r.probes.Call(relay, peer.ClassReplication, payload, timeout, func(reply []byte, err error) {
 			received := &Route{}
-			if err != nil || received.UnmarshalVT(reply) != nil || received.ShardId == 0 || received.ShardId != state.route.GetShardId() {
+			if err != nil || received.UnmarshalVT(reply) != nil || received.ShardId == 0 || state.route != nil && received.ShardId != state.route.ShardId {
 				return
 			}
 			r.mergeRoute(state, received)

@@ -236,6 +236,9 @@ func (r *Router) findLeaderPath(state *shardState, local shard.Status) path {
 	isSilent := r.isSilent(leader)
 	if relay := r.relays[leader]; relay != 0 && !r.isSilent(relay) && (isSilent || !r.isSlow(relay)) {
 		r.startHeartbeats(leader) // They end the use of the relay.
+		if r.isSlow(relay) {
+			r.searchBypass(state, leader)
+		}
 		return path{target: leader, nextHop: relay}
 	}
 	if isSilent {
