@@ -1,10 +1,12 @@
 package multiraft_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -81,4 +83,16 @@ func TestOverlappingResyncRoundsRecoverFromALostAppend(t *testing.T) {
 	if gap > 5*time.Second || appendCount <= 3 {
 		t.Errorf("no write succeeded for %v after %d appends, expected at most 5s and over 3", gap, appendCount)
 	}
+}
+
+// The missed writes need 6.4 s of the link.
+func TestKnownBugQuorumWithReturnedVoterWaitsForTransfer(t *testing.T) {
+	t.Parallel()
+	gap, _ := measureResyncOutage(t, 10, 8e6)
+	knownbug.ExpectFailure(t, "journal/bugs/replication/returned_voter_resync_blocks_writes.md", `^no write succeeded`, func() error {
+		if gap > 5*time.Second {
+			return fmt.Errorf("no write succeeded for %v, expected at most 5s", gap)
+		}
+		return nil
+	})
 }

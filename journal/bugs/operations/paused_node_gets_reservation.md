@@ -15,4 +15,6 @@ Status: fixed
 **Tests.** `TestSilentNodeIsRefusedBesideAFailureInAnotherRegion`, and `TestSilentNodeIsRefusedWhileAnotherVoterLags`, which fails without the second fix.
 
 **Cost.** The first rule also applies if the two share no shard. The second sends up to three requests to each node, 64 at a time. Only a node knows its witnesses, so those of a silent one are not checked.
-The first rule makes that unnecessary for its current witnesses: all other regions answer, and `ListWitnesses` keeps a majority outside the node's own region. Only a disk that still lists a replaced witness can wait.
+The first rule makes that unnecessary for its current witnesses: all other regions answer, and `ListWitnesses` keeps a majority outside the node's own region. Only a disk that still lists replaced witnesses lacks that majority.
+Such a node takes a new id by itself once its shards have a quorum without it, which the stop check has just required, so a refusal would protect nothing.
+`TestSilentNodeWhoseWitnessesWereReplacedRestartsAfterItsReservation` tried to reproduce a wait with three replaced witnesses. The node became ready without a command on all of ten seeds, and every shard kept its value.

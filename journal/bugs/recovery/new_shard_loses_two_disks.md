@@ -22,4 +22,9 @@ other they did not. In both, the catalog has only the first record and the third
 **Cost.** A silent third voter holds its queue until it returns or is lost.
 
 **Review** by an independent check (a model), from the code. The two cases look alike only because a first write is acknowledged before any third disk knows that the shard has started.
-Untried: acknowledge it only after the third voter has started, or the catalog has recorded the start. Without either, the catalog could replace the record, provided that it also refuses a later start of the old id. A first write would wait for its farthest voter or for one more commit of the catalog.
+It proposed to acknowledge that write only after the third voter has started, or the catalog has recorded the start, and otherwise to replace the record.
+
+**Why that is no fix** (reasoned, not built). Let S be what the catalog and the third voter have stored when the first write is acknowledged. They had stored S at some earlier instant, before that write was committed.
+If the two disks are lost at that instant, no write exists, and the survivors hold S. If they are lost just after the reply, the survivors hold S too, and must refuse. So every protocol blocks the name of some new shard without any write.
+A mark in the catalog only moves that period behind the mark's commit. Waiting for the third voter moves it behind that voter's start, and makes a first write fail while one of its voters is down, which the tolerated failures exclude.
+In all cases the shard has lost two of three disks, after which any shard needs `sunkv recover`.

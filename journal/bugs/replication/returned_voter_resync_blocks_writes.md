@@ -41,7 +41,7 @@ The leader continues after its unacknowledged appends, up to 32 MiB, and goes ba
 The bound is still missed once the missed writes need about 3 s of the link. No fix can meet it once they need 5 s.
 
 **Tests.** `TestQuorumWithReturnedVoterResumesWritesOnFastLink` failed before the first fix, and `TestQuorumWithReturnedVoterResumesWritesOnSlowLink` before the second.
-`TestOverlappingResyncRoundsRecoverFromALostAppend` drops an append.
+`TestOverlappingResyncRoundsRecoverFromALostAppend` drops an append. `TestKnownBugQuorumWithReturnedVoterWaitsForTransfer` is expected to fail.
 `TestResyncThatBlocksCommitsKeepsLinkQueueShort` fails with the first attempt below.
 
 **Failed attempts.** All ran in virtual time.
