@@ -18,6 +18,12 @@ Comparing its shards at the leader cut the test from 7.9 s to 4.9 s, but [revive
 The lost node had voted in `}cluster`, in the catalog shard and in that shard, which resume in this order. The catalog shard's election began 2.8 s after `}cluster` served,
 because `restoreNotices` waited for its query of the crashed node to time out after 2 s, as a trace shows. The other five nodes had answered. A scripted schedule took at most 3.8 s, so this variant has no test.
 
+**Failed attempts at the variant.** Both ran that seed at that commit, and it still missed the bound.
+
+- The query ended as soon as the cluster counted the node as silent. That comes no sooner than the timeout. In today's code, a crash just after the command cost 3.2 s with and without it.
+- The query ended as soon as the leader itself missed the node's heartbeats. The catalog shard's election then began 2.0 s after `}cluster` served instead of 2.8 s, but the three elections in sequence still took too long.
+  It would also ignore the notices of a node that is silent for a moment.
+
 **Frequency.** It was the only failure in two sweeps of 20,000 simulator seeds: 5100000360 at `7651476`, and 5200009680 at `246b15e`.
 
 **Later seeds.** All four follow an accepted loss, and reproduce at `39e7e978`. The causes are inferred from the replicas' states, without a trace of messages.
