@@ -54,3 +54,24 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | A resume from suspension moves both clocks together | Not run. [Suspensions are excluded](../docs/guarantees.md). |
 | HAProxy resolves names once, and `MemoryHigh=` is ignored | Unchanged, by reading. The manual names both. |
 | The package's script fails if only the group `sunkv` exists | [Fixed](bugs/operations/package_fails_with_existing_group.md) |
+
+## Leads from the checks of storage and access at `44e360f7`
+
+| Lead | Outcome |
+| --- | --- |
+| A late scan outvotes an intact replica | [Fixed](bugs/checksums/late_scan_outvotes_intact_replica.md) |
+| A backup opens a state that has read damage | [Fixed](bugs/checksums/backup_snapshot_ignores_read_damage.md) |
+| A copy or a backup gives a damaged record a valid hash | [Fixed](bugs/checksums/resumed_cache_serves_damaged_record.md) for copies. A backup makes the same comparison, from the code. |
+| A rebuild that waits for disk space blocks its node's other repairs | Not reproduced in virtual time: beside such a rebuild, a second shard's damaged follower or leader was rebuilt within 5 minutes, in one run each. Both the damaged node and the leader queue a repair, so it waits only if both queues hold a stalled rebuild (reasoned). |
+| A leader verifies only about 5 promotions per second if each needs a scan beside a lost voter | Not measured. The limit of 16 checks is deliberate. It applies only to shards without a record sum, without independent voters, or with differing sums. |
+| Nothing names a shard that stays unverified | [Fixed](bugs/checksums/status_omits_unverified_shards.md) |
+| A read-only user creates a shard with `WATCH` | [Fixed](bugs/security/watch_of_read_only_user_creates_shard.md) |
+| `WATCH` of missing keys ignores the size limit | Intended, because a full shard must accept the transactions that delete its keys. The records expire after 10 minutes, and [the manual](../docs/operations/shards.md#limit-a-shards-size) says so. |
+| `ZADD ... INCR` needs no read access, and six commands are stricter than in Valkey | [The manual](../docs/operations/access.md) states both. |
+| The audit log omits text and cross-origin requests | [Fixed](bugs/security/audit_log_omits_details.md), except for text between `://` and `@` |
+| A candidate skips the disk reserve | [Fixed](bugs/disk-space/handoff_admits_writes_beyond_size_limit.md) |
+| A backup URL can have credentials in `endpoint` | Refused, and [omitted from the audit log](bugs/security/encoded_endpoint_logs_password.md) |
+| A repeated `ACL SETUSER user <password` is refused after its commit | [Fixed](bugs/security/paused_node_revives_deleted_user.md) |
+| A full shard refuses a `ONCE` block of `GET` and `DEL` | Reproduced on real processes, and intended: the block would store the value in its reply. The same block without the `GET` succeeds. |
+| The replay of `ACL LIST` splits a selector | [Fixed](bugs/security/replayed_acl_list_splits_selector.md) |
+| A restriction leaves an uncompared former voter, so that one damaged voter can stop the shard | [`status` names such shards](bugs/checksums/status_omits_unverified_shards.md), and see [the failure after a move](bugs/checksums/failure_after_move_disables_rebuild.md). |

@@ -3,6 +3,7 @@
 package acl
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
@@ -59,12 +60,13 @@ func ApplyRules(encoded string, arguments, commandNames []string) (*User, error)
 		return nil, err
 	}
 	for index := 0; index < len(arguments); index++ {
-		first, rule := arguments[index], arguments[index]
-		for strings.HasPrefix(rule, "(") && !strings.HasSuffix(rule, ")") {
-			if index++; index == len(arguments) {
-				return nil, spec.Errorf("ERR Unmatched parenthesis in acl selector starting at '%s'.", first)
+		rule := arguments[index]
+		if strings.HasPrefix(rule, "(") {
+			wordCount := countSelectorWords(arguments[index:])
+			if wordCount == 0 {
+				return nil, spec.Errorf("ERR Unmatched parenthesis in acl selector starting at '%s'.", rule)
 			}
-			rule += " " + arguments[index]
+			rule, index = strings.Join(arguments[index:index+wordCount], " "), index+wordCount-1
 		}
 		if err := user.applyRule(rule, commandNames); err != nil {
 			return nil, spec.Errorf("ERR Error in ACL SETUSER modifier '%s': %v", rule, err)
@@ -75,6 +77,24 @@ func ApplyRules(encoded string, arguments, commandNames []string) (*User, error)
 		return user, nil
 	}
 	return user, spec.CheckLength("list of ACL rules", len(user.Encode()), maxRuleBytes)
+}
+
+// countSelectorWords returns the length of the selector that starts words, or 0 if it has no end. A pattern can end with
+// ")" too, so a command rule with that suffix, which is invalid outside a selector, takes precedence.
+func countSelectorWords(words []string) (count int) {
+	for index, word := range words {
+		if count > 0 && strings.HasPrefix(word, "(") {
+			break
+		}
+		if !strings.HasSuffix(word, ")") {
+			continue
+		}
+		if word[0] == '+' || word[0] == '-' {
+			return index + 1
+		}
+		count = cmp.Or(count, index+1)
+	}
+	return count
 }
 
 func (u *User) applyRule(rule string, commandNames []string) error {
