@@ -36,6 +36,14 @@ type Store interface {
 
 // Open returns the Store at s3://BUCKET/PREFIX or file:///DIRECTORY. It sends no request.
 func Open(location string) (Store, error) {
+	store, err := openStore(location)
+	if err != nil {
+		return nil, err
+	}
+	return breakerStore{Store: store, location: location}, nil
+}
+
+func openStore(location string) (Store, error) {
 	parsed, err := url.Parse(location)
 	switch {
 	case err != nil:
