@@ -72,6 +72,7 @@ func (j *restoreJob) run(command *cobra.Command, sections []backupfile.Section) 
 		return fmt.Errorf("reserve the names, some of which still read as empty: %w", err)
 	}
 	if !j.options.Replace {
+		j.options.RequiresReservation = true
 		fmt.Fprintf(command.ErrOrStderr(), "Reserved %s. Each refuses requests until it is restored.\n", english.Plural(len(sections), "shard name", ""))
 	}
 	batches := splitBatches(sections)

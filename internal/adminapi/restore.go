@@ -27,7 +27,7 @@ type RestoreOptions struct {
 	Replace bool `json:"replace,omitempty"`
 	// ReplacedID, if set, is the only shard that may be replaced.
 	ReplacedID string `json:"replaced_id,omitempty"`
-	// RequiresReservation is set by a job, which has reserved the name. It refuses a name that was dropped or released since.
+	// RequiresReservation is set by a caller that has reserved the name. It refuses a name that was dropped or released since.
 	RequiresReservation bool `json:"-"`
 	// Target is set by a job with Replace. It refuses a replacement that an operator has abandoned since the job's start.
 	Target ReplacementTarget `json:"-"`
@@ -43,6 +43,7 @@ type ReplacementTarget struct {
 // EncodeQuery returns the options in the format of a URL's query.
 func (o RestoreOptions) EncodeQuery() string {
 	query := url.Values{"as": {o.As}, "replace": {strconv.FormatBool(o.Replace)}, "replaced_id": {o.ReplacedID}}
+	query.Set("requires_reservation", strconv.FormatBool(o.RequiresReservation))
 	if o.Regions != nil {
 		query.Set("regions", strings.Join(o.Regions, ","))
 	}
@@ -52,6 +53,7 @@ func (o RestoreOptions) EncodeQuery() string {
 // ParseRestoreOptions is the inverse of RestoreOptions.EncodeQuery.
 func ParseRestoreOptions(query url.Values) RestoreOptions {
 	options := RestoreOptions{As: query.Get("as"), Replace: query.Get("replace") == "true", ReplacedID: query.Get("replaced_id")}
+	options.RequiresReservation = query.Get("requires_reservation") == "true"
 	if query.Has("regions") {
 		options.Regions = append([]string{}, strings.FieldsFunc(query.Get("regions"), func(letter rune) bool { return letter == ',' })...)
 	}

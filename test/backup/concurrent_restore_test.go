@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -151,4 +152,61 @@ func TestSlowVerificationDoesNotDelayARestore(t *testing.T) {
 			t.Errorf("the job is %+v after the restore, expected it to keep its rate", job)
 		}
 	}
+}
+
+// holdUpload starts a restore of a file through a proxy, which holds its upload after the reservation. finish returns its error.
+func (f *fixture) holdUpload(arguments ...string) (finish func() error) {
+	var isHeld atomic.Bool
+	resumption, results := make(chan struct{}), make(chan error, 1)
+	proxy := startProxy(f.t, &url.URL{Scheme: "http", Host: f.Nodes()[0].AdminAddress}, func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path == "/v1/restore" || request.URL.Path == "/v1/restore/batch" {
+			isHeld.Store(true)
+			select {
+			case <-resumption:
+			case <-f.t.Context().Done():
+			}
+		}
+		return false
+	})
+	go func() {
+		_, err := processcluster.RunCommand(f.t, append(arguments, "--admin", proxy.Host)...)
+		results <- err
+	}()
+	testwait.Until(f.t, "the command uploads", isHeld.Load)
+	return func() error {
+		close(resumption)
+		return <-results
+	}
+}
+
+func TestRestoreOfAFileLeavesADroppedShardAlone(t *testing.T) {
+	t.Parallel()
+	f, file, data := startFixture(t, devcluster.Options{}), filepath.Join(t.TempDir(), "backup"), dataset{}
+	f.writeKeys(data, "kept", 1, 1, 10)
+	f.writeKeys(dataset{}, "dropped", 1, 1, 10)
+	data["dropped"] = map[string]string{"{dropped}key:0": ""}
+	f.expectOutput("Saved 2 shards", "backup", file)
+	f.dropShards("kept", "dropped")
+	// The first command uploads a batch, and the second a single shard.
+	for _, arguments := range [][]string{{"restore", file}, {"restore", file, "--shard", "dropped"}} {
+		finish := f.holdUpload(arguments...)
+		f.dropShards("dropped")
+		if err := finish(); !strings.Contains(fmt.Sprint(err), "no longer reserved") {
+			t.Errorf("sunkv %q = %v, expected the refusal of the dropped name", arguments, err)
+		}
+		f.expectData(data)
+	}
+}
+
+func TestBackupWaitsForANameThatTheRestoreOfAFileHasReserved(t *testing.T) {
+	t.Parallel()
+	f, file := startFixture(t, devcluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	f.writeKeys(dataset{}, findNameInPartition("acme", "copy"), 1, 1, 10)
+	f.expectOutput("Saved 1 shard", "backup", file)
+	finish := f.holdUpload("restore", file, "--shard", findNameInPartition("acme", "copy"), "--as", "copy")
+	job := f.runJob("backup", "file://"+t.TempDir(), "--no-wait")
+	// The first attempts for both shards of the partition begin together.
+	f.waitForJob(job.ID, "has saved a shard", func(job adminapi.BackupJob) bool { return job.SucceededCount > 0 })
+	f.requireSuccess(finish())
+	f.waitForCompletion(job.ID)
 }

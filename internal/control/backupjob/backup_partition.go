@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/catalog"
@@ -259,10 +258,8 @@ func (p *partitionBackup) backUpShard(ctx context.Context, base *backuprepositor
 	switch {
 	case errors.Is(err, operation.ErrNotFound):
 		return p.skipDroppedShard(ctx, base.Name())
-	case errors.Is(err, shard.ErrReserved):
-		return p.classifyReservation(ctx, err)
 	case err != nil:
-		return errors.New(err.Error()) // A shard that is being replaced is refused only for a time.
+		return errors.New(err.Error()) // A shard that is being replaced or restored is refused only for a time.
 	case leader.Config.Phase() != shard.Phase_PHASE_SERVING:
 		return errors.New("it is incomplete: finish its restore or recovery, or drop it")
 	}
@@ -288,14 +285,6 @@ func (p *partitionBackup) backUpShard(ctx context.Context, base *backuprepositor
 	defer p.savedMutex.Unlock()
 	p.saved = append(p.saved, result.Shard)
 	return nil
-}
-
-// classifyReservation makes the error about a reserved name permanent, unless a running restore may load that name.
-func (p *partitionBackup) classifyReservation(ctx context.Context, cause error) error {
-	if ledger, _, err := p.readLedger(ctx); err != nil || ledger.findRunningJob(adminapi.BackupJobRestore) != nil {
-		return errors.New(cause.Error())
-	}
-	return permanentError{cause}
 }
 
 // skipDroppedShard omits a shard only if the catalog itself confirms that it was dropped after the listing.

@@ -46,7 +46,8 @@ func restoreBatch(operator *lifecycle.Operator, request *http.Request) (any, err
 	if err != nil {
 		return nil, err
 	}
-	results, options := make([]adminapi.BatchResult, len(sections)), adminapi.RestoreOptions{Regions: adminapi.ParseRestoreOptions(request.URL.Query()).Regions}
+	requested := adminapi.ParseRestoreOptions(request.URL.Query())
+	results, options := make([]adminapi.BatchResult, len(sections)), adminapi.RestoreOptions{Regions: requested.Regions, RequiresReservation: requested.RequiresReservation}
 	var group sync.WaitGroup
 	for index, section := range sections {
 		group.Go(func() {

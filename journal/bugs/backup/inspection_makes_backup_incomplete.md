@@ -8,6 +8,10 @@ Status: fixed
 
 **Cause.** A reservation was a permanent error.
 
-**Fix.** It is retried while a restore runs.
+**Fix.** It is retried for the retry timeout.
 
-**Test.** `TestBackupWaitsForANameThatARestoreHasReserved`.
+**Failed attempt.** The first fix retried it only while a restore job ran. An independent check of the operator's tools (a model) showed the same with a restore from a file, which has no job.
+
+**Cost.** While a name stays reserved, each backup job takes its retry timeout before it ends as incomplete. A backup to a file has no such timeout, and still names that shard and exits with 1.
+
+**Test.** `TestBackupWaitsForANameThatARestoreHasReserved`. `TestBackupWaitsForANameThatTheRestoreOfAFileHasReserved` failed with the first fix.

@@ -11,4 +11,7 @@ Status: fixed
 **Fix.** Only the first phase reserves, and a load needs that reservation. A checkpoint in the ledger keeps a later attempt from touching complete shards and their pins.
 If the checkpoint lacks a dropped shard, the job names it and is incomplete.
 
+**The same with a file.** An independent check of the operator's tools (a model) dropped a reserved name during `restore FILE`, which then created that shard. Its uploads now need the reservation too.
+`TestRestoreOfAFileLeavesADroppedShardAlone` failed before.
+
 **Test.** `TestResumedRestoreLeavesADroppedShardAlone` and `TestRestoreOfAJobNeedsItsReservation`.
