@@ -28,6 +28,8 @@ type attempt struct {
 	// id and timeoutAt are 0 for an attempt at this node.
 	id        uint64
 	timeoutAt mono.Time
+	// progressAt is when a large result last arrived behind which that of this attempt can be queued.
+	progressAt mono.Time
 	// window holds windowBytes for the attempt, if it is set.
 	window      *readWindow
 	windowBytes int
@@ -185,6 +187,9 @@ func (r *Router) receiveReply(message peer.Message) {
 	if reply.RelayTo != 0 {
 		r.server.relayReply(&reply, message.Class)
 		return
+	}
+	if message.Class == peer.ClassLargeWrite {
+		r.lastLargeResults[message.From] = resultArrival{attemptID: reply.Id, time: r.loop.Now()}
 	}
 	sent := r.attempts[reply.Id]
 	if sent == nil || sent.nextHop != message.From || reply.Outcome > uint32(shard.OutcomeShardFull) {

@@ -15,7 +15,7 @@ const (
 	initialPopResultBytes, popResultWeight = 1 << 20, 4
 	// resolutionInterval is the step by which the deadline of an unresolved pop grows.
 	resolutionInterval = 2 * time.Second
-	// maxResultTransferTime is how long an applied pop whose result is no longer cached waits for the reply to an earlier attempt.
+	// maxResultTransferTime is how long a pop waits for the reply to an earlier attempt, while no result that precedes it arrives.
 	maxResultTransferTime = time.Minute
 )
 

@@ -15,6 +15,12 @@ import (
 // lossySilence is the silence of a node from which its connections have been aborted, with the replies in them.
 const lossySilence = 2 * time.Second
 
+// resultArrival describes the last large result from a node. Those of later attempts follow it on the link.
+type resultArrival struct {
+	attemptID uint64
+	time      mono.Time
+}
+
 // recordHolders adds the present members of the shard to op.holders, before an attempt of the pop op.
 func (op *operation) recordHolders() {
 	members := op.state.route.Members
@@ -85,9 +91,13 @@ func (r *Router) releaseLostAttempts(op *operation) {
 			}
 			op.lostUntilByNode[sent.nextHop] = now.Add(resolutionInterval + attemptTimeout + r.estimatePathRoundTrip(sent.path))
 		}
+		if last := r.lastLargeResults[sent.nextHop]; last.attemptID != 0 && last.attemptID < sent.id {
+			sent.progressAt = last.time
+			op.resultWaitEnd = max(op.resultWaitEnd, last.time.Add(maxResultTransferTime))
+		}
 		switch {
 		case sent.id == 0 || now < sent.timeoutAt:
-		case sent != op.current && !op.isApplied && now >= sent.timeoutAt.Add(maxResultTransferTime):
+		case sent != op.current && !op.isApplied && now >= max(sent.timeoutAt, sent.progressAt).Add(maxResultTransferTime):
 			op.isUncertain = true
 			r.forgetAttempt(sent)
 			return true

@@ -273,3 +273,24 @@ func TestSilentFollowerEndsNoWaitForTheLeadersReply(t *testing.T) {
 		t.Errorf("the pop has the result %q and the error %v, expected a", pop.Result, pop.Err)
 	}
 }
+
+func TestPopsWaitForResultsThatNeedMinutesOfTheirLink(t *testing.T) {
+	for _, isCached := range []bool{true, false} {
+		f, group := newWarmFixture(t, 0)
+		f.world.SetClassRate(f.nodes[1].Self.Region, f.nodes[5].Self.Region, 1)
+		group.writeResultBytes = 2 << 20
+		var pops []*call
+		for index := range 8 {
+			pops = append(pops, f.submitPop(new(fakeCaller), fmt.Sprint(index)))
+		}
+		if f.world.RunFor(500 * time.Millisecond); !isCached {
+			group.forcedOutcomes = slices.Repeat([]shard.Outcome{shard.OutcomeResultLost}, 1000)
+		}
+		f.world.RunFor(140 * time.Second)
+		for index, pop := range pops {
+			if len(pop.Result) != group.writeResultBytes {
+				t.Errorf("with isCached %t, pop %d has %d bytes and the error %v, expected its result", isCached, index, len(pop.Result), pop.Err)
+			}
+		}
+	}
+}

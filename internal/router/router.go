@@ -139,7 +139,8 @@ type Router struct {
 	bypassSearchTimes map[topology.NodeID]mono.Time
 	sample            nodeSample
 	// needsDelayReset holds until when the next attempt to each node has Attempt.ResetsDelay.
-	needsDelayReset map[topology.NodeID]mono.Time
+	needsDelayReset  map[topology.NodeID]mono.Time
+	lastLargeResults map[topology.NodeID]resultArrival
 	// stopNoticeTimers holds the nodes that have called AnnounceStop.
 	stopNoticeTimers map[topology.NodeID]eventloop.Timer
 }
@@ -154,7 +155,8 @@ func New(config Config) *Router {
 		lastAttemptID: config.Loop.Rand().Uint64() >> 1,
 		attempts:      make(map[uint64]*attempt), shards: make(map[string]*shardState), windows: make(map[string]*readWindow),
 		writeBytes: make(map[topology.NodeID]writeBytes), writeQueueLimits: make(map[topology.NodeID]writeQueueLimit),
-		queuedLinks: make(map[topology.NodeID]mono.Time), relays: make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
+		lastLargeResults: make(map[topology.NodeID]resultArrival),
+		queuedLinks:      make(map[topology.NodeID]mono.Time), relays: make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
 		bypassSearchTimes: make(map[topology.NodeID]mono.Time), needsDelayReset: make(map[topology.NodeID]mono.Time),
 	}
 	r.server, r.blockCheckTimer = newServer(r), config.Loop.NewTimer(r.checkLongBlocks)
