@@ -1,6 +1,7 @@
 package pubsub_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -47,4 +48,18 @@ func TestMessagesResumeAfterAnOutageInWhichTheyBeganToExpire(t *testing.T) {
 	if len(f.received["frankfurt-1"]) < 50 {
 		t.Errorf("%d messages arrived within 3 s after the outage, expected at least 50", len(f.received["frankfurt-1"]))
 	}
+}
+
+func TestTransferOfALargeMessageDoesNotCountAsAnOutage(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("frankfurt-1")
+	f.SetClassRate("tokyo", "frankfurt", 2)
+	f.cutRegion("frankfurt", 4*time.Second)
+	f.RunFor(2 * time.Second)
+	f.padding = strings.Repeat(" ", 4_000_000)
+	f.publishNext()
+	f.padding = ""
+	f.publish(10, time.Millisecond)
+	f.RunFor(time.Minute)
+	f.expectAcceptedMessages("large message", 11)
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// An outage below maxOutage loses no message.
 	maxOutage = 10 * time.Second
-	// retentionTime is how long a message is kept while its stream has no message acknowledged. Its margin covers the last
+	// retentionTime is how long a message is kept while its destination is silent. Its margin covers the last
 	// renewal before an outage, and the reconnection and retransmission after it.
 	retentionTime = maxOutage + 4*time.Second
 	// maxStreamBytes limits the messages that each end of a stream holds.
@@ -43,8 +43,8 @@ type outgoingStream struct {
 	// timeout runs from progressTime: the last retransmission, or when messages[0] became the first.
 	timeout      time.Duration
 	progressTime mono.Time
-	// acknowledgmentTime is when a message was last acknowledged.
-	acknowledgmentTime mono.Time
+	// answerTime is when destination last acknowledged a message, or was found to answer. The transfer of a message is no outage.
+	answerTime mono.Time
 	// hasGap is that of the last Acknowledgment.
 	hasGap bool
 	// relayed holds the encoded messages just before firstSequence that destination has received, but not passed on.
@@ -181,7 +181,10 @@ func (o *outbox) checkStream(stream *outgoingStream) {
 	if now.Sub(stream.replyTime) >= retentionTime {
 		o.releaseRelayed(stream, stream.firstSequence)
 	}
-	for len(stream.messages) > 0 && now.Sub(max(stream.messages[0].queueTime, stream.acknowledgmentTime)) >= retentionTime {
+	if o.isAnswering(stream.destination) {
+		stream.answerTime = now
+	}
+	for len(stream.messages) > 0 && now.Sub(max(stream.messages[0].queueTime, stream.answerTime)) >= retentionTime {
 		o.releaseRelayed(stream, stream.firstSequence)
 		o.removeFirst(stream)
 		o.droppedCount.Add(1)
@@ -222,7 +225,7 @@ func (o *outbox) receiveAcknowledgment(received peer.Message) {
 	}
 	stream.hasGap = acknowledgment.HasGap
 	if acknowledgment.NextSequence > stream.firstSequence {
-		stream.acknowledgmentTime = o.Loop.Now()
+		stream.answerTime = o.Loop.Now()
 		o.startTimeout(stream, o.routes.computeReplyTimeout(stream.destination))
 	}
 	for len(stream.messages) > 0 && stream.firstSequence < acknowledgment.NextSequence {

@@ -62,8 +62,8 @@ func (s *sender) waitForAcknowledgments(done func()) {
 	done()
 }
 
-func (s *sender) isAnswering(node topology.NodeID) bool {
-	return s.isWorking(node) && !s.routes.isSilent(node)
+func (c *Config) isAnswering(node topology.NodeID) bool {
+	return c.isWorking(node) && !c.routes.isSilent(node)
 }
 
 func (n *stopNotices) isStopping(node topology.NodeID) bool { return n.Loop.Now() < n.expiries[node] }
