@@ -7,6 +7,7 @@ import (
 
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/failure"
 	"sunkv/internal/redis/pipeline"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
@@ -29,11 +30,18 @@ func (s *Session) Publish(kind pubsub.Kind, arguments [][]byte) error {
 		Start: func(started *pipeline.TopicOperation) {
 			deadline := s.hub.Clock.Now().Add(s.hub.Deadline)
 			s.hub.publish(publisher, topics[0], payload, deadline, func(subscriberCount int, err error) {
-				started.Complete(s.hub.Failures.ChooseReply(resp.AppendInteger(nil, int64(subscriberCount)), err))
+				started.Complete(s.hub.encodePublishReply(subscriberCount, err))
 			})
 		},
 	})
 	return nil
+}
+
+func (h *Hub) encodePublishReply(subscriberCount int, err error) []byte {
+	if err != nil && subscriberCount > 0 {
+		return resp.AppendError(nil, h.Failures.Record(failure.Unknown, errPartialRoomMessage).Error())
+	}
+	return h.Failures.ChooseReply(resp.AppendInteger(nil, int64(subscriberCount)), err)
 }
 
 func (s *Session) queueQuery(topics []pubsub.Topic, byteCount int, start func(complete func(reply []byte))) {

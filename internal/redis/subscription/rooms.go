@@ -2,12 +2,16 @@ package subscription
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/spec"
 )
+
+var errPartialRoomMessage = fmt.Errorf("%w: the message was sent in only one of its two shards", kv.ErrOutcomeUnknown)
 
 // isRoomChannel reports whether a channel has the form PREFIX#/NAMESPACE#ROOM#, and a hash tag only after its prefix. Socket.IO's Redis
 // adapter subscribes to it with a pattern that can lack the tag.
@@ -17,7 +21,8 @@ func isRoomChannel(channel pubsub.Topic) bool {
 		strings.HasSuffix(channel.Name, "#") && !strings.Contains(prefix, "{")
 }
 
-// publish is pubsub.Service.Publish, and also sends the message of a room to the patterns without a hash tag.
+// publish is pubsub.Service.Publish, and also sends the message of a room to the patterns without a hash tag. Such a message
+// can yield both subscribers and an error.
 func (h *Hub) publish(publisher pubsub.Publisher, channel pubsub.Topic, payload []byte, deadline mono.Time, done func(subscriberCount int, err error)) {
 	if !isRoomChannel(channel) {
 		h.service.Publish(publisher, channel, payload, deadline, done)
@@ -28,9 +33,6 @@ func (h *Hub) publish(publisher pubsub.Publisher, channel pubsub.Topic, payload 
 	for _, channel.Shard = range shards {
 		h.service.Publish(publisher, channel, payload, deadline, func(subscriberCount int, err error) {
 			totalCount, firstErr = totalCount+subscriberCount, cmp.Or(firstErr, err)
-			if totalCount > 0 {
-				firstErr = nil // An error would mean that no subscriber gets the message.
-			}
 			missingCount--
 			if missingCount == 0 {
 				done(totalCount, firstErr)
