@@ -1,10 +1,12 @@
 package router
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/version"
 )
 
@@ -43,6 +45,20 @@ func TestAttemptThatIsDelayedWithItsHelloIsNotExecuted(t *testing.T) {
 		f.requireSuccess(f.submitWrites(5, "s", "timely")...)
 		f.requireApplied(group, "timely")
 	}
+}
+
+func TestFirstAttemptIsNotExecutedAfterItsDeadlineIfClusterTimesDiffer(t *testing.T) {
+	f := newFixture(t, 0)
+	f.activateClockExchange()
+	group := f.addShard("s")
+	// The sender's cluster time is ahead by the length of the stall.
+	f.delayNextWrite(func(sent *Attempt) { sent.ClusterOffsetMs += (2 * clientDeadline).Milliseconds() })
+	knownbug.ExpectFailure(t, "journal/bugs/clients/first_write_relies_on_cluster_time.md", `applied \["?late`, func() error {
+		if len(group.applied) > 0 {
+			return fmt.Errorf("the shard has applied %q after the deadline", group.applied)
+		}
+		return nil
+	})
 }
 
 func TestAttemptAfterATimelyRefusalIsNotExecutedAfterItsDeadline(t *testing.T) {

@@ -22,7 +22,7 @@ the time between a relay and itself. The refusal of an expired attempt also exem
 Tests then showed three more gaps: an attempt that a stall delays together with its connection's hello, the one that follows such a timely refusal, and the first of a sender whose clock has run ahead while it was idle.
 From version 6, a sender's first write, and its first after a minute, are measured against cluster time. Without cluster time, the first is refused. A refusal exempts no attempt: the receiver instead reads the sender's clock in a round trip
 of its own, which no stall can make too favorable. That costs 7 bytes per forwarded write, and a round trip for the first write between two nodes of which one lacks cluster time.
-Such a first write relies on the two nodes' cluster times, so a stall and an error of over 0.4 s between them would have to coincide.
+Such a first write relies on the two nodes' cluster times, so a stall and an error of over 0.4 s between them [can still coincide](first_write_relies_on_cluster_time.md).
 
 **Tests.** `TestNoWriteTakesEffectAfterTheBalancerHasClosedAnIsolatedNodesSession`, `TestExtendedWriteTakesNoEffectAfterItsNodeWasCutOffFromItsRegion`, `TestWaiterTakesNoElementAfterItsNodeWasCutOffFromItsRegion`,
 `TestExtendedDeadlineLetsNoLargeWriteStayInTransitForLonger`, `TestFirstAttemptOfASenderIsNotExecutedAfterItsDeadline`, `TestRelayedAttemptIsNotExecutedAfterItsDeadline`,

@@ -10,4 +10,5 @@ Status: fixed
 
 **Fix.** During a drain, a blocking pop replies with null instead of starting. A non-blocking pop starts only in the first 0.5 s: it has no harmless reply, and job queues treat an error from their scripts as a failed job.
 
-**Test.** `TestDrainStartsNoBlockingPop`.
+**Test.** `TestDrainStartsNoBlockingPop`, which fails without the fix. So does each other test of a drain without its rule: `TestDrainClosesASharedConnectionInsteadOfRefusingItsPop`,
+`TestDrainClosesIdleConnectionsAfterThePopsInFlight` and `TestDrainWaitsForTheBlockOfAWatch`.

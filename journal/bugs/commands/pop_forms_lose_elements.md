@@ -12,6 +12,6 @@ Status: fixed
 
 **Cost.** More requests follow the rules of pops. A read with an overwrite, such as a block of `GET` and `SET`, is still no pop, and neither is a script that reads and calls `EXPIRE`: ordinary counters and locks have those forms.
 
-**Tests.** `TestIsPop`, `TestEveryPopAndRemovalOfTheTableIsListed`.
+**Tests.** `TestIsPop`, in which 14 cases fail with the earlier lists, and `TestEveryPopAndRemovalOfTheTableIsListed`.
 
 **Regression.** An independent check of the fixes for commands (a model) found that the first rule took redsync's release, which compares its read with `false`, for a pop. That left 44 of 50 locks held after their clients had closed. A comparison with `false` or `nil` now keeps a script a release.
