@@ -49,7 +49,8 @@ func (r *Router) isTooLateForQueue(op *operation, leader path) bool {
 		return false
 	}
 	roundTrip := r.config.Liveness.BaseRoundTrip(leader.nextHop)
-	queueTime := (roundTrip + flow.MaxBacklogDelay) * time.Duration(queuedBytes+op.byteCount) / time.Duration(limitBytes)
+	// limitBytes understates a link that was not full, so the size of op alone must not hold it back.
+	queueTime := (roundTrip + flow.MaxBacklogDelay) * time.Duration(queuedBytes+min(op.byteCount, queuedBytes)) / time.Duration(limitBytes)
 	return op.deadline.Sub(r.loop.Now()) < roundTrip+commitAllowance+2*queueTime
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// MinBacklogBytes exceeds what the transport delivers before it acknowledges, and still counts as queued.
 	MinBacklogBytes = 256 << 10
+	// One forwarded write of minLargeBytes is no queue. It shows no delivery until its end, on a link of any rate.
+	minLargeBytes = 2 * MinBacklogBytes
 	// MaxBacklogDelay is the wait beyond the round trip that leaves a write time for its other links.
 	MaxBacklogDelay = 400 * time.Millisecond
 	// A queue exists once minOverdueBytes are unacknowledged overdueDelay after their round trip.
@@ -45,6 +47,8 @@ type deliveryLog struct {
 	// pathRoundTrip is that of a longer path, until pathUntil.
 	pathRoundTrip time.Duration
 	pathUntil     mono.Time
+	// The last forwarded write of at least minLargeBytes that has found no queue has largeBytes, and ends at largeEndBytes of sentBytes.
+	largeBytes, largeEndBytes int64
 }
 
 type deliverySample struct {
@@ -63,9 +67,13 @@ func (m *BacklogMeter) Send(to topology.NodeID, class peer.Class, kind peer.Kind
 		return m.Network.Send(to, class, kind, payload)
 	}
 	log := m.updateLog(to)
+	isForwarded := kind/peer.KindsPerService == peer.KindBaseRouter/peer.KindsPerService
+	isFirstLarge := isForwarded && len(payload) >= minLargeBytes && m.QueuedBytes(to, class) < MinBacklogBytes
 	isSent := m.Network.Send(to, class, kind, payload)
 	if isSent {
-		log.sentBytes += int64(len(payload))
+		if log.sentBytes += int64(len(payload)); isFirstLarge {
+			log.largeBytes, log.largeEndBytes = int64(len(payload)), log.sentBytes
+		}
 	}
 	return isSent
 }
@@ -132,5 +140,6 @@ func (m *BacklogMeter) FindQueueLimit(node topology.NodeID, roundTrip time.Durat
 	if now >= log.limitedUntil {
 		return math.MaxInt
 	}
-	return int(max(deliveredBytes-log.findSample(now.Add(-roundTrip-MaxBacklogDelay)).deliveredBytes, MinBacklogBytes))
+	minBytes := MinBacklogBytes + min(max(log.largeEndBytes-deliveredBytes, 0), log.largeBytes)
+	return int(max(deliveredBytes-log.findSample(now.Add(-roundTrip-MaxBacklogDelay)).deliveredBytes, minBytes))
 }

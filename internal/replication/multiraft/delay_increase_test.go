@@ -121,6 +121,34 @@ func TestFloodWithShortDeadlinesMakesProgressOnALinkOfUnknownCapacity(t *testing
 	}
 }
 
+// The writes use a fifth of the link, so its deliveries are far below its capacity.
+func TestOccasionalLargeWritesFailNoWriteOnALinkOfUnknownCapacity(t *testing.T) {
+	t.Parallel()
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *flowFirstSeed, LinkMbitS: 60})
+	c.CreateShard(c.Node("tokyo"), "small")
+	c.CreateShard(c.Node("tokyo"), "large")
+	c.RunFor(5 * time.Second)
+	node, failureCounts := c.Node("frankfurt"), map[string]int{}
+	submitWrite := func(key string, valueBytes int) {
+		request := c.NewRequest(node, "SET", key, strings.Repeat("x", valueBytes))
+		request.Deadline = node.Now().Add(1800 * time.Millisecond)
+		node.Executor.Submit(request, func(response kv.Response) {
+			if response.Err != nil {
+				failureCounts[key]++
+			}
+		})
+	}
+	for index := range 200 {
+		if submitWrite("{small}key", 20_000); index%40 == 20 {
+			submitWrite("{large}key", 2_000_000)
+		}
+		c.RunFor(50 * time.Millisecond)
+	}
+	if c.RunFor(2 * time.Second); len(failureCounts) > 0 {
+		t.Errorf("the failed writes by key are %v, expected none", failureCounts)
+	}
+}
+
 // measureGapAfterDelayIncrease adds 200 ms to all links while region writes 5 MB/s to a leader in tokyo.
 func measureGapAfterDelayIncrease(t *testing.T, region string, options virtualcluster.Options) time.Duration {
 	t.Helper()

@@ -35,8 +35,16 @@ and limits both from the first overdue bytes. These are the longest times withou
 had spent a part of their deadline in admission, and then missed it in the two queues. The router now holds a write back unless its time covers twice the measured queue, and the gap is 0.6 s (one run).
 In virtual time, the first two cases above now have 0.9 to 1.8 s. `TestFloodWithShortDeadlinesMakesProgressOnALinkOfUnknownCapacity` failed before it, with 15 successes against 57 to 70.
 
+**Two regressions.** A review (a model) forwarded one large write every 2 s beside 20 writes of 20 KB a second, at a fifth of a link without `link_mbit_s`. Both fixes took the recent deliveries for the capacity.
+
+- After the second, one write of 2 MB counted as a queue, and 28 of 600 small writes were refused on 60 Mbit/s. A forwarded write of 512 KiB or more that finds no queue now raises the limit by its size until it is delivered.
+- After the third, 10 of the 15 large writes were refused instead, also with 100 Mbit/s. A write's own size now counts at most as much as the queue before it.
+
+No write of 1 to 3 MB fails on 60 or 100 Mbit/s now, and floods of 92 KiB to 1.2 MiB succeed about as often as before. `TestOccasionalLargeWritesFailNoWriteOnALinkOfUnknownCapacity` fails without either change.
+
 **Failed attempts at these two.**
 
+- Exempting a leader's large batches too left gaps of 5.4 and 6.0 s in the fifth case.
 - A limit on the unanswered writes left 13 and 15 s on real processes.
 - A limit that ended with the queue released all waiting writes at once: 22 s in the first case.
 - A limit from the highest recent rate, or with 550 ms instead of 400, left 6 to 9 s in the first and fifth case.
