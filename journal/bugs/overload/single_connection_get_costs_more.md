@@ -12,6 +12,7 @@ A saturated node needs less than before.
 **Failed attempt.** A poller that runs the command itself saved that time, but let other connections wait for up to 12 ms behind a long command, as `3fe0432` did. See [reader-pool.md](../../reader-pool.md#a-poller-that-serves-its-connections).
 
 **Test.** `go test ./benchmarks/reads -bench Forwarding/connections=1 -benchtime 1x` shows it when it is run with and without `-binary`. A node of `3fe0432` refuses the setting
-`regional_addresses`, so the benchmark's cluster was started without that. No test asserts the figure, which depends on the machine.
+`regional_addresses`, so the benchmark's cluster was started without that.
+The script `single_connection_get_costs_more.py` in `test/knownbugs` builds that release and runs both in turns. It is expected to fail, and measured 78 against 38 µs on a busy machine. Its control measured 82 against 89 µs.
 
 **Workaround.** None. The cost falls as the node gets busier.

@@ -24,4 +24,15 @@ Status: partly fixed
 
 The larger headroom was not kept: it does not end the failures, and [separate machines](../../staging-storm.md) have only two to four points to give up.
 
+A later attempt at the second cause lowered the copies' share only for 15 s after the capacity had fallen. Each row has the two measurements of 5 s on each of the seeds 10 to 150, and the last only on 10 to 69.
+
+| Share in those 15 s | Lowest and mean share | Mean and highest p99 | Misses of the p99, and of the share |
+| --- | --- | --- | --- |
+| Unchanged | 80%, 82.5% | 116.7, 124 ms | 9 and 0 of 282 |
+| 80% | 76%, 79.1% | 115.1, 125 ms | 3 and 0 of 282 |
+| 78.5% | 75%, 77.6% | 114.7, 123 ms | 2 and 0 of 282 |
+| 77% | 73%, 76.0% | 114.0, 120 ms | 0 and 4 of 120 |
+
+None was kept. No share meets both targets on all seeds, and each takes more than three points from the copies, which separate machines lack.
+
 **Test.** `TestLateBurstOfQueuedLiveTrafficLeavesTheBudget` failed before the fix. `TestStormKeepsWriteLatencyDuringABurstOfOneSender` is expected to fail, with 122 ms.
