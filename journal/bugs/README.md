@@ -6,12 +6,15 @@
 
 | Area | Entry | Status |
 | --- | --- | --- |
+| backup | [Retention deleted the backup of another cluster's restore](backup/r42_retention_deletes_backup_of_other_restore.md) | partly fixed |
+| backup | [A rollback of all disks resumed a canceled retention](backup/rollback_of_all_disks_resumes_retention.md) | partly fixed |
 | blocking-reads | [XREAD BLOCK from $ returns an entry from before the call](blocking-reads/r47_xread_returns_entry_from_before_call.md) | partly fixed |
 | checksums | [A replica serves a lost or outdated record until something scans it](checksums/replica_serves_undetected_damage.md) | partly fixed |
+| checksums | [A cache resumes with damaged changes of version 5](checksums/unhashed_changes_reach_caches.md) | open |
 | checksums | [A wrong result that matches the record sum can reach all nodes](checksums/wrong_apply_is_copied.md) | open |
 | clients | [Cluster clients multiply DBSIZE by the region's number of nodes](clients/cluster_clients_multiply_dbsize.md) | partly fixed |
+| clients | [A stalled first write takes effect late if two nodes' cluster times differ](clients/first_write_relies_on_cluster_time.md) | open |
 | clients | [After a reload of HAProxy, the earlier sessions of a silent node never end](clients/haproxy_reload_keeps_sessions_of_silent_node.md) | partly fixed |
-| clients | [An import cannot read a full Redis 7.0](clients/import_fails_on_full_source.md) | open |
 | clients | [A reconnect runs a block without its WATCH](clients/r32_reconnect_loses_watch.md) | partly fixed |
 | clients | [A new regional address reorders the commands of cluster clients](clients/r91_new_regional_address_reorders_commands.md) | open |
 | clocks | [Bounded clocks do not shorten the waits at a leased cache](clocks/cache_ignores_visibility_times.md) | open |
@@ -19,10 +22,9 @@
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | partly fixed |
 | commands | [One old pending entry made XAUTOCLAIM scan all acknowledged ones](commands/old_pending_entry_stalls_shard.md) | partly fixed |
 | commands | [A failover loses a non-blocking pop of go-redis or Jedis](commands/resending_libraries_lose_unresolved_pops.md) | partly fixed |
-| disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | open |
+| disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | partly fixed |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
 | operations | [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md) | partly fixed |
-| overload | [A block of a bulk load is refused for over 10 s](overload/bulk_load_starves_single_blocks.md) | partly fixed |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [A region that returned under load congested slow links](overload/returning_region_sustains_lease_expiries.md) | partly fixed |
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
@@ -30,8 +32,8 @@
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
 | placement | [Copies miss their targets in the first seconds after a link halves](placement/storm_misses_targets_after_link_halves.md) | partly fixed |
 | recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | open |
-| recovery | [A voter that missed a rename stops its shard after an accepted loss](recovery/missed_rename_fences_shard.md) | open |
 | recovery | [A new shard that loses two disks blocks its name](recovery/new_shard_loses_two_disks.md) | partly fixed |
+| recovery | [A recovery of the catalog brings back a deleted user](recovery/recovery_revives_deleted_user.md) | partly fixed |
 | recovery | [Unreachable voters outlive a recovery](recovery/unreachable_voters_outlive_recovery.md) | partly fixed |
 | replication | [A delayed former leader serves its clients late](replication/delayed_former_leader_resumes_late.md) | partly fixed |
 | replication | [Voters with a slow link or slow disks elected no leader](replication/delayed_voter_elects_no_leader.md) | partly fixed |
@@ -47,9 +49,7 @@
 | rollback | [Witnesses count colocated regions separately](rollback/witnesses_count_colocated_regions.md) | open |
 | routing | [Concurrent creations miss the bound after the catalog's failover](routing/creations_queue_after_catalog_failover.md) | open |
 | routing | [A first write takes over 5 s if the catalog's leader keeps pausing](routing/pausing_catalog_leader_delays_first_write.md) | partly fixed |
-| security | [Dropped or restricted data stays in some files](security/r53_purged_data_stays_in_files.md) | partly fixed |
 | security | [A restricted shard's earlier layers stayed in the main backup destination](security/restricted_shard_stays_in_main_backup_destination.md) | partly fixed |
-| security | [A partition within the regions kept a deleted user working](security/split_regions_keep_deleted_user.md) | partly fixed |
 | storage | [Copies stalled and reads took seconds beyond the cache](storage/copies_stall_reads_beyond_cache.md) | partly fixed |
 | storage | [Large writes delay small ones in a mass expiry](storage/large_writes_stall_writes_in_mass_expiry.md) | open |
 | storage | [A spool that did not fit kept its node below the reserve](storage/stalled_spool_blocks_writes.md) | partly fixed |
@@ -67,6 +67,7 @@
 - [A backup extended a history that a rollback had discarded](backup/backup_extends_discarded_history.md)
 - [`sunkv_backup_failed` returned to 0 without a successful backup](backup/backup_failure_metric_clears_after_checks.md)
 - [A backup never ended if one access to its directory blocked](backup/backup_hangs_on_unresponsive_directory.md)
+- [A schedule kept its retention after a loss that left no sign in the base](backup/backup_misses_loss_without_sign.md)
 - [A backup of large values delayed live writes](backup/backup_of_large_values_delays_writes.md)
 - [On a slow link, a backup missed shards with large values](backup/backup_of_large_values_times_out.md)
 - [A backup at a new leader omitted acknowledged writes](backup/backup_omits_acknowledged_write.md)
@@ -83,6 +84,7 @@
 - [A changed index or a lost tombstone made a complete backup unrestorable](backup/changed_index_makes_backup_unrestorable.md)
 - [A throttled check slowed a restore twentyfold](backup/check_and_restore_share_rate_limit.md)
 - [A schedule that was set after an accepted loss was suspended by its own first backup](backup/confirmed_schedule_is_suspended_again.md)
+- [A delayed summary listed a deleted backup as complete](backup/delayed_summary_lists_deleted_backup.md)
 - [A drop left the incoming shard of a running replacement](backup/drop_leaves_incoming_shard.md)
 - [A schedule with --full kept its retention after an accepted loss](backup/full_backup_misses_accepted_loss.md)
 - [A scan for changes ignored `--max-rate`](backup/incremental_backup_ignores_rate_limit.md)
@@ -96,7 +98,6 @@
 - [An oversized reply of ONCE broke the backups of its shard](backup/oversized_once_reply_breaks_backup.md)
 - [An earlier release restored a newer backup, and lost lists](backup/previous_release_restores_newer_backup.md)
 - [Retention deleted the last restorable backup in favor of damaged ones](backup/r41_complete_backup_cannot_be_restored.md)
-- [Retention deleted the backup of another cluster's restore](backup/r42_retention_deletes_backup_of_other_restore.md)
 - [A write right after `restore --no-wait` created an empty shard](backup/r43_write_before_reservation_hides_backup.md)
 - [A salvage without the catalog revived a dropped shard, and omitted allowed regions](backup/r58_salvage_misses_drop_and_regions.md)
 - [A restore waited 30 s for a lost permit](backup/r71_restore_waits_for_lost_permit.md)
@@ -130,9 +131,9 @@
 - [One incomplete listing made retention destroy all earlier backups](backup/retention_trusts_incomplete_listing.md)
 - [No backup started while `--keep` verified one](backup/retention_verification_blocks_backups.md)
 - [The verification before a deletion slowed a restore](backup/retention_verification_throttles_restore.md)
+- [With an unresponsive store, a job took one timeout per shard](backup/retry_timeout_grows_with_shard_count.md)
 - [A rollback of all disks resumed a canceled restore](backup/rollback_of_all_disks_resumes_restore.md)
-- [A rollback of all disks resumed a canceled retention](backup/rollback_of_all_disks_resumes_retention.md)
-- [The S3 client made five wrong assumptions about the service](backup/s3_client_misreads_service.md)
+- [The S3 client made six wrong assumptions about the service](backup/s3_client_misreads_service.md)
 - [A salvage under writes overflowed a node's stack](backup/salvage_crashes_node.md)
 - [A salvage from a lagging voter omitted a restriction](backup/salvage_ignores_restriction.md)
 - [A salvage omitted the source of an unfinished recovery](backup/salvage_omits_fenced_shard.md)
@@ -239,6 +240,7 @@
 - [Idle Celery workers exit in a failover](clients/celery_workers_exit_in_failover.md)
 - [channels_redis delivered nothing to a group of 20 users](clients/channels_redis_fails_for_groups_of_twenty.md)
 - [Django's channels_redis loses a connected user's messages whenever other users disconnect](clients/channels_redis_loses_messages_when_users_leave.md)
+- [Django Channels reorders the messages of a synchronous sender](clients/channels_sync_sender_reorders_messages.md)
 - [The chat event stream missed a post that followed its 200](clients/chat_event_stream_misses_later_post.md)
 - [Accepted posts made the chat history fail](clients/chat_history_exceeds_reply_limit.md)
 - [The chat event stream sent `reset` at every reconnection](clients/chat_reset_event_repeats_forever.md)
@@ -299,11 +301,13 @@
 - [An import gave a changed small hash a state that it never had](clients/import_drops_fields_of_changed_hash.md)
 - [An import made its source evict keys, and reported success](clients/import_evicts_source_keys.md)
 - [An import's check makes a source with compact values evict keys](clients/import_evicts_source_with_compact_values.md)
+- [An import cannot read a full Redis 7.0](clients/import_fails_on_full_source.md)
 - [A large sorted set could not be imported](clients/import_fails_on_large_sorted_set.md)
 - [An import left a hash visible in part, and never finished](clients/import_leaves_partial_hash.md)
 - [An import succeeds although a shard was replaced during its run](clients/import_misses_shard_replaced_during_run.md)
 - [An import omitted unchanged keys after a restart of its source](clients/import_omits_keys_after_source_restart.md)
 - [A resumed import omitted the keys of a shard that was dropped meanwhile](clients/import_resumes_into_replaced_shard.md)
+- [ioredis 5 closes its new connection 5 s after a restart](clients/ioredis5_closes_connection_after_planned_restart.md)
 - [Commands of ioredis 5 hang after a restart](clients/ioredis_5_commands_hang_after_planned_restart.md)
 - [An ioredis 5 Cluster gets retained shard messages twice](clients/ioredis_5_gets_retained_shard_messages_twice.md)
 - [An ioredis 5 Cluster misses shard messages when a node returns](clients/ioredis_5_misses_shard_messages_when_node_returns.md)
@@ -391,6 +395,7 @@
 - [The command that follows a refusal after a pause is refused too](commands/answer_to_refusal_counts_as_paused_input.md)
 - [After UNKNOWN, a BLMOVE worker does not find its job](commands/blmove_recovery_misses_job.md)
 - [A block continued after a refusal at the work limit](commands/block_continues_after_work_limit.md)
+- [A block deleted the elements that its reply could not hold](commands/block_removes_elements_after_refused_read.md)
 - [Waiters of one node are served out of their order of arrival](commands/blocked_pops_run_out_of_arrival_order.md)
 - [A busy connection refused writes without end after a pause](commands/busy_connection_refuses_writes_after_pause.md)
 - [A closed or killed connection keeps popping](commands/closed_connection_keeps_popping.md)
@@ -420,6 +425,7 @@
 - [A resumed node applied writes that their clients had repeated elsewhere](commands/resumed_node_replays_acknowledged_write.md)
 - [A second pause hid the first from connections in the listener's queue](commands/second_pause_hides_first_from_queued_connections.md)
 - [At the size limit, the repeat of an applied ONCE block got "not applied"](commands/size_limit_hides_once_reply.md)
+- [Pops whose replies need over a minute of a slow link hang, or lose their elements](commands/slow_link_never_delivers_popped_elements.md)
 - [Small `ONCE` blocks with a read are refused on empty disks](commands/small_once_blocks_with_read_are_refused.md)
 - [Small writes evict the result of an unresolved pop](commands/small_writes_evict_result_of_pop.md)
 - [SRANDMEMBER repeated its reply within a millisecond](commands/srandmember_repeats_within_millisecond.md)
@@ -496,6 +502,7 @@
 - [`node remove` kept waiting after its removal was cancelled](operations/node_remove_hangs_after_new_id.md)
 - [The store's budget of open files left some out](operations/open_file_budget.md)
 - [With one cut link, backup and drop failed for shards that the same node served](operations/operator_commands_fail_on_one_cut_link.md)
+- [The package did not install if only the group `sunkv` existed](operations/package_fails_with_existing_group.md)
 - [Canceling one node's removal blocked the removal of its region's other nodes](operations/partial_cancel_blocks_removal.md)
 - [A paused node was reserved without a check](operations/paused_node_gets_reservation.md)
 - [The most peers of a node depended on random node ids and on short pauses](operations/peer_count_depends_on_node_ids.md)
@@ -506,6 +513,7 @@
 - [`/readyz` ignored a voter that still merged its spool](operations/readyz_ignores_spool_merge.md)
 - [`/readyz` missed shards in creation](operations/readyz_misses_shards_in_creation.md)
 - [/readyz released the last copy of a shard](operations/readyz_releases_last_copy.md)
+- [The removal of a region that a restricted shard needs never ended](operations/region_removal_waits_for_restricted_shard.md)
 - [A removal gave up the disk of a node that failed at its start](operations/region_remove_gives_up_failed_node.md)
 - [A release ended another tool's reservation](operations/release_ends_other_reservation.md)
 - [A removal that ended beside a failed node left the cluster in need of an accepted loss](operations/removal_beside_failed_node_needs_accepted_loss.md)
@@ -525,7 +533,9 @@
 
 ### overload
 
+- [Without `link_mbit_s`, an arrival's forwarded reads failed](overload/arrival_on_unknown_links_fails_reads.md)
 - [The pacing of a backlog delayed a failover](overload/backlog_pacing_delays_failover.md)
+- [A block of a bulk load was refused for over 10 s](overload/bulk_load_starves_single_blocks.md)
 - [STORE commands of busy shards starved other shards](overload/busy_stores_starve_other_shards.md)
 - [A cache behind a slow link stopped the home region's writes every 5 s](overload/cache_behind_slow_link_stalls_writes.md)
 - [The fills of a leased cache made most forwarded reads fail](overload/cache_fills_starve_forwarded_reads.md)
@@ -543,6 +553,7 @@
 - [A new learner's backlog flooded its link](overload/new_learner_backlog_floods_link.md)
 - [With `link_mbit_s` far too high, a mass arrival still failed writes](overload/overstated_link_rate_defeats_message_budget.md)
 - [Prefills took 30% of a busy link from live replication](overload/prefill_starves_live_replication.md)
+- [Bursts of `PUBLISH` from several nodes were refused on an idle link](overload/publish_bursts_refused_on_idle_link.md)
 - [Pushes to new caches ignored the load of their link](overload/pushes_use_budget_of_opposite_direction.md)
 - [The failure of one node congested the links for as long as it was down](overload/r61_failure_of_one_node_congests_links.md)
 - [Each refused client connection leaked a descriptor](overload/refused_connections_leak_descriptors.md)
@@ -579,6 +590,7 @@
 ### pubsub
 
 - [Writes and messages that alternate between shards are delayed without bound](pubsub/alternating_publishes_delay_writes_without_bound.md)
+- [A successful block loses its messages whenever PUBLISH would be refused](pubsub/block_loses_message_without_directory.md)
 - [The message of a block without keys precedes an earlier write](pubsub/block_message_precedes_pipelined_write.md)
 - [PUBLISH reaches nobody just after a region gets slot owners again](pubsub/canceled_region_removal_loses_messages.md)
 - [Celery's get() waits forever for a finished task](pubsub/celery_get_misses_finished_result.md)
@@ -601,6 +613,7 @@
 - [A paused node published an outdated message](pubsub/paused_node_publishes_outdated_message.md)
 - [A peer's failure put a node with many subscriptions into a livelock](pubsub/peer_restart_stalls_subscriber_node.md)
 - [A pipelined PUBLISH made later writes fail](pubsub/pipelined_publish_fails_later_writes.md)
+- [A planned stop loses the messages that wait for a silent relay](pubsub/planned_stop_abandons_silent_relay.md)
 - [A planned stop loses the messages that wait for a slow link](pubsub/planned_stop_loses_message_backlog.md)
 - [A connection that publishes and unsubscribes gets ever later replies](pubsub/publish_and_unsubscribe_delay_connection_without_bound.md)
 - [PUBLISH discarded accepted messages on a slow link](pubsub/publish_drops_accepted_messages_on_slow_link.md)
@@ -614,7 +627,9 @@
 - [Directories that return from a partition are empty, and count as complete](pubsub/returned_directories_lose_messages.md)
 - [A ready node refuses PUBLISH while its region has no slot owners](pubsub/returned_node_refuses_publish.md)
 - [A connection that published to its rooms before leaving them got ever later replies](pubsub/room_changes_delay_connection_without_bound.md)
+- [A room's message succeeds although one of its shards has refused it](pubsub/room_message_succeeds_in_one_shard.md)
 - [An outage of 5 s loses published messages](pubsub/short_pause_loses_published_messages.md)
+- [The transfer of a large message makes later messages expire](pubsub/slow_large_message_expires_later_messages.md)
 - [An ioredis `Cluster` gets shard messages twice if a node stops just after a join](pubsub/stop_after_join_repeats_shard_messages.md)
 - [A connection that subscribed and published got ever later replies](pubsub/subscribe_and_publish_delay_connection_without_bound.md)
 - [A subscription waited behind a published message](pubsub/subscribe_waits_behind_published_message.md)
@@ -634,6 +649,7 @@
 - [A catalog recovery skipped the unapplied entries of its source](recovery/catalog_recovery_skips_unapplied_entries.md)
 - [A catalog recovery stalled after its survivors had restarted](recovery/catalog_recovery_stalls_after_survivors_restart.md)
 - [Concurrent recoveries left fenced replicas of the cluster shard](recovery/concurrent_recoveries_leave_fenced_replicas.md)
+- [A retained copy of a successor fenced the intact archive](recovery/copy_of_successor_fences_archive.md)
 - [The last copy of a write expired before its node knew of any failure](recovery/eviction_trusts_failure_view.md)
 - [A failed recovery left an intact shard fenced](recovery/failed_recovery_leaves_shard_fenced.md)
 - [No command showed or deleted a superseded shard](recovery/fenced_replica_becomes_permanent_orphan.md)
@@ -642,6 +658,7 @@
 - [A late fence announcement had no effect](recovery/late_fence_announcement_is_ignored.md)
 - [A lost notice stopped replicas, and its sequence was used again](recovery/lost_fence_notice_stops_replicas.md)
 - [One lost message failed a recovery](recovery/lost_first_pull_fails_recovery.md)
+- [A voter that missed a rename stopped its shard after an accepted loss](recovery/missed_rename_fences_shard.md)
 - [A removed node exited with the only intact archive](recovery/node_remove_discards_archive.md)
 - [Parallel recoveries exhausted a disk](recovery/parallel_recovery_exhausts_disk.md)
 - [`/readyz` released the source of an unfinished recovery](recovery/readyz_releases_recovery_source.md)
@@ -656,15 +673,18 @@
 - [A recovery discarded the shard's pin](recovery/recovery_discards_pin.md)
 - [A recovery fenced a shard that had regained its quorum](recovery/recovery_fences_shard_with_regained_quorum.md)
 - [A repeated recovery denied that a copy exists](recovery/recovery_forgets_predecessor.md)
+- [A recovery in other regions left the archives of replacements in the former ones](recovery/recovery_leaves_archives_in_former_regions.md)
 - [A recovery loaded a voter that returned during its fence without comparing it](recovery/recovery_loads_uncompared_late_source.md)
 - [A recovery plan misdated a retained copy](recovery/recovery_plan_misdates_retained_copy.md)
 - [Recovery preferred an uncommitted log to a committed copy](recovery/recovery_prefers_uncommitted_log.md)
+- [A recovery left a backed-up shard's name unreserved](recovery/recovery_skips_names_of_backup.md)
 - [A removed node archived every shard](recovery/removed_node_archives_every_shard.md)
 - [Restarted voters served a recovered shard](recovery/restarted_voters_serve_recovered_shard.md)
 - [A resumed load mixed a quarantined and an intact replica](recovery/resumed_recovery_mixes_sources.md)
 - [An interrupted recovery could not use a newer copy](recovery/resumed_recovery_refuses_newer_copy.md)
 - [A retained copy behind a slow link delays a recovery](recovery/slow_retained_copy_delays_recovery.md)
 - [An unfinished recovery hid an archive](recovery/unfinished_recovery_hides_archive.md)
+- [An archive without a quorum appended notices forever](recovery/unfinished_switch_repeats_notice.md)
 - [A superseded shard served after a reconciliation whose notice no node had stored](recovery/unstored_notice_revives_superseded_shard.md)
 
 ### replication
@@ -723,6 +743,7 @@
 - [`sunkv recover` left replaced witnesses in force](rollback/recover_leaves_replaced_witnesses.md)
 - [`sunkv recover` reported success during a rollback wait](rollback/recover_reports_success_during_rollback_wait.md)
 - [After an accepted loss, a recovery ignored the newest copy](rollback/recovery_ignores_copy_after_accepted_loss.md)
+- [A node on a replaced disk waited for its former id once it had a new shard](rollback/replaced_node_with_new_shards_keeps_id.md)
 - [Replaced witnesses blocked a returning node](rollback/replaced_witnesses_block_returning_node.md)
 - [Two restored voters ignored an intact learner](rollback/rollback_of_two_voters_ignores_learner.md)
 - [A rollback wait outlives the recovery of its shard](rollback/rollback_wait_outlives_recovered_shard.md)
@@ -774,6 +795,7 @@
 - [A loop over inherited fields stops its shard for 14 s](scripts/index_chain_in_script_stalls_shard.md)
 - [Lookups in a small hash or set are not charged](scripts/inline_hash_lookups_stall_shard.md)
 - [Pipelined scripts filled the disks of all replicas](scripts/pipelined_scripts_fill_all_disks.md)
+- [One block of loaded scripts blocked the leader's event loop for 20 s](scripts/pop_detection_blocks_event_loop.md)
 - [Before finalizing, a block ran a script that EVAL refused](scripts/refused_script_runs_in_block_before_finalize.md)
 - [A short script with score ranges stops its shard for 18 s](scripts/score_ranges_in_script_stall_shard.md)
 - [Scripts that waited for a memory permit stalled the reads of other shards](scripts/script_permit_stalls_reads_of_other_shards.md)
@@ -803,13 +825,17 @@
 - [A repeated ONCE block returned a script's reply to another user](security/once_reply_bypasses_script_permissions.md)
 - [A deleted user read and wrote data behind a partition](security/partitioned_node_accepts_deleted_user.md)
 - [A paused or cut-off node brought back a deleted user](security/paused_node_revives_deleted_user.md)
+- [Dropped or restricted data stayed in some files](security/r53_purged_data_stays_in_files.md)
 - [The audit log can lack records, and its admin user is unverified](security/r57_audit_log_can_lack_records.md)
 - [No backup could move layers out of a removed region](security/removed_region_keeps_restricted_layers.md)
 - [A renewal by root changed the owner of the files](security/renewal_changes_owner_of_certificate_files.md)
 - [A node on a replaced disk answered a valid login with WRONGPASS](security/replaced_node_refuses_valid_password.md)
+- [A replacement put a restricted backup into an unrelated, unrestricted shard](security/replacement_discards_restriction_of_backup.md)
 - [A replacement under another name ignored the restriction of its data](security/replacement_of_other_name_ignores_restriction.md)
+- [The replay of `ACL LIST` refused a selector with a pattern that ends in `)`](security/replayed_acl_list_splits_selector.md)
 - [A restore brought back a cluster's last deleted user](security/restore_revives_deleted_user.md)
 - [Retention left layers in a destination that the command omitted](security/retention_abandons_restricted_layers.md)
+- [A partition within the regions kept a deleted user working](security/split_regions_keep_deleted_user.md)
 - [A tail of the default user survives AUTH as another user](security/tail_of_default_user_survives_auth.md)
 - [The audit log had the password of an invalid ACL SETUSER](security/unconfirmed_setuser_logs_password.md)
 - [A read-only user created shards with `WATCH`](security/watch_of_read_only_user_creates_shard.md)
