@@ -151,11 +151,15 @@ func (d *directory) answerQuery(query *Query) (reply *QueryReply, work int) {
 		return entry.Name == topic.Name && addMatch(entry, func() (bool, int) { return true, 0 })
 	})
 	if query.IncludesPatterns {
-		d.index.visitPatterns(topic, func(entry *indexEntry) bool {
+		d.index.visitPatterns(topic, string(query.FirstPattern), func(entry *indexEntry) bool {
 			return addMatch(entry, func() (bool, int) { return d.MatchPattern(name, query.Name) })
 		})
 	}
 	if work > maxQueryWork {
+		if query.AllowsPages && previous.Kind == Kind_KIND_PATTERN && previous.Name != "" && previous.Name != string(query.FirstPattern) {
+			reply.NextPattern = name
+			return reply, work
+		}
 		return &QueryReply{ExceedsWorkLimit: true}, work
 	}
 	return reply, work

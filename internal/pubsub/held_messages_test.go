@@ -1,6 +1,7 @@
 package pubsub_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -60,4 +61,30 @@ func TestMessagesOfAnAppliedRequestOutlastAFullWindow(t *testing.T) {
 	f.source.IsApplied, f.padding = true, strings.Repeat(" ", 4000)
 	f.publish(1000, 0)
 	f.expectAcceptedMessages("burst", 1000)
+}
+
+func TestMessageOfAnAppliedRequestReachesPatternsBeyondTheWorkLimit(t *testing.T) {
+	f := newFixture(t, 0)
+	// Each pattern examines most of the channel. They have three literal prefixes, and one in ten matches.
+	channel, expectedCount := pubsub.Topic{Shard: "acme", Name: "{acme}ab" + strings.Repeat("c", 1000) + ":7"}, 1
+	topics := []pubsub.Topic{channel}
+	for index := range 15_000 {
+		name := fmt.Sprintf("{acme}%s*:[%d_%s]", "ab"[:index%3], index%10, strings.Map(func(digit rune) rune { return digit - '0' + 'a' }, fmt.Sprint(index)))
+		if topics = append(topics, pubsub.Topic{Shard: "acme", Kind: pubsub.Kind_KIND_PATTERN, Name: name}); index%10 == 7 {
+			expectedCount++
+		}
+	}
+	isSubscribed, patternCount := false, 0
+	subscriber := f.Node("frankfurt-1").PubSub
+	subscriber.SetHandler(func(message *pubsub.Message) { patternCount += len(message.Patterns) })
+	subscriber.ChangeCounts(pubsub.CountChange{Topics: topics, SubscriberDelta: 1, OnConfirmed: func() { isSubscribed = true }})
+	f.WaitUntil("the subscription is confirmed", time.Minute, func() bool { return isSubscribed })
+	var counts []int
+	for _, isApplied := range []bool{false, true} {
+		f.publisher.PubSub.Publish(pubsub.Publisher{IsApplied: isApplied}, channel, nil, f.publisher.Now().Add(2*time.Second), func(count int, _ error) { counts = append(counts, count) })
+		f.RunFor(3 * time.Second)
+	}
+	if !slices.Equal(counts, []int{0, expectedCount}) || patternCount != expectedCount-1 {
+		t.Errorf("the counts are %v, and %d patterns got a message, expected 0 and %d, and %d", counts, patternCount, expectedCount, expectedCount-1)
+	}
 }

@@ -499,7 +499,11 @@ type Query struct {
 	// Asks also for the registrations of the patterns that match name.
 	IncludesPatterns bool `protobuf:"varint,5,opt,name=includes_patterns,json=includesPatterns,proto3" json:"includes_patterns,omitempty"`
 	// Set if an earlier attempt found no complete directory.
-	IsRetry       bool `protobuf:"varint,6,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	IsRetry bool `protobuf:"varint,6,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	// Lets the reply end with a next_pattern instead of exceeding the work limit.
+	AllowsPages bool `protobuf:"varint,7,opt,name=allows_pages,json=allowsPages,proto3" json:"allows_pages,omitempty"`
+	// The next_pattern of the previous page.
+	FirstPattern  []byte `protobuf:"bytes,8,opt,name=first_pattern,json=firstPattern,proto3" json:"first_pattern,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +580,20 @@ func (x *Query) GetIsRetry() bool {
 	return false
 }
 
+func (x *Query) GetAllowsPages() bool {
+	if x != nil {
+		return x.AllowsPages
+	}
+	return false
+}
+
+func (x *Query) GetFirstPattern() []byte {
+	if x != nil {
+		return x.FirstPattern
+	}
+	return nil
+}
+
 type QueryReply struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Registrations    []*Registration        `protobuf:"bytes,1,rep,name=registrations,proto3" json:"registrations,omitempty"`
@@ -590,8 +608,10 @@ type QueryReply struct {
 	MayLackSessions bool `protobuf:"varint,6,opt,name=may_lack_sessions,json=mayLackSessions,proto3" json:"may_lack_sessions,omitempty"`
 	// With is_unproven: its node is isolated, and sessions have expired meanwhile. It answers alone only for a node that reaches no other region either.
 	HasExpiredSessions bool `protobuf:"varint,7,opt,name=has_expired_sessions,json=hasExpiredSessions,proto3" json:"has_expired_sessions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Unless it is empty, the reply can lack this pattern and those that the directory visits after it.
+	NextPattern   []byte `protobuf:"bytes,8,opt,name=next_pattern,json=nextPattern,proto3" json:"next_pattern,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryReply) Reset() {
@@ -671,6 +691,13 @@ func (x *QueryReply) GetHasExpiredSessions() bool {
 		return x.HasExpiredSessions
 	}
 	return false
+}
+
+func (x *QueryReply) GetNextPattern() []byte {
+	if x != nil {
+		return x.NextPattern
+	}
+	return nil
 }
 
 // Segment carries a Message to the next node, which is a relay or a target.
@@ -1018,7 +1045,7 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x12 \n" +
 	"\vdestination\x18\x02 \x01(\x06R\vdestination\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x12\x18\n" +
-	"\apayload\x18\x04 \x01(\fR\apayload\"\xc0\x01\n" +
+	"\apayload\x18\x04 \x01(\fR\apayload\"\x88\x02\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.sunkv.pubsub.KindR\x04kind\x12\x12\n" +
@@ -1026,7 +1053,9 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\n" +
 	"is_listing\x18\x04 \x01(\bR\tisListing\x12+\n" +
 	"\x11includes_patterns\x18\x05 \x01(\bR\x10includesPatterns\x12\x19\n" +
-	"\bis_retry\x18\x06 \x01(\bR\aisRetry\"\xc5\x02\n" +
+	"\bis_retry\x18\x06 \x01(\bR\aisRetry\x12!\n" +
+	"\fallows_pages\x18\a \x01(\bR\vallowsPages\x12#\n" +
+	"\rfirst_pattern\x18\b \x01(\fR\ffirstPattern\"\xe8\x02\n" +
 	"\n" +
 	"QueryReply\x12@\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12,\n" +
@@ -1036,7 +1065,8 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\vis_unproven\x18\x05 \x01(\bR\n" +
 	"isUnproven\x12*\n" +
 	"\x11may_lack_sessions\x18\x06 \x01(\bR\x0fmayLackSessions\x120\n" +
-	"\x14has_expired_sessions\x18\a \x01(\bR\x12hasExpiredSessions\"z\n" +
+	"\x14has_expired_sessions\x18\a \x01(\bR\x12hasExpiredSessions\x12!\n" +
+	"\fnext_pattern\x18\b \x01(\fR\vnextPattern\"z\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +

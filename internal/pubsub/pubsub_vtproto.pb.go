@@ -163,10 +163,16 @@ func (m *Query) CloneVT() *Query {
 	r.IsListing = m.IsListing
 	r.IncludesPatterns = m.IncludesPatterns
 	r.IsRetry = m.IsRetry
+	r.AllowsPages = m.AllowsPages
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Name = tmpBytes
+	}
+	if rhs := m.FirstPattern; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FirstPattern = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -196,6 +202,11 @@ func (m *QueryReply) CloneVT() *QueryReply {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Registrations = tmpContainer
+	}
+	if rhs := m.NextPattern; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.NextPattern = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -691,6 +702,23 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FirstPattern) > 0 {
+		i -= len(m.FirstPattern)
+		copy(dAtA[i:], m.FirstPattern)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstPattern)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.AllowsPages {
+		i--
+		if m.AllowsPages {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsRetry {
 		i--
 		if m.IsRetry {
@@ -772,6 +800,13 @@ func (m *QueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NextPattern) > 0 {
+		i -= len(m.NextPattern)
+		copy(dAtA[i:], m.NextPattern)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextPattern)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.HasExpiredSessions {
 		i--
@@ -1268,6 +1303,13 @@ func (m *Query) SizeVT() (n int) {
 	if m.IsRetry {
 		n += 2
 	}
+	if m.AllowsPages {
+		n += 2
+	}
+	l = len(m.FirstPattern)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1301,6 +1343,10 @@ func (m *QueryReply) SizeVT() (n int) {
 	}
 	if m.HasExpiredSessions {
 		n += 2
+	}
+	l = len(m.NextPattern)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2313,6 +2359,60 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRetry = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsPages", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsPages = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstPattern", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstPattern = append(m.FirstPattern[:0], dAtA[iNdEx:postIndex]...)
+			if m.FirstPattern == nil {
+				m.FirstPattern = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2518,6 +2618,40 @@ func (m *QueryReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasExpiredSessions = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextPattern", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextPattern = append(m.NextPattern[:0], dAtA[iNdEx:postIndex]...)
+			if m.NextPattern == nil {
+				m.NextPattern = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,8 @@ const (
 	// own is repeated for queryRetryTimeout.
 	queryRetryDelay   = 10 * time.Millisecond
 	queryRetryTimeout = 1500 * time.Millisecond
+	// maxPagedResultBytes limits the registrations of all pages of a query, since a message carries the patterns that it matches.
+	maxPagedResultBytes = maxStreamBytes / 2
 	// replacementDelay is the time in which all reachable nodes register with a directory that replaces a failed one.
 	replacementDelay = 1200 * time.Millisecond
 )
@@ -64,6 +66,8 @@ type pendingQuery struct {
 	isProven      bool
 	// hasAllSessions is set by a reply that suffices without a proof, and hasIsolatedReply by one that does if this node reaches no other region.
 	hasAllSessions, hasIsolatedReply bool
+	// nextPattern is the earliest QueryReply.NextPattern.
+	nextPattern string
 }
 
 func newQuerier(config *Config, local *directory, startup *recovery) *querier {
@@ -171,14 +175,41 @@ func (q *querier) measureOutage(owner topology.NodeID, haveAllFailed bool) time.
 	return q.Loop.Now().Sub(q.replacementTimes[owner])
 }
 
+// addRegistrations takes a reply of any region, which can be nil.
+func (p *pendingQuery) addRegistrations(reply *QueryReply) {
+	p.found, p.hasAllSessions = append(p.found, reply.GetRegistrations()...), p.hasAllSessions || reply.hasAllSessions()
+	p.nextPattern = chooseEarlierPattern(p.nextPattern, string(reply.GetNextPattern()))
+}
+
+// queryNextPage adds the registrations from pending.nextPattern on, and finishes pending.
+func (q *querier) queryNextPage(pending *pendingQuery) {
+	if q.Loop.Now() >= pending.deadline {
+		pending.done(nil, errOverloaded)
+		return
+	}
+	request := pending.request.CloneVT()
+	request.FirstPattern, request.IsRetry = []byte(pending.nextPattern), false
+	q.runQuery(request, pending.deadline, func(found []*Registration, err error) {
+		pending.found, pending.err, pending.nextPattern, pending.isRetryable = append(pending.found, found...), err, "", false
+		byteCount := 0
+		for _, registration := range pending.found {
+			byteCount += topicWork + len(registration.Name)
+		}
+		if byteCount > maxPagedResultBytes {
+			pending.err = errTooMuchWork
+		}
+		q.finishQuery(pending)
+	})
+}
+
 // addReply takes a nil reply for a call that failed.
 func (q *querier) addReply(pending *pendingQuery, reply *QueryReply) {
 	pending.missingCount--
 	if pending.isFinished {
 		return
 	}
-	pending.found, pending.isProven = append(pending.found, reply.GetRegistrations()...), pending.isProven || reply.isProven()
-	pending.hasAllSessions = pending.hasAllSessions || reply.hasAllSessions()
+	pending.addRegistrations(reply)
+	pending.isProven = pending.isProven || reply.isProven()
 	pending.hasIsolatedReply = pending.hasIsolatedReply || reply.GetHasExpiredSessions() && !reply.IsIncomplete && !reply.MayLackSessions
 	switch {
 	case reply.GetExceedsWorkLimit():
@@ -211,6 +242,8 @@ func (q *querier) finishQuery(pending *pendingQuery) {
 		q.retries.Add(pending, pollInterval)
 	case pending.err == nil && !pending.hasAllSessions:
 		pending.done(nil, errUnproven)
+	case pending.err == nil && pending.nextPattern != "":
+		q.queryNextPage(pending)
 	case pending.err == nil:
 		q.recovery.registrar.correctOwnCounts(pending.request.Shard, pending.found)
 		slices.SortStableFunc(pending.found, compareRegistrations)

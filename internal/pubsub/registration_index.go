@@ -2,6 +2,7 @@ package pubsub
 
 import (
 	"cmp"
+	"math"
 	"strings"
 
 	"github.com/google/btree"
@@ -37,6 +38,14 @@ func findLiteralPrefix(pattern string) string {
 		return pattern[:index]
 	}
 	return pattern
+}
+
+// chooseEarlierPattern returns the one of a and b that visitPatterns visits first. An empty one comes last.
+func chooseEarlierPattern(a, b string) string {
+	if cmp.Or(strings.Compare(findLiteralPrefix(a), findLiteralPrefix(b)), strings.Compare(a, b)) > 0 {
+		return a
+	}
+	return b
 }
 
 // registrationIndex holds a directory's entries. Those of ended sessions stay until a background sweep deletes them.
@@ -112,11 +121,15 @@ func (x *registrationIndex) visitChannels(first Topic, visit func(*indexEntry) b
 }
 
 // visitPatterns visits the patterns with a literal prefix of channel.Name, until visit returns false. It also visits
-// one other pattern per search of the tree, so that visit can count all work.
-func (x *registrationIndex) visitPatterns(channel Topic, visit func(*indexEntry) bool) {
+// one other pattern per search of the tree, so that visit can count all work. It starts at firstPattern, unless that is empty.
+func (x *registrationIndex) visitPatterns(channel Topic, firstPattern string, visit func(*indexEntry) bool) {
 	for prefix, hasCandidates := channel.Name, true; hasCandidates; {
 		hasCandidates = false
 		upperBound := &indexEntry{Topic: Topic{Shard: channel.Shard, Kind: Kind_KIND_PATTERN}, prefix: prefix + "\x00"}
+		if firstPattern != "" {
+			upperBound.Name, upperBound.prefix, upperBound.sessionID = firstPattern, findLiteralPrefix(firstPattern), math.MaxUint64
+			firstPattern = ""
+		}
 		x.entries.DescendLessOrEqual(upperBound, func(entry *indexEntry) bool {
 			if entry.Shard != channel.Shard || entry.Kind != Kind_KIND_PATTERN || !visit(entry) {
 				return false

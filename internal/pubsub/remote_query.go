@@ -61,8 +61,7 @@ func (q *querier) queryOtherRegions(pending *pendingQuery) {
 			if missingCount--; isFinished {
 				return
 			}
-			pending.found = append(pending.found, reply.GetRegistrations()...)
-			pending.hasAllSessions = pending.hasAllSessions || reply.hasAllSessions()
+			pending.addRegistrations(reply)
 			if isFinished = missingCount == 0 || reply.isProven(); isFinished {
 				q.finishQuery(pending)
 			}

@@ -80,6 +80,7 @@ func (s *sender) publish(publisherID int64, added *publication) {
 func (s *sender) resolveMessage(queued *publication, deadline mono.Time, onSuccess func()) {
 	query := newQuery(queued.channel)
 	query.IncludesPatterns, queued.needsQuery = queued.channel.Kind == Kind_KIND_CHANNEL, false
+	query.AllowsPages = queued.publisher.IsApplied
 	s.querier.runQuery(query, deadline, func(found []*Registration, err error) {
 		if own := s.querier.recovery.registrar.findOwnRegistration(queued.channel); own != nil && err == nil {
 			found = mergeRegistration(found, own)

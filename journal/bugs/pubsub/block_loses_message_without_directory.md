@@ -10,10 +10,11 @@ Status: fixed
 
 **Fix.** At the deadline, such a message enters the outbox whatever its window. If its query fails, the client gets the reply, and the node holds the message in its connection's queue, and repeats the query for 25 s.
 That exceeds every refusal after a restart or a failure of directories. A planned stop waits for held messages.
+If matching its channel exceeds the work limit of one query, the directory answers in pages.
 
 **Rejected.** A later reply would make libraries resend the write. An error would discard the request's result.
 
 **Cost.** Up to 32 MiB of held messages per node. A plain `PUBLISH` behind them on that connection gets `UNAVAILABLE`, in any shard, as it can behind a script's backlog on a slow link.
-A subscription that begins while a message is held can receive it. A message is still dropped beyond those two limits, or if matching its channel exceeds the limit of work, and the list of lost messages now says so.
+A subscription that begins while a message is held can receive it. A message is still dropped beyond those two limits, or if the patterns that it matches exceed 16 MiB. The list of lost messages now has these limits in place of a link that stays full.
 
-**Tests.** `TestMessagesOfAppliedRequestsOutlastTheFailureOfBothDirectories` and `TestMessagesOfAnAppliedRequestOutlastAFullWindow` fail without the fix. `TestHeldMessagesAreLimitedInSizeAndTime`.
+**Tests.** `TestMessagesOfAppliedRequestsOutlastTheFailureOfBothDirectories`, `TestMessagesOfAnAppliedRequestOutlastAFullWindow` and `TestMessageOfAnAppliedRequestReachesPatternsBeyondTheWorkLimit` fail without the fix. `TestHeldMessagesAreLimitedInSizeAndTime`.
