@@ -6,6 +6,7 @@ import { createAdapter } from '@socket.io/redis-streams-adapter';
 import { MessageType } from 'socket.io-adapter';
 
 const EVENT_PACKET_TYPE = 2, RETRY_INTERVAL_MS = 200, REMEMBERED_ENTRY_COUNT = 100_000;
+const SOCKET_CHANGE_TYPES = [MessageType.SOCKETS_JOIN, MessageType.SOCKETS_LEAVE, MessageType.DISCONNECT_SOCKETS];
 
 function isRecoverable({ packet, opts }) {
   return packet.type === EVENT_PACKET_TYPE && packet.id === undefined && opts.flags?.volatile === undefined;
@@ -68,7 +69,7 @@ export function createRecoveryAdapter(client, options = {}) {
   return function (namespace) {
     const adapter = createStreamsAdapter(namespace);
     const library = Object.getPrototypeOf(adapter);
-    const history = [];
+    const history = [], changeOffsets = new WeakMap();
 
     // These only append to the stream. The library would apply them as soon as XADD replies.
     const appendMessage = async (type, opts, fields, applyLocally) => {
@@ -83,15 +84,21 @@ export function createRecoveryAdapter(client, options = {}) {
       appendMessage(MessageType.DISCONNECT_SOCKETS, opts, { close }, () => library.disconnectSockets.call(adapter, opts, close));
 
     adapter.onMessage = (message, offset) => {
+      const isSocketChange = SOCKET_CHANGE_TYPES.includes(message.type);
+      if (isSocketChange) {
+        const { rooms, except } = message.data.opts;
+        adapter.apply({ rooms: new Set(rooms), except: new Set(except) }, (socket) => changeOffsets.set(socket, offset));
+      }
       // Only the stream's messages have an offset. The library ignores its own uid, and appends offset to a packet's data.
       library.onMessage.call(adapter, offset ? { ...message, uid: '' } : message, offset);
-      if (!offset || message.type !== MessageType.BROADCAST || !isRecoverable(message.data)) return;
-      if (history.push({ offset, ...message.data }) > maxLen) history.shift();
+      if (!offset || !(isSocketChange || (message.type === MessageType.BROADCAST && isRecoverable(message.data)))) return;
+      if (history.push({ offset, isSocketChange, ...message.data }) > maxLen) history.shift();
     };
 
     adapter.persistSession = (session) => {
       const expiryMs = namespace.server.opts.connectionStateRecovery.maxDisconnectionDuration;
-      client.set(sessionKeyPrefix + session.pid, serialize(session), 'PX', expiryMs).catch((error) => console.error('a session may be lost:', error));
+      const changeOffset = changeOffsets.get(namespace.sockets.get(session.sid));
+      client.set(sessionKeyPrefix + session.pid, serialize({ ...session, changeOffset }), 'PX', expiryMs).catch((error) => console.error('a session may be lost:', error));
     };
 
     adapter.restoreSession = async (pid, offset) => {
@@ -101,8 +108,10 @@ export function createRecoveryAdapter(client, options = {}) {
       const index = history.findLastIndex((entry) => entry.offset === offset);
       if (!stored || !offsetEntry || index < 0) return null;
       const session = deserialize(stored);
-      const missedPackets = history.slice(index + 1).filter((entry) => isAddressedTo(session.rooms, entry)).map((entry) => entry.packet.data);
-      return { ...session, missedPackets };
+      const missedEntries = history.slice(index + 1).filter((entry) => entry.offset === session.changeOffset || isAddressedTo(session.rooms, entry));
+      // The session's rooms are wrong for the broadcasts on one side of a change.
+      if (missedEntries.some((entry) => entry.isSocketChange)) return null;
+      return { ...session, missedPackets: missedEntries.map((entry) => entry.packet.data) };
     };
     return adapter;
   };

@@ -27,9 +27,35 @@ runCheck(async () => {
   await waitUntil('the last broadcast', () => messages.includes('last'));
   assert.deepEqual(messages, ['before the leave', 'last']);
 
+  const reconnect = async (change) => {
+    const text = `before reconnect ${messages.length}`;
+    server.sockets.sockets.get(user.id).join('room');
+    server.emit('chat', text);
+    await waitUntil(text, () => messages.includes(text));
+    await change();
+    await new Promise((resolve) => user.connect().once('connect', resolve));
+    return user.recovered;
+  };
+  const closeConnection = async () => {
+    const closed = once(server.sockets.sockets.get(user.id), 'disconnect');
+    user.io.engine.close();
+    await closed;
+  };
+  const applyChange = async (change) => {
+    const { onMessage } = server.sockets.adapter;
+    await new Promise((resolve) => {
+      server.sockets.adapter.onMessage = (...words) => resolve(onMessage(...words));
+      change();
+    });
+    server.sockets.adapter.onMessage = onMessage;
+  };
+  user.io.reconnection(false);
+  // A change of a user's rooms after its last event prevents its recovery, and that of other users' rooms does not.
+  assert.equal(await reconnect(() => closeConnection().then(() => applyChange(() => server.in('other').socketsLeave('other')))), true);
+  assert.equal(await reconnect(() => closeConnection().then(() => applyChange(() => server.in('room').socketsJoin('new')))), false);
+  assert.equal(await reconnect(() => closeConnection().then(() => applyChange(() => server.in('room').disconnectSockets()))), false);
+  assert.equal(await reconnect(() => applyChange(() => server.in('room').socketsLeave('room')).then(closeConnection)), false);
+
   // After a trim of the user's offset, the server's history can have a gap.
-  await client.xtrim(`${hashTag}socket.io`, 'MAXLEN', 0);
-  user.io.engine.close();
-  await new Promise((resolve) => user.once('connect', resolve));
-  assert.equal(user.recovered, false);
+  assert.equal(await reconnect(() => client.xtrim(`${hashTag}socket.io`, 'MAXLEN', 0).then(closeConnection)), false);
 });
