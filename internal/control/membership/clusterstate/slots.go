@@ -146,7 +146,7 @@ func (e *Editor) reassignSlots(name string, next *Layout) {
 		}
 	}
 	slots = slots.AddPositions(addedPositions, next.listOtherSlotMaps(name))
-	if len(before.Slots) == 0 && len(claims) > 0 && exceedsReturnCap(slots, claims) {
+	if len(before.Slots) == 0 && len(claims.Filter(isIneligible)) > 0 && exceedsReturnCap(slots, claims) {
 		slots = nil
 	} else {
 		claims = claims.Filter(isIneligible)

@@ -110,3 +110,24 @@ func TestEverySlotHasAnActiveOwnerAndItsPreviousOneIsRecorded(t *testing.T) {
 		}
 	})
 }
+
+// The slots of the nodes that have left go to a few substitutes, which exceed the cap. No further node can return to lower their shares.
+func TestCanceledRemovalOfALargeRegionRestoresItsOwners(t *testing.T) {
+	const nodeCount, leftCount = 160, 64
+	layout := newPositionalLayout(t, nodeCount, slices.Repeat([]Status{Status_STATUS_ACTIVE}, nodeCount))
+	changeStatuses := func(count int, from, to Status) {
+		layout = applyEdit(t, layout, func(e *Editor) {
+			for index := range count {
+				e.ChangeStatus(topology.NodeID(index+1), from, to)
+			}
+		})
+	}
+	changeStatuses(nodeCount, Status_STATUS_ACTIVE, Status_STATUS_DRAINING)
+	changeStatuses(leftCount, Status_STATUS_DRAINING, Status_STATUS_REMOVED)
+	changeStatuses(nodeCount, Status_STATUS_DRAINING, Status_STATUS_ACTIVE)
+	slotCounts := layout.Regions["a"].Slots.CountSlots()
+	if len(slotCounts) != nodeCount-leftCount {
+		t.Fatalf("%d nodes own slots, expected %d", len(slotCounts), nodeCount-leftCount)
+	}
+	t.Logf("the largest share is %d slots, and the mean %d", slices.Max(slices.Collect(maps.Values(slotCounts))), topology.SlotCount/len(slotCounts))
+}
