@@ -75,3 +75,15 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | A full shard refuses a `ONCE` block of `GET` and `DEL` | Reproduced on real processes, and intended: the block would store the value in its reply. The same block without the `GET` succeeds. |
 | The replay of `ACL LIST` splits a selector | [Fixed](bugs/security/replayed_acl_list_splits_selector.md) |
 | A restriction leaves an uncompared former voter, so that one damaged voter can stop the shard | [`status` names such shards](bugs/checksums/status_omits_unverified_shards.md), and see [the failure after a move](bugs/checksums/failure_after_move_disables_rebuild.md). |
+
+## Leads about membership, from the checks of `44e360f7`
+
+| Lead | Outcome |
+| --- | --- |
+| No replica follows its slot while one of three regions is lost | [Fixed](bugs/placement/lost_region_stops_slot_moves.md) |
+| A canceled removal leaves a large region without owners | [Fixed](bugs/operations/canceled_removal_leaves_large_region_without_owners.md) |
+| A restore needs `--regions` after one of four allowed regions was removed | Fixed: `TestRestoreKeepsAllowedRegionsThatWereRemoved` |
+| A node that is lost soon after the catalog has grown to five voters returns with archives | Not reproduced in virtual time: nine runs in six regions killed an added voter 0 to 120 s after the cluster was ready, and it returned without an archive. |
+| A draining node leaves before its hints have moved | Not reproduced in virtual time: in 45 runs, a receiver paused, or crashed for up to 40 s at offsets of 0.15 to 0.8 s from the command, and all hints stayed. The node still does not wait for them. |
+| A node's reported capacity falls until its compactions end, which could start needless moves | Not tried. The virtual clusters have no compactions. |
+| Balancing makes shards refuse writes on disks of 300 and 600 MB | Not tried. Such disks are below the documented minimum. |

@@ -83,3 +83,24 @@ func BenchmarkRepair(b *testing.B) {
 		})
 	}
 }
+
+// In three regions, nothing can replace the voters of a lost one.
+func TestAddedNodeGetsReplicasWhileARegionIsLost(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, options{nodeCounts: []int{1, 1, 1}, diskBytes: 1 << 40})
+	f.updateSettings(`{"region_repair_after_seconds": 10}`)
+	f.createShards("tokyo", f.chooseShardNames(24, nil), returnCount(4))
+	lost := f.Node("singapore")
+	f.Kill(lost)
+	f.RunFor(40 * time.Second)
+	l, added := f.startLoad("tokyo", "mumbai"), f.addNode("tokyo")
+	f.RunFor(time.Minute)
+	if replicaCount, slots := len(added.Host.ListShards()), added.Balancing.DescribeSlots(); replicaCount == 0 || slots.IncomingCount > 0 {
+		t.Fatalf("the added node has %d replicas and the slots %+v, expected some replicas and no incoming slot", replicaCount, slots)
+	}
+	if counts := l.checkHistory(); counts.failureCount > 0 {
+		t.Errorf("%d requests failed, expected none", counts.failureCount)
+	}
+	f.Boot(lost)
+	f.waitUntilSettled()
+}

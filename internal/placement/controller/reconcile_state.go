@@ -173,8 +173,11 @@ func (s *Service) describeRegions(current *reconcileState) {
 func (s *Service) listReplacements(current *reconcileState) {
 	var hasFailedVoter bool
 	for region := range current.input.Voters.All() {
-		health := s.readHealth(current.regions[region].voter.Node())
-		hasFailedVoter = hasFailedVoter || health == topology.Suspect || health == topology.Lost
+		members := current.regions[region]
+		health := s.readHealth(members.voter.Node())
+		// A lost voter that nothing can replace would otherwise keep the others from following their slots indefinitely.
+		isRepairable := members.isTargetLive || len(current.plan.Additions) > 0
+		hasFailedVoter = hasFailedVoter || health == topology.Suspect || health == topology.Lost && isRepairable
 	}
 	// A leader's replacement makes its region unavailable, which could reverse the choice between two colocated voters.
 	isSeparating := len(current.plan.Additions) > 0 && current.input.FindColocatedVoters(current.input.Voters) != 0
