@@ -84,6 +84,6 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | A canceled removal leaves a large region without owners | [Fixed](bugs/operations/canceled_removal_leaves_large_region_without_owners.md) |
 | A restore needs `--regions` after one of four allowed regions was removed | Fixed: `TestRestoreKeepsAllowedRegionsThatWereRemoved` |
 | A node that is lost soon after the catalog has grown to five voters returns with archives | Not reproduced in virtual time: nine runs in six regions killed an added voter 0 to 120 s after the cluster was ready, and it returned without an archive. |
-| A draining node leaves before its hints have moved | Not reproduced in virtual time: in 45 runs, a receiver paused, or crashed for up to 40 s at offsets of 0.15 to 0.8 s from the command, and all hints stayed. The node still does not wait for them. |
+| A draining node leaves before its hints have moved | Not reproduced in virtual time: in 41 runs, a receiver paused, or crashed for up to 40 s at offsets of 0.15 to 0.8 s from the command, and all hints stayed. The node still does not wait for them. |
 | A node's reported capacity falls until its compactions end, which could start needless moves | Not tried. The virtual clusters have no compactions. |
 | Balancing makes shards refuse writes on disks of 300 and 600 MB | Not tried. Such disks are below the documented minimum. |
