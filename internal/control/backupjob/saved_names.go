@@ -13,6 +13,7 @@ import (
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/recovery"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // savedNamesTimeout bounds each step of a recovery.SavedNameLister, for which a part of the catalog stays unavailable.
@@ -39,25 +40,40 @@ func (b *savedBackup) readManifest(ctx context.Context, index int) (*backuprepos
 	return manifest, err
 }
 
-// NewSavedNameLister returns a lister for the newest backup in each destination of the ledger's schedule and backups.
+// listShards returns the name, id and allowed regions of each shard in the partition with index.
+func (b *savedBackup) listShards(ctx context.Context, index int) (shards []*shard.Config, err error) {
+	manifest, err := b.readManifest(ctx, index)
+	for _, saved := range manifest.Shards {
+		header := saved.GetHeader()
+		shards = append(shards, &shard.Config{Id: header.GetOrigin().GetShardId(), Name: header.GetName(), Settings: &shard.Settings{AllowedRegions: header.GetAllowedRegions()}})
+	}
+	return shards, err
+}
+
+// savedNames holds the sources of a recovery.SavedNameLister.
+type savedNames struct {
+	backups []*savedBackup
+	// restoredShards is indexed by partition. It is set only while the cluster has no backup of its own.
+	restoredShards map[int][]*shard.Config
+}
+
+// NewSavedNameLister returns a lister for the newest backup in each destination of the ledger's schedule and backups, or
+// without any for the backups that the ledger's restores have read.
 func (s *Service) NewSavedNameLister(ctx context.Context) recovery.SavedNameLister {
-	findBackups := sync.OnceValues(func() ([]*savedBackup, error) { return s.findNewestBackups(ctx) })
-	return func(index int) (shards []*shard.Config, err error) {
-		backups, err := findBackups()
-		for _, backup := range backups {
-			manifest, readErr := backup.readManifest(ctx, index-1)
-			err = errors.Join(err, readErr)
-			for _, saved := range manifest.Shards {
-				header := saved.GetHeader()
-				shards = append(shards, &shard.Config{Id: header.GetOrigin().GetShardId(), Name: header.GetName(), Settings: &shard.Settings{AllowedRegions: header.GetAllowedRegions()}})
-			}
+	findSources := sync.OnceValues(func() (savedNames, error) { return s.findSavedNames(ctx) })
+	return func(index int) ([]*shard.Config, error) {
+		sources, err := findSources()
+		shards := sources.restoredShards[index-1]
+		for _, backup := range sources.backups {
+			saved, readErr := backup.listShards(ctx, index-1)
+			shards, err = append(shards, saved...), errors.Join(err, readErr)
 		}
 		return shards, err
 	}
 }
 
-// findNewestBackups returns the backups that it can read, also together with an error.
-func (s *Service) findNewestBackups(ctx context.Context) (backups []*savedBackup, err error) {
+// findSavedNames returns what it can read, also together with an error.
+func (s *Service) findSavedNames(ctx context.Context) (sources savedNames, err error) {
 	ctx, cancel := context.WithTimeout(ctx, savedNamesTimeout)
 	defer cancel()
 	var ledger *Ledger
@@ -65,8 +81,62 @@ func (s *Service) findNewestBackups(ctx context.Context) (backups []*savedBackup
 		ledger, _, err = s.readLedger(ctx)
 		return err
 	}); err != nil {
-		return nil, err
+		return sources, err
 	}
+	if sources.backups, err = s.findNewestBackups(ctx, ledger); len(sources.backups) > 0 {
+		return sources, err
+	}
+	_, partitionCount, listErr := s.describeCluster(ctx)
+	if listErr == nil {
+		sources.restoredShards, listErr = listRestoredShards(ctx, ledger, partitionCount)
+	}
+	return sources, errors.Join(err, listErr)
+}
+
+// listRestoredShards returns the shards that the ledger's restores have selected under their own names, by the partitionCount
+// partitions of this cluster. Those of the backup can differ.
+func listRestoredShards(ctx context.Context, ledger *Ledger, partitionCount int) (shards map[int][]*shard.Config, err error) {
+	shards = make(map[int][]*shard.Config)
+	for _, job := range slices.Backward(ledger.Jobs) {
+		request := job.decodeRequest()
+		if request.Kind == adminapi.BackupJobCancelRestore {
+			break
+		} else if request.Kind != adminapi.BackupJobRestore || request.As != "" || request.Replace {
+			continue
+		}
+		backup, openErr := openSavedBackup(ctx, request, job.Summary)
+		err = errors.Join(err, openErr)
+		for index := range backup.summary.GetPartitions() {
+			saved, readErr := backup.listShards(ctx, index)
+			err = errors.Join(err, readErr)
+			for _, config := range saved {
+				if request.Regions != nil {
+					config.Settings.AllowedRegions = slices.Compact(slices.Sorted(slices.Values(request.Regions)))
+				}
+				if name := string(config.Name); len(request.ShardNames) == 0 || slices.Contains(request.ShardNames, name) {
+					partition := topology.FindEqualRange(topology.ComputeSlot(name), partitionCount)
+					shards[partition] = append(shards[partition], config)
+				}
+			}
+		}
+	}
+	return shards, err
+}
+
+// openSavedBackup reads the summary of which a job keeps only the id and the fingerprint. It stays nil after an error.
+func openSavedBackup(ctx context.Context, request *adminapi.BackupRequest, kept *backuprepository.Summary) (backup savedBackup, err error) {
+	if backup.repository, err = openRepository(request, "", kept.Fingerprint); err != nil {
+		return backup, err
+	}
+	summary, err := backup.repository.ReadSummary(ctx, kept.Id)
+	if err == nil {
+		backup.summary = summary
+	}
+	return backup, err
+}
+
+// findNewestBackups returns the backups that it can read, also together with an error.
+func (s *Service) findNewestBackups(ctx context.Context, ledger *Ledger) (backups []*savedBackup, err error) {
 	var destinations []string
 	for _, job := range slices.Backward(append(slices.Clip(ledger.Jobs), ledger.Schedule)) {
 		if job == nil {

@@ -1,10 +1,14 @@
 package backupjob
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
+	"sunkv/internal/topology"
 )
 
 func TestUnlistedPartitionIsTakenFromEarlierBackup(t *testing.T) {
@@ -47,4 +51,36 @@ func TestUnlistedPartitionIsTakenFromEarlierBackup(t *testing.T) {
 	expectKeys(newest, "[c0 b1]", true)
 	writeSummary(1000, "a0", "a1", "a2")
 	expectKeys(newest, "[c0 b1 a2]", false)
+}
+
+func TestRestoredShardsAreListedByOwnPartitions(t *testing.T) {
+	const partitionCount = 16
+	location := "file://" + t.TempDir()
+	repository, err := backuprepository.Open(location, backuprepository.Cipher{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	summary := &backuprepository.Summary{Id: backuprepository.FormatID(1000), Partitions: []*backuprepository.Partition{{ManifestKey: "manifest"}}}
+	manifest := &backuprepository.Manifest{}
+	for _, name := range []string{"a", "b", "c"} {
+		manifest.Shards = append(manifest.Shards, &backuprepository.Shard{Header: &backupfile.Header{Name: []byte(name)}})
+	}
+	if err := errors.Join(repository.WriteMessage(t.Context(), "manifest", manifest), repository.WriteSummary(t.Context(), summary)); err != nil {
+		t.Fatal(err)
+	}
+	for options, expected := range map[string]string{``: "[a b c]", `, "shard_names": ["b"]`: "[b]", `, "shard_names": ["b"], "as": "copy"`: "[]"} {
+		job := &Job{Request: fmt.Appendf(nil, `{"kind": "restore", "destination": %q%s}`, location, options), Summary: &backuprepository.Summary{Id: summary.Id}}
+		shards, err := listRestoredShards(t.Context(), &Ledger{Jobs: []*Job{job}}, partitionCount)
+		var names []string
+		for partition, configs := range shards {
+			for _, config := range configs {
+				if name := string(config.Name); topology.FindEqualRange(topology.ComputeSlot(name), partitionCount) == partition {
+					names = append(names, name)
+				}
+			}
+		}
+		if slices.Sort(names); fmt.Sprint(names) != expected || err != nil {
+			t.Errorf("with the options %q, the names in their own partitions are %v with the error %v, expected %s", options, names, err, expected)
+		}
+	}
 }

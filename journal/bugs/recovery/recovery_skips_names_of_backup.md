@@ -11,6 +11,9 @@ Status: fixed
 **Fix.** Every recovery of the catalog reads the backups. It reserves a name without a shard, unless the saved shard's own id is known to be dropped. The reservation keeps the saved allowed regions, for the name's next shard.
 A partition that the newest backup has not listed is taken from the newest earlier one that has, or else reported.
 
+**Restored clusters.** The same check lost half of a cluster that was restored from another's backup, before its own first one. Only backup jobs named a source, so its shards read as empty.
+Without a backup of its own, a recovery now reserves the names that the ledger's restores have selected. A restored shard that was dropped since is then reserved needlessly. `TestRestoredShardsAreListedByOwnPartitions` checks that list.
+
 **Test.** `TestUnforcedRecoveryReservesNameOfBackup` and `TestRecoveryReservesNameWhoseEarlierShardWasDropped` fail without the fix. `TestUnlistedPartitionIsTakenFromEarlierBackup` checks the choice of backups, and the finder's script for that case passes on real processes.
 
 **Cost.** An unreadable destination now also delays an unforced recovery, by up to 10 s. A name whose saved shard was recovered under a new id, and then dropped, is reserved needlessly until `shard drop`.

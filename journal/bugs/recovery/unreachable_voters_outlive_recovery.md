@@ -37,4 +37,4 @@ The first such reservations had no name in their record. An independent check of
 A returning node's evidence replaces a reservation. `TestForcedRecoveryReservesNameThatOnlyBackupHas` and `TestForcedRecoveryReservesNameOfBackup` show it.
 
 An unreadable destination delays the recovery by up to 10 s, and is reported. The name still reads as empty if the ledger is lost too, if the shard is newer than the backup,
-and after an accepted loss without a recovery. [Three more gaps](recovery_skips_names_of_backup.md) are fixed.
+and after an accepted loss without a recovery. [Four more gaps](recovery_skips_names_of_backup.md) are fixed.
