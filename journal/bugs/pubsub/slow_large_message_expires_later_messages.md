@@ -10,6 +10,9 @@ Status: fixed
 
 **Fix.** They expire only after their destination has been silent for that time.
 
+The finder also lost messages in two outages of 7 to 8 s with 0.5 to 1 s between them. In virtual time, gaps of 0.5 to 1.5 s now lose none. A gap of 0.3 s still does, because the node
+acknowledges nothing in it, so the two count as one [outage of over 10 s](../../../docs/reference/messaging.md#lost-messages).
+
 **Cost.** The messages for a node that answers stay in the outbox until they are acknowledged, within its limits.
 
 **Test.** `TestTransferOfALargeMessageDoesNotCountAsAnOutage`, which fails without the fix.
