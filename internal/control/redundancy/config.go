@@ -16,6 +16,7 @@ import (
 type Host interface {
 	shard.Host
 	Inspect(id shard.ID) (shard.Inspection, bool)
+	ListHeldReplicas() []shard.ID
 	ListOrphans() []shard.ID
 	OrphanCount() int
 	Purge(id shard.ID)

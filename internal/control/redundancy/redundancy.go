@@ -54,6 +54,7 @@ func StartChecker(config Config) *Checker {
 	config.Host.Observe(c)
 	config.Staging.SetRedundancyCheck(c.isCopyRedundant)
 	config.Staging.SetLeaderResolver(c.resolveLeader)
+	c.scheduleHeldRound()
 	return c
 }
 
@@ -183,5 +184,6 @@ func (c *Checker) serveCheck(message peer.Message, reply func([]byte)) {
 	isRedundant := leader.IsLeader && leader.HasLease && !leader.IsFenced && leader.Config.HasQuorum(hasEntries)
 	reply(peer.Marshal(&RedundancyCheckReply{
 		IsRedundant: isRedundant, HasWholeHistory: !c.config.Detector.HasWaivers(), TermEpoch: shard.ComputeTermEpoch(leader.Term),
+		IsRemoved: check.isRemovedFrom(leader.Config, message.From),
 	}))
 }

@@ -32,8 +32,11 @@ type RedundancyCheck struct {
 	OrphanOf uint64 `protobuf:"fixed64,3,opt,name=orphan_of,json=orphanOf,proto3" json:"orphan_of,omitempty"`
 	// Any node answers such a check, and only with is_unverifiable.
 	AsksForVerifiability bool `protobuf:"varint,4,opt,name=asks_for_verifiability,json=asksForVerifiability,proto3" json:"asks_for_verifiability,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set for a held replica: its id, and the member index of its applied configuration.
+	ReplicaId     uint64 `protobuf:"varint,5,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	MemberIndex   uint64 `protobuf:"varint,6,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RedundancyCheck) Reset() {
@@ -94,6 +97,20 @@ func (x *RedundancyCheck) GetAsksForVerifiability() bool {
 	return false
 }
 
+func (x *RedundancyCheck) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *RedundancyCheck) GetMemberIndex() uint64 {
+	if x != nil {
+		return x.MemberIndex
+	}
+	return 0
+}
+
 type RedundancyCheckReply struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	IsRedundant bool                   `protobuf:"varint,1,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
@@ -103,8 +120,10 @@ type RedundancyCheckReply struct {
 	TermEpoch uint32 `protobuf:"varint,3,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
 	// The node may be about to give up its id.
 	IsUnverifiable bool `protobuf:"varint,4,opt,name=is_unverifiable,json=isUnverifiable,proto3" json:"is_unverifiable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The shard has removed replica_id, and needs no archive of it.
+	IsRemoved     bool `protobuf:"varint,5,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RedundancyCheckReply) Reset() {
@@ -165,23 +184,35 @@ func (x *RedundancyCheckReply) GetIsUnverifiable() bool {
 	return false
 }
 
+func (x *RedundancyCheckReply) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
 var File_internal_control_redundancy_redundancy_proto protoreflect.FileDescriptor
 
 const file_internal_control_redundancy_redundancy_proto_rawDesc = "" +
 	"\n" +
-	",internal/control/redundancy/redundancy.proto\x12\x10sunkv.redundancy\"\x9e\x01\n" +
+	",internal/control/redundancy/redundancy.proto\x12\x10sunkv.redundancy\"\xe0\x01\n" +
 	"\x0fRedundancyCheck\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\torphan_of\x18\x03 \x01(\x06R\borphanOf\x124\n" +
-	"\x16asks_for_verifiability\x18\x04 \x01(\bR\x14asksForVerifiability\"\xad\x01\n" +
+	"\x16asks_for_verifiability\x18\x04 \x01(\bR\x14asksForVerifiability\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x05 \x01(\x04R\treplicaId\x12!\n" +
+	"\fmember_index\x18\x06 \x01(\x04R\vmemberIndex\"\xcc\x01\n" +
 	"\x14RedundancyCheckReply\x12!\n" +
 	"\fis_redundant\x18\x01 \x01(\bR\visRedundant\x12*\n" +
 	"\x11has_whole_history\x18\x02 \x01(\bR\x0fhasWholeHistory\x12\x1d\n" +
 	"\n" +
 	"term_epoch\x18\x03 \x01(\rR\ttermEpoch\x12'\n" +
-	"\x0fis_unverifiable\x18\x04 \x01(\bR\x0eisUnverifiableB#Z!sunkv/internal/control/redundancyb\x06proto3"
+	"\x0fis_unverifiable\x18\x04 \x01(\bR\x0eisUnverifiable\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x05 \x01(\bR\tisRemovedB#Z!sunkv/internal/control/redundancyb\x06proto3"
 
 var (
 	file_internal_control_redundancy_redundancy_proto_rawDescOnce sync.Once

@@ -29,6 +29,8 @@ func (m *RedundancyCheck) CloneVT() *RedundancyCheck {
 	r.LastIndex = m.LastIndex
 	r.OrphanOf = m.OrphanOf
 	r.AsksForVerifiability = m.AsksForVerifiability
+	r.ReplicaId = m.ReplicaId
+	r.MemberIndex = m.MemberIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -49,6 +51,7 @@ func (m *RedundancyCheckReply) CloneVT() *RedundancyCheckReply {
 	r.HasWholeHistory = m.HasWholeHistory
 	r.TermEpoch = m.TermEpoch
 	r.IsUnverifiable = m.IsUnverifiable
+	r.IsRemoved = m.IsRemoved
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -89,6 +92,16 @@ func (m *RedundancyCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemberIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberIndex))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaId))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AsksForVerifiability {
 		i--
@@ -150,6 +163,16 @@ func (m *RedundancyCheckReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRemoved {
+		i--
+		if m.IsRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsUnverifiable {
 		i--
 		if m.IsUnverifiable {
@@ -206,6 +229,12 @@ func (m *RedundancyCheck) SizeVT() (n int) {
 	if m.AsksForVerifiability {
 		n += 2
 	}
+	if m.ReplicaId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaId))
+	}
+	if m.MemberIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -226,6 +255,9 @@ func (m *RedundancyCheckReply) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
 	}
 	if m.IsUnverifiable {
+		n += 2
+	}
+	if m.IsRemoved {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -320,6 +352,44 @@ func (m *RedundancyCheck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AsksForVerifiability = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaId", wireType)
+			}
+			m.ReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberIndex", wireType)
+			}
+			m.MemberIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -450,6 +520,26 @@ func (m *RedundancyCheckReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnverifiable = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

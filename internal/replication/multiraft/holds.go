@@ -59,6 +59,16 @@ func (h *Host) continueHoldCheck() (hasMoreWork bool) {
 	return hasMoreWork
 }
 
+// ListHeldReplicas returns the ids of the replicas that a hold keeps from starting.
+func (h *Host) ListHeldReplicas() (ids []shard.ID) {
+	for _, g := range h.held {
+		if g.IsHeld() && h.groups[g.id] == g {
+			ids = append(ids, g.id)
+		}
+	}
+	return ids
+}
+
 func (h *Host) startGroupIfReleased(g *group) {
 	h.countVisit(g)
 	if g.IsHeld() && !h.isStartHeld(g) {
