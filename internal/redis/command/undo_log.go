@@ -7,12 +7,16 @@ import (
 	"sunkv/internal/kv"
 )
 
+const minLargeRecordBytes = 64 << 10
+
 // undoLog is a kv.Txn whose changes can be reverted.
 type undoLog struct {
 	kv.Txn
-	maintenanceDue int64
-	replaced       []replacedRecord
-	storedBytes    int
+	maintenanceDue             int64
+	replaced                   []replacedRecord
+	storedBytes, replacedBytes int
+	// largeKeys holds the existing keys for which Put has stored minLargeRecordBytes or more.
+	largeKeys map[string]bool
 }
 
 type replacedRecord struct {
@@ -22,16 +26,26 @@ type replacedRecord struct {
 
 func (u *undoLog) saveRecord(key []byte) (existed bool) {
 	value, existed := u.Get(key)
-	u.replaced = append(u.replaced, replacedRecord{bytes.Clone(key), value, existed})
+	u.replaced, u.replacedBytes = append(u.replaced, replacedRecord{bytes.Clone(key), value, existed}), u.replacedBytes+len(key)+len(value)
 	return existed
 }
 
+// estimateMemoryBytes counts a stored record in its command and in the batch, and a replaced one here and after a rollBack.
+func (u *undoLog) estimateMemoryBytes() int { return 2 * (u.storedBytes + u.replacedBytes) }
+
 // Put implements kv.Txn.
 func (u *undoLog) Put(key, value []byte) {
-	if u.storedBytes += len(key) + len(value); u.saveRecord(key) {
+	// An earlier entry of the log restores a key in largeKeys, so its intermediate value is not needed.
+	if u.storedBytes += len(key) + len(value); u.largeKeys[string(key)] || u.saveRecord(key) {
 		u.Txn.Put(key, value)
 	} else {
 		u.Txn.Insert(key, value)
+	}
+	if len(value) >= minLargeRecordBytes {
+		if u.largeKeys == nil {
+			u.largeKeys = make(map[string]bool)
+		}
+		u.largeKeys[string(key)] = true
 	}
 }
 
@@ -44,6 +58,7 @@ func (u *undoLog) Insert(key, value []byte) {
 
 // Delete implements kv.Txn.
 func (u *undoLog) Delete(key []byte) {
+	delete(u.largeKeys, string(key))
 	u.saveRecord(key)
 	u.Txn.Delete(key)
 }

@@ -63,7 +63,11 @@ func (r *run) ensurePermit() {
 	if r.version >= 6 {
 		stackBytes = min(stackBytes, r.threadCount*minThreadBytes+r.stepCount*stackBytesPerStep)
 	}
-	if !r.hasPermit && needsPermit(r.memoryBytes+stackBytes) {
+	totalBytes := r.memoryBytes + stackBytes
+	if r.CountHostBytes != nil {
+		totalBytes += r.CountHostBytes()
+	}
+	if !r.hasPermit && needsPermit(totalBytes) {
 		abortOnError(acquirePermit(!r.MustNotWait))
 		r.hasPermit = true
 	}

@@ -36,6 +36,8 @@ type Invocation struct {
 	MaxReplyBytes int
 	// MustNotWait makes a large run end with ErrNoPermit, unless a permit is free.
 	MustNotWait bool
+	// CountHostBytes, unless it is nil, returns the memory that Host keeps for the commands so far. It counts only toward a permit.
+	CountHostBytes func() int
 }
 
 // run is the state of one execution of a Program.
