@@ -199,7 +199,10 @@ func (s *bucketStore) List(ctx context.Context, directory string) (map[string]in
 func (s *bucketStore) Delete(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return classifyError(s.client.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{}))
+	if err := classifyError(s.client.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{})); !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return nil
 }
 
 // AbortUploads handles one page of uploads per call.

@@ -157,3 +157,16 @@ func TestSkewedClockIsNoErrorOfTheConfiguration(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletionOfAMissingObjectSucceeds(t *testing.T) {
+	store, _, err := openRecordedBucket(t, loopbackParameters, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusNotFound)
+		_, _ = io.WriteString(writer, "<Error><Code>NoSuchKey</Code></Error>")
+	})
+	if err == nil {
+		err = store.Delete(t.Context(), "key")
+	}
+	if err != nil {
+		t.Errorf("the deletion = %v, expected no error", err)
+	}
+}

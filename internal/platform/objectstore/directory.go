@@ -26,7 +26,7 @@ type directoryStore struct {
 }
 
 func (s directoryStore) Put(ctx context.Context, key string, content io.Reader, _ uint64) error {
-	return runWithWatchdog(ctx, s.timeout, func(w watchdog) error { return writeFile(filepath.Join(s.root, key), content, w) })
+	return s.runWithWatchdog(ctx, func(w watchdog) error { return writeFile(filepath.Join(s.root, key), content, w) })
 }
 
 func writeFile(target string, content io.Reader, w watchdog) error {
@@ -74,7 +74,7 @@ func syncDirectory(directory string) error {
 }
 
 func (s directoryStore) Open(ctx context.Context, key string) (io.ReadCloser, error) {
-	return newWatchedReader(ctx, s.timeout, func(output io.Writer) error {
+	return s.newWatchedReader(ctx, func(output io.Writer) error {
 		file, err := os.OpenInRoot(s.root, key)
 		if errors.Is(err, fs.ErrNotExist) {
 			return ErrNotFound
@@ -89,7 +89,7 @@ func (s directoryStore) Open(ctx context.Context, key string) (io.ReadCloser, er
 
 // visitEntries calls visit for each entry of directory. The timeout applies to each call, and not to their sum.
 func (s directoryStore) visitEntries(ctx context.Context, directory string, visit func(fs.DirEntry) error) error {
-	return runWithWatchdog(ctx, s.timeout, func(w watchdog) error {
+	return s.runWithWatchdog(ctx, func(w watchdog) error {
 		const pageSize = 1000
 		file, err := os.Open(filepath.Join(s.root, directory))
 		if err != nil {
@@ -128,7 +128,7 @@ func (s directoryStore) List(ctx context.Context, directory string) (map[string]
 }
 
 func (s directoryStore) Delete(ctx context.Context, key string) error {
-	return runWithWatchdog(ctx, s.timeout, func(watchdog) error {
+	return s.runWithWatchdog(ctx, func(watchdog) error {
 		target := filepath.Join(s.root, key)
 		if err := os.Remove(target); err != nil {
 			return ignoreAbsence(err)

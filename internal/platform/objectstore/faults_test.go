@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -87,4 +89,33 @@ func TestRegionOfAnAWSEndpointPrecedesThatOfTheNode(t *testing.T) {
 			t.Errorf("the region of %s is %q, expected %q", host, actual, expected)
 		}
 	}
+}
+
+func TestAbandonedCallsOfADirectoryAreLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, resumption := directoryStore{root: t.Name(), timeout: fileTimeout}, make(chan struct{})
+		var callCount atomic.Int32
+		block := func() error { callCount.Add(1); <-resumption; return nil }
+		runCalls := func(store directoryStore) error {
+			reader := store.newWatchedReader(t.Context(), func(io.Writer) error { return block() })
+			_, err := io.ReadAll(reader)
+			return errors.Join(err, reader.Close(), store.runWithWatchdog(t.Context(), func(watchdog) error { return block() }))
+		}
+		for range maxAbandonedCallCount {
+			if runCalls(store) == nil {
+				t.Fatal("the blocked calls have succeeded")
+			}
+		}
+		if count := callCount.Load(); count != maxAbandonedCallCount {
+			t.Errorf("%d calls are blocked, expected %d", count, maxAbandonedCallCount)
+		}
+		if err := (directoryStore{root: "other", timeout: fileTimeout}).runWithWatchdog(t.Context(), func(watchdog) error { return nil }); err != nil {
+			t.Errorf("the call to another directory = %v, expected no error", err)
+		}
+		close(resumption)
+		synctest.Wait()
+		if err := runCalls(store); err != nil {
+			t.Errorf("the calls after the directory has responded = %v, expected no error", err)
+		}
+	})
 }

@@ -9,6 +9,7 @@ Status: fixed
 **Cause.** The directory store ignored its context, and had no timeout.
 
 **Fix.** Its calls run in a goroutine that is abandoned after 30 s without progress. That goroutine keeps a thread until the file system answers.
+With 512 of them, further calls to that directory fail at once, because 10,000 threads would end the process (`TestAbandonedCallsOfADirectoryAreLimited`, which fails without that limit).
 
 **Test.** `TestBlockedDirectoryTimesOut`.
 

@@ -12,6 +12,6 @@ Status: fixed
 
 **Rejected.** Ending a round at the retry timeout. That would omit the available shards behind many unavailable ones, and abort a long transfer that makes progress.
 
-**Limits** (reasoned). A store that answers reads and blocks only writes closes the breaker each time, so its shards still take a timeout each. The probe leaves one thread every 30 s in a blocked directory, while jobs use it.
+**Limits** (reasoned). A store that answers reads and blocks only writes closes the breaker each time, so its shards still take a timeout each.
 
 **Test.** `TestCallsToAnUnresponsiveStoreTakeNoTimeoutEach` fails with a breaker that never opens.
