@@ -219,3 +219,47 @@ func TestRestrictionMovesTheLayersOfADroppedShard(t *testing.T) {
 	f.expectOutput("is complete", "restore", location, regional, "--backup", earlier.ID)
 	f.expectData(data)
 }
+
+func TestRestrictionMovesTheLayersFromBeforeReplacements(t *testing.T) {
+	t.Parallel()
+	f, root := startFixture(t, fiveRegions), t.TempDir()
+	destinations := []string{"file://" + root + "/main", "--region-destination=a=file://" + root + "/first", "--region-destination=d=file://" + root + "/second"}
+	runJob := func(command string, flags ...string) adminapi.BackupJob {
+		return f.runJob(slices.Concat([]string{command}, destinations, flags)...)
+	}
+	f.expectOutput("", "shard", "create", "acme", "--regions", "a,b,c")
+	f.writeKeys(dataset{}, "acme", 10, 1, 100)
+	// Only the second backup links the first id to the last.
+	var backupIDs []string
+	for range 2 {
+		backupIDs = append(backupIDs, runJob("backup").ID)
+		f.dropShards(runJob("restore", "--shard", "acme", "--replace", "--yes").Replacement.ArchiveName)
+	}
+	f.expectOutput("", "shard", "restrict", "acme", "--regions", "c,d,e", "--wait")
+	if job, layers := runJob("backup"), listFiles(t, root+"/first", "*.layer"); len(layers) > 0 || len(job.Warnings) > 0 {
+		t.Errorf("the excluded region has the layers %q after the warnings %q, expected neither", layers, job.Warnings)
+	}
+	for _, id := range backupIDs {
+		runJob("restore", "--check", "--backup", id)
+	}
+}
+
+func TestRenewedRestrictionDeletesTheLayersOfACanceledBackup(t *testing.T) {
+	t.Parallel()
+	f, root, regions := startFixture(t, devcluster.Options{}), t.TempDir(), strings.Join(processcluster.ThreeRegions, ",")
+	backup := []string{"backup", "file://" + root + "/main", "--region-destination=" + processcluster.ThreeRegions[0] + "=file://" + root + "/regional"}
+	f.expectOutput("", "shard", "create", "acme", "--regions", regions)
+	f.writeKeys(dataset{}, "acme", 8000, 1, 1000)
+	f.runJob(backup...)
+	f.expectOutput("", "shard", "restrict", "acme", "--any")
+	f.runJob(append(backup, "--no-wait", "--max-rate", "0.1")...)
+	testwait.Until(t, "the upload has begun", func() bool { return len(listFiles(t, root+"/main", "*.layer.partial-*")) > 0 })
+	leftPath, _, _ := strings.Cut(listFiles(t, root+"/main", "*.layer.partial-*")[0], ".partial-")
+	f.expectOutput("Canceled", "backup", "cancel")
+	f.requireSuccess(os.WriteFile(leftPath, []byte("a layer that was finished before the cancellation"), 0o600))
+	f.expectOutput("", "shard", "restrict", "acme", "--regions", regions, "--wait")
+	f.runJob(backup...)
+	if layers := listFiles(t, root+"/main", "*.layer"); len(layers) > 0 {
+		t.Errorf("the main destination has the layers %q, expected none", layers)
+	}
+}

@@ -89,7 +89,7 @@ func (c *coordinator) cleanDestination(ctx context.Context, repository *backupre
 			c.addWarning("expired objects remain: %v", err)
 		}
 	}
-	if err := c.relocateLayers(ctx, repository, ledger.RelocatedStartMs); err != nil {
+	if err := c.relocateLayers(ctx, repository, ledger); err != nil {
 		c.addWarning("earlier layers of restricted shards may remain outside their allowed regions: %v", err)
 	}
 	return nil

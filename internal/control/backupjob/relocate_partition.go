@@ -25,6 +25,8 @@ type partitionRelocation struct {
 	listedNames map[string]bool
 	// hasRestriction reports that any of shardsByName is restricted.
 	hasRestriction bool
+	// isAncestor holds the id of a present shard together with that of each of its ancestors in the manifests so far.
+	isAncestor map[[2]uint64]bool
 	// verifiedKeys holds the keys of the copies that this task has compared with their layers.
 	verifiedKeys sync.Map
 	// failedNames holds the shards that have a warning. They cost no second retry timeout in an earlier manifest.
@@ -41,7 +43,7 @@ func (e *execution) relocatePartition(ctx context.Context) error {
 	}
 	r := &partitionRelocation{
 		execution: e, shardsByID: map[uint64]*backuprepository.Shard{}, shardsByName: map[string]*backuprepository.Shard{}, failedNames: map[string]bool{},
-		foreignWarnings: map[string]bool{}, listedNames: map[string]bool{},
+		foreignWarnings: map[string]bool{}, listedNames: map[string]bool{}, isAncestor: map[[2]uint64]bool{},
 	}
 	for _, saved := range shards {
 		if r.listedNames[saved.Name()] = true; saved.Error == "" {
@@ -65,10 +67,31 @@ func (e *execution) relocatePartition(ctx context.Context) error {
 	return nil
 }
 
-// findTarget returns the present state of the shard earlier, if that is restricted and excludes the destination of earlier.
-// Another id under the same name is usually that of a successor.
+// findCurrent returns the present state of the shard earlier, or nil. Another id under the same name is usually that of a successor.
+func (r *partitionRelocation) findCurrent(earlier *backuprepository.Shard) *backuprepository.Shard {
+	return cmp.Or(r.shardsByID[earlier.Header.GetOrigin().GetShardId()], r.shardsByName[earlier.Name()], r.shardsByName[topology.FindBaseName(earlier.Name())])
+}
+
+// hasSameLineage reports whether earlier is a state of current, or of a known ancestor of it.
+func (r *partitionRelocation) hasSameLineage(current, earlier *backuprepository.Shard) bool {
+	ids := [2]uint64{current.Header.Origin.ShardId, earlier.Header.GetOrigin().GetShardId()}
+	return ids[0] == ids[1] || r.isAncestor[ids]
+}
+
+// addAncestors extends isAncestor by the shards of one manifest. The manifests come newest first, from the job's own on.
+func (r *partitionRelocation) addAncestors(shards []*backuprepository.Shard) {
+	for _, earlier := range shards {
+		if current := r.findCurrent(earlier); current.GetRegion() != "" && r.hasSameLineage(current, earlier) {
+			for _, id := range earlier.AncestorIds {
+				r.isAncestor[[2]uint64{current.Header.Origin.ShardId, id}] = true
+			}
+		}
+	}
+}
+
+// findTarget is findCurrent if the result is restricted and excludes the destination of earlier, and otherwise nil.
 func (r *partitionRelocation) findTarget(earlier *backuprepository.Shard) *backuprepository.Shard {
-	current := cmp.Or(r.shardsByID[earlier.Header.GetOrigin().GetShardId()], r.shardsByName[earlier.Name()], r.shardsByName[topology.FindBaseName(earlier.Name())])
+	current := r.findCurrent(earlier)
 	if len(earlier.Layers) == 0 || current.GetRegion() == "" || slices.Contains(current.Header.AllowedRegions, earlier.Region) {
 		return nil
 	}
@@ -88,6 +111,7 @@ func (r *partitionRelocation) relocateManifest(ctx context.Context, stored *Reta
 	if err != nil {
 		return err
 	}
+	r.addAncestors(manifest.Shards)
 	misplaced := slices.DeleteFunc(slices.Clone(manifest.Shards), func(earlier *backuprepository.Shard) bool {
 		return r.findTarget(earlier) == nil || r.failedNames[earlier.Name()]
 	})
@@ -141,10 +165,11 @@ func (r *partitionRelocation) relocateShard(ctx context.Context, earlier *backup
 	if r.request.RegionDestinations[current.Region] == "" {
 		return newInvalidError("its name is restricted to the regions %q: pass --region-destination for one of them", current.Header.AllowedRegions)
 	}
-	if len(earlier.Header.AllowedRegions) == 0 || earlier.Header.Origin.GetShardId() == current.Header.Origin.ShardId {
+	if len(earlier.Header.AllowedRegions) == 0 || r.hasSameLineage(current, earlier) {
 		moved.Header.AllowedRegions = current.Header.AllowedRegions
 	} else if !slices.Contains(earlier.Header.AllowedRegions, current.Region) {
-		return newInvalidError("it had another id then, and the allowed regions %q, which exclude the destination of the region %s", earlier.Header.AllowedRegions, current.Region)
+		return newInvalidError("that may be another shard of the same name, whose allowed regions %q exclude the destination of the region %s: let --keep delete that backup",
+			earlier.Header.AllowedRegions, current.Region)
 	}
 	unverified := &backuprepository.Shard{Header: moved.Header, Region: earlier.Region}
 	for index, layer := range moved.Layers {

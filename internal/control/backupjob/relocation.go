@@ -7,14 +7,14 @@ import (
 	"slices"
 	"sync"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/version"
 )
 
 // relocateLayers moves the earlier layers of each restricted shard to the destination that it has in the job's backup.
 // The partitions copy the layers and rewrite the manifests, and then delete what no manifest names.
-// relocatedStartMs is that of the ledger.
-func (c *coordinator) relocateLayers(ctx context.Context, repository *backuprepository.Repository, relocatedStartMs int64) error {
+func (c *coordinator) relocateLayers(ctx context.Context, repository *backuprepository.Repository, ledger *Ledger) error {
 	if len(c.request.RegionDestinations) == 0 {
 		return nil
 	}
@@ -24,7 +24,11 @@ func (c *coordinator) relocateLayers(ctx context.Context, repository *backuprepo
 		}
 		return nil
 	}
-	if c.job.HasNewRestriction || c.job.BaseStartMs != relocatedStartMs {
+	// A backup without a summary may have saved a shard that was not restricted then.
+	hasFailedBackup := ledger.findJob(func(job *Job) bool {
+		return job.Error != "" && job.StartMs > c.job.BaseStartMs && job.exclusionClass() == adminapi.BackupJobBackup
+	}) != nil
+	if c.job.HasNewRestriction || c.job.BaseStartMs != ledger.RelocatedStartMs || hasFailedBackup {
 		if isComplete, err := c.relocatePartitions(ctx, repository); err != nil || !isComplete {
 			return err
 		}

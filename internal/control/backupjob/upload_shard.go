@@ -49,7 +49,7 @@ func (e *execution) saveSnapshot(ctx context.Context, base *backuprepository.Sha
 	saved := &backuprepository.Shard{
 		Header: header, AppliedIndex: state.Index, QuarantineVersion: state.Config.GetSettings().GetQuarantineVersion(), Region: base.Region,
 		PinnedLeader: pin.GetLeaderRegion(), PinnedReaders: pin.GetReaderRegions(), SumEpoch: state.Config.GetSettings().GetSumEpoch(),
-		KeptVersion: state.Config.GetSettings().GetKeptVersion(),
+		KeptVersion: state.Config.GetSettings().GetKeptVersion(), AncestorIds: listAncestorIDs(state.Config.GetSettings()),
 	}
 	isContinuation := continuesHistory(saved, base)
 	if isContinuation && state.HasRecordSum && state.RecordSum == base.RecordSum && header.SizeBytes == base.Header.SizeBytes {
@@ -84,6 +84,14 @@ func (e *execution) saveSnapshot(ctx context.Context, base *backuprepository.Sha
 		})
 	})
 	return nil
+}
+
+// listAncestorIDs returns the value of Shard.AncestorIds. settings may be nil.
+func listAncestorIDs(settings *shard.Settings) []uint64 {
+	replacedID, origin := settings.FindReplacement()
+	ids := []uint64{settings.GetOrigin().GetShardId(), origin.GetShardId(), replacedID}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == 0 })
 }
 
 // verifyMerge returns errWrongMerge unless the layers of saved have its record sum.

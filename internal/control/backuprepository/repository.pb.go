@@ -333,7 +333,9 @@ type Shard struct {
 	PinnedReaders []string `protobuf:"bytes,9,rep,name=pinned_readers,json=pinnedReaders,proto3" json:"pinned_readers,omitempty"`
 	SumEpoch      uint64   `protobuf:"varint,10,opt,name=sum_epoch,json=sumEpoch,proto3" json:"sum_epoch,omitempty"`
 	// That of shard.Settings.
-	KeptVersion   uint64 `protobuf:"varint,11,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
+	KeptVersion uint64 `protobuf:"varint,11,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
+	// The shards that this one was restored or recovered from, or has replaced.
+	AncestorIds   []uint64 `protobuf:"fixed64,12,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +445,13 @@ func (x *Shard) GetKeptVersion() uint64 {
 		return x.KeptVersion
 	}
 	return 0
+}
+
+func (x *Shard) GetAncestorIds() []uint64 {
+	if x != nil {
+		return x.AncestorIds
+	}
+	return nil
 }
 
 // Layer is an object with one section in the format of a backup file.
@@ -739,7 +748,7 @@ const file_internal_control_backuprepository_repository_proto_rawDesc = "" +
 	"\n" +
 	"read_bytes\x18\x06 \x01(\x04R\treadBytes\"A\n" +
 	"\bManifest\x125\n" +
-	"\x06shards\x18\x01 \x03(\v2\x1d.sunkv.backuprepository.ShardR\x06shards\"\x99\x03\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1d.sunkv.backuprepository.ShardR\x06shards\"\xbc\x03\n" +
 	"\x05Shard\x12,\n" +
 	"\x06header\x18\x01 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12#\n" +
@@ -753,7 +762,8 @@ const file_internal_control_backuprepository_repository_proto_rawDesc = "" +
 	"\x0epinned_readers\x18\t \x03(\tR\rpinnedReaders\x12\x1b\n" +
 	"\tsum_epoch\x18\n" +
 	" \x01(\x04R\bsumEpoch\x12!\n" +
-	"\fkept_version\x18\v \x01(\x04R\vkeptVersion\"\x87\x01\n" +
+	"\fkept_version\x18\v \x01(\x04R\vkeptVersion\x12!\n" +
+	"\fancestor_ids\x18\f \x03(\x06R\vancestorIds\"\x87\x01\n" +
 	"\x05Layer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x04R\vstoredBytes\x12!\n" +

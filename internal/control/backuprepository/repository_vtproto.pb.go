@@ -147,6 +147,11 @@ func (m *Shard) CloneVT() *Shard {
 		copy(tmpContainer, rhs)
 		r.PinnedReaders = tmpContainer
 	}
+	if rhs := m.AncestorIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AncestorIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -538,6 +543,15 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AncestorIds) > 0 {
+		for iNdEx := len(m.AncestorIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AncestorIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AncestorIds)*8))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.KeptVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptVersion))
@@ -1019,6 +1033,9 @@ func (m *Shard) SizeVT() (n int) {
 	}
 	if m.KeptVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptVersion))
+	}
+	if len(m.AncestorIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AncestorIds)*8)) + len(m.AncestorIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2081,6 +2098,58 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 12:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.AncestorIds = append(m.AncestorIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.AncestorIds) == 0 {
+					m.AncestorIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.AncestorIds = append(m.AncestorIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestorIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

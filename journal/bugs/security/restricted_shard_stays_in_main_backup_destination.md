@@ -27,11 +27,18 @@ gave the copied destination its own store for the new region. In 3 of 3 runs, th
 **Dropped shards.** A shard that was restricted and dropped between two backups was in no later manifest, so nothing moved its layers. A backup now looks up the allowed regions that the catalog keeps for the name of each dropped shard of its base,
 and a move does so for those of all manifests. That costs one lookup per dropped shard, and a move now reads the manifests of all partitions. `TestRestrictionMovesTheLayersOfADroppedShard` failed before.
 
+**Earlier ids.** An independent check of the operator's tools (a model) restricted a shard again after `restore --replace`. Its earlier layers stayed, with a warning, because they might have been those of another shard with other regions.
+A manifest now has the ids that each shard was restored or recovered from, or has replaced, and a move follows them through the manifests. `TestRestrictionMovesTheLayersFromBeforeReplacements` failed before.
+The warning remains if two changes of the id lie between two backups and break that chain. Nothing else then tells the shard from an unrelated one, whose data must not follow the name out of its regions.
+
+**Canceled backups.** That check also read that a restriction could be lifted and set again around a canceled backup, whose layer then stayed. A failed backup since the base now starts a move too. `TestRenewedRestrictionDeletesTheLayersOfACanceledBackup` failed before.
+
 **Manifests that one node cannot read.** `--keep` keeps a backup with layers in a destination that the command omits. A node without that backup's key reported no such layers, and so did one after three failed reads. The backup then expired, and its layers stayed.
 The coordinator now asks every live node, and a read is repeated for the retry timeout. `TestRetentionAsksANodeWithTheFormerKeyForTheDestinations` failed before.
 If no node can read the manifest, the backup expires with a warning. No fix exists for that: only the manifest names the destination, and a retained backup with an unreadable manifest stops all deletions of objects.
 
 **Limits.** Backup files are the operator's to place. A backup without a usable base does not notice a dropped shard, whose layers then wait for the next move.
+A manifest names a region and not its URL, so layers stay at a region's former URL, without a warning. A copy from `restore --as` is a shard of its own, and follows no later restriction of its source.
 
 **Test.** `TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers`, `TestDeletionsKeepTheLatestCopyOfALayer`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
 `TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. `TestMoveDeletesTheLayersOfARenamedDestination` is expected to fail.
