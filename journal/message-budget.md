@@ -42,6 +42,14 @@ With links of 1 Gbit/s in virtual time, hints for 4,000 shards give all of them 
 The real-process scripts of the four cases pass. On a machine with a load average of 100 to 300, four of their runs failed. In two, all 30 node leases expired within one interval, once on nearly idle links, which suggests stalls of the shared disk.
 The other two lost 1 and 117 writes, and were not traced. Those three cases then passed once each on a memory file system.
 
+## Leads from earlier runs
+
+| Lead | Result in virtual time |
+| --- | --- |
+| [Idle shards had their last election after 8 to 10 s](cluster-runs.md), with 2,000 leaders and 1.16 Mbit/s per node | It takes 4.8 to 5.0 s on three seeds. The busiest link carries 405 KB meanwhile, which alone needs 2.8 s after the node lease's 1.5 s, so no pace meets 5 s on a link below about 0.9 Mbit/s. The real runs had more load, and their further seconds were not traced. |
+| [Another election 3 s after a partitioned region returns](machine-failure.md#timing-elections) | Not reproduced on eight seeds, with 12 nodes, 600 shards and a partition of 20 s. |
+| [A creation takes up to 3.8 s in a flood](bugs/routing/write_flood_starves_creation.md) | The slowest creation took 1.2 to 2.9 s on 55 seeds, and over 1.8 s on ten of them. A run of 64 seeds was ended before the other nine. |
+
 ## Not done
 
 - Costs are constants per kind of work, and only the leader's links are measured. The feedback corrects the former.

@@ -17,6 +17,8 @@ These are the refusals in four bursts from each of three nodes, with messages of
 | 1 MB | 56 to 122 of 1,200 | 0 | 1.3 s |
 | 2 MB | 776 to 1,429 of 2,400 | 0 | 1.8 s |
 
+On real processes, with 1.5 MB per node from tokyo to frankfurt, 809 of 1,800 messages were refused before the fix, and none after it (one run each, at a load average of about 100).
+
 **Failed attempt.** Doubling such a window delivered 2 MB in 1.3 s, but a flood on 20 Mbit/s then queued for 257 ms instead of 132 ms.
 
 **Cost.** Floods from three nodes use more of a long link. At 250 ms and 20 to 60 Mbit/s, the mean queue is 60 to 92 ms instead of 5 to 52 ms, and the longest 136 ms instead of 132 ms.

@@ -33,6 +33,16 @@ With `link_mbit_s`, the link is full from the second second on, of missed entrie
 No attempt was kept. The hold-down has little to hold, because the budget admits only a few failbacks while leases expire. The lower minimums end the expiries, but not the refusals. They would also apply whenever a busy processor
 or a longer path delays heartbeats, and then leave a fifth of the forwarded reads (reasoned). Ranks that age were not tried: the lowest ranks hold only work for which no read waits.
 
+**Relays without `link_mbit_s`.** [Those](arrival_on_unknown_links_fails_reads.md) help only while the other links have spare capacity. This is the workload of the test below without that setting, in the 25 s after the return, on four seeds per row:
+
+| Link | Refused reads without relays | With them | Expired node leases without and with them |
+| --- | --- | --- | --- |
+| 1.16 Mbit/s | 452 to 1,120 | 78 to 244 | 0 to 1, 0 to 1 |
+| 0.8 Mbit/s | 2,637 to 3,939 | 2,578 to 3,077 | 7 to 10, 9 to 12 |
+| 0.6 Mbit/s | 4,895 to 6,353 | 4,094 to 5,407 | 12 to 30, 9 to 21 |
+
+The last refusal still comes after 5 to 10 s in the first row, and the others have refusals until the end. Single runs vary widely: another seed at 0.6 Mbit/s had 37 expiries with relays, and 24 without.
+
 **Test.** `TestRegionReturnsAtPeakOnSlowerLinks`, whose bound of 5 s is expected to fail, with 11 s. With six nodes on one machine, none of 197,937 requests fails from 20 s after the return.
 
 **Workaround.** Set `link_mbit_s`, and send clients back to a returned region gradually.
