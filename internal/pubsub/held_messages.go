@@ -10,12 +10,14 @@ import (
 	"sunkv/internal/kv"
 )
 
-// The message of an applied request cannot be refused. If no directory answers in time, its caller gets the reply, and the
+// The message of an applied request cannot be refused. If no directory answers in time, or its window stays full, its caller gets the reply, and the
 // sender holds the message in its publisher's queue.
 
 const (
 	// maxHoldTime exceeds the longest time for which directories refuse queries after a restart or a failure.
 	maxHoldTime = maxIdleInterval + retentionTime + 3*time.Second
+	// heldWindowPollInterval exceeds windowPollInterval, so that publishers that still wait for a reply get the window first.
+	heldWindowPollInterval = 20 * time.Millisecond
 	// maxHeldBytes limits the held messages of a node, each of which also counts heldOverheadBytes.
 	maxHeldBytes, heldOverheadBytes = 32 << 20, 256
 )
@@ -56,12 +58,15 @@ func (s *sender) checkHeldMessages(publisherID int64) {
 		return
 	}
 	s.heldChecks.Add(publisherID, pollInterval)
-	now := s.Loop.Now()
+	now, cause := s.Loop.Now(), errEarlierMessageHeld
+	if s.queues[publisherID][0].isResolved {
+		cause = kv.ErrPublishWindowFull
+	}
 	s.queues[publisherID] = slices.DeleteFunc(s.queues[publisherID], func(queued *publication) bool {
 		isExpired := queued.needsQuery && now >= queued.deadline.Add(maxHoldTime)
-		isRefused := queued.isResolved && now >= queued.deadline && !s.holdMessage(queued)
+		isRefused := queued.isResolved && now.Add(pollInterval) >= queued.deadline && !s.holdMessage(queued)
 		if isExpired || isRefused {
-			s.finishMessage(queued, 0, errEarlierMessageHeld)
+			s.finishMessage(queued, 0, cause)
 		}
 		return isExpired || isRefused
 	})

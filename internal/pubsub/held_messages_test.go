@@ -88,3 +88,18 @@ func TestMessageOfAnAppliedRequestReachesPatternsBeyondTheWorkLimit(t *testing.T
 		t.Errorf("the counts are %v, and %d patterns got a message, expected 0 and %d, and %d", counts, patternCount, expectedCount, expectedCount-1)
 	}
 }
+
+func TestBacklogOfAppliedRequestsRefusesNoMessageOfAnotherConnection(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("frankfurt-1")
+	f.SetClassRate("tokyo", "frankfurt", 2)
+	f.source, f.padding = pubsub.Publisher{ConnectionID: 1, IsApplied: true}, strings.Repeat(" ", 10_000)
+	f.publish(400, 0)
+	f.source, f.padding = pubsub.Publisher{ConnectionID: 2}, ""
+	if f.publish(10, 200*time.Millisecond); len(f.accepted) != 410 {
+		t.Fatalf("%d of 410 messages were accepted, expected all", len(f.accepted))
+	}
+	if f.RunFor(20 * time.Second); len(f.received["frankfurt-1"]) != 410 {
+		t.Errorf("%d of 410 messages arrived, expected all", len(f.received["frankfurt-1"]))
+	}
+}

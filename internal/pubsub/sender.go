@@ -110,16 +110,20 @@ func (s *sender) drainQueue(publisherID int64) {
 	queue := s.queues[publisherID]
 	for ; len(queue) > 0 && queue[0].isResolved; queue[0], queue = nil, queue[1:] {
 		next := queue[0]
-		isOverdue := s.Loop.Now() >= next.deadline
-		// The outbox holds what exceeds its window.
-		if hops := s.listHops(next.registrations); isOverdue && next.publisher.IsApplied || !slices.ContainsFunc(hops, s.mustWait) {
+		if hops := s.listHops(next.registrations); !slices.ContainsFunc(hops, s.mustWait) {
 			s.sendMessage(next, hops)
 			s.finishMessage(next, sumSubscribers(next.registrations), next.err)
-		} else if isOverdue {
-			s.finishMessage(next, 0, kv.ErrPublishWindowFull)
-		} else {
+		} else if next.heldBytes > 0 {
+			s.retries.Add(publisherID, heldWindowPollInterval)
+			break
+		} else if s.Loop.Now() < next.deadline {
 			s.retries.Add(publisherID, windowPollInterval)
 			break
+		} else if s.holdMessage(next) {
+			s.heldChecks.Add(publisherID, 0) // The messages behind it have reached their deadline too.
+			break
+		} else {
+			s.finishMessage(next, 0, kv.ErrPublishWindowFull)
 		}
 	}
 	s.queues[publisherID] = queue

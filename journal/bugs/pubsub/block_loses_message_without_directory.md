@@ -8,13 +8,16 @@ Status: fixed
 
 **Cause.** The messages of an applied request followed the rules of `PUBLISH`, but their refusal was only counted. In the first case no directory answered. In the second, the window of an unknown link grew too slowly for the deadline.
 
-**Fix.** At the deadline, such a message enters the outbox whatever its window. If its query fails, the client gets the reply, and the node holds the message in its connection's queue, and repeats the query for 25 s.
+**Fix.** If such a message's query fails, or its window is still full at the deadline, the client gets the reply, and the node holds the message in its connection's queue. It repeats the query for 25 s.
 That exceeds every refusal after a restart or a failure of directories. A planned stop waits for held messages.
 If matching its channel exceeds the work limit of one query, the directory answers in pages.
 
+**Regression.** At first, such a message entered the outbox whatever its window. An independent check of that fix (a model) showed that a burst of scripts on a link of 2 Mbit/s then made the node refuse all other
+publishers for over a minute. Held messages now wait for the window, and yield it to the others: `TestBacklogOfAppliedRequestsRefusesNoMessageOfAnotherConnection`, which fails without that.
+
 **Rejected.** A later reply would make libraries resend the write. An error would discard the request's result.
 
-**Cost.** Up to 32 MiB of held messages per node. A plain `PUBLISH` behind them on that connection gets `UNAVAILABLE`, in any shard, as it can behind a script's backlog on a slow link.
+**Cost.** Up to 32 MiB of held messages per node. A plain `PUBLISH` behind them on that connection gets `UNAVAILABLE`, in any shard.
 A subscription that begins while a message is held can receive it. A message is still dropped beyond those two limits, or if the patterns that it matches exceed 16 MiB. The list of lost messages now has these limits in place of a link that stays full.
 
 **Tests.** `TestMessagesOfAppliedRequestsOutlastTheFailureOfBothDirectories`, `TestMessagesOfAnAppliedRequestOutlastAFullWindow` and `TestMessageOfAnAppliedRequestReachesPatternsBeyondTheWorkLimit` fail without the fix. `TestHeldMessagesAreLimitedInSizeAndTime`.
