@@ -52,6 +52,8 @@ type contact struct {
 	sharedWaiverCount int
 	// needsClearance reports that a replica waits for isCleared, and needsConfirmation that one waits until !isInDoubt.
 	needsClearance, needsConfirmation bool
+	// lastNeededTick is Detector.tickCount when a replica or a message last waited for either.
+	lastNeededTick int
 	// isLossAccepted is set by an operator's command, until the peer answers a check.
 	isLossAccepted bool
 	// hasSuccessor reports that a disk of the peer runs under another id, until a newer disk answers a check.

@@ -242,7 +242,7 @@ func (d *Detector) IsDiskVerified(voters []topology.NodeID, learners ...topology
 		default:
 			continue
 		}
-		isVerified = false
+		isVerified, c.lastNeededTick = false, d.tickCount
 		d.requestCheck(c)
 	}
 	return isVerified
@@ -283,6 +283,7 @@ func (d *Detector) handleTick() {
 	d.updateWitnesses()
 	d.closeSilentContacts()
 	d.resetWaitsForAbandonedIDs()
+	d.renewWaits()
 	d.advanceState()
 	d.probeMembers()
 	d.probeWaivedNodes()

@@ -19,6 +19,8 @@ const (
 	minSilentTickCount = int(4 * time.Second / tickInterval)
 	// waitResetTickCount is how long after a fence the messages of the fenced replicas may still arrive.
 	waitResetTickCount = int(3 * time.Second / tickInterval)
+	// The held replicas renew their waits every waitRenewalTickCount. One that none has renewed is no longer reported after obsoleteWaitTickCount.
+	waitRenewalTickCount, obsoleteWaitTickCount = int(10 * time.Second / tickInterval), int(30 * time.Second / tickInterval)
 )
 
 // Wait is a step of a Detector that only the return of a silent node, or AcceptLoss, can complete.
@@ -40,7 +42,7 @@ func (d *Detector) FindWait(members []topology.NodeID) Wait {
 	for _, c := range d.contactOrder {
 		switch {
 		case members != nil && !slices.Contains(members, c.node):
-		case c.isAwaited() && d.isUnresponsive(c):
+		case c.isAwaited() && d.isUnresponsive(c) && (members != nil || !d.isWaitObsolete(c)):
 			unchecked.SilentNodes = append(unchecked.SilentNodes, c.node)
 		case len(unresumed.SilentNodes) > 0 || c.phase != phaseOpening && c.revocationSequence == 0 || d.isSilent(c.node):
 		case c.revocationSequence != 0:
@@ -56,6 +58,20 @@ func (d *Detector) FindWait(members []topology.NodeID) Wait {
 		return Wait{SilentNodes: d.listBlockingWitnesses(d.witnesses.stored.Sets[:1], d.witnesses.changeSequence, countHalf), IsWitnessChange: true}
 	}
 	return unresumed
+}
+
+// isWaitObsolete reports whether the replicas that waited for the peer are gone. The peer stays awaited, so that no waiver covers it unnamed.
+func (d *Detector) isWaitObsolete(c *contact) bool {
+	return !c.needsLog && d.tickCount-c.lastNeededTick >= obsoleteWaitTickCount
+}
+
+// renewWaits makes the held replicas repeat their calls of IsDiskVerified while a silent peer is awaited.
+func (d *Detector) renewWaits() {
+	if d.tickCount%waitRenewalTickCount == 0 && slices.ContainsFunc(d.contactOrder, func(c *contact) bool {
+		return c.isAwaited() && d.isUnresponsive(c) && d.tickCount-c.lastNeededTick >= waitRenewalTickCount
+	}) {
+		d.config.Gate.Release()
+	}
 }
 
 // PredictWait is FindWait for a replica with these voters that does not exist yet. It starts no wait.
