@@ -34,3 +34,21 @@ func TestWaitIsReportedOnlyWhileAReplicaWaits(t *testing.T) {
 		t.Errorf("the node without a replica reports that it %s, expected no wait", description)
 	}
 }
+
+func TestHeldLearnerIsDeletedAfterItsRemoval(t *testing.T) {
+	f := newLossFixture(t, nil)
+	f.RunFor(time.Second)
+	f.CutPower(f.learner, f.follower)
+	f.follower.Engine = memstore.New()
+	f.Boot(f.follower)
+	f.Boot(f.learner)
+	f.RunFor(time.Minute)
+	if _, exists := f.learner.Host.Inspect(f.id); !exists {
+		t.Fatal("the held learner was deleted while it is a member")
+	}
+	f.removeReader()
+	f.WaitUntil("the removed learner is deleted", time.Minute, func() bool {
+		_, exists := f.learner.Host.Inspect(f.id)
+		return !exists
+	})
+}

@@ -6,11 +6,12 @@ Status: fixed
 
 **Symptom.** A machine lost power together with another, whose disk was replaced. After the drop of its only shard, `status` stayed degraded, and advised `node accept-loss`, although nothing waited.
 
-**Cause.** A peer stayed awaited until it was cleared, which a replaced disk never is.
+**Cause.** A peer stayed awaited until it was cleared, which a replaced disk never is. And in the finder's script, the node also held learners of the catalog, which their leaders had removed. A held replica sends no inquiry, so it never learned that.
 
 **Fix.** While a silent peer is awaited, the held replicas renew their waits every 10 s. A wait that nothing has renewed for 30 s is no longer reported.
 The peer stays awaited internally, because a waiver for another node would otherwise cover it too.
+A held learner is deleted once its search for a leader finds a lease holder that has removed it, unless a loss was accepted. Its records stay as a retained copy.
 
-**Test.** `TestWaitIsReportedOnlyWhileAReplicaWaits` fails without the fix.
+**Test.** `TestWaitIsReportedOnlyWhileAReplicaWaits` and `TestHeldLearnerIsDeletedAfterItsRemoval` fail without the fix.
 
 **Cost** (reasoned). One pass over the held replicas every 10 s during a wait.
