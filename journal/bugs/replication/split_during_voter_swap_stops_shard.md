@@ -25,4 +25,8 @@ With the fix, the schedule of seed 41 had a gap in 1 of 2 runs.
 **Workaround.** Restore a link between the two sides.
 
 **Review** by an independent check (a model), from the code. The argument covers only the round trip around the entry that leaves the joint configuration. B and D cannot serve alone before that entry exists, but `finishChange` proposes it as soon as A and C have committed the joint one.
-Untried: propose it only after B or D has acknowledged the joint entry, and otherwise let A and C commit a return to the old voters. That would about halve the period, but etcd's Raft cannot abandon a joint configuration, so it needs a change of that library and a proof.
+It proposed to let A and C continue alone until B or D has acknowledged the joint entry.
+
+**Failed attempt.** In a prototype, the leader applied the joint entry, but kept the old quorum for commits and for its lease until that acknowledgement, and only then passed the change to Raft and proposed the second entry.
+With round trips of 100 ms, a split began at 13 offsets from 0 to 300 ms after the swap's start. It stopped the shard from 0 to 200 ms before, and from 75 to 200 ms with the prototype. `TestSplitDuringAVoterSwap` still failed.
+The tests of swaps and 400 simulator seeds passed. It was not kept: two thirds of the period remain, and the leader's quorum then differs from that of its applied configuration, for which the lease rules have no proof.
