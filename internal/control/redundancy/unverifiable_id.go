@@ -2,7 +2,6 @@ package redundancy
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -26,39 +25,55 @@ var (
 // AbandonUnverifiableID gives up an id that waits for lost nodes, once the leader of each of its shards has a quorum without
 // it. Unlike an accepted loss, that risks no write: a new id needs no verification, and the replicas stay as orphans.
 func (c *Checker) AbandonUnverifiableID() {
-	config, self := c.config, c.config.Topology.Self().ID
+	config := c.config
 	if c.isCheckingAbandonment || !c.isUnverifiable() {
 		return
 	}
 	c.isCheckingAbandonment = true
-	var shards []*shard.Config
-	otherVoters := make(map[topology.NodeID]bool)
-	config.Host.ScanReplicas(func(held *shard.Config) bool {
-		if shards = append(shards, held); held.FindNode(self).IsVoter() {
-			for _, voter := range held.ListVoterNodes(self) {
-				otherVoters[voter] = true
-			}
-		}
-		return true
-	}, func() {
-		// The cluster shard must admit the new id.
-		shards = append(shards, config.Membership.SystemShards()[0])
-		steps := []operation.Step{func(done func(error)) {
-			operation.RunInPages(shards, maxRedundancyCheckCount, c.requireQuorumWithoutSelf, done)
-		}}
-		if !config.Detector.IsUnverifiable(c.isLost) {
-			// After a power loss, two voters can both wait for a former id, and each could count for the quorum without the other.
-			steps = slices.Insert(steps, 0, func(done func(error)) {
-				operation.RunInPages(slices.Sorted(maps.Keys(otherVoters)), maxRedundancyCheckCount, c.requireVerifiable, done)
-			})
-		}
-		operation.RunSteps(steps, func(err error) {
-			// An accepted loss or a returning node can end the wait during the checks.
-			if c.isCheckingAbandonment = false; err == nil && c.isUnverifiable() {
-				config.Detector.Abandon(ErrUnverifiableID)
-			}
-		})
+	otherNodes := slices.DeleteFunc(slices.Clone(config.Topology.Nodes()), func(node topology.Node) bool {
+		return node.ID == config.Topology.Self().ID || config.Topology.Health(node.ID).IsSilent()
 	})
+	var shards []*shard.Config
+	checkedIDs, needsExclusion := make(map[uint64]bool), false
+	scanReplicas := func(visit func(*shard.Config)) operation.Step {
+		return func(done func(error)) {
+			config.Host.ScanReplicas(func(held *shard.Config) bool {
+				needsExclusion = needsExclusion || c.mayNeedOtherNode(held)
+				visit(held)
+				return true
+			}, func() { done(nil) })
+		}
+	}
+	operation.RunSteps([]operation.Step{
+		scanReplicas(func(held *shard.Config) { shards, checkedIDs[held.Id] = append(shards, held), true }),
+		func(done func(error)) {
+			// The cluster shard must admit the new id.
+			operation.RunInPages(append(shards, config.Membership.SystemShards()[0]), maxRedundancyCheckCount, c.requireQuorumWithoutSelf, done)
+		},
+		// A shard that was created meanwhile can have a second voter on any node.
+		scanReplicas(func(held *shard.Config) { needsExclusion = needsExclusion || !checkedIDs[held.Id] }),
+		func(done func(error)) {
+			if !needsExclusion {
+				otherNodes = nil
+			}
+			operation.RunInPages(otherNodes, maxRedundancyCheckCount, c.requireVerifiable, done)
+		},
+	}, func(err error) {
+		// An accepted loss or a returning node can end the wait during the checks.
+		if c.isCheckingAbandonment = false; err == nil && c.isUnverifiable() {
+			config.Detector.Abandon(ErrUnverifiableID)
+		}
+	})
+}
+
+// mayNeedOtherNode reports whether this node may give up its id only while no other one does, because of its replica with held.
+// After a power loss, two voters can both wait for a former id, and each could count for the quorum without the other.
+func (c *Checker) mayNeedOtherNode(held *shard.Config) bool {
+	if !held.FindNode(c.config.Topology.Self().ID).IsVoter() {
+		return false
+	}
+	status, _ := c.config.Host.Status(held.ShardID())
+	return status.Leader != 0 || !c.config.Detector.IsUnverifiable(c.isLost)
 }
 
 func (c *Checker) isLost(node topology.NodeID) bool {
@@ -75,8 +90,8 @@ func (c *Checker) isUnverifiable() bool {
 }
 
 // requireVerifiable fails unless node answers that it keeps its id. This node already gives the opposite answer, so at most one of the two proceeds.
-func (c *Checker) requireVerifiable(node topology.NodeID, done func(error)) {
-	c.method.Call(node, peer.ClassReplication, peer.Marshal(&RedundancyCheck{AsksForVerifiability: true}), inventory.QueryTimeout, operation.DecodeReply(func(reply *RedundancyCheckReply, err error) {
+func (c *Checker) requireVerifiable(node topology.Node, done func(error)) {
+	c.method.Call(node.ID, peer.ClassReplication, peer.Marshal(&RedundancyCheck{AsksForVerifiability: true}), inventory.QueryTimeout, operation.DecodeReply(func(reply *RedundancyCheckReply, err error) {
 		if err == nil && reply.IsUnverifiable {
 			err = errNotRedundant
 		}

@@ -129,3 +129,27 @@ func TestTwoUnverifiableVotersDoNotBothTakeNewIDs(t *testing.T) {
 	}
 	c.expectValue(recoveryTimeout, creator, "shared", "value")
 }
+
+// A shard with voters on both nodes is created while their checks run.
+func TestTwoUnverifiableNodesStopNoNewShard(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.hasPlanner = true
+	c.initialize(6, 1)
+	creator, nodes := c.Nodes[0], []*virtualcluster.Node{c.Node("e0"), c.Node("f0")}
+	c.createInRegions(creator, "first", "a", "b", "e")
+	c.createInRegions(creator, "second", "a", "b", "f")
+	c.replaceDiskAndKill(true, nodes...)
+	isDropping, checkCount := true, make(map[topology.NodeID]int)
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		if packet.Kind == operation.KindRedundancyCheck {
+			checkCount[packet.From]++
+		}
+		return packet.Kind != operation.KindRedundancyCheck || !isDropping
+	})
+	c.bootNodes(nodes...)
+	c.WaitUntil("both nodes have begun their checks", time.Minute, func() bool { return checkCount[nodes[0].ID()] > 0 && checkCount[nodes[1].ID()] > 0 })
+	c.createInRegions(creator, "shared", "a", "e", "f")
+	isDropping = false
+	c.RunFor(3 * recoveryTimeout)
+	c.expectValue(recoveryTimeout, creator, "shared", "value")
+}

@@ -9,9 +9,12 @@ Status: fixed
 **Cause.** Such a node [takes a new id](killed_replacement_is_never_repaired.md), but only while it led no shard, and after it had stored its witnesses only while it had no voter. A new shard does not list the former id, so it started there, and ended that remedy.
 
 **Fix.** A leader's own replica no longer counts in a check for a quorum without it, so the node may lead. A failed check is repeated after 2 s, which lets busy and new shards pass.
-A node with voters first asks their other voters whether they wait in the same way, and continues only if none does.
+A node that votes in a running shard, or gets a replica during the checks, then asks all members whether they wait in the same way, and continues only if none does.
 
-**Limit.** Two such nodes that vote in one shard both keep waiting, as they did before, until `node accept-loss`.
+**Failed attempt.** The first version asked only the voters of the shards in its scan. An independent check of that fix (a model) restarted two such nodes under a stream of creations: both took a new id at once,
+and the shards created after the scans lost their quorum. No release had that bug. `TestTwoUnverifiableNodesStopNoNewShard` shows it.
+
+**Limit.** Two such nodes with new shards both keep waiting, as they did before, until `node accept-loss`.
 
 **Test.** `TestReplacedNodeWithNewShardsTakesNewID` failed before the fix. `TestTwoUnverifiableVotersDoNotBothTakeNewIDs` loses a quorum without the question.
 The simulator now also accepts the new id of a node that has a former id and voters. Its checks of durability and availability are unchanged.
