@@ -99,9 +99,8 @@ func listRestoredShards(ctx context.Context, ledger *Ledger, partitionCount int)
 	shards = make(map[int][]*shard.Config)
 	for _, job := range slices.Backward(ledger.Jobs) {
 		request := job.decodeRequest()
-		if request.Kind == adminapi.BackupJobCancelRestore {
-			break
-		} else if request.Kind != adminapi.BackupJobRestore || request.As != "" || request.Replace {
+		// A canceled restore counts too, because it may have restored some shards.
+		if request.Kind != adminapi.BackupJobRestore || request.As != "" || request.Replace {
 			continue
 		}
 		backup, openErr := openSavedBackup(ctx, request, job.Summary)
@@ -110,7 +109,7 @@ func listRestoredShards(ctx context.Context, ledger *Ledger, partitionCount int)
 			saved, readErr := backup.listShards(ctx, index)
 			err = errors.Join(err, readErr)
 			for _, config := range saved {
-				if request.Regions != nil {
+				if config.Settings.DropTimestampMs = job.findStartMs(); request.Regions != nil {
 					config.Settings.AllowedRegions = slices.Compact(slices.Sorted(slices.Values(request.Regions)))
 				}
 				if name := string(config.Name); len(request.ShardNames) == 0 || slices.Contains(request.ShardNames, name) {

@@ -70,7 +70,7 @@ func TestRestoredShardsAreListedByOwnPartitions(t *testing.T) {
 	}
 	for options, expected := range map[string]string{``: "[a b c]", `, "shard_names": ["b"]`: "[b]", `, "shard_names": ["b"], "as": "copy"`: "[]"} {
 		job := &Job{Request: fmt.Appendf(nil, `{"kind": "restore", "destination": %q%s}`, location, options), Summary: &backuprepository.Summary{Id: summary.Id}}
-		shards, err := listRestoredShards(t.Context(), &Ledger{Jobs: []*Job{job}}, partitionCount)
+		shards, err := listRestoredShards(t.Context(), &Ledger{Jobs: []*Job{job, {Request: []byte(`{"kind": "cancel-restore"}`)}}}, partitionCount)
 		var names []string
 		for partition, configs := range shards {
 			for _, config := range configs {

@@ -100,3 +100,17 @@ func TestRecoveryReservesNameWhoseEarlierShardWasDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryReservesNoRestoredNameThatWasDroppedSince(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	createAndDrop := func(name string) {
+		f.CreateShard(f.Node("tokyo"), name)
+		_, err := f.newOperator("tokyo").Drop(adminapi.Drop{Name: name})
+		f.requireSuccess(err)
+	}
+	createAndDrop("s")
+	restored := &shard.Settings{DropTimestampMs: f.Node("tokyo").Liveness.ClusterTime().UnixMilli()}
+	createAndDrop("later")
+	f.recoverWithSavedNames(nil, &shard.Config{Id: 1, Name: []byte("s"), Settings: restored}, &shard.Config{Id: 3, Name: []byte("later"), Settings: restored})
+	f.expectListing("oregon", "s")
+}

@@ -8,7 +8,8 @@ import (
 )
 
 // SavedNameLister returns the name, id and allowed regions of the shards that backups have in the record shard with index, which
-// starts at 1, also together with an error. It is first called once the cluster shard serves.
+// starts at 1, also together with an error. It is first called once the cluster shard serves. A shard that was restored
+// under an unknown id has the start of that restore as its Settings.DropTimestampMs: any later drop of its name is its own.
 type SavedNameLister func(index int) ([]*shard.Config, error)
 
 // nameReserver reserves the names of shards of which only a backup knows, so that they do not read as empty. The evidence of a
@@ -30,13 +31,15 @@ func (r *nameReserver) reserveMissingNames(index int, records noticelog.RecordSe
 	if err != nil && r.failure == "" {
 		r.failure = err.Error()
 	}
-	isDropped := make(map[uint64]bool)
+	isDropped, lastDropTimesMs := make(map[uint64]bool), make(map[string]int64)
 	for _, dropped := range drops {
-		isDropped[dropped.Id] = true
+		name := string(dropped.Name)
+		isDropped[dropped.Id], lastDropTimesMs[name] = true, max(lastDropTimesMs[name], dropped.Settings.GetDropTimestampMs())
 	}
 	for _, saved := range savedShards {
 		name := string(saved.Name)
-		if isDropped[saved.Id] || topology.IsDetachedShard(name) {
+		restoreTimeMs := saved.Settings.GetDropTimestampMs()
+		if isDropped[saved.Id] || restoreTimeMs != 0 && lastDropTimesMs[name] > restoreTimeMs || topology.IsDetachedShard(name) {
 			continue
 		}
 		reservation, err := catalog.BuildSavedReservation(records[name], saved)

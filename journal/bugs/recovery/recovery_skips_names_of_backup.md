@@ -12,7 +12,8 @@ Status: fixed
 A partition that the newest backup has not listed is taken from the newest earlier one that has, or else reported.
 
 **Restored clusters.** The same check lost half of a cluster that was restored from another's backup, before its own first one. Only backup jobs named a source, so its shards read as empty.
-Without a backup of its own, a recovery now reserves the names that the ledger's restores have selected. A restored shard that was dropped since is then reserved needlessly. `TestRestoredShardsAreListedByOwnPartitions` checks that list.
+Without a backup of its own, a recovery now reserves the names that the ledger's restores have selected. It skips a name that was dropped after its restore began, and needlessly includes those of a canceled restore.
+An independent check of that fix (a model) found that its first version reserved the dropped names, and none at all after any cancellation. `TestRestoredShardsAreListedByOwnPartitions` and `TestRecoveryReservesNoRestoredNameThatWasDroppedSince` cover both.
 
 **Test.** `TestUnforcedRecoveryReservesNameOfBackup` and `TestRecoveryReservesNameWhoseEarlierShardWasDropped` fail without the fix. `TestUnlistedPartitionIsTakenFromEarlierBackup` checks the choice of backups, and the finder's script for that case passes on real processes.
 

@@ -12,6 +12,8 @@ Status: fixed
 The peer stays awaited internally, because a waiver for another node would otherwise cover it too.
 A held learner is deleted once its search for a leader finds a lease holder that has removed it, unless a loss was accepted. Its records stay as a retained copy.
 
+**Limit.** A leader removes such a learner only after 2 minutes, and the advice stays until then. The finder's script allows 45 s, and so still fails. With 200 s, it passed after 169 s in all.
+
 **Test.** `TestWaitIsReportedOnlyWhileAReplicaWaits` and `TestHeldLearnerIsDeletedAfterItsRemoval` fail without the fix.
 
 **Cost** (reasoned). One pass over the held replicas every 10 s during a wait.
