@@ -18,7 +18,7 @@ const (
 var (
 	errNotNegatable      = spec.Errorf("ERR value is out of range, value must between %d and %d", -math.MaxInt64, math.MaxInt64)
 	errReplyTooLarge     = spec.Errorf("ERR reply exceeds the limit of %d bytes; read less at once, for example with COUNT or HSCAN", spec.MaxReplyBytes)
-	errAfterRefusedReply = spec.Errorf("ERR write was not run, because an earlier command of its block exceeded a limit, such as the %d bytes of the reply", spec.MaxReplyBytes)
+	errAfterRefusedReply = spec.Errorf("ERR command was not run, because an earlier command of its block exceeded a limit, such as the %d bytes of the reply", spec.MaxReplyBytes)
 	errTooMuchWork       = spec.Errorf("ERR request reads and writes more than the limit of %d bytes, including a charge per record; split it", maxWorkBytes)
 	errTrimTooLarge      = spec.Errorf("ERR exact trim scans more than the limit of %d bytes; use ~, or trim in smaller steps", maxWorkBytes)
 )

@@ -64,6 +64,17 @@ func TestBlockRemovesNothingAfterARefusedReply(t *testing.T) {
 	}
 }
 
+func TestBlockPublishesNothingAfterARefusedReply(t *testing.T) {
+	h := newHarness(t)
+	for range 10 {
+		h.call("RPUSH list %s", strings.Repeat("x", 1_000_000))
+	}
+	request := h.encodeScripts(NewScriptRegistry(), "LRANGE|list|0|-1", "SET|state|done", "EVAL_RO|return redis.call('publish', 'c', 'm')|1|list")
+	if result := string(h.execute(request)); strings.Count(result, "was not run") != 2 {
+		t.Errorf("the block returned %.600q, expected refusals of its write and its message", result)
+	}
+}
+
 func TestNullsAndErrorsCountAgainstReplyLimit(t *testing.T) {
 	escapedKey := strings.Repeat("\U0010ffff", 128)
 	for name, commands := range map[string]string{

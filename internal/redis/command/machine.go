@@ -280,7 +280,7 @@ func (e *execution) runHandler(arguments [][]byte) (err error) {
 		err = errMalformedPayload
 	case e.exceedsWorkLimit() || e.hasRefusedWork:
 		err = errTooMuchWork
-	case e.spec.Write && e.hasRefusedReply && e.version >= 6:
+	case e.hasRefusedReply && e.version >= 6 && (e.spec.Write || e.spec.opcode == opcodePublish || e.spec.opcode == opcodeShardPublish):
 		err = errAfterRefusedReply
 	case !e.spec.Write || e.requireTxn():
 		if e.inScript && e.keyRecorder != nil {

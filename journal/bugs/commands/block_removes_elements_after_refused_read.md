@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** That limit failed only its own command, whereas the work limit also fails the later ones.
 
-**Fix.** From version 6, the later writes of a block fail after a refused reply, and after a script that was aborted. Its later reads still run. An entry of version 5 keeps its result, so the loss remains until the upgrade is finalized.
+**Fix.** From version 6, the later writes and messages of a block fail after a refused reply, and after a script that was aborted. Its later reads still run. An entry of version 5 keeps its result, so the loss remains until the upgrade is finalized.
+
+**Regression.** The first fix still ran `PUBLISH`, which then announced a refused write. An independent check of the fixes (a model) found that.
 
 **Cost.** A block that ignored such an error now also loses its unrelated later writes, each with an error.
 
-**Test.** `TestBlockRemovesNothingAfterARefusedReply` failed before the fix.
+**Test.** `TestBlockRemovesNothingAfterARefusedReply` and `TestBlockPublishesNothingAfterARefusedReply` failed before their fixes.
