@@ -13,6 +13,8 @@ const (
 	// A breaker opens after maxSlowFailureCount failures without a response between them, each of which took slowCallDuration.
 	maxSlowFailureCount = 16
 	slowCallDuration    = time.Second
+	// probeKey names no object, so that the failures of some objects cannot keep the breaker open.
+	probeKey = "probe"
 )
 
 // breakers holds the breaker of each URL whose last call has failed slowly, by that URL.
@@ -46,8 +48,8 @@ func (s breakerStore) recordResult(ctx context.Context, start time.Time, err err
 	}
 }
 
-// requireResponse fails if the breaker is open, unless a probe closes it within slowCallDuration. It starts one for key if none runs.
-func (s breakerStore) requireResponse(key string) error {
+// requireResponse fails if the breaker is open, unless a probe closes it within slowCallDuration. It starts one if none runs.
+func (s breakerStore) requireResponse() error {
 	stored, exists := breakers.Load(s.location)
 	if !exists {
 		return nil
@@ -59,7 +61,7 @@ func (s breakerStore) requireResponse(key string) error {
 		b.probe, cancel = context.WithTimeout(context.Background(), slowCallDuration)
 		go func() {
 			defer cancel()
-			s.runProbe(b, key)
+			s.runProbe(b)
 		}()
 	}
 	probe, failureCount, lastErr := b.probe, b.failureCount, b.lastErr
@@ -74,10 +76,10 @@ func (s breakerStore) requireResponse(key string) error {
 	return fmt.Errorf("the last %d calls to the destination have failed, and it still does not respond: %s", failureCount, lastErr.Error())
 }
 
-// runProbe reads the first byte of key, which need not exist.
-func (s breakerStore) runProbe(b *breaker, key string) {
+// runProbe reads the first byte of probeKey.
+func (s breakerStore) runProbe(b *breaker) {
 	ctx, start := context.Background(), time.Now()
-	object, err := s.Store.Open(ctx, key)
+	object, err := s.Store.Open(ctx, probeKey)
 	if err == nil {
 		_, err = object.Read(make([]byte, 1))
 		object.Close()
@@ -89,7 +91,7 @@ func (s breakerStore) runProbe(b *breaker, key string) {
 }
 
 func (s breakerStore) Open(ctx context.Context, key string) (io.ReadCloser, error) {
-	if err := s.requireResponse(key); err != nil {
+	if err := s.requireResponse(); err != nil {
 		return nil, err
 	}
 	object, err := s.Store.Open(ctx, key)
@@ -113,7 +115,7 @@ func (r breakerReader) Read(buffer []byte) (int, error) {
 }
 
 func (s breakerStore) Put(ctx context.Context, key string, content io.Reader, expectedBytes uint64) error {
-	if err := s.requireResponse(key); err != nil {
+	if err := s.requireResponse(); err != nil {
 		return err
 	}
 	start := time.Now()

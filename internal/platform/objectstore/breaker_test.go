@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -12,11 +13,15 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"sunkv/internal/testing/knownbug"
 )
 
 // unresponsiveStore fails each call after fileTimeout until hasRecovered.
 type unresponsiveStore struct {
 	Store
+	// blockedKey, if set, is the only key whose reads fail.
+	blockedKey   string
 	hasRecovered atomic.Bool
 	callCount    atomic.Int32
 }
@@ -29,7 +34,10 @@ func (s *unresponsiveStore) Put(context.Context, string, io.Reader, uint64) erro
 	return newTimeoutError(fileTimeout)
 }
 
-func (s *unresponsiveStore) Open(context.Context, string) (io.ReadCloser, error) {
+func (s *unresponsiveStore) Open(_ context.Context, key string) (io.ReadCloser, error) {
+	if s.blockedKey != "" && key != s.blockedKey {
+		return io.NopCloser(iotest.ErrReader(ErrNotFound)), nil
+	}
 	return io.NopCloser(s), nil
 }
 
@@ -82,4 +90,34 @@ func TestCallsToAnUnresponsiveStoreTakeNoTimeoutEach(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUnresponsiveObjectsFailNoReadOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, start := breakerStore{Store: &unresponsiveStore{blockedKey: "blocked"}, location: t.Name()}, time.Now()
+		readObject := func(key string) error {
+			object, err := store.Open(t.Context(), key)
+			if err == nil {
+				_, err = io.ReadAll(object)
+			}
+			return err
+		}
+		var group errgroup.Group
+		group.SetLimit(maxSlowFailureCount)
+		otherErrs := make(chan error, 1)
+		time.AfterFunc(fileTimeout*3/2, func() { otherErrs <- readObject("other") })
+		for range 10 * maxSlowFailureCount {
+			group.Go(func() error { return readObject("blocked") })
+		}
+		if blockedErr, err := group.Wait(), <-otherErrs; blockedErr == nil || !errors.Is(err, ErrNotFound) {
+			t.Errorf("the reads of the blocked and of the other key = %v and %v, expected a timeout and the store's answer", blockedErr, err)
+		}
+		knownbug.ExpectFailure(t, "journal/bugs/backup/retry_timeout_grows_with_shard_count.md", "^the reads took", func() error {
+			if duration := time.Since(start); duration > 3*fileTimeout {
+				return fmt.Errorf("the reads took %v, expected at most %v", duration, 3*fileTimeout)
+			}
+			return nil
+		})
+		time.Sleep(fileTimeout) // A probe ends meanwhile.
+	})
 }
