@@ -218,6 +218,16 @@ func TestRestrictionMovesTheLayersOfADroppedShard(t *testing.T) {
 	expectMainLayerCount(f.runJob("backup", location, regional), 1)
 	f.expectOutput("is complete", "restore", location, regional, "--backup", earlier.ID)
 	f.expectData(data)
+	// The base lacks the restored shard.
+	restrictAndDrop("public")
+	f.dropShards("first", "second")
+	expectMainLayerCount(f.runJob("backup", location, regional), 0)
+
+	// A shard that has failed its only backup has no layers.
+	f.expectOutput("", "shard", "create", "unsaved", "--regions", strings.Join(regions, ","))
+	f.expectFailure("pass --region-destination", "backup", location)
+	f.dropShards("unsaved")
+	expectMainLayerCount(f.runJob("backup", location), 0)
 }
 
 func TestRestrictionMovesTheLayersFromBeforeReplacements(t *testing.T) {

@@ -167,10 +167,15 @@ func (c *coordinator) updateJobMemories(ctx context.Context) {
 // updateScheduleMemories is updateJobMemories for the schedule, whose retention it suspends once all its nodes have rebooted.
 func (s *Service) updateScheduleMemories(ctx context.Context) {
 	schedule := s.coordinatedLedger.Load().GetSchedule()
-	if schedule == nil || !s.needsMemories(schedule.decodeRequest()) {
+	if schedule == nil {
 		return
 	}
-	memories, err := s.advanceMemories(ctx, schedule.Memories)
+	// The ids are cleared once a node runs version 5 again, because nothing updates them from then on.
+	var memories []*NodeMemory
+	var err error
+	if s.needsMemories(schedule.decodeRequest()) {
+		memories, err = s.advanceMemories(ctx, schedule.Memories)
+	}
 	isDiscontinuous := errors.Is(err, errPossibleRollback) && isPermanent(err)
 	if !isDiscontinuous && (err != nil || slices.EqualFunc(memories, schedule.Memories, (*NodeMemory).isEqual)) {
 		return

@@ -41,7 +41,8 @@ func (e *execution) lookUpRestrictions(ctx context.Context, shards []*backuprepo
 func (p *partitionBackup) hasRestrictedDroppedShard(ctx context.Context) (hasRestriction bool) {
 	var dropped []*backuprepository.Shard
 	for name, base := range p.bases {
-		if _, isListed := p.listedIDs[name]; !isListed || p.hasSkipped(name) {
+		// A shard without an origin has failed in all its backups.
+		if _, isListed := p.listedIDs[name]; base.Header.Origin != nil && (!isListed || p.hasSkipped(name)) {
 			dropped = append(dropped, base)
 		}
 	}

@@ -24,11 +24,12 @@ func (c *coordinator) relocateLayers(ctx context.Context, repository *backuprepo
 		}
 		return nil
 	}
-	// A backup without a summary may have saved a shard that was not restricted then.
-	hasFailedBackup := ledger.findJob(func(job *Job) bool {
-		return job.Error != "" && job.StartMs > c.job.BaseStartMs && job.exclusionClass() == adminapi.BackupJobBackup
+	// A failed backup may have saved a shard while that was not restricted, and a restored shard may be in earlier backups only.
+	isBaseInsufficient := ledger.findJob(func(job *Job) bool {
+		class := job.exclusionClass()
+		return max(job.StartMs, job.EndMs) > c.job.BaseStartMs && (class == adminapi.BackupJobRestore || class == adminapi.BackupJobBackup && job.Error != "")
 	}) != nil
-	if c.job.HasNewRestriction || c.job.BaseStartMs != ledger.RelocatedStartMs || hasFailedBackup {
+	if c.job.HasNewRestriction || c.job.BaseStartMs != ledger.RelocatedStartMs || isBaseInsufficient {
 		if isComplete, err := c.relocatePartitions(ctx, repository); err != nil || !isComplete {
 			return err
 		}

@@ -26,6 +26,7 @@ gave the copied destination its own store for the new region. In 3 of 3 runs, th
 
 **Dropped shards.** A shard that was restricted and dropped between two backups was in no later manifest, so nothing moved its layers. A backup now looks up the allowed regions that the catalog keeps for the name of each dropped shard of its base,
 and a move does so for those of all manifests. That costs one lookup per dropped shard, and a move now reads the manifests of all partitions. `TestRestrictionMovesTheLayersOfADroppedShard` failed before.
+An independent check of that fix (a model) found a false warning for a shard without layers, and no move for one that was restored, restricted and dropped since the base. A restore job now starts a move too.
 
 **Earlier ids.** An independent check of the operator's tools (a model) restricted a shard again after `restore --replace`. Its earlier layers stayed, with a warning, because they might have been those of another shard with other regions.
 A manifest now has the ids that each shard was restored or recovered from, or has replaced, and a move follows them through the manifests. `TestRestrictionMovesTheLayersFromBeforeReplacements` failed before.
@@ -37,7 +38,7 @@ The warning remains if two changes of the id lie between two backups and break t
 The coordinator now asks every live node, and a read is repeated for the retry timeout. `TestRetentionAsksANodeWithTheFormerKeyForTheDestinations` failed before.
 If no node can read the manifest, the backup expires with a warning. No fix exists for that: only the manifest names the destination, and a retained backup with an unreadable manifest stops all deletions of objects.
 
-**Limits.** Backup files are the operator's to place. A backup without a usable base does not notice a dropped shard, whose layers then wait for the next move.
+**Limits.** Backup files are the operator's to place. A backup does not notice a dropped shard that its base lacks, as after a change of the key or a restore from a file. Its layers then wait for the next move.
 A manifest names a region and not its URL, so layers stay at a region's former URL, without a warning. A copy from `restore --as` is a shard of its own, and follows no later restriction of its source.
 
 **Test.** `TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers`, `TestDeletionsKeepTheLatestCopyOfALayer`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
