@@ -1,11 +1,13 @@
 package command
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
 	"sunkv/internal/testing/recordedlog"
 	"sunkv/internal/version"
@@ -69,8 +71,14 @@ func TestBlockPublishesNothingAfterARefusedReply(t *testing.T) {
 	for range 10 {
 		h.call("RPUSH list %s", strings.Repeat("x", 1_000_000))
 	}
-	request := h.encodeScripts(NewScriptRegistry(), "LRANGE|list|0|-1", "SET|state|done", "EVAL_RO|return redis.call('publish', 'c', 'm')|1|list")
-	if result := string(h.execute(request)); strings.Count(result, "was not run") != 2 {
+	var block Transaction
+	for _, text := range []string{"LRANGE list 0 -1", "SET state done", "PUBLISH channel done"} {
+		words := bytes.Fields([]byte(text))
+		if err := block.AddCommand(findScriptSpec(words[0]), words); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if result := string(h.execute(block.Finish(resp.RESP2))); strings.Count(result, "was not run") != 2 {
 		t.Errorf("the block returned %.600q, expected refusals of its write and its message", result)
 	}
 }
