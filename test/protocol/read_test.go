@@ -138,7 +138,7 @@ func TestPenaltyOfALateReaderGrows(t *testing.T) {
 	f.SetReaders(f.id, f.b)
 	leaseCount := f.makeReaderLate(f.b, 45*time.Second)
 	f.require(leaseCount == 4, "outage: the reader delayed a write %d times in 45 s, expected 4, with penalties of 5, 10 and 20 s between them", leaseCount)
-	f.WaitUntil("the reader holds a lease again", 40*time.Second, func() bool { return f.readStatus(f.b).HasLease })
+	f.WaitUntil("the reader holds a lease again", 20*time.Second, func() bool { return f.readStatus(f.b).HasLease })
 }
 
 func TestRepeatedPenaltyDelaysNoHandoff(t *testing.T) {

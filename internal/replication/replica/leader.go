@@ -22,6 +22,8 @@ const (
 	grantPenalty = 5 * time.Second
 	// maxGrantPenalty bounds a repeated penalty, which starts again after a holder has been timely for that long.
 	maxGrantPenalty = 8 * grantPenalty
+	// maxReaderPenalty replaces that bound for a member, so that its reads are soon local again after a fault.
+	maxReaderPenalty = 4 * grantPenalty
 	// maxContactInterval bounds the backoff between heartbeats to a follower that is behind.
 	maxContactInterval = 2 * time.Second
 	// idleContactInterval replaces shorter intervals after an election, in a shard without a request for that long. In a

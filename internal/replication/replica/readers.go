@@ -84,7 +84,7 @@ func computePenalty(previous, timelyDuration time.Duration) time.Duration {
 func (l *leadership) penalizeReader(peer *peerState) {
 	peer.noGrantUntil = l.env.Now.Add(grantPenalty)
 	if f := peer.follower; l.env.Liveness.IsResponsive(peer.Node) {
-		f.penalty = computePenalty(f.penalty, l.env.Now.Sub(f.penalizedUntil))
+		f.penalty = min(computePenalty(f.penalty, l.env.Now.Sub(f.penalizedUntil)), maxReaderPenalty)
 		f.penalizedUntil = l.env.Now.Add(f.penalty)
 	}
 }
