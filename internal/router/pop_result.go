@@ -15,6 +15,9 @@ import (
 // lossySilence is the silence of a node from which its connections have been aborted, with the replies in them.
 const lossySilence = 2 * time.Second
 
+// keptAttemptCount is the number of a pop's oldest attempts that only a lossySilence makes the router forget. One result can need any time of a slow link.
+const keptAttemptCount = 8
+
 // resultArrival describes the last large result from a node. Those of later attempts follow it on the link.
 type resultArrival struct {
 	attemptID uint64
@@ -82,7 +85,7 @@ func (r *Router) mayReceiveResult(op *operation) bool {
 
 // releaseLostAttempts frees the link's window of the attempts of a pop that have timed out, and forgets those whose reply can no longer arrive.
 func (r *Router) releaseLostAttempts(op *operation) {
-	now := r.loop.Now()
+	now, intactCount := r.loop.Now(), 0
 	op.unanswered = slices.DeleteFunc(op.unanswered, func(sent *attempt) bool {
 		if r.config.Liveness.SilentFor(sent.nextHop) >= lossySilence {
 			// The silence can last until the next call.
@@ -95,8 +98,14 @@ func (r *Router) releaseLostAttempts(op *operation) {
 			sent.progressAt = last.time
 			op.resultWaitEnd = max(op.resultWaitEnd, last.time.Add(maxResultTransferTime))
 		}
+		isIntact := sent.timeoutAt > op.lostUntilByNode[sent.nextHop]
+		if isIntact {
+			intactCount++
+		}
 		switch {
 		case sent.id == 0 || now < sent.timeoutAt:
+		case isIntact && intactCount <= keptAttemptCount:
+			r.releaseWriteBytes(sent)
 		case sent != op.current && !op.isApplied && now >= max(sent.timeoutAt, sent.progressAt).Add(maxResultTransferTime):
 			op.isUncertain = true
 			r.forgetAttempt(sent)

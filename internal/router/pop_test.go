@@ -294,3 +294,13 @@ func TestPopsWaitForResultsThatNeedMinutesOfTheirLink(t *testing.T) {
 		}
 	}
 }
+
+func TestPopWaitsForOneResultThatNeedsOverAMinuteOfItsLink(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	f.world.SetClassRate(f.nodes[1].Self.Region, f.nodes[5].Self.Region, 0.4)
+	group.writeResultBytes = 4 << 20
+	pop := f.submitPop(new(fakeCaller), "a")
+	if f.world.RunFor(90 * time.Second); len(pop.Result) != group.writeResultBytes {
+		t.Errorf("the pop has %d bytes and the error %v, expected its result", len(pop.Result), pop.Err)
+	}
+}

@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** That minute counts from the last large result that the node has received for an earlier attempt, since the reply follows those on the link. So does the wait of a pop whose result is no longer cached.
 
-**Limit.** The wait still ends if no such result arrives for a minute, which takes a link that gives a result of 4 MB less than about 0.5 Mbit/s.
+An independent check of that fix (a model) showed that one result that itself needs over a minute, such as 8 MiB at 1 Mbit/s, still never arrived. The router now also keeps a pop's eight oldest attempts since its target's last silence.
 
-**Test.** `TestPopsWaitForResultsThatNeedMinutesOfTheirLink`, which fails without the fix.
+**Limit.** If the result has also left the cache of every node, the pop gets `UNKNOWN` after a minute in which no earlier result has arrived.
+
+**Tests.** `TestPopsWaitForResultsThatNeedMinutesOfTheirLink` and `TestPopWaitsForOneResultThatNeedsOverAMinuteOfItsLink`, which fail without their fixes.
