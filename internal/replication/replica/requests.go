@@ -72,8 +72,6 @@ type requests struct {
 	// popResultBytes sums the results of the proposed pops. Until fullPopWindowEnd, a pop gets the work limit of other writes.
 	popResultBytes   uint64
 	fullPopWindowEnd mono.Time
-	// Until unsharedPopWindowEnd, other shards take no share of the window of pops.
-	unsharedPopWindowEnd mono.Time
 	// refusedAt is when a request last found no leader.
 	refusedAt mono.Time
 }

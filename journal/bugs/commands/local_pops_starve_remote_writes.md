@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** After a pop has missed its limit, its shard shares none for 10 s. The routers have then seen the large results, and limit their pops themselves.
 
+**Second fix.** The shard forgot that time whenever it had no request for an instant, so a remote pop could still miss its limit repeatedly. The test showed that on 1 of 60 random streams, which an unrelated change then selected. The time now outlasts those instants.
+
 **Test.** `TestLocalPopsBesideOtherShardsDoNotStarveARemotePop`.
