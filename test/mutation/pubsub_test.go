@@ -29,7 +29,7 @@ func init() {
 			{"pubsub/registrar.go", "r.Loop.Now() < r.joinDeadline", "false"},
 		}},
 		{"message_backlog_retention", pubsub + "TestBacklogOnASlowLinkOutlastsTheRetentionTime", wrongMessages, []patch{
-			{"pubsub/outbox.go", "stream.acknowledgmentTime = o.Loop.Now()", ""},
+			{"pubsub/outbox.go", "max(stream.messages[0].queueTime, stream.answerTime)", "stream.messages[0].queueTime"},
 		}},
 		{"subscription_follows_write", server + "TestUnsubscribeFollowsAnEarlierWriteOfItsShard", "before DEL", []patch{
 			{orderFile, "(queue.hasRequestBefore(sequence)", "(isQuery && queue.hasRequestBefore(sequence)"},
