@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/control/redundancy"
 	"sunkv/internal/replication/rollback"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
@@ -21,7 +22,9 @@ func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
 		})
 	case !errors.Is(cause, redundancy.ErrUnverifiableID):
 		return false
-	case h.unwitnessedID == h.process.Self.ID, s.hasFormerID(h):
+	}
+	s.unverifiableIDs = append(s.unverifiableIDs, h.process.Self.ID)
+	if h.unwitnessedID == h.process.Self.ID || s.hasFormerID(h) && s.keepsQuorums(h.process) {
 		return s.damage.count > 0 || s.plan.RepairAfterSeconds == quickRepairSeconds
 	}
 	return slices.ContainsFunc(s.loadWitnessSets(h), func(set *rollback.WitnessSet) bool {
@@ -29,6 +32,14 @@ func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
 			return slices.Contains(slices.Concat(s.damage.hosts, s.damage.orphanedHosts), s.hostsByNode[topology.NodeID(node)])
 		})
 		return 2*len(undamaged) <= len(set.Nodes)
+	})
+}
+
+// keepsQuorums reports whether each shard in which node knows a leader has a quorum without unverifiableIDs.
+func (s *simulation) keepsQuorums(node *process) bool {
+	return !slices.ContainsFunc(node.services.Host.ListShards(), func(id shard.ID) bool {
+		status, _ := node.services.Host.Status(id)
+		return status.Leader != 0 && !status.Config.HasQuorum(func(member *shard.Member) bool { return !slices.Contains(s.unverifiableIDs, member.Node()) })
 	})
 }
 

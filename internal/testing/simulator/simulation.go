@@ -77,6 +77,8 @@ type simulation struct {
 	hasTriedToFinalize bool
 	// isActive keeps the random requests, changes and faults going.
 	isActive bool
+	// unverifiableIDs holds the node ids that intact volumes have given up with redundancy.ErrUnverifiableID.
+	unverifiableIDs []topology.NodeID
 	// isSalvaging hides applied writes from the oracle, because a salvage also applies entries that never committed.
 	isSalvaging bool
 	// isLoadSuspended stops the random requests and changes for a while.

@@ -17,6 +17,6 @@ and the shards created after the scans lost their quorum. No release had that bu
 **Limit.** Two such nodes with new shards both keep waiting, as they did before, until `node accept-loss`.
 
 **Test.** `TestReplacedNodeWithNewShardsTakesNewID` failed before the fix. `TestTwoUnverifiableVotersDoNotBothTakeNewIDs` loses a quorum without the question.
-The simulator now also accepts the new id of a node that has a former id and voters. Its checks of durability and availability are unchanged.
+The simulator now also accepts the new id of a node that has a former id and voters, if each of its running shards has a quorum without all ids that were given up so. Its checks of durability and availability are unchanged.
 
 **Cost.** The shards that the node leads fail over.
