@@ -25,12 +25,16 @@ that was restored from an earlier snapshot kept the dropped data for good. A mis
 shard must be kept. A snapshot can have any age, so no acknowledgement or timeout is sufficient.
 
 **What limits it** (reasoned). A returning disk asks one question about each of its shards that has no record: was it dropped, or was its record lost? One answer deletes the data, and the other serves it again.
-Shard ids are random, so an exact answer takes at least 8 bytes per drop, and a filter's false positive would delete a shard. Only these designs avoid that, and none was built:
+Shard ids are random, so an exact answer takes at least 8 bytes per drop, and a filter's false positive would delete a shard. Only these designs avoid that:
 
 | Design | What it needs or costs |
 | --- | --- |
 | A missing record means a drop, while its record shard has never been rebuilt or had an accepted loss. | After such an event, a disk from before the collected notices has no answer. Its shards must neither serve nor be deleted, so dropped data stays until an operator decides. Reconciliation and both recoveries must exclude that disk. |
 | Each record shard numbers its shards, and stores the dropped ones as ranges. | That is bounded by the live shards. But the numbers must survive a rebuild and an accepted loss without reuse, and existing shards have none. |
+
+**Failed attempt at the first design.** In a prototype, nodes deleted each drop notice after 10 minutes, and ignored older ones, as if the catalog had deleted them. A node that had missed one compared all its shards with their records,
+and deleted each that its record did not name, unless a recovery had ever run. The notice then disappeared, and a restored or returning disk deleted its replica or copy in all six scripted cases, also after the name had a new shard.
+But a node that was down from before a drop and a new creation of the name until after a recovery of the catalog kept the dropped data, which today's code deletes. That trades 100 bytes for a broken erasure, and was not kept. The second design was not built.
 
 Either ends only the notice. The name's placeholder in the catalog also stays, because its version makes a delayed creation fail, and its incarnation orders the name's next shard after the dropped one.
 Deleting it needs a floor for both in each record shard, which a rebuild must restore too. The placeholder of a restricted shard can never go, because the next shard of its name inherits its regions. The retired marks must stay while a quorum of old disks can return.
