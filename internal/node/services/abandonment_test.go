@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage/memstore"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
@@ -152,4 +153,12 @@ func TestTwoUnverifiableNodesStopNoNewShard(t *testing.T) {
 	isDropping = false
 	c.RunFor(3 * recoveryTimeout)
 	c.expectValue(recoveryTimeout, creator, "shared", "value")
+	knownbug.ExpectFailure(t, "journal/bugs/rollback/replaced_node_with_new_shards_keeps_id.md", `without an answer from a former data directory`, func() error {
+		for _, node := range nodes {
+			if wait := node.Detector.DescribeWait(nil); wait != "" {
+				return fmt.Errorf("node %s %s", node.Self.Name, wait)
+			}
+		}
+		return nil
+	})
 }

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** While a silent peer is awaited, the held replicas renew their waits every 10 s. A wait that nothing has renewed for 30 s is no longer reported.
 The peer stays awaited internally, because a waiver for another node would otherwise cover it too.
-A held learner is deleted once its search for a leader finds a lease holder that has removed it, unless a loss was accepted. Its records stay as a retained copy.
+A held learner is deleted, like any held replica, once its leader confirms its removal, unless a loss was accepted.
 
 **Limit.** A leader removes such a learner only after 2 minutes, and the advice stays until then. The finder's script allows 45 s, and so still fails. With 200 s, it passed after 169 s in all.
 

@@ -1,6 +1,6 @@
 # A node on a replaced disk waited for its former id once it had a new shard
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check of the operator's procedures (a model), on real processes.
 
@@ -14,7 +14,8 @@ A node that votes in a running shard, or gets a replica during the checks, then 
 **Failed attempt.** The first version asked only the voters of the shards in its scan. An independent check of that fix (a model) restarted two such nodes under a stream of creations: both took a new id at once,
 and the shards created after the scans lost their quorum. No release had that bug. `TestTwoUnverifiableNodesStopNoNewShard` shows it.
 
-**Limit.** Two such nodes with new shards both keep waiting, as they did before, until `node accept-loss`.
+**Limit.** Two such nodes with new shards both keep waiting, as they did before, until `node accept-loss`. That test also shows this, as an expected failure.
+Letting the lower id go first was rejected by reasoning: the other node may already have passed its own question.
 
 **Test.** `TestReplacedNodeWithNewShardsTakesNewID` failed before the fix. `TestTwoUnverifiableVotersDoNotBothTakeNewIDs` loses a quorum without the question.
 The simulator now also accepts the new id of a node that has a former id and voters, if each of its running shards has a quorum without all ids that were given up so. Its checks of durability and availability are unchanged.
