@@ -35,3 +35,6 @@ That left 5.2 to 5.4 s on real processes, because the election and the first com
 
 **Cost.** Reasoned: peers learn the sequence of an idle node with such a disk every 1.5 s instead of after every sync. A write waits up to 3% longer for such a disk, and a lost one is repeated later.
 A candidate whose disk stalls just as it campaigns now takes the votes of that term, so another voter waits for the election timeout. No lease's duration has changed.
+
+**On a busy machine.** At load averages of 60 to 170, 3 of 13 runs of the real-process case with syncs of 0.35 s took 5.2, 5.4 and 7.3 s, and the others 3.6 to 4.9 s. Four runs on a memory file system took 3.8 to 4.7 s.
+The shared disk's own latency probably adds to the injected one (not traced).
