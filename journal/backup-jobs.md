@@ -54,3 +54,15 @@ matched the record sums, and a restore of the last one had every write that was 
 - Stale tasks seemed harmless, as they are in a backup. In a restore, one [outlived its cancellation](bugs/backup/canceled_restore_job_continues.md).
 - A part's buffer grew by doubling, and clearing it was 22% of a backup's profile. Allocating it once made no difference beyond the noise: 8.7 and 9.8 CPU seconds per GB before, and 8.1 to 9.4 after.
 - The first design relied on each partition's listing to reveal a `file://` directory that the nodes do not share. That misses a shard whose leader also runs its partition, so the coordinator now looks for every manifest too.
+
+## The tests without their fixes
+
+The tests that `test/backup` got with the fixes of the bugs in `bugs/backup` were run with the binary of a commit before their fix, and each failed there or with one of these changes.
+That was one run each, and it does not cover the tests of other packages.
+
+| Test | The change with which it fails |
+| --- | --- |
+| `TestSlowVerificationDoesNotDelayARestore` | Checks and retention share the throttle of a restore, which then does not end within 75 s. |
+| `TestRestoreSurvivesARollingReboot` | A job does not update its memory ids. |
+| `TestBackupThatARollbackResumesOmitsTheDiscardedHistory` | A partition reads its checkpoint from the store, whatever the ledger has. |
+| `TestRetentionKeepsABackupThatAnotherClusterRestores` | A restore writes no lease. |

@@ -87,3 +87,4 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | A draining node leaves before its hints have moved | Not reproduced in virtual time: in 41 runs, a receiver paused, or crashed for up to 40 s at offsets of 0.15 to 0.8 s from the command, and all hints stayed. The node still does not wait for them. |
 | A node's reported capacity falls until its compactions end, which could start needless moves | Not tried. The virtual clusters have no compactions. |
 | Balancing makes shards refuse writes on disks of 300 and 600 MB | Not tried. Such disks are below the documented minimum. |
+| A region's destination that fails after a partition's first listing gets no fallback in that backup | Unchanged, by reading, from a later check. Its shards are named, and the backup is incomplete. |
