@@ -28,6 +28,8 @@ const (
 	smallSpoolDivisor = 8
 	// quorumSpoolDivisor replaces it if a quorum needs the replica. With a lower one, canWriteLocalCopy could pause the merge halfway.
 	quorumSpoolDivisor = 2 * diskspace.StoredCopyCount
+	// minQuorumFloorBytes covers the merge of the last spool above the floor, and the next segment of the log.
+	minQuorumFloorBytes = 16 << 20
 	// batchOverheadBytes covers a cursor and a state.
 	batchOverheadBytes = 1 << 10
 )
@@ -76,9 +78,17 @@ func (s *Service) isDiskNearlyFull() bool {
 func (s *Service) computeMaxSpoolBytes(t *transfer) uint64 {
 	disk := s.config.DiskSpace
 	if s.isNeededForQuorum(t) {
-		return uint64(max(disk.ComputeHeadroom(0)/quorumSpoolDivisor, disk.ComputeQuorumHeadroom()/smallSpoolDivisor, 0))
+		return max(s.computeQuorumGrowthBytes(), uint64(max(disk.ComputeQuorumHeadroom(), 0))/smallSpoolDivisor)
 	}
 	return uint64(max(disk.ComputeHeadroom(0), 0)) / smallSpoolDivisor
+}
+
+// computeQuorumGrowthBytes returns what the next catch-up that a quorum needs may add to a nearly full disk. Together, they
+// leave at least half of the headroom that the first one found, for the deletions of the shards that are up to date.
+func (s *Service) computeQuorumGrowthBytes() uint64 {
+	headroomBytes := uint64(max(s.config.DiskSpace.ComputeHeadroom(0), 0))
+	s.quorumFloorBytes = cmp.Or(s.quorumFloorBytes, max(headroomBytes/2, minQuorumFloorBytes))
+	return min(headroomBytes/quorumSpoolDivisor, subtractSaturating(headroomBytes, s.quorumFloorBytes))
 }
 
 // isNeededForQuorum reports whether t is a voter's catch-up, and the voters that have enough space and reach the leader are no quorum.
@@ -97,7 +107,7 @@ func (s *Service) computeMaxShardBytes(t *transfer) uint64 {
 	}
 	if s.isNeededForQuorum(t) {
 		// The shard cannot shrink until this replica has caught up.
-		return status.UserBytes + s.computeMaxSpoolBytes(t)
+		return status.UserBytes + s.computeQuorumGrowthBytes()
 	}
 	return status.UserBytes
 }
@@ -182,6 +192,9 @@ func (t *transfer) estimateOverflowBytes() uint64 {
 
 // allocateDiskSpace gives the free space to the smallest catch-ups, and discards the transfers that have stalled.
 func (s *Service) allocateDiskSpace(done func()) {
+	if !s.isDiskNearlyFull() {
+		s.quorumFloorBytes = 0
+	}
 	var catchUpIDs []shard.ID
 	var allocatedBytes uint64
 	computeSizeKey := func(t *transfer) sortKey { return sortKey{value: float64(s.estimateDiskBytes(t)), id: t.id} }

@@ -71,6 +71,8 @@ type Service struct {
 	damagedEpochs map[shard.ID]uint64
 	// bulkCount is the number of transfers with an openBulk.
 	bulkCount int
+	// quorumFloorBytes is the headroom that computeQuorumGrowthBytes leaves, or 0 until it is needed on a nearly full disk.
+	quorumFloorBytes uint64
 
 	scheduler scheduler
 	receiver  receiver

@@ -27,6 +27,10 @@ These runs use real processes and a file system of 1 GiB, once each. They show t
 
 The follower kept running in all of them, also after a restart. It takes a part of the backlog from the log first, so some rows exceed a quarter.
 
+**Regression.** An independent check of recoveries (a model) gave such a follower 24 lagging shards. Each catch-up took its quarter in turn, and shards that were up to date then refused deletions for 20 s, in 3 of 4 runs.
+All of them together now leave half of the space that the first one found, and at least 16 MiB. With only the half, 1 of 4 runs still failed. With both, 8 of 8 passed, two of them with 40 shards.
+The row with 30 MiB now fails again. Those with 60 and 10, with 120, and with overwrites were repeated, and still succeed.
+
 **Failed attempt.** A budget of a half saved one more case, but in the last row its spool took 68 MiB, stalled and was discarded. Each byte is written to the log and the tables twice, by the spool and by its merge.
 A spool beyond a quarter can therefore also end and then pause in its merge, which cannot be discarded, and holds the space that other shards need for deletions (reasoned). It was undone.
 
@@ -34,5 +38,5 @@ A spool beyond a quarter can therefore also end and then pause in its merge, whi
 
 **Cost** (reasoned). Such a catch-up grows a shard on a disk that is already below half of its reserve.
 
-**Test.** `TestDeletionWithNearlyFullFollowerWhoseMissedWritesFit` in `test/protocol` fails without either part of the fix.
+**Test.** `TestDeletionWithNearlyFullFollowerWhoseMissedWritesFit` in `test/protocol` fails without either part of the fix, and `TestCatchUpsOfManyShardsLeaveSpaceForDeletions` without the floor.
 `TestDeletionWithFullFollowerThatLacksLargeWrites` is expected to fail. It also requires the shard to resume once there is space.
