@@ -75,7 +75,8 @@ func runScript(e *execution, arguments [][]byte) error {
 	undo, messageCount := undoLog{Txn: e.txn}, len(e.messages)
 	if e.txn != nil {
 		undo.maintenanceDue, e.txn = e.txn.MaintenanceDue(), &undo
-		invocation.CountHostBytes = undo.estimateMemoryBytes
+		invocation.Permit = &undo.permit
+		defer undo.permit.Release()
 	}
 	reply, stepCount, err := program.Run(invocation)
 	e.txn, e.scriptStepCount = undo.Txn, e.scriptStepCount+stepCount

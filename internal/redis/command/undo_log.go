@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/script"
 )
 
 const minLargeRecordBytes = 64 << 10
@@ -17,6 +18,7 @@ type undoLog struct {
 	storedBytes, replacedBytes int
 	// largeKeys holds the existing keys for which Put has stored minLargeRecordBytes or more.
 	largeKeys map[string]bool
+	permit    script.Permit
 }
 
 type replacedRecord struct {
@@ -27,11 +29,14 @@ type replacedRecord struct {
 func (u *undoLog) saveRecord(key []byte) (existed bool) {
 	value, existed := u.Get(key)
 	u.replaced, u.replacedBytes = append(u.replaced, replacedRecord{bytes.Clone(key), value, existed}), u.replacedBytes+len(key)+len(value)
+	u.ensurePermit()
 	return existed
 }
 
-// estimateMemoryBytes counts a stored record in its command and in the batch, and a replaced one here and after a rollBack.
-func (u *undoLog) estimateMemoryBytes() int { return 2 * (u.storedBytes + u.replacedBytes) }
+// ensurePermit counts a stored record in its command and in the batch, and a replaced one here and after a rollBack.
+func (u *undoLog) ensurePermit() {
+	_ = u.permit.AcquireIfLarge(2*(u.storedBytes+u.replacedBytes), true)
+}
 
 // Put implements kv.Txn.
 func (u *undoLog) Put(key, value []byte) {
@@ -41,7 +46,7 @@ func (u *undoLog) Put(key, value []byte) {
 	} else {
 		u.Txn.Insert(key, value)
 	}
-	if len(value) >= minLargeRecordBytes {
+	if u.ensurePermit(); len(value) >= minLargeRecordBytes {
 		if u.largeKeys == nil {
 			u.largeKeys = make(map[string]bool)
 		}
@@ -53,6 +58,7 @@ func (u *undoLog) Put(key, value []byte) {
 func (u *undoLog) Insert(key, value []byte) {
 	u.storedBytes += len(key) + len(value)
 	u.replaced = append(u.replaced, replacedRecord{key: bytes.Clone(key)})
+	u.ensurePermit()
 	u.Txn.Insert(key, value)
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/platform/memorybudget"
+	"sunkv/internal/redis/script"
 )
 
 func TestRollbackRestoresARewrittenLargeValueOnce(t *testing.T) {
@@ -26,4 +28,19 @@ func TestRollbackRestoresARewrittenLargeValueOnce(t *testing.T) {
 	}
 	const recreate = "local value = redis.call('getdel', KEYS[1]) redis.call('set', KEYS[1], value) redis.call('set', '{a}new', value) redis.call('append', '{a}new', 'x') "
 	runAndRollBack(appendTwice + recreate + appendTwice + "redis.call('set', KEYS[1], 'small') ")
+}
+
+func TestUndoLogAcquiresAPermitWithinOneCommand(t *testing.T) {
+	const keyCount, valueBytes = 3, 3 << 20
+	defer memorybudget.SetLimit(memorybudget.LimitBytes())
+	memorybudget.SetLimit(1 << 30)
+	undo := undoLog{Txn: kvtest.NewShard()}
+	defer undo.permit.Release()
+	for index := range byte(keyCount) {
+		undo.Txn.Put([]byte{index}, make([]byte, valueBytes))
+		undo.Delete([]byte{index})
+		if isHeld, expected := undo.permit != (script.Permit{}), index == keyCount-1; isHeld != expected {
+			t.Errorf("after %d deletions of %d bytes, the permit is held: %t, expected %t", index+1, valueBytes, isHeld, expected)
+		}
+	}
 }

@@ -116,10 +116,6 @@ func TestOnlyLargeWorkNeedsAMemoryPermit(t *testing.T) {
 			t.Errorf("%s has the error %v, expected it to need no permit", source, err)
 		}
 	}
-	largeHost := Invocation{Host: echoHost{}, MaxReplyBytes: 100, MustNotWait: true, CountHostBytes: func() int { return 2e7 }}
-	if _, _, err := compileScript(t, "redis.call('append')").Run(largeHost); !errors.Is(err, ErrNoPermit) {
-		t.Errorf("a run whose host keeps 20 MB has the error %v, expected ErrNoPermit", err)
-	}
 	var finishedCount atomic.Int32
 	var group sync.WaitGroup
 	for _, program := range largeRuns {

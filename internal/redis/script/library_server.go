@@ -72,7 +72,6 @@ func (c call) callCommand() lua.LValue {
 	reply, err := c.Host.Call(words, c.callProtocol)
 	c.isInHost = false
 	abortOnError(err)
-	c.ensurePermit()
 	c.chargeMemory(len(reply))
 	value, _ := c.decodeReply(string(reply))
 	return value

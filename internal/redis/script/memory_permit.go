@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"sync"
@@ -57,20 +58,33 @@ func acquirePermit(mayWait bool) error {
 
 func releasePermit() { <-usedPermits }
 
+// Permit is that of one run. The zero value is not held.
+type Permit struct{ isHeld bool }
+
+// AcquireIfLarge acquires p if byteCount needs a permit. Only without mayWait can it fail, with ErrNoPermit.
+func (p *Permit) AcquireIfLarge(byteCount int, mayWait bool) (err error) {
+	if !p.isHeld && needsPermit(byteCount) {
+		err = acquirePermit(mayWait)
+		p.isHeld = err == nil
+	}
+	return err
+}
+
+// Release does nothing unless p is held.
+func (p *Permit) Release() {
+	if p.isHeld {
+		p.isHeld = false
+		releasePermit()
+	}
+}
+
 // ensurePermit acquires one for the rest of the run, once the run is large.
 func (r *run) ensurePermit() {
 	stackBytes := r.threadCount * maxThreadBytes
 	if r.version >= 6 {
 		stackBytes = min(stackBytes, r.threadCount*minThreadBytes+r.stepCount*stackBytesPerStep)
 	}
-	totalBytes := r.memoryBytes + stackBytes
-	if r.CountHostBytes != nil {
-		totalBytes += r.CountHostBytes()
-	}
-	if !r.hasPermit && needsPermit(totalBytes) {
-		abortOnError(acquirePermit(!r.MustNotWait))
-		r.hasPermit = true
-	}
+	abortOnError(cmp.Or(r.Permit, &r.ownPermit).AcquireIfLarge(r.memoryBytes+stackBytes, !r.MustNotWait))
 }
 
 func estimateCompilationBytes(source string) int {

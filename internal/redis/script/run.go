@@ -36,8 +36,8 @@ type Invocation struct {
 	MaxReplyBytes int
 	// MustNotWait makes a large run end with ErrNoPermit, unless a permit is free.
 	MustNotWait bool
-	// CountHostBytes, unless it is nil, returns the memory that Host keeps for the commands so far. It counts only toward a permit.
-	CountHostBytes func() int
+	// Permit, unless it is nil, is shared with Host and released by the caller.
+	Permit *Permit
 }
 
 // run is the state of one execution of a Program.
@@ -46,7 +46,7 @@ type run struct {
 	stepCount, stepThreshold, memoryBytes, threadCount int
 	// version is that of the Program.
 	version   version.Number
-	hasPermit bool
+	ownPermit Permit
 	// mayHaveLostLargeStack reports that the last failed call took largeStackStepCount steps, and no thread has replaced its own.
 	mayHaveLostLargeStack bool
 
@@ -85,9 +85,7 @@ const retainedThreadCount, retainedScratchBytes = 2, 16 << 10
 var runPool = sync.Pool{New: func() any { return new(run) }}
 
 func (r *run) release() {
-	if r.hasPermit {
-		releasePermit()
-	}
+	r.ownPermit.Release()
 	if r.stepCount <= ProgressStepCount && cap(r.idleThreads) <= retainedThreadCount && cap(r.wordData) <= retainedScratchBytes {
 		*r = run{idleThreads: r.idleThreads, words: r.words, wordData: r.wordData}
 		runPool.Put(r)

@@ -1,6 +1,6 @@
 # Scripts that changed large values exceeded the memory limit
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check of the core (a model), on real processes.
 
@@ -18,4 +18,10 @@ Status: fixed
 
 **Cost** (reasoned). Under a limit of 1 GiB, only two scripts at a time can store and replace over 8 MiB. The margin is small, because a script that waits already holds its first command's records.
 
-**Test.** `TestOnlyLargeWorkNeedsAMemoryPermit` and `TestRollbackRestoresARewrittenLargeValueOnce` each fail without their part of the fix.
+**Large deletions.** An independent check of commands (a model) found that one `DEL` of 15 such strings filled the undo log before the script asked for its permit. The undo log now asks at each record, and keeps the permit through a rollback.
+That lowered the peaks from 920 to 1,076 MiB to 699 to 798, and from 1,565 to 3,209 MiB to 1,184 to 1,220 if each script is undone and repeated. The later figures are from one run each.
+
+**Still open.** The latter case still exceeds the limit. A rollback writes its 60 MB into the batch again, which probably outlives the permit. Reverting the batch instead would change the records' indexes and tombstones, so it needs a version gate. It was not tried.
+
+**Test.** `TestRollbackRestoresARewrittenLargeValueOnce` failed before the shorter undo log, and `TestUndoLogAcquiresAPermitWithinOneCommand` covers the permit.
+`test/knownbugs/testdata/slow/script_writes_skip_memory_permit.py` shows the rest.
