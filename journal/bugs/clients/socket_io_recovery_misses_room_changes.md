@@ -12,4 +12,6 @@ Status: fixed
 
 **Cost.** Such a client connects as a new one, and the changes count against `maxLen`.
 
+**Lead, from reading the code.** A server that has not yet read a change can recover a session with the new rooms for earlier broadcasts.
+
 **Test.** `socket-io-start.mjs` in `TestApplicationLibrariesWorkBetweenRegions`, which fails without the fix.
