@@ -63,7 +63,22 @@ func (s *leaderSearcher) searchLeader(id shard.ID) {
 		config.Inventory.QueryNode(location.Leader, &inventory.Query{ShardId: uint64(id)}, func(leader *inventory.ReplicaInfo, err error) {
 			if err == nil && !leader.IsOrphan && leader.ReplicaId != 0 {
 				config.Host.QueryMembership(id, location.Leader, leader.ReplicaId)
+				s.purgeIfRemovedWhileHeld(id, leader)
 			}
 		})
 	})
+}
+
+// purgeIfRemovedWhileHeld deletes a learner that waits for a silent voter, and so sends no inquiry, if the lease holder leader
+// has removed it. After an accepted loss, the two may have different histories, so that only the fork check decides.
+func (s *leaderSearcher) purgeIfRemovedWhileHeld(id shard.ID, leader *inventory.ReplicaInfo) {
+	config := s.service.config
+	status, _ := config.Host.Status(id)
+	own := status.Config.FindNode(config.Topology.Self().ID)
+	// Only the leader's configuration would make such a replica leave an archive.
+	needsArchive := leader.Config.IsUncompared(own.GetReplicaId()) || leader.Config.IsQuarantined(own.GetReplicaId())
+	if own != nil && !own.IsVoter() && !needsArchive && leader.HasLease && leader.Config.HasRemoved(own.ReplicaId) &&
+		shard.ComputeTermEpoch(leader.Term) == 0 && !config.Detector.HasWaivers() && len(config.Detector.FindWait(status.Config.ListVoterNodes(0)).SilentNodes) > 0 {
+		config.Host.Purge(id)
+	}
 }

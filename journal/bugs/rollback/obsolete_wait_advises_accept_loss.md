@@ -10,10 +10,11 @@ Status: fixed
 
 **Fix.** While a silent peer is awaited, the held replicas renew their waits every 10 s. A wait that nothing has renewed for 30 s is no longer reported.
 The peer stays awaited internally, because a waiver for another node would otherwise cover it too.
-A held learner is deleted, like any held replica, once its leader confirms its removal, unless a loss was accepted.
+A held learner is deleted once its search for a leader finds a lease holder that has removed its replica id, unless a loss was accepted.
+The periodic check of all held replicas did not suffice: with it alone, the advice outlasted 200 s, probably because that check requires the node to have no later member either.
 
 **Limit.** A leader removes such a learner only after 2 minutes, and the advice stays until then. The finder's script allows 45 s, and so still fails. With 200 s, it passed after 169 s in all.
 
-**Test.** `TestWaitIsReportedOnlyWhileAReplicaWaits` and `TestHeldLearnerIsDeletedAfterItsRemoval` fail without the fix.
+**Test.** `TestWaitIsReportedOnlyWhileAReplicaWaits` fails without the fix. `TestHeldLearnerIsDeletedAfterItsRemoval` did too, but the periodic check now also passes it.
 
 **Cost** (reasoned). One pass over the held replicas every 10 s during a wait.
