@@ -204,7 +204,7 @@ func (r *Router) receiveReply(message peer.Message) {
 		r.needsDelayReset[message.From] = now.Add(attemptTimeout)
 	}
 	if sent.window != nil && outcome == shard.OutcomeDone {
-		sent.window.observeReply(state, len(message.Payload)-countExcessBytes(len(reply.Result), len(reply.Fill)))
+		sent.window.observeReply(state, len(message.Payload)-countExcessBytes(len(reply.Result), len(reply.Fill)), r.loop.Now())
 	}
 	if sent.window != nil && sent.nextHop != sent.target && outcome == shard.OutcomeOverloaded {
 		sent.window.relayRetryAt = r.loop.Now().Add(liveness.HeartbeatInterval)

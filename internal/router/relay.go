@@ -14,6 +14,9 @@ import (
 // and would not bound the queue between the relay and the holder.
 const unmeasuredRelayBytes = minWindowBytes / 4
 
+// For largeReplyMemory after a larger reply, estimates cannot keep that bound, so such links get no relayed read.
+const largeReplyMemory = time.Minute
+
 // relayOldestRead reports whether it has taken a read from the quiet queue of direct. A busy shard's flood thus stays on
 // one link. Unless the queue isFull, the read must have waited for as long as the relay adds.
 func (r *Router) relayOldestRead(direct *readWindow, isFull bool) bool {
@@ -21,6 +24,9 @@ func (r *Router) relayOldestRead(direct *readWindow, isFull bool) bool {
 		return false
 	}
 	oldest, now := direct.quiet.attempts[0], r.loop.Now()
+	if now < direct.largeRepliesUntil && !flow.ReadLinkRate(r.config.Topology).IsKnown() {
+		return false
+	}
 	maxAddedDelay := now.Sub(oldest.op.admittedAt)
 	if isFull {
 		maxAddedDelay = attemptTimeout
@@ -65,7 +71,7 @@ func (r *Router) findRelay(read *attempt, maxRoundTrip time.Duration) (relay top
 
 // hasRelayCapacity reports whether w admits op as a relayed read.
 func (r *Router) hasRelayCapacity(w *readWindow, op *operation) bool {
-	isBounded := flow.ReadLinkRate(r.config.Topology).IsKnown() || w.Used+w.estimateBytes(op) <= unmeasuredRelayBytes
+	isBounded := flow.ReadLinkRate(r.config.Topology).IsKnown() || w.Used+w.estimateBytes(op) <= unmeasuredRelayBytes && r.loop.Now() >= w.largeRepliesUntil
 	return isBounded && !w.IsFull() && w.countWaiting() == 0 && r.loop.Now() >= w.relayRetryAt
 }
 

@@ -66,3 +66,27 @@ func TestLargeReadsAreNotRelayedOverLinksOfUnknownCapacity(t *testing.T) {
 		t.Fatalf("the longest backlog of the slow link is %v, expected at most 300 ms", maxBacklog)
 	}
 }
+
+func TestReadsOfVaryingSizeAreNotRelayedOverLinksOfUnknownCapacity(t *testing.T) {
+	const shardCount, largeInterval = 100, 47
+	f := newFixture(t, 7)
+	f.settings.LinkMbitS = 0
+	var resultSizes []*int
+	for index := range shardCount {
+		resultSizes = append(resultSizes, &f.addShard(strconv.Itoa(index)).resultBytes)
+		f.requireSuccess(f.submitRead(5, strconv.Itoa(index)))
+	}
+	f.world.SetLinkRate("a", "c", 0.5)
+	var maxBacklog time.Duration
+	for index := range 6000 {
+		if *resultSizes[index%shardCount] = 1000; index%largeInterval == 0 {
+			*resultSizes[index%shardCount] = 60_000
+		}
+		f.submitRead(5, strconv.Itoa(index%shardCount))
+		f.world.RunFor(time.Millisecond)
+		maxBacklog = max(maxBacklog, f.world.LinkBacklog("a", "c"))
+	}
+	if maxBacklog > 300*time.Millisecond {
+		t.Fatalf("the longest backlog of the slow link is %v, expected at most 300 ms", maxBacklog)
+	}
+}

@@ -56,6 +56,8 @@ type readWindow struct {
 	isDraining bool
 	// No excess read is relayed through the region before relayRetryAt.
 	relayRetryAt mono.Time
+	// largeRepliesUntil is largeReplyMemory after the last reply above unmeasuredRelayBytes.
+	largeRepliesUntil mono.Time
 }
 
 type readQueue struct {
@@ -85,7 +87,10 @@ func (q *readQueue) takeOldest() *attempt {
 	return next
 }
 
-func (w *readWindow) observeReply(state *shardState, byteCount int) {
+func (w *readWindow) observeReply(state *shardState, byteCount int, now mono.Time) {
+	if byteCount > unmeasuredRelayBytes {
+		w.largeRepliesUntil = now.Add(largeReplyMemory)
+	}
 	w.replyBytes += (byteCount - w.replyBytes) / 8
 	if state.isQuiet() && state.waitingReadCount == 0 {
 		w.quietReplyBytes += (byteCount - w.quietReplyBytes) / 8

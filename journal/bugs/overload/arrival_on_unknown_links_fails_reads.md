@@ -21,6 +21,10 @@ but that required a known capacity, because an unknown link's window starts at 6
 **Failed attempts.** With 32 KiB, one of two [returns of a region](returning_region_sustains_lease_expiries.md) on 1.16 Mbit/s had a queue of 1.5 s and four expired node leases.
 A limit that always admitted one read relayed replies of 200 KB over a link of 0.5 Mbit/s, which queued for 3.2 s and ended five node leases.
 
-**Cost.** An overloaded link now adds load to the other links without `link_mbit_s` too. A read whose expected reply exceeds 8 KiB is still not relayed without that setting.
+**A regression.** An independent check of the fixes (a model) gave 2% of a flood's replies 60 KB. They were relayed by their small estimate, and failed 9% of a third region's reads on its link of 0.5 Mbit/s.
+For a minute after a reply above 8 KiB, a link of unknown capacity now has no relayed reads. None of those reads then failed, in two runs on real processes.
 
-**Tests.** `TestArrivalOnLinksOfUnknownCapacityFailsNoRead` failed before the fix, with 413 refused reads. `TestLargeReadsAreNotRelayedOverLinksOfUnknownCapacity` fails with the second attempt.
+**Cost.** An overloaded link now adds load to the other links without `link_mbit_s` too. Without that setting, a workload with any replies above 8 KiB is refused as before the fix, and its first such replies can still be relayed.
+
+**Tests.** `TestArrivalOnLinksOfUnknownCapacityFailsNoRead` failed before the fix, with 413 refused reads. `TestLargeReadsAreNotRelayedOverLinksOfUnknownCapacity` fails with the second attempt, and
+`TestReadsOfVaryingSizeAreNotRelayedOverLinksOfUnknownCapacity` with the regression.
