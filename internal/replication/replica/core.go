@@ -54,8 +54,6 @@ type core struct {
 	// output is nil while there is none.
 	output *Output
 	wakeAt mono.Time
-	// Until unsharedPopWindowEnd, other shards take no share of the window of pops. It outlasts the instants without requests.
-	unsharedPopWindowEnd mono.Time
 }
 
 // configSummary holds what every event needs of the applied configuration, whose memory is rarely in the CPU's cache.

@@ -87,6 +87,8 @@ type leadership struct {
 	countedUntil mono.Time
 	// lastTimestampMs is the shard's timestamp after the last entry of the log.
 	lastTimestampMs int64
+	// Until unsharedPopWindowEnd, other shards take no share of the window of pops. It outlasts the instants without requests.
+	unsharedPopWindowEnd mono.Time
 	// resetIndex is the last entry with Command.ResetsTime that may be unapplied.
 	resetIndex  uint64
 	conditional conditionalCommits

@@ -36,6 +36,8 @@ type proposal struct {
 	// popWindowBytes, unless it is 0, replaces the work window for a pop. popResultBytes is that of requests when it was logged.
 	popWindowBytes uint64
 	popResultBytes uint64
+	// proposer is set once the write is in the log.
+	proposer *leadership
 	// timerCount is the write's term of TakeTimerEstimate.
 	timerCount int
 	// minDuration is the part of the delay until the write's visibility time that no queue has caused, or 0.
@@ -112,7 +114,7 @@ func (q *requests) proposeQueued(l *leadership) (hasProposed bool) {
 		// The entry counts against the window for a full timeout, however long it has waited.
 		q.queued[position].deadline = q.env.Now.Add(proposalTimeout)
 		l.addedTimerCount += q.queued[position].timerCount
-		q.choosePopWindow(&q.queued[position])
+		q.choosePopWindow(l, &q.queued[position])
 	}
 	if err != nil || q.stepProposals(l, q.queued[:count], timestampMs) != nil {
 		q.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)

@@ -92,10 +92,10 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 	return limit
 }
 
-func (q *requests) choosePopWindow(p *proposal) {
-	if p.isPop && q.env.Now >= q.fullPopWindowEnd {
+func (q *requests) choosePopWindow(l *leadership, p *proposal) {
+	if p.proposer = l; p.isPop && q.env.Now >= q.fullPopWindowEnd {
 		shareCount := uint64(1)
-		if q.env.Now >= q.unsharedPopWindowEnd {
+		if q.env.Now >= l.unsharedPopWindowEnd {
 			shareCount = uint64(min(max(q.env.WriteWindow.ActiveShardCount, 1), maxPopWindowShareCount))
 		}
 		p.popWindowBytes, p.popResultBytes = q.findWorkWindow()/popWindowDivisor/shareCount, q.popResultBytes
@@ -112,7 +112,7 @@ func (q *requests) observePop(p *proposal, outcome shard.Outcome, result []byte)
 		return
 	}
 	// The share has bounded the pops that were sent with a wrong estimate. Their routers now know the size of the results.
-	if q.unsharedPopWindowEnd = q.env.Now.Add(fullPopWindowTime); q.popResultBytes-p.popResultBytes < p.popWindowBytes/popWindowDivisor {
+	if p.proposer.unsharedPopWindowEnd = q.env.Now.Add(fullPopWindowTime); q.popResultBytes-p.popResultBytes < p.popWindowBytes/popWindowDivisor {
 		q.fullPopWindowEnd = q.env.Now.Add(fullPopWindowTime)
 	}
 }
