@@ -164,8 +164,9 @@ func TestRepairWithoutASpareRegionIsReported(t *testing.T) {
 
 func TestDrainWithoutASpareRegionIsReported(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{})
-	f.restrictShard("tokyo", "singapore", "oregon")
+	// The removal would be refused once the nodes have reported the restriction.
 	f.tokyo.RemoveNode(f.Node("oregon").Self.Name, f.requireSuccess)
+	f.restrictShard("tokyo", "singapore", "oregon")
 	f.waitForWarning(`drain_blocked: .* "acme": waiting for oregon`)
 	f.restrictShard()
 	f.waitUntilHealthy()

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"sunkv/internal/platform/mono"
 )
 
 const (
@@ -25,13 +27,14 @@ func (s backlogSize) sumBytes() int64 { return s.outputBytes + s.unsentBytes }
 // largeBacklogs limits the total backlog of the subscribers of all partitions. It is safe for concurrent use.
 type largeBacklogs struct {
 	limitBytes int64
+	clock      mono.Clock
 
 	mutex      sync.Mutex
 	sizes      map[*subscriber]backlogSize
 	totalBytes int64
 	// candidates holds the largest eighth of the backlogs that remained at scanTime, largest first.
 	candidates []*subscriber
-	scanTime   time.Time
+	scanTime   mono.Time
 }
 
 // recordBacklog stores the size of target's backlog, and returns the subscribers that must be disconnected, largest backlog first.
@@ -67,7 +70,7 @@ func (b *largeBacklogs) freeBytes(byteCount int64) (evicted []*subscriber) {
 
 // evictCandidates is freeBytes among the candidates of a recent scan.
 func (b *largeBacklogs) evictCandidates(byteCount int64) (evicted []*subscriber) {
-	for time.Since(b.scanTime) < candidateLifetime && len(b.candidates) > 0 && byteCount > 0 {
+	for b.clock.Now().Sub(b.scanTime) < candidateLifetime && len(b.candidates) > 0 && byteCount > 0 {
 		next := b.candidates[0]
 		if b.candidates = b.candidates[1:]; b.refreshSize(next) > 0 {
 			evicted, byteCount = append(evicted, next), byteCount-b.sizes[next].sumBytes()
@@ -103,7 +106,7 @@ func (b *largeBacklogs) evictDownTo(remainingBytes int64) (evicted []*subscriber
 		b.setSize(sorted[0], backlogSize{})
 		evicted = append(evicted, sorted[0])
 	}
-	b.candidates, b.scanTime = slices.Clone(sorted[:len(sorted)/8]), time.Now()
+	b.candidates, b.scanTime = slices.Clone(sorted[:len(sorted)/8]), b.clock.Now()
 	return evicted
 }
 

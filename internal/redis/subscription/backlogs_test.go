@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/backend"
 	"sunkv/internal/redis/budget"
@@ -48,7 +49,7 @@ func (o *stalledOutput) Close() error {
 func newLoadedHub(usedBytes int) *Hub {
 	memory := budget.NewMemory(bufferLimitBytes)
 	memory.Add(usedBytes)
-	return newHub(&backend.Backend{Config: backend.Config{Registerer: prometheus.NewRegistry()}, Memory: memory}, nil)
+	return newHub(&backend.Backend{Config: backend.Config{Clock: mono.NewSystemClock(), Registerer: prometheus.NewRegistry()}, Memory: memory}, nil)
 }
 
 // addStalledSubscriber returns the output of a new subscriber in its own partition, and a function that sends it messageCount messages of 1 MB.

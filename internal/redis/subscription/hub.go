@@ -34,7 +34,7 @@ func NewHub(shared *backend.Backend, service *pubsub.Service) *Hub {
 
 func newHub(shared *backend.Backend, service *pubsub.Service) *Hub {
 	h := &Hub{Backend: shared, service: service, subscriptionMemory: budget.NewMemory(int64(memorybudget.Subscriptions.Bytes()))}
-	h.backlogs = largeBacklogs{limitBytes: shared.Memory.ComputeMessageShare(), sizes: make(map[*subscriber]backlogSize)}
+	h.backlogs = largeBacklogs{limitBytes: shared.Memory.ComputeMessageShare(), clock: shared.Clock, sizes: make(map[*subscriber]backlogSize)}
 	for range runtime.GOMAXPROCS(0) {
 		h.partitions = append(h.partitions, &partition{hub: h, subscriptions: make(map[pubsub.Topic]map[*subscriber][]subscriptionStart), shardCounts: make(map[string]int)})
 	}
