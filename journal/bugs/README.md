@@ -7,6 +7,7 @@
 | Area | Entry | Status |
 | --- | --- | --- |
 | backup | [Retention deleted the backup of another cluster's restore](backup/r42_retention_deletes_backup_of_other_restore.md) | partly fixed |
+| backup | [With an unresponsive store, a job took one timeout per shard](backup/retry_timeout_grows_with_shard_count.md) | partly fixed |
 | backup | [A rollback of all disks resumed a canceled retention](backup/rollback_of_all_disks_resumes_retention.md) | partly fixed |
 | blocking-reads | [XREAD BLOCK from $ returns an entry from before the call](blocking-reads/r47_xread_returns_entry_from_before_call.md) | partly fixed |
 | checksums | [A replica serves a lost or outdated record until something scans it](checksums/replica_serves_undetected_damage.md) | partly fixed |
@@ -27,6 +28,7 @@
 | operations | [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md) | partly fixed |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [A region that returned under load congested slow links](overload/returning_region_sustains_lease_expiries.md) | partly fixed |
+| overload | [Scripts that changed large values exceeded the memory limit](overload/script_writes_skip_memory_permit.md) | partly fixed |
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
@@ -43,6 +45,7 @@
 | replication | [A split during a voter swap stops the shard](replication/split_during_voter_swap_stops_shard.md) | partly fixed |
 | rollback | [Two intact voters wait for a silent node](rollback/intact_voters_wait_for_silent_node.md) | open |
 | rollback | [A partition hid a follower's rollback](rollback/partitioned_follower_hides_rollback.md) | partly fixed |
+| rollback | [A node on a replaced disk waited for its former id once it had a new shard](rollback/replaced_node_with_new_shards_keeps_id.md) | partly fixed |
 | rollback | [Rollbacks that equal a restart](rollback/rollback_equals_restart.md) | open |
 | rollback | [Unnamed nodes served writes whose loss was accepted](rollback/unnamed_nodes_serve_after_accepted_loss.md) | partly fixed |
 | rollback | [In four regions, a restart waits without one region and one counterpart](rollback/weighted_witnesses_block_restart.md) | open |
@@ -131,9 +134,8 @@
 - [One incomplete listing made retention destroy all earlier backups](backup/retention_trusts_incomplete_listing.md)
 - [No backup started while `--keep` verified one](backup/retention_verification_blocks_backups.md)
 - [The verification before a deletion slowed a restore](backup/retention_verification_throttles_restore.md)
-- [With an unresponsive store, a job took one timeout per shard](backup/retry_timeout_grows_with_shard_count.md)
 - [A rollback of all disks resumed a canceled restore](backup/rollback_of_all_disks_resumes_restore.md)
-- [The S3 client made six wrong assumptions about the service](backup/s3_client_misreads_service.md)
+- [The S3 client made seven wrong assumptions about the service](backup/s3_client_misreads_service.md)
 - [A salvage under writes overflowed a node's stack](backup/salvage_crashes_node.md)
 - [A salvage from a lagging voter omitted a restriction](backup/salvage_ignores_restriction.md)
 - [A salvage omitted the source of an unfinished recovery](backup/salvage_omits_fenced_shard.md)
@@ -360,6 +362,7 @@
 - [The guide's Socket.IO adapter loses a quiet server's broadcasts](clients/socket_io_quiet_server_misses_broadcasts.md)
 - [The guide's Socket.IO adapter recovers a client across trimmed broadcasts](clients/socket_io_recovers_across_trimmed_gap.md)
 - [Socket.IO reports a connection as recovered, although it has lost broadcasts](clients/socket_io_recovery_loses_broadcasts.md)
+- [A recovered Socket.IO client misses changes of its rooms](clients/socket_io_recovery_misses_room_changes.md)
 - [A Socket.IO client needs 25 to 41 s to reconnect while another region broadcasts](clients/socket_io_recovery_stalls_beside_broadcasts.md)
 - [Socket.IO repeated broadcasts after a node's crash](clients/socket_io_repeats_broadcasts_after_crash.md)
 - [A Socket.IO server exited during a failover](clients/socket_io_server_exits_in_failover.md)
@@ -487,6 +490,7 @@
 
 ### operations
 
+- [A large region got no slot owners back after a canceled removal](operations/canceled_removal_leaves_large_region_without_owners.md)
 - [A low change limit cut the handoffs of a shutdown](operations/change_limit_cuts_shutdown_handoffs.md)
 - [Changed addresses never spread](operations/changed_addresses_never_spread.md)
 - [The dashboard's busiest shards omitted one that every region reads](operations/dashboard_ranks_pairs_of_shard_and_region.md)
@@ -575,6 +579,7 @@
 - [An import of hints took a node beyond its memory limit](placement/hint_import_exceeds_memory_limit.md)
 - [Listing hints blocked the event loop](placement/hint_list_blocks_event_loop.md)
 - [An isolated location created a shard with colocated voters](placement/isolated_location_creates_colocated_voters.md)
+- [An added node got no replica while one of three regions was lost](placement/lost_region_stops_slot_moves.md)
 - [`max_copies` ignored existing learners](placement/max_copies_ignores_existing_learners.md)
 - [The member limit blocked the repair of the catalog](placement/member_limit_blocks_catalog_repair.md)
 - [A pin revoked the read lease of the region that was to lead](placement/pin_revokes_lease_of_next_leader.md)
@@ -738,12 +743,12 @@
 - [A replacement node that was killed early never got its voters back](rollback/killed_replacement_is_never_repaired.md)
 - [Long-lost members blocked the catalog after an accepted loss](rollback/lost_members_block_catalog_after_accept_loss.md)
 - [Two failed witnesses blocked repair](rollback/lost_witnesses_block_repair.md)
+- [Status advised accept-loss after the last waiting replica was gone](rollback/obsolete_wait_advises_accept_loss.md)
 - [A rebooted voter waited for a stopped learner](rollback/rebooted_voter_waits_for_stopped_learner.md)
 - [`sunkv recover` ignored a rollback wait of the catalog](rollback/recover_ignores_catalog_rollback_wait.md)
 - [`sunkv recover` left replaced witnesses in force](rollback/recover_leaves_replaced_witnesses.md)
 - [`sunkv recover` reported success during a rollback wait](rollback/recover_reports_success_during_rollback_wait.md)
 - [After an accepted loss, a recovery ignored the newest copy](rollback/recovery_ignores_copy_after_accepted_loss.md)
-- [A node on a replaced disk waited for its former id once it had a new shard](rollback/replaced_node_with_new_shards_keeps_id.md)
 - [Replaced witnesses blocked a returning node](rollback/replaced_witnesses_block_returning_node.md)
 - [Two restored voters ignored an intact learner](rollback/rollback_of_two_voters_ignores_learner.md)
 - [A rollback wait outlives the recovery of its shard](rollback/rollback_wait_outlives_recovered_shard.md)
@@ -838,6 +843,7 @@
 - [A partition within the regions kept a deleted user working](security/split_regions_keep_deleted_user.md)
 - [A tail of the default user survives AUTH as another user](security/tail_of_default_user_survives_auth.md)
 - [The audit log had the password of an invalid ACL SETUSER](security/unconfirmed_setuser_logs_password.md)
+- [A removed learner in a rollback wait survived a restriction](security/waiting_learner_survives_restriction.md)
 - [A read-only user created shards with `WATCH`](security/watch_of_read_only_user_creates_shard.md)
 
 ### storage

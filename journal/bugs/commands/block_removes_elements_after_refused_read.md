@@ -12,6 +12,8 @@ Status: fixed
 
 **Regression.** The first fix still ran `PUBLISH`, which then announced a refused write. An independent check of the fixes (a model) found that.
 
+**Limit.** `XREADGROUP` does not fail at that limit, but returns fewer entries, as it does with `COUNT`. An `XTRIM` in its block still runs, and removes undelivered entries. Refusing the later writes would also fail the `XACK` of an ordinary worker with a backlog.
+
 **Cost.** A block that ignored such an error now also loses its unrelated later writes, each with an error.
 
 **Test.** `TestBlockRemovesNothingAfterARefusedReply` and `TestBlockPublishesNothingAfterARefusedReply` failed before their fixes.
