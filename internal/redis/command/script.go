@@ -72,20 +72,27 @@ func runScript(e *execution, arguments [][]byte) error {
 		Host: host, Keys: keys, Arguments: values, Seed: e.computeScriptSeed(arguments[1:]), Protocol: e.protocol, MaxReplyBytes: e.replyLimit - len(e.reply),
 		MustNotWait: e.txn == nil,
 	}
-	undo, messageCount := undoLog{Txn: e.txn}, len(e.messages)
+	undo, messageCount, reader := undoLog{Txn: e.txn}, len(e.messages), e.reader
 	if e.txn != nil {
 		undo.maintenanceDue, e.txn = e.txn.MaintenanceDue(), &undo
 		invocation.Permit = &undo.permit
 		defer undo.permit.Release()
+		if e.version >= 6 {
+			undo.deferred = &deferredWrites{Txn: undo.Txn}
+			e.reader = undo.deferred
+		}
 	}
 	reply, stepCount, err := program.Run(invocation)
-	e.txn, e.scriptStepCount = undo.Txn, e.scriptStepCount+stepCount
+	e.txn, e.reader, e.scriptStepCount = undo.Txn, reader, e.scriptStepCount+stepCount
 	e.charge((stepCount + compileStepCount) * scriptStepChargeBytes)
 	if err != nil {
 		e.requireTxnForPermit(err)
 		undo.rollBack()
 		e.messages, e.scanCache, e.hasRefusedReply = e.messages[:messageCount], nil, true
 		return err
+	}
+	if undo.deferred != nil {
+		undo.deferred.applyDeferred()
 	}
 	e.reply = append(e.reply, reply...)
 	e.checkReadSize()
