@@ -25,9 +25,9 @@ func TestDrainingRegionIsLiveUntilItFails(t *testing.T) {
 		}
 		return string(metrics)
 	}
-	// The allowed regions keep the drain from finishing.
-	f.expectOutput("a, b, d", "shard", "create", "restricted", "--regions", "a,b,d")
+	// The allowed regions keep the drain from finishing. An earlier restriction would make the removal fail.
 	f.expectOutput("", "node", "remove", "d-1", "--no-wait")
+	f.expectOutput("a, b, d", "shard", "create", "restricted", "--regions", "a,b,d")
 	const series = `sunkv_region_live{peer_region="d",region="d"}`
 	testwait.Until(t, "region d is live while its node drains", func() bool {
 		metrics := readMetrics()
