@@ -37,7 +37,7 @@ The budget replaced the limit on steps after a region's return, and the rule tha
 
 ## Cost
 
-With links of 1 Gbit/s in virtual time, hints for 4,000 shards give all of them a lease after 7 s, as before. Without `link_mbit_s`, that takes about a second longer. The scenarios of `sunkv bench` were not timed.
+With links of 1 Gbit/s in virtual time, hints for 4,000 shards give all of them a lease after 7 s, as before. Without `link_mbit_s`, that takes about a second longer. [The scenarios](fix-costs-44e360f7.md) were timed later.
 
 The real-process scripts of the four cases pass. On a machine with a load average of 100 to 300, four of their runs failed. In two, all 30 node leases expired within one interval, once on nearly idle links, which suggests stalls of the shared disk.
 The other two lost 1 and 117 writes, and were not traced. Those three cases then passed once each on a memory file system.

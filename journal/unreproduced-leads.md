@@ -11,7 +11,7 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | A recovery misses an orphan at a new address | [Fixed](bugs/recovery/recover_misses_joining_nodes.md) |
 | `sunkv certs` truncates files | [Fixed](bugs/security/failed_renewal_erases_client_password.md) |
 | An installing voter's unapplied entries have no byte limit | `maxInstallBacklogBytes` limits them since `eb31ad0`. From the code. |
-| The deletion of `ONCE` tokens falls behind | [Open](bugs/storage/maintenance_falls_behind_hot_shard.md) |
+| The deletion of `ONCE` tokens falls behind | [Fixed](bugs/storage/maintenance_falls_behind_hot_shard.md) |
 | `HEXPIRE`, `WATCH`, a new learner or an import passes the disk reserve | Fixed: [1](bugs/disk-space/once_replies_bypass_disk_reserve.md) [2](bugs/disk-space/reads_add_learner_on_full_disk.md) [3](bugs/disk-space/import_passes_disk_reserve.md) |
 | The open-file budget, block size and inodes | Fixed: [1](bugs/operations/open_file_budget.md) [2](bugs/disk-space/spool_merge_fills_disk.md) |
 | Missing names keep memory, and a settings change stops a node | Fixed: [1](bugs/routing/missing_names_keep_memory.md) [2](bugs/placement/hint_list_blocks_event_loop.md) |
@@ -42,7 +42,7 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | An unfinished switch repeats its notice | [Fixed](bugs/recovery/unfinished_switch_repeats_notice.md) |
 | A retained copy of a successor fences the archive | [Fixed](bugs/recovery/copy_of_successor_fences_archive.md) |
 | A recovered shard is led from the region of `--admin` | [Fixed](bugs/recovery/recovery_discards_pin.md) for a pinned shard. The planner moves any other. |
-| `shard recover --regions` leaves the archives in their regions | See [data that stays in files](bugs/security/r53_purged_data_stays_in_files.md). |
+| `shard recover --regions` leaves the archives in their regions | [Fixed](bugs/recovery/recovery_leaves_archives_in_former_regions.md) |
 | AWS endpoints, the statuses 403 and 404, archived objects, and the timeout of a part | [Fixed](bugs/backup/s3_client_misreads_service.md) |
 | Parts of unequal size | [Fixed](bugs/backup/r72_large_shard_exceeds_part_count.md) |
 | An unmounted destination gets local copies, or a summary | [Fixed](bugs/backup/unmounted_region_destination_reports_complete.md). A coordinator looks for the marker before it commits too. |

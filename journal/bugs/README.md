@@ -26,9 +26,10 @@
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | partly fixed |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
 | operations | [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md) | partly fixed |
+| overload | [Without `link_mbit_s`, an arrival's forwarded reads failed](overload/arrival_on_unknown_links_fails_reads.md) | partly fixed |
+| overload | [A block of a bulk load was refused for over 10 s](overload/bulk_load_starves_single_blocks.md) | partly fixed |
 | overload | [Overload spreads to other shards](overload/overload_spreads_to_other_shards.md) | partly fixed |
 | overload | [A region that returned under load congested slow links](overload/returning_region_sustains_lease_expiries.md) | partly fixed |
-| overload | [Scripts that changed large values exceeded the memory limit](overload/script_writes_skip_memory_permit.md) | partly fixed |
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
@@ -537,9 +538,7 @@
 
 ### overload
 
-- [Without `link_mbit_s`, an arrival's forwarded reads failed](overload/arrival_on_unknown_links_fails_reads.md)
 - [The pacing of a backlog delayed a failover](overload/backlog_pacing_delays_failover.md)
-- [A block of a bulk load was refused for over 10 s](overload/bulk_load_starves_single_blocks.md)
 - [STORE commands of busy shards starved other shards](overload/busy_stores_starve_other_shards.md)
 - [A cache behind a slow link stopped the home region's writes every 5 s](overload/cache_behind_slow_link_stalls_writes.md)
 - [The fills of a leased cache made most forwarded reads fail](overload/cache_fills_starve_forwarded_reads.md)
@@ -561,6 +560,7 @@
 - [Pushes to new caches ignored the load of their link](overload/pushes_use_budget_of_opposite_direction.md)
 - [The failure of one node congested the links for as long as it was down](overload/r61_failure_of_one_node_congests_links.md)
 - [Each refused client connection leaked a descriptor](overload/refused_connections_leak_descriptors.md)
+- [Scripts that changed large values exceeded the memory limit](overload/script_writes_skip_memory_permit.md)
 - [One pipeline of slow reads blocked a node's large writes](overload/slow_reads_hold_input_permit.md)
 - [Connections that stalled inside MULTI kept the buffer budget](overload/stalled_blocks_hold_buffer_budget.md)
 - [Stalled blocks kept the client buffers](overload/stalled_blocks_keep_buffer_budget.md)
@@ -895,6 +895,7 @@
 ### upgrades
 
 - [A removal gave up nodes that only ran the wrong binary](upgrades/node_remove_gives_up_running_incompatible_node.md)
+- [The benchmark cannot start 3fe0432 with several nodes per region](upgrades/r73_bench_cannot_start_earlier_release.md)
 - [The upgrade applied an old drop to a live shard](upgrades/upgrade_applies_old_drop_to_live_shard.md)
 - [An upgrade changed an error reply that ONCE stores](upgrades/upgrade_changes_stored_once_reply.md)
 - [After the upgrade, a lagging replica stored another XINFO reply](upgrades/upgrade_changes_stored_xinfo_reply.md)

@@ -18,6 +18,5 @@ The rest of this entry describes the state before that.
 - **Tests.** `TestVoterReplacedWithoutIndependentComparisonIsArchived`, `TestConflictingArchiveStopsTheShardUntilKeepNode` and both `TestArchiveConflictsWith…` tests fail without the comparison.
   `TestConsistentArchiveInterruptsNoWrite` runs it after writes, deletions and expiry, and fails if changed records are compared too.
 - **Still open.** The damaged value is served until the intact voter has returned and been compared. [R5](move_gives_damaged_replica_second_vote.md#still-open) lists the damage that no comparison finds.
-  `TestCopiedDamageIsNotServedWhileTheIntactVoterIsDown` is expected to fail.
 - **Cost** (reasoned). The leader reads the shard at up to 8 MiB/s per archive, and sends about 128 KiB per round trip. A damaged archive stops an intact shard too, because neither side has an independent majority.
   `--keep` cannot select an archive: its values come back through `backup --archive` and a restore.

@@ -1,6 +1,6 @@
 # Without `link_mbit_s`, an arrival's forwarded reads failed
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the developer of [the message budget](../../message-budget.md) (a model), in virtual time.
 
@@ -27,4 +27,4 @@ For a minute after a reply above 8 KiB, a link of unknown capacity now has no re
 **Cost.** An overloaded link now adds load to the other links without `link_mbit_s` too. Without that setting, a workload with any replies above 8 KiB is refused as before the fix, and its first such replies can still be relayed.
 
 **Tests.** `TestArrivalOnLinksOfUnknownCapacityFailsNoRead` failed before the fix, with 413 refused reads. `TestLargeReadsAreNotRelayedOverLinksOfUnknownCapacity` fails with the second attempt, and
-`TestReadsOfVaryingSizeAreNotRelayedOverLinksOfUnknownCapacity` with the regression.
+`TestReadsOfVaryingSizeAreNotRelayedOverLinksOfUnknownCapacity` with the regression. No test shows the refusals that remain.

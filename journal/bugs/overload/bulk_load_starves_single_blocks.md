@@ -1,6 +1,6 @@
 # A block of a bulk load was refused for over 10 s
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the chat benchmark's preload of shards of 3 GB, whose retry was then raised to 2 minutes.
 
@@ -24,4 +24,4 @@ A write with an unknown outcome does not, because a block that always times out 
 
 **Limit.** A round takes as long as one write of every connection, since the shard applies one at a time. No order shortens that for all of them, so the benchmark keeps its retry.
 
-**Test.** `TestRepeatedWriteKeepsItsTurnForAdmission` and `TestWriteKeepsItsTurnAfterARefusalByItsShard` each failed before its fix.
+**Test.** `TestRepeatedWriteKeepsItsTurnForAdmission` and `TestWriteKeepsItsTurnAfterARefusalByItsShard` each failed before its fix. No test shows the remaining wait.

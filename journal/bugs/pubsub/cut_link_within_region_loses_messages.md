@@ -15,10 +15,10 @@ The return to the direct path reorders messages, and receivers discard overtaken
 **Cost.** Such messages take a round trip to the nearest region. They have [the window of that link](local_bypass_floods_links_between_regions.md).
 The first 2 s of a cut still lose messages, and its end can lose one round trip of them.
 
-**Open.** A cut is noticed only between nodes that exchange heartbeats. In a region of up to five nodes all do. In a larger one, two that are not ring neighbors and share no shard lose
+**Open after the first fix.** A cut is noticed only between nodes that exchange heartbeats. In a region of up to five nodes all do. In a larger one, two that are not ring neighbors and share no shard lose
 every message for as long as the cut lasts. Heartbeats to every destination would reveal it, but remove the bound on a node's peers. That was not tried.
 
 **Tests.** `TestCutLinkWithinRegionLosesNoMessage` in `internal/pubsub` fails without the fix, and `TestShortPauseWithinRegionLosesNoMessage` without the delay.
-`TestCutLinkWithoutHeartbeatsLosesNoMessage` has six nodes per region, and is expected to fail.
+`TestCutLinkWithoutHeartbeatsLosesNoMessage` has six nodes per region, and failed until the final fix.
 
 **Final fix.** A sender [detects the cut from its own traffic, and retransmits](../../message-retransmission.md). The test passes, and now also expects the messages from before the detection.

@@ -24,7 +24,7 @@ other they did not. In both, the catalog has only the first record and the third
 **Review** by an independent check (a model), from the code. The two cases look alike only because a first write is acknowledged before any third disk knows that the shard has started.
 It proposed to acknowledge that write only after the third voter has started, or the catalog has recorded the start, and otherwise to replace the record.
 
-**Why that is no fix** (reasoned, not built). Let S be what the catalog and the third voter have stored when the first write is acknowledged. They had stored S at some earlier instant, before that write was committed.
+**Why that is no fix** (reasoned, not built). Let S be what the catalog and the third voter have stored when the first write is acknowledged. They had stored S at some earlier instant, before that write was acknowledged.
 If the two disks are lost at that instant, no write exists, and the survivors hold S. If they are lost just after the reply, the survivors hold S too, and must refuse. So every protocol blocks the name of some new shard without any write.
 A mark in the catalog only moves that period behind the mark's commit. Waiting for the third voter moves it behind that voter's start, and makes a first write fail while one of its voters is down, which the tolerated failures exclude.
 In all cases the shard has lost two of three disks, after which any shard needs `sunkv recover`.

@@ -34,7 +34,7 @@ Status: fixed
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `TestUnreadRepliesOfWritesStayWithinTheMemoryBound` | It kept values of 1 MiB when the limit rose to 4 MiB. | That hid [a bug](../overload/largest_replies_exceed_memory_limit.md). Since its fix, a second case has the largest values and a limit of 1 GiB. Only `scripts/test-bounds.sh` runs the test, for 8 s where the bug was measured for 16 s. The check did not run it. |
+| `TestUnreadRepliesOfWritesStayWithinTheMemoryBound` | It kept values of 1 MiB when the limit rose to 4 MiB. | That hid [a bug](../overload/largest_replies_exceed_memory_limit.md). Since its fix, a second case has the largest values and a limit of 1 GiB. CI runs the test, for 8 s where the bug was measured for 16 s. The check did not run it. |
 | `TestUnannouncedArrivalTakesLittleMoreThanItsCopy`, `TestBusyArrivalIsCopiedOverTheLinksWithoutItsReads` | The replica's lease may take a round trip and 150 ms longer. | The push to a cache really delays the copy: 3 or 4 of 21 cases exceed the old limit on each of 11 seeds, by up to 329 ms. No promise names that time. But a cache met the old limit for local reads, of up to 3.9 s, within 640 ms. That limit is now 1 s at every size. |
 | `TestClientsKeepOrderAndConditionsWhileNodesFail` | Subscribers of ioredis 5 are standalone. | It follows the guide, and still has the `Cluster` of version 6. It omits [a bug of the library](../clients/ioredis_5_shard_subscriber_stops_after_address_outage.md) that the constant slot map makes more frequent, and that no expected-failure test shows. |
 | `TestLibrariesFollowAnAddedAndARemovedNode` | node-redis may repeat a command. | The earlier test required no error, which is not promised when a node closes a connection. Only that error permits one repeat, and the exact counts prove that the command was not applied. |
