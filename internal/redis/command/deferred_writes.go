@@ -61,9 +61,9 @@ func (d *deferredWrites) Scan(lower, upper []byte, reverse bool, visit func(key,
 func (d *deferredWrites) applyDeferred() {
 	for _, key := range d.keys {
 		if record := d.records[key]; record.isDeleted {
-			d.Txn.Delete([]byte(key))
+			d.Delete([]byte(key))
 		} else {
-			d.Txn.Put([]byte(key), record.value)
+			d.Put([]byte(key), record.value)
 		}
 	}
 }
