@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/s3server"
 	"sunkv/internal/testing/testwait"
@@ -98,17 +99,41 @@ func TestCopiedAndRenamedDestinationsKeepTheirRegionalLayers(t *testing.T) {
 	}
 }
 
+// flipBit damages the file at filePath, and keeps its size.
+func (f *fixture) flipBit(filePath string) {
+	content, err := os.ReadFile(filePath)
+	f.requireSuccess(err)
+	content[len(content)/2] ^= 1
+	f.requireSuccess(os.WriteFile(filePath, content, 0o600))
+}
+
+func TestCompleteBackupRestoresAfterDamageOfAnEarlierLayer(t *testing.T) {
+	t.Parallel()
+	f, directory, data := startFixture(t, devcluster.Options{}), t.TempDir(), dataset{}
+	location := "file://" + directory
+	f.writeKeys(data, "acme", 100, 1, 100)
+	f.flipBit(listFiles(t, directory, f.runJob("backup", location).ID+"*.layer")[0])
+	job := f.runJob("backup", location)
+	knownbug.ExpectFailure(t, "journal/bugs/backup/r41_complete_backup_cannot_be_restored.md", `(?s)^the complete backup fails its check.*\.layer: not a valid backup`, func() error {
+		if output, err := f.runCommand("restore", location, "--check", "--backup", job.ID); err != nil {
+			return fmt.Errorf("the complete backup fails its check: %s: %w", output, err)
+		}
+		return nil
+	})
+	// The check has recorded the damage.
+	f.runJob("backup", location)
+	f.dropShards("acme")
+	f.expectOutput("is complete", "restore", location)
+	f.expectData(data)
+}
+
 func TestRetentionKeepsTheLastRestorableBackup(t *testing.T) {
 	t.Parallel()
 	f, directory, data := startFixture(t, devcluster.Options{}), t.TempDir(), dataset{}
 	location := "file://" + directory
 	f.writeKeys(data, "acme", 100, 1, 100)
 	intact := f.runJob("backup", location)
-	layerPath := listFiles(t, directory, f.runJob("backup", location, "--full").ID+"*.layer")[0]
-	content, err := os.ReadFile(layerPath)
-	f.requireSuccess(err)
-	content[len(content)/2] ^= 1
-	f.requireSuccess(os.WriteFile(layerPath, content, 0o600))
+	f.flipBit(listFiles(t, directory, f.runJob("backup", location, "--full").ID+"*.layer")[0])
 	f.expectFailure("it does not restore", "backup", location, "--keep", "1")
 	for range 10 {
 		f.expectOutput("is complete", "restore", location, "--check", "--backup", intact.ID)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
 )
@@ -36,12 +37,17 @@ func TestRollbackOfAllDisksDoesNotResumeACanceledReplacement(t *testing.T) {
 	f.expectOutput("Replaced shard", restore...)
 }
 
-// rebootNode restarts node without the record in shared memory, which a reboot of its machine erases.
-func (f *fixture) rebootNode(node devcluster.Node) {
+// unlinkMemoryRecord makes the next process with the id of node start without its record in shared memory.
+func (f *fixture) unlinkMemoryRecord(node devcluster.Node) {
 	var status adminapi.Status
 	f.requireSuccess(f.NewAdminClient(node).Get(f.t.Context(), "/v1/status", &status))
 	id := status.Nodes[slices.IndexFunc(status.Nodes, func(other adminapi.NodeStatus) bool { return other.Name == node.Name })].ID
 	f.requireSuccess(os.Remove(fmt.Sprintf("/dev/shm/sunkv-%d/%016x", os.Getuid(), uint64(id))))
+}
+
+// rebootNode restarts node without the record in shared memory, which a reboot of its machine erases.
+func (f *fixture) rebootNode(node devcluster.Node) {
+	f.unlinkMemoryRecord(node)
 	f.restartNode(node)
 }
 
@@ -132,4 +138,43 @@ func TestBackupThatARollbackResumesDeletesNothing(t *testing.T) {
 		t.Errorf("the resumed job has the warnings %q, expected the suspension of --keep", job.Warnings)
 	}
 	f.expectOutput("is complete", "restore", location, "--check", "--backup", earlier.ID)
+}
+
+func TestCloneOfAllDisksDeletesNoBackupOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("the test needs /dev/shm")
+	}
+	directory, cloneDirectory, location, data := t.TempDir(), t.TempDir(), "file://"+t.TempDir(), dataset{}
+	original := startFixture(t, devcluster.Options{Directory: directory})
+	original.writeKeys(dataset{}, "acme", 1, 1, 10)
+	original.expectOutput("every 1s", "backup", location, "--every", "1s", "--keep", "1")
+	original.KillAll()
+	original.requireSuccess(os.CopyFS(cloneDirectory, os.DirFS(directory)))
+	original.requireSuccess(original.RestartAll(t.Context()))
+	original.stopSchedule()
+	original.writeKeys(data, "acme", 1, 1, 10)
+	last := original.runJob("backup", location)
+	// The clone's machines share no memory with the original's, and its emulator maps the stored peer addresses to its own nodes.
+	for _, node := range original.Nodes() {
+		original.unlinkMemoryRecord(node)
+		original.requireSuccess(os.Chmod(filepath.Join(cloneDirectory, node.Name), 0o700))
+	}
+	clone := startFixture(t, devcluster.Options{Directory: cloneDirectory})
+	clone.waitForStatus("the clone has completed a later backup", func(status adminapi.BackupStatus) bool {
+		return slices.ContainsFunc(status.Jobs, func(job adminapi.BackupJob) bool { return job.ID > last.ID && job.State == adminapi.BackupJobComplete })
+	})
+	original.expectOutput("is complete: 1 of 1", "restore", location, "--backup", last.ID, "--shard", "acme", "--as", "selected")
+	expected := data["acme"]["{acme}key:0"]
+	original.expectData(dataset{"selected": {"{selected}key:0": expected}})
+	clone.waitForSuspension()
+	clone.stopSchedule()
+
+	original.expectOutput("is complete: 1 of 1", "restore", location, "--shard", "acme", "--as", "newest")
+	knownbug.ExpectFailure(t, "journal/bugs/backup/clone_of_all_disks_writes_newest_backup.md", "^the newest backup has the value", func() error {
+		if actual := original.runRedis("GET", "{newest}key:0"); actual != expected {
+			return fmt.Errorf("the newest backup has the value %q, expected the original's %q", actual, expected)
+		}
+		return nil
+	})
 }

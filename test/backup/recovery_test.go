@@ -175,6 +175,43 @@ func TestAcceptedLossSuspendsRetention(t *testing.T) {
 	f.expectOutput(first.ID, "backup", "list", "file://"+directory)
 }
 
+func TestAcceptedLossOfACancellationDoesNotResumeItsJob(t *testing.T) {
+	t.Parallel()
+	f, location, data := startFixture(t, devcluster.Options{}), "file://"+t.TempDir(), dataset{}
+	f.writeKeys(dataset{}, "acme", 8000, 1, 1000)
+	f.runJob("backup", location)
+	f.writeKeys(data, "acme", 1, 1, 10)
+	replacement := f.runJob("restore", location, "--shard", "acme", "--replace", "--yes", "--no-wait", "--max-rate", "0.1")
+	f.waitForJob(replacement.ID, "has begun", func(job adminapi.BackupJob) bool { return job.ShardCount > 0 })
+	injectFault := func(action string, node devcluster.Node) (undo func()) {
+		undo, err := f.InjectFault(devcluster.Fault{Action: action, Target: node.Name})
+		f.requireSuccess(err)
+		return undo
+	}
+	// Only rolledBack and lost store the cancellation. lagging has no cold boot, so the job's memory ids stay valid.
+	rolledBack, lagging, lost := f.Nodes()[0], f.Nodes()[1], f.Nodes()[2]
+	restartLagging := injectFault("kill", lagging)
+	rollBack := injectFault("rollback", rolledBack)
+	testwait.Until(t, "the replacement is canceled", func() bool {
+		_, err := f.runCommand("backup", "cancel", replacement.ID)
+		// A failed command may have been applied.
+		return err == nil || f.waitForJob(replacement.ID, "is listed", func(adminapi.BackupJob) bool { return true }).State != adminapi.BackupJobRunning
+	})
+	injectFault("kill", lost)
+	rollBack()
+	restartLagging()
+	testwait.Until(t, "the catalog serves after the accepted loss", func() bool {
+		_, _ = f.runCommand("node", "accept-loss", lost.Name) // It may precede the wait of a restarted node, so the status decides.
+		_, err := f.runCommand("backup", "status")
+		return err == nil
+	})
+	// A ledger that still had the cancellation would report another error.
+	if job := f.waitForEnd(replacement.ID); !strings.Contains(job.Error, "a recovery or an accepted loss") {
+		t.Errorf("the replacement is %+v, expected the accepted loss to end it", job)
+	}
+	f.expectData(data)
+}
+
 func TestCommandsThatGiveUpDataSuspendRetention(t *testing.T) {
 	t.Parallel()
 	f, location := startFixture(t, devcluster.Options{}), "file://"+t.TempDir()

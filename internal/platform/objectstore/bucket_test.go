@@ -170,3 +170,27 @@ func TestDeletionOfAMissingObjectSucceeds(t *testing.T) {
 		t.Errorf("the deletion = %v, expected no error", err)
 	}
 }
+
+func TestExpiredSessionTokenFailsEachCallWithARetryableError(t *testing.T) {
+	store, _, err := openRecordedBucket(t, loopbackParameters, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusBadRequest)
+		_, _ = io.WriteString(writer, "<Error><Code>ExpiredToken</Code><Message>The provided token has expired.</Message></Error>")
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		reader, _ := store.Open(t.Context(), "key")
+		defer reader.Close()
+		_, readErr := io.ReadAll(reader)
+		_, listErr := store.List(t.Context(), "data")
+		errorsByCall := map[string]error{
+			"Read": readErr, "List": listErr, "Put": store.Put(t.Context(), "key", strings.NewReader("value"), 5), "Delete": store.Delete(t.Context(), "key"),
+		}
+		for call, err := range errorsByCall {
+			if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConfiguration) || !strings.Contains(err.Error(), "token has expired") {
+				t.Errorf("%s = %v, expected a retryable error that names the expired token", call, err)
+			}
+		}
+	})
+}

@@ -10,4 +10,5 @@ Status: fixed
 
 **Fix.** A recovery or an accepted loss of the cluster shard ends all jobs. A [rollback of all disks](rollback_of_all_disks_resumes_restore.md) has its own rule.
 
-**Test.** `TestCatalogRecoveryEndsJobsAndSuspendsRetention`.
+**Test.** `TestCatalogRecoveryEndsJobsAndSuspendsRetention`. `TestAcceptedLossOfACancellationDoesNotResumeItsJob` loses a cancellation through a rolled-back disk and `node accept-loss`.
+The job does not resume. Without the rule, it was still running after 60 s, and the test failed.

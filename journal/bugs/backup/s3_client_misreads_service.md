@@ -15,3 +15,10 @@ Status: fixed
 | `backup status` showed credentials in the `endpoint` parameter to the monitor password. | Only those before the bucket were refused. | An endpoint with credentials or parameters is refused. | `TestOpenRefusesAnInvalidURL` |
 
 **Cost.** A new AWS region needs a release with a newer library.
+
+**Versioned buckets are unchanged.** There, a deletion only adds a delete marker, so expired and moved layers stay as noncurrent versions. That is the purpose of versioning: the bucket's owner enables it so that a writer's mistakes and stolen credentials destroy nothing.
+Deleting by version id would override that choice, and would make all nodes' credentials able to destroy every backup for good. The owner sets the retention of versions with a lifecycle rule, which the manual requires. No such deletion was built.
+
+**Session tokens are unchanged.** Nodes take credentials only from their environment, which no other process can renew. A renewal needs another source, such as a reloaded file or a token service, which is a new feature and no correction.
+An expired token gives no wrong result: a read, a listing, a write and a deletion each fail with a retryable error that names it (`TestExpiredSessionTokenFailsEachCallWithARetryableError`, which passed without a change).
+A rolling restart installs a new token, and jobs survive restarts.
