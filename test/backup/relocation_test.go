@@ -273,3 +273,92 @@ func TestRenewedRestrictionDeletesTheLayersOfACanceledBackup(t *testing.T) {
 		t.Errorf("the main destination has the layers %q, expected none", layers)
 	}
 }
+
+func TestRestrictionMovesTheLayersOfADroppedShardThatTheBaseLacks(t *testing.T) {
+	t.Parallel()
+	root, regions, keyPath, data := t.TempDir(), processcluster.ThreeRegions, createKeyFile(t), dataset{}
+	f := startFixture(t, devcluster.Options{}, "SUNKV_BACKUP_KEY_FILE="+keyPath)
+	location, regional := "file://"+root+"/main", "--region-destination="+regions[0]+"=file://"+root+"/regional"
+	for _, name := range []string{"restored", "rekeyed", "reported"} {
+		f.writeKeys(data, name, 10, 1, 100)
+	}
+	earlier := f.runJob("backup", location, regional)
+	restrictAndDrop := func(name string) {
+		f.expectOutput("", "shard", "restrict", name, "--regions", strings.Join(regions, ","), "--wait")
+		f.dropShards(name)
+	}
+	expectEarlierLayerCount := func(cause string, expected int) {
+		t.Helper()
+		job := f.runJob("backup", location, regional)
+		if layers := listFiles(t, root+"/main", earlier.ID+"*.layer"); len(layers) != expected || len(job.Warnings) > 0 {
+			t.Errorf("after %s, the main destination has the layers %q with the warnings %q, expected %d and no warning", cause, layers, job.Warnings, expected)
+		}
+	}
+	changeKey := func() {
+		formerKeys, formerErr := os.ReadFile(keyPath)
+		key, err := os.ReadFile(createKeyFile(t))
+		f.requireSuccess(errors.Join(formerErr, err))
+		f.requireSuccess(os.WriteFile(keyPath, slices.Concat(key, formerKeys), 0o600))
+	}
+
+	f.expectOutput("", "backup", root+"/restored.backup", "--shard", "restored")
+	f.dropShards("restored")
+	f.runJob("backup", location, regional)
+	f.expectOutput("", "restore", root+"/restored.backup")
+	restrictAndDrop("restored")
+	expectEarlierLayerCount("a restore from a file", 2)
+
+	restrictAndDrop("rekeyed")
+	changeKey()
+	expectEarlierLayerCount("a change of the key", 1)
+
+	// A move would wait for this check, with a warning.
+	f.writeKeys(dataset{}, "large", 12_000, 1, 1000)
+	f.runJob("backup", location, regional)
+	check := f.runJob("restore", location, regional, "--check", "--no-wait", "--max-rate", "0.1")
+	expectEarlierLayerCount("no further drop", 1)
+	f.expectOutput("Canceled", "backup", "cancel", check.ID)
+
+	restrictAndDrop("reported")
+	changeKey()
+	if job := f.runJob("backup", location); !strings.Contains(strings.Join(job.Warnings, " "), `shard "reported" keeps layers outside`) {
+		t.Errorf("the backup without --region-destination has the warnings %q, expected one for the dropped shard", job.Warnings)
+	}
+	expectEarlierLayerCount("a backup without --region-destination", 0)
+	f.expectOutput("is complete", "restore", location, regional, "--backup", earlier.ID)
+	f.expectData(data)
+}
+
+func TestRestrictionDeletesTheLayersAtAFormerRegionURL(t *testing.T) {
+	t.Parallel()
+	f, root := startFixture(t, fiveRegions), t.TempDir()
+	location, toAllowed := "file://"+root+"/main", "--region-destination=d=file://"+root+"/allowed"
+	toFormer, toCurrent := "--region-destination=a=file://"+root+"/former", "--region-destination=a=file://"+root+"/current"
+	f.expectOutput("", "shard", "create", "acme", "--regions", "a,b,c")
+	f.writeKeys(dataset{}, "acme", 10, 1, 100)
+	f.runJob("backup", location, toFormer)
+	f.expectOutput("if the URL of the region a has changed", "backup", location, toCurrent, "--keep", "1")
+	f.expectOutput("", "shard", "restrict", "acme", "--regions", "c,d,e", "--wait")
+	f.runJob("backup", location, toCurrent, toAllowed, "--keep", "1")
+	checkFormerURL := func() error {
+		if layers := listFiles(t, root+"/former", "*.layer"); len(layers) > 0 {
+			return fmt.Errorf("the former URL has the layers %q, expected none", layers)
+		}
+		return nil
+	}
+	knownbug.ExpectFailure(t, "journal/bugs/security/restricted_shard_stays_in_main_backup_destination.md", "^the former URL has the layers", checkFormerURL)
+	f.runJob("backup", location, toFormer, toAllowed, "--keep", "1")
+	f.requireSuccess(checkFormerURL())
+}
+
+func TestRetentionKeepsTheLayersOfACopyAtAFormerRegionURL(t *testing.T) {
+	t.Parallel()
+	f, root, regions := startFixture(t, devcluster.Options{}), t.TempDir(), processcluster.ThreeRegions
+	toFormer, toCurrent := "--region-destination="+regions[0]+"=file://"+root+"/former", "--region-destination="+regions[0]+"=file://"+root+"/current"
+	f.expectOutput("", "shard", "create", "acme", "--regions", strings.Join(regions, ","))
+	f.writeKeys(dataset{}, "acme", 10, 1, 100)
+	f.runJob("backup", "file://"+root+"/main", toFormer)
+	f.requireSuccess(os.CopyFS(root+"/copy", os.DirFS(root+"/main")))
+	f.runJob("backup", "file://"+root+"/main", toCurrent, "--keep", "1")
+	f.expectOutput("is complete: 1 of 1", "restore", "file://"+root+"/copy", toFormer, "--check")
+}

@@ -42,6 +42,8 @@ type partitionBackup struct {
 	// bases and basesByID hold the intact shards of the base, by name and by shard id.
 	bases     map[string]*backuprepository.Shard
 	basesByID map[uint64]*backuprepository.Shard
+	// restrictedDropSum is the Manifest.RestrictedDropSum of the last listing. baseRestrictedDropSum is 0 without a usable base.
+	restrictedDropSum, baseRestrictedDropSum uint64
 
 	// savedMutex guards saved, which holds the shards that this backup has, in the order of their completion.
 	savedMutex sync.Mutex
@@ -82,13 +84,14 @@ func (e *execution) backUpPartition(ctx context.Context) (err error) {
 		regions := saved.Header.AllowedRegions
 		return len(regions) > 0 && !slices.Equal(regions, p.bases[saved.Name()].GetHeader().GetAllowedRegions())
 	})
-	hasNewRestriction = p.hasRestrictedDroppedShard(ctx) || hasNewRestriction
+	hasNewRestriction = p.hasRestrictedDroppedShard(ctx) || p.hasNewRestrictedDrop() || hasNewRestriction
 	e.updateResult(func(result *TaskResult) { result.ManifestKey, result.HasNewRestriction = key, hasNewRestriction })
 	return newBackoff(e.request).retry(ctx, func() error { return p.repository.WriteMessage(ctx, key, manifest) })
 }
 
 func (p *partitionBackup) listShards(ctx context.Context) ([]*shard.Config, error) {
-	configs, _, err := p.newOperator(ctx).ListVerified(catalog.Cursor{RecordShard: int(p.task.PartitionIndex)})
+	p.restrictedDropSum = 0
+	configs, _, err := p.newOperator(ctx).ListVerifiedWithDrops(catalog.Cursor{RecordShard: int(p.task.PartitionIndex)}, p.addDropToSum)
 	if err != nil {
 		// A catalog shard that is being recovered is refused only for a time.
 		return nil, errors.New(err.Error())
@@ -216,11 +219,18 @@ func (p *partitionBackup) readIntactShards(ctx context.Context, manifestKey stri
 	} else if err != nil {
 		return nil, err
 	}
+	if manifestKey == p.task.ManifestKey {
+		p.baseRestrictedDropSum = manifest.RestrictedDropSum
+	}
 	for _, saved := range manifest.Shards[:min(len(manifest.Shards), maxCount)] {
 		if p.regionErrors[saved.Region] != nil {
 			shards = append(shards, saved) // It remains the base of a later backup.
 		} else if key := p.findMissingLayer(saved); key != "" && p.objectSizes[saved.Region] != nil {
-			p.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its earlier layer %s is missing, archived or has another size", saved.Name(), key))
+			warning := fmt.Sprintf("shard %q is saved in full, because its earlier layer %s is missing, archived or has another size", saved.Name(), key)
+			if saved.Region != "" {
+				warning += fmt.Sprintf(": if the URL of the region %s has changed, move or delete the layers at the former URL", saved.Region)
+			}
+			p.recordWarnings(warning)
 		} else if key == "" && len(saved.Layers) > 0 && slices.Contains(p.task.DamagedLayerKeys, saved.Layers[0].Key) {
 			p.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its earlier layers have failed a verification", saved.Name()))
 		} else if key == "" {
@@ -334,7 +344,7 @@ func listSourceNodes(leader *leadercommand.CommandReply) []topology.NodeID {
 
 // createManifest records the failures, and adds one for each saved shard whose layers this node does not see.
 func (p *partitionBackup) createManifest(failures map[*backuprepository.Shard]error) *backuprepository.Manifest {
-	manifest := &backuprepository.Manifest{}
+	manifest := &backuprepository.Manifest{RestrictedDropSum: p.restrictedDropSum}
 	for _, saved := range p.saved {
 		if key := p.findMissingLayer(saved); key == "" {
 			manifest.Shards = append(manifest.Shards, saved)

@@ -69,7 +69,7 @@ func (c *coordinator) runBackupPhase(ctx context.Context) error {
 
 // cleanDestination applies the retention and the restrictions to the earlier backups. It fails only with errUnrestorable.
 func (c *coordinator) cleanDestination(ctx context.Context, repository *backuprepository.Repository) error {
-	if c.request.KeepCount == 0 && len(c.request.RegionDestinations) == 0 {
+	if c.request.KeepCount == 0 && len(c.request.RegionDestinations) == 0 && !c.job.HasNewRestriction {
 		return nil
 	}
 	var ledger *Ledger

@@ -9,8 +9,11 @@ import (
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/storage"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // A shard that is restricted and then dropped is in no later backup, but the catalog keeps the allowed regions of its name.
@@ -57,6 +60,19 @@ func (p *partitionBackup) hasRestrictedDroppedShard(ctx context.Context) (hasRes
 		}
 	}
 	return hasRestriction || err != nil
+}
+
+// addDropToSum adds dropped to restrictedDropSum if it has allowed regions.
+func (p *partitionBackup) addDropToSum(dropped *shard.Config) {
+	if len(dropped.GetSettings().GetAllowedRegions()) > 0 {
+		p.restrictedDropSum += storage.HashRecord(dropped.Name, peer.Marshal(dropped))
+	}
+}
+
+// hasNewRestrictedDrop reports whether a restricted shard may have been dropped since the base. Earlier backups can have its
+// layers even if the base lacks it, or is unusable. Version 5 moves no layer, and the first move of version 6 covers all drops.
+func (p *partitionBackup) hasNewRestrictedDrop() bool {
+	return p.restrictedDropSum != 0 && p.restrictedDropSum != p.baseRestrictedDropSum && p.config.Versions.IsActive(version.Initial+1)
 }
 
 func (p *partitionBackup) hasSkipped(name string) bool {

@@ -16,7 +16,12 @@ import (
 // The partitions copy the layers and rewrite the manifests, and then delete what no manifest names.
 func (c *coordinator) relocateLayers(ctx context.Context, repository *backuprepository.Repository, ledger *Ledger) error {
 	if len(c.request.RegionDestinations) == 0 {
-		return nil
+		if !c.job.HasNewRestriction || !c.config.Versions.IsActive(version.Initial+1) {
+			return nil
+		}
+		// Without RegionDestinations, the partitions only warn of the layers of dropped shards.
+		_, err := c.relocatePartitions(ctx, repository)
+		return err
 	}
 	if !c.config.Versions.IsActive(version.Initial + 1) {
 		if c.job.HasNewRestriction && c.job.BaseStartMs != 0 {
@@ -68,7 +73,7 @@ func (c *coordinator) relocatePartitions(ctx context.Context, repository *backup
 		}
 		hasRestriction = hasRestriction || result.GetTotals().GetShardCount() > 0
 	}
-	if err = errors.Join(partitionErrors...); hasRestriction {
+	if err = errors.Join(partitionErrors...); hasRestriction && len(c.request.RegionDestinations) > 0 {
 		err = errors.Join(err, c.deleteMovedLayers(ctx, repository))
 	}
 	return isComplete, err

@@ -272,10 +272,13 @@ func (x *Totals) GetReadBytes() uint64 {
 
 // Manifest lists the shards of one Partition.
 type Manifest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*Shard               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*Shard               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The sum of the hashes of the partition's dropped shards that had allowed regions. 0 if there is none, or if a node of
+	// version 5 has written the manifest.
+	RestrictedDropSum uint64 `protobuf:"fixed64,2,opt,name=restricted_drop_sum,json=restrictedDropSum,proto3" json:"restricted_drop_sum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -313,6 +316,13 @@ func (x *Manifest) GetShards() []*Shard {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Manifest) GetRestrictedDropSum() uint64 {
+	if x != nil {
+		return x.RestrictedDropSum
+	}
+	return 0
 }
 
 // Shard is one state of a shard.
@@ -746,9 +756,10 @@ const file_internal_control_backuprepository_repository_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12+\n" +
 	"\x11transferred_bytes\x18\x05 \x01(\x04R\x10transferredBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x06 \x01(\x04R\treadBytes\"A\n" +
+	"read_bytes\x18\x06 \x01(\x04R\treadBytes\"q\n" +
 	"\bManifest\x125\n" +
-	"\x06shards\x18\x01 \x03(\v2\x1d.sunkv.backuprepository.ShardR\x06shards\"\xbc\x03\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1d.sunkv.backuprepository.ShardR\x06shards\x12.\n" +
+	"\x13restricted_drop_sum\x18\x02 \x01(\x06R\x11restrictedDropSum\"\xbc\x03\n" +
 	"\x05Shard\x12,\n" +
 	"\x06header\x18\x01 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12#\n" +

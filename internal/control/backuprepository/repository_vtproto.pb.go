@@ -97,6 +97,7 @@ func (m *Manifest) CloneVT() *Manifest {
 		return (*Manifest)(nil)
 	}
 	r := new(Manifest)
+	r.RestrictedDropSum = m.RestrictedDropSum
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*Shard, len(rhs))
 		for k, v := range rhs {
@@ -498,6 +499,12 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestrictedDropSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestrictedDropSum))
+		i--
+		dAtA[i] = 0x11
 	}
 	if len(m.Shards) > 0 {
 		for iNdEx := len(m.Shards) - 1; iNdEx >= 0; iNdEx-- {
@@ -974,6 +981,9 @@ func (m *Manifest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RestrictedDropSum != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1756,6 +1766,16 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestrictedDropSum", wireType)
+			}
+			m.RestrictedDropSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestrictedDropSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

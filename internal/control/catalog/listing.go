@@ -22,13 +22,16 @@ func decodeListedConfig(record *Record, err error) (*shard.Config, error) {
 	return &shard.Config{Name: config.GetName()}, err
 }
 
-// DecodeStoredRecord returns what List yields for a key and value of a record shard, or nil.
-func DecodeStoredRecord(key, value []byte) (*shard.Config, error) {
+// DecodeStoredRecord returns in listed what List yields for a key and value of a record shard, or nil. dropped is nil, or
+// has the id and the allowed regions of the name's dropped shard.
+func DecodeStoredRecord(key, value []byte) (listed, dropped *shard.Config, err error) {
 	record := &Record{}
 	if isNameKey(key) {
 		if err := record.UnmarshalVT(value); err != nil {
-			return nil, fmt.Errorf("catalog record is corrupt: %w", err)
+			return nil, nil, fmt.Errorf("catalog record is corrupt: %w", err)
 		}
 	}
-	return decodeListedConfig(record, nil)
+	dropped, err = unmarshalConfig(record.Placeholder)
+	listed, err = decodeListedConfig(record, err)
+	return listed, dropped, err
 }

@@ -28,6 +28,17 @@ gave the copied destination its own store for the new region. In 3 of 3 runs, th
 and a move does so for those of all manifests. That costs one lookup per dropped shard, and a move now reads the manifests of all partitions. `TestRestrictionMovesTheLayersOfADroppedShard` failed before.
 An independent check of that fix (a model) found a false warning for a shard without layers, and no move for one that was restored, restricted and dropped since the base. A restore job now starts a move too.
 
+**Dropped shards that the base lacks.** After a change of the key or a restore from a file, no base named such a shard, so its layers stayed without a warning. A manifest now has a sum over the restricted shards that the catalog lists as dropped,
+and a sum that differs from the base's starts a move. Without `--region-destination`, that backup only warns. Each drop of a restricted shard therefore costs one read of all manifests.
+`TestRestrictionMovesTheLayersOfADroppedShardThatTheBaseLacks` failed without the comparison, in both cases and for the warning.
+
+**A region's former URL.** A manifest names a region and not its URL. If that changes, and `--keep` deletes the backups from before, their layers stay at the former URL, also after a restriction excludes the region.
+The first backup after the change finds the layers of its base missing, and its warning now names this cause. Without a usable base, as after a simultaneous change of the key, it gives none. A backup with the former URL and `--keep` deletes them.
+
+**Third failed attempt.** Retention also deleted the unreferenced objects at the URLs of the ledger's earlier jobs. That removed the layers in `TestRestrictionDeletesTheLayersAtAFormerRegionURL`.
+But an operator may keep the former store with a copy of the main destination, and that copy's backup then failed its check with a missing layer (`TestRetentionKeepsTheLayersOfACopyAtAFormerRegionURL`, one run each).
+The cluster sees nothing of such a copy, so it cannot tell the two cases apart. URLs in manifests would have the same result, and would let the content of a bucket decide where nodes send signed requests.
+
 **Earlier ids.** An independent check of the operator's tools (a model) restricted a shard again after `restore --replace`. Its earlier layers stayed, with a warning, because they might have been those of another shard with other regions.
 A manifest now has the ids that each shard was restored or recovered from, or has replaced, and a move follows them through the manifests. `TestRestrictionMovesTheLayersFromBeforeReplacements` failed before.
 The warning remains if two changes of the id lie between two backups and break that chain. Nothing else then tells the shard from an unrelated one, whose data must not follow the name out of its regions.
@@ -38,8 +49,7 @@ The warning remains if two changes of the id lie between two backups and break t
 The coordinator now asks every live node, and a read is repeated for the retry timeout. `TestRetentionAsksANodeWithTheFormerKeyForTheDestinations` failed before.
 If no node can read the manifest, the backup expires with a warning. No fix exists for that: only the manifest names the destination, and a retained backup with an unreadable manifest stops all deletions of objects.
 
-**Limits.** Backup files are the operator's to place. A backup does not notice a dropped shard that its base lacks, as after a change of the key or a restore from a file. Its layers then wait for the next move.
-A manifest names a region and not its URL, so layers stay at a region's former URL, without a warning. A copy from `restore --as` is a shard of its own, and follows no later restriction of its source.
+**Limits.** Backup files are the operator's to place. A copy from `restore --as` is a shard of its own, and follows no later restriction of its source.
 
 **Test.** `TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers`, `TestDeletionsKeepTheLatestCopyOfALayer`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
-`TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. `TestMoveDeletesTheLayersOfARenamedDestination` is expected to fail.
+`TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. `TestMoveDeletesTheLayersOfARenamedDestination` and `TestRestrictionDeletesTheLayersAtAFormerRegionURL` are expected to fail.
