@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,6 +43,10 @@ func (e *execution) cutPairs(encoded []byte, storingVersion version.Number) (res
 			pairsHash += xxhash.Sum64(envelope.userName)
 		}
 		return encoded[len(encoded)-countChunkBytes(arguments[1:]):], pairsHash
+	}
+	if storingVersion >= 6 && encoded[0] == opcodeLiteral && bytes.HasPrefix(arguments[0], []byte("*")) {
+		// Only SCRIPT EXISTS queues an array. Its elements depend on the node, and its length does not.
+		return encoded[:len(encoded)-len(arguments[0])], 0
 	}
 	var pairs [][]byte
 	step := 2

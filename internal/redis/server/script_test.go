@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/redis/script"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/resptest"
@@ -28,4 +29,22 @@ func TestBlocksAndScriptsPublishOnceAndInOrder(t *testing.T) {
 	publisher.ExpectReplies("+OK", "+QUEUED", "+QUEUED", `["2" :1]`, `"2"`, "+OK", "+QUEUED", "+QUEUED", "[+PONG :1]")
 	subscriber.ExpectReplies(`["message" "news" "1"]`, `["message" "news" "2"]`, `["message" "news" "3"]`, `["message" "news" "4"]`,
 		`["smessage" "{a}news" "5"]`, `["message" "news" "6"]`, `["message" "news" "7"]`)
+}
+
+func TestRepeatWithAnotherReplyOfScriptExistsGetsItsStoredReply(t *testing.T) {
+	client := resptest.Dial(t, servertest.StartServer(t, server.Config{Deadline: time.Minute}).Address)
+	const source = "return(1)"
+	digest := script.ComputeDigest([]byte(source))
+	expectBlockReply := func(digests, text, expected string) {
+		t.Helper()
+		client.Send("MULTI", "ONCE k token", "SCRIPT EXISTS "+digests, "ECHO "+text, "INCR k", "EXEC")
+		client.ExpectReplies("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "+QUEUED", expected)
+	}
+	const storedReply = `[+OK [:0] "a" :1]`
+	expectBlockReply(digest, "a", storedReply)
+	client.Expect("SCRIPT LOAD "+source, `"`+digest+`"`)
+	expectBlockReply(digest, "a", storedReply)
+	expectBlockReply(digest, "b", "-EXECABORT ONCE token...")
+	expectBlockReply(digest+" "+digest, "a", "-EXECABORT ONCE token...")
+	client.Expect("GET k", `"1"`)
 }
