@@ -64,6 +64,24 @@ func TestStreamsKeepIDsAndGroups(t *testing.T) {
 	}
 }
 
+func TestStreamWhoseLastIDIsBelowAPendingIDIsNamed(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.runLua(`for _, key in ipairs{'{a}lowered', '{a}valid'} do
+		call('xadd', key, '5-1', 'f', 'v') call('xgroup', 'create', key, 'workers', 0)
+		call('xreadgroup', 'group', 'workers', 'first', 'streams', key, '>') call('xtrim', key, 'maxlen', 0)
+	end call('xsetid', '{a}lowered', '2-1')`)
+	f.expectRefusal("nothing was written: 1 keys cannot be stored")
+	const expected = `"{a}lowered": the stream's last id 2-1 is below its pending id 5-1`
+	if !strings.Contains(strings.Join(f.problems, "\n"), expected) {
+		t.Errorf("the problems %q lack %q", f.problems, expected)
+	}
+	f.expectKeyCount("a", 0)
+	f.runLua(`call('xsetid', '{a}lowered', '5-1')`)
+	f.expectImport()
+	f.expectEqualData()
+}
+
 // largeCollections creates keys that each take several pages and blocks.
 const largeCollections = `for index = 1, 25000 do
 		local name = '\255' .. string.rep('n', 30) .. index

@@ -3,6 +3,7 @@ package redisimport
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -73,7 +74,12 @@ func (s *source) convertStream(ctx context.Context, value *sourceValue, output *
 	}
 	slices.SortFunc(c.pendingIDs, compareIDs)
 	c.pendingIDs = slices.Compact(c.pendingIDs)
-	lastID := slices.MaxFunc(append([]string{asText(info["last-generated-id"])}, c.pendingIDs...), compareIDs)
+	lastID := asText(info["last-generated-id"])
+	// The entry that XCLAIM needs would raise the last id, and XSETID cannot lower it.
+	if count := len(c.pendingIDs); count > 0 && compareIDs(lastID, c.pendingIDs[count-1]) < 0 {
+		c.require(unsupportedError(fmt.Sprintf("the stream's last id %s is below its pending id %s: raise it with XSETID, or acknowledge the ids above it", lastID, c.pendingIDs[count-1])))
+		return
+	}
 	for entries := asArray(info["entries"]); len(entries) > 0 && c.err == nil; {
 		c.addEntries(entries)
 		addedID := asText(getElement(entries[len(entries)-1], 0))
