@@ -103,3 +103,33 @@ func TestBacklogOfAppliedRequestsRefusesNoMessageOfAnotherConnection(t *testing.
 		t.Errorf("%d of 410 messages arrived, expected all", len(f.received["frankfurt-1"]))
 	}
 }
+
+func TestBurstOfAnAppliedRequestOutlastsPagedQueries(t *testing.T) {
+	const messageCount, pageDuration = 100, 30 * time.Millisecond
+	for channelIndex := range 3 {
+		f := newFixture(t, 0)
+		channel := f.channels[channelIndex]
+		for index := range 15 {
+			f.channels = append(f.channels, pubsub.Topic{Shard: channel.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: fmt.Sprintf("{%s}*%d", channel.Shard, index)})
+		}
+		f.subscribe("frankfurt-1")
+		// A query has five pages, and each occupies its directory for pageDuration.
+		for _, node := range f.Nodes {
+			node.PubSub.SetMatchPattern(func(_, _ []byte) (bool, int) {
+				if node.IsRunning() {
+					node.Pause()
+					f.After(pageDuration, node.Resume)
+				}
+				return false, 1 << 20
+			})
+		}
+		f.channels, f.source.IsApplied = []pubsub.Topic{channel}, true
+		for range messageCount {
+			f.publishNext()
+		}
+		f.RunFor(30 * time.Second)
+		if received := f.received["frankfurt-1"]; len(received) != messageCount || !slices.IsSorted(received) {
+			t.Errorf("in shard %s, the messages %v arrived, expected all %d in order", channel.Shard, received, messageCount)
+		}
+	}
+}

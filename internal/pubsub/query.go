@@ -99,7 +99,7 @@ func (q *querier) serveQuery(query *Query, reply func(*QueryReply)) {
 		return
 	}
 	deadline := q.Loop.Now().Add(maxQueueTime)
-	q.scheduler.submitQuery(query.Shard, func() int {
+	q.scheduler.submitQuery(query.Shard, len(query.FirstPattern) > 0, func() int {
 		if q.Loop.Now() > deadline {
 			reply(&QueryReply{IsOverloaded: true})
 			return 0

@@ -1,6 +1,10 @@
 package pubsub
 
-import "sunkv/internal/platform/eventloop"
+import (
+	"slices"
+
+	"sunkv/internal/platform/eventloop"
+)
 
 const (
 	// workPerStep is the work, in the unit of maxQueryWork, after which further queries wait for a later iteration.
@@ -24,13 +28,18 @@ func newQueryScheduler(loop eventloop.Loop) *queryScheduler {
 	return s
 }
 
-// submitQuery may call run before it returns.
-func (s *queryScheduler) submitQuery(shard string, run func() (work int)) {
+// submitQuery may call run before it returns. With isLaterPage, run precedes the shard's other queries: if it waited behind them,
+// all queries of a burst would reach their deadlines with only some of their pages.
+func (s *queryScheduler) submitQuery(shard string, isLaterPage bool, run func() (work int)) {
 	if s.usedWork < workPerStep && len(s.shards) == 0 {
 		s.usedWork += baseQueryWork + run()
 		return
 	}
-	s.queues[shard] = append(s.queues[shard], run)
+	if isLaterPage {
+		s.queues[shard] = slices.Insert(s.queues[shard], 0, run)
+	} else {
+		s.queues[shard] = append(s.queues[shard], run)
+	}
 	if len(s.queues[shard]) == 1 {
 		s.shards = append(s.shards, shard)
 	}

@@ -20,6 +20,6 @@ publishers for over a minute. Held messages now wait for the window, and yield i
 **Cost.** Up to 32 MiB of held messages per node. A plain `PUBLISH` behind them on that connection gets `UNAVAILABLE`, in any shard.
 A subscription that begins while a message is held can receive it. A message is still dropped beyond those two limits, or if the patterns that it matches exceed 16 MiB. The list of lost messages now has these limits in place of a link that stays full.
 
-That check also found that with 15,000 costly patterns, only 10 of a script's 100 messages were looked up within the 25 s, because their queries restart together. A held message waits for its slowest region, which delayed a local subscriber by 48 s.
+That check also found that [a burst of paged queries timed out](paged_queries_of_a_burst_all_time_out.md), which is fixed. A held message waits for its slowest region, which delayed a local subscriber by 48 s.
 
 **Tests.** `TestMessagesOfAppliedRequestsOutlastTheFailureOfBothDirectories`, `TestMessagesOfAnAppliedRequestOutlastAFullWindow` and `TestMessageOfAnAppliedRequestReachesPatternsBeyondTheWorkLimit` fail without the fix. `TestHeldMessagesAreLimitedInSizeAndTime`.
