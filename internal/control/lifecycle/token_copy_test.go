@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/virtualcluster"
 )
 
 // submitOnce submits a block with token that runs text in the shard "s".
@@ -130,4 +133,20 @@ func TestSwitchOnSlowLinksWaitsForNoLargeToken(t *testing.T) {
 	if result := f.runOnce("large", "GET {s}large"); len(result) < 3_000_000 {
 		t.Errorf("the repeat got %.80q, expected the stored value", result)
 	}
+}
+
+func TestBlockThatIsRepeatedAfterADropIsAppliedOnce(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.runOnce("token", "SET {s}key old")
+	_, err := f.newOperator("tokyo").Drop(adminapi.Drop{Name: "s"})
+	f.requireSuccess(err)
+	f.runUntilServed("tokyo", "SET", "{s}key", "new")
+	knownbug.ExpectFailure(t, "journal/bugs/commands/r40_once_token_ends_with_retention_or_drop.md", `^the key has the value ".*old`, func() error {
+		f.runOnce("token", "SET {s}key old")
+		if reply := f.runUntilServed("tokyo", "GET", "{s}key"); reply != formatBulk("new") {
+			return fmt.Errorf("the key has the value %q after the repeat, expected %q", reply, formatBulk("new"))
+		}
+		return nil
+	})
 }

@@ -1,11 +1,13 @@
 package command
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/spec"
+	"sunkv/internal/testing/knownbug"
 )
 
 func TestOnceAppliesABlockOnce(t *testing.T) {
@@ -194,4 +196,19 @@ func TestTokenOfALegacyPayloadMatchesItsRepeat(t *testing.T) {
 		h.expect("ONCE k token; HSET k a 1 b 2", "[+OK :2]")
 		h.expect("ONCE k token; HSET k b 2 a 1", "-EXECABORT ONCE token...")
 	}
+}
+
+func TestBlockThatIsDelayedBeyondItsTokenIsAppliedOnce(t *testing.T) {
+	h := newHarness(t)
+	const block = "ONCE k token; SET k old"
+	h.expect(block, "[+OK +OK]")
+	h.expect("SET k new", "+OK")
+	h.finishMaintenance()
+	knownbug.ExpectFailure(t, "journal/bugs/commands/r40_once_token_ends_with_retention_or_drop.md", `^the key has the value "old"`, func() error {
+		h.call(block)
+		if value := h.call("GET k"); !value.Matches(`"new"`) {
+			return fmt.Errorf(`the key has the value %s after the delayed repeat, expected "new"`, value)
+		}
+		return nil
+	})
 }
