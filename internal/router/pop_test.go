@@ -304,3 +304,37 @@ func TestPopWaitsForOneResultThatNeedsOverAMinuteOfItsLink(t *testing.T) {
 		t.Errorf("the pop has %d bytes and the error %v, expected its result", len(pop.Result), pop.Err)
 	}
 }
+
+func TestRepeatsOfAPopQueueNoCopyOfItsResult(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	f.world.SetClassRate(f.nodes[1].Self.Region, f.nodes[5].Self.Region, 0.25)
+	// The link needs 134.2 s for the first result, and 6.4 s for the second.
+	for _, step := range []struct {
+		resultBytes int
+		timeout     time.Duration
+	}{{4 << 20, 136 * time.Second}, {200_000, 8 * time.Second}} {
+		group.writeResultBytes = step.resultBytes
+		pop := f.submitPop(new(fakeCaller), "a")
+		if f.world.RunUntil(step.timeout, func() bool { return pop.isDone }); len(pop.Result) != step.resultBytes {
+			t.Fatalf("after %v, the pop has %d bytes and the error %v, expected %d bytes", step.timeout, len(pop.Result), pop.Err, step.resultBytes)
+		}
+	}
+	f.requireApplied(group, "a", "a")
+}
+
+func TestLostResultOfAPopIsSentAgainOnALinkThatNeverDrains(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	f.world.SetClassRate(f.nodes[1].Self.Region, f.nodes[5].Self.Region, 8)
+	group.writeResultBytes = 2 << 20
+	withheld := f.withholdFirst(kindReply)
+	pop := f.submitPop(new(fakeCaller), "a")
+	f.world.RunUntil(time.Second, func() bool { return withheld.From != 0 })
+	// Other messages of the class arrive at the rate of the link.
+	for step := 0; step < 300 && !pop.isDone; step++ {
+		f.world.RunFor(100 * time.Millisecond)
+		f.nodes[1].Send(5, peer.ClassLargeWrite, kindReply, peer.Marshal(&Reply{Result: make([]byte, 100_000)}))
+	}
+	if len(pop.Result) != group.writeResultBytes {
+		t.Errorf("after 30 s, the pop has %d bytes and the error %v, expected its result", len(pop.Result), pop.Err)
+	}
+}

@@ -42,6 +42,7 @@ type server struct {
 	// callers holds the nodes that have sent an attempt or a probe, and so may have a cached route to this one.
 	callers        map[topology.NodeID]bool
 	resultBacklogs map[topology.NodeID]*resultBacklog
+	resultQueues   map[topology.NodeID]*resultQueue
 	// largePopShards holds, for each node, the shards whose pops have had large results since its link's queue was empty.
 	largePopShards map[topology.NodeID]map[shard.ID]bool
 	// fillBudgets holds the budget of the large fills to each region.
@@ -52,7 +53,7 @@ func newServer(router *Router) *server {
 	s := &server{
 		router: router, host: router.config.Host, longBlocks: make(map[attemptKey]struct{}), callers: make(map[topology.NodeID]bool),
 		lastWriteAttempts: make(map[topology.BootID]uint64), delayedProbes: make(map[shard.ID][]*delayedProbe),
-		clocks:         make(map[topology.NodeID]senderClock),
+		clocks: make(map[topology.NodeID]senderClock), resultQueues: make(map[topology.NodeID]*resultQueue),
 		resultBacklogs: make(map[topology.NodeID]*resultBacklog), largePopShards: make(map[topology.NodeID]map[shard.ID]bool),
 	}
 	router.config.Network.Handle(kindClockExchange, s.receiveClockExchange)
@@ -70,6 +71,7 @@ type replyAddress struct {
 	// deadline is that of a write.
 	deadline mono.Time
 	isPop    bool
+	write    writeKey
 	// fill is for the sender's cache, unless fillOrigin is nil.
 	fill       []byte
 	fillOrigin *shard.FillOrigin
@@ -101,6 +103,7 @@ func (s *server) receiveAttempt(message peer.Message) {
 		to: message.From, class: message.Class, id: received.Id, relayTo: received.OriginNode,
 		shardID: shard.ID(received.ShardId), routeVersion: received.RouteVersion, isPop: received.IsPop,
 		deadline: s.router.loop.Now().Add(time.Duration(received.WriteTimeoutMs) * time.Millisecond),
+		write:    writeKey{boot, received.Write.GetSequence()},
 	}
 	done := func(outcome shard.Outcome, result []byte) { s.sendReply(address, outcome, result) }
 	if read := received.Read; read.GetNeedsFill() && s.router.config.Caches != nil {
@@ -110,7 +113,7 @@ func (s *server) receiveAttempt(message peer.Message) {
 	case received.RelayTo != 0 && received.Read != nil && s.router.isRelayCongested(topology.NodeID(received.RelayTo)):
 		address.shardID = 0
 		s.sendReply(address, shard.OutcomeOverloaded, nil)
-	case received.IsPop && s.hasResultBacklog(message.From, address.shardID):
+	case received.IsPop && (s.hasResultBacklog(message.From, address.shardID) || s.hasQueuedResult(address)):
 		done(shard.OutcomeOverloaded, nil)
 	case received.RelayTo != 0:
 		if !s.relayAttempt(&received, message) {
@@ -181,9 +184,10 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 	if address.isPop && len(result) > maxSmallResultBytes {
 		s.recordLargePop(address)
 	}
-	encoded := peer.Marshal(reply)
-	if !s.router.config.Network.Send(address.to, address.class, kindReply, encoded) && address.isPop && address.class == peer.ClassLargeWrite {
-		s.retainResult(address.to, encoded)
+	if address.isPop && address.class == peer.ClassLargeWrite {
+		s.sendLargeResult(address, peer.Marshal(reply))
+	} else {
+		s.router.config.Network.Send(address.to, address.class, kindReply, peer.Marshal(reply))
 	}
 }
 

@@ -23,6 +23,9 @@ const (
 // leaves the rest to a goroutine that exists only while there is a backlog.
 type Socket struct {
 	net.Conn
+	// IgnoresStalls disables StallTimeout, for an owner that detects a dead peer itself. It must be set before the first Write.
+	IgnoresStalls bool
+
 	countBacklog func(byteCount int)
 	// raw is nil if Conn has no file descriptor. Every write then goes through the backlog.
 	raw syscall.RawConn
@@ -116,7 +119,9 @@ func (s *Socket) sendBacklog() {
 // writeBlocking closes the connection if it fails, which also ends a blocked read.
 func (s *Socket) writeBlocking(data []byte) (err error) {
 	for len(data) > 0 && err == nil {
-		_ = s.SetWriteDeadline(time.Now().Add(StallTimeout))
+		if !s.IgnoresStalls {
+			_ = s.SetWriteDeadline(time.Now().Add(StallTimeout))
+		}
 		var byteCount int
 		byteCount, err = s.Conn.Write(data[:min(len(data), backlogWriteBytes)])
 		data = data[byteCount:]

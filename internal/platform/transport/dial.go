@@ -51,7 +51,10 @@ func (c *dialedConnection) abort() {
 func (t *Transport) dial(address string) (*dialedConnection, error) {
 	connection, err := t.dialHedged(address)
 	if err == nil {
-		connection.Conn = socket.New(connection.socket, nil)
+		plain := socket.New(connection.socket, nil)
+		// Linux wakes a writer only once a third of its send buffer is free, which can exceed socket.StallTimeout on a slow link.
+		// The timeout of acknowledgements detects a dead connection.
+		plain.IgnoresStalls, connection.Conn = true, plain
 	}
 	if err != nil || t.config.ClientTLS == nil {
 		return connection, err

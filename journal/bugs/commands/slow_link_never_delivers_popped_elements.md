@@ -14,7 +14,6 @@ An independent check of that fix (a model) showed that one result that itself ne
 
 **Limit.** If the result has also left the cache of every node, the pop gets `UNKNOWN` after a minute in which no earlier result has arrived.
 
-**Leads.** In one run of that check, a pop of 4 MB on 0.25 Mbit/s had no reply after 170 s, although the link needs about 131 s, and its element was removed. That is not traced.
-A small pop after a slow large one waited for about two more of its transfers, probably behind the copies for its repeats.
+That check also found that [slower links aborted a result, and that repeats queued copies of it](slow_link_aborts_result_of_pop.md). Both are fixed.
 
 **Tests.** `TestPopsWaitForResultsThatNeedMinutesOfTheirLink` and `TestPopWaitsForOneResultThatNeedsOverAMinuteOfItsLink`, which fail without their fixes.

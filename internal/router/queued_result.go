@@ -1,0 +1,71 @@
+package router
+
+import (
+	"slices"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+// A pop is repeated while its result is in transit. A copy for each repeat would occupy a slow link for several more transfers.
+
+// writeKey identifies a write across its attempts.
+type writeKey struct {
+	boot     topology.BootID
+	sequence uint64
+}
+
+// queuedResult is the result of a pop, which ends at endOffset of resultQueue.sentBytes.
+type queuedResult struct {
+	write     writeKey
+	endOffset int
+}
+
+// resultQueue lists the results above maxInlineQueueBytes that are still in the queue of peer.ClassLargeWrite to one node.
+type resultQueue struct {
+	results []queuedResult
+	// drainedBytes is sentBytes less the bytes in the network's queue, at the last update.
+	sentBytes, drainedBytes int
+}
+
+// updateResultQueue forgets the results that have left the queue to node, and returns nil if none remains. If other messages
+// have outgrown the drain, their position is unknown, so it forgets all: a lost result must be sent again.
+func (s *server) updateResultQueue(node topology.NodeID) *resultQueue {
+	queue := s.resultQueues[node]
+	if queue == nil {
+		return nil
+	}
+	drainedBytes := queue.sentBytes - s.router.config.Network.QueuedBytes(node, peer.ClassLargeWrite)
+	queue.results = slices.DeleteFunc(queue.results, func(result queuedResult) bool { return result.endOffset <= drainedBytes })
+	if drainedBytes < queue.drainedBytes || len(queue.results) == 0 {
+		delete(s.resultQueues, node)
+		return nil
+	}
+	queue.drainedBytes = drainedBytes
+	return queue
+}
+
+// hasQueuedResult reports whether the result of the pop at address is still in transit to its node.
+func (s *server) hasQueuedResult(address replyAddress) bool {
+	queue := s.updateResultQueue(address.to)
+	return queue != nil && slices.ContainsFunc(queue.results, func(result queuedResult) bool { return result.write == address.write })
+}
+
+// sendLargeResult sends the encoded reply to a pop in peer.ClassLargeWrite, or retains it.
+func (s *server) sendLargeResult(address replyAddress, reply []byte) {
+	network, queue := s.router.config.Network, s.updateResultQueue(address.to)
+	if !network.Send(address.to, peer.ClassLargeWrite, kindReply, reply) {
+		s.retainResult(address.to, reply)
+		return
+	}
+	if len(reply) <= maxInlineQueueBytes {
+		return
+	}
+	if queue == nil {
+		queue = new(resultQueue)
+		s.resultQueues[address.to] = queue
+	}
+	queue.sentBytes += len(reply)
+	queue.drainedBytes = queue.sentBytes - network.QueuedBytes(address.to, peer.ClassLargeWrite)
+	queue.results = append(queue.results, queuedResult{write: address.write, endOffset: queue.sentBytes})
+}
