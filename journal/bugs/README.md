@@ -6,6 +6,8 @@
 
 | Area | Entry | Status |
 | --- | --- | --- |
+| backup | [The schedule of a cloned cluster writes the newest backup of the original's destination](backup/clone_of_all_disks_writes_newest_backup.md) | open |
+| backup | [Retention deleted the last restorable backup in favor of damaged ones](backup/r41_complete_backup_cannot_be_restored.md) | partly fixed |
 | backup | [Retention deleted the backup of another cluster's restore](backup/r42_retention_deletes_backup_of_other_restore.md) | partly fixed |
 | backup | [With an unresponsive store, a job took one timeout per shard](backup/retry_timeout_grows_with_shard_count.md) | partly fixed |
 | backup | [A rollback of all disks resumed a canceled retention](backup/rollback_of_all_disks_resumes_retention.md) | partly fixed |
@@ -22,8 +24,10 @@
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | partly fixed |
 | commands | [One old pending entry made XAUTOCLAIM scan all acknowledged ones](commands/old_pending_entry_stalls_shard.md) | partly fixed |
+| commands | [A ONCE block is applied again after 10 minutes, or after a drop](commands/r40_once_token_ends_with_retention_or_drop.md) | open |
 | commands | [A failover loses a non-blocking pop of go-redis or Jedis](commands/resending_libraries_lose_unresolved_pops.md) | partly fixed |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | partly fixed |
+| disk-space | [Shards returned to a small disk after their repair had avoided it](disk-space/repair_beside_small_disk_stops_writes.md) | partly fixed |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
 | operations | [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md) | partly fixed |
 | overload | [Without `link_mbit_s`, an arrival's forwarded reads failed](overload/arrival_on_unknown_links_fails_reads.md) | partly fixed |
@@ -101,7 +105,6 @@
 - [A backup with a manifest above 1 GiB would have been complete and unreadable](backup/oversized_manifest_is_complete.md)
 - [An oversized reply of ONCE broke the backups of its shard](backup/oversized_once_reply_breaks_backup.md)
 - [An earlier release restored a newer backup, and lost lists](backup/previous_release_restores_newer_backup.md)
-- [Retention deleted the last restorable backup in favor of damaged ones](backup/r41_complete_backup_cannot_be_restored.md)
 - [A write right after `restore --no-wait` created an empty shard](backup/r43_write_before_reservation_hides_backup.md)
 - [A salvage without the catalog revived a dropped shard, and omitted allowed regions](backup/r58_salvage_misses_drop_and_regions.md)
 - [A restore waited 30 s for a lost permit](backup/r71_restore_waits_for_lost_permit.md)
@@ -309,6 +312,7 @@
 - [An import left a hash visible in part, and never finished](clients/import_leaves_partial_hash.md)
 - [An import succeeds although a shard was replaced during its run](clients/import_misses_shard_replaced_during_run.md)
 - [An import omitted unchanged keys after a restart of its source](clients/import_omits_keys_after_source_restart.md)
+- [An import raised a stream's last id, and reported success](clients/import_raises_last_id_of_stream.md)
 - [A resumed import omitted the keys of a shard that was dropped meanwhile](clients/import_resumes_into_replaced_shard.md)
 - [ioredis 5 closes its new connection 5 s after a restart](clients/ioredis5_closes_connection_after_planned_restart.md)
 - [Commands of ioredis 5 hang after a restart](clients/ioredis_5_commands_hang_after_planned_restart.md)
@@ -427,8 +431,10 @@
 - [A repeated write reported "not applied" although it was](commands/repeat_with_token_reports_not_applied.md)
 - [A ONCE block is applied twice across restore --replace](commands/replacement_discards_once_tokens.md)
 - [A resumed node applied writes that their clients had repeated elsewhere](commands/resumed_node_replays_acknowledged_write.md)
+- [An identical ONCE block with SCRIPT EXISTS got EXECABORT](commands/script_exists_changes_once_fingerprint.md)
 - [A second pause hid the first from connections in the listener's queue](commands/second_pause_hides_first_from_queued_connections.md)
 - [At the size limit, the repeat of an applied ONCE block got "not applied"](commands/size_limit_hides_once_reply.md)
+- [A pop of 4 MB on 0.25 Mbit/s never returned](commands/slow_link_aborts_result_of_pop.md)
 - [Pops whose replies need over a minute of a slow link hang, or lose their elements](commands/slow_link_never_delivers_popped_elements.md)
 - [Small `ONCE` blocks with a read are refused on empty disks](commands/small_once_blocks_with_read_are_refused.md)
 - [Small writes evict the result of an unresolved pop](commands/small_writes_evict_result_of_pop.md)
@@ -456,7 +462,6 @@
 - [A small pipeline filled the disks of all replicas](disk-space/pipelined_stores_fill_all_disks.md)
 - [Reads added a learner on a full disk](disk-space/reads_add_learner_on_full_disk.md)
 - [Reads of small shards filled a node's disk beyond its reserve](disk-space/reads_fill_disk_with_learners.md)
-- [Shards returned to a small disk after their repair had avoided it](disk-space/repair_beside_small_disk_stops_writes.md)
 - [A repair waited for a full disk](disk-space/repair_waits_for_full_disk.md)
 - [Repeated catch-ups filled a follower's disk](disk-space/repeated_catch_ups_fill_follower_disk.md)
 - [Small backlogs of many shards filled a follower's disk](disk-space/small_backlogs_fill_follower_disk.md)
@@ -614,6 +619,7 @@
 - [A pipelined PUBLISH is delivered before the write that it announces](pubsub/message_precedes_delayed_write.md)
 - [Other clients' buffers disconnect a subscriber that reads](pubsub/other_clients_disconnect_reading_subscriber.md)
 - [Overlapping pauses of a subscriber's node and its relay lose messages](pubsub/overlapping_pauses_lose_relayed_messages.md)
+- [A script's messages were lost behind 15,000 costly patterns](pubsub/paged_queries_of_a_burst_all_time_out.md)
 - [A partition of 9 to 10 s loses messages](pubsub/partition_below_ten_seconds_loses_messages.md)
 - [A paused node published an outdated message](pubsub/paused_node_publishes_outdated_message.md)
 - [A peer's failure put a node with many subscriptions into a livelock](pubsub/peer_restart_stalls_subscriber_node.md)

@@ -1,6 +1,6 @@
 # Shards returned to a small disk after their repair had avoided it
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check (a model), on real processes.
 
@@ -9,5 +9,8 @@ Status: fixed
 **Cause.** The region counted as holding a retained copy, although its voter was lost. That allowed learners of up to 16 MiB without staging.
 
 **Fix.** Such a learner [is admitted by its whole size](reads_fill_disk_with_learners.md), with or without a presumed copy.
+
+**Still open.** In 1 of 4 later runs, on a machine with a load average above 100, 64 writes were refused around the 16th second. The other runs ended with only 21 to 27 MiB above the reserve.
+That refusal is not traced, and no test shows it.
 
 **Test.** `TestReadsAddNoLearnerNearTheReserve`.
