@@ -60,6 +60,8 @@ type GateRequest struct {
 	NamedVoters []topology.NodeID
 	// Candidate is set for ActionVote.
 	Candidate topology.NodeID
+	// IsLearner reports that the local replica is known only as a learner. It is set only for ActionStart and ActionReceive.
+	IsLearner bool
 }
 
 // Gate is the only way in which other services keep a node's replicas out of their shards for a time. Each HoldReason has one

@@ -1,10 +1,13 @@
 package services_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"sunkv/internal/shard"
 	"sunkv/internal/storage/memstore"
+	"sunkv/internal/testing/virtualcluster"
 )
 
 // A learner's machine loses power together with a voter's, whose disk is replaced.
@@ -51,4 +54,65 @@ func TestHeldLearnerIsDeletedAfterItsRemoval(t *testing.T) {
 		_, exists := f.learner.Host.Inspect(f.id)
 		return !exists
 	})
+}
+
+// startClusterWithLearner also returns a fourth node, which is a learner of testShard and has no voter.
+func startClusterWithLearner(t *testing.T) (rollbackCluster, *virtualcluster.Node) {
+	c := startRollbackCluster(t, 3)
+	c.AddRegion("d")
+	learner := c.addNode("d0", "a0")
+	c.WaitUntil("the new node is ready", 20*time.Second, learner.IsReady)
+	c.changeShard(func(id shard.ID) error { return c.leader.Host.AddLearner(id, learner.Self) })
+	c.RunFor(3 * time.Second)
+	return c, learner
+}
+
+// expectLossAdvice checks the wait that node reports during 45 s, which exceeds the lifetime of a wait without a renewal.
+func (c rollbackCluster) expectLossAdvice(node *virtualcluster.Node, isAdviceExpected bool) {
+	c.t.Helper()
+	c.RunFor(10 * time.Second)
+	for range 45 {
+		wait := node.Stats(false).DiskCheckWait
+		hasAdvice := strings.Contains(wait, "accept-loss") || strings.Contains(wait, "sunkv recover")
+		if !strings.Contains(wait, "without an answer from") || hasAdvice != isAdviceExpected {
+			c.t.Fatalf("%s reports %q, expected a wait with isAdviceExpected=%t", node.Self.Name, wait, isAdviceExpected)
+		}
+		c.RunFor(time.Second)
+	}
+}
+
+func TestWaitOfLearnersAdvisesNoAcceptedLoss(t *testing.T) {
+	c, learner := startClusterWithLearner(t)
+	c.CutPower(learner, c.follower)
+	c.restartOn(c.follower, memstore.New())
+	c.Boot(learner)
+	c.expectLossAdvice(learner, false)
+	c.expectValue(recoveryTimeout, c.leader, testShard, "old")
+}
+
+func TestWaitOfVoterBesideLearnerAdvisesAcceptedLoss(t *testing.T) {
+	c, learner := startClusterWithLearner(t)
+	c.executeWithin(recoveryTimeout, learner, "other", "value")
+	c.RunFor(time.Second)
+	silent := c.follower
+	if c.findConfig("other").FindNode(silent.ID()) == nil {
+		silent = c.third
+	}
+	c.CutPower(learner, silent)
+	c.Boot(learner)
+	c.expectLossAdvice(learner, true)
+}
+
+// Only the vote requests of the former leader show that the shard needs the learner.
+func TestLearnerThatMissedItsPromotionAdvisesAcceptedLoss(t *testing.T) {
+	c, learner := startClusterWithLearner(t)
+	c.changeShard(func(id shard.ID) error { return c.leader.Host.SwapVoter(id, learner.ID(), c.third.ID()) })
+	c.CutPower(learner)
+	c.WaitUntil("the swap has ended", recoveryTimeout, func() bool { return !c.findConfig(testShard).FindNode(c.third.ID()).IsVoter() })
+	c.CutPower(c.follower)
+	c.Boot(learner)
+	c.RunFor(3 * time.Second)
+	c.Kill(c.leader)
+	c.Boot(c.leader)
+	c.expectLossAdvice(learner, true)
 }

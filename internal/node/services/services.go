@@ -389,7 +389,7 @@ func (s *Services) Stats(includeMoves bool) adminapi.Stats {
 	failoverCount, lastFailoverAge := s.Host.CountFailovers()
 	stats.FailoverCount, stats.LastFailoverAgeMs = failoverCount, lastFailoverAge.Milliseconds()
 	stats.DiskCheckWait = s.Detector.DescribeWait(nil)
-	if slices.ContainsFunc(s.Detector.FindWait(nil).SilentNodes, s.Membership.IsReplaced) {
+	if wait := s.Detector.FindWait(nil); !wait.HoldsOnlyLearners && slices.ContainsFunc(wait.SilentNodes, s.Membership.IsReplaced) {
 		stats.DiskCheckWait += "; `sunkv recover` gives up former data directories, and also recovers their shards"
 	}
 	stats.Catalog = s.Catalog.DescribeVoters(s.Host)

@@ -81,7 +81,9 @@ func (h *Host) startGroupIfReleased(g *group) {
 
 func (h *Host) isStartHeld(g *group) bool {
 	config := g.State().Config
-	return h.config.Gate.IsHeld(shard.GateRequest{Action: shard.ActionStart, ID: g.id, Config: config, Voters: g.ListVoterNodes(), Learners: config.ListLearnerNodes()})
+	return h.config.Gate.IsHeld(shard.GateRequest{
+		Action: shard.ActionStart, ID: g.id, Config: config, Voters: g.ListVoterNodes(), Learners: config.ListLearnerNodes(), IsLearner: g.IsOnlyLearner(),
+	})
 }
 
 // isCreationHeld takes the configuration and the voters that a message carries, if any, and its sender if that must be a voter.
@@ -102,13 +104,17 @@ func (h *Host) isVoteRequestHeld(from topology.NodeID, message *replica.Message)
 	return message.Kind.IsVoteRequest() && h.isVoteHeld(shard.ID(message.ShardId), from, message.VoterNodes)
 }
 
-func (h *Host) isReceiptHeld(id shard.ID, voters ...topology.NodeID) bool {
-	return h.config.Gate.IsHeld(shard.GateRequest{Action: shard.ActionReceive, ID: id, Voters: voters})
+// isReceiptHeld takes a vote request as proof that the local replica is a voter, because a learner can miss its promotion.
+func (h *Host) isReceiptHeld(message *replica.Message, voters ...topology.NodeID) bool {
+	id := shard.ID(message.ShardId)
+	g := h.groups[id]
+	isLearner := g != nil && g.IsOnlyLearner() && !message.Kind.IsVoteRequest()
+	return h.config.Gate.IsHeld(shard.GateRequest{Action: shard.ActionReceive, ID: id, Voters: voters, IsLearner: isLearner})
 }
 
 // isMessageHeld reports whether message must be dropped because of a voter that it names.
 func (h *Host) isMessageHeld(message *replica.Message) bool {
-	return slices.ContainsFunc(message.VoterNodes, func(node uint64) bool { return h.isReceiptHeld(shard.ID(message.ShardId), topology.NodeID(node)) })
+	return slices.ContainsFunc(message.VoterNodes, func(node uint64) bool { return h.isReceiptHeld(message, topology.NodeID(node)) })
 }
 
 func convertNodeIDs(ids []uint64) (nodes []topology.NodeID) {

@@ -18,7 +18,7 @@ func (h *Host) prefetchState(leader topology.NodeID, message *replica.Message) {
 		return
 	}
 	tombstone, ok := h.findTombstone(id)
-	if !ok || tombstone.ReplicaId >= message.To || h.isReceiptHeld(id, message.Config.ListVoterNodes(h.config.Self.ID)...) {
+	if !ok || tombstone.ReplicaId >= message.To || h.isReceiptHeld(message, message.Config.ListVoterNodes(h.config.Self.ID)...) {
 		return
 	}
 	h.config.Copier.CatchUp(shard.CatchUpRequest{Config: message.Config.WithTermEpoch(message.TermEpoch), Leader: leader, MinIndex: message.Index}, func(*shard.State) {})

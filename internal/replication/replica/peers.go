@@ -118,6 +118,12 @@ func (c *core) ListVoterNodes() []topology.NodeID {
 	return nodes
 }
 
+// IsOnlyLearner reports whether the replica is initialized, and votes in neither the applied nor any logged configuration.
+func (c *core) IsOnlyLearner() bool {
+	return c.IsInitialized() && !c.state.Config.FindReplica(c.id).IsVoter() &&
+		!slices.ContainsFunc(c.unapplied, func(logged *entry) bool { return logged.members.FindReplica(c.id).IsVoter() })
+}
+
 // HasNode reports whether this node or that of any peer matches. The peers include all other members.
 func (c *core) HasNode(matches func(topology.NodeID) bool) bool {
 	return matches(c.env.Node) || slices.ContainsFunc(c.peers, func(peer *peerState) bool { return matches(peer.Node) })

@@ -52,8 +52,8 @@ type contact struct {
 	sharedWaiverCount int
 	// needsClearance reports that a replica waits for isCleared, and needsConfirmation that one waits until !isInDoubt.
 	needsClearance, needsConfirmation bool
-	// lastNeededTick is Detector.tickCount when a replica or a message last waited for either.
-	lastNeededTick int
+	// lastNeededTick is Detector.tickCount when a replica or a message last waited for either. lastVoterTick omits those of learners.
+	lastNeededTick, lastVoterTick int
 	// isLossAccepted is set by an operator's command, until the peer answers a check.
 	isLossAccepted bool
 	// hasSuccessor reports that a disk of the peer runs under another id, until a newer disk answers a check.
@@ -94,7 +94,9 @@ func (c *contact) hasSeenBeyond(boots []*Position) bool {
 	return c.seenBoot != 0 && !containsPosition(boots, c.seenPosition())
 }
 
-func newContact(node topology.NodeID) *contact { return &contact{node: node, isVerified: true} }
+func newContact(node topology.NodeID) *contact {
+	return &contact{node: node, isVerified: true, lastVoterTick: -obsoleteWaitTickCount}
+}
 
 func (d *Detector) ensureContact(node topology.NodeID) *contact {
 	c := d.contacts[node]

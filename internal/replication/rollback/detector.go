@@ -164,7 +164,9 @@ func New(config Config) (*Detector, error) {
 	config.Network.Handle(kindRelayedPosition, d.receiveRelayedPosition)
 	config.Network.Handle(kindFenceAnnouncement, d.receiveFenceAnnouncement)
 	config.Gate.OnRechecked(d.advanceState)
-	config.Gate.Hold(shard.HoldUnverifiedDisk, func(request shard.GateRequest) bool { return !d.IsDiskVerified(request.Voters, request.Learners...) })
+	config.Gate.Hold(shard.HoldUnverifiedDisk, func(request shard.GateRequest) bool {
+		return !d.verifyDisk(request.Voters, request.Learners, request.IsLearner)
+	})
 	config.Liveness.Observe(d)
 	config.Liveness.OnReply(func(node topology.NodeID) { d.sendBeacons(node) })
 	d.tickTimer = config.Loop.NewTimer(d.handleTick)
@@ -222,6 +224,11 @@ func (d *Detector) MaySend(node topology.NodeID) bool {
 // IsDiskVerified reports whether a replica may take part in its shard, whose other voters are on these nodes. A true answer is
 // final for a boot. learners are awaited only if a voter or the witnesses may have been restored with this node.
 func (d *Detector) IsDiskVerified(voters []topology.NodeID, learners ...topology.NodeID) bool {
+	return d.verifyDisk(voters, learners, false)
+}
+
+// verifyDisk is IsDiskVerified. isLearner is shard.GateRequest.IsLearner, and affects only Wait.HoldsOnlyLearners.
+func (d *Detector) verifyDisk(voters, learners []topology.NodeID, isLearner bool) bool {
 	if d.bootKind == bootFirst {
 		return true
 	}
@@ -243,6 +250,9 @@ func (d *Detector) IsDiskVerified(voters []topology.NodeID, learners ...topology
 			continue
 		}
 		isVerified, c.lastNeededTick = false, d.tickCount
+		if !isLearner {
+			c.lastVoterTick = d.tickCount
+		}
 		d.requestCheck(c)
 	}
 	return isVerified

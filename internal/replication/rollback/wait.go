@@ -31,6 +31,9 @@ type Wait struct {
 	Peer topology.NodeID
 	// IsWitnessChange reports that no replica waits yet, but that the next boot or contact would.
 	IsWitnessChange bool
+	// HoldsOnlyLearners reports that no voter of this node is known to wait, so that the wait is no evidence of a lost quorum.
+	// It is set only by FindWait(nil).
+	HoldsOnlyLearners bool
 }
 
 // FindWait returns what keeps a replica with these members out of service. If members is nil, it considers all replicas.
@@ -52,6 +55,8 @@ func (d *Detector) FindWait(members []topology.NodeID) Wait {
 		}
 	}
 	if len(unchecked.SilentNodes) > 0 {
+		unchecked.HoldsOnlyLearners = members == nil && !slices.ContainsFunc(unchecked.SilentNodes, d.isAwaitedByVoter) &&
+			len(unresumed.SilentNodes) == 0 && !d.isWitnessChangeBlocked()
 		return unchecked
 	}
 	if members == nil && len(unresumed.SilentNodes) == 0 && d.isWitnessChangeBlocked() {
@@ -65,10 +70,16 @@ func (d *Detector) isWaitObsolete(c *contact) bool {
 	return !c.needsLog && d.tickCount-c.lastNeededTick >= obsoleteWaitTickCount
 }
 
+// isAwaitedByVoter reports whether a replica that may be a voter waits for node, which must have a contact.
+func (d *Detector) isAwaitedByVoter(node topology.NodeID) bool {
+	c := d.contacts[node]
+	return c.needsLog || d.tickCount-c.lastVoterTick < obsoleteWaitTickCount
+}
+
 // renewWaits makes the held replicas repeat their calls of IsDiskVerified while a silent peer is awaited.
 func (d *Detector) renewWaits() {
 	if d.tickCount%waitRenewalTickCount == 0 && slices.ContainsFunc(d.contactOrder, func(c *contact) bool {
-		return c.isAwaited() && d.isUnresponsive(c) && d.tickCount-c.lastNeededTick >= waitRenewalTickCount
+		return c.isAwaited() && d.isUnresponsive(c) && d.tickCount-c.lastVoterTick >= waitRenewalTickCount
 	}) {
 		d.config.Gate.Release()
 	}
@@ -122,7 +133,7 @@ func (d *Detector) resetWaitsForAbandonedIDs() {
 
 // DescribeWait explains the result of FindWait to an operator. It returns "" if there is no wait.
 func (d *Detector) DescribeWait(members []topology.NodeID) string {
-	return d.FormatWait(d.FindWait(members))
+	return d.formatWait(d.FindWait(members), d.IsSilenceEstablished)
 }
 
 // DescribeWaitToClient is DescribeWait for a reader that gets no report of another node. It needs isSilenceConfirmed to advise acceptCommand.
@@ -130,8 +141,11 @@ func (d *Detector) DescribeWaitToClient(members []topology.NodeID) string {
 	return d.formatWait(d.FindWait(members), d.isSilenceConfirmed)
 }
 
-// FormatWait is DescribeWait for a given wait.
-func (d *Detector) FormatWait(wait Wait) string { return d.formatWait(wait, d.IsSilenceEstablished) }
+// FormatWait is DescribeWait for a wait that blocks a recovery. It therefore advises acceptCommand even if wait.HoldsOnlyLearners.
+func (d *Detector) FormatWait(wait Wait) string {
+	wait.HoldsOnlyLearners = false
+	return d.formatWait(wait, d.IsSilenceEstablished)
+}
 
 // formatWait advises acceptCommand only for the nodes that isStopped accepts.
 func (d *Detector) formatWait(wait Wait, isStopped func(topology.NodeID) bool) string {
@@ -164,6 +178,9 @@ func (d *Detector) formatWait(wait Wait, isStopped func(topology.NodeID) bool) s
 	}
 	if !isEstablished {
 		return fmt.Sprintf("%s without an answer from %s, which may be running: wait, or check the network between them", step, strings.Join(descriptions, ", "))
+	}
+	if wait.HoldsOnlyLearners {
+		return fmt.Sprintf("%s without an answer from %s: only learners are known to wait, so give up no disk while all shards serve", step, strings.Join(descriptions, ", "))
 	}
 	return fmt.Sprintf("%s without an answer from %s: start the silent node on its data directory, or run `%s %s` to risk losing the writes that only it has",
 		step, strings.Join(descriptions, ", "), acceptCommand, strings.Join(names, " "))

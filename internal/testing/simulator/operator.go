@@ -21,8 +21,9 @@ func (s *simulation) acceptWipedVolumes() {
 			continue
 		}
 		node := h.process.services
-		command := acceptCommandPattern.FindStringSubmatch(node.Detector.DescribeWait(nil))
-		advised := slices.DeleteFunc(node.Detector.FindWait(nil).SilentNodes, func(silent topology.NodeID) bool { return !node.Detector.IsSilenceEstablished(silent) })
+		wait := node.Detector.FindWait(nil)
+		command := acceptCommandPattern.FindStringSubmatch(node.Detector.FormatWait(wait))
+		advised := slices.DeleteFunc(wait.SilentNodes, func(silent topology.NodeID) bool { return !node.Detector.IsSilenceEstablished(silent) })
 		for index, silent := range advised {
 			if s.isVolumeGone(silent) {
 				s.tracef("%s accepts the loss of %s", h, s.formatNode(silent))
