@@ -83,6 +83,47 @@ func TestStoppingLeaderHandsOffToTheFastestDisk(t *testing.T) {
 	}
 }
 
+// drainBesideSlowFollowers returns an error unless a stopping leader with a write every 50 ms hands off within recoveryTimeout.
+// Each sync of both followers takes latency.
+func drainBesideSlowFollowers(t *testing.T, latency time.Duration) error {
+	c := virtualcluster.Start(t, virtualcluster.Options{
+		Seed: *seedOffset, Regions: []string{"tokyo", "singapore", "mumbai"}, EnablePlanner: true, Settings: `{"policy": "static"}`,
+	})
+	leader := c.Node("tokyo")
+	id := c.CreateShard(leader, "a")
+	for _, follower := range c.Nodes[1:] {
+		follower.SetQueueLatency(eventloop.QueueLog, latency)
+	}
+	var submitWrite func()
+	submitWrite = func() {
+		leader.Executor.Submit(c.NewRequest(leader, "INCR", "{a}count"), func(kv.Response) {})
+		c.After(50*time.Millisecond, submitWrite)
+	}
+	submitWrite()
+	c.RunFor(5*time.Second + c.RandomDuration(time.Second))
+	leader.Placement.Drain(func() {})
+	if !c.RunUntil(recoveryTimeout, func() bool { return c.FindLeader(id) != nil && c.FindLeader(id) != leader }) {
+		return fmt.Errorf("no handoff within %v, with syncs of %v", recoveryTimeout, latency)
+	}
+	return nil
+}
+
+func TestStoppingLeaderHandsOffToSlowDisks(t *testing.T) {
+	t.Parallel()
+	for _, latency := range []time.Duration{200 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond} {
+		if err := drainBesideSlowFollowers(t, latency); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestStoppingLeaderHandsOffToStalledDisks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "journal/bugs/operations/planned_stop_skips_handoff_to_slow_disks.md", `^no handoff`, func() error {
+		return drainBesideSlowFollowers(t, time.Second)
+	})
+}
+
 // measureSlowSyncFailover returns when writes succeed from 1 to 21 s after the leader's crash. Each follower has syncs of
 // latency, and a client with one write at a time.
 func measureSlowSyncFailover(t *testing.T, seed uint64, latency time.Duration) (successTimes []time.Duration) {

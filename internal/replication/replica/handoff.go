@@ -114,10 +114,16 @@ func (l *leadership) processHandoff() {
 	}
 	// A slow target gets no read grant (rule 14), so it has no lease until it has won.
 	hasLease := hasGrant && l.leases.holder.HasVoteGrant(l.leases, h.target, l.term)
-	if !hasLease && !l.env.Liveness.IsSlow(target.Node) || !l.leases.grantor.MayVoteFor(h.target) {
+	if !hasLease && !l.env.Liveness.IsSlow(target.Node) && !l.mustLeaveBesideSlowDisk(target.Node) || !l.leases.grantor.MayVoteFor(h.target) {
 		return
 	}
 	l.startTransfer(target)
+}
+
+// mustLeaveBesideSlowDisk reports whether this node is leaving, and the voter on node cannot keep a read grant during writes.
+// Its acknowledgement can need two syncs, and is then late (rule 18).
+func (l *leadership) mustLeaveBesideSlowDisk(node topology.NodeID) bool {
+	return l.env.IsLeaving != nil && l.env.IsLeaving() && 2*l.env.Liveness.FindSyncLatency(node, l.env.Now) >= ackTimeout
 }
 
 func (l *leadership) startTransfer(target *peerState) {

@@ -1,11 +1,31 @@
 # A stopping leader made no handoff to followers with slow disks
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** an independent check of slow nodes (a model), on real processes.
 - **Symptom.** Each sync of both followers took 0.15 s. The leader's planned stop took 16 s and ended without a handoff, so reads failed for 4 s.
 - **Cause.** [An earlier fix](../replication/slow_disk_leader_keeps_role.md) refused every handoff to a voter with a much slower disk.
 - **Fix.** A leader whose node is stopping or being removed accepts such a voter, unless a faster one could take over.
 - **Test.** `TestStoppingLeaderHandsOffToTheFastestDisk` fails without the fix. The original script now stops in 3 s, without an error.
-- **Limit.** As before that fix, a handoff does not succeed if each sync of both followers takes 0.2 s or more.
 - **Cost.** None.
+
+## Slower disks
+
+At `44e360f7`, a handoff still failed from syncs of 0.2 s. Later changes, probably [those for slow syncs](../replication/r18_slow_syncs_stop_writes.md), moved that limit to 0.5 s. There, the target's acknowledgements
+are late under writes, so it keeps no read grant, and the handoff expired while it waited for one.
+
+The table has the handoffs within 15 s among ten seeds, and the slowest of them. The runs were in virtual time, with three regions and a write every 50 ms. None ran on real processes.
+
+| Each sync of both followers | 0.2 s | 0.3 s | 0.4 s | 0.5 s | 0.6 s | 0.8 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `44e360f7` | 8, 10.8 s | 0 | 0 | 0 | 0 | 0 |
+| Before the second fix | 10, 1.4 s | 10, 2.0 s | 10, 2.8 s | 0 | 0 | 0 |
+| Timeouts of 12 s and 3 s, instead of 3 s and 1.5 s | 10, 1.4 s | 10, 2.0 s | 10, 2.8 s | 0 | 0 | 0 |
+| A slow disk needs no read grant | 10, 1.3 s | 10, 2.0 s | 10, 2.7 s | 10, 2.6 s | 10, 2.8 s | 6, 14.7 s |
+| Both | 10, 1.3 s | 10, 2.0 s | 10, 2.7 s | 10, 2.6 s | 10, 2.8 s | 10, 4.0 s |
+
+- **Second fix.** A leaving leader does not wait for the read grant of a target whose syncs take 375 ms or more. The prototype in the table did so from 125 ms, where the grant is still attainable.
+  `TestStoppingLeaderHandsOffToSlowDisks` fails without it.
+- **Its cost** (reasoned). Such a target serves no read until it has won.
+- **Not kept.** The longer timeouts fail alone. With the fix, they help only for syncs beyond 0.6 s, at which a log counts as stalled, and they double the time for which a failing handoff blocks writes.
+- **Limit.** From syncs of about 0.8 s, the transfer times out under writes. `TestStoppingLeaderHandsOffToStalledDisks` is expected to fail, with syncs of 1 s.
