@@ -306,7 +306,7 @@ func (r *Router) handleCatalogReply(state *shardState, lastSequence uint64, conf
 		if !errors.Is(state.lastError, errReplicaWaits) {
 			state.lastError = nil
 		}
-		if state.route == nil {
+		if state.route == nil || config.Incarnation > state.route.Incarnation {
 			search.activeRound = nil // Its probes lack config, so they start no replica. Their replies still count.
 		}
 		r.adoptFirstConfig(state, config)

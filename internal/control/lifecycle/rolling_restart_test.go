@@ -8,35 +8,54 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
 
 func TestFirstWriteAfterDropMeetsItsDeadline(t *testing.T) {
-	if err := recreateDroppedShards(t, false); err != nil {
+	if err := recreateDroppedShards(t, false, false); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestGracefulStopFailsNoCreation(t *testing.T) {
-	if err := recreateDroppedShards(t, true); err != nil {
+	if err := recreateDroppedShards(t, true, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestGracefulStopFailsNoCreationBeforeTheNotice(t *testing.T) {
+	if err := recreateDroppedShards(t, true, true); err != nil {
 		t.Error(err)
 	}
 }
 
 // recreateDroppedShards writes to dropped shards from a distant node that has routes to them, and returns the first error.
-// If stopsNeighbor is set, the other node of its region stops gracefully meanwhile.
-func recreateDroppedShards(t *testing.T, stopsNeighbor bool) error {
+// If stopsNeighbor is set, the other node of its region stops gracefully meanwhile. If withholdsNotices is set, it keeps those routes.
+func recreateDroppedShards(t *testing.T, stopsNeighbor, withholdsNotices bool) error {
 	const shardCount = 40
 	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2, EnablePlanner: true, Settings: `{"policy": "static"}`})
 	home, writer, stopped := f.Node("oregon"), f.Node("mumbai-1"), f.Node("mumbai-2")
+	if withholdsNotices {
+		f.SetFilter(func(packet *virtualtime.Packet) bool {
+			return packet.To != writer.ID() || packet.Kind != operation.KindPosition
+		})
+	}
 	for index := range shardCount {
 		key := fmt.Sprintf("{%d}key", index)
 		f.MustRun(home, "SET", key, "value")
 		f.MustRun(writer, "SET", key, "value")
-		_, err := f.newOperator(home.Self.Name).Drop(adminapi.Drop{Name: fmt.Sprint(index)})
-		f.requireSuccess(err)
+		// The command would wait until the writer has read its notice.
+		end := f.Now() + 2*time.Second
+		operator := f.newInterruptedOperator(home.Self.Name, func() bool { return withholdsNotices && f.Now() > end })
+		if _, err := operator.Drop(adminapi.Drop{Name: fmt.Sprint(index)}); withholdsNotices {
+			f.requireError(err, errInterrupted, "is dropped")
+		} else {
+			f.requireSuccess(err)
+		}
 	}
 	var failures []error
 	for index := range shardCount {
