@@ -92,3 +92,17 @@ func TestNoBootIsVerifiedWithoutAMajorityOfRegions(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteReachesTheSecondOfTwoLocations(t *testing.T) {
+	f := startZonedFixture(t, "static", "tokyo", "tokyo.b", "mumbai")
+	leader, remote := f.Node("tokyo"), f.Node("mumbai")
+	f.CreateShard(leader, "s")
+	f.RunFor(10 * time.Second)
+	f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.To != remote.ID() })
+	knownbug.ExpectFailure(t, "journal/bugs/placement/r44_two_voters_share_a_location.md", `^only one location`, func() error {
+		if _, err := f.Run(leader, "SET", "{s}key", "value"); err == nil {
+			return fmt.Errorf("only one location has an acknowledged write, expected it at %s too", remote.Self.Name)
+		}
+		return nil
+	})
+}

@@ -5,7 +5,7 @@ Status: open
 
 **Symptom.** A shard serves without a write that a silent node has, if snapshots restore every node that they list, or if a node's memory goes back with its disk.
 
-**Why no fix exists.** In each case, take a second history in which the nodes simply stop at the moment of the snapshots. The responding nodes have the same disks and memory in both, and get the same messages, so they act alike.
+**Why disks, memory and messages allow no fix.** In each case, take a second history in which the nodes simply stop at the moment of the snapshots. The responding nodes have the same disks and memory in both, and get the same messages, so they act alike.
 
 | Case | The second history | Waiting would mean |
 | --- | --- | --- |
@@ -44,5 +44,18 @@ It proposed two designs for the third:
 - **Built.** The comparison of sequences missed a snapshot whose sequence caught up before it reached a peer. Each beacon now has a nonce for its tick, and a node keeps those of the last hour. A peer returns the last one
   after a second of silence, and a node that has never sent it takes a new id. That costs 5 bytes per beacon and 230 KB of memory. It still needs a running peer that has heard the lost beacons.
   `TestResumedSnapshotWhoseSequenceCatchesUpTakesANewNodeID` injects such a beacon, and fails without the fix. `TestIsolationBeyondNonceHistoryKeepsNodeID` checks that an evicted nonce costs no id.
-- **Untried.** Where the hypervisor exposes a generation counter that a revert changes, read it before each vote and acknowledgment, and treat a change as a cold boot. A pause does not change it.
-  The development machine has no device with such a counter, and cannot be reverted.
+- **Prototyped, and not kept.** Some hypervisors expose a generation counter that a revert changes, and a pause does not. The argument for the third case does not hold on such a machine.
+
+**The prototype of the generation counter** took the counter from an injected function. A boot combined it with the boot id in its shared-memory record, so that a record of another generation made the boot cold.
+A running process compared it before each batch of shard messages in either direction, before each check that it answered, and at each tick. After a change it restarted. Each row has ten seeds, in virtual time:
+
+| Schedule | Counter unchanged | Counter changed |
+| --- | --- | --- |
+| Disk and memory go back while the only other voter with the write is down | 10 read the old value. | None reads it. After that voter's return, all 10 serve the write, and the reverted node has a new id. |
+| Nothing goes back. The leader has just crashed, and a follower keeps running. | All 10 accept a write after 5 s. | All 10 restart the follower with a cold boot, and refuse that write. |
+
+With the counter incremented at its revert, `TestRollbackOfDiskAndMemoryLosesNothing` no longer showed the loss. So the design works against an injected counter. The second row is its cost where a counter changes without a revert.
+
+It is not in the product, because the part that reads a real counter cannot be validated: no virtual machine could be reverted for this work, and the development machine has no such device.
+Untested are that reader, whether a hypervisor changes the counter before the process runs again, and a process that resumes from its own reverted memory, which virtual time cannot restore.
+The prototype did not guard local reads under a lease, and does nothing for the first two cases.
