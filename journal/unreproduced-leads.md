@@ -49,7 +49,7 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | The directory store hangs, or does not sync a deletion | [Fixed](bugs/backup/backup_hangs_on_unresponsive_directory.md). It syncs the directory, which has no test. |
 | Versioned buckets, session tokens, numeric user ids on NFS, and the mode of `node.env` | These are settings outside sunkv, which the manual now names. |
 | An import reads pages of 2,000 large elements, or fails at a replica of a cluster | [Fixed](bugs/clients/import_evicts_source_keys.md), and it sends `READONLY`. |
-| An import resets the source's LRU order, or raises a stream's last id to a pending id | Unchanged, by reading. A source that evicts is [refused](bugs/clients/import_evicts_source_with_compact_values.md), and the guide names the second. |
+| An import resets the source's LRU order, or raises a stream's last id to a pending id | The first is unchanged, by reading, and a source that evicts is [refused](bugs/clients/import_evicts_source_with_compact_values.md). The second is [fixed](bugs/clients/import_raises_last_id_of_stream.md). |
 | A time server with `local`, or a daemon with `manual`, reports a small error | Not run. The manual forbids both. |
 | A resume from suspension moves both clocks together | Not run. [Suspensions are excluded](../docs/guarantees.md). |
 | HAProxy resolves names once, and `MemoryHigh=` is ignored | Unchanged, by reading. The manual names both. |
