@@ -27,7 +27,7 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 
 | Lead | Outcome |
 | --- | --- |
-| A clone of all disks deletes the original's backups | By reading, it is a [rollback of all disks](bugs/backup/rollback_of_all_disks_resumes_retention.md) to the clone, and a backup without a record to the original. Both suspend `--keep`. |
+| A clone of all disks deletes the original's backups | Not reproduced: the clone suspends `--keep`. But [its schedule writes the newest backup](bugs/backup/clone_of_all_disks_writes_newest_backup.md). |
 | A catalog recovery loses the schedule silently | [Fixed](bugs/backup/catalog_recovery_deletes_backup_schedule.md) |
 | A manifest exceeds what a restore reads | [Fixed](bugs/backup/oversized_manifest_is_complete.md). Its checkpoints are still as large. |
 | Users are restored last | [Fixed](bugs/backup/restore_refuses_logins_of_admitted_clients.md) |
@@ -38,7 +38,7 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | A failed `restore --as` keeps its name, and later backups are incomplete | Reproduced, and intended. Clients may be admitted once the name is reserved, so a release would let them read an empty shard. `--cancel` releases it (`TestFailedRestoreUnderAnotherNameKeepsItUntilTheCancellation`). |
 | A catalog recovery during a switch empties the name | [Fixed](bugs/recovery/catalog_recovery_during_switch_empties_name.md) |
 | A forced drop lets `--keep` delete the last backup | [Fixed](bugs/backup/advised_forced_drop_deletes_last_backup.md) |
-| An accepted loss in the cluster shard resumes ended jobs | By reading, its new term epoch ends them, as [a recovery does](bugs/backup/catalog_recovery_resumes_canceled_replacement.md). |
+| An accepted loss in the cluster shard resumes ended jobs | Not reproduced: its new term epoch [ends them](bugs/backup/catalog_recovery_resumes_canceled_replacement.md) (`TestAcceptedLossOfACancellationDoesNotResumeItsJob`). |
 | An unfinished switch repeats its notice | [Fixed](bugs/recovery/unfinished_switch_repeats_notice.md) |
 | A retained copy of a successor fences the archive | [Fixed](bugs/recovery/copy_of_successor_fences_archive.md) |
 | A recovered shard is led from the region of `--admin` | [Fixed](bugs/recovery/recovery_discards_pin.md) for a pinned shard. The planner moves any other. |
@@ -47,7 +47,7 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | Parts of unequal size | [Fixed](bugs/backup/r72_large_shard_exceeds_part_count.md) |
 | An unmounted destination gets local copies, or a summary | [Fixed](bugs/backup/unmounted_region_destination_reports_complete.md). A coordinator looks for the marker before it commits too. |
 | The directory store hangs, or does not sync a deletion | [Fixed](bugs/backup/backup_hangs_on_unresponsive_directory.md). It syncs the directory, which has no test. |
-| Versioned buckets, session tokens, numeric user ids on NFS, and the mode of `node.env` | These are settings outside sunkv, which the manual now names. |
+| Versioned buckets, session tokens, numeric user ids on NFS, and the mode of `node.env` | These are settings outside sunkv, which the manual now names. The first two are [unchanged on purpose](bugs/backup/s3_client_misreads_service.md). |
 | An import reads pages of 2,000 large elements, or fails at a replica of a cluster | [Fixed](bugs/clients/import_evicts_source_keys.md), and it sends `READONLY`. |
 | An import resets the source's LRU order, or raises a stream's last id to a pending id | The first is unchanged, by reading, and a source that evicts is [refused](bugs/clients/import_evicts_source_with_compact_values.md). The second is [fixed](bugs/clients/import_raises_last_id_of_stream.md). |
 | A time server with `local`, or a daemon with `manual`, reports a small error | Not run. The manual forbids both. |

@@ -22,6 +22,8 @@
 | clients | [A new regional address reorders the commands of cluster clients](clients/r91_new_regional_address_reorders_commands.md) | open |
 | clocks | [Bounded clocks do not shorten the waits at a leased cache](clocks/cache_ignores_visibility_times.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
+| clocks | [A monotonic clock beyond the lease margin causes a stale read](clocks/r36_clock_rate_exceeds_lease_margin.md) | open |
+| clocks | [With bounded clocks, an error below the link delay causes stale reads](clocks/r37_clock_error_below_link_delay.md) | open |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | partly fixed |
 | commands | [One old pending entry made XAUTOCLAIM scan all acknowledged ones](commands/old_pending_entry_stalls_shard.md) | partly fixed |
 | commands | [A ONCE block is applied again after 10 minutes, or after a drop](commands/r40_once_token_ends_with_retention_or_drop.md) | open |
@@ -29,6 +31,7 @@
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | partly fixed |
 | disk-space | [Shards returned to a small disk after their repair had avoided it](disk-space/repair_beside_small_disk_stops_writes.md) | partly fixed |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
+| operations | [A stopping leader made no handoff to followers with slow disks](operations/planned_stop_skips_handoff_to_slow_disks.md) | partly fixed |
 | operations | [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md) | partly fixed |
 | overload | [Without `link_mbit_s`, an arrival's forwarded reads failed](overload/arrival_on_unknown_links_fails_reads.md) | partly fixed |
 | overload | [A block of a bulk load was refused for over 10 s](overload/bulk_load_starves_single_blocks.md) | partly fixed |
@@ -37,6 +40,7 @@
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
+| placement | [Two voters in one location can hold the only copies of a write](placement/r44_two_voters_share_a_location.md) | open |
 | placement | [Copies miss their targets in the first seconds after a link halves](placement/storm_misses_targets_after_link_halves.md) | partly fixed |
 | recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | open |
 | recovery | [A new shard that loses two disks blocks its name](recovery/new_shard_loses_two_disks.md) | partly fixed |
@@ -517,7 +521,6 @@
 - [A paused node was reserved without a check](operations/paused_node_gets_reservation.md)
 - [The most peers of a node depended on random node ids and on short pauses](operations/peer_count_depends_on_node_ids.md)
 - [Reads before a write in a pipeline counted as writes](operations/pipelined_reads_count_as_writes.md)
-- [A stopping leader made no handoff to followers with slow disks](operations/planned_stop_skips_handoff_to_slow_disks.md)
 - [The probes allowed the stop of the last serving voter](operations/probes_allow_stop_of_last_serving_voter.md)
 - [`/readyz` ignored the shards of a failed node](operations/readyz_ignores_failed_node.md)
 - [`/readyz` ignored a voter that still merged its spool](operations/readyz_ignores_spool_merge.md)
