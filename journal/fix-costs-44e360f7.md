@@ -108,3 +108,61 @@ Every median is lower, and those of the script and `LPOP` are below the range of
 A shard of 300 MB returned to a region that had kept its copy, after 1% was appended. Until the move had ended, all nodes together read under 1 MB from files and sockets at `44e360f7`, and 321 MB at `49fccf11` (one run each).
 The receiver now [scans its copy before it serves](bugs/checksums/replica_serves_undetected_damage.md), which `44e360f7` did a minute later. That misses the earlier limit of 30 MB for this case.
 A scan at the time of retention would meet the limit, but would serve damage that arises in the hours until the return.
+
+## Scenarios and throughput at `70ad435b`
+
+The methods are those of `5f6d2c4d`, with the new seeds 9700000201 and 9700000202. For lack of time, the scenarios ran only twice per commit. No run is left out.
+Steal time was at most 0.06%. All 16 runs had no failed request and no violation, and `small-irregular` had no unchecked key and no expired node lease.
+
+| Scenario | Metric | `44e360f7` | `70ad435b` |
+| --- | --- | --- | --- |
+| `surprise` | Slow reads of the arriving teams, % | 2.25, 2.29 | 2.23, 2.17 |
+| | Their remote reads after the first minute, % | 0.13, 0.19 | 0.13, 0.19 |
+| | Slow reads of the home teams, % | 0, 0 | 0.16, 0.62 |
+| | Write ratio of the home teams | 3.50, 3.51 | 3.50, 3.51 |
+| | Write ratio of the arriving teams | 5.59, 5.59 | 5.59, 5.59 |
+| | MB between regions | 40.3, 38.4 | 39.9, 37.3 |
+| | Preload, s | 64, 72 | 67, 68 |
+| `machine-failure` | Frankfurt's remote reads in the first 10 s, % | 5.9, 7.9 | 7.2, 7.8 |
+| | From then until the node returns, % | 0.04, 0.03 | 0.04, 0.03 |
+| | In the 30 s after its return, % | 0, 0.09 | 0, 0.13 |
+| | Write ratio | 1.67, 1.72 | 1.68, 1.71 |
+| | Retries | 14, 24 | 18, 23 |
+| | MB between regions | 662, 664 | 663, 664 |
+| | Preload, s | 31, 39 | 36, 39 |
+| `overlap` | Slow actions without local delay, % | 3.22, 4.79 | 3.21, 3.98 |
+| | Write ratio | 2.31, 2.80 | 2.31, 2.31 |
+| | Write p99, ms | 324, 409 | 324, 324 |
+| | Deliveries of 500 ms or more, % | 0.32, 4.99 | 0.31, 0.74 |
+| | MB between regions | 48.8, 56.9 | 48.9, 55.3 |
+| `small-irregular` | Slow arrival reads, % | 0.61, 0.61 | 0.60, 0.64 |
+| | Slow reads, % | 0.12, 0.10 | 0.12, 0.11 |
+| | Write ratio | 1.20, 1.23 | 1.19, 1.24 |
+| | That of multi-region shards | 1.49, 1.64 | 1.49, 1.67 |
+| | Write p99, ms | 253, 265 | 253, 266 |
+| | Stored copies | 3.35, 3.40 | 3.35, 3.40 |
+| | MB between regions | 476, 509 | 476, 509 |
+| | The generator's delay at p99.9, ms | 1.7, 1.5 | 1.6, 1.6 |
+| | Whole run with preload and check, s | 455, 470 | 463, 467 |
+
+| Requests per second | `44e360f7` | `70ad435b` | Change of the median | That of `5f6d2c4d` |
+| --- | --- | --- | --- | --- |
+| `GET` | 70,602; 65,972; 63,036 | 64,784; 69,185; 64,549 | -2% | -3% |
+| `SET` | 17,613; 16,748; 16,639 | 15,472; 16,968; 10,705 | -8% | -5% |
+| Script | 15,732; 16,293; 15,877 | 14,528; 15,146; 13,862 | -8% | -10% |
+| `RPUSH` | 16,918; 16,267; 16,504 | 15,047; 16,414; 15,496 | -6% | -7% |
+| `LPOP` | 16,396; 15,470; 12,807 | 14,888; 15,353; 13,588 | -4% | -7% |
+
+Steal time was 0.32% and 0.68% in the third pair of throughput runs, and about 0.01% in the others. The counters and the list's length were correct in every run.
+
+**Worse than `44e360f7`:**
+
+- The home teams of `surprise` have slow reads on both seeds. The client classified all of them as `remote_despite_lease`. They were not traced.
+- The script is slower in every run, and the ranges do not overlap. The medians of `SET` and `RPUSH` are below the range of `44e360f7`, but those ranges overlap.
+- On the first seed alone, `machine-failure` had more remote reads in the first 10 s and more retries, and both preloads took longer.
+  On the second alone, `machine-failure` had more remote reads after the return, and `small-irregular` had more slow reads and slower writes. One run per seed cannot separate that from variation between runs.
+
+**Worse than `5f6d2c4d`:** that commit did not run again, and its seeds differ, so only each commit's difference from `44e360f7` is comparable.
+The home teams' slow reads reach 0.62% instead of 0.26%, and `SET` loses 8% instead of 5%. So few runs establish neither. The preloads are no longer slower on every seed.
+
+Both commits miss the target of 0.35% for slow arrival reads on both seeds. Only `44e360f7` misses the targets of `overlap`, on the second.
