@@ -76,6 +76,9 @@ func TestActivationEndsOpenConnectionsWithOldBinaries(t *testing.T) {
 		return len(old.FindIncompatibleNodes())+len(old.received)+len(upgraded.received) > 0
 	})
 	old.waitForEmptyQueue(t, upgraded.self.ID)
+	// A message on a connection that stayed open can still be in transit.
+	upgraded.waitForEmptyQueue(t, old.self.ID)
+	old.runOnLoop(func() {})
 	if len(old.received)+len(upgraded.received) > 0 {
 		t.Errorf("the old node received %d messages and the upgraded one %d, expected none", len(old.received), len(upgraded.received))
 	}
