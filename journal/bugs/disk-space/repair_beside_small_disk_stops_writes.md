@@ -10,7 +10,7 @@ Status: partly fixed
 
 **Fix.** Such a learner [is admitted by its whole size](reads_fill_disk_with_learners.md), with or without a presumed copy.
 
-**Still open.** In 1 of 4 later runs, on a machine with a load average above 100, 64 writes were refused around the 16th second. The other runs ended with only 21 to 27 MiB above the reserve.
+**Still open.** In 2 of 7 later runs, on a busy machine, 64 writes were refused within the first 23 s. Three of the other runs ended with only 21 to 27 MiB above the reserve.
 That refusal is not traced, and no test shows it.
 
 **Test.** `TestReadsAddNoLearnerNearTheReserve`.
