@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -11,11 +12,9 @@ import (
 )
 
 // The message of an applied request cannot be refused. If no directory answers in time, or its window stays full, its caller gets the reply, and the
-// sender holds the message in its publisher's queue.
+// sender holds the message in its publisher's queue until it can be sent.
 
 const (
-	// maxHoldTime exceeds the longest time for which directories refuse queries after a restart or a failure.
-	maxHoldTime = maxIdleInterval + retentionTime + 3*time.Second
 	// heldWindowPollInterval exceeds windowPollInterval, so that publishers that still wait for a reply get the window first.
 	heldWindowPollInterval = 20 * time.Millisecond
 	// maxHeldBytes limits the held messages of a node, each of which also counts heldOverheadBytes.
@@ -26,11 +25,14 @@ var errEarlierMessageHeld = fmt.Errorf("%w: an earlier message of this connectio
 
 // holdMessage reports whether held stays in its queue beyond its reply.
 func (s *sender) holdMessage(held *publication) bool {
+	if errors.Is(held.err, errTooMuchWork) {
+		return false // A repeat of the query would fail too.
+	}
 	if held.heldBytes > 0 {
 		return true
 	}
 	byteCount := len(held.channel.Name) + len(held.payload) + heldOverheadBytes
-	if !held.publisher.IsApplied || errors.Is(held.err, errTooMuchWork) || s.heldBytes+byteCount > maxHeldBytes {
+	if !held.publisher.IsApplied || s.heldBytes+byteCount > maxHeldBytes {
 		return false
 	}
 	s.heldBytes += byteCount
@@ -63,17 +65,17 @@ func (s *sender) checkHeldMessages(publisherID int64) {
 		cause = kv.ErrPublishWindowFull
 	}
 	s.queues[publisherID] = slices.DeleteFunc(s.queues[publisherID], func(queued *publication) bool {
-		isExpired := queued.needsQuery && now >= queued.deadline.Add(maxHoldTime)
 		isRefused := queued.isResolved && now.Add(pollInterval) >= queued.deadline && !s.holdMessage(queued)
-		if isExpired || isRefused {
+		if isRefused {
 			s.finishMessage(queued, 0, cause)
 		}
-		return isExpired || isRefused
+		return isRefused
 	})
 	s.drainQueue(publisherID)
 	if queue := s.queues[publisherID]; len(queue) > 0 && queue[0].needsQuery {
-		// The others follow only its success, so that an outage costs one query at a time.
-		s.resolveMessage(queue[0], now.Add(queryRetryTimeout), func() {
+		// The others follow only its success, so that an outage costs one query at a time. This one has no deadline, so that the queue
+		// advances however many pages a query has.
+		s.resolveMessage(queue[0], math.MaxInt64, func() {
 			for _, queued := range s.queues[publisherID][1:] {
 				if queued.needsQuery {
 					s.resolveMessage(queued, s.Loop.Now().Add(queryRetryTimeout), nil)

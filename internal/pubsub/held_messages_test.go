@@ -32,24 +32,56 @@ func TestMessagesOfAppliedRequestsOutlastTheFailureOfBothDirectories(t *testing.
 	f.expectAcceptedMessages("failure", 300)
 }
 
-func TestHeldMessagesAreLimitedInSizeAndTime(t *testing.T) {
-	f := newFixture(t, 0)
-	f.subscribe("frankfurt-1")
+// failQueries makes all queries of the publisher fail until the next SetFilter. It removes the channels for which that is impossible.
+func (f *fixture) failQueries() {
 	// The publisher's node is no directory of the slots of its ring successor.
 	f.channels = slices.DeleteFunc(f.channels, func(channel pubsub.Topic) bool {
 		return f.publisher.Topology.SlotOwner("tokyo", topology.ComputeSlot(channel.Shard)) != f.Node("tokyo-2").ID()
 	})
-	f.source.IsApplied, f.padding = true, strings.Repeat(" ", 1<<20)
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
 		return packet.From != f.publisher.ID() || packet.Kind&^(peer.KindsPerService-1) != peer.KindBasePubSub
 	})
+}
+
+func TestHeldMessageBeyondTheLimitOfPatternsBlocksNoLaterMessage(t *testing.T) {
+	f := newFixture(t, 0)
+	f.failQueries()
+	f.SetFilter(nil)
+	channel := f.channels[0]
+	f.channels = []pubsub.Topic{channel}
+	for index := range 17 {
+		name := fmt.Sprintf("{%s}news[%d%s]", channel.Shard, index, strings.Repeat("x", 1<<20))
+		f.channels = append(f.channels, pubsub.Topic{Shard: channel.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: name})
+	}
+	f.subscribe("tokyo-2")
+	for _, node := range f.Nodes {
+		node.PubSub.SetMatchPattern(func(_, text []byte) (bool, int) { return strings.HasSuffix(string(text), "!"), 1 })
+	}
+	f.channels, f.source.IsApplied = []pubsub.Topic{{Shard: channel.Shard, Name: channel.Name + "!"}, channel}, true
+	f.failQueries()
+	f.publish(2, 0)
+	f.SetFilter(nil)
+	if f.RunFor(10 * time.Second); !slices.Equal(f.received["tokyo-2"], []int{1}) || f.publisher.PubSub.DroppedCount() != 1 {
+		t.Errorf("the messages %v arrived, and %d were dropped, expected [1] and 1", f.received["tokyo-2"], f.publisher.PubSub.DroppedCount())
+	}
+}
+
+func TestHeldMessagesAreLimitedInSizeAndOutlastAnyOutage(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("frankfurt-1")
+	f.source.IsApplied, f.padding = true, strings.Repeat(" ", 1<<20)
 	for range 2 {
-		f.accepted, f.refusedCount = nil, 0
-		droppedCount := f.publisher.PubSub.DroppedCount()
+		f.failQueries()
+		f.accepted, f.refusedCount, f.received["frankfurt-1"] = nil, 0, nil
 		f.publish(40, time.Millisecond)
-		f.RunFor(30 * time.Second)
-		if droppedCount = f.publisher.PubSub.DroppedCount() - droppedCount; len(f.accepted) != 31 || f.refusedCount != 9 || droppedCount != 31 {
-			t.Fatalf("%d messages were held, %d refused and %d dropped later, expected 31, 9 and 31", len(f.accepted), f.refusedCount, droppedCount)
+		f.RunFor(2 * time.Minute)
+		if droppedCount := f.publisher.PubSub.DroppedCount(); len(f.accepted) != 31 || f.refusedCount != 9 || droppedCount != 0 {
+			t.Fatalf("%d messages were held, %d refused and %d dropped later, expected 31, 9 and 0", len(f.accepted), f.refusedCount, droppedCount)
+		}
+		f.SetFilter(nil)
+		f.RunFor(20 * time.Second)
+		if slices.Sort(f.accepted); !slices.Equal(f.received["frankfurt-1"], f.accepted) {
+			t.Fatalf("the messages %v arrived after the outage, expected %v", f.received["frankfurt-1"], f.accepted)
 		}
 	}
 }
@@ -105,15 +137,24 @@ func TestBacklogOfAppliedRequestsRefusesNoMessageOfAnotherConnection(t *testing.
 }
 
 func TestBurstOfAnAppliedRequestOutlastsPagedQueries(t *testing.T) {
-	const messageCount, pageDuration = 100, 30 * time.Millisecond
+	expectBurstAfterPagedQueries(t, 100, 15, 30*time.Second)
+}
+
+func TestBurstOfAnAppliedRequestOutlastsQueriesOfSeveralSeconds(t *testing.T) {
+	expectBurstAfterPagedQueries(t, 12, 300, 2*time.Minute)
+}
+
+// expectBurstAfterPagedQueries publishes to a channel whose query has a page for every three of patternCount.
+func expectBurstAfterPagedQueries(t *testing.T, messageCount, patternCount int, timeout time.Duration) {
+	const pageDuration = 30 * time.Millisecond
 	for channelIndex := range 3 {
 		f := newFixture(t, 0)
 		channel := f.channels[channelIndex]
-		for index := range 15 {
+		for index := range patternCount {
 			f.channels = append(f.channels, pubsub.Topic{Shard: channel.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: fmt.Sprintf("{%s}*%d", channel.Shard, index)})
 		}
 		f.subscribe("frankfurt-1")
-		// A query has five pages, and each occupies its directory for pageDuration.
+		// Each page occupies its directory for pageDuration.
 		for _, node := range f.Nodes {
 			node.PubSub.SetMatchPattern(func(_, _ []byte) (bool, int) {
 				if node.IsRunning() {
@@ -127,7 +168,8 @@ func TestBurstOfAnAppliedRequestOutlastsPagedQueries(t *testing.T) {
 		for range messageCount {
 			f.publishNext()
 		}
-		f.RunFor(30 * time.Second)
+		f.WaitUntil("all messages have arrived", timeout, func() bool { return len(f.received["frankfurt-1"]) >= messageCount })
+		f.RunFor(3 * time.Second)
 		if received := f.received["frankfurt-1"]; len(received) != messageCount || !slices.IsSorted(received) {
 			t.Errorf("in shard %s, the messages %v arrived, expected all %d in order", channel.Shard, received, messageCount)
 		}

@@ -14,6 +14,6 @@ and from 10 to 100 with two. The last arrived after 13.9 s and 12.9 s.
 
 **Rejected.** One query at a time per connection: that does not help a burst from many connections, and 100,000 held messages would need as many round trips.
 
-**Cost.** A shard's other queries wait for those that have started. Messages whose matching needs over 25 s of a directory's time in total are still [lost](../../../docs/reference/messaging.md#lost-messages).
+**Cost.** A shard's other queries wait for those that have started. Messages whose matching needs over 25 s of a directory's time in total were still lost, until [a later fix](held_messages_expire_during_lookup.md).
 
 **Test.** `TestBurstOfAnAppliedRequestOutlastsPagedQueries` gets 10 of 100 messages without the fix.
