@@ -3,7 +3,9 @@ package socket
 
 import (
 	"bytes"
+	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,8 +17,9 @@ const (
 	StallTimeout = 30 * time.Second
 	// maxImmediateBytes bounds the time of a system call during which the goroutine cannot be preempted.
 	maxImmediateBytes = 256 << 10
-	// backlogWriteBytes is how much of the backlog must be sent within each StallTimeout.
-	backlogWriteBytes = 256 << 10
+	// stallCheckCount is how often a blocked write is retried within StallTimeout. Linux wakes a writer only once a third of the send
+	// buffer is free, which takes longer than that on a slow link.
+	stallCheckCount = 30
 )
 
 // Socket is a net.Conn whose Write never blocks. It writes on the caller's goroutine what the kernel accepts, and
@@ -118,13 +121,18 @@ func (s *Socket) sendBacklog() {
 
 // writeBlocking closes the connection if it fails, which also ends a blocked read.
 func (s *Socket) writeBlocking(data []byte) (err error) {
-	for len(data) > 0 && err == nil {
+	for failedCheckCount := 0; len(data) > 0 && err == nil; {
 		if !s.IgnoresStalls {
-			_ = s.SetWriteDeadline(time.Now().Add(StallTimeout))
+			_ = s.SetWriteDeadline(time.Now().Add(StallTimeout / stallCheckCount))
 		}
 		var byteCount int
-		byteCount, err = s.Conn.Write(data[:min(len(data), backlogWriteBytes)])
-		data = data[byteCount:]
+		byteCount, err = s.Conn.Write(data[:min(len(data), maxImmediateBytes)])
+		if data, failedCheckCount = data[byteCount:], failedCheckCount+1; byteCount > 0 {
+			failedCheckCount = 0
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) && failedCheckCount < stallCheckCount {
+			err = nil
+		}
 	}
 	if err != nil {
 		s.Close()

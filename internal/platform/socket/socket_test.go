@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -49,5 +50,56 @@ func TestWritesDoNotWaitForTheReader(t *testing.T) {
 	}()
 	if received, err := io.ReadAll(reader); err != nil || !bytes.Equal(received, data) {
 		t.Fatalf("received %d bytes and error %v, expected the %d written bytes", len(received), err, len(data))
+	}
+}
+
+// slowConn models a full send buffer of 4 MiB on Linux, which drains at bytesPerSecond until stopTime.
+type slowConn struct {
+	net.Conn
+	bytesPerSecond, acceptedBytes            int
+	startTime, stopTime, deadline, closeTime time.Time
+}
+
+func (c *slowConn) countFreeBytes() int {
+	return int(min(time.Since(c.startTime), c.stopTime.Sub(c.startTime)).Seconds()*float64(c.bytesPerSecond)) - c.acceptedBytes
+}
+
+func (c *slowConn) Write(data []byte) (writtenBytes int, err error) {
+	for {
+		byteCount := min(len(data)-writtenBytes, c.countFreeBytes())
+		if c.acceptedBytes, writtenBytes = c.acceptedBytes+byteCount, writtenBytes+byteCount; writtenBytes == len(data) {
+			return writtenBytes, nil
+		}
+		for c.countFreeBytes() < 4<<20/3 {
+			if time.Sleep(100 * time.Millisecond); !time.Now().Before(c.deadline) {
+				return writtenBytes, os.ErrDeadlineExceeded
+			}
+		}
+	}
+}
+
+func (c *slowConn) SetWriteDeadline(deadline time.Time) error {
+	c.deadline = deadline
+	return nil
+}
+
+func (c *slowConn) Close() error {
+	c.closeTime = time.Now()
+	return nil
+}
+
+func TestStallTimeoutBeginsWithTheLastProgress(t *testing.T) {
+	for _, bytesPerSecond := range []int{1000, 25_000} {
+		synctest.Test(t, func(t *testing.T) {
+			connection := &slowConn{bytesPerSecond: bytesPerSecond, startTime: time.Now(), stopTime: time.Now().Add(4 * StallTimeout)}
+			writer := New(connection, nil)
+			if _, err := writer.Write(make([]byte, 8<<20)); err != nil {
+				t.Fatal(err)
+			}
+			writer.WaitForBacklog(func(int64) bool { return false })
+			if delay := connection.closeTime.Sub(connection.stopTime); delay < StallTimeout || delay > StallTimeout+2*time.Second {
+				t.Errorf("at %d bytes per second, the connection closed %v after its last progress, expected %v", bytesPerSecond, delay, StallTimeout)
+			}
+		})
 	}
 }

@@ -25,6 +25,6 @@ One run each on real processes, at 0.25 Mbit/s:
 
 **Cost.** A peer whose event loop hangs keeps its connections, with the queues' usual limits. The refused repeats count as congestion of that shard at the sender, as they did from 16 MiB on.
 
-**Lead.** A client's connection keeps the timeout. By reading, one that fills a send buffer of 4 MiB and reads under about 0.35 Mbit/s is closed likewise. That was not run.
+A client's connection had [the first cause too](slow_client_loses_result_of_pop.md).
 
 **Tests.** `TestDialedConnectionOutlastsAFullSendBuffer` and `TestRepeatsOfAPopQueueNoCopyOfItsResult` fail without their fixes. `TestLostResultOfAPopIsSentAgainOnALinkThatNeverDrains` fails without the rule for a growing queue.
