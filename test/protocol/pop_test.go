@@ -199,6 +199,38 @@ func TestCostlyWritesDoNotStarvePops(t *testing.T) {
 	}
 }
 
+func TestBurstsOfCostlyWritesDoNotStarvePops(t *testing.T) {
+	t.Parallel()
+	c := virtualcluster.Start(t, virtualcluster.Options{
+		Regions: []string{"tokyo", "singapore", "mumbai"}, Configure: func(config *services.Config) { config.MaxWorkWindowBytes = 16 << 20 },
+	})
+	leader, remote := c.Node("tokyo"), c.Node("singapore")
+	c.CreateShard(leader, "s")
+	pendingCount, isStopped := 0, false
+	defer func() { isStopped = true }()
+	// The leader has no request for an instant between two bursts.
+	var startBurst func()
+	startBurst = func() {
+		for pendingCount < 6 {
+			pendingCount++
+			leader.Executor.Submit(c.NewRequest(leader, "EVAL", "for index = 1, 50000 do end redis.call('INCR', KEYS[1])", "1", "{s}count"), func(kv.Response) {
+				if pendingCount--; pendingCount == 0 && !isStopped {
+					c.After(time.Millisecond, startBurst)
+				}
+			})
+		}
+	}
+	startBurst()
+	for range 10 {
+		if _, err := c.Run(remote, "LPOP", "{s}empty"); err != nil {
+			t.Fatalf("a remote pop got the error %v after %d further attempts", err, remote.Router.Stats().RetryCount)
+		}
+	}
+	if count := remote.Router.Stats().RetryCount; count > 2 {
+		t.Errorf("10 remote pops needed %d further attempts, expected at most 2", count)
+	}
+}
+
 func TestShardsOfALeaderShareTheBoundOnUnexpectedlyLargePops(t *testing.T) {
 	t.Parallel()
 	const shardCount, elementBytes, popWindowBytes = 16, 128 << 10, 4 << 20

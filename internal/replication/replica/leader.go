@@ -87,8 +87,9 @@ type leadership struct {
 	countedUntil mono.Time
 	// lastTimestampMs is the shard's timestamp after the last entry of the log.
 	lastTimestampMs int64
-	// Until unsharedPopWindowEnd, other shards take no share of the window of pops. It outlasts the instants without requests.
-	unsharedPopWindowEnd mono.Time
+	// Until unsharedPopWindowEnd, other shards take no share of the window of pops. Until fullPopWindowEnd, a pop gets the work limit of
+	// other writes. Both outlast the instants without requests.
+	unsharedPopWindowEnd, fullPopWindowEnd mono.Time
 	// resetIndex is the last entry with Command.ResetsTime that may be unapplied.
 	resetIndex  uint64
 	conditional conditionalCommits

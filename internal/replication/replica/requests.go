@@ -71,9 +71,8 @@ type requests struct {
 	retainedBytes int
 	// paddingBytes sums the growth without a kv.Growth.ShardSizeFactor since no write was last pending.
 	paddingBytes int
-	// popResultBytes sums the results of the proposed pops. Until fullPopWindowEnd, a pop gets the work limit of other writes.
-	popResultBytes   uint64
-	fullPopWindowEnd mono.Time
+	// popResultBytes sums the results of the proposed pops.
+	popResultBytes uint64
 	// refusedAt is when a request last found no leader.
 	refusedAt mono.Time
 }

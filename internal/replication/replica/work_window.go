@@ -93,7 +93,7 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 }
 
 func (q *requests) choosePopWindow(l *leadership, p *proposal) {
-	if p.proposer = l; p.isPop && q.env.Now >= q.fullPopWindowEnd {
+	if p.proposer = l; p.isPop && q.env.Now >= l.fullPopWindowEnd {
 		shareCount := uint64(1)
 		if q.env.Now >= l.unsharedPopWindowEnd {
 			shareCount = uint64(min(max(q.env.WriteWindow.ActiveShardCount, 1), maxPopWindowShareCount))
@@ -113,6 +113,6 @@ func (q *requests) observePop(p *proposal, outcome shard.Outcome, result []byte)
 	}
 	// The share has bounded the pops that were sent with a wrong estimate. Their routers now know the size of the results.
 	if p.proposer.unsharedPopWindowEnd = q.env.Now.Add(fullPopWindowTime); q.popResultBytes-p.popResultBytes < p.popWindowBytes/popWindowDivisor {
-		q.fullPopWindowEnd = q.env.Now.Add(fullPopWindowTime)
+		p.proposer.fullPopWindowEnd = q.env.Now.Add(fullPopWindowTime)
 	}
 }
