@@ -55,11 +55,8 @@ func (e *execution) runOnce(checks, commands [][]byte, canRun func() bool) {
 	arguments, _ := e.decodeCommand(commands[0])
 	token := arguments[1]
 	tokenKey := encodeTokenKey(token)
-	record := e.computeFingerprint(commands, e.version)
 	if stored, found := e.getRecord(tokenKey); found {
-		// A token from before an upgrade has the fingerprint of its version.
-		if bytes.HasPrefix(stored, record) || bytes.HasPrefix(stored, e.computeFingerprint(commands, min(e.version, 5))) ||
-			bytes.HasPrefix(stored, e.computeFingerprint(commands, 2)) {
+		if e.matchesFingerprint(stored, commands) {
 			e.reply = append(e.reply, stored[fingerprintBytes:]...)
 		} else {
 			e.replyError(spec.Errorf("EXECABORT ONCE token %q was used with different commands or another protocol version", token))
@@ -69,6 +66,7 @@ func (e *execution) runOnce(checks, commands [][]byte, canRun func() bool) {
 	if !canRun() || !e.requireScripts(commands, token) {
 		return
 	}
+	record, _ := addDigests(e.computeFingerprint(commands, e.version), commands)
 	start := len(e.reply)
 	e.runConditionally(checks, commands)
 	e.putRecord(tokenKey, append(record, e.reply[start:]...))

@@ -11,6 +11,61 @@ import (
 
 const fingerprintBytes = 8
 
+// The reply of SCRIPT EXISTS depends on the node. From version 6 on, its literal therefore also has a hash of the digests, which changes
+// only the last digestsHashBytes of a fingerprint.
+const digestsHashBytes = 4
+
+func hashDigests(digests [][]byte) []byte {
+	return binary.BigEndian.AppendUint32(nil, uint32(xxhash.Sum64(appendChunks(nil, digests))))
+}
+
+// isScriptExists relies on the fact that no other literal is an array.
+func isScriptExists(encoded []byte) bool {
+	input := decoder{data: encoded[1:]}
+	return encoded[0] == opcodeLiteral && bytes.HasPrefix(input.readChunk(), []byte("*"))
+}
+
+// findDigestsHash returns nil unless encoded is from Transaction.AddScriptExistsReply.
+func findDigestsHash(encoded []byte) []byte {
+	if encoded[0] != opcodeLiteral {
+		return nil
+	}
+	input := decoder{data: encoded[1:]}
+	if input.readChunk(); !input.hasMore() {
+		return nil
+	}
+	return input.readChunk()
+}
+
+// addDigests returns the fingerprint that a block stores. isComplete is false, and the digests are omitted, if the client's node had not
+// learned of version 6 yet.
+func addDigests(fingerprint []byte, commands [][]byte) (stored []byte, isComplete bool) {
+	var hashes []byte
+	for _, encoded := range commands {
+		hash := findDigestsHash(encoded)
+		if hash == nil && isScriptExists(encoded) {
+			return fingerprint, false
+		}
+		hashes = append(hashes, hash...)
+	}
+	if hashes == nil {
+		return fingerprint, true
+	}
+	return binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(fingerprint)^uint64(uint32(xxhash.Sum64(hashes)))), true
+}
+
+// matchesFingerprint reports whether the record of a token belongs to commands.
+func (e *execution) matchesFingerprint(record []byte, commands [][]byte) bool {
+	fingerprint := e.computeFingerprint(commands, e.version)
+	withDigests, isComplete := addDigests(fingerprint, commands)
+	if !isComplete && e.version >= 6 {
+		withDigests = withDigests[:fingerprintBytes-digestsHashBytes]
+	}
+	// A token from before an upgrade has the fingerprint of its version.
+	return bytes.HasPrefix(record, withDigests) || bytes.HasPrefix(record, fingerprint) ||
+		bytes.HasPrefix(record, e.computeFingerprint(commands, min(e.version, 5))) || bytes.HasPrefix(record, e.computeFingerprint(commands, 2))
+}
+
 // computeFingerprint identifies the valid commands of a block with ONCE. It leaves out the checks of WATCH, because
 // clients lose them when they resend a block.
 func (e *execution) computeFingerprint(commands [][]byte, storingVersion version.Number) []byte {
@@ -44,9 +99,11 @@ func (e *execution) cutPairs(encoded []byte, storingVersion version.Number) (res
 		}
 		return encoded[len(encoded)-countChunkBytes(arguments[1:]):], pairsHash
 	}
-	if storingVersion >= 6 && encoded[0] == opcodeLiteral && bytes.HasPrefix(arguments[0], []byte("*")) {
-		// Only SCRIPT EXISTS queues an array. Its elements depend on the node, and its length does not.
-		return encoded[:len(encoded)-len(arguments[0])], 0
+	if isScriptExists(encoded) {
+		if encoded = encoded[:len(encoded)-countChunkBytes(arguments[1:])]; storingVersion >= 6 {
+			encoded = encoded[:len(encoded)-len(arguments[0])] // The length of the reply remains.
+		}
+		return encoded, 0
 	}
 	var pairs [][]byte
 	step := 2

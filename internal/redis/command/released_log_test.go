@@ -1,13 +1,17 @@
 package command_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"strings"
 	"testing"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
 	"sunkv/internal/testing/recordedlog"
 	"sunkv/internal/version"
 )
@@ -64,6 +68,41 @@ func TestEntriesOfEachVersionKeepTheirEffects(t *testing.T) {
 			if applyRecordedEntry(shard, machine, entry) != entry.Checksum {
 				t.Errorf("entry %d of version %d, %.100q, has another reply or effect than was recorded", index, recorded, entry.Payload)
 				break
+			}
+		}
+	}
+}
+
+func TestRepeatWithScriptExistsMatchesAcrossAnUpgrade(t *testing.T) {
+	// A node can still queue the literal of version 5 while the leader logs version 6.
+	type attempt struct{ nodeVersion, entryVersion version.Number }
+	applyBlock := func(shard *kvtest.Shard, sent attempt, digest string) string {
+		var block command.Transaction
+		once, reply := bytes.Fields([]byte("ONCE k token")), []byte("*1\r\n:0\r\n")
+		err := block.AddCommand(command.FindSpec(once[0]), once)
+		if sent.nodeVersion >= 6 {
+			err = errors.Join(err, block.AddScriptExistsReply(reply, [][]byte{[]byte(digest)}))
+		} else {
+			err = errors.Join(err, block.AddReply(reply))
+		}
+		payload := block.Finish(resp.RESP2).Payload
+		if minVersion := (command.Machine{}).FindMinVersion(payload); err != nil || (minVersion == 6) != (sent.nodeVersion == 6) {
+			t.Fatalf("the block of version %d has the error %v and needs version %d", sent.nodeVersion, err, minVersion)
+		}
+		return string(shard.Apply(versionedMachine{entryVersion: sent.entryVersion}, 1, payload))
+	}
+	attempts := []attempt{{5, 5}, {5, 6}, {6, 6}}
+	for _, first := range attempts {
+		for _, repeat := range attempts {
+			if repeat.entryVersion < first.entryVersion {
+				continue
+			}
+			shard := kvtest.NewShard()
+			if expected, reply := applyBlock(shard, first, "a"), applyBlock(shard, repeat, "a"); reply != expected {
+				t.Errorf("the repeat %v of %v got %q, expected %q", repeat, first, reply, expected)
+			}
+			if reply := applyBlock(shard, repeat, "b"); first.nodeVersion == 6 && repeat.nodeVersion == 6 && !strings.HasPrefix(reply, "-EXECABORT") {
+				t.Errorf("a block with another digest got %q, expected EXECABORT", reply)
 			}
 		}
 	}

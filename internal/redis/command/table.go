@@ -295,7 +295,7 @@ var publicSpecs = []*Spec{
 
 var internalSpecs = []*Spec{
 	newInternalSpec(opcodeCheckVersion, spec.Command{Name: "check version", Arity: 3, FirstKey: 1, LastKey: 1, KeyStep: 1}, runCondition).withScope(scopeVersion).exemptFrom(allResources),
-	newInternalSpec(opcodeLiteral, spec.Command{Name: "literal", Arity: 2}, runLiteral).exemptFrom(clusterTime | extraDiskSpace),
+	newInternalSpec(opcodeLiteral, spec.Command{Name: "literal", Arity: -2}, runLiteral).exemptFrom(clusterTime | extraDiskSpace),
 	newInternalSpec(opcodeMarkWatch, spec.Command{Name: "mark watch", Arity: -1, Write: true}, runMarkWatch).markNonGrowing().exemptFrom(allResources),
 	newInternalSpec(opcodeCheckWatchMark, spec.Command{Name: "check watch mark", Arity: -1}, runCondition).exemptFrom(allResources),
 	publishSpec.exemptFrom(allResources), shardPublishSpec.exemptFrom(allResources), probeSpec.exemptFrom(allResources),

@@ -87,6 +87,12 @@ func (t *Transaction) AddReply(reply []byte) error {
 	return t.appendCommand(opcodeLiteral, reply)
 }
 
+// AddScriptExistsReply is AddReply for SCRIPT EXISTS with digests. It needs version 6.
+func (t *Transaction) AddScriptExistsReply(reply []byte, digests [][]byte) error {
+	t.commandCount++
+	return t.appendCommand(opcodeLiteral, reply, hashDigests(digests))
+}
+
 func (t *Transaction) appendCommand(opcode byte, arguments ...[]byte) error {
 	if t.watchCount+t.commandCount > spec.MaxBlockCommands {
 		return spec.Errorf("ERR block exceeds the limit of %d commands and watched keys", spec.MaxBlockCommands)

@@ -35,7 +35,7 @@ func findCommandVersion(encoded []byte) version.Number {
 	switch spec := specsByOpcode[encoded[0]]; {
 	case spec == nil:
 		return version.Unknown
-	case spec.IsScript() && findScriptEnvelope(encoded).flags&scriptHasSharedCode != 0:
+	case spec.IsScript() && findScriptEnvelope(encoded).flags&scriptHasSharedCode != 0, findDigestsHash(encoded) != nil:
 		return 6
 	default:
 		return spec.MinVersion

@@ -120,7 +120,12 @@ func (c *connection) dispatchLocal(words [][]byte) error {
 	if err := local.run(c, words[1:]); err != nil {
 		return err
 	}
-	err := c.transaction.block.AddReply(c.replies[start:])
+	var err error
+	if local.Name == "script" && spec.IsKeyword(words[1], "exists") && c.server.config.Versions.IsActive(6) {
+		err = c.transaction.block.AddScriptExistsReply(c.replies[start:], words[2:])
+	} else {
+		err = c.transaction.block.AddReply(c.replies[start:])
+	}
 	c.replies = c.replies[:start]
 	return queueInBlock(c, err)
 }

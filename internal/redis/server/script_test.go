@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/resptest"
+	"sunkv/internal/version"
 )
 
 func TestBlocksAndScriptsPublishOnceAndInOrder(t *testing.T) {
@@ -32,7 +33,9 @@ func TestBlocksAndScriptsPublishOnceAndInOrder(t *testing.T) {
 }
 
 func TestRepeatWithAnotherReplyOfScriptExistsGetsItsStoredReply(t *testing.T) {
-	client := resptest.Dial(t, servertest.StartServer(t, server.Config{Deadline: time.Minute}).Address)
+	versions := version.NewGate(version.Supported)
+	versions.Activate(6)
+	client := resptest.Dial(t, servertest.StartServer(t, server.Config{Deadline: time.Minute, Versions: versions}).Address)
 	const source = "return(1)"
 	digest := script.ComputeDigest([]byte(source))
 	expectBlockReply := func(digests, text, expected string) {
@@ -46,5 +49,6 @@ func TestRepeatWithAnotherReplyOfScriptExistsGetsItsStoredReply(t *testing.T) {
 	expectBlockReply(digest, "a", storedReply)
 	expectBlockReply(digest, "b", "-EXECABORT ONCE token...")
 	expectBlockReply(digest+" "+digest, "a", "-EXECABORT ONCE token...")
+	expectBlockReply(script.ComputeDigest([]byte("return(2)")), "a", "-EXECABORT ONCE token...")
 	client.Expect("GET k", `"1"`)
 }
