@@ -14,6 +14,7 @@ import (
 	"sunkv/internal/platform/boundedclock"
 	"sunkv/internal/platform/logqueue"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/vmclock"
 	"sunkv/internal/topology"
 )
 
@@ -41,6 +42,9 @@ type Config struct {
 	CommandDeadline time.Duration
 	// DisablePacing is bandwidth.Config.DisablePacing, which is only for measurements.
 	DisablePacing bool
+
+	// MachineGuard is nil without a VMClock device, and otherwise equals Clock.
+	MachineGuard *vmclock.Guard
 
 	Clock      mono.Clock
 	TimeSource boundedclock.Source

@@ -192,6 +192,9 @@ func (b *boot) createServices() (err error) {
 		Version: Version(), Versions: versions, Logger: config.Logger, Registerer: b.registry,
 		HasSummingClient: config.hasSummingClient(), StoreSummingClient: config.storeSummingClient,
 	}
+	if config.MachineGuard != nil {
+		transportConfig.BeforeSend = config.MachineGuard.ExitIfDisrupted
+	}
 	if config.PeerProxy != "" {
 		transportConfig.Proxy, _ = url.Parse(config.PeerProxy) // validate has checked it.
 	}

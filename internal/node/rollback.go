@@ -21,8 +21,12 @@ const closeContactsTimeout = time.Second
 
 // openVolatileStore returns nil if the record is unavailable, which costs availability but not safety.
 func (b *boot) openVolatileStore() rollback.VolatileStore {
+	name := fmt.Sprintf("%016x", uint64(b.self.ID))
+	if guard := b.config.MachineGuard; guard != nil {
+		name += "-" + guard.FormatGeneration() // A snapshot includes the record, so the boot after its restore must be cold.
+	}
 	var err error
-	if b.sequenceRecord, err = sharedmemory.Open(fmt.Sprintf("%016x", uint64(b.self.ID))); err != nil {
+	if b.sequenceRecord, err = sharedmemory.Open(name); err != nil {
 		b.config.Logger.Warn("cannot keep the write sequence in shared memory, so a restart of this process counts as a reboot", "error", err)
 		return nil
 	}

@@ -51,6 +51,8 @@ type Config struct {
 	Proxy *url.URL
 	// IdleTimeout is how long an unused connection stays open. 0 means 5 minutes.
 	IdleTimeout time.Duration
+	// BeforeSend, if set, is called before each message is queued.
+	BeforeSend func()
 }
 
 // Transport connects a node to its peers.
@@ -158,6 +160,9 @@ func (t *Transport) SetClusterID(clusterID uint64) { t.clusterID.Store(clusterID
 
 // Send implements peer.Network. It also refuses a payload above peer.MaxPayloadBytes.
 func (t *Transport) Send(to topology.NodeID, class peer.Class, kind peer.Kind, payload []byte) bool {
+	if t.config.BeforeSend != nil {
+		t.config.BeforeSend()
+	}
 	if len(payload) > peer.MaxPayloadBytes {
 		return false
 	}

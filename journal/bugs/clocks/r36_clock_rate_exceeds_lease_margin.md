@@ -1,6 +1,6 @@
 # A monotonic clock beyond the lease margin causes a stale read
 
-Status: open
+Status: partly fixed
 
 **Found by** the project's own analysis (a model).
 
@@ -21,6 +21,13 @@ so it gives the same answer. A fix must therefore give up local reads or failove
 | Confirm each read with a quorum | No stale read, but every read takes a round trip between regions. |
 
 A suspension that the kernel knows of is [already counted](../../clock-and-event-loop.md).
+
+**Review** by an independent check (a model), from the code. `ReadState.Admit` reads the clock after the lease, so a pause that the clock counts is harmless, and the argument holds for a wrong rate.
+But it assumes that the holder has no input besides its clocks and messages. A hypervisor can report a migration in the disruption marker of a VMClock device.
+
+**Fix for that case.** With [`--vmclock-device`](../rollback/rollback_equals_restart.md#the-fix-for-machines-with-a-vmclock-device), a node exits at its first reading of the clock after such a report.
+Advancing the clock instead would be unsafe, because the node would then end the leases that it has granted early. `TestDisruptedNodeServesNoRead` fails without the fix. No real migration was run,
+and the documentation promises no report for a plain pause of the machine.
 
 **Test.** `TestClockRateBeyondMarginCausesNoStaleRead` is expected to fail at a rate of 0.2. Its control at 0.95 serves no stale read.
 

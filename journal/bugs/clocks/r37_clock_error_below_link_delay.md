@@ -15,6 +15,9 @@ In the first history the node must serve the old value without waiting, which is
 A known minimum of each one-way delay would shrink the undetected range, but nodes can measure only round trips. Widening each bound by the one-way delay is safe, but a read then waits for about a round trip again,
 as it does without the setting.
 
+**Review** by an independent check (a model), from the code. The argument holds. `checkBoundedClock` already refuses every reply that is not between a heartbeat's departure and its return, which is all that a round trip proves.
+The shifted history needs only the node's outgoing delays to exceed *e*, so its nearest peer with a bound sets the limit. A second time source is a further input, but is just another bound that must be trusted, and `chronyd` already combines its sources.
+
 **Test.** `TestClockErrorBelowLinkDelayCausesNoStaleRead` is expected to fail with an error of 20 ms and a reported bound of 1 ms. Its control without an error serves no stale read.
 
 **Workaround.** Leave the setting off unless you trust the time servers.

@@ -1,5 +1,5 @@
 # Rollbacks that equal a restart
-Status: open
+Status: partly fixed
 
 **Found by** the project's own analysis ([rollback-confirmation.md](../../rollback-confirmation.md)).
 
@@ -44,7 +44,7 @@ It proposed two designs for the third:
 - **Built.** The comparison of sequences missed a snapshot whose sequence caught up before it reached a peer. Each beacon now has a nonce for its tick, and a node keeps those of the last hour. A peer returns the last one
   after a second of silence, and a node that has never sent it takes a new id. That costs 5 bytes per beacon and 230 KB of memory. It still needs a running peer that has heard the lost beacons.
   `TestResumedSnapshotWhoseSequenceCatchesUpTakesANewNodeID` injects such a beacon, and fails without the fix. `TestIsolationBeyondNonceHistoryKeepsNodeID` checks that an evicted nonce costs no id.
-- **Prototyped, and not kept.** Some hypervisors expose a generation counter that a revert changes, and a pause does not. The argument for the third case does not hold on such a machine.
+- **Built, for machines that have the device.** Some hypervisors expose a generation counter that a revert changes, and a pause does not. The argument for the third case does not hold on such a machine.
 
 **The prototype of the generation counter** took the counter from an injected function. A boot combined it with the boot id in its shared-memory record, so that a record of another generation made the boot cold.
 A running process compared it before each batch of shard messages in either direction, before each check that it answered, and at each tick. After a change it restarted. Each row has ten seeds, in virtual time:
@@ -54,8 +54,24 @@ A running process compared it before each batch of shard messages in either dire
 | Disk and memory go back while the only other voter with the write is down | 10 read the old value. | None reads it. After that voter's return, all 10 serve the write, and the reverted node has a new id. |
 | Nothing goes back. The leader has just crashed, and a follower keeps running. | All 10 accept a write after 5 s. | All 10 restart the follower with a cold boot, and refuse that write. |
 
-With the counter incremented at its revert, `TestRollbackOfDiskAndMemoryLosesNothing` no longer showed the loss. So the design works against an injected counter. The second row is its cost where a counter changes without a revert.
+The second row is the cost where a counter changes without a revert. The prototype did not guard local reads under a lease.
 
-It is not in the product, because the part that reads a real counter cannot be validated: no virtual machine could be reverted for this work, and the development machine has no such device.
-Untested are that reader, whether a hypervisor changes the counter before the process runs again, and a process that resumes from its own reverted memory, which virtual time cannot restore.
-The prototype did not guard local reads under a lease, and does nothing for the first two cases.
+## The fix for machines with a VMClock device
+
+`--vmclock-device` maps the page of Linux's VMClock device. The hypervisor changes its generation counter at a restore, and its disruption marker also at a migration.
+
+- **A running process exits** after a change of either. It compares both at each reading of its monotonic clock, which every use of a lease needs, and before it queues each message to a peer. So only messages from before the snapshot leave it.
+- **The next boot is cold** after a change of the counter, because the name of the shared-memory record includes it. On a device without the counter, the marker takes its place.
+
+The layout follows Linux's `vmclock-abi.h`: bit 8 of the flags announces the counter, at offset 104. Version 1.0 of the UAPI specification says bit 7 and offset 100. In Linux that bit has another meaning, and that offset overlaps the previous field.
+A device that followed the specification would still be detected by its marker.
+
+**Tests,** on real processes, with an ordinary file in place of the device. `TestRestoredMachineSnapshotLosesNothing` restores a node's data directory and shared-memory record, and reads the old value if the record's name lacks the generation.
+`TestDisruptedNodeServesNoRead` changes the page under a running node, which answers the next read if the comparisons are removed.
+
+**Untested.** No real device was opened, and no virtual machine was restored or migrated. So these rest on the documentation: that the device can be mapped as the file can, and that a hypervisor changes the page before the guest runs again.
+No process resumed from its own restored memory. The comparison before a message has only a unit test.
+
+**Cost.** A migration of such a node is a crash and a restart. The flag is off by default: the node's user needs access to the device, and an untested reader should not be able to stop every node on such a machine.
+
+**What remains.** Machines without the device or the flag, which `TestRollbackOfDiskAndMemoryLosesNothing` shows, and the first two cases.
