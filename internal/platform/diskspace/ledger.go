@@ -52,6 +52,8 @@ type Ledger struct {
 	isLow        bool
 	// chargedBytes holds the charges since the last measurement, and those of the interval before it.
 	chargedBytes [2]int64
+	// repairBytes holds the same for ChargeRepairBytes.
+	repairBytes [2]int64
 	// overcommittedBytes sums the charges beyond the headroom, until a measurement finds enough headroom again.
 	overcommittedBytes int64
 	// floorBudget is half of the budget that was left when the disk was first found below FollowerFactor, or 0.
@@ -72,6 +74,10 @@ func (l *Ledger) ChargeBytes(byteCount int64) {
 	l.chargedBytes[0] += byteCount
 }
 
+// ChargeRepairBytes is ChargeBytes for the headroom from RepairFactor up. A charge overlaps with the measurements that
+// include its write, so it must not make a disk above its reserve refuse clients' writes.
+func (l *Ledger) ChargeRepairBytes(byteCount int64) { l.repairBytes[0] += byteCount }
+
 // ComputeQuorumHeadroom is ComputeHeadroom(0) for a replica that a quorum needs. It includes a bounded part of
 // Usage.FlushBytes, since the shard commits no deletion until that replica has caught up. l may be nil.
 func (l *Ledger) ComputeQuorumHeadroom() int64 {
@@ -88,6 +94,9 @@ func (l *Ledger) ComputeHeadroom(reserveFactor float64) int64 {
 		return math.MaxInt64
 	}
 	keptBytes := max(int64(reserveFactor*float64(l.reserveBytes)), min(l.usage.FlushBytes, l.reserveBytes))
+	if reserveFactor >= RepairFactor {
+		keptBytes += l.repairBytes[0] + l.repairBytes[1]
+	}
 	return l.usage.AvailableBytes - keptBytes - l.chargedBytes[0] - l.chargedBytes[1]
 }
 

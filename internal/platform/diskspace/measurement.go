@@ -91,7 +91,7 @@ func (l *Ledger) recordMeasurement(usage Usage, err error) {
 		l.config.Logger.Warn("cannot measure the free space of the data directory", "error", err)
 		return
 	}
-	l.usage, l.chargedBytes = usage, [2]int64{0, l.chargedBytes[0]}
+	l.usage, l.chargedBytes, l.repairBytes = usage, [2]int64{0, l.chargedBytes[0]}, [2]int64{0, l.repairBytes[0]}
 	l.reserveBytes = usage.ComputeReserveBytes(l.config.CountDataBytes())
 	if l.ComputeHeadroom(0) > usage.AvailableBytes/quorumSpaceDivisor {
 		l.overcommittedBytes = 0

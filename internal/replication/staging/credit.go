@@ -105,7 +105,10 @@ func (s *scheduler) pickRequest(class class, link *bandwidth.Link) (index int, r
 
 // admitStream reports whether t has a stream, or may open one on link.
 func (s *scheduler) admitStream(t *transfer, link *bandwidth.Link) bool {
-	return s.service.hasDiskSpace(t) && (t.stream != nil || s.hasStreamCapacity(t.position.class, link) && s.service.quota.admit(t))
+	if t.stream != nil {
+		return s.service.hasDiskSpace(t)
+	}
+	return s.service.canStartPass(t) && s.hasStreamCapacity(t.position.class, link) && s.service.quota.admit(t)
 }
 
 // grantNext gives credit to one of s.requests, or drops one that cannot use it. It returns 0 unless the budget is exhausted.

@@ -62,6 +62,16 @@ func (s *Service) hasDiskSpace(t *transfer) bool {
 	return t.catchUp != nil && int64(t.estimateOverflowBytes()+t.space.precedingBytes) < disk.ComputeHeadroom(diskspace.OptionalCopyFactor)
 }
 
+// canStartPass is hasDiskSpace for a pass that has no stream yet. A repair copy must also fit beside the received chunks and
+// the rest of the open repair streams, because their credit cannot be revoked.
+func (s *Service) canStartPass(t *transfer) bool {
+	if !t.isRepairCopy() || t.stripe != nil { // The stripes of a pass are admitted together.
+		return s.hasDiskSpace(t)
+	}
+	inFlightBytes := s.receiver.repairBytes + uint64(s.receiver.unwrittenBytes)
+	return int64(s.estimateDiskBytes(t)+inFlightBytes) <= s.config.DiskSpace.ComputeCopyHeadroom(diskspace.RepairFactor)
+}
+
 // fitsBelowReserve reports whether the disk is below diskspace.CatchUpFactor, and t is a small catch-up of a replica whose shard
 // has not grown, or that a quorum needs. Such a replica may have no other way to get deletions.
 func (s *Service) fitsBelowReserve(t *transfer) bool {
@@ -132,7 +142,12 @@ func (s *Service) refusePass(t *transfer, shardBytes uint64) {
 
 // chargeRecords counts a batch with recordBytes against the free space, until the measurements include it.
 func (s *Service) chargeRecords(recordBytes uint64) {
-	s.config.DiskSpace.ChargeBytes(diskspace.StoredCopyCount * int64(recordBytes+batchOverheadBytes))
+	s.config.DiskSpace.ChargeBytes(estimateBatchBytes(recordBytes))
+}
+
+// estimateBatchBytes returns the most disk space that a batch with recordBytes takes.
+func estimateBatchBytes(recordBytes uint64) int64 {
+	return diskspace.StoredCopyCount * int64(recordBytes+batchOverheadBytes)
 }
 
 // canWriteLocalCopy reports whether the disk has free space for the next batch of a merge or an archive. A merge may use

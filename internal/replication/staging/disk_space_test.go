@@ -263,3 +263,26 @@ func TestRepeatedCatchUpsLeaveSpaceForTheFlush(t *testing.T) {
 		})
 	}
 }
+
+// Each copy fits by itself, and their chunks arrive together.
+func TestConcurrentRepairCopiesStayAboveTheReserve(t *testing.T) {
+	for _, recordCount := range []int{2, 10, 40} {
+		d := &smallDisk{minAvailableBytes: diskRecordCount * diskValueBytes, foreignBytes: 300 * diskValueBytes}
+		d.cluster = newTestCluster(t, clusterOptions{world: virtualtime.Config{LinkMbitS: 1000}})
+		d.sources, d.node = d.cluster.nodes[:3], d.cluster.nodes[3]
+		d.node.measureDisk = d.measureUsage
+		d.node.restart(0)
+		d.cluster.world.RunFor(2 * time.Second)
+		for id := range shard.ID(400 / recordCount) {
+			d.node.stage(d.cluster.createShard(1+id, recordCount, diskValueBytes, d.sources...).buildRequest(PriorityRepair))
+		}
+		if d.cluster.world.RunUntil(5*time.Second, d.node.service.config.DiskSpace.IsLow) {
+			t.Errorf("repair copies of %d records made the node refuse growth", recordCount)
+		}
+		const floorRecordCount = diskspace.RepairFactor * diskRecordCount / 2
+		freeRecordCount := float64(d.minAvailableBytes) / diskValueBytes
+		if freeRecordCount < floorRecordCount-2 || freeRecordCount > floorRecordCount+float64(recordCount)+2 {
+			t.Errorf("repair copies of %d records left space for %.0f records, expected them to stop just above %.0f", recordCount, freeRecordCount, floorRecordCount)
+		}
+	}
+}

@@ -42,6 +42,8 @@ type incomingStream struct {
 	// expectedBytes is the current estimate of the stream's length, and initialBytes the first.
 	expectedBytes, initialBytes int
 	receiveTime, pullTime       mono.Time
+	// repairBytes is the part of a repair copy that is in no complete chunk yet, and 0 for other transfers.
+	repairBytes uint64
 }
 
 // countNeededBytes returns the credit that the stream lacks. It is positive until the last credit, which carries the
@@ -63,6 +65,8 @@ type receiver struct {
 	unwrittenBytes, unsyncedBytes int
 	// stripedBytes is the sum of the stripes' limits.
 	stripedBytes uint64
+	// repairBytes is the sum of incomingStream.repairBytes.
+	repairBytes uint64
 	// compression is the recent ratio of bytes on the wire to user data.
 	compression float64
 	// fragmentBuffer is empty, and holds the data of each fragment while it is handled.
@@ -106,9 +110,16 @@ func (r *receiver) openStream(t *transfer, source topology.NodeID, link *bandwid
 		id: r.lastStreamID, transfer: t, source: source, link: link, flow: link.Flow(source), pass: pass,
 		expectedBytes: expectedBytes, initialBytes: expectedBytes, receiveTime: r.service.config.Loop.Now(),
 	}
+	if t.isRepairCopy() {
+		r.setRepairBytes(t.stream, t.estimateRemainingBytes())
+	}
 	r.streams[t.stream.id] = t.stream
 	r.linkCounts[link]++
 	r.service.config.Liveness.Watch(source)
+}
+
+func (r *receiver) setRepairBytes(stream *incomingStream, byteCount uint64) {
+	r.repairBytes, stream.repairBytes = r.repairBytes-stream.repairBytes+byteCount, byteCount
 }
 
 func (r *receiver) computeSlackBytes(stream *incomingStream) int {
@@ -156,6 +167,7 @@ func (r *receiver) closeStream(t *transfer, notifySource bool) {
 	}
 	t.stream = nil
 	delete(r.streams, stream.id)
+	r.setRepairBytes(stream, 0)
 	r.linkCounts[stream.link]--
 	stream.flow.Cancel(stream.reservedBytes - stream.receivedBytes)
 	r.service.scheduler.diskLimit.chargeBytes(t, stream.receivedBytes-stream.limit)
@@ -214,6 +226,7 @@ func (r *receiver) receiveFragment(message peer.Message) {
 			return
 		}
 		r.unwrittenBytes += len(stream.chunk)
+		r.setRepairBytes(stream, subtractSaturating(stream.repairBytes, uint64(len(stream.chunk))))
 		t.chunks, stream.chunk, stream.lastChunkBytes = append(t.chunks, stream.chunk), nil, min(len(stream.chunk), recordstream.MaxChunkTargetBytes)
 		if fragment.EndsStream {
 			r.closeStream(t, false)

@@ -47,7 +47,7 @@ func (s *Service) canStripe(t *transfer) bool {
 
 // planStripes divides the next bytes of t among its members' links, if that ends sooner than one source would.
 func (s *Service) planStripes(t *transfer) {
-	if !s.canStripe(t) || !s.hasDiskSpace(t) {
+	if !s.canStripe(t) || !s.canStartPass(t) {
 		return
 	}
 	remainingBytes := t.estimateRemainingBytes()

@@ -1,6 +1,6 @@
 # Shards returned to a small disk after their repair had avoided it
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check (a model), on real processes.
 
@@ -10,7 +10,15 @@ Status: partly fixed
 
 **Fix.** Such a learner [is admitted by its whole size](reads_fill_disk_with_learners.md), with or without a presumed copy.
 
-**Still open.** In 2 of 7 later runs, on a busy machine, 64 writes were refused within the first 23 s. Three of the other runs ended with only 21 to 27 MiB above the reserve.
-That refusal is not traced, and no test shows it.
+**A second symptom.** In 2 of 7 later runs, 64 writes were refused within the first 23 s. Samples of the disk every 50 ms, and the node's log, showed two causes:
 
-**Test.** `TestReadsAddNoLearnerNearTheReserve`.
+- Each repair copy was compared with the whole headroom. Concurrent ones all started, and their credit cannot be revoked, so 547 to 567 MiB stayed free instead of 576.
+- Each stored chunk was charged twice its size for up to two measurements, also against clients' writes. The node logged that it was below its reserve of 512 MiB with 548 MiB free.
+
+**Its fix.** A repair copy starts only if it fits beside the rest of the open ones and the unwritten chunks. Its charges limit only other copies.
+
+**Cost.** Near the limit, fewer repair copies run at once.
+
+**Limit.** The output of a running compaction still counts as used space. It took up to 40 MiB of the 64 MiB between that limit and the reserve.
+
+**Test.** `TestReadsAddNoLearnerNearTheReserve`, and `TestConcurrentRepairCopiesStayAboveTheReserve`, in which the earlier code left 297 to 459 records free, of a reserve of 500.
