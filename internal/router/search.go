@@ -160,7 +160,12 @@ func (r *Router) sendProbes(state *shardState, current *round, nodes []topology.
 			continue
 		}
 		current.pendingNodes = append(current.pendingNodes, node)
-		r.probes.Call(node, peer.ClassReplication, payload, r.estimateRoundTrip(node)+probeTimeout, func(reply []byte, err error) {
+		roundTrip := r.estimateRoundTrip(node)
+		if state.isSystem {
+			// A reconciliation of the catalog waits for every node's reads of it, however long that node's round trips are.
+			roundTrip = max(roundTrip, r.config.Liveness.RoundTrip(node))
+		}
+		r.probes.Call(node, peer.ClassReplication, payload, roundTrip+probeTimeout, func(reply []byte, err error) {
 			route := &Route{}
 			if err != nil && node == state.route.leaderNode() {
 				r.startHeartbeats(node)

@@ -12,10 +12,10 @@ import (
 	"sunkv/internal/topology"
 )
 
-// checkFirstWriteTime writes to shardCount new shards from node, and repeats each write every 500 ms until one succeeds.
-// It returns an error if the last success takes over 5 s.
-func (f *fixture) checkFirstWriteTime(node *virtualcluster.Node, shardCount int) error {
-	const maxRecoveryTime, retryInterval = 5 * time.Second, 500 * time.Millisecond
+// measureFirstWriteTime writes to shardCount new shards from node, and repeats each write every 500 ms until one succeeds.
+// It returns the time until the last success.
+func (f *fixture) measureFirstWriteTime(node *virtualcluster.Node, shardCount int) time.Duration {
+	const retryInterval = 500 * time.Millisecond
 	startTime, isWritten := f.Now(), make(map[int]bool)
 	for len(isWritten) < shardCount {
 		if f.Now()-startTime > waitTimeout {
@@ -33,15 +33,20 @@ func (f *fixture) checkFirstWriteTime(node *virtualcluster.Node, shardCount int)
 		}
 		f.RunUntil(retryInterval, func() bool { return len(isWritten) == shardCount })
 	}
-	if elapsed := f.Now() - startTime; elapsed > maxRecoveryTime {
+	return f.Now() - startTime
+}
+
+// checkFirstWriteTime returns an error if measureFirstWriteTime exceeds 5 s.
+func (f *fixture) checkFirstWriteTime(node *virtualcluster.Node, shardCount int) error {
+	const maxRecoveryTime = 5 * time.Second
+	if elapsed := f.measureFirstWriteTime(node, shardCount); elapsed > maxRecoveryTime {
 		return fmt.Errorf("the first writes took %v, expected at most %v", elapsed, maxRecoveryTime)
 	}
 	return nil
 }
 
-func TestFirstWriteAfterAcceptedLossWithDelayedNode(t *testing.T) {
-	const maxDelay = 700 * time.Millisecond
-	f := newFixture(t, virtualcluster.Options{})
+// acceptLossWithDelayedNode starts a reconciliation of the catalog while one node's messages take maxDelay longer in each direction.
+func (f *fixture) acceptLossWithDelayedNode(maxDelay time.Duration) {
 	f.rollBackCatalog(func() {})
 	delayedID, startTime := f.Node("mumbai").ID(), f.Now()
 	f.SetExtraDelay(func(from, to topology.NodeID) time.Duration {
@@ -53,6 +58,11 @@ func TestFirstWriteAfterAcceptedLossWithDelayedNode(t *testing.T) {
 	})
 	f.acceptLoss("tokyo-1")
 	f.waitForCatalogLeaders()
+}
+
+func TestFirstWriteAfterAcceptedLossWithDelayedNode(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.acceptLossWithDelayedNode(700 * time.Millisecond)
 	knownbug.ExpectFailure(t, "journal/bugs/recovery/delayed_node_prolongs_reconciliation.md", `^the first writes took`, func() error {
 		return f.checkFirstWriteTime(f.Node("oregon"), 1)
 	})
@@ -66,4 +76,13 @@ func TestManyFirstWritesAfterCatalogFailover(t *testing.T) {
 	knownbug.ExpectFailure(t, "journal/bugs/routing/creations_queue_after_catalog_failover.md", `^the first writes took`, func() error {
 		return f.checkFirstWriteTime(writer, shardCount)
 	})
+}
+
+func TestReconciliationEndsBesideNodeWithLongRoundTrips(t *testing.T) {
+	const maxDuration = 30 * time.Second
+	f := newFixture(t, virtualcluster.Options{})
+	f.acceptLossWithDelayedNode(1500 * time.Millisecond)
+	if elapsed := f.measureFirstWriteTime(f.Node("oregon"), 1); elapsed > maxDuration {
+		t.Errorf("the first write took %v, expected at most %v", elapsed, maxDuration)
+	}
 }

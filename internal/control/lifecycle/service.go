@@ -126,7 +126,7 @@ func (s *Service) createSubsystems() (err error) {
 		Inventory: s.inventory, Commands: s.commands, Machine: c.Machine, Versions: c.Versions, FindHomeRegion: c.FindHomeRegion,
 	})
 	s.Reconciliation, err = reconciliation.New(reconciliation.Config{
-		Loop: c.Loop, Network: c.Network, Engine: c.Engine, Topology: c.Topology, Detector: c.Detector, Store: c.Store, Catalog: c.Catalog,
+		Loop: c.Loop, Network: c.Network, Engine: c.Engine, Topology: c.Topology, Liveness: c.Liveness, Detector: c.Detector, Store: c.Store, Catalog: c.Catalog,
 		Host: c.Host, Gate: c.Gate, Membership: c.Membership, Router: c.Router, Staging: c.Staging, Notices: s.notices, Inventory: s.inventory,
 	})
 	s.recovery = recovery.New(recovery.Config{

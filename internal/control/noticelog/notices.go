@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -150,9 +151,22 @@ func (l *Log) fetchNotices() {
 	l.readPage(l.stored.Sequence+1, func(notices []*Notice) { l.storeNotices(l.stored.CloneVT(), notices) })
 }
 
+// ComputeReadDeadline returns the deadline of a read of the catalog without which a reconciliation cannot end. It allows four round
+// trips to the nearest other region, for searches of the leader and attempts, so that a node with delayed messages succeeds too.
+func (l *Log) ComputeReadDeadline() mono.Time {
+	var minRoundTrip time.Duration
+	for _, id := range l.config.Liveness.Peers() {
+		node, isMember := l.config.Topology.Node(id)
+		if roundTrip := l.config.Liveness.RoundTrip(id); isMember && node.Region != l.config.Topology.Self().Region && l.config.Liveness.IsResponsive(id) {
+			minRoundTrip = min(cmp.Or(minRoundTrip, roundTrip), roundTrip)
+		}
+	}
+	return max(operation.ComputeCatalogDeadline(l.config.Loop), l.config.Loop.Now().Add(4*minRoundTrip))
+}
+
 // readPage gives store the catalog's notices from firstSequence on. If it gets none, it clears isFetching instead.
 func (l *Log) readPage(firstSequence uint64, store func([]*Notice)) {
-	l.config.Store.List(topology.ClusterShardName, EncodeKey(firstSequence), operation.ComputeCatalogDeadline(l.config.Loop), func(page *catalog.Result, err error) {
+	l.config.Store.List(topology.ClusterShardName, EncodeKey(firstSequence), l.ComputeReadDeadline(), func(page *catalog.Result, err error) {
 		if err != nil || len(page.Records) == 0 {
 			l.isFetching = false
 			return

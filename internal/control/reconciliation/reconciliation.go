@@ -123,7 +123,8 @@ func (r *reconciliation) queryMembers(done func(responding []topology.Node, repl
 		}
 		s.config.Notices.SendPosition(node.ID)
 		query := &CatalogQuery{StateVersion: s.config.Membership.Version()}
-		s.QueryCatalog(node.ID, query, inventory.QueryTimeout, func(reply *CatalogReply, err error) {
+		timeout := max(inventory.QueryTimeout, 2*s.config.Liveness.RoundTrip(node.ID))
+		s.QueryCatalog(node.ID, query, timeout, func(reply *CatalogReply, err error) {
 			if err == nil {
 				s.config.Membership.AdoptState(reply.State)
 				responding, replies, waivedNodes = append(responding, node), append(replies, reply), append(waivedNodes, reply.WaivedNodes...)

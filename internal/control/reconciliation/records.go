@@ -130,7 +130,7 @@ func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Confi
 			done(nil)
 		}
 	}
-	store.Get(string(recordShard.Name), name, operation.ComputeCatalogDeadline(s.config.Loop), merge)
+	store.Get(string(recordShard.Name), name, s.config.Notices.ComputeReadDeadline(), merge)
 }
 
 // CollectDroppedShards adds the evidence in the notices from startKey on to drops, by the index of its record shard.

@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/control/operation"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/router"
@@ -73,6 +74,7 @@ type Config struct {
 	Network    peer.Network
 	Engine     storage.Engine
 	Topology   topology.Topology
+	Liveness   *liveness.Monitor
 	Detector   Detector
 	Gate       *shard.Gate
 	Store      *catalog.Store

@@ -34,15 +34,22 @@ because `restoreNotices` waited for its query of the crashed node to time out af
 | 7400112998 | A node pauses 0.5 s after the command. `}cluster` serves 1.5 s later, the catalog shard has a leader 2.3 s after that, and the shard enters its term epoch last. | The variant above. |
 | 6900006693 | The shard does not exist yet, and the links of two nodes fail briefly just after the command. `}cluster` serves only 3.3 s after the command. | That election, which leaves 2.1 s for both reconciliations and the creation. |
 
-Five seeds reproduce at `72e1f85f`. Their causes are inferred from the faults, the clients' errors and the replicas' states.
+**Traced seeds.** These ran with a trace of the shard's messages or of each step of the reconciliation, and past the bound. Times count from the end of the faults.
+The first five are from `72e1f85f`, and the others from `4dc9f346`. Four share this entry's cause.
 
-| Seed | Observed | Probable limit |
+| Seed | First write | Trace |
 | --- | --- | --- |
-| 10200021640 | The shard does not exist yet, one node is delayed, and the catalog is still being checked. | That node's check. |
-| 10200061286 | A node pauses and another's link fails just after an accepted loss. The shard's first replicas start 4.9 s after those faults end. | The reconciliations and the creation, in sequence. |
-| 10200097112 | A node's log stalls. The shard has a voter on that node's former id, whose loss is accepted only 3.7 s later. Its leader is elected 1.2 s after that. | The wait for that command. |
-| 10200006587 | Two nodes pause repeatedly, and the shard passes through four terms. | Repeated elections, with no accepted loss among the last faults. |
-| 10200093656 | One node is delayed. The shard has two elections, and a lease 2 s before the deadline, but the write's reply is late. | That delay. |
+| 10200021640 | None in 15 s | Every query of the delayed node [timed out](long_round_trip_blocks_reconciliation.md). |
+| 10200061286 | 5.14 s | No node is delayed. `}cluster` has a lease at 1.3 s and is reconciled at 2.5 s, the catalog shard at 3.9 s, and the new shard has a leader at 5.0 s. Each step needs the previous one. |
+| 10200097112 | 5.24 s | A voter waits for a node's former id until the operator's command at 3.7 s. Its check, two pre-votes, the vote and the commit then take 1.5 s. |
+| 10200006587 | 6.07 s | The pausing leader hands off at 1.0 s, but the third voter ignores that vote request while its promise lasts. The successor wins term 4 with a vote that a pause has delayed. The third voter has just entered term 5, which deposes it, and then loses with its shorter log. The successor wins term 6 at 4.9 s. |
+| 10200093656 | 5.42 s | The leader, with a round trip of 1.5 s, hands off. Its release of the third voter arrives after the vote request, so that voter campaigns itself, and wins at 2.7 s. Two rounds of commits then wait for the delayed node, which a voter still lists as a lease holder. |
+| 270117001069 | 7.4 s | The catalog shard changes its leader, which requests a second check. The delayed node has a round trip of 1.9 s, and needs one for the notice, one for the records, and one to be asked. |
+| 270118001411 | 10.3 s | The same with a round trip of 1.1 s, and two changes of the leader. |
+| 270118010789 | None in 15 s | Every read of the notices by the delayed nodes [timed out](long_round_trip_blocks_reconciliation.md). It still misses the bound with that fix. |
+
+**Failed attempt at those seeds.** A new leader continued with its predecessor's request for checks, if it had stored one of the same term epoch. Seed 270118001411 took 5.05 s instead of 10.3 s, so it still failed, and the third seed was unchanged. The first seed took another course, without a late write.
+It is also unsafe (reasoned): if `}cluster` has since lost that notice, nodes that never stored it would count as checked. Even one request costs the delayed node three round trips, which exceeds the bound from 1.7 s.
 
 Two more reproduce at `f79bbbda`. In 270110217723, one node is delayed, as above. In 270110202507, which was traced with the leader's attempts, a node gets an empty disk twice within 2 s. The accepted loss names its first id.
 The second id had just been admitted, so every attempt waits for it as a silent member. They succeed 7 s later, without a further command. That disk could have held a shard, so it cannot be skipped either.
