@@ -171,6 +171,12 @@ func (r *request) send(ctx context.Context, target *redis.Client, token string) 
 		r.sendMessages(ctx, target, token)
 	case r.isBlock:
 		r.sendBlock(ctx, target, token)
+	case r.blockTimeout > 0:
+		// Outside a pipeline, go-redis ends a typed blocking command 10 s after its timeout, whatever the deadline of ctx.
+		pipeline := target.Pipeline()
+		_ = pipeline.Process(ctx, r.commands[0])
+		_, err := pipeline.Exec(ctx)
+		r.setError(err)
 	default:
 		r.setError(target.Process(ctx, r.commands[0]))
 	}

@@ -181,3 +181,13 @@ func TestBlockingPopAwaitsALateReplyOfAWorkingNode(t *testing.T) {
 	defer time.AfterFunc(attemptTimeout+time.Second, func() { near.isStalled.Store(false) }).Stop()
 	expectResult[any](t, c.Do(t.Context(), "brpoplpush", "jobs", "active", "0.1"), "job")
 }
+
+func TestTypedBlockingPopOutlastsTheReadTimeoutOfGoRedis(t *testing.T) {
+	t.Parallel()
+	c, near, _ := startRegions(t, client.Options{AttemptTimeout: time.Minute, RetryTimeout: time.Minute})
+	expectResult(t, c.RPush(t.Context(), "jobs", "job"), 1)
+	near.isStalled.Store(true)
+	// go-redis gives this command a read timeout of 11 s.
+	defer time.AfterFunc(11500*time.Millisecond, func() { near.isStalled.Store(false) }).Stop()
+	expectResult(t, c.BRPopLPush(t.Context(), "jobs", "active", time.Second), "job")
+}
