@@ -1,5 +1,6 @@
 """A transport and a result backend for Celery that outlast failovers and restarts. See docs/guide/frameworks.md."""
 
+import secrets
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -19,6 +20,8 @@ from sunkv_redis_py import execute_once, retry_call
 MAX_RESULT_BYTES, MAX_TASK_BYTES = (4 << 20) - 1024, (4 << 20) - 8192
 # Celery's other writes are idempotent.
 NON_IDEMPOTENT_COMMANDS = {"LPUSH", "RPUSH", "INCRBY"}
+# A block of only these reads needs no ONCE token.
+READ_COMMANDS = {"EXISTS", "LLEN", "LRANGE", "ZRANGE"}
 POLL_INTERVAL_SECONDS = 0.2
 # It pops a message from the first non-empty queue of KEYS[3...], and records it as unacknowledged at the time ARGV[1], as kombu does afterwards.
 TAKE_SCRIPT = """
@@ -65,11 +68,14 @@ class RetryingPipeline(redis.client.Pipeline):
     def execute(self, raise_on_error=True):
         if self.watching:
             return super().execute(raise_on_error)
-        commands = list(self.command_stack)
+        commands, prefix = list(self.command_stack), []
+        # A repeat needs the first reply, even if its writes are idempotent: otherwise two workers can both count a complete chord.
+        if self.transaction and any(words[0] not in READ_COMMANDS for words, _ in commands):
+            prefix = [(("ONCE", commands[0][0][1], secrets.token_hex(16)), {})]
 
         def send_commands():
-            self.command_stack = list(commands)
-            return redis.client.Pipeline.execute(self, raise_on_error)
+            self.command_stack = prefix + commands
+            return redis.client.Pipeline.execute(self, raise_on_error)[len(prefix):]
 
         return retry_call(send_commands)
 
