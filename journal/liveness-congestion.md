@@ -52,7 +52,7 @@ An attestation that a third node relays does two things at its subject: it clear
 [rollback detection](../docs/internals/rollback.md). A revoked attestation that a relay keeps for longer is ignored, as it always had to be when its attester failed before it could withdraw it.
 Sequences, revocations, relayed positions and the attestation about the receiver itself are not paced.
 
-The cost is availability. While its burst is spent, a new attestation reaches third nodes up to 4 s late. If the attester fails in that time and the subject reboots, the subject waits for the attester.
+The cost was availability. While its burst was spent, a new attestation reached third nodes up to 4 s late. It [now goes in the next beacon](bugs/rollback/r93_paced_attestation_is_lost_with_attester.md).
 
 | Option | Verdict |
 | --- | --- |

@@ -2,8 +2,12 @@ package services_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"sunkv/internal/shard"
+	"sunkv/internal/testing/virtualcluster"
 )
 
 // attestationDelay is how long a node is silent before its peers have attested what they saw of it.
@@ -27,6 +31,36 @@ func TestRestartIsClearedByVoterThatFailedMeanwhile(t *testing.T) {
 			c.expectValue(5*time.Second, c.third, testShard, "new")
 		})
 	}
+}
+
+// The leader's attestations about most other nodes have spent the burst of its list when it attests the follower.
+func TestRestartIsClearedByVoterThatAttestedManyNodes(t *testing.T) {
+	c := startCluster(t, 6, 4)
+	c.executeWithin(virtualcluster.RequestTimeout, c.Nodes[0], testShard, "old")
+	config := c.findConfig(testShard)
+	leader := c.FindLeader(config.ShardID())
+	voters := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *virtualcluster.Node) bool { return node == leader || config.FindNode(node.ID()) == nil })
+	follower, third := voters[0], voters[1]
+	neededNodes := slices.Concat(voters, c.listWitnesses(leader), c.listWitnesses(follower), c.listWitnesses(third), c.listClusterShardVoters())
+	otherNodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *virtualcluster.Node) bool { return node == leader || slices.Contains(neededNodes, node) })
+	for _, node := range otherNodes {
+		c.Change(config.ShardID(), func(*virtualcluster.Node, *shard.Config) error {
+			return leader.Host.AddLearner(config.ShardID(), node.Self)
+		})
+		c.RunFor(time.Second)
+		c.Change(config.ShardID(), func(*virtualcluster.Node, *shard.Config) error {
+			return leader.Host.RemoveLearner(config.ShardID(), node.ID())
+		})
+	}
+	for _, node := range otherNodes {
+		c.CutPower(node)
+		c.RunFor(200 * time.Millisecond)
+	}
+	c.CutPower(follower)
+	c.RunFor(attestationDelay)
+	c.CutPower(leader)
+	c.Boot(follower)
+	c.expectValue(5*time.Second, third, testShard, "old")
 }
 
 func TestRestartIsClearedByVoterBehindCutLink(t *testing.T) {

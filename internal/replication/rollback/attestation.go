@@ -57,6 +57,20 @@ func (d *Detector) storeRelayed(c *contact, attestations []*Attestation) {
 	}
 }
 
+// extendRelayed stores the peer's new attestations in place of its earlier ones about their subjects. Its next whole list restores maxRelayedCount.
+func (d *Detector) extendRelayed(c *contact, added []*Attestation) {
+	if len(added) == 0 {
+		return
+	}
+	attestations := slices.Clone(added)
+	for _, stored := range c.relayed {
+		if len(attestations) < 2*maxRelayedCount && !slices.ContainsFunc(added, func(other *Attestation) bool { return other.Subject == stored.Subject }) {
+			attestations = append(attestations, stored)
+		}
+	}
+	d.storeRelayed(c, attestations)
+}
+
 // hasPendingAttestations reports whether the subject of one of a retired peer's attestations is silent, or was within
 // gossipDelay. Without that attestation, its next cold boot would issue a waiver.
 func (d *Detector) hasPendingAttestations(c *contact) bool {

@@ -19,8 +19,8 @@ const (
 // let a boot skip a silent attester or fail sooner, so a late one prolongs a wait, and a revoked one is ignored by its subject.
 type beaconState struct {
 	ownPacer, relayedPacer liveness.ListPacer
-	// publishedSequence is that of this node's newest attestation that was sent to the peer.
-	publishedSequence uint64
+	// publishedSequence is that of this node's newest attestation that was sent to the peer in a whole list, and sentSequence in any beacon.
+	publishedSequence, sentSequence uint64
 	// needsRelayed is Beacon.NeedsRelayedAttestations of the peer's last beacon.
 	needsRelayed bool
 	heardNonce   heardNonce
@@ -56,6 +56,7 @@ func (d *Detector) publishAttestations(closeSequence uint64) {
 }
 
 // addOwnAttestations always adds the element of own about the peer, which cannot reopen contact without it.
+// It adds each new element once even if the list is not due, because this node may fail before the next list.
 func (d *Detector) addOwnAttestations(beacon *Beacon, c *contact, own []*Attestation) {
 	if len(own) == 0 {
 		return
@@ -65,11 +66,12 @@ func (d *Detector) addOwnAttestations(beacon *Beacon, c *contact, own []*Attesta
 	for index, attestation := range own {
 		if attestation.Subject == uint64(c.node) {
 			beacon.Attestations = append(beacon.Attestations, attestation)
-		} else if isDue && index < maxRelayedCount {
+		} else if (isDue || attestation.Sequence > c.sentSequence) && index < maxRelayedCount {
 			beacon.Attestations = append(beacon.Attestations, attestation)
 			byteCount += attestation.SizeVT()
 		}
 	}
+	c.sentSequence = max(c.sentSequence, own[0].Sequence)
 	if beacon.OmitsOwnAttestations = !isDue; isDue {
 		c.ownPacer.RecordSend(now, byteCount)
 		c.publishedSequence = max(c.publishedSequence, own[0].Sequence)
@@ -124,7 +126,9 @@ func (d *Detector) receiveBeacon(message peer.Message) {
 		if d.isCleared(c) {
 			c.heardStateVersion = d.config.Cluster.Version()
 		}
-		if !beacon.OmitsOwnAttestations {
+		if beacon.OmitsOwnAttestations {
+			d.extendRelayed(c, others)
+		} else {
 			d.storeRelayed(c, others)
 		}
 		d.receiveRevocation(c, beacon.RevokedSequence)
