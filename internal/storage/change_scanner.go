@@ -29,8 +29,6 @@ type ChangeScanner struct {
 	// If isListed, listed is at the first changed key that no visitor has accepted.
 	isListed bool
 	listed   changeDecoder
-	// hasUnhashedIndex reports that the list rests on entries from before IndexHashVersion, whose loss or changed index does not show.
-	hasUnhashedIndex bool
 	// key and value are the buffers of lookups.
 	key, value []byte
 	err        error
@@ -51,7 +49,6 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 	if index.Start == 0 || index.Start-1 > baseIndex {
 		return nil
 	}
-	s.hasUnhashedIndex = index.High == 0
 	var list changeList
 	var entry changeDecoder
 	readBytes, isCheap, lastIndex, hasUnchainedEntry := 0, true, baseIndex, false
@@ -60,7 +57,6 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 			return false
 		}
 		lastIndex, hasUnchainedEntry = highIndex, hasUnchainedEntry || isUnchainedEntry(key)
-		s.hasUnhashedIndex = s.hasUnhashedIndex || len(key) == changeKeyBytes
 		for entry.rest, entry.highIndex = encoded, highIndex; len(list.arena) <= maxListingBytes && entry.advance(); {
 			if entry.index > baseIndex {
 				list.add(entry.key, entry.index, entry.isDeletion)
@@ -87,7 +83,7 @@ func (s *ChangeScanner) hasAllEntries(index ChangeIndex, baseIndex uint64, later
 	}
 	sizeBytes := uint64(laterBytes)
 	s.err = scanChangeIndex(s.snapshot, s.shardID, index.Start, func(key, list []byte, highIndex uint64) bool {
-		if s.hasUnhashedIndex = s.hasUnhashedIndex || len(key) == changeKeyBytes; highIndex <= baseIndex && checkChangeEntry(key, list, highIndex) {
+		if highIndex <= baseIndex && checkChangeEntry(key, list, highIndex) {
 			sizeBytes += uint64(len(key) + len(list))
 		}
 		return highIndex <= baseIndex
@@ -97,9 +93,6 @@ func (s *ChangeScanner) hasAllEntries(index ChangeIndex, baseIndex uint64, later
 
 // IsListed reports whether Scan visits only the keys of ListChanges.
 func (s *ChangeScanner) IsListed() bool { return s.isListed }
-
-// IsListVerified is IsListed, and false if damage to the change index may have hidden a change.
-func (s *ChangeScanner) IsListVerified() bool { return s.isListed && !s.hasUnhashedIndex }
 
 // HasMissingRecord reports whether Scan has visited a listed write as a tombstone, because its record is absent.
 func (s *ChangeScanner) HasMissingRecord() bool { return s.hasMissingRecord }

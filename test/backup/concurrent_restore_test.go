@@ -141,12 +141,17 @@ func TestSlowVerificationDoesNotDelayARestore(t *testing.T) {
 	for index := range 20 {
 		f.writeKeys(data, fmt.Sprint("team", index), 1, 1, 1_000_000)
 	}
-	first := f.runJob("backup", location)
+	f.runJob("backup", location)
+	verified := f.runJob("backup", location)
+	// Without a destination, these shards fail at once. The next backup thus reads no layer until its retention verifies the last one.
+	for name := range data {
+		f.expectOutput("", "shard", "restrict", name, "--regions", strings.Join(processcluster.ThreeRegions, ","))
+	}
 	check := f.runJob("restore", location, "--check", "--no-wait", "--max-rate", "0.1")
 	backup := f.runJob("backup", location, "--keep", "1", "--no-wait", "--max-rate", "0.1")
 	f.waitForJob(check.ID, "has begun", func(job adminapi.BackupJob) bool { return job.ShardCount == 20 })
-	f.waitForStatus("the backup is committed", func(status adminapi.BackupStatus) bool { return status.LastCompleteStart.After(first.Start) })
-	f.runJob("restore", location, "--shard", "team0", "--as", "copy")
+	testwait.Until(t, "the backup is committed", func() bool { return len(decodeOutput[[]adminapi.ListedBackup](f, "backup", "list", location)) == 3 })
+	f.runJob("restore", location, "--backup", verified.ID, "--shard", "team0", "--as", "copy")
 	for _, id := range []string{check.ID, backup.ID} {
 		if job := f.waitForJob(id, "is listed", func(adminapi.BackupJob) bool { return true }); job.State != adminapi.BackupJobRunning {
 			t.Errorf("the job is %+v after the restore, expected it to keep its rate", job)

@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/s3server"
 	"sunkv/internal/testing/testwait"
@@ -99,54 +98,89 @@ func TestCopiedAndRenamedDestinationsKeepTheirRegionalLayers(t *testing.T) {
 	}
 }
 
-// flipBit damages the file at filePath, and keeps its size.
+// flipBit damages the file at filePath, and keeps its size and its modification time.
 func (f *fixture) flipBit(filePath string) {
+	info, statErr := os.Stat(filePath)
 	content, err := os.ReadFile(filePath)
-	f.requireSuccess(err)
+	f.requireSuccess(errors.Join(statErr, err))
 	content[len(content)/2] ^= 1
-	f.requireSuccess(os.WriteFile(filePath, content, 0o600))
+	f.requireSuccess(errors.Join(os.WriteFile(filePath, content, 0o600), os.Chtimes(filePath, info.ModTime(), info.ModTime())))
 }
 
 func TestCompleteBackupRestoresAfterDamageOfAnEarlierLayer(t *testing.T) {
 	t.Parallel()
 	f, directory, data := startFixture(t, devcluster.Options{}), t.TempDir(), dataset{}
 	location := "file://" + directory
-	f.writeKeys(data, "acme", 100, 1, 100)
-	f.flipBit(listFiles(t, directory, f.runJob("backup", location).ID+"*.layer")[0])
-	job := f.runJob("backup", location)
-	knownbug.ExpectFailure(t, "journal/bugs/backup/r41_complete_backup_cannot_be_restored.md", `(?s)^the complete backup fails its check.*\.layer: not a valid backup`, func() error {
-		if output, err := f.runCommand("restore", location, "--check", "--backup", job.ID); err != nil {
-			return fmt.Errorf("the complete backup fails its check: %s: %w", output, err)
+	// The shards are large enough for the change index to list their changes.
+	writeLayer := func(name string, step int) (layerPath string) {
+		f.writeKeys(data, name, 1000, step, 1000)
+		return listFiles(t, directory, f.runJob("backup", location).ID+"*.layer")[0]
+	}
+	writeLayer("intact", 1)
+	writeLayer("incremental", 1)
+	for _, layerPath := range []string{writeLayer("unchanged", 1), writeLayer("changed", 1), writeLayer("incremental", 500)} {
+		f.flipBit(layerPath)
+	}
+	f.writeKeys(data, "changed", 1, 1, 1000)
+	if job := f.runJob("backup", location); len(job.Warnings) != 3 || strings.Contains(strings.Join(job.Warnings, " "), `"intact"`) {
+		t.Errorf("the backup has the warnings %q, expected one for each damaged shard", job.Warnings)
+	}
+	f.dropShards("intact", "incremental", "unchanged", "changed")
+	f.expectOutput("is complete: 4 of 4", "restore", location)
+	f.expectData(data)
+}
+
+func TestCompleteBackupRestoresIfTheStoreCannotReadAnEarlierLayer(t *testing.T) {
+	t.Parallel()
+	var unreadableID atomic.Pointer[string]
+	location := formatLocation(startProxy(t, s3server.Start(t), func(writer http.ResponseWriter, request *http.Request) bool {
+		if id := unreadableID.Load(); id == nil || !strings.Contains(request.URL.Path, *id) || path.Ext(request.URL.Path) != ".layer" {
+			return false
 		}
-		return nil
-	})
-	// The check has recorded the damage.
-	f.runJob("backup", location)
+		writer.WriteHeader(http.StatusBadRequest) // The library does not repeat this status.
+		return true
+	}))
+	f, data := startFixture(t, devcluster.Options{}), dataset{}
+	f.writeKeys(data, "acme", 10, 1, 100)
+	first := f.runJob("backup", location)
+	unreadableID.Store(&first.ID)
+	f.expectOutput(`shard "acme" is saved in full`, "backup", location)
 	f.dropShards("acme")
-	f.expectOutput("is complete", "restore", location)
+	f.expectOutput("is complete: 1 of 1", "restore", location)
 	f.expectData(data)
 }
 
 func TestRetentionKeepsTheLastRestorableBackup(t *testing.T) {
 	t.Parallel()
-	f, directory, data := startFixture(t, devcluster.Options{}), t.TempDir(), dataset{}
-	location := "file://" + directory
+	f, directory, data, regions := startFixture(t, devcluster.Options{}), t.TempDir(), dataset{}, processcluster.ThreeRegions
+	// The damage occurs at the write of the summary, after the backup has read the layers that it reuses.
+	var layerToDamage atomic.Pointer[string]
+	location := formatLocation(startProxy(t, s3server.Start(t), func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.Method == http.MethodPut && path.Dir(request.URL.Path) == "/backups/chat/backups" {
+			if layerPath := layerToDamage.Swap(nil); layerPath != nil {
+				f.flipBit(*layerPath)
+			}
+		}
+		return false
+	}))
+	regional := "--region-destination=" + regions[0] + "=file://" + directory
+	f.expectOutput("", "shard", "create", "acme", "--regions", strings.Join(regions, ","))
 	f.writeKeys(data, "acme", 100, 1, 100)
-	intact := f.runJob("backup", location)
-	f.flipBit(listFiles(t, directory, f.runJob("backup", location, "--full").ID+"*.layer")[0])
-	f.expectFailure("it does not restore", "backup", location, "--keep", "1")
+	intact := f.runJob("backup", location, regional)
+	layerToDamage.Store(&listFiles(t, directory, f.runJob("backup", location, regional, "--full").ID+"*.layer")[0])
+	f.expectFailure("it does not restore", "backup", location, regional, "--keep", "1")
 	for range 10 {
-		f.expectOutput("is complete", "restore", location, "--check", "--backup", intact.ID)
+		f.expectOutput("is complete", "restore", location, regional, "--check", "--backup", intact.ID)
 	}
 	if _, metrics := f.findCoordinator(); metrics["sunkv_backup_failed"] != 1 {
 		t.Error("sunkv_backup_failed is 0 after the checks, expected 1 until a backup succeeds")
 	}
-	f.expectOutput(`shard "acme" is saved in full`, "backup", location, "--keep", "1")
+	f.expectOutput(`shard "acme" is saved in full, because its earlier layers have failed a verification`, "backup", location, regional, "--keep", "1")
 	if backups := decodeOutput[[]adminapi.ListedBackup](f, "backup", "list", location); len(backups) != 1 {
 		t.Errorf("the destination has the backups %+v, expected 1", backups)
 	}
 	f.dropShards("acme")
-	f.expectOutput("is complete", "restore", location)
+	f.expectOutput("is complete", "restore", location, regional)
 	f.expectData(data)
 }
 
@@ -239,6 +273,7 @@ func TestBackupStartsWhileAnEarlierOneVerifies(t *testing.T) {
 	f.writeKeys(data, "acme", 3500, 1, 1000)
 	first := f.runJob("backup", location)
 	verifying := f.runJob("backup", location, "--keep", "1", "--no-wait", "--max-rate", "0.1")
+	f.waitForStatus("the backup is committed", func(status adminapi.BackupStatus) bool { return status.LastCompleteStart.After(first.Start) })
 	f.writeKeys(data, "other", 1, 1, 10)
 	var output string
 	testwait.Until(t, "another backup is complete", func() bool {

@@ -53,9 +53,3 @@ func (r *changeReader) scan(visit storage.RecordVisitor) (err error) {
 	source.hasReadAll = r.hasReadAll && !isListed
 	return err
 }
-
-// HasListedChanges reports whether the change index has confirmed the changes that ReadRecords has returned. Otherwise
-// they rest on the records' indexes and on tombstones, or on a change index from before version 6, which no record sum covers.
-func (s *Snapshot) HasListedChanges() bool {
-	return s.changes.scanner.IsListVerified() && !s.changes.needsFullScan()
-}

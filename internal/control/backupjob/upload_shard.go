@@ -2,11 +2,9 @@ package backupjob
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
-	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/platform/objectstore"
@@ -19,34 +17,44 @@ const (
 	maxLayerCount, layerCountSpread = 64, 16
 )
 
-var errWrongMerge = errors.New("its layers do not yield its records")
-
-// uploadShard saves the state of this node's replica.
+// uploadShard saves the state of this node's replica. It reuses earlier layers only if they still yield that state.
 func (e *execution) uploadShard(ctx context.Context) error {
 	return e.uploads.run(ctx, e.request, func() error {
 		base := e.task.Shard
-		err := e.saveSnapshot(ctx, base)
-		if errors.Is(err, errWrongMerge) {
-			e.recordWarnings(fmt.Sprintf("shard %q is saved in full, because %v", base.Name(), err))
-			err = e.saveSnapshot(ctx, &backuprepository.Shard{Header: base.Header, Region: base.Region})
+		saved, readBytes, err := e.saveSnapshot(ctx, base)
+		if err == nil && len(base.Layers) > 0 && saved.Layers[0].Key == base.Layers[0].Key {
+			// Any error counts, because a store can report a damaged object as an I/O error or with any status.
+			if mergeErr := e.verifyMerge(ctx, saved); mergeErr != nil {
+				e.recordWarnings(fmt.Sprintf("shard %q is saved in full, because its layers do not yield its records: %v", base.Name(), mergeErr))
+				saved, readBytes, err = e.saveSnapshot(ctx, &backuprepository.Shard{Header: base.Header, Region: base.Region})
+			}
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		e.updateResult(func(result *TaskResult) {
+			result.Shard = saved
+			result.Totals.Add(&backuprepository.Totals{
+				SucceededCount: 1, SizeBytes: saved.Header.SizeBytes, TransferredBytes: saved.SumWrittenBytes(e.task.JobId), ReadBytes: readBytes,
+			})
+		})
+		return nil
 	})
 }
 
-// saveSnapshot extends the layers of base if it can, and sets the task's result.
-func (e *execution) saveSnapshot(ctx context.Context, base *backuprepository.Shard) error {
+// saveSnapshot extends the layers of base if it can. readBytes is the size of what it has read from the engine.
+func (e *execution) saveSnapshot(ctx context.Context, base *backuprepository.Shard) (saved *backuprepository.Shard, readBytes uint64, err error) {
 	snapshot, err := e.newOperator(ctx).OpenSnapshot(shard.ID(e.task.ShardId), e.task.MinIndex, e.task.TermEpoch)
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
 	defer snapshot.Close()
 	state, header := snapshot.State(), snapshot.Header()
 	if header.Name = base.Header.Name; len(header.AllowedRegions) > 0 && !slices.Contains(header.AllowedRegions, base.Region) {
-		return fmt.Errorf("its allowed regions have changed to %q", header.AllowedRegions)
+		return nil, 0, fmt.Errorf("its allowed regions have changed to %q", header.AllowedRegions)
 	}
 	pin := controller.DecodeState(state.Config).Pin
-	saved := &backuprepository.Shard{
+	saved = &backuprepository.Shard{
 		Header: header, AppliedIndex: state.Index, QuarantineVersion: state.Config.GetSettings().GetQuarantineVersion(), Region: base.Region,
 		PinnedLeader: pin.GetLeaderRegion(), PinnedReaders: pin.GetReaderRegions(), SumEpoch: state.Config.GetSettings().GetSumEpoch(),
 		KeptVersion: state.Config.GetSettings().GetKeptVersion(), AncestorIds: listAncestorIDs(state.Config.GetSettings()),
@@ -61,7 +69,7 @@ func (e *execution) saveSnapshot(ctx context.Context, base *backuprepository.Sha
 		}
 		repository, err := e.openForWriting(ctx, base.Region)
 		if err != nil {
-			return err
+			return nil, 0, err
 		}
 		key := backuprepository.NewKey(e.formatDirectory(), e.task.JobId, "layer")
 		if err := e.uploads.useMemory(ctx, objectstore.EstimateExtraPutBytes(header.SizeBytes), func() error {
@@ -69,21 +77,11 @@ func (e *execution) saveSnapshot(ctx context.Context, base *backuprepository.Sha
 			saved.Layers = append(slices.Clip(saved.Layers), layer)
 			return err
 		}); err != nil {
-			return err
+			return nil, 0, err
 		}
-		if saved.RecordSum = snapshot.RecordSum(); hasChanges && !snapshot.HasListedChanges() {
-			if err := e.verifyMerge(ctx, repository, saved); err != nil {
-				return err
-			}
-		}
+		saved.RecordSum = snapshot.RecordSum()
 	}
-	e.updateResult(func(result *TaskResult) {
-		result.Shard = saved
-		result.Totals.Add(&backuprepository.Totals{
-			SucceededCount: 1, SizeBytes: header.SizeBytes, TransferredBytes: saved.SumWrittenBytes(e.task.JobId), ReadBytes: snapshot.ReadBytes(),
-		})
-	})
-	return nil
+	return saved, snapshot.ReadBytes(), nil
 }
 
 // listAncestorIDs returns the value of Shard.AncestorIds. settings may be nil.
@@ -94,13 +92,13 @@ func listAncestorIDs(settings *shard.Settings) []uint64 {
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == 0 })
 }
 
-// verifyMerge returns errWrongMerge unless the layers of saved have its record sum.
-func (e *execution) verifyMerge(ctx context.Context, repository *backuprepository.Repository, saved *backuprepository.Shard) error {
-	err := e.uploads.readShard(ctx, repository, saved, discardRecords)
-	if errors.Is(err, backupfile.ErrDamaged) || errors.Is(err, objectstore.ErrNotFound) {
-		return fmt.Errorf("%w: %w", errWrongMerge, err)
+// verifyMerge reads all layers of saved as a restore does, and fails unless they yield its record sum.
+func (e *execution) verifyMerge(ctx context.Context, saved *backuprepository.Shard) error {
+	repository, err := e.openRepository(saved.Region)
+	if err != nil {
+		return err
 	}
-	return err
+	return e.uploads.readShard(ctx, repository, saved, discardRecords)
 }
 
 // continuesHistory reports whether log entries alone lead from base to saved. An accepted loss, accepted damage or

@@ -15,4 +15,6 @@ Status: fixed
 **Change indexes.** A lost entry of a large shard's change index [shows from version 6 on](../checksums/changed_change_index_deletes_cached_key.md). Entries of version 5 confirm nothing, so their shard is read back too.
 Before `upgrade finalize`, and once after it, each backup therefore reads all layers of every changed shard from the store.
 
+**Later change.** Each backup now [reads back every shard that reuses a layer](r41_complete_backup_cannot_be_restored.md).
+
 **Test.** `TestBackupOfAReplicaWithALostTombstoneRestores`. `TestBackupOfAReplicaWithALostChangeIndexOfThePreviousReleaseRestores` failed while entries of version 5 were trusted.

@@ -12,4 +12,6 @@ Status: fixed
 
 **Cost.** The destination exceeds `--keep` meanwhile, and the later backups have a warning.
 
+**Later change.** Each backup now [reads the layers that it reuses](r41_complete_backup_cannot_be_restored.md) before its commit, and no other starts during that first read.
+
 **Test.** `TestBackupStartsWhileAnEarlierOneVerifies`.
