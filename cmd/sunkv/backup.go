@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -56,13 +57,17 @@ type backupJob struct {
 	counter   transferCounter
 	// previousOrigins holds, for a salvage, the origin of each shard in the file that it would replace.
 	previousOrigins map[string]*shard.Origin
+	// retryTimeout is how long saveShards waits for one of incompleteShards.
+	retryTimeout time.Duration
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// hasChangedID reports that a saved shard has another id than in the listing.
 	hasChangedID bool
-	writer       *backupfile.Writer
-	summary      backupSummary
+	// incompleteShards holds the refusal of each listed name that a restore or a recovery has not finished.
+	incompleteShards map[string]error
+	writer           *backupfile.Writer
+	summary          backupSummary
 }
 
 func newBackupCommand() *cobra.Command {
@@ -77,7 +82,7 @@ A shard that cannot be read is named in the output and in the backup, the others
 		Args:    cobra.ExactArgs(1),
 	}
 	admin, output := addAdminFlags(command), addOutputFlags(command)
-	job := &backupJob{newGroup: addParallelFlag(command), listedIDs: map[string]string{}}
+	job := &backupJob{newGroup: addParallelFlag(command), listedIDs: map[string]string{}, incompleteShards: map[string]error{}}
 	shardNames := command.Flags().StringArray("shard", nil, "`name` of a shard to save; repeatable (default: all)")
 	overwrites := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
 	command.Flags().BoolVar(&job.isSalvage, "salvage", false, "read the newest copy that answers, without a quorum; it may lack acknowledged writes")
@@ -85,13 +90,16 @@ A shard that cannot be read is named in the output and in the backup, the others
 	clusterJob := addBackupJobFlags(command)
 	addBackupSubcommands(command, admin, output)
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
-		if err := checkFlagsApply(command, args[0], "shard"); err != nil {
+		if err := checkFlagsApply(command, args[0], nil, []string{"shard"}); err != nil {
 			return err
 		} else if isStoreURL(args[0]) {
 			return clusterJob.runBackup(command, client, output, args[0])
 		}
 		if command.Flags().Changed("archive") && (job.archiveID == "" || len(*shardNames) != 1) {
 			return fmt.Errorf("--archive is %q with %d of --shard: expected an id and exactly one shard", job.archiveID, len(*shardNames))
+		}
+		if job.retryTimeout = clusterJob.retryTimeout; job.retryTimeout <= 0 {
+			return fmt.Errorf("--retry-timeout is %v: expected a positive value", job.retryTimeout)
 		}
 		job.client, job.isListed, job.summary = client, len(*shardNames) == 0, backupSummary{File: args[0]}
 		job.summary.SkippedShards, job.summary.MissingShards = map[string]string{}, map[string]string{}
@@ -155,7 +163,8 @@ func (j *backupJob) run(command *cobra.Command, writer *backupfile.Writer, names
 		}
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	ctx, stop := startProgress(command, j.counter.describe("Saving", len(names)))
+	shardCount := len(names)
+	ctx, stop := startProgress(command, func(ctx context.Context) string { return j.describeProgress(ctx, shardCount) })
 	defer stop()
 	if err = j.saveShards(ctx, names); err != nil || !j.hasChangedID {
 		return err
@@ -166,7 +175,55 @@ func (j *backupJob) run(command *cobra.Command, writer *backupfile.Writer, names
 	return j.saveShards(ctx, names)
 }
 
+func (j *backupJob) describeProgress(ctx context.Context, shardCount int) string {
+	text := j.counter.describe("Saving", shardCount)(ctx)
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if names := slices.Collect(maps.Keys(j.incompleteShards)); len(names) > 0 {
+		text += fmt.Sprintf("; waiting for the restore or recovery of %q, for a --retry-timeout of %v", slices.Min(names), j.retryTimeout)
+	}
+	return text
+}
+
+// saveShards repeats incompleteShards until none has been completed for retryTimeout, and then records them as missing.
 func (j *backupJob) saveShards(ctx context.Context, names []string) error {
+	for deadline := (time.Time{}); ; {
+		if err := j.saveRound(ctx, names); err != nil || len(j.incompleteShards) == 0 {
+			return err
+		}
+		if deadline.IsZero() || len(j.incompleteShards) < len(names) {
+			deadline = time.Now().Add(j.retryTimeout)
+		}
+		if names = slices.Sorted(maps.Keys(j.incompleteShards)); !time.Now().Before(deadline) {
+			return j.recordIncompleteShards(names)
+		}
+		select {
+		case <-time.After(attemptDelay):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (j *backupJob) recordIncompleteShards(names []string) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	defer clear(j.incompleteShards)
+	for _, name := range names {
+		if err := j.recordMissingShard(name, j.incompleteShards[name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordMissingShard must be called with the mutex held.
+func (j *backupJob) recordMissingShard(name string, cause error) error {
+	j.summary.MissingShards[name] = cause.Error()
+	return j.writer.WriteMissing(name, cause)
+}
+
+func (j *backupJob) saveRound(ctx context.Context, names []string) error {
 	group, groupCtx, err := j.newGroup(ctx)
 	if err != nil {
 		return err
@@ -179,7 +236,6 @@ func (j *backupJob) saveShards(ctx context.Context, names []string) error {
 
 // saveShard downloads into a temporary file, so that shards can be downloaded in parallel, and each again on its own.
 func (j *backupJob) saveShard(ctx context.Context, name string) error {
-	defer j.counter.shardCount.Add(1)
 	spool, err := os.CreateTemp(filepath.Dir(j.summary.File), ".sunkv-shard-*")
 	if err != nil {
 		return err
@@ -196,6 +252,12 @@ func (j *backupJob) saveShard(ctx context.Context, name string) error {
 	})
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
+	if adminapi.HasStatus(err, http.StatusConflict) && j.isListed && !j.isSalvage {
+		j.incompleteShards[name] = err
+		return nil
+	}
+	delete(j.incompleteShards, name)
+	j.counter.shardCount.Add(1)
 	_, isFileError := errors.AsType[*os.PathError](err)
 	switch isAbsent := adminapi.HasStatus(err, http.StatusNotFound); {
 	case err == nil:
@@ -215,8 +277,7 @@ func (j *backupJob) saveShard(ctx context.Context, name string) error {
 	case isAbsent, isFileError, !j.isListed && adminapi.HasStatus(err, http.StatusBadRequest):
 		return fmt.Errorf("save shard %q: %w", name, err)
 	}
-	j.summary.MissingShards[name] = err.Error()
-	return j.writer.WriteMissing(name, err)
+	return j.recordMissingShard(name, err)
 }
 
 func (j *backupJob) downloadShard(ctx context.Context, name string, spool io.Writer) (backupfile.Section, error) {

@@ -39,7 +39,7 @@ type jobFlags struct {
 
 // urlFlagNames apply only to a URL, and fileFlagNames only to a file.
 var (
-	urlFlagNames  = []string{"region-destination", "max-rate", "retry-timeout", "no-wait", "full", "keep", "every", "backup", "partial"}
+	urlFlagNames  = []string{"region-destination", "max-rate", "no-wait", "full", "keep", "every", "backup", "partial"}
 	fileFlagNames = []string{"parallel", "overwrite", "salvage", "archive"}
 )
 
@@ -54,6 +54,7 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 
 func addBackupJobFlags(command *cobra.Command) *jobFlags {
 	f, flags := addJobFlags(command), command.Flags()
+	flags.Lookup("retry-timeout").Usage = "how long the job repeats a failing step, or a backup to a file waits for shards that are being restored"
 	flags.BoolVar(&f.request.IsFull, "full", false, "with a URL: save all records, and not only the changes")
 	flags.IntVar(&f.request.KeepCount, "keep", 0, "with a URL: delete the backups before the newest `N` complete ones (default: keep all)")
 	flags.DurationVar(&f.interval, "every", 0, "with a URL: make the cluster start this backup now and at every `interval`, in place of its schedule")
@@ -67,9 +68,9 @@ func addRestoreJobFlags(command *cobra.Command) *jobFlags {
 	return f
 }
 
-// checkFlagsApply refuses the flags that argument would ignore, and fileOnlyNames if it is a URL.
-func checkFlagsApply(command *cobra.Command, argument string, fileOnlyNames ...string) error {
-	names, expected := urlFlagNames, "a URL such as s3://BUCKET/PREFIX"
+// checkFlagsApply refuses the flags that argument would ignore, which include urlOnlyNames or fileOnlyNames.
+func checkFlagsApply(command *cobra.Command, argument string, urlOnlyNames, fileOnlyNames []string) error {
+	names, expected := slices.Concat(urlFlagNames, urlOnlyNames), "a URL such as s3://BUCKET/PREFIX"
 	if isStoreURL(argument) {
 		names, expected = slices.Concat(fileFlagNames, fileOnlyNames), "a file"
 	}

@@ -76,7 +76,7 @@ With --replace, the live shard serves until the backup is loaded, and all client
 		if job.client = client; command.Flags().Changed("regions") {
 			job.options.Regions = append([]string{}, *regions...)
 		}
-		if err := checkFlagsApply(command, args[0]); err != nil {
+		if err := checkFlagsApply(command, args[0], []string{"retry-timeout"}, nil); err != nil {
 			return err
 		} else if isStoreURL(args[0]) {
 			clusterJob.request.ShardNames, clusterJob.request.RestoreOptions = *shardNames, job.options

@@ -215,3 +215,30 @@ func TestBackupWaitsForANameThatTheRestoreOfAFileHasReserved(t *testing.T) {
 	f.requireSuccess(finish())
 	f.waitForCompletion(job.ID)
 }
+
+func TestBackupToAFileWaitsForANameThatARestoreHasReserved(t *testing.T) {
+	t.Parallel()
+	f, directory, data := startFixture(t, devcluster.Options{}), t.TempDir(), dataset{}
+	f.writeKeys(data, "acme", 1, 1, 10)
+	f.expectOutput("Saved 1 shard", "backup", directory+"/first")
+	finish := f.holdUpload("restore", directory+"/first", "--shard", "acme", "--as", "copy")
+	f.expectFailure(`lacks 1 shard; the first is "copy"`, "backup", directory+"/incomplete", "--retry-timeout", "1ms")
+
+	var requestCount atomic.Int32
+	proxy := startProxy(t, &url.URL{Scheme: "http", Host: f.Nodes()[0].AdminAddress}, func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Query().Get("name") == "copy" {
+			requestCount.Add(1)
+		}
+		return false
+	})
+	results := make(chan error, 1)
+	go func() {
+		_, err := processcluster.RunCommand(t, "backup", directory+"/second", "--admin", proxy.Host)
+		results <- err
+	}()
+	testwait.Until(t, "the reserved name has been refused", func() bool { return requestCount.Load() > 1 || len(results) > 0 })
+	f.requireSuccess(errors.Join(finish(), <-results))
+	f.dropShards("acme", "copy")
+	f.expectOutput("", "restore", directory+"/second")
+	f.expectData(dataset{"copy": {"{copy}key:0": data["acme"]["{acme}key:0"]}})
+}

@@ -12,6 +12,9 @@ Status: fixed
 
 **Failed attempt.** The first fix retried it only while a restore job ran. An independent check of the operator's tools (a model) showed the same with a restore from a file, which has no job.
 
-**Cost.** While a name stays reserved, each backup job takes its retry timeout before it ends as incomplete. A backup to a file has no such timeout, and still names that shard and exits with 1.
+**Files.** A backup to a file still exited with 1 at once. It now saves the other shards, and then repeats the reserved and the incomplete ones for `--retry-timeout`.
+
+**Cost.** While a name stays reserved, each backup takes its retry timeout before it ends as incomplete.
 
 **Test.** `TestBackupWaitsForANameThatARestoreHasReserved`. `TestBackupWaitsForANameThatTheRestoreOfAFileHasReserved` failed with the first fix.
+`TestBackupToAFileWaitsForANameThatARestoreHasReserved` fails without the repetition.
