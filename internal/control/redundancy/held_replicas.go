@@ -25,20 +25,21 @@ func (c *Checker) scheduleHeldRound() {
 	})
 }
 
-// checkHeldReplica keeps the records as a retained copy. After an accepted loss, the checks for forks and drops decide instead.
+// checkHeldReplica keeps the records as a retained copy, or as an archive if the shard has since entered a later term epoch.
 func (c *Checker) checkHeldReplica(id shard.ID, done func(error)) {
 	host, self := c.config.Host, c.config.Topology.Self().ID
 	held, _ := host.Inspect(id)
 	replicaID := held.Config.FindNode(self).GetReplicaId()
-	if replicaID == 0 || held.IsFenced || c.config.Detector.HasWaivers() {
+	if replicaID == 0 || held.IsFenced {
 		done(nil)
 		return
 	}
 	check := &RedundancyCheck{ShardId: uint64(id), LastIndex: max(held.LastIndex, held.AppliedIndex), ReplicaId: replicaID, MemberIndex: held.Config.MemberIndex}
 	c.sendCheck(string(held.Config.Name), check, func(reply *RedundancyCheckReply) {
 		current, _ := host.Inspect(id)
-		isUnchanged := current.Config.FindNode(self).GetReplicaId() == replicaID && !current.IsFenced && !c.config.Detector.HasWaivers()
-		if reply.IsRedundant && reply.IsRemoved && reply.HasWholeHistory && isUnchanged {
+		isUnchanged := current.Config.FindNode(self).GetReplicaId() == replicaID && !current.IsFenced
+		// A leader of an earlier term epoch has a history that an accepted loss has discarded.
+		if reply.IsRedundant && reply.IsRemoved && reply.TermEpoch >= shard.ComputeTermEpoch(current.LastTerm) && isUnchanged {
 			host.PurgeOrphan(id, reply.TermEpoch)
 		}
 		done(nil)
