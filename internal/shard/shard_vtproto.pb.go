@@ -155,6 +155,11 @@ func (m *Settings) CloneVT() *Settings {
 		copy(tmpBytes, rhs)
 		r.Name = tmpBytes
 	}
+	if rhs := m.SourceName; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SourceName = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -470,6 +475,15 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SourceName) > 0 {
+		i -= len(m.SourceName)
+		copy(dAtA[i:], m.SourceName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceName)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.InheritedOrigin != nil {
 		size, err := m.InheritedOrigin.MarshalToSizedBufferVT(dAtA[:i])
@@ -1332,6 +1346,10 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.InheritedOrigin != nil {
 		l = m.InheritedOrigin.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.SourceName)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2833,6 +2851,40 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.InheritedOrigin.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 66:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceName", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceName = append(m.SourceName[:0], dAtA[iNdEx:postIndex]...)
+			if m.SourceName == nil {
+				m.SourceName = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -215,6 +215,7 @@ func TestRestrictionMovesTheLayersOfADroppedShard(t *testing.T) {
 	restrictAndDrop("second")
 	f.dropShards("public")
 	f.expectOutput(`the dropped shard "second" keeps layers outside`, "backup", location)
+	f.expectOutput(`shard "second" keeps layers outside`, "backup", location)
 	expectMainLayerCount(f.runJob("backup", location, regional), 1)
 	f.expectOutput("is complete", "restore", location, regional, "--backup", earlier.ID)
 	f.expectData(data)
@@ -228,6 +229,59 @@ func TestRestrictionMovesTheLayersOfADroppedShard(t *testing.T) {
 	f.expectFailure("pass --region-destination", "backup", location)
 	f.dropShards("unsaved")
 	expectMainLayerCount(f.runJob("backup", location), 0)
+}
+
+func TestRestrictionMovesTheLayersOfADroppedCopy(t *testing.T) {
+	t.Parallel()
+	f, root := startFixture(t, fiveRegions), t.TempDir()
+	const secret = "Qv7zRkW2pLx9"
+	destinations := []string{"file://" + root + "/main"}
+	addDestination := func(region string) {
+		destinations = append(destinations, "--region-destination="+region+"=file://"+root+"/"+region)
+	}
+	runJob := func(command string, flags ...string) adminapi.BackupJob {
+		return f.runJob(slices.Concat([]string{command}, destinations, flags)...)
+	}
+	restrictShard := func(name, regions string) {
+		f.expectOutput("", "shard", "restrict", name, "--regions", regions, "--wait")
+	}
+	expectMoveFrom := func(destination string) {
+		t.Helper()
+		hadValue, job := containsText(t, root+"/"+destination, secret), runJob("backup")
+		if hasValue := containsText(t, root+"/"+destination, secret); !hadValue || hasValue || len(job.Warnings) > 0 {
+			t.Fatalf("the destination %s has the value = %t before the backup and %t after it, with the warnings %q: expected true, false and none",
+				destination, hadValue, hasValue, job.Warnings)
+		}
+	}
+	addDestination("a")
+	f.runRedis("SET", "{acme}key", secret)
+	runJob("backup")
+	runJob("restore", "--shard", "acme", "--as", "unrestricted")
+	restrictShard("acme", "a,b,c")
+	runJob("restore", "--shard", "acme", "--as", "restricted")
+	earlier := runJob("backup")
+	f.dropShards("unrestricted")
+	expectMoveFrom("main")
+
+	// This drop precedes the restriction, and only the region c is allowed for both shards.
+	f.dropShards("restricted")
+	runJob("backup")
+	restrictShard("acme", "c,d,e")
+	addDestination("c")
+	addDestination("d")
+	expectMoveFrom("a")
+	runJob("restore", "--backup", earlier.ID, "--shard", "unrestricted", "--shard", "restricted")
+	f.expectData(dataset{"unrestricted": {"{unrestricted}key": secret}, "restricted": {"{restricted}key": secret}})
+
+	// No region is allowed for the copy at its backup, for the copy at its drop, and for the source.
+	runJob("restore", "--shard", "acme", "--as", "disjoint")
+	runJob("backup")
+	restrictShard("disjoint", "a,c,d")
+	f.dropShards("disjoint")
+	restrictShard("acme", "a,b,e")
+	if warnings := runJob("backup").Warnings; len(warnings) != 1 || !strings.Contains(warnings[0], `a dropped copy of shard "acme"`) {
+		t.Errorf("the backup has the warnings %q, expected one for the copy that cannot move", warnings)
+	}
 }
 
 func TestRestrictionMovesTheLayersFromBeforeReplacements(t *testing.T) {

@@ -41,7 +41,7 @@ func (o *Operator) Restore(source backupfile.Source, regions []string) (adminapi
 	if err := o.ValidateRegions(regions); err != nil {
 		return adminapi.Restored{}, err
 	}
-	return o.RestoreShard(source, regions, false)
+	return o.RestoreShard(source, regions, false, "")
 }
 
 // ValidateRegions fails unless an operator may restrict a restored shard to regions.
@@ -76,8 +76,8 @@ func (o *Operator) FindBaseRegions(name string) ([]string, error) {
 }
 
 // RestoreShard is Restore with catalog.Creation.RequiresReservation. The allowed regions may include some that the cluster
-// lacks, as those of a live shard do after a removal, if enough others remain for its voters.
-func (o *Operator) RestoreShard(source backupfile.Source, regions []string, requiresReservation bool) (adminapi.Restored, error) {
+// lacks, as those of a live shard do after a removal, if enough others remain for its voters. sourceName is that of shard.Settings.
+func (o *Operator) RestoreShard(source backupfile.Source, regions []string, requiresReservation bool, sourceName string) (adminapi.Restored, error) {
 	header := source.Header()
 	creation := catalog.Creation{Name: string(header.Name), OverridesRegions: regions != nil, RequiresReservation: requiresReservation, HomeRegion: header.HomeRegion}
 	if regions == nil {
@@ -96,7 +96,9 @@ func (o *Operator) RestoreShard(source backupfile.Source, regions []string, requ
 	if err := o.ValidateRegions(regions); err != nil && len(knownRegions) < shard.VoterCount {
 		return adminapi.Restored{}, fmt.Errorf("allowed regions of shard %q, which --regions can replace: %w", creation.Name, err)
 	}
-	creation.Settings = &shard.Settings{AllowedRegions: regions}
+	if creation.Settings = (&shard.Settings{AllowedRegions: regions}); o.service.config.Versions.IsActive(version.Initial + 1) {
+		creation.Settings.SourceName = []byte(sourceName)
+	}
 	if err := o.caller.RunStep(o.service.paceCreation); err != nil {
 		return adminapi.Restored{}, err
 	}

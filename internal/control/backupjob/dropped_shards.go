@@ -59,7 +59,7 @@ func (p *partitionBackup) hasRestrictedDroppedShard(ctx context.Context) (hasRes
 			p.recordWarnings(fmt.Sprintf("the dropped shard %q keeps layers outside its allowed regions %q: pass --region-destination for one of them", base.Name(), regions))
 		}
 	}
-	return hasRestriction || err != nil
+	return hasRestriction || err != nil || p.hasRestrictedSource(ctx, dropped)
 }
 
 // addDropToSum adds dropped to restrictedDropSum if it has allowed regions.
@@ -71,8 +71,10 @@ func (p *partitionBackup) addDropToSum(dropped *shard.Config) {
 
 // hasNewRestrictedDrop reports whether a restricted shard may have been dropped since the base. Earlier backups can have its
 // layers even if the base lacks it, or is unusable. Version 5 moves no layer, and the first move of version 6 covers all drops.
+// Without a region's destination nothing moves, so each such backup looks for those layers again, and repeats its warning.
 func (p *partitionBackup) hasNewRestrictedDrop() bool {
-	return p.restrictedDropSum != 0 && p.restrictedDropSum != p.baseRestrictedDropSum && p.config.Versions.IsActive(version.Initial+1)
+	mayHaveLayers := p.restrictedDropSum != p.baseRestrictedDropSum || len(p.request.RegionDestinations) == 0
+	return p.restrictedDropSum != 0 && mayHaveLayers && p.config.Versions.IsActive(version.Initial+1)
 }
 
 func (p *partitionBackup) hasSkipped(name string) bool {
@@ -80,8 +82,7 @@ func (p *partitionBackup) hasSkipped(name string) bool {
 	return isSkipped
 }
 
-// addDroppedShards adds to shardsByName the restricted names of earlier that the job's own backup lacks. Their Region is
-// an allowed one, which has an available destination if any does.
+// addDroppedShards adds to shardsByName the restricted names of earlier that the job's own backup lacks.
 func (r *partitionRelocation) addDroppedShards(ctx context.Context, earlier []*backuprepository.Shard) error {
 	dropped := slices.DeleteFunc(slices.Clone(earlier), func(saved *backuprepository.Shard) bool {
 		return r.listedNames[saved.Name()] || r.listedNames[topology.FindBaseName(saved.Name())]
@@ -95,12 +96,17 @@ func (r *partitionRelocation) addDroppedShards(ctx context.Context, earlier []*b
 	}
 	for name, last := range configs {
 		regions := last.Settings.AllowedRegions
-		index := slices.IndexFunc(regions, func(region string) bool {
-			return r.request.RegionDestinations[region] != "" && !slices.Contains(r.task.UnavailableRegions, region)
-		})
 		header := &backupfile.Header{Origin: &shard.Origin{ShardId: last.Id}, AllowedRegions: regions}
-		r.shardsByName[name] = &backuprepository.Shard{Header: header, Region: regions[max(index, 0)]}
+		r.shardsByName[name] = &backuprepository.Shard{Header: header, Region: r.selectTargetRegion(regions)}
 		r.hasRestriction = true
 	}
 	return nil
+}
+
+// selectTargetRegion returns one of regions, which has an available destination if any does.
+func (r *partitionRelocation) selectTargetRegion(regions []string) string {
+	index := slices.IndexFunc(regions, func(region string) bool {
+		return r.request.RegionDestinations[region] != "" && !slices.Contains(r.task.UnavailableRegions, region)
+	})
+	return regions[max(index, 0)]
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -21,9 +22,11 @@ type partitionRelocation struct {
 	// shardsByID and shardsByName hold the shards that the job's own backup has saved. shardsByName also has those of addDroppedShards.
 	shardsByID   map[uint64]*backuprepository.Shard
 	shardsByName map[string]*backuprepository.Shard
-	// listedNames holds the names in the job's own backup, and those that addDroppedShards has looked up.
-	listedNames map[string]bool
-	// hasRestriction reports that any of shardsByName is restricted.
+	// currentNames holds the names in the job's own backup. listedNames also has those that addDroppedShards has looked up.
+	currentNames, listedNames map[string]bool
+	// sourceRegions holds the allowed regions of the sources of dropped copies, by name.
+	sourceRegions map[string][]string
+	// hasRestriction reports that any of shardsByName or sourceRegions is restricted.
 	hasRestriction bool
 	// isAncestor holds the id of a present shard together with that of each of its ancestors in the manifests so far.
 	isAncestor map[[2]uint64]bool
@@ -43,7 +46,7 @@ func (e *execution) relocatePartition(ctx context.Context) error {
 	}
 	r := &partitionRelocation{
 		execution: e, shardsByID: map[uint64]*backuprepository.Shard{}, shardsByName: map[string]*backuprepository.Shard{}, failedNames: map[string]bool{},
-		foreignWarnings: map[string]bool{}, listedNames: map[string]bool{}, isAncestor: map[[2]uint64]bool{},
+		foreignWarnings: map[string]bool{}, listedNames: map[string]bool{}, isAncestor: map[[2]uint64]bool{}, sourceRegions: map[string][]string{},
 	}
 	for _, saved := range shards {
 		if r.listedNames[saved.Name()] = true; saved.Error == "" {
@@ -51,6 +54,7 @@ func (e *execution) relocatePartition(ctx context.Context) error {
 			r.hasRestriction = r.hasRestriction || saved.Region != ""
 		}
 	}
+	r.currentNames = maps.Clone(r.listedNames)
 	for _, manifest := range e.task.RetainedManifests {
 		// An unreadable manifest is no reason for a warning in a partition without restrictions.
 		if err := r.relocateManifest(ctx, manifest); isPermanent(err) && !r.hasRestriction {
@@ -89,13 +93,15 @@ func (r *partitionRelocation) addAncestors(shards []*backuprepository.Shard) {
 	}
 }
 
-// findTarget is findCurrent if the result is restricted and excludes the destination of earlier, and otherwise nil.
+// findTarget is findCurrent if the result is restricted and excludes the destination of earlier, and otherwise findSourceTarget.
 func (r *partitionRelocation) findTarget(earlier *backuprepository.Shard) *backuprepository.Shard {
-	current := r.findCurrent(earlier)
-	if len(earlier.Layers) == 0 || current.GetRegion() == "" || slices.Contains(current.Header.AllowedRegions, earlier.Region) {
+	if len(earlier.Layers) == 0 {
 		return nil
 	}
-	return current
+	if current := r.findCurrent(earlier); current.GetRegion() != "" && !slices.Contains(current.Header.AllowedRegions, earlier.Region) {
+		return current
+	}
+	return r.findSourceTarget(earlier)
 }
 
 // relocateManifest rewrites the manifest once the copies of its layers are verified.
@@ -107,6 +113,9 @@ func (r *partitionRelocation) relocateManifest(ctx context.Context, stored *Reta
 	}
 	if err == nil {
 		err = r.addDroppedShards(ctx, manifest.Shards)
+	}
+	if err == nil {
+		err = r.addCopySources(ctx, manifest.Shards)
 	}
 	if err != nil {
 		return err
@@ -162,8 +171,10 @@ func (r *partitionRelocation) warnOfForeignLayers(ctx context.Context, repositor
 // relocateShard makes a node in an allowed region copy the layers of earlier, and then changes earlier to the copies.
 func (r *partitionRelocation) relocateShard(ctx context.Context, earlier *backuprepository.Shard, attemptIndex int) error {
 	current, moved := r.findTarget(earlier), earlier.CloneVT()
-	if r.request.RegionDestinations[current.Region] == "" {
-		return newInvalidError("its name is restricted to the regions %q: pass --region-destination for one of them", current.Header.AllowedRegions)
+	if current.Region == "" {
+		return newInvalidError("it is a dropped copy of shard %q, and allowed none of that shard's regions %q: let --keep delete that backup", earlier.SourceName, current.Header.AllowedRegions)
+	} else if r.request.RegionDestinations[current.Region] == "" {
+		return newInvalidError("its name or its source is restricted to the regions %q: pass --region-destination for one of them", current.Header.AllowedRegions)
 	}
 	if len(earlier.Header.AllowedRegions) == 0 || r.hasSameLineage(current, earlier) {
 		moved.Header.AllowedRegions = current.Header.AllowedRegions

@@ -35,7 +35,7 @@ func (o *Operator) restoreArchive(source backupfile.Source, requiresReservation 
 				savedRegions, topology.FindBaseName(name), baseRegions)
 		}
 	}
-	result, err := o.RestoreShard(source, regions, requiresReservation)
+	result, err := o.RestoreShard(source, regions, requiresReservation, "")
 	if err == nil {
 		err = o.followBaseRegions(name, baseRegions)
 	}

@@ -30,7 +30,9 @@ func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.Restor
 	}
 	// The regions of a shard with another name, dropped or not, were chosen for other data.
 	var sourceRegions []string
+	var copiedName string
 	if options.Regions == nil && name != sourceName {
+		copiedName = topology.FindBaseName(sourceName)
 		var err error
 		if sourceRegions, err = o.FindSourceRegions(source.Header()); err != nil {
 			return adminapi.Restored{}, err
@@ -48,7 +50,7 @@ func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.Restor
 		return o.restoreArchive(source, options.RequiresReservation)
 	}
 	if !options.Replace {
-		return o.RestoreShard(source, options.Regions, options.RequiresReservation)
+		return o.RestoreShard(source, options.Regions, options.RequiresReservation, copiedName)
 	}
 	if options.Regions != nil {
 		return adminapi.Restored{}, operation.NewError(operation.ErrInvalid, "regions is %q, but a replacement keeps the allowed regions of shard %q: change them with sunkv shard restrict", options.Regions, name)

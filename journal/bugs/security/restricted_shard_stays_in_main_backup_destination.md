@@ -32,6 +32,13 @@ An independent check of that fix (a model) found a false warning for a shard wit
 and a sum that differs from the base's starts a move. Without `--region-destination`, that backup only warns. Each drop of a restricted shard therefore costs one read of all manifests.
 `TestRestrictionMovesTheLayersOfADroppedShardThatTheBaseLacks` failed without the comparison, in both cases and for the warning.
 
+**Repeated warning.** Only the first backup without `--region-destination` gave that warning. Each such backup now looks for the layers, so it reads all manifests if the cluster has ever dropped a restricted shard.
+The second warning in `TestRestrictionMovesTheLayersOfADroppedShard` was missing before.
+
+**Dropped copies.** A backup saved a copy from `restore --as`, the copy was dropped, and its source was restricted. The copy's layers stayed without a warning, and no command could restrict it any more.
+From version 6 on, a copy has the name of its source in its settings and in each manifest, and a move applies the source's regions to the layers of a dropped copy. They move only to a region that the copy allowed too,
+because it may have had writes of its own. Without such a region, each backup warns. `TestRestrictionMovesTheLayersOfADroppedCopy` failed before.
+
 **A region's former URL.** A manifest names a region and not its URL. If that changes, and `--keep` deletes the backups from before, their layers stay at the former URL, also after a restriction excludes the region.
 The first backup after the change finds the layers of its base missing, and its warning now names this cause. Without a usable base, as after a simultaneous change of the key, it gives none. A backup with the former URL and `--keep` deletes them.
 
@@ -49,7 +56,8 @@ The warning remains if two changes of the id lie between two backups and break t
 The coordinator now asks every live node, and a read is repeated for the retry timeout. `TestRetentionAsksANodeWithTheFormerKeyForTheDestinations` failed before.
 If no node can read the manifest, the backup expires with a warning. No fix exists for that: only the manifest names the destination, and a retained backup with an unreadable manifest stops all deletions of objects.
 
-**Limits.** Backup files are the operator's to place. A copy from `restore --as` is a shard of its own, and follows no later restriction of its source.
+**Limits.** Backup files are the operator's to place. A live copy from `restore --as` is a shard of its own, which may serve another tenant, so only its own restriction moves it.
+A dropped copy follows only its direct source, and none if it was restored with `--regions`, with `--replace`, or before version 6.
 
 **Test.** `TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers`, `TestDeletionsKeepTheLatestCopyOfALayer`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
 `TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. `TestMoveDeletesTheLayersOfARenamedDestination` and `TestRestrictionDeletesTheLayersAtAFormerRegionURL` are expected to fail.
