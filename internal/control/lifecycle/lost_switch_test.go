@@ -6,16 +6,30 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/node/services"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/tools/netemu"
+	"sunkv/internal/version"
 )
 
 // The catalog loses the whole replacement, and a node with only a retained copy of the successor reports to it first.
 func TestRetainedCopyOfASuccessorDoesNotFenceTheArchive(t *testing.T) {
+	checkCopyDoesNotFenceArchive(t, version.Max)
+}
+
+// A copy of version 5 lacks the id of the replaced shard.
+func TestRetainedCopyOfThePreviousVersionDoesNotFenceTheArchive(t *testing.T) {
+	checkCopyDoesNotFenceArchive(t, version.Initial)
+}
+
+func checkCopyDoesNotFenceArchive(t *testing.T, maxVersion version.Number) {
 	const copyRegion = "sydney"
-	f := newFixture(t, virtualcluster.Options{Regions: append(slices.Clone(netemu.DefaultRegions), copyRegion), FindRoundTrip: func(from, to string) time.Duration {
+	configure := func(config *services.Config) {
+		config.Versions = version.NewGate(version.Range{Min: version.Initial, Max: maxVersion})
+	}
+	f := newFixture(t, virtualcluster.Options{Configure: configure, Regions: append(slices.Clone(netemu.DefaultRegions), copyRegion), FindRoundTrip: func(from, to string) time.Duration {
 		if from != to && (from == copyRegion || to == copyRegion) {
 			return 250 * time.Millisecond
 		}

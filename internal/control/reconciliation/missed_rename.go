@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/inventory"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
@@ -28,13 +29,41 @@ func (s *Service) retireUnlessRenameSurvives(config *shard.Config, done func(err
 	})
 }
 
-// requireRenamedLog looks for a log that gives the shard of config newName, at its members and the owners of its slot.
-func (s *Service) requireRenamedLog(config *shard.Config, newName string, done func(error)) {
-	owners := s.listResponsiveOwners(newName)
+// queryLikelyHolders asks the responsive members of config, and the owners of its slot, for their data of that shard.
+func (s *Service) queryLikelyHolders(config *shard.Config, done func(inventory.Inventory, error)) {
+	owners := s.listResponsiveOwners(string(config.Name))
 	nodes := slices.DeleteFunc(slices.Clone(s.config.Topology.Nodes()), func(node topology.Node) bool {
 		return config.FindNode(node.ID) == nil && !slices.Contains(owners, node) || s.config.Topology.Health(node.ID).IsSilent()
 	})
-	s.config.Inventory.QueryNodes(nodes, &inventory.Query{ShardId: config.Id}, func(result inventory.Inventory, _ error) {
+	s.config.Inventory.QueryNodes(nodes, &inventory.Query{ShardId: config.Id}, done)
+}
+
+// retireRecordedShard is retireUnlessRenamed for the shard of record, which evidence supersedes. A copy from before
+// version 6 does not name the shard that it has replaced, so the voters of that shard show whether it is an archive.
+func (s *Service) retireRecordedShard(record *catalog.Record, evidence *shard.Config, done func(error)) {
+	recorded, name := &shard.Config{}, string(evidence.Name)
+	if err := recorded.UnmarshalVT(record.Value); err != nil {
+		done(err)
+		return
+	}
+	if isCopy := len(evidence.Members) == 0 && evidence.Phase() != shard.Phase_PHASE_DROPPED; !isCopy {
+		s.retireUnlessRenamed(name, recorded.ShardID(), done)
+		return
+	}
+	s.queryLikelyHolders(recorded, func(result inventory.Inventory, _ error) {
+		if slices.ContainsFunc(result.ReplicaInfos, func(other inventory.Answer) bool {
+			return string(other.Config.GetName()) == topology.FormatArchiveName(name, recorded.Id) && other.Config.FindNode(other.Node.ID).IsVoter() && !other.IsOrphan
+		}) {
+			done(nil)
+		} else {
+			s.retireUnlessRenamed(name, recorded.ShardID(), done)
+		}
+	})
+}
+
+// requireRenamedLog looks for a log that gives the shard of config newName.
+func (s *Service) requireRenamedLog(config *shard.Config, newName string, done func(error)) {
+	s.queryLikelyHolders(config, func(result inventory.Inventory, _ error) {
 		index := slices.IndexFunc(result.ReplicaInfos, func(other inventory.Answer) bool {
 			hasRename := string(other.Config.GetName()) == newName || string(other.LoggedSettings.GetName()) == newName
 			return hasRename && other.Config.FindNode(other.Node.ID).IsVoter() && !other.IsOrphan && other.Index != 0

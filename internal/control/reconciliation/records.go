@@ -117,7 +117,7 @@ func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Confi
 			done(cmp.Or(err, mergeErr))
 		case next != nil && len(record.Value) > 0 && recordedID != evidence.ShardID() && uint64(recordedID) != evidence.Settings.GetReplacedId():
 			// The nodes of the recorded shard may have finished their own checks.
-			operation.RunSteps([]operation.Step{func(done func(error)) { s.retireUnlessRenamed(name, recordedID, done) }, putRecord}, done)
+			operation.RunSteps([]operation.Step{func(done func(error)) { s.retireRecordedShard(record, evidence, done) }, putRecord}, done)
 		case next != nil:
 			putRecord(done)
 		case mayServe && recordedID != evidence.ShardID():

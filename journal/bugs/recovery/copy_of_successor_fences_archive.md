@@ -10,4 +10,7 @@ Status: fixed
 
 **Fix.** A copy records the replaced id, as a replica does. That needs cluster version 6, so a copy from before `upgrade finalize` lacks it until its next pass.
 
-**Test.** `TestRetainedCopyOfASuccessorDoesNotFenceTheArchive` failed before the fix.
+**Earlier copies.** Such a copy still fenced the archive. Before a copy's node retires the shard in the record, it now asks that shard's members and the owners of its slot, and leaves it alone if a voter has the name of its archive.
+If none of those voters answers, it still fences it, which keeps its data.
+
+**Test.** `TestRetainedCopyOfASuccessorDoesNotFenceTheArchive` failed before the first fix, and `TestRetainedCopyOfThePreviousVersionDoesNotFenceTheArchive` before the second.
