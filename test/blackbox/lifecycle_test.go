@@ -156,7 +156,8 @@ func (r *run) restoreBackups(n *node) error {
 }
 
 func (w *shardWorkload) readBackup(n *node, b backup) error {
-	for _, arguments := range [][]string{{"shard", "drop", w.name, "--yes"}, {"restore", b.path, "--shard", w.name}} {
+	// The regions of the last restored backup would otherwise conflict with those of b.
+	for _, arguments := range [][]string{{"shard", "restrict", w.name, "--any"}, {"shard", "drop", w.name, "--yes"}, {"restore", b.path, "--shard", w.name}} {
 		if err := waitUntil(func() error { _, err := w.runAdminCommand(n, arguments...); return err }); err != nil {
 			return err
 		}

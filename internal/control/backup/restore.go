@@ -116,6 +116,8 @@ func (o *Operator) LoadShard(source backupfile.Source, creation catalog.Creation
 	config, err := o.commands.CreateShard(creation)
 	if errors.Is(err, catalog.ErrNotReserved) {
 		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "%v: run the restore again if you still need the shard", err)
+	} else if errors.Is(err, catalog.ErrConflictingRegions) {
+		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "%v, so choose with --shard and --regions", err)
 	} else if err != nil {
 		return adminapi.Restored{}, err
 	}

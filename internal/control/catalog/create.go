@@ -18,6 +18,9 @@ const roundTripPollInterval = 50 * time.Millisecond
 // ErrNotReserved is the error of Creation.RequiresReservation.
 var ErrNotReserved = errors.New("its name is no longer reserved, as after a drop")
 
+// ErrConflictingRegions refuses a restore whose saved regions share too few with those of its name's dropped shard.
+var ErrConflictingRegions = errors.New("nothing shows which restriction is the later one")
+
 // Creation describes a new shard.
 type Creation struct {
 	Name string
@@ -125,7 +128,9 @@ func (c *Catalog) buildFirstConfig(creation Creation, replaced *Record) (*shard.
 	settings := creation.Settings.CloneVT()
 	inherited := dropped.GetSettings().GetAllowedRegions()
 	if len(inherited) > 0 && !creation.OverridesRegions {
-		settings.AllowedRegions = inherited
+		if settings.AllowedRegions, err = c.inheritRegions(creation, dropped); err != nil {
+			return nil, err
+		}
 		regions := c.cluster.Regions()
 		if remaining := slices.DeleteFunc(slices.Clone(inherited), func(region string) bool { return !slices.Contains(regions, region) }); len(remaining) < shard.VoterCount {
 			return nil, fmt.Errorf("%w: the name inherits the allowed regions %q of its dropped shard, of which only %q have nodes: choose others with sunkv shard create --regions, or restore --regions",
@@ -148,6 +153,20 @@ func (c *Catalog) buildFirstConfig(creation Creation, replaced *Record) (*shard.
 	config := shard.NewConfig(shard.ID(c.store.Loop.Rand().Uint64()|1), creation.Name, voters)
 	config.Settings = settings
 	return config, err
+}
+
+// inheritRegions returns the allowed regions of the shard dropped, and for a backup of another shard only those that it allows too.
+func (c *Catalog) inheritRegions(creation Creation, dropped *shard.Config) ([]string, error) {
+	inherited, saved, origin := dropped.Settings.AllowedRegions, creation.Settings.AllowedRegions, creation.Settings.Origin
+	if origin == nil || origin.ShardId == dropped.Id || creation.Settings.PredecessorId != 0 || len(saved) == 0 {
+		return inherited, nil
+	}
+	common := slices.DeleteFunc(slices.Clone(inherited), func(region string) bool { return !slices.Contains(saved, region) })
+	usable := slices.DeleteFunc(slices.Clone(common), func(region string) bool { return !slices.Contains(c.cluster.Regions(), region) })
+	if len(usable) < shard.VoterCount {
+		return nil, fmt.Errorf("shard %q was saved with the allowed regions %q, and a dropped shard of that name had %q: %w", creation.Name, saved, inherited, ErrConflictingRegions)
+	}
+	return common, nil
 }
 
 func (c *Catalog) canLead(node topology.Node) bool {

@@ -37,6 +37,31 @@ func TestCopyGetsTheRegionsOfItsSource(t *testing.T) {
 	f.expectAllowedRegions("copy", westernRegions)
 }
 
+func TestRestoreStaysWithinItsSavedRegionsAndThoseOfAnotherDroppedShard(t *testing.T) {
+	t.Parallel()
+	source := newFixture(t, virtualcluster.Options{})
+	source.requireSuccess(source.newOperator("tokyo").Create(adminapi.Residency{Name: "s", Regions: append([]string{"oregon"}, asianRegions...)}))
+	file := source.damageAfterBackup("tokyo")
+	restoreAfterDrop := func(f *fixture, regions ...string) error {
+		f.requireSuccess(f.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s", Regions: regions}))
+		f.dropShard("tokyo", "s")
+		_, err := restoreBackup(f.newOperator("tokyo"), file)
+		return err
+	}
+	// The restriction of the backup's own shard is the later one.
+	source.requireSuccess(restoreAfterDrop(source, westernRegions...))
+	source.expectAllowedRegions("s", westernRegions)
+
+	f := newFixture(t, virtualcluster.Options{Seed: 2})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.requireSuccess(restoreAfterDrop(f, append([]string{"frankfurt"}, asianRegions...)...))
+	f.expectAllowedRegions("s", asianRegions)
+	f.requireError(restoreAfterDrop(f, westernRegions...), operation.ErrConflict, "choose with --shard and --regions")
+	_, err := restoreWith(f.newOperator("tokyo"), file, adminapi.RestoreOptions{Regions: asianRegions})
+	f.requireSuccess(err)
+	f.expectAllowedRegions("s", asianRegions)
+}
+
 func TestCopyGetsARestrictionThatFollowsItsBackup(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, virtualcluster.Options{})

@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -141,8 +142,9 @@ func TestReleaseOfANameEndsItsCreationInFlight(t *testing.T) {
 
 func TestCanceledRestoreLeavesTheRegionsOfItsNameUnchanged(t *testing.T) {
 	for _, inherited := range [][]string{nil, {"frankfurt", "mumbai", "tokyo"}} {
+		savedRegions := slices.Compact(slices.Sorted(slices.Values(slices.Concat(asianRegions, inherited))))
 		f := newFixture(t, virtualcluster.Options{})
-		f.requireSuccess(f.newOperator("tokyo").Create(adminapi.Residency{Name: "s", Regions: asianRegions}))
+		f.requireSuccess(f.newOperator("tokyo").Create(adminapi.Residency{Name: "s", Regions: savedRegions}))
 		f.fillShard("tokyo", "s", 500_000)
 		download, err := f.newOperator("tokyo").Backup("s")
 		file, origin := f.writeBackup(download, err), download.Header().Origin
@@ -162,6 +164,7 @@ func TestCanceledRestoreLeavesTheRegionsOfItsNameUnchanged(t *testing.T) {
 		_, err = restoreBackup(operator, file)
 		f.requireSuccess(err)
 		f.waitForHolders(f.findShard("tokyo", "s"), expected...)
+		f.expectAllowedRegions("s", expected)
 	}
 }
 
