@@ -34,6 +34,8 @@ type faultyNode struct {
 	hasSentSlotMap  atomic.Bool
 	// isStalled delays requests until it is cleared.
 	isStalled atomic.Bool
+	// delay is the time.Duration by which each request is delayed.
+	delay atomic.Int64
 	// failure, if set, is the error of every request. With kv.ErrOutcomeUnknown the request is applied.
 	failure      atomic.Pointer[error]
 	requestCount atomic.Int32
@@ -98,6 +100,7 @@ func (n *faultyNode) TryRead(*kv.Request, []byte) ([]byte, bool) { return nil, f
 
 func (n *faultyNode) Submit(request *kv.Request, done func(kv.Response)) {
 	n.requestCount.Add(1)
+	time.Sleep(time.Duration(n.delay.Load()))
 	for n.isStalled.Load() {
 		time.Sleep(time.Millisecond)
 	}

@@ -66,6 +66,8 @@ type request struct {
 	// wasExecuted reports that the last attempt has got the replies of its block's commands. Their errors are then no refusals,
 	// whatever a script has called them.
 	wasExecuted bool
+	// hasTimedOut reports that an attempt has got no reply in time.
+	hasTimedOut bool
 	// blockTimeout is the wait of a blocking command. Since a block never waits, a single blocking write is sent without a token.
 	blockTimeout time.Duration
 	// dependsOnStart is set for XREAD from "$" or "+", which would skip entries if it were repeated.

@@ -191,3 +191,13 @@ func TestTypedBlockingPopOutlastsTheReadTimeoutOfGoRedis(t *testing.T) {
 	defer time.AfterFunc(11500*time.Millisecond, func() { near.isStalled.Store(false) }).Stop()
 	expectResult(t, c.BRPopLPush(t.Context(), "jobs", "active", time.Second), "job")
 }
+
+func TestRepeatOfAWriteAwaitsALateReplyOfAWorkingNode(t *testing.T) {
+	t.Parallel()
+	const attemptTimeout = 2 * time.Second
+	c, near, far := startRegions(t, client.Options{AttemptTimeout: attemptTimeout, RetryTimeout: time.Minute})
+	expectResult(t, c.RPush(t.Context(), "jobs", "job"), 1)
+	near.delay.Store(int64(attemptTimeout + time.Second))
+	far.delay.Store(int64(attemptTimeout + time.Second))
+	expectResult(t, c.LPop(t.Context(), "jobs"), "job")
+}

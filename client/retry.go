@@ -68,6 +68,7 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 			break
 		}
 		cause, mayHaveApplied = err, mayHaveApplied || isAmbiguous && r.hasEffect()
+		r.hasTimedOut = r.hasTimedOut || isAmbiguous && isTimeout(err)
 		// The context may have ended before a working node could answer.
 		deadline, hasDeadline := ctx.Deadline()
 		hasEnded := ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
@@ -127,8 +128,9 @@ func (c *Client) runAttempt(ctx context.Context, r *request, target *node, token
 	if !r.isBlock {
 		timeout += r.blockTimeout
 	}
-	if r.isWrite && !r.isBlock {
-		// A node keeps resolving a sent pop while its connection is open, and closing that would lose the element.
+	if r.isWrite && (!r.isBlock || r.hasTimedOut) {
+		// A node keeps resolving a sent pop while its connection is open, and closing that would lose the element. A block's stored
+		// reply can need longer than AttemptTimeout on a slow link, and each repeat would start its transfer again.
 		timeout += c.options.RetryTimeout
 	}
 	ctx, cancel := context.WithDeadline(ctx, start.Add(timeout))

@@ -30,6 +30,8 @@ type attempt struct {
 	timeoutAt mono.Time
 	// progressAt is when a large result last arrived behind which that of this attempt can be queued.
 	progressAt mono.Time
+	// resultQueuedAt is when outcomeResultQueued arrived, or 0.
+	resultQueuedAt mono.Time
 	// window holds windowBytes for the attempt, if it is set.
 	window      *readWindow
 	windowBytes int
@@ -86,7 +88,9 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 	}
 	r.stats.ForwardedWriteCount++
 	sent := &attempt{op: op, path: leader}
-	isSent := r.forward(sent, peer.ClassReplication, &Attempt{Write: write, WriteTimeoutMs: uint32(r.computeTransitTime(op).Milliseconds()), IsPop: op.request.IsPop})
+	isSent := r.forward(sent, peer.ClassReplication, &Attempt{
+		Write: write, WriteTimeoutMs: uint32(r.computeTransitTime(op).Milliseconds()), IsPop: op.request.IsPop || op.request.IsPopWithToken,
+	})
 	if isSent {
 		if sent.writeBytes.total = len(write.Payload) + attemptOverheadBytes; isQuiet {
 			sent.writeBytes.quiet = sent.writeBytes.total
@@ -192,6 +196,9 @@ func (r *Router) receiveReply(message peer.Message) {
 		r.lastLargeResults[message.From] = resultArrival{attemptID: reply.Id, time: r.loop.Now()}
 	}
 	sent := r.attempts[reply.Id]
+	if sent != nil && reply.Outcome == outcomeResultQueued {
+		sent.resultQueuedAt = r.loop.Now()
+	}
 	if sent == nil || sent.nextHop != message.From || reply.Outcome > uint32(shard.OutcomeShardFull) {
 		return
 	}

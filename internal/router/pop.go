@@ -95,7 +95,7 @@ func (r *Router) leavePopWindow(op *operation, result []byte) {
 
 // mayOutlastYoungerWrites reports whether the deadline of op can be longer than the node's command deadline.
 func (op *operation) mayOutlastYoungerWrites() bool {
-	return op.request.IsPop || op.request.DeadlineExtension > 0
+	return op.request.IsPop || op.request.IsPopWithToken || op.request.DeadlineExtension > 0
 }
 
 // choosePayload returns the payload for the next attempt of op, or the cause with which op must fail. A pop that must no longer take effect, but may
@@ -115,6 +115,11 @@ func (r *Router) choosePayload(op *operation) ([]byte, error) {
 // new one could be applied too, and later writes could overtake one that has left the queue.
 func (r *Router) extendDeadline(op *operation) bool {
 	now := r.loop.Now()
+	if r.awaitsQueuedResult(op) {
+		op.deadline = now.Add(attemptTimeout)
+		r.releaseLostAttempts(op)
+		return true
+	}
 	if op.deadline >= op.request.ResolveUntil || !op.mayHaveApplied() || op.isInLastExtension {
 		return false
 	}

@@ -338,3 +338,43 @@ func TestLostResultOfAPopIsSentAgainOnALinkThatNeverDrains(t *testing.T) {
 		t.Errorf("after 30 s, the pop has %d bytes and the error %v, expected its result", len(pop.Result), pop.Err)
 	}
 }
+
+func TestPopWithATokenOutlastsItsDeadlineOnlyWhileItsResultIsInTransit(t *testing.T) {
+	const resultBytes = 3 << 20
+	startPops := func(t *testing.T, caller *fakeCaller) (*fixture, []*call) {
+		f, group := newWarmFixture(t, 0)
+		f.world.SetClassRate(f.nodes[1].Self.Region, f.nodes[5].Self.Region, 4)
+		group.writeResultBytes = resultBytes
+		var pops []*call
+		for _, payload := range []string{"a", "b"} {
+			pops = append(pops, f.submit(5, &kv.Request{Shard: "s", Write: true, Payload: []byte(payload), IsPopWithToken: true, Caller: caller}))
+		}
+		return f, pops
+	}
+	t.Run("slow link", func(t *testing.T) {
+		f, pops := startPops(t, &fakeCaller{isPlain: true})
+		f.world.RunFor(15 * time.Second)
+		for index, pop := range pops {
+			if len(pop.Result) != resultBytes {
+				t.Errorf("pop %d has %d bytes and the error %v, expected its result", index, len(pop.Result), pop.Err)
+			}
+		}
+	})
+	for name, injectFault := range map[string]func(*fixture, *fakeCaller){
+		"silent leader": func(f *fixture, _ *fakeCaller) { f.dropMessages(func(*virtualtime.Packet) bool { return true }) },
+		"closed client": func(_ *fixture, caller *fakeCaller) { caller.isClosed = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			caller := &fakeCaller{isPlain: true}
+			f, pops := startPops(t, caller)
+			f.world.RunFor(3 * time.Second)
+			injectFault(f, caller)
+			f.world.RunFor(resolutionInterval + 200*time.Millisecond)
+			for index, pop := range pops {
+				if !errors.Is(pop.Err, kv.ErrOutcomeUnknown) {
+					t.Errorf("pop %d has the error %v, expected an unknown outcome", index, pop.Err)
+				}
+			}
+		})
+	}
+}

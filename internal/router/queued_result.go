@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"slices"
 
 	"sunkv/internal/platform/peer"
@@ -8,6 +9,17 @@ import (
 )
 
 // A pop is repeated while its result is in transit. A copy for each repeat would occupy a slow link for several more transfers.
+
+// outcomeResultQueued is the Reply.Outcome that announces such a result. It does not end its attempt.
+const outcomeResultQueued = math.MaxUint8
+
+// awaitsQueuedResult reports whether op is a pop with a token whose result is in transit. Any other fails at its deadline, so that its client
+// can try another node. For this one, that would only start the same transfer again.
+func (r *Router) awaitsQueuedResult(op *operation) bool {
+	return op.request.IsPopWithToken && op.request.Caller.IsConnected() && slices.ContainsFunc(op.unanswered, func(sent *attempt) bool {
+		return sent.resultQueuedAt != 0 && r.loop.Now().Sub(sent.resultQueuedAt) < maxResultTransferTime && !r.isSilent(sent.nextHop)
+	})
+}
 
 // writeKey identifies a write across its attempts.
 type writeKey struct {

@@ -186,6 +186,7 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 	}
 	if address.isPop && address.class == peer.ClassLargeWrite {
 		s.sendLargeResult(address, peer.Marshal(reply))
+		s.router.config.Network.Send(address.to, peer.ClassReplication, kindReply, peer.Marshal(&Reply{Id: address.id, Outcome: outcomeResultQueued, RelayTo: address.relayTo}))
 	} else {
 		s.router.config.Network.Send(address.to, address.class, kindReply, peer.Marshal(reply))
 	}

@@ -137,6 +137,7 @@ func (c *connection) prepareWrite(request *kv.Request) error {
 	if request.Write {
 		request.Caller = plainCaller{c.socket}
 	}
+	request.IsPopWithToken = request.Write && command.IsPopWithToken(request.Payload)
 	if request.IsPop = request.Write && command.IsPop(request.Payload); request.IsPop {
 		caller := popCaller{c.newClient(c.backend.Clock.Now()), drainStartWindow}
 		switch {
