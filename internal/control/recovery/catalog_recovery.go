@@ -58,7 +58,7 @@ func (o *Operator) RecoverCatalogWithBackups(request adminapi.RecoverCatalog, li
 	if err != nil {
 		return adminapi.CatalogPlan{}, err
 	}
-	collected.reserver.listNames = listSavedNames
+	collected.reserver.listNames = o.addLaterRestrictions(listSavedNames)
 	lostShards := collected.lostShards
 	for _, lost := range lostShards {
 		if !slices.Contains(request.IDs, lost.first.ShardID().FormatHex()) {
