@@ -63,7 +63,7 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | A backup opens a state that has read damage | [Fixed](bugs/checksums/backup_snapshot_ignores_read_damage.md) |
 | A copy or a backup gives a damaged record a valid hash | [Fixed](bugs/checksums/resumed_cache_serves_damaged_record.md) for copies. A backup makes the same comparison, from the code. |
 | A rebuild that waits for disk space blocks its node's other repairs | Not reproduced in virtual time: beside such a rebuild, a second shard's damaged follower or leader was rebuilt within 5 minutes, in one run each. Both the damaged node and the leader queue a repair, so it waits only if both queues hold a stalled rebuild (reasoned). |
-| A leader verifies only about 5 promotions per second if each needs a scan beside a lost voter | Not measured. The limit of 16 checks is deliberate. It applies only to shards without a record sum, without independent voters, or with differing sums. |
+| A leader verifies only about 5 promotions per second if each needs a scan beside a lost voter | [Fixed](bugs/checksums/promotion_waits_for_lost_voter.md) |
 | Nothing names a shard that stays unverified | [Fixed](bugs/checksums/status_omits_unverified_shards.md) |
 | A read-only user creates a shard with `WATCH` | [Fixed](bugs/security/watch_of_read_only_user_creates_shard.md) |
 | `WATCH` of missing keys ignores the size limit | Intended, because a full shard must accept the transactions that delete its keys. The records expire after 10 minutes, and [the manual](../docs/operations/shards.md#limit-a-shards-size) says so. |

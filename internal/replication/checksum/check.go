@@ -32,6 +32,8 @@ type check struct {
 	retriedNodes []string
 	// damagedNodes holds those whose replica has contradicted its own state in any pass.
 	damagedNodes []topology.NodeID
+	// isForPromotion is set if a verification has started the check.
+	isForPromotion bool
 }
 
 func (s *Service) startCheck(request adminapi.CheckRequest, bytesPerSecond uint64, done func()) *check {

@@ -53,13 +53,19 @@ func (c *check) receiveComparison(attempt int, comparison *Comparison) {
 	switch {
 	case slices.ContainsFunc(comparison.Digests, (*Digest).needsSumEpoch):
 		c.beginSumEpoch(comparison, &SettingsUpdate{})
-	case attempt < maxAttemptCount && (digestCount == 0 || digestCount < len(comparison.Config.Members)):
+	case attempt < maxAttemptCount && (digestCount == 0 || slices.ContainsFunc(comparison.listMissingMembers(), c.awaitsMember)):
 		c.service.runAfter(retryInterval, func() { c.requestComparison(attempt + 1) })
 	case digestCount == 0:
 		c.finish(adminapi.CheckIncomplete, "no leader of the shard answers")
 	default:
 		c.awaitScans(comparison)
 	}
+}
+
+// awaitsMember reports whether the comparison is repeated if member has not answered. A promotion usually replaces a lost
+// voter, and would hold one of maxVerifierCheckCount slots during those attempts.
+func (c *check) awaitsMember(member *shard.Member) bool {
+	return !c.isForPromotion || c.service.config.Topology.Health(member.Node()) != topology.Lost
 }
 
 // awaitScans completes the digests of comparison, and drops those whose scan is lost.

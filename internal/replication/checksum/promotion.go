@@ -114,6 +114,7 @@ func (v *verifier) startCheck(current *verification, config *shard.Config) {
 		v.checkCount--
 		v.finishComparison(current, started.comparison)
 	})
+	started.isForPromotion = true
 }
 
 // finishComparison completes or repeats a verification. comparison may be nil.

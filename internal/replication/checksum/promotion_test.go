@@ -2,6 +2,7 @@ package checksum_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -150,5 +151,35 @@ func TestReturnedCopyIsScannedBeforeItServes(t *testing.T) {
 			}
 			f.runCheck("", adminapi.CheckEqual)
 		})
+	}
+}
+
+// Each of these promotions needs a scan, and a leader runs 16 at once.
+func TestPromotionsDoNotWaitForALostVoter(t *testing.T) {
+	const shardCount, maxDuration = 64, 7 * time.Second
+	f := newFixture(t, virtualcluster.Options{EnablePlanner: true, Settings: `{"policy": "static", "repair_after_seconds": 5, "region_repair_after_seconds": 5}`})
+	var ids []shard.ID
+	for index := range shardCount {
+		ids = append(ids, f.CreateShard(f.voters[0], fmt.Sprint("shard", index)))
+	}
+	f.RunFor(10 * time.Second)
+	for _, node := range f.voters {
+		f.Kill(node)
+		for _, f.id = range ids {
+			f.changeState(node, func(state *shard.State, _ uint64) { state.HasRecordSum = false })
+		}
+	}
+	f.Boot(f.voters[0])
+	f.Boot(f.voters[2])
+	hasLostVoter := func(id shard.ID) bool {
+		status, _ := f.voters[0].Host.Status(id)
+		return status.Config.FindNode(f.voters[1].ID()).IsVoter()
+	}
+	f.WaitUntil("the first shard is repaired", time.Minute, func() bool {
+		return slices.ContainsFunc(ids, func(id shard.ID) bool { return !hasLostVoter(id) })
+	})
+	f.RunFor(maxDuration)
+	if remaining := slices.DeleteFunc(ids, func(id shard.ID) bool { return !hasLostVoter(id) }); len(remaining) > 0 {
+		t.Errorf("%d of %d shards are not repaired %v after the first, expected 0", len(remaining), shardCount, maxDuration)
 	}
 }
