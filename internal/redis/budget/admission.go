@@ -111,7 +111,7 @@ func (a *Admission) Release(reserved Reservation, response kv.Response) {
 	if shard == nil {
 		return
 	}
-	reserved.restoreTurn(response.Err)
+	reserved.updateTurn(response.Err, a.clock.Now())
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.adjustLimit(reserved, response)

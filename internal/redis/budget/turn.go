@@ -1,7 +1,6 @@
 package budget
 
 import (
-	"cmp"
 	"errors"
 	"sync/atomic"
 
@@ -9,27 +8,33 @@ import (
 	"sunkv/internal/platform/mono"
 )
 
-// Turn is the priority of one connection among the waiters of an Admission. A repeated write keeps it, whether the
-// Admission or the shard has refused the earlier attempt. It is safe for concurrent use.
+// Turn is the priority of one connection among the waiters of an Admission: the least recently served goes first. So no
+// connection overtakes a waiter twice, and one that seldom writes precedes those of a bulk load. A repeated write keeps
+// its priority, whether the Admission or the shard has refused the earlier attempt. It is safe for concurrent use.
 type Turn struct {
-	// requestedAt is the mono.Time of the first wait since a write was last admitted, or 0.
-	requestedAt atomic.Int64
+	// priorityTime is the mono.Time of the admission or the end of the last write that the shard has not refused.
+	priorityTime atomic.Int64
 }
 
-// StartWait returns the requestedAt for Admission.Reserve.
-func (t *Turn) StartWait(now mono.Time) mono.Time {
-	t.requestedAt.CompareAndSwap(0, int64(now))
-	return mono.Time(t.requestedAt.Load())
-}
+// Start counts acceptTime as the end of a write, so that a client gains no priority by reconnecting.
+func (t *Turn) Start(acceptTime mono.Time) { t.priorityTime.Store(int64(acceptTime)) }
+
+// LoadPriorityTime returns the requestedAt for Admission.Reserve.
+func (t *Turn) LoadPriorityTime() mono.Time { return mono.Time(t.priorityTime.Load()) }
 
 // TransferTo moves the priority to an admitted write. Admission.Release returns it if the shard refuses that write.
 func (t *Turn) TransferTo(reserved *Reservation) {
-	reserved.turn, reserved.requestedAt = t, cmp.Or(mono.Time(t.requestedAt.Swap(0)), reserved.startedAt)
+	reserved.turn, reserved.requestedAt = t, mono.Time(t.priorityTime.Swap(int64(reserved.startedAt)))
 }
 
-// restoreTurn ignores other errors, so that a write which can never succeed does not starve its shard.
-func (r Reservation) restoreTurn(err error) {
-	if r.turn != nil && errors.Is(err, kv.ErrUnavailable) {
-		r.turn.requestedAt.Store(int64(r.requestedAt))
+// updateTurn follows the end of the write at now. Only a refusal restores the priority, so that a write which can never
+// succeed does not starve its shard.
+func (r Reservation) updateTurn(err error, now mono.Time) {
+	switch {
+	case r.turn == nil:
+	case errors.Is(err, kv.ErrUnavailable):
+		r.turn.priorityTime.Store(int64(r.requestedAt))
+	default:
+		r.turn.priorityTime.Store(int64(now))
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
+	"sunkv/internal/testing/knownbug"
 )
 
 const congestedWriteDuration = 300 * time.Millisecond
@@ -39,18 +40,29 @@ func (e *congestedExecutor) Submit(_ *kv.Request, done func(kv.Response)) {
 	time.AfterFunc(delay, func() { done(response) })
 }
 
-// runBulkLoad returns an error if a write, with its repeats, takes much longer than one write of every client.
-func runBulkLoad(t *testing.T, refusalInterval int) error {
-	const clientCount, loadDuration = 11, 12 * time.Second
-	durations := make([]time.Duration, clientCount)
+// bulkLoad has clientCount connections that each repeat a large write until it succeeds, and then start the next.
+type bulkLoad struct {
+	clientCount, refusalInterval int
+	duration                     time.Duration
+	// firstClientDelay precedes each write of the first client.
+	firstClientDelay time.Duration
+}
+
+// measureWrites returns the longest write of each client, with its repeats.
+func (l bulkLoad) measureWrites(t *testing.T) []time.Duration {
+	durations := make([]time.Duration, l.clientCount)
 	synctest.Test(t, func(t *testing.T) {
-		s := startVirtualServer(t, server.Config{Executor: &congestedExecutor{Executor: kvtest.NewExecutor(command.Machine{}), refusalInterval: refusalInterval}})
-		value, endTime := strings.Repeat("v", 1<<20), time.Now().Add(loadDuration)
+		s := startVirtualServer(t, server.Config{Executor: &congestedExecutor{Executor: kvtest.NewExecutor(command.Machine{}), refusalInterval: l.refusalInterval}})
+		value, endTime := strings.Repeat("v", 1<<20), time.Now().Add(l.duration)
 		var clients sync.WaitGroup
-		for index := range uint64(clientCount) {
+		for index := range uint64(l.clientCount) {
 			client, random := s.dial(""), rand.New(rand.NewPCG(index, 0))
 			clients.Go(func() {
-				for start := time.Now(); start.Before(endTime); start = time.Now() {
+				for time.Now().Before(endTime) {
+					if index == 0 {
+						time.Sleep(l.firstClientDelay)
+					}
+					start := time.Now()
 					for !client.Call("SET", "{foo}key", value).Matches("+OK") {
 						time.Sleep(time.Duration(random.Int64N(int64(20 * time.Millisecond))))
 					}
@@ -60,6 +72,13 @@ func runBulkLoad(t *testing.T, refusalInterval int) error {
 		}
 		clients.Wait()
 	})
+	return durations
+}
+
+// runBulkLoad returns an error if a write, with its repeats, takes much longer than one write of every client.
+func runBulkLoad(t *testing.T, refusalInterval int) error {
+	const clientCount = 11
+	durations := bulkLoad{clientCount: clientCount, refusalInterval: refusalInterval, duration: 12 * time.Second}.measureWrites(t)
 	// A client can miss a few turns between two attempts.
 	if duration, limit := slices.Max(durations), (clientCount+5)*congestedWriteDuration; duration > limit {
 		return fmt.Errorf("a write took %v, expected at most %v", duration, limit)
@@ -77,4 +96,23 @@ func TestWriteKeepsItsTurnAfterARefusalByItsShard(t *testing.T) {
 	if err := runBulkLoad(t, 5); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestOccasionalWritePrecedesABulkLoad(t *testing.T) {
+	const maxDuration = 4 * congestedWriteDuration
+	durations := bulkLoad{clientCount: 16, duration: 12 * time.Second, firstClientDelay: 7 * time.Second}.measureWrites(t)
+	if durations[0] > maxDuration {
+		t.Errorf("the occasional write took %v, expected at most %v", durations[0], maxDuration)
+	}
+}
+
+func TestWritesOfABulkLoadTakeAtMostTenSeconds(t *testing.T) {
+	const maxDuration = 10 * time.Second
+	longest := slices.Max(bulkLoad{clientCount: 40, duration: time.Second}.measureWrites(t))
+	knownbug.ExpectFailure(t, "journal/bugs/overload/bulk_load_starves_single_blocks.md", `^a write took 1\d\.?\d*s`, func() error {
+		if longest > maxDuration {
+			return fmt.Errorf("a write took %v, expected at most %v", longest, maxDuration)
+		}
+		return nil
+	})
 }

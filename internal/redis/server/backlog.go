@@ -79,7 +79,7 @@ func (c *connection) admitWrite(shard string, byteCount int) (budget.Reservation
 	if timeout := c.server.computeMaxAdmissionDelay() - c.backlog.delay; !ok && !c.backlog.isRefused && timeout > 0 {
 		c.flush() // The connection's queued writes hold reservations.
 		start := c.backend.Clock.Now()
-		reserved, ok = c.backend.Admission.Reserve(shard, byteCount, c.admissionTurn.StartWait(start), timeout)
+		reserved, ok = c.backend.Admission.Reserve(shard, byteCount, c.admissionTurn.LoadPriorityTime(), timeout)
 		c.addBacklogDelay(start)
 	}
 	if ok {

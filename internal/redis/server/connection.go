@@ -106,6 +106,7 @@ func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 	c.directRead.Store(new(directRead))
 	c.session.reset()
 	c.acceptTime = c.backend.Clock.Now()
+	c.admissionTurn.Start(c.acceptTime)
 	c.storeSummary()
 	return c
 }

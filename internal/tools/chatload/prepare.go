@@ -19,7 +19,7 @@ import (
 const (
 	// preloadBlockLength gives blocks of 3 MB, so that the cluster counts few writes as demand.
 	preloadBlockLength = 3000
-	// preloadTimeout bounds the retries of one block, which a node refuses while its compactions lag.
+	// preloadTimeout bounds the retries of one block, which can wait for a block of every other connection.
 	preloadTimeout = 2 * time.Minute
 	// preloadPartMB is the data for which a preload uses another connection.
 	preloadPartMB   = 300
