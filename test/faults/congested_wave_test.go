@@ -2,11 +2,14 @@ package faults
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/placement/demand"
 	"sunkv/internal/placement/demandcsv"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
 )
@@ -95,6 +98,27 @@ func TestArrivalOnLinksOfUnknownCapacityFailsNoRead(t *testing.T) {
 	expectAtMost(t, "refused reads", visitors.refusedReadCount, 0)
 	expectAtMost(t, "failed writes", home.failedWriteCount, 0)
 	expectAtMost(t, "expired node leases", countExpiredNodeLeases(c), 0)
+}
+
+// One reply above 8 KiB every 5 s ends the relayed reads that the previous test needs.
+func TestArrivalWithLargeRepliesOnLinksOfUnknownCapacityFailsNoRead(t *testing.T) {
+	t.Parallel()
+	const largeReplyBytes, largeReplyInterval = 10 << 10, 5 * time.Second
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, EnablePlanner: true})
+	home := startWaveLoad(t, c, "tokyo", false)
+	visitors := startVisitors(home, c.Node(returningRegion), 120)
+	for _, visited := range visitors.shards[:waveDuration/largeReplyInterval] {
+		words := append([]string{"MGET"}, slices.Repeat([]string{"{" + visited.name + "}key"}, largeReplyBytes/peakValueBytes)...)
+		visited.node.Executor.Submit(c.NewRequest(visited.node, words...), func(kv.Response) {})
+		c.RunFor(largeReplyInterval)
+	}
+	expectAtMost(t, "failed writes", home.failedWriteCount, 0)
+	knownbug.ExpectFailure(t, "journal/bugs/overload/arrival_on_unknown_links_fails_reads.md", `reads were refused`, func() error {
+		if visitors.refusedReadCount > 0 {
+			return fmt.Errorf("%d of %d reads were refused, expected 0", visitors.refusedReadCount, visitors.readCount)
+		}
+		return nil
+	})
 }
 
 // TestSubstitutesLeaveTheLinkToWrites kills one of two nodes of a region that leads shards, and reads those of another.
