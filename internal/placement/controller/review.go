@@ -28,13 +28,25 @@ type review struct {
 	startCount  int
 	// consulted holds the nodes whose health any plan has depended on.
 	consulted map[topology.NodeID]bool
+	// usedHealth holds what plans have read since the last poll.
+	usedHealth map[nodeHealth]bool
 }
 
-func (r *review) recordConsulted(node topology.NodeID) {
+func (r *review) recordConsulted(node topology.NodeID, health topology.Health) {
 	if r.consulted == nil {
-		r.consulted = make(map[topology.NodeID]bool)
+		r.consulted, r.usedHealth = make(map[topology.NodeID]bool), make(map[nodeHealth]bool)
 	}
-	r.consulted[node] = true
+	r.consulted[node], r.usedHealth[nodeHealth{node, health}] = true, true
+}
+
+// pollUsedHealth reports whether a plan since the last poll has read a health that is outdated. A comparison of two polls
+// misses a health that began and ended between them.
+func (s *Service) pollUsedHealth() (isOutdated bool) {
+	for used := range s.view.review.usedHealth {
+		isOutdated = isOutdated || s.config.Topology.Health(used.id) != used.health
+	}
+	clear(s.view.review.usedHealth)
+	return isOutdated
 }
 
 // concernsPlans reports whether the nodes differ from previous in one that matters to this node's shards. In a large

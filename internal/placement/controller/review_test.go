@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/placement/controller"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -46,4 +48,21 @@ func TestOnlyARelatedNodeCausesAReview(t *testing.T) {
 			t.Errorf("the failure of %s caused %d reviews, expected %d", failed.Self.Name, count, expectedCount)
 		}
 	}
+}
+
+func TestSuspicionBetweenTwoPollsCausesAReview(t *testing.T) {
+	const pollInterval, margin = 250 * time.Millisecond, time.Millisecond
+	f := startFixture(t, virtualcluster.Options{Settings: `{"policy": "static"}`})
+	leader, reader := f.findOwner("tokyo"), f.findOwner("frankfurt")
+	f.RunFor(10 * time.Second)
+	f.RunFor(eventloop.AlignDelay(leader, pollInterval) + margin)
+	endSuspicion := leader.Placement.SuspectNode(reader.ID())
+	leader.Placement.SetPin("acme", &controller.Pin{LeaderRegion: "tokyo", ReaderRegions: []string{"frankfurt"}}, func(err error) {
+		if err != nil {
+			t.Errorf("set the pin: %v", err)
+		}
+	})
+	f.RunFor(pollInterval - 2*margin)
+	endSuspicion()
+	f.WaitUntil("frankfurt serves reads", 10*time.Second, func() bool { return f.hasLocalRead("frankfurt") })
 }

@@ -68,7 +68,7 @@ func (s *Service) pollCluster() {
 	if hasNewMembers {
 		s.recordOutages()
 	}
-	hasNewHealth := hasNewMembers && (!slices.Equal(previousRegionHealth, s.view.regionHealth) || s.concernsPlans(previousNodes))
+	hasNewHealth := s.pollUsedHealth() || hasNewMembers && (!slices.Equal(previousRegionHealth, s.view.regionHealth) || s.concernsPlans(previousNodes))
 	version := s.config.ReadTopologyVersion()
 	hasNewOwners := version != s.view.version
 	s.view.version = version
@@ -155,8 +155,8 @@ func (s *Service) pollRoundTrips() (isChanged bool) {
 
 // readHealth is the topology's opinion of a node, and Suspect for a node that is shutting down.
 func (s *Service) readHealth(node topology.NodeID) topology.Health {
-	s.view.review.recordConsulted(node)
 	health := s.config.Topology.Health(node)
+	s.view.review.recordConsulted(node, health)
 	if health == topology.Live && s.IsShuttingDown(node) {
 		return topology.Suspect
 	}
@@ -185,7 +185,11 @@ func (s *Service) findTarget(region string, slot uint16, voter *shard.Member) to
 	}
 	var substitutes []topology.NodeID
 	for _, node := range clusterView.Nodes() {
-		if node.Region == region && clusterView.Health(node.ID) == topology.Live {
+		if node.Region != region {
+			continue
+		}
+		health := clusterView.Health(node.ID)
+		if s.view.review.recordConsulted(node.ID, health); health == topology.Live {
 			substitutes = append(substitutes, node.ID)
 		}
 	}
