@@ -53,12 +53,14 @@ func (b *savedBackup) listShards(ctx context.Context, index int) (shards []*shar
 // savedNames holds the sources of a recovery.SavedNameLister.
 type savedNames struct {
 	backups []*savedBackup
-	// restoredShards is indexed by partition. It is set only while the cluster has no backup of its own.
+	// restoredShards is indexed by partition. It omits the restores that began before all of backups.
 	restoredShards map[int][]*shard.Config
+	// evictionTimeMs is the result of computeEvictionTimeMs.
+	evictionTimeMs int64
 }
 
-// NewSavedNameLister returns a lister for the newest backup in each destination of the ledger's schedule and backups, or
-// without any for the backups that the ledger's restores have read.
+// NewSavedNameLister returns a lister for the newest backup in each destination of the ledger's schedule and backups, and
+// for the backups that the ledger's later restores have read.
 func (s *Service) NewSavedNameLister(ctx context.Context) recovery.SavedNameLister {
 	findSources := sync.OnceValues(func() (savedNames, error) { return s.findSavedNames(ctx) })
 	return func(index int) ([]*shard.Config, error) {
@@ -67,9 +69,33 @@ func (s *Service) NewSavedNameLister(ctx context.Context) recovery.SavedNameList
 		for _, backup := range sources.backups {
 			saved, readErr := backup.listShards(ctx, index-1)
 			shards, err = append(shards, saved...), errors.Join(err, readErr)
+			if sources.evictionTimeMs <= backup.summary.StartMs {
+				continue
+			}
+			// A job that the ledger no longer has may have restored any of them.
+			for _, config := range saved {
+				restored := config.CloneVT()
+				restored.Settings.DropTimestampMs = sources.evictionTimeMs
+				shards = append(shards, restored)
+			}
 		}
 		return shards, err
 	}
+}
+
+// computeEvictionTimeMs returns a time by which all jobs that addJob has deleted from ledger had ended, or 0 if it has deleted none.
+func computeEvictionTimeMs(ledger *Ledger) int64 {
+	var endTimesMs []int64
+	for _, job := range ledger.Jobs {
+		if !job.isRunning() {
+			endTimesMs = append(endTimesMs, max(job.StartMs, job.EndMs))
+		}
+	}
+	if len(ledger.Jobs) <= maxEndedJobCount || len(endTimesMs) < maxEndedJobCount {
+		return 0
+	}
+	slices.Sort(endTimesMs)
+	return endTimesMs[len(endTimesMs)-maxEndedJobCount]
 }
 
 // findSavedNames returns what it can read, also together with an error.
@@ -83,14 +109,25 @@ func (s *Service) findSavedNames(ctx context.Context) (sources savedNames, err e
 	}); err != nil {
 		return sources, err
 	}
-	if sources.backups, err = s.findNewestBackups(ctx, ledger); len(sources.backups) > 0 {
+	sources.backups, err = s.findNewestBackups(ctx, ledger)
+	sources.evictionTimeMs = computeEvictionTimeMs(ledger)
+	laterJobs := listLaterRestores(ledger, sources.backups)
+	if len(laterJobs) == 0 {
 		return sources, err
 	}
 	_, partitionCount, listErr := s.describeCluster(ctx)
 	if listErr == nil {
-		sources.restoredShards, listErr = listRestoredShards(ctx, ledger, partitionCount)
+		sources.restoredShards, listErr = listRestoredShards(ctx, &Ledger{Jobs: laterJobs}, partitionCount)
 	}
 	return sources, errors.Join(err, listErr)
+}
+
+// listLaterRestores returns the restore jobs of ledger that began after one of backups, or all of them if backups is empty.
+func listLaterRestores(ledger *Ledger, backups []*savedBackup) []*Job {
+	return slices.DeleteFunc(slices.Clone(ledger.Jobs), func(job *Job) bool {
+		isEarlier := func(backup *savedBackup) bool { return backup.summary.StartMs <= job.findStartMs() }
+		return job.decodeRequest().Kind != adminapi.BackupJobRestore || len(backups) > 0 && !slices.ContainsFunc(backups, isEarlier)
+	})
 }
 
 // listRestoredShards returns the shards that the ledger's restores have selected under their own names, by the partitionCount

@@ -84,3 +84,26 @@ func TestRestoredShardsAreListedByOwnPartitions(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoresAfterNewestBackupAreListed(t *testing.T) {
+	restore := []byte(`{"kind": "restore"}`)
+	ledger := &Ledger{Jobs: []*Job{{Request: restore, StartMs: 1000}, {Request: []byte(`{"kind": "backup"}`), StartMs: 2000}, {Request: restore, StartMs: 3000}}}
+	if jobs := listLaterRestores(ledger, []*savedBackup{{summary: &backuprepository.Summary{StartMs: 2000}}}); len(jobs) != 1 || jobs[0].StartMs != 3000 {
+		t.Errorf("the restores after a backup at 2000 ms are %v, expected the one at 3000 ms", jobs)
+	}
+	if jobs := listLaterRestores(ledger, nil); len(jobs) != 2 {
+		t.Errorf("the restores without a backup are %v, expected both", jobs)
+	}
+}
+
+func TestEvictionTimeFollowsAllEvictedJobs(t *testing.T) {
+	ledger := &Ledger{}
+	for index := range int64(3 * maxEndedJobCount) {
+		nowMs := 1000 * (index + 1)
+		ledger.addJob(&Job{Request: []byte(`{"kind": "restore"}`), Summary: &backuprepository.Summary{}}, nowMs).end(nowMs+500, nil)
+		lastEvictedEndMs := ledger.Jobs[0].EndMs - 1000
+		if timeMs := computeEvictionTimeMs(ledger); index < maxEndedJobCount && timeMs != 0 || ledger.Jobs[0].StartMs > 1000 && timeMs < lastEvictedEndMs {
+			t.Fatalf("the eviction time after %d jobs is %d ms, and the oldest remaining job ended at %d ms", index+1, timeMs, ledger.Jobs[0].EndMs)
+		}
+	}
+}

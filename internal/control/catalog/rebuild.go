@@ -115,12 +115,15 @@ func MergeEvidence(record *Record, evidence *shard.Config) (next *Record, record
 
 // BuildSavedReservation returns the next version of record, which reserves its name for the shard saved of a backup. It
 // returns nil if record is reserved, has a shard, or shows that saved was dropped. The drop of another shard of that name may be older than saved.
+// If saved has a Settings.DropTimestampMs, it was restored at that time, and the caller has ruled out a later drop.
 func BuildSavedReservation(record *Record, saved *shard.Config) (*Record, error) {
 	dropped, err := decodeRecordedShard(record)
-	if err != nil || record.GetIsReserved() || len(record.GetValue()) > 0 || dropped.Id != 0 && dropped.Id == saved.Id {
+	isOwnDrop := dropped.Id != 0 && dropped.Id == saved.Id
+	if err != nil || record.GetIsReserved() || len(record.GetValue()) > 0 || isOwnDrop && saved.Settings.GetDropTimestampMs() == 0 {
 		return nil, err
 	}
-	if dropped.Name = saved.Name; len(saved.Settings.GetAllowedRegions()) > 0 {
+	hasLaterRegions := isOwnDrop && len(dropped.Settings.GetAllowedRegions()) > 0
+	if dropped.Name = saved.Name; len(saved.Settings.GetAllowedRegions()) > 0 && !hasLaterRegions {
 		dropped.Settings = saved.Settings
 	}
 	return &Record{Version: record.GetVersion() + 1, IsReserved: true, Placeholder: encodePlaceholder(dropped)}, nil

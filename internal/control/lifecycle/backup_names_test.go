@@ -114,3 +114,16 @@ func TestRecoveryReservesNoRestoredNameThatWasDroppedSince(t *testing.T) {
 	f.recoverWithSavedNames(nil, &shard.Config{Id: 1, Name: []byte("s"), Settings: restored}, &shard.Config{Id: 3, Name: []byte("later"), Settings: restored})
 	f.expectListing("oregon", "s")
 }
+
+func TestRecoveryReservesNameThatWasRestoredAfterItsDrop(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	saved := &shard.Config{Id: uint64(f.CreateShard(f.Node("tokyo"), "s")), Name: []byte("s")}
+	_, err := f.newOperator("tokyo").Drop(adminapi.Drop{Name: "s"})
+	f.requireSuccess(err)
+	restored := saved.CloneVT()
+	restored.Settings = &shard.Settings{DropTimestampMs: f.Node("tokyo").Liveness.ClusterTime().UnixMilli()}
+	f.recoverWithSavedNames(nil, restored, saved)
+	if reply, err := f.Run(f.Node("oregon"), "GET", "{s}key"); !errors.Is(err, shard.ErrReserved) {
+		t.Fatalf("GET = %q, %v, expected shard.ErrReserved", reply, err)
+	}
+}

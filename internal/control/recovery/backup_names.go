@@ -31,15 +31,14 @@ func (r *nameReserver) reserveMissingNames(index int, records noticelog.RecordSe
 	if err != nil && r.failure == "" {
 		r.failure = err.Error()
 	}
-	isDropped, lastDropTimesMs := make(map[uint64]bool), make(map[string]int64)
+	dropsByID, lastDropTimesMs := make(map[uint64]*shard.Config), make(map[string]int64)
 	for _, dropped := range drops {
 		name := string(dropped.Name)
-		isDropped[dropped.Id], lastDropTimesMs[name] = true, max(lastDropTimesMs[name], dropped.Settings.GetDropTimestampMs())
+		dropsByID[dropped.Id], lastDropTimesMs[name] = dropped, max(lastDropTimesMs[name], dropped.Settings.GetDropTimestampMs())
 	}
 	for _, saved := range savedShards {
 		name := string(saved.Name)
-		restoreTimeMs := saved.Settings.GetDropTimestampMs()
-		if isDropped[saved.Id] || restoreTimeMs != 0 && lastDropTimesMs[name] > restoreTimeMs || topology.IsDetachedShard(name) {
+		if isNameDropped(saved, dropsByID[saved.Id], lastDropTimesMs[name]) || topology.IsDetachedShard(name) {
 			continue
 		}
 		reservation, err := catalog.BuildSavedReservation(records[name], saved)
@@ -51,4 +50,18 @@ func (r *nameReserver) reserveMissingNames(index int, records noticelog.RecordSe
 		}
 	}
 	return nil
+}
+
+// isNameDropped reports whether a drop has freed the name of saved. ownDrop is the drop of its id, or nil, and lastDropTimeMs the
+// time of the last drop of its name. After a restore or a replacement, that name has a shard with another id.
+func isNameDropped(saved, ownDrop *shard.Config, lastDropTimeMs int64) bool {
+	switch restoreTimeMs := saved.Settings.GetDropTimestampMs(); {
+	case restoreTimeMs != 0:
+		return lastDropTimeMs > restoreTimeMs
+	case ownDrop == nil:
+		return false
+	case topology.IsDetachedShard(string(ownDrop.Name)):
+		return lastDropTimeMs > ownDrop.Settings.GetDropTimestampMs()
+	}
+	return true
 }

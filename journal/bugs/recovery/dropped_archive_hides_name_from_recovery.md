@@ -1,0 +1,20 @@
+# After an undo or a restore, a recovery left a backed-up shard's name unreserved
+
+Status: fixed
+
+**Found by** an independent check of the operator's procedures (a model), on real processes.
+
+**Symptom.** An operator ran `restore --replace` and dropped the archive, or dropped a shard and restored it. Before the next backup, the shard's voters and its part of the catalog were lost.
+After `sunkv recover --force`, 14 of 24 such shards read as empty, and a write then blocked their restore.
+
+**Cause.** The recovery [reserves the names of the newest backup](recovery_skips_names_of_backup.md), unless the saved shard's id was dropped. In both procedures that id is dropped while the name has another shard.
+
+**Fix.** The drop of an archive frees no name, unless the name itself was dropped later. The recovery also reads the backups of the ledger's restores that began after the newest backup, and reserves their names unless those were dropped after that start.
+
+**Failed attempt.** With only that, the finder's script still left 9 names empty, because the ledger keeps the last 8 jobs. If it may have evicted a job since the backup, a drop from before that eviction now frees no name.
+
+**Test.** `TestDropOfArchiveFreesNoName` and `TestRecoveryReservesNameThatWasRestoredAfterItsDrop` fail without the fix. `TestRestoresAfterNewestBackupAreListed` and `TestEvictionTimeFollowsAllEvictedJobs` check the choice of restores. The finder's script passes for both procedures.
+
+**Cost.** A name whose successor was dropped before its archive is reserved needlessly, until `shard drop`. So is one whose drop was followed by 8 jobs and no backup.
+
+**Limit.** A restore from a backup file leaves no trace in the cluster shard. Until its first backup, such a shard is [like any new one](unreachable_voters_outlive_recovery.md).
