@@ -53,6 +53,20 @@ func TestClientsFollowReplicasToAddedNode(t *testing.T) {
 	l.requireUndisturbed()
 }
 
+func TestSlowCompactionMovesNoFurtherSlots(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, options{nodeCounts: []int{1, 1, 1}, diskBytes: 192 << 20, valueBytes: 256 << 10, delaysCompactions: true})
+	f.createShards("tokyo", f.chooseShardNames(200, nil), returnCount(1))
+	f.RunFor(20 * time.Second)
+	f.addNode("tokyo")
+	f.RunFor(5 * time.Second)
+	f.waitUntilSettled()
+	f.RunFor(3 * time.Minute)
+	if deviation := f.measureDeviation("tokyo"); deviation > 0.15 {
+		t.Errorf("the nodes differ from their mean by %.2f, expected at most 0.15:%s", deviation, f.describeNodes())
+	}
+}
+
 func TestSlotsLeaveFullDisk(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, options{nodeCounts: []int{2, 1, 1}})

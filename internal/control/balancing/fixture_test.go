@@ -46,6 +46,8 @@ type options struct {
 	valueBytes int
 	policy     string
 	seed       uint64
+	// delaysCompactions keeps the largest size of each node's data in use.
+	delaysCompactions bool
 }
 
 // fixture is a cluster whose disks hold the user data of their replicas and copies, and foreignBytes.
@@ -78,9 +80,13 @@ func startFixture(t testing.TB, o options) *fixture {
 
 func (f *fixture) configureBoot(config *services.Config) {
 	n := f.Node(config.Self.Name)
+	var usedBytes int64
 	config.MeasureDisk = func() (diskspace.Usage, error) {
+		if storedBytes := countStoredBytes(n); storedBytes > usedBytes || !f.options.delaysCompactions {
+			usedBytes = storedBytes
+		}
 		sizeBytes := cmp.Or(f.options.diskBytes, defaultDiskBytes)
-		usage := diskspace.Usage{SizeBytes: sizeBytes, AvailableBytes: sizeBytes - f.foreignBytes[n.Self.Name] - countStoredBytes(n)}
+		usage := diskspace.Usage{SizeBytes: sizeBytes, AvailableBytes: sizeBytes - f.foreignBytes[n.Self.Name] - usedBytes}
 		if usage.AvailableBytes < usage.ComputeReserveBytes(0) {
 			f.lowDiskNames[n.Self.Name] = true
 		}

@@ -45,6 +45,8 @@ type meter struct {
 	hasShardChange bool
 	nextScanTime   mono.Time
 	waitingReplies []func([]byte)
+
+	reclaim reclaimEstimator
 }
 
 // OnShardChange implements shard.Observer.
@@ -55,10 +57,21 @@ func (s *Service) CountRequests(shardName string, readCount, writeCount uint32) 
 	s.meter.counts[topology.ComputeSlot(shardName)] += int64(readCount) + writeLoad*int64(writeCount)
 }
 
-// computeCapacityBytes counts retained copies as free space, since they are evicted for replicas.
-func (m *meter) computeCapacityBytes() int64 {
+// countDataBytes includes retained copies, which count as capacity, since they are evicted for replicas.
+func (m *meter) countDataBytes() int64 {
+	return int64(m.config.Host.ReplicaBytes() + m.config.CountCopyBytes())
+}
+
+// computeUnboundedCapacityBytes is negative if other programs use the disk reserve.
+func (m *meter) computeUnboundedCapacityBytes() int64 {
 	headroomBytes := usableHeadroomShare * float64(m.config.DiskSpace.ComputeHeadroom(diskspace.OptionalCopyFactor))
-	return int64(min(max(float64(m.config.Host.ReplicaBytes()+m.config.CountCopyBytes())+headroomBytes, 0), maxCapacityBytes))
+	return int64(min(float64(m.countDataBytes())+headroomBytes, maxCapacityBytes))
+}
+
+// sampleCapacityBytes includes the space that compactions are expected to free.
+func (m *meter) sampleCapacityBytes() int64 {
+	capacityBytes := m.computeUnboundedCapacityBytes()
+	return max(capacityBytes+m.reclaim.recordSample(m.countDataBytes(), capacityBytes, m.config.Loop.Now()), 0)
 }
 
 func (m *meter) serveReport(_ peer.Message, reply func([]byte)) {
@@ -132,7 +145,7 @@ func (m *meter) encodeReport() []byte {
 			m.loads[slot] = int64(float64(count) / window.Seconds())
 		}
 	}
-	report := &Report{CapacityBytes: m.computeCapacityBytes()}
+	report := &Report{CapacityBytes: m.sampleCapacityBytes()}
 	slots := slices.AppendSeq(slices.Collect(maps.Keys(m.slotBytes)), maps.Keys(m.loads))
 	slices.Sort(slots)
 	for _, slot := range slices.Compact(slots) {

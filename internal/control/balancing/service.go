@@ -86,6 +86,7 @@ func (s *Service) isCoordinator(region *clusterstate.Region) bool {
 }
 
 func (s *Service) runRound() {
+	s.meter.sampleCapacityBytes() // The only node of a region gets no request for a report before its first move.
 	layout, regionName := s.config.Membership.Layout(), s.config.Membership.Self().Region
 	region := layout.Regions[regionName]
 	if region == nil || len(region.Working) < 2 || layout.Settings.PauseBalancing || !s.isCoordinator(region) {
@@ -210,7 +211,7 @@ func (s *Service) addUnrepairedBytes(slots []slotModel, region *clusterstate.Reg
 
 // DescribeSlots returns this node's slots and their moves.
 func (s *Service) DescribeSlots() adminapi.SlotSummary {
-	layout, summary := s.config.Membership.Layout(), adminapi.SlotSummary{CapacityBytes: s.meter.computeCapacityBytes()}
+	layout, summary := s.config.Membership.Layout(), adminapi.SlotSummary{CapacityBytes: max(s.meter.computeUnboundedCapacityBytes(), 0)}
 	self := layout.State.FindMember(s.config.Membership.Self().ID)
 	if self == nil || self.IsUnlisted() {
 		return summary
