@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/placement/controller"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
@@ -83,9 +84,9 @@ func TestStoppingLeaderHandsOffToTheFastestDisk(t *testing.T) {
 	}
 }
 
-// drainBesideSlowFollowers returns an error unless a stopping leader with a write every 50 ms hands off within recoveryTimeout.
+// drainBesideSlowFollowers returns an error unless a stopping leader with a write every 50 ms hands off within timeout.
 // Each sync of both followers takes latency.
-func drainBesideSlowFollowers(t *testing.T, latency time.Duration) error {
+func drainBesideSlowFollowers(t *testing.T, latency, timeout time.Duration) error {
 	c := virtualcluster.Start(t, virtualcluster.Options{
 		Seed: *seedOffset, Regions: []string{"tokyo", "singapore", "mumbai"}, EnablePlanner: true, Settings: `{"policy": "static"}`,
 	})
@@ -102,16 +103,16 @@ func drainBesideSlowFollowers(t *testing.T, latency time.Duration) error {
 	submitWrite()
 	c.RunFor(5*time.Second + c.RandomDuration(time.Second))
 	leader.Placement.Drain(func() {})
-	if !c.RunUntil(recoveryTimeout, func() bool { return c.FindLeader(id) != nil && c.FindLeader(id) != leader }) {
-		return fmt.Errorf("no handoff within %v, with syncs of %v", recoveryTimeout, latency)
+	if !c.RunUntil(timeout, func() bool { return c.FindLeader(id) != nil && c.FindLeader(id) != leader }) {
+		return fmt.Errorf("no handoff within %v, with syncs of %v", timeout, latency)
 	}
 	return nil
 }
 
 func TestStoppingLeaderHandsOffToSlowDisks(t *testing.T) {
 	t.Parallel()
-	for _, latency := range []time.Duration{200 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond} {
-		if err := drainBesideSlowFollowers(t, latency); err != nil {
+	for _, latency := range []time.Duration{200 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond, 800 * time.Millisecond} {
+		if err := drainBesideSlowFollowers(t, latency, recoveryTimeout); err != nil {
 			t.Error(err)
 		}
 	}
@@ -119,8 +120,17 @@ func TestStoppingLeaderHandsOffToSlowDisks(t *testing.T) {
 
 func TestStoppingLeaderHandsOffToStalledDisks(t *testing.T) {
 	t.Parallel()
+	for _, latency := range []time.Duration{time.Second, 1300 * time.Millisecond} {
+		if err := drainBesideSlowFollowers(t, latency, controller.DrainTimeout); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestStoppingLeaderHandsOffBeyondNodeLease(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "journal/bugs/operations/planned_stop_skips_handoff_to_slow_disks.md", `^no handoff`, func() error {
-		return drainBesideSlowFollowers(t, time.Second)
+		return drainBesideSlowFollowers(t, 3*time.Second, controller.DrainTimeout)
 	})
 }
 

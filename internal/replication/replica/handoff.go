@@ -19,6 +19,10 @@ const (
 	transferTimeout    = 1500 * time.Millisecond
 	// maxTransferRoundTrip leaves time for the syncs of a transfer.
 	maxTransferRoundTrip = transferTimeout - 250*time.Millisecond
+	// The target's sync in progress, that of the last entries and that of its vote precede its request for votes.
+	transferSyncCount = 3
+	// maxSyncAllowance keeps the wait of writes below 5 s.
+	maxSyncAllowance = 3 * time.Second
 )
 
 // handoff is a leader transfer that keeps the leases of the target and of all readers (rule 25).
@@ -45,7 +49,7 @@ func (r *Replica) TransferLeader(node topology.NodeID) error {
 	if !r.Progress(node).CanLead {
 		return shard.ErrBusy
 	}
-	r.leadership.handoff = &handoff{target: member.ReplicaId, minApplied: r.commit, deadline: r.env.Now.Add(preparationTimeout)}
+	r.leadership.handoff = &handoff{target: member.ReplicaId, minApplied: r.commit, deadline: r.env.Now.Add(preparationTimeout + r.leadership.computeSyncAllowance(node))}
 	return nil
 }
 
@@ -126,9 +130,18 @@ func (l *leadership) mustLeaveBesideSlowDisk(node topology.NodeID) bool {
 	return l.env.IsLeaving != nil && l.env.IsLeaving() && 2*l.env.Liveness.FindSyncLatency(node, l.env.Now) >= ackTimeout
 }
 
+// computeSyncAllowance returns how much longer each phase of a handoff to the voter on node may take. The alternative is the
+// failover after this node has left, which needs more of those syncs.
+func (l *leadership) computeSyncAllowance(node topology.NodeID) time.Duration {
+	if !l.mustLeaveBesideSlowDisk(node) {
+		return 0
+	}
+	return min(transferSyncCount*l.env.Liveness.FindSyncLatency(node, l.env.Now), maxSyncAllowance)
+}
+
 func (l *leadership) startTransfer(target *peerState) {
 	h := l.handoff
-	h.isTransferring, h.deadline = true, l.env.Now.Add(transferTimeout)
+	h.isTransferring, h.deadline = true, l.env.Now.Add(transferTimeout+l.computeSyncAllowance(target.Node))
 	l.scheduleWakeup(h.deadline)
 	l.raw.TransferLeader(h.target)
 	l.driver.drainReady()

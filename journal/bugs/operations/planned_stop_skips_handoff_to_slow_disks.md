@@ -27,5 +27,23 @@ The table has the handoffs within 15 s among ten seeds, and the slowest of them.
 - **Second fix.** A leaving leader does not wait for the read grant of a target whose syncs take 375 ms or more. The prototype in the table did so from 125 ms, where the grant is still attainable.
   `TestStoppingLeaderHandsOffToSlowDisks` fails without it.
 - **Its cost** (reasoned). Such a target serves no read until it has won.
-- **Not kept.** The longer timeouts fail alone. With the fix, they help only for syncs beyond 0.6 s, at which a log counts as stalled, and they double the time for which a failing handoff blocks writes.
-- **Limit.** From syncs of about 0.8 s, the transfer times out under writes. `TestStoppingLeaderHandsOffToStalledDisks` is expected to fail, with syncs of 1 s.
+
+## Syncs of 0.8 s and more
+
+The target needs up to three syncs before it can ask for votes, so the transfer timed out. Longer timeouts for all handoffs would double the time for which any failing one blocks writes.
+
+- **Third fix.** Only where the second fix applies, each phase gets the time for three of the target's syncs, up to 3 s.
+- **Test.** `TestStoppingLeaderHandsOffToStalledDisks`, and the case of 0.8 s in `TestStoppingLeaderHandsOffToSlowDisks`, fail without it.
+- **Its cost.** A failing handoff to such a target blocks writes for up to 4.5 s.
+
+Each cell has the range of ten seeds in virtual time. A follower's client wrote and read every 50 ms, and the leader exited 0.5 s after its drain.
+
+| Each sync of both followers | 0.8 s | 1 s | 1.3 s | 1.5 s | 2 s |
+| --- | --- | --- | --- | --- | --- |
+| New leader, before | 6.9 to 14.8 s | 13.8 to over 15 s | Over 15 s | Not run | Not run |
+| New leader, after | 2.5 to 4.0 s | 6.2 to 7.2 s | 3.4 to 9.4 s | 10.7 to 12.7 s | 10.2 to over 15 s |
+| Longest gap between reads, before | 4.2 to 5.7 s | 4.2 to 5.2 s | 6.0 to 16.7 s | Not run | Not run |
+| Longest gap between reads, after | 0.9 to 1.6 s | 1.1 to 2.0 s | 1.4 to 2.6 s | 3.0 to 15.6 s | 4.2 to 28.7 s |
+
+**Limit.** With syncs from 1.5 s, which is the length of a node lease, a handoff is unreliable. In every column, that client's writes time out once the only fast disk has left, with or without a handoff.
+That is [the limit of slow syncs](../replication/r18_slow_syncs_stop_writes.md), which an earlier handoff reaches up to 12 s sooner. `TestStoppingLeaderHandsOffBeyondNodeLease` is expected to fail, with syncs of 3 s.
