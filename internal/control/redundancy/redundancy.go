@@ -43,7 +43,9 @@ type Checker struct {
 	failedCheckCounts map[shard.ID]int
 	// isCheckingAbandonment is set while AbandonUnverifiableID waits for leaders.
 	isCheckingAbandonment bool
-	release               copyRelease
+	// nextAbandonmentTime leaves the turn to another unverifiable node.
+	nextAbandonmentTime mono.Time
+	release             copyRelease
 }
 
 // StartChecker starts a Checker, whose methods must be called on the event loop.
@@ -168,7 +170,7 @@ func (c *Checker) serveCheck(message peer.Message, reply func([]byte)) {
 		return
 	}
 	if check.AsksForVerifiability {
-		reply(peer.Marshal(&RedundancyCheckReply{IsUnverifiable: c.isUnverifiable()}))
+		reply(peer.Marshal(&RedundancyCheckReply{IsUnverifiable: c.isUnverifiable(), IsCheckingAbandonment: c.isCheckingAbandonment}))
 		return
 	}
 	host, id := c.config.Host, shard.ID(check.ShardId)

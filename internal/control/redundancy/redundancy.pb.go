@@ -30,7 +30,7 @@ type RedundancyCheck struct {
 	LastIndex uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The node id of an orphan, which does not count toward the quorum.
 	OrphanOf uint64 `protobuf:"fixed64,3,opt,name=orphan_of,json=orphanOf,proto3" json:"orphan_of,omitempty"`
-	// Any node answers such a check, and only with is_unverifiable.
+	// Any node answers such a check, and only with is_unverifiable and is_checking_abandonment.
 	AsksForVerifiability bool `protobuf:"varint,4,opt,name=asks_for_verifiability,json=asksForVerifiability,proto3" json:"asks_for_verifiability,omitempty"`
 	// Set for a held replica: its id, and the member index of its applied configuration.
 	ReplicaId     uint64 `protobuf:"varint,5,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
@@ -121,9 +121,11 @@ type RedundancyCheckReply struct {
 	// The node may be about to give up its id.
 	IsUnverifiable bool `protobuf:"varint,4,opt,name=is_unverifiable,json=isUnverifiable,proto3" json:"is_unverifiable,omitempty"`
 	// The shard has removed replica_id, and needs no archive of it.
-	IsRemoved     bool `protobuf:"varint,5,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRemoved bool `protobuf:"varint,5,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	// The node has begun the checks after which it gives up its id.
+	IsCheckingAbandonment bool `protobuf:"varint,6,opt,name=is_checking_abandonment,json=isCheckingAbandonment,proto3" json:"is_checking_abandonment,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RedundancyCheckReply) Reset() {
@@ -191,6 +193,13 @@ func (x *RedundancyCheckReply) GetIsRemoved() bool {
 	return false
 }
 
+func (x *RedundancyCheckReply) GetIsCheckingAbandonment() bool {
+	if x != nil {
+		return x.IsCheckingAbandonment
+	}
+	return false
+}
+
 var File_internal_control_redundancy_redundancy_proto protoreflect.FileDescriptor
 
 const file_internal_control_redundancy_redundancy_proto_rawDesc = "" +
@@ -204,7 +213,7 @@ const file_internal_control_redundancy_redundancy_proto_rawDesc = "" +
 	"\x16asks_for_verifiability\x18\x04 \x01(\bR\x14asksForVerifiability\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x05 \x01(\x04R\treplicaId\x12!\n" +
-	"\fmember_index\x18\x06 \x01(\x04R\vmemberIndex\"\xcc\x01\n" +
+	"\fmember_index\x18\x06 \x01(\x04R\vmemberIndex\"\x84\x02\n" +
 	"\x14RedundancyCheckReply\x12!\n" +
 	"\fis_redundant\x18\x01 \x01(\bR\visRedundant\x12*\n" +
 	"\x11has_whole_history\x18\x02 \x01(\bR\x0fhasWholeHistory\x12\x1d\n" +
@@ -212,7 +221,8 @@ const file_internal_control_redundancy_redundancy_proto_rawDesc = "" +
 	"term_epoch\x18\x03 \x01(\rR\ttermEpoch\x12'\n" +
 	"\x0fis_unverifiable\x18\x04 \x01(\bR\x0eisUnverifiable\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x05 \x01(\bR\tisRemovedB#Z!sunkv/internal/control/redundancyb\x06proto3"
+	"is_removed\x18\x05 \x01(\bR\tisRemoved\x126\n" +
+	"\x17is_checking_abandonment\x18\x06 \x01(\bR\x15isCheckingAbandonmentB#Z!sunkv/internal/control/redundancyb\x06proto3"
 
 var (
 	file_internal_control_redundancy_redundancy_proto_rawDescOnce sync.Once

@@ -52,6 +52,7 @@ func (m *RedundancyCheckReply) CloneVT() *RedundancyCheckReply {
 	r.TermEpoch = m.TermEpoch
 	r.IsUnverifiable = m.IsUnverifiable
 	r.IsRemoved = m.IsRemoved
+	r.IsCheckingAbandonment = m.IsCheckingAbandonment
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -163,6 +164,16 @@ func (m *RedundancyCheckReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCheckingAbandonment {
+		i--
+		if m.IsCheckingAbandonment {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsRemoved {
 		i--
 		if m.IsRemoved {
@@ -258,6 +269,9 @@ func (m *RedundancyCheckReply) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsRemoved {
+		n += 2
+	}
+	if m.IsCheckingAbandonment {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -540,6 +554,26 @@ func (m *RedundancyCheckReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRemoved = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCheckingAbandonment", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCheckingAbandonment = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

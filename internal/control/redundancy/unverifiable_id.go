@@ -15,6 +15,9 @@ import (
 // repeatedCheckDelay exceeds the time in which a new shard elects its leader, and its voters catch up.
 const repeatedCheckDelay = 2 * time.Second
 
+// turnDelay exceeds the time for which a leader still counts the voter of an id that was just given up.
+const turnDelay = 2 * time.Second
+
 var (
 	// ErrUnverifiableID is the cause with which a node abandons an id that no shard needs.
 	ErrUnverifiableID = errors.New("only lost nodes could verify the data directory, and each of its shards has a quorum without it")
@@ -26,7 +29,7 @@ var (
 // it. Unlike an accepted loss, that risks no write: a new id needs no verification, and the replicas stay as orphans.
 func (c *Checker) AbandonUnverifiableID() {
 	config := c.config
-	if c.isCheckingAbandonment || !c.isUnverifiable() {
+	if c.isCheckingAbandonment || config.Loop.Now() < c.nextAbandonmentTime || !c.isUnverifiable() {
 		return
 	}
 	c.isCheckingAbandonment = true
@@ -35,33 +38,72 @@ func (c *Checker) AbandonUnverifiableID() {
 	})
 	var shards []*shard.Config
 	checkedIDs, needsExclusion := make(map[uint64]bool), false
-	scanReplicas := func(visit func(*shard.Config)) operation.Step {
+	// waitingNodes holds the other unverifiable nodes, which have left the turn to this one.
+	waitingNodes := make(map[topology.NodeID]bool)
+	scanReplicas := func(visit func(*shard.Config) error) operation.Step {
 		return func(done func(error)) {
+			var err error
 			config.Host.ScanReplicas(func(held *shard.Config) bool {
 				needsExclusion = needsExclusion || c.mayNeedOtherNode(held)
-				visit(held)
-				return true
-			}, func() { done(nil) })
+				err = visit(held)
+				return err == nil
+			}, func() { done(err) })
+		}
+	}
+	askOtherNodes := func(isAccepted func(topology.NodeID, *RedundancyCheckReply) bool) operation.Step {
+		return func(done func(error)) {
+			if !needsExclusion {
+				done(nil)
+				return
+			}
+			operation.RunInPages(otherNodes, maxRedundancyCheckCount, func(node topology.Node, done func(error)) { c.askNode(node.ID, isAccepted, done) }, done)
 		}
 	}
 	operation.RunSteps([]operation.Step{
-		scanReplicas(func(held *shard.Config) { shards, checkedIDs[held.Id] = append(shards, held), true }),
+		scanReplicas(func(*shard.Config) error { return nil }),
+		// This node already answers that it is checking, so at most one of two nodes passes.
+		askOtherNodes(func(node topology.NodeID, reply *RedundancyCheckReply) bool {
+			if reply.IsUnverifiable {
+				waitingNodes[node] = true
+			}
+			return !reply.IsCheckingAbandonment
+		}),
+		func(done func(error)) {
+			if needsExclusion {
+				operation.RunAfter(config.Loop, turnDelay, func() { done(nil) })
+			} else {
+				done(nil)
+			}
+		},
+		scanReplicas(func(held *shard.Config) error {
+			shards, checkedIDs[held.Id] = append(shards, held), true
+			return nil
+		}),
 		func(done func(error)) {
 			// The cluster shard must admit the new id.
 			operation.RunInPages(append(shards, config.Membership.SystemShards()[0]), maxRedundancyCheckCount, c.requireQuorumWithoutSelf, done)
 		},
 		// A shard that was created meanwhile can have a second voter on any node.
-		scanReplicas(func(held *shard.Config) { needsExclusion = needsExclusion || !checkedIDs[held.Id] }),
-		func(done func(error)) {
-			if !needsExclusion {
-				otherNodes = nil
+		scanReplicas(func(held *shard.Config) error {
+			if checkedIDs[held.Id] {
+				return nil
 			}
-			operation.RunInPages(otherNodes, maxRedundancyCheckCount, c.requireVerifiable, done)
-		},
+			if needsExclusion = true; slices.ContainsFunc(held.Members, func(member *shard.Member) bool { return waitingNodes[member.Node()] }) {
+				return errNotRedundant
+			}
+			return nil
+		}),
+		askOtherNodes(func(node topology.NodeID, reply *RedundancyCheckReply) bool {
+			return !reply.IsUnverifiable || waitingNodes[node]
+		}),
 	}, func(err error) {
 		// An accepted loss or a returning node can end the wait during the checks.
-		if c.isCheckingAbandonment = false; err == nil && c.isUnverifiable() {
-			config.Detector.Abandon(ErrUnverifiableID)
+		if err == nil && c.isUnverifiable() {
+			config.Detector.Abandon(ErrUnverifiableID) // isCheckingAbandonment stays set until the restart.
+			return
+		}
+		if c.isCheckingAbandonment = false; len(waitingNodes) > 0 {
+			c.nextAbandonmentTime = config.Loop.Now().Add(time.Duration(config.Loop.Rand().Int64N(int64(2 * turnDelay))))
 		}
 	})
 }
@@ -89,10 +131,10 @@ func (c *Checker) isUnverifiable() bool {
 	return c.config.Detector.IsUnverifiable(c.isLost) || c.config.Detector.IsUnconfirmedAndAwaitsLostNode(isLostPredecessor)
 }
 
-// requireVerifiable fails unless node answers that it keeps its id. This node already gives the opposite answer, so at most one of the two proceeds.
-func (c *Checker) requireVerifiable(node topology.Node, done func(error)) {
-	c.method.Call(node.ID, peer.ClassReplication, peer.Marshal(&RedundancyCheck{AsksForVerifiability: true}), inventory.QueryTimeout, operation.DecodeReply(func(reply *RedundancyCheckReply, err error) {
-		if err == nil && reply.IsUnverifiable {
+// askNode fails unless node answers whether it may give up its id, with a reply that isAccepted accepts.
+func (c *Checker) askNode(node topology.NodeID, isAccepted func(topology.NodeID, *RedundancyCheckReply) bool, done func(error)) {
+	c.method.Call(node, peer.ClassReplication, peer.Marshal(&RedundancyCheck{AsksForVerifiability: true}), inventory.QueryTimeout, operation.DecodeReply(func(reply *RedundancyCheckReply, err error) {
+		if err == nil && !isAccepted(node, reply) {
 			err = errNotRedundant
 		}
 		done(err)

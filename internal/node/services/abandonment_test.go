@@ -11,7 +11,6 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage/memstore"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
@@ -122,13 +121,30 @@ func TestTwoUnverifiableVotersDoNotBothTakeNewIDs(t *testing.T) {
 	c.createInRegions(creator, "shared", "a", "e", "f")
 	c.RunFor(3 * recoveryTimeout)
 	c.SetFilter(nil)
+	c.expectNewIDsInTurn(creator, "shared", nodes, ids)
+}
+
+// expectNewIDsInTurn requires that nodes give up formerIDs and end their waits, and that the shard with name never has voters of two such ids.
+func (c *testCluster) expectNewIDsInTurn(client *virtualcluster.Node, name string, nodes []*virtualcluster.Node, formerIDs []topology.NodeID) {
+	c.t.Helper()
+	id := c.findConfig(name).ShardID()
+	c.WaitUntil("both nodes have new ids", 2*time.Minute, func() bool {
+		currentIDs := c.listIDs(nodes...)
+		isAbandoned := func(node topology.NodeID) bool {
+			return slices.Contains(formerIDs, node) && !slices.Contains(currentIDs, node)
+		}
+		if status, _ := client.Host.Status(id); !status.Config.HasQuorum(func(member *shard.Member) bool { return !isAbandoned(member.Node()) }) {
+			c.t.Fatalf("shard %s has no quorum with the ids %x: %v", name, currentIDs, status.Config)
+		}
+		return !slices.ContainsFunc(formerIDs, func(node topology.NodeID) bool { return !isAbandoned(node) })
+	})
 	c.RunFor(3 * recoveryTimeout)
-	for index, node := range nodes {
-		if node.ID() != ids[index] || len(node.Detector.FindWait(nil).SilentNodes) == 0 {
-			t.Errorf("node %s has the id %x and the wait %+v, expected %x and a wait", node.Self.Name, node.ID(), node.Detector.FindWait(nil), ids[index])
+	for _, node := range nodes {
+		if wait := node.Detector.DescribeWait(nil); wait != "" || !node.IsReady() {
+			c.t.Errorf("node %s has the wait %q and IsReady = %t, expected a ready node", node.Self.Name, wait, node.IsReady())
 		}
 	}
-	c.expectValue(recoveryTimeout, creator, "shared", "value")
+	c.expectValue(recoveryTimeout, client, name, "value")
 }
 
 // A shard with voters on both nodes is created while their checks run.
@@ -140,6 +156,7 @@ func TestTwoUnverifiableNodesStopNoNewShard(t *testing.T) {
 	c.createInRegions(creator, "first", "a", "b", "e")
 	c.createInRegions(creator, "second", "a", "b", "f")
 	c.replaceDiskAndKill(true, nodes...)
+	ids := c.listIDs(nodes...)
 	isDropping, checkCount := true, make(map[topology.NodeID]int)
 	c.SetFilter(func(packet *virtualtime.Packet) bool {
 		if packet.Kind == operation.KindRedundancyCheck {
@@ -151,14 +168,5 @@ func TestTwoUnverifiableNodesStopNoNewShard(t *testing.T) {
 	c.WaitUntil("both nodes have begun their checks", time.Minute, func() bool { return checkCount[nodes[0].ID()] > 0 && checkCount[nodes[1].ID()] > 0 })
 	c.createInRegions(creator, "shared", "a", "e", "f")
 	isDropping = false
-	c.RunFor(3 * recoveryTimeout)
-	c.expectValue(recoveryTimeout, creator, "shared", "value")
-	knownbug.ExpectFailure(t, "journal/bugs/rollback/replaced_node_with_new_shards_keeps_id.md", `without an answer from a former data directory`, func() error {
-		for _, node := range nodes {
-			if wait := node.Detector.DescribeWait(nil); wait != "" {
-				return fmt.Errorf("node %s %s", node.Self.Name, wait)
-			}
-		}
-		return nil
-	})
+	c.expectNewIDsInTurn(creator, "shared", nodes, ids)
 }
