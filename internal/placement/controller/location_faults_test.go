@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
@@ -105,4 +107,84 @@ func TestWriteReachesTheSecondOfTwoLocations(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// writeStream records the acknowledged writes of a client.
+type writeStream struct {
+	acknowledgedCount   uint64
+	lastAckTime, maxGap time.Duration
+}
+
+// startWriteStream sends a write to shard acme every 50 ms, while client runs.
+func (f *fixture) startWriteStream(client *virtualcluster.Node) *writeStream {
+	stream := &writeStream{lastAckTime: f.Now()}
+	f.repeat(50*time.Millisecond, func() bool {
+		if client.IsRunning() {
+			client.Executor.Submit(f.NewRequest(client, "INCR", "{acme}count"), func(response kv.Response) {
+				if response.Err == nil {
+					stream.acknowledgedCount++
+					stream.lastAckTime, stream.maxGap = f.Now(), max(stream.maxGap, f.Now()-stream.lastAckTime)
+				}
+			})
+		}
+		return client.IsRunning()
+	})
+	return stream
+}
+
+func TestSecondLocationHasEachAcknowledgedWrite(t *testing.T) {
+	f := startZonedFixture(t, "static", "tokyo", "tokyo.b", "mumbai")
+	remote := f.Node("mumbai")
+	// The last acknowledgement of the remote voter before the writes is late.
+	f.RunFor(10 * time.Second)
+	f.Isolate(remote.ID())
+	f.MustRun(f.Node("tokyo"), "SET", "{acme}key", "value")
+	f.RunFor(time.Second)
+	f.UnblockAll()
+	f.RunFor(10 * time.Second)
+	before, _ := remote.Host.Inspect(f.id)
+	stream := f.startWriteStream(f.Node("tokyo.b"))
+	f.WaitUntil("40 writes are acknowledged", 10*time.Second, func() bool {
+		if current, _ := remote.Host.Inspect(f.id); current.LastIndex-before.LastIndex < stream.acknowledgedCount {
+			t.Fatalf("mumbai has %d new entries, expected the %d acknowledged writes", current.LastIndex-before.LastIndex, stream.acknowledgedCount)
+		}
+		return stream.acknowledgedCount >= 40
+	})
+}
+
+func TestWritesContinueWithoutTheSecondLocation(t *testing.T) {
+	for name, injectFault := range map[string]func(*fixture, *virtualcluster.Node){
+		"crash": func(f *fixture, remote *virtualcluster.Node) { f.Kill(remote) },
+		"stalled disk": func(_ *fixture, remote *virtualcluster.Node) {
+			remote.SetQueueLatency(eventloop.QueueLog, 3*time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startZonedFixture(t, "static", "tokyo", "tokyo.b", "mumbai")
+			f.RunFor(10 * time.Second)
+			stream := f.startWriteStream(f.Node("tokyo.b"))
+			f.RunFor(time.Second)
+			injectFault(f, f.Node("mumbai"))
+			f.RunFor(10 * time.Second)
+			if gap := max(stream.maxGap, f.Now()-stream.lastAckTime); gap > time.Second {
+				t.Errorf("no write was acknowledged for %v, expected at most 1s", gap)
+			}
+		})
+	}
+}
+
+func TestShardGetsAVoterInTheSecondOfTwoLocations(t *testing.T) {
+	f := startZonedFixture(t, "static", "tokyo", "tokyo.b", "tokyo.c", "mumbai")
+	id, remote := f.CreateShard(f.Node("tokyo"), "s"), f.Node("mumbai")
+	findConfig := func() *shard.Config {
+		status, _ := f.Node("tokyo").Host.Status(id)
+		return status.Config
+	}
+	f.WaitUntil("mumbai has a voter", time.Minute, func() bool { return findConfig().FindNode(remote.ID()).IsVoter() })
+	f.RunFor(time.Minute)
+	settledIndex := findConfig().MemberIndex
+	f.RunFor(2 * time.Minute)
+	if config := findConfig(); config.MemberIndex != settledIndex || !config.FindNode(remote.ID()).IsVoter() {
+		t.Errorf("the configuration is %v, expected the member index %d and a voter in mumbai", config, settledIndex)
+	}
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"sunkv/internal/topology"
@@ -81,6 +82,34 @@ func (p *Planner) separateVoters(plan *Plan) {
 			plan.Voters = plan.Voters.With(region)
 		}
 	}
+}
+
+// addSecondLocation replaces one of plan.Voters if all are in one location, and a region in the only other one can take a voter.
+// That voter is no quorum, but keeps the writes if the first location is destroyed.
+func (p *Planner) addSecondLocation(plan *Plan) {
+	input := p.input
+	if p.separatesVoters || plan.Voters.Len() < input.VoterCount() || input.findColocated(plan.Leader, plan.Voters) != plan.Voters.Without(plan.Leader) {
+		return
+	}
+	remote := input.Eligible.Without(plan.Leader) &^ input.findColocated(plan.Leader, input.Eligible)
+	source := cmp.Or(remote&input.Voters, remote&input.Learners&input.Available, remote&input.Available)
+	if source == 0 || plan.Voters&^input.Available != 0 {
+		return
+	}
+	// The voter that is needed last leaves. One without a requirement is never needed, and an addition is cheaper to undo.
+	computeRank := func(region int) int {
+		if index := findRequirement(p.requirements, region); index >= 0 {
+			return index
+		} else if input.Voters.Has(region) {
+			return len(p.requirements)
+		}
+		return len(p.requirements) + 1
+	}
+	replaceable := slices.DeleteFunc(slices.Collect(plan.Voters.All()), func(region int) bool { return region == plan.Leader || region == input.Leader })
+	replaced := slices.MaxFunc(replaceable, func(a, b int) int { return cmp.Compare(computeRank(a), computeRank(b)) })
+	plan.Voters = plan.Voters.Without(replaced)
+	plan.Additions = slices.DeleteFunc(plan.Additions, func(added Requirement) bool { return added.Region == replaced })
+	p.addVoter(plan, p.requireRepair(plan, source))
 }
 
 // rankVoterCandidates returns every eligible region at least once: first the required ones among plan.Voters, and then

@@ -42,6 +42,12 @@ func TestNoStepColocatesVoters(t *testing.T) {
 			if input.Available == input.Eligible && (isAvoidable || input.Voters&^input.Eligible != 0) {
 				t.Fatalf("the voters %q are not repaired: %+v", input.ListNames(input.Voters), plan)
 			}
+			isInOneLocation := func(regions RegionSet) bool {
+				return input.findColocated(input.Leader, regions) == regions.Without(input.Leader)
+			}
+			if input.Available == input.Eligible && isInOneLocation(input.Voters) && !isInOneLocation(input.Eligible) {
+				t.Fatalf("the voters %q avoid a second location: %+v", input.ListNames(input.Voters), plan)
+			}
 			if pin := input.Pin; pin != nil && input.Available == allRegions && (input.Leader != pin.Leader || input.Readers != pin.Readers) {
 				t.Fatalf("the pin was not reached: %+v", plan)
 			}

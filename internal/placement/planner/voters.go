@@ -162,6 +162,7 @@ func (p *Planner) chooseVoters(plan *Plan, allowance *moveAllowance) {
 		}
 	}
 	p.separateVoters(plan)
+	p.addSecondLocation(plan)
 	p.orderRemovals(plan)
 	needsRepair := keptVoters.Len() < input.Voters.Len() || p.separatesVoters && input.FindColocatedVoters(keptVoters) != 0
 	if needsRepair && len(plan.Additions) > 0 {

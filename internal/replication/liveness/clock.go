@@ -140,10 +140,10 @@ func selectWall(clocks *peerClocks) offsetRange { return clocks.regionWall }
 func (m *Monitor) computeWallRange(now mono.Time) (wall offsetRange, hasMajority bool) {
 	own, regionCount := m.clock.region.wall, m.config.CountRegions()
 	wall, hasMajority = computeMajorityRange(m.collectRegionRanges(now, own, nil, selectWall), regionCount)
-	if !hasMajority || m.config.ReadLocations == nil {
+	if !hasMajority {
 		return wall, hasMajority
 	}
-	locations, locationCount := m.config.ReadLocations(), regionCount
+	locations, locationCount := m.ReadLocations(), regionCount
 	for _, group := range locations {
 		locationCount -= len(group) - 1
 	}

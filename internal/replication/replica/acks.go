@@ -81,11 +81,14 @@ func (l *leadership) findAcked(replica uint64) uint64 {
 	return l.findCacheAcked(replica)
 }
 
-// computeAckLimit returns the index up to which rules 6 and 10 let the acknowledgement of peer count. The limit spares
+// computeAckLimit returns the index up to which rules 6, 10 and 32 let the acknowledgement of peer count. The limit spares
 // the entries that it cannot commit, because Raft would send those again.
 func (l *leadership) computeAckLimit(peer *peerState) uint64 {
 	ack := &peer.follower.ack
 	limit := l.leases.grantor.ComputeCommitLimit(ack.ComputeLimit(l.findAcked), l.findAcked)
+	if l.isColocated(peer) && l.state.Config.FindReplica(peer.Replica).IsVoter() {
+		limit = min(limit, l.computeLocationLimit())
+	}
 	return min(ack.Index, max(limit, l.commit, l.firstIndex-1))
 }
 

@@ -74,6 +74,9 @@ func (l *leadership) sendConditionalCommit() {
 	}
 	acks := lease.Acknowledgements{Leader: l.id, FindAcked: l.findAcked, FindAck: func(replica uint64) *lease.Ack { return &l.findPeer(replica).follower.ack }}
 	c.checkedIndex = min(l.leases.grantor.ComputeConditionalIndex(l.state.Config, acks, c.receiver), receiver.follower.sentIndex, c.requestedIndex)
+	if l.isColocated(receiver) {
+		c.checkedIndex = min(c.checkedIndex, l.computeLocationLimit())
+	}
 	for index := c.checkedIndex; index > startIndex; index-- {
 		if last := l.findUnapplied(index); last.command.VisibleAtNs != 0 || last.write.Session == c.session {
 			c.sentIndex = max(c.sentIndex, index)
