@@ -58,7 +58,7 @@ func TestWaveThatCannotFitIsAnnouncedHoursAhead(t *testing.T) {
 	t.Parallel()
 	const shardCount, shardBytes, minLateCount = 24, 400_000, 10
 	cluster := processcluster.StartCluster(t, devcluster.Options{
-		Regions: []string{"a", "b", "c", "d"}, RTTMillis: [][]float64{{0, 0, 0, 200}, {0, 0, 0, 200}, {0, 0, 0, 200}, {200, 200, 200, 0}},
+		Regions: []string{"a", "b", "c", "d"}, RTTMillis: [][]float64{{0, 20, 20, 200}, {20, 0, 20, 200}, {20, 20, 0, 200}, {200, 200, 200, 0}},
 	})
 	node := cluster.Nodes()[0]
 	admin, client := cluster.NewAdminClient(node), processcluster.NewRedisClient(t, node)
