@@ -114,7 +114,7 @@ func (s *Server) closeRevokedConnections() {
 	}
 	s.visitConnections(func(c *connection) {
 		if current := c.summary.Load().account; current != nil && current.isDeleted.Load() || c.session.waitGrant.Load().isRevoked() {
-			c.socket.Close()
+			c.socket.revoke()
 		}
 	})
 }

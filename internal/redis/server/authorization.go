@@ -20,6 +20,7 @@ const (
 
 var (
 	errUsersUnknown  = errors.New("this node does not know the users yet, because it has not joined a cluster")
+	errRevoked       = errors.New("the connection is closing, because its user's permissions may have changed")
 	errUsersOutdated = fmt.Errorf("%w: this node is cut off from the cluster, so its users may be outdated", kv.ErrUnavailable)
 )
 
@@ -46,6 +47,9 @@ func (c *connection) authorize(command *spec.Command, words [][]byte) error {
 		c.isClosing = true
 		return errNoAuth
 	}
+	if c.closeIfRevoked() {
+		return c.backend.Failures.Refuse(fmt.Errorf("%w: %w", kv.ErrUnavailable, errRevoked))
+	}
 	c.session.setUser(current.user.Load())
 	decision := c.session.user.Check(command, words)
 	var err error
@@ -62,6 +66,13 @@ func (c *connection) authorize(command *spec.Command, words [][]byte) error {
 		c.transaction.discardWatches(err)
 	}
 	return err
+}
+
+// closeIfRevoked reports whether the socket is revoked. The current command is then the last, and needs no reply.
+func (c *connection) closeIfRevoked() bool {
+	isRevoked := c.socket.isRevoked.Load()
+	c.isClosing = c.isClosing || isRevoked
+	return isRevoked
 }
 
 var loadCommandNames = sync.OnceValue(listCommandNames)

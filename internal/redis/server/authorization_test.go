@@ -7,9 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/kv"
+	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/resptest"
+	"sunkv/internal/testing/testwait"
 )
 
 // startServerWithUser returns a connection of the default user, and a function that connects as a user of the shard acme.
@@ -88,6 +92,51 @@ func TestRevocationEndsWaitsAndBlocks(t *testing.T) {
 	admin.Send("EXISTS {acme}k", "ACL DELUSER app", "ACL SETUSER app on >other ~* +@all")
 	admin.ExpectReplies(":0", ":1", "+OK")
 	expectDisconnection(t, idle)
+}
+
+// gatedExecutor applies each pop at once, and passes it on with the function that delivers its result.
+type gatedExecutor struct {
+	*kvtest.Executor
+	pops chan submission
+}
+
+func (e gatedExecutor) Submit(request *kv.Request, done func(kv.Response)) {
+	if !request.IsPop {
+		e.Executor.Submit(request, done)
+		return
+	}
+	e.Executor.Submit(request, func(response kv.Response) { e.pops <- submission{request, func(kv.Response) { done(response) }} })
+}
+
+func TestRevokedConnectionGetsOnlyTheReplyToItsSentPop(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range []struct {
+		change, reply string
+		commands      []string
+	}{
+		{"SETUSER app -scan", `["{acme}jobs" "a"]`, []string{"BLPOP {acme}jobs 0"}},
+		{"DELUSER app", `"a"`, []string{"LPOP {acme}jobs"}},
+		{"DELUSER app", `"a"`, []string{"LPOP {acme}jobs", "XREAD BLOCK 0 STREAMS {acme}s 0"}},
+		{"DELUSER app", `"a"`, []string{"LPOP {acme}jobs", "XREAD BLOCK 0 STREAMS {acme}s {other}s 0 0"}},
+	} {
+		executor := gatedExecutor{kvtest.NewExecutor(command.Machine{}), make(chan submission, 1)}
+		address := servertest.StartServer(t, server.Config{Executor: executor, Users: new(servertest.UserStore), Deadline: time.Minute}).Address
+		admin, worker := resptest.Dial(t, address), resptest.Dial(t, address)
+		admin.Expect("ACL SETUSER app on >secret ~* &* +@all", "+OK")
+		admin.Expect("RPUSH {acme}jobs a b", ":2")
+		worker.Expect("HELLO 3 AUTH app secret", "{...")
+		worker.Expect("SUBSCRIBE news", `>["subscribe"...`)
+		worker.Send(scenario.commands...)
+		pop := testwait.Receive(t, executor.pops)
+		admin.Send("ACL " + scenario.change)
+		admin.Receive()
+		testwait.Until(t, "no further pop may start", func() bool { return pop.request.Caller.CheckStart() != nil })
+		admin.Send("PUBLISH news secret", "XADD {acme}s 1 secret 1")
+		admin.ExpectReplies(":...", `"1-0"`)
+		pop.done(kv.Response{})
+		worker.ExpectReplies(scenario.reply)
+		expectDisconnection(t, worker)
+	}
 }
 
 func TestAddedPermissionsKeepSubscriptions(t *testing.T) {

@@ -71,7 +71,7 @@ func (c *connection) isDisconnected() bool {
 		c.awaitInput(probeTimeout)
 	}
 	// Prefetch does not read into a full buffer.
-	c.isClosing = c.isClosing || c.socket.IsClosed()
+	c.isClosing = c.isClosing || c.socket.IsClosed() || c.closeIfRevoked()
 	return c.isClosing
 }
 

@@ -50,7 +50,8 @@ func readAcrossShards(c *connection, words [][]byte, timeout time.Duration) erro
 			return c.backend.Failures.Refuse(err)
 		}
 	}
-	merged.Run(c.stream, timeout, c.isDisconnected)
+	merged.Run(pushOutput{c.socket, c.stream}, timeout, c.isDisconnected)
+	c.closeIfRevoked()
 	return nil
 }
 
@@ -88,6 +89,9 @@ func readBlocking(c *connection, words [][]byte, timeout time.Duration) error {
 			request.Deadline = request.Deadline.Add(c.computeDeadlineExtension())
 		}
 		response := readSincePoll(c, request, polledPayload)
+		if c.closeIfRevoked() {
+			return nil
+		}
 		if isFirst {
 			c.backend.ObserveRead(&request, response.Cause, start, response.Err)
 		}

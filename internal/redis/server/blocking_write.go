@@ -62,7 +62,7 @@ func writeBlocking(c *connection, plan command.WaitPlan, timeout time.Duration) 
 		}
 		hasReply, err = w.waitAndSubmit()
 	}
-	if !hasReply && err == nil {
+	if !hasReply && err == nil && !c.closeIfRevoked() {
 		c.replies = c.session.protocol.AppendNullArray(c.replies)
 	}
 	return err
@@ -176,6 +176,7 @@ func (w *blockingWrite) submit(since mono.Time, onSubmitted, onResult func()) (h
 	}}
 	added.Deadline, added.DeadlineExtension = since.Add(timeout), timeout-c.backend.Deadline
 	added.Caller = blockingPopCaller{popCaller{c.newClient(c.backend.Clock.Now()), drainStartWindow}}
+	c.socket.hasPopped.Store(true)
 	err = c.queueRequest(added)
 	_ = c.pipeline.Flush(nil, 0) // Without replies, it cannot fail.
 	onSubmitted()

@@ -81,6 +81,8 @@ func (p popCaller) CheckStart() error {
 		return errNodeStopping
 	case !shared.Memory.AdmitsPop():
 		return errNoPopMemory
+	case p.socket.isRevoked.Load():
+		return errRevoked
 	}
 	return p.checkConnection()
 }
@@ -149,6 +151,9 @@ func (c *connection) prepareWrite(request *kv.Request) error {
 			request.ResolveUntil = math.MaxInt64
 		}
 		request.Caller = caller
+	}
+	if request.IsPop || request.IsPopWithToken {
+		c.socket.hasPopped.Store(true)
 	}
 	return c.checkPause(request)
 }

@@ -101,7 +101,7 @@ func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 	c.acquireWorkspace()
 	c.resume = c.resumeServing
 	c.pipeline = pipeline.New(server.pipelines, c.stream, c.socket.StartTask)
-	pushes := pushOutput{Socket: c.socket.Socket, stream: c.stream}
+	pushes := pushOutput{c.socket, c.stream}
 	c.subscriptions, c.tails = server.subscriptions.NewSession(id, c, pushes), server.tails.NewSession(pushes)
 	c.directRead.Store(new(directRead))
 	c.session.reset()
@@ -243,7 +243,7 @@ func (c *connection) close() {
 	c.socket.waitUntilSent()
 	if halfCloser, ok := c.socket.Conn.(interface{ CloseWrite() error }); ok && halfCloser.CloseWrite() == nil {
 		c.socket.limitReadTime(lingerTimeout)
-		_, _ = io.Copy(io.Discard, c.socket)
+		_, _ = io.Copy(io.Discard, c.socket.Socket)
 	}
 	c.socket.Close()
 }

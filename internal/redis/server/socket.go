@@ -30,19 +30,36 @@ type clientSocket struct {
 	hasBufferedCommands bool
 	// mayReportIdle lets Read return errIdle. isReading then stays set.
 	mayReportIdle bool
+	// hasPopped is set before the first pop is queued.
+	hasPopped, isRevoked atomic.Bool
+}
+
+// revoke ends a connection that may have lost its permissions. If it may still owe the reply to a pop, it first sends its pending replies,
+// but takes no further input, starts no pop, and delivers nothing for a wait or a subscription.
+func (s *clientSocket) revoke() {
+	if s.isRevoked.Store(true); s.hasPopped.Load() {
+		s.limitReadTime(0)
+	} else {
+		s.Close()
+	}
 }
 
 func (s *Server) newSocket(accepted net.Conn) *clientSocket {
 	return &clientSocket{Socket: socket.NewSuspendable(accepted, s.backend.Memory.Add), backend: s.backend, pausedCount: &s.pausedConnectionCount}
 }
 
-// pushOutput is the backend.Output of a socket whose data passes stream.
+// pushOutput is the backend.Output of a socket whose data passes stream. It discards the data of a revoked socket.
 type pushOutput struct {
-	*socket.Socket
+	*clientSocket
 	stream io.Writer
 }
 
-func (o pushOutput) Write(data []byte) (int, error) { return o.stream.Write(data) }
+func (o pushOutput) Write(data []byte) (int, error) {
+	if o.isRevoked.Load() {
+		return 0, errRevoked
+	}
+	return o.stream.Write(data)
+}
 
 // limitReadTime makes Read fail after timeout. It is safe for concurrent use.
 func (s *clientSocket) limitReadTime(timeout time.Duration) {
@@ -51,6 +68,9 @@ func (s *clientSocket) limitReadTime(timeout time.Duration) {
 
 // Read lets the commands that it returns be preempted.
 func (s *clientSocket) Read(buffer []byte) (int, error) {
+	if s.isRevoked.Load() {
+		return 0, io.EOF
+	}
 	if !s.hasBufferedCommands {
 		s.updatePausedInput()
 	}
