@@ -15,23 +15,38 @@ Status: partly fixed
 - **Returned copies.** A retained copy is scanned while its learner catches up, and is fetched again if it does not match. `TestReturnedCopyIsScannedBeforeItServes` replaces an expected failure.
   The learner becomes ready a second later per 128 MiB, and all scans of a node share 256 MiB/s (reasoned). The node read the same bytes before, a minute later.
 - **Still open.** A lost record has no hash to fail, and an outdated one has a valid hash. Only a second structure that every write updates and every lookup reads can reveal them at once.
-  `TestLostRecordIsRepairedByACheck` has the expected failure.
+  `TestLostRecordIsRepairedByACheck` and `TestLostWritesOfAnEntryAreRepairedByACheck` have the expected failures.
 
-## An attempt for lost records
+## Failed attempt: a second key for each record
 
-A trial stored each record's hash again under a second key, in every write that changes the record sum and in every copy. A lookup compared the two, and a scan compared the count and the sum of both ranges.
-With it, that test returned the right value, and the tests of the store, of staging, of the protocol and the simulator's 200 seeds passed. It was not kept:
+From version 6 on, every write also stored the record's index and hash under a second key. Lookups, scans and checks compared the two, once a marker showed that the replica had all second keys.
+A background pass added them to existing replicas and new copies. Records up to the index of `--keep` were exempt. An earlier trial had neither that migration nor that exemption.
 
-- **It stopped existing shards.** On real processes, a cluster whose data the present code had written served no read, because each record lacked its second key. The trial had no migration.
-  That needs another rewrite of all replicas behind a version gate, like the one for hashes, and is unbuilt.
-- **`--keep` conflicts with it.** A lost record has no index to compare with the accepted one, so a kept replica refused its reads. The trial therefore turned the comparison off after `--keep`.
-- Six other tests of checks and repairs failed, and were not traced. They may only depend on damage that no read notices.
-- A fault that loses both keys, such as a lost batch, would still be served (reasoned). Only an index whose root is in the applied state covers that.
+On real processes, it took over a shard of 300,000 records without a wrong reply in 3,148 rounds of reads and writes. The simulator's tests passed, and so did four scripts that fill disks.
 
-| CPU time of three voters per request, in two runs on a busy machine | Without | With |
+**It does not fix the bug.** Each of these faults was tried with an insertion, an overwrite, a deletion and an `XADD`:
+
+| What the leader loses | Right replies |
+| --- | --- |
+| Only the record's write, or only that of its second key | 8 of 8 |
+| The writes of the entry | 0 of 4 |
+
+One function writes both keys to one batch, so a bug in or above it, or a lost batch, affects both alike. The earlier trial had passed `TestLostRecordIsRepairedByACheck`, but that test deletes its record with a writer of format 5,
+which left the second key behind. With a writer of format 6, the read returned null as before.
+
+**It adds a cause of outages.** Intact replicas stop if only their second keys are wrong, and a bug does that to all of them at once. With those keys deleted on all voters, an intact shard served no read.
+The trial had such a bug at first: its marker had the key of the empty name, and 30 of 100 simulator seeds failed, nearly all with a system shard that counted as damaged.
+
+| In two runs on a busy machine | Without | With |
 | --- | --- | --- |
-| `GET` | 6.7 and 6.8 µs | 13.3 and 14.2 µs |
-| `XREVRANGE` of 50 entries | 32 and 34 µs | 59 and 88 µs |
-| `SET` of 256 bytes | 110 and 112 µs | 157 and 164 µs |
+| CPU time of three voters for a `GET` | 7.6 and 7.4 µs | 19.9 and 18.4 µs |
+| For an `XREVRANGE` of 50 entries | 36 and 44 µs | 101 and 83 µs |
+| For a `SET` of 256 bytes | 126 and 141 µs | 215 and 188 µs |
+| Tables of a million set members of 100 bytes | 117 and 117 MiB | 223 and 227 MiB |
 
-The trial does not show that no fix exists. A complete one is a new stored format, at about those costs.
+Placement and the size limit count none of that space. The trial was not kept.
+
+**Its other test failures.** Those in `checksum`, `lifecycle` and `protocol` that inject damage changed only the record, so a read found it before the check or the copy that they test. All passed once they changed both keys.
+Two tests count lookups or allocations. One seed of `TestFailoverWithSlowSyncsIsTimely` took 5.26 s, and passed without the jobs of the background pass.
+
+**What remains.** Only an ordered hash tree whose root is in the applied state would reveal a lost batch at its first read. It was not built. It replaces the stored layout, and still cannot reveal an entry that was [applied wrongly](wrong_apply_is_copied.md).
