@@ -284,6 +284,27 @@ func TestRestrictionMovesTheLayersOfADroppedCopy(t *testing.T) {
 	}
 }
 
+func TestLayersOfAnEarlierShardOfTheNameMoveToARegionThatBothAllow(t *testing.T) {
+	t.Parallel()
+	f, root, data := startFixture(t, fiveRegions), t.TempDir(), dataset{}
+	arguments := []string{"file://" + root + "/main"}
+	for _, region := range []string{"a", "c", "d"} {
+		arguments = append(arguments, "--region-destination="+region+"=file://"+root+"/"+region)
+	}
+	f.expectOutput("", "shard", "create", "acme", "--regions", "a,b,c", "--home", "a")
+	f.writeKeys(data, "acme", 10, 1, 100)
+	earlier := f.runJob(slices.Concat([]string{"backup"}, arguments[:2])...)
+	f.dropShards("acme")
+	f.expectOutput("", "shard", "create", "acme", "--regions", "c,d,e", "--home", "d")
+	// The present shard keeps the destination of this backup, which the earlier one excludes.
+	f.runJob("backup", arguments[0], arguments[1], arguments[3])
+	job := f.runJob(slices.Concat([]string{"backup"}, arguments)...)
+	if layers := listFiles(t, root, earlier.ID+"*.layer"); len(layers) != 1 || !strings.HasPrefix(layers[0], root+"/c/") || len(job.Warnings) > 0 {
+		t.Errorf("the earlier shard has the layers %q after the warnings %q, expected one in the region c and no warning", layers, job.Warnings)
+	}
+	f.runJob(slices.Concat([]string{"restore", "--check", "--backup", earlier.ID}, arguments)...)
+}
+
 func TestRestrictionMovesTheLayersFromBeforeReplacements(t *testing.T) {
 	t.Parallel()
 	f, root := startFixture(t, fiveRegions), t.TempDir()

@@ -63,10 +63,7 @@ func (r *partitionRelocation) findSourceTarget(earlier *backuprepository.Shard) 
 	if len(regions) == 0 || slices.Contains(regions, earlier.Region) || !r.isDropped(earlier) {
 		return nil
 	}
-	commonRegions := slices.Clone(regions)
-	for _, copyRegions := range [][]string{earlier.Header.AllowedRegions, r.findCurrent(earlier).GetHeader().GetAllowedRegions()} {
-		commonRegions = slices.DeleteFunc(commonRegions, func(region string) bool { return len(copyRegions) > 0 && !slices.Contains(copyRegions, region) })
-	}
+	commonRegions := intersectRegions(intersectRegions(regions, earlier.Header.AllowedRegions), r.findCurrent(earlier).GetHeader().GetAllowedRegions())
 	target := &backuprepository.Shard{Header: &backupfile.Header{Origin: &shard.Origin{}, AllowedRegions: regions}}
 	if len(commonRegions) > 0 {
 		target.Region = r.selectTargetRegion(commonRegions)

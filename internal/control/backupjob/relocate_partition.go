@@ -98,10 +98,21 @@ func (r *partitionRelocation) findTarget(earlier *backuprepository.Shard) *backu
 	if len(earlier.Layers) == 0 {
 		return nil
 	}
-	if current := r.findCurrent(earlier); current.GetRegion() != "" && !slices.Contains(current.Header.AllowedRegions, earlier.Region) {
+	current := r.findCurrent(earlier)
+	if current.GetRegion() == "" || slices.Contains(current.Header.AllowedRegions, earlier.Region) {
+		return r.findSourceTarget(earlier)
+	}
+	// Another shard of the same name moves only within its own regions.
+	commonRegions := intersectRegions(current.Header.AllowedRegions, earlier.Header.AllowedRegions)
+	if r.hasSameLineage(current, earlier) || len(commonRegions) == 0 || slices.Contains(commonRegions, current.Region) {
 		return current
 	}
-	return r.findSourceTarget(earlier)
+	return &backuprepository.Shard{Header: current.Header, Region: r.selectTargetRegion(commonRegions)}
+}
+
+// intersectRegions returns those of regions that otherRegions allows, which allows all if it is empty.
+func intersectRegions(regions, otherRegions []string) []string {
+	return slices.DeleteFunc(slices.Clone(regions), func(region string) bool { return len(otherRegions) > 0 && !slices.Contains(otherRegions, region) })
 }
 
 // relocateManifest rewrites the manifest once the copies of its layers are verified.
@@ -174,7 +185,7 @@ func (r *partitionRelocation) relocateShard(ctx context.Context, earlier *backup
 	if current.Region == "" {
 		return newInvalidError("it is a dropped copy of shard %q, and allowed none of that shard's regions %q: let --keep delete that backup", earlier.SourceName, current.Header.AllowedRegions)
 	} else if r.request.RegionDestinations[current.Region] == "" {
-		return newInvalidError("its name or its source is restricted to the regions %q: pass --region-destination for one of them", current.Header.AllowedRegions)
+		return newInvalidError("its name or its source is restricted to the regions %q: pass --region-destination for %s", current.Header.AllowedRegions, current.Region)
 	}
 	if len(earlier.Header.AllowedRegions) == 0 || r.hasSameLineage(current, earlier) {
 		moved.Header.AllowedRegions = current.Header.AllowedRegions

@@ -15,7 +15,7 @@ Status: partly fixed
 **Failed attempt.** The probe first read the caller's own key, and that check of 400 blocked objects ended after 125 s. But an independent check of the fix (a model) made the 400 largest of 500 layers fail, and only 11 of the 100 others were read.
 Each round starts with the largest shards, so the probe always took a failing key.
 
-**Still open.** If the store answers the probe, and blocks only some objects or only writes, each such shard still takes a timeout. That includes the original check, which blocked only the layers.
+**Still open.** If the store answers the probe, and blocks only some objects or only writes, each such shard still takes a timeout. That includes the original check, which blocked only the layers, and a backup that [reads blocked layers](r41_complete_backup_cannot_be_restored.md) before it saves their shards in full.
 Only its own read shows whether an object is readable, so a job cannot both end earlier and process all other shards.
 
 **Test.** `TestCallsToAnUnresponsiveStoreTakeNoTimeoutEach` fails with a breaker that never opens. `TestUnresponsiveObjectsFailNoReadOfAnother` fails with the first probe, and shows the rest as an expected failure.

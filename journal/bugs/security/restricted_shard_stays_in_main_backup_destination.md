@@ -39,6 +39,10 @@ The second warning in `TestRestrictionMovesTheLayersOfADroppedShard` was missing
 From version 6 on, a copy has the name of its source in its settings and in each manifest, and a move applies the source's regions to the layers of a dropped copy. They move only to a region that the copy allowed too,
 because it may have had writes of its own. Without such a region, each backup warns. `TestRestrictionMovesTheLayersOfADroppedCopy` failed before.
 
+**A report from a fuzzer.** One run against a faulty S3 service had left a value in an excluded destination without a warning. Four further runs of 120 s listed the shard in the header of each such layer, two of them before the fix for dropped copies.
+The only run with layers and no warning was one of those two, and its layer was a dropped copy's. No layer came from a delayed request. The other layers were those of earlier shards of a name, with a warning,
+because the present shard's destination was outside their regions. They now move to any region that both allow. `TestLayersOfAnEarlierShardOfTheNameMoveToARegionThatBothAllow` failed before.
+
 **A region's former URL.** A manifest names a region and not its URL. If that changes, and `--keep` deletes the backups from before, their layers stay at the former URL, also after a restriction excludes the region.
 The first backup after the change finds the layers of its base missing, and its warning now names this cause. Without a usable base, as after a simultaneous change of the key, it gives none. A backup with the former URL and `--keep` deletes them.
 
