@@ -13,6 +13,7 @@ Replicas without a leader filled a third of a link with their searches. Each lat
 [Smaller windows](../../return-congestion.md) and [bounded liveness traffic](../../liveness-congestion.md) came earlier.
 
 **Remaining.** Reads beyond the links' capacity are refused until enough leases are back: for 8 s with six nodes on one machine. On [24 machines](../../cluster-runs.md), up to 30% of the region's requests still failed, the last read after 49 s.
+On [960 nodes](../../time-with-a-failure.md), about 40% failed in the sixth second, and the last read after 31 s. The region's processors were saturated meanwhile.
 Without `link_mbit_s`, that case still fails most reads and writes after 30 s in virtual time, because the smallest read window of 32 KiB is a third of a second of such a link.
 
 **The rest in virtual time.** Each node has 2,000 leaders and 900 reads per second, whose replies need 3.7 times its 1.16 Mbit/s. Each row has one seed, or two where it has two values.
