@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -23,6 +24,9 @@ func init() { commandConstructors = append(commandConstructors, newRecoverComman
 
 // maxPrintedNameCount bounds the shards that the text of a plan names.
 const maxPrintedNameCount = 20
+
+// auditTimeout bounds the wait for the audits of the catalog, which take up to 20 s in a small cluster.
+const auditTimeout, auditPollInterval = time.Minute, time.Second
 
 // usersNotice accompanies each command that can continue the cluster state from an older copy.
 const usersNotice = `USERS: a change of a user that only absent data directories have is undone, even a deletion or a removed password.
@@ -56,6 +60,11 @@ It first shows the plan, and asks. Run it again if it is interrupted.`,
 		if err := cmp.Or(err, client.Get(command.Context(), "/v1/recovery", &plan)); err != nil {
 			return err
 		}
+		if plan.IsEmpty() && plan.IsAuditPending {
+			if plan, err = waitForAudits(command, client); err != nil {
+				return err
+			}
+		}
 		if *isDryRun || plan.IsEmpty() {
 			return output.printResult(command, plan, func(writer io.Writer) { printClusterPlan(writer, plan) })
 		}
@@ -73,24 +82,50 @@ It first shows the plan, and asks. Run it again if it is interrupted.`,
 			return err
 		}
 		summary := recoverShards(command, client, group, plan.ShardNames, *isForced)
+		remaining, remainingErr := waitForAudits(command, client)
+		// The operator has not confirmed these shards, so --force does not apply to them.
+		lateNames := slices.DeleteFunc(remaining.MissingNames, func(name string) bool {
+			_, isPlanned := slices.BinarySearch(plan.ShardNames, name)
+			return isPlanned
+		})
+		if len(lateNames) > 0 {
+			summary.add(recoverShards(command, client, group, lateNames, false))
+		}
 		if err = output.printResult(command, summary, summary.print); len(summary.FailedShards) > 0 {
 			err = fmt.Errorf("%s not recovered", english.Plural(len(summary.FailedShards), "shard is", "shards are"))
 		}
-		if plan.CatalogWait != "" {
-			err = errors.Join(err, requireNoCatalogWait(command.Context(), client))
+		// The recovery ends the rollback waits for replaced data directories.
+		if plan.CatalogWait != "" && remaining.CatalogWait != "" {
+			remainingErr = fmt.Errorf("the catalog is in a rollback wait, which no recovery ends: %s", remaining.CatalogWait)
 		}
-		return cmp.Or(command.Context().Err(), err)
+		return cmp.Or(command.Context().Err(), errors.Join(err, remainingErr))
 	})
 	return command
 }
 
-// requireNoCatalogWait reads the plan again, because the recovery ends the rollback waits for replaced data directories.
-func requireNoCatalogWait(ctx context.Context, client *adminapi.Client) error {
-	var plan adminapi.ClusterPlan
-	if err := retryTemporary(ctx, func() error { return client.Get(ctx, "/v1/recovery", &plan) }); err != nil || plan.CatalogWait == "" {
-		return err
+// waitForAudits returns a new plan once the catalog, which alone knows of a shard without a copy, has audited its records.
+// It also returns the last plan together with an error.
+func waitForAudits(command *cobra.Command, client *adminapi.Client) (plan adminapi.ClusterPlan, err error) {
+	ctx := command.Context()
+	for attempt, deadline := 0, time.Now().Add(auditTimeout); ; attempt++ {
+		var next adminapi.ClusterPlan
+		if err := retryTemporary(ctx, func() error { return client.Get(ctx, "/v1/recovery", &next) }); err != nil {
+			return plan, fmt.Errorf("list the shards without a copy: %w", err)
+		}
+		if plan = next; !plan.IsAuditPending {
+			return plan, nil
+		} else if time.Now().After(deadline) {
+			return plan, fmt.Errorf("the catalog has not audited all its records within %v, so further shards may have no copy: run sunkv recover again", auditTimeout)
+		}
+		if attempt == 0 {
+			fmt.Fprintln(command.ErrOrStderr(), "Waiting until the catalog has looked for shards without a copy.")
+		}
+		select {
+		case <-time.After(auditPollInterval):
+		case <-ctx.Done():
+			return plan, ctx.Err()
+		}
 	}
-	return fmt.Errorf("the catalog is in a rollback wait, which no recovery ends: %s", plan.CatalogWait)
 }
 
 func recoverShards(command *cobra.Command, client *adminapi.Client, group *errgroup.Group, names []string, isForced bool) recoverySummary {
@@ -127,7 +162,12 @@ func recoverIfLost(ctx context.Context, client *adminapi.Client, request adminap
 	return result, err
 }
 
-func (s recoverySummary) print(output io.Writer) {
+func (s *recoverySummary) add(other recoverySummary) {
+	s.RecoveredCount, s.ReservedNames = s.RecoveredCount+other.RecoveredCount, append(s.ReservedNames, other.ReservedNames...)
+	maps.Copy(s.FailedShards, other.FailedShards)
+}
+
+func (s *recoverySummary) print(output io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(s.FailedShards)) {
 		fmt.Fprintf(output, "Not recovered %q: %s\n", name, s.FailedShards[name])
 	}

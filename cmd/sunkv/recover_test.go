@@ -38,6 +38,34 @@ func TestRecoverFailsOnlyIfCatalogWaitRemains(t *testing.T) {
 	}
 }
 
+func TestRecoverNamesShardThatALaterAuditFinds(t *testing.T) {
+	pending, final := adminapi.ClusterPlan{IsAuditPending: true}, adminapi.ClusterPlan{ShardNames: []string{"acme", "electing"}, MissingNames: []string{"acme"}}
+	for name, plans := range map[string][]adminapi.ClusterPlan{
+		"after a recovery": {{ReplacedNodes: []string{"b"}}, pending, final},
+		"empty first plan": {pending, {ShardNames: final.MissingNames, MissingNames: final.MissingNames}},
+	} {
+		var planCount atomic.Int32
+		mux := http.NewServeMux()
+		mux.HandleFunc("/v1/node/accept-loss", func(http.ResponseWriter, *http.Request) {})
+		mux.HandleFunc("/v1/shard/recover-if-lost", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusConflict) })
+		mux.HandleFunc("/v1/recovery", func(writer http.ResponseWriter, _ *http.Request) {
+			if err := json.NewEncoder(writer).Encode(plans[min(int(planCount.Add(1)), len(plans))-1]); err != nil {
+				t.Error(err)
+			}
+		})
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		var output strings.Builder
+		root := newRootCommand()
+		root.SetOut(&output)
+		root.SetErr(io.Discard)
+		root.SetArgs([]string{"recover", "--yes", "--admin", server.Listener.Addr().String()})
+		if err := root.Execute(); err == nil || !strings.Contains(output.String(), `Not recovered "acme"`) || strings.Contains(output.String(), "electing") {
+			t.Errorf("%s: recover returned %v with the output %q, expected an error for only acme", name, err, output.String())
+		}
+	}
+}
+
 func TestPlansOfRecoveriesAdviseACheckOfUsers(t *testing.T) {
 	plan := adminapi.CatalogPlan{Shards: []adminapi.LostCatalogShard{{Name: "}cluster"}}}
 	var catalogText, clusterText strings.Builder

@@ -139,6 +139,10 @@ type ClusterPlan struct {
 	Catalog       CatalogPlan `json:"catalog"`
 	// ShardNames lists the shards that no node leads, and that some node holds or an audit of the catalog has found missing.
 	ShardNames []string `json:"shard_names"`
+	// MissingNames are those of ShardNames that an audit has found missing.
+	MissingNames []string `json:"missing_names,omitempty"`
+	// IsAuditPending reports that an audit may still add to MissingNames, although the catalog needs no recovery.
+	IsAuditPending bool `json:"is_audit_pending,omitempty"`
 	// CatalogWait describes a rollback wait that blocks the responding quorum of a catalog shard, if there is one.
 	CatalogWait string `json:"catalog_wait,omitempty"`
 }

@@ -74,6 +74,29 @@ func (c *Catalog) ListMissingShards() (names [][]byte) {
 	return names
 }
 
+// PollPendingAudit reports whether an audit may still add to ListMissingShards without a further failure. It starts the first such audit.
+func (c *Catalog) PollPendingAudit() (isPending bool) {
+	isSilent := func(id topology.NodeID) bool { return c.cluster.Health(id) == topology.Suspect }
+	regions := make(map[string]bool)
+	for _, node := range slices.Concat(c.cluster.ListLostNodes(), c.cluster.Nodes()) {
+		if c.cluster.Health(node.ID).IsSilent() {
+			regions[node.Region] = true
+		}
+	}
+	for position, config := range c.cluster.SystemShards() {
+		switch result := c.auditResults[position]; {
+		case len(regions) < shard.VoterCount || position == 0 || !isLeader(c.auditor.host, config):
+		case c.isOutdated(result, isSilent):
+			if isPending = true; c.auditor.current == nil && c.auditor.position == 0 {
+				c.auditor.timer.Reset(0)
+			}
+		case result.isIncomplete || len(result.missing) < len(result.suspects):
+			isPending = true
+		}
+	}
+	return isPending
+}
+
 // DescribeUnreachableShards is CountMissingShards for the shards that may still have a voter on a silent node.
 func (c *Catalog) DescribeUnreachableShards() adminapi.AffectedShards { return c.sumAudits(true) }
 

@@ -394,9 +394,11 @@ type ShardList struct {
 	CopyIds         []uint64 `protobuf:"fixed64,7,rep,packed,name=copy_ids,json=copyIds,proto3" json:"copy_ids,omitempty"`
 	CopyNameIndexes []uint32 `protobuf:"varint,8,rep,packed,name=copy_name_indexes,json=copyNameIndexes,proto3" json:"copy_name_indexes,omitempty"`
 	// The shards without a voter among the catalog records that it leads.
-	MissingNames  [][]byte `protobuf:"bytes,9,rep,name=missing_names,json=missingNames,proto3" json:"missing_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MissingNames [][]byte `protobuf:"bytes,9,rep,name=missing_names,json=missingNames,proto3" json:"missing_names,omitempty"`
+	// An audit of those records may still add to missing_names.
+	IsAuditPending bool `protobuf:"varint,10,opt,name=is_audit_pending,json=isAuditPending,proto3" json:"is_audit_pending,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardList) Reset() {
@@ -492,6 +494,13 @@ func (x *ShardList) GetMissingNames() [][]byte {
 	return nil
 }
 
+func (x *ShardList) GetIsAuditPending() bool {
+	if x != nil {
+		return x.IsAuditPending
+	}
+	return false
+}
+
 var File_internal_control_inventory_inventory_proto protoreflect.FileDescriptor
 
 const file_internal_control_inventory_inventory_proto_rawDesc = "" +
@@ -537,7 +546,7 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\x0fhas_drop_notice\x183 \x01(\bR\rhasDropNotice\x12D\n" +
 	"\x12announced_settings\x184 \x01(\v2\x15.sunkv.shard.SettingsR\x11announcedSettings\x12\x1d\n" +
 	"\n" +
-	"is_movable\x18< \x01(\bR\tisMovable\"\xd6\x02\n" +
+	"is_movable\x18< \x01(\bR\tisMovable\"\x80\x03\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +
@@ -547,7 +556,9 @@ const file_internal_control_inventory_inventory_proto_rawDesc = "" +
 	"\aled_ids\x18\x06 \x03(\x06R\x06ledIds\x12\x19\n" +
 	"\bcopy_ids\x18\a \x03(\x06R\acopyIds\x12*\n" +
 	"\x11copy_name_indexes\x18\b \x03(\rR\x0fcopyNameIndexes\x12#\n" +
-	"\rmissing_names\x18\t \x03(\fR\fmissingNamesB\"Z sunkv/internal/control/inventoryb\x06proto3"
+	"\rmissing_names\x18\t \x03(\fR\fmissingNames\x12(\n" +
+	"\x10is_audit_pending\x18\n" +
+	" \x01(\bR\x0eisAuditPendingB\"Z sunkv/internal/control/inventoryb\x06proto3"
 
 var (
 	file_internal_control_inventory_inventory_proto_rawDescOnce sync.Once

@@ -137,6 +137,7 @@ func (m *ShardList) CloneVT() *ShardList {
 		return (*ShardList)(nil)
 	}
 	r := new(ShardList)
+	r.IsAuditPending = m.IsAuditPending
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -645,6 +646,16 @@ func (m *ShardList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAuditPending {
+		i--
+		if m.IsAuditPending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.MissingNames) > 0 {
 		for iNdEx := len(m.MissingNames) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MissingNames[iNdEx])
@@ -965,6 +976,9 @@ func (m *ShardList) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsAuditPending {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2270,6 +2284,26 @@ func (m *ShardList) UnmarshalVT(dAtA []byte) error {
 			m.MissingNames = append(m.MissingNames, make([]byte, postIndex-iNdEx))
 			copy(m.MissingNames[len(m.MissingNames)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAuditPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAuditPending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -55,6 +55,8 @@ type Config struct {
 	Notices    *noticelog.Log
 	// ListMissingShards returns the shards without a voter among the catalog records that this node leads.
 	ListMissingShards func() [][]byte
+	// PollPendingAudit reports whether that list may still grow.
+	PollPendingAudit func() bool
 	// FindUnlistedNodes yields the running nodes that Topology.Nodes leaves out.
 	FindUnlistedNodes func(done func([]topology.Node))
 }

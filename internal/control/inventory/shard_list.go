@@ -18,7 +18,7 @@ const maxShardListCount = 64
 
 // serveShardList replies with the names of this node's replicas, orphans, copies and archives. 100,000 of them fit in one message.
 func (s *Service) serveShardList(_ peer.Message, reply func([]byte)) {
-	list := &ShardList{AwaitedNodeNames: s.listAwaitedNodeNames(), MissingNames: s.config.ListMissingShards()}
+	list := &ShardList{AwaitedNodeNames: s.listAwaitedNodeNames(), MissingNames: s.config.ListMissingShards(), IsAuditPending: s.config.PollPendingAudit()}
 	s.config.Host.ScanReplicas(func(config *shard.Config) bool {
 		s.addReplicaName(list, config)
 		return true

@@ -80,3 +80,22 @@ func TestClusterPlanListsShardWithoutAnyCopy(t *testing.T) {
 	_, err = f.newOperator("tokyo").RecoverIfLost(adminapi.RecoverIfLost{Name: "s", IsForced: true})
 	f.requireError(err, operation.ErrConflict, "--force")
 }
+
+func TestClusterPlanIsPendingUntilItListsShardWithoutAnyCopy(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{EnablePlanner: true, Settings: `{"policy": "static"}`})
+	f.createOutlyingShard("s")
+	for _, region := range []string{"frankfurt", "mumbai", "virginia"} {
+		f.Node(region).Engine = memstore.New()
+		f.Restart(f.Node(region))
+	}
+	f.RunFor(3 * time.Second)
+	for deadline := f.Now() + time.Minute; ; f.RunFor(time.Second) {
+		plan, err := f.newOperator("tokyo").PlanClusterRecovery()
+		f.requireSuccess(err)
+		if !plan.IsAuditPending && slices.Equal(plan.MissingNames, []string{"s"}) {
+			return
+		} else if !plan.IsAuditPending || f.Now() > deadline {
+			t.Fatalf("PlanClusterRecovery = %+v, expected a pending audit for under a minute, and then the missing shard s", plan)
+		}
+	}
+}

@@ -119,7 +119,7 @@ func (s *Service) createSubsystems() (err error) {
 	s.inventory = inventory.New(inventory.Config{
 		Loop: c.Loop, Network: c.Network, Engine: c.Engine, Topology: c.Topology, Liveness: c.Liveness, Detector: c.Detector, Store: c.Store,
 		Host: c.Host, Membership: c.Membership, Staging: c.Staging, Notices: s.notices, FindUnlistedNodes: c.FindUnlistedNodes,
-		ListMissingShards: c.Catalog.ListMissingShards,
+		ListMissingShards: c.Catalog.ListMissingShards, PollPendingAudit: c.Catalog.PollPendingAudit,
 	})
 	s.backup = backup.New(backup.Config{
 		Loop: c.Loop, Network: relayNetwork, Engine: c.Engine, Topology: c.Topology, Catalog: c.Catalog, Staging: c.Staging,

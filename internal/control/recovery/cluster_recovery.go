@@ -46,11 +46,17 @@ func (v *catalogInventory) hasOrphans(nodeName string) bool {
 	return index >= 0 && v.replies[index].HasOrphans
 }
 
-// addAffectedShards sets ShardNames and ReplacedNodes of plan.
+// addAffectedShards sets ShardNames, MissingNames, IsAuditPending and ReplacedNodes of plan.
 func (o *Operator) addAffectedShards(collected *catalogInventory, plan *adminapi.ClusterPlan) error {
 	isServing, awaitedNames := make(map[string]bool), make(map[string]bool)
 	leaderlessNames, copyNames, isLed := make(map[uint64][]byte), make(map[uint64][]byte), make(map[uint64]bool)
+	// A record shard without a leader makes no audit.
+	isMissing, isAuditPending := make(map[string]bool), len(collected.leaderlessShards) > 0
 	err := o.inventory.VisitShardLists(collected.nodes, func(list *inventory.ShardList) {
+		isAuditPending = isAuditPending || list.IsAuditPending
+		for _, name := range list.MissingNames {
+			isMissing[string(name)] = true
+		}
 		for _, held := range list.LeaderlessShards {
 			leaderlessNames[held.Id] = held.Name
 		}
@@ -83,6 +89,8 @@ func (o *Operator) addAffectedShards(collected *catalogInventory, plan *adminapi
 	}
 	maps.DeleteFunc(isServing, func(_ string, isServing bool) bool { return isServing })
 	plan.ShardNames = append([]string{}, slices.Sorted(maps.Keys(isServing))...)
+	plan.MissingNames = slices.DeleteFunc(slices.Clone(plan.ShardNames), func(name string) bool { return !isMissing[name] })
+	plan.IsAuditPending = isAuditPending && len(plan.Catalog.Shards) == 0 && plan.CatalogWait == ""
 	plan.ReplacedNodes = append([]string{}, slices.Sorted(maps.Keys(awaitedNames))...)
 	return err
 }
