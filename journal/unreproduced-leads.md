@@ -85,6 +85,6 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | A restore needs `--regions` after one of four allowed regions was removed | Fixed: `TestRestoreKeepsAllowedRegionsThatWereRemoved` |
 | A node that is lost soon after the catalog has grown to five voters returns with archives | Not reproduced in virtual time: nine runs in six regions killed an added voter 0 to 120 s after the cluster was ready, and it returned without an archive. |
 | A draining node leaves before its hints have moved | Not reproduced in virtual time: in 41 runs, a receiver paused, or crashed for up to 40 s at offsets of 0.15 to 0.8 s from the command, and all hints stayed. The node still does not wait for them. |
-| A node's reported capacity falls until its compactions end, which could start needless moves | The fall is reproduced on real processes, and the moves only with an artificial delay. A second node took half of a region's data, on disks in tmpfs, in one run each. Capacity fell from 355 to 241 MiB with 228 MiB of data, and from 1,525 to 810 MiB with 1,430 MiB. It recovered within about 10 s, and nothing else moved in 200 s. When a filler file kept the freed space in use for 90 s, 24 MB moved away after 52 s, and 23 MB moved back after 131 s. No real slow compaction was run, and no fix was tried. |
+| A node's reported capacity falls until its compactions end, which could start needless moves | The fall is reproduced on real processes, and the moves only with an artificial delay. A second node took half of a region's data, on disks in tmpfs, in one run each. Capacity fell from 355 to 241 MiB with 228 MiB of data, and from 1,525 to 810 MiB with 1,430 MiB. It recovered within about 10 s, and nothing else moved in 200 s. When a filler file kept the freed space in use for 90 s, 24 MB moved away after 52 s, and 23 MB moved back after 131 s. No real slow compaction was run. It is [fixed](bugs/placement/slow_compaction_moves_slots.md). |
 | Balancing makes shards refuse writes on disks of 300 and 600 MB | Not tried. Such disks are below the documented minimum. |
 | A region's destination that fails after a partition's first listing gets no fallback in that backup | Unchanged, by reading, from a later check. Its shards are named, and the backup is incomplete. |
