@@ -1,5 +1,6 @@
 """A transport and a result backend for Celery that outlast failovers and restarts. See docs/guide/frameworks.md."""
 
+import hashlib
 import secrets
 import socket
 import time
@@ -8,6 +9,7 @@ from functools import partial
 from queue import Empty
 
 import redis
+from celery import states
 from celery.backends.base import SyncBackendMixin
 from celery.backends.redis import RedisBackend
 from kombu.exceptions import EncodeError
@@ -46,6 +48,12 @@ redis.call('ZREM', KEYS[2], ARGV[1])
 if redis.call('HDEL', KEYS[1], ARGV[1]) == 1 then
   for index = 3, #KEYS do redis.call(ARGV[2], KEYS[index], ARGV[3]) end
 end
+"""
+# If KEYS[1] has the SHA-1 ARGV[1], it gets the value ARGV[2] with the options ARGV[3...]. REQUIRE would halve the size limit.
+REPLACE_SCRIPT = """
+if redis.sha1hex(redis.call('GET', KEYS[1]) or '') ~= ARGV[1] then return 0 end
+redis.call('SET', KEYS[1], unpack(ARGV, 2))
+return 1
 """
 
 
@@ -203,6 +211,17 @@ class ResultBackend(SyncBackendMixin, RedisBackend):
     def set(self, key, value, **retry_policy):
         check_size("result", value, MAX_RESULT_BYTES)
         self.client.set(key, value, ex=self.expires or None)
+
+    def _set_with_state(self, key, value, state):
+        """Replace no SUCCESS, and no FAILURE with RETRY. Celery's own check precedes its write, which a later run of the task can overtake."""
+        if state == states.SUCCESS:
+            return self.set(key, value)
+        check_size("result", value, MAX_RESULT_BYTES)
+        final_states = (states.SUCCESS, states.FAILURE) if state == states.RETRY else (states.SUCCESS,)
+        options = ("EX", self.expires) if self.expires else ()
+        while not (old_value := self.get(key) or b"") or self.decode(old_value)["status"] not in final_states:
+            if self.client.execute_once("EVAL", REPLACE_SCRIPT, 1, key, hashlib.sha1(old_value).hexdigest(), value, *options):
+                return
 
     def mget(self, keys):
         """Read each key with its own command, because one reply holds only two of the largest results."""
