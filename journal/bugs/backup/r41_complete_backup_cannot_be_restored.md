@@ -17,6 +17,7 @@ It closes the engine's snapshot first, so the read delays no erasure.
 A checksum that the store returns was computed at the upload. Reading only at intervals, or after the commit, leaves complete backups that do not restore.
 
 **Cost.** Each backup downloads all data at `--max-rate`, so its duration follows the size of the data: by calculation, 83 minutes for 1 TB per node at the default. No other backup starts meanwhile, so that is the shortest interval of a schedule.
+Each layer also takes one request, 16 shards at a time, which dominates for small shards: by calculation, 10 minutes for 20,000 shards per node with 10 layers each, at 50 ms per request.
 An earlier promise that no record of an unchanged shard is read now holds only for the nodes' disks. This change was discarded once for that cost, and then kept, because a lost backup is worse.
 These are single runs on three nodes of a shared machine. The first two rows are from the discarded version, which read the same bytes.
 
