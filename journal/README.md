@@ -76,6 +76,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Balancing with a stored slot map](balancing.md) | Current |
 | [How many nodes repair a failed one](repair-spread.md) | Current |
 | [Routine events in a cluster of 1,000 nodes](large-clusters.md) | Current |
+| [Three observations from starved machines, repeated on one](starved-nodes.md) | Current |
 | [Failure and return of a region with 20,000 leaders per node](dense-regions.md) | Current |
 
 ## Placement

@@ -10,7 +10,7 @@ All ran on one machine with 32 cores, beside each other. The scripts are those t
 | [`EVALSHA` without cluster time](bugs/scripts/evalsha_ignores_missing_cluster_time.md) | Its setup no longer holds. With the longer outage, it passed 3 of 3 runs. |
 | 19 cases of earlier releases' bugs | 18 passed. The return to a retained copy [reads more than its limit](fix-costs-44e360f7.md#returning-to-a-retained-copy). |
 | 133 scripts of earlier releases' bugs, at `ca230db3` | 132 passed. The setup of the repeat with a token no longer holds. |
-| 60,000 fresh simulator seeds | No wrong answer. The seeds 270117001069, 270118001411 and 270118010789 recovered after 5.02 s, which is not traced. |
+| 60,000 fresh simulator seeds | No wrong answer. The seeds 270117001069, 270118001411 and 270118010789 missed the bound of 5 s, and were [traced later](bugs/recovery/delayed_node_prolongs_reconciliation.md). |
 | `sunkv demo` | No failed request, and no violation in 67,725 operations. |
 | Data and a backup file of each of `0cdcc34`, `50749f6`, `3fe0432` and `44e360f7` | All keys were equal after the upgrade and after a restore: 20 shards on three nodes, with deleted keys and 3, 5, 5 and 6 data types. |
 

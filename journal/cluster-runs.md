@@ -51,7 +51,7 @@ of 196, and the machines then stood idle for 12 minutes. Schedule every step of 
 
 The elections were over between 4.06 and 5.08 s. The samples are too coarse to say on which side of 5 s: nodes should report the time
 of their last election. Twelve minutes later, 292 shards had no leader in one sample. The scenario's clock was still running, so
-these were probably handoffs of the next wave; that was not checked.
+these were probably handoffs of the next wave; that was not checked. [Later runs](starved-nodes.md) examined both observations.
 
 ## One core after the storage redesign
 

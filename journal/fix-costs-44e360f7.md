@@ -85,6 +85,11 @@ Two costs appear on every seed, and neither was traced:
 - The home teams of `surprise` had 0.03% to 0.26% of slow reads instead of none.
 
 On the second seed alone, `small-irregular` had slower writes and more slow arrival reads, and `overlap` had more slow actions but a lower write p99. One run per seed cannot separate that from variation between runs.
+**The home teams' slow reads did not reproduce** in six runs of `4dc9f346` and `8bce2f12`, on a busy machine and on those two seeds. Three had no cgo. For lack of disk space, none had the whole workload:
+two had only its large shard, two only the other three, and two had all four at 40% to 60% of their size. No read was `remote_despite_lease`. Two runs had slow reads at home, all of them `local_delay`.
+In two runs, a further client read each shard at its leader about 25 times a second, and none of those 15,416 reads took 40 ms. The cause is still unknown.
+The client gives that label to any read of the leader's region that takes a round trip, so a local stall of 70 ms would get it too.
+
 Both commits miss the target of 0.35% for slow arrival reads on every seed, and that of 2.5 for the write ratio of `overlap` on the second.
 
 ## Throughput at `5f6d2c4d`

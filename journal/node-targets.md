@@ -73,7 +73,7 @@ Three alternating runs. The first two groups of rows are from `e75145d9`, and th
 | With TLS | 30 | **37, 56** | 2 | 35 | 1,214 |
 | With TLS | 32 | **26, 56** | 1 | 26, with **1,434 failed requests** | 1,199 |
 
-The first of those failures was a write that timed out, and they were not traced. No other run of the new version had one.
+The first of those failures was a write that timed out, and they were not traced. [Injected pauses](starved-nodes.md) later gave the same first error. No other run of the new version had one.
 
 ## What limits each miss
 

@@ -37,7 +37,7 @@ The router exchanged heartbeats with every node that it forwarded to. While 60 n
 
 Still open: with 480 starved nodes all creating shards, one catalog shard timed out for about 2 minutes, until the clients stopped.
 Three nodes had 122 to 223 peers, since the limit applies only at the side that starts heartbeats, and each machine had over 55,000 sockets.
-The cluster recovered by itself. I did not separate the product's share from that of the saturated machines.
+The cluster recovered by itself. I did not separate the product's share from that of the saturated machines. [Later runs](starved-nodes.md) did not reproduce it.
 
 ## Idle CPU
 

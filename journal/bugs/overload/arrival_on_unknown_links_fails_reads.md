@@ -27,4 +27,5 @@ For a minute after a reply above 8 KiB, a link of unknown capacity now has no re
 **Cost.** An overloaded link now adds load to the other links without `link_mbit_s` too. Without that setting, a workload with any replies above 8 KiB is refused as before the fix, and its first such replies can still be relayed.
 
 **Tests.** `TestArrivalOnLinksOfUnknownCapacityFailsNoRead` failed before the fix, with 413 refused reads. `TestLargeReadsAreNotRelayedOverLinksOfUnknownCapacity` fails with the second attempt, and
-`TestReadsOfVaryingSizeAreNotRelayedOverLinksOfUnknownCapacity` with the regression. No test shows the refusals that remain.
+`TestReadsOfVaryingSizeAreNotRelayedOverLinksOfUnknownCapacity` with the regression.
+`TestArrivalWithLargeRepliesOnLinksOfUnknownCapacityFailsNoRead` is expected to fail: with one reply of 10 KiB every 5 s, 15% to 25% of the reads are refused on 11 seeds.

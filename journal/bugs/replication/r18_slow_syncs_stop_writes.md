@@ -37,4 +37,18 @@ That left 5.2 to 5.4 s on real processes, because the election and the first com
 A candidate whose disk stalls just as it campaigns now takes the votes of that term, so another voter waits for the election timeout. No lease's duration has changed.
 
 **On a busy machine.** At load averages of 60 to 170, 3 of 13 runs of the real-process case with syncs of 0.35 s took 5.2, 5.4 and 7.3 s, and the others 3.6 to 4.9 s. Four runs on a memory file system took 3.8 to 4.7 s.
-The shared disk's own latency probably adds to the injected one (not traced).
+
+The disk is not the cause. In 20 further runs, three took 5.1 to 5.5 s, and the disk's own syncs averaged at most 8 ms in the 14 that measured them.
+The times have two modes. The new leader commits at about 3.7 s, just when each client's second write expires. If one of those writes is still pending, it succeeds then.
+Otherwise the first success is that of a third write, which takes 1.4 to 1.7 s with such syncs. In the traced slow run, the writes expired at 3.33 and 3.72 s, a read succeeded at 3.72 s, and the next write at 5.26 s.
+
+So this is the remainder above, which starts at 0.35 s. In virtual time, with both followers as readers, 30 schedules per case took this long:
+
+| Syncs | Round trips | Schedules of 4.9 s or more | Maximum |
+| --- | --- | --- | --- |
+| 0.35 s | 60 ms | 0 | 3.8 s |
+| 0.36 s | 60 ms | 1 | 5.4 s |
+| 0.37 s | 60 ms | 2 | 5.0 s |
+| 0.35 s | Those of `sunkv dev` | 10 | 5.2 s |
+
+No further change was tried.
