@@ -198,6 +198,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Scale: what broke first](scale.md) | Partly superseded by [cluster-runs](cluster-runs.md) and [region-return](region-return.md): the runs, and the cause of the overload |
 | [Choosing machines for `large` and `full`](cluster-runs.md) | Current |
 | [Where the time goes at full size](time-at-full-size.md) | Current |
+| [Where the time goes with a region's failure](time-with-a-failure.md) | Current |
 | [Real sizes: 300 MB shards on separate machines](real-sizes.md) | Partly superseded by [copy-deadlines](copy-deadlines.md): the pauses |
 | [Results of the first release](first-release-results.md) | Partly superseded by [docs/performance](../docs/performance.md): the figures that were measured again |
 | [Runs behind the second release's figures](second-release-runs.md) | Superseded by [final-runs](final-runs.md) |
