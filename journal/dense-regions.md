@@ -36,7 +36,24 @@ The table has the user CPU time from the start until all services exist, with ab
 
 Wrong guess: that the merge would remove most of the replay, since memtable insertion dominated its profile. Opening the store took 0.52 to 0.56 s with it, and 0.44 to 0.47 s without. On another directory it was 0.59 to 1.17 s against 0.88 to 1.33 s.
 
-Of the remaining load, Raft's constructor takes 32%, one Pebble iterator per log 31%, and the index of names 12%. Loading in parallel, or on first use, was not built.
+Of the remaining load, Raft's constructor takes 32%, one Pebble iterator per log 31%, and the index of names 12%. Loading on first use was not built.
+
+## Failed attempt: loading in parallel
+
+After `4dc9f346`, workers decoded the records, read the logs and constructed Raft for 512 replicas at a time. One thread then registered the replicas and their peers.
+`TestDenseRegions` ran with all six nodes and its clients on a few cores of a machine with a load average of 50 to 190. The variants alternated, and no history had a violation.
+
+| Shards, cores | Workers | Their part of the load, s | Slowest request at the return, s | Last election of each failure, s |
+| --- | --- | --- | --- | --- |
+| 60,000, 4 | 1 | 1.17; 0.84 | 3.19; 2.24 | 4.1, 5.1; 3.7, 3.5 |
+| | 4 | 0.79; 1.05 | 3.15; 2.89 | 4.6, 3.9; 3.4, 3.7 |
+| 120,000, 4 | 1 | 1.32 | 3.73 | 4.1, 4.7 |
+| | 4 | 0.75 | 2.91 | 4.4, 4.4 |
+| 120,000, 2 | 1 | 2.21 | 6.31 | 6.0, 11.3 |
+| | 2 | 1.65 | 5.96 | 8.8, 6.1 |
+
+It saves at most 0.6 s of the load, and the only case that misses the bound still misses it. That case lacks free processors, which more threads cannot replace, and the elections do not involve the load at all. It was not kept.
+Several event loops would need free processors too (reasoned, not built).
 
 ## A replaced leader of the cluster shard
 
