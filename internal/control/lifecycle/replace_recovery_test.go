@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/operation"
 	"sunkv/internal/topology"
 )
 
@@ -47,4 +48,29 @@ func TestCatalogRecoveryDuringASwitchKeepsTheName(t *testing.T) {
 	f.RunFor(20 * time.Second)
 	f.expectListing("frankfurt", "s", topology.FormatArchiveName("s", uint64(f.replacedID)))
 	f.expectReply("virginia", formatBulk("saved"), "GET", "{s}key")
+}
+
+// The successor loses its quorum while the catalog has it under both its incoming name and its base name.
+func TestRecoveryOfTheIncomingNameOfASwitchedShardKeepsTheBaseName(t *testing.T) {
+	f, file := startDamagedShard(t)
+	f.interruptReplacement(file, isArchived)
+	f.WaitUntil("mumbai has applied the rename", waitTimeout, func() bool {
+		replica, _ := f.Node("mumbai").Host.Inspect(f.replacedID)
+		return isArchived(replica.Config)
+	})
+	f.crashRegions("frankfurt", "virginia")
+	f.RunFor(30 * time.Second)
+	operator := f.newOperator("tokyo")
+	archiveName, incomingName := topology.FormatArchiveName("s", uint64(f.replacedID)), topology.FormatIncomingName("s", uint64(f.replacedID))
+	f.expectListing("tokyo", "s", archiveName, incomingName)
+
+	_, planErr := operator.PlanRecovery(incomingName, "")
+	for _, name := range []string{incomingName, "s", archiveName} {
+		_, err := operator.RecoverIfLost(adminapi.RecoverIfLost{Name: name, IsForced: true})
+		f.requireSuccess(err)
+		f.RunFor(10 * time.Second)
+	}
+	f.expectFirstReply("tokyo", formatBulk("saved"), "GET", "{s}key")
+	f.expectListing("tokyo", "s", archiveName)
+	f.requireError(planErr, operation.ErrConflict, `recover shard "s"`)
 }

@@ -141,6 +141,9 @@ func (o *Operator) RecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Resto
 func (o *Operator) tryRecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Restored, error) {
 	plan, err := o.planRecovery(request.Name, "")
 	switch silentNames := inventory.ListNodeNames(plan.inventory.SilentNodes); {
+	case errors.Is(err, errSwitched):
+		request.Name = topology.FindBaseName(request.Name)
+		return o.tryRecoverIfLost(request)
 	case errors.Is(err, errHasQuorum):
 		err = o.requireQuorumWithoutRollbackWait(plan)
 		return adminapi.Restored{Name: request.Name, WasComplete: err == nil}, err

@@ -50,6 +50,9 @@ func (o *Operator) planRecovery(name, archiveID string) (plan shardPlan, err err
 	if plan.first, err = o.commands.RequireShard(name); err != nil {
 		return plan, explainCatalogFailure(err)
 	}
+	if err := o.requireUnswitched(plan.first); err != nil {
+		return plan, err
+	}
 	plan.lostID, plan.archiveID = plan.first.ShardID(), archiveID
 	if plan.inventory, err = o.inventory.CollectBeforeFence(plan.first); err != nil {
 		return plan, err
@@ -187,6 +190,9 @@ func (o *Operator) loadSuccessor(plan shardPlan, creation catalog.Creation) (adm
 	source, err := o.fenceAndSelectSource(plan)
 	if err != nil {
 		return adminapi.Restored{}, err
+	}
+	if err := o.releaseIncomingName(plan.first); err != nil {
+		return adminapi.Restored{}, explainFailureAfterFence(plan, err)
 	}
 	download, err := o.backup.OpenSalvage(source)
 	if err != nil {
