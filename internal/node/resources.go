@@ -67,7 +67,10 @@ func (c *Config) computeConnectionLimits() (connectionLimits, error) {
 }
 
 func (b *boot) measureDisk() (diskspace.Usage, error) {
+	// A compaction can end on either side of the measurement.
+	compactionBytes := pebblestore.MeasureCompactionBytes(b.engine)
 	usage, err := diskspace.MeasureDirectory(b.config.DataDirectory)
+	usage.CompactionBytes = max(compactionBytes, pebblestore.MeasureCompactionBytes(b.engine))
 	usage.FlushBytes = pebblestore.EstimateFlushBytes(b.engine)
 	return usage, err
 }

@@ -29,6 +29,8 @@ type Usage struct {
 	AvailableBytes, SizeBytes int64
 	// FlushBytes is the part of AvailableBytes that the store may need to flush the writes that it has accepted.
 	FlushBytes int64
+	// CompactionBytes is the used space that running compactions and the deletion of their inputs are about to free.
+	CompactionBytes int64
 }
 
 // ComputeReserveBytes returns the reserve of a node that stores dataBytes on this file system.
@@ -91,8 +93,9 @@ func (l *Ledger) recordMeasurement(usage Usage, err error) {
 		l.config.Logger.Warn("cannot measure the free space of the data directory", "error", err)
 		return
 	}
-	l.usage, l.chargedBytes, l.repairBytes = usage, [2]int64{0, l.chargedBytes[0]}, [2]int64{0, l.repairBytes[0]}
 	l.reserveBytes = usage.ComputeReserveBytes(l.config.CountDataBytes())
+	usage.AvailableBytes += l.computeCompactionCredit(usage)
+	l.usage, l.chargedBytes, l.repairBytes = usage, [2]int64{0, l.chargedBytes[0]}, [2]int64{0, l.repairBytes[0]}
 	if l.ComputeHeadroom(0) > usage.AvailableBytes/quorumSpaceDivisor {
 		l.overcommittedBytes = 0
 	}
@@ -111,10 +114,17 @@ func (l *Ledger) recordMeasurement(usage Usage, err error) {
 	}
 }
 
+// computeCompactionCredit returns the part of usage.CompactionBytes that counts as available, because the reserve exists for
+// compactions. It only cancels a fall since the last measurement, and shrinks to 0 at CatchUpFactor.
+func (l *Ledger) computeCompactionCredit(usage Usage) int64 {
+	floorBytes := int64(CatchUpFactor * float64(l.reserveBytes))
+	return max(min(usage.CompactionBytes, l.usage.AvailableBytes-usage.AvailableBytes, 2*(usage.AvailableBytes-floorBytes)), 0)
+}
+
 // IsLow reports whether the available space is below the reserve.
 func (l *Ledger) IsLow() bool { return l.isLow }
 
-// Usage returns the last measurement.
+// Usage returns the last measurement, whose AvailableBytes includes the credit for compactions.
 func (l *Ledger) Usage() Usage { return l.usage }
 
 // ReserveBytes returns the available space below which IsLow holds.

@@ -26,6 +26,8 @@ type compactionScheduler struct {
 	runningCount int
 	// No compaction starts before resumeTime.
 	resumeTime time.Time
+	// releaseTime is that of the last releaseSlot.
+	releaseTime time.Time
 }
 
 func newCompactionScheduler() *compactionScheduler {
@@ -76,7 +78,14 @@ func (s *compactionScheduler) pauseCompactions(duration time.Duration) {
 func (s *compactionScheduler) releaseSlot() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.runningCount--
+	s.runningCount, s.releaseTime = s.runningCount-1, time.Now()
+}
+
+// hasCompactedWithin is false only if no compaction has run within the last duration.
+func (s *compactionScheduler) hasCompactedWithin(duration time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.runningCount > 0 || time.Since(s.releaseTime) < duration
 }
 
 func (s *compactionScheduler) newPacer() *compactionPacer {

@@ -22,6 +22,8 @@ const (
 	reservedSegmentCount = 4
 	spaceCheckBytes      = 2 << 20
 	compactionPause      = 3 * time.Second
+	// inputDeletionDelay covers the reads that still use the inputs of a finished compaction, and their deletion.
+	inputDeletionDelay = 2 * time.Second
 
 	// The inverse of flushMarginDivisor of a segment covers the preallocation of the next segment, and the manifest.
 	flushMarginDivisor = 4
@@ -50,6 +52,17 @@ func (e *pebbleEngine) ReclaimSpace() {
 func EstimateFlushBytes(engine storage.Engine) int64 {
 	e := engine.(*pebbleEngine)
 	return e.log.SizeBytes() + e.trimmer.segmentBytes/flushMarginDivisor
+}
+
+// MeasureCompactionBytes returns the output of a store's running compactions, and the replaced tables that await their
+// deletion. It returns 0 from inputDeletionDelay after the last compaction, and can block briefly until then.
+func MeasureCompactionBytes(engine storage.Engine) int64 {
+	e := engine.(*pebbleEngine)
+	if !e.options.Experimental.CompactionScheduler.(*compactionScheduler).hasCompactedWithin(inputDeletionDelay) {
+		return 0
+	}
+	metrics := e.db.Metrics()
+	return metrics.Compact.InProgressBytes + int64(metrics.Table.ZombieSize+metrics.Table.ObsoleteSize)
 }
 
 // FreeRange implements storage.Engine.

@@ -133,3 +133,21 @@ func TestFreeRangeNeedsNoCompactionAndKeepsEarlierBatches(t *testing.T) {
 		t.Errorf("after a crash, the store has %d keys, expected only the merged one", len(values))
 	}
 }
+
+func TestOutputOfARunningCompactionIsMeasured(t *testing.T) {
+	engine := openTestStore(t, "store", vfs.NewMem())
+	defer engine.Close()
+	var measuredBytes atomic.Int64
+	engine.fileSystem.checkCompactionSpace = func() error {
+		measuredBytes.Store(max(measuredBytes.Load(), MeasureCompactionBytes(engine)))
+		return nil
+	}
+	for range 2 {
+		fillShard(t, engine, storage.PrefixData, 1, 100, 32<<10)
+		check(t, engine.db.Flush())
+	}
+	compactStore(t, engine)
+	if actual := measuredBytes.Load(); actual < spaceCheckBytes/2 {
+		t.Errorf("a compaction that had written %d bytes was measured with %d", spaceCheckBytes, actual)
+	}
+}

@@ -17,8 +17,11 @@ Status: fixed
 
 **Its fix.** A repair copy starts only if it fits beside the rest of the open ones and the unwritten chunks. Its charges limit only other copies.
 
-**Cost.** Near the limit, fewer repair copies run at once.
+**A third cause.** With 600 shards of 0.75 MB, the repair stopped at its limit, and compactions of those copies then took up to 157 MiB for about 1 s. The node refused 492 writes.
+The reserve exists for compactions, so the space that they are about to free now counts as available. That only cancels a fall since the last measurement, and ends at half of the reserve.
+In 8 such runs, free space fell to between 413 and 516 MiB, and no write was refused. A first version omitted the inputs that reads still used, and one of its 4 runs was below the reserve for 0.25 s.
 
-**Limit.** The output of a running compaction still counts as used space. It took up to 40 MiB of the 64 MiB between that limit and the reserve.
+**Cost.** Near the limit, fewer repair copies run at once. While compactions run, each measurement reads Pebble's metrics twice.
 
 **Test.** `TestReadsAddNoLearnerNearTheReserve`, and `TestConcurrentRepairCopiesStayAboveTheReserve`, in which the earlier code left 297 to 459 records free, of a reserve of 500.
+`TestCompactionsMayUseTheReserve` and `TestOutputOfARunningCompactionIsMeasured` cover the third cause. The original script passed 12 of 12 runs after the second fix.
