@@ -158,10 +158,17 @@ func (l *Ledger) addJob(template *Job, nowMs int64) *Job {
 	// The oldest result is deleted first, so that the command that waits for a long job still finds it.
 	ended := slices.DeleteFunc(slices.Clone(l.Jobs), (*Job).isRunning)
 	slices.SortStableFunc(ended, func(a, b *Job) int { return cmp.Compare(max(a.StartMs, a.EndMs), max(b.StartMs, b.EndMs)) })
-	expired := ended[:max(len(ended)-maxEndedJobCount, 0)]
+	expired := slices.Clone(ended[:max(len(ended)-maxEndedJobCount, 0)])
 	for _, last := range slices.Backward(ended) {
 		// The metrics report the result of the last backup.
 		if last.exclusionClass() == adminapi.BackupJobBackup {
+			expired = slices.DeleteFunc(expired, func(other *Job) bool { return other == last })
+			break
+		}
+	}
+	for _, last := range slices.Backward(ended) {
+		// Until a backup is complete, a recovery of the catalog finds the names of a restored cluster only through this job.
+		if request := last.decodeRequest(); isRestoreUnderOwnNames(request) && len(request.ShardNames) == 0 && last.findStartMs() > l.LastCompleteStartMs {
 			expired = slices.DeleteFunc(expired, func(other *Job) bool { return other == last })
 			break
 		}

@@ -130,6 +130,10 @@ func listLaterRestores(ledger *Ledger, backups []*savedBackup) []*Job {
 	})
 }
 
+func isRestoreUnderOwnNames(request *adminapi.BackupRequest) bool {
+	return request.Kind == adminapi.BackupJobRestore && request.As == "" && !request.Replace
+}
+
 // listRestoredShards returns the shards that the ledger's restores have selected under their own names, by the partitionCount
 // partitions of this cluster. Those of the backup can differ.
 func listRestoredShards(ctx context.Context, ledger *Ledger, partitionCount int) (shards map[int][]*shard.Config, err error) {
@@ -137,7 +141,7 @@ func listRestoredShards(ctx context.Context, ledger *Ledger, partitionCount int)
 	for _, job := range slices.Backward(ledger.Jobs) {
 		request := job.decodeRequest()
 		// A canceled restore counts too, because it may have restored some shards.
-		if request.Kind != adminapi.BackupJobRestore || request.As != "" || request.Replace {
+		if !isRestoreUnderOwnNames(request) {
 			continue
 		}
 		backup, openErr := openSavedBackup(ctx, request, job.Summary)

@@ -107,3 +107,26 @@ func TestEvictionTimeFollowsAllEvictedJobs(t *testing.T) {
 		}
 	}
 }
+
+func TestLedgerKeepsRestoreOfAllShardsUntilABackupIsComplete(t *testing.T) {
+	ledger, nowMs := &Ledger{}, int64(0)
+	runJob := func(request string) *Job {
+		nowMs += 1000
+		job := ledger.addJob(&Job{Request: []byte(request), Summary: &backuprepository.Summary{}}, nowMs)
+		job.end(nowMs, nil)
+		return job
+	}
+	const partialRestore = `{"kind": "restore", "shard_names": ["a"]}`
+	restore := runJob(`{"kind": "restore"}`)
+	runJob(`{"kind": "backup"}`)
+	for range 2 * maxEndedJobCount {
+		runJob(partialRestore)
+	}
+	if !slices.Contains(ledger.Jobs, restore) || len(ledger.Jobs) != maxEndedJobCount+3 {
+		t.Fatalf("the jobs are %v, expected the restore of all shards, the incomplete backup and %d others", ledger.Jobs, maxEndedJobCount+1)
+	}
+	ledger.LastCompleteStartMs = nowMs
+	if runJob(partialRestore); slices.Contains(ledger.Jobs, restore) {
+		t.Error("the restore of all shards remains after a complete backup")
+	}
+}

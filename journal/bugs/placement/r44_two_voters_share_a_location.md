@@ -35,6 +35,8 @@ The runs were in virtual time, with voters in tokyo, in a region 2 ms away and i
 **Test.** `TestRecoveryAfterDestroyedLocationKeepsAllWrites`, `TestSecondLocationHasEachAcknowledgedWrite`, `TestShardGetsAVoterInTheSecondOfTwoLocations` and `TestNoStepColocatesVoters` fail without the fixes. `TestWritesContinueWithoutTheSecondLocation` checks the bound on the wait.
 `TestWriteReachesTheSecondOfTwoLocations` is expected to fail: a write is acknowledged while the only voter of the second location receives nothing.
 
+The simulator has no colocated regions. With a temporary change that put singapore, and in some seeds mumbai, 2 ms from tokyo, 2,000 seeds passed. So did one run of `TestRandomFaults` on real processes in two locations, changed to expect three voters of the catalog.
+
 **Changed test.** `TestWaveThatCannotFitIsAnnouncedHoursAhead` had three regions without a delay, so its fourth would now get voters at once. They are 20 ms apart instead. Its assertions are the same.
 
 **Workaround.** Act on the warning `voters_colocated`, and give the zones of one city the same `--region`.

@@ -13,6 +13,9 @@ After `sunkv recover --force`, 14 of 24 such shards read as empty, and a write t
 
 **Failed attempt.** With only that, the finder's script still left 9 names empty, because the ledger keeps the last 8 jobs. If it may have evicted a job since the backup, a drop from before that eviction now frees no name.
 
+The same check noted, from the code, that 8 later jobs also made a restored cluster forget its source. The ledger now keeps the last restore of all shards until a backup is complete.
+`TestLedgerKeepsRestoreOfAllShardsUntilABackupIsComplete` fails without that.
+
 **Test.** `TestDropOfArchiveFreesNoName` and `TestRecoveryReservesNameThatWasRestoredAfterItsDrop` fail without the fix. `TestRestoresAfterNewestBackupAreListed` and `TestEvictionTimeFollowsAllEvictedJobs` check the choice of restores. The finder's script passes for both procedures.
 
 **Cost.** A name whose successor was dropped before its archive is reserved needlessly, until `shard drop`. So is one whose drop was followed by 8 jobs and no backup.
