@@ -7,7 +7,6 @@
 | Area | Entry | Status |
 | --- | --- | --- |
 | backup | [The schedule of a cloned cluster writes the newest backup of the original's destination](backup/clone_of_all_disks_writes_newest_backup.md) | open |
-| backup | [Retention deleted the last restorable backup in favor of damaged ones](backup/r41_complete_backup_cannot_be_restored.md) | partly fixed |
 | backup | [Retention deleted the backup of another cluster's restore](backup/r42_retention_deletes_backup_of_other_restore.md) | partly fixed |
 | backup | [With an unresponsive store, a job took one timeout per shard](backup/retry_timeout_grows_with_shard_count.md) | partly fixed |
 | backup | [A rollback of all disks resumed a canceled retention](backup/rollback_of_all_disks_resumes_retention.md) | partly fixed |
@@ -22,14 +21,13 @@
 | clients | [A new regional address reorders the commands of cluster clients](clients/r91_new_regional_address_reorders_commands.md) | open |
 | clocks | [Bounded clocks do not shorten the waits at a leased cache](clocks/cache_ignores_visibility_times.md) | open |
 | clocks | [A fast clock expired keys early while regions were down](clocks/fast_clock_expires_keys_early.md) | partly fixed |
-| clocks | [A monotonic clock beyond the lease margin causes a stale read](clocks/r36_clock_rate_exceeds_lease_margin.md) | open |
+| clocks | [A monotonic clock beyond the lease margin causes a stale read](clocks/r36_clock_rate_exceeds_lease_margin.md) | partly fixed |
 | clocks | [With bounded clocks, an error below the link delay causes stale reads](clocks/r37_clock_error_below_link_delay.md) | open |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | partly fixed |
 | commands | [One old pending entry made XAUTOCLAIM scan all acknowledged ones](commands/old_pending_entry_stalls_shard.md) | partly fixed |
 | commands | [A ONCE block is applied again after 10 minutes, or after a drop](commands/r40_once_token_ends_with_retention_or_drop.md) | open |
 | commands | [A failover loses a non-blocking pop of go-redis or Jedis](commands/resending_libraries_lose_unresolved_pops.md) | partly fixed |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | partly fixed |
-| disk-space | [Shards returned to a small disk after their repair had avoided it](disk-space/repair_beside_small_disk_stops_writes.md) | partly fixed |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
 | operations | [A stopping leader made no handoff to followers with slow disks](operations/planned_stop_skips_handoff_to_slow_disks.md) | partly fixed |
 | operations | [A repeated init formed a second cluster](operations/repeated_init_forms_second_cluster.md) | partly fixed |
@@ -40,7 +38,7 @@
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
-| placement | [Two voters in one location can hold the only copies of a write](placement/r44_two_voters_share_a_location.md) | open |
+| placement | [Two voters in one location can hold the only copies of a write](placement/r44_two_voters_share_a_location.md) | partly fixed |
 | placement | [Copies miss their targets in the first seconds after a link halves](placement/storm_misses_targets_after_link_halves.md) | partly fixed |
 | recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | open |
 | recovery | [A new shard that loses two disks blocks its name](recovery/new_shard_loses_two_disks.md) | partly fixed |
@@ -54,8 +52,7 @@
 | replication | [A split during a voter swap stops the shard](replication/split_during_voter_swap_stops_shard.md) | partly fixed |
 | rollback | [Two intact voters wait for a silent node](rollback/intact_voters_wait_for_silent_node.md) | open |
 | rollback | [A partition hid a follower's rollback](rollback/partitioned_follower_hides_rollback.md) | partly fixed |
-| rollback | [A node on a replaced disk waited for its former id once it had a new shard](rollback/replaced_node_with_new_shards_keeps_id.md) | partly fixed |
-| rollback | [Rollbacks that equal a restart](rollback/rollback_equals_restart.md) | open |
+| rollback | [Rollbacks that equal a restart](rollback/rollback_equals_restart.md) | partly fixed |
 | rollback | [Unnamed nodes served writes whose loss was accepted](rollback/unnamed_nodes_serve_after_accepted_loss.md) | partly fixed |
 | rollback | [In four regions, a restart waits without one region and one counterpart](rollback/weighted_witnesses_block_restart.md) | open |
 | rollback | [Witnesses count colocated regions separately](rollback/witnesses_count_colocated_regions.md) | open |
@@ -109,6 +106,7 @@
 - [A backup with a manifest above 1 GiB would have been complete and unreadable](backup/oversized_manifest_is_complete.md)
 - [An oversized reply of ONCE broke the backups of its shard](backup/oversized_once_reply_breaks_backup.md)
 - [An earlier release restored a newer backup, and lost lists](backup/previous_release_restores_newer_backup.md)
+- [Retention deleted the last restorable backup in favor of damaged ones](backup/r41_complete_backup_cannot_be_restored.md)
 - [A write right after `restore --no-wait` created an empty shard](backup/r43_write_before_reservation_hides_backup.md)
 - [A salvage without the catalog revived a dropped shard, and omitted allowed regions](backup/r58_salvage_misses_drop_and_regions.md)
 - [A restore waited 30 s for a lost permit](backup/r71_restore_waits_for_lost_permit.md)
@@ -220,6 +218,7 @@
 - [A new learner reverses `--keep`](checksums/new_learner_reverses_keep.md)
 - [A bug in one command would have quarantined all replicas of its shard](checksums/panic_quarantines_all_replicas.md)
 - [The return of a voter reads the whole shard on every member](checksums/promotion_reads_whole_shard.md)
+- [Each promotion that needed a scan waited 3 s for the lost voter](checksums/promotion_waits_for_lost_voter.md)
 - [A quarantined replica's id selected a replica of a later shard](checksums/quarantine_id_selects_later_incarnation.md)
 - [A quarantined replica became the leader, or the source of a running copy](checksums/quarantined_replica_leads_or_is_copied.md)
 - [A recovery accepted a tombstone that no entry explains](checksums/recovery_accepts_false_tombstone.md)
@@ -241,11 +240,13 @@
 - [BullMQ stored successful jobs as failed after an outage of over 4.5 s](clients/bullmq_fails_successful_jobs_after_longer_outage.md)
 - [BullMQ stores successful jobs as failed after a short partition](clients/bullmq_fails_successful_jobs_in_partition.md)
 - [A planned restart makes BullMQ store successful jobs as failed](clients/bullmq_fails_successful_jobs_in_planned_restart.md)
+- [With the guide's Celery module, a chord's callback ran with no results](clients/celery_chord_callback_gets_empty_results.md)
 - [A Celery chord never finished if a task returned 1 KB](clients/celery_chord_hangs_on_result_above_one_kib.md)
 - [With the guide's Celery backend, a group's get() fails in an outage](clients/celery_group_get_fails_in_outage.md)
 - [A Celery task with a result above 2 MiB stays PENDING forever](clients/celery_loses_result_above_two_mib.md)
 - [A planned restart makes Celery lose accepted tasks](clients/celery_loses_tasks_in_planned_restart.md)
 - [The guide's configuration of Celery ignores rediss://](clients/celery_recipe_drops_tls.md)
+- [With the guide's Celery module, the state RETRY overwrote a result](clients/celery_retry_overwrites_result.md)
 - [With the guide's Celery transport, a task near the size limit ends its worker](clients/celery_task_near_limit_ends_workers.md)
 - [Idle Celery workers exit in a failover](clients/celery_workers_exit_in_failover.md)
 - [channels_redis delivered nothing to a group of 20 users](clients/channels_redis_fails_for_groups_of_twenty.md)
@@ -260,6 +261,7 @@
 - [A write with an extended deadline overtakes later ones after a pause](clients/extended_write_overtakes_after_pause.md)
 - [A failed WATCH aborted an unrelated block on a pooled connection](clients/failed_watch_aborts_unrelated_pooled_block.md)
 - [A failed WATCH hid the stored reply of ONCE](clients/failed_watch_hides_once_reply.md)
+- [The Go client's blocking pops gave up 10 s after their timeout](clients/go_blocking_pop_gives_up_after_10_s.md)
 - [A blocked `XRead` stayed at a paused node](clients/go_client_blocked_xread_never_fails_over.md)
 - [After `Do("subscribe")`, commands got the replies of others](clients/go_client_do_subscribe_shifts_replies.md)
 - [The Go client did not try its region's other nodes](clients/go_client_ignores_discovered_nodes.md)
@@ -409,6 +411,7 @@
 - [A block continued after a refusal at the work limit](commands/block_continues_after_work_limit.md)
 - [A block deleted the elements that its reply could not hold](commands/block_removes_elements_after_refused_read.md)
 - [Waiters of one node are served out of their order of arrival](commands/blocked_pops_run_out_of_arrival_order.md)
+- [Bursts of costly writes made a remote pop fail](commands/bursts_of_costly_writes_starve_pops.md)
 - [A busy connection refused writes without end after a pause](commands/busy_connection_refuses_writes_after_pause.md)
 - [A closed or killed connection keeps popping](commands/closed_connection_keeps_popping.md)
 - [Costly scripts stop all pops of their shard](commands/costly_writes_starve_pops.md)
@@ -424,6 +427,7 @@
 - [Pops whose results are gone block their shard's pops for a minute](commands/lost_pop_results_block_shard.md)
 - [A move of its shard loses the element of an unresolved pop](commands/move_loses_result_of_pop.md)
 - [`ONCE` blocks with a collection read are refused](commands/once_blocks_with_reads_are_refused.md)
+- [A pop with ONCE never got a reply that needed over 1.8 s of a link](commands/once_pop_loses_elements_on_slow_link.md)
 - [A node's pause loses a pop in flight, although its client is connected](commands/pause_loses_pop_in_flight.md)
 - [Unread replies of pipelined pops exceed the memory limit](commands/pipelined_pops_exceed_memory_limit.md)
 - [A planned stop loses the elements of pipelined pops](commands/planned_stop_loses_pipelined_pops.md)
@@ -438,6 +442,7 @@
 - [An identical ONCE block with SCRIPT EXISTS got EXECABORT](commands/script_exists_changes_once_fingerprint.md)
 - [A second pause hid the first from connections in the listener's queue](commands/second_pause_hides_first_from_queued_connections.md)
 - [At the size limit, the repeat of an applied ONCE block got "not applied"](commands/size_limit_hides_once_reply.md)
+- [A client that read under 0.35 Mbit/s lost the result of a pop](commands/slow_client_loses_result_of_pop.md)
 - [A pop of 4 MB on 0.25 Mbit/s never returned](commands/slow_link_aborts_result_of_pop.md)
 - [Pops whose replies need over a minute of a slow link hang, or lose their elements](commands/slow_link_never_delivers_popped_elements.md)
 - [Small `ONCE` blocks with a read are refused on empty disks](commands/small_once_blocks_with_read_are_refused.md)
@@ -466,6 +471,7 @@
 - [A small pipeline filled the disks of all replicas](disk-space/pipelined_stores_fill_all_disks.md)
 - [Reads added a learner on a full disk](disk-space/reads_add_learner_on_full_disk.md)
 - [Reads of small shards filled a node's disk beyond its reserve](disk-space/reads_fill_disk_with_learners.md)
+- [Shards returned to a small disk after their repair had avoided it](disk-space/repair_beside_small_disk_stops_writes.md)
 - [A repair waited for a full disk](disk-space/repair_waits_for_full_disk.md)
 - [Repeated catch-ups filled a follower's disk](disk-space/repeated_catch_ups_fill_follower_disk.md)
 - [Small backlogs of many shards filled a follower's disk](disk-space/small_backlogs_fill_follower_disk.md)
@@ -578,6 +584,7 @@
 
 ### placement
 
+- [A brief suspicion stopped the repair of idle shards](placement/brief_pause_stops_repair.md)
 - [The limit on copies delayed a catch-up that a quorum needed](placement/copy_limit_delays_quorum_catch_up.md)
 - [A cut link moved all pinned shards at once, and writes timed out](placement/cut_link_moves_all_pinned_shards_at_once.md)
 - [Counterparts that failed together were never declared lost](placement/failed_counterparts_are_never_lost.md)
@@ -597,6 +604,7 @@
 - [A restart before joining blocked repair](placement/restart_before_join_blocks_repair.md)
 - [A restart lost the hints that a new node had taken over](placement/restart_loses_transferred_hints.md)
 - [One returning node stopped its lost region's repair](placement/returning_node_stops_region_repair.md)
+- [Slots moved away from a node with slow compactions, and later back](placement/slow_compaction_moves_slots.md)
 - [The policy static-readers ignored the daily move limits](placement/static_readers_exceeds_move_limits.md)
 - [A slight overload of a link was found late](placement/storm_queue_at_one_sender.md)
 
@@ -614,6 +622,7 @@
 - [A cut link lost the messages of a third region](pubsub/cut_link_loses_messages_of_third_region.md)
 - [A cut link within a region loses published messages](pubsub/cut_link_within_region_loses_messages.md)
 - [Four cut links lost the messages on the fifth](pubsub/four_cut_links_lose_messages_on_intact_link.md)
+- [A script's messages were lost if their lookup took over 25 s](pubsub/held_messages_expire_during_lookup.md)
 - [A node confirmed subscriptions before it had joined](pubsub/joining_node_confirms_subscription.md)
 - [A write overtook a PUBLISH that another shard delayed](pubsub/later_write_overtakes_publish.md)
 - [The bypass of a cut link within a region flooded the links between regions](pubsub/local_bypass_floods_links_between_regions.md)
@@ -664,12 +673,14 @@
 - [A catalog recovery stalled after its survivors had restarted](recovery/catalog_recovery_stalls_after_survivors_restart.md)
 - [Concurrent recoveries left fenced replicas of the cluster shard](recovery/concurrent_recoveries_leave_fenced_replicas.md)
 - [A retained copy of a successor fenced the intact archive](recovery/copy_of_successor_fences_archive.md)
+- [After an undo or a restore, a recovery left a backed-up shard's name unreserved](recovery/dropped_archive_hides_name_from_recovery.md)
 - [The last copy of a write expired before its node knew of any failure](recovery/eviction_trusts_failure_view.md)
 - [A failed recovery left an intact shard fenced](recovery/failed_recovery_leaves_shard_fenced.md)
 - [No command showed or deleted a superseded shard](recovery/fenced_replica_becomes_permanent_orphan.md)
 - [One full node stalled the recovery of other shards](recovery/full_node_stalls_other_recoveries.md)
 - [An interrupted archive never completed](recovery/interrupted_archive_never_completes.md)
 - [A late fence announcement had no effect](recovery/late_fence_announcement_is_ignored.md)
+- [A node with a round trip above 1.6 s blocked the reconciliation](recovery/long_round_trip_blocks_reconciliation.md)
 - [A lost notice stopped replicas, and its sequence was used again](recovery/lost_fence_notice_stops_replicas.md)
 - [One lost message failed a recovery](recovery/lost_first_pull_fails_recovery.md)
 - [A voter that missed a rename stopped its shard after an accepted loss](recovery/missed_rename_fences_shard.md)
@@ -681,10 +692,12 @@
 - [The refusal of `shard recover --archive` gave wrong advice](recovery/recover_from_archive_gives_wrong_advice.md)
 - [Recovery missed nodes that had asked another member to join](recovery/recover_misses_joining_nodes.md)
 - [recover omitted a replaced shard of which only a retained copy was left](recovery/recover_omits_archive_with_retained_copy.md)
+- [`recover` reported success before the catalog had found the shards without a copy](recovery/recover_omits_missing_shards_after_catalog_loss.md)
 - [`sunkv recover` omits a shard whose last replica has missed a replacement](recovery/recover_omits_renamed_shards.md)
 - [`sunkv recover` deleted a newer archive without `--force`](recovery/recover_without_force_deletes_newer_archive.md)
 - [`sunkv recover` gave up a silent voter without `--force`](recovery/recover_without_force_skips_silent_voter.md)
 - [A recovery discarded the shard's pin](recovery/recovery_discards_pin.md)
+- [A recovery during a switch deleted the shard that had the name](recovery/recovery_during_switch_orphans_name.md)
 - [A recovery fenced a shard that had regained its quorum](recovery/recovery_fences_shard_with_regained_quorum.md)
 - [A repeated recovery denied that a copy exists](recovery/recovery_forgets_predecessor.md)
 - [A recovery in other regions left the archives of replacements in the former ones](recovery/recovery_leaves_archives_in_former_regions.md)
@@ -753,11 +766,13 @@
 - [Long-lost members blocked the catalog after an accepted loss](rollback/lost_members_block_catalog_after_accept_loss.md)
 - [Two failed witnesses blocked repair](rollback/lost_witnesses_block_repair.md)
 - [Status advised accept-loss after the last waiting replica was gone](rollback/obsolete_wait_advises_accept_loss.md)
+- [A paced attestation was lost with its attester](rollback/r93_paced_attestation_is_lost_with_attester.md)
 - [A rebooted voter waited for a stopped learner](rollback/rebooted_voter_waits_for_stopped_learner.md)
 - [`sunkv recover` ignored a rollback wait of the catalog](rollback/recover_ignores_catalog_rollback_wait.md)
 - [`sunkv recover` left replaced witnesses in force](rollback/recover_leaves_replaced_witnesses.md)
 - [`sunkv recover` reported success during a rollback wait](rollback/recover_reports_success_during_rollback_wait.md)
 - [After an accepted loss, a recovery ignored the newest copy](rollback/recovery_ignores_copy_after_accepted_loss.md)
+- [A node on a replaced disk waited for its former id once it had a new shard](rollback/replaced_node_with_new_shards_keeps_id.md)
 - [Replaced witnesses blocked a returning node](rollback/replaced_witnesses_block_returning_node.md)
 - [Two restored voters ignored an intact learner](rollback/rollback_of_two_voters_ignores_learner.md)
 - [A rollback wait outlives the recovery of its shard](rollback/rollback_wait_outlives_recovered_shard.md)
@@ -825,6 +840,7 @@
 ### security
 
 - [An acknowledged `ACL SETUSER name off` was lost](security/acknowledged_revocation_is_lost.md)
+- [A change of a user's rules lost the elements that its connections were popping](security/acl_change_loses_popped_elements.md)
 - [All nodes share one key](security/all_nodes_share_one_key.md)
 - [The audit log omitted cross-origin requests, and parts of shard names](security/audit_log_omits_details.md)
 - [`sunkv certs` failed in a user namespace that does not map its group](security/certs_fails_with_unmapped_group.md)
@@ -841,12 +857,14 @@
 - [A paused or cut-off node brought back a deleted user](security/paused_node_revives_deleted_user.md)
 - [Dropped or restricted data stayed in some files](security/r53_purged_data_stays_in_files.md)
 - [The audit log can lack records, and its admin user is unverified](security/r57_audit_log_can_lack_records.md)
+- [A recovery and a restore undid a restriction that followed the newest backup](security/recovery_forgets_restriction_after_backup.md)
 - [No backup could move layers out of a removed region](security/removed_region_keeps_restricted_layers.md)
 - [A renewal by root changed the owner of the files](security/renewal_changes_owner_of_certificate_files.md)
 - [A node on a replaced disk answered a valid login with WRONGPASS](security/replaced_node_refuses_valid_password.md)
 - [A replacement put a restricted backup into an unrelated, unrestricted shard](security/replacement_discards_restriction_of_backup.md)
 - [A replacement under another name ignored the restriction of its data](security/replacement_of_other_name_ignores_restriction.md)
 - [The replay of `ACL LIST` refused a selector with a pattern that ends in `)`](security/replayed_acl_list_splits_selector.md)
+- [A restore put a restricted shard into the outdated regions of a dropped one](security/restore_inherits_outdated_regions.md)
 - [A restore brought back a cluster's last deleted user](security/restore_revives_deleted_user.md)
 - [Retention left layers in a destination that the command omitted](security/retention_abandons_restricted_layers.md)
 - [A partition within the regions kept a deleted user working](security/split_regions_keep_deleted_user.md)
