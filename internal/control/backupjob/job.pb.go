@@ -110,8 +110,10 @@ type Ledger struct {
 	RelocatedStartMs int64 `protobuf:"varint,12,opt,name=relocated_start_ms,json=relocatedStartMs,proto3" json:"relocated_start_ms,omitempty"`
 	// The cluster has had users of a backup that it has restored, or may have had them under a binary of version 5.
 	HasRestoredUsers bool `protobuf:"varint,13,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The latest start of a restore under the saved names that jobs no longer has. Nodes of version 5 do not raise it.
+	EvictedRestoreStartMs int64 `protobuf:"varint,14,opt,name=evicted_restore_start_ms,json=evictedRestoreStartMs,proto3" json:"evicted_restore_start_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -233,6 +235,13 @@ func (x *Ledger) GetHasRestoredUsers() bool {
 		return x.HasRestoredUsers
 	}
 	return false
+}
+
+func (x *Ledger) GetEvictedRestoreStartMs() int64 {
+	if x != nil {
+		return x.EvictedRestoreStartMs
+	}
+	return 0
 }
 
 type Job struct {
@@ -1279,7 +1288,7 @@ var File_internal_control_backupjob_job_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\n" +
-	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\xae\x04\n" +
+	"$internal/control/backupjob/job.proto\x12\x0fsunkv.backupjob\x1a2internal/control/backuprepository/repository.proto\"\xe7\x04\n" +
 	"\x06Ledger\x12(\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x14.sunkv.backupjob.JobR\x04jobs\x120\n" +
 	"\bschedule\x18\x02 \x01(\v2\x14.sunkv.backupjob.JobR\bschedule\x12\"\n" +
@@ -1296,7 +1305,8 @@ const file_internal_control_backupjob_job_proto_rawDesc = "" +
 	"\vhas_history\x18\v \x01(\bR\n" +
 	"hasHistory\x12,\n" +
 	"\x12relocated_start_ms\x18\f \x01(\x03R\x10relocatedStartMs\x12,\n" +
-	"\x12has_restored_users\x18\r \x01(\bR\x10hasRestoredUsers\"\xc4\t\n" +
+	"\x12has_restored_users\x18\r \x01(\bR\x10hasRestoredUsers\x127\n" +
+	"\x18evicted_restore_start_ms\x18\x0e \x01(\x03R\x15evictedRestoreStartMs\"\xc4\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +

@@ -36,6 +36,7 @@ func (m *Ledger) CloneVT() *Ledger {
 	r.HasHistory = m.HasHistory
 	r.RelocatedStartMs = m.RelocatedStartMs
 	r.HasRestoredUsers = m.HasRestoredUsers
+	r.EvictedRestoreStartMs = m.EvictedRestoreStartMs
 	if rhs := m.Jobs; rhs != nil {
 		tmpContainer := make([]*Job, len(rhs))
 		for k, v := range rhs {
@@ -432,6 +433,11 @@ func (m *Ledger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EvictedRestoreStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictedRestoreStartMs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.HasRestoredUsers {
 		i--
@@ -1687,6 +1693,9 @@ func (m *Ledger) SizeVT() (n int) {
 	if m.HasRestoredUsers {
 		n += 2
 	}
+	if m.EvictedRestoreStartMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EvictedRestoreStartMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2529,6 +2538,25 @@ func (m *Ledger) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRestoredUsers = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedRestoreStartMs", wireType)
+			}
+			m.EvictedRestoreStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvictedRestoreStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

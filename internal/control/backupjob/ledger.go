@@ -173,6 +173,11 @@ func (l *Ledger) addJob(template *Job, nowMs int64) *Job {
 			break
 		}
 	}
+	for _, evicted := range expired {
+		if isRestoreUnderOwnNames(evicted.decodeRequest()) {
+			l.EvictedRestoreStartMs = max(l.EvictedRestoreStartMs, evicted.findStartMs())
+		}
+	}
 	l.Jobs = append(slices.DeleteFunc(l.Jobs, func(other *Job) bool { return slices.Contains(expired, other) }), job)
 	return job
 }

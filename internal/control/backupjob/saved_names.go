@@ -55,8 +55,8 @@ type savedNames struct {
 	backups []*savedBackup
 	// restoredShards is indexed by partition. It omits the restores that began before all of backups.
 	restoredShards map[int][]*shard.Config
-	// evictionTimeMs is the result of computeEvictionTimeMs.
-	evictionTimeMs int64
+	// evictedRestoreStartMs is Ledger.EvictedRestoreStartMs.
+	evictedRestoreStartMs int64
 }
 
 // NewSavedNameLister returns a lister for the newest backup in each destination of the ledger's schedule and backups, and
@@ -69,33 +69,18 @@ func (s *Service) NewSavedNameLister(ctx context.Context) recovery.SavedNameList
 		for _, backup := range sources.backups {
 			saved, readErr := backup.listShards(ctx, index-1)
 			shards, err = append(shards, saved...), errors.Join(err, readErr)
-			if sources.evictionTimeMs <= backup.summary.StartMs {
+			if sources.evictedRestoreStartMs <= backup.summary.StartMs {
 				continue
 			}
-			// A job that the ledger no longer has may have restored any of them.
+			// A restore that the ledger no longer has may have restored any of them.
 			for _, config := range saved {
 				restored := config.CloneVT()
-				restored.Settings.DropTimestampMs = sources.evictionTimeMs
+				restored.Settings.DropTimestampMs = sources.evictedRestoreStartMs
 				shards = append(shards, restored)
 			}
 		}
 		return shards, err
 	}
-}
-
-// computeEvictionTimeMs returns a time by which all jobs that addJob has deleted from ledger had ended, or 0 if it has deleted none.
-func computeEvictionTimeMs(ledger *Ledger) int64 {
-	var endTimesMs []int64
-	for _, job := range ledger.Jobs {
-		if !job.isRunning() {
-			endTimesMs = append(endTimesMs, max(job.StartMs, job.EndMs))
-		}
-	}
-	if len(ledger.Jobs) <= maxEndedJobCount || len(endTimesMs) < maxEndedJobCount {
-		return 0
-	}
-	slices.Sort(endTimesMs)
-	return endTimesMs[len(endTimesMs)-maxEndedJobCount]
 }
 
 // findSavedNames returns what it can read, also together with an error.
@@ -110,7 +95,7 @@ func (s *Service) findSavedNames(ctx context.Context) (sources savedNames, err e
 		return sources, err
 	}
 	sources.backups, err = s.findNewestBackups(ctx, ledger)
-	sources.evictionTimeMs = computeEvictionTimeMs(ledger)
+	sources.evictedRestoreStartMs = ledger.EvictedRestoreStartMs
 	laterJobs := listLaterRestores(ledger, sources.backups)
 	if len(laterJobs) == 0 {
 		return sources, err

@@ -96,14 +96,18 @@ func TestRestoresAfterNewestBackupAreListed(t *testing.T) {
 	}
 }
 
-func TestEvictionTimeFollowsAllEvictedJobs(t *testing.T) {
-	ledger := &Ledger{}
-	for index := range int64(3 * maxEndedJobCount) {
-		nowMs := 1000 * (index + 1)
-		ledger.addJob(&Job{Request: []byte(`{"kind": "restore"}`), Summary: &backuprepository.Summary{}}, nowMs).end(nowMs+500, nil)
-		lastEvictedEndMs := ledger.Jobs[0].EndMs - 1000
-		if timeMs := computeEvictionTimeMs(ledger); index < maxEndedJobCount && timeMs != 0 || ledger.Jobs[0].StartMs > 1000 && timeMs < lastEvictedEndMs {
-			t.Fatalf("the eviction time after %d jobs is %d ms, and the oldest remaining job ended at %d ms", index+1, timeMs, ledger.Jobs[0].EndMs)
+func TestLedgerRecordsOnlyEvictedRestoresUnderSavedNames(t *testing.T) {
+	for request, expectedMs := range map[string]int64{
+		`{"kind": "restore", "shard_names": ["a"]}`: 3000, `{"kind": "restore", "shard_names": ["a"], "as": "copy"}`: 0, `{"kind": "check"}`: 0, `{"kind": "backup"}`: 0,
+	} {
+		// addJob keeps maxEndedJobCount jobs beside the new one, so it evicts the first three.
+		ledger := &Ledger{}
+		for index := range int64(maxEndedJobCount + 4) {
+			nowMs := 1000 * (index + 1)
+			ledger.addJob(&Job{Request: []byte(request), Summary: &backuprepository.Summary{}}, nowMs).end(nowMs+500, nil)
+		}
+		if ledger.EvictedRestoreStartMs != expectedMs {
+			t.Errorf("EvictedRestoreStartMs = %d after jobs with the request %s, expected %d", ledger.EvictedRestoreStartMs, request, expectedMs)
 		}
 	}
 }

@@ -11,13 +11,14 @@ After `sunkv recover --force`, 14 of 24 such shards read as empty, and a write t
 
 **Fix.** The drop of an archive frees no name, unless the name itself was dropped later. The recovery also reads the backups of the ledger's restores that began after the newest backup, and reserves their names unless those were dropped after that start.
 
-**Failed attempt.** With only that, the finder's script still left 9 names empty, because the ledger keeps the last 8 jobs. If it may have evicted a job since the backup, a drop from before that eviction now frees no name.
+**Failed attempt.** With only that, the finder's script still left 9 names empty, because the ledger keeps the last 8 jobs. It now records the start of the last restore that it has evicted. If that follows the backup, an earlier drop frees no name.
+A first version assumed that of any evicted job. An independent check of it (a model) got 8 of 12 dropped names reserved after nine `restore --check`. No release had that bug.
 
 The same check noted, from the code, that 8 later jobs also made a restored cluster forget its source. The ledger now keeps the last restore of all shards until a backup is complete.
 `TestLedgerKeepsRestoreOfAllShardsUntilABackupIsComplete` fails without that.
 
-**Test.** `TestDropOfArchiveFreesNoName` and `TestRecoveryReservesNameThatWasRestoredAfterItsDrop` fail without the fix. `TestRestoresAfterNewestBackupAreListed` and `TestEvictionTimeFollowsAllEvictedJobs` check the choice of restores. The finder's script passes for both procedures.
+**Test.** `TestDropOfArchiveFreesNoName` and `TestRecoveryReservesNameThatWasRestoredAfterItsDrop` fail without the fix. `TestRestoresAfterNewestBackupAreListed` and `TestLedgerRecordsOnlyEvictedRestoresUnderSavedNames` check the choice of restores. The finder's script passes for both procedures.
 
-**Cost.** A name whose successor was dropped before its archive is reserved needlessly, until `shard drop`. So is one whose drop was followed by 8 jobs and no backup.
+**Cost.** A name whose successor was dropped before its archive is reserved needlessly, until `shard drop`. So is one whose drop was followed by a restore of another shard, 8 further jobs and no backup.
 
 **Limit.** A restore from a backup file leaves no trace in the cluster shard. Until its first backup, such a shard is [like any new one](unreachable_voters_outlive_recovery.md).
