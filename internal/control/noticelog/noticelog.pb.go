@@ -51,9 +51,11 @@ type Notice struct {
 	// With purges, if not 0: a replica that has applied a write with a later timestamp keeps its data.
 	FenceTimestampMs int64 `protobuf:"varint,25,opt,name=fence_timestamp_ms,json=fenceTimestampMs,proto3" json:"fence_timestamp_ms,omitempty"`
 	// If set, a replacement has taken this name from the shard, so a cached route to it is outdated.
-	FormerName    []byte `protobuf:"bytes,40,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerName []byte `protobuf:"bytes,40,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
+	// With settings_version: the shard's name. Empty before version 6.
+	RestrictedName []byte `protobuf:"bytes,41,opt,name=restricted_name,json=restrictedName,proto3" json:"restricted_name,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Notice) Reset() {
@@ -184,6 +186,13 @@ func (x *Notice) GetFormerName() []byte {
 	return nil
 }
 
+func (x *Notice) GetRestrictedName() []byte {
+	if x != nil {
+		return x.RestrictedName
+	}
+	return nil
+}
+
 // Position is how far a node has stored the notices.
 type Position struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -260,7 +269,7 @@ var File_internal_control_noticelog_noticelog_proto protoreflect.FileDescriptor
 
 const file_internal_control_noticelog_noticelog_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/noticelog/noticelog.proto\x12\x0fsunkv.noticelog\"\xe6\x03\n" +
+	"*internal/control/noticelog/noticelog.proto\x12\x0fsunkv.noticelog\"\x8f\x04\n" +
 	"\x06Notice\x12\x18\n" +
 	"\aretires\x18\x01 \x01(\bR\aretires\x12\x1b\n" +
 	"\tis_forced\x18\x02 \x01(\bR\bisForced\x12\x16\n" +
@@ -277,7 +286,8 @@ const file_internal_control_noticelog_noticelog_proto_rawDesc = "" +
 	"\x11drop_timestamp_ms\x18\x18 \x01(\x03R\x0fdropTimestampMs\x12,\n" +
 	"\x12fence_timestamp_ms\x18\x19 \x01(\x03R\x10fenceTimestampMs\x12\x1f\n" +
 	"\vformer_name\x18( \x01(\fR\n" +
-	"formerName\"\xaf\x01\n" +
+	"formerName\x12'\n" +
+	"\x0frestricted_name\x18) \x01(\fR\x0erestrictedName\"\xaf\x01\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequence\x12-\n" +

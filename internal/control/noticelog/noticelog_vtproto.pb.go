@@ -51,6 +51,11 @@ func (m *Notice) CloneVT() *Notice {
 		copy(tmpBytes, rhs)
 		r.FormerName = tmpBytes
 	}
+	if rhs := m.RestrictedName; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RestrictedName = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -115,6 +120,15 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RestrictedName) > 0 {
+		i -= len(m.RestrictedName)
+		copy(dAtA[i:], m.RestrictedName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RestrictedName)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
 	}
 	if len(m.FormerName) > 0 {
 		i -= len(m.FormerName)
@@ -347,6 +361,10 @@ func (m *Notice) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FenceTimestampMs))
 	}
 	l = len(m.FormerName)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RestrictedName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -710,6 +728,40 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 			m.FormerName = append(m.FormerName[:0], dAtA[iNdEx:postIndex]...)
 			if m.FormerName == nil {
 				m.FormerName = []byte{}
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestrictedName", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestrictedName = append(m.RestrictedName[:0], dAtA[iNdEx:postIndex]...)
+			if m.RestrictedName == nil {
+				m.RestrictedName = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -135,7 +135,7 @@ func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Confi
 
 // CollectDroppedShards adds the evidence in the notices from startKey on to drops, by the index of its record shard.
 func (s *Service) CollectDroppedShards(startKey string, drops map[uint32][]*shard.Config, done func(error)) {
-	s.visitNotices(startKey, func(notice *noticelog.Notice) {
+	s.VisitNotices(startKey, func(notice *noticelog.Notice) {
 		if index := s.findRecordShardIndex(string(notice.DroppedName)); len(notice.DroppedName) > 0 {
 			settings := &shard.Settings{Phase: shard.Phase_PHASE_DROPPED, AllowedRegions: notice.AllowedRegions, DropTimestampMs: notice.DropTimestampMs}
 			drops[index] = append(drops[index], &shard.Config{Id: notice.ShardId, Name: notice.DroppedName, Incarnation: notice.Incarnation, Settings: settings})
@@ -143,17 +143,8 @@ func (s *Service) CollectDroppedShards(startKey string, drops map[uint32][]*shar
 	}, done)
 }
 
-// CollectRestrictions adds the notice with the newest allowed regions of each shard to noticesByID.
-func (s *Service) CollectRestrictions(noticesByID map[uint64]*noticelog.Notice, done func(error)) {
-	s.visitNotices(noticelog.KeyPrefix, func(notice *noticelog.Notice) {
-		if notice.SettingsVersion > noticesByID[notice.ShardId].GetSettingsVersion() {
-			noticesByID[notice.ShardId] = notice
-		}
-	}, done)
-}
-
-// visitNotices calls visit for each notice in the cluster shard from startKey on.
-func (s *Service) visitNotices(startKey string, visit func(*noticelog.Notice), done func(error)) {
+// VisitNotices calls visit for each notice in the cluster shard from startKey on, in their order.
+func (s *Service) VisitNotices(startKey string, visit func(*noticelog.Notice), done func(error)) {
 	s.config.Store.List(topology.ClusterShardName, startKey, operation.ComputeCatalogDeadline(s.config.Loop), func(page *catalog.Result, err error) {
 		notices, decodeErr := noticelog.DecodeNotices(page.Records)
 		for _, notice := range notices {
@@ -162,7 +153,7 @@ func (s *Service) visitNotices(startKey string, visit func(*noticelog.Notice), d
 		if err = cmp.Or(err, decodeErr); err != nil || len(page.NextKey) == 0 {
 			done(err)
 		} else {
-			s.visitNotices(string(page.NextKey), visit, done)
+			s.VisitNotices(string(page.NextKey), visit, done)
 		}
 	})
 }

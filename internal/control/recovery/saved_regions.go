@@ -21,22 +21,54 @@ func (o *Operator) addLaterRestrictions(listSavedNames SavedNameLister) SavedNam
 		if len(savedShards) == 0 {
 			return nil, listErr
 		}
-		noticesByID, err := readRestrictions()
-		for _, saved := range savedShards {
-			// A restored shard has another id than its backup.
-			if regions := noticesByID[saved.Id].GetAllowedRegions(); len(regions) > 0 && saved.Settings.GetDropTimestampMs() == 0 {
-				saved.Settings = &shard.Settings{AllowedRegions: regions}
+		restrictions, err := readRestrictions()
+		for index := 0; index < len(savedShards) && err == nil; index++ {
+			if saved := savedShards[index]; len(restrictions.findRegions(saved)) > 0 {
+				saved.Settings = &shard.Settings{AllowedRegions: restrictions.findRegions(saved), DropTimestampMs: saved.Settings.GetDropTimestampMs()}
 			}
 		}
 		return savedShards, errors.Join(listErr, err)
 	}
 }
 
-// readRestrictions returns the notice with the newest allowed regions of each shard, by its id.
-func (o *Operator) readRestrictions() (map[uint64]*noticelog.Notice, error) {
-	noticesByID := make(map[uint64]*noticelog.Notice)
-	if err := o.caller.RunStep(func(done func(error)) { o.service.config.Reconciliation.CollectRestrictions(noticesByID, done) }); err != nil {
+// restrictionIndex holds the notices with the newest allowed regions.
+type restrictionIndex struct {
+	// noticesByName omits the notices from before the last drop of a name.
+	noticesByName map[string]*noticelog.Notice
+	noticesByID   map[uint64]*noticelog.Notice
+	isDropped     map[uint64]bool
+}
+
+// addNotice must get the notices in their order.
+func (r *restrictionIndex) addNotice(notice *noticelog.Notice) {
+	if len(notice.DroppedName) > 0 {
+		r.isDropped[notice.ShardId] = true
+		delete(r.noticesByName, string(notice.DroppedName))
+	} else if notice.SettingsVersion > r.noticesByID[notice.ShardId].GetSettingsVersion() {
+		if r.noticesByID[notice.ShardId] = notice; len(notice.RestrictedName) > 0 {
+			r.noticesByName[string(notice.RestrictedName)] = notice
+		}
+	}
+}
+
+// findRegions prefers the notice of the name of saved, whose shard may have another id by now. A notice of version 5 has no name.
+func (r *restrictionIndex) findRegions(saved *shard.Config) []string {
+	if notice := r.noticesByName[string(saved.Name)]; notice != nil {
+		return notice.AllowedRegions
+	}
+	// A restore after the drop of that id may have chosen other regions.
+	if r.isDropped[saved.Id] && saved.Settings.GetDropTimestampMs() != 0 {
+		return nil
+	}
+	return r.noticesByID[saved.Id].GetAllowedRegions()
+}
+
+func (o *Operator) readRestrictions() (*restrictionIndex, error) {
+	restrictions := &restrictionIndex{noticesByName: map[string]*noticelog.Notice{}, noticesByID: map[uint64]*noticelog.Notice{}, isDropped: map[uint64]bool{}}
+	if err := o.caller.RunStep(func(done func(error)) {
+		o.service.config.Reconciliation.VisitNotices(noticelog.KeyPrefix, restrictions.addNotice, done)
+	}); err != nil {
 		return nil, fmt.Errorf("read the restrictions that have followed the backup: %w", err)
 	}
-	return noticesByID, nil
+	return restrictions, nil
 }
