@@ -284,6 +284,28 @@ func TestRestrictionMovesTheLayersOfADroppedCopy(t *testing.T) {
 	}
 }
 
+func TestRestrictionMovesTheLayersOfARefreshedCopyWhoseNameIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	f, root, regions := startFixture(t, devcluster.Options{}), t.TempDir(), processcluster.ThreeRegions
+	location, regional := "file://"+root+"/main", "--region-destination="+regions[0]+"=file://"+root+"/regional"
+	const secret = "Qv7zRkW2pLx9"
+	f.runRedis("SET", "{acme}key", secret)
+	f.runJob("backup", location, regional)
+	restore := []string{"restore", location, regional, "--shard", "acme", "--as", "copy"}
+	f.runJob(restore...)
+	f.runJob(append(restore, "--replace", "--yes")...)
+	f.expectOutput("", "shard", "restrict", "acme", "--regions", strings.Join(regions, ","), "--wait")
+	f.runJob("backup", location, regional)
+	if !containsText(t, root+"/main", secret) {
+		t.Fatal("the main destination lacks the value of the live copy")
+	}
+	f.dropShards("copy")
+	f.runRedis("SET", "{copy}key", "unrelated")
+	if job := f.runJob("backup", location, regional); containsText(t, root+"/main", secret) || len(job.Warnings) > 0 {
+		t.Errorf("the main destination has the value of the dropped copy, or the backup has the warnings %q", job.Warnings)
+	}
+}
+
 func TestLayersOfAnEarlierShardOfTheNameMoveToARegionThatBothAllow(t *testing.T) {
 	t.Parallel()
 	f, root, data := startFixture(t, fiveRegions), t.TempDir(), dataset{}

@@ -96,9 +96,7 @@ func (o *Operator) RestoreShard(source backupfile.Source, regions []string, requ
 	if err := o.ValidateRegions(regions); err != nil && len(knownRegions) < shard.VoterCount {
 		return adminapi.Restored{}, fmt.Errorf("allowed regions of shard %q, which --regions can replace: %w", creation.Name, err)
 	}
-	if creation.Settings = (&shard.Settings{AllowedRegions: regions}); o.service.config.Versions.IsActive(version.Initial + 1) {
-		creation.Settings.SourceName = []byte(sourceName)
-	}
+	creation.Settings = &shard.Settings{AllowedRegions: regions, SourceName: []byte(sourceName)}
 	if err := o.caller.RunStep(o.service.paceCreation); err != nil {
 		return adminapi.Restored{}, err
 	}
@@ -113,6 +111,9 @@ func (o *Operator) LoadShard(source backupfile.Source, creation catalog.Creation
 	}
 	name, settings, requestedRegions := creation.Name, creation.Settings, creation.Settings.AllowedRegions
 	settings.Phase, settings.Origin = shard.Phase_PHASE_LOADING, header.Origin
+	if !o.service.config.Versions.IsActive(version.Initial + 1) {
+		settings.SourceName = nil
+	}
 	config, err := o.commands.CreateShard(creation)
 	if errors.Is(err, catalog.ErrNotReserved) {
 		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "%v: run the restore again if you still need the shard", err)

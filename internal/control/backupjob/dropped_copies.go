@@ -8,7 +8,6 @@ import (
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/shard"
-	"sunkv/internal/topology"
 )
 
 // A copy from restore --as has the data of its source. While it exists, an operator can restrict it. After its drop, its
@@ -42,8 +41,9 @@ func (e *execution) hasRestrictedSource(ctx context.Context, dropped []*backupre
 		slices.ContainsFunc(dropped, func(saved *backuprepository.Shard) bool { return len(regionsByName[string(saved.SourceName)]) > 0 })
 }
 
+// isDropped reports whether no present shard has the id of earlier, even if one has its name.
 func (r *partitionRelocation) isDropped(earlier *backuprepository.Shard) bool {
-	return !r.currentNames[earlier.Name()] && !r.currentNames[topology.FindBaseName(earlier.Name())]
+	return r.shardsByID[earlier.Header.GetOrigin().GetShardId()] == nil && !r.unsavedNames[earlier.Name()]
 }
 
 // addCopySources extends sourceRegions by the sources of the dropped copies in earlier.

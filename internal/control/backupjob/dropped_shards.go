@@ -42,11 +42,14 @@ func (e *execution) lookUpRestrictions(ctx context.Context, shards []*backuprepo
 // hasRestrictedDroppedShard reports whether a dropped shard of the base may have layers outside the allowed regions of
 // its name. It warns of such a shard if the request has no destination to which a backup could move them.
 func (p *partitionBackup) hasRestrictedDroppedShard(ctx context.Context) (hasRestriction bool) {
-	var dropped []*backuprepository.Shard
+	// superseded holds the shards whose name now has another id.
+	var dropped, superseded []*backuprepository.Shard
 	for name, base := range p.bases {
 		// A shard without an origin has failed in all its backups.
-		if _, isListed := p.listedIDs[name]; base.Header.Origin != nil && (!isListed || p.hasSkipped(name)) {
+		if id, isListed := p.listedIDs[name]; base.Header.Origin != nil && (!isListed || p.hasSkipped(name)) {
 			dropped = append(dropped, base)
+		} else if id != base.Header.Origin.GetShardId() {
+			superseded = append(superseded, base)
 		}
 	}
 	configs, err := p.lookUpRestrictions(ctx, dropped)
@@ -59,7 +62,7 @@ func (p *partitionBackup) hasRestrictedDroppedShard(ctx context.Context) (hasRes
 			p.recordWarnings(fmt.Sprintf("the dropped shard %q keeps layers outside its allowed regions %q: pass --region-destination for one of them", base.Name(), regions))
 		}
 	}
-	return hasRestriction || err != nil || p.hasRestrictedSource(ctx, dropped)
+	return hasRestriction || err != nil || p.hasRestrictedSource(ctx, slices.Concat(dropped, superseded))
 }
 
 // addDropToSum adds dropped to restrictedDropSum if it has allowed regions.

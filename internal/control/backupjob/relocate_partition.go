@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -22,8 +21,10 @@ type partitionRelocation struct {
 	// shardsByID and shardsByName hold the shards that the job's own backup has saved. shardsByName also has those of addDroppedShards.
 	shardsByID   map[uint64]*backuprepository.Shard
 	shardsByName map[string]*backuprepository.Shard
-	// currentNames holds the names in the job's own backup. listedNames also has those that addDroppedShards has looked up.
-	currentNames, listedNames map[string]bool
+	// listedNames holds the names in the job's own backup, and those that addDroppedShards has looked up.
+	listedNames map[string]bool
+	// unsavedNames holds the names whose shards have failed in the job's own backup.
+	unsavedNames map[string]bool
 	// sourceRegions holds the allowed regions of the sources of dropped copies, by name.
 	sourceRegions map[string][]string
 	// hasRestriction reports that any of shardsByName or sourceRegions is restricted.
@@ -47,14 +48,16 @@ func (e *execution) relocatePartition(ctx context.Context) error {
 	r := &partitionRelocation{
 		execution: e, shardsByID: map[uint64]*backuprepository.Shard{}, shardsByName: map[string]*backuprepository.Shard{}, failedNames: map[string]bool{},
 		foreignWarnings: map[string]bool{}, listedNames: map[string]bool{}, isAncestor: map[[2]uint64]bool{}, sourceRegions: map[string][]string{},
+		unsavedNames: map[string]bool{},
 	}
 	for _, saved := range shards {
 		if r.listedNames[saved.Name()] = true; saved.Error == "" {
 			r.shardsByID[saved.Header.Origin.ShardId], r.shardsByName[saved.Name()] = saved, saved
 			r.hasRestriction = r.hasRestriction || saved.Region != ""
+		} else {
+			r.unsavedNames[saved.Name()] = true
 		}
 	}
-	r.currentNames = maps.Clone(r.listedNames)
 	for _, manifest := range e.task.RetainedManifests {
 		// An unreadable manifest is no reason for a warning in a partition without restrictions.
 		if err := r.relocateManifest(ctx, manifest); isPermanent(err) && !r.hasRestriction {

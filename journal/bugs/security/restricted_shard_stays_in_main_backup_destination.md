@@ -38,6 +38,7 @@ The second warning in `TestRestrictionMovesTheLayersOfADroppedShard` was missing
 **Dropped copies.** A backup saved a copy from `restore --as`, the copy was dropped, and its source was restricted. The copy's layers stayed without a warning, and no command could restrict it any more.
 From version 6 on, a copy has the name of its source in its settings and in each manifest, and a move applies the source's regions to the layers of a dropped copy. They move only to a region that the copy allowed too,
 because it may have had writes of its own. Without such a region, each backup warns. `TestRestrictionMovesTheLayersOfADroppedCopy` failed before.
+An independent check of that fix (a model) found that the layers stayed if the copy's name was used again, or after `--as NAME --replace`. A copy now counts as dropped once no shard has its id, and a replacement records its source too (`TestRestrictionMovesTheLayersOfARefreshedCopyWhoseNameIsUsedAgain`).
 
 **A report from a fuzzer.** One run against a faulty S3 service had left a value in an excluded destination without a warning. Four further runs of 120 s listed the shard in the header of each such layer, two of them before the fix for dropped copies.
 The only run with layers and no warning was one of those two, and its layer was a dropped copy's. No layer came from a delayed request. The other layers were those of earlier shards of a name, with a warning,
@@ -61,7 +62,7 @@ The coordinator now asks every live node, and a read is repeated for the retry t
 If no node can read the manifest, the backup expires with a warning. No fix exists for that: only the manifest names the destination, and a retained backup with an unreadable manifest stops all deletions of objects.
 
 **Limits.** Backup files are the operator's to place. A live copy from `restore --as` is a shard of its own, which may serve another tenant, so only its own restriction moves it.
-A dropped copy follows only its direct source, and none if it was restored with `--regions`, with `--replace`, or before version 6.
+A dropped copy follows only its direct source, and none if it was restored with `--regions`, from its own backup after a drop, or before version 6.
 
 **Test.** `TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers`, `TestDeletionsKeepTheLatestCopyOfALayer`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
 `TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. `TestMoveDeletesTheLayersOfARenamedDestination` and `TestRestrictionDeletesTheLayersAtAFormerRegionURL` are expected to fail.
