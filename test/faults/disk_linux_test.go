@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/tools/devcluster"
 )
@@ -151,12 +152,24 @@ func startMountedFixture(t *testing.T, size string) (*fixture, string) {
 	return startDiskFixture(t, directory), mountPoint
 }
 
+// createPinnedShard returns the name of a shard that the faulty node keeps leading. The shards of the workload can all be
+// elsewhere, and a follower with a full disk takes no entries, so that node would never fail.
+func (f *fixture) createPinnedShard() string {
+	const name = "pinned"
+	client, admin := processcluster.NewRedisClient(f.T, f.nodes[0]), adminapi.NewClient(f.nodes[0].AdminAddress)
+	f.require(f.retryUntilSuccess(func() error { return client.Set(f.Context(), "{"+name+"}key", "value", 0).Err() }))
+	f.require(f.retryUntilSuccess(func() error {
+		return admin.Post(f.Context(), "/v1/shard/pin", adminapi.Pin{Name: name, Leader: faultyRegion}, nil)
+	}))
+	return name
+}
+
 // exhaustPreallocatedLog sends deletions to the faulty node until one fails. Its shards refuse all other writes, so the
 // preallocated part of its log would otherwise last for minutes.
-func (f *fixture) exhaustPreallocatedLog() {
+func (f *fixture) exhaustPreallocatedLog(shardNames []string) {
 	client := processcluster.NewRedisClient(f.T, f.nodes[0])
 	for index, deadline := 0, time.Now().Add(progressTimeout); time.Now().Before(deadline); index++ {
-		key := "{" + f.shardNames[index%len(f.shardNames)] + "}" + strings.Repeat("absent", 100)
+		key := "{" + shardNames[index%len(shardNames)] + "}" + strings.Repeat("absent", 100)
 		if client.Del(f.Context(), slices.Repeat([]string{key}, 100)...).Err() != nil {
 			return
 		}
@@ -166,6 +179,7 @@ func (f *fixture) exhaustPreallocatedLog() {
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
 	f, mountPoint := startMountedFixture(t, "256M")
+	shardNames := append([]string{f.createPinnedShard()}, f.shardNames...)
 	filler, err := os.Create(filepath.Join(mountPoint, "filler"))
 	f.require(err)
 	for block := make([]byte, 1024); err == nil; {
@@ -176,7 +190,7 @@ func TestFullDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.logEvent("the disk is full")
-	f.exhaustPreallocatedLog()
+	f.exhaustPreallocatedLog(shardNames)
 	f.expectExit("free space")
 	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(faultyRegion)), maxOutage)
 	restart := f.injectFault("kill", faultyName, 0)
