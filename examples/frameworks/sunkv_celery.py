@@ -91,8 +91,8 @@ class RetryingPipeline(redis.client.Pipeline):
 class RetryingClient(redis.Redis):
     """Repeats commands after transient errors. Celery would exit at an error reply."""
 
-    def execute_once(self, *words):
-        return execute_once(redis.Redis(connection_pool=self.connection_pool), "celery", words)[0]
+    def execute_once(self, *words, key="celery"):
+        return execute_once(redis.Redis(connection_pool=self.connection_pool), key, words)[0]
 
     def execute_command(self, *words, **options):
         if words[0] in NON_IDEMPOTENT_COMMANDS:
@@ -220,7 +220,7 @@ class ResultBackend(SyncBackendMixin, RedisBackend):
         final_states = (states.SUCCESS, states.FAILURE) if state == states.RETRY else (states.SUCCESS,)
         options = ("EX", self.expires) if self.expires else ()
         while not (old_value := self.get(key) or b"") or self.decode(old_value)["status"] not in final_states:
-            if self.client.execute_once("EVAL", REPLACE_SCRIPT, 1, key, hashlib.sha1(old_value).hexdigest(), value, *options):
+            if self.client.execute_once("EVAL", REPLACE_SCRIPT, 1, key, hashlib.sha1(old_value).hexdigest(), value, *options, key=key):
                 return
 
     def mget(self, keys):

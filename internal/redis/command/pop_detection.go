@@ -96,14 +96,7 @@ func indexRemovalTraits(exceptions map[removalTraits][]string) (byOpcode [256]re
 
 // IsPop reports whether the reply to payload, a write, can be the only copy of data that it removes. That holds for the commands
 // with traitPop, and for a block or a script that has one of them, or both reads and removes. A block with ONCE stores its reply.
-func IsPop(payload []byte) bool {
-	return !HasToken(payload) && isPopWithinLimit(payload, maxConnectionSearchBytes)
-}
-
-// IsPopWithToken reports whether payload is a block that would be a pop without its ONCE.
-func IsPopWithToken(payload []byte) bool {
-	return HasToken(payload) && isPopWithinLimit(payload, maxConnectionSearchBytes)
-}
+func IsPop(payload []byte) bool { return isPopWithinLimit(payload, maxConnectionSearchBytes) }
 
 func isPopWithinLimit(payload []byte, remainingBytes int) bool {
 	var traits removalTraits
@@ -111,7 +104,7 @@ func isPopWithinLimit(payload []byte, remainingBytes int) bool {
 	case len(payload) == 0:
 	case payload[0]&payloadKindMask == payloadSingle:
 		traits = findCommandTraits(payload[1:], &remainingBytes)
-	case payload[0]&payloadKindMask == payloadBlock:
+	case payload[0]&payloadKindMask == payloadBlock && !HasToken(payload):
 		for input := (decoder{data: payload[1:]}); traits&traitPop == 0 && input.hasMore(); {
 			traits |= findCommandTraits(input.readChunk(), &remainingBytes)
 		}
@@ -120,9 +113,7 @@ func isPopWithinLimit(payload []byte, remainingBytes int) bool {
 }
 
 // IsPop implements kv.PopDetector.
-func (Machine) IsPop(payload []byte) bool {
-	return !HasToken(payload) && isPopWithinLimit(payload, maxReplicaSearchBytes)
-}
+func (Machine) IsPop(payload []byte) bool { return isPopWithinLimit(payload, maxReplicaSearchBytes) }
 
 func findCommandTraits(encoded []byte, remainingBytes *int) removalTraits {
 	if len(encoded) == 0 {

@@ -32,7 +32,7 @@ func TestIsPop(t *testing.T) {
 		"EVAL if·redis.call('get',KEYS[1])==ARGV[1]then·return{redis.call('get',KEYS[2]),redis.call('del',KEYS[2])}end 2 a b token":          true,
 		"EVAL local·token=redis.call('get',KEYS[1])if·not·token·or·token~=ARGV[1]then·return·0·end·redis.call('del',KEYS[1]) 1 a token":      false,
 		"EVAL local·val=redis.call('GET',KEYS[1])if·val==ARGV[1]then·redis.call('DEL',KEYS[1])elseif·val==false·then·return-1·end 1 a token": false,
-		"DEL a;SET a 1": false, "ONCE a token;LPOP a": false, "ONCE a token;INCR a": false,
+		"DEL a;SET a 1": false, "ONCE a token;LPOP a": false,
 		"EVAL return(redis.call('RPOP',KEYS[1]))" + longComment + " 1 a":                    true,
 		`EVAL redis.call("zrem",KEYS[1],redis.call("zrange",KEYS[1],0,0)[1]) 1 a`:           true,
 		"EVAL if(redis.call('get',KEYS[1])==ARGV[1])then(redis.call)('del',KEYS[1])end 1 a": false,
@@ -62,9 +62,6 @@ func TestIsPop(t *testing.T) {
 		}
 		if actual := IsPop(request.Payload); actual != expected {
 			t.Errorf("IsPop of %.80q is %t, expected %t", commands, actual, expected)
-		}
-		if actual := IsPopWithToken(request.Payload); actual != (commands == "ONCE a token;LPOP a") {
-			t.Errorf("IsPopWithToken of %.80q is %t", commands, actual)
 		}
 	}
 }

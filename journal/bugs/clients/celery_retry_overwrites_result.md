@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** [`sunkv_celery.py`](../../../examples/frameworks/sunkv_celery.py) writes any state but `SUCCESS` with a compare-and-set. None replaces `SUCCESS`, and `RETRY` does not replace `FAILURE`. All 30 tasks now keep their result.
 
+**Regression.** The script's `ONCE` was at first in the shard `default`, so a task whose id has a hash tag got `CROSSSLOT`. An independent check (a model) found that. It now has the result's key.
+
 **Cost.** One more read for each such state. A failed task that is sent again under its id keeps `FAILURE` through its retries.
 
 **Test.** `TestApplicationLibrariesWorkBetweenRegions/check_celery.py` fails without the fix.
