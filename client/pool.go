@@ -97,6 +97,10 @@ func (p *connectionPool) sendRequest(ctx context.Context, r *request, token stri
 		return
 	}
 	connection := p.takeConnection()
+	if connection != nil && r.isWrite && r.hasTimedOut {
+		// This attempt has a long timeout, which an idle connection that a gateway has dropped would use up.
+		connection = p.replaceConnection(connection)
+	}
 	if connection == nil {
 		r.setError(redis.ErrClosed)
 		return
@@ -135,9 +139,26 @@ func (p *connectionPool) takeConnection() (connection *redis.Client) {
 	case last >= 0:
 		connection, p.idle = p.idle[last], p.idle[:last]
 	default:
-		connection = newConnection(p.options, p.address)
-		p.open[connection] = struct{}{}
+		connection = p.addConnection()
 	}
+	return connection
+}
+
+// replaceConnection closes a taken connection, and returns a new one, or nil if the pool is closed.
+func (p *connectionPool) replaceConnection(taken *redis.Client) *redis.Client {
+	p.releaseConnection(taken, false)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.open == nil {
+		return nil
+	}
+	return p.addConnection()
+}
+
+// addConnection needs p.mutex.
+func (p *connectionPool) addConnection() *redis.Client {
+	connection := newConnection(p.options, p.address)
+	p.open[connection] = struct{}{}
 	return connection
 }
 

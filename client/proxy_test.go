@@ -34,6 +34,8 @@ type faultyNode struct {
 	hasSentSlotMap  atomic.Bool
 	// isStalled delays requests until it is cleared.
 	isStalled atomic.Bool
+	// acceptedCount counts the connections, of which the first droppedCount get no further reply.
+	acceptedCount, droppedCount atomic.Int32
 	// delay is the time.Duration by which each request is delayed.
 	delay atomic.Int64
 	// failure, if set, is the error of every request. With kv.ErrOutcomeUnknown the request is applied.
@@ -62,6 +64,7 @@ func startFaultyNode(t *testing.T, store kv.Executor, config server.Config) *fau
 
 func (n *faultyNode) relayConnection(accepted net.Conn) {
 	defer accepted.Close()
+	number := n.acceptedCount.Add(1)
 	upstream, err := net.Dial("tcp", n.server.Address)
 	if err != nil {
 		return
@@ -87,7 +90,7 @@ func (n *faultyNode) relayConnection(accepted net.Conn) {
 		if n.isFull.Load() && bytes.Contains(replies, []byte("\r\nsubscribe\r\n")) {
 			replies = []byte("-ERR the node's subscriptions exceed the limit of 1 bytes\r\n")
 		}
-		if !n.isSilent.Load() {
+		if !n.isSilent.Load() && number > n.droppedCount.Load() {
 			_, _ = accepted.Write(replies)
 		}
 		if bytes.Contains(buffer[:count], []byte("127.0.0.1")) {

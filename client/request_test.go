@@ -6,6 +6,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 	"sunkv/client"
 	"sunkv/internal/kv"
+	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/server"
 	"sunkv/internal/testing/testwait"
 )
 
@@ -200,4 +204,24 @@ func TestRepeatOfAWriteAwaitsALateReplyOfAWorkingNode(t *testing.T) {
 	near.delay.Store(int64(attemptTimeout + time.Second))
 	far.delay.Store(int64(attemptTimeout + time.Second))
 	expectResult(t, c.LPop(t.Context(), "jobs"), "job")
+}
+
+func TestRepeatOfAWriteAvoidsDroppedIdleConnections(t *testing.T) {
+	t.Parallel()
+	node := startFaultyNode(t, kvtest.NewExecutor(command.Machine{}), server.Config{Deadline: time.Minute})
+	c, err := client.New(client.Options{Regions: [][]string{{node.address}}, AttemptTimeout: 3 * time.Second, RetryTimeout: 20 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	node.isStalled.Store(true)
+	var writers sync.WaitGroup
+	for range 2 {
+		writers.Go(func() { c.Set(t.Context(), "key", "value", 0) })
+	}
+	testwait.Until(t, "two connections are in use", func() bool { return node.requestCount.Load() >= 2 })
+	node.isStalled.Store(false)
+	writers.Wait()
+	node.droppedCount.Store(node.acceptedCount.Load())
+	expectResult(t, c.Incr(t.Context(), "count"), 1)
 }

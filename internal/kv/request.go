@@ -64,8 +64,8 @@ type Request struct {
 	IsOrderedRead bool
 	// IsPop marks a write whose result can be the only copy of data that it removes.
 	IsPop bool
-	// IsPopWithToken marks a write that would be a pop if its shard did not store its result. It outlasts Deadline only while that result is in transit.
-	IsPopWithToken bool
+	// HasToken marks a write whose shard stores its result for repeats. It outlasts Deadline only while that result is in transit.
+	HasToken bool
 	// DirectCause is an output of TryRead, which sets it to CauseCache if a leased cache has answered.
 	DirectCause ReadCause
 }

@@ -88,9 +88,7 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 	}
 	r.stats.ForwardedWriteCount++
 	sent := &attempt{op: op, path: leader}
-	isSent := r.forward(sent, peer.ClassReplication, &Attempt{
-		Write: write, WriteTimeoutMs: uint32(r.computeTransitTime(op).Milliseconds()), IsPop: op.request.IsPop || op.request.IsPopWithToken,
-	})
+	isSent := r.forward(sent, peer.ClassReplication, &Attempt{Write: write, WriteTimeoutMs: uint32(r.computeTransitTime(op).Milliseconds()), IsPop: op.request.IsPop})
 	if isSent {
 		if sent.writeBytes.total = len(write.Payload) + attemptOverheadBytes; isQuiet {
 			sent.writeBytes.quiet = sent.writeBytes.total

@@ -95,7 +95,7 @@ func (r *Router) leavePopWindow(op *operation, result []byte) {
 
 // mayOutlastYoungerWrites reports whether the deadline of op can be longer than the node's command deadline.
 func (op *operation) mayOutlastYoungerWrites() bool {
-	return op.request.IsPop || op.request.IsPopWithToken || op.request.DeadlineExtension > 0
+	return op.request.IsPop || op.request.DeadlineExtension > 0 || op.deadline > op.request.Deadline
 }
 
 // choosePayload returns the payload for the next attempt of op, or the cause with which op must fail. A pop that must no longer take effect, but may

@@ -13,6 +13,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualtime"
 )
 
@@ -347,7 +348,7 @@ func TestPopWithATokenOutlastsItsDeadlineOnlyWhileItsResultIsInTransit(t *testin
 		group.writeResultBytes = resultBytes
 		var pops []*call
 		for _, payload := range []string{"a", "b"} {
-			pops = append(pops, f.submit(5, &kv.Request{Shard: "s", Write: true, Payload: []byte(payload), IsPopWithToken: true, Caller: caller}))
+			pops = append(pops, f.submit(5, &kv.Request{Shard: "s", Write: true, Payload: []byte(payload), HasToken: true, Caller: caller}))
 		}
 		return f, pops
 	}
@@ -377,4 +378,25 @@ func TestPopWithATokenOutlastsItsDeadlineOnlyWhileItsResultIsInTransit(t *testin
 			}
 		})
 	}
+}
+
+func TestBurstOfPopsWithATokenStaysWithinTheLink(t *testing.T) {
+	const popCount, resultBytes = 32, 1_500_000
+	f, group := newWarmFixture(t, 10)
+	f.settings.LinkMbitS, group.writeResultBytes = 10, resultBytes
+	var pops []*call
+	for index := range popCount {
+		pops = append(pops, f.submit(5, &kv.Request{Shard: "s", Write: true, Payload: fmt.Append(nil, index), HasToken: true, Caller: &fakeCaller{isPlain: true}}))
+	}
+	f.world.RunFor(time.Second)
+	if byteCount := f.nodes[1].QueuedBytes(5, peer.ClassLargeWrite); byteCount == 0 || byteCount > 4*resultBytes {
+		t.Errorf("the leader has queued %d bytes of results, expected 1 to %d", byteCount, 4*resultBytes)
+	}
+	f.world.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, "journal/bugs/commands/once_pop_loses_elements_on_slow_link.md", `pops were applied without a result`, func() error {
+		if lost := slices.DeleteFunc(pops, func(pop *call) bool { return !errors.Is(pop.Err, kv.ErrOutcomeUnknown) }); len(lost) > 0 {
+			return fmt.Errorf("%d of %d pops were applied without a result, expected 0", len(lost), popCount)
+		}
+		return nil
+	})
 }

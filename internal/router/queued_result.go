@@ -8,15 +8,15 @@ import (
 	"sunkv/internal/topology"
 )
 
-// A pop is repeated while its result is in transit. A copy for each repeat would occupy a slow link for several more transfers.
+// A write is repeated while its result is in transit. A copy for each repeat would occupy a slow link for several more transfers.
 
 // outcomeResultQueued is the Reply.Outcome that announces such a result. It does not end its attempt.
 const outcomeResultQueued = math.MaxUint8
 
-// awaitsQueuedResult reports whether op is a pop with a token whose result is in transit. Any other fails at its deadline, so that its client
+// awaitsQueuedResult reports whether op is a write with a token whose result is in transit. Any other fails at its deadline, so that its client
 // can try another node. For this one, that would only start the same transfer again.
 func (r *Router) awaitsQueuedResult(op *operation) bool {
-	return op.request.IsPopWithToken && op.request.Caller.IsConnected() && slices.ContainsFunc(op.unanswered, func(sent *attempt) bool {
+	return op.request.HasToken && op.request.Caller.IsConnected() && slices.ContainsFunc(op.unanswered, func(sent *attempt) bool {
 		return sent.resultQueuedAt != 0 && r.loop.Now().Sub(sent.resultQueuedAt) < maxResultTransferTime && !r.isSilent(sent.nextHop)
 	})
 }
@@ -27,7 +27,7 @@ type writeKey struct {
 	sequence uint64
 }
 
-// queuedResult is the result of a pop, which ends at endOffset of resultQueue.sentBytes.
+// queuedResult is the result of a write, which ends at endOffset of resultQueue.sentBytes.
 type queuedResult struct {
 	write     writeKey
 	endOffset int
@@ -57,17 +57,19 @@ func (s *server) updateResultQueue(node topology.NodeID) *resultQueue {
 	return queue
 }
 
-// hasQueuedResult reports whether the result of the pop at address is still in transit to its node.
+// hasQueuedResult reports whether the result of the write at address is still in transit to its node.
 func (s *server) hasQueuedResult(address replyAddress) bool {
 	queue := s.updateResultQueue(address.to)
 	return queue != nil && slices.ContainsFunc(queue.results, func(result queuedResult) bool { return result.write == address.write })
 }
 
-// sendLargeResult sends the encoded reply to a pop in peer.ClassLargeWrite, or retains it.
+// sendLargeResult sends the encoded reply to a write in peer.ClassLargeWrite, or retains that to a pop.
 func (s *server) sendLargeResult(address replyAddress, reply []byte) {
 	network, queue := s.router.config.Network, s.updateResultQueue(address.to)
 	if !network.Send(address.to, peer.ClassLargeWrite, kindReply, reply) {
-		s.retainResult(address.to, reply)
+		if address.isPop {
+			s.retainResult(address.to, reply)
+		}
 		return
 	}
 	if len(reply) <= maxInlineQueueBytes {

@@ -113,7 +113,7 @@ func (s *server) receiveAttempt(message peer.Message) {
 	case received.RelayTo != 0 && received.Read != nil && s.router.isRelayCongested(topology.NodeID(received.RelayTo)):
 		address.shardID = 0
 		s.sendReply(address, shard.OutcomeOverloaded, nil)
-	case received.IsPop && (s.hasResultBacklog(message.From, address.shardID) || s.hasQueuedResult(address)):
+	case received.IsPop && s.hasResultBacklog(message.From, address.shardID), received.Write != nil && s.hasQueuedResult(address):
 		done(shard.OutcomeOverloaded, nil)
 	case received.RelayTo != 0:
 		if !s.relayAttempt(&received, message) {
@@ -184,7 +184,7 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 	if address.isPop && len(result) > maxSmallResultBytes {
 		s.recordLargePop(address)
 	}
-	if address.isPop && address.class == peer.ClassLargeWrite {
+	if address.class == peer.ClassLargeWrite {
 		s.sendLargeResult(address, peer.Marshal(reply))
 		s.router.config.Network.Send(address.to, peer.ClassReplication, kindReply, peer.Marshal(&Reply{Id: address.id, Outcome: outcomeResultQueued, RelayTo: address.relayTo}))
 	} else {

@@ -23,6 +23,14 @@ func (s *Socket) CountInputBytes() (byteCount int) {
 	return byteCount
 }
 
+// CountOutputBytes returns the written bytes in the kernel that the peer has not acknowledged. It returns 0 on an error, and on macOS.
+func (s *Socket) CountOutputBytes() (byteCount int) {
+	if s.raw != nil {
+		_ = s.raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.TIOCOUTQ) })
+	}
+	return byteCount
+}
+
 // pollEvents reports whether one of events, or a failure, has occurred.
 func (s *Socket) pollEvents(events int16) bool {
 	if s.raw == nil {

@@ -139,7 +139,7 @@ func (c *connection) prepareWrite(request *kv.Request) error {
 	if request.Write {
 		request.Caller = plainCaller{c.socket}
 	}
-	request.IsPopWithToken = request.Write && command.IsPopWithToken(request.Payload)
+	request.HasToken = request.Write && command.HasToken(request.Payload)
 	if request.IsPop = request.Write && command.IsPop(request.Payload); request.IsPop {
 		caller := popCaller{c.newClient(c.backend.Clock.Now()), drainStartWindow}
 		switch {
@@ -152,7 +152,7 @@ func (c *connection) prepareWrite(request *kv.Request) error {
 		}
 		request.Caller = caller
 	}
-	if request.IsPop || request.IsPopWithToken {
+	if request.IsPop || request.HasToken {
 		c.socket.hasPopped.Store(true)
 	}
 	return c.checkPause(request)

@@ -3,7 +3,6 @@ package server
 import (
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -242,8 +241,7 @@ func (c *connection) close() {
 	c.transaction.reset()
 	c.socket.waitUntilSent()
 	if halfCloser, ok := c.socket.Conn.(interface{ CloseWrite() error }); ok && halfCloser.CloseWrite() == nil {
-		c.socket.limitReadTime(lingerTimeout)
-		_, _ = io.Copy(io.Discard, c.socket.Socket)
+		c.socket.discardInput()
 	}
 	c.socket.Close()
 }

@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -36,6 +37,35 @@ func TestPopReplyExceedsFullClientBuffers(t *testing.T) {
 	client.Expect("BLPOP a 1", "-UNAVAILABLE...")
 	client.Expect("LLEN a", ":1")
 	running.AddBufferedBytes(-limitBytes - limitBytes/4)
+}
+
+func TestInputDuringACloseResetsNoUnsentReplyToAPop(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the unsent bytes of a socket")
+	}
+	address := servertest.StartServer(t, server.Config{Deadline: time.Minute}).Address
+	element := strings.Repeat("x", 500_000)
+	resptest.Dial(t, address).Expect("RPUSH a "+element, ":1")
+	worker := resptest.Dial(t, address)
+	worker.Send("LPOP a", "QUIT")
+	for range 3 {
+		time.Sleep(300 * time.Millisecond)
+		worker.Send("PING")
+	}
+	worker.ExpectReplies(`"`+element+`"`, "+OK")
+}
+
+func TestEveryBlockWithATokenMayAwaitItsReply(t *testing.T) {
+	f := newFixture(t)
+	for _, first := range []string{"ONCE a token", "PING"} {
+		f.client.Send("MULTI", first, "GET a", "SET a 1", "EXEC")
+		block := f.takeSubmission(true)
+		if expected := first != "PING"; block.request.HasToken != expected {
+			t.Errorf("the block that starts with %s has HasToken %t, expected %t", first, block.request.HasToken, expected)
+		}
+		f.execute(block)
+		f.client.ExpectReplies("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "[...")
+	}
 }
 
 func TestClosedConnectionStartsNoFurtherPop(t *testing.T) {

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +32,7 @@ type clientSocket struct {
 	hasBufferedCommands bool
 	// mayReportIdle lets Read return errIdle. isReading then stays set.
 	mayReportIdle bool
-	// hasPopped is set before the first pop is queued.
+	// hasPopped is set before the first pop or block with ONCE is queued.
 	hasPopped, isRevoked atomic.Bool
 }
 
@@ -102,3 +104,19 @@ func (s *clientSocket) waitForCapacity() {
 }
 
 func (s *clientSocket) waitUntilSent() { s.WaitForBacklog(func(int64) bool { return false }) }
+
+// discardInput returns at the end of the input, or after lingerTimeout. After a pop, it continues while the kernel's unsent replies make progress.
+func (s *clientSocket) discardInput() {
+	lastBytes, progressTime := 0, time.Now()
+	for time.Since(progressTime) < stallTimeout {
+		s.limitReadTime(lingerTimeout)
+		_, err := io.Copy(io.Discard, s.Socket)
+		byteCount := s.CountOutputBytes()
+		if !errors.Is(err, os.ErrDeadlineExceeded) || !s.hasPopped.Load() || byteCount == 0 {
+			return
+		}
+		if byteCount != lastBytes {
+			lastBytes, progressTime = byteCount, time.Now()
+		}
+	}
+}

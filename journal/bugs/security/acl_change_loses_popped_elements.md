@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The node closed the connections at once, also while their pops were being applied. `ACL DELUSER`, and the expiry of a partitioned node's users, took the same path.
 
-**Fix.** A connection that has ever sent a pop first gets its pending replies. From the revocation on, it runs no command, starts no pop, and gets nothing from a subscription, `XTAIL` or a blocking read.
+**Fix.** A connection that has ever sent a pop or a block with `ONCE` first gets its pending replies. From the revocation on, it runs no command, starts no pop, and gets nothing from a subscription, `XTAIL` or a blocking read.
 
 **Cost.** Such a connection receives the replies to all commands that were authorized before the revocation, which can take as long as a partition. If it is blocked, it closes up to 2 s later.
 
