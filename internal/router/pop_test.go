@@ -382,7 +382,8 @@ func TestPopWithATokenOutlastsItsDeadlineOnlyWhileItsResultIsInTransit(t *testin
 
 func TestBurstOfPopsWithATokenStaysWithinTheLink(t *testing.T) {
 	const popCount, resultBytes = 32, 1_500_000
-	f, group := newWarmFixture(t, 10)
+	f, group := newWarmFixture(t, 0)
+	f.world.SetClassRate(f.nodes[1].Self.Region, f.nodes[5].Self.Region, 10)
 	f.settings.LinkMbitS, group.writeResultBytes = 10, resultBytes
 	var pops []*call
 	for index := range popCount {
