@@ -211,7 +211,8 @@ func (b *boot) createServices() (err error) {
 	if err != nil {
 		return err
 	}
-	if b.sequenceRecord != nil {
+	// The monotonic clock of a guarded machine may have stood still since the record's reading.
+	if b.sequenceRecord != nil && config.MachineGuard == nil {
 		b.services.Liveness.UseTimeStore(b.sequenceRecord)
 	}
 	if b.services.Membership.ClusterID() != 0 {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/control/operation"
@@ -21,17 +23,30 @@ const closeContactsTimeout = time.Second
 
 // openVolatileStore returns nil if the record is unavailable, which costs availability but not safety.
 func (b *boot) openVolatileStore() rollback.VolatileStore {
-	name := fmt.Sprintf("%016x", uint64(b.self.ID))
-	if guard := b.config.MachineGuard; guard != nil {
-		name += "-" + guard.FormatGeneration() // A snapshot includes the record, so the boot after its restore must be cold.
-	}
 	var err error
-	if b.sequenceRecord, err = sharedmemory.Open(name); err != nil {
+	if b.sequenceRecord, err = sharedmemory.Open(fmt.Sprintf("%016x", uint64(b.self.ID))); err != nil {
 		b.config.Logger.Warn("cannot keep the write sequence in shared memory, so a restart of this process counts as a reboot", "error", err)
 		return nil
 	}
+	if guard := b.config.MachineGuard; guard != nil {
+		return generationStore{b.sequenceRecord, xxh3.HashString(guard.FormatGeneration())}
+	}
 	return b.sequenceRecord
 }
+
+// generationStore masks the boot id with a hash of the machine's generation, because a snapshot includes the record. Under another
+// generation, or without a device, the record then names an unknown boot, which makes the next one cold.
+type generationStore struct {
+	record rollback.VolatileStore
+	mask   uint64
+}
+
+func (s generationStore) Load() (bootID, sequence uint64) {
+	bootID, sequence = s.record.Load()
+	return bootID ^ s.mask, sequence
+}
+
+func (s generationStore) Store(bootID, sequence uint64) { s.record.Store(bootID^s.mask, sequence) }
 
 // closeContacts records a clean stop, so that the next boot waits for no other voter.
 func (b *boot) closeContacts(lifetime context.Context) {

@@ -81,9 +81,19 @@ func chooseVoters(clusterView topology.Topology, slot uint16, homeRegion string,
 		return nil, fmt.Errorf("%w: a new shard needs two live locations, but the %d live regions are in one", kv.ErrUnavailable, len(live))
 	}
 	if voters := append(live, failed...); 2*len(live) > shard.VoterCount && len(voters) >= shard.VoterCount {
-		return voters[:shard.VoterCount], nil
+		return addSecondLocation(clusterView, voters[:shard.VoterCount], live), nil
 	}
 	return nil, fmt.Errorf("%w: a new shard needs two live regions out of three, but %d of %d are live", kv.ErrUnavailable, len(live), len(regions))
+}
+
+// addSecondLocation replaces the last of voters by the first of live in another location, if all voters are in one.
+func addSecondLocation(clusterView topology.Topology, voters, live []topology.Node) []topology.Node {
+	locations, _ := clusterView.Locations()
+	isRemote := func(node topology.Node) bool { return !locations.AreColocated(voters[0].Region, node.Region) }
+	if index := slices.IndexFunc(live, isRemote); index >= 0 && !slices.ContainsFunc(voters, isRemote) {
+		voters[len(voters)-1] = live[index]
+	}
+	return voters
 }
 
 // spansEnoughLocations reports whether some regions are colocated, and those of nodes that are not lost allow separated voters.

@@ -173,9 +173,18 @@ func TestWritesContinueWithoutTheSecondLocation(t *testing.T) {
 	}
 }
 
+func TestNewShardStartsWithAVoterInTheSecondOfTwoLocations(t *testing.T) {
+	f := startZonedFixture(t, "static", "tokyo", "tokyo.b", "tokyo.c", "mumbai")
+	f.RunFor(20 * time.Second)
+	status, _ := f.Node("tokyo").Host.Status(f.CreateShard(f.Node("tokyo"), "s"))
+	if !status.Config.FindNode(f.Node("mumbai").ID()).IsVoter() || status.Config.NextReplicaId != shard.VoterCount+1 {
+		t.Errorf("the configuration is %v, expected a first voter in mumbai", status.Config)
+	}
+}
+
 func TestShardGetsAVoterInTheSecondOfTwoLocations(t *testing.T) {
 	f := startZonedFixture(t, "static", "tokyo", "tokyo.b", "tokyo.c", "mumbai")
-	id, remote := f.CreateShard(f.Node("tokyo"), "s"), f.Node("mumbai")
+	id, remote := f.id, f.Node("mumbai") // That shard is older than the locations.
 	findConfig := func() *shard.Config {
 		status, _ := f.Node("tokyo").Host.Status(id)
 		return status.Config

@@ -17,6 +17,7 @@ Status: partly fixed
 
 - **A healthy remote voter lacked the last writes,** because the two near ones commit first. A commit now also waits for a voter outside the leader's location, as long as one acknowledges in time (rule 32 of the [leases](../../../docs/internals/leases.md)).
 - **Three regions in one location kept all voters for good,** although a second location was allowed, since the planner gave up unless there were three. It now moves one voter there.
+  An independent check of that fix (a model) still lost the newest shards, which started in one location. Creations, restores and recoveries now choose that voter too, once the locations are confirmed.
 
 **Failed attempt.** The first rule always waited for the second location. The failure of that one voter then stops all writes, although the shard has a quorum, and no repair could commit either.
 
@@ -32,7 +33,7 @@ The runs were in virtual time, with voters in tokyo, in a region 2 ms away and i
 
 **Cost.** With two locations, each write takes a round trip between them, and shards that had no voter in the second are copied there once. A cluster on one machine with one delayed region also has two locations.
 
-**Test.** `TestRecoveryAfterDestroyedLocationKeepsAllWrites`, `TestSecondLocationHasEachAcknowledgedWrite`, `TestShardGetsAVoterInTheSecondOfTwoLocations` and `TestNoStepColocatesVoters` fail without the fixes. `TestWritesContinueWithoutTheSecondLocation` checks the bound on the wait.
+**Test.** `TestRecoveryAfterDestroyedLocationKeepsAllWrites`, `TestSecondLocationHasEachAcknowledgedWrite`, `TestShardGetsAVoterInTheSecondOfTwoLocations`, `TestNewShardStartsWithAVoterInTheSecondOfTwoLocations` and `TestNoStepColocatesVoters` fail without the fixes. `TestWritesContinueWithoutTheSecondLocation` checks the bound on the wait.
 `TestWriteReachesTheSecondOfTwoLocations` is expected to fail: a write is acknowledged while the only voter of the second location receives nothing.
 
 The simulator has no colocated regions. With a temporary change that put singapore, and in some seeds mumbai, 2 ms from tokyo, 2,000 seeds passed. So did one run of `TestRandomFaults` on real processes in two locations, changed to expect three voters of the catalog.

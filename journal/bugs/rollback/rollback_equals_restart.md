@@ -61,17 +61,20 @@ The second row is the cost where a counter changes without a revert. The prototy
 `--vmclock-device` maps the page of Linux's VMClock device. The hypervisor changes its generation counter at a restore, and its disruption marker also at a migration.
 
 - **A running process exits** after a change of either. It compares both at each reading of its monotonic clock, which every use of a lease needs, and before it queues each message to a peer. So only messages from before the snapshot leave it.
-- **The next boot is cold** after a change of the counter, because the name of the shared-memory record includes it. On a device without the counter, the marker takes its place.
+- **The next boot is cold** after a change of the counter, because the boot id in the shared-memory record is masked with its hash. On a device without the counter, the marker takes its place.
 
 The layout follows Linux's `vmclock-abi.h`: bit 8 of the flags announces the counter, at offset 104. Version 1.0 of the UAPI specification says bit 7 and offset 100. In Linux that bit has another meaning, and that offset overlaps the previous field.
 A device that followed the specification would still be detected by its marker.
 
-**Tests,** on real processes, with an ordinary file in place of the device. `TestRestoredMachineSnapshotLosesNothing` restores a node's data directory and shared-memory record, and reads the old value if the record's name lacks the generation.
+**Failed attempt.** The first version put the generation into the record's name. An independent check of it (a model) restored disks from before the flag was added, and removed the flag: the old record still matched, the boot was warm,
+and a write was lost. No release had that bug. A node now has one record, which every boot overwrites. `TestGuardedBootOverwritesTheUnguardedRecord` checks that.
+
+**Tests,** on real processes, with an ordinary file in place of the device. `TestRestoredMachineSnapshotLosesNothing` restores a node's data directory and shared-memory record, and reads the old value without that mask.
 `TestDisruptedNodeServesNoRead` changes the page under a running node, which answers the next read if the comparisons are removed.
 
 **Untested.** No real device was opened, and no virtual machine was restored or migrated. So these rest on the documentation: that the device can be mapped as the file can, and that a hypervisor changes the page before the guest runs again.
 No process resumed from its own restored memory. The comparison before a message has only a unit test.
 
-**Cost.** A migration of such a node is a crash and a restart. The flag is off by default: the node's user needs access to the device, and an untested reader should not be able to stop every node on such a machine.
+**Cost.** A migration of such a node is a crash and a restart. Such a node keeps no cluster time across a restart, as if it had rebooted. The flag is off by default: the node's user needs access to the device, and an untested reader should not be able to stop every node on such a machine.
 
 **What remains.** Machines without the device or the flag, which `TestRollbackOfDiskAndMemoryLosesNothing` shows, and the first two cases.
