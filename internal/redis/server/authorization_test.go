@@ -139,6 +139,22 @@ func TestRevokedConnectionGetsOnlyTheReplyToItsSentPop(t *testing.T) {
 	}
 }
 
+func TestRevokedWaiterGetsNeitherAnElementNorAnError(t *testing.T) {
+	t.Parallel()
+	admin, dialUser := startServerWithUser(t)
+	worker, subscriber := dialUser(), dialUser()
+	worker.Expect("LPOP {acme}jobs", "$nil")
+	worker.Send("PING", "BLPOP {acme}jobs 0")
+	worker.ExpectReplies("+PONG")
+	subscriber.Expect("SUBSCRIBE {acme}news", `["subscribe"...`)
+	admin.Expect("ACL SETUSER app -scan", "+OK")
+	expectDisconnection(t, subscriber)
+	admin.Expect("CLIENT KILL ID 1000000", ":0") // It waits until all connections have been revoked.
+	admin.Expect("RPUSH {acme}jobs a", ":1")
+	expectDisconnection(t, worker)
+	admin.Expect("LLEN {acme}jobs", ":1")
+}
+
 func TestAddedPermissionsKeepSubscriptions(t *testing.T) {
 	t.Parallel()
 	admin, dialUser := startServerWithUser(t)

@@ -54,7 +54,7 @@ func writeBlocking(c *connection, plan command.WaitPlan, timeout time.Duration) 
 	}
 	defer c.restartDeadline()
 	for !hasReply && err == nil {
-		if c.isClosing || c.backend.IsDraining() {
+		if c.isClosing || c.backend.IsDraining() || c.closeIfRevoked() {
 			break
 		} else if c.backend.Clock.Now() >= w.end {
 			hasReply, err = w.runFinalAttempt()
@@ -162,14 +162,14 @@ func (w *blockingWrite) waitAndSubmit() (hasReply bool, err error) {
 	}
 }
 
-// submit runs the write, whose time counts from since, and sends its reply unless that is null. A refusal during a drain counts as null.
+// submit runs the write, whose time counts from since, and sends its reply unless that is null. A refusal during a drain or after a revocation counts as null.
 func (w *blockingWrite) submit(since mono.Time, onSubmitted, onResult func()) (hasReply bool, err error) {
 	c := w.connection
 	timeout := c.backend.ComputeFailoverDeadline()
 	added := &pipeline.Request{Request: w.request, IsAlone: true, FilterReply: func(result []byte) []byte {
 		onResult()
-		isDrained := c.backend.IsDraining() && bytes.HasPrefix(result, []byte("-"+failure.Unavailable))
-		if hasReply = !isDrained && !command.IsNullReply(result); !hasReply {
+		isEnded := (c.backend.IsDraining() || c.socket.isRevoked.Load()) && bytes.HasPrefix(result, []byte("-"+failure.Unavailable))
+		if hasReply = !isEnded && !command.IsNullReply(result); !hasReply {
 			return nil
 		}
 		return result

@@ -21,7 +21,7 @@ those 16 pops lost 175 of 400 elements, and other shards' requests failed. That 
 At first, only the leader's refusal of the node's own repeat announced the result. With 8 MB on the link, that refusal came after the deadline.
 
 **Cost.** One small message per large result of a write. A reply that needs over `AttemptTimeout` is transferred twice. After a timeout, each attempt dials. A second attempt at a silent node takes up to a second longer.
-The Go client's timeouts still limit the transfer, to 23.5 s by default. A leader of the previous release announces nothing.
+The Go client's timeouts still limit the transfer, to 23.5 s by default, and a failing write can take twice that. A leader of the previous release announces nothing.
 
 **Tests.** `TestPopWithATokenOutlastsItsDeadlineOnlyWhileItsResultIsInTransit`, `TestRepeatOfAWriteAwaitsALateReplyOfAWorkingNode` and `TestRepeatOfAWriteAvoidsDroppedIdleConnections` fail without their fixes.
 `TestEveryBlockWithATokenMayAwaitItsReply`. `TestBurstOfPopsWithATokenStaysWithinTheLink` limits the queue, and has the expected failure.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** Such a connection receives the replies to all commands that were authorized before the revocation, which can take as long as a partition. If it is blocked, it closes up to 2 s later.
 
-**Test.** `TestRevokedConnectionGetsOnlyTheReplyToItsSentPop` fails without the fix.
+**Test.** `TestRevokedConnectionGetsOnlyTheReplyToItsSentPop` fails without the fix. `TestRevokedWaiterGetsNeitherAnElementNorAnError` fails with its first version, in which a blocked pop got `UNAVAILABLE` before the close.
