@@ -116,14 +116,24 @@ func MergeEvidence(record *Record, evidence *shard.Config) (next *Record, record
 // BuildSavedReservation returns the next version of record, which reserves its name for the shard saved of a backup. It
 // returns nil if record is reserved, has a shard, or shows that saved was dropped. The drop of another shard of that name may be older than saved.
 // If saved has a Settings.DropTimestampMs, it was restored at that time, and the caller has ruled out a later drop.
+// If it has a Settings.Version, its allowed regions are the latest of its name.
 func BuildSavedReservation(record *Record, saved *shard.Config) (*Record, error) {
 	dropped, err := decodeRecordedShard(record)
 	isOwnDrop := dropped.Id != 0 && dropped.Id == saved.Id
 	if err != nil || record.GetIsReserved() || len(record.GetValue()) > 0 || isOwnDrop && saved.Settings.GetDropTimestampMs() == 0 {
 		return nil, err
 	}
-	hasLaterRegions := isOwnDrop && len(dropped.Settings.GetAllowedRegions()) > 0
-	if dropped.Name = saved.Name; len(saved.Settings.GetAllowedRegions()) > 0 && !hasLaterRegions {
+	savedRegions, droppedRegions := saved.Settings.GetAllowedRegions(), dropped.Settings.GetAllowedRegions()
+	commonRegions := slices.DeleteFunc(slices.Clone(savedRegions), func(region string) bool { return !slices.Contains(droppedRegions, region) })
+	switch dropped.Name = saved.Name; {
+	case saved.Settings.GetVersion() != 0:
+		dropped.Settings = saved.Settings.CloneVT()
+		dropped.Settings.Version = 0
+	case saved.Settings.GetDropTimestampMs() != 0 && len(commonRegions) >= shard.VoterCount:
+		// The restore may have inherited the dropped shard's restriction, and nothing shows which of the two is the later.
+		dropped.Settings = saved.Settings.CloneVT()
+		dropped.Settings.AllowedRegions = commonRegions
+	case len(savedRegions) > 0 && (!isOwnDrop || len(droppedRegions) == 0):
 		dropped.Settings = saved.Settings
 	}
 	return &Record{Version: record.GetVersion() + 1, IsReserved: true, Placeholder: encodePlaceholder(dropped)}, nil

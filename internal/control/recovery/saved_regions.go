@@ -10,7 +10,7 @@ import (
 )
 
 // addLaterRestrictions returns listSavedNames with the allowed regions that the cluster shard has for each saved shard,
-// because a restriction may have followed the backup. It returns nil for nil.
+// because a restriction may have followed the backup. Those have a Settings.Version. It returns nil for nil.
 func (o *Operator) addLaterRestrictions(listSavedNames SavedNameLister) SavedNameLister {
 	if listSavedNames == nil {
 		return nil
@@ -24,7 +24,7 @@ func (o *Operator) addLaterRestrictions(listSavedNames SavedNameLister) SavedNam
 		restrictions, err := readRestrictions()
 		for index := 0; index < len(savedShards) && err == nil; index++ {
 			if saved := savedShards[index]; len(restrictions.findRegions(saved)) > 0 {
-				saved.Settings = &shard.Settings{AllowedRegions: restrictions.findRegions(saved), DropTimestampMs: saved.Settings.GetDropTimestampMs()}
+				saved.Settings = &shard.Settings{Version: 1, AllowedRegions: restrictions.findRegions(saved), DropTimestampMs: saved.Settings.GetDropTimestampMs()}
 			}
 		}
 		return savedShards, errors.Join(listErr, err)

@@ -17,6 +17,10 @@ A first version assumed that of any evicted job. An independent check of it (a m
 The same check noted, from the code, that 8 later jobs also made a restored cluster forget its source. The ledger now keeps the last restore of all shards until a backup is complete.
 `TestLedgerKeepsRestoreOfAllShardsUntilABackupIsComplete` fails without that.
 
+**Regions.** A restore inherits the restriction of the name's dropped shard. An independent check (a model) found that the reservation lost it after a second drop and restore, so that the next restore used an excluded region.
+The reservation of a restored shard now has the regions that both allow, if those are three or more. `TestReservationOfRestoredShardKeepsTheNarrowerRegions` fails without that.
+With fewer, it has the dropped shard's regions if that was the saved one, and otherwise the restored ones. A later `shard restrict` overrides both. By the code, the former misses a restore with `--regions` of other regions, which the operator must pass again.
+
 **Test.** `TestDropOfArchiveFreesNoName` and `TestRecoveryReservesNameThatWasRestoredAfterItsDrop` fail without the fix. `TestRestoresAfterNewestBackupAreListed` and `TestLedgerRecordsOnlyEvictedRestoresUnderSavedNames` check the choice of restores. The finder's script passes for both procedures.
 
 **Cost.** A name whose successor was dropped before its archive is reserved needlessly, until `shard drop`. So is one whose drop was followed by a restore of another shard, 8 further jobs and no backup.
