@@ -211,9 +211,8 @@ func (b *boot) createServices() (err error) {
 	if err != nil {
 		return err
 	}
-	// The monotonic clock of a guarded machine may have stood still since the record's reading.
-	if b.sequenceRecord != nil && config.MachineGuard == nil {
-		b.services.Liveness.UseTimeStore(b.sequenceRecord)
+	if b.sequenceRecord != nil {
+		b.services.Liveness.UseTimeStore(b.buildTimeStore())
 	}
 	if b.services.Membership.ClusterID() != 0 {
 		b.rejoinTime = b.loop.Now().Add(controller.RejoinDelay)

@@ -14,6 +14,7 @@ import (
 	"sunkv/internal/control/operation"
 	"sunkv/internal/node/admin"
 	"sunkv/internal/platform/sharedmemory"
+	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/topology"
 )
@@ -47,6 +48,30 @@ func (s generationStore) Load() (bootID, sequence uint64) {
 }
 
 func (s generationStore) Store(bootID, sequence uint64) { s.record.Store(bootID^s.mask, sequence) }
+
+// buildTimeStore needs sequenceRecord.
+func (b *boot) buildTimeStore() liveness.TimeStore {
+	if guard := b.config.MachineGuard; guard != nil {
+		return disruptionTimeStore{b.sequenceRecord, int64(xxh3.HashStringSeed(guard.FormatGeneration(), guard.DisruptionMarker()))}
+	}
+	return b.sequenceRecord
+}
+
+// disruptionTimeStore masks the reading of the monotonic clock, which may stand still during a restore or a migration. After
+// either, that reading is far from the clock, so it is ignored.
+type disruptionTimeStore struct {
+	record liveness.TimeStore
+	mask   int64
+}
+
+func (s disruptionTimeStore) LoadTime() (monotonicNs, unixNs int64) {
+	monotonicNs, unixNs = s.record.LoadTime()
+	return monotonicNs ^ s.mask, unixNs
+}
+
+func (s disruptionTimeStore) StoreTime(monotonicNs, unixNs int64) {
+	s.record.StoreTime(monotonicNs^s.mask, unixNs)
+}
 
 // closeContacts records a clean stop, so that the next boot waits for no other voter.
 func (b *boot) closeContacts(lifetime context.Context) {

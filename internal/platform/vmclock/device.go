@@ -76,6 +76,9 @@ func (d *Device) FormatGeneration() string {
 	return fmt.Sprintf("disruption-%x", d.disruptionMarker)
 }
 
+// DisruptionMarker returns the marker at Open.
+func (d *Device) DisruptionMarker() uint64 { return d.disruptionMarker }
+
 // findDisruption returns an error if the machine was restored or migrated since Open.
 func (d *Device) findDisruption() error {
 	if generation := d.page.generation.Load(); d.hasGeneration && generation != d.generation {

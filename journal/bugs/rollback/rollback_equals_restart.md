@@ -69,12 +69,14 @@ A device that followed the specification would still be detected by its marker.
 **Failed attempt.** The first version put the generation into the record's name. An independent check of it (a model) restored disks from before the flag was added, and removed the flag: the old record still matched, the boot was warm,
 and a write was lost. No release had that bug. A node now has one record, which every boot overwrites. `TestGuardedBootOverwritesTheUnguardedRecord` checks that.
 
+That repair stored no cluster time at all, and the same check found `XADD *` refused after a plain restart beside silent nodes. The stored time is now masked with the generation and the marker, which `TestGuardedBootKeepsStoredTimeUntilADisruption` checks.
+
 **Tests,** on real processes, with an ordinary file in place of the device. `TestRestoredMachineSnapshotLosesNothing` restores a node's data directory and shared-memory record, and reads the old value without that mask.
 `TestDisruptedNodeServesNoRead` changes the page under a running node, which answers the next read if the comparisons are removed.
 
 **Untested.** No real device was opened, and no virtual machine was restored or migrated. So these rest on the documentation: that the device can be mapped as the file can, and that a hypervisor changes the page before the guest runs again.
 No process resumed from its own restored memory. The comparison before a message has only a unit test.
 
-**Cost.** A migration of such a node is a crash and a restart. Such a node keeps no cluster time across a restart, as if it had rebooted. The flag is off by default: the node's user needs access to the device, and an untested reader should not be able to stop every node on such a machine.
+**Cost.** A migration of such a node is a crash and a restart. The flag is off by default: the node's user needs access to the device, and an untested reader should not be able to stop every node on such a machine.
 
 **What remains.** Machines without the device or the flag, which `TestRollbackOfDiskAndMemoryLosesNothing` shows, and the first two cases.
