@@ -25,6 +25,7 @@
 | clocks | [With bounded clocks, an error below the link delay causes stale reads](clocks/r37_clock_error_below_link_delay.md) | open |
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | partly fixed |
 | commands | [One old pending entry made XAUTOCLAIM scan all acknowledged ones](commands/old_pending_entry_stalls_shard.md) | partly fixed |
+| commands | [A pop with ONCE never got a reply that needed over 1.8 s of a link](commands/once_pop_loses_elements_on_slow_link.md) | partly fixed |
 | commands | [A ONCE block is applied again after 10 minutes, or after a drop](commands/r40_once_token_ends_with_retention_or_drop.md) | open |
 | commands | [A failover loses a non-blocking pop of go-redis or Jedis](commands/resending_libraries_lose_unresolved_pops.md) | partly fixed |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | partly fixed |
@@ -413,6 +414,7 @@
 - [Waiters of one node are served out of their order of arrival](commands/blocked_pops_run_out_of_arrival_order.md)
 - [Bursts of costly writes made a remote pop fail](commands/bursts_of_costly_writes_starve_pops.md)
 - [A busy connection refused writes without end after a pause](commands/busy_connection_refuses_writes_after_pause.md)
+- [A closing connection was reset during the reply to a pop](commands/close_resets_unsent_reply_to_pop.md)
 - [A closed or killed connection keeps popping](commands/closed_connection_keeps_popping.md)
 - [Costly scripts stop all pops of their shard](commands/costly_writes_starve_pops.md)
 - [A waiter that disconnects behind pipelined input takes an element](commands/disconnect_behind_pipelined_input_loses_element.md)
@@ -427,7 +429,6 @@
 - [Pops whose results are gone block their shard's pops for a minute](commands/lost_pop_results_block_shard.md)
 - [A move of its shard loses the element of an unresolved pop](commands/move_loses_result_of_pop.md)
 - [`ONCE` blocks with a collection read are refused](commands/once_blocks_with_reads_are_refused.md)
-- [A pop with ONCE never got a reply that needed over 1.8 s of a link](commands/once_pop_loses_elements_on_slow_link.md)
 - [A node's pause loses a pop in flight, although its client is connected](commands/pause_loses_pop_in_flight.md)
 - [Unread replies of pipelined pops exceed the memory limit](commands/pipelined_pops_exceed_memory_limit.md)
 - [A planned stop loses the elements of pipelined pops](commands/planned_stop_loses_pipelined_pops.md)
