@@ -107,8 +107,8 @@ func (s *clientSocket) waitUntilSent() { s.WaitForBacklog(func(int64) bool { ret
 
 // discardInput returns at the end of the input, or after lingerTimeout. After a pop, it continues while the kernel's unsent replies make progress.
 func (s *clientSocket) discardInput() {
-	lastBytes, progressTime := 0, time.Now()
-	for time.Since(progressTime) < stallTimeout {
+	lastBytes, progressTime := 0, s.backend.Clock.Now()
+	for s.backend.Clock.Now().Sub(progressTime) < stallTimeout {
 		s.limitReadTime(lingerTimeout)
 		_, err := io.Copy(io.Discard, s.Socket)
 		byteCount := s.CountOutputBytes()
@@ -116,7 +116,7 @@ func (s *clientSocket) discardInput() {
 			return
 		}
 		if byteCount != lastBytes {
-			lastBytes, progressTime = byteCount, time.Now()
+			lastBytes, progressTime = byteCount, s.backend.Clock.Now()
 		}
 	}
 }
