@@ -86,5 +86,23 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 | A node that is lost soon after the catalog has grown to five voters returns with archives | Not reproduced in virtual time: nine runs in six regions killed an added voter 0 to 120 s after the cluster was ready, and it returned without an archive. |
 | A draining node leaves before its hints have moved | Not reproduced in virtual time: in 41 runs, a receiver paused, or crashed for up to 40 s at offsets of 0.15 to 0.8 s from the command, and all hints stayed. The node still does not wait for them. |
 | A node's reported capacity falls until its compactions end, which could start needless moves | The fall is reproduced on real processes, and the moves only with an artificial delay. A second node took half of a region's data, on disks in tmpfs, in one run each. Capacity fell from 355 to 241 MiB with 228 MiB of data, and from 1,525 to 810 MiB with 1,430 MiB. It recovered within about 10 s, and nothing else moved in 200 s. When a filler file kept the freed space in use for 90 s, 24 MB moved away after 52 s, and 23 MB moved back after 131 s. No real slow compaction was run. It is [fixed](bugs/placement/slow_compaction_moves_slots.md). |
-| Balancing makes shards refuse writes on disks of 300 and 600 MB | Not tried. Such disks are below the documented minimum. |
+| Balancing makes shards refuse writes on disks of 300 and 600 MB | Not reproduced, with `44e360f7` or `d92e077c`. A removal moved 156 or 256 MB to two such disks, and none of 45,000 writes was refused, in one run each. Such disks are below the documented minimum. |
 | A region's destination that fails after a partition's first listing gets no fallback in that backup | Unchanged, by reading, from a later check. Its shards are named, and the backup is incomplete. |
+| `shard pin --wait` once did not return for 120 s | Pins that stay unmet were reproduced after [a brief pause](bugs/placement/brief_pause_stops_repair.md), which is fixed. 46 waves of 120 pins then ended, with the finder's version of that fix. Nothing shows that the first case had the same cause. |
+
+## Leads from the checks of `4dc9f346` and its fixes
+
+Independent checks (models) saw each once or twice on real processes. None is traced, and none has a test.
+
+| Lead | Note |
+| --- | --- |
+| After three lost disks, a recovered shard lacked five writes that a complete backup had | Its source was probably a retained copy. `recover` does not compare its source with the backups. |
+| After a forced drop, `restore --shard` finds no such shard in the next scheduled backup | The manual now names `--backup`. The error names no earlier backup. |
+| A replacement that a restriction refuses leaves its incoming shard, and `status` is healthy | |
+| `region remove` succeeds although shards are pinned there, which leaves `pin_blocked` | |
+| The replay of `ACL LIST` fails for a user of `44e360f7` with a misspelled subcommand | It gives an error. |
+| `replicas_unverified` stays without any damage, after overlapping faults | It needs `shard check --keep`. |
+| Beside nodes of `44e360f7`, a shard kept a wiped voter for 45 s, and a second wipe ended its quorum | Faults were nearly continuous. |
+| A shard was unavailable for 8 s after a kill that followed a wipe | It had probably lost two voters. |
+| A failover took 5.8 s beside a voter whose every sixth sync stalls for 0.9 s | One of six such cases. |
+| Records of clients lost 175 elements to pops with an unknown outcome, and subscribers missed messages | They were not matched to the documented cases one by one. |

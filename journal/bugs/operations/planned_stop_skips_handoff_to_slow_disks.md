@@ -45,5 +45,8 @@ Each cell has the range of ten seeds in virtual time. A follower's client wrote 
 | Longest gap between reads, before | 4.2 to 5.7 s | 4.2 to 5.2 s | 6.0 to 16.7 s | Not run | Not run |
 | Longest gap between reads, after | 0.9 to 1.6 s | 1.1 to 2.0 s | 1.4 to 2.6 s | 3.0 to 15.6 s | 4.2 to 28.7 s |
 
+**On real processes,** an independent check (a model) measured longer gaps between a follower's reads: 3.4, 5.3 and 5.3 s with syncs of 0.8 s, and 5.3 s with 1.2 s. `44e360f7` had 7.4 s.
+The difference from virtual time is not traced, and no test shows it.
+
 **Limit.** With syncs from 1.5 s, which is the length of a node lease, a handoff is unreliable. In every column, that client's writes time out once the only fast disk has left, with or without a handoff.
 That is [the limit of slow syncs](../replication/r18_slow_syncs_stop_writes.md), which an earlier handoff reaches up to 12 s sooner. `TestStoppingLeaderHandsOffBeyondNodeLease` is expected to fail, with syncs of 3 s.
