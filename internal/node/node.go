@@ -29,6 +29,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/sharedmemory"
 	"sunkv/internal/platform/transport"
+	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/router"
 	"sunkv/internal/storage"
@@ -301,9 +302,12 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 
 // stopRelaying returns once other nodes no longer send published messages through this one, and have acknowledged those that it holds.
 func (b *boot) stopRelaying(lifetime context.Context) {
-	ctx, finish := context.WithTimeout(lifetime, computeMessageDrainTimeout(time.Since(b.drainStart)))
+	timeout := computeMessageDrainTimeout(time.Since(b.drainStart))
+	ctx, finish := context.WithTimeout(lifetime, timeout)
 	defer finish()
 	b.services.PubSub.AnnounceStop(finish)
+	handoffTimer := time.AfterFunc(timeout-pubsub.HandoffTime, b.services.PubSub.HandOffMessages)
+	defer handoffTimer.Stop()
 	<-ctx.Done()
 }
 

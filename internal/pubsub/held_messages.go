@@ -19,9 +19,14 @@ const (
 	heldWindowPollInterval = 20 * time.Millisecond
 	// maxHeldBytes limits the held messages of a node, each of which also counts heldOverheadBytes.
 	maxHeldBytes, heldOverheadBytes = 32 << 20, 256
+	// backlogBytes of held messages make CheckBacklog fail. The rest of maxHeldBytes is for the requests in flight.
+	backlogBytes = maxHeldBytes / 2
 )
 
-var errEarlierMessageHeld = fmt.Errorf("%w: an earlier message of this connection waits for its shard's subscriptions", kv.ErrUnavailable)
+var (
+	errEarlierMessageHeld = fmt.Errorf("%w: an earlier message of this connection waits for its shard's subscriptions", kv.ErrUnavailable)
+	errBacklog            = fmt.Errorf("%w: the node holds %d bytes or more of unsent messages, and some are this connection's", kv.ErrUnavailable, backlogBytes)
+)
 
 // holdMessage reports whether held stays in its queue beyond its reply.
 func (s *sender) holdMessage(held *publication) bool {
@@ -32,10 +37,11 @@ func (s *sender) holdMessage(held *publication) bool {
 		return true
 	}
 	byteCount := len(held.channel.Name) + len(held.payload) + heldOverheadBytes
-	if !held.publisher.IsApplied || s.heldBytes+byteCount > maxHeldBytes {
+	if !held.publisher.IsApplied || s.heldBytes.Load()+int64(byteCount) > maxHeldBytes {
 		return false
 	}
-	s.heldBytes += byteCount
+	s.heldBytes.Add(int64(byteCount))
+	s.heldPublishers.Store(held.publisher.ConnectionID, nil)
 	held.heldBytes, held.payload = byteCount, bytes.Clone(held.payload)
 	held.done(sumSubscribers(held.registrations), nil)
 	s.heldChecks.Add(held.publisher.ConnectionID, pollInterval)
@@ -48,7 +54,7 @@ func (s *sender) finishMessage(finished *publication, subscriberCount int, err e
 		finished.done(subscriberCount, err)
 		return
 	}
-	if s.heldBytes -= finished.heldBytes; err != nil {
+	if s.heldBytes.Add(-int64(finished.heldBytes)); err != nil {
 		s.outbox.droppedCount.Add(1)
 	}
 }
@@ -57,6 +63,7 @@ func (s *sender) finishMessage(finished *publication, subscriberCount int, err e
 func (s *sender) checkHeldMessages(publisherID int64) {
 	s.drainQueue(publisherID)
 	if !slices.ContainsFunc(s.queues[publisherID], func(queued *publication) bool { return queued.heldBytes > 0 }) {
+		s.heldPublishers.Delete(publisherID)
 		return
 	}
 	s.heldChecks.Add(publisherID, pollInterval)
@@ -83,4 +90,15 @@ func (s *sender) checkHeldMessages(publisherID int64) {
 			}
 		})
 	}
+}
+
+// checkBacklog is safe for concurrent use.
+func (s *sender) checkBacklog(publisherID int64) error {
+	if s.heldBytes.Load() < backlogBytes {
+		return nil
+	}
+	if _, hasHeldMessages := s.heldPublishers.Load(publisherID); !hasHeldMessages {
+		return nil
+	}
+	return errBacklog
 }

@@ -43,19 +43,16 @@ func (f *fixture) failQueries() {
 	})
 }
 
-func TestHeldMessageBeyondTheLimitOfPatternsBlocksNoLaterMessage(t *testing.T) {
+func TestHeldMessageBeyondTheWorkLimitOfOnePatternBlocksNoLaterMessage(t *testing.T) {
 	f := newFixture(t, 0)
 	f.failQueries()
 	f.SetFilter(nil)
 	channel := f.channels[0]
-	f.channels = []pubsub.Topic{channel}
-	for index := range 17 {
-		name := fmt.Sprintf("{%s}news[%d%s]", channel.Shard, index, strings.Repeat("x", 1<<20))
-		f.channels = append(f.channels, pubsub.Topic{Shard: channel.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: name})
-	}
+	f.channels = []pubsub.Topic{channel, {Shard: channel.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: channel.Name + "*"}}
 	f.subscribe("tokyo-2")
 	for _, node := range f.Nodes {
-		node.PubSub.SetMatchPattern(func(_, text []byte) (bool, int) { return strings.HasSuffix(string(text), "!"), 1 })
+		// No pattern and channel within the limits of commands take that many steps.
+		node.PubSub.SetMatchPattern(func(_, text []byte) (bool, int) { return false, strings.Count(string(text), "!") << 23 })
 	}
 	f.channels, f.source.IsApplied = []pubsub.Topic{{Shard: channel.Shard, Name: channel.Name + "!"}, channel}, true
 	f.failQueries()
@@ -63,6 +60,42 @@ func TestHeldMessageBeyondTheLimitOfPatternsBlocksNoLaterMessage(t *testing.T) {
 	f.SetFilter(nil)
 	if f.RunFor(10 * time.Second); !slices.Equal(f.received["tokyo-2"], []int{1}) || f.publisher.PubSub.DroppedCount() != 1 {
 		t.Errorf("the messages %v arrived, and %d were dropped, expected [1] and 1", f.received["tokyo-2"], f.publisher.PubSub.DroppedCount())
+	}
+}
+
+func TestMessagesOfAnAppliedRequestReachPatternsBeyondTheSizeOfOneMessage(t *testing.T) {
+	const patternCount, messageCount = 90, 2
+	f := newFixture(t, 0)
+	channel := f.channels[0]
+	topics := []pubsub.Topic{channel}
+	for index := range patternCount {
+		name := fmt.Sprintf("%s*%d%s", channel.Name[:len(channel.Name)-index%3], index, strings.Repeat("x", 512<<10))
+		topics = append(topics, pubsub.Topic{Shard: channel.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: name})
+	}
+	for _, node := range f.Nodes {
+		node.PubSub.SetMatchPattern(func(_, _ []byte) (bool, int) { return true, 1 })
+	}
+	// deliveries holds the payloads that each topic has received.
+	isSubscribed, deliveries := false, make(map[string]string)
+	subscriber := f.Node("frankfurt-1").PubSub
+	subscriber.SetHandler(func(message *pubsub.Message) {
+		if message.Kind == channel.Kind {
+			deliveries[string(message.Channel)] += string(message.Payload)
+		}
+		for _, pattern := range message.Patterns {
+			deliveries[string(pattern)] += string(message.Payload)
+		}
+	})
+	subscriber.ChangeCounts(pubsub.CountChange{Topics: topics, SubscriberDelta: 1, OnConfirmed: func() { isSubscribed = true }})
+	f.WaitUntil("the subscription is confirmed", time.Minute, func() bool { return isSubscribed })
+	f.RunFor(10 * time.Second)
+	f.channels, f.source.IsApplied = topics[:1], true
+	f.publish(messageCount, 0)
+	f.RunFor(time.Minute)
+	for index, topic := range topics {
+		if deliveries[topic.Name] != "01" || len(f.accepted) != messageCount {
+			t.Fatalf("topic %d received %q, and %d messages were accepted, expected \"01\" and %d", index, deliveries[topic.Name], len(f.accepted), messageCount)
+		}
 	}
 }
 
@@ -146,32 +179,37 @@ func TestBurstOfAnAppliedRequestOutlastsQueriesOfSeveralSeconds(t *testing.T) {
 
 // expectBurstAfterPagedQueries publishes to a channel whose query has a page for every three of patternCount.
 func expectBurstAfterPagedQueries(t *testing.T, messageCount, patternCount int, timeout time.Duration) {
-	const pageDuration = 30 * time.Millisecond
 	for channelIndex := range 3 {
 		f := newFixture(t, 0)
 		channel := f.channels[channelIndex]
-		for index := range patternCount {
-			f.channels = append(f.channels, pubsub.Topic{Shard: channel.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: fmt.Sprintf("{%s}*%d", channel.Shard, index)})
-		}
-		f.subscribe("frankfurt-1")
-		// Each page occupies its directory for pageDuration.
-		for _, node := range f.Nodes {
-			node.PubSub.SetMatchPattern(func(_, _ []byte) (bool, int) {
-				if node.IsRunning() {
-					node.Pause()
-					f.After(pageDuration, node.Resume)
-				}
-				return false, 1 << 20
-			})
-		}
-		f.channels, f.source.IsApplied = []pubsub.Topic{channel}, true
-		for range messageCount {
-			f.publishNext()
-		}
+		f.publishWithPagedQueries(channel, messageCount, patternCount)
 		f.WaitUntil("all messages have arrived", timeout, func() bool { return len(f.received["frankfurt-1"]) >= messageCount })
 		f.RunFor(3 * time.Second)
 		if received := f.received["frankfurt-1"]; len(received) != messageCount || !slices.IsSorted(received) {
 			t.Errorf("in shard %s, the messages %v arrived, expected all %d in order", channel.Shard, received, messageCount)
 		}
+	}
+}
+
+// publishWithPagedQueries subscribes frankfurt-1 to channel and to patternCount patterns, and publishes the messages of an applied request.
+func (f *fixture) publishWithPagedQueries(channel pubsub.Topic, messageCount, patternCount int) {
+	const pageDuration = 30 * time.Millisecond
+	for index := range patternCount {
+		f.channels = append(f.channels, pubsub.Topic{Shard: channel.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: fmt.Sprintf("{%s}*%d", channel.Shard, index)})
+	}
+	f.subscribe("frankfurt-1")
+	// Each page occupies its directory for pageDuration.
+	for _, node := range f.Nodes {
+		node.PubSub.SetMatchPattern(func(_, _ []byte) (bool, int) {
+			if node.IsRunning() {
+				node.Pause()
+				f.After(pageDuration, node.Resume)
+			}
+			return false, 1 << 20
+		})
+	}
+	f.channels, f.source.IsApplied = []pubsub.Topic{channel}, true
+	for range messageCount {
+		f.publishNext()
 	}
 }

@@ -857,7 +857,8 @@ type Message struct {
 	// The boot of the publisher's node, and a number that increases with each of its messages.
 	OriginBoot uint64 `protobuf:"fixed64,1,opt,name=origin_boot,json=originBoot,proto3" json:"origin_boot,omitempty"`
 	Sequence   uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The nodes of the receiver's region that have subscribers.
+	// The nodes of the receiver's region that have subscribers. Without any, a stopping node hands the message off. The receiver
+	// then looks up its subscribers, from the one element of patterns on unless that is empty, and sends it with later sequences.
 	Targets []uint64 `protobuf:"fixed64,3,rep,packed,name=targets,proto3" json:"targets,omitempty"`
 	Shard   string   `protobuf:"bytes,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	Kind    Kind     `protobuf:"varint,5,opt,name=kind,proto3,enum=sunkv.pubsub.Kind" json:"kind,omitempty"`
@@ -1094,11 +1095,11 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\x10update_sequences\x18\v \x03(\x04R\x0fupdateSequences\x12#\n" +
 	"\rconnection_id\x18\f \x01(\x03R\fconnectionId\x12%\n" +
 	"\x0ecommand_number\x18\r \x01(\x04R\rcommandNumber\x12!\n" +
-	"\ftarget_boots\x18\x0e \x03(\x06R\vtargetBoots*B\n" +
+	"\ftarget_boots\x18\x0e \x03(\x06R\vtargetBoots*H\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANNEL\x10\x00\x12\x16\n" +
 	"\x12KIND_SHARD_CHANNEL\x10\x01\x12\x10\n" +
-	"\fKIND_PATTERN\x10\x02B\x17Z\x15sunkv/internal/pubsubb\x06proto3"
+	"\fKIND_PATTERN\x10\x02\"\x04\b\x03\x10\x03B\x17Z\x15sunkv/internal/pubsubb\x06proto3"
 
 var (
 	file_internal_pubsub_pubsub_proto_rawDescOnce sync.Once

@@ -24,8 +24,6 @@ const (
 	// own is repeated for queryRetryTimeout.
 	queryRetryDelay   = 10 * time.Millisecond
 	queryRetryTimeout = 1500 * time.Millisecond
-	// maxPagedResultBytes limits the registrations of all pages of a query, since a message carries the patterns that it matches.
-	maxPagedResultBytes = maxStreamBytes / 2
 	// replacementDelay is the time in which all reachable nodes register with a directory that replaces a failed one.
 	replacementDelay = 1200 * time.Millisecond
 )
@@ -50,11 +48,14 @@ type querier struct {
 	retries          *eventloop.KeyedTimer[*pendingQuery]
 }
 
+// queryCallback takes the result of a query. Unless nextPattern is empty, found can lack that pattern and later ones.
+type queryCallback func(found []*Registration, nextPattern string, err error)
+
 // pendingQuery is one attempt of a query.
 type pendingQuery struct {
 	request      *Query
 	deadline     mono.Time
-	done         func([]*Registration, error)
+	done         queryCallback
 	timer        eventloop.Timer
 	missingCount int
 	found        []*Registration
@@ -114,7 +115,7 @@ func (q *querier) serveQuery(query *Query, reply func(*QueryReply)) {
 
 // runQuery yields the sorted union of the replies of this region's directories of request.Shard. One of them may lack
 // registrations, because it has just started or taken over the slot. If all have just started, it waits until deadline.
-func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Registration, error)) {
+func (q *querier) runQuery(request *Query, deadline mono.Time, done queryCallback) {
 	self := q.Topology.Self()
 	slot := topology.ComputeSlot(request.Shard)
 	nodes, replacements, failed := q.listSlotNodes(self.Region, slot)
@@ -181,27 +182,6 @@ func (p *pendingQuery) addRegistrations(reply *QueryReply) {
 	p.nextPattern = chooseEarlierPattern(p.nextPattern, string(reply.GetNextPattern()))
 }
 
-// queryNextPage adds the registrations from pending.nextPattern on, and finishes pending.
-func (q *querier) queryNextPage(pending *pendingQuery) {
-	if q.Loop.Now() >= pending.deadline {
-		pending.done(nil, errOverloaded)
-		return
-	}
-	request := pending.request.CloneVT()
-	request.FirstPattern, request.IsRetry = []byte(pending.nextPattern), false
-	q.runQuery(request, pending.deadline, func(found []*Registration, err error) {
-		pending.found, pending.err, pending.nextPattern, pending.isRetryable = append(pending.found, found...), err, "", false
-		byteCount := 0
-		for _, registration := range pending.found {
-			byteCount += topicWork + len(registration.Name)
-		}
-		if byteCount > maxPagedResultBytes {
-			pending.err = errTooMuchWork
-		}
-		q.finishQuery(pending)
-	})
-}
-
 // addReply takes a nil reply for a call that failed.
 func (q *querier) addReply(pending *pendingQuery, reply *QueryReply) {
 	pending.missingCount--
@@ -241,9 +221,7 @@ func (q *querier) finishQuery(pending *pendingQuery) {
 	case pending.err == nil && !pending.hasAllSessions && q.Loop.Now().Add(pollInterval) < pending.deadline:
 		q.retries.Add(pending, pollInterval)
 	case pending.err == nil && !pending.hasAllSessions:
-		pending.done(nil, errUnproven)
-	case pending.err == nil && pending.nextPattern != "":
-		q.queryNextPage(pending)
+		pending.done(nil, "", errUnproven)
 	case pending.err == nil:
 		q.recovery.registrar.correctOwnCounts(pending.request.Shard, pending.found)
 		slices.SortStableFunc(pending.found, compareRegistrations)
@@ -253,11 +231,11 @@ func (q *querier) finishQuery(pending *pendingQuery) {
 				kept.SubscriberCount = max(kept.SubscriberCount, duplicate.SubscriberCount)
 			}
 		}
-		pending.done(slices.CompactFunc(pending.found, func(a, b *Registration) bool { return compareRegistrations(a, b) == 0 }), nil)
+		pending.done(slices.CompactFunc(pending.found, func(a, b *Registration) bool { return compareRegistrations(a, b) == 0 }), pending.nextPattern, nil)
 	case pending.isRetryable && q.Loop.Now().Add(queryRetryDelay) < pending.deadline:
 		q.retries.Add(pending, queryRetryDelay)
 	default:
-		pending.done(nil, pending.err)
+		pending.done(nil, "", pending.err)
 	}
 }
 

@@ -15,6 +15,8 @@ type receiver struct {
 	*Config
 	outbox  *outbox
 	deliver func(*Message)
+	// onHandoff gets the messages without targets.
+	onHandoff func(*Message)
 	// lastSequences holds the last delivered sequence of each origin boot. Entries are never removed, because a
 	// duplicate can arrive after any delay.
 	lastSequences map[uint64]uint64
@@ -31,6 +33,10 @@ func newReceiver(outbox *outbox) *receiver {
 func (r *receiver) receiveMessage(data []byte, source *relayedSegment) {
 	message := new(Message)
 	if message.UnmarshalVT(data) != nil || len(message.UpdateSequences) != len(message.Targets) || len(message.TargetBoots) != len(message.Targets) {
+		return
+	}
+	if len(message.Targets) == 0 {
+		r.onHandoff(message)
 		return
 	}
 	ownIndex, boots, updateSequences := -1, message.TargetBoots, message.UpdateSequences

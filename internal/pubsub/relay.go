@@ -54,12 +54,20 @@ func (s *sender) waitForAcknowledgments(done func()) {
 	for _, region := range slices.Sorted(maps.Keys(s.relays)) {
 		s.checkRelay(s.relays[region])
 	}
-	isAwaited := func(node topology.NodeID) bool { return s.outbox.countBytes(node) > 0 && s.isWorking(node) }
-	if s.heldBytes > 0 || slices.ContainsFunc(slices.Sorted(maps.Keys(s.outbox.streams)), isAwaited) {
+	if s.isHandoffDue && s.heldBytes.Load() > 0 {
+		s.advanceHandoff()
+	}
+	if s.heldBytes.Load() > 0 || s.awaitsAcknowledgment() {
 		s.Loop.NewTimer(func() { s.waitForAcknowledgments(done) }).Reset(acknowledgmentDelay)
 		return
 	}
 	done()
+}
+
+// awaitsAcknowledgment reports whether a working node has not acknowledged a message.
+func (s *sender) awaitsAcknowledgment() bool {
+	isAwaited := func(node topology.NodeID) bool { return s.outbox.countBytes(node) > 0 && s.isWorking(node) }
+	return slices.ContainsFunc(slices.Sorted(maps.Keys(s.outbox.streams)), isAwaited)
 }
 
 func (c *Config) isAnswering(node topology.NodeID) bool {

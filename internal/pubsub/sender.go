@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"sunkv/internal/kv"
@@ -29,6 +31,13 @@ type publication struct {
 	// heldBytes is positive once the publication is held. needsQuery is set while its last query has failed.
 	heldBytes  int
 	needsQuery bool
+	// A publication whose patterns exceed maxPagedResultBytes is sent in parts. registrations cover the patterns from firstPattern
+	// to just before nextPattern, which are empty for the first and for the last part.
+	firstPattern, nextPattern string
+	// originBoot and lastSequence number the Messages of a publication that has been handed off. originBoot is otherwise 0.
+	originBoot, lastSequence uint64
+	// isHandedOff is set once this node has given the publication to its successor.
+	isHandedOff bool
 }
 
 // hop is a node that gets one copy of a message, for targets.
@@ -52,10 +61,15 @@ type sender struct {
 	// queues holds each publisher's unsent messages. The callers of Publish and maxHeldBytes bound it.
 	queues              map[int64][]*publication
 	retries, heldChecks *eventloop.KeyedTimer[int64]
-	heldBytes           int
 	notices             *stopNotices
 	relays              map[string]topology.NodeID
 	lastSequence        uint64
+	// successor is the node that gets the held messages. It is 0 until isHandoffDue is set.
+	successor    topology.NodeID
+	isHandoffDue bool
+	// heldPublishers has the keys of the queues with held messages. Other goroutines read it and heldBytes.
+	heldPublishers sync.Map
+	heldBytes      atomic.Int64
 }
 
 func newSender(queries *querier, local *receiver) *sender {
@@ -67,7 +81,7 @@ func newSender(queries *querier, local *receiver) *sender {
 	}
 	s.retries = eventloop.NewKeyedTimer(config.Loop, s.drainQueue)
 	s.heldChecks = eventloop.NewKeyedTimer(config.Loop, s.checkHeldMessages)
-	s.outbox.onTimeout = s.checkRelay
+	s.outbox.onTimeout, local.onHandoff = s.checkRelay, s.adoptMessage
 	return s
 }
 
@@ -80,12 +94,15 @@ func (s *sender) publish(publisherID int64, added *publication) {
 func (s *sender) resolveMessage(queued *publication, deadline mono.Time, onSuccess func()) {
 	query := newQuery(queued.channel)
 	query.IncludesPatterns, queued.needsQuery = queued.channel.Kind == Kind_KIND_CHANNEL, false
-	query.AllowsPages = queued.publisher.IsApplied
-	s.querier.runQuery(query, deadline, func(found []*Registration, err error) {
+	query.AllowsPages, query.FirstPattern = queued.publisher.IsApplied, []byte(queued.firstPattern)
+	s.querier.queryPages(query, deadline, nil, func(found []*Registration, nextPattern string, err error) {
+		if queued.isHandedOff {
+			return
+		}
 		if own := s.querier.recovery.registrar.findOwnRegistration(queued.channel); own != nil && err == nil {
 			found = mergeRegistration(found, own)
 		}
-		queued.registrations, queued.err = found, err
+		queued.registrations, queued.nextPattern, queued.err = found, nextPattern, err
 		queued.needsQuery = err != nil && s.holdMessage(queued)
 		if err == nil && onSuccess != nil {
 			onSuccess()
@@ -112,7 +129,14 @@ func (s *sender) drainQueue(publisherID int64) {
 		next := queue[0]
 		if hops := s.listHops(next.registrations); !slices.ContainsFunc(hops, s.mustWait) {
 			s.sendMessage(next, hops)
-			s.finishMessage(next, sumSubscribers(next.registrations), next.err)
+			if next.nextPattern == "" {
+				s.finishMessage(next, sumSubscribers(next.registrations), next.err)
+			} else if s.holdMessage(next) {
+				next.firstPattern, next.registrations, next.isResolved, next.needsQuery = next.nextPattern, nil, false, true
+				break
+			} else {
+				s.finishMessage(next, sumSubscribers(next.registrations), errTooMuchWork)
+			}
 		} else if next.heldBytes > 0 {
 			s.retries.Add(publisherID, heldWindowPollInterval)
 			break
@@ -133,9 +157,9 @@ func (s *sender) drainQueue(publisherID int64) {
 }
 
 // mustWait reports whether a publisher must wait for the window to next. It waits for no node that is failed or silent, whose
-// messages the outbox keeps instead.
+// messages the outbox keeps instead. All publishers wait during a handoff, so that the outbox drains.
 func (s *sender) mustWait(next hop) bool {
-	return s.outbox.isWindowFull(next.node, s.outbox.countBytes(next.node)) && s.isAnswering(next.node)
+	return s.successor != 0 || s.outbox.isWindowFull(next.node, s.outbox.countBytes(next.node)) && s.isAnswering(next.node)
 }
 
 // listHops returns the subscribers' nodes of this region, and the relay of each other region that has subscribers.
@@ -166,6 +190,13 @@ func (s *sender) sendMessage(sent *publication, hops []hop) {
 		OriginBoot: uint64(s.BootID), Sequence: s.lastSequence, ClientId: sent.publisher.ClientID, ClientEpoch: sent.publisher.ClientEpoch,
 		Shard: sent.channel.Shard, Kind: sent.channel.Kind, Channel: []byte(sent.channel.Name), Payload: sent.payload,
 	}
+	if sent.originBoot != 0 {
+		sent.lastSequence++
+		message.OriginBoot, message.Sequence = sent.originBoot, sent.lastSequence
+	}
+	if sent.firstPattern != "" {
+		message.Kind = continuationKind
+	}
 	updateSequences := make(map[nodeBoot]uint64)
 	for _, registration := range sent.registrations {
 		target := registration.toNodeBoot()
@@ -182,7 +213,8 @@ func (s *sender) sendMessage(sent *publication, hops []hop) {
 			message.UpdateSequences = append(message.UpdateSequences, updateSequences[target])
 		}
 		if next.node == s.Topology.Self().ID {
-			message.ConnectionId, message.CommandNumber = sent.publisher.ConnectionID, sent.publisher.CommandNumber
+			// The negative id of an adopted publication names no connection.
+			message.ConnectionId, message.CommandNumber = max(sent.publisher.ConnectionID, 0), sent.publisher.CommandNumber
 			s.receiver.receiveMessage(peer.Marshal(message), nil)
 		} else {
 			message.ConnectionId, message.CommandNumber = 0, 0

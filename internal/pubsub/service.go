@@ -55,7 +55,7 @@ func (r *Registration) toTopic() Topic {
 
 // Publisher identifies the source of a message.
 type Publisher struct {
-	// ConnectionID is unique within this node.
+	// ConnectionID is unique within this node, and not negative.
 	ConnectionID int64
 	// CommandNumber orders the message among the subscriptions of that connection.
 	CommandNumber uint64
@@ -156,10 +156,13 @@ func (s *Service) Publish(publisher Publisher, channel Topic, payload []byte, de
 	})
 }
 
+// CheckBacklog returns an error that wraps kv.ErrUnavailable if a request of the connection must not start, since its messages could be dropped.
+func (s *Service) CheckBacklog(connectionID int64) error { return s.sender.checkBacklog(connectionID) }
+
 // CountSubscribers yields the subscribers of channel in all regions, without those of patterns.
 func (s *Service) CountSubscribers(channel Topic, done func(subscriberCount int, err error)) {
 	s.loop.Post(func() {
-		s.querier.runQuery(newQuery(channel), s.loop.Now().Add(queryRetryTimeout), func(found []*Registration, err error) {
+		s.querier.runQuery(newQuery(channel), s.loop.Now().Add(queryRetryTimeout), func(found []*Registration, _ string, err error) {
 			done(sumSubscribers(found), err)
 		})
 	})
@@ -170,7 +173,7 @@ func (s *Service) ListChannels(filter Topic, done func(names []string, err error
 	s.loop.Post(func() {
 		query := newQuery(filter)
 		query.IsListing = true
-		s.querier.runQuery(query, s.loop.Now().Add(queryRetryTimeout), func(found []*Registration, err error) {
+		s.querier.runQuery(query, s.loop.Now().Add(queryRetryTimeout), func(found []*Registration, _ string, err error) {
 			var names []string
 			for _, registration := range found {
 				if registration.SubscriberCount > 0 {
@@ -188,6 +191,11 @@ func (s *Service) AnnounceStop(done func()) {
 	s.loop.Post(func() {
 		s.sender.notices.announceStop(s.inbox.collectSources(), func() { s.sender.waitForAcknowledgments(done) })
 	})
+}
+
+// HandOffMessages makes a running AnnounceStop give its held messages to another node. Call it HandoffTime before this node must exit.
+func (s *Service) HandOffMessages() {
+	s.loop.Post(func() { s.sender.isHandoffDue = true })
 }
 
 // DroppedCount returns how many copies of messages this node has discarded.

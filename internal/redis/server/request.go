@@ -64,7 +64,10 @@ func (c *connection) recordReservation(response budget.Response) {
 
 // queueRequest adds a request that may share the memory of c.request.
 func (c *connection) queueRequest(added *pipeline.Request) error {
-	reserved, isAdmitted := c.admitRequest(&added.Request)
+	reserved, isAdmitted := budget.Reservation{}, false
+	if !added.IsShed {
+		reserved, isAdmitted = c.admitRequest(&added.Request)
+	}
 	if !isAdmitted && (!command.HasToken(added.Payload) || !c.backend.AcceptsShedBlock()) {
 		return c.backend.Failures.RefuseExcessWrite()
 	}

@@ -75,6 +75,13 @@ func (c *connection) mayPrefixResult(payload []byte) bool {
 // executeWithPrefixes queues a request for which mayPrefixResult is true. It logs the denial and publishes the messages.
 func (c *connection) executeWithPrefixes(request *kv.Request, isAlone bool) error {
 	held, userName, mayPublish := new(subscription.ResultMessages), c.session.account.userName(), command.MayPublish(request.Payload)
+	isShed := false
+	if mayPublish {
+		err := c.subscriptions.CheckBacklog()
+		if isShed = err != nil; isShed && !command.HasToken(request.Payload) {
+			return c.backend.Failures.Refuse(err)
+		}
+	}
 	filterReply := func(result []byte) []byte {
 		decision, result := command.CutDenial(result)
 		if decision.Reason != acl.Allowed {
@@ -87,7 +94,7 @@ func (c *connection) executeWithPrefixes(request *kv.Request, isAlone bool) erro
 		c.replies = append(c.replies, filterReply(result)...)
 	} else if err := c.prepareWrite(request); err != nil {
 		return err
-	} else if err := c.queueRequest(&pipeline.Request{Request: *request, IsAlone: isAlone, FilterReply: filterReply}); err != nil {
+	} else if err := c.queueRequest(&pipeline.Request{Request: *request, IsAlone: isAlone, IsShed: isShed, FilterReply: filterReply}); err != nil {
 		return err
 	}
 	if mayPublish {

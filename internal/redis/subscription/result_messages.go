@@ -34,6 +34,9 @@ func (r *ResultMessages) listChannelShards() (shards []string) {
 	return slices.Compact(shards)
 }
 
+// CheckBacklog returns why the connection must not start a block or a script that may publish, or nil.
+func (s *Session) CheckBacklog() error { return s.hub.service.CheckBacklog(s.publisher.ConnectionID) }
+
 // PublishResult queues the messages that held gets from the connection's last request, which is in shard, and then its reply.
 // They take the position of a PUBLISH at this point. A message that cannot be sent by deadline follows the reply.
 func (s *Session) PublishResult(held *ResultMessages, shard string, deadline mono.Time) {

@@ -18,7 +18,7 @@ publishers for over a minute. Held messages now wait for the window, and yield i
 **Rejected.** A later reply would make libraries resend the write. An error would discard the request's result.
 
 **Cost.** Up to 32 MiB of held messages per node. A plain `PUBLISH` behind them on that connection gets `UNAVAILABLE`, in any shard.
-A subscription that begins while a message is held can receive it. A message is still dropped beyond that limit, or if the patterns that it matches exceed 16 MiB. The list of lost messages now has these limits in place of a link that stays full.
+A subscription that begins while a message is held can receive it. A message is still dropped [beyond that limit](held_messages_overflow.md), which the list of lost messages now has in place of a link that stays full.
 
 That check also found that [a burst of paged queries timed out](paged_queries_of_a_burst_all_time_out.md), which is fixed. A held message waits for its slowest region, which delayed a local subscriber by 48 s.
 

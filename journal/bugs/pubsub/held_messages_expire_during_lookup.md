@@ -12,9 +12,7 @@ Status: fixed
 
 **Cost.** The connection's later `PUBLISH` gets `UNAVAILABLE` for as long as it has held messages. Their matching occupies the shard's directories for that long.
 
-**Limits.** Two listed kinds of loss also apply to held messages: a buffer overflows at 32 MiB per node, and a planned stop waits only 20 s.
-Withholding the reply at an overflow would make libraries resend the write. Refusing scripts before an overflow would let one shard's patterns stop the publishing scripts of all others,
-and would not bound the messages of those in flight, whose size is known only once they are applied. Neither was built.
+**Limits.** [Held messages can overflow](held_messages_overflow.md). They were also lost [at a planned stop](planned_stop_ends_slow_lookups.md), and [beyond 16 MiB of patterns](message_exceeds_size_of_patterns.md).
 
 **Tests.** `TestHeldMessagesAreLimitedInSizeAndOutlastAnyOutage` and `TestBurstOfAnAppliedRequestOutlastsQueriesOfSeveralSeconds` fail without the fix. The first replaces a test that expected the expiry.
-`TestHeldMessageBeyondTheLimitOfPatternsBlocksNoLaterMessage` fails if a query that can never succeed is repeated too.
+`TestHeldMessageBeyondTheWorkLimitOfOnePatternBlocksNoLaterMessage` fails if a query that can never succeed is repeated too.

@@ -43,10 +43,16 @@ type singleNode struct{ *Server }
 
 func (s singleNode) Node(topology.NodeID) (topology.Node, bool)   { return s.self, true }
 func (s singleNode) Regions() []string                            { return []string{s.self.Region} }
-func (s singleNode) SlotOwner(string, uint16) topology.NodeID     { return s.self.ID }
 func (s singleNode) Nodes() []topology.Node                       { return []topology.Node{s.self} }
 func (singleNode) EarlierOwners(string, uint16) []topology.NodeID { return nil }
 func (singleNode) Health(topology.NodeID) topology.Health         { return topology.Live }
+
+func (s singleNode) SlotOwner(string, uint16) topology.NodeID {
+	if s.HasNoDirectory.Load() {
+		return ^s.self.ID
+	}
+	return s.self.ID
+}
 
 // StartPubSub returns the service of a cluster whose only node is s.
 func (s *Server) StartPubSub(t testing.TB) *pubsub.Service {

@@ -25,6 +25,8 @@ type Server struct {
 	IsIsolated atomic.Bool
 	// IsUnjoined empties Regions, as on a node that has not joined a cluster.
 	IsUnjoined atomic.Bool
+	// HasNoDirectory assigns the subscriptions to an unknown node, so that their queries fail.
+	HasNoDirectory atomic.Bool
 	// DirectoryDelay is the one-way delay to the directory of subscriptions. Set it before StartPubSub.
 	DirectoryDelay time.Duration
 
