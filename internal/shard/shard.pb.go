@@ -389,8 +389,8 @@ type Settings struct {
 	// After a recovery of such a shard, its replaced_id and its origin.
 	InheritedReplacedId uint64  `protobuf:"fixed64,64,opt,name=inherited_replaced_id,json=inheritedReplacedId,proto3" json:"inherited_replaced_id,omitempty"`
 	InheritedOrigin     *Origin `protobuf:"bytes,65,opt,name=inherited_origin,json=inheritedOrigin,proto3" json:"inherited_origin,omitempty"`
-	// In a shard that a restore has created under another name, without regions of its own: the base name in the backup. Empty before version 6.
-	SourceName    []byte `protobuf:"bytes,66,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
+	// The base names from which restores have copied this shard's data, oldest first. A restore with regions of its own clears them. Empty before version 6.
+	SourceNames   [][]byte `protobuf:"bytes,66,rep,name=source_names,json=sourceNames,proto3" json:"source_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,9 +635,9 @@ func (x *Settings) GetInheritedOrigin() *Origin {
 	return nil
 }
 
-func (x *Settings) GetSourceName() []byte {
+func (x *Settings) GetSourceNames() [][]byte {
 	if x != nil {
-		return x.SourceName
+		return x.SourceNames
 	}
 	return nil
 }
@@ -1143,7 +1143,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\n" +
 	" \x01(\rR\ttermEpoch\x12#\n" +
-	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\x9b\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\x9d\n" +
 	"\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
@@ -1176,9 +1176,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\vreplaced_id\x18? \x01(\x06R\n" +
 	"replacedId\x122\n" +
 	"\x15inherited_replaced_id\x18@ \x01(\x06R\x13inheritedReplacedId\x12>\n" +
-	"\x10inherited_origin\x18A \x01(\v2\x13.sunkv.shard.OriginR\x0finheritedOrigin\x12\x1f\n" +
-	"\vsource_name\x18B \x01(\fR\n" +
-	"sourceNameB\v\n" +
+	"\x10inherited_origin\x18A \x01(\v2\x13.sunkv.shard.OriginR\x0finheritedOrigin\x12!\n" +
+	"\fsource_names\x18B \x03(\fR\vsourceNamesB\v\n" +
 	"\t_sum_base\"\x8f\x01\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +

@@ -155,10 +155,14 @@ func (m *Settings) CloneVT() *Settings {
 		copy(tmpBytes, rhs)
 		r.Name = tmpBytes
 	}
-	if rhs := m.SourceName; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.SourceName = tmpBytes
+	if rhs := m.SourceNames; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.SourceNames = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -476,14 +480,16 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.SourceName) > 0 {
-		i -= len(m.SourceName)
-		copy(dAtA[i:], m.SourceName)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceName)))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0x92
+	if len(m.SourceNames) > 0 {
+		for iNdEx := len(m.SourceNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SourceNames[iNdEx])
+			copy(dAtA[i:], m.SourceNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceNames[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.InheritedOrigin != nil {
 		size, err := m.InheritedOrigin.MarshalToSizedBufferVT(dAtA[:i])
@@ -1348,9 +1354,11 @@ func (m *Settings) SizeVT() (n int) {
 		l = m.InheritedOrigin.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.SourceName)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.SourceNames) > 0 {
+		for _, b := range m.SourceNames {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2855,7 +2863,7 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 66:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SourceName", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceNames", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2882,10 +2890,8 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SourceName = append(m.SourceName[:0], dAtA[iNdEx:postIndex]...)
-			if m.SourceName == nil {
-				m.SourceName = []byte{}
-			}
+			m.SourceNames = append(m.SourceNames, make([]byte, postIndex-iNdEx))
+			copy(m.SourceNames[len(m.SourceNames)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

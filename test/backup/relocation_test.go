@@ -306,6 +306,42 @@ func TestRestrictionMovesTheLayersOfARefreshedCopyWhoseNameIsUsedAgain(t *testin
 	}
 }
 
+func TestRestrictionMovesTheLayersOfIndirectCopies(t *testing.T) {
+	t.Parallel()
+	f, root, regions := startFixture(t, devcluster.Options{}), t.TempDir(), processcluster.ThreeRegions
+	runJob := func(command string, flags ...string) adminapi.BackupJob {
+		return f.runJob(append([]string{command, "file://" + root + "/main", "--region-destination=" + regions[0] + "=file://" + root + "/regional"}, flags...)...)
+	}
+	values := map[string]string{"chained": "Qv7zRkW2pLx9", "restored": "Hn4cTyB8mJd3", "replaced": "Xs6gFuE1wKa5", "detached": "Zr2bNoV9iPc7"}
+	f.runRedis("SET", "{acme}key", "value")
+	runJob("backup")
+	for _, name := range []string{"copy", "restored", "replaced"} {
+		runJob("restore", "--shard", "acme", "--as", name)
+	}
+	runJob("backup")
+	f.dropShards("restored")
+	runJob("restore", "--shard", "copy", "--as", "chained")
+	runJob("restore", "--shard", "restored")
+	runJob("restore", "--shard", "replaced", "--replace", "--yes")
+	runJob("restore", "--shard", "copy", "--as", "detached", "--regions=")
+	for name, value := range values {
+		f.runRedis("SET", "{"+name+"}own", value)
+	}
+	earlier := runJob("backup")
+	f.dropShards("chained", "restored", "replaced", "detached")
+	f.expectOutput("", "shard", "restrict", "acme", "--regions", strings.Join(regions, ","), "--wait")
+	if warnings := runJob("backup").Warnings; len(warnings) > 0 {
+		t.Errorf("the backup has the warnings %q, expected none", warnings)
+	}
+	for name, value := range values {
+		if actual, expected := containsText(t, root+"/main", value), name == "detached"; actual != expected {
+			t.Errorf("the main destination has the value of shard %q = %t, expected %t", name, actual, expected)
+		}
+	}
+	runJob("restore", "--backup", earlier.ID, "--shard", "chained")
+	f.expectData(dataset{"chained": {"{chained}key": "value", "{chained}own": values["chained"]}})
+}
+
 func TestLayersOfAnEarlierShardOfTheNameMoveToARegionThatBothAllow(t *testing.T) {
 	t.Parallel()
 	f, root, data := startFixture(t, fiveRegions), t.TempDir(), dataset{}

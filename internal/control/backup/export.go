@@ -115,6 +115,7 @@ func (s *Service) createHeader(source *sourceReader) *backupfile.Header {
 	return &backupfile.Header{
 		Name: state.Config.GetName(), SizeBytes: state.UserBytes, AllowedRegions: state.Config.GetSettings().GetAllowedRegions(),
 		HomeRegion: s.config.FindHomeRegion(state.Config), Version: max(state.Version, uint32(source.versions.Current())),
-		Origin: &shard.Origin{ShardId: uint64(source.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
+		Origin:      &shard.Origin{ShardId: uint64(source.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
+		SourceNames: state.Config.GetSettings().GetSourceNames(),
 	}
 }

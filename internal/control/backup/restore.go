@@ -41,7 +41,7 @@ func (o *Operator) Restore(source backupfile.Source, regions []string) (adminapi
 	if err := o.ValidateRegions(regions); err != nil {
 		return adminapi.Restored{}, err
 	}
-	return o.RestoreShard(source, regions, false, "")
+	return o.RestoreShard(source, regions, false, nil)
 }
 
 // ValidateRegions fails unless an operator may restrict a restored shard to regions.
@@ -76,8 +76,8 @@ func (o *Operator) FindBaseRegions(name string) ([]string, error) {
 }
 
 // RestoreShard is Restore with catalog.Creation.RequiresReservation. The allowed regions may include some that the cluster
-// lacks, as those of a live shard do after a removal, if enough others remain for its voters. sourceName is that of shard.Settings.
-func (o *Operator) RestoreShard(source backupfile.Source, regions []string, requiresReservation bool, sourceName string) (adminapi.Restored, error) {
+// lacks, as those of a live shard do after a removal, if enough others remain for its voters. sourceNames are those of shard.Settings.
+func (o *Operator) RestoreShard(source backupfile.Source, regions []string, requiresReservation bool, sourceNames [][]byte) (adminapi.Restored, error) {
 	header := source.Header()
 	creation := catalog.Creation{Name: string(header.Name), OverridesRegions: regions != nil, RequiresReservation: requiresReservation, HomeRegion: header.HomeRegion}
 	if regions == nil {
@@ -96,7 +96,7 @@ func (o *Operator) RestoreShard(source backupfile.Source, regions []string, requ
 	if err := o.ValidateRegions(regions); err != nil && len(knownRegions) < shard.VoterCount {
 		return adminapi.Restored{}, fmt.Errorf("allowed regions of shard %q, which --regions can replace: %w", creation.Name, err)
 	}
-	creation.Settings = &shard.Settings{AllowedRegions: regions, SourceName: []byte(sourceName)}
+	creation.Settings = &shard.Settings{AllowedRegions: regions, SourceNames: sourceNames}
 	if err := o.caller.RunStep(o.service.paceCreation); err != nil {
 		return adminapi.Restored{}, err
 	}
@@ -112,7 +112,7 @@ func (o *Operator) LoadShard(source backupfile.Source, creation catalog.Creation
 	name, settings, requestedRegions := creation.Name, creation.Settings, creation.Settings.AllowedRegions
 	settings.Phase, settings.Origin = shard.Phase_PHASE_LOADING, header.Origin
 	if !o.service.config.Versions.IsActive(version.Initial + 1) {
-		settings.SourceName = nil
+		settings.SourceNames = nil
 	}
 	config, err := o.commands.CreateShard(creation)
 	if errors.Is(err, catalog.ErrNotReserved) {

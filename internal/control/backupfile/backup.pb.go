@@ -35,7 +35,9 @@ type Header struct {
 	// The region from which a restore leads the shard. Empty if it is unknown.
 	HomeRegion string `protobuf:"bytes,5,opt,name=home_region,json=homeRegion,proto3" json:"home_region,omitempty"`
 	// The cluster version whose formats the records may use, or 0 before version 5. An earlier cluster refuses them.
-	Version       uint32 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	// Those of shard.Settings.
+	SourceNames   [][]byte `protobuf:"bytes,7,rep,name=source_names,json=sourceNames,proto3" json:"source_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,11 +114,18 @@ func (x *Header) GetVersion() uint32 {
 	return 0
 }
 
+func (x *Header) GetSourceNames() [][]byte {
+	if x != nil {
+		return x.SourceNames
+	}
+	return nil
+}
+
 var File_internal_control_backupfile_backup_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupfile_backup_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/backupfile/backup.proto\x12\fsunkv.backup\x1a\x1ainternal/shard/shard.proto\"\xcc\x01\n" +
+	"(internal/control/backupfile/backup.proto\x12\fsunkv.backup\x1a\x1ainternal/shard/shard.proto\"\xef\x01\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12+\n" +
 	"\x06origin\x18\x02 \x01(\v2\x13.sunkv.shard.OriginR\x06origin\x12\x1d\n" +
@@ -125,7 +134,8 @@ const file_internal_control_backupfile_backup_proto_rawDesc = "" +
 	"\x0fallowed_regions\x18\x04 \x03(\tR\x0eallowedRegions\x12\x1f\n" +
 	"\vhome_region\x18\x05 \x01(\tR\n" +
 	"homeRegion\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\rR\aversionB#Z!sunkv/internal/control/backupfileb\x06proto3"
+	"\aversion\x18\x06 \x01(\rR\aversion\x12!\n" +
+	"\fsource_names\x18\a \x03(\fR\vsourceNamesB#Z!sunkv/internal/control/backupfileb\x06proto3"
 
 var (
 	file_internal_control_backupfile_backup_proto_rawDescOnce sync.Once

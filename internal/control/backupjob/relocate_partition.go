@@ -186,7 +186,8 @@ func (r *partitionRelocation) warnOfForeignLayers(ctx context.Context, repositor
 func (r *partitionRelocation) relocateShard(ctx context.Context, earlier *backuprepository.Shard, attemptIndex int) error {
 	current, moved := r.findTarget(earlier), earlier.CloneVT()
 	if current.Region == "" {
-		return newInvalidError("it is a dropped copy of shard %q, and allowed none of that shard's regions %q: let --keep delete that backup", earlier.SourceName, current.Header.AllowedRegions)
+		return newInvalidError("it is a dropped copy of shard %q, and none of that shard's regions %q is allowed for the copy and its other sources: let --keep delete that backup",
+			r.findExcludingSource(earlier), current.Header.AllowedRegions)
 	} else if r.request.RegionDestinations[current.Region] == "" {
 		return newInvalidError("its name or its source is restricted to the regions %q: pass --region-destination for %s", current.Header.AllowedRegions, current.Region)
 	}

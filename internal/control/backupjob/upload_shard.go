@@ -58,7 +58,6 @@ func (e *execution) saveSnapshot(ctx context.Context, base *backuprepository.Sha
 		Header: header, AppliedIndex: state.Index, QuarantineVersion: state.Config.GetSettings().GetQuarantineVersion(), Region: base.Region,
 		PinnedLeader: pin.GetLeaderRegion(), PinnedReaders: pin.GetReaderRegions(), SumEpoch: state.Config.GetSettings().GetSumEpoch(),
 		KeptVersion: state.Config.GetSettings().GetKeptVersion(), AncestorIds: listAncestorIDs(state.Config.GetSettings()),
-		SourceName: state.Config.GetSettings().GetSourceName(),
 	}
 	isContinuation := continuesHistory(saved, base)
 	if isContinuation && state.HasRecordSum && state.RecordSum == base.RecordSum && header.SizeBytes == base.Header.SizeBytes {

@@ -345,9 +345,7 @@ type Shard struct {
 	// That of shard.Settings.
 	KeptVersion uint64 `protobuf:"varint,11,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
 	// The shards that this one was restored or recovered from, or has replaced.
-	AncestorIds []uint64 `protobuf:"fixed64,12,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
-	// That of shard.Settings.
-	SourceName    []byte `protobuf:"bytes,13,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
+	AncestorIds   []uint64 `protobuf:"fixed64,12,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,13 +460,6 @@ func (x *Shard) GetKeptVersion() uint64 {
 func (x *Shard) GetAncestorIds() []uint64 {
 	if x != nil {
 		return x.AncestorIds
-	}
-	return nil
-}
-
-func (x *Shard) GetSourceName() []byte {
-	if x != nil {
-		return x.SourceName
 	}
 	return nil
 }
@@ -768,7 +759,7 @@ const file_internal_control_backuprepository_repository_proto_rawDesc = "" +
 	"read_bytes\x18\x06 \x01(\x04R\treadBytes\"q\n" +
 	"\bManifest\x125\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1d.sunkv.backuprepository.ShardR\x06shards\x12.\n" +
-	"\x13restricted_drop_sum\x18\x02 \x01(\x06R\x11restrictedDropSum\"\xdd\x03\n" +
+	"\x13restricted_drop_sum\x18\x02 \x01(\x06R\x11restrictedDropSum\"\xbc\x03\n" +
 	"\x05Shard\x12,\n" +
 	"\x06header\x18\x01 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12#\n" +
@@ -783,9 +774,7 @@ const file_internal_control_backuprepository_repository_proto_rawDesc = "" +
 	"\tsum_epoch\x18\n" +
 	" \x01(\x04R\bsumEpoch\x12!\n" +
 	"\fkept_version\x18\v \x01(\x04R\vkeptVersion\x12!\n" +
-	"\fancestor_ids\x18\f \x03(\x06R\vancestorIds\x12\x1f\n" +
-	"\vsource_name\x18\r \x01(\fR\n" +
-	"sourceName\"\x87\x01\n" +
+	"\fancestor_ids\x18\f \x03(\x06R\vancestorIds\"\x87\x01\n" +
 	"\x05Layer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x04R\vstoredBytes\x12!\n" +

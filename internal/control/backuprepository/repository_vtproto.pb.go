@@ -153,11 +153,6 @@ func (m *Shard) CloneVT() *Shard {
 		copy(tmpContainer, rhs)
 		r.AncestorIds = tmpContainer
 	}
-	if rhs := m.SourceName; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.SourceName = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -555,13 +550,6 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.SourceName) > 0 {
-		i -= len(m.SourceName)
-		copy(dAtA[i:], m.SourceName)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceName)))
-		i--
-		dAtA[i] = 0x6a
 	}
 	if len(m.AncestorIds) > 0 {
 		for iNdEx := len(m.AncestorIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1058,10 +1046,6 @@ func (m *Shard) SizeVT() (n int) {
 	}
 	if len(m.AncestorIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AncestorIds)*8)) + len(m.AncestorIds)*8
-	}
-	l = len(m.SourceName)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2187,40 +2171,6 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AncestorIds", wireType)
 			}
-		case 13:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SourceName", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SourceName = append(m.SourceName[:0], dAtA[iNdEx:postIndex]...)
-			if m.SourceName == nil {
-				m.SourceName = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,7 +17,7 @@ import (
 
 // restoreArchive restores an archive within both its saved regions and those to which its base name is restricted by now.
 // Nothing shows which of the two is the later restriction.
-func (o *Operator) restoreArchive(source backupfile.Source, requiresReservation bool) (adminapi.Restored, error) {
+func (o *Operator) restoreArchive(source backupfile.Source, requiresReservation bool, sourceNames [][]byte) (adminapi.Restored, error) {
 	name, savedRegions := string(source.Header().Name), source.Header().AllowedRegions
 	baseRegions, err := o.FindBaseRegions(name)
 	if err != nil {
@@ -35,7 +35,7 @@ func (o *Operator) restoreArchive(source backupfile.Source, requiresReservation 
 				savedRegions, topology.FindBaseName(name), baseRegions)
 		}
 	}
-	result, err := o.RestoreShard(source, regions, requiresReservation, "")
+	result, err := o.RestoreShard(source, regions, requiresReservation, sourceNames)
 	if err == nil {
 		err = o.followBaseRegions(name, baseRegions)
 	}

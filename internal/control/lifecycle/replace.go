@@ -30,9 +30,11 @@ func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.Restor
 	}
 	// The regions of a shard with another name, dropped or not, were chosen for other data.
 	var sourceRegions []string
-	var copiedName string
+	var sourceNames [][]byte
+	if options.Regions == nil {
+		sourceNames = backup.ListSourceNames(source.Header(), name)
+	}
 	if options.Regions == nil && name != sourceName {
-		copiedName = topology.FindBaseName(sourceName)
 		var err error
 		if sourceRegions, err = o.FindSourceRegions(source.Header()); err != nil {
 			return adminapi.Restored{}, err
@@ -47,10 +49,10 @@ func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.Restor
 		source = backup.RenameSource(source, name)
 	}
 	if options.Regions == nil && !options.Replace && topology.IsDetachedShard(name) {
-		return o.restoreArchive(source, options.RequiresReservation)
+		return o.restoreArchive(source, options.RequiresReservation, sourceNames)
 	}
 	if !options.Replace {
-		return o.RestoreShard(source, options.Regions, options.RequiresReservation, copiedName)
+		return o.RestoreShard(source, options.Regions, options.RequiresReservation, sourceNames)
 	}
 	if options.Regions != nil {
 		return adminapi.Restored{}, operation.NewError(operation.ErrInvalid, "regions is %q, but a replacement keeps the allowed regions of shard %q: change them with sunkv shard restrict", options.Regions, name)
@@ -74,7 +76,7 @@ func (o *Operator) RestoreWith(source backupfile.Source, options adminapi.Restor
 	case options.Target.ShardID != 0 && options.Target.ShardID != current.Id:
 		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "shard %q was dropped, replaced or recovered after the job began: run it again if you still need it", name)
 	}
-	if current, err = o.replaceShard(current, source, sourceRegions, copiedName, options.Target); err != nil {
+	if current, err = o.replaceShard(current, source, sourceRegions, sourceNames, options.Target); err != nil {
 		return adminapi.Restored{}, err
 	}
 	return describeReplacement(current, source.Header(), false), nil
@@ -91,7 +93,7 @@ func describeReplacement(successor *shard.Config, header *backupfile.Header, was
 
 // replaceShard loads source beside the shard of the record replaced, and returns the record of its name after the switch.
 // Unless sourceRegions is empty, it must include all allowed regions of that shard.
-func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source, sourceRegions []string, copiedName string, target adminapi.ReplacementTarget) (*shard.Config, error) {
+func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source, sourceRegions []string, sourceNames [][]byte, target adminapi.ReplacementTarget) (*shard.Config, error) {
 	name := string(replaced.Name)
 	leader, err := o.commands.Run(name, &leadercommand.Command{ShardId: replaced.Id, Action: leadercommand.Command_ACTION_BARRIER})
 	if errors.Is(err, operation.ErrConflict) {
@@ -117,7 +119,7 @@ func (o *Operator) replaceShard(replaced *shard.Config, source backupfile.Source
 	if err := o.requireFreeArchiveName(replaced); err != nil {
 		return nil, err
 	}
-	incomingID, err := o.loadIncoming(leader, source, cmp.Or(copiedName, string(leader.Config.Settings.GetSourceName())), target)
+	incomingID, err := o.loadIncoming(leader, source, sourceNames, target)
 	if err == nil {
 		err = o.requireFreeArchiveName(replaced)
 	}
@@ -169,8 +171,8 @@ func (o *Operator) findDroppedID(name string) (uint64, error) {
 }
 
 // loadIncoming restores source under the incoming name of the shard of leader, in that shard's allowed regions.
-// sourceName is that of shard.Settings.
-func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backupfile.Source, sourceName string, target adminapi.ReplacementTarget) (id uint64, err error) {
+// sourceNames are those of shard.Settings.
+func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backupfile.Source, sourceNames [][]byte, target adminapi.ReplacementTarget) (id uint64, err error) {
 	name, regions := topology.FormatIncomingName(string(leader.Config.Name), leader.Config.Id), leader.Config.Settings.GetAllowedRegions()
 	if err := o.finishCancellation(name); err != nil {
 		return 0, err
@@ -195,7 +197,7 @@ func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backu
 		}
 	}
 	if _, err := o.LoadShard(backup.RenameSource(source, name), catalog.Creation{
-		Name: name, Settings: &shard.Settings{AllowedRegions: slices.Clone(regions), SourceName: []byte(sourceName)}, OverridesRegions: true,
+		Name: name, Settings: &shard.Settings{AllowedRegions: slices.Clone(regions), SourceNames: sourceNames}, OverridesRegions: true,
 		RequiresReservation: earlier != nil, // A drop since the lookup must not be undone.
 		HomeRegion:          leader.Config.FindNode(topology.NodeID(leader.Leader)).GetRegion(),
 	}); err != nil {

@@ -210,7 +210,7 @@ func (o *Operator) planSuccessor(plan shardPlan, requestedRegions []string) (cat
 	}
 	creation := catalog.Creation{Name: string(plan.first.Name), Settings: &shard.Settings{
 		AllowedRegions: regions, PredecessorId: plan.first.Id, EarlierPredecessorIds: plan.inventory.ListRemainingPredecessorIDs(plan.first),
-		FenceTimestampMs: o.service.config.Liveness.ClusterTime().UnixMilli(),
+		FenceTimestampMs: o.service.config.Liveness.ClusterTime().UnixMilli(), SourceNames: plan.first.Settings.GetSourceNames(),
 	}}
 	creation.Settings.InheritedReplacedId, creation.Settings.InheritedOrigin = plan.first.Settings.FindReplacement()
 	var responding []topology.Node

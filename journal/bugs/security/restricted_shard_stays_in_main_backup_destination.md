@@ -40,6 +40,10 @@ From version 6 on, a copy has the name of its source in its settings and in each
 because it may have had writes of its own. Without such a region, each backup warns. `TestRestrictionMovesTheLayersOfADroppedCopy` failed before.
 An independent check of that fix (a model) found that the layers stayed if the copy's name was used again, or after `--as NAME --replace`. A copy now counts as dropped once no shard has its id, and a replacement records its source too (`TestRestrictionMovesTheLayersOfARefreshedCopyWhoseNameIsUsedAgain`).
 
+**Indirect copies.** A copy had only the name of its direct source, and a restore from its own backup lost that. The layers of such a dropped shard stayed in the main destination after the original's restriction, without a warning.
+The settings and each backup header now list all sources, a restore extends that list, and the layers move to a region that all sources allow. `TestRestrictionMovesTheLayersOfIndirectCopies` failed before, for both kinds of copy.
+A shard's recovery lost the source too, and a replacement kept that of the replaced data. `TestSourceNamesFollowTheDataThroughARecoveryAndAReplacement` covers both.
+
 **A report from a fuzzer.** One run against a faulty S3 service had left a value in an excluded destination without a warning. Four further runs of 120 s listed the shard in the header of each such layer, two of them before the fix for dropped copies.
 The only run with layers and no warning was one of those two, and its layer was a dropped copy's. No layer came from a delayed request. The other layers were those of earlier shards of a name, with a warning,
 because the present shard's destination was outside their regions. They now move to any region that both allow. `TestLayersOfAnEarlierShardOfTheNameMoveToARegionThatBothAllow` failed before.
@@ -62,7 +66,7 @@ The coordinator now asks every live node, and a read is repeated for the retry t
 If no node can read the manifest, the backup expires with a warning. No fix exists for that: only the manifest names the destination, and a retained backup with an unreadable manifest stops all deletions of objects.
 
 **Limits.** Backup files are the operator's to place. A live copy from `restore --as` is a shard of its own, which may serve another tenant, so only its own restriction moves it.
-A dropped copy follows only its direct source, and none if it was restored with `--regions`, from its own backup after a drop, or before version 6.
+A dropped copy follows no source if it was restored with `--regions`, which is the operator's choice for its data, or before version 6, whose settings lack the names. The list keeps the first source and the last 15, which bounds the size of the settings.
 
 **Test.** `TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers`, `TestDeletionsKeepTheLatestCopyOfALayer`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
 `TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. `TestMoveDeletesTheLayersOfARenamedDestination` and `TestRestrictionDeletesTheLayersAtAFormerRegionURL` are expected to fail.
