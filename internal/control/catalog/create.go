@@ -18,7 +18,7 @@ const roundTripPollInterval = 50 * time.Millisecond
 // ErrNotReserved is the error of Creation.RequiresReservation.
 var ErrNotReserved = errors.New("its name is no longer reserved, as after a drop")
 
-// ErrConflictingRegions refuses a restore whose saved regions share too few with those of its name's dropped shard.
+// ErrConflictingRegions refuses a restore whose saved regions share too few with those that a drop or a recovery has left for its name.
 var ErrConflictingRegions = errors.New("nothing shows which restriction is the later one")
 
 // Creation describes a new shard.
@@ -164,7 +164,7 @@ func (c *Catalog) inheritRegions(creation Creation, dropped *shard.Config) ([]st
 	common := slices.DeleteFunc(slices.Clone(inherited), func(region string) bool { return !slices.Contains(saved, region) })
 	usable := slices.DeleteFunc(slices.Clone(common), func(region string) bool { return !slices.Contains(c.cluster.Regions(), region) })
 	if len(usable) < shard.VoterCount {
-		return nil, fmt.Errorf("shard %q was saved with the allowed regions %q, and a dropped shard of that name had %q: %w", creation.Name, saved, inherited, ErrConflictingRegions)
+		return nil, fmt.Errorf("shard %q was saved with the allowed regions %q, and the catalog keeps the restriction %q for that name: %w", creation.Name, saved, inherited, ErrConflictingRegions)
 	}
 	return common, nil
 }

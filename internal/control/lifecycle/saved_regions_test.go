@@ -1,14 +1,19 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/noticelog"
+	"sunkv/internal/control/operation"
+	"sunkv/internal/node/services"
 	"sunkv/internal/shard"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/version"
 )
 
 func TestRecoveryReservesNameWithARestrictionThatFollowedItsBackup(t *testing.T) {
@@ -41,17 +46,58 @@ func TestNoticeOfARestrictionHasTheNameOfItsShard(t *testing.T) {
 	}
 }
 
-func (f *fixture) expectReservationWithRegions(saved *shard.Config, regions []string) {
+// The notice comes from a real restriction before `upgrade finalize`, and the backup has an earlier id of that name.
+func TestRecoveryBeforeFinalizeKeepsTheRestrictionOfAnotherShardID(t *testing.T) {
+	options := virtualcluster.Options{Configure: func(config *services.Config) {
+		config.Versions = version.NewGate(version.Range{Min: version.Initial, Max: version.Initial})
+	}}
+	source, f := newFixture(t, options), newFixture(t, options)
+	source.createOutlyingShard("s")
+	source.requireSuccess(source.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s", Regions: dataRegions}))
+	source.RunFor(10 * time.Second)
+	var restriction *noticelog.Notice
+	source.Node("tokyo").Lifecycle.Reconciliation.VisitNotices(noticelog.KeyPrefix, func(notice *noticelog.Notice) { restriction = notice }, source.requireSuccess)
+	source.RunFor(5 * time.Second)
+	if !slices.Equal(restriction.GetAllowedRegions(), dataRegions) {
+		t.Fatalf("the last notice is %v, expected the allowed regions %q", restriction, dataRegions)
+	}
+	restriction.ShardId = 3
+	f.Node("tokyo").Lifecycle.Notices().Append(restriction, f.requireSuccess)
+	knownbug.ExpectFailure(t, "journal/bugs/security/recovery_forgets_restriction_after_backup.md", `has the allowed regions \[\], expected`, func() error {
+		return f.checkReservationWithRegions(&shard.Config{Id: 1, Name: []byte("s")}, dataRegions)
+	})
+}
+
+func TestRestoreAfterARecoveryNamesBothRestrictionsAndNoDrop(t *testing.T) {
+	source, f := newFixture(t, virtualcluster.Options{}), newFixture(t, virtualcluster.Options{Seed: 1})
+	source.requireSuccess(source.newOperator("tokyo").Create(adminapi.Residency{Name: "s", Regions: westernRegions}))
+	file := source.damageAfterBackup("tokyo")
+	f.Node("tokyo").Lifecycle.Notices().Append(&noticelog.Notice{ShardId: 1, AllowedRegions: dataRegions, SettingsVersion: 1}, f.requireSuccess)
+	f.reserveSavedName(&shard.Config{Id: 1, Name: []byte("s")})
+	_, err := restoreBackup(f.newOperator("oregon"), file)
+	f.requireError(err, operation.ErrConflict, fmt.Sprintf("saved with the allowed regions %q, and the catalog keeps the restriction %q", westernRegions, dataRegions))
+}
+
+func (f *fixture) reserveSavedName(saved *shard.Config) {
 	f.RunFor(10 * time.Second)
 	if plan := f.recoverWithSavedNames(nil, saved); plan.ReservedNameCount != 1 || plan.BackupError != "" {
 		f.t.Fatalf("plan = %+v, expected one reserved name and no error", plan)
 	}
+}
+
+func (f *fixture) expectReservationWithRegions(saved *shard.Config, regions []string) {
+	f.requireSuccess(f.checkReservationWithRegions(saved, regions))
+}
+
+func (f *fixture) checkReservationWithRegions(saved *shard.Config, regions []string) error {
+	f.reserveSavedName(saved)
 	operator := f.newOperator("oregon")
 	f.requireSuccess(operator.SetReserved(adminapi.Reservation{Names: []string{"s"}}))
 	f.runUntilServed("oregon", "SET", "{s}key", "new")
 	leader, err := operator.RunBarrier("s")
 	f.requireSuccess(err)
 	if actual := leader.Config.Settings.GetAllowedRegions(); !slices.Equal(actual, regions) {
-		f.t.Errorf("the next shard has the allowed regions %q, expected %q", actual, regions)
+		return fmt.Errorf("the next shard has the allowed regions %q, expected %q", actual, regions)
 	}
+	return nil
 }
