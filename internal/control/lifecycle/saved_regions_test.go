@@ -33,6 +33,26 @@ func TestRecoveryReservesNameWithTheRestrictionOfAnotherShardID(t *testing.T) {
 	f.expectReservationWithRegions(&shard.Config{Id: 1, Name: []byte("s")}, regions)
 }
 
+// The saved id ends without a drop of its own, as in a shard's recovery. Its notices have no name, as in version 5.
+func TestRecoveryOrdersARestrictionAndTheDropOfAnotherShardID(t *testing.T) {
+	const savedID, droppedID = 1, 3
+	name, savedRegions := []byte("s"), []string{"frankfurt", "mumbai", "oregon", "virginia"}
+	newRestriction := func(regions []string) *noticelog.Notice {
+		return &noticelog.Notice{ShardId: savedID, AllowedRegions: regions, SettingsVersion: 1}
+	}
+	newDrop := func(regions []string) *noticelog.Notice {
+		return &noticelog.Notice{ShardId: droppedID, DroppedName: name, Incarnation: 1, DropTimestampMs: 1, AllowedRegions: regions}
+	}
+	for _, notices := range [][]*noticelog.Notice{{newRestriction(savedRegions), newDrop(dataRegions)}, {newDrop(savedRegions), newRestriction(dataRegions)}} {
+		f := newFixture(t, virtualcluster.Options{})
+		for _, notice := range notices {
+			f.Node("tokyo").Lifecycle.Notices().Append(notice, f.requireSuccess)
+			f.RunFor(5 * time.Second)
+		}
+		f.expectReservationWithRegions(&shard.Config{Id: savedID, Name: name, Settings: &shard.Settings{AllowedRegions: savedRegions, DropTimestampMs: 2}}, dataRegions)
+	}
+}
+
 func TestNoticeOfARestrictionHasTheNameOfItsShard(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	f.createOutlyingShard("s")

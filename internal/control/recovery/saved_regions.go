@@ -37,14 +37,19 @@ type restrictionIndex struct {
 	noticesByName map[string]*noticelog.Notice
 	noticesByID   map[uint64]*noticelog.Notice
 	isDropped     map[uint64]bool
+	// noticePositions and dropPositions hold the values of noticeCount at the notices in noticesByID, and at the last drop of each name.
+	noticePositions map[uint64]int
+	dropPositions   map[string]int
+	noticeCount     int
 }
 
 // addNotice must get the notices in their order.
 func (r *restrictionIndex) addNotice(notice *noticelog.Notice) {
-	if len(notice.DroppedName) > 0 {
-		r.isDropped[notice.ShardId] = true
+	if r.noticeCount++; len(notice.DroppedName) > 0 {
+		r.isDropped[notice.ShardId], r.dropPositions[string(notice.DroppedName)] = true, r.noticeCount
 		delete(r.noticesByName, string(notice.DroppedName))
 	} else if notice.SettingsVersion > r.noticesByID[notice.ShardId].GetSettingsVersion() {
+		r.noticePositions[notice.ShardId] = r.noticeCount
 		if r.noticesByID[notice.ShardId] = notice; len(notice.RestrictedName) > 0 {
 			r.noticesByName[string(notice.RestrictedName)] = notice
 		}
@@ -56,15 +61,19 @@ func (r *restrictionIndex) findRegions(saved *shard.Config) []string {
 	if notice := r.noticesByName[string(saved.Name)]; notice != nil {
 		return notice.AllowedRegions
 	}
-	// A restore after the drop of that id may have chosen other regions.
-	if r.isDropped[saved.Id] && saved.Settings.GetDropTimestampMs() != 0 {
+	// A restore after the drop of that id, or of its successor, may have chosen other regions.
+	hasLaterDrop := r.isDropped[saved.Id] || r.dropPositions[string(saved.Name)] > r.noticePositions[saved.Id]
+	if hasLaterDrop && saved.Settings.GetDropTimestampMs() != 0 {
 		return nil
 	}
 	return r.noticesByID[saved.Id].GetAllowedRegions()
 }
 
 func (o *Operator) readRestrictions() (*restrictionIndex, error) {
-	restrictions := &restrictionIndex{noticesByName: map[string]*noticelog.Notice{}, noticesByID: map[uint64]*noticelog.Notice{}, isDropped: map[uint64]bool{}}
+	restrictions := &restrictionIndex{
+		noticesByName: map[string]*noticelog.Notice{}, noticesByID: map[uint64]*noticelog.Notice{}, isDropped: map[uint64]bool{},
+		noticePositions: map[uint64]int{}, dropPositions: map[string]int{},
+	}
 	if err := o.caller.RunStep(func(done func(error)) {
 		o.service.config.Reconciliation.VisitNotices(noticelog.KeyPrefix, restrictions.addNotice, done)
 	}); err != nil {

@@ -20,6 +20,8 @@ The same check noted, from the code, that 8 later jobs also made a restored clus
 **Regions.** A restore inherits the restriction of the name's dropped shard. An independent check (a model) found that the reservation lost it after a second drop and restore, so that the next restore used an excluded region.
 The reservation of a restored shard now has the regions that both allow, if those are three or more. `TestReservationOfRestoredShardKeepsTheNarrowerRegions` fails without that.
 With fewer, it has the dropped shard's regions if that was the saved one, and otherwise the restored ones. A later `shard restrict` overrides both. By the code, the former misses a restore with `--regions` of other regions, which the operator must pass again.
+An audit of that fix (a model) found that an outdated notice of the saved id overrode both, if a shard's recovery had changed the id before the drop. A restored shard now ignores its notices from before the last drop of its name.
+`TestRecoveryOrdersARestrictionAndTheDropOfAnotherShardID` failed before.
 
 **Test.** `TestDropOfArchiveFreesNoName` and `TestRecoveryReservesNameThatWasRestoredAfterItsDrop` fail without the fix. `TestRestoresAfterNewestBackupAreListed` and `TestLedgerRecordsOnlyEvictedRestoresUnderSavedNames` check the choice of restores. The finder's script passes for both procedures.
 
