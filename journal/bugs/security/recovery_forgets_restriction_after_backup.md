@@ -1,6 +1,6 @@
 # A recovery and a restore undid a restriction that followed the newest backup
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check of the operator's tools (a model), on real processes.
 
@@ -15,6 +15,13 @@ From version 6 on, the notice has the shard's name, and the reservation takes th
 
 **Cost.** A recovery that finds a backup reads all notices a second time.
 
-**Limit.** A restriction is still lost if only the lost disks had its notice, or if the shard's id had changed since the backup, and the restriction preceded version 6.
+**Still open.** A restriction from before `upgrade finalize` is lost if the shard's id had changed since the backup. On eight processes at version 5, shards were saved, dropped, restored, restricted and lost. After the recovery, both restored shards allowed any region (one run).
+
+**Attempt before version 6.** The notice got its name without the version gate, and the recovery preferred a later notice without a name for either id, because the previous release omits it.
+That worked: both shards kept their restriction in the same scenario, which included a rollback to 44e360f7 and a second upgrade (one run). It is not in the product, because notices are stored, and version 5 must keep its stored formats.
+It also cannot help a restriction that 44e360f7 has announced. That notice has only the new id, and the record that linked this id to the name was on the lost disks.
+
+**Limit.** A restriction is also lost if only the lost disks had its notice.
 
 **Test.** `TestRecoveryReservesNameWithARestrictionThatFollowedItsBackup` failed before, and with the first fix for a restored shard. `TestRecoveryReservesNameWithTheRestrictionOfAnotherShardID` and `TestNoticeOfARestrictionHasTheNameOfItsShard` cover the names.
+`TestRecoveryBeforeFinalizeKeepsTheRestrictionOfAnotherShardID` is expected to fail.

@@ -42,7 +42,7 @@ An independent check of that fix (a model) found that the layers stayed if the c
 
 **Indirect copies.** A copy had only the name of its direct source, and a restore from its own backup lost that. The layers of such a dropped shard stayed in the main destination after the original's restriction, without a warning.
 The settings and each backup header now list all sources, a restore extends that list, and the layers move to a region that all sources allow. `TestRestrictionMovesTheLayersOfIndirectCopies` failed before, for both kinds of copy.
-A shard's recovery lost the source too, and a replacement kept that of the replaced data. `TestSourceNamesFollowTheDataThroughARecoveryAndAReplacement` covers both.
+A shard's recovery lost the source too, and a replacement kept that of the replaced data. `TestSourceNamesFollowTheDataThroughARecoveryAndAReplacement` covers both, and failed before for the recovery.
 
 **A report from a fuzzer.** One run against a faulty S3 service had left a value in an excluded destination without a warning. Four further runs of 120 s listed the shard in the header of each such layer, two of them before the fix for dropped copies.
 The only run with layers and no warning was one of those two, and its layer was a dropped copy's. No layer came from a delayed request. The other layers were those of earlier shards of a name, with a warning,
