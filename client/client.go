@@ -41,7 +41,8 @@ type Options struct {
 	// Username is a user of ACL SETUSER, or empty for the default user.
 	Username string
 	TLS      *tls.Config
-	// RetryTimeout is how long a command is retried after its first failure, unless its context ends earlier.
+	// RetryTimeout is how long a command is retried after its first failure, unless its context ends earlier. It restarts,
+	// for up to 5 minutes in total, whenever a node reports that a write was applied but its result was discarded.
 	RetryTimeout time.Duration
 	// AttemptTimeout is how long a node may take to answer. It must exceed the nodes' command deadline.
 	AttemptTimeout time.Duration

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -38,7 +39,7 @@ type faultyNode struct {
 	acceptedCount, droppedCount atomic.Int32
 	// delay is the time.Duration by which each request is delayed.
 	delay atomic.Int64
-	// failure, if set, is the error of every request. With kv.ErrOutcomeUnknown the request is applied.
+	// failure, if set, is the error of every request. With kv.ErrOutcomeUnknown or kv.ErrResultLost the request is applied.
 	failure      atomic.Pointer[error]
 	requestCount atomic.Int32
 }
@@ -110,7 +111,7 @@ func (n *faultyNode) Submit(request *kv.Request, done func(kv.Response)) {
 	switch failure := n.failure.Load(); {
 	case failure == nil:
 		n.Executor.Submit(request, done)
-	case *failure == kv.ErrOutcomeUnknown: //nolint:errorlint // The tests store the sentinel itself.
+	case *failure == kv.ErrOutcomeUnknown || errors.Is(*failure, kv.ErrResultLost): //nolint:errorlint // The tests store the sentinel itself.
 		n.Executor.Submit(request, func(kv.Response) { done(kv.Response{Err: *failure}) })
 	default:
 		done(kv.Response{Err: *failure})

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strconv"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/testwait"
 )
 
@@ -204,6 +206,72 @@ func TestRepeatOfAWriteAwaitsALateReplyOfAWorkingNode(t *testing.T) {
 	near.delay.Store(int64(attemptTimeout + time.Second))
 	far.delay.Store(int64(attemptTimeout + time.Second))
 	expectResult(t, c.LPop(t.Context(), "jobs"), "job")
+}
+
+func TestLostResultRestartsTheRetryTimeout(t *testing.T) {
+	t.Parallel()
+	const retryTimeout = 2 * time.Second
+	c, near, far := startRegions(t, client.Options{RetryTimeout: retryTimeout})
+	expectResult(t, c.RPush(t.Context(), "jobs", "first", "second"), 2)
+	failure := fmt.Errorf("%w: %w", kv.ErrOutcomeUnknown, kv.ErrResultLost)
+	for _, node := range []*faultyNode{near, far} {
+		node.failure.Store(&failure)
+		node.delay.Store(int64(retryTimeout))
+	}
+	// The second attempt fails before this, and ends after the RetryTimeout of the first.
+	defer time.AfterFunc(retryTimeout*5/2, func() { near.failure.Store(nil); far.failure.Store(nil) }).Stop()
+	expectResult(t, c.LPop(t.Context(), "jobs"), "first")
+}
+
+// slowResultExecutor applies a write with a token at once, and returns its result after delay, or when testEnd is closed.
+type slowResultExecutor struct {
+	kv.Executor
+	delay   time.Duration
+	testEnd <-chan struct{}
+}
+
+func (e slowResultExecutor) Submit(request *kv.Request, done func(kv.Response)) {
+	if !request.HasToken {
+		e.Executor.Submit(request, done)
+		return
+	}
+	e.Executor.Submit(request, func(response kv.Response) {
+		go func() {
+			select {
+			case <-time.After(e.delay):
+			case <-e.testEnd:
+			}
+			done(response)
+		}()
+	})
+}
+
+func TestPopAwaitsAReplyThatExceedsBothTimeouts(t *testing.T) {
+	t.Parallel()
+	connectClient := func(store kv.Executor, options client.Options) *client.Client {
+		options.Regions = [][]string{{startFaultyNode(t, store, server.Config{Deadline: time.Minute}).address}}
+		c, err := client.New(options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	store := kvtest.NewExecutor(command.Machine{})
+	producer := connectClient(store, client.Options{AttemptTimeout: time.Minute})
+	worker := connectClient(slowResultExecutor{store, 30 * time.Second, t.Context().Done()}, client.Options{AttemptTimeout: 3 * time.Second, RetryTimeout: time.Second})
+	expectResult(t, producer.RPush(t.Context(), "jobs", "job"), 1)
+	knownbug.ExpectFailure(t, "journal/bugs/commands/once_pop_loses_elements_on_slow_link.md", `removed its element, and failed`, func() error {
+		err := worker.LPop(t.Context(), "jobs").Err()
+		if !errors.Is(err, client.ErrOutcomeUnknown) {
+			return err
+		}
+		testwait.Until(t, "the pop is applied", func() bool {
+			length, lengthErr := producer.LLen(t.Context(), "jobs").Result()
+			return lengthErr == nil && length == 0
+		})
+		return fmt.Errorf("the pop removed its element, and failed: %w", err)
+	})
 }
 
 func TestRepeatOfAWriteAvoidsDroppedIdleConnections(t *testing.T) {

@@ -83,7 +83,8 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		if hasToken := r.isWrite && r.isBlock; mayHaveApplied && !hasToken {
 			break
 		}
-		if retryEnd.IsZero() {
+		// A leader discards a result while earlier ones occupy the link. The reply remains stored, and can be the only copy of popped elements.
+		if retryEnd.IsZero() || strings.HasSuffix(err.Error(), kv.ErrResultLost.Error()) {
 			retryEnd = time.Now().Add(c.options.RetryTimeout)
 		}
 		sleepWithContext(ctx, backoff/2+rand.N(backoff/2))

@@ -110,6 +110,8 @@ var (
 	ErrWouldCreateShard = fmt.Errorf("%w: it would create its shard", ErrUnavailable)
 	// ErrOutcomeUnknown classifies a write that may have been applied, or may still be.
 	ErrOutcomeUnknown = errors.New("write may have been applied")
+	// ErrResultLost is the cause of ErrOutcomeUnknown for a write that its shard has answered without the result. The Go client recognizes its text.
+	ErrResultLost = errors.New("its result was lost")
 	// ErrAttemptRefused starts the UNKNOWN reply to a refused block whose ONCE token the node could not look up.
 	ErrAttemptRefused = errors.New("this attempt was refused, but an earlier block with its ONCE token may have been applied")
 )

@@ -88,7 +88,9 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 	}
 	r.stats.ForwardedWriteCount++
 	sent := &attempt{op: op, path: leader}
-	isSent := r.forward(sent, peer.ClassReplication, &Attempt{Write: write, WriteTimeoutMs: uint32(r.computeTransitTime(op).Milliseconds()), IsPop: op.request.IsPop})
+	isSent := r.forward(sent, peer.ClassReplication, &Attempt{
+		Write: write, WriteTimeoutMs: uint32(r.computeTransitTime(op).Milliseconds()), IsPop: op.request.IsPop, HasToken: op.request.HasToken,
+	})
 	if isSent {
 		if sent.writeBytes.total = len(write.Payload) + attemptOverheadBytes; isQuiet {
 			sent.writeBytes.quiet = sent.writeBytes.total
@@ -297,7 +299,7 @@ func (r *Router) handleWriteFailure(sent *attempt, outcome shard.Outcome) {
 	}
 	switch {
 	case op.isApplied && len(op.unanswered)+len(op.holders) == 0:
-		r.fail(op, errResultLost)
+		r.fail(op, kv.ErrResultLost)
 	case sent != op.current:
 	case outcome == shard.OutcomeStaleBase && op.isUncertain:
 		r.fail(op, errSessionEvicted)

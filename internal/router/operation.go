@@ -43,7 +43,6 @@ var (
 	errReplicaOverloaded = errors.New("the shard's replica is overloaded")
 	errShardLoading      = errors.New("the shard is being restored or recovered")
 	errShardReplaced     = errors.New("the shard was dropped or replaced")
-	errResultLost        = errors.New("its result was lost")
 	errSessionEvicted    = errors.New("the shard no longer remembers this node's earlier writes")
 )
 
@@ -253,7 +252,7 @@ func (r *Router) expire(op *operation) {
 	case op.emptyResponse != nil:
 		r.finish(op, *op.emptyResponse)
 	case op.isApplied:
-		r.failWithTimeout(op, errResultLost)
+		r.failWithTimeout(op, kv.ErrResultLost)
 	case op.current != nil:
 		r.failWithTimeout(op, errNoReply)
 	case op.state.lastError != nil:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -56,7 +57,7 @@ func (r *Router) askHolders(op *operation) {
 		op.holders = nil
 		return
 	}
-	payload := op.request.Caller.EncodeRefusal(errResultLost)
+	payload := op.request.Caller.EncodeRefusal(kv.ErrResultLost)
 	op.checkedAt = r.loop.Now()
 	for _, holder := range op.holders {
 		node := topology.NodeID(holder)

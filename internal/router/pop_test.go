@@ -401,3 +401,45 @@ func TestBurstOfPopsWithATokenStaysWithinTheLink(t *testing.T) {
 		return nil
 	})
 }
+
+func TestLateResultsWithATokenShareTheLinkWithPops(t *testing.T) {
+	const blockCount, resultBytes = 16, 1_500_000
+	for name, test := range map[string]struct {
+		popCount, expectedCount int
+		hasToken                bool
+	}{
+		"limited by the credit":         {popCount: 4, expectedCount: 4, hasToken: true},
+		"limited by maxLateResultDelay": {popCount: 14, expectedCount: 2, hasToken: true},
+		"without a token":               {popCount: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, group := newWarmFixture(t, 0)
+			f.world.SetClassRate(f.nodes[1].Self.Region, f.nodes[5].Self.Region, 10)
+			f.settings.LinkMbitS, group.writeResultBytes = 10, resultBytes
+			submitWrites := func(count int, template kv.Request) (calls []*call) {
+				for index := range count {
+					request := template
+					request.Shard, request.Write, request.Payload = "s", true, fmt.Append(nil, index)
+					calls = append(calls, f.submit(5, &request))
+				}
+				f.world.RunFor(500 * time.Millisecond)
+				return calls
+			}
+			countResults := func(calls []*call) int {
+				return len(slices.DeleteFunc(calls, func(write *call) bool { return len(write.Result) != resultBytes }))
+			}
+			pops := submitWrites(test.popCount, kv.Request{IsPop: true, ResolveUntil: math.MaxInt64, Caller: &fakeCaller{}})
+			blocks := submitWrites(blockCount, kv.Request{HasToken: test.hasToken, Caller: &fakeCaller{isPlain: true}})
+			if count := f.nodes[1].QueuedBytes(5, peer.ClassLargeWrite) / resultBytes; count != test.popCount+test.expectedCount {
+				t.Errorf("the leader has queued %d results, expected %d", count, test.popCount+test.expectedCount)
+			}
+			f.world.RunFor(30 * time.Second)
+			if count := countResults(pops); count != test.popCount {
+				t.Errorf("%d pops have their results, expected %d", count, test.popCount)
+			}
+			if count := countResults(blocks); count != test.expectedCount {
+				t.Errorf("%d blocks have their results, expected %d", count, test.expectedCount)
+			}
+		})
+	}
+}

@@ -3,6 +3,7 @@ package router
 import (
 	"math"
 	"slices"
+	"time"
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
@@ -12,6 +13,10 @@ import (
 
 // outcomeResultQueued is the Reply.Outcome that announces such a result. It does not end its attempt.
 const outcomeResultQueued = math.MaxUint8
+
+// maxLateResultDelay limits the time to the arrival of a late result of a write with a token. By default, the Go client abandons a repeat after
+// 23.5 s, but keeps repeating a write whose result was discarded.
+const maxLateResultDelay = 20 * time.Second
 
 // awaitsQueuedResult reports whether op is a write with a token whose result is in transit. Any other fails at its deadline, so that its client
 // can try another node. For this one, that would only start the same transfer again.
@@ -61,6 +66,26 @@ func (s *server) updateResultQueue(node topology.NodeID) *resultQueue {
 func (s *server) hasQueuedResult(address replyAddress) bool {
 	queue := s.updateResultQueue(address.to)
 	return queue != nil && slices.ContainsFunc(queue.results, func(result queuedResult) bool { return result.write == address.write })
+}
+
+// admitLargeResult reports whether to queue a write's result of byteCount bytes in peer.ClassLargeWrite. The results of pops are always queued,
+// and can keep all others late. Each therefore grants an equal credit to late results of writes with a token, which one such result may overdraw.
+// Without that limit, the results of abandoned attempts would fill the link.
+func (s *server) admitLargeResult(address replyAddress, byteCount int, isTimely bool) bool {
+	queuedBytes := s.router.config.Network.QueuedBytes(address.to, peer.ClassLargeWrite)
+	if queuedBytes == 0 {
+		delete(s.resultCredits, address.to)
+	}
+	switch credit := s.resultCredits[address.to]; {
+	case address.isPop:
+		s.resultCredits[address.to] = min(credit, queuedBytes) + byteCount
+	case isTimely:
+	case address.hasToken && credit > 0 && s.router.estimateTransferTime(queuedBytes+byteCount) <= maxLateResultDelay:
+		s.resultCredits[address.to] = credit - byteCount
+	default:
+		return false
+	}
+	return true
 }
 
 // sendLargeResult sends the encoded reply to a write in peer.ClassLargeWrite, or retains that to a pop.

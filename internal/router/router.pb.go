@@ -294,8 +294,10 @@ type Attempt struct {
 	IsPop bool `protobuf:"varint,16,opt,name=is_pop,json=isPop,proto3" json:"is_pop,omitempty"`
 	// Set with write, from version 6: the sender's cluster time less its monotonic clock, or 0 if it lacks cluster time.
 	ClusterOffsetMs int64 `protobuf:"zigzag64,17,opt,name=cluster_offset_ms,json=clusterOffsetMs,proto3" json:"cluster_offset_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if write has a token, so that its sender waits for a queued result after write_timeout_ms.
+	HasToken      bool `protobuf:"varint,18,opt,name=has_token,json=hasToken,proto3" json:"has_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -424,6 +426,13 @@ func (x *Attempt) GetClusterOffsetMs() int64 {
 		return x.ClusterOffsetMs
 	}
 	return 0
+}
+
+func (x *Attempt) GetHasToken() bool {
+	if x != nil {
+		return x.HasToken
+	}
+	return false
 }
 
 // ClockExchange lets a node bound the clock of one that sends it attempts. It exists from version 6.
@@ -734,7 +743,7 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\n" +
 	"needs_fill\x18\a \x01(\bR\tneedsFill\x12\x1f\n" +
 	"\vcache_shard\x18\b \x01(\fR\n" +
-	"cacheShard\"\xe6\x03\n" +
+	"cacheShard\"\x83\x04\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12#\n" +
@@ -752,7 +761,8 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\fresets_delay\x18\x0e \x01(\bR\vresetsDelay\x12*\n" +
 	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\x12\x15\n" +
 	"\x06is_pop\x18\x10 \x01(\bR\x05isPop\x12*\n" +
-	"\x11cluster_offset_ms\x18\x11 \x01(\x12R\x0fclusterOffsetMs\"x\n" +
+	"\x11cluster_offset_ms\x18\x11 \x01(\x12R\x0fclusterOffsetMs\x12\x1b\n" +
+	"\thas_token\x18\x12 \x01(\bR\bhasToken\"x\n" +
 	"\rClockExchange\x12%\n" +
 	"\x0erequester_boot\x18\x01 \x01(\x06R\rrequesterBoot\x12!\n" +
 	"\frequest_time\x18\x02 \x01(\x03R\vrequestTime\x12\x1d\n" +

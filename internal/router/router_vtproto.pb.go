@@ -110,6 +110,7 @@ func (m *Attempt) CloneVT() *Attempt {
 	r.ResetsDelay = m.ResetsDelay
 	r.IsPop = m.IsPop
 	r.ClusterOffsetMs = m.ClusterOffsetMs
+	r.HasToken = m.HasToken
 	if rhs := m.Write; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Write }); ok {
 			r.Write = vtpb.CloneVT()
@@ -460,6 +461,18 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasToken {
+		i--
+		if m.HasToken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ClusterOffsetMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClusterOffsetMs)<<1)^uint64((m.ClusterOffsetMs>>63))))
@@ -990,6 +1003,9 @@ func (m *Attempt) SizeVT() (n int) {
 	}
 	if m.ClusterOffsetMs != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ClusterOffsetMs))
+	}
+	if m.HasToken {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2055,6 +2071,26 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.ClusterOffsetMs = int64(v)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,8 @@ type server struct {
 	resultQueues   map[topology.NodeID]*resultQueue
 	// largePopShards holds, for each node, the shards whose pops have had large results since its link's queue was empty.
 	largePopShards map[topology.NodeID]map[shard.ID]bool
+	// resultCredits holds, for each node, the bytes that late results of writes with a token may still add to its link's queue.
+	resultCredits map[topology.NodeID]int
 	// fillBudgets holds the budget of the large fills to each region.
 	fillBudgets map[string]*flow.Budget
 }
@@ -55,6 +57,7 @@ func newServer(router *Router) *server {
 		lastWriteAttempts: make(map[topology.BootID]uint64), delayedProbes: make(map[shard.ID][]*delayedProbe),
 		clocks: make(map[topology.NodeID]senderClock), resultQueues: make(map[topology.NodeID]*resultQueue),
 		resultBacklogs: make(map[topology.NodeID]*resultBacklog), largePopShards: make(map[topology.NodeID]map[shard.ID]bool),
+		resultCredits: make(map[topology.NodeID]int),
 	}
 	router.config.Network.Handle(kindClockExchange, s.receiveClockExchange)
 	return s
@@ -71,6 +74,7 @@ type replyAddress struct {
 	// deadline is that of a write.
 	deadline mono.Time
 	isPop    bool
+	hasToken bool
 	write    writeKey
 	// fill is for the sender's cache, unless fillOrigin is nil.
 	fill       []byte
@@ -101,7 +105,7 @@ func (s *server) receiveAttempt(message peer.Message) {
 	}
 	address := replyAddress{
 		to: message.From, class: message.Class, id: received.Id, relayTo: received.OriginNode,
-		shardID: shard.ID(received.ShardId), routeVersion: received.RouteVersion, isPop: received.IsPop,
+		shardID: shard.ID(received.ShardId), routeVersion: received.RouteVersion, isPop: received.IsPop, hasToken: received.HasToken,
 		deadline: s.router.loop.Now().Add(time.Duration(received.WriteTimeoutMs) * time.Millisecond),
 		write:    writeKey{boot, received.Write.GetSequence()},
 	}
@@ -161,7 +165,7 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 		outcome, result = shard.OutcomeOverloaded, nil
 	}
 	if address.class == peer.ClassReplication && outcome == shard.OutcomeDone {
-		if class, isTimely := s.chooseResultClass(address, len(result)); isTimely || address.isPop {
+		if class, isTimely := s.chooseResultClass(address, len(result)); class == peer.ClassReplication || s.admitLargeResult(address, len(result), isTimely) {
 			address.class = class
 		} else {
 			outcome, result = shard.OutcomeResultLost, nil

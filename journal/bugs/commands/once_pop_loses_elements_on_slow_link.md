@@ -13,7 +13,28 @@ Without that message, the block still fails at its deadline, so a failover or a 
 
 In one run each, 3 MB arrived after 3.2 s. 8 MB arrived after 10.5 s, and after 13.6 s with only one node to repeat at. 16 concurrent pops of 1.5 MB all arrived within 20 s.
 
-**What remains.** Such blocks are applied even if earlier replies occupy the link, and then need repeats. By reading, a Go client whose concurrent replies need more of a link than its `RetryTimeout` gives up, and loses their elements.
+**On an occupied link.** Another independent check (a model) showed two more losses at 10 Mbit/s. Beside four clients that kept taking 1.5 MB with plain pops, a Go client's pop of 300 kB failed after 21 s.
+And 24 concurrent pops of 1.5 MB lost 150 of 600 elements. The leader queued every result of a plain pop, but discarded each late result of a block, and the client gave up after `RetryTimeout`.
+
+Now each queued result of a plain pop admits as many bytes of late results with a token, if those arrive within 20 s. Without plain pops, the leader still queues no late result.
+The Go client restarts `RetryTimeout` whenever a node reports that the write was applied without its result, for up to 5 minutes.
+
+| Go client's pops | Clients with plain pops | Result at 10 Mbit/s, in each of two runs |
+| --- | --- | --- |
+| 3 of 300 kB, in sequence | 4 or 8, with 1.5 MB | No loss. Beside 4, each took 9 to 10 s. |
+| 32 of 1.5 MB | None | No loss, in 39 s |
+| 8 of 1.5 MB | 4, with 1.5 MB | No loss, in 38 to 39 s |
+| 4 of 1.5 MB | 12, with 1.5 MB | No loss, in 24 s |
+| 2 of 1.5 MB | 100, with 60 kB | No loss, in 22 to 23 s |
+
+The first run of each lacked the limit of 20 s.
+
+**What remains.** A block is applied even if its reply cannot arrive in time, and other clients must repeat it themselves. The Go client still loses the elements, unless the caller repeats with `WithToken`:
+
+- If one reply needs more of the link than both timeouts, 23.5 s by default. 4.2 MB arrived at 2 Mbit/s, and were lost at 1 Mbit/s.
+- If earlier replies occupy the link for 5 minutes, and those of plain pops for over 20 s at a time. Beside the four clients at 2 Mbit/s, the pop had no reply when the run ended after 170 s.
+
+A refusal before the block is applied was not built. The leader learns the size of a reply only by applying the block, and a burst arrives while the queue is still empty.
 
 **Failed attempts.** The leader queued each such result however late it was, as for a pop. An independent check (a model) showed that the results of attempts that their clients had abandoned then filled the link:
 those 16 pops lost 175 of 400 elements, and other shards' requests failed. That version also covered only blocks that remove data, and a second dropped idle connection used up the Go client's `RetryTimeout`.
@@ -21,7 +42,10 @@ those 16 pops lost 175 of 400 elements, and other shards' requests failed. That 
 At first, only the leader's refusal of the node's own repeat announced the result. With 8 MB on the link, that refusal came after the deadline.
 
 **Cost.** One small message per large result of a write. A reply that needs over `AttemptTimeout` is transferred twice. After a timeout, each attempt dials. A second attempt at a silent node takes up to a second longer.
-The Go client's timeouts still limit the transfer, to 23.5 s by default, and a failing write can take twice that. A leader of the previous release announces nothing.
+The Go client's timeouts still limit the transfer, to 23.5 s by default, and a failing write can take twice that, or over 5 minutes on an occupied link.
+Late results with a token can double the queue in which plain pops wait. A leader of the previous release announces nothing, and queues no late result.
 
 **Tests.** `TestPopWithATokenOutlastsItsDeadlineOnlyWhileItsResultIsInTransit`, `TestRepeatOfAWriteAwaitsALateReplyOfAWorkingNode` and `TestRepeatOfAWriteAvoidsDroppedIdleConnections` fail without their fixes.
-`TestEveryBlockWithATokenMayAwaitItsReply`. `TestBurstOfPopsWithATokenStaysWithinTheLink` limits the queue, and has the expected failure.
+`TestEveryBlockWithATokenMayAwaitItsReply`. `TestBurstOfPopsWithATokenStaysWithinTheLink` limits the queue.
+`TestLateResultsWithATokenShareTheLinkWithPops` and `TestLostResultRestartsTheRetryTimeout` fail without their fixes.
+`TestBurstOfPopsWithATokenStaysWithinTheLink` and `TestPopAwaitsAReplyThatExceedsBothTimeouts` have the expected failures.
