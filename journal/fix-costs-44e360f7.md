@@ -171,3 +171,18 @@ Steal time was 0.32% and 0.68% in the third pair of throughput runs, and about 0
 The home teams' slow reads reach 0.62% instead of 0.26%, and `SET` loses 8% instead of 5%. So few runs establish neither. The preloads are no longer slower on every seed.
 
 Both commits miss the target of 0.35% for slow arrival reads on both seeds. Only `44e360f7` misses the targets of `overlap`, on the second.
+
+## Throughput at `24018e6f`
+
+The method is that of `5f6d2c4d`. The lists' lengths were correct in every run, and other replies were not checked. The scenarios did not run again.
+
+| Requests per second | `44e360f7` | `24018e6f` |
+| --- | --- | --- |
+| `GET` | 59,495; 61,637; 66,899 | 53,271; 69,310; 67,349 |
+| `SET` | 12,927; 13,357; 16,416 | 12,456; 15,494; 17,019 |
+| Script | 12,303; 12,921; 15,306 | 12,126; 14,376; 14,697 |
+| `RPUSH` | 11,025; 13,771; 15,827 | 12,815; 15,306; 15,034 |
+| `LPOP` | 13,565; 15,271; 15,867 | 12,244; 15,269; 14,811 |
+
+Both commits got faster from run to run, by up to 44%, so these runs show no difference and rule out only a large one.
+The largest new costs are elsewhere: [each backup reads all its data](bugs/backup/r41_complete_backup_cannot_be_restored.md), and [writes wait for a second location](bugs/placement/r44_two_voters_share_a_location.md).

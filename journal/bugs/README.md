@@ -41,6 +41,7 @@
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
 | placement | [Two voters in one location can hold the only copies of a write](placement/r44_two_voters_share_a_location.md) | partly fixed |
 | placement | [Copies miss their targets in the first seconds after a link halves](placement/storm_misses_targets_after_link_halves.md) | partly fixed |
+| pubsub | [Successful scripts lose their messages beyond 32 MiB of held ones](pubsub/held_messages_overflow.md) | partly fixed |
 | recovery | [A delayed node prolongs the reconciliation after an accepted loss](recovery/delayed_node_prolongs_reconciliation.md) | open |
 | recovery | [A new shard that loses two disks blocks its name](recovery/new_shard_loses_two_disks.md) | partly fixed |
 | recovery | [A recovery of the catalog brings back a deleted user](recovery/recovery_revives_deleted_user.md) | partly fixed |
@@ -59,6 +60,7 @@
 | rollback | [Witnesses count colocated regions separately](rollback/witnesses_count_colocated_regions.md) | open |
 | routing | [Concurrent creations miss the bound after the catalog's failover](routing/creations_queue_after_catalog_failover.md) | open |
 | routing | [A first write takes over 5 s if the catalog's leader keeps pausing](routing/pausing_catalog_leader_delays_first_write.md) | partly fixed |
+| security | [A recovery and a restore undid a restriction that followed the newest backup](security/recovery_forgets_restriction_after_backup.md) | partly fixed |
 | security | [A restricted shard's earlier layers stayed in the main backup destination](security/restricted_shard_stays_in_main_backup_destination.md) | partly fixed |
 | storage | [Copies stalled and reads took seconds beyond the cache](storage/copies_stall_reads_beyond_cache.md) | partly fixed |
 | storage | [Large writes delay small ones in a mass expiry](storage/large_writes_stall_writes_in_mass_expiry.md) | open |
@@ -629,6 +631,7 @@
 - [The bypass of a cut link within a region flooded the links between regions](pubsub/local_bypass_floods_links_between_regions.md)
 - [A long burst of writes and messages was held for over 4.5 s](pubsub/long_publish_burst_exceeds_hold_limit.md)
 - [A node with many subscriptions stopped when another node restarted](pubsub/many_subscriptions_block_event_loop.md)
+- [A script's message was lost if it matched over 16 MiB of patterns](pubsub/message_exceeds_size_of_patterns.md)
 - [A pipelined PUBLISH is delivered before the write that it announces](pubsub/message_precedes_delayed_write.md)
 - [Other clients' buffers disconnect a subscriber that reads](pubsub/other_clients_disconnect_reading_subscriber.md)
 - [Overlapping pauses of a subscriber's node and its relay lose messages](pubsub/overlapping_pauses_lose_relayed_messages.md)
@@ -638,6 +641,7 @@
 - [A peer's failure put a node with many subscriptions into a livelock](pubsub/peer_restart_stalls_subscriber_node.md)
 - [A pipelined PUBLISH made later writes fail](pubsub/pipelined_publish_fails_later_writes.md)
 - [A planned stop loses the messages that wait for a silent relay](pubsub/planned_stop_abandons_silent_relay.md)
+- [A planned stop lost a script's messages whose lookups outlasted it](pubsub/planned_stop_ends_slow_lookups.md)
 - [A planned stop loses the messages that wait for a slow link](pubsub/planned_stop_loses_message_backlog.md)
 - [A connection that publishes and unsubscribes gets ever later replies](pubsub/publish_and_unsubscribe_delay_connection_without_bound.md)
 - [PUBLISH discarded accepted messages on a slow link](pubsub/publish_drops_accepted_messages_on_slow_link.md)
@@ -858,13 +862,13 @@
 - [A paused or cut-off node brought back a deleted user](security/paused_node_revives_deleted_user.md)
 - [Dropped or restricted data stayed in some files](security/r53_purged_data_stays_in_files.md)
 - [The audit log can lack records, and its admin user is unverified](security/r57_audit_log_can_lack_records.md)
-- [A recovery and a restore undid a restriction that followed the newest backup](security/recovery_forgets_restriction_after_backup.md)
 - [No backup could move layers out of a removed region](security/removed_region_keeps_restricted_layers.md)
 - [A renewal by root changed the owner of the files](security/renewal_changes_owner_of_certificate_files.md)
 - [A node on a replaced disk answered a valid login with WRONGPASS](security/replaced_node_refuses_valid_password.md)
 - [A replacement put a restricted backup into an unrelated, unrestricted shard](security/replacement_discards_restriction_of_backup.md)
 - [A replacement under another name ignored the restriction of its data](security/replacement_of_other_name_ignores_restriction.md)
 - [The replay of `ACL LIST` refused a selector with a pattern that ends in `)`](security/replayed_acl_list_splits_selector.md)
+- [After a recovery, a refused restore named a dropped shard that never existed](security/restore_after_recovery_blames_a_dropped_shard.md)
 - [A restore put a restricted shard into the outdated regions of a dropped one](security/restore_inherits_outdated_regions.md)
 - [A restore brought back a cluster's last deleted user](security/restore_revives_deleted_user.md)
 - [Retention left layers in a destination that the command omitted](security/retention_abandons_restricted_layers.md)
