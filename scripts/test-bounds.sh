@@ -28,6 +28,6 @@ run_tests blackbox 'TestOperatorSchedules' -schedules all
 run_tests blackbox 'TestUpgradeAfterCrash' -old-binary "$old_binary"
 # CI runs at most four of these clusters at once.
 run_tests faults 'CorruptFile|FailedWrite|^TestOverload$|Random|RegionIsKilled' -parallel 32
-CGO_ENABLED=1 run_tests faults 'AtPeak' -race
+CGO_ENABLED=1 run_tests virtualfaults 'AtPeak' -race
 run_tests scale '^$' -bench ReadLatency/disk -benchtime 1x
 exit "$exit_status"

@@ -16,9 +16,10 @@ trap wait EXIT
 # The longest packages are named first, so that none starts last.
 go test -count=1 "$@" ./internal/storage/pebblestore ./internal/redis/command ./test/operations $packages
 # These packages send at a fixed rate, so they run one at a time.
-# The AtPeak tests are in virtual time, and take minutes under the race detector. test-bounds.sh runs them with it.
-go test -count=1 -skip 'AtPeak|^TestOverload$' -timeout 30m "$@" ./test/faults
+go test -count=1 -skip '^TestOverload$' -timeout 30m "$@" ./test/faults
 # The race detector's shadow memory is twice that of the program. The run without it asserts the real bound.
 go test -count=1 -run '^TestOverload$' -timeout 30m "$@" ./test/faults -memory-factor 3
 go test -count=1 "$@" ./internal/tools/bench
+# The AtPeak tests take minutes under the race detector. test-bounds.sh runs them with it.
+go test -count=1 -skip AtPeak -timeout 30m "$@" ./test/virtualfaults
 wait "$blackbox_pid"

@@ -911,6 +911,7 @@
 - [The test of lossy downloads ignored their timeout before the first fragment](testing/download_test_ignores_open_timeout.md)
 - [An expected failure accepted any error](testing/expected_failure_accepts_any_error.md)
 - [Two expected failures showed only with some seeds](testing/expected_failures_depend_on_seed.md)
+- [The fault tests timed out on two cores](testing/fault_tests_time_out_on_two_cores.md)
 - [Flaky and missing tests](testing/flaky_and_missing_tests.md)
 - [The test of bulk lanes assumed that no lane times out](testing/lane_test_assumes_no_stall.md)
 - [The test of a late wave waited for a number of copies that need not arise](testing/late_wave_test_counts_other_copies.md)

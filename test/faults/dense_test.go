@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/tools/devcluster"
 	"sunkv/internal/tools/history"
 	"sunkv/internal/tools/loadgen"
@@ -38,17 +39,17 @@ func TestDenseRegions(t *testing.T) {
 		restartTime := time.Now().Add(20 * time.Second)
 		restartRegion = f.killAndAwaitElections("tokyo")
 		time.Sleep(time.Until(restartTime))
-	}, "tokyo"), maxOutage)
+	}, "tokyo"), bounds.MaxOutage)
 	expectTimedBound(t, "slowest request from the start of the returning processes", f.measureSlowestRequest(func() {
 		restartRegion()
 		time.Sleep(25 * time.Second)
-	}), maxOutage)
+	}), bounds.MaxOutage)
 
 	f.pinHomeShards("mumbai", "singapore")
 	expectTimedBound(t, "slowest request at the failure during handoffs", f.measureSlowestRequest(func() {
 		f.releaseHandoffs("mumbai")
 		f.killAndAwaitElections("mumbai")
-	}, "mumbai"), maxOutage)
+	}, "mumbai"), bounds.MaxOutage)
 	f.checkHistory()
 }
 
@@ -96,7 +97,7 @@ func (f *fixture) killAndAwaitElections(region string) (restartRegion func()) {
 	const quietPeriod = 2 * time.Second
 	killTime := time.Now()
 	restartRegion = f.injectFault("kill", region, 0)
-	time.Sleep(maxOutage)
+	time.Sleep(bounds.MaxOutage)
 	var lastElection time.Duration
 	f.require(f.retryUntilSuccess(func() error {
 		for _, node := range f.listNodesOutside(region) {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/tools/devcluster"
 )
@@ -57,7 +58,7 @@ func (f *fixture) replaceDisk() {
 	f.Helper()
 	restart := f.injectFault("wipe", faultyName, 0)
 	f.discardFaultyNodeExits()
-	expectTimedBound(f.T, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(faultyRegion)), maxOutage)
+	expectTimedBound(f.T, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(faultyRegion)), bounds.MaxOutage)
 	restart()
 	f.finishDiskTest()
 }
@@ -192,7 +193,7 @@ func TestFullDisk(t *testing.T) {
 	f.logEvent("the disk is full")
 	f.exhaustPreallocatedLog(shardNames)
 	f.expectExit("free space")
-	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(faultyRegion)), maxOutage)
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(faultyRegion)), bounds.MaxOutage)
 	restart := f.injectFault("kill", faultyName, 0)
 	f.discardFaultyNodeExits()
 	f.require(os.Remove(filler.Name()))
@@ -206,7 +207,7 @@ func TestStalledDisk(t *testing.T) {
 	runTool(t, "fsfreeze", "--freeze", mountPoint)
 	defer exec.Command("fsfreeze", "--unfreeze", mountPoint).Run() //nolint:errcheck // It fails if the test has done so.
 	f.logEvent("the disk is frozen")
-	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(faultyRegion)), maxOutage)
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(faultyRegion)), bounds.MaxOutage)
 	// A process cannot end while the kernel blocks one of its writes, so only its log and its ports show the exit.
 	f.require(f.retryUntilSuccess(func() error {
 		log, _ := os.ReadFile(filepath.Join(f.directory, faultyName+".log"))

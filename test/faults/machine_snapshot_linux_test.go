@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/vmclocktest"
 	"sunkv/internal/tools/devcluster"
@@ -94,7 +95,7 @@ func TestRestoredMachineSnapshotLosesNothing(t *testing.T) {
 	restartRestored()
 	reconnectLagging()
 	client := processcluster.NewRedisClient(t, restored)
-	for end := time.Now().Add(2 * maxOutage); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+	for end := time.Now().Add(2 * bounds.MaxOutage); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		if value, err := client.Get(t.Context(), snapshotKey).Result(); err == nil {
 			t.Fatalf("GET returned %q while the only disk with the last write is down, expected an error", value)
 		}

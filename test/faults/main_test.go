@@ -9,11 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/testing/processcluster"
 )
-
-// maxOutage is the promised bound on the time that a shard with a quorum accepts no write.
-const maxOutage = 5 * time.Second
 
 var (
 	seed           = flag.Uint64("seed", 1, "seed of the load, the moves and the faults")
@@ -37,19 +35,11 @@ func TestMain(m *testing.M) {
 
 func chooseShardCount(defaultCount int) int { return cmp.Or(*shardCount, defaultCount) }
 
-func expectAtMost[T cmp.Ordered](t *testing.T, description string, measured, limit T) {
-	t.Helper()
-	t.Logf("%s: %v", description, measured)
-	if measured > limit {
-		t.Errorf("%s: expected at most %v", description, limit)
-	}
-}
-
 // expectTimedBound logs a measurement that depends on the machine's speed, and asserts its limit only with -bounds.
 func expectTimedBound[T cmp.Ordered](t *testing.T, description string, measured, limit T) {
 	t.Helper()
 	if *assertsBounds {
-		expectAtMost(t, description, measured, limit)
+		bounds.ExpectAtMost(t, description, measured, limit)
 	} else {
 		t.Logf("%s: %v", description, measured)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/tools/devcluster"
 	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/tools/respclient"
@@ -72,15 +73,15 @@ func TestOverload(t *testing.T) {
 			if flooded.counts["TRYAGAIN"]+flooded.counts["UNAVAILABLE"]+flooded.counts["UNKNOWN"] == 0 {
 				t.Error("no request of the flood got an error: it did not overload the cluster")
 			}
-			expectAtMost(t, "flood requests whose connection failed", flooded.counts["disconnect"], 0)
+			bounds.ExpectAtMost(t, "flood requests whose connection failed", flooded.counts["disconnect"], 0)
 			expectTimedBound(t, "flood requests that timed out", flooded.counts["timeout"], 0)
 			expectTimedBound(t, "slowest reply to the flood", flooded.maxLatency, maxReplyLatency)
-			expectAtMost(t, "peak resident MiB of a node", peakMiB, *memoryFactor*maxResidentMiB)
+			bounds.ExpectAtMost(t, "peak resident MiB of a node", peakMiB, *memoryFactor*maxResidentMiB)
 			expectTimedBound(t, "expired promises", after.ExpiredNodeLeaseCount-before.ExpiredNodeLeaseCount, 0)
 			if load.shardCount == 1 {
 				expectTimedBound(t, "failed requests to other shards", f.outcomes.countFailures(), 0)
 			}
-			expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.regions), maxOutage)
+			expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.regions), bounds.MaxOutage)
 			f.checkHistory()
 		})
 	}

@@ -10,6 +10,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/tools/bench"
 	"sunkv/internal/tools/devcluster"
 )
@@ -32,7 +33,7 @@ func TestRegionIsKilledAndThenDestroyed(t *testing.T) {
 	random := f.newRandom()
 	killed := pickRandom(random, f.regions)
 	restart := f.injectFault("kill", killed, 0)
-	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(killed)), maxOutage)
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(killed)), bounds.MaxOutage)
 	restart()
 	f.require(f.cluster.WaitUntilReady(t.Context()))
 
@@ -45,7 +46,7 @@ func TestRegionIsKilledAndThenDestroyed(t *testing.T) {
 			f.require(os.RemoveAll(filepath.Join(f.directory, node.Name)))
 		}
 	}
-	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(destroyed)), maxOutage)
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(destroyed)), bounds.MaxOutage)
 	f.waitForFullReplication(f.listNodesOutside(destroyed))
 	f.checkHistory()
 }
@@ -72,11 +73,11 @@ func runClusterWideFault(t *testing.T, action string) {
 	for _, resume := range resumes {
 		resume()
 	}
-	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(50), f.regions), maxOutage)
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(50), f.regions), bounds.MaxOutage)
 	f.waitForWrites(3 * *requestRate)
 	stats, err := f.sumStats(f.nodes)
 	f.require(err)
-	expectTimedBound(t, "longest time without a leader", time.Duration(stats.MaxLeaderlessMs)*time.Millisecond, maxOutage)
+	expectTimedBound(t, "longest time without a leader", time.Duration(stats.MaxLeaderlessMs)*time.Millisecond, bounds.MaxOutage)
 	f.logEvent("%d leaders; %d node leases expired", stats.LeaderCount, stats.ExpiredNodeLeaseCount)
 	f.checkHistory()
 }

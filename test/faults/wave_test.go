@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/tools/devcluster"
 )
 
@@ -38,8 +39,8 @@ func runWaveFaults(t *testing.T, startMoves func(*fixture)) {
 			f.injectFault(fault.Action, fault.Target, 0)
 			outages := make(chan time.Duration, 1)
 			go func() { outages <- f.measureOutage(canaries, regions) }()
-			expectTimedBound(t, "longest time without a leader", f.measureLeaderOutage(survivors), maxOutage)
-			expectTimedBound(t, "time until each canary accepts a write", <-outages, maxOutage)
+			expectTimedBound(t, "longest time without a leader", f.measureLeaderOutage(survivors), bounds.MaxOutage)
+			expectTimedBound(t, "time until each canary accepts a write", <-outages, bounds.MaxOutage)
 			f.writeAllShardsOnce(regions)
 			// A leader describes its shard only outside a joint configuration. Followers that are cut off cannot tell.
 			f.require(f.runOnShards(512, func(shard int) error {
@@ -133,7 +134,7 @@ func (f *fixture) measureLeaderOutage(nodes []devcluster.Node) time.Duration {
 		return err
 	}))
 	f.logEvent("all shards have a leader at once after %v; %d promises expired", time.Since(start), stats.ExpiredNodeLeaseCount)
-	time.Sleep(time.Until(start.Add(maxOutage)))
+	time.Sleep(time.Until(start.Add(bounds.MaxOutage)))
 	return time.Duration(stats.MaxLeaderlessMs) * time.Millisecond
 }
 

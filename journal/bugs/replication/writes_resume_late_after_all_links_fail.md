@@ -13,7 +13,7 @@ ended, which caused more elections.
 **Fix.** An isolated leader keeps its term for any time. After 10 s it is suspended: it reports no leader and contacts nobody until a quorum responds. A long
 outage then needs new grants, which are paced, and no election.
 
-**Test.** `TestWritesResumeAfterLongFailureOfLinksAtPeak` in `test/faults`: 2.9 to 4.3 s over 8 seeds, against 6.7 s. In its virtual time only the links are
+**Test.** `TestWritesResumeAfterLongFailureOfLinksAtPeak` in `test/virtualfaults`: 2.9 to 4.3 s over 8 seeds, against 6.7 s. In its virtual time only the links are
 limited. The unchanged `TestAllLinksFail` with `-bounds -shard-count 10000 -link-mbit-s 9 -request-rate 6000` passed at `e757c78` on 8 idle cores, with the seeds 77101 to 77105 and
 both outages. Writes resumed in 1.6 to 2.1 s.
 

@@ -1,4 +1,4 @@
-package faults
+package virtualfaults
 
 import (
 	"slices"
@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -59,7 +60,7 @@ func expectFormerLeaders(t *testing.T, c *virtualcluster.Cluster, shards [][]*pe
 			id, _ := node.Host.FindShard(shard.name)
 			return c.FindLeader(id) == node
 		})
-		expectAtMost(t, "shards that "+node.Self.Name+" no longer leads", len(lost), 0)
+		bounds.ExpectAtMost(t, "shards that "+node.Self.Name+" no longer leads", len(lost), 0)
 	}
 }
 
@@ -76,11 +77,11 @@ func TestRecoveryFromFailureOfAllLinks(t *testing.T) {
 				}
 				c.RunFor(outage)
 				c.UnblockAll()
-				expectRecovery(maxOutage / 3)
-				c.RunFor(maxOutage * 2 / 3)
+				expectRecovery(bounds.MaxOutage / 3)
+				c.RunFor(bounds.MaxOutage * 2 / 3)
 			})
 			expectFormerLeaders(t, c, shards)
-			expectAtMost(t, "messages per shard", float64(messageCount)/recoveryShardCount, 1.2*expectedCount)
+			bounds.ExpectAtMost(t, "messages per shard", float64(messageCount)/recoveryShardCount, 1.2*expectedCount)
 		})
 	}
 }
@@ -113,10 +114,10 @@ func TestRecoveryFromRestartOfAllNodes(t *testing.T) {
 			c.Boot(node)
 			c.RunFor(50 * time.Millisecond)
 		}
-		c.RunFor(maxOutage)
+		c.RunFor(bounds.MaxOutage)
 	})
 	expectFormerLeaders(t, c, shards)
-	expectAtMost(t, "messages per shard", float64(messageCount)/recoveryShardCount, 1.2*electionMessageCount)
+	bounds.ExpectAtMost(t, "messages per shard", float64(messageCount)/recoveryShardCount, 1.2*electionMessageCount)
 }
 
 // TestRecoveryFromPauseOfAllNodes is TestAllNodesPause in virtual time.
@@ -134,5 +135,5 @@ func TestRecoveryFromPauseOfAllNodes(t *testing.T) {
 		expectRecovery(time.Second)
 	})
 	expectFormerLeaders(t, c, shards)
-	expectAtMost(t, "messages per shard", float64(messageCount)/recoveryShardCount, 0.1)
+	bounds.ExpectAtMost(t, "messages per shard", float64(messageCount)/recoveryShardCount, 0.1)
 }

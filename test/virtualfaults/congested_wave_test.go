@@ -1,4 +1,4 @@
-package faults
+package virtualfaults
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/placement/demand"
 	"sunkv/internal/placement/demandcsv"
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
@@ -78,11 +79,11 @@ func TestWaveOfNewReadersFailsNoWrite(t *testing.T) {
 					maxBacklog = max(maxBacklog, c.LinkBacklog("tokyo", returningRegion))
 					return false
 				})
-				expectAtMost(t, "failed writes", home.failedWriteCount, 0)
-				expectAtMost(t, "expired node leases", countExpiredNodeLeases(c), 0)
-				expectAtMost(t, "longest backlog of the link", maxBacklog, 1500*time.Millisecond)
+				bounds.ExpectAtMost(t, "failed writes", home.failedWriteCount, 0)
+				bounds.ExpectAtMost(t, "expired node leases", countExpiredNodeLeases(c), 0)
+				bounds.ExpectAtMost(t, "longest backlog of the link", maxBacklog, 1500*time.Millisecond)
 				visited := c.Node(returningRegion).Host
-				expectAtMost(t, "shards without a lease in "+returningRegion, waveShardCount-visited.Stats().ReadLeaseCount-visited.CacheStats().OpenCount, waveShardCount*9/10)
+				bounds.ExpectAtMost(t, "shards without a lease in "+returningRegion, waveShardCount-visited.Stats().ReadLeaseCount-visited.CacheStats().OpenCount, waveShardCount*9/10)
 			})
 		}
 	}
@@ -95,9 +96,9 @@ func TestArrivalOnLinksOfUnknownCapacityFailsNoRead(t *testing.T) {
 	home := startWaveLoad(t, c, "tokyo", false)
 	visitors := startVisitors(home, c.Node(returningRegion), 120)
 	c.RunFor(waveDuration)
-	expectAtMost(t, "refused reads", visitors.refusedReadCount, 0)
-	expectAtMost(t, "failed writes", home.failedWriteCount, 0)
-	expectAtMost(t, "expired node leases", countExpiredNodeLeases(c), 0)
+	bounds.ExpectAtMost(t, "refused reads", visitors.refusedReadCount, 0)
+	bounds.ExpectAtMost(t, "failed writes", home.failedWriteCount, 0)
+	bounds.ExpectAtMost(t, "expired node leases", countExpiredNodeLeases(c), 0)
 }
 
 // One reply above 8 KiB every 5 s ends the relayed reads that the previous test needs.
@@ -112,7 +113,7 @@ func TestArrivalWithLargeRepliesOnLinksOfUnknownCapacityFailsNoRead(t *testing.T
 		visited.node.Executor.Submit(c.NewRequest(visited.node, words...), func(kv.Response) {})
 		c.RunFor(largeReplyInterval)
 	}
-	expectAtMost(t, "failed writes", home.failedWriteCount, 0)
+	bounds.ExpectAtMost(t, "failed writes", home.failedWriteCount, 0)
 	knownbug.ExpectFailure(t, "journal/bugs/overload/arrival_on_unknown_links_fails_reads.md", `reads were refused`, func() error {
 		if visitors.refusedReadCount > 0 {
 			return fmt.Errorf("%d of %d reads were refused, expected 0", visitors.refusedReadCount, visitors.readCount)
@@ -156,10 +157,10 @@ func checkWritesBesideSubstitutes(t *testing.T, linkMbitS float64, hasVisitors b
 	c.RunFor(time.Second)
 	home.routeByServingRanges(c.Node(returningRegion + "-2"))
 	visitors.routeByServingRanges(c.Node(returningRegion + "-2"))
-	c.RunFor(maxOutage - time.Second)
+	c.RunFor(bounds.MaxOutage - time.Second)
 	expiredCount := countExpiredNodeLeases(c)
 	localShare, _ := home.runSeconds(10)
-	expectAtMost(t, "start of the last failed write after the failure", max(home.lastFailedWriteStart, visited.lastFailedWriteStart)-killedAt, maxOutage)
-	expectAtMost(t, "node leases that expired over 5 s after the failure", countExpiredNodeLeases(c)-expiredCount, 0)
-	expectAtMost(t, "share of forwarded reads at the end", 1-localShare, 0.25)
+	bounds.ExpectAtMost(t, "start of the last failed write after the failure", max(home.lastFailedWriteStart, visited.lastFailedWriteStart)-killedAt, bounds.MaxOutage)
+	bounds.ExpectAtMost(t, "node leases that expired over 5 s after the failure", countExpiredNodeLeases(c)-expiredCount, 0)
+	bounds.ExpectAtMost(t, "share of forwarded reads at the end", 1-localShare, 0.25)
 }

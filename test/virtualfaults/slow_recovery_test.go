@@ -1,4 +1,4 @@
-package faults
+package virtualfaults
 
 import (
 	"fmt"
@@ -7,20 +7,21 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
 )
 
-// expectWritesResume writes to each of shardNames at once, from writers in turn. It fails the test if one takes over maxOutage.
+// expectWritesResume writes to each of shardNames at once, from writers in turn. It fails the test if one takes over bounds.MaxOutage.
 func expectWritesResume(t *testing.T, c *virtualcluster.Cluster, writers []*virtualcluster.Node, shardNames []string) {
 	t.Helper()
 	start, pendingCount := c.Now(), len(shardNames)
 	for index, name := range shardNames {
 		writeUntilSuccess(c, writers[index%len(writers)], name, func() { pendingCount-- })
 	}
-	c.RunUntil(2*maxOutage, func() bool { return pendingCount == 0 })
-	if elapsed := c.Now() - start; elapsed > maxOutage {
-		t.Errorf("%d of %d writes succeeded in %v, expected all within %v", len(shardNames)-pendingCount, len(shardNames), elapsed, maxOutage)
+	c.RunUntil(2*bounds.MaxOutage, func() bool { return pendingCount == 0 })
+	if elapsed := c.Now() - start; elapsed > bounds.MaxOutage {
+		t.Errorf("%d of %d writes succeeded in %v, expected all within %v", len(shardNames)-pendingCount, len(shardNames), elapsed, bounds.MaxOutage)
 	}
 	t.Logf("the writes took %v", c.Now()-start)
 }
@@ -101,12 +102,12 @@ func checkRestartWithDelayedRegion(t *testing.T, delay time.Duration) {
 	})
 	c.Restart(c.Nodes...)
 	startTime := c.Now()
-	c.WaitUntil("the other nodes are ready", maxOutage, func() bool {
+	c.WaitUntil("the other nodes are ready", bounds.MaxOutage, func() bool {
 		return !slices.ContainsFunc(writers, func(writer *virtualcluster.Node) bool { return !writer.IsReady() })
 	})
 	t.Logf("the nodes were ready after %v", c.Now()-startTime)
 	expectWritesResume(t, c, writers, []string{"old", "new1", "new2", "new3", "new4"})
-	if c.Now()-startTime > maxOutage {
-		t.Errorf("writes resumed %v after the restart, expected at most %v", c.Now()-startTime, maxOutage)
+	if c.Now()-startTime > bounds.MaxOutage {
+		t.Errorf("writes resumed %v after the restart, expected at most %v", c.Now()-startTime, bounds.MaxOutage)
 	}
 }

@@ -1,4 +1,4 @@
-package faults
+package virtualfaults
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/tools/netemu"
@@ -26,20 +27,20 @@ type regionReturn struct {
 func TestRegionWithReadersReturnsAtPeak(t *testing.T) {
 	t.Parallel()
 	result := returnRegionWithReaders(t, 1.16)
-	expectAtMost(t, "longest backlog of a link after the return", result.maxBacklog, liveness.SilenceTimeout)
-	expectAtMost(t, "node leases that expired after the return", result.expiredCount, 0)
-	expectAtMost(t, "share of forwarded reads 25 s after the return", result.forwardedShare, 0.1)
+	bounds.ExpectAtMost(t, "longest backlog of a link after the return", result.maxBacklog, liveness.SilenceTimeout)
+	bounds.ExpectAtMost(t, "node leases that expired after the return", result.expiredCount, 0)
+	bounds.ExpectAtMost(t, "share of forwarded reads 25 s after the return", result.forwardedShare, 0.1)
 }
 
 func TestRegionReturnsAtPeakOnSlowerLinks(t *testing.T) {
 	t.Parallel()
 	result := returnRegionWithReaders(t, 0.6)
-	expectAtMost(t, "node leases that expired after the return", result.expiredCount, 0)
-	expectAtMost(t, "share of forwarded reads 25 s after the return", result.forwardedShare, 0.75)
+	bounds.ExpectAtMost(t, "node leases that expired after the return", result.expiredCount, 0)
+	bounds.ExpectAtMost(t, "share of forwarded reads 25 s after the return", result.forwardedShare, 0.75)
 	t.Run("reads resume in time", func(t *testing.T) {
 		knownbug.ExpectFailure(t, "journal/bugs/overload/returning_region_sustains_lease_expiries.md", `refused a read`, func() error {
-			if result.refusalDuration > maxOutage {
-				return fmt.Errorf("%s refused a read %v after its restart, expected at most %v", returningRegion, result.refusalDuration, maxOutage)
+			if result.refusalDuration > bounds.MaxOutage {
+				return fmt.Errorf("%s refused a read %v after its restart, expected at most %v", returningRegion, result.refusalDuration, bounds.MaxOutage)
 			}
 			return nil
 		})

@@ -1,4 +1,4 @@
-package faults
+package virtualfaults
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -42,13 +43,13 @@ func TestRegionFailsAtPeak(t *testing.T) {
 		}
 		c.RunFor(requestInterval)
 	}
-	c.WaitUntil("all writes have succeeded", maxOutage, func() bool { return pendingCount == 0 })
-	expectAtMost(t, "longest time until a requested shard accepts a write", maxLatency, maxOutage)
+	c.WaitUntil("all writes have succeeded", bounds.MaxOutage, func() bool { return pendingCount == 0 })
+	bounds.ExpectAtMost(t, "longest time until a requested shard accepts a write", maxLatency, bounds.MaxOutage)
 	leaderlessCount := len(load.shards)
 	for _, node := range survivors {
 		leaderlessCount -= node.Host.Stats().LeaderCount
 	}
-	expectAtMost(t, "shards without a leader at the end", leaderlessCount, 0)
+	bounds.ExpectAtMost(t, "shards without a leader at the end", leaderlessCount, 0)
 }
 
 func writeUntilSuccess(c *virtualcluster.Cluster, node *virtualcluster.Node, shardName string, done func()) {

@@ -1,4 +1,4 @@
-package faults
+package virtualfaults
 
 import (
 	"cmp"
@@ -14,6 +14,7 @@ import (
 	"sunkv/internal/placement/demand"
 	"sunkv/internal/placement/demandcsv"
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/testing/bounds"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
 )
@@ -197,8 +198,8 @@ func TestRegionReturnsAtPeak(t *testing.T) {
 	refusalDuration := max(returning.lastRefusalAt-restartedAt, 0)
 	t.Logf("longest backlog of the link: %v; last refused read after %v; local reads after 12 s: %.1f%%", maxBacklog, refusalDuration, 100*localShare)
 
-	if refusalDuration > maxOutage {
-		t.Errorf("%s refused a read %v after its restart, expected at most %v", returningRegion, refusalDuration, maxOutage)
+	if refusalDuration > bounds.MaxOutage {
+		t.Errorf("%s refused a read %v after its restart, expected at most %v", returningRegion, refusalDuration, bounds.MaxOutage)
 	}
 	if maxBacklog >= liveness.SilenceTimeout {
 		t.Errorf("the link had a backlog of %v, expected less than %v", maxBacklog, liveness.SilenceTimeout)
@@ -233,14 +234,14 @@ func TestMachineReturnsAtPeak(t *testing.T) {
 		c.RunFor(time.Second)
 		load.routeByServingRanges(survivor)
 		localShare, maxBacklog := load.runSeconds(9)
-		expectAtMost(t, "longest backlog of the link after the "+event, maxBacklog, liveness.SilenceTimeout)
-		expectAtMost(t, "forwarded reads 10 s after the "+event+", as a share of one machine's", (1-localShare)*float64(nodeCount), 0.2)
+		bounds.ExpectAtMost(t, "longest backlog of the link after the "+event, maxBacklog, liveness.SilenceTimeout)
+		bounds.ExpectAtMost(t, "forwarded reads 10 s after the "+event+", as a share of one machine's", (1-localShare)*float64(nodeCount), 0.2)
 		return max(load.lastRefusalAt-startedAt, 0)
 	}
 	failed.Crash()
-	expectAtMost(t, "last refused read after the failure", observe("failure"), maxOutage)
+	bounds.ExpectAtMost(t, "last refused read after the failure", observe("failure"), bounds.MaxOutage)
 	c.Restart(failed)
-	expectAtMost(t, "last refused read after the restart", observe("restart"), maxOutage)
+	bounds.ExpectAtMost(t, "last refused read after the restart", observe("restart"), bounds.MaxOutage)
 }
 
 // capLinks limits every link to mbitS, tells the cluster, and compresses its day to peakDaySeconds.
