@@ -246,8 +246,8 @@ func (e slowResultExecutor) Submit(request *kv.Request, done func(kv.Response)) 
 	})
 }
 
-func TestPopAwaitsAReplyThatExceedsBothTimeouts(t *testing.T) {
-	t.Parallel()
+// startSlowWorker returns two clients of a store whose list jobs has one element. The results of worker's writes take delay.
+func startSlowWorker(t *testing.T, delay time.Duration, workerOptions client.Options) (producer, worker *client.Client) {
 	connectClient := func(store kv.Executor, options client.Options) *client.Client {
 		options.Regions = [][]string{{startFaultyNode(t, store, server.Config{Deadline: time.Minute}).address}}
 		c, err := client.New(options)
@@ -258,9 +258,20 @@ func TestPopAwaitsAReplyThatExceedsBothTimeouts(t *testing.T) {
 		return c
 	}
 	store := kvtest.NewExecutor(command.Machine{})
-	producer := connectClient(store, client.Options{AttemptTimeout: time.Minute})
-	worker := connectClient(slowResultExecutor{store, 30 * time.Second, t.Context().Done()}, client.Options{AttemptTimeout: 3 * time.Second, RetryTimeout: time.Second})
+	producer = connectClient(store, client.Options{AttemptTimeout: time.Minute})
 	expectResult(t, producer.RPush(t.Context(), "jobs", "job"), 1)
+	return producer, connectClient(slowResultExecutor{store, delay, t.Context().Done()}, workerOptions)
+}
+
+func TestRepeatOfAPopAwaitsItsReplyBeyondRetryTimeout(t *testing.T) {
+	t.Parallel()
+	_, worker := startSlowWorker(t, 7*time.Second, client.Options{AttemptTimeout: 2 * time.Second, RetryTimeout: 4 * time.Second})
+	expectResult(t, worker.LPop(t.Context(), "jobs"), "job")
+}
+
+func TestPopAwaitsAReplyThatExceedsTheTimeoutOfARepeat(t *testing.T) {
+	t.Parallel()
+	producer, worker := startSlowWorker(t, 30*time.Second, client.Options{AttemptTimeout: 3 * time.Second, RetryTimeout: time.Second})
 	knownbug.ExpectFailure(t, "journal/bugs/commands/once_pop_loses_elements_on_slow_link.md", `removed its element, and failed`, func() error {
 		err := worker.LPop(t.Context(), "jobs").Err()
 		if !errors.Is(err, client.ErrOutcomeUnknown) {

@@ -18,6 +18,8 @@ import (
 const (
 	minBackoff = 10 * time.Millisecond
 	maxBackoff = time.Second
+	// transferTimeoutFactor times DefaultRetryTimeout is how long a node waits for a result that is in transit.
+	transferTimeoutFactor = 3
 )
 
 // runWithRetries repeats r, always with the same token, until a node answers. It leaves the outcome in r's commands.
@@ -129,10 +131,13 @@ func (c *Client) runAttempt(ctx context.Context, r *request, target *node, token
 	if !r.isBlock {
 		timeout += r.blockTimeout
 	}
-	if r.isWrite && (!r.isBlock || r.hasTimedOut) {
-		// A node keeps resolving a sent pop while its connection is open, and closing that would lose the element. A block's stored
-		// reply can need longer than AttemptTimeout on a slow link, and each repeat would start its transfer again.
+	switch {
+	case r.isWrite && !r.isBlock:
+		// A node keeps resolving a sent pop while its connection is open, and closing that would lose the element.
 		timeout += c.options.RetryTimeout
+	case r.isWrite && r.hasTimedOut:
+		// A block's stored reply can need longer than AttemptTimeout on a slow link, and each repeat would start its transfer again.
+		timeout = min(timeout+transferTimeoutFactor*c.options.RetryTimeout, maxRetryTimeout)
 	}
 	ctx, cancel := context.WithDeadline(ctx, start.Add(timeout))
 	defer cancel()

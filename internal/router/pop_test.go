@@ -403,19 +403,19 @@ func TestBurstOfPopsWithATokenStaysWithinTheLink(t *testing.T) {
 }
 
 func TestLateResultsWithATokenShareTheLinkWithPops(t *testing.T) {
-	const blockCount, resultBytes = 16, 1_500_000
+	const blockCount, resultBytes, linkMbitS = 16, 1_500_000, 2.5
 	for name, test := range map[string]struct {
 		popCount, expectedCount int
 		hasToken                bool
 	}{
-		"limited by the credit":         {popCount: 4, expectedCount: 4, hasToken: true},
-		"limited by maxLateResultDelay": {popCount: 14, expectedCount: 2, hasToken: true},
-		"without a token":               {popCount: 4},
+		"limited by the credit":            {popCount: 4, expectedCount: 4, hasToken: true},
+		"limited by maxResultTransferTime": {popCount: 10, expectedCount: 2, hasToken: true},
+		"without a token":                  {popCount: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, group := newWarmFixture(t, 0)
-			f.world.SetClassRate(f.nodes[1].Self.Region, f.nodes[5].Self.Region, 10)
-			f.settings.LinkMbitS, group.writeResultBytes = 10, resultBytes
+			f.world.SetClassRate(f.nodes[1].Self.Region, f.nodes[5].Self.Region, linkMbitS)
+			f.settings.LinkMbitS, group.writeResultBytes = linkMbitS, resultBytes
 			submitWrites := func(count int, template kv.Request) (calls []*call) {
 				for index := range count {
 					request := template
@@ -433,7 +433,7 @@ func TestLateResultsWithATokenShareTheLinkWithPops(t *testing.T) {
 			if count := f.nodes[1].QueuedBytes(5, peer.ClassLargeWrite) / resultBytes; count != test.popCount+test.expectedCount {
 				t.Errorf("the leader has queued %d results, expected %d", count, test.popCount+test.expectedCount)
 			}
-			f.world.RunFor(30 * time.Second)
+			f.world.RunFor(maxResultTransferTime)
 			if count := countResults(pops); count != test.popCount {
 				t.Errorf("%d pops have their results, expected %d", count, test.popCount)
 			}

@@ -3,7 +3,6 @@ package router
 import (
 	"math"
 	"slices"
-	"time"
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
@@ -13,10 +12,6 @@ import (
 
 // outcomeResultQueued is the Reply.Outcome that announces such a result. It does not end its attempt.
 const outcomeResultQueued = math.MaxUint8
-
-// maxLateResultDelay limits the time to the arrival of a late result of a write with a token. By default, the Go client abandons a repeat after
-// 23.5 s, but keeps repeating a write whose result was discarded.
-const maxLateResultDelay = 20 * time.Second
 
 // awaitsQueuedResult reports whether op is a write with a token whose result is in transit. Any other fails at its deadline, so that its client
 // can try another node. For this one, that would only start the same transfer again.
@@ -80,7 +75,7 @@ func (s *server) admitLargeResult(address replyAddress, byteCount int, isTimely 
 	case address.isPop:
 		s.resultCredits[address.to] = min(credit, queuedBytes) + byteCount
 	case isTimely:
-	case address.hasToken && credit > 0 && s.router.estimateTransferTime(queuedBytes+byteCount) <= maxLateResultDelay:
+	case address.hasToken && credit > 0 && s.router.estimateTransferTime(queuedBytes+byteCount) < maxResultTransferTime:
 		s.resultCredits[address.to] = credit - byteCount
 	default:
 		return false
