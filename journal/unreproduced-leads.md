@@ -106,3 +106,5 @@ Independent checks (models) saw each once or twice on real processes. None is tr
 | A shard was unavailable for 8 s after a kill that followed a wipe | It had probably lost two voters. |
 | A failover took 5.8 s beside a voter whose every sixth sync stalls for 0.9 s | One of six such cases. |
 | Records of clients lost 175 elements to pops with an unknown outcome, and subscribers missed messages | They were not matched to the documented cases one by one. |
+
+From the code alone: once the ledger has evicted a restore, a recovery may again reserve that shard's name with the wider regions of its backup, because the plain saved entry is listed first.
