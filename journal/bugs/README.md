@@ -919,6 +919,7 @@
 - [Parallel simulations shared their shard locks](testing/parallel_simulations_share_shard_locks.md)
 - [The test of the copy quota assumed an order of equal requests](testing/quota_test_assumes_order.md)
 - [A scenario clock without origins broke the overview](testing/scenario_clock_without_origins_breaks_overview.md)
+- [A test found a shard's name of four letters in an encrypted backup](testing/short_name_occurs_in_encryption_header.md)
 - [The simulator took a dry run for a log entry](testing/simulator_takes_dry_run_for_entry.md)
 - [Tests were made lighter after they failed](testing/tests_weakened_after_failures.md)
 - [The test of the tutorial allowed only one warning about a silent node](testing/tutorial_test_counts_warnings.md)

@@ -176,18 +176,20 @@ func TestRestrictedShardReachesOnlyADestinationInItsRegions(t *testing.T) {
 
 func TestScheduleAndRetention(t *testing.T) {
 	t.Parallel()
+	// The hyphen cannot occur in the Base64 of an encrypted object's header.
+	const keptName = "kept-7Qz"
 	data, directory, keyPath := dataset{}, t.TempDir(), filepath.Join(t.TempDir(), "backup.key")
 	if _, err := processcluster.RunCommand(t, "backup", "keygen", keyPath); err != nil {
 		t.Fatal(err)
 	}
 	f, location := startFixture(t, devcluster.Options{}, "SUNKV_BACKUP_KEY_FILE="+keyPath), "file://"+directory
 	f.expectFailure("file exists", "backup", "keygen", keyPath)
-	f.writeKeys(data, "kept", 10, 1, 100)
+	f.writeKeys(data, keptName, 10, 1, 100)
 	f.writeKeys(data, "dropped", 10, 1, 100)
 	first := f.runJob("backup", location)
 	f.dropShards("dropped")
 	delete(data, "dropped")
-	f.writeKeys(data, "kept", 1, 1, 100)
+	f.writeKeys(data, keptName, 1, 1, 100)
 	foreignPath := filepath.Join(filepath.Dir(listFiles(t, directory, "*.layer")[0]), "notes.txt")
 	if err := os.WriteFile(foreignPath, nil, 0o600); err != nil {
 		t.Fatal(err)
@@ -210,10 +212,10 @@ func TestScheduleAndRetention(t *testing.T) {
 	if remaining := listFiles(t, directory, first.ID+"*"); len(backups) != 2 || len(remaining) != 1 || len(listFiles(t, directory, "notes.txt")) != 1 {
 		t.Fatalf("the destination has the backups %+v and %q of the first, expected 2, the one layer that they use, and the foreign file", backups, remaining)
 	}
-	if containsText(t, directory, "kept") {
+	if containsText(t, directory, keptName) {
 		t.Error("an object has a shard's name in plain text")
 	}
-	f.dropShards("kept")
+	f.dropShards(keptName)
 	f.expectOutput("is complete", "restore", location, "--backup", backups[1].ID)
 	f.expectData(data)
 
