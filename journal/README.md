@@ -199,6 +199,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Choosing machines for `large` and `full`](cluster-runs.md) | Current |
 | [Where the time goes at full size](time-at-full-size.md) | Current |
 | [Where the time goes with a region's failure](time-with-a-failure.md) | Current |
+| [Where the time goes at the customer's request rate](time-at-the-target-rate.md) | Current |
 | [Real sizes: 300 MB shards on separate machines](real-sizes.md) | Partly superseded by [copy-deadlines](copy-deadlines.md): the pauses |
 | [Results of the first release](first-release-results.md) | Partly superseded by [docs/performance](../docs/performance.md): the figures that were measured again |
 | [Runs behind the second release's figures](second-release-runs.md) | Superseded by [final-runs](final-runs.md) |
