@@ -21,7 +21,7 @@ import (
 // startPreviousRelease starts a cluster of the previous release in directory. upgrade restarts it with the current binary.
 func startPreviousRelease(t *testing.T, directory string) (f *fixture, upgrade func()) {
 	currentBinary, link := processcluster.BuildBinary(t), filepath.Join(t.TempDir(), "sunkv")
-	if err := os.Symlink(release.BuildBinary(t, release.PreviousCommit), link); err != nil {
+	if err := os.Symlink(release.BuildBinary(t, release.Commits[5]), link); err != nil {
 		t.Fatal(err)
 	}
 	f = startFixture(t, devcluster.Options{Binary: link, Directory: directory})

@@ -15,13 +15,13 @@ var nextBinaryPath = flag.String("next-binary-output", "", "file in which TestRo
 // nextVersionPatches add a gated command, setting and record format, as docs/internals/versions.md describes.
 // The current binary misreads a record in that format, and the version tag below must follow version.Max.
 var nextVersionPatches = []overlay.Patch{
-	{Path: "version/supported.go", Original: "Max = 6", Replacement: "Max = 7"},
+	{Path: "version/supported.go", Original: "Max = 7", Replacement: "Max = 8"},
 	{
 		Path: "topology/settings.go", Original: "type Settings struct {",
-		Replacement: "type Settings struct {\nNextLimit int `json:\"next_limit\" min_version:\"7\"`",
+		Replacement: "type Settings struct {\nNextLimit int `json:\"next_limit\" min_version:\"8\"`",
 	},
 	{Path: "redis/spec/table.go", Original: "var Commands = []*Command{", Replacement: `var Commands = []*Command{
-		newWrite("nextset", -3, oneKey).WithMinVersion(7), newRead("nextformat", 2, oneKey).WithMinVersion(7),`},
+		newWrite("nextset", -3, oneKey).WithMinVersion(8), newRead("nextformat", 2, oneKey).WithMinVersion(8),`},
 	{Path: "redis/command/table.go", Original: "var publicSpecs = []*Spec{", Replacement: `var publicSpecs = []*Spec{
 		newSpec(250, "nextset", runSet),
 		newSpec(251, "nextformat", func(e *execution, arguments [][]byte) error {
@@ -30,7 +30,7 @@ var nextVersionPatches = []overlay.Patch{
 		}),`},
 	{
 		Path: "redis/command/keyspace.go", Original: "appendObject(e.recordScratch[:0], next)",
-		Replacement: "appendObject(e.recordScratch[:0], next)\nif e.version >= 7 { e.recordScratch = append([]byte{0x7f}, e.recordScratch...) }",
+		Replacement: "appendObject(e.recordScratch[:0], next)\nif e.version >= 8 { e.recordScratch = append([]byte{0x7f}, e.recordScratch...) }",
 	},
 	{
 		Path: "redis/command/record.go", Original: "func decodeObject(key, record []byte) object {",

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"sunkv/internal/testing/release"
+	"sunkv/internal/version"
 )
 
 // jobBackup is a backup file or repository with at least jobCount jobs.
@@ -55,7 +56,7 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 		// With two nodes of each binary, the three voters of every shard have both.
 		p.rollTo(currentBinary, p.nodes[:2]...)
 		p.compareReplicasAfterJobs(q, "mixed")
-		p.expectOutput(first, "runs a binary without version 6", "upgrade", "finalize")
+		p.expectOutput(first, fmt.Sprint("runs a binary without version ", version.Max), "upgrade", "finalize")
 		p.rollTo(currentBinary, p.nodes[2:]...)
 		p.compareReplicasAfterJobs(q, "rolled forward")
 		file, repository := p.saveJobs(q, p.resolvePath("jobs.backup"), "--shard", q.shardName), p.saveJobs(q, repositoryURL)
@@ -66,7 +67,7 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 		repository = p.saveJobs(q, repositoryURL)
 
 		p.rollTo(currentBinary, p.nodes...)
-		p.expectOutput(first, "version 6, which is final", "upgrade", "finalize")
+		p.expectOutput(first, fmt.Sprintf("version %d, which is final", version.Max), "upgrade", "finalize")
 		p.compareReplicasAfterJobs(q, "finalized")
 		p.verifyJobBackups(q, file, repository)
 		p.verifyJobBackups(q, p.saveJobs(q, repositoryURL))

@@ -61,9 +61,9 @@ func (p *operator) expectReply(n *node, prefix string, commands ...[]string) {
 func (p *operator) expectClosedGates(n *node) {
 	p.t.Helper()
 	nextSet := []string{"NEXTSET", "{shard0}gated", "value"}
-	p.expectReply(n, "ERR the command 'nextset' needs cluster version 7", nextSet)
+	p.expectReply(n, "ERR the command 'nextset' needs cluster version 8", nextSet)
 	p.expectReply(n, "EXECABORT", wrapInBlock(nextSet)...)
-	p.expectSettingReply(n, `{"next_limit": 7}`, "the setting next_limit needs cluster version 7")
+	p.expectSettingReply(n, `{"next_limit": 7}`, "the setting next_limit needs cluster version 8")
 }
 
 func (p *operator) expectSettingReply(n *node, patch, text string) {
@@ -83,10 +83,10 @@ func (p *operator) expectSettingReply(n *node, patch, text string) {
 func (p *operator) finalizeWithoutNode(n *node, currentBinary, nextBinary string) {
 	other, start := p.nodes[0], p.now()
 	p.stopNodes(syscall.SIGTERM, n)
-	p.expectOutput(other, "version 7, which is final.\n  node "+n.Name+" has not confirmed", "upgrade", "finalize")
+	p.expectOutput(other, "version 8, which is final.\n  node "+n.Name+" has not confirmed", "upgrade", "finalize")
 	p.installBinary(currentBinary)
 	p.startNodes(n)
-	advice := fmt.Sprintf("restart node %q with a binary that supports version 7", n.Name)
+	advice := fmt.Sprintf("restart node %q with a binary that supports version 8", n.Name)
 	for _, asked := range []*node{n, other} {
 		p.requireSuccess(waitUntil(func() error { return p.checkOutput(asked, advice, "status") }))
 	}
@@ -127,7 +127,7 @@ func TestRollingUpgrade(t *testing.T) {
 		p.startCollectionClients()
 		p.rollTo(nextBinary, p.nodes[:3]...)
 		p.expectClosedGates(first)
-		p.expectOutput(first, "node "+last.Name+" runs a binary without version 7", "upgrade", "finalize")
+		p.expectOutput(first, "node "+last.Name+" runs a binary without version 8", "upgrade", "finalize")
 		p.expectOutput(last, "Version 7 cannot be finalized yet", "upgrade", "status")
 		p.rollTo(nextBinary, p.nodes[3:]...)
 		p.expectClosedGates(last)
@@ -138,9 +138,9 @@ func TestRollingUpgrade(t *testing.T) {
 		p.logf("rolled back")
 		p.rollTo(nextBinary, p.nodes...)
 		p.expectReply(first, "OK", []string{"SET", "{shard0}gated", "value"})
-		p.expectOutput(first, "All nodes support version 7", "upgrade", "status")
+		p.expectOutput(first, "All nodes support version 8", "upgrade", "status")
 		p.finalizeWithoutNode(last, currentBinary, nextBinary)
-		p.expectOutput(last, "version 7, which is final", "upgrade", "finalize")
+		p.expectOutput(last, "version 8, which is final", "upgrade", "finalize")
 		p.logf("finalized")
 
 		p.startNextSetClients()

@@ -7,10 +7,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"sunkv/internal/version"
 )
 
-// PreviousCommit has version 5, and rolls to this code.
-const PreviousCommit = "44e360f7"
+// Commits has the commit of each release, by the highest version that it supports.
+var Commits = map[version.Number]string{2: "0cdcc34", 3: "50749f6", 4: "3fe0432", 5: "44e360f7", 6: "ddc51136"}
+
+// PreviousCommit is the release that rolls to this code.
+var PreviousCommit = Commits[version.Max-1]
 
 // BuildBinary builds the binary of commit, for a test in a directory of test/.
 // Outside CI, it skips the test in a source tree without that part of the Git history.
