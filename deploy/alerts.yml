@@ -104,6 +104,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} uses no clock error bound, so reads of hot keys wait. See clock_unbounded in sunkv status."}
+      - alert: SunkvVMClockUnused
+        expr: sunkv_warning{code="vmclock_unused"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} would not notice a restored snapshot. See vmclock_unused in sunkv status."}
       - alert: SunkvNodeAtLimit
         expr: sunkv_warning{code=~"disk_full|apply_stalled|replicas_stopped|version_incompatible|connections_exhausted|client_buffers_full"} == 1
         for: 1m

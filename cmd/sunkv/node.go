@@ -49,7 +49,10 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 			if isSupervised {
 				config.Clock = node.NewSupervisedClock(command.InOrStdin(), func() { os.Exit(1) })
 			}
-			if err := installMachineGuard(&config, vmClockPath); err != nil {
+			if isSupervised && !command.Flags().Changed("vmclock-device") {
+				vmClockPath = vmClockNone // A restore takes a development cluster back as a whole.
+			}
+			if err := installMachineGuard(&config, vmClockPath, vmclock.DefaultPath); err != nil {
 				return err
 			}
 			if config.TimeSource, err = newChronySource(chronyAddress); err != nil {
@@ -83,7 +86,7 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 	flags.DurationVar(&config.CommandDeadline, "command-deadline", server.DefaultDeadline, "time after which a client's command fails; keep it below the clients' timeouts")
 	flags.BoolVar(&config.DisablePacing, "no-pacing", false, "copy shards without the link budget; for experiments, because it delays live traffic")
 	flags.StringVar(&chronyAddress, "chrony-address", boundedclock.DefaultChronyAddress, "loopback `address` of chronyd's command port, which is used only with the setting bounded-clocks")
-	flags.StringVar(&vmClockPath, "vmclock-device", "", "`path` of the VMClock device, such as /dev/vmclock0; the node exits when it reports a restored snapshot or a migration")
+	flags.StringVar(&vmClockPath, "vmclock-device", vmClockAuto, "`path` of the VMClock device, to exit after a restored snapshot or a migration; auto exits only after a restore, if "+vmclock.DefaultPath+" can tell; none never does")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	// Only sunkv dev passes this flag: it lets standard input falsify the clocks. See journal/network-emulator.md.
@@ -98,23 +101,6 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 	}
 	command.AddCommand(newNodeListCommand(), newNodeRemoveCommand(), newNodeAcceptLossCommand(), newNodeReserveCommand(), newNodeReleaseCommand())
 	return command
-}
-
-// installMachineGuard sets config.MachineGuard and wraps config.Clock, unless devicePath is empty.
-func installMachineGuard(config *node.Config, devicePath string) error {
-	if devicePath == "" {
-		return nil
-	}
-	device, err := vmclock.Open(devicePath)
-	if err != nil {
-		return fmt.Errorf("--vmclock-device: %w", err)
-	}
-	config.MachineGuard = vmclock.NewGuard(device, config.Clock, func(cause error) {
-		config.Logger.Error("exiting, because the leases and the data directory may be outdated; start the node again", "cause", cause)
-		os.Exit(1)
-	})
-	config.Clock = config.MachineGuard
-	return nil
 }
 
 // newChronySource accepts only loopback, because another machine's chronyd knows nothing of this machine's clock.

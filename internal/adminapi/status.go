@@ -56,6 +56,8 @@ type NodeReport struct {
 	LacksClusterTime bool `json:"lacks_cluster_time,omitempty"`
 	// HearsOverdueQuorums reports that Stats.OverdueLeaderCount is not 0, although too few voters of those shards are silent to end a quorum.
 	HearsOverdueQuorums bool `json:"hears_overdue_quorums,omitempty"`
+	// VMClockError says why the node cannot use its machine's VMClock device.
+	VMClockError string `json:"vmclock_error,omitempty"`
 	// ClockOffsetSeconds is the node's wall clock minus cluster time.
 	ClockOffsetSeconds float64     `json:"clock_offset_seconds"`
 	Stats              Stats       `json:"stats"`

@@ -45,6 +45,8 @@ type Config struct {
 
 	// MachineGuard is nil without a VMClock device, and otherwise equals Clock.
 	MachineGuard *vmclock.Guard
+	// VMClockError says why the machine's VMClock device could not be opened. It is empty if there is none.
+	VMClockError string
 
 	Clock      mono.Clock
 	TimeSource boundedclock.Source

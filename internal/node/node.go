@@ -213,7 +213,7 @@ func (b *boot) createServices() (err error) {
 		return err
 	}
 	if b.sequenceRecord != nil {
-		b.services.Liveness.UseTimeStore(b.buildTimeStore())
+		b.services.Liveness.UseTimeStore(b.sequenceRecord)
 	}
 	if b.services.Membership.ClusterID() != 0 {
 		b.rejoinTime = b.loop.Now().Add(controller.RejoinDelay)
@@ -362,6 +362,7 @@ func (b *boot) findRestartBlocker(ctx context.Context) string {
 func (b *boot) buildReport() adminapi.NodeReport {
 	report := b.services.BuildReport()
 	report.Version, report.NotReadyReason, report.Stats = Version(), b.findUnreadyCause(), b.addProcessResources(report.Stats)
+	report.VMClockError = b.config.VMClockError
 	return report
 }
 

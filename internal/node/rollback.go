@@ -7,14 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/node/admin"
 	"sunkv/internal/platform/sharedmemory"
-	"sunkv/internal/replication/liveness"
+	"sunkv/internal/platform/vmclock"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/topology"
 )
@@ -29,48 +27,13 @@ func (b *boot) openVolatileStore() rollback.VolatileStore {
 		b.config.Logger.Warn("cannot keep the write sequence in shared memory, so a restart of this process counts as a reboot", "error", err)
 		return nil
 	}
+	// A snapshot of the machine includes the record, so the boot after a restore must not find it.
+	var stamps vmclock.Stamps
 	if guard := b.config.MachineGuard; guard != nil {
-		return generationStore{b.sequenceRecord, xxh3.HashString(guard.FormatGeneration())}
+		stamps = guard.ComputeStamps()
 	}
+	b.sequenceRecord.SetStamps(stamps.Memory, stamps.Clock)
 	return b.sequenceRecord
-}
-
-// generationStore masks the boot id with a hash of the machine's generation, because a snapshot includes the record. Under another
-// generation, or without a device, the record then names an unknown boot, which makes the next one cold.
-type generationStore struct {
-	record rollback.VolatileStore
-	mask   uint64
-}
-
-func (s generationStore) Load() (bootID, sequence uint64) {
-	bootID, sequence = s.record.Load()
-	return bootID ^ s.mask, sequence
-}
-
-func (s generationStore) Store(bootID, sequence uint64) { s.record.Store(bootID^s.mask, sequence) }
-
-// buildTimeStore needs sequenceRecord.
-func (b *boot) buildTimeStore() liveness.TimeStore {
-	if guard := b.config.MachineGuard; guard != nil {
-		return disruptionTimeStore{b.sequenceRecord, int64(xxh3.HashStringSeed(guard.FormatGeneration(), guard.DisruptionMarker()))}
-	}
-	return b.sequenceRecord
-}
-
-// disruptionTimeStore masks the reading of the monotonic clock, which may stand still during a restore or a migration. After
-// either, that reading is far from the clock, so it is ignored.
-type disruptionTimeStore struct {
-	record liveness.TimeStore
-	mask   int64
-}
-
-func (s disruptionTimeStore) LoadTime() (monotonicNs, unixNs int64) {
-	monotonicNs, unixNs = s.record.LoadTime()
-	return monotonicNs ^ s.mask, unixNs
-}
-
-func (s disruptionTimeStore) StoreTime(monotonicNs, unixNs int64) {
-	s.record.StoreTime(monotonicNs^s.mask, unixNs)
 }
 
 // closeContacts records a clean stop, so that the next boot waits for no other voter.

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/vmclock"
@@ -12,59 +11,55 @@ import (
 	"sunkv/internal/topology"
 )
 
-func TestGuardedBootOverwritesTheUnguardedRecord(t *testing.T) {
-	device, err := vmclock.Open(vmclocktest.CreatePage(t).Path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	guard, self := vmclock.NewGuard(device, mono.NewSystemClock(), func(cause error) { t.Fatal(cause) }), topology.Node{ID: topology.NodeID(rand.Uint64())}
+func TestBootFindsItsRecordUntilADisruption(t *testing.T) {
+	page, self := vmclocktest.CreatePage(t), topology.Node{ID: topology.NodeID(rand.Uint64())}
 	for index, step := range []struct {
-		guard          *vmclock.Guard
-		expectedBootID uint64
-	}{{}, {guard: guard}, {guard: guard, expectedBootID: 2}, {}, {guard: guard}} {
-		b := &boot{config: &Config{MachineGuard: step.guard, Logger: slog.New(slog.DiscardHandler)}, self: self}
+		name                         string
+		lacksDevice                  bool
+		marker, generation           uint64
+		expectsPosition, expectsTime bool
+	}{
+		{name: "first boot", lacksDevice: true},
+		{name: "restart without a device", lacksDevice: true, expectsPosition: true, expectsTime: true},
+		{name: "first use of the device", generation: 3, expectsPosition: true, expectsTime: true},
+		{name: "restart", generation: 3, expectsPosition: true, expectsTime: true},
+		{name: "migration", marker: 1, generation: 3, expectsPosition: true},
+		{name: "restore", marker: 1, generation: 4},
+		{name: "restart after the restore", marker: 1, generation: 4, expectsPosition: true, expectsTime: true},
+		{name: "loss of the device", lacksDevice: true},
+		{name: "return of the device", marker: 1, generation: 4, expectsPosition: true, expectsTime: true},
+	} {
+		b := &boot{config: &Config{Logger: slog.New(slog.DiscardHandler)}, self: self}
+		if !step.lacksDevice {
+			page.WriteWord(vmclocktest.DisruptionMarkerOffset, step.marker)
+			page.WriteWord(vmclocktest.GenerationOffset, step.generation)
+			device, err := vmclock.Open(page.Path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			b.config.MachineGuard = vmclock.NewGuard(device, mono.NewSystemClock(), false, func(cause error) { t.Fatal(cause) })
+		}
 		store := b.openVolatileStore()
 		if store == nil {
 			t.Skip("shared memory is unavailable")
 		}
-		// The boots have the ids 1, 2 and so on, and any other id is unknown.
+		// The boot at index stores index+1, so a record that is kept names the previous boot.
 		bootID, _ := store.Load()
-		if bootID > uint64(index) {
-			bootID = 0
-		}
-		if bootID != step.expectedBootID {
-			t.Errorf("boot %d found the record of boot %d, expected %d", index+1, bootID, step.expectedBootID)
+		monotonicNs, _ := b.sequenceRecord.LoadTime()
+		for description, result := range map[string]struct {
+			loaded int
+			isKept bool
+		}{"boot id": {int(bootID), step.expectsPosition}, "monotonic time": {int(monotonicNs), step.expectsTime}} {
+			expected := 0
+			if result.isKept {
+				expected = index
+			}
+			if result.loaded != expected {
+				t.Errorf("%s: loaded the %s %d, expected %d", step.name, description, result.loaded, expected)
+			}
 		}
 		store.Store(uint64(index+1), 1)
-		if err := b.sequenceRecord.Close(); err != nil {
-			t.Fatal(err)
-		}
-	}
-}
-
-func TestGuardedBootKeepsStoredTimeUntilADisruption(t *testing.T) {
-	page, self := vmclocktest.CreatePage(t), topology.Node{ID: topology.NodeID(rand.Uint64())}
-	const storedNs = int64(time.Hour)
-	for index, step := range []struct {
-		marker, generation uint64
-		expectsTime        bool
-	}{{}, {expectsTime: true}, {marker: 1}, {marker: 1, generation: 1}, {marker: 1, generation: 1, expectsTime: true}} {
-		page.WriteWord(vmclocktest.DisruptionMarkerOffset, step.marker)
-		page.WriteWord(vmclocktest.GenerationOffset, step.generation)
-		device, err := vmclock.Open(page.Path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		guard := vmclock.NewGuard(device, mono.NewSystemClock(), func(cause error) { t.Fatal(cause) })
-		b := &boot{config: &Config{MachineGuard: guard, Logger: slog.New(slog.DiscardHandler)}, self: self}
-		if b.openVolatileStore() == nil {
-			t.Skip("shared memory is unavailable")
-		}
-		store := b.buildTimeStore()
-		if loadedNs, _ := store.LoadTime(); (loadedNs == storedNs) != step.expectsTime || !step.expectsTime && time.Duration(loadedNs).Abs() < 24*time.Hour {
-			t.Errorf("boot %d loaded the monotonic time %d, expectsTime = %t", index+1, loadedNs, step.expectsTime)
-		}
-		store.StoreTime(storedNs, 1)
+		b.sequenceRecord.StoreTime(int64(index+1), 1)
 		if err := b.sequenceRecord.Close(); err != nil {
 			t.Fatal(err)
 		}

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,14 +19,24 @@ import (
 
 const snapshotKey = "{snapshot}key"
 
-// startGuardedFixture starts three nodes with the value "old". The first has page as its VMClock device.
-func startGuardedFixture(t *testing.T) (f *fixture, page vmclocktest.Page) {
+// These shell commands run a node with the file $0 as its VMClock device. The second replaces /dev in a mount namespace, which needs root.
+const (
+	runWithNamedDevice   = `exec "$@" --vmclock-device="$0"`
+	runWithDefaultDevice = `exec unshare --mount sh -ec 'mount --mkdir -t tmpfs tmpfs "$0.dev"; mount --mkdir --bind /dev/shm "$0.dev/shm"
+		ln -s "$0" "$0.dev/vmclock0"; mount --rbind "$0.dev" /dev; exec "$@" --vmclock-device=auto' "$0" "$@"`
+)
+
+// startGuardedFixture starts three nodes with the value "old". The first has page as its VMClock device, by shellCommand.
+func startGuardedFixture(t *testing.T, shellCommand string) (f *fixture, page vmclocktest.Page) {
+	if shellCommand == runWithDefaultDevice && !*canMount {
+		t.Skip("needs -mount")
+	}
 	page = vmclocktest.CreatePage(t)
 	options := devcluster.Options{Regions: processcluster.ThreeRegions, Directory: t.TempDir(), BuildCommandPrefix: func(node devcluster.Node) []string {
 		if node.Region != processcluster.ThreeRegions[0] {
 			return nil
 		}
-		return []string{"sh", "-c", `exec "$@" --vmclock-device="$0"`, page.Path}
+		return []string{"sh", "-c", shellCommand, page.Path}
 	}}
 	f = &fixture{T: t, cluster: processcluster.StartCluster(t, options), directory: options.Directory}
 	f.nodes = f.cluster.Nodes()
@@ -67,10 +78,18 @@ func (f *fixture) findSequenceRecordPath(node devcluster.Node) string {
 	return paths[0]
 }
 
-// The snapshot has the data directory and the shared memory, which outlive the process that exits after a restore.
 func TestRestoredMachineSnapshotLosesNothing(t *testing.T) {
+	restoreMachineSnapshot(t, runWithNamedDevice)
+}
+
+func TestDefaultDeviceDetectsARestoredSnapshot(t *testing.T) {
+	restoreMachineSnapshot(t, runWithDefaultDevice)
+}
+
+// restoreMachineSnapshot restores the data directory and the shared memory, which outlive the process that exits after a restore.
+func restoreMachineSnapshot(t *testing.T, shellCommand string) {
 	t.Parallel()
-	f, page := startGuardedFixture(t)
+	f, page := startGuardedFixture(t, shellCommand)
 	restored, intact, lagging := f.nodes[0], f.nodes[1], f.nodes[2]
 	recordPath, dataDirectory, snapshotDirectory := f.findSequenceRecordPath(restored), filepath.Join(f.directory, restored.Name), t.TempDir()
 	killNode := func(node devcluster.Node) (restart func()) {
@@ -104,19 +123,37 @@ func TestRestoredMachineSnapshotLosesNothing(t *testing.T) {
 	f.waitForSnapshotValue(restored, "new")
 }
 
+// readAcrossChange returns the error of a read on a connection that was opened before the word at offset changed.
+func (f *fixture) readAcrossChange(page vmclocktest.Page, offset int64) error {
+	connection := processcluster.NewRedisClient(f.T, f.nodes[0]).Conn()
+	f.require(f.retryUntilSuccess(func() error { return connection.Get(f.Context(), snapshotKey).Err() }))
+	page.WriteWord(offset, 1)
+	return connection.Get(f.Context(), snapshotKey).Err()
+}
+
+// expectExitAfterChange requires the first node to exit without serving another read, and to serve again after its restart.
+func (f *fixture) expectExitAfterChange(page vmclocktest.Page, offset int64) {
+	if f.readAcrossChange(page, offset) == nil {
+		f.Fatalf("GET succeeded after a change at offset %d, expected a closed connection", offset)
+	}
+	f.waitForSnapshotValue(f.nodes[0], "old")
+	if err := f.cluster.TakeErr(); err == nil || !strings.Contains(err.Error(), "exit status 1") {
+		f.Fatalf("the node's failure after a change at offset %d is %v, expected exit status 1", offset, err)
+	}
+}
+
 func TestDisruptedNodeServesNoRead(t *testing.T) {
 	t.Parallel()
-	f, page := startGuardedFixture(t)
-	for _, offset := range []int64{vmclocktest.DisruptionMarkerOffset, vmclocktest.GenerationOffset} {
-		connection := processcluster.NewRedisClient(t, f.nodes[0]).Conn()
-		f.require(f.retryUntilSuccess(func() error { return connection.Get(t.Context(), snapshotKey).Err() }))
-		page.WriteWord(offset, 1)
-		if value, err := connection.Get(t.Context(), snapshotKey).Result(); err == nil {
-			t.Fatalf("GET returned %q after a change at offset %d, expected a closed connection", value, offset)
-		}
-		f.waitForSnapshotValue(f.nodes[0], "old")
-		if err := f.cluster.TakeErr(); err == nil || !strings.Contains(err.Error(), "exit status 1") {
-			t.Fatalf("the node's failure after a change at offset %d is %v, expected exit status 1", offset, err)
-		}
+	f, page := startGuardedFixture(t, runWithNamedDevice)
+	f.expectExitAfterChange(page, vmclocktest.DisruptionMarkerOffset)
+	f.expectExitAfterChange(page, vmclocktest.GenerationOffset)
+}
+
+func TestDefaultDeviceStopsANodeOnlyAfterARestore(t *testing.T) {
+	t.Parallel()
+	f, page := startGuardedFixture(t, runWithDefaultDevice)
+	if err := errors.Join(f.readAcrossChange(page, vmclocktest.DisruptionMarkerOffset), f.cluster.TakeErr()); err != nil {
+		t.Fatalf("the node failed after a migration: %v", err)
 	}
+	f.expectExitAfterChange(page, vmclocktest.GenerationOffset)
 }

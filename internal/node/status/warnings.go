@@ -168,6 +168,9 @@ var nodeChecks = []nodeCheck{
 		cause := r.BoundedClock.FallbackCause
 		return formatIf(cause != "", "uses no clock error bound, so reads of hot keys wait for writes: %s", cause)
 	}},
+	{"vmclock_unused", func(r *adminapi.NodeReport) string {
+		return formatIf(r.VMClockError != "", "cannot use its machine's VMClock device, so it would not notice a restored snapshot: %s", r.VMClockError)
+	}},
 	{"clock_offset", func(r *adminapi.NodeReport) string {
 		return formatIf(math.Abs(r.ClockOffsetSeconds) > maxClockOffsetSeconds && isServing(r), "has a wall clock that is %+.0f s from cluster time", r.ClockOffsetSeconds)
 	}},

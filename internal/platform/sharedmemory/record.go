@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// recordBytes holds five words. The third is unused, because a process of version 5 writes a byte there.
-	recordBytes = 40
+	// recordBytes holds eight words. The third and the sixth are unused, because processes of versions 5 and 6 write a byte there.
+	recordBytes = 64
 	// retention is how long after its last Open or Close a record that no process holds is deleted.
 	retention = 30 * 24 * time.Hour
 )
@@ -26,6 +26,8 @@ type Record struct {
 	file           *os.File
 	mapping        []byte
 	position, time *wordPair
+	// These name the states of the machine in which position and time were stored, or are 0 if those are unknown.
+	positionStamp, timeStamp *atomic.Uint64
 }
 
 // wordPair is a key, which is 0 while its value changes to that of another key.
@@ -37,6 +39,14 @@ func (p *wordPair) store(key, value uint64) {
 	}
 	p.value.Store(value)
 	p.key.Store(key)
+}
+
+// replaceStamp erases the pair before it replaces a different, known stamp, so a crash between the two steps is safe.
+func (p *wordPair) replaceStamp(stored *atomic.Uint64, stamp uint64) {
+	if previous := stored.Load(); previous != 0 && previous != stamp {
+		p.store(0, 0)
+	}
+	stored.Store(stamp)
 }
 
 // Open returns the current user's record with name, which holds zeros if it is new. It fails if another process holds it.
@@ -61,7 +71,10 @@ func openInDirectory(directory, name string) (*Record, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	deleteExpiredRecords(directory)
-	return &Record{file: file, mapping: mapping, position: (*wordPair)(unsafe.Pointer(&mapping[0])), time: (*wordPair)(unsafe.Pointer(&mapping[24]))}, nil
+	return &Record{
+		file: file, mapping: mapping, position: (*wordPair)(unsafe.Pointer(&mapping[0])), time: (*wordPair)(unsafe.Pointer(&mapping[24])),
+		positionStamp: (*atomic.Uint64)(unsafe.Pointer(&mapping[48])), timeStamp: (*atomic.Uint64)(unsafe.Pointer(&mapping[56])),
+	}, nil
 }
 
 func createPrivateDirectory(directory string) error {
@@ -113,6 +126,13 @@ func deleteExpiredRecords(directory string) {
 			_ = errors.Join(os.Remove(file.Name()), file.Close())
 		}
 	}
+}
+
+// SetStamps erases the values of Store and of StoreTime if the previous call had another positionStamp or timeStamp.
+// A stamp names a state of the machine, such as its generation, or is 0 if that is unknown. Values under 0 are kept.
+func (r *Record) SetStamps(positionStamp, timeStamp uint64) {
+	r.position.replaceStamp(r.positionStamp, positionStamp)
+	r.time.replaceStamp(r.timeStamp, timeStamp)
 }
 
 // Load returns the arguments of the last Store. bootID is 0 if there was none, or if a crash interrupted it.

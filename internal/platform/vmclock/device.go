@@ -9,8 +9,12 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
+
+// DefaultPath is where Linux creates the device.
+const DefaultPath = "/dev/vmclock0"
 
 const (
 	expectedMagic, expectedVersion = 0x4b4c4356, 1
@@ -38,7 +42,7 @@ type Device struct {
 	hasGeneration                bool
 }
 
-// Open maps the device at path, such as /dev/vmclock0.
+// Open maps the device at path.
 func Open(path string) (*Device, error) {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
@@ -67,23 +71,37 @@ func Open(path string) (*Device, error) {
 	}, nil
 }
 
-// FormatGeneration returns a name that differs between two calls of Open if a snapshot was restored between them. On a device
-// without a generation counter, a migration changes it too.
-func (d *Device) FormatGeneration() string {
-	if d.hasGeneration {
-		return fmt.Sprintf("generation-%x", d.generation)
-	}
-	return fmt.Sprintf("disruption-%x", d.disruptionMarker)
+// HasGeneration reports whether the device has a generation counter, which tells a restore from a migration.
+func (d *Device) HasGeneration() bool { return d.hasGeneration }
+
+// Stamps identify the periods between disruptions of a machine. The zero value stands for a machine without a device.
+type Stamps struct {
+	// Memory differs between two calls of Open if a snapshot was restored between them. On a device without a generation
+	// counter, a migration changes it too.
+	Memory uint64
+	// Clock differs after a restore or a migration, during which the monotonic clock may stand still.
+	Clock uint64
 }
 
-// DisruptionMarker returns the marker at Open.
-func (d *Device) DisruptionMarker() uint64 { return d.disruptionMarker }
+// ComputeStamps returns the stamps at Open.
+func (d *Device) ComputeStamps() Stamps {
+	name := fmt.Sprintf("disruption-%x", d.disruptionMarker)
+	if d.hasGeneration {
+		name = fmt.Sprintf("generation-%x", d.generation)
+	}
+	return Stamps{Memory: xxh3.HashString(name), Clock: xxh3.HashStringSeed(name, d.disruptionMarker)}
+}
 
-// findDisruption returns an error if the machine was restored or migrated since Open.
-func (d *Device) findDisruption() error {
+// findRestore returns an error if the generation counter has changed since Open.
+func (d *Device) findRestore() error {
 	if generation := d.page.generation.Load(); d.hasGeneration && generation != d.generation {
 		return fmt.Errorf("the virtual machine was restored from a snapshot: its generation counter changed from %d to %d", d.generation, generation)
 	}
+	return nil
+}
+
+// findMigration returns an error if the disruption marker has changed since Open.
+func (d *Device) findMigration() error {
 	if marker := d.page.disruptionMarker.Load(); marker != d.disruptionMarker {
 		return fmt.Errorf("the virtual machine was migrated or restored: its disruption marker changed from %d to %d", d.disruptionMarker, marker)
 	}

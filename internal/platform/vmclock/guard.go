@@ -10,18 +10,23 @@ import (
 type Guard struct {
 	*Device
 	mono.Clock
-	exit     func(cause error)
-	exitOnce sync.Once
+	exitsOnMigration bool
+	exit             func(cause error)
+	exitOnce         sync.Once
 }
 
 // NewGuard returns a Guard that is also a mono.Clock with the readings of clock. exit must not return, and is called at most once.
-func NewGuard(device *Device, clock mono.Clock, exit func(cause error)) *Guard {
-	return &Guard{Device: device, Clock: clock, exit: exit}
+func NewGuard(device *Device, clock mono.Clock, exitsOnMigration bool, exit func(cause error)) *Guard {
+	return &Guard{Device: device, Clock: clock, exitsOnMigration: exitsOnMigration, exit: exit}
 }
 
-// ExitIfDisrupted returns only if the machine was neither restored nor migrated since Open.
+// ExitIfDisrupted returns only if the machine was not restored since Open, and with exitsOnMigration not migrated either.
 func (g *Guard) ExitIfDisrupted() {
-	if cause := g.findDisruption(); cause != nil {
+	cause := g.findRestore()
+	if cause == nil && g.exitsOnMigration {
+		cause = g.findMigration()
+	}
+	if cause != nil {
 		g.exitOnce.Do(func() { g.exit(cause) }) // Other callers block here.
 	}
 }

@@ -22,8 +22,8 @@ func openDevice(t *testing.T, page vmclocktest.Page) *Device {
 }
 
 // findExitCause returns the cause with which a reading of the guarded clock exits, or "" if that reading returns.
-func findExitCause(device *Device) (cause string) {
-	guard := NewGuard(device, mono.NewSystemClock(), func(err error) {
+func findExitCause(device *Device, exitsOnMigration bool) (cause string) {
+	guard := NewGuard(device, mono.NewSystemClock(), exitsOnMigration, func(err error) {
 		cause = err.Error()
 		runtime.Goexit()
 	})
@@ -38,6 +38,7 @@ func TestGuardDetectsDisruptions(t *testing.T) {
 	for _, test := range []struct {
 		name                 string
 		lacksGeneration      bool
+		toleratesMigration   bool
 		changedOffset        int64
 		expectedCause        string
 		expectsNewGeneration bool
@@ -45,6 +46,8 @@ func TestGuardDetectsDisruptions(t *testing.T) {
 		{name: "time update", changedOffset: timeOffset},
 		{name: "restore", changedOffset: vmclocktest.GenerationOffset, expectedCause: "generation counter changed from 0 to 7", expectsNewGeneration: true},
 		{name: "migration", changedOffset: vmclocktest.DisruptionMarkerOffset, expectedCause: "disruption marker changed from 0 to 7"},
+		{name: "tolerated migration", toleratesMigration: true, changedOffset: vmclocktest.DisruptionMarkerOffset},
+		{name: "restore beside tolerated migrations", toleratesMigration: true, changedOffset: vmclocktest.GenerationOffset, expectedCause: "generation counter", expectsNewGeneration: true},
 		{name: "undefined counter", lacksGeneration: true, changedOffset: vmclocktest.GenerationOffset},
 		{name: "disruption without counter", lacksGeneration: true, changedOffset: vmclocktest.DisruptionMarkerOffset, expectedCause: "disruption marker", expectsNewGeneration: true},
 	} {
@@ -55,15 +58,15 @@ func TestGuardDetectsDisruptions(t *testing.T) {
 			}
 			device := openDevice(t, page)
 			page.WriteWord(test.changedOffset, 7)
-			if cause := findExitCause(device); (cause == "") != (test.expectedCause == "") || !strings.Contains(cause, test.expectedCause) {
+			if cause := findExitCause(device, !test.toleratesMigration); (cause == "") != (test.expectedCause == "") || !strings.Contains(cause, test.expectedCause) {
 				t.Errorf("exit cause = %q, expected %q", cause, test.expectedCause)
 			}
 			reopened := openDevice(t, page)
-			if cause := findExitCause(reopened); cause != "" {
+			if cause := findExitCause(reopened, true); cause != "" {
 				t.Errorf("exit cause after a second Open = %q, expected none", cause)
 			}
-			if before, after := device.FormatGeneration(), reopened.FormatGeneration(); (before != after) != test.expectsNewGeneration {
-				t.Errorf("generations = %q and %q, expectsNewGeneration = %t", before, after, test.expectsNewGeneration)
+			if before, after := device.ComputeStamps().Memory, reopened.ComputeStamps().Memory; (before != after) != test.expectsNewGeneration {
+				t.Errorf("memory stamps = %x and %x, expectsNewGeneration = %t", before, after, test.expectsNewGeneration)
 			}
 		})
 	}

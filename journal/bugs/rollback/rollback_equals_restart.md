@@ -77,6 +77,21 @@ That repair stored no cluster time at all, and the same check found `XADD *` ref
 **Untested.** No real device was opened, and no virtual machine was restored or migrated. So these rest on the documentation: that the device can be mapped as the file can, and that a hypervisor changes the page before the guest runs again.
 No process resumed from its own restored memory. The comparison before a message has only a unit test.
 
-**Cost.** A migration of such a node is a crash and a restart. The flag is off by default: the node's user needs access to the device, and an untested reader should not be able to stop every node on such a machine.
+## Detection by default
 
-**What remains.** Machines without the device or the flag, which `TestRollbackOfDiskAndMemoryLosesNothing` shows, and the first two cases.
+The flag was off by default, so the usual deployment was not protected. Three things stood in the way of a default, and each has an answer:
+
+| Obstacle | Answer |
+| --- | --- |
+| A migration was a crash and a restart. | By default a node compares only the generation counter, and ignores a device without one. A named device still ends the node after a migration. |
+| The mask made the first boot with the device cold, and also a rollback to a release that does not use it. | The boot id is stored plainly, and two further words of the record hold the *stamps* of its generation and its clock. A boot erases the values of another stamp, and then stores its own. It keeps values without a stamp, which were never protected. |
+| The device belongs to root, and its reader has never met a real one. | The package has a udev rule. A device that cannot be opened or has another magic or version gives the warning `vmclock_unused`, and the node starts. A running node exits only if the page announces a counter and that word changes. |
+
+`ddc51136` leaves the stamps alone. An old stamp can then only make a boot cold. Its masked boot ids name no boot, so a node that had the flag has one cold boot at the upgrade.
+
+**Rejected.** A stamp that is stored together with each boot id: a crash between the two stores looks like a first use, and the boot after a restore is then warm.
+Blocking all readings of the clock for a lease's duration after a migration, which would prevent stale reads without an exit: the pause outlasts the node's leases, so all its shards would fail over. Neither was built.
+
+`TestBootFindsItsRecordUntilADisruption` replaces the two tests of the masks. `TestDefaultDeviceDetectsARestoredSnapshot` and `TestDefaultDeviceStopsANodeOnlyAfterARestore` put the file at `/dev/vmclock0` in a mount namespace.
+
+**What remains.** Machines without the counter, which `TestRollbackOfDiskAndMemoryLosesNothing` shows, a snapshot from before the node first used the device, and the first two cases.
