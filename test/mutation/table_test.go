@@ -41,7 +41,7 @@ var mutations = []mutation{
 	{"6_read_grants", "TestLeaderDoesNotCommitWithUnboundFollower", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.Class == VoteGrant { limit = min(limit, findAcked(grant.holder.Replica)) }"}}},
 	{"6_vote_grants", "TestVoteGrantBindsNewLeader", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.Class == ReadGrant { limit = min(limit, findAcked(grant.holder.Replica)) }"}}},
 	{"7_released", "TestDuplicateGrantIsRefusedAfterRelease", staleRead, []patch{{rulesFile, "!h.isReleased(grant) && ", ""}}},
-	{"8_refused_by_host", "TestGrantThatTheHostRefusedStaysRefused", staleRead, []patch{{"replication/multiraft/lifecycle.go", "h.revokeIfRefused(from, message)", ""}}},
+	{"8_refused_by_host", "TestGrantThatTheHostRefusedStaysRefused", staleRead, []patch{{"replication/multiraft/lifecycle.go", "h.Links.RevokeIfRefused(from, message)", ""}}},
 	{"9_revoked_holders", "TestLeaderDoesNotCommitWithoutItsFollowersHolder", staleRead, []patch{{rulesFile, "grant.message.Class == ReadGrant && grant.isBinding()", "grant.isActive(ReadGrant)"}}},
 	{"9_restart", "TestRestartedFollowerDoesNotCommitWithoutItsHolder", staleRead, []patch{acknowledgeAfterRestart}},
 	{"10_named_holders", "TestLeaderDoesNotCommitWithoutItsFollowersHolder", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(holder))", "_ = holder"}}},
@@ -64,7 +64,7 @@ var mutations = []mutation{
 
 	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replication/replica/acks.go", "max(limit, l.commit, l.firstIndex-1)", "limit"}}},
 	{"12_query", "TestReadDoesNotWaitForSlowHolder", outage, []patch{{"replication/replica/read_index.go", "waitIndex <= q.commit", "true"}}},
-	{"15_out_of_service", "TestRevokeToFencedReaderKeepsTheNodeLease", outage, []patch{{"replication/multiraft/refusal.go", "h.answerAsRemoved(from, message, &replica.Tombstone{})", ""}}},
+	{"15_out_of_service", "TestRevokeToFencedReaderKeepsTheNodeLease", outage, []patch{{"replication/peerlink/refusal.go", "s.AnswerAsRemoved(from, message, &replica.Tombstone{})", ""}}},
 	{"15_resend_release", "TestDemotedLeaderRepeatsLostRelease", outage, []patch{{"replication/replica/lease.go", "s.grantor.Resend(s)\n\ts.holder.Resend(s)", "s.grantor.Resend(s)"}}},
 	{"16_response", "TestWritesResumeWhenLeaderCannotReceive", outage, []patch{{"replication/liveness/monitor.go", "state.isResponsive && !m.IsLogStalled()", "!m.IsLogStalled()"}}},
 	{"16_apply", "TestReaderThatAppliesNothingGivesUpItsLease", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsApplyStalled()", ""}}},
@@ -137,7 +137,7 @@ var mutations = []mutation{
 			d.config.Network.Discover(silent.PeerAddress, func(_ topology.Node, _ uint64, err error) { c.isVerified = c.isVerified || err == nil })`},
 	}},
 	{"closed_contact_sends_nothing", "internal/node/services:TestClosedContactSendsNoAcknowledgment", "through a closed contact", []patch{
-		{"replication/multiraft/links.go", "h.config.Detector.MaySend(l.node)", "true"},
+		{"replication/peerlink/links.go", "s.config.Detector.MaySend(l.node)", "true"},
 	}},
 	{"waiver_abandons", "internal/node/services:TestReplicasAgreeAfterAcceptedLoss", "replicas differ", []patch{
 		{"replication/rollback/waiver.go", "c.hasSeenBeyond(waiver.Boots)", "false"},

@@ -271,7 +271,7 @@ func (s *Services) createRouter() {
 		Versions: s.config.Versions,
 		Loop:     s.config.Loop, Network: s.backlog, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
 		BootID: s.config.BootID, SelectMachine: s.selectMachine, DescribeWait: s.describeWait,
-		AddForwardedBytes: s.Host.AddForwardedBytes, FindQueueLimit: s.Host.FindQueueLimit, MeasureQueueDelay: s.Host.MeasureQueueDelay, Caches: s.Host,
+		AddForwardedBytes: s.Host.AddForwardedBytes, FindQueueLimit: s.Host.Links.FindQueueLimit, MeasureQueueDelay: s.Host.Links.MeasureQueueDelay, Caches: s.Host,
 	}
 	if s.Demand != nil {
 		config.Demand = s.Demand

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 
+	"sunkv/internal/replication/batching"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -56,7 +57,7 @@ func (h *Host) dispatchRedundantAcks() {
 
 // takeAcks removes one batch from the oldest maxCount deferred acknowledgments.
 func (w *logWriter) takeAcks(maxCount int) []deferredAck {
-	count := findBatchEnd(w.deferredAcks[:maxCount], func(ack deferredAck) shard.ID { return shard.ID(ack.message.ShardId) })
+	count := batching.FindEnd(w.deferredAcks[:maxCount], func(ack deferredAck) shard.ID { return shard.ID(ack.message.ShardId) })
 	acks := w.deferredAcks[:count]
 	if w.deferredAcks = w.deferredAcks[count:]; len(w.deferredAcks) == 0 {
 		w.deferredAcks = nil

@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/batching"
 	"sunkv/internal/replication/replica"
 )
 
@@ -42,7 +43,7 @@ type applyJob struct {
 // on one worker. Each task that may run long has a worker to itself, so it delays no other group. A group has at most
 // one task at a time.
 type applier struct {
-	short      jobQueue[applyJob]
+	short      batching.Queue[applyJob]
 	readAhead  readAheadQueue
 	queuedLong []applyJob
 	// longStartTimes holds the start of each running long task, oldest first.
@@ -74,7 +75,7 @@ func (h *Host) queueShortEntries(job applyJob) {
 		job.countsWaits = !job.wasReadAhead
 		h.queueLongTask(job)
 	} else {
-		h.applier.short.queued = append(h.applier.short.queued, job)
+		h.applier.short.Queued = append(h.applier.short.Queued, job)
 	}
 }
 
@@ -85,7 +86,7 @@ func (h *Host) queueLongTask(job applyJob) {
 
 func (h *Host) startApply() {
 	a := &h.applier
-	if !a.short.isBusy && len(a.short.queued) > 0 {
+	if !a.short.IsBusy && len(a.short.Queued) > 0 {
 		h.startShortTasks()
 	}
 	for len(a.longStartTimes) < eventloop.LongApplyWorkerCount {
@@ -115,11 +116,11 @@ func (a *applier) takeLongJob() (job applyJob, isFound bool) {
 func (h *Host) startShortTasks() {
 	queue := &h.applier.short
 	count, sizeBytes := 0, 0
-	for ; count < min(len(queue.queued), maxBatchShardCount) && sizeBytes < maxApplyJobBytes; count++ {
-		sizeBytes += queue.queued[count].sizeBytes
+	for ; count < min(len(queue.Queued), batching.MaxShardCount) && sizeBytes < maxApplyJobBytes; count++ {
+		sizeBytes += queue.Queued[count].sizeBytes
 	}
 	h.recordApplyStart()
-	jobs := queue.beginBatch(count)
+	jobs := queue.BeginBatch(count)
 	var applied, skipped []applyJob
 	h.config.Loop.Submit(eventloop.QueueApply, func() (err error) {
 		applied, skipped, err = h.applyShortJobs(jobs)
@@ -129,8 +130,8 @@ func (h *Host) startShortTasks() {
 		for _, job := range skipped {
 			h.queueReadAhead(job)
 		}
-		queue.queued = slices.Insert(queue.queued, 0, jobs[len(applied)+len(skipped):]...)
-		queue.endBatch(jobs)
+		queue.Queued = slices.Insert(queue.Queued, 0, jobs[len(applied)+len(skipped):]...)
+		queue.EndBatch(jobs)
 		h.recordApplyEnd()
 	})
 }

@@ -28,7 +28,7 @@ func (b *progressBatch) Scan(lower, upper []byte, reverse bool, visit func(key, 
 	})
 }
 
-func (a *applier) hasShortWork() bool { return a.short.isBusy || a.readAhead.jobCount > 0 }
+func (a *applier) hasShortWork() bool { return a.short.IsBusy || a.readAhead.jobCount > 0 }
 
 // recordApplyStart starts the liveness monitor's stall detection for a job, unless another is running. recordApplyEnd ends it.
 func (h *Host) recordApplyStart() {

@@ -80,7 +80,7 @@ func (h *Host) RecordFill(id shard.ID, requester topology.NodeID, payload []byte
 			reader.Limiter = kv.SmallReadLimiter{}
 			recorder := recordcache.NewRecorder(reader, min(max(2*resultBytes, minFillLimitBytes), maxFillLimitBytes))
 			err := reader.RunMachine(func() {
-				source.group.machine.Read(recorder, h.computeTimestamp(h.config.Loop.Now(), state.TimestampMs), payload, nil)
+				source.group.machine.Read(recorder, h.env.ComputeShardTimeMs(h.config.Loop.Now(), state.TimestampMs), payload, nil)
 				fill = recorder.EncodeFill()
 			})
 			return cmp.Or(err, reader.Err())

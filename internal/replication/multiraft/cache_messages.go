@@ -29,8 +29,7 @@ func (h *Host) CloseCache(id shard.ID, node topology.NodeID) {
 // InviteCache makes node subscribe to a shard that this node leads. To the cache, that counts as a read.
 func (h *Host) InviteCache(id shard.ID, node topology.NodeID) {
 	if status, _ := h.Status(id); status.IsLeader && node != h.config.Self.ID {
-		h.queueMessage(node, &replica.Message{Kind: replica.Kind_KIND_INVITE, ShardId: uint64(id), Term: status.Term, Config: &shard.Config{Name: status.Config.Name}})
-		h.scheduleFlush()
+		h.Links.SendMessage(node, &replica.Message{Kind: replica.Kind_KIND_INVITE, ShardId: uint64(id), Term: status.Term, Config: &shard.Config{Name: status.Config.Name}})
 	}
 }
 
@@ -70,9 +69,9 @@ func (h *Host) dispatchToCache(from topology.NodeID, message *replica.Message) {
 		c.Step(from, message)
 		h.markCacheDirty(c)
 	case message.Kind == replica.Kind_KIND_OPEN || message.Kind == replica.Kind_KIND_UPDATE:
-		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_CLOSE})
+		h.Links.SendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_CLOSE})
 	default:
-		h.answerAsRemoved(from, message, &replica.Tombstone{})
+		h.Links.AnswerAsRemoved(from, message, &replica.Tombstone{})
 	}
 }
 
@@ -85,7 +84,7 @@ func (h *Host) dispatchFromCache(from topology.NodeID, message *replica.Message)
 			g.StepFromCache(from, message)
 			h.markDirty(g)
 		} else {
-			h.refuseGrants(from, message) // The cache repeats a Release until it is acknowledged.
+			h.Links.RefuseGrants(from, message) // The cache repeats a Release until it is acknowledged.
 		}
 	} else if node, isKnown := h.config.Topology.Node(from); isPresent && isKnown {
 		g.AcceptSubscription(from, node.Region, message, func(request shard.CacheRequest) bool {
@@ -97,6 +96,6 @@ func (h *Host) dispatchFromCache(from topology.NodeID, message *replica.Message)
 		})
 		h.markDirty(g)
 	} else {
-		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_CLOSE})
+		h.Links.SendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_CLOSE})
 	}
 }

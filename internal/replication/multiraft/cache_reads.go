@@ -42,7 +42,7 @@ func (h *Host) tryCacheRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 	if !isAdmitted {
 		return buffer, false
 	}
-	read, isHit := c.readRecords(pending, request.Limiter, h.computeTimestamp(now, view.TimestampMs), request.Payload, buffer)
+	read, isHit := c.readRecords(pending, request.Limiter, h.env.ComputeShardTimeMs(now, view.TimestampMs), request.Payload, buffer)
 	if !isHit || !read.isFinal(request) {
 		return buffer, false
 	}
@@ -79,7 +79,7 @@ func (h *Host) ReadCache(request *kv.Request, done func(shard.Outcome, []byte)) 
 
 // runRead implements readSource.
 func (c *Cache) runRead(h *Host, read *replica.Read, memory *readJobMemory, _ *jobSnapshot) (isFinished bool, err error) {
-	outcome, isHit := c.readRecords(read.Pending, memory, h.computeTimestamp(h.config.Loop.Now(), read.View.TimestampMs), read.Request.Payload, nil)
+	outcome, isHit := c.readRecords(read.Pending, memory, h.env.ComputeShardTimeMs(h.config.Loop.Now(), read.View.TimestampMs), read.Request.Payload, nil)
 	if read.IsMiss = !isHit; isHit {
 		read.Result, read.Status = outcome.result, outcome.status
 	}

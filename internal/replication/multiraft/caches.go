@@ -243,7 +243,7 @@ func (h *Host) processDirtyCaches() {
 
 func (h *Host) performCacheOutput(c *Cache, output *replica.Output) {
 	for _, envelope := range output.Messages {
-		h.queueMessage(envelope.To, envelope.Message)
+		h.Links.QueueMessage(envelope.To, envelope.Message)
 	}
 	if len(output.Reads) > 0 {
 		h.startReads(c, &c.readJobs, output.Reads)

@@ -55,7 +55,7 @@ func (h *Host) countFreeCampaigns() int {
 	longestDelay, isPending := time.Millisecond, false
 	for index := range w.voters {
 		voter := &w.voters[index]
-		if h.config.Liveness.IsResponsive(voter.node) && !h.IsDelivered(voter.node, w.lastPermitAt) {
+		if h.config.Liveness.IsResponsive(voter.node) && !h.Links.IsDelivered(voter.node, w.lastPermitAt) {
 			voter.delay = elapsed - voter.roundTrip
 			isPending = isPending || voter.delay < maxCampaignDelay
 		}

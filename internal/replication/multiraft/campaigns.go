@@ -70,7 +70,7 @@ func (h *Host) countElection() {
 
 // computeCampaignPace returns the size of a batch and the time to the next one.
 func (h *Host) computeCampaignPace() (batchCount int, interval time.Duration) {
-	bytesPerSecond := float64(h.ReadLinkRate()) / float64(flow.CountLinkUsers(h.config.Topology))
+	bytesPerSecond := float64(h.Links.ReadLinkRate()) / float64(flow.CountLinkUsers(h.config.Topology))
 	if bytesPerSecond <= 0 {
 		return campaignBatchCount, campaignInterval
 	}

@@ -2,9 +2,6 @@ package multiraft
 
 import (
 	"slices"
-
-	"sunkv/internal/platform/eventloop"
-	"sunkv/internal/shard"
 )
 
 // chunkLength is the number of events that are handled before their groups are processed.
@@ -22,21 +19,4 @@ func handleInChunks[Event any](h *Host, events []Event, handle func(Event)) {
 			h.processDirty()
 		}
 	}
-}
-
-// maxBatchShardCount bounds the shards of a batch of jobs, acknowledgments or notifications. One callback can finish three batches.
-const maxBatchShardCount = eventloop.MaxVisitCount / 3
-
-// findBatchEnd returns the length of the longest prefix of events that concerns at most maxBatchShardCount shards.
-func findBatchEnd[Event any](events []Event, getShardID func(Event) shard.ID) int {
-	if len(events) <= maxBatchShardCount {
-		return len(events)
-	}
-	isIncluded := make(map[shard.ID]bool)
-	for index, event := range events {
-		if isIncluded[getShardID(event)] = true; len(isIncluded) > maxBatchShardCount {
-			return index
-		}
-	}
-	return len(events)
 }

@@ -37,7 +37,7 @@ func (h *Host) stepGroup(g *group, from topology.NodeID, message *replica.Messag
 		g.Step(from, message)
 	case message.Kind.IsFromLeader() && g.NeedsMatch(message.Term):
 		g.unmatchedTerm = message.Term
-		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_SUSPECT, Index: g.CommitIndex(), LogTerm: g.CommitTerm()})
+		h.Links.SendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_SUSPECT, Index: g.CommitIndex(), LogTerm: g.CommitTerm()})
 	case message.Kind == replica.Kind_KIND_VERDICT && message.Reject:
 		h.config.Detector.Abandon(fmt.Errorf("the voter of shard %q has applied entries whose loss an operator has accepted", g.name))
 	case message.Kind == replica.Kind_KIND_VERDICT && message.Index == g.CommitIndex():
@@ -58,7 +58,7 @@ func (h *Host) answerSuspect(g *group, from topology.NodeID, message *replica.Me
 		return
 	}
 	if isMatch := g.MatchSuspect(message); isMatch || slices.Contains(g.ListVoterNodes(), from) {
-		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_VERDICT, Term: status.Term, TermEpoch: shard.ComputeTermEpoch(status.Term), Index: message.Index, Reject: !isMatch})
+		h.Links.SendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_VERDICT, Term: status.Term, TermEpoch: shard.ComputeTermEpoch(status.Term), Index: message.Index, Reject: !isMatch})
 		return
 	}
 	settings := status.Config.Settings.CloneVT()
@@ -66,10 +66,4 @@ func (h *Host) answerSuspect(g *group, from topology.NodeID, message *replica.Me
 		settings.ReaderNodes = slices.DeleteFunc(settings.ReaderNodes, func(node uint64) bool { return node == uint64(from) })
 	}
 	_ = h.Reconfigure(g.id, shard.Change{RemovedLearners: []topology.NodeID{from}, Settings: settings})
-}
-
-func (h *Host) sendReply(to topology.NodeID, request, reply *replica.Message) {
-	reply.ShardId, reply.From, reply.To = request.ShardId, request.To, request.From
-	h.queueMessage(to, reply)
-	h.scheduleFlush()
 }

@@ -17,6 +17,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/peerlink"
 	"sunkv/internal/replication/prefill"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
@@ -44,7 +45,7 @@ type Config struct {
 	Gate      *shard.Gate
 	// IsFirstBoot reports that no earlier process has had the id of Self.
 	IsFirstBoot bool
-	// Versions is that of replica.Environment.
+	// Versions is that of replica.NodeView.
 	Versions *version.Gate
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
@@ -58,7 +59,7 @@ type Config struct {
 	ScanBatchCount int
 	// LoadTombstoneHorizon returns the index after which every deletion has its tombstone in snapshot, whose applied state is state.
 	LoadTombstoneHorizon func(snapshot storage.Reader, state *shard.State) (uint64, error)
-	// These limits are those of replica.Environment.
+	// These limits are those of replica.NodeView.
 	MaxWriteWindowBytes, MinBulkBytes int
 	MaxWorkWindowBytes                uint64
 }
@@ -111,6 +112,8 @@ type group struct {
 
 // Host implements shard.Host.
 type Host struct {
+	Links *peerlink.Set
+
 	// readSnapshots holds the snapshots of deferred reads.
 	readSnapshots storage.SnapshotTracker
 
@@ -138,7 +141,6 @@ type Host struct {
 	notifier    notifier
 	holdCheck   holdCheck
 	orphanPass  orphanPass
-	links       links
 	learnerLogs learnerLogs
 	logWriter   logWriter
 	applier     applier
@@ -157,17 +159,9 @@ func New(config Config) (*Host, error) {
 	h.readSnapshots.Engine = config.Engine
 	now := config.Loop.Now()
 	h.env = replica.Environment{
-		Versions: config.Versions,
-		Host:     h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),
-		Now: now, StartedAt: now, DiskSpace: config.DiskSpace, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
-		WriteWindow:        flow.NewWriteWindow(func(id uint64) { h.ScheduleProcess(shard.ID(id)) }),
-		VotingStart:        lease.ComputeVotingStart(now, config.IsFirstBoot),
-		MaxLogEntryCount:   cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
-		MaxLogBytes:        cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
-		MinBulkBytes:       config.MinBulkBytes,
-		MaxWorkWindowBytes: config.MaxWorkWindowBytes,
-		SelectMachine:      config.SelectMachine,
-		IsLeaving:          config.IsLeaving,
+		NodeView:   newNodeView(config, now),
+		NodeLimits: &replica.NodeLimits{DiskSpace: config.DiskSpace, WriteWindow: flow.NewWriteWindow(func(id uint64) { h.ScheduleProcess(shard.ID(id)) })},
+		Host:       h, EventClock: eventloop.EventClock{Source: config.Loop, Now: now}, Rand: config.Loop.Rand(),
 	}
 	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
 	h.index = newGroupIndex()
@@ -176,13 +170,12 @@ func New(config Config) (*Host, error) {
 	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
 	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
 	h.scheduler.flush, h.limiters = h.flush, newGrowthLimiters()
-	h.links.byNode = make(map[topology.NodeID]*link)
+	h.startLinks()
 	h.totals.ledCountByVoter = make(map[topology.NodeID]int)
 	h.startCaches()
 	if err := h.loadGroups(); err != nil {
 		return nil, err
 	}
-	config.Network.Handle(kindBatch, h.receiveBatch)
 	h.startLearnerLogs()
 	config.Liveness.Observe(h)
 	config.Gate.OnRelease(h.startReleasedGroups)
@@ -190,11 +183,21 @@ func New(config Config) (*Host, error) {
 	return h, nil
 }
 
+func newNodeView(config Config, now mono.Time) replica.NodeView {
+	return replica.NodeView{
+		Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Versions: config.Versions,
+		StartedAt: now, VotingStart: lease.ComputeVotingStart(now, config.IsFirstBoot),
+		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount), MaxLogBytes: cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
+		MaxWriteWindowBytes: config.MaxWriteWindowBytes, MaxWorkWindowBytes: config.MaxWorkWindowBytes, MinBulkBytes: config.MinBulkBytes,
+		SelectMachine: config.SelectMachine, IsLeaving: config.IsLeaving,
+	}
+}
+
 // Fail implements replica.Host.
 func (h *Host) Fail(err error) { h.config.Loop.Fail(err) }
 
 // readClock sets the time of the current event.
-func (h *Host) readClock() { h.env.Now = h.config.Loop.Now() }
+func (h *Host) readClock() { h.env.ReadClock() }
 
 // findGroup returns the group of id if it is visible, or nil.
 func (h *Host) findGroup(id shard.ID) *group {

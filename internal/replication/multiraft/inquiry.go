@@ -11,7 +11,6 @@ import (
 func (h *Host) QueryMembership(id shard.ID, node topology.NodeID, replicaID uint64) {
 	h.readClock()
 	if g := h.groups[id]; g != nil && g.isVisible() && !g.IsHeld() {
-		h.queueMessage(node, &replica.Message{Kind: replica.Kind_KIND_INQUIRY, ShardId: uint64(id), From: g.ID(), To: replicaID})
-		h.scheduleFlush()
+		h.Links.SendMessage(node, &replica.Message{Kind: replica.Kind_KIND_INQUIRY, ShardId: uint64(id), From: g.ID(), To: replicaID})
 	}
 }

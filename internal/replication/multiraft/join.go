@@ -28,6 +28,3 @@ func (h *Host) prefetchState(leader topology.NodeID, message *replica.Message) {
 		}
 	}).Reset(prefetchTimeout)
 }
-
-// MaySend implements replica.Host.
-func (h *Host) MaySend(node topology.NodeID) bool { return h.config.Detector.MaySend(node) }

@@ -19,7 +19,7 @@ import (
 // candidate fetches the entries from the learner. If the learner has truncated them, the shard elects no leader.
 
 const (
-	kindLogQuery = kindBatch + 8 + iota
+	kindLogQuery = peer.KindBaseMultiraft + 8 + iota
 	kindLogFetch
 	kindLogHint
 )
@@ -93,7 +93,7 @@ func (h *Host) updateLearnerLogs(isAwaited map[topology.NodeID]bool) {
 		}
 	}
 	for _, learner := range slices.Sorted(maps.Keys(l.queries)) {
-		if isAwaited[learner] = true; h.env.Now >= l.nextQuery[learner] && h.config.Liveness.SilentFor(learner) == 0 && !h.hasSendBacklog(learner) {
+		if isAwaited[learner] = true; h.env.Now >= l.nextQuery[learner] && h.config.Liveness.SilentFor(learner) == 0 && !h.Links.HasSendBacklog(learner) {
 			h.sendLogQuery(learner, l.queries[learner][:min(len(l.queries[learner]), maxLogQueryCount)])
 		}
 	}
@@ -122,10 +122,6 @@ func (h *Host) pruneLastEntries(id shard.ID, g *group) {
 	if len(lastEntries) == 0 {
 		delete(h.learnerLogs.lastEntries, id)
 	}
-}
-
-func (h *Host) hasSendBacklog(node topology.NodeID) bool {
-	return h.config.Network.QueuedBytes(node, peer.ClassReplication) >= maxBatchBytes
 }
 
 func describeLog(g *group) *replica.Message {
@@ -266,7 +262,7 @@ func (h *Host) fetchLogSuffix(g *group, learner topology.NodeID) {
 // serveLogFetch replies with the answer of serveLogQuery, followed by the next entries if there are any.
 func (h *Host) serveLogFetch(message peer.Message, reply func([]byte)) {
 	var query replica.Message
-	if query.UnmarshalVT(message.Payload) != nil || !h.config.Detector.MaySend(message.From) || h.hasSendBacklog(message.From) {
+	if query.UnmarshalVT(message.Payload) != nil || !h.config.Detector.MaySend(message.From) || h.Links.HasSendBacklog(message.From) {
 		return
 	}
 	messages := []*replica.Message{{}}

@@ -167,7 +167,7 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	}
 	id := shard.ID(message.ShardId)
 	g := h.groups[id]
-	h.revokeIfRefused(from, message)
+	h.Links.RevokeIfRefused(from, message)
 	switch {
 	case message.To == 0, h.isMessageHeld(message):
 	case message.Kind == replica.Kind_KIND_CREATE:
@@ -175,20 +175,20 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	case message.Kind == replica.Kind_KIND_PREFETCH:
 		h.prefetchState(from, message)
 	case g != nil && (g.IsHeld() || g.IsFenced()), g != nil && h.isVoteRequestHeld(from, message):
-		h.refuseGrants(from, message)
+		h.Links.RefuseGrants(from, message)
 	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
 		h.stepGroup(g, from, message)
 	case g != nil && g.ID() >= message.To:
-		h.answerAsRemoved(from, message, g.BuildTombstone())
+		h.Links.AnswerAsRemoved(from, message, g.BuildTombstone())
 	case g != nil && g.isVisible() && g.State().Config.FindReplica(g.ID()).IsVoter():
 		// This voter has missed its replacement. The sender's configuration removes it, and decides whether it is archived.
 		h.QueryMembership(id, from, message.From)
-		h.refuseGrants(from, message)
+		h.Links.RefuseGrants(from, message)
 	case g != nil:
 		// A node holds one member of a shard, so a later member here proves that this one was removed.
 		g.Remove()
 		h.markDirty(g)
-		h.refuseGrants(from, message)
+		h.Links.RefuseGrants(from, message)
 	default:
 		h.dispatchToAbsent(from, message)
 	}
@@ -198,32 +198,24 @@ func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) 
 	id := shard.ID(message.ShardId)
 	tombstone, ok := h.findTombstone(id)
 	if !ok {
-		h.refuseGrants(from, message)
+		h.Links.RefuseGrants(from, message)
 		return
 	}
 	// A replica that granted and crashed before its first write has left no tombstone (rule 15).
 	if tombstone.ReplicaId >= message.To || message.Kind == replica.Kind_KIND_RELEASE {
-		h.answerAsRemoved(from, message, tombstone)
+		h.Links.AnswerAsRemoved(from, message, tombstone)
 		return
 	}
 	// A follower's read grant can overtake the leader's first message.
 	isExpected := message.Kind.IsFromLeader() || message.Kind.IsVoteRequest() || message.Kind == replica.Kind_KIND_GRANT && message.IsReadGrant
 	if !isExpected || h.config.Liveness.FindIssuedNodeLease(from) == nil ||
 		h.isCreationHeld(id, message.Config, message.VoterNodes, from) || h.isVoteRequestHeld(from, message) {
-		h.refuseGrants(from, message)
+		h.Links.RefuseGrants(from, message)
 		return
 	}
 	created, err := replica.NewUninitialized(&h.env, id, message.To)
 	if g := h.startGroup(id, created, err); g != nil {
 		h.stepGroup(g, from, message)
-	}
-}
-
-// answerAsRemoved replies at the end of the current flush, when a replica that was just removed has closed its ReadState.
-func (h *Host) answerAsRemoved(from topology.NodeID, message *replica.Message, tombstone *replica.Tombstone) {
-	if reply := tombstone.Answer(message); reply != nil {
-		h.queueMessage(from, reply)
-		h.scheduleFlush()
 	}
 }
 
@@ -256,7 +248,7 @@ func (h *Host) destroyGroup(g *group) {
 		}
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(h.findRetainedState(g)))
 	}
-	h.logWriter.queued = append(h.logWriter.queued, job)
+	h.logWriter.Queued = append(h.logWriter.Queued, job)
 }
 
 func (h *Host) finishDestroy(g *group) {

@@ -156,7 +156,7 @@ func (h *Host) planMaintenance(g *group) {
 		defer reader.Release()
 		reader.AcceptedIndex, reader.RequiresHashes = acceptedIndex, view.RequiresHashes
 		panicErr = reader.RunMachine(func() {
-			writes = g.machine.PlanMaintenance(reader, h.computeTimestamp(h.config.Loop.Now(), timestampMs), 1+extraCount)
+			writes = g.machine.PlanMaintenance(reader, h.env.ComputeShardTimeMs(h.config.Loop.Now(), timestampMs), 1+extraCount)
 		})
 		if isDamaged = errors.Is(reader.Err(), storage.ErrDamagedRecord); isDamaged || errors.Is(reader.Err(), kv.ErrInconsistentRecords) {
 			writes = nil

@@ -35,8 +35,7 @@ func (h *Host) IsRecovering() bool { return h.config.Liveness.IsRecovering() }
 
 // OnPeerChange implements liveness.Observer.
 func (h *Host) OnPeerChange(node topology.NodeID) {
-	h.cancelResync(node)
-	h.resetDelayMeter(node)
+	h.Links.OnPeerChange(node)
 	h.notifyCaches(node)
 	n := &h.notifier
 	if slices.Contains(n.nextNodes, node) {

@@ -105,7 +105,7 @@ func (g *group) runRead(h *Host, read *replica.Read, memory *readJobMemory, snap
 		snapshot.records = h.config.Engine.NewSnapshot()
 		snapshot.takenAt = h.config.Loop.Now()
 	}
-	records, timestampMs := snapshot.records, h.computeTimestamp(snapshot.takenAt, read.View.TimestampMs)
+	records, timestampMs := snapshot.records, h.env.ComputeShardTimeMs(snapshot.takenAt, read.View.TimestampMs)
 	if read.Point != nil {
 		records, timestampMs = read.Point.Snapshot, read.View.TimestampMs
 	}
@@ -134,7 +134,7 @@ func (g *group) tryReadWithoutSnapshot(h *Host, read *replica.Read, memory *read
 		return false
 	}
 	before := g.ReadState().View()
-	timestampMs := h.computeTimestamp(h.config.Loop.Now(), before.TimestampMs)
+	timestampMs := h.env.ComputeShardTimeMs(h.config.Loop.Now(), before.TimestampMs)
 	outcome := h.readRecords(g, &before, nil, h.config.Engine, memory, read.AcceptedIndex, timestampMs, request.Payload, nil)
 	if after := g.ReadState().View(); outcome.err != nil || !outcome.isAtomic && !after.HasSameValues(&before, request.Keys) {
 		memory.endRead(nil)

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"sunkv/internal/kv"
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/storage"
 )
@@ -43,12 +42,7 @@ func (h *Host) readRecords(g *group, view *replica.View, pending []kv.PendingWri
 func (h *Host) readSnapshot(g *group, view *replica.View, pending []kv.PendingWrite, limiter kv.LargeReadLimiter, payload, buffer []byte) readResult {
 	snapshot := h.config.Engine.NewSnapshot()
 	defer snapshot.Close()
-	return h.readRecords(g, view, pending, snapshot, limiter, 0, h.computeTimestamp(h.config.Loop.Now(), view.TimestampMs), payload, buffer)
-}
-
-// computeTimestamp returns the time at now of a shard whose last entry has lastTimestampMs.
-func (h *Host) computeTimestamp(now mono.Time, lastTimestampMs int64) int64 {
-	return replica.ComputeTimestamp(h.config.Liveness.ClusterTimeMs(now), lastTimestampMs)
+	return h.readRecords(g, view, pending, snapshot, limiter, 0, h.env.ComputeShardTimeMs(h.config.Loop.Now(), view.TimestampMs), payload, buffer)
 }
 
 // TryRead implements shard.Host. Unless writes to its keys are pending, it reads without a snapshot, and checks
@@ -68,7 +62,7 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 		defer snapshot.Close()
 		records = snapshot
 	}
-	read := h.readRecords(g, &before, pending, records, request.Limiter, 0, h.computeTimestamp(now, before.TimestampMs), request.Payload, buffer)
+	read := h.readRecords(g, &before, pending, records, request.Limiter, 0, h.env.ComputeShardTimeMs(now, before.TimestampMs), request.Payload, buffer)
 	after := g.ReadState().View()
 	if read.err == nil && len(pending) == 0 && !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
 		read = h.readSnapshot(g, &after, nil, request.Limiter, request.Payload, buffer)

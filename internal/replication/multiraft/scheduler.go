@@ -2,18 +2,11 @@ package multiraft
 
 import (
 	"slices"
-	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/replication/batching"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
-)
-
-const (
-	// An event that concerns many idle replicas reaches backgroundBatchCount of them per backgroundInterval, so that
-	// heartbeats and requests get through meanwhile.
-	backgroundBatchCount = 256
-	backgroundInterval   = 4 * time.Millisecond
 )
 
 // scheduler decides when groups are processed.
@@ -42,7 +35,7 @@ func (h *Host) markDirty(g *group) {
 
 // markDirtyUnlessBusy is for an event that can reach all groups in one iteration of the loop.
 func (h *Host) markDirtyUnlessBusy(g *group) {
-	if len(h.scheduler.dirty) < 8*backgroundBatchCount {
+	if len(h.scheduler.dirty) < 8*batching.BackgroundCount {
 		h.markDirty(g)
 	} else {
 		h.markBackground(g)
@@ -81,13 +74,13 @@ func (h *Host) scheduleFlush() {
 
 func (h *Host) processBackground() {
 	s := &h.scheduler
-	count := min(len(s.background), backgroundBatchCount)
+	count := min(len(s.background), batching.BackgroundCount)
 	for _, g := range s.background[:count] {
 		g.isInBackground = false
 		h.markDirty(g)
 	}
 	if s.background = s.background[count:]; len(s.background) > 0 {
-		s.timer.Reset(backgroundInterval)
+		s.timer.Reset(batching.BackgroundInterval)
 	} else {
 		s.background = nil
 	}
@@ -130,7 +123,7 @@ func (h *Host) processDirty() {
 		}
 	}
 	h.processDirtyCaches()
-	s.spareDirty = emptyList(dirty)
+	s.spareDirty = batching.EmptyList(dirty)
 }
 
 // flush processes the dirty groups, and then starts their I/O and runs their callbacks.
@@ -140,14 +133,14 @@ func (h *Host) flush() {
 	h.processDirty()
 	h.startLogWrite()
 	h.startApply()
-	h.sendBatches()
+	h.Links.SendBatches()
 	for _, callback := range s.callbacks {
 		callback.Call()
 	}
-	s.callbacks = emptyList(s.callbacks)
+	s.callbacks = batching.EmptyList(s.callbacks)
 	changed := s.changed
-	if s.changed = nil; len(changed) > maxBatchShardCount {
-		changed, s.changed = changed[:maxBatchShardCount], changed[maxBatchShardCount:]
+	if s.changed = nil; len(changed) > batching.MaxShardCount {
+		changed, s.changed = changed[:batching.MaxShardCount], changed[batching.MaxShardCount:]
 		h.config.Loop.NewTimer(h.scheduleFlush).Reset(0)
 	}
 	for _, g := range changed {
@@ -158,16 +151,6 @@ func (h *Host) flush() {
 	}
 }
 
-// emptyList returns the memory of list for reuse, unless a burst has made it large.
-func emptyList[T any](list []T) []T {
-	const maxReusedLength = 4096
-	if cap(list) > maxReusedLength {
-		return nil
-	}
-	clear(list)
-	return list[:0]
-}
-
 func (h *Host) perform(g *group, output *replica.Output) {
 	h.registerName(g)
 	if g.IsFenced() {
@@ -175,7 +158,10 @@ func (h *Host) perform(g *group, output *replica.Output) {
 	}
 	for _, envelope := range output.Messages {
 		if h.admitVoteRequest(g, h.config.Self.ID, envelope.Message) {
-			h.queueMessage(envelope.To, envelope.Message)
+			if envelope.Message.Kind == replica.Kind_KIND_PRE_VOTE {
+				h.recordPreVote(envelope.To)
+			}
+			h.Links.QueueMessage(envelope.To, envelope.Message)
 		}
 	}
 	if output.CancelCatchUp {

@@ -18,7 +18,7 @@ func TestLogBatchFollowsTheRateOfTheDisk(t *testing.T) {
 	job := logJob{group: &group{}, write: &replica.LogWrite{Write: raftlog.Write{Entries: []*raftpb.Entry{{Data: make([]byte, 64<<10)}}}}}
 	for bytesPerSecond, minExpectedBytes := range map[int]int{4 << 20: minLogBatchBytes, 400 << 20: maxLogBatchBytes} {
 		var w logWriter
-		w.queued = slices.Repeat([]logJob{job}, 1000)
+		w.Queued = slices.Repeat([]logJob{job}, 1000)
 		for index := range 4 {
 			_, sizeBytes := w.takeBatch()
 			duration := time.Duration(sizeBytes) * time.Second / time.Duration(bytesPerSecond)
@@ -37,10 +37,10 @@ func TestSmallAppendPassesOnlyAppendsOfOtherShards(t *testing.T) {
 	destruction := logJob{group: &group{id: 3}}
 	jobs := []logJob{newAppend(1, minLogBatchBytes), newAppend(1, minLogBatchBytes), newAppend(2, 1), newAppend(1, 1), newAppend(2, 1), destruction, newAppend(4, 1)}
 	var w logWriter
-	w.queued = slices.Clone(jobs)
+	w.Queued = slices.Clone(jobs)
 	batch, _ := w.takeBatch()
 	var order []int
-	for _, taken := range slices.Concat(batch, w.queued) {
+	for _, taken := range slices.Concat(batch, w.Queued) {
 		order = append(order, slices.IndexFunc(jobs, func(job logJob) bool { return job.group == taken.group }))
 	}
 	if expected := []int{0, 2, 4, 1, 3, 5, 6}; len(batch) != 3 || !slices.Equal(order, expected) {

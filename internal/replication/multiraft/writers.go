@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/replication/batching"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
@@ -49,26 +50,9 @@ func (j logJob) countEntryBytes() (byteCount int) {
 	return byteCount
 }
 
-// jobQueue runs one batch of jobs at a time. What is queued meanwhile forms the next batch.
-type jobQueue[Job any] struct {
-	queued, spare []Job
-	isBusy        bool
-}
-
-// beginBatch removes the first count jobs.
-func (q *jobQueue[Job]) beginBatch(count int) []Job {
-	jobs := q.queued
-	q.queued, q.isBusy = append(q.spare, jobs[count:]...), true
-	clear(jobs[count:])
-	return jobs[:count]
-}
-
-// endBatch takes back the result of beginBatch.
-func (q *jobQueue[Job]) endBatch(jobs []Job) { q.spare, q.isBusy = emptyList(jobs), false }
-
 // logWriter syncs the writes of many groups in one batch.
 type logWriter struct {
-	jobQueue[logJob]
+	batching.Queue[logJob]
 	// deferredAcks are dispatched after the next batch.
 	deferredAcks []deferredAck
 	// measuredBytes is what the disk writes in targetLogBatchTime, or 0 before the first large batch.
@@ -85,18 +69,18 @@ func (h *Host) queueLogWrite(g *group, write *replica.LogWrite) {
 	if write.IsInstall {
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareInstall(g.id))
 	}
-	h.logWriter.queued = append(h.logWriter.queued, job)
+	h.logWriter.Queued = append(h.logWriter.Queued, job)
 }
 
 // takeBatch removes the jobs of the next batch from the queue.
 func (w *logWriter) takeBatch() (jobs []logJob, sizeBytes int) {
 	count, limitBytes := 0, min(max(w.measuredBytes, minLogBatchBytes), maxLogBatchBytes)
-	end := findBatchEnd(w.queued, func(job logJob) shard.ID { return job.group.id })
+	end := batching.FindEnd(w.Queued, func(job logJob) shard.ID { return job.group.id })
 	for ; count < end && sizeBytes < limitBytes; count++ {
-		sizeBytes += w.queued[count].countEntryBytes()
+		sizeBytes += w.Queued[count].countEntryBytes()
 	}
-	advancedCount, advancedBytes := advanceSmallAppends(w.queued[count:end])
-	return w.beginBatch(count + advancedCount), sizeBytes + advancedBytes
+	advancedCount, advancedBytes := advanceSmallAppends(w.Queued[count:end])
+	return w.BeginBatch(count + advancedCount), sizeBytes + advancedBytes
 }
 
 // advanceSmallAppends moves appends of up to maxAdvancedBytes in all to the front of jobs, so that they do not wait for the backlog
@@ -127,11 +111,11 @@ func (w *logWriter) recordBatch(sizeBytes int, duration time.Duration) {
 
 func (h *Host) startLogWrite() {
 	w := &h.logWriter
-	if w.isBusy {
+	if w.IsBusy {
 		return
 	}
 	wasIdle := w.isIdle
-	if w.isIdle = len(w.queued) == 0 && len(w.deferredAcks) == 0; w.isIdle || wasIdle && h.delayGroupCommit() {
+	if w.isIdle = len(w.Queued) == 0 && len(w.deferredAcks) == 0; w.isIdle || wasIdle && h.delayGroupCommit() {
 		return
 	}
 	jobs, sizeBytes := w.takeBatch()
@@ -140,7 +124,7 @@ func (h *Host) startLogWrite() {
 		// An empty sync would delay the next step of an election or a write.
 		h.config.Loop.Defer(func() {
 			h.finishLogJobs(jobs)
-			w.endBatch(jobs)
+			w.EndBatch(jobs)
 		})
 		return
 	}
@@ -172,7 +156,7 @@ func (h *Host) startLogWrite() {
 		h.finishLogJobs(jobs)
 		handleInChunks(h, acks, h.dispatchDeferredAck)
 		h.dispatchRedundantAcks()
-		w.endBatch(jobs)
+		w.EndBatch(jobs)
 	})
 }
 
@@ -182,9 +166,9 @@ func (h *Host) delayGroupCommit() bool {
 	if latency < minGroupCommitLatency {
 		return false
 	}
-	h.logWriter.isBusy = true
+	h.logWriter.IsBusy = true
 	h.config.Loop.NewTimer(func() {
-		h.logWriter.isBusy = false
+		h.logWriter.IsBusy = false
 		h.scheduleFlush()
 	}).Reset(latency / groupCommitDivisor)
 	return true

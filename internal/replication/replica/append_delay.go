@@ -93,7 +93,7 @@ func (l *leadership) sendDelayedAppends(peer *peerState) {
 // pollAppend reports whether first is due, and otherwise schedules a wakeup for that time.
 func (l *leadership) pollAppend(peer *peerState, first *delayedAppend) bool {
 	if first.sendAt == 0 {
-		first.sendAt = l.env.Host.ReserveBacklogTime(peer.Node, first.message.SizeVT(), l.isBacklogAwaited(peer))
+		first.sendAt = l.env.Links.ReserveBacklogTime(peer.Node, first.message.SizeVT(), l.isBacklogAwaited(peer))
 	}
 	return l.handoff != nil && !first.isPaced || l.pollDeadline(first.sendAt)
 }

@@ -16,7 +16,7 @@ func TestCommittedEntryIsAppliedOnlyOnceItIsDurable(t *testing.T) {
 	for _, isReplacing := range []bool{false, true} {
 		node := virtualtime.NewWorld(virtualtime.Config{}).StartNode(topology.Node{ID: 1})
 		monitor := liveness.NewMonitor(liveness.Config{Loop: node, Network: node, Logger: slog.New(slog.DiscardHandler)})
-		r, err := NewUninitialized(&Environment{Liveness: monitor, Rand: node.Rand(), DiskSpace: &diskspace.Ledger{}}, 1, 1)
+		r, err := NewUninitialized(&Environment{NodeView: NodeView{Liveness: monitor}, NodeLimits: &NodeLimits{DiskSpace: &diskspace.Ledger{}}, Rand: node.Rand()}, 1, 1)
 		if err != nil {
 			t.Fatal(err)
 		}

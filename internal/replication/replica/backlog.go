@@ -14,7 +14,7 @@ const backlogAppendBytes = 32 << 10
 
 // isBacklog reports whether message starts more than a write window of committed entries.
 func (l *leadership) isBacklog(peer *peerState, message *Message) bool {
-	if message.Index >= l.commit || peer.follower.resync.isPaused || !l.env.Host.ReadLinkRate().IsKnown() {
+	if message.Index >= l.commit || peer.follower.resync.isPaused || !l.env.Links.ReadLinkRate().IsKnown() {
 		return false
 	}
 	windowBytes := l.computeWriteWindow(l.findCommitRoundTrip())

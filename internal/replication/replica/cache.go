@@ -128,7 +128,7 @@ func (c *Cache) hasReadCountDoubled() bool {
 
 func (c *Cache) requestSubscription(leader topology.NodeID) {
 	r := &c.base
-	if !r.env.Host.MaySend(leader) {
+	if !r.env.Links.MaySend(leader) {
 		return
 	}
 	if r.id == 0 {

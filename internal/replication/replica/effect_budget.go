@@ -46,7 +46,7 @@ func (l *leadership) isUpdateQueued(s *subscription) bool {
 
 // reserveEffectBytes charges the budget of region, unless that would take longer than maxBacklog to cover byteCount.
 func (e *Environment) reserveEffectBytes(region string, byteCount int, maxBacklog time.Duration) (isReserved bool) {
-	endTime := max(e.Now, e.effectEndTimes[region]).Add((effectLinkShare * e.Host.ReadLinkRate()).ComputeTransferTime(byteCount))
+	endTime := max(e.Now, e.effectEndTimes[region]).Add((effectLinkShare * e.Links.ReadLinkRate()).ComputeTransferTime(byteCount))
 	if endTime.Sub(e.Now) > maxBacklog {
 		return false
 	}

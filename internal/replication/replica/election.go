@@ -216,7 +216,7 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 // awaitsSharedWaiver reports whether the host would drop the requests of a new shard's first election, because no voter
 // has stored an accepted loss yet. That election has no pre-vote, and so would be repeated only after its timeout.
 func (e *election) awaitsSharedWaiver() bool {
-	if !e.isFirst || shard.ComputeTermEpoch(e.term) == 0 || e.hasResponsiveVoter(e.env.Host.MaySend) {
+	if !e.isFirst || shard.ComputeTermEpoch(e.term) == 0 || e.hasResponsiveVoter(e.env.Links.MaySend) {
 		return false
 	}
 	e.scheduleWakeup(e.env.Now.Add(deliveryPollInterval))

@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/liveness"
@@ -15,8 +16,8 @@ import (
 	"sunkv/internal/version"
 )
 
-// Host is what the replicas of a node share.
-type Host interface {
+// Links is the part of peerlink.Set that replicas use.
+type Links interface {
 	// IsDelivered reports whether node has processed, or will never receive, what was sent to it up to sentAt.
 	IsDelivered(node topology.NodeID, sentAt mono.Time) bool
 	// MeasureQueueDelay returns how long a message to node and its answer now wait in queues, or 0 if node is not responsive.
@@ -34,10 +35,14 @@ type Host interface {
 	ReserveBacklogTime(node topology.NodeID, byteCount int, isAwaited bool) mono.Time
 	// FindQueueLimit is flow.BacklogMeter.FindQueueLimit.
 	FindQueueLimit(node topology.NodeID) int
-	// OfferPush returns the bytes per second at which node may push records to an empty cache that subscribes now, or 0.
-	OfferPush(node topology.NodeID) uint32
 	// ReadLinkRate is flow.ReadLinkRate.
 	ReadLinkRate() flow.Rate
+}
+
+// Host runs the replicas of a partition.
+type Host interface {
+	// OfferPush returns the bytes per second at which node may push records to an empty cache that subscribes now, or 0.
+	OfferPush(node topology.NodeID) uint32
 	// MeasureApplyStall returns how long the application of the shard's entries has been unable to make progress.
 	MeasureApplyStall(id shard.ID) time.Duration
 	// ScheduleProcess calls Process of the shard's replica after the current event.
@@ -46,18 +51,12 @@ type Host interface {
 	Fail(err error)
 }
 
-// Environment holds the dependencies of all replicas of a node.
-type Environment struct {
-	Host     Host
+// NodeView holds the dependencies and settings that all replicas of a node have in common. No replica assigns to its fields.
+type NodeView struct {
 	Node     topology.NodeID
+	Links    Links
 	Liveness *liveness.Monitor
 	Reader   storage.EntryReader
-	Rand     *rand.Rand
-	// WriteWindow and DiskSpace are the limits that the replicas share. They know a replica only by its shard id.
-	WriteWindow *flow.WriteWindow
-	DiskSpace   *diskspace.Ledger
-	// Now is the time of the current event. The host updates it before it calls a replica.
-	Now mono.Time
 	// StartedAt is when the node's process started.
 	StartedAt mono.Time
 	// VotingStart is the result of lease.ComputeVotingStart.
@@ -76,22 +75,43 @@ type Environment struct {
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
 	// IsLeaving, if set, reports that this node is shutting down or being removed.
-	IsLeaving func() bool
+	IsLeaving       func() bool
+	SessionObserver SessionObserver
+}
+
+// ComputeShardTimeMs returns the time at now of a shard whose last entry has lastTimestampMs. It is safe for concurrent use.
+func (v *NodeView) ComputeShardTimeMs(now mono.Time, lastTimestampMs int64) int64 {
+	return ComputeTimestamp(v.Liveness.ClusterTimeMs(now), lastTimestampMs)
+}
+
+// NodeLimits is the flow control state that all replicas of a node share and change.
+type NodeLimits struct {
+	// WriteWindow and DiskSpace know a replica only by its shard id.
+	WriteWindow *flow.WriteWindow
+	DiskSpace   *diskspace.Ledger
 	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that are not finished.
 	QueuedApplyBytes int
 	// BusyUntil is in the future while the node has so many writes that followers batch their application.
 	BusyUntil mono.Time
-	Results   ResultCache
+	// effectEndTimes holds, for each region, when its budget will have covered the effects that were sent there.
+	effectEndTimes map[string]mono.Time
+}
+
+// Environment is what the replicas of one partition share. Except for NodeView and NodeLimits, it belongs to that partition.
+type Environment struct {
+	NodeView
+	*NodeLimits
+
+	Host Host
+	// The host updates EventClock before it calls a replica.
+	eventloop.EventClock
+	Rand    *rand.Rand
+	Results ResultCache
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.
 	MaxLeaderless time.Duration
 	// FailoverCount counts the elections won here with shard.Status.IsFailover, the last of them at LastFailoverAt.
 	FailoverCount  int
 	LastFailoverAt mono.Time
-
-	SessionObserver SessionObserver
-	HotKeys         HotKeyStats
-
-	// effectEndTimes holds, for each region, when its budget will have covered the effects that were sent there.
-	effectEndTimes map[string]mono.Time
+	HotKeys        HotKeyStats
 	buffers
 }

@@ -40,7 +40,7 @@ func (l *leadership) startLearner(learner *peerState) {
 	request := &Message{Kind: Kind_KIND_SNAPSHOT, Term: l.term, Index: l.prefetchIndex, Commit: l.commit, Config: l.state.Config.WithTermEpoch(l.appliedTermEpoch())}
 	l.encodeEntries(request, tail.Entries)
 	l.sendToFollower(learner, request)
-	if l.isGrantee(learner) && l.env.Liveness.IsResponsive(learner.Node) && l.env.Host.MaySend(learner.Node) && l.leases.grantRead(learner) {
+	if l.isGrantee(learner) && l.env.Liveness.IsResponsive(learner.Node) && l.env.Links.MaySend(learner.Node) && l.leases.grantRead(learner) {
 		learner.follower.tailIndex = l.prefetchIndex + uint64(len(tail.Entries))
 	}
 }

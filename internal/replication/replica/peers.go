@@ -154,7 +154,7 @@ func (c *core) isRetryDue(node topology.NodeID, lastSent mono.Time, interval tim
 	if !c.env.Liveness.IsResponsive(node) || !c.pollDeadline(deadline) {
 		return false
 	}
-	return c.env.Host.IsDelivered(node, lastSent) || c.pollDeadline(c.env.Now.Add(deliveryPollInterval))
+	return c.env.Links.IsDelivered(node, lastSent) || c.pollDeadline(c.env.Now.Add(deliveryPollInterval))
 }
 
 // deferIfCongested reports whether this shard is idle and the way to node is congested. If so, Process runs again later.

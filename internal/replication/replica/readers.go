@@ -98,7 +98,7 @@ func (l *leadership) defersGrant(peer *peerState) bool {
 	if !l.pollDeadline(peer.follower.penalizedUntil) {
 		return true
 	}
-	if l.env.Host.MeasureQueueDelay(peer.Node) <= maxGrantQueueDelay {
+	if l.env.Links.MeasureQueueDelay(peer.Node) <= maxGrantQueueDelay {
 		return false
 	}
 	l.scheduleWakeup(l.env.Now.Add(l.drawDuration(resendInterval, 4*resendInterval)))

@@ -32,7 +32,7 @@ func (e *election) queryMembership() {
 		return
 	}
 	if !e.IsActive() && e.env.Now.Sub(since) < maxInquiryInterval &&
-		slices.ContainsFunc(e.peers, func(peer *peerState) bool { return e.env.Host.HasRecentQueue(peer.Node) }) {
+		slices.ContainsFunc(e.peers, func(peer *peerState) bool { return e.env.Links.HasRecentQueue(peer.Node) }) {
 		// After a restart, the answers would delay the leaders' first messages, which make them needless.
 		e.scheduleWakeup(e.env.Now.Add(e.drawDuration(minInquiryInterval, 2*minInquiryInterval)))
 		return

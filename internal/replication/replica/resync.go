@@ -94,7 +94,7 @@ func (l *leadership) pauseIfSilent(peer *peerState) {
 func (l *leadership) isFloodingLink(peer *peerState) bool {
 	f := peer.follower
 	return !f.resync.isPaused && f.ack.Index != 0 && f.ack.Index < l.commit && f.awaitedIndex != 0 && l.env.Now >= l.computeAckDeadline(peer).Add(ackTimeout) &&
-		!l.env.Host.IsDelivered(peer.Node, f.awaitedSince) && l.hasQuorumWithout(peer)
+		!l.env.Links.IsDelivered(peer.Node, f.awaitedSince) && l.hasQuorumWithout(peer)
 }
 
 // canPipelineResync reports whether the next missed entries may follow unacknowledged ones. With one append per round trip,
@@ -121,7 +121,7 @@ func (l *leadership) raiseResyncBudget(peer *peerState, acknowledged resyncAppen
 	if peer.follower.ack.Index == acknowledged.lastIndex && l.isBlockingCommits(peer) {
 		delay := max(l.env.Now.Sub(acknowledged.sentAt)-l.env.Liveness.BaseRoundTrip(peer.Node), 1)
 		growth := min(float64(maxRaisedBudgetDelay)/float64(delay), maxBudgetGrowth)
-		l.env.Host.RaiseResyncBudget(peer.Node, min(int(growth*float64(acknowledged.byteCount)), maxInflightBytes))
+		l.env.Links.RaiseResyncBudget(peer.Node, min(int(growth*float64(acknowledged.byteCount)), maxInflightBytes))
 	}
 }
 
@@ -135,7 +135,7 @@ func (l *leadership) requestResync(peer *peerState) {
 	state := &peer.follower.resync
 	if priority := l.rankResync(peer); l.env.Liveness.IsResponsive(peer.Node) && (!state.isQueued || priority < state.priority) {
 		state.isQueued, state.priority = true, priority
-		l.env.Host.QueueResync(l.shardID, peer.Node, priority)
+		l.env.Links.QueueResync(l.shardID, peer.Node, priority)
 	}
 }
 

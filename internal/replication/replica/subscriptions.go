@@ -69,7 +69,7 @@ func (r *Replica) AcceptSubscription(node topology.NodeID, region string, messag
 	isPenalized := func(s *subscription) bool { return s.Node == node && r.env.Now < s.refusedUntil }
 	switch {
 	case l == nil || !l.mayServeCache(node, region) || len(l.subscriptions) >= maxSubscriptionCount || slices.ContainsFunc(l.subscriptions, isPenalized),
-		r.env.Host.MeasureQueueDelay(node) > maxGrantQueueDelay:
+		r.env.Links.MeasureQueueDelay(node) > maxGrantQueueDelay:
 		r.send(from, &Message{Kind: Kind_KIND_CLOSE})
 	case !l.keepsCache(l.proposedSettings, region):
 		// The cache would not acknowledge that entry, so each new subscription's grants would delay its commit again.

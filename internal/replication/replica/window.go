@@ -31,7 +31,7 @@ func (p *proposal) estimateLinkBytes() int { return len(p.write.Payload) + entry
 
 // computeWriteWindow returns the bytes in flight with which this shard alone fills a link, if its commits take roundTrip.
 func (c *core) computeWriteWindow(roundTrip time.Duration) int {
-	rate := c.env.Host.ReadLinkRate()
+	rate := c.env.Links.ReadLinkRate()
 	if !rate.IsKnown() {
 		return c.limitWindow(unlimitedWindowBytes)
 	}
@@ -90,7 +90,7 @@ func (l *leadership) findQuorumQueueLimit() int {
 		if peer := l.findPeer(member.ReplicaId); peer == nil || peer.follower.resync.isPaused {
 			return 0
 		}
-		return l.env.Host.FindQueueLimit(member.Node())
+		return l.env.Links.FindQueueLimit(member.Node())
 	}
 	highestBytes := flow.MinBacklogBytes
 	for _, candidate := range l.state.Config.Members {

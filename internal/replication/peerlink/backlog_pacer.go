@@ -1,4 +1,4 @@
-package multiraft
+package peerlink
 
 import (
 	"time"
@@ -31,9 +31,9 @@ type backlogPacer struct {
 	hasLateEcho  bool
 }
 
-// ReserveBacklogTime implements replica.Host.
-func (h *Host) ReserveBacklogTime(node topology.NodeID, byteCount int, isAwaited bool) mono.Time {
-	now, rate, l := h.env.Now, h.ReadLinkRate(), h.ensureLink(node)
+// ReserveBacklogTime implements replica.Links.
+func (s *Set) ReserveBacklogTime(node topology.NodeID, byteCount int, isAwaited bool) mono.Time {
+	now, rate, l := s.clock.Now, s.ReadLinkRate(), s.ensureLink(node)
 	if !rate.IsKnown() {
 		return now
 	}
@@ -47,10 +47,10 @@ func (h *Host) ReserveBacklogTime(node topology.NodeID, byteCount int, isAwaited
 	sendTime, isBusy := max(now, pacer.nextSendTime), pacer.nextSendTime > now
 	pacer.nextSendTime = sendTime.Add((flow.Rate(pacer.share) * rate).ComputeTransferTime(byteCount))
 	if pacer.sampleDeadline != 0 && now >= pacer.sampleDeadline {
-		pacer.adjustShare(h.IsDelivered(node, pacer.sampleTime), isBusy, isAwaited)
+		pacer.adjustShare(s.IsDelivered(node, pacer.sampleTime), isBusy, isAwaited)
 	}
 	if pacer.sampleDeadline == 0 {
-		pacer.startSample(sendTime, h.config.Liveness.BaseRoundTrip(node))
+		pacer.startSample(sendTime, s.config.Liveness.BaseRoundTrip(node))
 	}
 	return sendTime
 }

@@ -1,4 +1,4 @@
-package multiraft
+package peerlink
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/batching"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -100,94 +101,93 @@ func (q *resyncQueue) computeOverlapDelay(now mono.Time) (delay time.Duration, m
 	return q.sentAt.Add(max(transferTime, targetResyncDelay)).Sub(now), true
 }
 
-// QueueResync implements replica.Host.
-func (h *Host) QueueResync(id shard.ID, node topology.NodeID, priority replica.ResyncPriority) {
-	l := h.ensureLink(node)
+// QueueResync implements replica.Links.
+func (s *Set) QueueResync(id shard.ID, node topology.NodeID, priority replica.ResyncPriority) {
+	l := s.ensureLink(node)
 	if l.resync == nil {
 		law := resyncLaw
-		law.MinLimit = flow.LimitToLinkShare(h.config.Topology, law.MinLimit, targetResyncDelay/usualRegionPeerCount)
-		l.resync = &resyncQueue{window: flow.NewWindow(law, law.MinLimit), timer: h.config.Loop.NewTimer(func() { h.continueResync(l) })}
-		l.resync.maxYieldEnd = h.env.Now.Add(maxResyncYieldDuration)
+		law.MinLimit = flow.LimitToLinkShare(s.config.Topology, law.MinLimit, targetResyncDelay/usualRegionPeerCount)
+		l.resync = &resyncQueue{window: flow.NewWindow(law, law.MinLimit), timer: s.config.Loop.NewTimer(func() { s.continueResync(l) })}
+		l.resync.maxYieldEnd = s.clock.Now.Add(maxResyncYieldDuration)
 	}
 	q := l.resync
-	if q.findNext(h.env.Now) == nil {
+	if q.findNext(s.clock.Now) == nil {
 		q.timer.Reset(0)
 	}
 	if priority <= replica.ResyncRemoteReads {
-		q.yieldEnd = min(h.env.Now.Add(resyncYieldDuration), q.maxYieldEnd)
+		q.yieldEnd = min(s.clock.Now.Add(resyncYieldDuration), q.maxYieldEnd)
 	}
 	q.waiting[priority] = append(q.waiting[priority], id)
 }
 
-// RaiseResyncBudget implements replica.Host.
-func (h *Host) RaiseResyncBudget(node topology.NodeID, budgetBytes int) {
-	if q := h.ensureLink(node).resync; q != nil && budgetBytes > q.window.Limit() {
+// RaiseResyncBudget implements replica.Links.
+func (s *Set) RaiseResyncBudget(node topology.NodeID, budgetBytes int) {
+	if q := s.ensureLink(node).resync; q != nil && budgetBytes > q.window.Limit() {
 		q.window.SetLimit(budgetBytes)
 		q.timer.Reset(0)
 	}
 }
 
 // continueResync calls Resync for waiting followers, within the budget of the current round.
-func (h *Host) continueResync(l *link) {
-	h.readClock()
+func (s *Set) continueResync(l *link) {
+	s.clock.ReadClock()
 	q := l.resync
-	if q.needsMarker && h.env.Now >= q.sentAt {
+	if q.needsMarker && s.clock.Now >= q.sentAt {
 		q.needsMarker, l.needsEcho = false, true
-		h.markPending(l)
+		s.markPending(l)
 	}
-	if delay, mayOverlap := q.computeOverlapDelay(h.env.Now); mayOverlap && delay <= 0 || q.window.Used > 0 && h.IsDelivered(l.node, q.sentAt) {
-		q.closeRound(h.env.Now)
+	if delay, mayOverlap := q.computeOverlapDelay(s.clock.Now); mayOverlap && delay <= 0 || q.window.Used > 0 && s.IsDelivered(l.node, q.sentAt) {
+		q.closeRound(s.clock.Now)
 	}
-	for len(q.earlierRounds) > 0 && h.IsDelivered(l.node, q.earlierRounds[0].sentAt) {
-		q.finishOldestRound(h.env.Now, h.config.Liveness.RoundTrip(l.node))
+	for len(q.earlierRounds) > 0 && s.IsDelivered(l.node, q.earlierRounds[0].sentAt) {
+		q.finishOldestRound(s.clock.Now, s.config.Liveness.RoundTrip(l.node))
 	}
 	if q.window.Used == 0 {
-		q.startedAt = h.env.Now
+		q.startedAt = s.clock.Now
 	}
-	for range backgroundBatchCount {
-		list := q.findNext(h.env.Now)
+	for range batching.BackgroundCount {
+		list := q.findNext(s.clock.Now)
 		if list == nil || q.isRoundFull {
 			break
 		}
-		if g := h.groups[(*list)[0]]; g != nil {
-			q.window.Used, q.sentAt = q.window.Used+g.Resync(l.node, q.window.CountFree()), h.env.Now
+		if sentBytes, isPresent := s.config.Resync((*list)[0], l.node, q.window.CountFree()); isPresent {
+			q.window.Used, q.sentAt = q.window.Used+sentBytes, s.clock.Now
 			if q.isRoundFull = q.window.IsFull(); q.isRoundFull && list == &q.waiting[replica.ResyncBlocksCommits] {
 				q.needsMarker, q.sentAt = true, q.sentAt.Add(time.Millisecond)
 			}
 			l.needsEcho = true
-			h.markPending(l)
-			h.markDirty(g)
+			s.markPending(l)
 		}
 		*list = (*list)[1:]
 	}
-	h.scheduleFlush()
-	switch overlapDelay, mayOverlap := q.computeOverlapDelay(h.env.Now); {
+	s.config.ScheduleFlush()
+	switch overlapDelay, mayOverlap := q.computeOverlapDelay(s.clock.Now); {
 	case q.needsMarker:
-		q.timer.Reset(q.sentAt.Sub(h.env.Now))
-	case q.findNext(h.env.Now) == nil:
+		q.timer.Reset(q.sentAt.Sub(s.clock.Now))
+	case q.findNext(s.clock.Now) == nil:
 		if len(q.waiting[replica.ResyncBackground]) > 0 {
-			q.timer.Reset(q.yieldEnd.Sub(h.env.Now))
+			q.timer.Reset(q.yieldEnd.Sub(s.clock.Now))
 		}
 	case mayOverlap:
 		q.timer.Reset(min(overlapDelay, probeInterval))
 	case q.isRoundFull:
 		q.timer.Reset(probeInterval)
 	default:
-		q.timer.Reset(backgroundInterval)
+		q.timer.Reset(batching.BackgroundInterval)
 	}
 }
 
 // observeResyncEcho ends the rounds of l that have been echoed.
-func (h *Host) observeResyncEcho(l *link) {
-	isEchoed := func(sentAt mono.Time) bool { return l.echoedTime >= h.encodeTime(sentAt) }
+func (s *Set) observeResyncEcho(l *link) {
+	isEchoed := func(sentAt mono.Time) bool { return l.echoedTime >= s.encodeTime(sentAt) }
 	if q := l.resync; q != nil && (q.window.Used > 0 && isEchoed(q.sentAt) || len(q.earlierRounds) > 0 && isEchoed(q.earlierRounds[0].sentAt)) {
-		h.continueResync(l)
+		s.continueResync(l)
 	}
 }
 
 // cancelResync empties the queue of node. Its replicas ask again when they hear of the liveness event.
-func (h *Host) cancelResync(node topology.NodeID) {
-	if l := h.links.byNode[node]; l != nil && l.resync != nil {
+func (s *Set) cancelResync(node topology.NodeID) {
+	if l := s.byNode[node]; l != nil && l.resync != nil {
 		l.resync.timer.Stop()
 		l.resync = nil
 	}

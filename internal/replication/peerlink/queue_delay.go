@@ -1,4 +1,4 @@
-package multiraft
+package peerlink
 
 import (
 	"time"
@@ -37,21 +37,21 @@ func (m *delayMeter) recordProbe(now mono.Time) {
 }
 
 // observeDelayEcho takes a sample from the last probe of l that has been echoed.
-func (h *Host) observeDelayEcho(l *link) {
-	for m := &l.delay; len(m.probeTimes) > 0 && l.echoedTime >= h.encodeTime(m.probeTimes[0]); m.probeTimes = m.probeTimes[1:] {
-		m.roundTrip, m.sampledAt = h.env.Now.Sub(m.probeTimes[0]), h.env.Now
+func (s *Set) observeDelayEcho(l *link) {
+	for m := &l.delay; len(m.probeTimes) > 0 && l.echoedTime >= s.encodeTime(m.probeTimes[0]); m.probeTimes = m.probeTimes[1:] {
+		m.roundTrip, m.sampledAt = s.clock.Now.Sub(m.probeTimes[0]), s.clock.Now
 	}
 }
 
-// MeasureQueueDelay implements replica.Host.
-func (h *Host) MeasureQueueDelay(node topology.NodeID) time.Duration {
-	monitor, now := h.config.Liveness, h.config.Loop.Now()
-	if node == h.config.Self.ID || !monitor.IsResponsive(node) || !h.MaySend(node) {
+// MeasureQueueDelay implements replica.Links.
+func (s *Set) MeasureQueueDelay(node topology.NodeID) time.Duration {
+	monitor, now := s.config.Liveness, s.config.Loop.Now()
+	if node == s.config.Self || !monitor.IsResponsive(node) || !s.MaySend(node) {
 		return 0
 	}
-	l, roundTrip := h.ensureLink(node), monitor.RoundTrip(node)
-	if h.requestEcho(l, now) {
-		h.scheduleFlush()
+	l, roundTrip := s.ensureLink(node), monitor.RoundTrip(node)
+	if s.requestEcho(l, now) {
+		s.config.ScheduleFlush()
 	}
 	m := &l.delay
 	if now.Sub(m.sampledAt) < delaySampleLifetime {
@@ -67,21 +67,21 @@ func (h *Host) MeasureQueueDelay(node topology.NodeID) time.Duration {
 	return delay
 }
 
-// FindQueueLimit implements replica.Host.
-func (h *Host) FindQueueLimit(node topology.NodeID) int {
-	return h.config.Network.FindQueueLimit(node, h.config.Liveness.EstimatePathRoundTrip(node))
+// FindQueueLimit implements replica.Links.
+func (s *Set) FindQueueLimit(node topology.NodeID) int {
+	return s.config.Network.FindQueueLimit(node, s.config.Liveness.EstimatePathRoundTrip(node))
 }
 
-// HasRecentQueue implements replica.Host.
-func (h *Host) HasRecentQueue(node topology.NodeID) bool {
-	h.MeasureQueueDelay(node)
-	l := h.links.byNode[node]
-	return l != nil && h.config.Loop.Now() < l.delay.queuedUntil
+// HasRecentQueue implements replica.Links.
+func (s *Set) HasRecentQueue(node topology.NodeID) bool {
+	s.MeasureQueueDelay(node)
+	l := s.byNode[node]
+	return l != nil && s.config.Loop.Now() < l.delay.queuedUntil
 }
 
 // resetDelayMeter forgets the probes of node, which a silence or a restart may have lost.
-func (h *Host) resetDelayMeter(node topology.NodeID) {
-	if l := h.links.byNode[node]; l != nil && !h.config.Liveness.IsResponsive(node) {
+func (s *Set) resetDelayMeter(node topology.NodeID) {
+	if l := s.byNode[node]; l != nil && !s.config.Liveness.IsResponsive(node) {
 		l.delay = delayMeter{}
 	}
 }

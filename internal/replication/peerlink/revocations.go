@@ -1,4 +1,4 @@
-package multiraft
+package peerlink
 
 import (
 	"sunkv/internal/platform/peer"
@@ -18,13 +18,9 @@ const (
 )
 
 // queueRevocation reports whether message belongs in l.revocations, and if so encodes it.
-func (h *Host) queueRevocation(l *link, message *replica.Message) bool {
-	isAwaited := message.Kind == replica.Kind_KIND_RELEASE
-	if message.Kind == replica.Kind_KIND_REVOKE {
-		g := h.groups[shard.ID(message.ShardId)]
-		isAwaited = g != nil && g.AwaitsReleases()
-	}
-	network := h.config.Network
+func (s *Set) queueRevocation(l *link, message *replica.Message) bool {
+	isAwaited := message.Kind == replica.Kind_KIND_RELEASE || message.Kind == replica.Kind_KIND_REVOKE && s.config.AwaitsReleases(shard.ID(message.ShardId))
+	network := s.config.Network
 	if !isAwaited || network.QueuedBytes(l.node, peer.ClassReplication) < minBypassedBytes ||
 		len(l.revocations)+network.QueuedBytes(l.node, peer.ClassLiveness) >= maxQueuedRevocationBytes {
 		return false
@@ -34,9 +30,9 @@ func (h *Host) queueRevocation(l *link, message *replica.Message) bool {
 }
 
 // sendRevocations omits the send time, as sendLargeEntries does.
-func (h *Host) sendRevocations(l *link, durableSequence uint64) {
-	if len(l.revocations) > 0 && h.config.Detector.MaySend(l.node) {
-		h.config.Network.Send(l.node, peer.ClassLiveness, kindBatch, peer.AppendMarshal(l.revocations, &replica.Batch{DurableSequence: durableSequence}))
+func (s *Set) sendRevocations(l *link, durableSequence uint64) {
+	if len(l.revocations) > 0 && s.config.Detector.MaySend(l.node) {
+		s.config.Network.Send(l.node, peer.ClassLiveness, kindBatch, peer.AppendMarshal(l.revocations, &replica.Batch{DurableSequence: durableSequence}))
 	}
 	l.revocations = nil
 }

@@ -1,4 +1,4 @@
-package multiraft
+package peerlink
 
 import (
 	"slices"
@@ -28,21 +28,21 @@ type largeEntryQueue struct {
 	flushedBytes int
 }
 
-func (h *Host) isLargeEntry(entry *raftlog.Entry) bool {
-	return len(entry.Data) >= minLargeEntryBytes && h.ReadLinkRate().ComputeTransferTime(len(entry.Data)) >= largeEntryTime
+func (s *Set) isLargeEntry(entry *raftlog.Entry) bool {
+	return len(entry.Data) >= minLargeEntryBytes && s.ReadLinkRate().ComputeTransferTime(len(entry.Data)) >= largeEntryTime
 }
 
 // queueLargeEntry reports whether message belongs to the largeEntryQueue of l, and if so encodes it.
-func (h *Host) queueLargeEntry(l *link, message *replica.Message) bool {
+func (s *Set) queueLargeEntry(l *link, message *replica.Message) bool {
 	q := &l.large
 	if len(q.endOffsets) > 0 {
-		if arrivedBytes := q.flushedBytes - h.config.Network.QueuedBytes(l.node, peer.ClassLargeWrite); arrivedBytes >= q.totalBytes {
+		if arrivedBytes := q.flushedBytes - s.config.Network.QueuedBytes(l.node, peer.ClassLargeWrite); arrivedBytes >= q.totalBytes {
 			q.endOffsets = nil
 		} else if arrivedBytes >= q.endOffsets[message.ShardId] {
 			delete(q.endOffsets, message.ShardId)
 		}
 	}
-	if q.endOffsets[message.ShardId] == 0 && !slices.ContainsFunc(message.Entries, h.isLargeEntry) {
+	if q.endOffsets[message.ShardId] == 0 && !slices.ContainsFunc(message.Entries, s.isLargeEntry) {
 		return false
 	}
 	if q.endOffsets == nil {
@@ -55,10 +55,10 @@ func (h *Host) queueLargeEntry(l *link, message *replica.Message) bool {
 }
 
 // sendLargeEntries omits the send time, since an echo stands for all earlier batches of peer.ClassReplication.
-func (h *Host) sendLargeEntries(l *link, durableSequence uint64) {
+func (s *Set) sendLargeEntries(l *link, durableSequence uint64) {
 	for _, batch := range l.large.batches {
-		if batch = peer.AppendMarshal(batch, &replica.Batch{DurableSequence: durableSequence}); h.config.Detector.MaySend(l.node) {
-			h.config.Network.Send(l.node, peer.ClassLargeWrite, kindBatch, batch)
+		if batch = peer.AppendMarshal(batch, &replica.Batch{DurableSequence: durableSequence}); s.config.Detector.MaySend(l.node) {
+			s.config.Network.Send(l.node, peer.ClassLargeWrite, kindBatch, batch)
 		}
 		bufferpool.Release(batch)
 	}

@@ -1,0 +1,97 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/peerlink"
+	"sunkv/internal/replication/replica"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// This file connects the replicas to peerlink.Set.
+
+func (h *Host) startLinks() {
+	h.Links = peerlink.NewSet(peerlink.Config{
+		Loop: h.config.Loop, Network: h.config.Network, Liveness: h.config.Liveness, Topology: h.config.Topology, Detector: h.config.Detector,
+		Logger: h.config.Logger, Self: h.config.Self.ID, StartedAt: h.env.StartedAt, ScheduleFlush: h.scheduleFlush, Receive: h.receiveMessages,
+		ReceiveRefused: h.dispatchReleases, RecycleMessage: h.env.RecycleMessage, Resync: h.resyncGroup, AwaitsReleases: h.awaitsReleases,
+	}, &h.env.EventClock)
+	h.env.Links = h.Links
+}
+
+// ConfirmLink implements shard.Host.
+func (h *Host) ConfirmLink(node topology.NodeID, sentAt mono.Time) bool {
+	return h.Links.ConfirmLink(node, sentAt)
+}
+
+// HasRecentQueue is replica.Links.HasRecentQueue.
+func (h *Host) HasRecentQueue(node topology.NodeID) bool { return h.Links.HasRecentQueue(node) }
+
+// MeasureQueueDelay is replica.Links.MeasureQueueDelay.
+func (h *Host) MeasureQueueDelay(node topology.NodeID) time.Duration {
+	return h.Links.MeasureQueueDelay(node)
+}
+
+// AddForwardedBytes adds byteCount, which may be negative, to flow.WriteWindow.ForwardedBytes.
+func (h *Host) AddForwardedBytes(byteCount int) { h.env.WriteWindow.ForwardedBytes += byteCount }
+
+func (h *Host) resyncGroup(id shard.ID, node topology.NodeID, budgetBytes int) (sentBytes int, isPresent bool) {
+	g := h.groups[id]
+	if g == nil {
+		return 0, false
+	}
+	sentBytes = g.Resync(node, budgetBytes)
+	h.markDirty(g)
+	return sentBytes, true
+}
+
+func (h *Host) awaitsReleases(id shard.ID) bool {
+	g := h.groups[id]
+	return g != nil && g.AwaitsReleases()
+}
+
+func (h *Host) receiveMessages(from topology.NodeID, encoded [][]byte) error {
+	for chunk := range slices.Chunk(encoded, chunkLength) {
+		if err := h.dispatchChunk(from, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dispatchReleases handles the releases in a batch that the rollback detector refuses, if boot holds their node lease.
+// They depend on no disk, and only end a grant sooner than that node lease would.
+func (h *Host) dispatchReleases(from topology.NodeID, boot topology.BootID, encoded [][]byte) {
+	issuedLease := h.config.Liveness.FindIssuedNodeLease(from)
+	if issuedLease == nil || issuedLease.Boot != boot {
+		return
+	}
+	h.readClock()
+	for _, data := range encoded {
+		message, err := h.env.DecodeMessage(data)
+		if err != nil {
+			return
+		}
+		g := h.groups[shard.ID(message.ShardId)]
+		if message.Kind == replica.Kind_KIND_RELEASE && message.Epoch == issuedLease.Epoch && g != nil && g.ID() == message.To {
+			h.dispatch(from, message)
+		}
+		h.env.RecycleMessage(message)
+	}
+}
+
+func (h *Host) dispatchChunk(from topology.NodeID, encoded [][]byte) error {
+	messages := make([]*replica.Message, 0, chunkLength)
+	for _, data := range encoded {
+		message, err := h.env.DecodeMessage(data)
+		if err != nil {
+			return err
+		}
+		messages = append(messages, message)
+	}
+	handleInChunks(h, messages, func(message *replica.Message) { h.receiveMessage(from, message) })
+	return nil
+}
