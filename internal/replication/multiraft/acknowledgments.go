@@ -52,7 +52,7 @@ func (h *Host) dispatchRedundantAcks() {
 	if count < 0 {
 		count = len(w.deferredAcks)
 	}
-	handleInChunks(h, w.takeAcks(count), h.dispatchDeferredAck)
+	handleInChunks(h.Partition, w.takeAcks(count), h.dispatchDeferredAck)
 }
 
 // takeAcks removes one batch from the oldest maxCount deferred acknowledgments.

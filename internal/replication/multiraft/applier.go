@@ -225,7 +225,7 @@ func (h *Host) startLongTask(job applyJob) {
 func (h *Host) finishApplyJobs(jobs []applyJob) {
 	h.readClock()
 	h.scheduleFlush()
-	handleInChunks(h, jobs, func(job applyJob) {
+	handleInChunks(h.Partition, jobs, func(job applyJob) {
 		if h.env.QueuedApplyBytes -= job.sizeBytes; job.waits.entryCount > 0 {
 			job.group.isCached = job.waits.isCached()
 		}

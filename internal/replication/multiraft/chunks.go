@@ -9,14 +9,14 @@ const chunkLength = 16
 
 // handleInChunks calls handle for each event. It processes the groups of a full chunk ahead of the flush, while their
 // memory is still in the CPU's cache.
-func handleInChunks[Event any](h *Host, events []Event, handle func(Event)) {
+func handleInChunks[Event any](p *Partition, events []Event, handle func(Event)) {
 	for chunk := range slices.Chunk(events, chunkLength) {
-		h.config.Loop.Yield()
+		p.loop.Yield()
 		for _, event := range chunk {
 			handle(event)
 		}
 		if len(chunk) == chunkLength {
-			h.processDirty()
+			p.processDirty()
 		}
 	}
 }

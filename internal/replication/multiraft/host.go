@@ -78,7 +78,7 @@ type group struct {
 	timer          eventloop.Timer
 	// wakeAt is when timer fires, or 0.
 	wakeAt mono.Time
-	// position is the index in Host.groupOrder.
+	// position is the index in Partition.groupOrder.
 	position  int
 	visitMark eventloop.VisitMark
 	// counted is what Host.totals includes of the group.
@@ -112,19 +112,17 @@ type group struct {
 
 // Host implements shard.Host.
 type Host struct {
+	// Partition holds all groups.
+	*Partition
 	Links *peerlink.Set
 
 	// readSnapshots holds the snapshots of deferred reads.
 	readSnapshots storage.SnapshotTracker
 
 	config Config
-	env    replica.Environment
 
-	groups map[shard.ID]*group
-	// groupOrder lets the host visit the groups in a reproducible order.
-	groupOrder []*group
-	index      groupIndex
-	fencedIDs  shard.IDSet
+	index     groupIndex
+	fencedIDs shard.IDSet
 	// names maps a shard's name to its initialized group. Other goroutines read it.
 	names nameTable
 	// held has the groups that wait at the Gate, and those that were fenced while they waited.
@@ -136,9 +134,7 @@ type Host struct {
 	// orphans holds shard.Inspection.OrphanOf for the groups that have one.
 	orphans map[shard.ID]topology.NodeID
 
-	scheduler   scheduler
 	campaigns   campaignQueue
-	notifier    notifier
 	holdCheck   holdCheck
 	orphanPass  orphanPass
 	learnerLogs learnerLogs
@@ -155,21 +151,15 @@ var _ shard.Host = (*Host)(nil)
 
 // New loads the node's replicas and starts them.
 func New(config Config) (*Host, error) {
-	h := &Host{config: config, readMemory: newReadMemory(), groups: make(map[shard.ID]*group), orphans: make(map[shard.ID]topology.NodeID)}
+	h := &Host{config: config, readMemory: newReadMemory(), orphans: make(map[shard.ID]topology.NodeID)}
 	h.readSnapshots.Engine = config.Engine
-	now := config.Loop.Now()
-	h.env = replica.Environment{
-		NodeView:   newNodeView(config, now),
-		NodeLimits: &replica.NodeLimits{DiskSpace: config.DiskSpace, WriteWindow: flow.NewWriteWindow(func(id uint64) { h.ScheduleProcess(shard.ID(id)) })},
-		Host:       h, EventClock: eventloop.EventClock{Source: config.Loop, Now: now}, Rand: config.Loop.Rand(),
-	}
-	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
+	limits := &replica.NodeLimits{DiskSpace: config.DiskSpace, WriteWindow: flow.NewWriteWindow(func(id uint64) { h.ScheduleProcess(shard.ID(id)) })}
+	h.Partition = newPartition(config.Loop, h, newNodeView(config, config.Loop.Now()), limits)
 	h.index = newGroupIndex()
 	h.holdCheck.task, h.orphanPass.task = eventloop.NewTask(config.Loop, h.continueHoldCheck), eventloop.NewTask(config.Loop, h.continueOrphanPass)
-	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
 	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
 	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
-	h.scheduler.flush, h.limiters = h.flush, newGrowthLimiters()
+	h.limiters = newGrowthLimiters()
 	h.startLinks()
 	h.totals.ledCountByVoter = make(map[topology.NodeID]int)
 	h.startCaches()
@@ -196,8 +186,15 @@ func newNodeView(config Config, now mono.Time) replica.NodeView {
 // Fail implements replica.Host.
 func (h *Host) Fail(err error) { h.config.Loop.Fail(err) }
 
-// readClock sets the time of the current event.
-func (h *Host) readClock() { h.env.ReadClock() }
+// IsRecovering implements shard.Host.
+func (h *Host) IsRecovering() bool { return h.config.Liveness.IsRecovering() }
+
+// OnPeerChange implements liveness.Observer.
+func (h *Host) OnPeerChange(node topology.NodeID) {
+	h.Links.OnPeerChange(node)
+	h.notifyCaches(node)
+	h.notifyGroups(node)
+}
 
 // findGroup returns the group of id if it is visible, or nil.
 func (h *Host) findGroup(id shard.ID) *group {

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"fmt"
-	"slices"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/replication/raftlog"
@@ -68,9 +67,8 @@ func (h *Host) loadGroup(records *replicaRecords) error {
 }
 
 func (h *Host) addGroup(id shard.ID, added *replica.Replica) *group {
-	g := &group{Replica: added, id: id, position: len(h.groupOrder)}
-	h.groups[id] = g
-	h.groupOrder = append(h.groupOrder, g)
+	g := &group{Replica: added, id: id}
+	h.insertGroup(g)
 	h.registerName(g)
 	h.totals.update(g)
 	return g
@@ -252,15 +250,9 @@ func (h *Host) destroyGroup(g *group) {
 }
 
 func (h *Host) finishDestroy(g *group) {
-	last := h.groupOrder[len(h.groupOrder)-1]
-	h.groupOrder[g.position], last.position = last, g.position
-	h.groupOrder = slices.Delete(h.groupOrder, len(h.groupOrder)-1, len(h.groupOrder))
-	delete(h.groups, g.id)
+	h.deleteGroup(g)
 	delete(h.orphans, g.id)
 	h.index.tree.Delete(g)
-	if g.timer != nil {
-		g.timer.Stop()
-	}
 	if g.IsInitialized() {
 		h.names.CompareAndDelete(g.name, g)
 		h.config.Copier.FinishRetain(g.id)

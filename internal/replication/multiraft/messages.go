@@ -92,6 +92,6 @@ func (h *Host) dispatchChunk(from topology.NodeID, encoded [][]byte) error {
 		}
 		messages = append(messages, message)
 	}
-	handleInChunks(h, messages, func(message *replica.Message) { h.receiveMessage(from, message) })
+	handleInChunks(h.Partition, messages, func(message *replica.Message) { h.receiveMessage(from, message) })
 	return nil
 }

@@ -30,51 +30,45 @@ type notifier struct {
 	timer            eventloop.Timer
 }
 
-// IsRecovering implements shard.Host.
-func (h *Host) IsRecovering() bool { return h.config.Liveness.IsRecovering() }
-
-// OnPeerChange implements liveness.Observer.
-func (h *Host) OnPeerChange(node topology.NodeID) {
-	h.Links.OnPeerChange(node)
-	h.notifyCaches(node)
-	n := &h.notifier
+func (p *Partition) notifyGroups(node topology.NodeID) {
+	n := &p.notifier
 	if slices.Contains(n.nextNodes, node) {
 		return
 	}
 	if n.nextNodes = append(n.nextNodes, node); len(n.nextNodes) > 1 || n.remainingCount > 0 {
 		return
 	}
-	if delay := n.nextPassTime.Sub(h.config.Loop.Now()); delay > 0 {
+	if delay := n.nextPassTime.Sub(p.loop.Now()); delay > 0 {
 		n.timer.Reset(delay)
 	} else {
-		h.continuePeerPass()
+		p.continuePeerPass()
 	}
 }
 
-func (h *Host) continuePeerPass() {
-	h.readClock()
-	n := &h.notifier
+func (p *Partition) continuePeerPass() {
+	p.readClock()
+	n := &p.notifier
 	if n.remainingCount == 0 {
-		n.nodes, n.nextNodes, n.remainingCount = n.nextNodes, nil, len(h.groupOrder)
+		n.nodes, n.nextNodes, n.remainingCount = n.nextNodes, nil, len(p.groupOrder)
 	}
-	end := min(n.remainingCount, len(h.groupOrder))
+	end := min(n.remainingCount, len(p.groupOrder))
 	n.remainingCount = max(end-notifyBatchCount, 0)
-	for _, g := range h.groupOrder[n.remainingCount:end] {
-		h.countVisit(g)
+	for _, g := range p.groupOrder[n.remainingCount:end] {
+		p.countVisit(g)
 		switch {
 		case !g.NotifyPeerChange(n.nodes):
 		case g.IsActive():
-			h.markDirtyUnlessBusy(g)
+			p.markDirtyUnlessBusy(g)
 		default:
-			h.markBackground(g)
+			p.markBackground(g)
 		}
 	}
 	if n.remainingCount > 0 {
 		n.timer.Reset(0)
 		return
 	}
-	delay := min(time.Duration(len(h.groupOrder)/passDelayGroupCount)*passDelay, maxPassDelay)
-	if n.nextPassTime = h.config.Loop.Now().Add(delay); len(n.nextNodes) > 0 {
+	delay := min(time.Duration(len(p.groupOrder)/passDelayGroupCount)*passDelay, maxPassDelay)
+	if n.nextPassTime = p.loop.Now().Add(delay); len(n.nextNodes) > 0 {
 		n.timer.Reset(delay)
 	}
 }

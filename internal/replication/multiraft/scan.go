@@ -61,8 +61,6 @@ func (h *Host) scanBatchCount() int {
 	return cmp.Or(h.config.ScanBatchCount, eventloop.VisitBatchCount)
 }
 
-func (h *Host) countVisit(g *group) { h.config.Loop.CountVisit(&g.visitMark) }
-
 // ScanReplicas implements shard.Host.
 func (h *Host) ScanReplicas(visit func(*shard.Config) (shouldContinue bool), done func()) {
 	scan := &groupScan{last: &group{}}

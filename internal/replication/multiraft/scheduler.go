@@ -1,9 +1,8 @@
 package multiraft
 
 import (
-	"slices"
-
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/batching"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
@@ -19,35 +18,35 @@ type scheduler struct {
 	spareDirty []*group
 	// callbacks run at the end of the flush.
 	callbacks []replica.Callback
-	// flush is Host.flush, bound once.
+	// flush is Partition.flush, bound once.
 	flush            func()
 	isFlushScheduled bool
 }
 
 // markDirty processes g at the end of the current loop iteration.
-func (h *Host) markDirty(g *group) {
+func (p *Partition) markDirty(g *group) {
 	if !g.isDirty && !g.IsHeld() {
 		g.isDirty = true
-		h.scheduler.dirty = append(h.scheduler.dirty, g)
-		h.scheduleFlush()
+		p.scheduler.dirty = append(p.scheduler.dirty, g)
+		p.scheduleFlush()
 	}
 }
 
 // markDirtyUnlessBusy is for an event that can reach all groups in one iteration of the loop.
-func (h *Host) markDirtyUnlessBusy(g *group) {
-	if len(h.scheduler.dirty) < 8*batching.BackgroundCount {
-		h.markDirty(g)
+func (p *Partition) markDirtyUnlessBusy(g *group) {
+	if len(p.scheduler.dirty) < 8*batching.BackgroundCount {
+		p.markDirty(g)
 	} else {
-		h.markBackground(g)
+		p.markBackground(g)
 	}
 }
 
 // ScheduleProcess implements replica.Host.
-func (h *Host) ScheduleProcess(id shard.ID) { h.markDirty(h.groups[id]) }
+func (p *Partition) ScheduleProcess(id shard.ID) { p.markDirty(p.groups[id]) }
 
 // markBackground processes g soon.
-func (h *Host) markBackground(g *group) {
-	s := &h.scheduler
+func (p *Partition) markBackground(g *group) {
+	s := &p.scheduler
 	if g.isInBackground {
 		return
 	}
@@ -58,26 +57,26 @@ func (h *Host) markBackground(g *group) {
 	s.background = append(s.background, g)
 }
 
-func (h *Host) markChanged(g *group) {
+func (p *Partition) markChanged(g *group) {
 	if !g.isChanged {
 		g.isChanged = true
-		h.scheduler.changed = append(h.scheduler.changed, g)
+		p.scheduler.changed = append(p.scheduler.changed, g)
 	}
 }
 
-func (h *Host) scheduleFlush() {
-	if s := &h.scheduler; !s.isFlushScheduled {
+func (p *Partition) scheduleFlush() {
+	if s := &p.scheduler; !s.isFlushScheduled {
 		s.isFlushScheduled = true
-		h.config.Loop.Defer(s.flush)
+		p.loop.Defer(s.flush)
 	}
 }
 
-func (h *Host) processBackground() {
-	s := &h.scheduler
+func (p *Partition) processBackground() {
+	s := &p.scheduler
 	count := min(len(s.background), batching.BackgroundCount)
 	for _, g := range s.background[:count] {
 		g.isInBackground = false
-		h.markDirty(g)
+		p.markDirty(g)
 	}
 	if s.background = s.background[count:]; len(s.background) > 0 {
 		s.timer.Reset(batching.BackgroundInterval)
@@ -87,53 +86,37 @@ func (h *Host) processBackground() {
 }
 
 // processDirty queues the work of the dirty groups for the flush, which markDirty has scheduled.
-func (h *Host) processDirty() {
-	s := &h.scheduler
+func (p *Partition) processDirty() {
+	s := &p.scheduler
 	dirty := s.dirty
 	s.dirty = s.spareDirty
 	// A lease check must use a time after the arrival of every read that it admits.
-	h.readClock()
+	p.readClock()
 	for _, g := range dirty {
-		h.countVisit(g)
+		p.countVisit(g)
 		g.isDirty = false
 		g.passBarrier()
 		if output := g.Process(); output != nil {
-			h.perform(g, output)
+			p.handler.perform(g, output)
+			p.scheduleWakeUp(g, output.WakeAt)
 			s.callbacks = append(s.callbacks, output.Callbacks...)
-			h.env.Recycle(output)
-		}
-		if h.orphanPass.hasStarted {
-			h.markOrphan(g)
+			p.env.Recycle(output)
 		}
 		if g.wakeAt == 0 {
 			g.timer = nil // An idle group keeps no timer.
 		}
-		if g.CanDestroy() {
-			h.destroyGroup(g)
-		}
-		if g.NeedsCampaignPermit() {
-			h.queueCampaign(g)
-		}
-		if g.IsFenced() {
-			h.updateFencedIDs(g)
-		}
-		h.totals.update(g)
-		if g.counted.hasLease && len(h.caches.order) > 0 && g.CanRead() {
-			h.EraseCache(g.id)
-		}
+		p.handler.finishProcess(g)
 	}
-	h.processDirtyCaches()
+	p.handler.processDirtyCaches()
 	s.spareDirty = batching.EmptyList(dirty)
 }
 
 // flush processes the dirty groups, and then starts their I/O and runs their callbacks.
-func (h *Host) flush() {
-	s := &h.scheduler
+func (p *Partition) flush() {
+	s := &p.scheduler
 	s.isFlushScheduled = false
-	h.processDirty()
-	h.startLogWrite()
-	h.startApply()
-	h.Links.SendBatches()
+	p.processDirty()
+	p.handler.startIO()
 	for _, callback := range s.callbacks {
 		callback.Call()
 	}
@@ -141,68 +124,24 @@ func (h *Host) flush() {
 	changed := s.changed
 	if s.changed = nil; len(changed) > batching.MaxShardCount {
 		changed, s.changed = changed[:batching.MaxShardCount], changed[batching.MaxShardCount:]
-		h.config.Loop.NewTimer(h.scheduleFlush).Reset(0)
+		p.loop.NewTimer(p.scheduleFlush).Reset(0)
 	}
 	for _, g := range changed {
 		g.isChanged = false
-		for _, observer := range h.observers {
-			observer.OnShardChange(g.id)
-		}
+		p.handler.reportChange(g)
 	}
 }
 
-func (h *Host) perform(g *group, output *replica.Output) {
-	h.registerName(g)
-	if g.IsFenced() {
-		output.Messages = slices.DeleteFunc(output.Messages, func(envelope replica.Envelope) bool { return !replica.IsCacheID(envelope.Message.To) })
-	}
-	for _, envelope := range output.Messages {
-		if h.admitVoteRequest(g, h.config.Self.ID, envelope.Message) {
-			if envelope.Message.Kind == replica.Kind_KIND_PRE_VOTE {
-				h.recordPreVote(envelope.To)
-			}
-			h.Links.QueueMessage(envelope.To, envelope.Message)
-		}
-	}
-	if output.CancelCatchUp {
-		h.config.Copier.CancelCatchUp(g.id)
-	}
-	for _, write := range output.LogWrites {
-		h.queueLogWrite(g, write)
-	}
-	if output.CatchUp != nil {
-		h.config.Copier.CatchUp(*output.CatchUp, func(state *shard.State) {
-			g.OfferState(state)
-			h.markDirty(g)
-		})
-	}
-	for _, point := range output.ReadPoints {
-		point.Open(&h.readSnapshots)
-	}
-	if output.Apply != nil {
-		h.queueApply(g, output.Apply)
-	}
-	if len(output.Reads) > 0 {
-		h.startReads(g, &g.readJobs, output.Reads)
-	}
-	for _, scan := range output.ChangeScans {
-		h.startChangeScan(g, scan)
-	}
-	if output.PlanMaintenance {
-		h.queueMaintenance(g)
-	}
-	if output.IsChanged && g.IsInitialized() {
-		h.markChanged(g)
-	}
-	// A timer is only ever moved to an earlier time: a needless wake-up is cheaper than a heap operation per event.
-	if output.WakeAt != 0 && (g.wakeAt == 0 || output.WakeAt < g.wakeAt) {
+// scheduleWakeUp only ever moves the timer of g to an earlier time: a needless wake-up is cheaper than a heap operation per event.
+func (p *Partition) scheduleWakeUp(g *group, wakeAt mono.Time) {
+	if wakeAt != 0 && (g.wakeAt == 0 || wakeAt < g.wakeAt) {
 		if g.timer == nil {
-			g.timer = h.config.Loop.NewTimer(func() {
+			g.timer = p.loop.NewTimer(func() {
 				g.wakeAt = 0
-				h.markDirtyUnlessBusy(g)
+				p.markDirtyUnlessBusy(g)
 			})
 		}
-		g.wakeAt = output.WakeAt
-		g.timer.Reset(output.WakeAt.Sub(h.env.Now))
+		g.wakeAt = wakeAt
+		g.timer.Reset(wakeAt.Sub(p.env.Now))
 	}
 }

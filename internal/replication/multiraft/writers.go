@@ -154,7 +154,7 @@ func (h *Host) startLogWrite() {
 		}
 		onDurable()
 		h.finishLogJobs(jobs)
-		handleInChunks(h, acks, h.dispatchDeferredAck)
+		handleInChunks(h.Partition, acks, h.dispatchDeferredAck)
 		h.dispatchRedundantAcks()
 		w.EndBatch(jobs)
 	})
@@ -177,7 +177,7 @@ func (h *Host) delayGroupCommit() bool {
 func (h *Host) finishLogJobs(jobs []logJob) {
 	h.readClock()
 	h.scheduleFlush()
-	handleInChunks(h, jobs, h.finishLogJob)
+	handleInChunks(h.Partition, jobs, h.finishLogJob)
 }
 
 func (h *Host) finishLogJob(job logJob) {
