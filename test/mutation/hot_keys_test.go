@@ -16,7 +16,7 @@ func init() {
 		{"C1_counts_receiver", "TestConditionalCommitDoesNotCountItsReceiver", staleRead, []patch{{commitRules, "== acks.Leader {", "== acks.Leader || member.ReplicaId == receiver {"}}},
 		{"C1_earlier_term", "TestConditionalCommitNeedsEntryOfOwnTerm", lostWrite, []patch{{sender, "l.changeIndex > l.state.Index", "l.changeIndex > max(l.state.Index, l.firstIndex)"}}},
 		{"C1_voter_change", "TestConditionalCommitDoesNotPassVoterChange", lostWrite, []patch{{sender, "l.changeIndex > l.state.Index", "l.firstIndex > l.state.Index"}}},
-		{"C1_write_sequence", "TestConditionalCommitWaitsForStoredWriteSequence", lostWrite, []patch{{"replication/multiraft/acknowledgments.go", "h.config.Detector.HasStoredSequence(from)", "true"}}},
+		{"C1_write_sequence", "TestConditionalCommitWaitsForStoredWriteSequence", lostWrite, []patch{{"replication/multiraft/messages.go", "h.config.Detector.HasStoredSequence(from)", "true"}}},
 		{"C1_cost", "TestConditionalCommitsAreSuspendedWhileTheyBlockManyReads", needlessWork, []patch{{sender, " && l.env.Now >= c.suspendedUntil", ""}}},
 		{"C1_append_delay", latencyTest, needlessWork, []patch{{"replication/replica/append_delay.go", "f.delayed[position].sendAt = sendAt", ""}}},
 		{"C2_visible_limit", latencyTest, staleRead, []patch{{sender, "max(l.commit, l.conditional.sentIndex)", "l.commit"}}},

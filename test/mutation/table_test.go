@@ -94,7 +94,7 @@ var mutations = []mutation{
 	{"30_append_delay", "TestTailReadWaitsAtMostOneRoundTripToTheLeader", needlessWork, []patch{{"replication/replica/append_delay.go", "delay < minAppendDelay", "true"}}},
 
 	{"stored_commit_index", "TestRestartedVoterIsNotElectedTwoConfigurationsBack", lostWrite, []patch{{"replication/replica/ready.go", "|| hasMemberChange", "|| hasMemberChange && false"}}},
-	{"log_sync", "TestPowerCutOfAllVotersKeepsAcknowledgedWrite", lostWrite + "|" + outage, []patch{{"replication/multiraft/writers.go", "return batch.Commit(true)", "return batch.Commit(false)"}}},
+	{"log_sync", "TestPowerCutOfAllVotersKeepsAcknowledgedWrite", lostWrite + "|" + outage, []patch{{"replication/logwriter/writer.go", "return batch.Commit(true)", "return batch.Commit(false)"}}},
 	{"disk_guard", "internal/node/services:TestRollbackWhileThirdVoterIsPartitioned", `read "old"`, []patch{
 		{"replication/rollback/check.go", "c.hasSeenBeyond(request.Boots)", "false"},
 	}},
@@ -115,7 +115,7 @@ var mutations = []mutation{
 		{"replication/rollback/attestation.go", "!c.isVerified && sequence > c.revokedSequence", "!c.isVerified"},
 	}},
 	{"deferred_acknowledgment", "internal/node/services:TestRollbackOfOneWrite", `read "old"`, []patch{
-		{"replication/multiraft/acknowledgments.go", "h.config.Detector.HasStoredSequence(from)", "true"},
+		{"replication/multiraft/messages.go", "h.config.Detector.HasStoredSequence(from)", "true"},
 	}},
 	{"silent_voter", "internal/node/services:TestNoTimeoutEndsWaitForSilentVoter", `read "old"`, []patch{
 		{"replication/rollback/detector.go", "(isAccepted || ", "(isAccepted || isBlocking && d.config.Liveness.SilentFor(c.node) > 60e9 || "},

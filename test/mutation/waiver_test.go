@@ -31,7 +31,7 @@ func init() {
 		}},
 		{"witness_memory_probes", services + "TestNodeThatFailsAfterPowerLossIsNotAwaited", "would wait", []patch{{"replication/rollback/detector.go", "d.probeMembers()", ""}}},
 		{"damaged_log_tail", services + "TestDamageToLastSyncedWriteLosesNothing", oldValue, []patch{
-			{"replication/multiraft/acknowledgments.go", "h.config.Detector.HasStoredSequence(from)", "true"},
+			{"replication/multiraft/messages.go", "h.config.Detector.HasStoredSequence(from)", "true"},
 		}},
 		{"deferred_vote", services + "TestRollbackOfOneVote", "takes a new node id", []patch{{"replication/replica/replica.go", "!r.leadership.isEstablished", "false"}}},
 		{"silent_winner", "TestWinnerIsSilentUntilItsTermIsDurable", "before its term was durable", []patch{

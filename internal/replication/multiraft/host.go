@@ -17,6 +17,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/logwriter"
 	"sunkv/internal/replication/peerlink"
 	"sunkv/internal/replication/prefill"
 	"sunkv/internal/replication/replica"
@@ -138,7 +139,7 @@ type Host struct {
 	holdCheck   holdCheck
 	orphanPass  orphanPass
 	learnerLogs learnerLogs
-	logWriter   logWriter
+	logWriter   *logwriter.Writer[*group]
 	applier     applier
 	totals      totals
 	maintenance maintenanceQueue
@@ -161,6 +162,7 @@ func New(config Config) (*Host, error) {
 	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
 	h.limiters = newGrowthLimiters()
 	h.startLinks()
+	h.startLogWriter()
 	h.totals.ledCountByVoter = make(map[topology.NodeID]int)
 	h.startCaches()
 	if err := h.loadGroups(); err != nil {

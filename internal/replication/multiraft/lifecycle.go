@@ -233,20 +233,20 @@ func (h *Host) destroyGroup(g *group) {
 	if h.awaitsLogReplay(g) {
 		return
 	}
-	job, archivedState := logJob{group: g}, g.State()
+	job, archivedState := logJob{Owner: g, ShardID: g.id}, g.State()
 	if replay := g.replay; replay != nil && replay.state != nil {
 		// PrepareDestroy deletes the applied state that these writes include.
-		job.extraWrites, archivedState = append(job.extraWrites, func(batch storage.Batch) { replay.writes.CopyWrites(batch) }), replay.state
+		job.ExtraWrites, archivedState = append(job.ExtraWrites, func(batch storage.Batch) { replay.writes.CopyWrites(batch) }), replay.state
 	}
-	job.extraWrites = append(job.extraWrites, g.PrepareDestroy())
+	job.ExtraWrites = append(job.ExtraWrites, g.PrepareDestroy())
 	if g.IsInitialized() {
 		isQuarantined, isUncompared := g.State().Config.IsQuarantined(g.ID()), g.BuildTombstone().Config.IsUncompared(g.ID())
 		if isQuarantined || g.disposal == archiveRecords || isUncompared {
-			job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(archivedState, isUncompared && !isQuarantined))
+			job.ExtraWrites = append(job.ExtraWrites, h.config.Copier.PrepareArchive(archivedState, isUncompared && !isQuarantined))
 		}
-		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(h.findRetainedState(g)))
+		job.ExtraWrites = append(job.ExtraWrites, h.config.Copier.PrepareRetain(h.findRetainedState(g)))
 	}
-	h.logWriter.Queued = append(h.logWriter.Queued, job)
+	h.logWriter.QueueJob(job)
 }
 
 func (h *Host) finishDestroy(g *group) {

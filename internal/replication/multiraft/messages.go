@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/logwriter"
 	"sunkv/internal/replication/peerlink"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
@@ -94,4 +95,31 @@ func (h *Host) dispatchChunk(from topology.NodeID, encoded [][]byte) error {
 	}
 	handleInChunks(h.Partition, messages, func(message *replica.Message) { h.receiveMessage(from, message) })
 	return nil
+}
+
+// receiveMessage dispatches and recycles message, now or after the next synced batch.
+func (h *Host) receiveMessage(from topology.NodeID, message *replica.Message) {
+	if !h.mayCompleteQuorum(message) || h.config.Detector.HasStoredSequence(from) {
+		h.dispatchAndRecycle(from, message)
+	} else {
+		h.logWriter.DeferAck(logwriter.Ack{From: from, Message: message})
+	}
+}
+
+// mayCompleteQuorum reports whether message may commit an entry.
+func (h *Host) mayCompleteQuorum(message *replica.Message) bool {
+	if message.Kind != replica.Kind_KIND_APPEND_RESPONSE || message.Reject {
+		return false
+	}
+	g := h.groups[shard.ID(message.ShardId)]
+	return g != nil && message.Index > g.CommitIndex()
+}
+
+func (h *Host) dispatchAcks(acks []logwriter.Ack) {
+	handleInChunks(h.Partition, acks, func(ack logwriter.Ack) { h.dispatchAndRecycle(ack.From, ack.Message) })
+}
+
+func (h *Host) dispatchAndRecycle(from topology.NodeID, message *replica.Message) {
+	h.dispatch(from, message)
+	h.env.RecycleMessage(message)
 }

@@ -74,7 +74,7 @@ func (h *Host) finishProcess(g *group) {
 }
 
 func (h *Host) startIO() {
-	h.startLogWrite()
+	h.logWriter.StartBatch()
 	h.startApply()
 	h.Links.SendBatches()
 }
