@@ -8,13 +8,13 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/apply"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/logwriter"
@@ -88,14 +88,7 @@ type group struct {
 	readJobs readJobs
 	// recentReads tells a new cache which keys to fetch first.
 	recentReads prefill.RecentReads
-	// isCached reports that the group's last short apply task did not wait for the disk.
-	isCached bool
-	// readAheadCount is the number of the group's next entries whose records were read ahead.
-	readAheadCount int
-	// longProgressAt is when the group's long apply task was queued or last read a record, or 0 if it has none.
-	longProgressAt atomic.Int64
-	// isCostly reports that its last long task took costlyTaskTime.
-	isCostly bool
+	applyState  apply.ShardState
 
 	// These report which of the host's queues hold the group.
 	isDirty, isInBackground, isChanged, isInCampaignQueue bool
@@ -140,7 +133,7 @@ type Host struct {
 	orphanPass  orphanPass
 	learnerLogs learnerLogs
 	logWriter   *logwriter.Writer[*group]
-	applier     applier
+	applier     *apply.Scheduler[*group]
 	totals      totals
 	maintenance maintenanceQueue
 	readMemory  *readMemory
@@ -162,6 +155,7 @@ func New(config Config) (*Host, error) {
 	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
 	h.limiters = newGrowthLimiters()
 	h.startLinks()
+	h.startApplier()
 	h.startLogWriter()
 	h.totals.ledCountByVoter = make(map[topology.NodeID]int)
 	h.startCaches()

@@ -75,7 +75,7 @@ func (h *Host) finishProcess(g *group) {
 
 func (h *Host) startIO() {
 	h.logWriter.StartBatch()
-	h.startApply()
+	h.applier.StartJobs()
 	h.Links.SendBatches()
 }
 

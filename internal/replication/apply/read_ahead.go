@@ -1,4 +1,4 @@
-package multiraft
+package apply
 
 import (
 	"sync"
@@ -39,29 +39,29 @@ func (c *waitCounter) isCached() bool { return c.waitCount*uncachedEntryDivisor 
 //
 // Each run of entries has a submitted job, but a job chooses its task only when it starts. So the workers never wait for the
 // loop, whose iterations take up to 100 ms on a busy node.
-type readAheadQueue struct {
+type readAheadQueue[Owner any] struct {
 	// jobCount is the number of unfinished jobs. It belongs to the loop.
 	jobCount int
 
 	// mutex guards the remaining fields, and readAheadTask.startedCount.
 	mutex sync.Mutex
-	// urgent holds the tasks of groups whose records were cached until now. They get their first job before waiting ones.
-	urgent, waiting []*readAheadTask
+	// urgent holds the tasks of shards whose records were cached until now. They get their first job before waiting ones.
+	urgent, waiting []*readAheadTask[Owner]
 }
 
-type readAheadTask struct {
-	applyJob
+type readAheadTask[Owner any] struct {
+	Job[Owner]
 	// jobLength is the number of entries in each job but the last.
 	jobLength, startedCount int
 }
 
 // addTask returns the number of read-ahead jobs that job needs.
-func (q *readAheadQueue) addTask(job applyJob) (jobCount int) {
-	entryCount := job.task.EntryCount()
-	added := &readAheadTask{applyJob: job, jobLength: min(1+entryCount/eventloop.ReadAheadWorkerCount, maxReadAheadJobLength)}
+func (q *readAheadQueue[Owner]) addTask(job Job[Owner]) (jobCount int) {
+	entryCount := job.Task.EntryCount()
+	added := &readAheadTask[Owner]{Job: job, jobLength: min(1+entryCount/eventloop.ReadAheadWorkerCount, maxReadAheadJobLength)}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if job.group.isCached {
+	if job.State.isCached {
 		q.urgent = append(q.urgent, added)
 	} else {
 		q.waiting = append(q.waiting, added)
@@ -70,7 +70,7 @@ func (q *readAheadQueue) addTask(job applyJob) (jobCount int) {
 }
 
 // takeEntries returns the task whose entries from first to before end are read next.
-func (q *readAheadQueue) takeEntries() (t *readAheadTask, first, end int) {
+func (q *readAheadQueue[Owner]) takeEntries() (t *readAheadTask[Owner], first, end int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	tasks := &q.urgent
@@ -78,41 +78,41 @@ func (q *readAheadQueue) takeEntries() (t *readAheadTask, first, end int) {
 		tasks = &q.waiting
 	}
 	t, (*tasks)[0], *tasks = (*tasks)[0], nil, (*tasks)[1:]
-	first, end = t.startedCount, min(t.startedCount+t.jobLength, t.task.EntryCount())
-	if t.startedCount = end; end < t.task.EntryCount() {
+	first, end = t.startedCount, min(t.startedCount+t.jobLength, t.Task.EntryCount())
+	if t.startedCount = end; end < t.Task.EntryCount() {
 		q.waiting = append(q.waiting, t)
 	}
 	return t, first, end
 }
 
-func (h *Host) queueReadAhead(job applyJob) {
-	for range h.applier.readAhead.addTask(job) {
-		h.submitReadAheadJob()
+func (s *Scheduler[Owner]) queueReadAhead(job Job[Owner]) {
+	for range s.readAhead.addTask(job) {
+		s.submitReadAheadJob()
 	}
 }
 
-func (h *Host) submitReadAheadJob() {
-	queue, loop := &h.applier.readAhead, h.config.Loop
-	h.recordApplyStart()
+func (s *Scheduler[Owner]) submitReadAheadJob() {
+	queue, loop := &s.readAhead, s.config.Loop
+	s.recordApplyStart()
 	queue.jobCount++
-	var t *readAheadTask
+	var t *readAheadTask[Owner]
 	var waits waitCounter
 	loop.Submit(eventloop.QueueReadAhead, func() error {
 		var first, end int
 		t, first, end = queue.takeEntries()
 		for position, startTime := first, loop.Now(); position < end; position++ {
-			t.task.ReadAhead(position, h.config.Engine, t.group.machine)
+			t.Task.ReadAhead(position, s.config.Engine, t.Machine)
 			waits.addEntry(&startTime, loop.Now())
-			h.config.Liveness.RecordApplyProgress()
+			s.config.Liveness.RecordApplyProgress()
 		}
 		return nil
 	}, func() {
 		queue.jobCount--
-		h.recordApplyEnd()
-		if t.waits = t.waits.sum(waits); t.waits.entryCount == t.task.EntryCount() {
-			t.wasReadAhead, t.group.readAheadCount = true, t.task.EntryCount()
-			h.queueShortEntries(t.applyJob)
+		s.recordApplyEnd()
+		if t.waits = t.waits.sum(waits); t.waits.entryCount == t.Task.EntryCount() {
+			t.wasReadAhead, t.State.readAheadCount = true, t.Task.EntryCount()
+			s.queueShortEntries(t.Job)
 		}
-		h.scheduleFlush()
+		s.config.ScheduleFlush()
 	})
 }

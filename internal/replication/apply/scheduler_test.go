@@ -1,4 +1,4 @@
-package multiraft
+package apply
 
 import (
 	"testing"
@@ -7,12 +7,12 @@ import (
 )
 
 func TestCostlyShardsLeaveAWorkerToOthers(t *testing.T) {
-	var a applier
+	var a Scheduler[int]
 	for index := range 2*eventloop.LongApplyWorkerCount + 1 {
-		a.queuedLong = append(a.queuedLong, applyJob{group: &group{isCostly: index < 2*eventloop.LongApplyWorkerCount}})
+		a.queuedLong = append(a.queuedLong, Job[int]{State: &ShardState{isCostly: index < 2*eventloop.LongApplyWorkerCount}})
 	}
 	for range eventloop.LongApplyWorkerCount {
-		if job, isFound := a.takeLongJob(); isFound && !job.group.isCostly {
+		if job, isFound := a.takeLongJob(); isFound && !job.State.isCostly {
 			return
 		}
 	}

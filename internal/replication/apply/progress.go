@@ -1,11 +1,10 @@
-package multiraft
+package apply
 
 import (
 	"sync/atomic"
 	"time"
 
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
 
@@ -28,38 +27,34 @@ func (b *progressBatch) Scan(lower, upper []byte, reverse bool, visit func(key, 
 	})
 }
 
-func (a *applier) hasShortWork() bool { return a.short.IsBusy || a.readAhead.jobCount > 0 }
+func (s *Scheduler[Owner]) hasShortWork() bool { return s.short.IsBusy || s.readAhead.jobCount > 0 }
 
 // recordApplyStart starts the liveness monitor's stall detection for a job, unless another is running. recordApplyEnd ends it.
-func (h *Host) recordApplyStart() {
-	if !h.applier.hasShortWork() {
-		h.config.Liveness.RecordApplyProgress()
+func (s *Scheduler[Owner]) recordApplyStart() {
+	if !s.hasShortWork() {
+		s.config.Liveness.RecordApplyProgress()
 	}
 }
 
-func (h *Host) recordApplyEnd() {
-	if !h.applier.hasShortWork() {
-		h.config.Liveness.RecordApplyDone()
+func (s *Scheduler[Owner]) recordApplyEnd() {
+	if !s.hasShortWork() {
+		s.config.Liveness.RecordApplyDone()
 	}
 }
 
-// MeasureApplyStall implements replica.Host. A long task without progress concerns only its own shard, because the
-// cause can be that shard's tombstones.
-func (h *Host) MeasureApplyStall(id shard.ID) time.Duration {
-	stall := h.config.Liveness.MeasureApplyStall(h.env.Now)
-	if g := h.groups[id]; g != nil {
-		if progressAt := g.longProgressAt.Load(); progressAt != 0 {
-			stall = max(stall, h.env.Now.Sub(mono.Time(progressAt)))
-		}
+// MeasureTaskStall returns how long the shard's long task has made no progress, or 0 without one.
+func (s *ShardState) MeasureTaskStall(now mono.Time) time.Duration {
+	if progressAt := s.longProgressAt.Load(); progressAt != 0 {
+		return now.Sub(mono.Time(progressAt))
 	}
-	return stall
+	return 0
 }
 
 // MeasureLongestApply returns for how long the oldest running task has been applying its entries, or 0.
-func (h *Host) MeasureLongestApply() time.Duration {
-	now := h.config.Loop.Now()
-	longest := h.config.Liveness.MeasureApplyStall(now)
-	if startTimes := h.applier.longStartTimes; len(startTimes) > 0 {
+func (s *Scheduler[Owner]) MeasureLongestApply() time.Duration {
+	now := s.config.Loop.Now()
+	longest := s.config.Liveness.MeasureApplyStall(now)
+	if startTimes := s.longStartTimes; len(startTimes) > 0 {
 		longest = max(longest, now.Sub(startTimes[0]))
 	}
 	return longest
