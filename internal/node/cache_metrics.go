@@ -1,7 +1,7 @@
 package node
 
 func (c nodeCollector) sampleCaches(s *samples) {
-	stats := c.services.Host.CacheStats()
+	stats := c.services.Host.Caches.CacheStats()
 	s.add(gauge, "caches", "Leased caches on this node whose subscription is open.", float64(stats.OpenCount))
 	s.add(counter, "cache_subscriptions_total", "Subscriptions of this node's caches that have opened.", float64(stats.SubscriptionCount))
 	s.add(counter, "cache_resumptions_total", "Subscriptions that kept the records of an earlier one.", float64(stats.ResumptionCount))

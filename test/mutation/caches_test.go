@@ -5,7 +5,7 @@ func init() {
 		wrongHit                            = "wrong hit: "
 		subscriptionsFile, leaderUpdateFile = "replication/replica/subscriptions.go", "replication/replica/subscription_updates.go"
 		cacheFile, cacheUpdateFile          = "replication/replica/cache.go", "replication/replica/cache_updates.go"
-		noticeFile, fillFile                = "replication/replica/notices.go", "replication/multiraft/cache_fills.go"
+		noticeFile, fillFile                = "replication/replica/notices.go", "replication/leasecache/fills.go"
 	)
 	// The names contain the numbers of the rules in docs/internals/caches.md.
 	mutations = append(mutations, []mutation{
@@ -39,7 +39,7 @@ func init() {
 		{"cache_resumes_after_sweep", "TestCacheStartsEmptyAfterASweepOfTombstones", wrongHit, []patch{{fillFile, "horizon > baseIndex", "horizon > state.Index"}}},
 		{"cache_resumes_without_later_effects", "TestResumptionIncludesTheWritesDuringItsScan", staleRead,
 			[]patch{{subscriptionsFile, "append([][]byte{s.scan.Changes}, s.effects...)", "[][]byte{s.scan.Changes}"}}},
-		{"cache_id_removes_learner", "TestCacheBesideLearnerEndsWhenThatHasALease", "the learner beside the cache", []patch{{"replication/multiraft/cache_messages.go",
-			"\t\th.dispatchToCache(from, message)\n", "\t\th.dispatchToCache(from, message)\n\t\treturn message.Kind != replica.Kind_KIND_UPDATE\n"}}},
+		{"cache_id_removes_learner", "TestCacheBesideLearnerEndsWhenThatHasALease", "the learner beside the cache", []patch{{"replication/leasecache/messages.go",
+			"\t\tm.dispatchToCache(from, message)\n", "\t\tm.dispatchToCache(from, message)\n\t\treturn message.Kind != replica.Kind_KIND_UPDATE\n"}}},
 	}...)
 }

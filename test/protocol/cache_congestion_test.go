@@ -133,7 +133,7 @@ func TestWriteWindowCoversTheRoundTripToACache(t *testing.T) {
 	}
 	l.RunFor(3 * time.Second)
 	l.measureLoad(10*time.Second, 50*time.Millisecond, 0, 1, readKeys)
-	if stats := l.visitor.Host.CacheStats(); stats.OpenCount != len(names) {
+	if stats := l.visitor.Host.Caches.CacheStats(); stats.OpenCount != len(names) {
 		t.Errorf("the counters are %+v, expected %d caches", stats, len(names))
 	}
 }
@@ -190,7 +190,7 @@ func TestFillsLeaveTheLinkToForwardedReads(t *testing.T) {
 			if maxBacklog > time.Second {
 				t.Errorf("the link's backlog reached %v, expected at most 1s", maxBacklog)
 			}
-			if stats := l.visitor.Host.CacheStats(); failedCount > 0 || stats.HitCount == 0 {
+			if stats := l.visitor.Host.Caches.CacheStats(); failedCount > 0 || stats.HitCount == 0 {
 				t.Errorf("%d reads failed, and the counters are %+v, expected no failure and some hits", failedCount, stats)
 			}
 		})
@@ -211,7 +211,7 @@ func TestCacheBehindASlowLinkFailsNoWrite(t *testing.T) {
 		l.visitor.Executor.Submit(l.NewRequest(l.visitor, "STRLEN", "{"+names[index%len(names)]+"}draft"), func(kv.Response) {})
 		l.RunFor(100 * time.Millisecond)
 	}
-	if count := l.visitor.Host.CacheStats().SubscriptionCount; l.failedCount > 0 || count == 0 {
+	if count := l.visitor.Host.Caches.CacheStats().SubscriptionCount; l.failedCount > 0 || count == 0 {
 		t.Errorf("%d of %d writes failed from 10 s after the fault, with %d subscriptions, expected no failure and some subscriptions", l.failedCount, l.writeCount, count)
 	}
 }
@@ -242,7 +242,7 @@ func TestLearnerBehindASlowLinkLeavesItToOtherRequests(t *testing.T) {
 
 func TestReadersOfBusyShardsGetTheirLeasesBackAfterACut(t *testing.T) {
 	l := startLinkLoad(t)
-	l.home.Host.SetCachePolicy(nil)
+	l.home.Host.Caches.SetCachePolicy(nil)
 	live := l.createReplicatedShards()
 	l.startWrites(live, 10)
 	l.SetBlocked(l.home.ID(), l.visitor.ID(), true)

@@ -37,7 +37,7 @@ func TestEntryThatErasesBusyCachesCommits(t *testing.T) {
 				}
 			}
 			c.RunFor(3 * time.Second)
-			if caches := leader.Host.ListCaches(id); len(caches) != 3 {
+			if caches := leader.Host.Caches.ListCaches(id); len(caches) != 3 {
 				t.Fatalf("the leader lists the caches %+v, expected 3", caches)
 			}
 			before, _ := leader.Host.Status(id)

@@ -63,7 +63,7 @@ func (f *fixture) fillCacheBriefly() {
 	f.t.Helper()
 	f.read(f.d)
 	f.RunFor(100 * time.Millisecond)
-	f.require(f.d.Host.HasCacheLease(formatShardName(0)), "outage: the cache has no lease")
+	f.require(f.d.Host.Caches.HasCacheLease(formatShardName(0)), "outage: the cache has no lease")
 }
 
 func TestCacheTakesNoEffectsAfterLostOnes(t *testing.T) {
@@ -120,7 +120,7 @@ func TestFailoverEndsTheGrantsOfACacheThatReceivesNoShardMessage(t *testing.T) {
 
 func TestCleanStopOfACacheDelaysNoWrite(t *testing.T) {
 	f := startWithCache(t, shortLinks)
-	f.d.Host.StopCaches()
+	f.d.Host.Caches.StopCaches()
 	f.RunFor(100 * time.Millisecond)
 	f.await(f.read(f.d))
 	f.RunFor(100 * time.Millisecond)

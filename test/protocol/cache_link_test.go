@@ -34,7 +34,7 @@ func TestAmplifiedEffectsDoNotSaturateALink(t *testing.T) {
 				repeatCommand(c, reader, 100*time.Millisecond, func(kv.Response) {}, "GET", fmt.Sprintf("{%d}other", index))
 			}
 			c.RunFor(5 * time.Second)
-			if stats := reader.Host.CacheStats(); stats.OpenCount != shardCount {
+			if stats := reader.Host.Caches.CacheStats(); stats.OpenCount != shardCount {
 				t.Fatalf("the counters are %+v, expected %d caches", stats, shardCount)
 			}
 			for range 20 {

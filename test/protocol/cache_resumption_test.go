@@ -50,7 +50,7 @@ func TestCacheResumesWithTheChangesThatItHasMissed(t *testing.T) {
 				f.changeStrings(f.b)
 				f.removeFilters(requests)
 				f.fillCache(f.d)
-				f.require(f.d.Host.CacheStats().ResumptionCount == 1, "needless work: the cache has discarded its records")
+				f.require(f.d.Host.Caches.CacheStats().ResumptionCount == 1, "needless work: the cache has discarded its records")
 				f.expectCachedReply(f.d, "$3\r\nold\r\n", "GET", "{s0}kept")
 				f.expectCachedReply(f.d, "$3\r\nnew\r\n", "GET", "{s0}changed")
 				f.require(f.fillCache(f.d, "GET", "{s0}deleted") == nilReply, "wrong hit: the cache has kept a deleted key")
@@ -77,7 +77,7 @@ func TestResumptionIncludesTheWritesDuringItsScan(t *testing.T) {
 	f.closeCache(f.d)
 	f.commit(f.a)
 	f.a.SetQueueLatency(eventloop.QueueRead, 400*time.Millisecond)
-	f.a.Host.InviteCache(f.id, f.d.ID())
+	f.a.Host.Caches.InviteCache(f.id, f.d.ID())
 	f.RunFor(250 * time.Millisecond)
 	f.commit(f.a)
 	f.require(!f.hasLocalRead(f.d), "the scan has ended before the write")
@@ -162,7 +162,7 @@ func TestCacheDoesNotResumeWithARecordThatFailsItsHash(t *testing.T) {
 		return true
 	})
 	f.require(err == nil && batch.Commit(true) == nil, "the record was not changed")
-	f.a.Host.InviteCache(f.id, f.d.ID())
+	f.a.Host.Caches.InviteCache(f.id, f.d.ID())
 	f.RunFor(recoveryTimeout)
 	f.require(f.a.Staging.IsDamaged(f.id), "the leader has not noticed its damage")
 	f.require(f.MustRun(f.d, "GET", "{s0}changed") == "$3\r\nnew\r\n", "wrong hit: the cache has a damaged record")
@@ -190,7 +190,7 @@ func TestCacheDoesNotResumeWithoutARecordWhoseIndexHasChanged(t *testing.T) {
 				return true
 			})
 			f.require(err == nil && batch.SizeBytes() > 0 && batch.Commit(true) == nil, "the index was not changed")
-			f.a.Host.InviteCache(f.id, f.d.ID())
+			f.a.Host.Caches.InviteCache(f.id, f.d.ID())
 			f.RunFor(recoveryTimeout)
 			f.require(f.MustRun(f.d, "GET", test.key) == test.expectedReply, "wrong hit: the cache has missed a write")
 			f.RunFor(time.Minute) // The fixture compares the replicas after the rebuild.

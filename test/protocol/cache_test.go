@@ -14,7 +14,7 @@ import (
 
 func admitAllCaches(nodes []*node) {
 	for _, n := range nodes {
-		n.Host.SetCachePolicy(func(shard.CacheRequest) bool { return true })
+		n.Host.Caches.SetCachePolicy(func(shard.CacheRequest) bool { return true })
 	}
 }
 
@@ -61,9 +61,9 @@ func (f *fixture) expectCachedReply(n *node, expected string, words ...string) {
 // closeCache makes the leader a end the subscription of n, which keeps its records.
 func (f *fixture) closeCache(n *node) {
 	f.t.Helper()
-	f.a.Host.CloseCache(f.id, n.ID())
+	f.a.Host.Caches.CloseCache(f.id, n.ID())
 	f.RunFor(time.Second)
-	f.require(!f.hasLocalRead(n) && len(f.a.Host.ListCaches(f.id)) == 0, "the subscription of %s has not ended", n.Self.Name)
+	f.require(!f.hasLocalRead(n) && len(f.a.Host.Caches.ListCaches(f.id)) == 0, "the subscription of %s has not ended", n.Self.Name)
 }
 
 func TestCacheHasItsLeaseSoonAfterTheFirstForwardedRead(t *testing.T) {
@@ -75,7 +75,7 @@ func TestCacheHasItsLeaseSoonAfterTheFirstForwardedRead(t *testing.T) {
 	f.RunFor(longLinks.RoundTrip*3/2 + 30*time.Millisecond)
 	f.require(f.hasLocalRead(f.d), "the cache does not answer the forwarded read")
 	f.RunFor(time.Second)
-	caches := f.a.Host.ListCaches(f.id)
+	caches := f.a.Host.Caches.ListCaches(f.id)
 	f.require(len(caches) == 1 && caches[0].Node == f.d.ID() && caches[0].HasGrant, "the leader lists the caches %+v, expected that of d", caches)
 }
 
@@ -83,7 +83,7 @@ func TestRefusedNodeGetsNoCache(t *testing.T) {
 	f := startFixture(t, shortLinks)
 	admitAllCaches(f.Nodes)
 	var last shard.CacheRequest
-	f.a.Host.SetCachePolicy(func(request shard.CacheRequest) bool {
+	f.a.Host.Caches.SetCachePolicy(func(request shard.CacheRequest) bool {
 		last = request
 		return false
 	})
@@ -104,7 +104,7 @@ func TestIdleCacheSendsNothingAndThenErasesItself(t *testing.T) {
 	f.RunFor(45 * time.Second)
 	f.require(len(messages.captured) == 0, "needless work: an idle subscription has sent %d messages", len(messages.captured))
 	f.RunFor(time.Minute)
-	f.require(len(f.a.Host.ListCaches(id)) == 0 && !f.d.Host.HasCachedRecords(id), "the idle cache still exists")
+	f.require(len(f.a.Host.Caches.ListCaches(id)) == 0 && !f.d.Host.HasCachedRecords(id), "the idle cache still exists")
 }
 
 func TestCacheAnswersATailWithoutForwarding(t *testing.T) {
@@ -117,14 +117,14 @@ func TestCacheAnswersATailWithoutForwarding(t *testing.T) {
 		f.require(read.Return-read.Call < longLinks.RoundTrip, "a read behind a write took %v, expected less than a forwarded one", read.Return-read.Call)
 	}
 	f.require(f.d.Router.Stats().ForwardedReadCount == forwardedCount, "needless work: a read behind a write was forwarded")
-	f.require(f.d.Host.CacheStats().WaitCount == 10, "the counters are %+v, expected 10 waits", f.d.Host.CacheStats())
+	f.require(f.d.Host.Caches.CacheStats().WaitCount == 10, "the counters are %+v, expected 10 waits", f.d.Host.Caches.CacheStats())
 }
 
 func TestBlockingReadWaitsAtTheCacheAndSeesADeletedEntry(t *testing.T) {
 	f := startWithCache(t, shortLinks)
 	f.MustRun(f.a, "XADD", "{s0}channel", "1-1", "text", "first")
-	f.d.Host.SetCacheLimit(0)
-	f.d.Host.SetCacheLimit(1 << 20)
+	f.d.Host.Caches.SetCacheLimit(0)
+	f.d.Host.Caches.SetCacheLimit(1 << 20)
 	request := f.NewRequest(f.d, "XREAD", "BLOCK", "0", "STREAMS", "{s0}channel", "1-1")
 	request.BlockFor = time.Second
 	var reply string
@@ -166,7 +166,7 @@ func TestCacheBesideLearnerEndsWhenThatHasALease(t *testing.T) {
 	f.require(f.readStatus(f.d).Config != nil && !f.readStatus(f.d).HasLease, "the learner beside the cache is gone, or has a lease")
 	f.SetReaders(f.id, f.d)
 	f.RunFor(time.Second)
-	f.require(len(f.a.Host.ListCaches(f.id)) == 0 && !f.d.Host.HasCachedRecords(f.id), "the cache outlasts the learner's first lease")
+	f.require(len(f.a.Host.Caches.ListCaches(f.id)) == 0 && !f.d.Host.HasCachedRecords(f.id), "the cache outlasts the learner's first lease")
 }
 
 func TestLargeWriteEndsTheSubscriptionWithoutDelay(t *testing.T) {
@@ -177,7 +177,7 @@ func TestLargeWriteEndsTheSubscriptionWithoutDelay(t *testing.T) {
 	}
 	f.MustRun(f.a, words...)
 	f.runWriter(f.a, time.Second, 200*time.Millisecond)
-	f.require(len(f.a.Host.ListCaches(f.id)) == 0, "the leader has sent more effects than its limit")
+	f.require(len(f.a.Host.Caches.ListCaches(f.id)) == 0, "the leader has sent more effects than its limit")
 	f.require(f.fillCache(f.d, "HLEN", "{s0}hash") == ":300\r\n", "wrong hit: the next subscription lacks the large write")
 }
 
@@ -189,7 +189,7 @@ func TestNeighborsReadFromTheCacheOfTheSlotOwner(t *testing.T) {
 	}
 	f.requireReadsWithin(time.Second, f.neighbors)
 	f.requireReadsWithin(5*time.Millisecond, f.neighbors)
-	if caches := f.FindLeader(f.id).Host.ListCaches(f.id); len(caches) != 1 || caches[0].Node != f.owner.ID() {
+	if caches := f.FindLeader(f.id).Host.Caches.ListCaches(f.id); len(caches) != 1 || caches[0].Node != f.owner.ID() {
 		t.Errorf("the leader lists the caches %+v, expected only that of the slot's owner", caches)
 	}
 	f.owner.Pause()

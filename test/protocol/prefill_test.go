@@ -22,7 +22,7 @@ func TestArrivalReadsKeysLocallyThatItNeverRequested(t *testing.T) {
 	}
 	c.RunFor(30 * time.Second)
 	start := c.Now()
-	for !visitor.Host.HasCacheLease("team") && c.Now() < start+3*time.Second {
+	for !visitor.Host.Caches.HasCacheLease("team") && c.Now() < start+3*time.Second {
 		visitor.Executor.Submit(c.NewRequest(visitor, "GET", "{team}seed"), func(kv.Response) {})
 		c.RunFor(50 * time.Millisecond)
 	}
@@ -36,7 +36,7 @@ func TestArrivalReadsKeysLocallyThatItNeverRequested(t *testing.T) {
 			t.Fatalf("%q returned %.40q locally after %v, expected %.40q", words, reply, c.Now()-start, expected)
 		}
 	}
-	if stats := visitor.Host.CacheStats(); stats.HitCount != channelCount || stats.Prefill.ReceivedBytes > 1e6 {
+	if stats := visitor.Host.Caches.CacheStats(); stats.HitCount != channelCount || stats.Prefill.ReceivedBytes > 1e6 {
 		t.Errorf("the caches have %+v, expected %d hits for at most 1 MB", stats, channelCount)
 	}
 }

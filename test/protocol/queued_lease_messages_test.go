@@ -44,7 +44,7 @@ func TestRevocationPassesTheReplicationBacklog(t *testing.T) {
 func TestQueuedRevocationOfAnIdleShardEndsNoNodeLease(t *testing.T) {
 	f := startWithCache(t, shortLinks)
 	f.keepReplicationBacklog(f.d, 4*time.Second, 0)
-	f.a.Host.CloseCache(f.id, f.d.ID())
+	f.a.Host.Caches.CloseCache(f.id, f.d.ID())
 	f.RunFor(recoveryTimeout)
 	f.requireNoExpiredNodeLease()
 }

@@ -42,14 +42,14 @@ func TestMissAtARegionalCacheHasTheCauseRemote(t *testing.T) {
 	writer := f.Node("tokyo")
 	f.MustRun(writer, "SET", "{s}cached", "1")
 	for _, member := range f.Nodes {
-		member.Host.SetCachePolicy(func(shard.CacheRequest) bool { return true })
+		member.Host.Caches.SetCachePolicy(func(shard.CacheRequest) bool { return true })
 	}
 	readers := slices.DeleteFunc(slices.Clone(f.Nodes), func(member *node) bool { return member.Self.Region != "frankfurt" })
 	for index := range 40 {
 		f.MustRun(readers[index%2], "GET", "{s}cached")
 		f.RunFor(200 * time.Millisecond)
 	}
-	if readers[0].Host.HasCacheLease("s") {
+	if readers[0].Host.Caches.HasCacheLease("s") {
 		slices.Reverse(readers)
 	}
 	f.expectReadCause(readers[0], "{s}cached", kv.CauseForwarded)

@@ -83,7 +83,7 @@ func TestWaveOfNewReadersFailsNoWrite(t *testing.T) {
 				bounds.ExpectAtMost(t, "expired node leases", countExpiredNodeLeases(c), 0)
 				bounds.ExpectAtMost(t, "longest backlog of the link", maxBacklog, 1500*time.Millisecond)
 				visited := c.Node(returningRegion).Host
-				bounds.ExpectAtMost(t, "shards without a lease in "+returningRegion, waveShardCount-visited.Stats().ReadLeaseCount-visited.CacheStats().OpenCount, waveShardCount*9/10)
+				bounds.ExpectAtMost(t, "shards without a lease in "+returningRegion, waveShardCount-visited.Stats().ReadLeaseCount-visited.Caches.CacheStats().OpenCount, waveShardCount*9/10)
 			})
 		}
 	}

@@ -36,7 +36,7 @@ func (f *fixture) readRepeatedly(region, expected string) {
 func (f *fixture) expectCachedValue(region, expected string) {
 	f.t.Helper()
 	f.readRepeatedly(region, expected)
-	if reply, _ := f.TryRead(f.Node(region), "GET", "{s}key"); reply != formatBulk(expected) || !f.Node(region).Host.HasCacheLease("s") {
+	if reply, _ := f.TryRead(f.Node(region), "GET", "{s}key"); reply != formatBulk(expected) || !f.Node(region).Host.Caches.HasCacheLease("s") {
 		f.t.Fatalf("the cache in %s returned %q, expected %q", region, reply, expected)
 	}
 }
@@ -52,7 +52,7 @@ func (f *fixture) expectNoCachedRecords(id shard.ID) {
 
 func TestRestrictionErasesCaches(t *testing.T) {
 	f, id := startWithCaches(t, "virginia", "oregon")
-	f.FindLeader(id).Host.CloseCache(id, f.Node("oregon").ID())
+	f.FindLeader(id).Host.Caches.CloseCache(id, f.Node("oregon").ID())
 	f.requireSuccess(f.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s", Regions: asianRegions}))
 	if f.Node("virginia").Host.HasCachedRecords(id) {
 		t.Fatal("the subscribed cache has outlasted the commit of the restriction")
@@ -68,7 +68,7 @@ func TestCacheFollowsADropAndARestore(t *testing.T) {
 	operator := f.newOperator("tokyo")
 	file := f.writeBackup(operator.Backup("s"))
 	f.MustRun(f.Node("singapore"), "SET", "{s}key", "later")
-	f.FindLeader(id).Host.CloseCache(id, f.Node("oregon").ID())
+	f.FindLeader(id).Host.Caches.CloseCache(id, f.Node("oregon").ID())
 	_, err := operator.Drop(adminapi.Drop{Name: "s"})
 	f.requireSuccess(err)
 	f.expectNoCachedRecords(id)
@@ -134,14 +134,14 @@ func TestCacheDiscardsAWriteWhoseLossWasAccepted(t *testing.T) {
 	if !cache.Host.HasCachedRecords(id) {
 		t.Fatal("the cache has discarded its records before the resumption")
 	}
-	f.FindLeader(id).Host.InviteCache(id, cache.ID())
-	f.WaitUntil("the cache has a lease", waitTimeout, func() bool { return cache.Host.HasCacheLease("s") })
+	f.FindLeader(id).Host.Caches.InviteCache(id, cache.ID())
+	f.WaitUntil("the cache has a lease", waitTimeout, func() bool { return cache.Host.Caches.HasCacheLease("s") })
 	f.expectCachedValue("virginia", "original")
 }
 
 func (f *fixture) admitAllCaches() {
 	for _, node := range f.Nodes {
-		node.Host.SetCachePolicy(func(shard.CacheRequest) bool { return true })
+		node.Host.Caches.SetCachePolicy(func(shard.CacheRequest) bool { return true })
 	}
 }
 

@@ -161,7 +161,7 @@ func TestReplacementSwitchesAllClientsAtOneInstant(t *testing.T) {
 	f, id, file := startReplaceableShard(t, virtualcluster.Options{})
 	clients := f.startSwitchClients()
 	f.RunFor(5 * time.Second)
-	if !f.Node("tokyo").Host.HasCacheLease("s") {
+	if !f.Node("tokyo").Host.Caches.HasCacheLease("s") {
 		t.Fatal("tokyo has no cache of the shard")
 	}
 	result, err := restoreWith(f.newOperator("tokyo"), file, replaceOptions)

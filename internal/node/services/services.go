@@ -162,7 +162,7 @@ func New(config Config) (*Services, error) {
 	})
 	s.Staging.Start(s.Host)
 	if workingSet, hasWorkingSet := config.Machine.(kv.WorkingSet); hasWorkingSet {
-		s.Host.StartPrefill(workingSet, s.Staging.Link)
+		s.Host.Caches.StartPrefill(workingSet, s.Staging.Link)
 	}
 	s.Membership.Start(s.Host)
 	s.Catalog.FinishCreations(config.Network, s.Host)
@@ -271,7 +271,7 @@ func (s *Services) createRouter() {
 		Versions: s.config.Versions,
 		Loop:     s.config.Loop, Network: s.backlog, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
 		BootID: s.config.BootID, SelectMachine: s.selectMachine, DescribeWait: s.describeWait,
-		AddForwardedBytes: s.Host.AddForwardedBytes, FindQueueLimit: s.Host.Links.FindQueueLimit, MeasureQueueDelay: s.Host.Links.MeasureQueueDelay, Caches: s.Host,
+		AddForwardedBytes: s.Host.AddForwardedBytes, FindQueueLimit: s.Host.Links.FindQueueLimit, MeasureQueueDelay: s.Host.Links.MeasureQueueDelay, Caches: s.Host.Caches,
 	}
 	if s.Demand != nil {
 		config.Demand = s.Demand
@@ -293,7 +293,7 @@ func (s *Services) describeWait(config *shard.Config) string {
 func (s *Services) createPlacement() {
 	if config := s.config; !config.DisablePlanner {
 		s.Placement = controller.New(controller.Config{
-			Loop: config.Loop, Network: config.Network, Topology: s.Topology, Clock: s.ScenarioClock(), Host: s.Host, Caches: s.Host, Stager: s.Staging,
+			Loop: config.Loop, Network: config.Network, Topology: s.Topology, Clock: s.ScenarioClock(), Host: s.Host, Caches: s.Host.Caches, Links: s.Host.Links, Stager: s.Staging,
 			Demand: s.Demand, ListPeers: s.Liveness.Peers, ReadTopologyVersion: s.Membership.Version,
 			ResolveLeader: s.resolveLeader, ComputeDiskHeadroom: s.Liveness.ComputeDiskHeadroom, HasUnstablePeers: s.Liveness.HasUnstablePeers, Logger: config.Logger,
 		})

@@ -28,13 +28,16 @@ const (
 	maxArrivalWait = 5 * time.Second
 )
 
-// CacheHost is the part of multiraft.Host that controls the leased caches of the shards that this node leads.
+// CacheHost is the part of leasecache.Manager that controls the leased caches of the shards that this node leads.
 type CacheHost interface {
 	SetCachePolicy(func(shard.CacheRequest) bool)
 	ListCaches(shard.ID) []shard.CacheInfo
 	CloseCache(shard.ID, topology.NodeID)
 	InviteCache(shard.ID, topology.NodeID)
-	// These two are those of replica.Host.
+}
+
+// Links is the part of replica.Links that measures queues.
+type Links interface {
 	MeasureQueueDelay(topology.NodeID) time.Duration
 	HasRecentQueue(topology.NodeID) bool
 }
@@ -145,7 +148,7 @@ func (s *Service) inviteCache(current *reconcileState, region int, hasSlack bool
 		node = s.config.Topology.SlotSubstitute(s.view.regions[region], current.led.slot)
 	}
 	// Behind a queue, a cache would delay the catch-up of the node's own replica.
-	if node == 0 || s.hasCaughtUpMember(current, region) || current.status.Config.FindNode(node) != nil && s.config.Caches.HasRecentQueue(node) {
+	if node == 0 || s.hasCaughtUpMember(current, region) || current.status.Config.FindNode(node) != nil && s.config.Links.HasRecentQueue(node) {
 		return
 	}
 	led, cost := current.led, messageCost{node, invitationBytes}

@@ -34,7 +34,9 @@ func (f *fixture) submitReads(node *virtualcluster.Node, count uint32) {
 	node.Executor.Submit(request, func(kv.Response) {})
 }
 
-func (f *fixture) hasCache(node *virtualcluster.Node) bool { return node.Host.HasCacheLease("acme") }
+func (f *fixture) hasCache(node *virtualcluster.Node) bool {
+	return node.Host.Caches.HasCacheLease("acme")
+}
 
 func TestShortVisitGetsACacheAndNoCopy(t *testing.T) {
 	f := startLargeFixture(t, virtualcluster.Options{Seed: 41})

@@ -28,7 +28,7 @@ func TestHandoffWaitsForTheCopyOfAnArrivingRegion(t *testing.T) {
 			f.fillShard(test.sizeBytes)
 			f.RunFor(3 * time.Minute)
 			f.startRequests("mumbai", "GET", "{acme}1")
-			f.WaitUntil("mumbai has a cache", time.Second, func() bool { return len(f.findOwner("tokyo").Host.ListCaches(f.id)) == 1 })
+			f.WaitUntil("mumbai has a cache", time.Second, func() bool { return len(f.findOwner("tokyo").Host.Caches.ListCaches(f.id)) == 1 })
 			f.startRequests("singapore", "INCR", "{acme}counter")
 			f.WaitUntil("singapore leads", 8*time.Second, func() bool { return f.FindLeader(f.id) == f.findOwner("singapore") })
 			if hasReplica := f.hasReplica(f.findOwner("mumbai")); hasReplica != test.hasReplica {

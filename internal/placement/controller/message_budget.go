@@ -71,7 +71,7 @@ func (s *Service) updateBudget(node topology.NodeID, urgency flow.Urgency) *peer
 		s.budgets[node] = budget
 	}
 	budget.RecordTraffic(s.countTrafficBytes(member.Region))
-	budget.Update(flow.ReadLinkShare(clusterView), urgency, s.config.Caches.MeasureQueueDelay(node), now)
+	budget.Update(flow.ReadLinkShare(clusterView), urgency, s.config.Links.MeasureQueueDelay(node), now)
 	return budget
 }
 

@@ -51,6 +51,7 @@ type Config struct {
 	Clock    topology.Clock
 	Host     shard.Host
 	Caches   CacheHost
+	Links    Links
 	Stager   Stager
 	Demand   *demand.Service
 	// ReadTopologyVersion returns a number that changes whenever the slot map does.

@@ -29,18 +29,18 @@ func startWithCachesEverywhere(t *testing.T, shardCount int) *mover {
 	}
 	c.RunFor(3 * time.Second)
 	for _, node := range c.Nodes {
-		node.Host.SetCachePolicy(func(shard.CacheRequest) bool { return true })
+		node.Host.Caches.SetCachePolicy(func(shard.CacheRequest) bool { return true })
 	}
 	for _, id := range m.ids {
 		for _, region := range cacheRegions {
-			tokyo.Host.InviteCache(id, c.Node(region).ID())
+			tokyo.Host.Caches.InviteCache(id, c.Node(region).ID())
 		}
 		c.RunFor(5 * time.Second / time.Duration(shardCount))
 	}
 	c.RunFor(3 * time.Second)
 	for _, region := range cacheRegions {
 		for index := range shardCount {
-			if node := c.Node(region); !node.Host.HasCacheLease(c.NewRequest(node, "GET", formatKey(index)).Shard) {
+			if node := c.Node(region); !node.Host.Caches.HasCacheLease(c.NewRequest(node, "GET", formatKey(index)).Shard) {
 				t.Fatalf("the cache of shard %d in %s has no lease", index, region)
 			}
 		}

@@ -16,10 +16,12 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/apply"
 	"sunkv/internal/replication/lease"
+	"sunkv/internal/replication/leasecache"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/logwriter"
 	"sunkv/internal/replication/peerlink"
 	"sunkv/internal/replication/prefill"
+	"sunkv/internal/replication/readjob"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -85,7 +87,7 @@ type group struct {
 	// counted is what Host.totals includes of the group.
 	counted  summary
 	barrier  *applyBarrier
-	readJobs readJobs
+	readJobs readjob.Queue
 	// recentReads tells a new cache which keys to fetch first.
 	recentReads prefill.RecentReads
 	applyState  apply.ShardState
@@ -108,7 +110,8 @@ type group struct {
 type Host struct {
 	// Partition holds all groups.
 	*Partition
-	Links *peerlink.Set
+	Links  *peerlink.Set
+	Caches *leasecache.Manager
 
 	// readSnapshots holds the snapshots of deferred reads.
 	readSnapshots storage.SnapshotTracker
@@ -136,16 +139,15 @@ type Host struct {
 	applier     *apply.Scheduler[*group]
 	totals      totals
 	maintenance maintenanceQueue
-	readMemory  *readMemory
+	readRunner  *readjob.Runner
 	limiters    growthLimiters
-	caches      cacheSet
 }
 
 var _ shard.Host = (*Host)(nil)
 
 // New loads the node's replicas and starts them.
 func New(config Config) (*Host, error) {
-	h := &Host{config: config, readMemory: newReadMemory(), orphans: make(map[shard.ID]topology.NodeID)}
+	h := &Host{config: config, readRunner: readjob.NewRunner(config.Loop), orphans: make(map[shard.ID]topology.NodeID)}
 	h.readSnapshots.Engine = config.Engine
 	limits := &replica.NodeLimits{DiskSpace: config.DiskSpace, WriteWindow: flow.NewWriteWindow(func(id uint64) { h.ScheduleProcess(shard.ID(id)) })}
 	h.Partition = newPartition(config.Loop, h, newNodeView(config, config.Loop.Now()), limits)
@@ -188,7 +190,7 @@ func (h *Host) IsRecovering() bool { return h.config.Liveness.IsRecovering() }
 // OnPeerChange implements liveness.Observer.
 func (h *Host) OnPeerChange(node topology.NodeID) {
 	h.Links.OnPeerChange(node)
-	h.notifyCaches(node)
+	h.Caches.OnPeerChange(node)
 	h.notifyGroups(node)
 }
 

@@ -16,7 +16,7 @@ func (h *Host) loadGroups() error {
 	shards, err := scanReplicaRecords(h.config.Engine)
 	for index, records := range shards {
 		if records.hasRecord(shard.SuffixRetired) {
-			h.caches.retired.add(records.id)
+			h.Caches.MarkRetired(records.id)
 		}
 		if err == nil && records.hasRecord(shard.SuffixHardState) {
 			err = h.loadGroup(&shards[index])
@@ -154,7 +154,7 @@ func (h *Host) startGroup(id shard.ID, created *replica.Replica, err error) *gro
 // dispatch hands a message to its replica. It creates one that a leader or a candidate expects, and answers for one
 // that was removed.
 func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
-	if h.dispatchCacheMessage(from, message) {
+	if h.Caches.DispatchMessage(from, message) {
 		return
 	}
 	if message.Kind.IsVoteRequest() {

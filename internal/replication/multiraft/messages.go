@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"slices"
-	"time"
 
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/logwriter"
@@ -30,11 +29,6 @@ func (h *Host) ConfirmLink(node topology.NodeID, sentAt mono.Time) bool {
 
 // HasRecentQueue is replica.Links.HasRecentQueue.
 func (h *Host) HasRecentQueue(node topology.NodeID) bool { return h.Links.HasRecentQueue(node) }
-
-// MeasureQueueDelay is replica.Links.MeasureQueueDelay.
-func (h *Host) MeasureQueueDelay(node topology.NodeID) time.Duration {
-	return h.Links.MeasureQueueDelay(node)
-}
 
 // AddForwardedBytes adds byteCount, which may be negative, to flow.WriteWindow.ForwardedBytes.
 func (h *Host) AddForwardedBytes(byteCount int) { h.env.WriteWindow.ForwardedBytes += byteCount }

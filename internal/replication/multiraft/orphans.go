@@ -46,6 +46,7 @@ type orphanPass struct {
 func (h *Host) OrphanReplicas() (remainingCount int) {
 	if pass := &h.orphanPass; !pass.hasStarted {
 		pass.hasStarted, pass.remaining = true, slices.Clone(h.groupOrder)
+		h.Caches.RefuseCaches()
 		if h.continueOrphanPass() {
 			pass.task.Schedule()
 		}

@@ -41,7 +41,7 @@ func (h *Host) perform(g *group, output *replica.Output) {
 		h.queueApply(g, output.Apply)
 	}
 	if len(output.Reads) > 0 {
-		h.startReads(g, &g.readJobs, output.Reads)
+		h.readRunner.StartReads(groupReads{h, g}, &g.readJobs, output.Reads)
 	}
 	for _, scan := range output.ChangeScans {
 		h.startChangeScan(g, scan)
@@ -68,10 +68,12 @@ func (h *Host) finishProcess(g *group) {
 		h.updateFencedIDs(g)
 	}
 	h.totals.update(g)
-	if g.counted.hasLease && len(h.caches.order) > 0 && g.CanRead() {
-		h.EraseCache(g.id)
+	if g.counted.hasLease && !h.Caches.IsEmpty() && g.CanRead() {
+		h.Caches.EraseCache(g.id)
 	}
 }
+
+func (h *Host) processDirtyCaches() { h.Caches.ProcessDirty() }
 
 func (h *Host) startIO() {
 	h.logWriter.StartBatch()

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"sunkv/internal/kv"
+	"sunkv/internal/replication/readjob"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/storage"
 )
@@ -15,11 +16,6 @@ type readResult struct {
 	// firstPrefix and lastPrefix are the result of storage.ShardReader.LookedUpPrefixes.
 	firstPrefix, lastPrefix kv.KeyPrefix
 	err                     error
-}
-
-// isFinal reports whether the result answers request.
-func (r *readResult) isFinal(request *kv.Request) bool {
-	return r.status == kv.ReadDone || r.status == kv.ReadEmpty && request.BlockFor == 0
 }
 
 func (h *Host) readRecords(g *group, view *replica.View, pending []kv.PendingWrite, source storage.Reader, limiter kv.LargeReadLimiter, acceptedIndex uint64, timestampMs int64, payload, buffer []byte) readResult {
@@ -50,11 +46,11 @@ func (h *Host) readSnapshot(g *group, view *replica.View, pending []kv.PendingWr
 func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 	g := h.findName(request.Shard)
 	if g == nil {
-		return h.tryCacheRead(request, buffer)
+		return h.Caches.TryRead(request, buffer)
 	}
 	before, now, pending, ok := g.ReadState().Admit(h.config.Loop, request.Keys, g.conflictTester)
 	if !ok {
-		return h.tryCacheRead(request, buffer)
+		return h.Caches.TryRead(request, buffer)
 	}
 	var records storage.Reader = h.config.Engine
 	if len(pending) > 0 {
@@ -68,7 +64,7 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 		read = h.readSnapshot(g, &after, nil, request.Limiter, request.Payload, buffer)
 		after = g.ReadState().View()
 	}
-	if read.err != nil || !read.isFinal(request) || !after.HasSameRecords(&before) {
+	if read.err != nil || !readjob.IsFinal(read.status, request) || !after.HasSameRecords(&before) {
 		// The slow path repeats the read, and reports a storage error.
 		return buffer, false
 	}

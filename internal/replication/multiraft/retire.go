@@ -23,8 +23,7 @@ func (h *Host) Inspect(id shard.ID) (shard.Inspection, bool) {
 // Fence takes the replica of id, if there is one, out of service and keeps its data. To its peers it looks like a
 // crashed one. The caller has stored shard.SuffixRetired, which has the same effect after a restart.
 func (h *Host) Fence(id shard.ID) {
-	h.caches.retired.add(id)
-	h.EraseCache(id)
+	h.Caches.MarkRetired(id)
 	if g := h.groups[id]; g != nil && !g.IsFenced() {
 		h.countVisit(g)
 		g.Fence()

@@ -64,6 +64,10 @@ func (p *Partition) markChanged(g *group) {
 	}
 }
 
+func (p *Partition) queueCallbacks(callbacks []replica.Callback) {
+	p.scheduler.callbacks = append(p.scheduler.callbacks, callbacks...)
+}
+
 func (p *Partition) scheduleFlush() {
 	if s := &p.scheduler; !s.isFlushScheduled {
 		s.isFlushScheduled = true
@@ -99,7 +103,7 @@ func (p *Partition) processDirty() {
 		if output := g.Process(); output != nil {
 			p.handler.perform(g, output)
 			p.scheduleWakeUp(g, output.WakeAt)
-			s.callbacks = append(s.callbacks, output.Callbacks...)
+			p.queueCallbacks(output.Callbacks)
 			p.env.Recycle(output)
 		}
 		if g.wakeAt == 0 {

@@ -3,7 +3,7 @@ package simulator
 import (
 	"time"
 
-	"sunkv/internal/replication/multiraft"
+	"sunkv/internal/replication/leasecache"
 	"sunkv/internal/shard"
 	"sunkv/internal/tools/history"
 )
@@ -18,9 +18,9 @@ func (s *simulation) usesCaches() bool { return s.options.Seed%4 != 3 }
 func (p *process) configureCaches() {
 	s := p.simulation
 	if s.usesCaches() && s.plan.Policy == "" {
-		p.services.Host.SetCachePolicy(func(request shard.CacheRequest) bool { return request.IsResumption || s.drawChance(0.7) })
+		p.services.Host.Caches.SetCachePolicy(func(request shard.CacheRequest) bool { return request.IsResumption || s.drawChance(0.7) })
 	}
-	p.services.Host.ObserveCaches(func(cache *multiraft.Cache, isOpen bool) {
+	p.services.Host.Caches.ObserveCaches(func(cache *leasecache.Cache, isOpen bool) {
 		s.tracef("%s cache of %s: open %t, resumed %t", p, cache.Config().Name, isOpen, cache.IsResumed())
 	})
 }
@@ -40,13 +40,13 @@ func (s *simulation) runCacheOperation() {
 	replicas, other := node.services.Host, pickRandom(s, s.hosts).process.Self.ID
 	switch id, _ := replicas.FindShard(formatShardName(key.Shard)); s.random.IntN(6) {
 	case 0:
-		replicas.SetCacheLimit(pickFrom(s.random, 0, 1<<10, 16<<10, 1<<20, 1<<20, 1<<20))
+		replicas.Caches.SetCacheLimit(pickFrom(s.random, 0, 1<<10, 16<<10, 1<<20, 1<<20, 1<<20))
 	case 1:
-		replicas.InviteCache(id, other)
+		replicas.Caches.InviteCache(id, other)
 	case 2:
-		replicas.CloseCache(id, other)
+		replicas.Caches.CloseCache(id, other)
 	default:
-		if replicas.HasCacheLease(formatShardName(key.Shard)) {
+		if replicas.Caches.HasCacheLease(formatShardName(key.Shard)) {
 			for index := range uint32(keysPerShard) {
 				s.issueRead(node, history.Key{Shard: key.Shard, Index: index}, false, func(bool) {})
 			}
@@ -55,7 +55,7 @@ func (s *simulation) runCacheOperation() {
 }
 
 func (p *process) countCacheCoverage() {
-	stats, coverage := p.services.Host.CacheStats(), p.simulation.coverage
+	stats, coverage := p.services.Host.Caches.CacheStats(), p.simulation.coverage
 	coverage["cache_hit"] += int(stats.HitCount)
 	coverage["cache_miss"] += int(stats.MissCount)
 	coverage["cache_wait"] += int(stats.WaitCount)

@@ -1,4 +1,4 @@
-package multiraft
+package leasecache
 
 import "sunkv/internal/shard"
 

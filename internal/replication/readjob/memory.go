@@ -1,4 +1,4 @@
-package multiraft
+package readjob
 
 import "sync/atomic"
 
@@ -9,34 +9,30 @@ const (
 	maxUndeliveredBytes = 16 << 20
 )
 
-// readMemory bounds the memory of the read jobs of all groups. It is safe for concurrent use.
+// readMemory bounds the memory of the read jobs of all shards. It is safe for concurrent use.
 type readMemory struct {
 	largeReadPermits chan struct{}
 	undeliveredBytes atomic.Int64
 }
 
-func newReadMemory() *readMemory {
-	return &readMemory{largeReadPermits: make(chan struct{}, maxLargeReadCount)}
-}
-
 func (m *readMemory) hasCapacity() bool { return m.undeliveredBytes.Load() < maxUndeliveredBytes }
 
-// readJobMemory is one job's share of a readMemory.
-type readJobMemory struct {
+// Memory is one job's share of a readMemory.
+type Memory struct {
 	*readMemory
 	resultBytes int
 	hasPermit   bool
 }
 
 // AdmitLargeRead implements kv.LargeReadLimiter. It waits only for other workers, never for the loop.
-func (m *readJobMemory) AdmitLargeRead() bool {
+func (m *Memory) AdmitLargeRead() bool {
 	m.largeReadPermits <- struct{}{}
 	m.hasPermit = true
 	return m.hasCapacity()
 }
 
-// endRead counts the result that a read keeps before it releases the read's permit.
-func (m *readJobMemory) endRead(result []byte) {
+// EndRead counts the result that a read keeps before it releases the read's permit.
+func (m *Memory) EndRead(result []byte) {
 	m.resultBytes += len(result)
 	m.undeliveredBytes.Add(int64(len(result)))
 	if m.hasPermit {
@@ -45,4 +41,4 @@ func (m *readJobMemory) endRead(result []byte) {
 	}
 }
 
-func (m *readJobMemory) releaseResults() { m.undeliveredBytes.Add(-int64(m.resultBytes)) }
+func (m *Memory) releaseResults() { m.undeliveredBytes.Add(-int64(m.resultBytes)) }

@@ -1,4 +1,4 @@
-package multiraft
+package leasecache
 
 import (
 	"cmp"
@@ -26,68 +26,68 @@ const (
 	scannedRecordBytes = 64
 )
 
-// FillSource reads the applied state of a replica on any goroutine.
-type FillSource struct {
+// fillSource reads the applied state of a replica on any goroutine.
+type fillSource struct {
 	engine storage.Engine
-	group  *group
+	local  Replica
 	view   replica.View
 }
 
-// BeginFill returns false unless the replica of id may give its records to a cache on the node requester.
-func (h *Host) BeginFill(id shard.ID, requester topology.NodeID) (source FillSource, ok bool) {
-	g := h.findGroup(id)
-	node, isKnown := h.config.Topology.Node(requester)
-	if g == nil || !g.CanRead() || !g.ServesClients() || !isKnown || !g.State().Config.AllowsRegion(node.Region) {
+// beginFill returns false unless the replica of id may give its records to a cache on the node requester.
+func (m *Manager) beginFill(id shard.ID, requester topology.NodeID) (source fillSource, ok bool) {
+	local := m.config.FindVisibleReplica(id)
+	node, isKnown := m.config.Topology.Node(requester)
+	if local.Replica == nil || !local.CanRead() || !local.ServesClients() || !isKnown || !local.State().Config.AllowsRegion(node.Region) {
 		return source, false
 	}
-	return h.newFillSource(g), true
+	return m.newFillSource(local), true
 }
 
-func (h *Host) newFillSource(g *group) FillSource {
-	return FillSource{engine: h.config.Engine, group: g, view: g.ReadState().View()}
+func (m *Manager) newFillSource(local Replica) fillSource {
+	return fillSource{engine: m.config.Engine, local: local, view: local.ReadState().View()}
 }
 
 // Read calls read with a snapshot. If it returns false, because of an error or because the records were replaced, what was
 // read must be discarded.
-func (s FillSource) Read(read func(snapshot storage.Reader, state *shard.State) error) (origin *shard.FillOrigin, ok bool) {
+func (s fillSource) Read(read func(snapshot storage.Reader, state *shard.State) error) (origin *shard.FillOrigin, ok bool) {
 	snapshot := s.engine.NewSnapshot()
 	defer snapshot.Close()
-	state, err := shard.LoadState(snapshot, s.group.id)
+	state, err := shard.LoadState(snapshot, s.local.ShardID)
 	if state != nil && s.view.RequiresHashes {
 		state.AssumeHashes()
 	}
-	if err != nil || state == nil || state.HasReadDamage || state.Config.IsQuarantined(s.group.ID()) || read(snapshot, state) != nil {
+	if err != nil || state == nil || state.HasReadDamage || state.Config.IsQuarantined(s.local.ID()) || read(snapshot, state) != nil {
 		return nil, false
 	}
-	view := s.group.ReadState().View()
+	view := s.local.ReadState().View()
 	return state.FillOrigin(), view.HasSameRecords(&s.view)
 }
 
 // RecordFill implements shard.CacheHost.
-func (h *Host) RecordFill(id shard.ID, requester topology.NodeID, payload []byte, resultBytes int, done func(origin *shard.FillOrigin, fill []byte)) {
-	source, ok := h.BeginFill(id, requester)
-	if !ok || h.caches.fillJobCount >= maxFillJobCount {
+func (m *Manager) RecordFill(id shard.ID, requester topology.NodeID, payload []byte, resultBytes int, done func(origin *shard.FillOrigin, fill []byte)) {
+	source, ok := m.beginFill(id, requester)
+	if !ok || m.fillJobCount >= maxFillJobCount {
 		done(nil, nil)
 		return
 	}
 	var origin *shard.FillOrigin
 	var fill recordcache.Fill
-	h.caches.fillJobCount++
-	h.config.Loop.Submit(eventloop.QueueRead, func() error {
+	m.fillJobCount++
+	m.config.Loop.Submit(eventloop.QueueRead, func() error {
 		origin, ok = source.Read(func(snapshot storage.Reader, state *shard.State) error {
 			reader := state.NewReader(snapshot, id)
 			defer reader.Release()
 			reader.Limiter = kv.SmallReadLimiter{}
 			recorder := recordcache.NewRecorder(reader, min(max(2*resultBytes, minFillLimitBytes), maxFillLimitBytes))
 			err := reader.RunMachine(func() {
-				source.group.machine.Read(recorder, h.env.ComputeShardTimeMs(h.config.Loop.Now(), state.TimestampMs), payload, nil)
+				source.local.Machine.Read(recorder, m.env.ComputeShardTimeMs(m.config.Loop.Now(), state.TimestampMs), payload, nil)
 				fill = recorder.EncodeFill()
 			})
 			return cmp.Or(err, reader.Err())
 		})
 		return nil
 	}, func() {
-		if h.caches.fillJobCount--; !ok {
+		if m.fillJobCount--; !ok {
 			origin, fill = nil, nil
 		}
 		done(origin, fill)
@@ -95,30 +95,30 @@ func (h *Host) RecordFill(id shard.ID, requester topology.NodeID, payload []byte
 }
 
 // ObserveFills adds an observer of the installed fills of forwarded reads.
-func (h *Host) ObserveFills(observer func(*Cache, recordcache.Fill)) {
-	h.caches.fillObservers = append(h.caches.fillObservers, observer)
+func (m *Manager) ObserveFills(observer func(*Cache, recordcache.Fill)) {
+	m.fillObservers = append(m.fillObservers, observer)
 }
 
 // InstallFill implements shard.CacheHost.
-func (h *Host) InstallFill(id shard.ID, origin *shard.FillOrigin, fill []byte) {
-	if c := h.caches.byID[id]; c != nil && c.InstallFill(origin, fill) {
-		for _, observer := range h.caches.fillObservers {
+func (m *Manager) InstallFill(id shard.ID, origin *shard.FillOrigin, fill []byte) {
+	if c := m.byID[id]; c != nil && c.InstallFill(origin, fill) {
+		for _, observer := range m.fillObservers {
 			observer(c, fill)
 		}
 	}
 }
 
-// startChangeScan finds the changes that let a cache resume.
-func (h *Host) startChangeScan(g *group, scan *replica.ChangeScan) {
-	source := h.newFillSource(g)
+// StartChangeScan finds the changes that let a cache resume, and then calls done. onDamage precedes that if a record is damaged.
+func (m *Manager) StartChangeScan(local Replica, scan *replica.ChangeScan, onDamage func(view *replica.View, acceptedIndex uint64), done func()) {
+	source := m.newFillSource(local)
 	var changes recordcache.Effects
 	var index, acceptedIndex uint64
 	var scanErr error
-	h.config.Loop.Submit(eventloop.QueueRead, func() error {
+	m.config.Loop.Submit(eventloop.QueueRead, func() error {
 		isComplete := false
 		origin, ok := source.Read(func(snapshot storage.Reader, state *shard.State) error {
 			acceptedIndex = state.AcceptedIndex
-			changes, isComplete, scanErr = h.scanChanges(snapshot, state, scan.BaseIndex)
+			changes, isComplete, scanErr = m.scanChanges(snapshot, state, scan.BaseIndex)
 			return scanErr
 		})
 		if ok && isComplete {
@@ -127,16 +127,16 @@ func (h *Host) startChangeScan(g *group, scan *replica.ChangeScan) {
 		return nil
 	}, func() {
 		if errors.Is(scanErr, storage.ErrDamagedRecord) {
-			h.reportDamage(g, &source.view, acceptedIndex)
+			onDamage(&source.view, acceptedIndex)
 		}
 		scan.IsFinished, scan.Index, scan.Changes = true, index, changes
-		h.markDirty(g)
+		done()
 	})
 }
 
 // scanChanges returns the records and the deletions after baseIndex, or storage.ErrDamagedRecord.
-func (h *Host) scanChanges(snapshot storage.Reader, state *shard.State, baseIndex uint64) (changes recordcache.Effects, isComplete bool, err error) {
-	if horizon, err := h.config.LoadTombstoneHorizon(snapshot, state); err != nil || horizon > baseIndex {
+func (m *Manager) scanChanges(snapshot storage.Reader, state *shard.State, baseIndex uint64) (changes recordcache.Effects, isComplete bool, err error) {
+	if horizon, err := m.config.LoadTombstoneHorizon(snapshot, state); err != nil || horizon > baseIndex {
 		return nil, false, err
 	}
 	scanner, scannedBytes := storage.NewChangeScanner(snapshot, state.Config.Id), 0
