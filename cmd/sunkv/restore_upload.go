@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -24,28 +25,45 @@ func (j *restoreJob) findTargetName(section backupfile.Section) string {
 	return cmp.Or(j.options.As, string(section.Header.Name))
 }
 
-// setReserved does nothing for a replacement, whose name has a shard throughout.
-func (j *restoreJob) setReserved(ctx context.Context, sections []backupfile.Section, isReserved bool) error {
+// setReserved does nothing for a replacement, whose name has a shard throughout. existingCount is that of adminapi.ReservationResult.
+func (j *restoreJob) setReserved(ctx context.Context, sections []backupfile.Section, isReserved bool) (existingCount int, err error) {
 	group, groupCtx, err := j.newGroup(ctx)
 	if err != nil || j.options.Replace {
-		return err
+		return 0, err
 	}
+	var totalCount atomic.Int64
 	for page := range slices.Chunk(sections, adminapi.MaxReservationCount) {
 		request := adminapi.Reservation{IsReserved: isReserved}
 		for _, section := range page {
 			request.Names = append(request.Names, j.findTargetName(section))
 		}
 		group.Go(func() error {
-			return retryTemporary(groupCtx, func() error { return j.client.Post(groupCtx, "/v1/restore/reserve", request, nil) })
+			var result adminapi.ReservationResult
+			err := retryTemporary(groupCtx, func() error { return j.client.Post(groupCtx, "/v1/restore/reserve", request, &result) })
+			totalCount.Add(int64(result.ExistingCount))
+			return err
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return int(totalCount.Load()), err
+}
+
+func printReservation(output io.Writer, reservedCount, existingCount int) {
+	if reservedCount > 0 {
+		fmt.Fprintf(output, "Reserved %s. Each refuses requests until it is restored.\n", english.Plural(reservedCount, "shard name", ""))
+	}
+	if existingCount > 0 {
+		fmt.Fprintf(output, "%s a shard already.\n", english.Plural(existingCount, "name has", "names have"))
+	}
 }
 
 // cancel releases the reserved names of sections, and drops their unfinished shards.
 func (j *restoreJob) cancel(ctx context.Context, sections []backupfile.Section) error {
 	group, _, err := j.newGroup(ctx)
-	if err := cmp.Or(err, j.setReserved(ctx, sections, false)); err != nil {
+	if err == nil {
+		_, err = j.setReserved(ctx, sections, false)
+	}
+	if err != nil {
 		return err
 	}
 	for page := range slices.Chunk(sections, adminapi.MaxBatchShardCount) {
@@ -68,12 +86,13 @@ func (j *restoreJob) run(command *cobra.Command, sections []backupfile.Section) 
 	if err != nil {
 		return err
 	}
-	if err := j.setReserved(ctx, sections, true); err != nil {
+	existingCount, err := j.setReserved(ctx, sections, true)
+	if err != nil {
 		return fmt.Errorf("reserve the names, some of which still read as empty: %w", err)
 	}
 	if !j.options.Replace {
 		j.options.RequiresReservation = true
-		fmt.Fprintf(command.ErrOrStderr(), "Reserved %s. Each refuses requests until it is restored.\n", english.Plural(len(sections), "shard name", ""))
+		printReservation(command.ErrOrStderr(), len(sections)-existingCount, existingCount)
 	}
 	batches := splitBatches(sections)
 	failures := make([]batchFailure, len(batches))

@@ -50,6 +50,12 @@ type Reservation struct {
 	IsReserved bool `json:"reserved"`
 }
 
+// ReservationResult is the reply to POST /v1/restore/reserve.
+type ReservationResult struct {
+	// ExistingCount of the names have a shard, and so are not reserved. It is 0 after a release.
+	ExistingCount int `json:"existing_count"`
+}
+
 // The values of Copy.Kind.
 const (
 	CopyKindReplica  = "replica"

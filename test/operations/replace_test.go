@@ -125,3 +125,16 @@ func TestReplaceWhileClientsWriteAndANodeRestarts(t *testing.T) {
 		t.Fatalf("shards after the drop = %q, %v, expected no archive of acme", output, err)
 	}
 }
+
+func TestRefusedRestoreReportsOnlyTheNamesThatItHasReserved(t *testing.T) {
+	t.Parallel()
+	f, path := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions}), filepath.Join(t.TempDir(), "all.backup")
+	f.runRedis("SET", "{saved}key", "value")
+	f.runRedis("SET", "{live}key", "value")
+	f.expectOutput("Saved 2 shards", "backup", path)
+	if _, err := f.runCommand("restore", path, "--shard", "saved", "--as", "live"); err == nil || strings.Contains(err.Error(), "Reserved") {
+		t.Errorf("the restore under the name of a live shard = %v, expected a failure without a reservation", err)
+	}
+	f.expectOutput("Dropped", "shard", "drop", "saved", "--yes")
+	f.expectFailure("Reserved 1 shard name. Each refuses requests until it is restored.\n1 name has a shard already.", "restore", path)
+}

@@ -18,6 +18,9 @@ import (
 	"sunkv/internal/version"
 )
 
+// lookupPageSize bounds the concurrent lookups of one ApplyReservation.
+const lookupPageSize = 256
+
 // SetReserved reserves names for a restore, or releases them. A reserved name refuses all requests.
 func (o *Operator) SetReserved(request adminapi.Reservation) error {
 	if len(request.Names) > adminapi.MaxReservationCount {
@@ -31,6 +34,27 @@ func (o *Operator) SetReserved(request adminapi.Reservation) error {
 	s := o.service
 	return o.caller.RunStep(func(done func(error)) {
 		s.config.Catalog.SetReserved(request.Names, request.IsReserved, operation.ComputeCatalogDeadline(s.config.Loop), done)
+	})
+}
+
+// ApplyReservation is SetReserved, and reports how many names a reservation has skipped.
+func (o *Operator) ApplyReservation(request adminapi.Reservation) (adminapi.ReservationResult, error) {
+	if err := o.SetReserved(request); err != nil || !request.IsReserved {
+		return adminapi.ReservationResult{}, err
+	}
+	config := o.service.config
+	return operation.Await(o.caller, func(done func(adminapi.ReservationResult, error)) {
+		var result adminapi.ReservationResult
+		operation.RunInPages(request.Names, lookupPageSize, func(name string, done func(error)) {
+			config.Catalog.Lookup(name, operation.ComputeCatalogDeadline(config.Loop), func(existing *shard.Config, err error) {
+				if existing != nil {
+					result.ExistingCount++
+				} else if errors.Is(err, shard.ErrReserved) {
+					err = nil
+				}
+				done(err)
+			})
+		}, func(err error) { done(result, err) })
 	})
 }
 

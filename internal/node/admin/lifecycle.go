@@ -72,9 +72,7 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service, backupJob
 			return operator.RecoverCatalogWithBackups(body, backupJobs.NewSavedNameLister(request.Context()))
 		})(operator, request)
 	})
-	e.handleOperation("POST /v1/restore/reserve", decodeBody(func(operator *lifecycle.Operator, body adminapi.Reservation) (any, error) {
-		return nil, operator.SetReserved(body)
-	}))
+	e.handleOperation("POST /v1/restore/reserve", decodeBody((*lifecycle.Operator).ApplyReservation))
 	e.handleOperation("POST /v1/restore/cancel", e.limitTransfers(decodeBody(cancelRestores)))
 	e.handleOperation("POST /v1/restore/batch", e.limitTransfers(restoreBatch))
 	e.handleOperation("POST /v1/restore", e.limitTransfers(restoreShard))
