@@ -1,6 +1,7 @@
 package backupjob
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // A copy from restore --as has the data of its source, and of that shard's sources. While it exists, an operator can restrict it.
@@ -75,20 +77,47 @@ func (r *partitionRelocation) findExcludingSource(earlier *backuprepository.Shar
 	return ""
 }
 
-// findSourceTarget returns nil unless earlier is a dropped copy with a source that excludes its destination. The result has the
-// regions of that source. Its Region is one that the copy and all its sources allow, or empty if there is none.
-func (r *partitionRelocation) findSourceTarget(earlier *backuprepository.Shard) *backuprepository.Shard {
-	regions := r.sourceRegions[r.findExcludingSource(earlier)]
-	if len(regions) == 0 || !r.isDropped(earlier) {
-		return nil
+// applySources returns those of regions, or of all regions if that is empty, that every source of earlier allows. It returns
+// regions unchanged unless earlier is a dropped copy.
+func (r *partitionRelocation) applySources(earlier *backuprepository.Shard, regions []string) []string {
+	if !r.isDropped(earlier) {
+		return regions
 	}
-	commonRegions := intersectRegions(intersectRegions(regions, earlier.Header.AllowedRegions), r.findCurrent(earlier).GetHeader().GetAllowedRegions())
 	for _, name := range listSourceNames(earlier) {
-		commonRegions = intersectRegions(commonRegions, r.sourceRegions[name])
+		if len(regions) == 0 {
+			regions = r.sourceRegions[name]
+		} else if regions = intersectRegions(regions, r.sourceRegions[name]); len(regions) == 0 {
+			break
+		}
 	}
-	target := &backuprepository.Shard{Header: &backupfile.Header{Origin: &shard.Origin{}, AllowedRegions: regions}}
-	if len(commonRegions) > 0 {
-		target.Region = r.selectTargetRegion(commonRegions)
+	return regions
+}
+
+// findCopyTarget adds the restrictions of the sources of earlier to ownTarget, which is the result of findOwnTarget. If the copy
+// and its sources allow no common region, the result is ownTarget, or else has no Region. A copy without allowed regions of its
+// own gets the common ones.
+func (r *partitionRelocation) findCopyTarget(earlier, ownTarget *backuprepository.Shard) *backuprepository.Shard {
+	if ownTarget == nil && r.findExcludingSource(earlier) == "" || !r.isDropped(earlier) || len(r.applySources(earlier, nil)) == 0 && ownTarget != nil {
+		return ownTarget
 	}
-	return target
+	current := r.findCurrent(earlier)
+	header := current.GetHeader()
+	commonRegions := r.applySources(earlier, header.GetAllowedRegions())
+	if ownTarget == nil || !r.hasSameLineage(current, earlier) {
+		commonRegions = intersectRegions(commonRegions, earlier.Header.AllowedRegions)
+		header = &backupfile.Header{Origin: &shard.Origin{}, AllowedRegions: commonRegions}
+	}
+	if len(commonRegions) == 0 {
+		return cmp.Or(ownTarget, &backuprepository.Shard{})
+	}
+	return &backuprepository.Shard{Header: header, Region: r.selectTargetRegion(commonRegions)}
+}
+
+// listCopyingNodes is listTargetNodes within the regions that the sources of moved allow too, if there are any.
+func (r *partitionRelocation) listCopyingNodes(ctx context.Context, moved *backuprepository.Shard) ([]topology.NodeID, error) {
+	header := moved.Header.CloneVT()
+	if regions := r.applySources(moved, header.AllowedRegions); len(regions) > 0 {
+		header.AllowedRegions = regions
+	}
+	return r.listTargetNodes(ctx, &backuprepository.Shard{Header: header})
 }

@@ -96,14 +96,19 @@ func (r *partitionRelocation) addAncestors(shards []*backuprepository.Shard) {
 	}
 }
 
-// findTarget is findCurrent if the result is restricted and excludes the destination of earlier, and otherwise findSourceTarget.
+// findTarget returns the allowed regions and the destination to which the layers of earlier must move, or nil.
 func (r *partitionRelocation) findTarget(earlier *backuprepository.Shard) *backuprepository.Shard {
 	if len(earlier.Layers) == 0 {
 		return nil
 	}
+	return r.findCopyTarget(earlier, r.findOwnTarget(earlier))
+}
+
+// findOwnTarget is findCurrent if the result is restricted and excludes the destination of earlier, and otherwise nil.
+func (r *partitionRelocation) findOwnTarget(earlier *backuprepository.Shard) *backuprepository.Shard {
 	current := r.findCurrent(earlier)
 	if current.GetRegion() == "" || slices.Contains(current.Header.AllowedRegions, earlier.Region) {
-		return r.findSourceTarget(earlier)
+		return nil
 	}
 	// Another shard of the same name moves only within its own regions.
 	commonRegions := intersectRegions(current.Header.AllowedRegions, earlier.Header.AllowedRegions)
@@ -186,8 +191,9 @@ func (r *partitionRelocation) warnOfForeignLayers(ctx context.Context, repositor
 func (r *partitionRelocation) relocateShard(ctx context.Context, earlier *backuprepository.Shard, attemptIndex int) error {
 	current, moved := r.findTarget(earlier), earlier.CloneVT()
 	if current.Region == "" {
+		sourceName := r.findExcludingSource(earlier)
 		return newInvalidError("it is a dropped copy of shard %q, and none of that shard's regions %q is allowed for the copy and its other sources: let --keep delete that backup",
-			r.findExcludingSource(earlier), current.Header.AllowedRegions)
+			sourceName, r.sourceRegions[sourceName])
 	} else if r.request.RegionDestinations[current.Region] == "" {
 		return newInvalidError("its name or its source is restricted to the regions %q: pass --region-destination for %s", current.Header.AllowedRegions, current.Region)
 	}
@@ -205,7 +211,7 @@ func (r *partitionRelocation) relocateShard(ctx context.Context, earlier *backup
 		}
 	}
 	if len(unverified.Layers) > 0 {
-		candidates, err := r.listTargetNodes(ctx, moved)
+		candidates, err := r.listCopyingNodes(ctx, moved)
 		if err == nil {
 			_, err = r.runShardTask(ctx, &Task{IsRelocation: true, Shard: unverified, TargetRegion: current.Region}, candidates, attemptIndex)
 		}

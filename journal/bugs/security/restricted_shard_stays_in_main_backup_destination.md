@@ -44,6 +44,10 @@ An independent check of that fix (a model) found that the layers stayed if the c
 The settings and each backup header now list all sources, a restore extends that list, and the layers move to a region that all sources allow. `TestRestrictionMovesTheLayersOfIndirectCopies` failed before, for both kinds of copy.
 A shard's recovery lost the source too, and a replacement kept that of the replaced data. `TestSourceNamesFollowTheDataThroughARecoveryAndAReplacement` covers both, and failed before for the recovery.
 
+**Several restrictions.** An independent reading (a model) found that the rewritten manifest gave a dropped copy the regions of only the first source that excluded its destination. A node in a region that another source excluded could then copy the layers, and a restore put replicas there.
+A move for the copy's own restriction ignored its sources altogether. One function now intersects all of them, for the destination, for the copying node, and for the manifest of a copy without regions of its own. `TestMoveOfADroppedCopyFollowsAllItsRestrictions` failed before.
+A copy with its own regions keeps them in the manifest, and a restore makes it a live copy in them. Narrowing those was rejected: the next restriction of a source would find no common region, and the layers would stay.
+
 **A report from a fuzzer.** One run against a faulty S3 service had left a value in an excluded destination without a warning. Four further runs of 120 s listed the shard in the header of each such layer, two of them before the fix for dropped copies.
 The only run with layers and no warning was one of those two, and its layer was a dropped copy's. No layer came from a delayed request. The other layers were those of earlier shards of a name, with a warning,
 because the present shard's destination was outside their regions. They now move to any region that both allow. `TestLayersOfAnEarlierShardOfTheNameMoveToARegionThatBothAllow` failed before.
