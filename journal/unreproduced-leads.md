@@ -107,4 +107,4 @@ Independent checks (models) saw each once or twice on real processes. None is tr
 | A failover took 5.8 s beside a voter whose every sixth sync stalls for 0.9 s | One of six such cases. |
 | Records of clients lost 175 elements to pops with an unknown outcome, and subscribers missed messages | They were not matched to the documented cases one by one. |
 
-From the code alone: once the ledger has evicted a restore, a recovery may again reserve that shard's name with the wider regions of its backup, because the plain saved entry is listed first.
+A lead from the code alone, that a recovery widens a name's regions once the ledger has evicted a restore, is [fixed](bugs/security/recovery_ignores_restriction_of_dropped_successor.md).

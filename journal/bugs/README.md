@@ -116,6 +116,7 @@
 - [A shard above 460 GB made every backup to S3 incomplete](backup/r72_large_shard_exceeds_part_count.md)
 - [After a recovery, the same replacement ran a second time](backup/recovered_shard_is_replaced_twice.md)
 - [A recovery reserved the incoming name of an interrupted replacement](backup/recovery_blocks_interrupted_replacement.md)
+- [A refused restore claimed to have reserved a live shard's name](backup/refused_restore_claims_reservation.md)
 - [The outage of one region's destination left a backup without any shard](backup/region_store_outage_fails_all_shards.md)
 - [A renewal restored a replaced admin password](backup/renewal_restores_old_admin_password.md)
 - [An abandoned replacement job still took the live shard back in time](backup/replace_job_ignores_drop_of_incoming.md)
@@ -862,6 +863,7 @@
 - [A paused or cut-off node brought back a deleted user](security/paused_node_revives_deleted_user.md)
 - [Dropped or restricted data stayed in some files](security/r53_purged_data_stays_in_files.md)
 - [The audit log can lack records, and its admin user is unverified](security/r57_audit_log_can_lack_records.md)
+- [A recovery gave a name the regions of its backup, although a later shard was restricted](security/recovery_ignores_restriction_of_dropped_successor.md)
 - [No backup could move layers out of a removed region](security/removed_region_keeps_restricted_layers.md)
 - [A renewal by root changed the owner of the files](security/renewal_changes_owner_of_certificate_files.md)
 - [A node on a replaced disk answered a valid login with WRONGPASS](security/replaced_node_refuses_valid_password.md)

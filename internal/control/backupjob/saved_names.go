@@ -45,7 +45,8 @@ func (b *savedBackup) listShards(ctx context.Context, index int) (shards []*shar
 	manifest, err := b.readManifest(ctx, index)
 	for _, saved := range manifest.Shards {
 		header := saved.GetHeader()
-		shards = append(shards, &shard.Config{Id: header.GetOrigin().GetShardId(), Name: header.GetName(), Settings: &shard.Settings{AllowedRegions: header.GetAllowedRegions()}})
+		settings := &shard.Settings{AllowedRegions: header.GetAllowedRegions(), Origin: header.GetOrigin()}
+		shards = append(shards, &shard.Config{Id: header.GetOrigin().GetShardId(), Name: header.GetName(), Settings: settings})
 	}
 	return shards, err
 }
@@ -137,6 +138,7 @@ func listRestoredShards(ctx context.Context, ledger *Ledger, partitionCount int)
 			for _, config := range saved {
 				if config.Settings.DropTimestampMs = job.findStartMs(); request.Regions != nil {
 					config.Settings.AllowedRegions = slices.Compact(slices.Sorted(slices.Values(request.Regions)))
+					config.Settings.Origin = &shard.Origin{TimestampMs: job.findStartMs()}
 				}
 				if name := string(config.Name); len(request.ShardNames) == 0 || slices.Contains(request.ShardNames, name) {
 					partition := topology.FindEqualRange(topology.ComputeSlot(name), partitionCount)

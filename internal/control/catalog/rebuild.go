@@ -114,10 +114,11 @@ func MergeEvidence(record *Record, evidence *shard.Config) (next *Record, record
 }
 
 // BuildSavedReservation returns the next version of record, which reserves its name for the shard saved of a backup. It
-// returns nil if record is reserved, has a shard, or shows that saved was dropped. The drop of another shard of that name may be older than saved.
+// returns nil if record is reserved, has a shard, or shows that saved was dropped.
 // If saved has a Settings.DropTimestampMs, it was restored at that time, and the caller has ruled out a later drop.
 // If it has a Settings.Version, its allowed regions are the latest of its name.
-func BuildSavedReservation(record *Record, saved *shard.Config) (*Record, error) {
+// isDropLater reports that the last drop of the name has followed the state of saved.
+func BuildSavedReservation(record *Record, saved *shard.Config, isDropLater bool) (*Record, error) {
 	dropped, err := decodeRecordedShard(record)
 	isOwnDrop := dropped.Id != 0 && dropped.Id == saved.Id
 	if err != nil || record.GetIsReserved() || len(record.GetValue()) > 0 || isOwnDrop && saved.Settings.GetDropTimestampMs() == 0 {
@@ -129,11 +130,11 @@ func BuildSavedReservation(record *Record, saved *shard.Config) (*Record, error)
 	case saved.Settings.GetVersion() != 0:
 		dropped.Settings = saved.Settings.CloneVT()
 		dropped.Settings.Version = 0
-	case saved.Settings.GetDropTimestampMs() != 0 && len(commonRegions) >= shard.VoterCount:
-		// The restore may have inherited the dropped shard's restriction, and nothing shows which of the two is the later.
+	case (isDropLater || saved.Settings.GetDropTimestampMs() != 0) && len(commonRegions) >= shard.VoterCount:
+		// A restore may have inherited the dropped shard's restriction.
 		dropped.Settings = saved.Settings.CloneVT()
 		dropped.Settings.AllowedRegions = commonRegions
-	case len(savedRegions) > 0 && (!isOwnDrop || len(droppedRegions) == 0):
+	case len(savedRegions) > 0 && (!isOwnDrop && !isDropLater || len(droppedRegions) == 0):
 		dropped.Settings = saved.Settings
 	}
 	return &Record{Version: record.GetVersion() + 1, IsReserved: true, Placeholder: encodePlaceholder(dropped)}, nil

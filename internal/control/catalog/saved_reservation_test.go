@@ -20,7 +20,7 @@ func TestReservationOfRestoredShardKeepsTheNarrowerRegions(t *testing.T) {
 	} {
 		dropped := &shard.Config{Id: test.droppedID, Name: []byte("s"), Settings: &shard.Settings{AllowedRegions: strings.Fields(test.droppedRegions)}}
 		saved := &shard.Config{Id: savedID, Name: []byte("s"), Settings: &shard.Settings{AllowedRegions: strings.Fields(test.savedRegions), DropTimestampMs: 1000, Version: test.savedVersion}}
-		record, err := BuildSavedReservation(&Record{Version: 1, Placeholder: encodePlaceholder(dropped)}, saved)
+		record, err := BuildSavedReservation(&Record{Version: 1, Placeholder: encodePlaceholder(dropped)}, saved, false)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -98,19 +98,19 @@ func TestRestoreAfterARecoveryNamesBothRestrictionsAndNoDrop(t *testing.T) {
 	f.requireError(err, operation.ErrConflict, fmt.Sprintf("saved with the allowed regions %q, and the catalog keeps the restriction %q", westernRegions, dataRegions))
 }
 
-func (f *fixture) reserveSavedName(saved *shard.Config) {
+func (f *fixture) reserveSavedName(savedShards ...*shard.Config) {
 	f.RunFor(10 * time.Second)
-	if plan := f.recoverWithSavedNames(nil, saved); plan.ReservedNameCount != 1 || plan.BackupError != "" {
+	if plan := f.recoverWithSavedNames(nil, savedShards...); plan.ReservedNameCount != 1 || plan.BackupError != "" {
 		f.t.Fatalf("plan = %+v, expected one reserved name and no error", plan)
 	}
 }
 
-func (f *fixture) expectReservationWithRegions(saved *shard.Config, regions []string) {
-	f.requireSuccess(f.checkReservationWithRegions(saved, regions))
+func (f *fixture) expectReservationWithRegions(saved *shard.Config, regions []string, laterEntries ...*shard.Config) {
+	f.requireSuccess(f.checkReservationWithRegions(saved, regions, laterEntries...))
 }
 
-func (f *fixture) checkReservationWithRegions(saved *shard.Config, regions []string) error {
-	f.reserveSavedName(saved)
+func (f *fixture) checkReservationWithRegions(saved *shard.Config, regions []string, laterEntries ...*shard.Config) error {
+	f.reserveSavedName(append([]*shard.Config{saved}, laterEntries...)...)
 	operator := f.newOperator("oregon")
 	f.requireSuccess(operator.SetReserved(adminapi.Reservation{Names: []string{"s"}}))
 	f.runUntilServed("oregon", "SET", "{s}key", "new")
@@ -120,4 +120,29 @@ func (f *fixture) checkReservationWithRegions(saved *shard.Config, regions []str
 		return fmt.Errorf("the next shard has the allowed regions %q, expected %q", actual, regions)
 	}
 	return nil
+}
+
+// The saved id has ended without a drop, as in a shard's recovery. Its successor was restricted, dropped, and restored by a job
+// that the ledger has evicted, so the lister has the saved shard both without and with the start of that restore.
+func TestRecoveryKeepsTheRestrictionOfASuccessorThatWasDroppedAfterTheBackup(t *testing.T) {
+	const savedID, successorID, saveTimeMs, dropTimeMs, restoreTimeMs = 1, 3, 1000, 2000, 3000
+	name, widerRegions := []byte("s"), []string{"frankfurt", "mumbai", "oregon", "virginia"}
+	for testName, test := range map[string]struct {
+		savedRegions     []string
+		hasEarlierNotice bool
+	}{"wider": {widerRegions, false}, "wider with a notice": {widerRegions, true}, "other": {westernRegions, false}} {
+		t.Run(testName, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			if test.hasEarlierNotice {
+				f.Node("tokyo").Lifecycle.Notices().Append(&noticelog.Notice{ShardId: savedID, RestrictedName: name, AllowedRegions: test.savedRegions, SettingsVersion: 1}, f.requireSuccess)
+				f.RunFor(5 * time.Second)
+			}
+			drop := &noticelog.Notice{ShardId: successorID, DroppedName: name, Incarnation: 1, DropTimestampMs: dropTimeMs, AllowedRegions: dataRegions}
+			f.Node("tokyo").Lifecycle.Notices().Append(drop, f.requireSuccess)
+			saved := &shard.Config{Id: savedID, Name: name, Settings: &shard.Settings{AllowedRegions: test.savedRegions, Origin: &shard.Origin{TimestampMs: saveTimeMs}}}
+			restored := saved.CloneVT()
+			restored.Settings.DropTimestampMs = restoreTimeMs
+			f.expectReservationWithRegions(saved, dataRegions, restored)
+		})
+	}
 }

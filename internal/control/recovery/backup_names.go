@@ -10,6 +10,7 @@ import (
 // SavedNameLister returns the name, id and allowed regions of the shards that backups have in the record shard with index, which
 // starts at 1, also together with an error. It is first called once the cluster shard serves. A shard that was restored
 // under an unknown id has the start of that restore as its Settings.DropTimestampMs: any later drop of its name is its own.
+// Settings.Origin has a time at which the name had those allowed regions.
 type SavedNameLister func(index int) ([]*shard.Config, error)
 
 // nameReserver reserves the names of shards of which only a backup knows, so that they do not read as empty. The evidence of a
@@ -41,7 +42,7 @@ func (r *nameReserver) reserveMissingNames(index int, records noticelog.RecordSe
 		if isNameDropped(saved, dropsByID[saved.Id], lastDropTimesMs[name]) || topology.IsDetachedShard(name) {
 			continue
 		}
-		reservation, err := catalog.BuildSavedReservation(records[name], saved)
+		reservation, err := catalog.BuildSavedReservation(records[name], saved, lastDropTimesMs[name] > saved.Settings.GetOrigin().GetTimestampMs())
 		if err != nil {
 			return err
 		} else if reservation != nil {

@@ -61,9 +61,8 @@ func (r *restrictionIndex) findRegions(saved *shard.Config) []string {
 	if notice := r.noticesByName[string(saved.Name)]; notice != nil {
 		return notice.AllowedRegions
 	}
-	// A restore after the drop of that id, or of its successor, may have chosen other regions.
-	hasLaterDrop := r.isDropped[saved.Id] || r.dropPositions[string(saved.Name)] > r.noticePositions[saved.Id]
-	if hasLaterDrop && saved.Settings.GetDropTimestampMs() != 0 {
+	// A dropped successor may have had other regions, and a restore after the drop of that id may have chosen others.
+	if r.dropPositions[string(saved.Name)] > r.noticePositions[saved.Id] || r.isDropped[saved.Id] && saved.Settings.GetDropTimestampMs() != 0 {
 		return nil
 	}
 	return r.noticesByID[saved.Id].GetAllowedRegions()
