@@ -105,7 +105,10 @@ func (r *partitionRelocation) findCopyTarget(earlier, ownTarget *backuprepositor
 	commonRegions := r.applySources(earlier, header.GetAllowedRegions())
 	if ownTarget == nil || !r.hasSameLineage(current, earlier) {
 		commonRegions = intersectRegions(commonRegions, earlier.Header.AllowedRegions)
-		header = &backupfile.Header{Origin: &shard.Origin{}, AllowedRegions: commonRegions}
+		header = &backupfile.Header{Origin: &shard.Origin{}, AllowedRegions: earlier.Header.AllowedRegions}
+	}
+	if len(header.AllowedRegions) == 0 {
+		header.AllowedRegions = commonRegions
 	}
 	if len(commonRegions) == 0 {
 		return cmp.Or(ownTarget, &backuprepository.Shard{})
