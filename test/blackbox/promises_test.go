@@ -21,7 +21,7 @@ import (
 var (
 	seed            = flag.Uint64("seed", 1, "seed of the faults and the workload; thread scheduling still varies")
 	loadDuration    = flag.Duration("duration", 10*time.Second, "duration of the load")
-	binaryPath      = flag.String("binary", "", "prebuilt sunkv binary (default: build it)")
+	binaryPath      = flag.String("binary", os.Getenv("SUNKV_TEST_BINARY"), "prebuilt sunkv binary (default: $SUNKV_TEST_BINARY, or build it)")
 	firstPort       = flag.Int("port", 0, "first port of the cluster; 0 chooses free ports")
 	nodesPerRegion  = flag.Int("nodes-per-region", 1, "nodes in each region")
 	devFlags        = flag.String("dev-flags", "", "more flags for sunkv dev, separated by spaces, such as --no-latency")

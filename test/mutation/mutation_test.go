@@ -5,9 +5,9 @@ package mutation
 import (
 	"flag"
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,7 +20,7 @@ var (
 	firstSeed     = flag.Uint64("first-seed", 1, "the first seed of -mutation-seed-count")
 )
 
-const repositoryRoot = "../.."
+const repositoryRoot, simulatorPackage = "../..", "./internal/testing/simulator"
 
 // patch replaces text that occurs exactly once in a file, which is named relative to the directory internal.
 type patch struct {
@@ -46,12 +46,18 @@ func writeOverlay(t *testing.T, patches []patch) string {
 	return overlay.WriteFile(t, filepath.Join(repositoryRoot, "internal"), converted)
 }
 
+// splitTest returns the package of m.test, relative to the repository, and the test's name.
+func (m mutation) splitTest() (packagePath, test string) {
+	if directory, test, hasDirectory := strings.Cut(m.test, ":"); hasDirectory {
+		return "./" + directory, test
+	}
+	return "./test/protocol", m.test
+}
+
 // expectFailure runs go test with arguments on a mutant, and requires a failed test whose output matches failure.
-func expectFailure(t *testing.T, overlayPath, failure string, arguments ...string) {
-	// Linking without debug information is faster.
-	command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlayPath, "-vet=off", "-ldflags=-s -w", "-timeout=0"}, arguments...)...)
-	command.Dir = repositoryRoot
-	output, err := command.CombinedOutput()
+func expectFailure(t *testing.T, cache *buildCache, overlayPath, failure string, arguments ...string) {
+	arguments = slices.Concat([]string{"test", "-overlay", overlayPath, "-timeout=0"}, buildFlags, arguments)
+	output, err := newGoCommand(t, cache.createLinkedCopy(t), arguments).CombinedOutput()
 	match := regexp.MustCompile(`.*(` + failure + `).*`).Find(output)
 	if err == nil || match == nil || !strings.Contains(string(output), "--- FAIL") {
 		t.Fatalf("the mutant survived, or failed without %q (error: %v):\n%s", failure, err, output)
@@ -59,21 +65,28 @@ func expectFailure(t *testing.T, overlayPath, failure string, arguments ...strin
 	t.Logf("%s", match)
 }
 
-// TestMutations always checks that the patches apply. It builds the mutants only if a flag asks for that.
+// TestMutations always checks that the patches apply and their tests exist. It builds the mutants only if a flag asks for that.
 func TestMutations(t *testing.T) {
+	packagePaths := []string{simulatorPackage}
+	for _, m := range mutations {
+		packagePath, _ := m.splitTest()
+		packagePaths = append(packagePaths, packagePath)
+	}
+	cache := newBuildCache(t, packagePaths)
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
-			overlayPath := writeOverlay(t, m.patches)
+			overlayPath, sourceHash := writeOverlay(t, m.patches), m.hashSources(t)
 			if *runsSchedules {
-				t.Parallel()
-				directory, test, hasDirectory := strings.Cut(m.test, ":")
-				if !hasDirectory {
-					directory, test = "test/protocol", m.test
+				if isRecordedAsCaught(sourceHash) {
+					t.Skip("an earlier run caught this mutant in the same files")
 				}
-				expectFailure(t, overlayPath, m.failure, "./"+directory, "-run=^"+test+"$")
+				t.Parallel()
+				packagePath, test := m.splitTest()
+				expectFailure(t, cache, overlayPath, m.failure, packagePath, "-run=^"+test+"$")
+				recordAsCaught(t, sourceHash)
 			}
 			if *seedCount > 0 && m.failure != outage && m.failure != needlessWork {
-				expectFailure(t, overlayPath, simulatorViolation, "./internal/testing/simulator", "-run=TestSeeds", "-max-failures=1",
+				expectFailure(t, cache, overlayPath, simulatorViolation, simulatorPackage, "-run=TestSeeds", "-max-failures=1",
 					"-failure-pattern="+simulatorViolation, fmt.Sprint("-first-seed=", *firstSeed), fmt.Sprint("-seed-count=", *seedCount))
 			}
 		})

@@ -26,7 +26,7 @@ const failureLogBytes = 3 << 10
 var ThreeRegions = []string{"tokyo", "frankfurt", "virginia"}
 
 var (
-	prebuiltBinary  = flag.String("binary", "", "`path` of a sunkv executable to test instead of building one")
+	prebuiltBinary  = flag.String("binary", os.Getenv("SUNKV_TEST_BINARY"), "`path` of a sunkv executable to test instead of building one (default: $SUNKV_TEST_BINARY)")
 	binaryDirectory string
 )
 
