@@ -21,6 +21,9 @@ var (
 	ErrOutcomeUnknown = errors.New("sunkv: write may have been applied")
 	// ErrTrimmed ends TailStream if entries that it has not yielded were trimmed.
 	ErrTrimmed = errors.New("sunkv: unread stream entries were trimmed")
+	// ErrHistoryChanged ends TailStream if the stream's shard was dropped, restored, recovered or rolled back since its cursor.
+	// The entries up to that cursor may be gone, and others may have their ids.
+	ErrHistoryChanged = errors.New("sunkv: the history of the stream's shard has changed")
 
 	errNotSent = errors.New("the context ended before a connection was free")
 )

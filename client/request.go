@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -159,7 +160,7 @@ func (r *request) inspectOptions(known *spec.Command, added redis.Cmder) {
 	r.addKey(key, known.Write)
 	r.blockTimeout = known.BlockTimeout(words)
 	r.dependsOnStart = r.blockTimeout > 0 && !known.Write && slices.ContainsFunc(words[len(words)-len(keys):], func(id []byte) bool {
-		return string(id) == "$" || string(id) == "+"
+		return bytes.HasPrefix(id, []byte("$")) || bytes.HasPrefix(id, []byte("+"))
 	})
 }
 

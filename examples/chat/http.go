@@ -23,8 +23,9 @@ const (
 var (
 	errBadRequest = errors.New("bad request")
 	// namePattern excludes braces, so that a name cannot select another workspace's shard.
-	namePattern     = regexp.MustCompile(`^[\w.-]{1,64}$`)
-	streamIDPattern = regexp.MustCompile(`^\d{1,19}(-\d{1,19})?$`)
+	namePattern        = regexp.MustCompile(`^[\w.-]{1,64}$`)
+	streamIDPattern    = regexp.MustCompile(`^\d{1,19}(-\d{1,19})?$`)
+	eventCursorPattern = regexp.MustCompile(`^\d{1,19}(-\d{1,19})?(@[0-9a-f]{1,16})?$`)
 )
 
 // endpoint returns the JSON body of its response, or nil if it has written the response.
@@ -76,8 +77,8 @@ func checkName(name string) error {
 	return nil
 }
 
-func checkCursor(cursor string) error {
-	if cursor != "" && !streamIDPattern.MatchString(cursor) {
+func checkCursor(cursor string, pattern *regexp.Regexp) error {
+	if cursor != "" && !pattern.MatchString(cursor) {
 		return fmt.Errorf("%w: %.80q is not a stream id", errBadRequest, cursor)
 	}
 	return nil
@@ -110,7 +111,7 @@ func handleHistory(w workspace, _ http.ResponseWriter, request *http.Request) (a
 	if err != nil || count < 1 || count > maxPageCount {
 		return nil, fmt.Errorf("%w: count %.20q is not from 1 to %d", errBadRequest, countText, maxPageCount)
 	}
-	if err := checkCursor(cursor); err != nil {
+	if err := checkCursor(cursor, streamIDPattern); err != nil {
 		return nil, err
 	}
 	return w.listMessages(request.Context(), request.PathValue("name"), cursor, count)
@@ -137,34 +138,34 @@ func handleSave(w workspace, _ http.ResponseWriter, request *http.Request) (any,
 }
 
 // handleEvents streams server-sent events. After an error the client reconnects with the id of its last event.
-// If later events were trimmed, a reset event moves that id to the end, and the client must reload its state.
+// If later events were trimmed or the workspace was restored, a reset event moves that id to the end, and the client must reload its state.
 func handleEvents(w workspace, response http.ResponseWriter, request *http.Request) (any, error) {
-	afterID := cmp.Or(request.Header.Get("Last-Event-ID"), request.FormValue("after"))
-	if err := checkCursor(afterID); err != nil {
+	cursor := cmp.Or(request.Header.Get("Last-Event-ID"), request.FormValue("after"))
+	if err := checkCursor(cursor, eventCursorPattern); err != nil {
 		return nil, err
 	}
 	response.Header().Set("Content-Type", "text/event-stream")
-	if afterID == "" {
+	if cursor == "" {
 		// The start is fixed before the status is sent, so the stream has every event that follows the status.
 		var err error
-		if afterID, err = w.findLastEventID(request.Context()); err != nil {
+		if cursor, err = w.findEventsEnd(request.Context()); err != nil {
 			return nil, err
 		}
-		fmt.Fprintf(response, "id: %s\n\n", afterID)
+		fmt.Fprintf(response, "id: %s\n\n", cursor)
 	}
 	controller := http.NewResponseController(response)
 	_ = controller.Flush()
-	for event, err := range w.tailEvents(request.Context(), afterID) {
-		if errors.Is(err, client.ErrTrimmed) {
-			if lastID, err := w.findLastEventID(request.Context()); err == nil {
-				fmt.Fprintf(response, "id: %s\nevent: reset\ndata: {}\n\n", lastID)
+	for event, err := range w.tailEvents(request.Context(), cursor) {
+		if errors.Is(err, client.ErrTrimmed) || errors.Is(err, client.ErrHistoryChanged) {
+			if endCursor, err := w.findEventsEnd(request.Context()); err == nil {
+				fmt.Fprintf(response, "id: %s\nevent: reset\ndata: {}\n\n", endCursor)
 			}
 		}
 		if err != nil {
 			break
 		}
 		data, _ := json.Marshal(event.Values)
-		fmt.Fprintf(response, "id: %s\ndata: %s\n\n", event.ID, data)
+		fmt.Fprintf(response, "id: %s\ndata: %s\n\n", event.Cursor, data)
 		_ = controller.Flush()
 	}
 	return nil, nil //nolint:nilerr // The response has begun, so it cannot carry the error.

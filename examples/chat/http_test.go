@@ -35,7 +35,7 @@ func startChat(t *testing.T) (workspaceURL string, httpClient *http.Client) {
 
 func TestEventStreamNamesTheIDToResumeFrom(t *testing.T) {
 	workspaceURL, httpClient := startChat(t)
-	for query, expected := range map[string]string{"": "id: 3-0\n\n", "?after=1-0": "id: 3-0\nevent: reset\n"} {
+	for query, expected := range map[string]string{"": "id: 3-0@0\n\n", "?after=1-0": "id: 3-0@0\nevent: reset\n", "?after=3-0@a1": "id: 3-0@0\nevent: reset\n"} {
 		response, err := httpClient.Get(workspaceURL + "/events" + query)
 		if err != nil {
 			t.Fatal(err)

@@ -141,15 +141,10 @@ func (w workspace) saveDocument(ctx context.Context, id string, version int64, b
 	})
 }
 
-// findLastEventID returns "0-1" if there is no event. A tail from "0" would skip trimmed events without an error.
-func (w workspace) findLastEventID(ctx context.Context) (string, error) {
-	events, err := w.client.XRevRangeN(ctx, w.formatEventsKey(), "+", "-", 1).Result()
-	if len(events) == 0 {
-		return "0-1", err
-	}
-	return events[0].ID, err
+func (w workspace) findEventsEnd(ctx context.Context) (cursor string, err error) {
+	return w.client.FindStreamEnd(ctx, w.formatEventsKey())
 }
 
-func (w workspace) tailEvents(ctx context.Context, afterID string) iter.Seq2[redis.XMessage, error] {
-	return w.client.TailStream(ctx, w.formatEventsKey(), afterID)
+func (w workspace) tailEvents(ctx context.Context, cursor string) iter.Seq2[client.StreamEntry, error] {
+	return w.client.TailStream(ctx, w.formatEventsKey(), cursor)
 }

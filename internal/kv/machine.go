@@ -9,6 +9,8 @@ import "sunkv/internal/version"
 type Reader interface {
 	// ShardID tells a shard from its predecessors under the same name. It is 0 for a shard that does not exist.
 	ShardID() uint64
+	// TermEpoch is 0 before an accepted loss. It differs between a lost entry and the one that has its index afterwards.
+	TermEpoch() uint32
 	// Get returns the value of key. The value is valid until the state machine call returns and must not be modified.
 	Get(key []byte) (value []byte, found bool)
 	// Scan visits the records in [lower, upper) in key order, or in descending order if reverse is set, until visit
@@ -39,12 +41,6 @@ type Txn interface {
 	MaintenanceDue() int64
 	// SetMaintenanceDue replaces that timestamp.
 	SetMaintenanceDue(timestampMs int64)
-}
-
-// TermEpochReporter is implemented by a Txn whose shard reuses log indexes after an accepted loss.
-type TermEpochReporter interface {
-	// TermEpoch is 0 before such a loss. It differs between a lost entry and the one that has its index afterwards.
-	TermEpoch() uint32
 }
 
 // LatestTimeReporter is implemented by a Txn whose leader compares the cluster times of regions.

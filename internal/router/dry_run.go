@@ -34,6 +34,7 @@ type emptyShard struct {
 }
 
 func (emptyShard) ShardID() uint64                                      { return 0 }
+func (emptyShard) TermEpoch() uint32                                    { return 0 }
 func (emptyShard) Get([]byte) ([]byte, bool)                            { return nil, false }
 func (emptyShard) Scan([]byte, []byte, bool, func([]byte, []byte) bool) {}
 func (emptyShard) Put(_, _ []byte)                                      { panic(errShardModified) }

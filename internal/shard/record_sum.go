@@ -36,6 +36,7 @@ func (s *State) IsDamagedRecord(record *storage.Record, hash uint64) bool {
 func (s *State) NewReader(snapshot storage.Reader, id ID) *storage.ShardReader {
 	reader := storage.NewShardReader(snapshot, uint64(id))
 	reader.AcceptedIndex, reader.RequiresHashes = s.GetAcceptedIndex(), s.RequiresHashes()
+	reader.Epoch = ComputeTermEpoch(s.GetTerm())
 	return reader
 }
 

@@ -28,6 +28,8 @@ type ShardReader struct {
 	AcceptedIndex uint64
 	// RequiresHashes makes a record count as damaged if it LacksHash.
 	RequiresHashes bool
+	// Epoch is the result of TermEpoch.
+	Epoch uint32
 
 	reader  Reader
 	shardID uint64
@@ -68,6 +70,9 @@ func (r *ShardReader) Err() error { return r.err }
 
 // ShardID implements kv.Reader.
 func (r *ShardReader) ShardID() uint64 { return r.shardID }
+
+// TermEpoch implements kv.Reader.
+func (r *ShardReader) TermEpoch() uint32 { return r.Epoch }
 
 // OperationCount returns the number of Get and Scan calls.
 func (r *ShardReader) OperationCount() int { return r.operationCount }

@@ -182,6 +182,7 @@
 - [A polling loop over several shards missed entries](blocking-reads/poll_across_shards_misses_entries.md)
 - [Scripts with undeclared keys time out beside idle tails](blocking-reads/scripts_stall_beside_idle_tails.md)
 - [A shared tail returned an entry that its client had seen deleted](blocking-reads/shared_tail_returns_deleted_entry.md)
+- [A stream reader skips entries after a restore](blocking-reads/stream_reader_skips_entries_after_restore.md)
 - [A tail failed at its second interruption](blocking-reads/tail_fails_at_second_interruption.md)
 - [TailStream never caught up on a slow link](blocking-reads/tail_stream_never_catches_up_on_slow_link.md)
 - [TailStream reported a false trim](blocking-reads/tail_stream_reports_false_trim.md)

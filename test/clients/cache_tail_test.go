@@ -11,6 +11,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"sunkv/client"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
@@ -49,7 +50,7 @@ func TestTailsWaitAtACache(t *testing.T) {
 	var tails sync.WaitGroup
 	var receivedCounts [2]atomic.Int64
 	t.Cleanup(tails.Wait)
-	for index, entries := range [...]func(func(redis.XMessage, error) bool){
+	for index, entries := range [...]func(func(client.StreamEntry, error) bool){
 		tailNode(t.Context(), reader), newSunkvClient(t, cluster, visitor.Region).TailStream(t.Context(), tailKey, "0"),
 	} {
 		tails.Go(func() {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"sunkv/client"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
@@ -20,19 +21,19 @@ import (
 const tailKey = "{acme}events"
 
 // tailNode yields the entries of XREAD BLOCK 0 on one node, and repeats only reads that were refused.
-func tailNode(ctx context.Context, node *redis.Client) iter.Seq2[redis.XMessage, error] {
-	return func(yield func(redis.XMessage, error) bool) {
+func tailNode(ctx context.Context, node *redis.Client) iter.Seq2[client.StreamEntry, error] {
+	return func(yield func(client.StreamEntry, error) bool) {
 		for lastID := "0"; ; {
 			streams, err := node.XRead(ctx, &redis.XReadArgs{Streams: []string{tailKey, lastID}}).Result()
 			if redis.HasErrorPrefix(err, "UNAVAILABLE") {
 				continue
 			}
 			if err != nil {
-				yield(redis.XMessage{}, err)
+				yield(client.StreamEntry{}, err)
 				return
 			}
 			for _, entry := range streams[0].Messages {
-				if lastID = entry.ID; !yield(entry, nil) {
+				if lastID = entry.ID; !yield(client.StreamEntry{XMessage: entry}, nil) {
 					return
 				}
 			}
@@ -41,7 +42,7 @@ func tailNode(ctx context.Context, node *redis.Client) iter.Seq2[redis.XMessage,
 }
 
 // checkEntries expects entries numbered from 1, up to one that is marked as the last.
-func checkEntries(entries iter.Seq2[redis.XMessage, error], receivedCount *atomic.Int64) error {
+func checkEntries(entries iter.Seq2[client.StreamEntry, error], receivedCount *atomic.Int64) error {
 	for entry, err := range entries {
 		if number := receivedCount.Add(1); err != nil || entry.Values["number"] != strconv.FormatInt(number, 10) {
 			return fmt.Errorf("entry %d is %v, with error %w", number, entry, err)

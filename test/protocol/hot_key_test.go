@@ -50,7 +50,7 @@ func TestBlockedReadSeesEachEntry(t *testing.T) {
 			for index, n := range []*node{f.a, f.b, f.b} {
 				request := f.NewRequest(n, strings.Fields("XREAD BLOCK 0 STREAMS {s0}s {s0}t $ $")...)
 				result, _ := n.Host.TryRead(request, nil)
-				request.Payload, _ = command.ResumeBlockedRead(request.Payload, result)
+				request.Payload, _ = command.ResumeBlockedRead(request.Payload, result, nil)
 				request.BlockFor = time.Second
 				n.Host.Read(f.id, request, func(_ shard.Outcome, result []byte) { replies[index] = strings.TrimSpace(string(result)) })
 			}

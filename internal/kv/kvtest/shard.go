@@ -31,6 +31,8 @@ type Shard struct {
 	Cost Cost
 	// ID is the result of ShardID.
 	ID uint64
+	// Epoch is the result of TermEpoch.
+	Epoch uint32
 	// ClockStepMs is the part of the timestamps that is not elapsed time.
 	ClockStepMs int64
 
@@ -58,6 +60,9 @@ func (s *Shard) Clone() *Shard {
 
 // ShardID implements kv.Reader.
 func (s *Shard) ShardID() uint64 { return s.ID }
+
+// TermEpoch implements kv.Reader.
+func (s *Shard) TermEpoch() uint32 { return s.Epoch }
 
 // Apply executes payload as the next log entry, stamped with now or the previous timestamp, whichever is later.
 // A now of 0 stands for a leader without cluster time. Apply panics if machine modifies payload.

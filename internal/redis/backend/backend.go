@@ -13,6 +13,7 @@ import (
 	"sunkv/internal/redis/budget"
 	"sunkv/internal/redis/failure"
 	"sunkv/internal/redis/slowlog"
+	"sunkv/internal/version"
 )
 
 // waitMemoryDivisor is the inverse of the share of Memory for large blocking reads, which can hold it without a time limit.
@@ -31,6 +32,8 @@ type Config struct {
 	MaxBufferBytes int64
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
+	// Versions may be nil.
+	Versions *version.Gate
 }
 
 // Output is the sending side of a connection. It is safe for concurrent use, and Write never blocks.

@@ -102,7 +102,7 @@ func (e *execution) computeNextVersion(previous *object) uint64 {
 	if e.version < 6 {
 		return versionOffset + e.txn.Index()
 	}
-	return uint64(e.termEpoch)<<versionEpochShift + versionOffset + e.txn.Index()
+	return uint64(e.txn.TermEpoch())<<versionEpochShift + versionOffset + e.txn.Index()
 }
 
 func (e *execution) writeObject(previous, next *object) {

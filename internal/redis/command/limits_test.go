@@ -132,7 +132,7 @@ func TestBlockingXReadReturnsTheEntriesThatFit(t *testing.T) {
 func TestResumedXReadOmitsNoStream(t *testing.T) {
 	h := newHarness(t)
 	request := h.encode("XREAD BLOCK 0 STREAMS" + strings.Repeat(" a", 9) + strings.Repeat(" $", 9))
-	request.Payload, _ = ResumeBlockedRead(request.Payload, h.execute(request))
+	request.Payload, _ = ResumeBlockedRead(request.Payload, h.execute(request), nil)
 	h.call("XADD a 1 f %s", strings.Repeat("x", 1_000_000))
 	if _, reply := SplitBlockedResult(h.execute(request)); !h.decode(reply).Matches("-ERR reply exceeds...") {
 		t.Errorf("the read returned %.80q, expected the error for the reply limit", reply)

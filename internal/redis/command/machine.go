@@ -51,9 +51,6 @@ func runWrite(txn kv.Txn, payload []byte, omitsValues bool) []byte {
 	defer e.release()
 	e.txn, e.omitsValues, e.entryVersion = txn, omitsValues, txn.Version()
 	e.keyRecorder, _ = txn.(kv.KeyRecorder)
-	if reporter, hasTermEpoch := txn.(kv.TermEpochReporter); hasTermEpoch {
-		e.termEpoch = reporter.TermEpoch()
-	}
 	if reporter, hasLatestTime := txn.(kv.LatestTimeReporter); hasLatestTime {
 		e.latestNow = reporter.LatestTimestampMs()
 	}
@@ -90,8 +87,6 @@ type execution struct {
 	// entryVersion is kv.Txn.Version, or version.Max in a read. version is that of the running payload. A change of an
 	// effect or a reply must depend on it, because other replicas apply the same entry with other binaries.
 	entryVersion, version version.Number
-	// termEpoch is that of kv.TermEpochReporter, or 0.
-	termEpoch uint32
 	// latestNow is the timestamp of kv.LatestTimeReporter, or 0.
 	latestNow int64
 	// isResumed reports that the payload has payloadResumed.

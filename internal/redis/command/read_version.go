@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// ReadVersion describes the state that an XREAD BLOCK has read, by values that never decrease within a shard.
+// ReadVersion describes the state that an XREAD BLOCK has read, by values that never decrease within a history.
 type ReadVersion struct {
-	shardID          uint64
+	historyID        uint64
 	lastCollectionID uint64
 	// keyVersions has 0 for a key that is not a stream.
 	keyVersions []uint64
@@ -15,7 +15,7 @@ type ReadVersion struct {
 
 // IsAfter reports whether v is certain to be of a later state than other, which is of a read of the same keys.
 func (v ReadVersion) IsAfter(other ReadVersion) bool {
-	if v.shardID != other.shardID || len(v.keyVersions) != len(other.keyVersions) {
+	if v.historyID != other.historyID || len(v.keyVersions) != len(other.keyVersions) {
 		return false
 	}
 	for index, otherVersion := range other.keyVersions {
@@ -28,7 +28,7 @@ func (v ReadVersion) IsAfter(other ReadVersion) bool {
 
 // insertReadVersion inserts a ReadVersion at the index start of the reply.
 func (e *execution) insertReadVersion(start int, keyVersions []uint64) {
-	encoded := binary.AppendUvarint(binary.AppendUvarint(nil, e.reader.ShardID()), e.loadLastCollectionID())
+	encoded := binary.AppendUvarint(binary.AppendUvarint(nil, e.computeHistoryID()), e.loadLastCollectionID())
 	for _, version := range keyVersions {
 		// The term epoch would fall in a restored shard.
 		encoded = binary.AppendUvarint(encoded, version%(1<<versionEpochShift))
@@ -43,7 +43,7 @@ func cutReadVersion(result []byte) (version ReadVersion, rest []byte) {
 	}
 	input := decoder{data: result[1:]}
 	fields := decoder{data: input.readChunk()}
-	version.shardID, version.lastCollectionID = fields.readUvarint(), fields.readUvarint()
+	version.historyID, version.lastCollectionID = fields.readUvarint(), fields.readUvarint()
 	for fields.hasMore() {
 		version.keyVersions = append(version.keyVersions, fields.readUvarint())
 	}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
+	"sunkv/internal/version"
 )
 
 // commandHeaderBytes is the size of a single command's payload header and opcode.
@@ -40,6 +42,9 @@ func resolveReadID(s *stream, text []byte) (streamID, error) {
 
 func runXRead(e *execution, arguments [][]byte) error {
 	options, err := spec.ParseXRead(arguments)
+	if err == nil {
+		err = e.checkHistories(&options)
+	}
 	if err != nil {
 		return err
 	}
@@ -178,17 +183,23 @@ func (e *execution) replyBlocked(positions []streamID) {
 }
 
 // ResumeBlockedRead interprets the result of XREAD BLOCK. If it found no entry, blocked is set, and nextPayload repeats
-// the read with "$" replaced by an id. Repeating that payload on any replica neither skips nor repeats an entry.
-func ResumeBlockedRead(payload, result []byte) (nextPayload []byte, blocked bool) {
-	if _, result = cutReadVersion(result); len(result) == 0 || result[0] != internalResultMarker {
+// the read with "$" replaced by an id. Repeating that payload on any replica neither skips nor repeats an entry, and fails
+// in another history of the shard.
+func ResumeBlockedRead(payload, result []byte, versions *version.Gate) (nextPayload []byte, blocked bool) {
+	readVersion, result := cutReadVersion(result)
+	if len(result) == 0 || result[0] != internalResultMarker {
 		return nil, false
 	}
 	arguments, _ := splitChunks(nil, payload[commandHeaderBytes:])
 	ids, _ := splitChunks(nil, result[1:])
 	for index, id := range arguments[len(arguments)-len(ids):] {
-		if string(id) != "$" {
-			ids[index] = id
+		if suffix, isEnd := bytes.CutPrefix(id, []byte("$")); isEnd {
+			id = slices.Concat(ids[index], suffix)
 		}
+		ids[index] = id
+	}
+	if versions.IsActive(historyVersion) {
+		ids[0] = addHistory(ids[0], readVersion.historyID)
 	}
 	nextPayload = appendChunks(slices.Clone(payload[:commandHeaderBytes]), arguments[:len(arguments)-len(ids)])
 	nextPayload[0] |= payloadResumed
@@ -197,9 +208,9 @@ func ResumeBlockedRead(payload, result []byte) (nextPayload []byte, blocked bool
 
 // ComputeMaxResumedBytes returns an upper bound on the size of what ResumeBlockedRead returns for payload, an XREAD.
 func ComputeMaxResumedBytes(payload []byte) int {
-	byteCount := len(payload)
+	byteCount := len(payload) + maxHistorySuffixBytes
 	for input := (decoder{data: payload[commandHeaderBytes:]}); input.hasMore(); {
-		if string(input.readChunk()) == "$" {
+		if bytes.HasPrefix(input.readChunk(), []byte("$")) {
 			byteCount += maxStreamIDTextBytes
 		}
 	}

@@ -103,7 +103,7 @@ func readBlocking(c *connection, words [][]byte, timeout time.Duration) error {
 			}
 			lastSuccess = now
 			if isFirst {
-				request.Payload, _ = command.ResumeBlockedRead(request.Payload, response.Result)
+				request.Payload, _ = command.ResumeBlockedRead(request.Payload, response.Result, c.backend.Versions)
 				request.WaitID, polledPayload = rand.Uint64(), nil
 			}
 		}
@@ -142,7 +142,7 @@ func readSincePoll(c *connection, request kv.Request, polledPayload []byte) kv.R
 	if polledPayload == nil {
 		return response
 	}
-	if resumed, isBlocked := command.ResumeBlockedRead(request.Payload, response.Result); !isBlocked || bytes.Equal(resumed, polledPayload) {
+	if resumed, isBlocked := command.ResumeBlockedRead(request.Payload, response.Result, c.backend.Versions); !isBlocked || bytes.Equal(resumed, polledPayload) {
 		return response
 	}
 	request.Payload = polledPayload

@@ -120,7 +120,7 @@ func NewServer(config Config) *Server {
 	config.Timers = cmp.Or[mono.Timers](config.Timers, mono.SystemTimers{})
 	shared := backend.New(backend.Config{
 		Executor: config.Executor, Clock: config.Clock, Timers: config.Timers, Deadline: config.Deadline,
-		MaxBufferBytes: config.MaxBufferBytes, Registerer: config.Registerer,
+		MaxBufferBytes: config.MaxBufferBytes, Registerer: config.Registerer, Versions: config.Versions,
 	})
 	s := &Server{
 		config: config, backend: shared, pipelines: pipeline.NewEnvironment(shared), subscriptions: subscription.NewHub(shared, config.PubSub), tails: tail.NewSet(shared),

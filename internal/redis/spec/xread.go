@@ -8,6 +8,9 @@ import (
 // BlockForever is the block timeout of XREAD BLOCK 0. It is long enough never to pass, and short enough to add to a time.
 const BlockForever = 100 * 365 * 24 * time.Hour
 
+// HistorySeparator precedes the optional history id in an id of XREAD.
+const HistorySeparator = "@"
+
 // XReadOptions are the arguments of XREAD or XREADGROUP.
 type XReadOptions struct {
 	Limit int64

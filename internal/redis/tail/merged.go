@@ -129,7 +129,7 @@ func (m *MergedRead) addReply(index int, reply []byte) {
 		}
 		return
 	}
-	if m.isClosed || m.byteCount > 0 && m.byteCount+len(reply) > spec.MaxReplyBytes {
+	if m.isClosed || m.byteCount > 0 && m.byteCount+len(reply) > spec.MaxReplyBytes && !command.IsHistoryError(reply) {
 		return
 	}
 	reservedBytes, isAdmitted := m.set.Memory.ReserveReply(len(reply), budget.SoleReplyPolicy)
@@ -162,12 +162,15 @@ func (m *MergedRead) writeReply(output io.Writer) {
 	m.set.Memory.TransferReply(m.reservedBytes, func() { _, _ = output.Write(m.encode(m.protocol)) })
 }
 
-// encode returns a shard's error only if no shard has entries, so that one failed shard does not stop the others.
+// encode returns a shard's error only if no shard has entries, so that one failed shard does not stop the others. A changed
+// history is the exception, because the client's next read would not report it again.
 func (m *MergedRead) encode(protocol resp.Protocol) []byte {
 	var streams []byte
 	streamCount, withoutEntries := 0, protocol.AppendNullArray(nil)
 	for _, reply := range m.replies {
-		if bytes.HasPrefix(reply, []byte("-")) {
+		if command.IsHistoryError(reply) {
+			return reply
+		} else if bytes.HasPrefix(reply, []byte("-")) {
 			withoutEntries = reply
 		} else if header, body, hasHeader := bytes.Cut(reply, []byte("\r\n")); hasHeader {
 			count, _ := strconv.Atoi(string(header[1:]))

@@ -206,7 +206,7 @@ func (t *tail) handleResult(result []byte) {
 	t.failingSince = 0
 	if t.interval == 0 {
 		t.firstVersion, t.waitID = version, rand.Uint64()
-		t.resolvedPayload, _ = command.ResumeBlockedRead(t.request.Payload, result)
+		t.resolvedPayload, _ = command.ResumeBlockedRead(t.request.Payload, result, t.set.Versions)
 		t.request.Payload = t.resolvedPayload
 		if t.onBlocked != nil {
 			t.onBlocked()

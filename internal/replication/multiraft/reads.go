@@ -21,7 +21,7 @@ type readResult struct {
 func (h *Host) readRecords(g *group, view *replica.View, pending []kv.PendingWrite, source storage.Reader, limiter kv.LargeReadLimiter, acceptedIndex uint64, timestampMs int64, payload, buffer []byte) readResult {
 	reader := storage.NewShardReader(source, uint64(g.id))
 	defer reader.Release()
-	reader.Limiter, reader.AcceptedIndex, reader.RequiresHashes = limiter, acceptedIndex, view.RequiresHashes
+	reader.Limiter, reader.AcceptedIndex, reader.RequiresHashes, reader.Epoch = limiter, acceptedIndex, view.RequiresHashes, uint32(view.TermEpoch)
 	var read readResult
 	_ = reader.RunMachine(func() { // reader.Err includes the result.
 		if len(pending) == 0 {

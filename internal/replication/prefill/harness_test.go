@@ -70,6 +70,7 @@ type testShard struct {
 }
 
 func (s *testShard) Version() version.Number { return version.Max }
+func (s *testShard) TermEpoch() uint32       { return 0 }
 func (s *testShard) TimestampMs() int64      { return testTimestampMs }
 func (s *testShard) HasClusterTime() bool    { return true }
 func (s *testShard) ElapsedMs() int64        { return 0 }

@@ -62,6 +62,7 @@ type Cache struct {
 	observer       atomic.Pointer[ReadObserver]
 	tree           pageTree
 	shardID, index uint64
+	termEpoch      uint32
 	// recent holds all effects after recentBaseIndex.
 	recent                    []recentEffects
 	recentBaseIndex           uint64
@@ -87,6 +88,14 @@ func (c *Cache) SetObserver(observer ReadObserver) { c.observer.Store(&observer)
 
 // ShardID returns the id of the cached shard.
 func (c *Cache) ShardID() uint64 { return c.shardID }
+
+// SetTermEpoch sets the result of TermEpoch for later readers.
+func (c *Cache) SetTermEpoch(termEpoch uint32) {
+	if c.element != nil && c.termEpoch != termEpoch {
+		c.termEpoch = termEpoch
+		c.publishView()
+	}
+}
 
 // AcceptsFill reports whether Install would now keep fill, which was recorded at index.
 func (c *Cache) AcceptsFill(index uint64, fill Fill) bool {
@@ -259,7 +268,7 @@ func (c *Cache) Close() {
 }
 
 func (c *Cache) publishView() {
-	c.published.Store(&view{tree: pageTree{pages: c.tree.pages.Clone()}, shardID: c.shardID, index: c.index})
+	c.published.Store(&view{tree: pageTree{pages: c.tree.pages.Clone()}, shardID: c.shardID, index: c.index, termEpoch: c.termEpoch})
 	c.pool.sizeBytes += c.SizeBytes() - c.chargedBytes
 	c.chargedBytes = c.SizeBytes()
 }

@@ -12,6 +12,7 @@ import (
 type view struct {
 	tree           pageTree
 	shardID, index uint64
+	termEpoch      uint32
 }
 
 // Reader is a kv.Reader of a cache's content at one log index, whatever happens to the cache later. It is not safe for
@@ -59,6 +60,9 @@ func (r *Reader) Index() uint64 { return r.view.index }
 
 // ShardID implements kv.Reader.
 func (r *Reader) ShardID() uint64 { return r.view.shardID }
+
+// TermEpoch implements kv.Reader.
+func (r *Reader) TermEpoch() uint32 { return r.view.termEpoch }
 
 // AdmitLargeRead implements kv.LargeReadLimiter.
 func (r *Reader) AdmitLargeRead() bool {

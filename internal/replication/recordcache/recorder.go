@@ -58,6 +58,9 @@ func (r *Recorder) IsMiss() bool { return false }
 // ShardID implements kv.Reader.
 func (r *Recorder) ShardID() uint64 { return r.source.ShardID() }
 
+// TermEpoch implements kv.Reader.
+func (r *Recorder) TermEpoch() uint32 { return r.source.TermEpoch() }
+
 // AdmitLargeRead implements kv.LargeReadLimiter.
 func (r *Recorder) AdmitLargeRead() bool {
 	limiter, isLimited := r.source.(kv.LargeReadLimiter)

@@ -126,16 +126,13 @@ func (t *txn) ElapsedMs() int64                    { return t.state.ElapsedMs }
 func (t *txn) MaintenanceDue() int64               { return t.state.MaintenanceDue }
 func (t *txn) SetMaintenanceDue(timestampMs int64) { t.state.MaintenanceDue = timestampMs }
 
-// TermEpoch implements kv.TermEpochReporter.
+// TermEpoch implements kv.Reader.
 func (t *txn) TermEpoch() uint32 { return shard.ComputeTermEpoch(t.state.Term) }
 
 // LatestTimestampMs implements kv.LatestTimeReporter.
 func (t *txn) LatestTimestampMs() int64 { return t.latestTimestampMs }
 
-var (
-	_ kv.TermEpochReporter  = (*txn)(nil)
-	_ kv.LatestTimeReporter = (*txn)(nil)
-)
+var _ kv.LatestTimeReporter = (*txn)(nil)
 
 func (t *txn) beginEntry(entry *entry) {
 	t.state.Index, t.state.Term, t.state.TimestampMs = entry.index, entry.term, max(t.state.TimestampMs, entry.command.TimestampMs)

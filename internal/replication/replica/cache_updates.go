@@ -24,6 +24,7 @@ func (c *Cache) stepOpen(leader lease.Peer, message *Message) {
 	if !c.isResumed {
 		c.replaceRecords(c.pool.NewCache(uint64(r.shardID), state.Index))
 	}
+	c.Records().SetTermEpoch(shard.ComputeTermEpoch(message.Term))
 	c.isOpen, c.leaselessSince = true, 0
 	r.state, r.leader, r.term, r.commit, r.lastIndex = state, leader.Replica, message.Term, state.Index, state.Index
 	c.adoptConfig()

@@ -24,8 +24,10 @@ type View struct {
 	visibleLimit uint64
 	// generation is the sum of the installations and of ReadState.damagedTaskCount.
 	generation uint32
-	// version and RequiresHashes are those of the applied state. Together they take the size of a version.Number.
-	version        uint16
+	// TermEpoch is that of the last entry. A new leader's first entry changes no key, so reads do not wait until it is applied.
+	TermEpoch uint16
+	// version and RequiresHashes are those of the applied state. With TermEpoch, they take 4 bytes.
+	version        uint8
 	RequiresHashes bool
 }
 
@@ -124,8 +126,10 @@ func (v *View) findLastOverlap(keys kv.Keys) uint64 {
 	return 0
 }
 
-// HasSameRecords reports whether, since earlier, the records were changed only by entries that have read no damaged record.
-func (v *View) HasSameRecords(earlier *View) bool { return v.generation == earlier.generation }
+// HasSameRecords reports whether, since earlier, the records were changed only by entries of its term epoch that have read no damaged record.
+func (v *View) HasSameRecords(earlier *View) bool {
+	return v.generation == earlier.generation && v.TermEpoch == earlier.TermEpoch
+}
 
 // HasSameValues reports whether, since earlier, no entry that overlaps keys can have been applied.
 func (v *View) HasSameValues(earlier *View, keys kv.Keys) bool {
@@ -139,8 +143,8 @@ func (r *Replica) computeGeneration() uint32 {
 func (r *Replica) buildView() View {
 	view := View{
 		TimestampMs: r.state.TimestampMs, lease: r.leases.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
-		visibleLimit: math.MaxUint64, generation: r.computeGeneration(), version: uint16(r.state.Version),
-		RequiresHashes: r.state.RequiresHashesIn(uint64(r.hashedEpoch)),
+		visibleLimit: math.MaxUint64, generation: r.computeGeneration(), version: uint8(r.state.Version),
+		RequiresHashes: r.state.RequiresHashesIn(uint64(r.hashedEpoch)), TermEpoch: uint16(r.lastTermEpoch()),
 	}
 	if !r.ServesClients() || !r.CanRead() {
 		view.lease = lease.Lease{}

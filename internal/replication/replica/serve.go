@@ -81,7 +81,7 @@ func (r *Replica) FinishRead(read *Read) {
 	switch {
 	case read.IsExpired:
 		r.endRead(read, shard.OutcomeOverloaded, nil)
-	case read.View.generation != r.computeGeneration():
+	case read.View.generation != r.computeGeneration(), read.View.TermEpoch != uint16(r.lastTermEpoch()):
 		read.phase = awaitingLease
 	case read.IsDamaged && read.AcceptedIndex != r.state.AcceptedIndex:
 		read.phase, read.AcceptedIndex = awaitingLease, r.state.AcceptedIndex

@@ -22,6 +22,14 @@ func (r *Replica) raiseTerm(term uint64) {
 
 func (c *core) appliedTermEpoch() uint32 { return shard.ComputeTermEpoch(c.state.Term) }
 
+// lastTermEpoch returns the term epoch of the last entry.
+func (c *core) lastTermEpoch() uint32 {
+	if count := len(c.unapplied); count > 0 {
+		return shard.ComputeTermEpoch(c.unapplied[count-1].term)
+	}
+	return c.appliedTermEpoch()
+}
+
 // IsSuspect reports whether the history of termEpoch may lack entries that this replica holds as committed. That history
 // is settled only by its first committed entry.
 func (r *Replica) IsSuspect(termEpoch uint32) bool {
