@@ -216,7 +216,7 @@ func describeResidencyWait(copies adminapi.Copies, regions []string) (progress s
 				"without a comparison: start or remove that node, and repeat this command", copies.Name, held.Node)
 		case held.Kind == adminapi.CopyKindArchive && !held.IsMovable:
 			err = fmt.Errorf("shard %q has moved, but its archive %s stays on node %s, because it may be the only intact copy, "+
-				"and its move needs a finalized upgrade and a leader with disk space: provide those, or save it with sunkv backup --archive, and run sunkv shard delete-archive", copies.Name, held.ArchiveID, held.Node)
+				"and its move needs a leader with disk space: provide that, or save it with sunkv backup --archive, and run sunkv shard delete-archive", copies.Name, held.ArchiveID, held.Node)
 		case held.PredecessorID != "":
 			err = fmt.Errorf("shard %q has moved, but its predecessor %s stays on node %s: finish any recovery, "+
 				"or pass that id to sunkv backup --archive and sunkv shard delete-archive", copies.Name, held.PredecessorID, held.Node)

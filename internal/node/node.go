@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/url"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -58,7 +57,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			return fmt.Errorf("--certs-dir: %w", err)
 		}
 	}
-	engine, err := openStore(&config)
+	engine, err := openStore(&config, credentials)
 	if err != nil {
 		return err
 	}
@@ -80,11 +79,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 }
 
-func openStore(config *Config) (storage.Engine, error) {
+func openStore(config *Config, credentials *certs.Reloader) (storage.Engine, error) {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
-	engine, err := config.openStore()
+	engine, err := config.openStore(func(store storage.Reader) error { return checkOlderNodes(store, config.buildDialConfig(credentials)) })
 	if _, isPathError := errors.AsType[*fs.PathError](err); errors.Is(err, syscall.EAGAIN) && !isPathError {
 		return nil, fmt.Errorf("--data-dir %s is in use by another process", config.DataDirectory)
 	}
@@ -187,7 +186,9 @@ func (b *boot) createServices() (err error) {
 	}
 	b.registry = prometheus.NewRegistry()
 	versions := version.NewGate(version.Supported)
-	transportConfig := transport.Config{Versions: versions, Loop: b.loop, Self: b.self, BootID: b.bootID, Logger: config.Logger, MaxInboundCount: b.limits.peer}
+	transportConfig := config.buildDialConfig(b.credentials)
+	transportConfig.Versions, transportConfig.Loop, transportConfig.Self, transportConfig.BootID = versions, b.loop, b.self, b.bootID
+	transportConfig.MaxInboundCount = b.limits.peer
 	serverConfig := server.Config{
 		Clock: config.Clock, Deadline: config.CommandDeadline, MaxConnections: b.limits.client,
 		Version: Version(), Versions: versions, Logger: config.Logger, Registerer: b.registry,
@@ -196,11 +197,8 @@ func (b *boot) createServices() (err error) {
 	if config.MachineGuard != nil {
 		transportConfig.BeforeSend = config.MachineGuard.ExitIfDisrupted
 	}
-	if config.PeerProxy != "" {
-		transportConfig.Proxy, _ = url.Parse(config.PeerProxy) // validate has checked it.
-	}
 	if b.credentials != nil {
-		transportConfig.ServerTLS, transportConfig.ClientTLS = b.credentials.PeerServer, b.credentials.PeerClient
+		transportConfig.ServerTLS = b.credentials.PeerServer
 		serverConfig.TLS, serverConfig.CheckPassword = b.credentials.Server, b.credentials.AcceptsClientPassword
 	}
 	b.transport = transport.New(transportConfig)

@@ -30,7 +30,7 @@ func TestCachedReadsAllocateNothing(t *testing.T) {
 	for _, line := range []string{"SET text newest", "XADD stream * field oldest", "XADD stream * field newest"} {
 		records.Apply(command.Machine{}, 1000, encodePayload(line))
 	}
-	engine, err := (&Config{DataDirectory: t.TempDir(), CacheMiB: minCacheMiB, Logger: slog.Default()}).openStore()
+	engine, err := (&Config{DataDirectory: t.TempDir(), CacheMiB: minCacheMiB, Logger: slog.Default()}).openStore(nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -40,7 +40,7 @@ func readOpenFileLimit() (int, error) {
 	return int(min(limit.Cur, math.MaxInt32-1)) + 1, nil
 }
 
-func (c *Config) openStore() (storage.Engine, error) {
+func (c *Config) openStore(checkMigration func(storage.Reader) error) (storage.Engine, error) {
 	fileCount, err := readOpenFileLimit()
 	if err != nil {
 		return nil, err
@@ -51,6 +51,7 @@ func (c *Config) openStore() (storage.Engine, error) {
 	}
 	return pebblestore.Open(c.DataDirectory, pebblestore.Options{
 		CacheBytes: int64(c.CacheMiB) << 20, MeasureCollectionPrefix: command.MeasureCollectionPrefix, MaxOpenFiles: fileCount / storeFileDivisor, Logger: c.Logger,
+		CheckMigration: checkMigration,
 	})
 }
 

@@ -9,12 +9,8 @@ import (
 // A relay acknowledges the receipt of a message, which opens the sender's window, and later that it has passed the message on.
 // The sender keeps it until then, for the relay's successor or its next boot.
 
-const (
-	// unforwardedVersion is the cluster version from which an Acknowledgment has an UnforwardedCount.
-	unforwardedVersion = 6
-	// relayedBudgetDivisor gives the share of memorybudget.OutgoingMessages that limits outbox.relayedBytes.
-	relayedBudgetDivisor = 4
-)
+// relayedBudgetDivisor gives the share of memorybudget.OutgoingMessages that limits outbox.relayedBytes.
+const relayedBudgetDivisor = 4
 
 // relayedSegment is a received Segment whose message this node passes on.
 type relayedSegment struct {

@@ -96,7 +96,7 @@ func (i *inbox) deliverSegments(stream *incomingStream) {
 		}
 		stream.nextSequence++
 		source := &relayedSegment{inbox: i, stream: stream, sequence: first.Sequence}
-		if i.deliver(first.Message, source); source.copyCount > 0 && i.Versions.IsActive(unforwardedVersion) {
+		if i.deliver(first.Message, source); source.copyCount > 0 {
 			stream.unforwarded = append(stream.unforwarded, source)
 		}
 	}
@@ -104,9 +104,9 @@ func (i *inbox) deliverSegments(stream *incomingStream) {
 
 func (i *inbox) sendAcknowledgment(stream *incomingStream) {
 	stream.unacknowledgedBytes = 0
-	acknowledgment := &Acknowledgment{Boot: stream.boot, NextSequence: stream.nextSequence, HasGap: stream.buffered.Len() > 0}
-	if i.Versions.IsActive(unforwardedVersion) {
-		acknowledgment.UnforwardedCount, acknowledgment.ReceiverBoot = stream.countUnforwarded(), uint64(i.BootID)
+	acknowledgment := &Acknowledgment{
+		Boot: stream.boot, NextSequence: stream.nextSequence, HasGap: stream.buffered.Len() > 0,
+		UnforwardedCount: stream.countUnforwarded(), ReceiverBoot: uint64(i.BootID),
 	}
 	i.routes.sendThrough(stream.previousHop, stream.source, peer.ClassSubscription, kindAcknowledgment, peer.Marshal(acknowledgment))
 }

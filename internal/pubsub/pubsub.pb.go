@@ -324,7 +324,7 @@ func (x *UpdateReply) GetBoot() uint64 {
 type Poll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Boot  uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
-	// From version 6: the UpdateReply.session that the directory has for the receiver, or an even number if it has none.
+	// The UpdateReply.session that the directory has for the receiver, or an even number if it has none.
 	Session       uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -602,7 +602,7 @@ type QueryReply struct {
 	IsIncomplete bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The query waited too long behind others, and did not run.
 	IsOverloaded bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
-	// From version 6: the directory's node has started or been isolated, and may lack registrations that other regions have.
+	// The directory's node has started or been isolated, and may lack registrations that other regions have.
 	IsUnproven bool `protobuf:"varint,5,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
 	// With is_unproven: it may lack registrations whose messages must still be kept, so it cannot answer a query alone.
 	MayLackSessions bool `protobuf:"varint,6,opt,name=may_lack_sessions,json=mayLackSessions,proto3" json:"may_lack_sessions,omitempty"`
@@ -779,7 +779,7 @@ type Acknowledgment struct {
 	NextSequence uint64                 `protobuf:"varint,2,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	// A later segment than next_sequence has arrived.
 	HasGap bool `protobuf:"varint,3,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
-	// From version 6: the number of segments before next_sequence that a relay may not have passed on yet, and the receiver's boot.
+	// The number of segments before next_sequence that a relay may not have passed on yet, and the receiver's boot.
 	UnforwardedCount uint64 `protobuf:"varint,4,opt,name=unforwarded_count,json=unforwardedCount,proto3" json:"unforwarded_count,omitempty"`
 	ReceiverBoot     uint64 `protobuf:"fixed64,5,opt,name=receiver_boot,json=receiverBoot,proto3" json:"receiver_boot,omitempty"`
 	unknownFields    protoimpl.UnknownFields

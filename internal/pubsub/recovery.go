@@ -15,8 +15,6 @@ const (
 	// discoveryTimeout is the time after a start by which every node that can reach this one has begun to register.
 	discoveryTimeout = 30 * time.Second
 	pollInterval     = 100 * time.Millisecond
-	// proofVersion is the cluster version from which a QueryReply has IsUnproven, and a Poll has Session.
-	proofVersion = 6
 	// missingSession is the Poll.Session for a node without a session. The id of every session is odd.
 	missingSession = 2
 )
@@ -67,8 +65,8 @@ func (r *recovery) checkCompletion() bool {
 
 // checkProof reports whether the directory is complete and proven. An isolation ends that.
 func (r *recovery) checkProof() bool {
-	if !r.checkCompletion() || !r.Versions.IsActive(proofVersion) {
-		return r.isComplete
+	if !r.checkCompletion() {
+		return false
 	}
 	now := r.Loop.Now()
 	isolationEnd := r.FindIsolationEnd(now)
@@ -132,12 +130,9 @@ func (r *recovery) pollNodes() {
 }
 
 func (r *recovery) pollNode(node topology.NodeID) {
-	poll, pendingNodes, silentNodes := &Poll{Boot: uint64(r.BootID)}, r.pendingNodes, r.silentNodes
-	if r.Versions.IsActive(proofVersion) {
-		poll.Session = missingSession
-		if current := r.local.sessions[node]; current != nil {
-			poll.Session = current.id
-		}
+	poll, pendingNodes, silentNodes := &Poll{Boot: uint64(r.BootID), Session: missingSession}, r.pendingNodes, r.silentNodes
+	if current := r.local.sessions[node]; current != nil {
+		poll.Session = current.id
 	}
 	var gateway topology.NodeID
 	if r.Loop.Now().Sub(r.pollStartTime) < silenceTimeout {

@@ -14,7 +14,6 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
-	"sunkv/internal/version"
 )
 
 const (
@@ -38,8 +37,6 @@ const (
 	directoryCount = 2
 	// ownerlessDirectoryCount replaces it in a region without slot owners, so that its next owners are likely to be among them.
 	ownerlessDirectoryCount = 8
-	// ownerlessVersion is the cluster version from which all nodes register in such a region.
-	ownerlessVersion = 6
 )
 
 // Topic is a channel or a pattern.
@@ -80,7 +77,6 @@ type Config struct {
 	FindSuspectTime func(topology.NodeID) mono.Time
 	// FindIsolationEnd, unless it is nil, returns the last time up to now at which this node reached no other region, or 0.
 	FindIsolationEnd func(now mono.Time) mono.Time
-	Versions         *version.Gate
 	// IsInitialBoot reports whether this boot has been a member since the cluster was initialized, and so has missed no
 	// registration.
 	IsInitialBoot func() bool
@@ -221,7 +217,7 @@ func (c *Config) isWorking(node topology.NodeID) bool {
 func (c *Config) listSlotNodes(region string, slot uint16) (nodes, replacements, failed []topology.NodeID) {
 	ring, owner := c.routes.listRegionNodes(region), c.Topology.SlotOwner(region, slot)
 	firstIndex, count := slices.Index(ring, owner), directoryCount
-	if owner == 0 && c.Versions.IsActive(ownerlessVersion) {
+	if owner == 0 {
 		firstIndex, count = 0, ownerlessDirectoryCount
 	}
 	for offset := 0; firstIndex >= 0 && offset < len(ring) && len(nodes) < count; offset++ {

@@ -144,8 +144,6 @@ func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool
 	message.Id, message.ShardId, message.RouteVersion = r.lastAttemptID, op.state.route.ShardId, op.state.route.computeVersion()
 	// A pause since the check of the caller counts as time in transit.
 	message.SendTimeMs = uint64(time.Duration(cmp.Or(op.checkedAt, r.loop.Now())).Milliseconds())
-	message.ResetsDelay = r.loop.Now() < r.needsDelayReset[sent.nextHop]
-	delete(r.needsDelayReset, sent.nextHop)
 	if message.Write != nil {
 		message.ClusterOffsetMs = r.computeClusterOffsetMs()
 	}
@@ -205,10 +203,6 @@ func (r *Router) receiveReply(message peer.Message) {
 	state, outcome := sent.op.state, shard.Outcome(reply.Outcome)
 	if reply.IsRemote {
 		sent.op.cause = kv.CauseRemote
-	}
-	// Only a timely refusal shows that its sender's estimate is wrong. Before clockExchangeVersion, the attempt that resets that is accepted at any age.
-	if now := r.loop.Now(); reply.IsExpired && now < sent.timeoutAt.Add(-sent.op.request.BlockFor) {
-		r.needsDelayReset[message.From] = now.Add(attemptTimeout)
 	}
 	if sent.window != nil && outcome == shard.OutcomeDone {
 		sent.window.observeReply(state, len(message.Payload)-countExcessBytes(len(reply.Result), len(reply.Fill)), r.loop.Now())

@@ -7,7 +7,6 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
-	"sunkv/internal/version"
 )
 
 func TestAttemptIsNotExecutedAfterItsDeadline(t *testing.T) {
@@ -47,13 +46,11 @@ func TestFirstAttemptOfASenderIsNotExecutedAfterItsDeadline(t *testing.T) {
 
 func TestRelayedAttemptIsNotExecutedAfterItsDeadline(t *testing.T) {
 	f, group := newWarmFixture(t, 0)
-	f.routers[1].config.Versions = version.NewGate(version.Supported)
-	f.routers[1].config.Versions.Activate(relayTimeVersion)
 	f.requireSuccess(f.submitWrites(4, "s", "warm")...)
 	sendThroughRelay := func(id uint64, payload string) {
 		f.nodes[5].Send(4, peer.ClassReplication, kindAttempt, peer.Marshal(&Attempt{
 			Id: id, ShardId: group.config.Id, RelayTo: 1, Write: &shard.Write{Sequence: id, Payload: []byte(payload)},
-			SendTimeMs: uint64(time.Duration(f.nodes[5].Now()).Milliseconds()), WriteTimeoutMs: 800,
+			SendTimeMs: uint64(time.Duration(f.nodes[5].Now()).Milliseconds()), WriteTimeoutMs: 800, ClusterOffsetMs: f.routers[5].computeClusterOffsetMs(),
 		}))
 		f.world.RunFor(3 * time.Second)
 	}
@@ -76,7 +73,7 @@ func TestRefusalOfAnExpiredAttemptExemptsNoLaterOne(t *testing.T) {
 		f.world.Deliver(withheld)
 		f.world.RunFor(time.Second)
 		caller.isClosed = true
-		f.routers[5].receiveReply(peer.Message{From: 1, Payload: peer.Marshal(&Reply{Id: f.routers[5].lastAttemptID, Outcome: uint32(shard.OutcomeOverloaded), IsExpired: true})})
+		f.routers[5].receiveReply(peer.Message{From: 1, Payload: peer.Marshal(&Reply{Id: f.routers[5].lastAttemptID, Outcome: uint32(shard.OutcomeOverloaded)})})
 		f.nodes[5].Resume()
 		f.world.RunFor(5 * time.Second)
 	}

@@ -138,9 +138,7 @@ type Router struct {
 	// bypassSearchTimes holds when searchBypass may next run for a node.
 	bypassSearchTimes map[topology.NodeID]mono.Time
 	sample            nodeSample
-	// needsDelayReset holds until when the next attempt to each node has Attempt.ResetsDelay.
-	needsDelayReset  map[topology.NodeID]mono.Time
-	lastLargeResults map[topology.NodeID]resultArrival
+	lastLargeResults  map[topology.NodeID]resultArrival
 	// stopNoticeTimers holds the nodes that have called AnnounceStop.
 	stopNoticeTimers map[topology.NodeID]eventloop.Timer
 }
@@ -157,7 +155,7 @@ func New(config Config) *Router {
 		writeBytes: make(map[topology.NodeID]writeBytes), writeQueueLimits: make(map[topology.NodeID]writeQueueLimit),
 		lastLargeResults: make(map[topology.NodeID]resultArrival),
 		queuedLinks:      make(map[topology.NodeID]mono.Time), relays: make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
-		bypassSearchTimes: make(map[topology.NodeID]mono.Time), needsDelayReset: make(map[topology.NodeID]mono.Time),
+		bypassSearchTimes: make(map[topology.NodeID]mono.Time),
 	}
 	r.server, r.blockCheckTimer = newServer(r), config.Loop.NewTimer(r.checkLongBlocks)
 	r.probes = peer.NewMethod(config.Loop, config.Network, kindProbe, r.server.receiveProbe)

@@ -286,13 +286,11 @@ type Attempt struct {
 	WriteTimeoutMs uint32 `protobuf:"varint,9,opt,name=write_timeout_ms,json=writeTimeoutMs,proto3" json:"write_timeout_ms,omitempty"`
 	// The sender's monotonic clock, for peer.DelayEstimator.
 	SendTimeMs uint64 `protobuf:"varint,13,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
-	// Set if the receiver has refused an attempt as expired, although it was not. From version 6, a ClockExchange replaces it.
-	ResetsDelay bool `protobuf:"varint,14,opt,name=resets_delay,json=resetsDelay,proto3" json:"resets_delay,omitempty"`
 	// Set instead of id, shard_id, write and read: the ascending ids of long blocked reads, each less its predecessor.
 	BlockedIdDeltas []uint64 `protobuf:"varint,15,rep,packed,name=blocked_id_deltas,json=blockedIdDeltas,proto3" json:"blocked_id_deltas,omitempty"`
 	// Set if write is a pop, whose result the receiver sends even after write_timeout_ms.
 	IsPop bool `protobuf:"varint,16,opt,name=is_pop,json=isPop,proto3" json:"is_pop,omitempty"`
-	// Set with write, from version 6: the sender's cluster time less its monotonic clock, or 0 if it lacks cluster time.
+	// Set with write: the sender's cluster time less its monotonic clock, or 0 if it lacks cluster time.
 	ClusterOffsetMs int64 `protobuf:"zigzag64,17,opt,name=cluster_offset_ms,json=clusterOffsetMs,proto3" json:"cluster_offset_ms,omitempty"`
 	// Set if write has a token, so that its sender waits for a queued result after write_timeout_ms.
 	HasToken      bool `protobuf:"varint,18,opt,name=has_token,json=hasToken,proto3" json:"has_token,omitempty"`
@@ -400,13 +398,6 @@ func (x *Attempt) GetSendTimeMs() uint64 {
 	return 0
 }
 
-func (x *Attempt) GetResetsDelay() bool {
-	if x != nil {
-		return x.ResetsDelay
-	}
-	return false
-}
-
 func (x *Attempt) GetBlockedIdDeltas() []uint64 {
 	if x != nil {
 		return x.BlockedIdDeltas
@@ -435,7 +426,7 @@ func (x *Attempt) GetHasToken() bool {
 	return false
 }
 
-// ClockExchange lets a node bound the clock of one that sends it attempts. It exists from version 6.
+// ClockExchange lets a node bound the clock of one that sends it attempts.
 type ClockExchange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The requester's boot and monotonic clock, which the reply repeats.
@@ -512,9 +503,7 @@ type Reply struct {
 	Fill       []byte            `protobuf:"bytes,7,opt,name=fill,proto3" json:"fill,omitempty"`
 	FillOrigin *shard.FillOrigin `protobuf:"bytes,8,opt,name=fill_origin,json=fillOrigin,proto3" json:"fill_origin,omitempty"`
 	// Whether the read missed the cache of the replying node, which sent it to another region.
-	IsRemote bool `protobuf:"varint,13,opt,name=is_remote,json=isRemote,proto3" json:"is_remote,omitempty"`
-	// Whether the attempt was refused because its deadline seemed to have passed.
-	IsExpired     bool `protobuf:"varint,14,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	IsRemote      bool `protobuf:"varint,13,opt,name=is_remote,json=isRemote,proto3" json:"is_remote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,13 +597,6 @@ func (x *Reply) GetFillOrigin() *shard.FillOrigin {
 func (x *Reply) GetIsRemote() bool {
 	if x != nil {
 		return x.IsRemote
-	}
-	return false
-}
-
-func (x *Reply) GetIsExpired() bool {
-	if x != nil {
-		return x.IsExpired
 	}
 	return false
 }
@@ -743,7 +725,7 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\n" +
 	"needs_fill\x18\a \x01(\bR\tneedsFill\x12\x1f\n" +
 	"\vcache_shard\x18\b \x01(\fR\n" +
-	"cacheShard\"\x83\x04\n" +
+	"cacheShard\"\xe6\x03\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12#\n" +
@@ -757,17 +739,16 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"originBoot\x12(\n" +
 	"\x10write_timeout_ms\x18\t \x01(\rR\x0ewriteTimeoutMs\x12 \n" +
 	"\fsend_time_ms\x18\r \x01(\x04R\n" +
-	"sendTimeMs\x12!\n" +
-	"\fresets_delay\x18\x0e \x01(\bR\vresetsDelay\x12*\n" +
+	"sendTimeMs\x12*\n" +
 	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\x12\x15\n" +
 	"\x06is_pop\x18\x10 \x01(\bR\x05isPop\x12*\n" +
 	"\x11cluster_offset_ms\x18\x11 \x01(\x12R\x0fclusterOffsetMs\x12\x1b\n" +
-	"\thas_token\x18\x12 \x01(\bR\bhasToken\"x\n" +
+	"\thas_token\x18\x12 \x01(\bR\bhasTokenJ\x04\b\x0e\x10\x0f\"x\n" +
 	"\rClockExchange\x12%\n" +
 	"\x0erequester_boot\x18\x01 \x01(\x06R\rrequesterBoot\x12!\n" +
 	"\frequest_time\x18\x02 \x01(\x03R\vrequestTime\x12\x1d\n" +
 	"\n" +
-	"reply_time\x18\x03 \x01(\x03R\treplyTime\"\xbe\x02\n" +
+	"reply_time\x18\x03 \x01(\x03R\treplyTime\"\xa5\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x12\x16\n" +
@@ -778,9 +759,7 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\x04fill\x18\a \x01(\fR\x04fill\x128\n" +
 	"\vfill_origin\x18\b \x01(\v2\x17.sunkv.shard.FillOriginR\n" +
 	"fillOrigin\x12\x1b\n" +
-	"\tis_remote\x18\r \x01(\bR\bisRemote\x12\x1d\n" +
-	"\n" +
-	"is_expired\x18\x0e \x01(\bR\tisExpired\"\xe0\x01\n" +
+	"\tis_remote\x18\r \x01(\bR\bisRemoteJ\x04\b\x0e\x10\x0f\"\xe0\x01\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x126\n" +

@@ -107,7 +107,6 @@ func (m *Attempt) CloneVT() *Attempt {
 	r.OriginBoot = m.OriginBoot
 	r.WriteTimeoutMs = m.WriteTimeoutMs
 	r.SendTimeMs = m.SendTimeMs
-	r.ResetsDelay = m.ResetsDelay
 	r.IsPop = m.IsPop
 	r.ClusterOffsetMs = m.ClusterOffsetMs
 	r.HasToken = m.HasToken
@@ -164,7 +163,6 @@ func (m *Reply) CloneVT() *Reply {
 	r.Route = m.Route.CloneVT()
 	r.RelayTo = m.RelayTo
 	r.IsRemote = m.IsRemote
-	r.IsExpired = m.IsExpired
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -513,16 +511,6 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.ResetsDelay {
-		i--
-		if m.ResetsDelay {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x70
-	}
 	if m.SendTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeMs))
 		i--
@@ -681,16 +669,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsExpired {
-		i--
-		if m.IsExpired {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x70
 	}
 	if m.IsRemote {
 		i--
@@ -988,9 +966,6 @@ func (m *Attempt) SizeVT() (n int) {
 	if m.SendTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeMs))
 	}
-	if m.ResetsDelay {
-		n += 2
-	}
 	if len(m.BlockedIdDeltas) > 0 {
 		l = 0
 		for _, e := range m.BlockedIdDeltas {
@@ -1071,9 +1046,6 @@ func (m *Reply) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsRemote {
-		n += 2
-	}
-	if m.IsExpired {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1934,26 +1906,6 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResetsDelay", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ResetsDelay = bool(v != 0)
 		case 15:
 			if wireType == 0 {
 				var v uint64
@@ -2467,26 +2419,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRemote = bool(v != 0)
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsExpired", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

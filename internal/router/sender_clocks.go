@@ -13,8 +13,6 @@ import (
 
 const (
 	kindClockExchange = kindStopNotice + 1
-	// clockExchangeVersion is the cluster version from which all nodes answer a ClockExchange.
-	clockExchangeVersion = 6
 	// clockRequestInterval is the least time between two requests to one node.
 	clockRequestInterval = 100 * time.Millisecond
 	// maxClockIdleTime is the time without a write after which two clocks may have drifted apart unnoticed.
@@ -31,7 +29,7 @@ type senderClock struct {
 // computeClusterOffsetMs returns Attempt.ClusterOffsetMs.
 func (r *Router) computeClusterOffsetMs() int64 {
 	now := r.loop.Now()
-	if clusterTimeMs := r.config.Liveness.ClusterTimeMs(now); clusterTimeMs != 0 && r.config.Versions.IsActive(clockExchangeVersion) {
+	if clusterTimeMs := r.config.Liveness.ClusterTimeMs(now); clusterTimeMs != 0 {
 		return clusterTimeMs - time.Duration(now).Milliseconds()
 	}
 	return 0

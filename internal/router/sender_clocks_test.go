@@ -7,15 +7,7 @@ import (
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/testing/knownbug"
-	"sunkv/internal/version"
 )
-
-func (f *fixture) activateClockExchange() {
-	for _, router := range f.routers {
-		router.config.Versions = version.NewGate(version.Supported)
-		router.config.Versions.Activate(clockExchangeVersion)
-	}
-}
 
 // delayNextWrite delivers the next write of node 5 to node 1 only after its deadline. editAttempt can change it.
 func (f *fixture) delayNextWrite(editAttempt func(*Attempt)) {
@@ -39,7 +31,6 @@ func (f *fixture) delayNextWrite(editAttempt func(*Attempt)) {
 func TestAttemptThatIsDelayedWithItsHelloIsNotExecuted(t *testing.T) {
 	for _, editAttempt := range []func(*Attempt){func(*Attempt) {}, func(sent *Attempt) { sent.ClusterOffsetMs = 0 }} {
 		f := newFixture(t, 0)
-		f.activateClockExchange()
 		group := f.addShard("s")
 		f.delayNextWrite(editAttempt)
 		f.requireSuccess(f.submitWrites(5, "s", "timely")...)
@@ -49,7 +40,6 @@ func TestAttemptThatIsDelayedWithItsHelloIsNotExecuted(t *testing.T) {
 
 func TestFirstAttemptIsNotExecutedAfterItsDeadlineIfClusterTimesDiffer(t *testing.T) {
 	f := newFixture(t, 0)
-	f.activateClockExchange()
 	group := f.addShard("s")
 	// The sender's cluster time is ahead by the length of the stall.
 	f.delayNextWrite(func(sent *Attempt) { sent.ClusterOffsetMs += (2 * clientDeadline).Milliseconds() })
@@ -61,22 +51,8 @@ func TestFirstAttemptIsNotExecutedAfterItsDeadlineIfClusterTimesDiffer(t *testin
 	})
 }
 
-func TestAttemptAfterATimelyRefusalIsNotExecutedAfterItsDeadline(t *testing.T) {
-	f, group := newWritingFixture(t)
-	f.activateClockExchange()
-	f.requireSuccess(f.submitWrites(5, "s", "first")...)
-	f.routers[5].needsDelayReset[1] = f.nodes[5].Now().Add(attemptTimeout)
-	f.delayNextWrite(func(sent *Attempt) {
-		if !sent.ResetsDelay {
-			t.Fatal("ResetsDelay is false, expected true after a timely refusal")
-		}
-	})
-	f.requireApplied(group, "first")
-}
-
 func TestAttemptIsNotExecutedAfterItsDeadlineIfAnIdleSendersClockRanAhead(t *testing.T) {
 	f, group := newWritingFixture(t)
-	f.activateClockExchange()
 	f.requireSuccess(f.submitWrites(5, "s", "first")...)
 	f.nodes[5].SetClockRate(1.01)
 	f.world.RunFor(10 * time.Minute)
@@ -86,7 +62,6 @@ func TestAttemptIsNotExecutedAfterItsDeadlineIfAnIdleSendersClockRanAhead(t *tes
 
 func TestFirstWriteWithClusterTimeTakesOneRoundTrip(t *testing.T) {
 	f, _ := newWarmFixture(t, 0)
-	f.activateClockExchange()
 	writes := f.submitWrites(5, "s", "a")
 	if f.requireSuccess(writes...); writes[0].latency != 4*regionSpacing {
 		t.Errorf("the write took %v, expected %v", writes[0].latency, 4*regionSpacing)
@@ -95,7 +70,6 @@ func TestFirstWriteWithClusterTimeTakesOneRoundTrip(t *testing.T) {
 
 func TestClockExchangeCorrectsASenderThatFellBehind(t *testing.T) {
 	f, group := newWritingFixture(t)
-	f.activateClockExchange()
 	f.nodes[5].SetClockRate(0.99)
 	f.world.RunFor(5 * time.Minute)
 	f.requireSuccess(f.submitRead(5, "s"))

@@ -10,7 +10,7 @@ import (
 
 const (
 	// FormatVersion is the version of a new or migrated store. It then rises with the cluster version.
-	FormatVersion = 5
+	FormatVersion = version.Min
 	// MinFormatVersion is the oldest version that this program opens.
 	MinFormatVersion = 2
 )

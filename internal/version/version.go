@@ -11,7 +11,7 @@ import (
 type Number uint32
 
 const (
-	// Initial is the version of a cluster that has recorded none, and the first from which an upgrade can roll.
+	// Initial is the version of a cluster that has recorded none, and the first that log entries record.
 	Initial = 5
 	// Unknown is above the versions of every binary.
 	Unknown Number = math.MaxUint32

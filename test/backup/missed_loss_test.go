@@ -17,14 +17,6 @@ func TestBackupFindsAKeptReplicaWithAndWithoutItsBase(t *testing.T) {
 	startFixture(t, devcluster.Options{Directory: directory}).expectSuspensionAfterKeptReplica(directory)
 }
 
-func TestBackupFindsAKeptReplicaBeforeFinalizing(t *testing.T) {
-	t.Parallel()
-	directory := t.TempDir()
-	f, upgrade := startPreviousRelease(t, directory)
-	upgrade()
-	f.expectSuspensionAfterKeptReplica(directory)
-}
-
 // expectSuspensionAfterKeptReplica requires that backups find the choice of a damaged replica in the cluster in directory.
 func (f *fixture) expectSuspensionAfterKeptReplica(directory string) {
 	t := f.t

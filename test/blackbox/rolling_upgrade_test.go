@@ -128,7 +128,7 @@ func TestRollingUpgrade(t *testing.T) {
 		p.rollTo(nextBinary, p.nodes[:3]...)
 		p.expectClosedGates(first)
 		p.expectOutput(first, "node "+last.Name+" runs a binary without version 8", "upgrade", "finalize")
-		p.expectOutput(last, "Version 7 cannot be finalized yet", "upgrade", "status")
+		p.expectOutput(last, "Version 8 cannot be finalized yet", "upgrade", "status")
 		p.rollTo(nextBinary, p.nodes[3:]...)
 		p.expectClosedGates(last)
 		p.expectSettingReply(first, `{"retained_share": 0.75}`, "0.75")

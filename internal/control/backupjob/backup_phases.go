@@ -11,7 +11,6 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/operation"
-	"sunkv/internal/version"
 )
 
 func (c *coordinator) runBackupPhase(ctx context.Context) error {
@@ -56,9 +55,7 @@ func (c *coordinator) runBackupPhase(ctx context.Context) error {
 			}
 			return repository.WriteSummary(ctx, job.Summary)
 		}); err == nil {
-			if job.Phase = Job_PHASE_CLEAN; c.config.Versions.IsActive(version.Initial + 1) {
-				job.CleanStartMs = c.readTimeMs()
-			}
+			job.Phase, job.CleanStartMs = Job_PHASE_CLEAN, c.readTimeMs()
 		}
 	default:
 		err = c.cleanDestination(ctx, repository)
@@ -135,9 +132,8 @@ func (c *coordinator) prepareBackup(ctx context.Context, repository *backuprepos
 	}
 	c.job.BaseStartMs = base.GetStartMs()
 	summary.ClusterId, summary.StartMs, summary.Partitions = clusterID, c.job.StartMs, nil
-	// A full backup reads its base only for signs of a loss, but a node of version 5 would extend it.
-	mayReadBase := !c.request.IsFull || c.config.Versions.IsActive(version.Initial+1)
-	isIncremental := mayReadBase && len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint && base.Namespace == summary.Namespace
+	// A full backup reads its base only for signs of a loss.
+	isIncremental := len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint && base.Namespace == summary.Namespace
 	if isIncremental {
 		ledger, _, err := c.readLedger(ctx)
 		if err != nil {

@@ -15,7 +15,6 @@ import (
 	"sunkv/internal/placement/demandcsv"
 	"sunkv/internal/platform/objectstore"
 	"sunkv/internal/topology"
-	"sunkv/internal/version"
 )
 
 const (
@@ -84,7 +83,7 @@ func (c *coordinator) readClusterData(ctx context.Context) (*backuprepository.Cl
 // dispatchClusterData runs processClusterData on this node, or on another after a configuration error, such as a missing key.
 func (c *coordinator) dispatchClusterData(ctx context.Context) error {
 	err := c.processClusterData(ctx)
-	if !errors.Is(err, objectstore.ErrConfiguration) || !c.config.Versions.IsActive(version.Initial+1) {
+	if !errors.Is(err, objectstore.ErrConfiguration) {
 		return err
 	}
 	task := c.createTask(0)
@@ -188,7 +187,7 @@ func (c *coordinator) restoreUsers(ctx context.Context, saved []*backuprepositor
 	return nil
 }
 
-// inferRestoredUsers sets HasRestoredUsers, which a binary of version 5 does not, in a cluster that has changed its users.
+// inferRestoredUsers sets HasRestoredUsers, which a ledger of version 5 lacks, in a cluster that has changed its users.
 // It does so if a restore of all shards has ended without an error, or if the ledger may have evicted such a job.
 func (l *Ledger) inferRestoredUsers() {
 	ended := slices.DeleteFunc(slices.Clone(l.Jobs), (*Job).isRunning)

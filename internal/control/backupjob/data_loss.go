@@ -14,7 +14,6 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
-	"sunkv/internal/control/recovery"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 	"sunkv/internal/version"
@@ -30,29 +29,15 @@ func (s *Service) updateHistory(ctx context.Context, ledger *Ledger) error {
 	if err != nil {
 		return err
 	}
-	// A leader of this binary writes the history at once, so only a loss can have removed it after the upgrade.
-	isUpgraded := s.config.Versions.IsActive(version.Initial + 1)
-	if !isUpgraded && s.config.Membership.UsersVersion() != 0 {
+	if !ledger.HasHistory && s.config.Membership.UsersVersion() != 0 {
 		ledger.inferRestoredUsers()
 	}
-	if !ledger.HasHistory && !isUpgraded {
-		recovered, err := operation.Await(s.newCaller(ctx), func(done func(*catalog.Record, error)) {
-			s.config.Store.Get(topology.ClusterShardName, recovery.RecoveredKey, operation.ComputeCatalogDeadline(s.config.Loop), done)
-		})
-		if err != nil {
-			return err
-		}
-		isUpgraded = recovered.Version > 0
-	}
-	return ledger.adoptHistory(leader.Config, isUpgraded, s.readTimeMs(), func() (uint64, error) { return s.readLastNoticeSequence(ctx) })
+	return ledger.adoptHistory(leader.Config, s.readTimeMs(), func() (uint64, error) { return s.readLastNoticeSequence(ctx) })
 }
 
-// adoptHistory is invalidateIfRecovered, except that what version 5 has written starts from the present history, because the
-// recoveries and the notices so far may be long past. isUpgraded reports that a missing history is lost instead.
-func (l *Ledger) adoptHistory(clusterShard *shard.Config, isUpgraded bool, nowMs int64, readSequence func() (uint64, error)) (err error) {
-	if !l.HasHistory && !isUpgraded {
-		l.Incarnation, l.TermEpoch = clusterShard.Incarnation, clusterShard.TermEpoch
-	}
+// adoptHistory is invalidateIfRecovered, and also gives the jobs of version 5 the present notice. A ledger of that version
+// has no history, so every recovery so far invalidates it.
+func (l *Ledger) adoptHistory(clusterShard *shard.Config, nowMs int64, readSequence func() (uint64, error)) (err error) {
 	l.invalidateIfRecovered(clusterShard, nowMs)
 	// A cluster without jobs and recoveries stores no ledger.
 	l.HasHistory = l.SizeVT() > 0
@@ -97,10 +82,6 @@ func (l *Ledger) suspendRetention(cause string) {
 // or quarantine in its history counts. wasDelayed reports that the job had to wait for the shard.
 func (p *partitionBackup) reportLoss(saved *backuprepository.Shard, wasDelayed bool) {
 	base := p.basesByID[saved.Header.Origin.ShardId]
-	// Before version 6, a full backup reads no base.
-	if base == nil && p.request.IsFull && !p.config.Versions.IsActive(version.Initial+1) {
-		return
-	}
 	keptVersion := saved.KeptVersion
 	if base.GetHeader().GetVersion() <= version.Initial {
 		keptVersion = saved.QuarantineVersion // Version 5 does not record whether an operator has caused a quarantine.

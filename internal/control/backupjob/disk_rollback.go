@@ -11,7 +11,6 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/topology"
-	"sunkv/internal/version"
 )
 
 // A rollback of all disks can bring back a job that has been finished or canceled, and looks like a reboot of all machines.
@@ -31,10 +30,9 @@ var errPossibleRollback = errors.New("a reboot of all voters of the catalog has 
 
 var errNoVoterResponds = errors.New("no voter of the catalog responds")
 
-// needsMemories reports whether the job of request has Job.Memories. A binary of version 5 neither updates them nor answers a query.
-func (s *Service) needsMemories(request *adminapi.BackupRequest) bool {
-	isDestructive := request.Kind == adminapi.BackupJobRestore || request.Kind == adminapi.BackupJobCancelRestore || request.KeepCount > 0
-	return isDestructive && (s.config.Versions.IsActive(version.Initial+1) || s.config.Membership.IsVersionSupported(version.Initial+1))
+// needsMemories reports whether the job of request has Job.Memories.
+func needsMemories(request *adminapi.BackupRequest) bool {
+	return request.Kind == adminapi.BackupJobRestore || request.Kind == adminapi.BackupJobCancelRestore || request.KeepCount > 0
 }
 
 func (e *execution) answerMemoryQuery(ctx context.Context) error {
@@ -101,7 +99,7 @@ func hasCommonMemory(first, second []*NodeMemory) bool {
 
 // requireContinuousMemory repeats checkContinuity for the job's Memories until the retry timeout.
 func (c *coordinator) requireContinuousMemory(ctx context.Context) error {
-	if !c.needsMemories(c.request) {
+	if !needsMemories(c.request) {
 		return nil
 	}
 	return newBackoff(c.request).retry(ctx, func() error { return c.checkContinuity(ctx, c.readMemories()) })
@@ -154,7 +152,7 @@ func repeatMemoryUpdate(ctx context.Context, update func(context.Context)) (stop
 
 // updateJobMemories keeps the job's Memories current, so that it survives the reboot of one voter after another.
 func (c *coordinator) updateJobMemories(ctx context.Context) {
-	if !c.needsMemories(c.request) {
+	if !needsMemories(c.request) {
 		return
 	}
 	if memories, err := c.advanceMemories(ctx, c.readMemories()); err == nil && ctx.Err() == nil {
@@ -170,10 +168,9 @@ func (s *Service) updateScheduleMemories(ctx context.Context) {
 	if schedule == nil {
 		return
 	}
-	// The ids are cleared once a node runs version 5 again, because nothing updates them from then on.
 	var memories []*NodeMemory
 	var err error
-	if s.needsMemories(schedule.decodeRequest()) {
+	if needsMemories(schedule.decodeRequest()) {
 		memories, err = s.advanceMemories(ctx, schedule.Memories)
 	}
 	isDiscontinuous := errors.Is(err, errPossibleRollback) && isPermanent(err)

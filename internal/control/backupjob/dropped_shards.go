@@ -13,7 +13,6 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
-	"sunkv/internal/version"
 )
 
 // A shard that is restricted and then dropped is in no later backup, but the catalog keeps the allowed regions of its name.
@@ -77,7 +76,7 @@ func (p *partitionBackup) addDropToSum(dropped *shard.Config) {
 // Without a region's destination nothing moves, so each such backup looks for those layers again, and repeats its warning.
 func (p *partitionBackup) hasNewRestrictedDrop() bool {
 	mayHaveLayers := p.restrictedDropSum != p.baseRestrictedDropSum || len(p.request.RegionDestinations) == 0
-	return p.restrictedDropSum != 0 && mayHaveLayers && p.config.Versions.IsActive(version.Initial+1)
+	return p.restrictedDropSum != 0 && mayHaveLayers
 }
 
 func (p *partitionBackup) hasSkipped(name string) bool {

@@ -284,7 +284,7 @@ type Job struct {
 	// If false, a node of version 5 has created the job, and notice_sequence is unknown.
 	HasNoticeSequence bool `protobuf:"varint,23,opt,name=has_notice_sequence,json=hasNoticeSequence,proto3" json:"has_notice_sequence,omitempty"`
 	// In a job that changes shards or deletes backups, the last known rollback.Detector.MemoryID of each voter of the cluster shard.
-	// Empty until all nodes have supported version 6.
+	// Empty in a job of version 5.
 	Memories []*NodeMemory `protobuf:"bytes,24,rep,name=memories,proto3" json:"memories,omitempty"`
 	// That of TaskResult.
 	HasNewRestriction bool `protobuf:"varint,25,opt,name=has_new_restriction,json=hasNewRestriction,proto3" json:"has_new_restriction,omitempty"`
@@ -782,7 +782,7 @@ type Task struct {
 	MarkerKey string `protobuf:"bytes,17,opt,name=marker_key,json=markerKey,proto3" json:"marker_key,omitempty"`
 	// In a backup, the partition's share of Ledger.damaged_layer_keys.
 	DamagedLayerKeys []string `protobuf:"bytes,18,rep,name=damaged_layer_keys,json=damagedLayerKeys,proto3" json:"damaged_layer_keys,omitempty"`
-	// Only asks for TaskResult.fingerprint. request is empty, so a node of version 5 fails the task.
+	// Only asks for TaskResult.fingerprint. request is empty.
 	IsKeyQuery bool `protobuf:"varint,19,opt,name=is_key_query,json=isKeyQuery,proto3" json:"is_key_query,omitempty"`
 	// Those of Job.
 	UnavailableRegions []string           `protobuf:"bytes,20,rep,name=unavailable_regions,json=unavailableRegions,proto3" json:"unavailable_regions,omitempty"`
@@ -793,11 +793,11 @@ type Task struct {
 	IsRelocation bool `protobuf:"varint,23,opt,name=is_relocation,json=isRelocation,proto3" json:"is_relocation,omitempty"`
 	// With is_relocation, the region to whose destination a task for one shard copies its layers.
 	TargetRegion string `protobuf:"bytes,24,opt,name=target_region,json=targetRegion,proto3" json:"target_region,omitempty"`
-	// If set, the task only processes this ClusterData, as the coordinator does in phase. Empty before version 6.
+	// If set, the task only processes this ClusterData, as the coordinator does in phase.
 	ClusterDataKey string `protobuf:"bytes,25,opt,name=cluster_data_key,json=clusterDataKey,proto3" json:"cluster_data_key,omitempty"`
 	// That of Job.
 	HasRestoredUsers bool `protobuf:"varint,26,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
-	// In PHASE_CLEAN, only asks for TaskResult.omitted_regions. False before version 6.
+	// In PHASE_CLEAN, only asks for TaskResult.omitted_regions.
 	IsRegionQuery bool `protobuf:"varint,27,opt,name=is_region_query,json=isRegionQuery,proto3" json:"is_region_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -26,8 +26,8 @@ func TestScheduleContinuesAfterAClockCorrection(t *testing.T) {
 }
 
 func TestUpgradeKeepsTheRetentionOfAnEarlierSchedule(t *testing.T) {
-	adopt := func(ledger *Ledger, incarnation uint64, isUpgraded bool, sequence uint64) (isValid bool) {
-		if err := ledger.adoptHistory(&shard.Config{Incarnation: incarnation}, isUpgraded, 1, func() (uint64, error) { return sequence, nil }); err != nil {
+	adopt := func(ledger *Ledger, incarnation uint64, sequence uint64) (isValid bool) {
+		if err := ledger.adoptHistory(&shard.Config{Incarnation: incarnation}, 1, func() (uint64, error) { return sequence, nil }); err != nil {
 			t.Fatal(err)
 		}
 		isValid = ledger.Jobs[0].isRunning()
@@ -38,14 +38,14 @@ func TestUpgradeKeepsTheRetentionOfAnEarlierSchedule(t *testing.T) {
 	}
 	earlier := &Ledger{Schedule: &Job{Request: []byte(`{"kind": "backup", "keep_count": 2}`), Summary: &backuprepository.Summary{}}}
 	earlier.addJob(earlier.Schedule, 1)
-	if adopt(earlier.CloneVT(), 7, true, 40) {
-		t.Error("a ledger of version 5 is valid after a recovery that followed the upgrade")
+	if adopt(earlier.CloneVT(), 7, 40) {
+		t.Error("a ledger of version 5 is valid after a recovery")
 	}
-	if !adopt(earlier, 7, false, 40) || !adopt(earlier, 7, false, 41) || earlier.Schedule.NoticeSequence != 40 {
+	if !adopt(earlier, 0, 40) || !adopt(earlier, 0, 41) || earlier.Schedule.NoticeSequence != 40 {
 		t.Errorf("the ledger is %v after the upgrade, expected it to be valid from the notice 40 on", earlier)
 	}
-	if adopt(earlier, 8, false, 42) {
-		t.Error("the ledger is valid after another recovery")
+	if adopt(earlier, 8, 42) {
+		t.Error("the ledger is valid after a later recovery")
 	}
 }
 

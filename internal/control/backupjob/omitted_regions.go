@@ -12,7 +12,6 @@ import (
 
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/platform/objectstore"
-	"sunkv/internal/version"
 )
 
 // Only manifests say which destinations hold layers. A backup that expired while the request omits one of them would
@@ -20,9 +19,6 @@ import (
 
 // selectDeletable returns those of candidateIDs whose layers are all in the available destinations of the job's request.
 func (c *coordinator) selectDeletable(ctx context.Context, backups []backuprepository.StoredBackup, candidateIDs []string) ([]string, error) {
-	if !c.config.Versions.IsActive(version.Initial + 1) {
-		return candidateIDs, nil
-	}
 	encoded, err := json.Marshal(c.omitUnavailableRegions())
 	if err != nil {
 		return nil, err

@@ -9,25 +9,18 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backuprepository"
-	"sunkv/internal/version"
 )
 
 // relocateLayers moves the earlier layers of each restricted shard to the destination that it has in the job's backup.
 // The partitions copy the layers and rewrite the manifests, and then delete what no manifest names.
 func (c *coordinator) relocateLayers(ctx context.Context, repository *backuprepository.Repository, ledger *Ledger) error {
 	if len(c.request.RegionDestinations) == 0 {
-		if !c.job.HasNewRestriction || !c.config.Versions.IsActive(version.Initial+1) {
+		if !c.job.HasNewRestriction {
 			return nil
 		}
 		// Without RegionDestinations, the partitions only warn of the layers of dropped shards.
 		_, err := c.relocatePartitions(ctx, repository)
 		return err
-	}
-	if !c.config.Versions.IsActive(version.Initial + 1) {
-		if c.job.HasNewRestriction && c.job.BaseStartMs != 0 {
-			return version.NewInactiveError("moving them", version.Initial+1)
-		}
-		return nil
 	}
 	// A failed backup may have saved a shard while that was not restricted, and a restored shard may be in earlier backups only.
 	isBaseInsufficient := ledger.findJob(func(job *Job) bool {

@@ -138,7 +138,7 @@ func (s *Service) createJob(ctx context.Context, request adminapi.BackupRequest)
 			target, err = s.newOperator(ctx).ReadReplacementTarget(cmp.Or(request.As, request.ShardNames[0]))
 			job.Target = &ReplacementTarget{ShardId: target.ShardID, DroppedIncomingId: target.DroppedIncomingID}
 		}
-		if err == nil && s.needsMemories(&request) {
+		if err == nil && needsMemories(&request) {
 			job.Memories, err = s.queryVoterMemories(ctx)
 		}
 		return err

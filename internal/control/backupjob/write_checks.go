@@ -26,10 +26,6 @@ func (c *coordinator) findKey(ctx context.Context) (string, error) {
 	for index, node := range nodes {
 		group.Go(func() error {
 			result, err := c.runTask(ctx, node.ID, &Task{IsKeyQuery: true}, nil)
-			// A node of version 5 fails the task with an error that is not permanent.
-			if reported, isReported := errors.AsType[reportedError](err); isReported && !reported.result.IsPermanent {
-				return nil
-			}
 			fingerprints[index] = result.GetFingerprint()
 			return err
 		})

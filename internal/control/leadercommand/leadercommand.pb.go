@@ -36,9 +36,9 @@ const (
 	Command_ACTION_CANCEL_LOAD Command_Action = 4
 	// Adopts renamed. If that has a successor_id, the shard must have allowed_regions.
 	Command_ACTION_RENAME Command_Action = 5
-	// Since version 6. Replies once the shard with renamed.successor_id has most of this shard's ONCE tokens.
+	// Replies once the shard with renamed.successor_id has most of this shard's ONCE tokens.
 	Command_ACTION_COPY_TOKENS Command_Action = 6
-	// Since version 6. Applies records, a payload of kv.TokenImporter, to a shard that is about to replace another.
+	// Applies records, a payload of kv.TokenImporter, to a shard that is about to replace another.
 	Command_ACTION_IMPORT_TOKENS Command_Action = 7
 )
 

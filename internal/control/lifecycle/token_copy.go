@@ -21,7 +21,6 @@ import (
 // shard still serves, so that the switch waits only for the newest ones.
 
 const (
-	tokenCopyVersion = 6
 	// A job reads up to maxTokenPageBytes of new tokens, among up to maxScannedTokenCount.
 	maxScannedTokenCount = 1 << 16
 	// The size of a page starts at its minimum. It doubles after a page that took under half of tokenPageTime, and is halved after a slower
@@ -108,8 +107,6 @@ func (s *Service) copyTokensEarly(source *shard.Config, successorID uint64) (err
 func (s *Service) copyRemainingTokens(archived *shard.Config, done func(error)) {
 	c := s.ensureTokenCopy(archived, archived.Settings.SuccessorId)
 	switch {
-	case !s.config.Versions.IsActive(tokenCopyVersion):
-		done(nil)
 	case c.isRunning:
 		operation.RunAfter(s.config.Loop, operation.RetryDelay, func() { s.copyRemainingTokens(archived, done) })
 	default:
@@ -237,9 +234,6 @@ func (s *Service) scanTokens(id shard.ID, startKey []byte, sinceIndex uint64) (s
 // copyTokensBeforeSwitch fails only if the leader of replaced cannot finish its passes, because the switch would then stop the shard's
 // service for at least as long. The later steps report any other failure. checkSuccessor runs between two attempts.
 func (o *Operator) copyTokensBeforeSwitch(replaced *shard.Config, successorID uint64, checkSuccessor func() error) error {
-	if !o.service.config.Versions.IsActive(tokenCopyVersion) {
-		return nil
-	}
 	command := &leadercommand.Command{ShardId: replaced.Id, Action: leadercommand.Command_ACTION_COPY_TOKENS, Renamed: &shard.Settings{SuccessorId: successorID}}
 	for range maxEarlyCopyTime / leadercommand.CommandTimeout {
 		if _, err := o.commands.Run(string(replaced.Name), command); !errors.Is(err, leadercommand.ErrLeaderBusy) {

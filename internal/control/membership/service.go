@@ -99,14 +99,20 @@ type Service struct {
 	maintenance maintenance
 }
 
+// LoadState returns the cluster state in a node's store, which is empty before the node joins.
+func LoadState(reader storage.Reader) (*clusterstate.State, error) {
+	state := &clusterstate.State{}
+	return state, storage.LoadMessage(reader, stateKey, state)
+}
+
 // New loads the stored state. The Service answers as a Topology at once, and begins to work with Start.
 func New(config Config) (*Service, error) {
 	if err := clusterstate.ValidateNode(config.Self); err != nil {
 		return nil, err
 	}
 	s := &Service{config: config}
-	state := &clusterstate.State{}
-	if err := storage.LoadMessage(config.Engine, stateKey, state); err != nil {
+	state, err := LoadState(config.Engine)
+	if err != nil {
 		return nil, err
 	}
 	loaded, err := clusterstate.NewLayout(state)

@@ -19,10 +19,6 @@ import (
 	"sunkv/internal/topology"
 )
 
-// RecoveredKey has a record in a recovered cluster shard, unless a node of version 5 has recovered it. It sorts below the
-// keys of notices.
-const RecoveredKey = "recovered"
-
 // PlanCatalogRecovery returns what RecoverCatalog would replace. It changes nothing.
 func (o *Operator) PlanCatalogRecovery() (adminapi.CatalogPlan, error) {
 	collected, err := o.collectCatalogInventory()
@@ -146,7 +142,6 @@ func (o *Operator) recoverClusterShard(collected *catalogInventory, lost lostSys
 	if err != nil {
 		return err
 	}
-	records[RecoveredKey] = &catalog.Record{Version: 1, Value: []byte{1}}
 	records[catalog.StateKey] = &catalog.Record{Version: membership.Version(), Value: membership.EncodeState(0)}
 	if err := o.waitForCatalogUpdates(collected, false); err != nil {
 		return err

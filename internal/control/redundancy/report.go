@@ -37,7 +37,7 @@ func (c *Checker) SummarizeExcludedShards() adminapi.AffectedShards {
 }
 
 func describeArchiveWait(archive *staging.Archive) string {
-	return fmt.Sprintf("archive %s of shard %q may be the only intact copy, and its move needs a finalized upgrade and a leader with disk space: provide those, or save it with sunkv backup --archive, and run sunkv shard delete-archive",
+	return fmt.Sprintf("archive %s of shard %q may be the only intact copy, and its move needs a leader with disk space: provide that, or save it with sunkv backup --archive, and run sunkv shard delete-archive",
 		inventory.FormatArchiveID(archive.Id), archive.Name)
 }
 

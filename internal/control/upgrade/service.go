@@ -62,9 +62,9 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.formatVersion = max(version.Number(formatVersion), version.Initial)
+	s.formatVersion = max(version.Number(formatVersion), s.supported.Min)
 	// The cluster state and the format version are stored separately, so either can be ahead after a crash.
-	if state.Version > 0 || s.formatVersion > version.Initial {
+	if state.Version > 0 || s.formatVersion > s.supported.Min {
 		if err := s.checkSupport(max(s.formatVersion, state.FindClusterVersion())); err != nil {
 			return nil, err
 		}
@@ -76,12 +76,8 @@ func New(config Config) (*Service, error) {
 }
 
 func (s *Service) checkSupport(clusterVersion version.Number) error {
-	switch {
-	case clusterVersion > s.supported.Max:
+	if clusterVersion > s.supported.Max {
 		return fmt.Errorf("%w: the cluster has finalized version %d, and this binary supports only %v: run a newer sunkv", ErrUnsupported, clusterVersion, s.supported)
-	case clusterVersion < s.supported.Min:
-		return fmt.Errorf("%w: the cluster has version %d, and this binary supports only %v: first finalize the upgrade to version %d with an earlier sunkv",
-			ErrUnsupported, clusterVersion, s.supported, s.supported.Min)
 	}
 	return nil
 }
@@ -134,7 +130,7 @@ func (s *Service) activateVersion(next version.Number) {
 }
 
 // reportVersions records this binary in the cluster state. It also raises a cluster version that a recovery of the
-// catalog has set back.
+// catalog has set back, or that is below version.Min.
 func (s *Service) reportVersions(state *clusterstate.State) {
 	self := state.FindMember(s.config.Self)
 	isCurrent := state.FindMaxVersion(self) == s.supported.Max && state.FindClusterVersion() >= s.formatVersion

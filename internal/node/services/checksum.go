@@ -15,7 +15,7 @@ func (s *Services) createChecksum() {
 	config := s.config
 	s.Checksum = checksum.New(checksum.Config{
 		Loop: config.Loop, Network: config.Network, Engine: s.Snapshots, Topology: s.Topology, Liveness: s.Liveness,
-		Host: s.Host, Copier: s.Staging, Versions: config.Versions, Logger: config.Logger,
+		Host: s.Host, Copier: s.Staging, Logger: config.Logger,
 		Resolve: func(name string, id shard.ID, forceRefresh bool, done func(shard.ID, topology.NodeID, error)) {
 			finish := func(location router.Location, err error) {
 				if errors.Is(err, router.ErrShardNotFound) {

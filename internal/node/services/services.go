@@ -157,7 +157,7 @@ func New(config Config) (*Services, error) {
 	s.PubSub = pubsub.New(pubsub.Config{
 		Loop: config.Loop, Network: config.Network, Topology: s.Topology, BootID: config.BootID,
 		ReadViewSequence: s.Membership.ViewSequence, FindCutRegions: s.Membership.FindCutRegions, MatchPattern: glob.Match,
-		FindSuspectTime: s.Membership.FindSuspectTime, FindIsolationEnd: s.Liveness.FindIsolationEnd, Versions: config.Versions,
+		FindSuspectTime: s.Membership.FindSuspectTime, FindIsolationEnd: s.Liveness.FindIsolationEnd,
 		IsInitialBoot: func() bool { return isUninitialized && s.Membership.IsInitialMember() },
 	})
 	s.Staging.Start(s.Host)
@@ -194,7 +194,6 @@ func (s *Services) createMembership() (err error) {
 	config := s.config
 	s.Liveness = liveness.NewMonitor(liveness.Config{
 		Loop: config.Loop, Network: config.Network, Self: config.Self, BootID: config.BootID, Logger: config.Logger, DiskSpace: &s.DiskSpace,
-		Versions: config.Versions,
 		FindRegion: func(id topology.NodeID) string {
 			node, _ := s.Topology.Node(id)
 			return node.Region

@@ -143,8 +143,8 @@ func (t *Transport) requestTunnel(socket net.Conn, address string) error {
 	return err
 }
 
-// askIdentity exchanges hellos with the process at address.
-func (t *Transport) askIdentity(address string) (hello, error) {
+// exchangeHellos sends own to the process at address, and returns the answer.
+func (t *Transport) exchangeHellos(address string, own hello) (answer hello, err error) {
 	connection, err := t.dial(address)
 	if err != nil {
 		return hello{}, err
@@ -152,10 +152,15 @@ func (t *Transport) askIdentity(address string) (hello, error) {
 	defer connection.abort()
 	defer context.AfterFunc(t.lifetime, connection.abort)()
 	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
-	var answer hello
-	if _, err = connection.Write(t.newHello().encode()); err == nil {
+	if _, err = connection.Write(own.encode()); err == nil {
 		answer, _, err = readHello(connection)
 	}
+	return answer, err
+}
+
+// askIdentity fails unless the process at address can be a peer.
+func (t *Transport) askIdentity(address string) (hello, error) {
+	answer, err := t.exchangeHellos(address, t.newHello())
 	if err == nil {
 		err = t.checkAcceptor(&answer)
 	}

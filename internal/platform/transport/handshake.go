@@ -40,7 +40,7 @@ type hello struct {
 	LaneIndex uint8 `json:"lane,omitempty"`
 	// ConnectionID tells the dialer's successive connections apart.
 	ConnectionID uint32 `json:"connection,omitempty"`
-	// SendTimeMs is the dialer's monotonic clock. Releases before version 6 omit and ignore it.
+	// SendTimeMs is the dialer's monotonic clock.
 	SendTimeMs int64 `json:"send_time_ms,omitempty"`
 	// Rejection is the acceptor's reason to refuse the connection.
 	Rejection string `json:"rejection,omitempty"`

@@ -54,6 +54,13 @@ func (t *Transport) FindIncompatibleNodes() map[topology.NodeID]string {
 	return causes
 }
 
+// AskVersions returns the cluster id and the versions of the node at address, which may run any release. It needs no Loop.
+func (t *Transport) AskVersions(address string) (clusterID uint64, versions version.Info, err error) {
+	// Every release answers a hello without a node id, and keeps no record of it.
+	answer, err := t.exchangeHellos(address, hello{})
+	return answer.ClusterID, answer.Versions, err
+}
+
 // checkVersions fails if this node and the sender of remote cannot be in one cluster.
 func (t *Transport) checkVersions(remote *hello) error {
 	cause := explainIncompatibility(t.newHello(), *remote)

@@ -42,8 +42,6 @@ type ScriptContext struct {
 	// Timers ends the wait for a permit at Deadline.
 	Timers   mono.Timers
 	Deadline mono.Time
-	// Versions may be nil.
-	Versions *version.Gate
 }
 
 type loadedScript struct {
@@ -183,7 +181,7 @@ func (r *ScriptRegistry) Resolve(context ScriptContext, sent *Spec, words [][]by
 		return nil, err
 	}
 	envelope := scriptEnvelope{flags: loaded.flags, digestHash: xxhash.Sum64(digest), shard: []byte(shard), code: loaded.code}
-	if block != nil && context.Versions.IsActive(6) {
+	if block != nil {
 		block.scripts.shareCode(&envelope)
 	}
 	words[1] = envelope.encode()

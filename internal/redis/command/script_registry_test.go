@@ -99,26 +99,21 @@ func TestBlockRepliesWithTheCompileErrorInEveryVersion(t *testing.T) {
 	}
 }
 
-func TestBlockCarriesEachSourceOnceFromVersion6(t *testing.T) {
+func TestBlockCarriesEachSourceOnce(t *testing.T) {
 	const callCount = 100
-	source := "return redis.call('incr', 'n') --" + strings.Repeat("x", 200)
-	for _, activeVersion := range []version.Number{5, 6} {
-		context, block := ScriptContext{Versions: version.NewGate(version.Supported)}, new(Transaction)
-		context.Versions.Activate(activeVersion)
-		if err := block.AddCommand(FindSpec([]byte("once")), splitWords("ONCE n token")); err != nil {
-			t.Fatal(err)
-		}
-		for range callCount {
-			queueScript(t, context, block, source, "", nil)
-		}
-		request := block.Finish(resp.RESP2)
-		isShared, minVersion := len(request.Payload) < callCount*len(source)/4, Machine{}.FindMinVersion(request.Payload)
-		if isShared != (activeVersion == 6) || isShared != (minVersion == 6) {
-			t.Errorf("the block of version %d has %d bytes, and needs version %d", activeVersion, len(request.Payload), minVersion)
-		}
-		if reply := newHarness(t).execute(request); !strings.HasSuffix(string(reply), fmt.Sprintf(":%d\r\n", callCount)) {
-			t.Errorf("the block of version %d returned %.200q", activeVersion, reply)
-		}
+	source, block := "return redis.call('incr', 'n') --"+strings.Repeat("x", 200), new(Transaction)
+	if err := block.AddCommand(FindSpec([]byte("once")), splitWords("ONCE n token")); err != nil {
+		t.Fatal(err)
+	}
+	for range callCount {
+		queueScript(t, ScriptContext{}, block, source, "", nil)
+	}
+	request := block.Finish(resp.RESP2)
+	if minVersion := (Machine{}).FindMinVersion(request.Payload); len(request.Payload) >= callCount*len(source)/4 || minVersion != 6 {
+		t.Errorf("the block has %d bytes, and needs version %d", len(request.Payload), minVersion)
+	}
+	if reply := newHarness(t).execute(request); !strings.HasSuffix(string(reply), fmt.Sprintf(":%d\r\n", callCount)) {
+		t.Errorf("the block returned %.200q", reply)
 	}
 }
 

@@ -87,7 +87,7 @@ func (t *Transaction) AddReply(reply []byte) error {
 	return t.appendCommand(opcodeLiteral, reply)
 }
 
-// AddScriptExistsReply is AddReply for SCRIPT EXISTS with digests. It needs version 6.
+// AddScriptExistsReply is AddReply for SCRIPT EXISTS with digests.
 func (t *Transaction) AddScriptExistsReply(reply []byte, digests [][]byte) error {
 	t.commandCount++
 	return t.appendCommand(opcodeLiteral, reply, hashDigests(digests))

@@ -121,7 +121,7 @@ func (c *connection) dispatchLocal(words [][]byte) error {
 		return err
 	}
 	var err error
-	if local.Name == "script" && spec.IsKeyword(words[1], "exists") && c.server.config.Versions.IsActive(6) {
+	if local.Name == "script" && spec.IsKeyword(words[1], "exists") {
 		err = c.transaction.block.AddScriptExistsReply(c.replies[start:], words[2:])
 	} else {
 		err = c.transaction.block.AddReply(c.replies[start:])

@@ -26,7 +26,7 @@ func (c *connection) resolveScript(sent *command.Spec, words [][]byte) (*command
 }
 
 func (c *connection) newScriptContext() command.ScriptContext {
-	return command.ScriptContext{Clock: c.backend.Clock, Timers: c.backend.Timers, Deadline: c.computeDeadline(), Versions: c.server.config.Versions}
+	return command.ScriptContext{Clock: c.backend.Clock, Timers: c.backend.Timers, Deadline: c.computeDeadline()}
 }
 
 // convertScriptError returns the reply for an error of command.ScriptRegistry, or nil.

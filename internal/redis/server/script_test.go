@@ -8,7 +8,6 @@ import (
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/resptest"
-	"sunkv/internal/version"
 )
 
 func TestBlocksAndScriptsPublishOnceAndInOrder(t *testing.T) {
@@ -33,9 +32,7 @@ func TestBlocksAndScriptsPublishOnceAndInOrder(t *testing.T) {
 }
 
 func TestRepeatWithAnotherReplyOfScriptExistsGetsItsStoredReply(t *testing.T) {
-	versions := version.NewGate(version.Supported)
-	versions.Activate(6)
-	client := resptest.Dial(t, servertest.StartServer(t, server.Config{Deadline: time.Minute, Versions: versions}).Address)
+	client := resptest.Dial(t, servertest.StartServer(t, server.Config{Deadline: time.Minute}).Address)
 	const source = "return(1)"
 	digest := script.ComputeDigest([]byte(source))
 	expectBlockReply := func(digests, text, expected string) {

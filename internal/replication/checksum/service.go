@@ -20,7 +20,6 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
-	"sunkv/internal/version"
 )
 
 const (
@@ -66,7 +65,6 @@ type Config struct {
 	Liveness *liveness.Monitor
 	Host     Host
 	Copier   *staging.Service
-	Versions *version.Gate
 	// Resolve finds a shard's id and leader. Unless id is 0, it finds only that shard, also after a replacement has renamed it.
 	// It never calls done directly.
 	Resolve func(name string, id shard.ID, forceRefresh bool, done func(shard.ID, topology.NodeID, error))
@@ -209,9 +207,7 @@ func (s *Service) recordDifference(name string, logAttributes ...any) bool {
 // requireHashes makes a missing hash count as damage in the local replica of id, as soon as all its records have one.
 func (s *Service) requireHashes(id shard.ID) {
 	s.config.Host.SetHashedEpoch(id, s.config.Copier.FindHashedEpoch(id))
-	if s.config.Versions.IsActive(staging.HashedEpochVersion) {
-		s.config.Copier.AddMissingHashes(id)
-	}
+	s.config.Copier.AddMissingHashes(id)
 }
 
 func (s *Service) runAfter(delay time.Duration, callback func()) {

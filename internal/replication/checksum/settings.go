@@ -9,7 +9,6 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
-	"sunkv/internal/version"
 )
 
 // updateSettings sends update to the leader for up to maxAttemptCount retry intervals, and then calls done. If the
@@ -57,7 +56,7 @@ func (s *Service) serveSettingsUpdate(message peer.Message, reply func([]byte)) 
 	next := current.CloneVT()
 	update.applyArchiveConflict(status.Config, next)
 	update.applyQuarantine(status.Config, next)
-	if update.KeptReplica != 0 && next.QuarantineVersion != current.QuarantineVersion && s.config.Versions.IsActive(version.Initial+1) {
+	if update.KeptReplica != 0 && next.QuarantineVersion != current.QuarantineVersion {
 		next.KeptVersion = next.QuarantineVersion
 	}
 	update.applySumEpoch(next)

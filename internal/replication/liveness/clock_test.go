@@ -9,7 +9,6 @@ import (
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
-	"sunkv/internal/version"
 )
 
 // clockCluster is nodes that watch each other. The node at an index is in the region index % regionCount.
@@ -44,11 +43,9 @@ func (c *clockCluster) startNodes(indexes ...int) {
 		id := topology.NodeID(index + 1)
 		node := c.world.StartNode(topology.Node{ID: id, Region: c.findRegion(id)})
 		node.StepWallClock(c.wallErrors[index])
-		versions := version.NewGate(version.Supported)
-		versions.Activate(version.Max)
 		c.nodes[index], c.monitors[index] = node, NewMonitor(Config{
 			Loop: node, Network: node, Self: node.Self, BootID: node.Boot, FindRegion: c.findRegion, CountRegions: func() int { return c.regionCount },
-			CountRegionNodes: func() int { return len(c.nodes) / c.regionCount }, Versions: versions,
+			CountRegionNodes: func() int { return len(c.nodes) / c.regionCount },
 		})
 		for other := range c.nodes {
 			if !c.isSparse || other/c.regionCount == index/c.regionCount || other == (index+c.regionCount)%len(c.nodes) {

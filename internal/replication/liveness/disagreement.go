@@ -9,10 +9,6 @@ import (
 	"sunkv/internal/platform/mono"
 )
 
-// disagreementVersion is the first version whose log entries carry Monitor.LatestTimeMs. Without that, a relative expiry
-// would count from the time of a slow region.
-const disagreementVersion = 6
-
 // disagreement is how far the cluster times of half of the regions that are heard differ from this node's, in nanoseconds. If
 // only two regions reach each other and their times diverge, neither can tell which is right. Keys then expire by the earlier
 // time, and relative expiries count from the later one, so that no key expires early while either is right.
@@ -42,20 +38,15 @@ func (d *disagreement) raiseTo(minimum differences) {
 
 // startDisagreement follows this node's adoption of cluster time from wall clocks that differ, by up to maxInitialSpread.
 func (m *Monitor) startDisagreement(now mono.Time) {
-	if m.config.Versions.IsActive(disagreementVersion) {
-		proven, _ := measureDifferences(m.clock.offset.Load(), m.collectRegionRanges(now, m.clock.region.wall, nil, selectWall))
-		// Samples of wall clocks assume a symmetric round trip.
-		const sampleError = int64(maxPreciseRoundTrip / 2)
-		m.clock.disagreement.raiseTo(differences{behind: proven.behind - sampleError, ahead: proven.ahead - sampleError})
-	}
+	proven, _ := measureDifferences(m.clock.offset.Load(), m.collectRegionRanges(now, m.clock.region.wall, nil, selectWall))
+	// Samples of wall clocks assume a symmetric round trip.
+	const sampleError = int64(maxPreciseRoundTrip / 2)
+	m.clock.disagreement.raiseTo(differences{behind: proven.behind - sampleError, ahead: proven.ahead - sampleError})
 }
 
 // inheritDisagreement follows this node's adoption of cluster time. reported is the disagreement of a peer whose cluster
 // time is within peerTime. The local wall clock becomes this node's estimate, if a drift of that peer can explain it.
 func (m *Monitor) inheritDisagreement(reported *Disagreement, peerTime offsetRange, now mono.Time) {
-	if !m.config.Versions.IsActive(disagreementVersion) {
-		return
-	}
 	offset, estimate := m.clock.offset.Load(), m.config.Loop.WallTime().UnixNano()-int64(now)
 	peerOffset, drift := peerTime.clampOffset(offset), int64(maxSlewRate*float64(reported.UncomparedNs))
 	known := offsetRange{low: peerOffset - reported.BehindNs, high: peerOffset + reported.AheadNs}
@@ -72,9 +63,6 @@ func (m *Monitor) inheritDisagreement(reported *Disagreement, peerTime offsetRan
 // reaches the regions one after another, therefore moves no expiry. A node that hears no other region keeps its values.
 // isPrecise reports that a majority of wall clocks has determined cluster time.
 func (m *Monitor) updateDisagreement(now mono.Time, elapsed time.Duration, isPrecise bool) {
-	if !m.config.Versions.IsActive(disagreementVersion) {
-		return
-	}
 	d, offset := &m.clock.disagreement, m.clock.offset.Load()
 	if isPrecise {
 		d.bias = 0

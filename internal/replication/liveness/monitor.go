@@ -15,7 +15,6 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
-	"sunkv/internal/version"
 )
 
 const (
@@ -60,7 +59,6 @@ type Config struct {
 	// CountRegionNodes returns the number of nodes in the region of Self, including unreachable ones. nil stands for 1.
 	CountRegionNodes func() int
 	// Versions, DiskSpace and Logger may be nil.
-	Versions  *version.Gate
 	DiskSpace *diskspace.Ledger
 	Logger    *slog.Logger
 }

@@ -189,7 +189,7 @@ type Command struct {
 	VisibleAtNs int64 `protobuf:"fixed64,7,opt,name=visible_at_ns,json=visibleAtNs,proto3" json:"visible_at_ns,omitempty"`
 	// The most by which that time can have been ahead when the entry was proposed.
 	VisibilityDelayUs uint32 `protobuf:"varint,8,opt,name=visibility_delay_us,json=visibilityDelayUs,proto3" json:"visibility_delay_us,omitempty"`
-	// From version 6, the leader's Monitor.LatestTimeMs.
+	// The leader's Monitor.LatestTimeMs.
 	LatestTimestampMs int64 `protobuf:"varint,9,opt,name=latest_timestamp_ms,json=latestTimestampMs,proto3" json:"latest_timestamp_ms,omitempty"`
 	// The version that a binary must support to apply the entry. It is 0 before version 5.
 	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`

@@ -695,7 +695,7 @@ func (x *Waivers) GetList() []*Waiver {
 type AcceptRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	// The ids that are exempt, because some node hears them. A node of version 5 ignores it, and acts as before.
+	// The ids that are exempt, because some node hears them.
 	RunningNodes  []uint64 `protobuf:"fixed64,2,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -892,7 +892,7 @@ type Beacon struct {
 	OmitsOwnAttestations bool `protobuf:"varint,5,opt,name=omits_own_attestations,json=omitsOwnAttestations,proto3" json:"omits_own_attestations,omitempty"`
 	// Asks for the attestations of other nodes about the sender in every beacon.
 	NeedsRelayedAttestations bool `protobuf:"varint,6,opt,name=needs_relayed_attestations,json=needsRelayedAttestations,proto3" json:"needs_relayed_attestations,omitempty"`
-	// Identifies the sender's tick among all runs from a snapshot of its memory, or is 0. A node of version 5 ignores it.
+	// Identifies the sender's tick among all runs from a snapshot of its memory, or is 0.
 	Nonce         uint32 `protobuf:"fixed32,7,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -16,8 +16,6 @@ import (
 // The records keep their stored bytes, so they need not match any sum.
 
 const (
-	// archiveMoveVersion is the first format with Archive.IsMoved.
-	archiveMoveVersion = 6
 	// A chunk's timeout is archiveChunkTimeout, plus its transmission at minArchiveRate bytes per second.
 	archiveChunkTimeout = 10 * time.Second
 	minArchiveRate      = 32 << 10
@@ -43,15 +41,10 @@ type archiveMove struct {
 // SetLeaderResolver sets the function that selects the target of MoveArchive.
 func (s *Service) SetLeaderResolver(resolveLeader LeaderResolver) { s.resolveLeader = resolveLeader }
 
-func (s *Service) canMoveArchives() bool {
-	formatVersion, err := storage.ReadFormatVersion(s.config.Engine)
-	return err == nil && formatVersion >= archiveMoveVersion && s.resolveLeader != nil
-}
-
 // IsArchiveMovable reports whether MoveArchive can be expected to succeed without an operator.
 func (s *Service) IsArchiveMovable(archiveID uint64) bool {
 	move := s.archiveMoves[archiveID]
-	return s.canMoveArchives() && (move == nil || move.failureCount < maxArchiveFailureCount)
+	return s.resolveLeader != nil && (move == nil || move.failureCount < maxArchiveFailureCount)
 }
 
 // MoveArchive starts an attempt to move archive to another node, unless one is running. Repeat it until the archive is gone.
@@ -61,7 +54,7 @@ func (s *Service) MoveArchive(archive *Archive) {
 		return
 	}
 	move := cmp.Or(s.archiveMoves[archive.Id], &archiveMove{archive: archive})
-	if move.isActive || !archive.IsComplete || s.isDeletingArchive(archive) || !s.canMoveArchives() {
+	if move.isActive || !archive.IsComplete || s.isDeletingArchive(archive) || s.resolveLeader == nil {
 		return
 	}
 	s.archiveMoves[archive.Id], move.isActive = move, true

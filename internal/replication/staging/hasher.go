@@ -15,9 +15,6 @@ import (
 // with a sum epoch rewrites such records with their hashes, and then stores that epoch. From then on a missing hash is
 // damage. That stays true of the node's records through copies and retention, because every write stores a hash.
 
-// HashedEpochVersion is the cluster version from which a node may call AddMissingHashes. Earlier binaries refuse its mark.
-const HashedEpochVersion = 6
-
 const (
 	// hashStepBytes bounds what one step reads, and hashRetryDelay follows a step that could not start.
 	hashStepBytes  = 1 << 20

@@ -511,7 +511,7 @@ type Chunk struct {
 	TimestampMs int64 `protobuf:"varint,42,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	// The established record sum at index, if the chunk ends its stream.
 	RecordSum *uint64 `protobuf:"fixed64,50,opt,name=record_sum,json=recordSum,proto3,oneof" json:"record_sum,omitempty"`
-	// Only the version and the allowed regions of the settings at index, if the chunk ends its stream. Absent before version 6.
+	// Only the version, the allowed regions and the replaced id of the settings at index, if the chunk ends its stream. Absent before version 6.
 	Residency     *shard.Settings `protobuf:"bytes,60,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

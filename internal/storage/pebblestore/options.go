@@ -53,6 +53,9 @@ type Options struct {
 	// OnFatal receives a failure after which the store cannot continue, such as a failed write to its log. It must not
 	// return. The default logs the failure and exits with status 1.
 	OnFatal func(error)
+	// CheckMigration, unless it is nil, receives a store below storage.FormatVersion, which may be empty. If it fails, so does
+	// Open, and the release that wrote the store still opens it.
+	CheckMigration func(storage.Reader) error
 	// ReclaimDelay is the time from a deletion to the compaction that removes its keys from the files. It defaults to 15 s.
 	ReclaimDelay time.Duration
 	// LogSegmentBytes is the size of a segment of the write-ahead log. It defaults to an eighth of a memtable, or 8 MiB.

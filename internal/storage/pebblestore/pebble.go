@@ -55,7 +55,7 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	}
 	engine.cache.measureCollectionPrefix = options.MeasureCollectionPrefix
 	engine.filters.start(engine, pebbleOptions.EventListener.BackgroundError)
-	if err := engine.recoverWrites(wal.Options{FileSystem: fs.FS, Directory: directory, SegmentBytes: segmentBytes}); err != nil {
+	if err := engine.recoverWrites(wal.Options{FileSystem: fs.FS, Directory: directory, SegmentBytes: segmentBytes}, options.CheckMigration); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), engine.Close())
 	}
 	engine.hold.start(func() int32 { return db.Metrics().Levels[0].Sublevels }, scheduler.granter.scheduleRound)

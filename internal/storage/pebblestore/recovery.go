@@ -16,11 +16,17 @@ import (
 var saltKey = append([]byte{storage.PrefixNode}, "wal/salt"...)
 
 // recoverWrites opens the log, and restores the state after its last record.
-func (e *pebbleEngine) recoverWrites(options wal.Options) (err error) {
+func (e *pebbleEngine) recoverWrites(options wal.Options, checkMigration func(storage.Reader) error) (err error) {
+	if checkMigration == nil {
+		checkMigration = func(storage.Reader) error { return nil }
+	}
 	if err = e.clearIncomingDirectory(); err != nil {
 		return err
 	}
 	version, err := storage.CheckFormat(e)
+	if err == nil && version == storage.MinFormatVersion {
+		err = checkMigration(e.pebbleReader)
+	}
 	if err != nil {
 		return err
 	}
@@ -30,9 +36,6 @@ func (e *pebbleEngine) recoverWrites(options wal.Options) (err error) {
 	// A program for format 3 took the records of a failed sync for durable after a restart.
 	options.RewritesAllRecords = version == 3
 	flushed, err := e.openLog(options)
-	if err == nil && (version == 3 || version == 4) {
-		err = e.raiseFormatVersion(version)
-	}
 	if err != nil {
 		return err
 	}
@@ -41,8 +44,13 @@ func (e *pebbleEngine) recoverWrites(options wal.Options) (err error) {
 		return err
 	}
 	// A finalized version may be only in the log.
-	_, err = storage.CheckFormat(e.pebbleReader)
-	return err
+	if version, err = storage.CheckFormat(e.pebbleReader); err != nil || version >= storage.FormatVersion {
+		return err
+	}
+	if err = checkMigration(e.pebbleReader); err != nil {
+		return err
+	}
+	return e.raiseFormatVersion(version)
 }
 
 // readFlushedPosition returns the position before which the tables hold the writes of all log records.

@@ -18,4 +18,4 @@ Without such a base, any accepted loss or quarantine in the shard's history coun
 
 **Cost.** An old loss or repair suspends retention if its shard's base is unusable. Until the first backup after `upgrade finalize`, an automatic repair suspends it too.
 
-**Test.** `TestBackupFindsAKeptReplicaWithAndWithoutItsBase` and `TestBackupFindsAKeptReplicaBeforeFinalizing` failed before the fix. They run the check while there is no schedule, in place of a stop of its node. The last two cases have no test of their own.
+**Test.** `TestBackupFindsAKeptReplicaWithAndWithoutItsBase` failed before the fix. It runs the check while there is no schedule, in place of a stop of its node. The last two cases have no test of their own.

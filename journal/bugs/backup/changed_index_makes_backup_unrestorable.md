@@ -17,4 +17,4 @@ Before `upgrade finalize`, and once after it, each backup therefore reads all la
 
 **Later change.** Each backup now [reads back every shard that reuses a layer](r41_complete_backup_cannot_be_restored.md).
 
-**Test.** `TestBackupOfAReplicaWithALostTombstoneRestores`. `TestBackupOfAReplicaWithALostChangeIndexOfThePreviousReleaseRestores` failed while entries of version 5 were trusted.
+**Test.** `TestBackupOfAReplicaWithALostTombstoneRestores`. `TestBackupOfAReplicaWithALostChangeIndexOfVersion5Restores` failed while entries of version 5 were trusted.

@@ -9,10 +9,9 @@ Status: partly fixed
 **Cause.** Retention recognized a rollback only by a later backup in the destination.
 
 **Fix.** The schedule and each backup with `--keep` store the memory ids of the catalog's voters. They delete only while one of those voters has had no cold boot.
-The coordinator suspends the schedule's `--keep` as soon as all of them answer with other ids. This applies as soon as every working node has reported a binary of version 6, also before `upgrade finalize`.
+The coordinator suspends the schedule's `--keep` as soon as all of them answer with other ids.
 
-**Regression.** An independent check of the fix (a model) rolled back to `44e360f7` with rolling reboots, and the next upgrade suspended `--keep` for the outdated ids. The coordinator now clears them once a node reports version 5.
-No Go test covers that. If no coordinator of version 6 sees that report, the ids stay, and the operator must set the schedule again.
+**Regression.** An independent check of the fix (a model) rolled back to `44e360f7` with rolling reboots, and the next upgrade suspended `--keep` for the outdated ids. `ddc51136` clears them once a node reports version 5. Later releases cannot be rolled back that far.
 
 **Still open.** `44e360f7` stores no memory ids, so a snapshot from while any node ran it still brings back its schedule. No fix exists: a rollback of all disks to that snapshot equals the upgrade of a cluster
 whose machines have rebooted, and which must keep its schedule. A later backup in the destination still reveals the rollback.
@@ -20,4 +19,4 @@ whose machines have rebooted, and which must keep its schedule. A later backup i
 **Cost.** After a simultaneous reboot of all the catalog's voters, the operator must set the schedule again, and backups accumulate until then. While a schedule has `--keep`, the coordinator sends each voter one query per second.
 
 **Test.** `TestRollbackWithoutALaterBackupSuspendsRetention`, `TestBackupThatARollbackResumesDeletesNothing` and `TestRestoreSurvivesARollingReboot`.
-`TestRollbackBeforeFinalizingSuspendsRetention` failed while the fix waited for `upgrade finalize`. `TestRollbackToThePreviousReleaseSuspendsRetention` is expected to fail.
+`TestRollbackToVersion5SuspendsRetention` is expected to fail.

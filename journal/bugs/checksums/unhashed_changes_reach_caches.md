@@ -4,9 +4,9 @@ Status: open
 
 **Found by** a review of [the hashes of change indexes](changed_change_index_deletes_cached_key.md) and [of tombstones](changed_tombstone_blocks_copies.md) (a model), and reproduced in virtual time.
 
-**Symptom.** A software bug or faulty memory has changed or lost a tombstone, or an entry of a change index, that was written before `upgrade finalize`. A cache that resumes from that replica keeps an old value, or misses a key.
+**Symptom.** A software bug or faulty memory has changed or lost a tombstone, or an entry of a change index, that was written before cluster version 6. A cache that resumes from that replica keeps an old value, or misses a key.
 
-**Cause.** The format of version 5 has no hash of a tombstone, and no hash or link for the index of an entry. It must stay readable by `44e360f7` until the upgrade is final.
+**Cause.** The format of version 5 has no hash of a tombstone, and no hash or link for the index of an entry. No node writes that format any longer, but an upgraded store keeps its entries until they expire or are overwritten.
 
 **Failed attempt.** A leader refused every resumption from a state of version 5, so that the cache started empty. Both cases of the test then read the right value.
 But every handoff then emptied the shard's caches, and a rolling upgrade hands off every shard. In virtual time, a region read 40 cached shards of 100 kB, 1,000 times a second, over links of 2 Mbit/s.

@@ -26,4 +26,4 @@ Such a first write relies on the two nodes' cluster times, so a stall and an err
 
 **Tests.** `TestNoWriteTakesEffectAfterTheBalancerHasClosedAnIsolatedNodesSession`, `TestExtendedWriteTakesNoEffectAfterItsNodeWasCutOffFromItsRegion`, `TestWaiterTakesNoElementAfterItsNodeWasCutOffFromItsRegion`,
 `TestExtendedDeadlineLetsNoLargeWriteStayInTransitForLonger`, `TestFirstAttemptOfASenderIsNotExecutedAfterItsDeadline`, `TestRelayedAttemptIsNotExecutedAfterItsDeadline`,
-`TestAttemptThatIsDelayedWithItsHelloIsNotExecuted`, `TestAttemptAfterATimelyRefusalIsNotExecutedAfterItsDeadline`, `TestAttemptIsNotExecutedAfterItsDeadlineIfAnIdleSendersClockRanAhead`.
+`TestAttemptThatIsDelayedWithItsHelloIsNotExecuted`, `TestAttemptIsNotExecutedAfterItsDeadlineIfAnIdleSendersClockRanAhead`.

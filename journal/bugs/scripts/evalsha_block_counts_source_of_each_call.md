@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Once version 6 is active, later commands of a block refer to the first copy. Pipelined commands outside a block still carry one each.
 
-**Test.** `TestBlockCarriesEachSourceOnceFromVersion6`.
+**Test.** `TestBlockCarriesEachSourceOnce`.

@@ -18,4 +18,4 @@ Until then, a cluster that has ever changed its users also counts as restored if
 **Cost.** Such a cluster gets no users from a backup even if it has never had those. The job warns of each.
 
 **Test.** `TestIncrementalBackupsRestoreEachState`, `TestUsersAreRestoredBeforeTheShards` and `TestRestoreCompletesIfItsCoordinatorLacksTheKey`.
-`TestRestoreKeepsAUserDeletedThatThePreviousReleaseRestored` failed before the second fix.
+`TestRestoreKeepsAUserDeletedThatVersion5Restored` failed before the second fix.

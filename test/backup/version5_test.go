@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -18,8 +17,8 @@ import (
 	"sunkv/internal/tools/devcluster"
 )
 
-// startPreviousRelease starts a cluster of the previous release in directory. upgrade restarts it with the current binary.
-func startPreviousRelease(t *testing.T, directory string) (f *fixture, upgrade func()) {
+// startVersion5 starts a cluster of the release of version 5 in directory. upgrade restarts it with the current binary.
+func startVersion5(t *testing.T, directory string) (f *fixture, upgrade func()) {
 	currentBinary, link := processcluster.BuildBinary(t), filepath.Join(t.TempDir(), "sunkv")
 	if err := os.Symlink(release.BuildBinary(t, release.Commits[5]), link); err != nil {
 		t.Fatal(err)
@@ -31,15 +30,15 @@ func startPreviousRelease(t *testing.T, directory string) (f *fixture, upgrade f
 	}
 }
 
-func TestRestoreKeepsAUserDeletedThatThePreviousReleaseRestored(t *testing.T) {
+func TestRestoreKeepsAUserDeletedThatVersion5Restored(t *testing.T) {
 	t.Parallel()
 	location := "file://" + t.TempDir()
-	source, _ := startPreviousRelease(t, t.TempDir())
+	source, _ := startVersion5(t, t.TempDir())
 	source.runRedis("ACL", "SETUSER", "indexer", "on", ">password")
 	source.runJob("backup", location)
 	source.Stop()
 
-	f, upgrade := startPreviousRelease(t, t.TempDir())
+	f, upgrade := startVersion5(t, t.TempDir())
 	hasUser := func() bool { return strings.Contains(fmt.Sprint(f.runRedis("ACL", "USERS")), "indexer") }
 	f.runJob("restore", location)
 	testwait.Until(t, "the user exists", hasUser)
@@ -50,38 +49,10 @@ func TestRestoreKeepsAUserDeletedThatThePreviousReleaseRestored(t *testing.T) {
 	}
 }
 
-func TestRollbackBeforeFinalizingSuspendsRetention(t *testing.T) {
-	t.Parallel()
-	directory, location := t.TempDir(), "file://"+t.TempDir()
-	f, upgrade := startPreviousRelease(t, directory)
-	upgrade()
-	// The status has the recorded version only of a node that does not answer.
-	for index, node := range f.Nodes() {
-		testwait.Until(t, node.Name+" has recorded the current binary", func() bool {
-			restart, err := f.InjectFault(devcluster.Fault{Action: "kill", Target: node.Name})
-			f.requireSuccess(err)
-			var status adminapi.UpgradeStatus
-			err = f.NewAdminClient(f.Nodes()[(index+1)%len(f.Nodes())]).Get(t.Context(), "/v1/upgrade", &status)
-			restart()
-			f.requireSuccess(f.WaitUntilReady(t.Context()))
-			return err == nil && !slices.ContainsFunc(status.Nodes, func(other adminapi.NodeVersions) bool { return other.MaxVersion == status.ClusterVersion })
-		})
-	}
-	f.expectOutput("every 1h", "backup", location, "--every", "1h", "--keep", "1")
-	f.waitForEnd(f.waitForStatus("a backup has started", func(status adminapi.BackupStatus) bool { return len(status.Jobs) > 0 }).Jobs[0].ID)
-	rollBack := f.snapshotAllDisks(directory)
-	if status := f.waitForStatus("the status is available", func(adminapi.BackupStatus) bool { return true }); status.Schedule.KeepCount != 1 {
-		t.Fatalf("the schedule is %+v after a restart of all processes, expected its --keep", status.Schedule)
-	}
-	f.stopSchedule()
-	rollBack()
-	f.waitForSuspension()
-}
-
-func TestRollbackToThePreviousReleaseSuspendsRetention(t *testing.T) {
+func TestRollbackToVersion5SuspendsRetention(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	f, upgrade := startPreviousRelease(t, directory)
+	f, upgrade := startVersion5(t, directory)
 	f.expectOutput("every 1h", "backup", "file://"+t.TempDir(), "--every", "1h", "--keep", "1")
 	f.waitForEnd(f.waitForStatus("a backup has started", func(status adminapi.BackupStatus) bool { return len(status.Jobs) > 0 }).Jobs[0].ID)
 	rollBack := f.snapshotAllDisks(directory)
@@ -97,14 +68,14 @@ func TestRollbackToThePreviousReleaseSuspendsRetention(t *testing.T) {
 	})
 }
 
-func TestBackupOfAReplicaWithALostChangeIndexOfThePreviousReleaseRestores(t *testing.T) {
+func TestBackupOfAReplicaWithALostChangeIndexOfVersion5Restores(t *testing.T) {
 	t.Parallel()
 	directory, location, data := t.TempDir(), "file://"+t.TempDir(), dataset{}
-	f, upgrade := startPreviousRelease(t, directory)
-	upgrade()
+	f, upgrade := startVersion5(t, directory)
 	f.writeKeys(data, "acme", 1000, 1, 1000)
 	f.runJob("backup", location)
 	f.writeKeys(data, "acme", 1, 1, 1000)
+	upgrade()
 	f.deleteStoredKeys(directory, storage.PrefixChanges, f.Nodes(), "acme")
 	f.runJob("backup", location)
 	f.dropShards("acme")
