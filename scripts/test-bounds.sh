@@ -2,8 +2,7 @@
 # Runs the fault and black-box tests that CI omits or shortens, with their bounds of time and memory.
 # It needs an idle machine with 8 cores, and root for loop devices. A failure does not stop the later tests.
 set -euo pipefail
-old_binary=$(realpath -e "${1:?usage: test-bounds.sh OLD_BINARY [TEST_FLAGS], where OLD_BINARY is a build of 3fe0432}")
-extra_flags=("${@:2}")
+extra_flags=("$@")
 cd "$(dirname "$0")/.."
 
 exit_status=0
@@ -23,9 +22,8 @@ run_tests faults 'Overload|WithinTheMemoryBound' -bounds -duration 12s
 run_tests blackbox 'TestPromises' -strict-timing -faults all -duration 240s -shards 4 -nodes-per-region 2 -destroy-region
 run_tests blackbox 'TestPromises' -strict-timing -faults rolling -duration 120s -nodes-per-region 2
 run_tests blackbox 'TestRollingUpgrade' -strict-timing
-# These two also take away quorums on purpose, so -strict-timing does not apply.
+# This also takes away quorums on purpose, so -strict-timing does not apply.
 run_tests blackbox 'TestOperatorSchedules' -schedules all
-run_tests blackbox 'TestUpgradeAfterCrash' -old-binary "$old_binary"
 # CI runs at most four of these clusters at once.
 run_tests faults 'CorruptFile|FailedWrite|^TestOverload$|Random|RegionIsKilled' -parallel 32
 CGO_ENABLED=1 run_tests virtualfaults 'AtPeak' -race

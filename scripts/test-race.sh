@@ -9,12 +9,12 @@ export GOFLAGS="${GOFLAGS:-} -race" CGO_ENABLED=1 GORACE=halt_on_error=1
 # Tests in virtual time run on one goroutine.
 packages=$(go list -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./client/... ./internal/... |
   awk '/[[ ]sync|errgroup/ && !/testing\/virtual|^sunkv\/internal\/tools\/bench / { print $1 }')
-# The black-box suite needs few processors, and takes nearly as long as all other steps. The skipped test compares two binaries, and has run without the detector.
-go test -count=1 -skip FromPreviousRelease -timeout 30m "$@" ./test/blackbox &
+# The black-box suite needs few processors, and takes nearly as long as all other steps. The skipped tests compare two binaries, and have run without the detector.
+go test -count=1 -skip 'FromPreviousRelease|UpgradeAfterCrash' -timeout 30m "$@" ./test/blackbox &
 blackbox_pid=$!
 trap wait EXIT
 # The longest packages are named first, so that none starts last.
-go test -count=1 "$@" ./internal/storage/pebblestore ./internal/redis/command ./test/operations $packages
+go test -count=1 -skip UpgradeOfAStopped "$@" ./internal/storage/pebblestore ./internal/redis/command ./test/operations $packages
 # These packages send at a fixed rate, so they run one at a time.
 go test -count=1 -skip '^TestOverload$' -timeout 30m "$@" ./test/faults
 # The race detector's shadow memory is twice that of the program. The run without it asserts the real bound.

@@ -12,11 +12,14 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"sunkv/internal/testing/release"
+	"sunkv/internal/version"
 )
 
 var (
 	scheduleNames = flag.String("schedules", "swap,restore", "schedules of TestOperatorSchedules, separated by commas, or all")
-	oldBinaryPath = flag.String("old-binary", "", "binary of the previous release, for TestUpgradeAfterCrash")
+	oldRelease    = flag.Uint("old-release", 4, "`version` of the release from which TestUpgradeAfterCrash starts, below version.Min")
 )
 
 // operatorSchedules damage at most one directory at a time, so none may lose a write or need a recovery.
@@ -203,10 +206,11 @@ func TestOperatorSchedules(t *testing.T) {
 // TestUpgradeAfterCrash kills the old nodes under load, two of them earlier, so that both binaries apply the same entries.
 // It then kills each new node repeatedly during its start, and requires the old binary to refuse a migrated directory.
 func TestUpgradeAfterCrash(t *testing.T) {
-	if *oldBinaryPath == "" {
-		t.Skip("needs -old-binary")
+	if testing.Short() {
+		t.Skip("starts six node processes")
 	}
-	newBinary, p := findBinary(t), startOperator(t, *oldBinaryPath)
+	oldBinary, newBinary := release.BuildBinary(t, release.Commits[version.Number(*oldRelease)]), findBinary(t)
+	p := startOperator(t, oldBinary)
 	p.runUnderLoad(func() {
 		s := p.createLargeShard("large", largeKeyCount)
 		for _, index := range p.random.Perm(len(p.nodes))[:3] {
@@ -226,7 +230,7 @@ func TestUpgradeAfterCrash(t *testing.T) {
 			time.Sleep(delay)
 			p.stopNodes(syscall.SIGKILL, p.nodes...)
 		}
-		p.installBinary(*oldBinaryPath)
+		p.installBinary(oldBinary)
 		p.expectRefusal(p.listNodeArguments(p.nodes[0], p.nodes[0].Name)...)
 		p.installBinary(newBinary)
 		p.startNodes(p.nodes...)

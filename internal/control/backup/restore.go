@@ -135,9 +135,6 @@ func (o *Operator) LoadShard(source backupfile.Source, creation catalog.Creation
 	}
 	name, settings, requestedRegions := creation.Name, creation.Settings, creation.Settings.AllowedRegions
 	settings.Phase, settings.Origin = shard.Phase_PHASE_LOADING, header.Origin
-	if !o.service.config.Versions.IsActive(version.Initial + 1) {
-		settings.SourceNames = nil
-	}
 	config, err := o.commands.CreateShard(creation)
 	if errors.Is(err, catalog.ErrNotReserved) {
 		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "%v: run the restore again if you still need the shard", err)

@@ -11,7 +11,6 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
-	"sunkv/internal/version"
 )
 
 const (
@@ -119,10 +118,7 @@ func (s *Service) listAnnouncementSteps(config *shard.Config) (steps []operation
 		steps = s.listPredecessorSteps(config)
 	}
 	if announced.HasUnannouncedRegions {
-		notice := &noticelog.Notice{ShardId: config.Id, AllowedRegions: announced.AllowedRegions, SettingsVersion: announced.Version}
-		if s.config.Versions.IsActive(version.Initial + 1) {
-			notice.RestrictedName = config.Name
-		}
+		notice := &noticelog.Notice{ShardId: config.Id, AllowedRegions: announced.AllowedRegions, SettingsVersion: announced.Version, RestrictedName: config.Name}
 		steps = append(steps, s.notices.NewAppendStep(notice), func(done func(error)) {
 			record := &catalog.Record{Version: announced.Version, Value: peer.Marshal(notice)}
 			s.config.Store.Put(topology.ClusterShardName, noticelog.EncodeRegionsKey(id), record, operation.ComputeCatalogDeadline(s.config.Loop), func(_ *catalog.Record, err error) { done(err) })

@@ -9,11 +9,9 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/noticelog"
 	"sunkv/internal/control/operation"
-	"sunkv/internal/node/services"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
-	"sunkv/internal/version"
 )
 
 func TestRecoveryReservesNameWithARestrictionThatFollowedItsBackup(t *testing.T) {
@@ -66,12 +64,9 @@ func TestNoticeOfARestrictionHasTheNameOfItsShard(t *testing.T) {
 	}
 }
 
-// The notice comes from a real restriction before `upgrade finalize`, and the backup has an earlier id of that name.
-func TestRecoveryBeforeFinalizeKeepsTheRestrictionOfAnotherShardID(t *testing.T) {
-	options := virtualcluster.Options{Configure: func(config *services.Config) {
-		config.Versions = version.NewGate(version.Range{Min: version.Initial, Max: version.Initial})
-	}}
-	source, f := newFixture(t, options), newFixture(t, options)
+// The notice has no name, as in version 5, and the backup has an earlier id of the restricted shard.
+func TestRecoveryKeepsARestrictionOfVersion5OnAnotherShardID(t *testing.T) {
+	source, f := newFixture(t, virtualcluster.Options{}), newFixture(t, virtualcluster.Options{})
 	source.createOutlyingShard("s")
 	source.requireSuccess(source.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s", Regions: dataRegions}))
 	source.RunFor(10 * time.Second)
@@ -81,7 +76,7 @@ func TestRecoveryBeforeFinalizeKeepsTheRestrictionOfAnotherShardID(t *testing.T)
 	if !slices.Equal(restriction.GetAllowedRegions(), dataRegions) {
 		t.Fatalf("the last notice is %v, expected the allowed regions %q", restriction, dataRegions)
 	}
-	restriction.ShardId = 3
+	restriction.ShardId, restriction.RestrictedName = 3, nil
 	f.Node("tokyo").Lifecycle.Notices().Append(restriction, f.requireSuccess)
 	knownbug.ExpectFailure(t, "journal/bugs/security/recovery_forgets_restriction_after_backup.md", `has the allowed regions \[\], expected`, func() error {
 		return f.checkReservationWithRegions(&shard.Config{Id: 1, Name: []byte("s")}, dataRegions)

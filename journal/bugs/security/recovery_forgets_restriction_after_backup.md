@@ -15,7 +15,7 @@ From version 6 on, the notice has the shard's name, and the reservation takes th
 
 **Cost.** A recovery that finds a backup reads all notices a second time.
 
-**Still open.** A restriction from before `upgrade finalize` is lost if the shard's id had changed since the backup. On eight processes at version 5, shards were saved, dropped, restored, restricted and lost. After the recovery, both restored shards allowed any region (one run).
+**Still open.** A restriction from before cluster version 6 is lost if the shard's id had changed since the backup. On eight processes at version 5, shards were saved, dropped, restored, restricted and lost. After the recovery, both restored shards allowed any region (one run).
 
 **Attempt before version 6.** The notice got its name without the version gate, and the recovery preferred a later notice without a name for either id, because the previous release omits it.
 That worked: both shards kept their restriction in the same scenario, which included a rollback to 44e360f7 and a second upgrade (one run). It is not in the product, because notices are stored, and version 5 must keep its stored formats.
@@ -24,4 +24,4 @@ It also cannot help a restriction that 44e360f7 has announced. That notice has o
 **Limit.** A restriction is also lost if only the lost disks had its notice.
 
 **Test.** `TestRecoveryReservesNameWithARestrictionThatFollowedItsBackup` failed before, and with the first fix for a restored shard. `TestRecoveryReservesNameWithTheRestrictionOfAnotherShardID` and `TestNoticeOfARestrictionHasTheNameOfItsShard` cover the names.
-`TestRecoveryBeforeFinalizeKeepsTheRestrictionOfAnotherShardID` is expected to fail.
+`TestRecoveryKeepsARestrictionOfVersion5OnAnotherShardID` is expected to fail.
