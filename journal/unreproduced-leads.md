@@ -92,11 +92,11 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 
 ## Leads from the checks of `4dc9f346` and its fixes
 
-Independent checks (models) saw each once or twice on real processes. None is traced, and none has a test.
+Independent checks (models) saw each once or twice on real processes. Those without a link are not traced, and have no test.
 
 | Lead | Note |
 | --- | --- |
-| After three lost disks, a recovered shard lacked five writes that a complete backup had | Its source was probably a retained copy. `recover` does not compare its source with the backups. |
+| After three lost disks, a recovered shard lacked five writes that a complete backup had | [Reproduced and fixed](bugs/recovery/recovery_ignores_later_backup.md), with a voter that had missed the writes. |
 | After a forced drop, `restore --shard` finds no such shard in the next scheduled backup | The manual now names `--backup`. The error names no earlier backup. |
 | A replacement that a restriction refuses leaves its incoming shard, and `status` is healthy | |
 | `region remove` succeeds although shards are pinned there, which leaves `pin_blocked` | |

@@ -113,6 +113,7 @@ Acknowledged writes can be lost: the command first says which, and asks. Run it 
 	isDryRun := command.Flags().Bool("dry-run", false, "only show the plan")
 	archiveID := command.Flags().String("archive", "", "start from the archive or the replica with this `id`, from sunkv shard copies or a refused recovery")
 	regions := command.Flags().StringSlice("regions", nil, "allowed `regions` that replace the shard's own")
+	ignoresBackups := addIgnoreBackupsFlag(command)
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
 		var plan adminapi.RecoveryPlan
 		if err := client.Get(command.Context(), "/v1/shard/recovery?"+url.Values{"name": args, "archive": {*archiveID}}.Encode(), &plan); err != nil {
@@ -125,7 +126,7 @@ Acknowledged writes can be lost: the command first says which, and asks. Run it 
 		if err := confirm(plan.Name); err != nil {
 			return err
 		}
-		result, err := runRecovery(command, client, plan, *regions)
+		result, err := runRecovery(command, client, plan, *regions, *ignoresBackups)
 		if err != nil {
 			return err
 		}
@@ -140,14 +141,15 @@ Acknowledged writes can be lost: the command first says which, and asks. Run it 
 	return command
 }
 
-func runRecovery(command *cobra.Command, client *adminapi.Client, plan adminapi.RecoveryPlan, regions []string) (result adminapi.Restored, err error) {
+func runRecovery(command *cobra.Command, client *adminapi.Client, plan adminapi.RecoveryPlan, regions []string, ignoresBackups bool) (result adminapi.Restored, err error) {
 	ctx, stop := startProgress(command, func(ctx context.Context) string {
 		// The new shard may not exist yet, and then has no size.
 		shard, _ := fetchShard(ctx, client, plan.Name)
 		return fmt.Sprintf("Recovering: %s of %s", humanize.Bytes(shard.SizeBytes), humanize.Bytes(plan.Source.SizeBytes))
 	})
 	defer stop()
-	err = client.Post(ctx, "/v1/shard/recover", adminapi.Recover{Name: plan.Name, ID: plan.ID, SourceNode: plan.Source.Node, ArchiveID: plan.Source.ArchiveID, Regions: regions}, &result)
+	request := adminapi.Recover{Name: plan.Name, ID: plan.ID, SourceNode: plan.Source.Node, ArchiveID: plan.Source.ArchiveID, Regions: regions, IgnoresBackups: ignoresBackups}
+	err = client.Post(ctx, "/v1/shard/recover", request, &result)
 	return result, err
 }
 
@@ -165,6 +167,9 @@ func printRecoveryPlan(output io.Writer, plan adminapi.RecoveryPlan) {
 		fmt.Fprintf(output, "Its records do not match their sum, so the recovery needs --archive %s.\n", source.ArchiveID)
 	}
 	fmt.Fprintf(output, "MAY BE LOST: every write that it lacks, even if it was acknowledged. Its last change: %s.\n", formatChangeTime(source))
+	if plan.BackupConflict != "" {
+		fmt.Fprintf(output, "BACKUPS: the recovery is refused unless the records are the same, because %s.\n", plan.BackupConflict)
+	}
 	for _, held := range plan.Copies.Copies {
 		if held.Kind == adminapi.CopyKindQuarantined && held.ArchiveID != source.ArchiveID {
 			fmt.Fprintf(output, "The quarantined replica on %s may be damaged, and ends at index %d. --archive %s selects it, here and in sunkv backup.\n", held.Node, held.Index, held.ArchiveID)

@@ -54,6 +54,7 @@ It first shows the plan, and asks. Run it again if it is interrupted.`,
 	admin, output, confirm, newGroup := addAdminFlags(command), addOutputFlags(command), addConfirmation(command), addParallelFlag(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "only show the plan")
 	isForced := command.Flags().Bool("force", false, "also continue without silent nodes that no running one replaces; they must be stopped")
+	ignoresBackups := addIgnoreBackupsFlag(command)
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, _ []string) error {
 		var plan adminapi.ClusterPlan
 		group, _, err := newGroup(command.Context())
@@ -81,15 +82,15 @@ It first shows the plan, and asks. Run it again if it is interrupted.`,
 		if err != nil {
 			return err
 		}
-		summary := recoverShards(command, client, group, plan.ShardNames, *isForced)
+		summary := recoverShards(command, client, group, plan.ShardNames, adminapi.RecoverIfLost{IsForced: *isForced, IgnoresBackups: *ignoresBackups})
 		remaining, remainingErr := waitForAudits(command, client)
-		// The operator has not confirmed these shards, so --force does not apply to them.
+		// The operator has not confirmed these shards, so --force and --ignore-backups do not apply to them.
 		lateNames := slices.DeleteFunc(remaining.MissingNames, func(name string) bool {
 			_, isPlanned := slices.BinarySearch(plan.ShardNames, name)
 			return isPlanned
 		})
 		if len(lateNames) > 0 {
-			summary.add(recoverShards(command, client, group, lateNames, false))
+			summary.add(recoverShards(command, client, group, lateNames, adminapi.RecoverIfLost{}))
 		}
 		if err = output.printResult(command, summary, summary.print); len(summary.FailedShards) > 0 {
 			err = fmt.Errorf("%s not recovered", english.Plural(len(summary.FailedShards), "shard is", "shards are"))
@@ -101,6 +102,10 @@ It first shows the plan, and asks. Run it again if it is interrupted.`,
 		return cmp.Or(command.Context().Err(), errors.Join(err, remainingErr))
 	})
 	return command
+}
+
+func addIgnoreBackupsFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("ignore-backups", false, "also recover a shard from a copy that lacks writes of a backup, or while a backup is unreadable")
 }
 
 // waitForAudits returns a new plan once the catalog, which alone knows of a shard without a copy, has audited its records.
@@ -128,7 +133,8 @@ func waitForAudits(command *cobra.Command, client *adminapi.Client) (plan admina
 	}
 }
 
-func recoverShards(command *cobra.Command, client *adminapi.Client, group *errgroup.Group, names []string, isForced bool) recoverySummary {
+// recoverShards sends template with each of names.
+func recoverShards(command *cobra.Command, client *adminapi.Client, group *errgroup.Group, names []string, template adminapi.RecoverIfLost) recoverySummary {
 	var counter transferCounter
 	var mutex sync.Mutex
 	summary := recoverySummary{FailedShards: map[string]string{}}
@@ -136,7 +142,9 @@ func recoverShards(command *cobra.Command, client *adminapi.Client, group *errgr
 	defer stop()
 	for index := 0; index < len(names) && ctx.Err() == nil; index++ {
 		group.Go(func() error {
-			result, err := recoverIfLost(ctx, client, adminapi.RecoverIfLost{Name: names[index], IsForced: isForced})
+			request := template
+			request.Name = names[index]
+			result, err := recoverIfLost(ctx, client, request)
 			counter.shardCount.Add(1)
 			counter.byteCount.Add(result.SizeBytes)
 			mutex.Lock()

@@ -125,6 +125,8 @@ type RecoveryPlan struct {
 	Copies
 	// Source is the newest copy.
 	Source Copy `json:"source"`
+	// BackupConflict, unless it is empty, describes a backup that is later than Source, or unreadable.
+	BackupConflict string `json:"backup_conflict,omitempty"`
 }
 
 // Recover is the body of POST /v1/shard/recover. ID and SourceNode confirm a RecoveryPlan.
@@ -136,6 +138,8 @@ type Recover struct {
 	ArchiveID string `json:"archive_id,omitempty"`
 	// Regions replaces the allowed regions unless it is null.
 	Regions []string `json:"regions"`
+	// IgnoresBackups also recovers if a backup has writes that the source lacks, or is unreadable.
+	IgnoresBackups bool `json:"ignore_backups,omitempty"`
 }
 
 // ClusterPlan is the reply to GET /v1/recovery.
@@ -163,6 +167,8 @@ type RecoverIfLost struct {
 	Name string `json:"name"`
 	// IsForced also recovers while a member is silent, or although checksums have found differences.
 	IsForced bool `json:"force"`
+	// IgnoresBackups is that of Recover.
+	IgnoresBackups bool `json:"ignore_backups,omitempty"`
 }
 
 // Restored is the reply to POST /v1/restore and to a recovery.

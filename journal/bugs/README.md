@@ -707,6 +707,7 @@
 - [A recovery during a switch deleted the shard that had the name](recovery/recovery_during_switch_orphans_name.md)
 - [A recovery fenced a shard that had regained its quorum](recovery/recovery_fences_shard_with_regained_quorum.md)
 - [A repeated recovery denied that a copy exists](recovery/recovery_forgets_predecessor.md)
+- [A recovered shard lacked writes that a complete backup had](recovery/recovery_ignores_later_backup.md)
 - [A recovery in other regions left the archives of replacements in the former ones](recovery/recovery_leaves_archives_in_former_regions.md)
 - [A recovery loaded a voter that returned during its fence without comparing it](recovery/recovery_loads_uncompared_late_source.md)
 - [A recovery plan misdated a retained copy](recovery/recovery_plan_misdates_retained_copy.md)

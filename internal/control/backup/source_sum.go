@@ -93,8 +93,8 @@ func NewSourceSums() SourceSums {
 	return SourceSums{replies: map[string]*SumReply{}, comparisons: map[[2]string]*staging.Comparison{}}
 }
 
-// computeSum makes the node of source scan it, unless sums has the result, and sets source.IsDamaged.
-func (o *Operator) computeSum(source inventory.Answer, sums SourceSums) (uint64, error) {
+// ComputeSum makes the node of source scan it, unless sums has the result, and sets source.IsDamaged.
+func (o *Operator) ComputeSum(source inventory.Answer, sums SourceSums) (uint64, error) {
 	s, key := o.service, source.FormatSelectionID()+inventory.FormatArchiveID(source.ArchiveId)
 	if sums.replies[key] == nil {
 		result, err := operation.Await(o.caller, func(done func(*SumReply, error)) {

@@ -15,7 +15,7 @@ func (o *Operator) VerifySource(source inventory.Answer, answers []inventory.Ans
 	if source.GetIndex() == 0 {
 		return source, nil, nil
 	}
-	if _, err = o.computeSum(source, sums); err != nil || source.MayBeDamaged() {
+	if _, err = o.ComputeSum(source, sums); err != nil || source.MayBeDamaged() {
 		return source, nil, err
 	}
 	candidates := slices.DeleteFunc(slices.Clone(answers), func(other inventory.Answer) bool {
@@ -42,7 +42,7 @@ func isEquallyNew(a, b inventory.Answer) bool { return a.Index == b.Index && a.T
 func (o *Operator) replaceDamagedSource(source inventory.Answer, candidates []inventory.Answer, sums SourceSums) (inventory.Answer, error) {
 	for _, other := range candidates {
 		if source.IsDamaged && isEquallyNew(source, other) {
-			if _, err := o.computeSum(other, sums); err != nil || !other.IsDamaged {
+			if _, err := o.ComputeSum(other, sums); err != nil || !other.IsDamaged {
 				return other, err
 			}
 		}
@@ -69,8 +69,8 @@ func (o *Operator) contradicts(source, other inventory.Answer, sums SourceSums) 
 			return false, err
 		}
 	}
-	sourceSum, _ := o.computeSum(source, sums) // It is cached.
-	otherSum, err := o.computeSum(other, sums)
+	sourceSum, _ := o.ComputeSum(source, sums) // It is cached.
+	otherSum, err := o.ComputeSum(other, sums)
 	if other.IsDamaged {
 		return other.Config != nil && (source.IsUnverified || source.Config == nil), err
 	}

@@ -164,16 +164,7 @@ func openSavedBackup(ctx context.Context, request *adminapi.BackupRequest, kept 
 
 // findNewestBackups returns the backups that it can read, also together with an error.
 func (s *Service) findNewestBackups(ctx context.Context, ledger *Ledger) (backups []*savedBackup, err error) {
-	var destinations []string
-	for _, job := range slices.Backward(append(slices.Clip(ledger.Jobs), ledger.Schedule)) {
-		if job == nil {
-			continue
-		}
-		request := job.decodeRequest()
-		if request.Kind != adminapi.BackupJobBackup || slices.Contains(destinations, request.Destination) {
-			continue
-		}
-		destinations = append(destinations, request.Destination)
+	for _, request := range ledger.listBackupRequests() {
 		found, findErr := s.findCoveringBackups(ctx, request)
 		backups, err = append(backups, found...), errors.Join(err, findErr)
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,6 +65,8 @@ type Service struct {
 	uploads, checks, retentionChecks, relocations, verifications, loads *throttle
 	// coordinatedLedger is nil unless this node coordinates.
 	coordinatedLedger atomic.Pointer[Ledger]
+	// savedReads holds the results of shareRead, by savedReadKey.
+	savedReads sync.Map
 }
 
 // New must be called before the loop runs.

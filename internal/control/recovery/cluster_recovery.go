@@ -162,6 +162,7 @@ func (o *Operator) tryRecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Re
 	case plan.inventory.HasNewerQuarantined(plan.source):
 		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "an archive or a quarantined replica is newer than every intact copy: choose with sunkv shard recover, or pass --force to delete it")
 	}
+	plan.ignoresBackups = request.IgnoresBackups
 	return o.runRecovery(plan, nil)
 }
 

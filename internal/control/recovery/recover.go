@@ -39,6 +39,8 @@ type shardPlan struct {
 	archiveID string
 	// isResumable reports that the shard of first has a quorum, and is still loading.
 	isResumable bool
+	// ignoresBackups is the operator's consent to a source that a backup may be later than.
+	ignoresBackups bool
 	// sourceSums is set by verifySource.
 	sourceSums backup.SourceSums
 }
@@ -109,7 +111,8 @@ func (o *Operator) PlanRecovery(name, archiveID string) (adminapi.RecoveryPlan, 
 	}
 	copies := plan.inventory.Describe(plan.first)
 	copies.ID = plan.lostID.FormatHex()
-	return adminapi.RecoveryPlan{Copies: copies, Source: plan.source.Describe()}, nil
+	laterStates, err := o.listLaterStates(plan)
+	return adminapi.RecoveryPlan{Copies: copies, Source: plan.source.Describe(), BackupConflict: describeBackupConflict(plan, laterStates, err)}, nil
 }
 
 // Recover replaces a shard without a quorum by a new one with the records of its newest copy. request repeats the plan
@@ -123,6 +126,7 @@ func (o *Operator) Recover(request adminapi.Recover) (adminapi.Restored, error) 
 		return adminapi.Restored{}, operation.NewError(operation.ErrConflict, "the plan for shard %q is now id %s from node %s, and not id %.32q from node %.200q: confirm it again",
 			request.Name, plan.lostID.FormatHex(), plan.source.Node.Name, request.ID, request.SourceNode)
 	}
+	plan.ignoresBackups = request.IgnoresBackups
 	return o.runRecovery(plan, request.Regions)
 }
 
@@ -138,6 +142,9 @@ func (o *Operator) runRecovery(plan shardPlan, requestedRegions []string) (admin
 	}
 	if err == nil {
 		err = o.verifySource(&plan, backup.NewSourceSums())
+	}
+	if err == nil {
+		err = o.requireNoLaterBackup(plan)
 	}
 	if err != nil {
 		return adminapi.Restored{}, err

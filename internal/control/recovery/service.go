@@ -71,6 +71,8 @@ type Operator struct {
 	inventory *inventory.Operator
 	commands  *leadercommand.Operator
 	backup    *backup.Operator
+	// findSavedStates is nil until SetSavedStateFinder.
+	findSavedStates SavedStateFinder
 }
 
 // NewOperator is safe for concurrent use.

@@ -24,15 +24,16 @@ const maxTransferCount = 64
 const suspensionTimeout = 2 * time.Second
 
 type lifecycleEndpoints struct {
-	server  *Server
-	service *lifecycle.Service
+	server     *Server
+	service    *lifecycle.Service
+	backupJobs *backupjob.Service
 	// transfers holds one element for each running transfer.
 	transfers chan struct{}
 }
 
 // AddLifecycleEndpoints adds the endpoints that list, create, restrict, drop, recover, back up and restore shards.
 func AddLifecycleEndpoints(server *Server, service *lifecycle.Service, backupJobs *backupjob.Service) {
-	e := lifecycleEndpoints{server: server, service: service, transfers: make(chan struct{}, maxTransferCount)}
+	e := lifecycleEndpoints{server: server, service: service, backupJobs: backupJobs, transfers: make(chan struct{}, maxTransferCount)}
 	e.handleOperation("GET /v1/shards", listShards)
 	e.handleOperation("GET /v1/shards/held", func(operator *lifecycle.Operator, _ *http.Request) (any, error) { return operator.ListHeldNames() })
 	e.handleOperation("GET /v1/shard/copies", func(operator *lifecycle.Operator, request *http.Request) (any, error) {
@@ -82,7 +83,9 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service, backupJob
 type operationHandler func(*lifecycle.Operator, *http.Request) (any, error)
 
 func (e lifecycleEndpoints) runOperation(run operationHandler, request *http.Request) (any, error) {
-	reply, err := run(e.service.NewOperator(operation.NewContextRunner(request.Context(), e.server.loop)), request)
+	operator := e.service.NewOperator(operation.NewContextRunner(request.Context(), e.server.loop))
+	operator.SetSavedStateFinder(e.backupJobs.NewSavedStateFinder(request.Context()))
+	reply, err := run(operator, request)
 	return reply, convertLifecycleError(err)
 }
 
