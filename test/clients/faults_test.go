@@ -74,7 +74,7 @@ func TestClusterWithoutLibraryNameKeepsWatchAfterARestart(t *testing.T) {
 func checkClientsDuring(t *testing.T, cluster *devcluster.Cluster, address string, change func()) {
 	writerAddress := listAddresses(cluster, "frankfurt")[0]
 	arguments := []string{address, writerAddress, "ioredis"}
-	// .ci/run installs the previous major version under this name.
+	// .ci/install installs the previous major version under this name.
 	if exec.CommandContext(t.Context(), "node", "--eval", "require('ioredis5')").Run() == nil {
 		arguments = append(arguments, "ioredis5")
 	}

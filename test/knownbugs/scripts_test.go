@@ -4,7 +4,7 @@
 //
 // A script exits with 1 if its bug shows, 0 if not, 3 if the machine is too busy, and 2 if its setup failed, which fails the test.
 // Its flag --control leaves the trigger out. NAME.py shows the bug NAME of the journal, and NAME.CASE.py a further case of it.
-// Some need root on Linux, and the client libraries that .ci/run installs.
+// Some need root on Linux, and the client libraries that .ci/install installs.
 package knownbugs
 
 import (

@@ -47,6 +47,7 @@ type testCluster struct {
 }
 
 func newTestCluster(t reporter, options clusterOptions) *testCluster {
+	virtualtime.SkipIfExcluded(t)
 	if options.regions == nil {
 		options.regions = []string{"a", "b", "c", "d"}
 	}

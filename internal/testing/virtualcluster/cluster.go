@@ -81,6 +81,7 @@ type Cluster struct {
 
 // New returns a cluster without nodes. It uses world instead of the options that describe the network.
 func New(t Reporter, world virtualtime.Config, options Options) *Cluster {
+	virtualtime.SkipIfExcluded(t)
 	c := &Cluster{t: t, options: options}
 	if world.OnFail == nil {
 		world.OnFail = c.handleFailure
