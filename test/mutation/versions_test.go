@@ -32,7 +32,11 @@ func init() {
 			{"platform/transport/handshake.go", " && t.config.Versions.Info().Accepts(remote.Versions.Supported)", ""},
 		}},
 		{"logged_format_version", "internal/storage/pebblestore:TestLaterFormatIsRefusedWhileOnlyTheLogHasIt", "expected a refusal", []patch{
-			{"storage/pebblestore/recovery.go", "_, err = storage.CheckFormat(e.pebbleReader)", ""},
+			{"storage/pebblestore/recovery.go", "storage.CheckFormat(e.pebbleReader)", "storage.ReadFormatVersion(e.pebbleReader)"},
+		}},
+		{"refusal_precedes_migration", "internal/storage/pebblestore:TestRefusedMigrationKeepsTheFormat", "expected the refusal", []patch{
+			{"storage/pebblestore/recovery.go", "return e.raiseFormatVersion(version)", "return nil"},
+			{"storage/pebblestore/recovery.go", "err != nil || version >= storage.FormatVersion {", "err != nil || version >= storage.FormatVersion || e.raiseFormatVersion(version) != nil {"},
 		}},
 		{"effects_of_version_3", "internal/redis/command:TestEntriesOfEachVersionKeepTheirEffects", "of version 3", []patch{{"redis/command/version.go", "return 3", "return 4"}}},
 	}...)

@@ -117,3 +117,48 @@ func TestUpgradeOfAStoppedCluster(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeThatHasMissedTheFinalizingRolls(t *testing.T) {
+	t.Parallel()
+	f := startUpgradeFixture(t, release.BuildBinary(t, release.Commits[version.Min-1]))
+	f.writeSample()
+	f.restartAllWith(release.BuildBinary(t, release.PreviousCommit))
+	missing := f.Nodes()[1]
+	restart := f.killRegion(missing.Region)
+	f.expectOutput("which is final", "upgrade", "finalize", "--skip", missing.Name)
+	f.installBinary(processcluster.BuildBinary(t))
+	restart()
+	f.requireSuccess(f.WaitUntilReady(t.Context()))
+	f.client = processcluster.NewRedisClient(t, missing)
+	f.checkSample()
+}
+
+func TestNodeThatHasMigratedAloneIsRefusedUntilTheOthersFollow(t *testing.T) {
+	t.Parallel()
+	currentBinary, previousBinary := processcluster.BuildBinary(t), release.BuildBinary(t, release.PreviousCommit)
+	f := startUpgradeFixture(t, release.BuildBinary(t, release.Commits[version.Min-1]))
+	f.writeSample()
+	f.restartAllWith(previousBinary)
+	var restarts []func()
+	for _, region := range fourRegions {
+		restarts = append(restarts, f.killRegion(region))
+	}
+	f.installBinary(currentBinary)
+	restarts[3]()
+	testwait.Until(t, "the node has migrated its store", func() bool { return f.NewAdminClient(f.Nodes()[3]).Get(t.Context(), "/healthz", nil) == nil })
+	f.installBinary(previousBinary)
+	for _, restart := range restarts[:3] {
+		restart()
+	}
+	testwait.Until(t, "the status names the incompatibility", func() bool {
+		output, _ := f.runCommand("status", "--json")
+		return strings.Contains(output, "version_incompatible")
+	})
+	f.expectReply("OK", "SET", "{later}key", "value")
+	f.waitForClusterVersion(version.Min - 1)
+
+	f.restartAllWith(currentBinary)
+	f.waitForClusterVersion(version.Min)
+	f.checkSample()
+	f.expectReply("value", "GET", "{later}key")
+}

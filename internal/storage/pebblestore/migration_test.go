@@ -122,6 +122,35 @@ func TestFormat3MigrationSurvivesACrashAtEveryPoint(t *testing.T) { checkMigrati
 
 func TestFormat4MigrationSurvivesACrashAtEveryPoint(t *testing.T) { checkMigrationCrashes(t, "4") }
 
+func TestFormat5MigrationSurvivesACrashAtEveryPoint(t *testing.T) { checkMigrationCrashes(t, "5") }
+
+func TestRefusedMigrationKeepsTheFormat(t *testing.T) {
+	errRefused := errors.New("refused")
+	for oldVersion := storage.MinFormatVersion; oldVersion < storage.FormatVersion; oldVersion++ {
+		fileSystem := createFormat2Store(t, map[string]string{"a": "logged"})
+		if oldVersion > storage.MinFormatVersion {
+			fileSystem = vfs.NewCrashableMem()
+			engine := openTestStore(t, "store", fileSystem)
+			put(t, engine, storage.FormatVersionKey, strconv.Itoa(oldVersion), true)
+			check(t, engine.db.Flush())
+			put(t, engine, "a", "logged", true)
+			fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+			check(t, engine.Close())
+		}
+		for attempt := range 2 {
+			_, err := Open("store", Options{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler), CheckMigration: func(store storage.Reader) error {
+				if version, err := storage.ReadFormatVersion(store); version != oldVersion || readPrefixes(t, store, 'a')["a"] != "logged" {
+					t.Errorf("attempt %d found version %d with the error %v, expected %d and the logged value", attempt, version, err, oldVersion)
+				}
+				return errRefused
+			}})
+			if !errors.Is(err, errRefused) {
+				t.Fatalf("attempt %d to open format %d returned %v, expected the refusal", attempt, oldVersion, err)
+			}
+		}
+	}
+}
+
 func TestLaterFormatIsRefusedWhileOnlyTheLogHasIt(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	engine := openTestStore(t, "store", fileSystem)
