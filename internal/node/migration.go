@@ -45,7 +45,7 @@ func checkOlderNodes(store storage.Reader, dialConfig transport.Config) error {
 		queries.Go(func() error {
 			if clusterID, versions, err := dialer.AskVersions(member.PeerAddress); err == nil && clusterID == state.ClusterId && versions.Required() < version.Min {
 				return fmt.Errorf("node %q is running at cluster version %d, and a rolling upgrade to this binary needs version %d. The data is unchanged: "+
-					"restart this node with its previous binary and finalize version %[3]d first, or stop all nodes before you start this binary",
+					"restart this node with its previous binary, and either upgrade the cluster to version %[3]d first, or stop all nodes before you start this binary",
 					member.Name, versions.Required(), version.Min)
 			}
 			return nil
