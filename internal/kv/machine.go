@@ -106,6 +106,14 @@ type TokenImporter interface {
 	IsTokenImport(payload []byte) bool
 }
 
+// TokenFinder is implemented by a TokenImporter whose tokens outlast a drop of their shard.
+type TokenFinder interface {
+	// FindTokenKey returns the key of the record of payload's token, or nil if it has no token.
+	FindTokenKey(payload []byte) []byte
+	// EncodeDroppedTokenResult returns the result of a write whose token a dropped shard has had.
+	EncodeDroppedTokenResult() []byte
+}
+
 // VersionChecker is implemented by a StateMachine whose payloads can differ between versions.
 type VersionChecker interface {
 	// FindMinVersion returns the version that introduced the newest operation of payload, 0 if all predate version 6, or

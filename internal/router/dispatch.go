@@ -80,7 +80,7 @@ func (r *Router) sendWrites(state *shardState, leader path) {
 			state.sentWriteCount++
 			continue
 		}
-		if r.holdsWrite(op) {
+		if r.holdsWrite(op) || r.awaitsTokenLookup(op) {
 			return
 		}
 		payload, err := r.choosePayload(op)

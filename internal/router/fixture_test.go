@@ -218,6 +218,10 @@ func (*fakeServices) BrokenPaths() []topology.BrokenPath { return nil }
 
 func (*fakeServices) FindRecordShardID(string) shard.ID { return 0 }
 
+func (s *fakeServices) FindDroppedTokens(_ string, _ [][]byte, _ mono.Time, done func([]uint64, error)) {
+	s.node.Defer(func() { done(nil, nil) })
+}
+
 func (*fakeServices) FindOtherName(_ string, _ uint64, _ mono.Time, done func(string, error)) {
 	done("", nil)
 }

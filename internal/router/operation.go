@@ -119,6 +119,8 @@ type operation struct {
 	// refusal is the leader's reason not to log a pop, which an earlier attempt may have applied.
 	refusal   error
 	baseIndex uint64
+	// tokenShardID is the shard for whose dropped predecessors the write's token has been looked up, or 0.
+	tokenShardID uint64
 
 	// cause is the greatest of a read's attempts.
 	cause     kv.ReadCause

@@ -33,8 +33,9 @@ type shardState struct {
 	// lastLargeWrite is the last sequence for which isLargeWrite held.
 	lastLargeWrite uint64
 	// writePath is the way that those took.
-	writePath path
-	reads     []*operation
+	writePath            path
+	isTokenLookupPending bool
+	reads                []*operation
 	// unsentReads holds the reads that need an attempt. It can hold finished ones.
 	unsentReads []*operation
 	// waitingReadCount is the number of its attempts that wait for a readWindow.
@@ -128,6 +129,7 @@ func buildRoute(status shard.Status) *Route {
 	route := &Route{
 		ShardId: config.Id, Incarnation: config.Incarnation, Generation: config.Generation, AppliedIndex: status.AppliedIndex,
 		Readers: config.GetSettings().GetReaderNodes(), SettingsVersion: config.GetSettings().GetVersion(),
+		DroppedTokenExpiryMs: config.GetSettings().GetDroppedTokenExpiryMs(),
 	}
 	// The term of a candidate says nothing about who leads.
 	if status.Leader != 0 {
@@ -198,6 +200,7 @@ func (r *Router) mergeRoute(state *shardState, received *Route) {
 		route.SettingsVersion, route.Readers = received.SettingsVersion, received.Readers
 	}
 	route.AppliedIndex = max(route.AppliedIndex, received.AppliedIndex)
+	route.DroppedTokenExpiryMs = max(route.DroppedTokenExpiryMs, received.DroppedTokenExpiryMs)
 	// Within a term, the later report wins: the candidate of a handoff is named as its leader, and can lose.
 	if received.Leader != 0 && (received.Term > route.Term || received.Term == route.Term && received.Leader != route.Leader) {
 		route.Leader, route.Term = received.Leader, received.Term

@@ -38,6 +38,8 @@ type Catalog interface {
 	Create(name string, deadline mono.Time, done func(*shard.Config, error))
 	// FindOtherName yields the name under which a replacement has recorded shard id, or "".
 	FindOtherName(name string, id uint64, deadline mono.Time, done func(string, error))
+	// FindDroppedTokens yields the indexes of the tokenKeys that a recently dropped shard of name has had.
+	FindDroppedTokens(name string, tokenKeys [][]byte, deadline mono.Time, done func(foundIndexes []uint64, err error))
 	// FindRecordShardID returns the system shard with the record of a name, or 0 while this node does not know it.
 	FindRecordShardID(name string) shard.ID
 	// FindSystemShard returns the first configuration of a system shard, or nil while this node does not know it.

@@ -45,9 +45,11 @@ type Route struct {
 	// In the reply to a regional probe: the sender has a cache with a lease. The other fields may then be unset.
 	HasCache bool `protobuf:"varint,11,opt,name=has_cache,json=hasCache,proto3" json:"has_cache,omitempty"`
 	// That of shard.Config.
-	Incarnation   uint64 `protobuf:"varint,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64 `protobuf:"varint,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// That of shard.Settings.
+	DroppedTokenExpiryMs int64 `protobuf:"varint,16,opt,name=dropped_token_expiry_ms,json=droppedTokenExpiryMs,proto3" json:"dropped_token_expiry_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -160,6 +162,13 @@ func (x *Route) GetHasCache() bool {
 func (x *Route) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Route) GetDroppedTokenExpiryMs() int64 {
+	if x != nil {
+		return x.DroppedTokenExpiryMs
 	}
 	return 0
 }
@@ -694,7 +703,7 @@ var File_internal_router_router_proto protoreflect.FileDescriptor
 
 const file_internal_router_router_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/router/router.proto\x12\fsunkv.router\x1a\x1ainternal/shard/cache.proto\x1a\x1ainternal/shard/shard.proto\"\x82\x03\n" +
+	"\x1cinternal/router/router.proto\x12\fsunkv.router\x1a\x1ainternal/shard/cache.proto\x1a\x1ainternal/shard/shard.proto\"\xb9\x03\n" +
 	"\x05Route\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x12\n" +
@@ -711,7 +720,8 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"wait_cause\x18\n" +
 	" \x01(\tR\twaitCause\x12\x1b\n" +
 	"\thas_cache\x18\v \x01(\bR\bhasCache\x12 \n" +
-	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xf4\x01\n" +
+	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\x125\n" +
+	"\x17dropped_token_expiry_ms\x18\x10 \x01(\x03R\x14droppedTokenExpiryMs\"\xf4\x01\n" +
 	"\x04Read\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x01 \x03(\x06R\tkeyHashes\x12\x19\n" +

@@ -36,6 +36,7 @@ func (m *Route) CloneVT() *Route {
 	r.WaitCause = m.WaitCause
 	r.HasCache = m.HasCache
 	r.Incarnation = m.Incarnation
+	r.DroppedTokenExpiryMs = m.DroppedTokenExpiryMs
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -252,6 +253,13 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DroppedTokenExpiryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedTokenExpiryMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Incarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
@@ -882,6 +890,9 @@ func (m *Route) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
+	if m.DroppedTokenExpiryMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DroppedTokenExpiryMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1405,6 +1416,25 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedTokenExpiryMs", wireType)
+			}
+			m.DroppedTokenExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DroppedTokenExpiryMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -390,9 +390,13 @@ type Settings struct {
 	InheritedReplacedId uint64  `protobuf:"fixed64,64,opt,name=inherited_replaced_id,json=inheritedReplacedId,proto3" json:"inherited_replaced_id,omitempty"`
 	InheritedOrigin     *Origin `protobuf:"bytes,65,opt,name=inherited_origin,json=inheritedOrigin,proto3" json:"inherited_origin,omitempty"`
 	// The base names from which restores have copied this shard's data, oldest first. A restore with regions of its own clears them. Empty before version 6.
-	SourceNames   [][]byte `protobuf:"bytes,66,rep,name=source_names,json=sourceNames,proto3" json:"source_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SourceNames [][]byte `protobuf:"bytes,66,rep,name=source_names,json=sourceNames,proto3" json:"source_names,omitempty"`
+	// The cluster time until which the catalog has the hashes of the ONCE tokens of a dropped shard of this name, or 0. It never changes, and is 0 before version 7.
+	DroppedTokenExpiryMs int64 `protobuf:"varint,70,opt,name=dropped_token_expiry_ms,json=droppedTokenExpiryMs,proto3" json:"dropped_token_expiry_ms,omitempty"`
+	// In PHASE_DROPPED, if not 0: the catalog has the hashes of the tokens up to this index, and must get the others before it frees the name.
+	HashedTokenIndex uint64 `protobuf:"varint,71,opt,name=hashed_token_index,json=hashedTokenIndex,proto3" json:"hashed_token_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -640,6 +644,20 @@ func (x *Settings) GetSourceNames() [][]byte {
 		return x.SourceNames
 	}
 	return nil
+}
+
+func (x *Settings) GetDroppedTokenExpiryMs() int64 {
+	if x != nil {
+		return x.DroppedTokenExpiryMs
+	}
+	return 0
+}
+
+func (x *Settings) GetHashedTokenIndex() uint64 {
+	if x != nil {
+		return x.HashedTokenIndex
+	}
+	return 0
 }
 
 // Origin identifies the state of another shard from which a shard's first records came.
@@ -1143,8 +1161,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\n" +
 	" \x01(\rR\ttermEpoch\x12#\n" +
-	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\x9d\n" +
-	"\n" +
+	"\rentry_version\x18\v \x01(\rR\fentryVersion\"\x82\v\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -1177,7 +1194,9 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"replacedId\x122\n" +
 	"\x15inherited_replaced_id\x18@ \x01(\x06R\x13inheritedReplacedId\x12>\n" +
 	"\x10inherited_origin\x18A \x01(\v2\x13.sunkv.shard.OriginR\x0finheritedOrigin\x12!\n" +
-	"\fsource_names\x18B \x03(\fR\vsourceNamesB\v\n" +
+	"\fsource_names\x18B \x03(\fR\vsourceNames\x125\n" +
+	"\x17dropped_token_expiry_ms\x18F \x01(\x03R\x14droppedTokenExpiryMs\x12,\n" +
+	"\x12hashed_token_index\x18G \x01(\x04R\x10hashedTokenIndexB\v\n" +
 	"\t_sum_base\"\x8f\x01\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +

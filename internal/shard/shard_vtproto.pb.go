@@ -101,6 +101,8 @@ func (m *Settings) CloneVT() *Settings {
 	r.ReplacedId = m.ReplacedId
 	r.InheritedReplacedId = m.InheritedReplacedId
 	r.InheritedOrigin = m.InheritedOrigin.CloneVT()
+	r.DroppedTokenExpiryMs = m.DroppedTokenExpiryMs
+	r.HashedTokenIndex = m.HashedTokenIndex
 	if rhs := m.ReaderNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -479,6 +481,20 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HashedTokenIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HashedTokenIndex))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.DroppedTokenExpiryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedTokenExpiryMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.SourceNames) > 0 {
 		for iNdEx := len(m.SourceNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -1359,6 +1375,12 @@ func (m *Settings) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DroppedTokenExpiryMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DroppedTokenExpiryMs))
+	}
+	if m.HashedTokenIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HashedTokenIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2893,6 +2915,44 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			m.SourceNames = append(m.SourceNames, make([]byte, postIndex-iNdEx))
 			copy(m.SourceNames[len(m.SourceNames)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedTokenExpiryMs", wireType)
+			}
+			m.DroppedTokenExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DroppedTokenExpiryMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashedTokenIndex", wireType)
+			}
+			m.HashedTokenIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashedTokenIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,7 +26,7 @@
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | partly fixed |
 | commands | [One old pending entry made XAUTOCLAIM scan all acknowledged ones](commands/old_pending_entry_stalls_shard.md) | partly fixed |
 | commands | [A pop with ONCE never got a reply that needed over 1.8 s of a link](commands/once_pop_loses_elements_on_slow_link.md) | partly fixed |
-| commands | [A ONCE block is applied again after 10 minutes, or after a drop](commands/r40_once_token_ends_with_retention_or_drop.md) | open |
+| commands | [A ONCE block is applied again after 10 minutes, or after a forced drop](commands/r40_once_token_ends_with_retention_or_drop.md) | partly fixed |
 | commands | [A failover loses a non-blocking pop of go-redis or Jedis](commands/resending_libraries_lose_unresolved_pops.md) | partly fixed |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | partly fixed |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |

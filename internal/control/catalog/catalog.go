@@ -204,7 +204,7 @@ func (c *Catalog) FindSystemShard(name string) *shard.Config {
 }
 
 func encodePlaceholder(dropped *shard.Config) []byte {
-	settings := &shard.Settings{AllowedRegions: dropped.Settings.GetAllowedRegions()}
+	settings := &shard.Settings{AllowedRegions: dropped.Settings.GetAllowedRegions(), DroppedTokenExpiryMs: dropped.Settings.GetDroppedTokenExpiryMs()}
 	return peer.Marshal(&shard.Config{Id: dropped.Id, Name: dropped.Name, Incarnation: dropped.Incarnation, Settings: settings})
 }
 

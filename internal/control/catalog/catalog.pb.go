@@ -28,8 +28,8 @@ type Record struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	// For a name without a shard: an encoded shard.Config with the name, and with the id, the incarnation and the allowed
-	// regions of its dropped shard, if it had one.
+	// For a name without a shard: an encoded shard.Config with the name, and with the id, the incarnation, the allowed
+	// regions and the token expiry of its dropped shard, if it had one.
 	Placeholder []byte `protobuf:"bytes,3,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
 	// The name has no shard yet, and only a restore may create one.
 	IsReserved bool `protobuf:"varint,4,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
@@ -145,7 +145,13 @@ type Request struct {
 	// If not 0, the result omits the value and the differences up to this version of the record.
 	KnownVersion uint64 `protobuf:"varint,15,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	// If set, this is a write that gives the name in key to another shard.
-	Replacement   *Replacement `protobuf:"bytes,16,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Replacement *Replacement `protobuf:"bytes,16,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// Since version 7. If set, this is a write that adds to the hashes of the tokens of the name in key.
+	StoredTokens *TokenHashes `protobuf:"bytes,17,opt,name=stored_tokens,json=storedTokens,proto3" json:"stored_tokens,omitempty"`
+	// Since version 7. For a read: yields in indexes which of these hashes the name in key has.
+	QueriedTokens []uint64 `protobuf:"fixed64,18,rep,packed,name=queried_tokens,json=queriedTokens,proto3" json:"queried_tokens,omitempty"`
+	// Since version 7. If set, this is a write that deletes expired hashes.
+	ExpiresTokens bool `protobuf:"varint,19,opt,name=expires_tokens,json=expiresTokens,proto3" json:"expires_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +298,90 @@ func (x *Request) GetReplacement() *Replacement {
 	return nil
 }
 
+func (x *Request) GetStoredTokens() *TokenHashes {
+	if x != nil {
+		return x.StoredTokens
+	}
+	return nil
+}
+
+func (x *Request) GetQueriedTokens() []uint64 {
+	if x != nil {
+		return x.QueriedTokens
+	}
+	return nil
+}
+
+func (x *Request) GetExpiresTokens() bool {
+	if x != nil {
+		return x.ExpiresTokens
+	}
+	return false
+}
+
+// TokenHashes is a part of a run, which holds results of HashToken in ascending order.
+type TokenHashes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	RunId  uint32   `protobuf:"fixed32,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Hashes []uint64 `protobuf:"fixed64,2,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// The sender's cluster time, in case the leader lacks it.
+	TimestampMs   int64 `protobuf:"varint,3,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenHashes) Reset() {
+	*x = TokenHashes{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenHashes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenHashes) ProtoMessage() {}
+
+func (x *TokenHashes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenHashes.ProtoReflect.Descriptor instead.
+func (*TokenHashes) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TokenHashes) GetRunId() uint32 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *TokenHashes) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *TokenHashes) GetTimestampMs() int64 {
+	if x != nil {
+		return x.TimestampMs
+	}
+	return 0
+}
+
 // Replacement applies only while the name has replaced_id, and its incoming name has successor_id.
 type Replacement struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -309,7 +399,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +411,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +424,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Replacement) GetReplacedId() uint64 {
@@ -378,7 +468,7 @@ type Result struct {
 	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Where a listing continues. It is empty after the last record. For an append, the key of its record.
 	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	// For listed creations: the index of each.
+	// For listed creations: the index of each. For queried tokens: the indexes of those that were found.
 	Indexes []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// For listed creations: the number of reserved names in the whole shard.
 	ReservedCount uint64 `protobuf:"varint,4,opt,name=reserved_count,json=reservedCount,proto3" json:"reserved_count,omitempty"`
@@ -390,7 +480,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +492,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +505,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Result) GetRecords() []*Record {
@@ -464,7 +554,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +566,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +579,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaRequest) GetConfigs() [][]byte {
@@ -509,7 +599,7 @@ type ReplicaReply struct {
 
 func (x *ReplicaReply) Reset() {
 	*x = ReplicaReply{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +611,7 @@ func (x *ReplicaReply) String() string {
 func (*ReplicaReply) ProtoMessage() {}
 
 func (x *ReplicaReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +624,7 @@ func (x *ReplicaReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReply.ProtoReflect.Descriptor instead.
 func (*ReplicaReply) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaReply) GetHadReplica() []bool {
@@ -557,7 +647,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"isReserved\x12 \n" +
 	"\vdifferences\x18\x05 \x03(\fR\vdifferences\x12\x1f\n" +
 	"\vis_canceled\x18\x06 \x01(\bR\n" +
-	"isCanceled\"\xde\x04\n" +
+	"isCanceled\"\xed\x05\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x15.sunkv.catalog.RecordR\x06record\x12\x14\n" +
@@ -578,7 +668,14 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x0ereads_last_key\x18\r \x01(\bR\freadsLastKey\x120\n" +
 	"\x14first_creation_index\x18\x0e \x01(\x04R\x12firstCreationIndex\x12#\n" +
 	"\rknown_version\x18\x0f \x01(\x04R\fknownVersion\x12<\n" +
-	"\vreplacement\x18\x10 \x01(\v2\x1a.sunkv.catalog.ReplacementR\vreplacement\"\xc3\x01\n" +
+	"\vreplacement\x18\x10 \x01(\v2\x1a.sunkv.catalog.ReplacementR\vreplacement\x12?\n" +
+	"\rstored_tokens\x18\x11 \x01(\v2\x1a.sunkv.catalog.TokenHashesR\fstoredTokens\x12%\n" +
+	"\x0equeried_tokens\x18\x12 \x03(\x06R\rqueriedTokens\x12%\n" +
+	"\x0eexpires_tokens\x18\x13 \x01(\bR\rexpiresTokens\"_\n" +
+	"\vTokenHashes\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\aR\x05runId\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\x12!\n" +
+	"\ftimestamp_ms\x18\x03 \x01(\x03R\vtimestampMs\"\xc3\x01\n" +
 	"\vReplacement\x12\x1f\n" +
 	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
 	"replacedId\x12!\n" +
@@ -610,24 +707,26 @@ func file_internal_control_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_control_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Record)(nil),         // 0: sunkv.catalog.Record
 	(*Request)(nil),        // 1: sunkv.catalog.Request
-	(*Replacement)(nil),    // 2: sunkv.catalog.Replacement
-	(*Result)(nil),         // 3: sunkv.catalog.Result
-	(*ReplicaRequest)(nil), // 4: sunkv.catalog.ReplicaRequest
-	(*ReplicaReply)(nil),   // 5: sunkv.catalog.ReplicaReply
+	(*TokenHashes)(nil),    // 2: sunkv.catalog.TokenHashes
+	(*Replacement)(nil),    // 3: sunkv.catalog.Replacement
+	(*Result)(nil),         // 4: sunkv.catalog.Result
+	(*ReplicaRequest)(nil), // 5: sunkv.catalog.ReplicaRequest
+	(*ReplicaReply)(nil),   // 6: sunkv.catalog.ReplicaReply
 }
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	0, // 0: sunkv.catalog.Request.record:type_name -> sunkv.catalog.Record
-	2, // 1: sunkv.catalog.Request.replacement:type_name -> sunkv.catalog.Replacement
-	0, // 2: sunkv.catalog.Result.records:type_name -> sunkv.catalog.Record
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: sunkv.catalog.Request.replacement:type_name -> sunkv.catalog.Replacement
+	2, // 2: sunkv.catalog.Request.stored_tokens:type_name -> sunkv.catalog.TokenHashes
+	0, // 3: sunkv.catalog.Result.records:type_name -> sunkv.catalog.Record
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -641,7 +740,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_catalog_catalog_proto_rawDesc), len(file_internal_control_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -125,7 +125,12 @@ func (c *Catalog) buildFirstConfig(creation Creation, replaced *Record) (*shard.
 	if err != nil {
 		return nil, err
 	}
+	predecessor, err := decodeRecordedShard(replaced)
+	if err != nil {
+		return nil, err
+	}
 	settings := creation.Settings.CloneVT()
+	settings.DroppedTokenExpiryMs = max(settings.DroppedTokenExpiryMs, predecessor.Settings.GetDroppedTokenExpiryMs())
 	inherited := dropped.GetSettings().GetAllowedRegions()
 	if len(inherited) > 0 && !creation.OverridesRegions {
 		if settings.AllowedRegions, err = c.inheritRegions(creation, dropped); err != nil {

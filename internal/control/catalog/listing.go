@@ -9,7 +9,7 @@ import (
 
 // isNameKey reports whether a record shard stores the record of a shard's name under key.
 func isNameKey(key []byte) bool {
-	return !bytes.HasPrefix(key, confirmedIndexKey) && !bytes.Equal(key, reservedCountKey) && string(key) != ReconciledKey
+	return !bytes.HasPrefix(key, confirmedIndexKey) && !bytes.HasPrefix(key, tokenPagePrefix) && !bytes.Equal(key, reservedCountKey) && string(key) != ReconciledKey
 }
 
 // decodeListedConfig is decodeConfig, except that a reserved name has a configuration with the id 0.

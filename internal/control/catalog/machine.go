@@ -35,6 +35,14 @@ func (m *Machine) Apply(txn kv.Txn, payload []byte) []byte {
 	if request.Replacement != nil {
 		return applyReplacement(txn, &request)
 	}
+	if request.StoredTokens != nil {
+		storeTokenHashes(txn, request.Key, request.StoredTokens)
+		return nil
+	}
+	if request.ExpiresTokens {
+		deleteExpiredTokenPages(txn)
+		return nil
+	}
 	if request.Record == nil {
 		dequeueCreations(txn, request.ConfirmedIndex)
 		return nil
@@ -65,6 +73,9 @@ func (*Machine) FindMinVersion(payload []byte) version.Number {
 	var request Request
 	if request.UnmarshalVT(payload) == nil && len(request.unknownFields) > 0 {
 		return version.Unknown
+	}
+	if request.StoredTokens != nil || request.ExpiresTokens {
+		return TokenHashVersion
 	}
 	return 0
 }
@@ -98,6 +109,9 @@ func (m *Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byt
 	}
 	if request.ListsCreations {
 		return append(buffer, peer.Marshal(listCreations(reader, request.FirstCreationIndex))...), kv.ReadDone
+	}
+	if len(request.QueriedTokens) > 0 {
+		return append(buffer, peer.Marshal(findTokenHashes(reader, request.Key, request.QueriedTokens))...), kv.ReadDone
 	}
 	if request.Limit == 0 {
 		return append(buffer, readKey(reader, &request)...), kv.ReadDone
@@ -136,9 +150,6 @@ func readKey(reader kv.Reader, request *Request) []byte {
 	}
 	return peer.Marshal(&Result{Records: []*Record{omitKnownVersions(record, request.KnownVersion)}})
 }
-
-// PlanMaintenance is never called, because Apply sets no maintenance timestamp.
-func (*Machine) PlanMaintenance(kv.Reader, int64, int) []kv.MaintenanceWrite { return nil }
 
 func readRecord(reader kv.Reader, key []byte) *Record {
 	value, _ := reader.Get(key)

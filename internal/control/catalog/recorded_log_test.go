@@ -16,10 +16,13 @@ import (
 )
 
 // unloggedFields belong only to reads.
-var unloggedFields = []protoreflect.Name{"limit", "lists_creations", "reads_last_key", "first_creation_index"}
+var unloggedFields = []protoreflect.Name{"limit", "lists_creations", "reads_last_key", "first_creation_index", "queried_tokens"}
 
 // fieldMinVersions has the fields of Request and its messages that were added after version.Initial.
-var fieldMinVersions = map[protoreflect.FullName]version.Number{}
+var fieldMinVersions = map[protoreflect.FullName]version.Number{
+	"sunkv.catalog.Request.stored_tokens": 7, "sunkv.catalog.Request.expires_tokens": 7,
+	"sunkv.catalog.TokenHashes.run_id": 7, "sunkv.catalog.TokenHashes.hashes": 7, "sunkv.catalog.TokenHashes.timestamp_ms": 7,
+}
 
 func drawRequest(random *rand.Rand, log *recordedlog.Log) *Request {
 	drawID := func() uint64 { return 1 + random.Uint64N(2) }
@@ -32,7 +35,7 @@ func drawRequest(random *rand.Rand, log *recordedlog.Log) *Request {
 	storedVersion := readRecord(log.Shard, request.Key).Version
 	config := peer.Marshal(&shard.Config{Id: drawID(), Name: request.Key, Incarnation: random.Uint64N(3000), Generation: random.Uint64N(3)})
 	request.Record = &Record{Version: storedVersion + min(random.Uint64N(5), 1), Value: config}
-	switch random.IntN(12) {
+	switch random.IntN(14) {
 	case 0:
 		request.Record, request.ReservationKeys, request.IsReserved = nil, [][]byte{drawKey(), drawKey()}, !isOneIn(3)
 	case 1, 2:
@@ -49,6 +52,11 @@ func drawRequest(random *rand.Rand, log *recordedlog.Log) *Request {
 		request.Record.Value, request.Record.Differences, request.KnownVersion = nil, [][]byte{{1, 2}}, random.Uint64N(storedVersion+2)
 	case 7:
 		request.Key, request.Record = []byte(ReconciledKey), &Record{Version: random.Uint64N(100) / 45}
+	case 8:
+		hashes := slices.Sorted(slices.Values([]uint64{random.Uint64(), random.Uint64()}))
+		request.Record, request.StoredTokens = nil, &TokenHashes{RunId: random.Uint32N(3), Hashes: hashes, TimestampMs: random.Int64N(2_000_000)}
+	case 9:
+		request.Record, request.ExpiresTokens = nil, true
 	default:
 		request.IsCreation = isOneIn(2)
 	}
@@ -61,8 +69,8 @@ func TestRecordLog(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 1))
 		for range shardCount {
 			log.Append(recordedlog.Entry{StartsShard: true, Payload: []byte("malformed")})
-			for range entriesPerShard {
-				log.Append(recordedlog.Entry{Payload: peer.Marshal(drawRequest(random, log))})
+			for index := range int64(entriesPerShard) {
+				log.Append(recordedlog.Entry{TimestampMs: index * 20_000, Payload: peer.Marshal(drawRequest(random, log))})
 			}
 		}
 	})

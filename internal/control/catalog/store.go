@@ -101,7 +101,7 @@ func (s *Store) submit(shardName string, request *Request, deadline mono.Time, d
 	if request.Limit == 0 && !request.ListsCreations && !request.ReadsLastKey && !request.IsAppend && !changesSeveralKeys {
 		keys = kv.Keys{Hashes: []uint64{kv.HashKey(request.Key)}}
 	}
-	isWrite := request.Record != nil || request.ConfirmedIndex != 0 || changesSeveralKeys
+	isWrite := request.Record != nil || request.ConfirmedIndex != 0 || request.StoredTokens != nil || changesSeveralKeys
 	submitted := &kv.Request{Shard: shardName, Write: isWrite, Keys: keys, Payload: peer.Marshal(request), Deadline: deadline}
 	s.Executor.Submit(submitted, func(response kv.Response) {
 		result, err := &Result{}, response.Err

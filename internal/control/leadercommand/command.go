@@ -20,7 +20,9 @@ const (
 var (
 	// ErrLeaderBusy is the cause of an attempt that the shard's leader has not completed.
 	ErrLeaderBusy = errors.New("its leader is changing or busy")
-	errStaleRoute = errors.New("the cached route leads to a shard that has lost its name")
+	// ErrHashingTokens is the cause of an attempt of a drop that makes progress.
+	ErrHashingTokens = errors.New("its leader is passing the hashes of its ONCE tokens to the catalog")
+	errStaleRoute    = errors.New("the cached route leads to a shard that has lost its name")
 )
 
 // Run sends command to the leader of the shard with this name until it is complete.
@@ -66,6 +68,8 @@ func (s *Service) Send(name string, command *Command, isRetry bool, done func(*C
 		s.commands.Call(location.Leader, class, payload, commandCallTimeout, operation.DecodeReply(func(reply *CommandReply, err error) {
 			if reply.HasOtherName {
 				err = errStaleRoute
+			} else if reply.IsHashingTokens {
+				err = ErrHashingTokens
 			} else if reply.NeedsRetry {
 				err = ErrLeaderBusy
 			} else if reply.Error != "" {

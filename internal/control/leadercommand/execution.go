@@ -24,7 +24,7 @@ func (s *Service) serveCommand(message peer.Message, send func([]byte)) {
 		s.executeCommand(&command, func(err error) {
 			if status, exists := s.config.Host.Status(id); exists && hasOtherName(status.Config, &command) {
 				send(peer.Marshal(&CommandReply{HasOtherName: true}))
-			} else if status.IsLeader && errors.Is(err, shard.ErrBusy) && s.config.Loop.Now() < deadline {
+			} else if status.IsLeader && needsRetry(err) && s.config.Loop.Now() < deadline {
 				// A retry by the sender would cost two round trips, and repeat the records of a load.
 				operation.RunAfter(s.config.Loop, localRetryDelay, attempt)
 			} else {
@@ -75,11 +75,15 @@ func (s *Service) executeCommand(command *Command, reply func(error)) {
 	}
 }
 
+func needsRetry(err error) bool {
+	return errors.Is(err, shard.ErrBusy) || errors.Is(err, ErrHashingTokens)
+}
+
 func (s *Service) buildReply(id shard.ID, err error) *CommandReply {
 	status, exists := s.config.Host.Status(id)
 	switch {
-	case !exists || errors.Is(err, shard.ErrBusy):
-		return &CommandReply{NeedsRetry: true}
+	case !exists || needsRetry(err):
+		return &CommandReply{NeedsRetry: true, IsHashingTokens: errors.Is(err, ErrHashingTokens)}
 	case err != nil:
 		return &CommandReply{Error: err.Error()}
 	}
@@ -129,9 +133,16 @@ func (s *Service) setPhase(config *shard.Config, phase shard.Phase) error {
 		s.returnLeadership(config.ShardID(), s.config.Loop.Now().Add(CommandTimeout))
 		return nil
 	}
+	var hashedIndex uint64
+	if phase == shard.Phase_PHASE_DROPPED {
+		var err error
+		if hashedIndex, err = s.config.HashTokens(config); err != nil {
+			return err
+		}
+	}
 	return s.updateSettings(config, func(settings *shard.Settings) {
 		if settings.Phase = phase; phase == shard.Phase_PHASE_DROPPED {
-			settings.DropTimestampMs = s.config.Liveness.ClusterTime().UnixMilli()
+			settings.DropTimestampMs, settings.HashedTokenIndex = s.config.Liveness.ClusterTime().UnixMilli(), hashedIndex
 			if settings.HasRestoredRegions {
 				settings.AllowedRegions = settings.InheritedRegions
 			}

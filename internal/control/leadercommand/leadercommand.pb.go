@@ -207,9 +207,11 @@ type CommandReply struct {
 	AppliedIndex uint64        `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Leader       uint64        `protobuf:"fixed64,5,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The shard does not have the name in the command.
-	HasOtherName  bool `protobuf:"varint,6,opt,name=has_other_name,json=hasOtherName,proto3" json:"has_other_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasOtherName bool `protobuf:"varint,6,opt,name=has_other_name,json=hasOtherName,proto3" json:"has_other_name,omitempty"`
+	// Since version 7, with needs_retry: the leader is passing the hashes of its tokens to the catalog before a drop.
+	IsHashingTokens bool `protobuf:"varint,7,opt,name=is_hashing_tokens,json=isHashingTokens,proto3" json:"is_hashing_tokens,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommandReply) Reset() {
@@ -284,6 +286,13 @@ func (x *CommandReply) GetHasOtherName() bool {
 	return false
 }
 
+func (x *CommandReply) GetIsHashingTokens() bool {
+	if x != nil {
+		return x.IsHashingTokens
+	}
+	return false
+}
+
 var File_internal_control_leadercommand_leadercommand_proto protoreflect.FileDescriptor
 
 const file_internal_control_leadercommand_leadercommand_proto_rawDesc = "" +
@@ -306,7 +315,7 @@ const file_internal_control_leadercommand_leadercommand_proto_rawDesc = "" +
 	"\x12ACTION_CANCEL_LOAD\x10\x04\x12\x11\n" +
 	"\rACTION_RENAME\x10\x05\x12\x16\n" +
 	"\x12ACTION_COPY_TOKENS\x10\x06\x12\x18\n" +
-	"\x14ACTION_IMPORT_TOKENS\x10\a\"\xd5\x01\n" +
+	"\x14ACTION_IMPORT_TOKENS\x10\a\"\x81\x02\n" +
 	"\fCommandReply\x12\x1f\n" +
 	"\vneeds_retry\x18\x01 \x01(\bR\n" +
 	"needsRetry\x12\x14\n" +
@@ -314,7 +323,8 @@ const file_internal_control_leadercommand_leadercommand_proto_rawDesc = "" +
 	"\x06config\x18\x03 \x01(\v2\x13.sunkv.shard.ConfigR\x06config\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\x06R\x06leader\x12$\n" +
-	"\x0ehas_other_name\x18\x06 \x01(\bR\fhasOtherNameB&Z$sunkv/internal/control/leadercommandb\x06proto3"
+	"\x0ehas_other_name\x18\x06 \x01(\bR\fhasOtherName\x12*\n" +
+	"\x11is_hashing_tokens\x18\a \x01(\bR\x0fisHashingTokensB&Z$sunkv/internal/control/leadercommandb\x06proto3"
 
 var (
 	file_internal_control_leadercommand_leadercommand_proto_rawDescOnce sync.Once

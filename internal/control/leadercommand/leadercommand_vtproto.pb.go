@@ -73,6 +73,7 @@ func (m *CommandReply) CloneVT() *CommandReply {
 	r.AppliedIndex = m.AppliedIndex
 	r.Leader = m.Leader
 	r.HasOtherName = m.HasOtherName
+	r.IsHashingTokens = m.IsHashingTokens
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Config }); ok {
 			r.Config = vtpb.CloneVT()
@@ -220,6 +221,16 @@ func (m *CommandReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsHashingTokens {
+		i--
+		if m.IsHashingTokens {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HasOtherName {
 		i--
 		if m.HasOtherName {
@@ -359,6 +370,9 @@ func (m *CommandReply) SizeVT() (n int) {
 		n += 9
 	}
 	if m.HasOtherName {
+		n += 2
+	}
+	if m.IsHashingTokens {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -801,6 +815,26 @@ func (m *CommandReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOtherName = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHashingTokens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHashingTokens = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

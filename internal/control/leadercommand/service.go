@@ -26,6 +26,8 @@ type Config struct {
 	ListPinnedRegions func(*shard.Config) []string
 	// CopyTokens executes Command_ACTION_COPY_TOKENS, and returns shard.ErrBusy until that is complete.
 	CopyTokens func(source *shard.Config, successorID uint64) error
+	// HashTokens precedes a drop, and returns its shard.Settings.HashedTokenIndex. Until then it returns ErrHashingTokens or shard.ErrBusy.
+	HashTokens func(*shard.Config) (hashedIndex uint64, err error)
 }
 
 // Service sends commands, and executes those for the shards that this node leads. Its methods must be called on the event loop.

@@ -69,14 +69,26 @@ func (o *Operator) dropShard(request adminapi.Drop) (adminapi.Copies, error) {
 	return result.Describe(config), err
 }
 
-// commitDrop takes the catalog's record as the proof of completion, because a dropped shard answers nothing.
-func (o *Operator) commitDrop(config *shard.Config, action leadercommand.Command_Action) error {
+// commitDrop repeats pollDrop while the shard's leader passes the hashes of its tokens to the catalog.
+func (o *Operator) commitDrop(config *shard.Config, action leadercommand.Command_Action) (err error) {
+	for range maxEarlyCopyTime / leadercommand.CommandTimeout {
+		var wasHashing bool
+		if wasHashing, err = o.pollDrop(config, action); err == nil || !wasHashing {
+			break
+		}
+	}
+	return err
+}
+
+// pollDrop takes the catalog's record as the proof of completion, because a dropped shard answers nothing.
+func (o *Operator) pollDrop(config *shard.Config, action leadercommand.Command_Action) (wasHashing bool, err error) {
 	name := string(config.Name)
 	command := &leadercommand.Command{ShardId: config.Id, Action: action, Phase: shard.Phase_PHASE_DROPPED}
-	return o.caller.Poll(leadercommand.CommandTimeout, func() (string, error) {
+	err = o.caller.Poll(leadercommand.CommandTimeout, func() (string, error) {
 		reply, commandErr := operation.Await(o.caller, func(done func(*leadercommand.CommandReply, error)) {
 			o.service.commands.Send(name, command, true, done)
 		})
+		wasHashing = wasHashing || errors.Is(commandErr, leadercommand.ErrHashingTokens)
 		if action == leadercommand.Command_ACTION_CANCEL_LOAD && commandErr == nil && reply.Config.Phase() == shard.Phase_PHASE_SERVING {
 			return "", nil
 		}
@@ -89,6 +101,7 @@ func (o *Operator) commitDrop(config *shard.Config, action leadercommand.Command
 		return fmt.Sprintf("the drop of shard %q is not complete, and may still take effect; if the shard has permanently lost its quorum, use --force: %v",
 			name, cmp.Or(err, commandErr)), nil
 	})
+	return wasHashing, err
 }
 
 // dropWithoutQuorum retires the shard at every node before it frees the name. The shard's log is not involved.

@@ -51,8 +51,7 @@ func (s *Service) finishChange(id shard.ID) {
 	}
 	steps := s.listAnnouncementSteps(config)
 	if config.Phase() == shard.Phase_PHASE_DROPPED {
-		// The notice deletes this replica, so it comes last.
-		steps = append(s.listPredecessorSteps(config), s.newEraseStep(config), s.notices.NewAppendStep(newDropNotice(config)))
+		steps = []operation.Step{func(done func(error)) { s.finishDrop(config, done) }}
 	} else if config.Settings.SuccessorId != 0 {
 		steps = []operation.Step{func(done func(error)) { s.copyRemainingTokens(config, done) }, func(done func(error)) { s.finishSwitch(config, done) }}
 	}

@@ -197,7 +197,8 @@ func (o *Operator) loadIncoming(leader *leadercommand.CommandReply, source backu
 		}
 	}
 	if _, err := o.LoadShard(backup.RenameSource(source, name), catalog.Creation{
-		Name: name, Settings: &shard.Settings{AllowedRegions: slices.Clone(regions), SourceNames: sourceNames}, OverridesRegions: true,
+		Name: name, OverridesRegions: true,
+		Settings:            &shard.Settings{AllowedRegions: slices.Clone(regions), SourceNames: sourceNames, DroppedTokenExpiryMs: leader.Config.Settings.GetDroppedTokenExpiryMs()},
 		RequiresReservation: earlier != nil, // A drop since the lookup must not be undone.
 		HomeRegion:          leader.Config.FindNode(topology.NodeID(leader.Leader)).GetRegion(),
 	}); err != nil {

@@ -114,7 +114,7 @@ func (s *Service) createSubsystems() (err error) {
 	})
 	s.commands = leadercommand.New(leadercommand.Config{
 		Loop: c.Loop, Network: relayNetwork, Topology: c.Topology, Liveness: c.Liveness, Catalog: c.Catalog, Host: c.Host, Router: c.Router,
-		ListPinnedRegions: c.ListPinnedRegions, CopyTokens: s.copyTokensEarly,
+		ListPinnedRegions: c.ListPinnedRegions, CopyTokens: s.copyTokensEarly, HashTokens: s.hashTokensEarly,
 	})
 	s.inventory = inventory.New(inventory.Config{
 		Loop: c.Loop, Network: c.Network, Engine: c.Engine, Topology: c.Topology, Liveness: c.Liveness, Detector: c.Detector, Store: c.Store,

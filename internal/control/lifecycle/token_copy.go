@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/leadercommand"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/kv"
@@ -35,10 +37,10 @@ const (
 
 type tokenCopyKey struct{ sourceID, successorID uint64 }
 
-// tokenCopy is the progress of one replica in copying its tokens to one successor.
+// tokenCopy is the progress of one replica in copying its tokens to one successor, or their hashes to the catalog.
 type tokenCopy struct {
 	tokenCopyKey
-	incomingName string
+	baseName string
 	// The successor has all tokens up to copiedIndex. During a pass, it also has those up to passIndex below nextKey, apart from pending.
 	copiedIndex, passIndex uint64
 	isInPass               bool
@@ -47,6 +49,11 @@ type tokenCopy struct {
 	// pending holds the tokens that are read, and pendingOffset is how much of the first one's record the successor has.
 	pending       []tokenRecord
 	pendingOffset int
+	// pendingHashes replaces pending in a drop. It is the rest of the sorted run with runID.
+	pendingHashes []uint64
+	runID         uint32
+	// hasTokens reports that a scan has found a token. hasSendFailed is about the last page.
+	hasTokens, hasSendFailed bool
 	// passBytes is what the current or last pass has sent.
 	pageBytes, passBytes, passCount int
 	isRunning                       bool
@@ -59,22 +66,33 @@ type tokenRecord struct{ key, value []byte }
 
 // tokenScan is the result of one job.
 type tokenScan struct {
-	records []tokenRecord
-	nextKey []byte
+	records   []tokenRecord
+	hashes    []uint64
+	hasTokens bool
+	nextKey   []byte
 	// state is nil if the replica has no consistent state.
 	state *shard.State
 	err   error
 }
 
+func (c *tokenCopy) formatIncomingName() string {
+	return topology.FormatIncomingName(c.baseName, c.sourceID)
+}
+
+func (c *tokenCopy) hasPending() bool { return len(c.pending)+len(c.pendingHashes) > 0 }
+
 func (s *Service) ensureTokenCopy(source *shard.Config, successorID uint64) *tokenCopy {
 	key := tokenCopyKey{source.Id, successorID}
 	if s.tokenCopies[key] == nil {
-		incomingName := topology.FormatIncomingName(topology.FindBaseName(string(source.Name)), source.Id)
-		s.tokenCopies[key] = &tokenCopy{tokenCopyKey: key, incomingName: incomingName, pageBytes: minTokenPageBytes}
+		s.tokenCopies[key] = &tokenCopy{tokenCopyKey: key, baseName: topology.FindBaseName(string(source.Name)), pageBytes: minTokenPageBytes}
 		s.scheduleTokenCopyExpiry(s.tokenCopies[key])
 	}
-	s.tokenCopies[key].usedAt = s.config.Loop.Now()
-	return s.tokenCopies[key]
+	c, now := s.tokenCopies[key], s.config.Loop.Now()
+	if now.Sub(c.usedAt) > leadercommand.CommandTimeout {
+		c.passCount = 0 // The passes of an abandoned command lack the tokens since then.
+	}
+	c.usedAt = now
+	return c
 }
 
 func (s *Service) scheduleTokenCopyExpiry(c *tokenCopy) {
@@ -106,33 +124,41 @@ func (s *Service) copyTokensEarly(source *shard.Config, successorID uint64) (err
 // copyRemainingTokens succeeds once the successor of archived has all its tokens, or can no longer get its name from this call.
 func (s *Service) copyRemainingTokens(archived *shard.Config, done func(error)) {
 	c := s.ensureTokenCopy(archived, archived.Settings.SuccessorId)
-	switch {
-	case c.isRunning:
-		operation.RunAfter(s.config.Loop, operation.RetryDelay, func() { s.copyRemainingTokens(archived, done) })
-	default:
-		isResumed := c.isInPass // That pass may have begun before the rename.
-		s.runTokenPass(c, func(err error) {
-			if err != nil {
-				s.checkSwitchDecided(c, err, done)
-			} else if isResumed {
-				s.copyRemainingTokens(archived, done)
-			} else {
-				done(nil)
-			}
-		})
+	s.runLastTokenPass(c, func(err error) {
+		if err != nil {
+			s.checkSwitchDecided(c, err, done)
+		} else {
+			done(nil)
+		}
+	})
+}
+
+// runLastTokenPass sends all remaining tokens of a shard that no longer applies writes.
+func (s *Service) runLastTokenPass(c *tokenCopy, done func(error)) {
+	if c.isRunning {
+		operation.RunAfter(s.config.Loop, operation.RetryDelay, func() { s.runLastTokenPass(c, done) })
+		return
 	}
+	isResumed := c.isInPass // That pass may have begun before the last write.
+	s.runTokenPass(c, func(err error) {
+		if err == nil && isResumed {
+			s.runLastTokenPass(c, done)
+		} else {
+			done(err)
+		}
+	})
 }
 
 // checkSwitchDecided passes on copyErr, unless another replica has completed the switch or the successor was dropped.
 func (s *Service) checkSwitchDecided(c *tokenCopy, copyErr error, done func(error)) {
 	deadline := operation.ComputeCatalogDeadline(s.config.Loop)
-	s.config.Catalog.LookupCanceled(c.incomingName, deadline, func(canceled *shard.Config, _ error) {
-		s.config.Catalog.Lookup(c.incomingName, deadline, func(incoming *shard.Config, err error) {
+	s.config.Catalog.LookupCanceled(c.formatIncomingName(), deadline, func(canceled *shard.Config, _ error) {
+		s.config.Catalog.Lookup(c.formatIncomingName(), deadline, func(incoming *shard.Config, err error) {
 			if canceled != nil || ignoreReservation(err) == nil && incoming.GetId() != c.successorID {
 				done(nil)
 				return
 			}
-			s.config.Catalog.Lookup(topology.FindBaseName(c.incomingName), deadline, func(current *shard.Config, _ error) {
+			s.config.Catalog.Lookup(c.baseName, deadline, func(current *shard.Config, _ error) {
 				if current.GetId() == c.successorID {
 					copyErr = nil
 				}
@@ -147,28 +173,35 @@ func (s *Service) runTokenPass(c *tokenCopy, done func(error)) {
 	continuePass := func(err error) {
 		if c.isRunning = false; err != nil {
 			done(err)
-		} else if len(c.pending) > 0 || c.nextKey != nil {
+		} else if c.hasPending() || c.nextKey != nil {
 			s.runTokenPass(c, done)
 		} else {
 			c.copiedIndex, c.passCount, c.isInPass = c.passIndex, c.passCount+1, false
 			done(nil)
 		}
 	}
-	if c.isRunning = true; len(c.pending) > 0 {
+	switch c.isRunning = true; {
+	case len(c.pending) > 0:
 		s.sendTokenPage(c, continuePass)
+		return
+	case len(c.pendingHashes) > 0:
+		s.sendHashes(c, continuePass)
 		return
 	}
 	var scan tokenScan
 	startKey, sinceIndex := c.nextKey, c.copiedIndex
 	s.config.Loop.Submit(eventloop.QueueScan, func() (err error) {
-		scan, err = s.scanTokens(shard.ID(c.sourceID), startKey, sinceIndex)
+		scan, err = s.scanTokens(c, startKey, sinceIndex)
 		return err
 	}, func() {
 		if c.readErr = scan.err; scan.err == nil {
 			if !c.isInPass {
 				c.passIndex, c.passBytes, c.isInPass = scan.state.Index, 0, true
 			}
-			c.pending, c.nextKey = scan.records, scan.nextKey
+			c.pending, c.nextKey, c.hasTokens = scan.records, scan.nextKey, c.hasTokens || scan.hasTokens
+			if c.pendingHashes = scan.hashes; len(scan.hashes) > 0 {
+				c.runID = s.config.Loop.Rand().Uint32()
+			}
 		}
 		continuePass(scan.err)
 	})
@@ -187,25 +220,32 @@ func (s *Service) sendTokenPage(c *tokenCopy, done func(error)) {
 		}
 	}
 	command := &leadercommand.Command{ShardId: c.successorID, Action: leadercommand.Command_ACTION_IMPORT_TOKENS, Records: payload}
-	s.commands.Run(c.incomingName, command, tokenPageTime, func(_ *leadercommand.CommandReply, err error) {
-		if elapsed := s.config.Loop.Now().Sub(startTime); err != nil || elapsed > tokenPageTime {
-			c.pageBytes = max(c.pageBytes/2, minTokenPageBytes)
-		} else if elapsed < tokenPageTime/2 && len(payload) >= c.pageBytes {
-			c.pageBytes = min(2*c.pageBytes, maxTokenPageBytes)
-		}
-		if err == nil {
-			c.pending, c.pendingOffset, c.passBytes = remaining, offset, c.passBytes+len(payload)
+	s.commands.Run(c.formatIncomingName(), command, tokenPageTime, func(_ *leadercommand.CommandReply, err error) {
+		if c.recordPage(len(payload), s.config.Loop.Now().Sub(startTime), err); err == nil {
+			c.pending, c.pendingOffset = remaining, offset
 		}
 		done(err)
 	})
 }
 
-// scanTokens runs on a worker. Its error is one of the storage engine.
-func (s *Service) scanTokens(id shard.ID, startKey []byte, sinceIndex uint64) (scan tokenScan, err error) {
-	snapshot := s.config.Engine.NewSnapshot()
+// recordPage counts a page of byteCount, and chooses the size of the next.
+func (c *tokenCopy) recordPage(byteCount int, elapsed time.Duration, err error) {
+	if err != nil || elapsed > tokenPageTime {
+		c.pageBytes = max(c.pageBytes/2, minTokenPageBytes)
+	} else if elapsed < tokenPageTime/2 && byteCount >= c.pageBytes {
+		c.pageBytes = min(2*c.pageBytes, maxTokenPageBytes)
+	}
+	if c.hasSendFailed = err != nil; err == nil {
+		c.passBytes += byteCount
+	}
+}
+
+// scanTokens runs on a worker, and reads only the constant fields of c. Its error is one of the storage engine.
+func (s *Service) scanTokens(c *tokenCopy, startKey []byte, sinceIndex uint64) (scan tokenScan, err error) {
+	id, snapshot := shard.ID(c.sourceID), s.config.Engine.NewSnapshot()
 	defer snapshot.Close()
 	if scan.state, err = staging.LoadExactState(snapshot, id); scan.state == nil || len(scan.state.Config.Members) == 0 {
-		scan.err = errors.New("this node has no complete replica of the replaced shard")
+		scan.err = errors.New("this node has no complete replica of the shard")
 		return scan, err
 	}
 	importer, hasTokens := s.config.Machine.(kv.TokenImporter)
@@ -221,6 +261,11 @@ func (s *Service) scanTokens(id shard.ID, startKey []byte, sinceIndex uint64) (s
 		switch scannedCount++; {
 		case byteCount >= maxTokenPageBytes || scannedCount > maxScannedTokenCount:
 			scan.nextKey = bytes.Clone(key)
+		case c.isForDrop():
+			// A damaged token must not prevent the drop, which needs only its key.
+			if scan.hasTokens = true; record.Index > sinceIndex {
+				scan.hashes = append(scan.hashes, catalog.HashToken(c.baseName, key))
+			}
 		case scan.state.IsDamagedRecord(&record, record.Hash(key)):
 			scan.err = fmt.Errorf("a token of shard %q is damaged on this node: run sunkv shard check", scan.state.Config.Name)
 		case !record.IsTombstone && record.Index > sinceIndex:
@@ -228,6 +273,7 @@ func (s *Service) scanTokens(id shard.ID, startKey []byte, sinceIndex uint64) (s
 		}
 		return scan.nextKey == nil && scan.err == nil
 	})
+	slices.Sort(scan.hashes)
 	return scan, err
 }
 

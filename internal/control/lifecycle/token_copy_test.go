@@ -7,12 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/adminapi"
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
-	"sunkv/internal/testing/knownbug"
-	"sunkv/internal/testing/virtualcluster"
 )
 
 // submitOnce submits a block with token that runs text in the shard "s".
@@ -38,6 +35,14 @@ func (f *fixture) runOnce(token, text string) (result string) {
 		}
 	}
 	return result
+}
+
+func (f *fixture) setLinkRates(mbitS float64) {
+	for _, from := range f.Nodes {
+		for _, to := range f.Nodes {
+			f.SetLinkRate(from.Self.Region, to.Self.Region, mbitS)
+		}
+	}
 }
 
 func TestReplacementKeepsTokens(t *testing.T) {
@@ -116,37 +121,14 @@ func TestSwitchWaitsOnlyForTheNewestTokens(t *testing.T) {
 
 func TestSwitchOnSlowLinksWaitsForNoLargeToken(t *testing.T) {
 	f, file := startDamagedShard(t)
-	setLinkRates := func(mbitS float64) {
-		for _, from := range f.Nodes {
-			for _, to := range f.Nodes {
-				f.SetLinkRate(from.Self.Region, to.Self.Region, mbitS)
-			}
-		}
-	}
 	f.runUntilServed("tokyo", "SET", "{s}large", strings.Repeat("x", 3_000_000))
 	f.runOnce("large", "GET {s}large")
-	setLinkRates(3)
+	f.setLinkRates(3)
 	f.interruptReplacement(file, isArchived)
 	f.RunFor(3 * time.Second)
 	f.expectReply("tokyo", formatBulk("saved"), "GET", "{s}key")
-	setLinkRates(0)
+	f.setLinkRates(0)
 	if result := f.runOnce("large", "GET {s}large"); len(result) < 3_000_000 {
 		t.Errorf("the repeat got %.80q, expected the stored value", result)
 	}
-}
-
-func TestBlockThatIsRepeatedAfterADropIsAppliedOnce(t *testing.T) {
-	f := newFixture(t, virtualcluster.Options{})
-	f.CreateShard(f.Node("tokyo"), "s")
-	f.runOnce("token", "SET {s}key old")
-	_, err := f.newOperator("tokyo").Drop(adminapi.Drop{Name: "s"})
-	f.requireSuccess(err)
-	f.runUntilServed("tokyo", "SET", "{s}key", "new")
-	knownbug.ExpectFailure(t, "journal/bugs/commands/r40_once_token_ends_with_retention_or_drop.md", `^the key has the value ".*old`, func() error {
-		f.runOnce("token", "SET {s}key old")
-		if reply := f.runUntilServed("tokyo", "GET", "{s}key"); reply != formatBulk("new") {
-			return fmt.Errorf("the key has the value %q after the repeat, expected %q", reply, formatBulk("new"))
-		}
-		return nil
-	})
 }

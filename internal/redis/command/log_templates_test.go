@@ -37,7 +37,7 @@ var recordedTypeTemplates = [][]string{
 	},
 	{
 		"XADD stream *|*|id|9-* f value", "XADD stream * f value", "XADD stream _|NOMKSTREAM trim * f v", "XTRIM stream trim", "XDEL stream id id", "XLEN stream",
-		"XRANGE stream -|bound +|bound limit", "XREVRANGE stream +|bound -|bound limit", "XREAD limit _|BLOCK,5 STREAMS stream id|$|+",
+		"XRANGE stream -|bound +|bound limit", "XREVRANGE stream +|bound -|bound limit", "XREAD limit _|BLOCK,5 STREAMS stream id|$|+|0@0|$@1",
 		"XINFO STREAM stream _|FULL", "XSETID stream id|1800000009000 _|ENTRIESADDED,300|MAXDELETEDID,id",
 	},
 	{

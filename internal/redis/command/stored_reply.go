@@ -11,12 +11,7 @@ import (
 // token. Otherwise the result of replyLookup is that of a repeat of the block. tokenLookup omits the commands, and is small.
 func EncodeReplyLookups(block []byte) (tokenLookup, replyLookup []byte) {
 	header := block[0]&^payloadKindMask | payloadReplyLookup
-	input := decoder{data: block[1:]}
-	once := input.readChunk()
-	for once[0] == opcodeCheckVersion {
-		once = input.readChunk()
-	}
-	return appendChunk([]byte{header}, once), append([]byte{header}, block[1:]...)
+	return appendChunk([]byte{header}, findOnceCommand(block)), append([]byte{header}, block[1:]...)
 }
 
 // IsUnsupportedLookup reports whether result is that of a node which does not know the payloads of EncodeReplyLookups.

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/spec"
 )
 
@@ -15,6 +17,24 @@ const (
 )
 
 func encodeTokenKey(token []byte) []byte { return append([]byte{prefixToken}, token...) }
+
+var _ kv.TokenFinder = Machine{}
+
+// FindTokenKey implements kv.TokenFinder.
+func (Machine) FindTokenKey(payload []byte) []byte {
+	once := findOnceCommand(payload)
+	if once == nil {
+		return nil
+	}
+	arguments := decoder{data: once[1:]}
+	_, token := arguments.readChunk(), arguments.readChunk()
+	return encodeTokenKey(token)
+}
+
+// EncodeDroppedTokenResult implements kv.TokenFinder.
+func (Machine) EncodeDroppedTokenResult() []byte {
+	return resp.AppendError(nil, "EXECABORT ONCE token was used before its shard was dropped, and the drop has erased its reply")
+}
 
 // retainToken schedules the deletion of a new token.
 func (e *execution) retainToken(token []byte) {

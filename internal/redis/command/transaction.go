@@ -126,14 +126,21 @@ func (t *Transaction) Finish(protocol resp.Protocol) kv.Request {
 }
 
 // HasToken reports whether payload is a block with a ONCE token.
-func HasToken(payload []byte) bool {
+func HasToken(payload []byte) bool { return findOnceCommand(payload) != nil }
+
+// findOnceCommand returns the encoded ONCE of a block, or nil.
+func findOnceCommand(payload []byte) []byte {
 	if len(payload) == 0 || payload[0]&payloadKindMask != payloadBlock {
-		return false
+		return nil
 	}
 	for input := (decoder{data: payload[1:]}); input.hasMore(); {
-		if encoded := input.readChunk(); len(encoded) > 0 && encoded[0] != opcodeCheckVersion {
-			return encoded[0] == opcodeOnce
+		switch encoded := input.readChunk(); {
+		case len(encoded) == 0 || encoded[0] == opcodeCheckVersion:
+		case encoded[0] == opcodeOnce:
+			return encoded
+		default:
+			return nil
 		}
 	}
-	return false
+	return nil
 }
