@@ -37,6 +37,7 @@ type node struct {
 	regionProbePool *connectionPool
 	// isolationStart is when the node began to refuse reads that another node serves, or nil.
 	isolationStart atomic.Pointer[time.Time]
+	readiness      readiness
 	// nodeSet.mutex guards the other fields.
 	isProbing, isProbingIsolation bool
 	nextProbe, nextIsolationProbe time.Time
@@ -110,6 +111,7 @@ func (s *nodeSet) openNode(owner *region, address string) *node {
 			pool: newConnectionPool(s.options, address, s.options.PoolSize), probePool: newConnectionPool(s.options, address, 1),
 			regionProbePool: newConnectionPool(&probeOptions, address, 1), region: owner,
 		}
+		added.pool.hook, added.probePool.hook = &added.readiness, &added.readiness
 		index, owner.nodes = len(owner.nodes), append(owner.nodes, added)
 	}
 	return owner.nodes[index]
@@ -183,7 +185,7 @@ type route struct {
 
 func (s *nodeSet) newRoute(slot uint16) *route { return &route{set: s, slot: slot} }
 
-// chooseNode prefers nodes that are not suspect, then nearer regions, then the slot's owner.
+// chooseNode prefers nodes that are ready and not suspect, then nearer regions, then the slot's owner.
 func (r *route) chooseNode() *node {
 	r.set.mutex.Lock()
 	defer r.set.mutex.Unlock()
@@ -210,9 +212,9 @@ func (r *route) chooseNode() *node {
 	return r.findNode(isUntried)
 }
 
-// admitCommand is node.admitCommand for a node that answers and is not isolated. It probes any other. The caller holds s.mutex.
+// admitCommand is node.admitCommand for a node that answers, is ready and is not isolated. It probes any other. The caller holds s.mutex.
 func (s *nodeSet) admitCommand(candidate *node) bool {
-	if candidate.isUnreachable.Load() {
+	if candidate.isUnreachable.Load() || !candidate.readiness.isReady() {
 		s.startProbe(candidate)
 		return false
 	} else if candidate.hasBeenIsolated(0) {
@@ -225,10 +227,14 @@ func (s *nodeSet) admitCommand(candidate *node) bool {
 func (r *route) findNode(isAcceptable func(*node) bool) *node {
 	for offset := range r.set.regions {
 		searched := r.set.regions[(r.set.regionProbe.firstIndex+offset)%len(r.set.regions)]
-		if owner := r.set.findSlotOwner(searched, r.slot); owner != nil && isAcceptable(owner) {
+		owner := r.set.findSlotOwner(searched, r.slot)
+		if owner != nil && isAcceptable(owner) {
 			return owner
 		}
-		if index := slices.IndexFunc(searched.nodes, isAcceptable); index >= 0 {
+		canSubstitute := func(other *node) bool {
+			return (owner == nil || !other.readiness.hasStartedWith(&owner.readiness)) && isAcceptable(other)
+		}
+		if index := slices.IndexFunc(searched.nodes, canSubstitute); index >= 0 {
 			return searched.nodes[index]
 		}
 	}

@@ -71,6 +71,8 @@ type connectionPool struct {
 	address string
 	// semaphore has one element for each connection in use.
 	semaphore chan struct{}
+	// hook, unless it is nil, is added to each connection.
+	hook redis.Hook
 
 	mutex sync.Mutex
 	// open includes idle, and is nil once the pool is closed.
@@ -158,6 +160,9 @@ func (p *connectionPool) replaceConnection(taken *redis.Client) *redis.Client {
 // addConnection needs p.mutex.
 func (p *connectionPool) addConnection() *redis.Client {
 	connection := newConnection(p.options, p.address)
+	if p.hook != nil {
+		connection.AddHook(p.hook)
+	}
 	p.open[connection] = struct{}{}
 	return connection
 }

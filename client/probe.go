@@ -41,7 +41,7 @@ func (s *nodeSet) waitForProbes(ctx context.Context) {
 	sleepWithContext(ctx, time.Until(end))
 }
 
-// startProbe sends PING to target in the background, unless it has just done so. The caller holds s.mutex.
+// startProbe sends HELLO to target in the background, unless it has just done so. The caller holds s.mutex.
 func (s *nodeSet) startProbe(target *node) {
 	if target.isProbing || s.isClosed || time.Now().Before(target.nextProbe) {
 		return
@@ -50,17 +50,17 @@ func (s *nodeSet) startProbe(target *node) {
 	s.fetches.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), s.options.AttemptTimeout)
 		defer cancel()
-		ping := redis.NewStatusCmd(ctx, "ping")
-		target.probePool.sendRequest(ctx, newRequest(ping), "")
+		hello := redis.NewMapStringInterfaceCmd(ctx, "hello")
+		target.probePool.sendRequest(ctx, newRequest(hello), "")
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		target.isProbing, target.nextProbe = false, time.Now().Add(pingInterval/2)
-		if _, isReply := errors.AsType[redis.Error](ping.Err()); isReply || ping.Err() == nil {
+		if _, isReply := errors.AsType[redis.Error](hello.Err()); isReply || hello.Err() == nil {
 			target.isUnreachable.Store(false)
 			return
 		}
-		s.markUnreachable(target, ping.Err(), false)
-		if isTimeout(ping.Err()) {
+		s.markUnreachable(target, hello.Err(), false)
+		if isTimeout(hello.Err()) {
 			target.probeTimeoutCount.Add(1)
 		}
 	})

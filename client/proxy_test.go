@@ -33,6 +33,9 @@ type faultyNode struct {
 	// isDisconnecting replaces all replies by a disconnect.
 	isDisconnecting atomic.Bool
 	hasSentSlotMap  atomic.Bool
+	// isUnready is the negation of the field "ready" of HELLO, which lacksReadyField renames. helloCount counts those replies.
+	isUnready, lacksReadyField atomic.Bool
+	helloCount                 atomic.Int32
 	// isStalled delays requests until it is cleared.
 	isStalled atomic.Bool
 	// acceptedCount counts the connections, of which the first droppedCount get no further reply.
@@ -47,6 +50,10 @@ type faultyNode struct {
 func startFaultyNode(t *testing.T, store kv.Executor, config server.Config) *faultyNode {
 	n := &faultyNode{Executor: store}
 	config.Executor = n
+	config.IsReady = func() bool {
+		n.helloCount.Add(1)
+		return !n.isUnready.Load()
+	}
 	n.server = servertest.StartServer(t, config)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -87,6 +94,9 @@ func (n *faultyNode) relayConnection(accepted net.Conn) {
 		replies := buffer[:count]
 		if bytes.HasSuffix(replies, []byte(":1\r\n")) && n.fullWindowCount.Add(-1) >= 0 {
 			replies = fmt.Appendf(nil, "%s-UNAVAILABLE %v\r\n", bytes.TrimSuffix(replies, []byte(":1\r\n")), kv.ErrPublishWindowFull)
+		}
+		if n.lacksReadyField.Load() {
+			replies = bytes.ReplaceAll(replies, []byte("\r\nready\r\n"), []byte("\r\nother\r\n"))
 		}
 		if n.isFull.Load() && bytes.Contains(replies, []byte("\r\nsubscribe\r\n")) {
 			replies = []byte("-ERR the node's subscriptions exceed the limit of 1 bytes\r\n")

@@ -224,6 +224,7 @@ func (b *boot) createServices() (err error) {
 	})
 	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = router.ClientExecutor{Router: b.services.Router}, b.services.Topology, b.services.PubSub
 	serverConfig.HasNoResponsivePeer = b.services.Membership.HasNoResponsivePeer
+	serverConfig.IsReady = func() bool { return b.findUnreadyCause() == "" }
 	loopServer := admin.NewServer(b.loop, config.Logger)
 	serverConfig.Users = userStore{b.services.Membership, loopServer}
 	serverConfig.IsIsolated = func() bool {

@@ -184,7 +184,8 @@ func runHello(c *connection, arguments [][]byte) error {
 	if err := c.session.applyHello(arguments, c.subscriptions.HasTopics(), c.authenticate); err != nil {
 		return err
 	}
-	c.replies = c.session.appendHello(c.replies)
+	isReady := c.server.config.IsReady
+	c.replies = c.session.appendHello(c.replies, isReady == nil || isReady())
 	return nil
 }
 

@@ -65,6 +65,8 @@ type Config struct {
 	HasNoResponsivePeer func() bool
 	// IsIsolated, unless it is nil, reports that this node has reached no other region for some time. It is called concurrently, and may block.
 	IsIsolated func() bool
+	// IsReady, unless it is nil, is false while clients should prefer other nodes. It is called concurrently, and must not block.
+	IsReady func() bool
 	// HasSummingClient reports that an earlier boot has called StoreSummingClient, which may be nil. The Server calls that once it refuses a plain DBSIZE.
 	HasSummingClient   bool
 	StoreSummingClient func() error

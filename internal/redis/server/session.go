@@ -129,8 +129,9 @@ func (s *session) applyHelloOptions(options [][]byte, authenticate authenticator
 	return name, err
 }
 
-func (s *session) appendHello(buffer []byte) []byte {
-	reply := s.protocol.AppendMap(buffer, 7)
+// appendHello adds the field "ready" after those of Redis, which some libraries read by index.
+func (s *session) appendHello(buffer []byte, isReady bool) []byte {
+	reply := s.protocol.AppendMap(buffer, 8)
 	for _, text := range []string{"server", "sunkv", "version", compatibleVersion, "proto"} {
 		reply = resp.AppendBulk(reply, text)
 	}
@@ -139,7 +140,11 @@ func (s *session) appendHello(buffer []byte) []byte {
 	for _, text := range []string{"mode", "cluster", "role", "master", "modules"} {
 		reply = resp.AppendBulk(reply, text)
 	}
-	return resp.AppendArray(reply, 0)
+	reply = resp.AppendBulk(resp.AppendArray(reply, 0), "ready")
+	if isReady {
+		return resp.AppendInteger(reply, 1)
+	}
+	return resp.AppendInteger(reply, 0)
 }
 
 func (s *session) setName(name []byte) error {
