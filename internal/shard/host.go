@@ -138,6 +138,9 @@ type Host interface {
 	// ConfirmLink reports whether node has echoed a message that was sent at sentAt or later. If not, it asks for an echo.
 	ConfirmLink(node topology.NodeID, sentAt mono.Time) bool
 	Progress(id ID, node topology.NodeID) Progress
+	// SetReturningHolders makes the leader grant to the members on nodes as if they were readers, until the next call or the
+	// end of its term. Nobody may modify nodes afterwards.
+	SetReturningHolders(id ID, nodes []topology.NodeID)
 	Observe(observer Observer)
 
 	// CreateShard starts this node's replica of a first configuration, and tells the other members. Only a

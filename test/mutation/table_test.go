@@ -142,6 +142,10 @@ var mutations = []mutation{
 	{"waiver_abandons", "internal/node/services:TestReplicasAgreeAfterAcceptedLoss", "replicas differ", []patch{
 		{"replication/rollback/waiver.go", "c.hasSeenBeyond(waiver.Boots)", "false"},
 	}},
+	{"33_unlisted_holder", "TestSuccessorDoesNotCommitWithoutAReturningHolderThatItDoesNotKnow", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(holder))", "_ = holder"}}},
+	{"33_excluded_region", "internal/placement/controller:TestExcludedRegionGetsNoLeaseAtItsReturn", "an excluded region holds a lease", []patch{
+		{"placement/controller/returning_holders.go", "!input.Eligible.Has(region), ", ""},
+	}},
 	{"session_sequence", "TestRepeatedAttemptsAcrossHandoffApplyOnce", "duplicated write", []patch{{"replication/replica/apply.go", "if write.Sequence <= lastSequence {", "if false {"}}},
 	{"attempt_duplicate", "internal/router:TestRefusedWriteIsNotAppliedByDuplicate", `applied \["a"\]`, []patch{{"router/server.go", "received.Id <= s.lastWriteAttempts[boot]", "false"}}},
 	{"attempt_unanswered", "TestWriteOfDeposedLeaderIsNeverReportedRefused", "refused write applied", []patch{

@@ -19,6 +19,7 @@ func (s *Service) recordFailover(led *ledShard, status shard.Status) {
 	if state.FailbackRegion == s.self.Region {
 		state.FailbackRegion, state.LeaderRegion = "", s.self.Region
 	}
+	led.hasFailedBack = isKnown && !status.IsFailover && !wasVacated && predecessor.Region != s.self.Region && state.LeaderRegion == s.self.Region
 }
 
 // computePlan plans as if State.FailbackRegion still led, once its voter is available. Leadership thus returns unless
@@ -27,13 +28,21 @@ func (s *Service) computePlan(current *reconcileState) {
 	state, input := current.led.state, &current.input
 	region := s.view.findRegion(state.FailbackRegion)
 	isDue := (input.Voters & input.Available).Has(region) && !input.IsHeld
+	awaitsUsers := isDue && input.Pin == nil && input.Policy.UsesLiveDemand() && s.pollReturnWindow(current.led, current.regions[region].voter.Node())
 	if isDue {
-		input = new(*input)
-		input.Leader, input.Readers = region, input.Readers.Without(region)
+		failbackInput := *input
+		failbackInput.Leader, failbackInput.Readers = region, input.Readers.Without(region)
+		if awaitsUsers && s.pollUserReturn(current, region) {
+			assumeUserReturn(&failbackInput, input.Leader, current.led.userReturn)
+		}
+		current.plan = s.planner.ComputePlan(&failbackInput)
+		current.isFailback = current.plan.Leader == region
 	}
-	current.plan = s.planner.ComputePlan(input)
-	current.isFailback = isDue && current.plan.Leader == region
-	if isDue && !current.isFailback || !input.Voters.Has(region) || current.led.isSystem() {
+	if !current.isFailback {
+		s.holdReturnedLeader(current)
+		current.plan = s.planner.ComputePlan(input)
+	}
+	if isDue && !current.isFailback && !awaitsUsers || !input.Voters.Has(region) || current.led.isSystem() {
 		state.FailbackRegion = ""
 	}
 	current.plan.IgnoresLeaderDemand = current.plan.IgnoresLeaderDemand && !isDue

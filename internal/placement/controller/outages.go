@@ -22,6 +22,8 @@ type outage struct {
 	// endedAt is 0 while the outage lasts.
 	startedAt, endedAt mono.Time
 	holdDown           time.Duration
+	// earlierCount is the number of outages that have led up to this one, each within outageLifetime of the next.
+	earlierCount int
 }
 
 // outageLog holds the peers that are silent, or were so within outageLifetime.
@@ -39,9 +41,9 @@ func (l outageLog) observe(node topology.NodeID, health topology.Health, now mon
 	case !isKnown || uptime >= outageLifetime:
 		latest = outage{startedAt: now}
 	case uptime < latest.holdDown:
-		latest = outage{startedAt: now, holdDown: latest.holdDown}
+		latest = outage{startedAt: now, holdDown: latest.holdDown, earlierCount: latest.earlierCount + 1}
 	default:
-		latest = outage{startedAt: now, holdDown: min(max(2*latest.holdDown, minHoldDown), maxHoldDown)}
+		latest = outage{startedAt: now, holdDown: min(max(2*latest.holdDown, minHoldDown), maxHoldDown), earlierCount: latest.earlierCount + 1}
 	}
 	l[node] = latest
 	return latest

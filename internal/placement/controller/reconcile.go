@@ -38,6 +38,7 @@ func (s *Service) reconcile(id shard.ID) {
 		return
 	}
 	s.planCatalogReaders(current)
+	s.updateReturningHolders(current)
 	led.ignoresLocalDemand = current.plan.IgnoresLeaderDemand && len(current.replacements) == 0
 	s.updateCaches(current)
 	s.updateStages(current)

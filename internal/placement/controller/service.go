@@ -97,6 +97,12 @@ type ledShard struct {
 	chargedAt mono.Time
 	// invitedNodes have an invitation whose cache has been charged.
 	invitedNodes []topology.NodeID
+	// returningNodes hold the returning holders, and formerReaders the members for which isFormerReader has last held.
+	returningNodes, formerReaders []topology.NodeID
+	// userReturn is nil until the voter of State.FailbackRegion has returned.
+	userReturn *userReturn
+	// hasFailedBack reports that this term began with a failback.
+	hasFailedBack bool
 	// purgedRegions lists the forbidden regions that were told to delete their copy.
 	purgedRegions []string
 	ranks         shardRanks

@@ -114,7 +114,7 @@ func (s *Set) QueueResync(id shard.ID, node topology.NodeID, priority replica.Re
 	if q.findNext(s.clock.Now) == nil {
 		q.timer.Reset(0)
 	}
-	if priority <= replica.ResyncRemoteReads {
+	if priority <= replica.ResyncGrantee {
 		q.yieldEnd = min(s.clock.Now.Add(resyncYieldDuration), q.maxYieldEnd)
 	}
 	q.waiting[priority] = append(q.waiting[priority], id)

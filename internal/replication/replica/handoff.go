@@ -74,6 +74,10 @@ func (c *core) isQuarantinedSuccessor(node topology.NodeID) bool {
 // IsHandingOff reports whether the replica leads, and has begun a handoff.
 func (r *Replica) IsHandingOff() bool { return r.leadership != nil && r.leadership.handoff != nil }
 
+func (l *leadership) isHandoffTarget(peer *peerState) bool {
+	return l.handoff != nil && peer.Replica == l.handoff.target
+}
+
 func (l *leadership) isTransferring() bool {
 	return l.handoff != nil && l.handoff.isTransferring
 }

@@ -66,6 +66,8 @@ type leadership struct {
 	proposedSettings *shard.Settings
 	// removedNodes holds the learners that the entry at changeIndex removes. They lose their grants meanwhile.
 	removedNodes []topology.NodeID
+	// returningNodes is the argument of SetReturningHolders.
+	returningNodes []topology.NodeID
 	// prefetchIndex is the lowest state that the learners of the entry at changeIndex fetch, or 0. The log must reach it.
 	prefetchIndex uint64
 	// newVoter is set from the end of a swap until that voter has had the time to grant to the readers.

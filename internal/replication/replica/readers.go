@@ -64,7 +64,7 @@ func (l *leadership) isReader(node topology.NodeID) bool {
 
 // isGrantee reports whether peer should hold a read grant of this leader.
 func (l *leadership) isGrantee(peer *peerState) bool {
-	return peer.isMember && (l.isReader(peer.Node) || l.handoff != nil && peer.Replica == l.handoff.target)
+	return peer.isMember && (l.isReader(peer.Node) || l.isReturningHolder(peer) || l.isHandoffTarget(peer))
 }
 
 // mayGrant excludes a slow grantee. It is caught up whenever the shard is idle, but the next write would wait too long for it.
@@ -143,7 +143,7 @@ func (l *leadership) updateReaderList() {
 	caches, expiredCount := l.listGrantedCaches()
 	for _, peer := range l.peers {
 		switch {
-		case !peer.isMember || !l.isReader(peer.Node):
+		case !l.isListable(peer):
 		case l.leases.grantor.HasReader(peer.Replica):
 			replicas = append(replicas, peer.Replica)
 		case isFirst && peer.follower.ack.Index == 0 && l.env.Liveness.IsResponsive(peer.Node) && !l.pollAckDeadline(peer):

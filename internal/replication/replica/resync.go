@@ -29,10 +29,12 @@ type ResyncPriority uint8
 const (
 	// ResyncBlocksCommits is a voter that lacks entries, and without which its shard commits nothing.
 	ResyncBlocksCommits ResyncPriority = iota
-	// resyncAwaited is any other follower that a request, a read lease or a handoff waits for.
+	// resyncAwaited is any other follower that a request or a handoff waits for.
 	resyncAwaited
 	// ResyncRemoteReads lacks entries of a shard whose reads are forwarded, perhaps from the follower's region.
 	ResyncRemoteReads
+	// ResyncGrantee gets a read lease once it has caught up.
+	ResyncGrantee
 	// resyncContact needs only a heartbeat for now, without which it would campaign.
 	resyncContact
 	// ResyncBackground lacks entries that nobody waits for.
@@ -144,10 +146,12 @@ func (l *leadership) rankResync(peer *peerState) ResyncPriority {
 	switch state.hasRemoteReads = state.isPaused && (state.hasRemoteReads || l.driver.hasWaitingReads()); {
 	case l.IsActive() && l.isBlockingCommits(peer):
 		return ResyncBlocksCommits
-	case l.isGrantee(peer), l.IsActive() && !l.hasQuorumWithout(peer):
+	case l.isHandoffTarget(peer), l.isGrantee(peer) && state.hasRemoteReads, l.IsActive() && !l.hasQuorumWithout(peer):
 		return resyncAwaited
 	case state.hasRemoteReads:
 		return ResyncRemoteReads
+	case l.isGrantee(peer):
+		return ResyncGrantee
 	case !state.isPaused || !state.hasAnswered:
 		return resyncContact
 	}

@@ -31,6 +31,7 @@ func (s *simulation) requestRandomChange() {
 	status := pickRandom(s, candidates)
 	changes := []func(*process, shard.Status) (string, error){
 		s.requestSettings, s.requestReaders, s.requestLearner, s.requestRemoval, s.requestSwap, s.requestSwap, s.requestTransfer, s.requestStaging,
+		s.requestReturningHolders,
 	}
 	if s.drawChance(0.05) {
 		changes = append(changes[:0], s.requestChecksums, s.requestRebuild, s.requestSumEpoch)
