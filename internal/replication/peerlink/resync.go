@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/batching"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
@@ -17,9 +18,10 @@ const (
 	// targetResyncDelay is the queueing delay that a round may cause. Heartbeats share that queue, and a peer counts as
 	// silent once the delay rises by 350 ms.
 	targetResyncDelay = 120 * time.Millisecond
-	// Followers that nobody waits for are not served until none has been waited for within resyncYieldDuration, so that the
-	// link carries forwarded reads instead. They yield for at most maxResyncYieldDuration.
-	resyncYieldDuration, maxResyncYieldDuration = 250 * time.Millisecond, 10 * time.Second
+	// On a link of known capacity, the first round has up to maxInitialResyncBytes.
+	maxInitialResyncBytes = 1 << 20
+	// Under any delay, the rounds to a region keep minResyncTrafficShare of this node's traffic to it.
+	minResyncTrafficShare = 0.25
 	// A node of a large region shares its shards with usualRegionPeerCount nodes of each other one, whose rounds use one link.
 	usualRegionPeerCount = 4
 )
@@ -49,16 +51,14 @@ type resyncQueue struct {
 	// minRoundTrip is the shortest round trip of a heartbeat at the end of a round. Liveness.BaseRoundTrip follows a longer path
 	// only over minutes, during which every round would seem to have caused a queue.
 	minRoundTrip time.Duration
-	// Followers of replica.ResyncBackground wait until yieldEnd, which never exceeds maxYieldEnd.
-	yieldEnd, maxYieldEnd mono.Time
+	// trafficBytes is the result of countTrafficBytes at trafficSampledAt.
+	trafficBytes     uint64
+	trafficSampledAt mono.Time
 }
 
-// findNext returns the most urgent list that is not empty and does not yield, or nil.
-func (q *resyncQueue) findNext(now mono.Time) *[]shard.ID {
+// findNext returns the most urgent list that is not empty, or nil.
+func (q *resyncQueue) findNext() *[]shard.ID {
 	for priority := range replica.ResyncPriorityCount {
-		if priority == replica.ResyncBackground && now < q.yieldEnd {
-			break
-		}
 		if len(q.waiting[priority]) > 0 {
 			return &q.waiting[priority]
 		}
@@ -105,19 +105,38 @@ func (q *resyncQueue) computeOverlapDelay(now mono.Time) (delay time.Duration, m
 func (s *Set) QueueResync(id shard.ID, node topology.NodeID, priority replica.ResyncPriority) {
 	l := s.ensureLink(node)
 	if l.resync == nil {
-		law := resyncLaw
-		law.MinLimit = flow.LimitToLinkShare(s.config.Topology, law.MinLimit, targetResyncDelay/usualRegionPeerCount)
-		l.resync = &resyncQueue{window: flow.NewWindow(law, law.MinLimit), timer: s.config.Loop.NewTimer(func() { s.continueResync(l) })}
-		l.resync.maxYieldEnd = s.clock.Now.Add(maxResyncYieldDuration)
+		law, shareDuration := resyncLaw, targetResyncDelay/usualRegionPeerCount
+		law.MinLimit = flow.LimitToLinkShare(s.config.Topology, law.MinLimit, shareDuration)
+		initialBytes := min(int(flow.ReadLinkShare(s.config.Topology).ComputeBytes(shareDuration)), maxInitialResyncBytes)
+		l.resync = &resyncQueue{
+			window: flow.NewWindow(law, max(law.MinLimit, initialBytes)), timer: s.config.Loop.NewTimer(func() { s.continueResync(l) }),
+			trafficBytes: s.countTrafficBytes(node), trafficSampledAt: s.clock.Now,
+		}
 	}
 	q := l.resync
-	if q.findNext(s.clock.Now) == nil {
+	if q.findNext() == nil {
 		q.timer.Reset(0)
 	}
-	if priority <= replica.ResyncGrantee {
-		q.yieldEnd = min(s.clock.Now.Add(resyncYieldDuration), q.maxYieldEnd)
-	}
 	q.waiting[priority] = append(q.waiting[priority], id)
+}
+
+// countTrafficBytes returns the bytes of replication and of forwarded reads that this node has sent to the region of node.
+func (s *Set) countTrafficBytes(node topology.NodeID) uint64 {
+	member, _ := s.config.Topology.Node(node)
+	replicationBytes, _ := s.config.Network.Traffic(member.Region, peer.ClassReplication)
+	readBytes, _ := s.config.Network.Traffic(member.Region, peer.ClassRead)
+	return replicationBytes + readBytes
+}
+
+// keepTrafficShare raises the limit of the current round to its part of minResyncTrafficShare. Forwarded reads can saturate an
+// event loop, and so delay every echo. Smaller rounds would not shorten that delay, and would fall behind the writes for good.
+func (s *Set) keepTrafficShare(l *link) {
+	q, trafficBytes := l.resync, s.countTrafficBytes(l.node)
+	roundDuration := q.minRoundTrip + targetResyncDelay
+	roundBytes := float64(trafficBytes-min(q.trafficBytes, trafficBytes)) * float64(roundDuration) / float64(max(s.clock.Now.Sub(q.trafficSampledAt), roundDuration))
+	peerCount := min(flow.CountLinkUsers(s.config.Topology), usualRegionPeerCount)
+	q.window.SetLimit(max(q.window.Limit(), int(minResyncTrafficShare*roundBytes)/peerCount))
+	q.trafficBytes, q.trafficSampledAt = trafficBytes, s.clock.Now
 }
 
 // RaiseResyncBudget implements replica.Links.
@@ -141,12 +160,13 @@ func (s *Set) continueResync(l *link) {
 	}
 	for len(q.earlierRounds) > 0 && s.IsDelivered(l.node, q.earlierRounds[0].sentAt) {
 		q.finishOldestRound(s.clock.Now, s.config.Liveness.RoundTrip(l.node))
+		s.keepTrafficShare(l)
 	}
 	if q.window.Used == 0 {
 		q.startedAt = s.clock.Now
 	}
 	for range batching.BackgroundCount {
-		list := q.findNext(s.clock.Now)
+		list := q.findNext()
 		if list == nil || q.isRoundFull {
 			break
 		}
@@ -164,10 +184,7 @@ func (s *Set) continueResync(l *link) {
 	switch overlapDelay, mayOverlap := q.computeOverlapDelay(s.clock.Now); {
 	case q.needsMarker:
 		q.timer.Reset(q.sentAt.Sub(s.clock.Now))
-	case q.findNext(s.clock.Now) == nil:
-		if len(q.waiting[replica.ResyncBackground]) > 0 {
-			q.timer.Reset(q.yieldEnd.Sub(s.clock.Now))
-		}
+	case q.findNext() == nil:
 	case mayOverlap:
 		q.timer.Reset(min(overlapDelay, probeInterval))
 	case q.isRoundFull:

@@ -23,26 +23,6 @@ const (
 	heartbeatBytes = 24
 )
 
-// ResyncPriority orders the followers that wait for their link after an interruption, lowest value first.
-type ResyncPriority uint8
-
-const (
-	// ResyncBlocksCommits is a voter that lacks entries, and without which its shard commits nothing.
-	ResyncBlocksCommits ResyncPriority = iota
-	// resyncAwaited is any other follower that a request or a handoff waits for.
-	resyncAwaited
-	// ResyncRemoteReads lacks entries of a shard whose reads are forwarded, perhaps from the follower's region.
-	ResyncRemoteReads
-	// ResyncGrantee gets a read lease once it has caught up.
-	ResyncGrantee
-	// resyncContact needs only a heartbeat for now, without which it would campaign.
-	resyncContact
-	// ResyncBackground lacks entries that nobody waits for.
-	ResyncBackground
-	// ResyncPriorityCount is the number of priorities.
-	ResyncPriorityCount
-)
-
 // resync is a leader's record of a follower that has lost its grant or missed entries. When a node returns, that is
 // true of all its replicas at once, so they are queued.
 type resync struct {
@@ -60,6 +40,8 @@ type resync struct {
 	// isQueued reports that the host has the follower in its queue of priority.
 	isQueued bool
 	priority ResyncPriority
+	// readsPerHour is what the follower's node expects of its users, or 0.
+	readsPerHour uint32
 	// sentIndex is the last entry that Resync has sent and the follower has not acknowledged, or 0.
 	sentIndex uint64
 	// appends holds the unacknowledged appends since the last repeat, in order.
@@ -139,23 +121,6 @@ func (l *leadership) requestResync(peer *peerState) {
 		state.isQueued, state.priority = true, priority
 		l.env.Links.QueueResync(l.shardID, peer.Node, priority)
 	}
-}
-
-func (l *leadership) rankResync(peer *peerState) ResyncPriority {
-	state := &peer.follower.resync
-	switch state.hasRemoteReads = state.isPaused && (state.hasRemoteReads || l.driver.hasWaitingReads()); {
-	case l.IsActive() && l.isBlockingCommits(peer):
-		return ResyncBlocksCommits
-	case l.isHandoffTarget(peer), l.isGrantee(peer) && state.hasRemoteReads, l.IsActive() && !l.hasQuorumWithout(peer):
-		return resyncAwaited
-	case state.hasRemoteReads:
-		return ResyncRemoteReads
-	case l.isGrantee(peer):
-		return ResyncGrantee
-	case !state.isPaused || !state.hasAnswered:
-		return resyncContact
-	}
-	return ResyncBackground
 }
 
 // Resync sends the queued follower on node about budgetBytes of what it has missed. It returns an estimate of what it sent.
