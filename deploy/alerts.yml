@@ -128,7 +128,7 @@ groups:
         expr: max(sunkv_backup_schedule_warning) == 1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "After a loss of data, the schedule of backups is lost or deletes nothing. See sunkv backup status."}
+        annotations: {summary: "After a loss of data or a reboot of all voters, the schedule of backups is lost or unconfirmed. See sunkv backup status."}
       - alert: SunkvClockOffset
         expr: abs(sunkv_clock_offset_seconds) > 5
         for: 10m

@@ -39,7 +39,7 @@ type jobFlags struct {
 
 // urlFlagNames apply only to a URL, and fileFlagNames only to a file.
 var (
-	urlFlagNames  = []string{"region-destination", "max-rate", "no-wait", "full", "keep", "every", "backup", "partial"}
+	urlFlagNames  = []string{"region-destination", "max-rate", "no-wait", "full", "keep", "every", "backup", "partial", "confirm-url-change"}
 	fileFlagNames = []string{"parallel", "overwrite", "salvage", "archive"}
 )
 
@@ -58,6 +58,7 @@ func addBackupJobFlags(command *cobra.Command) *jobFlags {
 	flags.BoolVar(&f.request.IsFull, "full", false, "with a URL: save all records, and not only the changes")
 	flags.IntVar(&f.request.KeepCount, "keep", 0, "with a URL: delete the backups before the newest `N` complete ones (default: keep all)")
 	flags.DurationVar(&f.interval, "every", 0, "with a URL: make the cluster start this backup now and at every `interval`, in place of its schedule")
+	flags.StringSliceVar(&f.request.ConfirmedURLRegions, "confirm-url-change", nil, "with a URL: confirm that the layers at the former URLs of these `regions` are moved or deleted")
 	return f
 }
 

@@ -81,7 +81,7 @@ func writeBackupKey(path string) (fingerprint string, err error) {
 
 func printBackups(output io.Writer, backups []adminapi.ListedBackup) {
 	table := newTable(output)
-	fmt.Fprintln(table, "ID\tSTATE\tSHARDS\tSIZE\tWRITTEN\tENCRYPTED")
+	fmt.Fprintln(table, "ID\tSTATE\tSHARDS\tSIZE\tWRITTEN\tENCRYPTED\tUNCONFIRMED")
 	for _, backup := range backups {
 		state := adminapi.BackupJobIncomplete
 		if backup.IsComplete {
@@ -90,7 +90,8 @@ func printBackups(output io.Writer, backups []adminapi.ListedBackup) {
 		if backup.Error != "" {
 			fmt.Fprintf(table, "%s\tunreadable\t%s\n", backup.ID, backup.Error)
 		} else {
-			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%t\n", backup.ID, state, backup.SucceededCount, humanize.Bytes(backup.SizeBytes), humanize.Bytes(backup.TransferredBytes), backup.IsEncrypted)
+			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%t\t%t\n", backup.ID, state, backup.SucceededCount, humanize.Bytes(backup.SizeBytes), humanize.Bytes(backup.TransferredBytes),
+				backup.IsEncrypted, backup.IsUnconfirmed)
 		}
 	}
 	table.Flush()

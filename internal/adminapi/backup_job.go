@@ -33,8 +33,10 @@ type BackupRequest struct {
 	KeepCount int `json:"keep_count,omitempty"`
 	// IntervalSeconds is the period of a schedule.
 	IntervalSeconds float64 `json:"interval_seconds,omitempty"`
+	// ConfirmedURLRegions lets a backup change the URLs of these regions, because the layers at the former ones are moved or deleted.
+	ConfirmedURLRegions []string `json:"confirmed_url_regions,omitempty"`
 
-	// BackupID selects the backup that the other kinds read. The default is the newest, which must be complete.
+	// BackupID selects the backup that the other kinds read. The default is the newest, which must be complete and, except in a check, confirmed.
 	BackupID string `json:"backup_id,omitempty"`
 	// ShardNames selects up to MaxBatchShardCount of its shards. The default is all.
 	ShardNames []string `json:"shard_names,omitempty"`
@@ -123,6 +125,8 @@ type ListedBackup struct {
 	ID          string `json:"id"`
 	IsComplete  bool   `json:"complete"`
 	IsEncrypted bool   `json:"encrypted"`
+	// IsUnconfirmed reports a backup that a restore selects only by its id, because it may be from a clone or follow a loss.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 	BackupTotals
 	// Error is set if the backup's summary is unreadable.
 	Error string `json:"error,omitempty"`

@@ -6,7 +6,7 @@
 
 | Area | Entry | Status |
 | --- | --- | --- |
-| backup | [The schedule of a cloned cluster writes the newest backup of the original's destination](backup/clone_of_all_disks_writes_newest_backup.md) | open |
+| backup | [The schedule of a cloned cluster writes the newest backup of the original's destination](backup/clone_of_all_disks_writes_newest_backup.md) | partly fixed |
 | backup | [Retention deleted the backup of another cluster's restore](backup/r42_retention_deletes_backup_of_other_restore.md) | partly fixed |
 | backup | [With an unresponsive store, a job took one timeout per shard](backup/retry_timeout_grows_with_shard_count.md) | partly fixed |
 | backup | [A rollback of all disks resumed a canceled retention](backup/rollback_of_all_disks_resumes_retention.md) | partly fixed |

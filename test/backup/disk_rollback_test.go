@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
 )
@@ -170,11 +169,9 @@ func TestCloneOfAllDisksDeletesNoBackupOfTheOriginal(t *testing.T) {
 	clone.waitForSuspension()
 	clone.stopSchedule()
 
+	original.expectFailure("The newest complete and confirmed backup: "+last.ID, "restore", location, "--shard", "acme", "--as", "newest")
+	original.expectOutput("is complete", "restore", location, "--check")
+	original.runJob("backup", location)
 	original.expectOutput("is complete: 1 of 1", "restore", location, "--shard", "acme", "--as", "newest")
-	knownbug.ExpectFailure(t, "journal/bugs/backup/clone_of_all_disks_writes_newest_backup.md", "^the newest backup has the value", func() error {
-		if actual := original.runRedis("GET", "{newest}key:0"); actual != expected {
-			return fmt.Errorf("the newest backup has the value %q, expected the original's %q", actual, expected)
-		}
-		return nil
-	})
+	original.expectData(dataset{"newest": {"{newest}key:0": expected}})
 }

@@ -462,26 +462,26 @@ func TestRestrictionMovesTheLayersOfADroppedShardThatTheBaseLacks(t *testing.T) 
 	f.expectData(data)
 }
 
-func TestRestrictionDeletesTheLayersAtAFormerRegionURL(t *testing.T) {
+func TestChangedRegionURLIsRefusedUntilItsLayersAreMoved(t *testing.T) {
 	t.Parallel()
 	f, root := startFixture(t, fiveRegions), t.TempDir()
 	location, toAllowed := "file://"+root+"/main", "--region-destination=d=file://"+root+"/allowed"
 	toFormer, toCurrent := "--region-destination=a=file://"+root+"/former", "--region-destination=a=file://"+root+"/current"
 	f.expectOutput("", "shard", "create", "acme", "--regions", "a,b,c")
 	f.writeKeys(dataset{}, "acme", 10, 1, 100)
-	f.runJob("backup", location, toFormer)
-	f.expectOutput("if the URL of the region a has changed", "backup", location, toCurrent, "--keep", "1")
+	first := f.runJob("backup", location, toFormer)
+	f.expectFailure("has changed from file://"+root+"/former", "backup", location, toCurrent, "--keep", "1")
+	// Only the summary of this backup still shows the former URL.
+	f.runJob("backup", location, "--region-destination=b=file://"+root+"/other")
+	f.expectFailure("--confirm-url-change a", "backup", location, toCurrent, toAllowed, "--every", "1h", "--confirm-url-change=d")
+	f.requireSuccess(os.Rename(root+"/former", root+"/current"))
+	f.runJob("backup", location, toCurrent, "--confirm-url-change=a")
+	f.expectOutput("is complete", "restore", location, toCurrent, "--check", "--backup", first.ID)
 	f.expectOutput("", "shard", "restrict", "acme", "--regions", "c,d,e", "--wait")
-	f.runJob("backup", location, toCurrent, toAllowed, "--keep", "1")
-	checkFormerURL := func() error {
-		if layers := listFiles(t, root+"/former", "*.layer"); len(layers) > 0 {
-			return fmt.Errorf("the former URL has the layers %q, expected none", layers)
-		}
-		return nil
+	f.runJob("backup", location, toCurrent, toAllowed)
+	if layers := listFiles(t, root+"/current", "*.layer"); len(layers) > 0 {
+		t.Errorf("the excluded region's destination has the layers %q, expected none", layers)
 	}
-	knownbug.ExpectFailure(t, "journal/bugs/security/restricted_shard_stays_in_main_backup_destination.md", "^the former URL has the layers", checkFormerURL)
-	f.runJob("backup", location, toFormer, toAllowed, "--keep", "1")
-	f.requireSuccess(checkFormerURL())
 }
 
 func TestRetentionKeepsTheLayersOfACopyAtAFormerRegionURL(t *testing.T) {
@@ -492,6 +492,6 @@ func TestRetentionKeepsTheLayersOfACopyAtAFormerRegionURL(t *testing.T) {
 	f.writeKeys(dataset{}, "acme", 10, 1, 100)
 	f.runJob("backup", "file://"+root+"/main", toFormer)
 	f.requireSuccess(os.CopyFS(root+"/copy", os.DirFS(root+"/main")))
-	f.runJob("backup", "file://"+root+"/main", toCurrent, "--keep", "1")
+	f.runJob("backup", "file://"+root+"/main", toCurrent, "--keep", "1", "--confirm-url-change", regions[0])
 	f.expectOutput("is complete: 1 of 1", "restore", "file://"+root+"/copy", toFormer, "--check")
 }

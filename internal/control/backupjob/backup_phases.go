@@ -29,6 +29,9 @@ func (c *coordinator) runBackupPhase(ctx context.Context) error {
 		if err = newBackoff(c.request).retry(ctx, func() error { return c.prepareBackup(ctx, repository) }); err == nil {
 			err = c.writeMarkers(ctx)
 		}
+		if err == nil && c.config.Versions.IsActive(7) {
+			c.updateRegionURLs()
+		}
 		if err == nil {
 			c.startPartitionPhase(Job_PHASE_TRANSFER)
 		}
@@ -40,6 +43,7 @@ func (c *coordinator) runBackupPhase(ctx context.Context) error {
 			err = c.saveClusterData(ctx, repository)
 		}
 		if err == nil {
+			c.markIfUnconfirmed(ctx)
 			job.Summary.Partitions = job.listPartitions()
 			// The ledger must not count the summary of an earlier run, which may describe a discarded history.
 			err = newBackoff(c.request).retry(ctx, func() error { return c.checkCommit(ctx, repository) })
@@ -130,7 +134,7 @@ func (c *coordinator) prepareBackup(ctx context.Context, repository *backuprepos
 			return err
 		}
 	}
-	c.job.BaseStartMs = base.GetStartMs()
+	c.job.BaseStartMs, summary.RegionUrls = base.GetStartMs(), base.GetRegionUrls()
 	summary.ClusterId, summary.StartMs, summary.Partitions = clusterID, c.job.StartMs, nil
 	// A full backup reads its base only for signs of a loss.
 	isIncremental := len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint && base.Namespace == summary.Namespace

@@ -15,7 +15,7 @@ import (
 
 // A rollback of all disks can bring back a job that has been finished or canceled, and looks like a reboot of all machines.
 // It can also bring back an earlier schedule. A job therefore changes shards or deletes backups only while a voter of the
-// cluster shard has had no cold boot.
+// cluster shard has had no cold boot. A clone of all disks looks the same, so the backups after such a boot are unconfirmed.
 
 const (
 	memoryQueryTimeout = 2 * time.Second
@@ -31,8 +31,11 @@ var errPossibleRollback = errors.New("a reboot of all voters of the catalog has 
 var errNoVoterResponds = errors.New("no voter of the catalog responds")
 
 // needsMemories reports whether the job of request has Job.Memories.
-func needsMemories(request *adminapi.BackupRequest) bool {
-	return request.Kind == adminapi.BackupJobRestore || request.Kind == adminapi.BackupJobCancelRestore || request.KeepCount > 0
+func (s *Service) needsMemories(request *adminapi.BackupRequest) bool {
+	if request.Kind == adminapi.BackupJobBackup {
+		return request.KeepCount > 0 || s.config.Versions.IsActive(7)
+	}
+	return request.Kind != adminapi.BackupJobCheck
 }
 
 func (e *execution) answerMemoryQuery(ctx context.Context) error {
@@ -99,10 +102,18 @@ func hasCommonMemory(first, second []*NodeMemory) bool {
 
 // requireContinuousMemory repeats checkContinuity for the job's Memories until the retry timeout.
 func (c *coordinator) requireContinuousMemory(ctx context.Context) error {
-	if !needsMemories(c.request) {
+	if !c.needsMemories(c.request) {
 		return nil
 	}
 	return newBackoff(c.request).retry(ctx, func() error { return c.checkContinuity(ctx, c.readMemories()) })
+}
+
+// markIfUnconfirmed sets Summary.IsUnconfirmed unless a voter has had no cold boot since the operator's command. A clone can
+// resume a backup, and can start one before its schedule has a warning.
+func (c *coordinator) markIfUnconfirmed(ctx context.Context) {
+	if c.config.Versions.IsActive(7) && (&backoff{}).retry(ctx, func() error { return c.checkContinuity(ctx, c.readMemories()) }) != nil {
+		c.job.Summary.IsUnconfirmed = true
+	}
 }
 
 func (c *coordinator) readMemories() []*NodeMemory {
@@ -152,7 +163,7 @@ func repeatMemoryUpdate(ctx context.Context, update func(context.Context)) (stop
 
 // updateJobMemories keeps the job's Memories current, so that it survives the reboot of one voter after another.
 func (c *coordinator) updateJobMemories(ctx context.Context) {
-	if !needsMemories(c.request) {
+	if !c.needsMemories(c.request) {
 		return
 	}
 	if memories, err := c.advanceMemories(ctx, c.readMemories()); err == nil && ctx.Err() == nil {
@@ -162,7 +173,7 @@ func (c *coordinator) updateJobMemories(ctx context.Context) {
 	}
 }
 
-// updateScheduleMemories is updateJobMemories for the schedule, whose retention it suspends once all its nodes have rebooted.
+// updateScheduleMemories is updateJobMemories for the schedule, which it gives a warning and no retention once all its nodes have rebooted.
 func (s *Service) updateScheduleMemories(ctx context.Context) {
 	schedule := s.coordinatedLedger.Load().GetSchedule()
 	if schedule == nil {
@@ -170,7 +181,7 @@ func (s *Service) updateScheduleMemories(ctx context.Context) {
 	}
 	var memories []*NodeMemory
 	var err error
-	if needsMemories(schedule.decodeRequest()) {
+	if s.needsMemories(schedule.decodeRequest()) {
 		memories, err = s.advanceMemories(ctx, schedule.Memories)
 	}
 	isDiscontinuous := errors.Is(err, errPossibleRollback) && isPermanent(err)
@@ -182,6 +193,7 @@ func (s *Service) updateScheduleMemories(ctx context.Context) {
 		switch stored := ledger.Schedule; {
 		case stored.GetToken() != schedule.Token || !slices.EqualFunc(stored.Memories, schedule.Memories, (*NodeMemory).isEqual):
 		case isDiscontinuous:
+			ledger.ScheduleWarning, stored.Memories = cmp.Or(ledger.ScheduleWarning, "the schedule is unconfirmed, because "+possibleRollbackCause), nil
 			ledger.suspendRetention(possibleRollbackCause)
 		default:
 			stored.Memories = memories

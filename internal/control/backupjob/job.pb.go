@@ -283,7 +283,8 @@ type Job struct {
 	HasRestoredUsers bool               `protobuf:"varint,22,opt,name=has_restored_users,json=hasRestoredUsers,proto3" json:"has_restored_users,omitempty"`
 	// If false, a node of version 5 has created the job, and notice_sequence is unknown.
 	HasNoticeSequence bool `protobuf:"varint,23,opt,name=has_notice_sequence,json=hasNoticeSequence,proto3" json:"has_notice_sequence,omitempty"`
-	// In a job that changes shards or deletes backups, the last known rollback.Detector.MemoryID of each voter of the cluster shard.
+	// In a job that changes shards or deletes backups, and from version 7 on in any backup,
+	// the last known rollback.Detector.MemoryID of each voter of the cluster shard.
 	// Empty in a job of version 5.
 	Memories []*NodeMemory `protobuf:"bytes,24,rep,name=memories,proto3" json:"memories,omitempty"`
 	// That of TaskResult.

@@ -65,7 +65,12 @@ func (l *leadership) refreshLedger(ctx context.Context) error {
 	}
 	ledger := l.coordinatedLedger.Load()
 	if ledger == nil || status.Config.ShardID() != l.shardID || status.Term != l.term || ledger.isBackupDue(l.readTimeMs()) {
-		if err := l.updateLedger(ctx, func(ledger *Ledger) error { ledger.startScheduledBackup(l.readTimeMs()); return nil }); err != nil {
+		if err := l.updateLedger(ctx, func(ledger *Ledger) error {
+			if job := ledger.startScheduledBackup(l.readTimeMs()); job != nil && l.config.Versions.IsActive(7) {
+				job.Summary.IsUnconfirmed = ledger.ScheduleWarning != ""
+			}
+			return nil
+		}); err != nil {
 			return err
 		}
 		l.shardID, l.term = status.Config.ShardID(), status.Term

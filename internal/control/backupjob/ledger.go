@@ -213,12 +213,13 @@ func (l *Ledger) isBackupDue(nowMs int64) bool {
 
 func (j *Job) computeIntervalMs() int64 { return int64(1000 * j.decodeRequest().IntervalSeconds) }
 
-// startScheduledBackup adds the backup that is due, if there is one. Missed periods are skipped.
-func (l *Ledger) startScheduledBackup(nowMs int64) {
-	if l.isBackupDue(nowMs) {
-		intervalMs := l.Schedule.computeIntervalMs()
-		l.NextStartMs = min(l.NextStartMs, nowMs)
-		l.NextStartMs += ((nowMs-l.NextStartMs)/intervalMs + 1) * intervalMs
-		l.addJob(l.Schedule, nowMs)
+// startScheduledBackup adds the backup that is due, or returns nil. Missed periods are skipped.
+func (l *Ledger) startScheduledBackup(nowMs int64) *Job {
+	if !l.isBackupDue(nowMs) {
+		return nil
 	}
+	intervalMs := l.Schedule.computeIntervalMs()
+	l.NextStartMs = min(l.NextStartMs, nowMs)
+	l.NextStartMs += ((nowMs-l.NextStartMs)/intervalMs + 1) * intervalMs
+	return l.addJob(l.Schedule, nowMs)
 }

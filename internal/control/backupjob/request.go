@@ -59,6 +59,8 @@ func (s *Service) normalizeRequest(request *adminapi.BackupRequest) (err error) 
 		return newInvalidError("as and replace need exactly one of shard_names, and got %d", len(request.ShardNames))
 	case !isBackup && (request.IsFull || request.KeepCount != 0 || request.IntervalSeconds != 0):
 		return newInvalidError("full, keep_count and interval_seconds apply only to a backup")
+	case slices.ContainsFunc(request.ConfirmedURLRegions, func(region string) bool { return !isBackup || request.RegionDestinations[region] == "" }):
+		return newInvalidError("a changed URL is confirmed for the regions %.200q: expected a backup with a destination for each", request.ConfirmedURLRegions)
 	case request.BackupID != "" && !backuprepository.IsID(request.BackupID):
 		return newInvalidError("the backup id is %.200q: expected one from sunkv backup list", request.BackupID)
 	case len(request.ShardNames) > adminapi.MaxBatchShardCount:
@@ -129,8 +131,8 @@ func (s *Service) createJob(ctx context.Context, request adminapi.BackupRequest)
 	job := &Job{Token: rand.Uint64(), Summary: &backuprepository.Summary{}}
 	err = (&backoff{}).retry(ctx, func() (err error) {
 		if request.Kind == adminapi.BackupJobBackup {
-			err = s.prepareTemplate(ctx, repository, job)
-		} else if job.Summary, err = selectBackup(ctx, repository, request.BackupID); err == nil {
+			err = s.prepareTemplate(ctx, repository, &request, job)
+		} else if job.Summary, err = selectBackup(ctx, repository, &request); err == nil {
 			_, err = backuprepository.LoadCipher(job.Summary.Fingerprint)
 		}
 		if err == nil && request.Kind == adminapi.BackupJobRestore && request.Replace {
@@ -138,7 +140,7 @@ func (s *Service) createJob(ctx context.Context, request adminapi.BackupRequest)
 			target, err = s.newOperator(ctx).ReadReplacementTarget(cmp.Or(request.As, request.ShardNames[0]))
 			job.Target = &ReplacementTarget{ShardId: target.ShardID, DroppedIncomingId: target.DroppedIncomingID}
 		}
-		if err == nil && needsMemories(&request) {
+		if err == nil && s.needsMemories(&request) {
 			job.Memories, err = s.queryVoterMemories(ctx)
 		}
 		return err
@@ -146,12 +148,13 @@ func (s *Service) createJob(ctx context.Context, request adminapi.BackupRequest)
 	if err != nil {
 		return nil, err
 	}
+	request.ConfirmedURLRegions = nil // It applies only to this command.
 	job.Request, err = json.Marshal(request)
 	return job, err
 }
 
 // prepareTemplate records in the backup job what the operator's request is based on.
-func (s *Service) prepareTemplate(ctx context.Context, repository *backuprepository.Repository, job *Job) (err error) {
+func (s *Service) prepareTemplate(ctx context.Context, repository *backuprepository.Repository, request *adminapi.BackupRequest, job *Job) (err error) {
 	if job.Summary.Fingerprint, err = backuprepository.LoadFingerprint(); err != nil {
 		return err
 	}
@@ -160,7 +163,14 @@ func (s *Service) prepareTemplate(ctx context.Context, repository *backupreposit
 		job.NoticeSequence, err = s.readLastNoticeSequence(ctx)
 		job.HasNoticeSequence = true
 	}
-	return err
+	if err != nil || len(request.RegionDestinations) == 0 {
+		return err
+	}
+	ledger, _, err := s.readLedger(ctx)
+	if err != nil {
+		return err
+	}
+	return ledger.requireSameRegionURLs(request, base, request.IntervalSeconds != 0)
 }
 
 // findBase returns the newest readable backup of repository, or nil. It fails unless this cluster may add another.
@@ -196,22 +206,6 @@ func (s *Service) describeCluster(ctx context.Context) (clusterID uint64, partit
 		err = errors.New("the node has not joined a cluster yet")
 	}
 	return description[0], int(description[1]) - 1, err
-}
-
-// selectBackup returns the backup id, or else the newest one, unless that is incomplete.
-func selectBackup(ctx context.Context, repository *backuprepository.Repository, id string) (*backuprepository.Summary, error) {
-	if id != "" {
-		return repository.ReadSummary(ctx, id)
-	}
-	ids, err := repository.ListIDs(ctx)
-	if len(ids) == 0 {
-		return nil, cmp.Or(err, newInvalidError("the destination has no backup"))
-	}
-	summary, err := repository.ReadSummary(ctx, ids[0])
-	if err == nil && !backuprepository.AreComplete(summary.Partitions) {
-		err = operation.NewError(operation.ErrConflict, "the newest backup, %s, lacks shards: choose it or another from sunkv backup list with --backup", ids[0])
-	}
-	return summary, err
 }
 
 // Start stores the job of request, which the cluster then runs. It returns the running job instead if that reads the same

@@ -114,7 +114,8 @@ func ListBackups(ctx context.Context, location string) ([]adminapi.ListedBackup,
 			default:
 				clusterDataKeys[index] = summary.ClusterDataKey
 				backups[index] = adminapi.ListedBackup{
-					ID: id, IsComplete: backuprepository.AreComplete(summary.Partitions), IsEncrypted: summary.Fingerprint != "", BackupTotals: describeTotals(summary.Partitions),
+					ID: id, IsComplete: backuprepository.AreComplete(summary.Partitions), IsEncrypted: summary.Fingerprint != "",
+					IsUnconfirmed: summary.IsUnconfirmed, BackupTotals: describeTotals(summary.Partitions),
 				}
 			}
 			return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -31,6 +32,12 @@ func (r *Repository) OwnsNamespace(summary *Summary) bool {
 	// Version 5 has hashed the URL as it was spelled.
 	return summary != nil && (strings.HasPrefix(summary.Namespace, computeNamespacePrefix(summary.ClusterId, normalizeLocation(r.location))) ||
 		strings.HasPrefix(summary.Namespace, computeNamespacePrefix(summary.ClusterId, r.location)))
+}
+
+// HashLocation is equal for the spellings of one valid URL.
+func HashLocation(location string) uint64 {
+	sum := sha256.Sum256([]byte(normalizeLocation(location)))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // normalizeLocation returns one spelling for the URLs that differ only in slashes, escapes or the signing region.

@@ -38,8 +38,12 @@ type Summary struct {
 	Partitions []*Partition `protobuf:"bytes,6,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// The object with the ClusterData.
 	ClusterDataKey string `protobuf:"bytes,7,opt,name=cluster_data_key,json=clusterDataKey,proto3" json:"cluster_data_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No operator has asked for this backup since a sign of a clone, a rollback or a loss. False before version 7.
+	IsUnconfirmed bool `protobuf:"varint,8,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// The last destination that this or an earlier backup has used for each region, sorted by region. Empty before version 7.
+	RegionUrls    []*RegionURL `protobuf:"bytes,9,rep,name=region_urls,json=regionUrls,proto3" json:"region_urls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -121,6 +125,73 @@ func (x *Summary) GetClusterDataKey() string {
 	return ""
 }
 
+func (x *Summary) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
+func (x *Summary) GetRegionUrls() []*RegionURL {
+	if x != nil {
+		return x.RegionUrls
+	}
+	return nil
+}
+
+type RegionURL struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// The result of HashLocation.
+	Hash          uint64 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionURL) Reset() {
+	*x = RegionURL{}
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionURL) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionURL) ProtoMessage() {}
+
+func (x *RegionURL) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionURL.ProtoReflect.Descriptor instead.
+func (*RegionURL) Descriptor() ([]byte, []int) {
+	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RegionURL) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RegionURL) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 // Partition describes the shards of one range of slots.
 type Partition struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -134,7 +205,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[1]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +217,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[1]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +230,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Partition) GetManifestKey() string {
@@ -200,7 +271,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[2]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +283,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[2]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +296,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Totals) GetShardCount() uint64 {
@@ -283,7 +354,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[3]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +366,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[3]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +379,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Manifest) GetShards() []*Shard {
@@ -352,7 +423,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[4]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +435,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[4]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +448,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Shard) GetHeader() *backupfile.Header {
@@ -479,7 +550,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[5]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +562,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[5]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +575,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Layer) GetKey() string {
@@ -546,7 +617,7 @@ type ClusterData struct {
 
 func (x *ClusterData) Reset() {
 	*x = ClusterData{}
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[6]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +629,7 @@ func (x *ClusterData) String() string {
 func (*ClusterData) ProtoMessage() {}
 
 func (x *ClusterData) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[6]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +642,7 @@ func (x *ClusterData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterData.ProtoReflect.Descriptor instead.
 func (*ClusterData) Descriptor() ([]byte, []int) {
-	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterData) GetHints() []*Hint {
@@ -604,7 +675,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[7]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +687,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[7]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +700,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hint) GetShard() []byte {
@@ -685,7 +756,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[8]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +768,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[8]
+	mi := &file_internal_control_backuprepository_repository_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +781,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_backuprepository_repository_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *User) GetName() []byte {
@@ -731,7 +802,7 @@ var File_internal_control_backuprepository_repository_proto protoreflect.FileDes
 
 const file_internal_control_backuprepository_repository_proto_rawDesc = "" +
 	"\n" +
-	"2internal/control/backuprepository/repository.proto\x12\x16sunkv.backuprepository\x1a(internal/control/backupfile/backup.proto\"\x80\x02\n" +
+	"2internal/control/backuprepository/repository.proto\x12\x16sunkv.backuprepository\x1a(internal/control/backupfile/backup.proto\"\xeb\x02\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -742,7 +813,13 @@ const file_internal_control_backuprepository_repository_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x06 \x03(\v2!.sunkv.backuprepository.PartitionR\n" +
 	"partitions\x12(\n" +
-	"\x10cluster_data_key\x18\a \x01(\tR\x0eclusterDataKey\"|\n" +
+	"\x10cluster_data_key\x18\a \x01(\tR\x0eclusterDataKey\x12%\n" +
+	"\x0eis_unconfirmed\x18\b \x01(\bR\risUnconfirmed\x12B\n" +
+	"\vregion_urls\x18\t \x03(\v2!.sunkv.backuprepository.RegionURLR\n" +
+	"regionUrls\"7\n" +
+	"\tRegionURL\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"|\n" +
 	"\tPartition\x12!\n" +
 	"\fmanifest_key\x18\x01 \x01(\tR\vmanifestKey\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x126\n" +
@@ -806,32 +883,34 @@ func file_internal_control_backuprepository_repository_proto_rawDescGZIP() []byt
 	return file_internal_control_backuprepository_repository_proto_rawDescData
 }
 
-var file_internal_control_backuprepository_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_control_backuprepository_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_control_backuprepository_repository_proto_goTypes = []any{
 	(*Summary)(nil),           // 0: sunkv.backuprepository.Summary
-	(*Partition)(nil),         // 1: sunkv.backuprepository.Partition
-	(*Totals)(nil),            // 2: sunkv.backuprepository.Totals
-	(*Manifest)(nil),          // 3: sunkv.backuprepository.Manifest
-	(*Shard)(nil),             // 4: sunkv.backuprepository.Shard
-	(*Layer)(nil),             // 5: sunkv.backuprepository.Layer
-	(*ClusterData)(nil),       // 6: sunkv.backuprepository.ClusterData
-	(*Hint)(nil),              // 7: sunkv.backuprepository.Hint
-	(*User)(nil),              // 8: sunkv.backuprepository.User
-	(*backupfile.Header)(nil), // 9: sunkv.backup.Header
+	(*RegionURL)(nil),         // 1: sunkv.backuprepository.RegionURL
+	(*Partition)(nil),         // 2: sunkv.backuprepository.Partition
+	(*Totals)(nil),            // 3: sunkv.backuprepository.Totals
+	(*Manifest)(nil),          // 4: sunkv.backuprepository.Manifest
+	(*Shard)(nil),             // 5: sunkv.backuprepository.Shard
+	(*Layer)(nil),             // 6: sunkv.backuprepository.Layer
+	(*ClusterData)(nil),       // 7: sunkv.backuprepository.ClusterData
+	(*Hint)(nil),              // 8: sunkv.backuprepository.Hint
+	(*User)(nil),              // 9: sunkv.backuprepository.User
+	(*backupfile.Header)(nil), // 10: sunkv.backup.Header
 }
 var file_internal_control_backuprepository_repository_proto_depIdxs = []int32{
-	1, // 0: sunkv.backuprepository.Summary.partitions:type_name -> sunkv.backuprepository.Partition
-	2, // 1: sunkv.backuprepository.Partition.totals:type_name -> sunkv.backuprepository.Totals
-	4, // 2: sunkv.backuprepository.Manifest.shards:type_name -> sunkv.backuprepository.Shard
-	9, // 3: sunkv.backuprepository.Shard.header:type_name -> sunkv.backup.Header
-	5, // 4: sunkv.backuprepository.Shard.layers:type_name -> sunkv.backuprepository.Layer
-	7, // 5: sunkv.backuprepository.ClusterData.hints:type_name -> sunkv.backuprepository.Hint
-	8, // 6: sunkv.backuprepository.ClusterData.users:type_name -> sunkv.backuprepository.User
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: sunkv.backuprepository.Summary.partitions:type_name -> sunkv.backuprepository.Partition
+	1,  // 1: sunkv.backuprepository.Summary.region_urls:type_name -> sunkv.backuprepository.RegionURL
+	3,  // 2: sunkv.backuprepository.Partition.totals:type_name -> sunkv.backuprepository.Totals
+	5,  // 3: sunkv.backuprepository.Manifest.shards:type_name -> sunkv.backuprepository.Shard
+	10, // 4: sunkv.backuprepository.Shard.header:type_name -> sunkv.backup.Header
+	6,  // 5: sunkv.backuprepository.Shard.layers:type_name -> sunkv.backuprepository.Layer
+	8,  // 6: sunkv.backuprepository.ClusterData.hints:type_name -> sunkv.backuprepository.Hint
+	9,  // 7: sunkv.backuprepository.ClusterData.users:type_name -> sunkv.backuprepository.User
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_backuprepository_repository_proto_init() }
@@ -845,7 +924,7 @@ func file_internal_control_backuprepository_repository_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_backuprepository_repository_proto_rawDesc), len(file_internal_control_backuprepository_repository_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,9 @@ From version 6 on, the notice has the shard's name, and the reservation takes th
 That worked: both shards kept their restriction in the same scenario, which included a rollback to 44e360f7 and a second upgrade (one run). It is not in the product, because notices are stored, and version 5 must keep its stored formats.
 It also cannot help a restriction that 44e360f7 has announced. That notice has only the new id, and the record that linked this id to the name was on the lost disks.
 
+**Regions of a restore.** From the code, and not run: the creation of a shard sends no notice, so only the ledger's job has the `--regions` of a restore. After its eviction, or for a file, the reservation gets the regions of the backup, and the repeated restore needs that flag again.
+A notice for each such shard would close this. It is not built, because a restore of all shards with `--regions` would store and broadcast millions of notices, so it needs an option for single shards.
+
 **Limit.** A restriction is also lost if only the lost disks had its notice.
 
 **Test.** `TestRecoveryReservesNameWithARestrictionThatFollowedItsBackup` failed before, and with the first fix for a restored shard. `TestRecoveryReservesNameWithTheRestrictionOfAnotherShardID` and `TestNoticeOfARestrictionHasTheNameOfItsShard` cover the names.

@@ -53,9 +53,12 @@ The only run with layers and no warning was one of those two, and its layer was 
 because the present shard's destination was outside their regions. They now move to any region that both allow. `TestLayersOfAnEarlierShardOfTheNameMoveToARegionThatBothAllow` failed before.
 
 **A region's former URL.** A manifest names a region and not its URL. If that changes, and `--keep` deletes the backups from before, their layers stay at the former URL, also after a restriction excludes the region.
-The first backup after the change finds the layers of its base missing, and its warning now names this cause. Without a usable base, as after a simultaneous change of the key, it gives none. A backup with the former URL and `--keep` deletes them.
+A warning of the next backup was no fix, and needed a usable base. The command is now refused until `--confirm-url-change`, and also with that flag while the schedule or a running backup has the former URL.
+From version 7 on, a summary has a hash of each region's last URL, also of the regions that its command omits. The ledger's requests cover canceled backups and a base of version 6, and let the error name the URL.
+A marker of the base at the new URL was rejected as evidence, because a copy of the objects has it too, and leaves the layers behind. The refusal is needless if the former URL never got a layer.
+Only a command is checked, so a schedule that a rollback brings back uses its former URL. The next command with the new one is then refused.
 
-**Third failed attempt.** Retention also deleted the unreferenced objects at the URLs of the ledger's earlier jobs. That removed the layers in `TestRestrictionDeletesTheLayersAtAFormerRegionURL`.
+**Third failed attempt.** Retention also deleted the unreferenced objects at the URLs of the ledger's earlier jobs. That removed the layers in a test.
 But an operator may keep the former store with a copy of the main destination, and that copy's backup then failed its check with a missing layer (`TestRetentionKeepsTheLayersOfACopyAtAFormerRegionURL`, one run each).
 The cluster sees nothing of such a copy, so it cannot tell the two cases apart. URLs in manifests would have the same result, and would let the content of a bucket decide where nodes send signed requests.
 
@@ -73,4 +76,4 @@ If no node can read the manifest, the backup expires with a warning. No fix exis
 A dropped copy follows no source if it was restored with `--regions`, which is the operator's choice for its data, or before version 6, whose settings lack the names. The list keeps the first source and the last 15, which bounds the size of the settings.
 
 **Test.** `TestMoveKeepsTheBackupsOfACopiedDestinationAndNamesForeignLayers`, `TestDeletionsKeepTheLatestCopyOfALayer`, `TestRestrictionDeletesTheLayersOfACanceledBackup`,
-`TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. `TestMoveDeletesTheLayersOfARenamedDestination` and `TestRestrictionDeletesTheLayersAtAFormerRegionURL` are expected to fail.
+`TestRestrictionMovesEarlierLayersAndKeepsEachBackup` and `TestMoveWithinOneStoreWaitsForACheckAndKeepsAnUnverifiedLayer`. `TestChangedRegionURLIsRefusedUntilItsLayersAreMoved` fails without the refusal. `TestMoveDeletesTheLayersOfARenamedDestination` is expected to fail.
