@@ -141,11 +141,15 @@ func (r *run) takeBackup(random *rand.Rand) {
 
 // restoreBackups replaces each shard by each of its backups. It records the restored state as reads that span the
 // backup command, so the checkers require one consistent state with all writes that were acknowledged before it.
-func (r *run) restoreBackups(n *node) error {
-	failures := make([]error, len(r.workloads))
+func (r *run) restoreBackups(n *node, random *rand.Rand) error {
+	failures, inheritedRegions := make([]error, len(r.workloads)), strings.Join(r.shuffleLiveRegions(random)[:3], ",")
 	var restores sync.WaitGroup
 	for index, w := range r.workloads {
 		restores.Go(func() {
+			// The other shards inherit regions only from a backup that was taken during restrictShard.
+			if index == 0 && len(r.backups) > 0 {
+				failures[index] = w.runUntilSuccess(n, []string{"shard", "unpin", w.name}, []string{"shard", "restrict", w.name, "--regions", inheritedRegions})
+			}
 			for _, b := range r.backups {
 				failures[index] = errors.Join(failures[index], w.readBackup(n, b))
 			}
@@ -156,11 +160,8 @@ func (r *run) restoreBackups(n *node) error {
 }
 
 func (w *shardWorkload) readBackup(n *node, b backup) error {
-	// The regions of the last restored backup would otherwise conflict with those of b.
-	for _, arguments := range [][]string{{"shard", "restrict", w.name, "--any"}, {"shard", "drop", w.name, "--yes"}, {"restore", b.path, "--shard", w.name}} {
-		if err := waitUntil(func() error { _, err := w.runAdminCommand(n, arguments...); return err }); err != nil {
-			return err
-		}
+	if err := w.dropAndRestore(n, b.path); err != nil {
+		return err
 	}
 	// The reads go to a separate history, because only the successful attempt is recorded, with other times.
 	reader := &run{cluster: w.cluster, start: w.start}

@@ -228,7 +228,7 @@ func (f *faultInjector) verifyRun() {
 	f.waitForRepair()
 	if err := f.readFinalState(f.random); err != nil {
 		f.t.Errorf("final reads: %.2000v", err)
-	} else if err := errors.Join(f.compareReplicas(), f.restoreBackups(choose(f.random, f.listLiveNodes()))); err != nil {
+	} else if err := errors.Join(f.compareReplicas(), f.restoreBackups(choose(f.random, f.listLiveNodes()), f.random)); err != nil {
 		f.t.Errorf("checksums and restore: %.2000v", err)
 	}
 	f.reportResults()
