@@ -171,6 +171,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Workers in place of a goroutine per connection, and reads without garbage](reader-pool.md) | Partly superseded by [node-targets](node-targets.md): small copies, and the figures |
 | [Memory budgets that follow one limit](memory-budgets.md) | Partly superseded by [node-targets](node-targets.md): heap growth |
 | [The writes that one node leads](led-writes.md) | Current |
+| [The event loop's time per write](loop-time-per-write.md) | Current |
 | [The CPU of a forwarded read, and the read histogram](forwarded-reads.md) | Current |
 | [One node's targets: small copies, heap growth, and what limits the rest](node-targets.md) | Current |
 

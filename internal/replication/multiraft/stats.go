@@ -181,3 +181,6 @@ func (h *Host) CountFailovers() (count int, lastAge time.Duration) {
 	}
 	return h.env.FailoverCount, h.config.Loop.Now().Sub(h.env.LastFailoverAt)
 }
+
+// CountFastEntries returns the number of entries that this node's replicas have appended without the Raft library.
+func (h *Host) CountFastEntries() uint64 { return h.env.FastEntryCount }

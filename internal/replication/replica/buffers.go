@@ -18,6 +18,7 @@ type buffers struct {
 	received []*entry
 	// stepped is the memory of the Raft message that is being stepped.
 	stepped        raftpb.Message
+	fastMessage    fastMessageBuffer
 	proposed       proposalBuffer
 	spareOutputs   freeList[Output]
 	spareMessages  freeList[Message]

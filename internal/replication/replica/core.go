@@ -14,7 +14,8 @@ type core struct {
 	env     *Environment
 	shardID shard.ID
 	id      uint64
-	raw     raft.RawNode
+	// rawNode lags behind the replica on the fast path, so all other code gets it from syncRaft.
+	rawNode raft.RawNode
 	log     raftlog.Log
 	// state is the applied state. Its Config is nil until the replica is initialized.
 	state   *shard.State
@@ -27,7 +28,7 @@ type core struct {
 	inlinePeerList [inlinePeerCount]*peerState
 	inlinePeers    [inlinePeerCount]peerState
 
-	// These mirror the RawNode. Every call that can change it is followed by drainReady.
+	// These mirror the RawNode, or replace it on the fast path. Every call that can change it is followed by drainReady.
 	role                raft.StateType
 	leader              uint64
 	term, vote          uint64

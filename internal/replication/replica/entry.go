@@ -17,8 +17,10 @@ import (
 // entry is a decoded log entry. It is never modified once it is in the log.
 type entry struct {
 	index, term uint64
-	command     Command
-	visibility  lease.Visibility
+	// logged is the encoded form, or nil for a notice.
+	logged     *raftpb.Entry
+	command    Command
+	visibility lease.Visibility
 	// change and members are set for a membership entry.
 	change  *raftpb.ConfChangeV2
 	members *shard.Config
@@ -43,7 +45,7 @@ func (e *entry) decodeCommand(data []byte) error {
 }
 
 func decodeEntry(raftEntry *raftpb.Entry) (*entry, error) {
-	decoded := &entry{index: raftEntry.GetIndex(), term: raftEntry.GetTerm()}
+	decoded := &entry{index: raftEntry.GetIndex(), term: raftEntry.GetTerm(), logged: raftEntry}
 	if raftEntry.GetType() != raftpb.EntryConfChangeV2 {
 		return decoded, decoded.decodeCommand(raftEntry.Data)
 	}

@@ -112,6 +112,8 @@ type Environment struct {
 	// FailoverCount counts the elections won here with shard.Status.IsFailover, the last of them at LastFailoverAt.
 	FailoverCount  int
 	LastFailoverAt mono.Time
+	// FastEntryCount counts the entries that replicas have appended on the fast path.
+	FastEntryCount uint64
 	HotKeys        HotKeyStats
 	buffers
 }

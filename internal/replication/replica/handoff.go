@@ -90,7 +90,7 @@ func (l *leadership) processHandoff() {
 	target := l.findPeer(h.target)
 	if l.pollDeadline(h.deadline) || !l.env.Liveness.IsResponsive(target.Node) {
 		l.handoff = nil
-		l.raw.TransferLeader(l.id)
+		l.syncRaft().TransferLeader(l.id)
 		l.driver.drainReady()
 		l.driver.proposeQueued()
 		return
@@ -147,7 +147,7 @@ func (l *leadership) startTransfer(target *peerState) {
 	h := l.handoff
 	h.isTransferring, h.deadline = true, l.env.Now.Add(transferTimeout+l.computeSyncAllowance(target.Node))
 	l.scheduleWakeup(h.deadline)
-	l.raw.TransferLeader(h.target)
+	l.syncRaft().TransferLeader(h.target)
 	l.driver.drainReady()
 	if target.follower.stepped < l.lastIndex {
 		// Raft would wait a round trip for the last acknowledgement. This follows the last entry instead, and the

@@ -39,6 +39,7 @@ const (
 // driver is what a leadership needs of its Replica. Raft's output concerns all parts, so only the Replica steps it.
 type driver interface {
 	stepRaft(message *raftpb.Message)
+	stepFastPath(message *raftpb.Message) bool
 	stepLocal(from uint64, message *Message)
 	drainReady()
 	sendRaft(message *raftpb.Message)
@@ -133,9 +134,11 @@ type follower struct {
 	// wasTimely reports that the previous awaitedIndex was acknowledged in time.
 	wasTimely bool
 	// isPipelined reports that Raft has got an acknowledgement of the whole log since its last repair, so its next append waits for none.
-	isPipelined  bool
-	wasCaughtUp  bool
-	needsContact bool
+	isPipelined bool
+	// isReplicating and isRaftVoter are what adoptProgress has last read from Raft.
+	isReplicating, isRaftVoter bool
+	wasCaughtUp                bool
+	needsContact               bool
 	// needsResponse reports that the peer has refused a read grant since its last response.
 	needsResponse   bool
 	unansweredCount uint8
@@ -223,9 +226,9 @@ func (l *leadership) stepResponse(peer *peerState, message *Message) {
 		return
 	}
 	if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE || message.Reject {
-		if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE && !message.IsCatchingUp {
+		if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE && !message.IsCatchingUp && (!l.isOnFastPath() || !f.isReplicating) {
 			// If Raft waits for a snapshot, the request or the acknowledgement was lost.
-			l.raw.ReportSnapshot(peer.Replica, raft.SnapshotFailure)
+			l.syncRaft().ReportSnapshot(peer.Replica, raft.SnapshotFailure)
 		}
 		if !f.resync.isPaused {
 			l.stepRepair(message)
@@ -392,7 +395,7 @@ func (l *leadership) resignLeadership() {
 func (l *leadership) stepDown() {
 	// Two election timeouts without a response fail the library's quorum check.
 	for l.role == raft.StateLeader {
-		l.raw.Tick()
+		l.syncRaft().Tick()
 		l.driver.drainReady()
 	}
 }

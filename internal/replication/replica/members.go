@@ -91,7 +91,7 @@ func (r *Replica) Reconfigure(change shard.Change) error {
 	case len(changes) > 0:
 		err = r.leadership.proposeMembers(next, changes...)
 	default:
-		err = r.leadership.recordChange(r.raw.Propose(peer.Marshal(&Command{Settings: next.Settings, Version: r.computeEntryVersion()})))
+		err = r.leadership.recordChange(r.syncRaft().Propose(peer.Marshal(&Command{Settings: next.Settings, Version: r.computeEntryVersion()})))
 	}
 	if err == nil {
 		r.leadership.proposedSettings, r.leadership.removedNodes = next.Settings, change.RemovedLearners
@@ -121,11 +121,11 @@ func changeLearners(next *shard.Config, change shard.Change) (changes []*raftpb.
 // applyConfChange passes changes of learners to Raft one by one. They affect no quorum, and so need no joint configuration.
 func (c *core) applyConfChange(change *raftpb.ConfChangeV2) {
 	if len(change.Changes) == 0 || change.GetTransition() != raftpb.ConfChangeTransitionAuto {
-		c.raw.ApplyConfChange(change)
+		c.syncRaft().ApplyConfChange(change)
 		return
 	}
 	for single := range slices.Chunk(change.Changes, 1) {
-		c.raw.ApplyConfChange(&raftpb.ConfChangeV2{Changes: single})
+		c.syncRaft().ApplyConfChange(&raftpb.ConfChangeV2{Changes: single})
 	}
 }
 
@@ -192,7 +192,7 @@ func (l *leadership) proposeMembers(next *shard.Config, changes ...*raftpb.ConfC
 	if next.IsJoint() {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
-	return l.recordChange(l.raw.ProposeConfChange(change))
+	return l.recordChange(l.syncRaft().ProposeConfChange(change))
 }
 
 // recordChange sets changeIndex to the proposed members or settings, unless their proposal failed with err. It returns err.

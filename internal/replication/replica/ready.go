@@ -2,8 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -32,6 +30,7 @@ type storageProgress struct {
 	isApplying          bool
 	// hasDroppedAppend reports that admitAppend refused the last append.
 	hasDroppedAppend bool
+	fastPath         fastPath
 	// installCount increases whenever the records change other than by applying entries.
 	installCount uint32
 	// refusedEntry holds the index of the last committed entry that the disk had no free space for, first at refusedSince, and
@@ -59,6 +58,9 @@ type LogWrite struct {
 	isReplacing bool
 	// responses are delivered once the write is durable.
 	responses []*raftpb.Message
+	// isFast reports that the write comes from the fast path, which has fastMessages instead of responses.
+	isFast       bool
+	fastMessages []fastMessage
 }
 
 // AddTo adds the write to batch.
@@ -78,8 +80,8 @@ func (w *LogWrite) NeedsSync() bool { return !w.isEmpty() || w.Start != nil || w
 
 // drainReady takes all output of the RawNode and updates the replica's mirror of it.
 func (r *Replica) drainReady() {
-	for r.raw.HasReady() {
-		ready := r.raw.Ready()
+	for !r.isOnFastPath() && r.rawNode.HasReady() {
+		ready := r.rawNode.Ready()
 		write := &LogWrite{Write: raftlog.Write{Shard: r.shardID}}
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			r.beginInstall(write)
@@ -103,6 +105,7 @@ func (r *Replica) submitLogWrite(write *LogWrite) {
 	if !write.isEmpty() || len(write.responses) > 0 && r.io.pendingWriteCount > 0 {
 		// The copy keeps the many empty writes off the heap.
 		queued := r.env.spareLogWrites.take()
+		write.fastMessages = queued.fastMessages
 		*queued = *write
 		r.queueLogWrite(queued)
 	} else {
@@ -126,16 +129,24 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 		}
 	case raftpb.MsgApp:
 		// It waits for the sync, because a follower that has an entry must know a write sequence of the leader that covers it.
-		if r.leadership == nil || !r.leadership.canOmit(message) {
+		if r.admitOutgoingAppend(message) {
 			write.responses = append(write.responses, message)
-			if peer := r.findPeer(message.GetTo()); peer != nil && peer.follower != nil {
-				// Otherwise a follower of a shard that was idle would seem overdue during the sync.
-				peer.follower.lastSent = r.env.Now
-			}
 		}
 	default:
 		r.sendRaft(message)
 	}
+}
+
+// admitOutgoingAppend reports whether message is sent after the next sync.
+func (r *Replica) admitOutgoingAppend(message *raftpb.Message) bool {
+	if r.leadership != nil && r.leadership.canOmit(message) {
+		return false
+	}
+	if peer := r.findPeer(message.GetTo()); peer != nil && peer.follower != nil {
+		// Otherwise a follower of a shard that was idle would seem overdue during the sync.
+		peer.follower.lastSent = r.env.Now
+	}
+	return true
 }
 
 // joinMessages appends second to first, and may take the memory of either.
@@ -221,18 +232,23 @@ func (r *Replica) FinishLogWrite(write *LogWrite) {
 			r.leadership.recordDurableEntries(write.Entries)
 		}
 		r.deliverResponses(write.responses)
+		r.finishFastWrite(write)
 		r.drainReady()
 	}
-	*write = LogWrite{}
-	r.env.spareLogWrites.put(write)
+	r.env.recycleLogWrite(write)
+}
+
+func (e *Environment) recycleLogWrite(write *LogWrite) {
+	*write = LogWrite{fastMessages: write.fastMessages[:0]}
+	e.spareLogWrites.put(write)
 }
 
 func (r *Replica) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
-		if response.GetTo() == r.id {
-			_ = r.raw.Step(response)
-		} else {
+		if response.GetTo() != r.id {
 			r.sendRaft(response)
+		} else if !r.isOnFastPath() { // Otherwise syncRaft reports the durable entries.
+			_ = r.rawNode.Step(response)
 		}
 	}
 }
@@ -273,41 +289,6 @@ func (c *core) findQueuedAppend() *LogWrite {
 		return write
 	}
 	return nil
-}
-
-// raftStorage adds the replica's state to its log. As a single pointer, it fits in an interface value.
-type raftStorage struct{ replica *Replica }
-
-func (s raftStorage) FirstIndex() (uint64, error)       { return s.replica.log.FirstIndex() }
-func (s raftStorage) LastIndex() (uint64, error)        { return s.replica.log.LastIndex() }
-func (s raftStorage) Term(index uint64) (uint64, error) { return s.replica.log.Term(index) }
-
-func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	r := s.replica
-	return &raftpb.HardState{Term: new(r.term), Vote: new(r.vote), Commit: new(r.commit)}, buildConfState(r.state.Config), nil
-}
-
-// Entries reports unreadable entries as compacted, because the library panics on any other error. The node stops.
-func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.replica.log.Entries(low, high, maxBytes)
-	if err != nil && !errors.Is(err, raft.ErrCompacted) {
-		s.replica.failLogRead(err)
-		return nil, raft.ErrCompacted
-	}
-	return entries, err
-}
-
-func (c *core) failLogRead(err error) {
-	c.env.Host.Fail(fmt.Errorf("read the log of shard %x: %w; check the disk, or %s", c.shardID, err, storage.RebuildAdvice))
-}
-
-// Snapshot returns only metadata. The receiver copies the records from any member.
-func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) { return buildSnapshot(s.replica.state), nil }
-
-func buildSnapshot(state *shard.State) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index: new(state.Index), Term: new(state.Term), ConfState: buildConfState(state.Config),
-	}}
 }
 
 func (r *Replica) beginLeadership() {

@@ -97,7 +97,7 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.raw, r.peers = *raw, r.inlinePeerList[:0]
+	r.rawNode, r.peers = *raw, r.inlinePeerList[:0]
 	r.summarizeConfig()
 	r.updatePeers()
 	if contact := stored.HardState.ContactReplica; contact != 0 && !r.IsInitialized() {

@@ -144,7 +144,10 @@ func (q *requests) stepProposals(l *leadership, proposals []proposal, timestampM
 		buffer.entries[position].Data, command.ElapsedMs = buffer.data[start:], 0
 	}
 	q.env.stepped = raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &q.id, Entries: buffer.entries[:len(proposals)]}
-	err := q.raw.Step(&q.env.stepped)
+	var err error
+	if !l.driver.stepFastPath(&q.env.stepped) {
+		err = q.syncRaft().Step(&q.env.stepped)
+	}
 	if buffer.data = buffer.data[:0]; cap(buffer.data) > maxMessageBytes {
 		*buffer = proposalBuffer{}
 	}

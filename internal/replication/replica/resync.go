@@ -150,7 +150,7 @@ func (l *leadership) resyncFollower(peer *peerState, budgetBytes int) (byteCount
 	}
 	state.isPaused, state.sentIndex, state.appends = false, 0, nil
 	// Raft takes the dropped appends for sent. This makes it continue after the last acknowledged entry.
-	l.raw.ReportUnreachable(peer.Replica)
+	l.syncRaft().ReportUnreachable(peer.Replica)
 	l.stepRepair(&Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE, From: peer.Replica, To: l.id, Term: l.term})
 	return heartbeatBytes + missedBytes
 }

@@ -11,4 +11,9 @@ func (l *leadership) isSettled(peer *peerState) bool {
 }
 
 // reportAppliedIndex tells Raft the applied index. Raft needs it to campaign and to change the members, and the log must reach it.
-func (c *core) reportAppliedIndex() { reportApplied(&c.raw, &c.state.Index) }
+// On the fast path, syncRaft does that.
+func (c *core) reportAppliedIndex() {
+	if !c.isOnFastPath() {
+		reportApplied(&c.rawNode, &c.state.Index)
+	}
+}

@@ -132,8 +132,10 @@ func (r *Replica) stepAppend(message *raftpb.Message) bool {
 
 // stepRaft steps message. The library's errors only say that a message is of no use.
 func (r *Replica) stepRaft(message *raftpb.Message) {
-	_ = r.raw.Step(message)
-	r.drainReady()
+	if !r.stepFastPath(message) {
+		_ = r.syncRaft().Step(message)
+		r.drainReady()
+	}
 }
 
 // stepLocal steps a message that this replica makes up in the name of another, in the current term.

@@ -37,7 +37,7 @@ func (l *leadership) prepareTimestamp() (clusterTimeMs int64, err error) {
 	if ComputeTimestamp(clusterTimeMs, l.lastTimestampMs) < l.lastTimestampMs {
 		if resetter, canReset := l.env.SelectMachine(string(l.state.Config.Name)).(kv.TimeResetter); canReset {
 			write := &shard.Write{AllKeys: true, Payload: resetter.EncodeTimeReset(clusterTimeMs)}
-			if err := l.raw.Propose(peer.Marshal(&Command{TimestampMs: clusterTimeMs, Write: write, ResetsTime: true, Version: l.computeEntryVersion()})); err != nil {
+			if err := l.syncRaft().Propose(peer.Marshal(&Command{TimestampMs: clusterTimeMs, Write: write, ResetsTime: true, Version: l.computeEntryVersion()})); err != nil {
 				return 0, err
 			}
 			l.driver.drainReady()

@@ -74,7 +74,7 @@ func (r *Replica) forgetLeader() {
 	if peer := r.findPeer(r.leader); peer != nil {
 		silence = min(r.env.Liveness.SilentFor(peer.Node), liveness.NodeLeaseDuration)
 	}
-	_ = r.raw.ForgetLeader()
+	_ = r.syncRaft().ForgetLeader()
 	r.drainReady()
 	r.election.electableSince = r.env.Now.Add(-silence)
 }
@@ -90,7 +90,7 @@ func (r *Replica) campaign() {
 		// A new shard has no leader to disturb, so its first election skips the pre-vote.
 		r.stepLocal(r.peers[0].Replica, &Message{Kind: Kind_KIND_TIMEOUT_NOW})
 	default:
-		_ = r.raw.Campaign()
+		_ = r.syncRaft().Campaign()
 		r.drainReady()
 	}
 	r.scheduleWakeup(e.campaignAt)

@@ -334,6 +334,7 @@ func (s *simulation) countCoverage() {
 		hotKeys := h.process.services.Host.HotKeyStats()
 		s.coverage["conditional_commit"] += int(hotKeys.ConditionalCommitCount)
 		s.coverage["timed_write"] += int(hotKeys.TimedWriteCount)
+		s.coverage["fast_entry"] += int(h.process.services.Host.CountFastEntries())
 		for _, region := range s.regions {
 			_, receivedBytes := h.process.Traffic(region, peer.ClassBulk)
 			s.coverage["bulk_byte"] += int(receivedBytes)
