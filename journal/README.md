@@ -17,7 +17,9 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Reads of a changing key at a lease holder](tail-reads.md) | Current |
 | [Reads of hot keys](hot-keys.md) | Current |
 | [Heartbeats during long loop iterations](heartbeat-priority.md) | Current |
-| [Mass failover](mass-failover.md) | Partly superseded by [mass-recovery](mass-recovery.md): timeouts after a pause |
+| [Mass failover](mass-failover.md) | Partly superseded by [mass-recovery](mass-recovery.md): timeouts after a pause; and by [batched-failover](batched-failover.md): the pace |
+| [Failover in batches](batched-failover.md) | Current |
+| [Which voter succeeds a failed leader](failover-destination.md) | Current |
 | [Recovery of all shards at once](mass-recovery.md) | Current |
 | [A region's return](region-return.md) | Partly superseded by [relayed-reads](relayed-reads.md): the refusals |
 | [Congestion after the return of a region with readers](return-congestion.md) | Current |

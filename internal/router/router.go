@@ -78,7 +78,9 @@ type Config struct {
 	MeasureQueueDelay func(topology.NodeID) time.Duration
 	// Caches and Demand may be nil.
 	Caches shard.CacheHost
-	Demand DemandObserver
+	// RecordLocalRequest, unless it is nil, is told of each search for the leader of a shard with a replica on this node.
+	RecordLocalRequest func(shard.ID)
+	Demand             DemandObserver
 }
 
 // Stats counts what a Router has done since it started.

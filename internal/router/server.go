@@ -243,6 +243,9 @@ func (s *server) receiveProbe(message peer.Message, reply func([]byte)) {
 		reply(s.encodeRoute(id))
 		return
 	}
+	if record := s.router.config.RecordLocalRequest; record != nil && message.From == s.router.self {
+		record(id)
+	}
 	// A replica with a waiting request elects first.
 	s.executeRead(id, &Read{TimeoutMs: uint32(maxProbeDelay.Milliseconds())}, new(bool), func(shard.Outcome, []byte) {})
 	s.delayProbe(id, &delayedProbe{minTerm: probe.MinTerm, reply: reply})

@@ -35,7 +35,7 @@ func TestClientDoesNotImportTheStateMachine(t *testing.T) {
 func TestProtocolPackagesDoNoIO(t *testing.T) {
 	for _, name := range []string{
 		"replication/liveness", "replication/lease", "replication/replica", "replication/multiraft", "router", "placement/planner",
-		"placement/forecast", "replication/peerlink", "replication/leasecache", "replication/readjob", "replication/apply", "replication/logwriter",
+		"placement/forecast", "replication/peerlink", "replication/campaign", "replication/leasecache", "replication/readjob", "replication/apply", "replication/logwriter",
 	} {
 		for _, imported := range listPackages(t, "-f", `{{join .Imports " "}}`, "sunkv/internal/"+name) {
 			if slices.Contains([]string{"net", "os", "crypto/rand"}, imported) {

@@ -78,6 +78,7 @@ var mutations = []mutation{
 	{"21_delay", "TestDeposedLeaderDoesNotCampaignAgainstItsSuccessor", needlessWork, []patch{{"replication/replica/election.go", "e.drawDuration(minElectionTimeout, maxElectionTimeout)", "minElectionTimeout * time.Duration(1-min(oldLeader, 1))"}}},
 	{"22_tie_break", "TestLeaderCrashCausesOneElection", needlessWork, []patch{
 		{"replication/replica/election.go", "e.isInTieBreak(e.env.Now)", "false"}, {"replication/replica/election.go", "return rankDelay", "return 0"},
+		{"replication/replica/preference.go", "preferred.Node(), true", "preferred.Node(), false"},
 	}},
 	{"23_commit_hint", "TestVoterLearnsOfCommittedSwapFromRefusal", outage, []patch{{"replication/replica/votes.go", "hintIndex > r.commit", "false"}}},
 	{"23_hint_in_request", "TestLeaderIsElectedWhereverMembersStopInSwap", outage, []patch{{"replication/replica/step.go", "message.Kind == Kind_KIND_PRE_VOTE || message.Reject", "message.Reject"}}},

@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
+	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
 
@@ -176,7 +177,7 @@ func (f *fixture) applyFilters(packet *virtualtime.Packet) (isPassed bool) {
 // filterBatch gives packet a payload without the dropped messages. Each captured message gets a batch of its own.
 func (f *fixture) filterBatch(packet *virtualtime.Packet, filters []*filter) {
 	batch := &replica.Batch{}
-	err := batch.UnmarshalVT(packet.Payload)
+	err := virtualcluster.DecodeBatch(packet.Payload, batch)
 	f.require(err == nil, "decode a batch of shard messages: %v", err)
 	messages := batch.Messages
 	var passed []*replica.Message

@@ -39,7 +39,7 @@ func startIdleShards(t *testing.T) (*virtualcluster.Cluster, [][]*peakShard) {
 func countMessages(t *testing.T, c *virtualcluster.Cluster, run func()) (totalCount int) {
 	counts := map[replica.Kind]int{}
 	c.SetFilter(func(packet *virtualtime.Packet) bool {
-		if batch := new(replica.Batch); packet.Kind == peer.KindBaseMultiraft && batch.UnmarshalVT(packet.Payload) == nil {
+		if batch := new(replica.Batch); packet.Kind == peer.KindBaseMultiraft && virtualcluster.DecodeBatch(packet.Payload, batch) == nil {
 			for _, message := range batch.Messages {
 				counts[message.Kind]++
 				totalCount++

@@ -198,7 +198,7 @@ func TestForkCheckReportsVotersOfALaterTermEpoch(t *testing.T) {
 	id, _ := voters[0].Host.FindShard(testShard)
 	// The voters elect a leader, which commits nothing.
 	c.SetFilter(func(packet *virtualtime.Packet) bool {
-		if batch := (&replica.Batch{}); packet.Kind == peer.KindBaseMultiraft && batch.UnmarshalVT(packet.Payload) == nil {
+		if batch := (&replica.Batch{}); packet.Kind == peer.KindBaseMultiraft && virtualcluster.DecodeBatch(packet.Payload, batch) == nil {
 			batch.Messages = slices.DeleteFunc(batch.Messages, func(message *replica.Message) bool {
 				return message.ShardId == uint64(id) && message.Kind == replica.Kind_KIND_APPEND_RESPONSE && !message.Reject
 			})

@@ -81,6 +81,8 @@ type Config struct {
 	ScanBatchCount                   int
 	MaxLogBytes, MaxWriteWindowBytes int
 	MaxWorkWindowBytes               uint64
+	// MinCompressedCount is that of multiraft.Config.
+	MinCompressedCount int
 	// TombstoneLifetime is staging.Config.TombstoneLifetime.
 	TombstoneLifetime time.Duration
 	// MinBulkBytes is that of staging.Config and of multiraft.Config.
@@ -243,7 +245,7 @@ func (s *Services) createHost() (err error) {
 			Versions: config.Versions,
 			Loop:     config.Loop, Network: s.backlog, Engine: config.Engine, Liveness: s.Liveness, Topology: s.Topology, DiskSpace: &s.DiskSpace, Self: config.Self,
 			Copier: s.Staging, Detector: s.Detector, Gate: &s.Gate, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
-			ScanBatchCount: config.ScanBatchCount, LoadTombstoneHorizon: staging.LoadTombstoneHorizon,
+			ScanBatchCount: config.ScanBatchCount, MinCompressedCount: config.MinCompressedCount, LoadTombstoneHorizon: staging.LoadTombstoneHorizon,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 			MaxWorkWindowBytes: config.MaxWorkWindowBytes,
 			MinBulkBytes:       cmp.Or(config.MinBulkBytes, staging.DefaultMinBulkBytes),
@@ -270,7 +272,8 @@ func (s *Services) createRouter() {
 		Versions: s.config.Versions,
 		Loop:     s.config.Loop, Network: s.backlog, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
 		BootID: s.config.BootID, SelectMachine: s.selectMachine, DescribeWait: s.describeWait,
-		AddForwardedBytes: s.Host.AddForwardedBytes, FindQueueLimit: s.Host.Links.FindQueueLimit, MeasureQueueDelay: s.Host.Links.MeasureQueueDelay, Caches: s.Host.Caches,
+		RecordLocalRequest: s.Host.RecordLocalRequest,
+		AddForwardedBytes:  s.Host.AddForwardedBytes, FindQueueLimit: s.Host.Links.FindQueueLimit, MeasureQueueDelay: s.Host.Links.MeasureQueueDelay, Caches: s.Host.Caches,
 	}
 	if s.Demand != nil {
 		config.Demand = s.Demand

@@ -22,7 +22,7 @@ var unknownField = protowire.AppendVarint(protowire.AppendTag(nil, 999, protowir
 func editEntries(c *virtualcluster.Cluster, node *virtualcluster.Node, edit func(*raftlog.Entry)) {
 	c.SetFilter(func(packet *virtualtime.Packet) bool {
 		var batch replica.Batch
-		if packet.To == node.ID() && packet.Kind == peer.KindBaseMultiraft && batch.UnmarshalVT(packet.Payload) == nil {
+		if packet.To == node.ID() && packet.Kind == peer.KindBaseMultiraft && virtualcluster.DecodeBatch(packet.Payload, &batch) == nil {
 			for _, message := range batch.Messages {
 				for _, entry := range message.Entries {
 					edit(entry)

@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/apply"
+	"sunkv/internal/replication/campaign"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/leasecache"
 	"sunkv/internal/replication/liveness"
@@ -60,6 +61,8 @@ type Config struct {
 	MaxLogBytes      int
 	// ScanBatchCount is the number of replicas that one callback of a pass over all of them visits. 0 selects the default.
 	ScanBatchCount int
+	// MinCompressedCount is that of peerlink.Config.
+	MinCompressedCount int
 	// LoadTombstoneHorizon returns the index after which every deletion has its tombstone in snapshot, whose applied state is state.
 	LoadTombstoneHorizon func(snapshot storage.Reader, state *shard.State) (uint64, error)
 	// These limits are those of replica.NodeView.
@@ -131,7 +134,7 @@ type Host struct {
 	// orphans holds shard.Inspection.OrphanOf for the groups that have one.
 	orphans map[shard.ID]topology.NodeID
 
-	campaigns   campaignQueue
+	campaigns   *campaign.Scheduler[*group]
 	holdCheck   holdCheck
 	orphanPass  orphanPass
 	learnerLogs learnerLogs
@@ -153,10 +156,10 @@ func New(config Config) (*Host, error) {
 	h.Partition = newPartition(config.Loop, h, newNodeView(config, config.Loop.Now()), limits)
 	h.index = newGroupIndex()
 	h.holdCheck.task, h.orphanPass.task = eventloop.NewTask(config.Loop, h.continueHoldCheck), eventloop.NewTask(config.Loop, h.continueOrphanPass)
-	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
 	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
 	h.limiters = newGrowthLimiters()
 	h.startLinks()
+	h.startCampaigns()
 	h.startApplier()
 	h.startLogWriter()
 	h.totals.ledCountByVoter = make(map[topology.NodeID]int)
@@ -177,7 +180,7 @@ func newNodeView(config Config, now mono.Time) replica.NodeView {
 		StartedAt: now, VotingStart: lease.ComputeVotingStart(now, config.IsFirstBoot),
 		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount), MaxLogBytes: cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
 		MaxWriteWindowBytes: config.MaxWriteWindowBytes, MaxWorkWindowBytes: config.MaxWorkWindowBytes, MinBulkBytes: config.MinBulkBytes,
-		SelectMachine: config.SelectMachine, IsLeaving: config.IsLeaving,
+		SelectMachine: config.SelectMachine, IsLeaving: config.IsLeaving, FindRoundTrip: config.Topology.RoundTrip,
 	}
 }
 

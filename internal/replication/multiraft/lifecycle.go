@@ -158,7 +158,7 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 		return
 	}
 	if message.Kind.IsVoteRequest() {
-		h.countElection()
+		h.observeVoteRequest(from, message)
 	}
 	if message.Kind.IsVoteRequest() && message.Config != nil {
 		h.CreateShard(message.Config)

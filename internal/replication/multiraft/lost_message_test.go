@@ -20,7 +20,7 @@ import (
 func dropShardMessages(c *virtualcluster.Cluster, id shard.ID, isDropped func(*virtualtime.Packet, *replica.Message) bool) {
 	c.SetFilter(func(packet *virtualtime.Packet) bool {
 		var batch replica.Batch
-		if packet.Kind == peer.KindBaseMultiraft && batch.UnmarshalVT(packet.Payload) == nil {
+		if packet.Kind == peer.KindBaseMultiraft && virtualcluster.DecodeBatch(packet.Payload, &batch) == nil {
 			batch.Messages = slices.DeleteFunc(batch.Messages, func(message *replica.Message) bool {
 				return shard.ID(message.ShardId) == id && isDropped(packet, message)
 			})

@@ -18,6 +18,7 @@ func (h *Host) startLinks() {
 		Loop: h.config.Loop, Network: h.config.Network, Liveness: h.config.Liveness, Topology: h.config.Topology, Detector: h.config.Detector,
 		Logger: h.config.Logger, Self: h.config.Self.ID, StartedAt: h.env.StartedAt, ScheduleFlush: h.scheduleFlush, Receive: h.receiveMessages,
 		ReceiveRefused: h.dispatchReleases, RecycleMessage: h.env.RecycleMessage, Resync: h.resyncGroup, AwaitsReleases: h.awaitsReleases,
+		Versions: h.config.Versions, MinCompressedCount: h.config.MinCompressedCount,
 	}, &h.env.EventClock)
 	h.env.Links = h.Links
 }

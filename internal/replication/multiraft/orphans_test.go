@@ -70,7 +70,7 @@ func TestLearnerOfFormerNodeIDWithPrefetchedStateIsRemoved(t *testing.T) {
 	learner := c.Nodes[slices.IndexFunc(c.Nodes, func(node *virtualcluster.Node) bool { return node != leader && node.Self.Region == leader.Self.Region })]
 	c.SetFilter(func(packet *virtualtime.Packet) bool {
 		var batch replica.Batch
-		if packet.To == learner.ID() && packet.Kind == peer.KindBaseMultiraft && batch.UnmarshalVT(packet.Payload) == nil {
+		if packet.To == learner.ID() && packet.Kind == peer.KindBaseMultiraft && virtualcluster.DecodeBatch(packet.Payload, &batch) == nil {
 			// The learner gets the prefetch and its first snapshot request, and no entry.
 			batch.Messages = slices.DeleteFunc(batch.Messages, func(message *replica.Message) bool {
 				return message.Kind != replica.Kind_KIND_PREFETCH && (message.Kind != replica.Kind_KIND_SNAPSHOT || len(message.Entries) == 0)

@@ -17,7 +17,7 @@ func (h *Host) perform(g *group, output *replica.Output) {
 	for _, envelope := range output.Messages {
 		if h.admitVoteRequest(g, h.config.Self.ID, envelope.Message) {
 			if envelope.Message.Kind == replica.Kind_KIND_PRE_VOTE {
-				h.recordPreVote(envelope.To)
+				h.campaigns.RecordPreVote(envelope.To)
 			}
 			h.Links.QueueMessage(envelope.To, envelope.Message)
 		}

@@ -30,6 +30,8 @@ type link struct {
 	// fullBatches and then lastBatch hold the encoded messages of the current flush.
 	fullBatches [][]byte
 	lastBatch   []byte
+	// controlCount counts the messages of the current flush for which isControlMessage is true.
+	controlCount int
 	// echoedTime is this node's latest send time that the peer has echoed. peerTime is the converse.
 	echoedTime, peerTime uint64
 	lastProbe            mono.Time
@@ -72,7 +74,9 @@ func (s *Set) QueueMessage(to topology.NodeID, message *replica.Message) {
 	if len(l.lastBatch) >= maxBatchBytes {
 		l.fullBatches, l.lastBatch = append(l.fullBatches, l.lastBatch), nil
 	}
-	l.lastBatch = message.AppendToBatch(l.lastBatch)
+	if l.lastBatch = message.AppendToBatch(l.lastBatch); isControlMessage(message) {
+		l.controlCount++
+	}
 }
 
 // encodeTime returns the milliseconds from this node's start to t, rounded up.
@@ -120,6 +124,7 @@ func (s *Set) SendBatches() {
 			if l.needsEcho {
 				l.delay.recordProbe(s.clock.Now)
 			}
+			s.compressLastBatch(l)
 			for _, batch := range append(l.fullBatches, l.lastBatch) {
 				l.lastBatch = peer.AppendMarshal(batch, header)
 				s.config.Network.Send(l.node, peer.ClassReplication, kindBatch, l.lastBatch)
@@ -134,14 +139,14 @@ func (s *Set) SendBatches() {
 			bufferpool.Release(l.lastBatch)
 			l.lastBatch = nil
 		}
-		l.fullBatches, l.lastBatch, l.needsEcho, l.isPending = nil, l.lastBatch[:0], false, false
+		l.fullBatches, l.lastBatch, l.controlCount, l.needsEcho, l.isPending = nil, l.lastBatch[:0], 0, false, false
 	}
 	s.pending = s.pending[:0]
 }
 
 func (s *Set) receiveBatch(message peer.Message) {
 	var batch replica.Batch
-	messages, err := replica.SplitBatch(&batch, message.Payload, s.received)
+	messages, err := splitBatch(&batch, message.Payload, s.received)
 	defer func() { s.received = batching.EmptyList(messages) }()
 	if err != nil {
 		s.config.Logger.Warn("dropped an unreadable batch of shard messages", "node", message.From, "error", err)

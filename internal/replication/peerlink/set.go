@@ -3,6 +3,7 @@
 package peerlink
 
 import (
+	"cmp"
 	"log/slog"
 
 	"sunkv/internal/platform/eventloop"
@@ -12,6 +13,7 @@ import (
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 // Detector is the part of shard.RollbackDetector that guards the exchange of batches.
@@ -30,6 +32,9 @@ type Config struct {
 	Detector Detector
 	Logger   *slog.Logger
 	Self     topology.NodeID
+	Versions *version.Gate
+	// MinCompressedCount is the number of control messages from which a batch is compressed. 0 selects the default.
+	MinCompressedCount int
 	// StartedAt is the origin of the send times of batches.
 	StartedAt mono.Time
 	// ScheduleFlush requests a call of SendBatches after the current events.
@@ -61,6 +66,7 @@ var _ replica.Links = (*Set)(nil)
 
 // NewSet returns a Set that receives the batches of config.Network.
 func NewSet(config Config, clock *eventloop.EventClock) *Set {
+	config.MinCompressedCount = cmp.Or(config.MinCompressedCount, defaultMinCompressedCount)
 	s := &Set{config: config, clock: clock, byNode: make(map[topology.NodeID]*link)}
 	config.Network.Handle(kindBatch, s.receiveBatch)
 	return s

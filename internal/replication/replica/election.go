@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -30,6 +29,8 @@ const (
 	campaignBackoff  = 500 * time.Millisecond
 	// rankDelay lets the voter that would win a tie campaign alone first.
 	rankDelay = 200 * time.Millisecond
+	// Queued campaigns that requests have made urgent start together, at multiples of urgentBatchInterval.
+	urgentBatchInterval = 25 * time.Millisecond
 	// firstElectionDelay is how long the other voters of a new shard leave the election to its first one.
 	firstElectionDelay = 1500 * time.Millisecond
 	// reelectionDelay is how long the voters of a shard without a waiting request leave the election to its former leader.
@@ -63,15 +64,19 @@ type election struct {
 	deferUntil    mono.Time
 	// successorUntil is how long the candidate of a handoff is reported as the leader.
 	successorUntil mono.Time
-	permit         campaignPermit
+	// localRequestAt is the time of the last RecordLocalRequest, or 0.
+	localRequestAt mono.Time
 	// transferRequest is set while a vote grant delays the answer to it.
 	transferRequest *transferRequest
+	permit          campaignPermit
 	// isFirst marks the voter that starts a new shard's first election.
 	isFirst bool
 	// yieldsToFirst marks the other voters of a new shard, while they leave the election to that one.
 	yieldsToFirst bool
 	// hasLongerLog reports that a candidate has lacked entries of this replica, and wasRefused that a voter has refused its pre-vote.
 	hasLongerLog, wasRefused bool
+	// sentPreference is Message.Preference of the last campaign.
+	sentPreference uint8
 	// isFailover is shard.Status.IsFailover.
 	isFailover bool
 	// predecessor is the last leader that the replica lost, and handoffTerm the term that a handoff made it campaign in.
@@ -111,11 +116,12 @@ func (e *election) recordState(oldTerm, oldLeader uint64) {
 		return
 	}
 	if oldLeader != raft.None {
-		e.leaderlessSince, e.campaignAt, e.predecessor = now, now.Add(e.computeRankDelay(oldLeader)), oldLeader
+		e.leaderlessSince, e.predecessor = now, oldLeader
 		// A leader whose node lease is in force has given up on purpose.
 		if former := e.findPeer(oldLeader); former != nil && e.env.Liveness.FindIssuedNodeLease(former.Node) == nil {
 			e.formerLeader = oldLeader
 		}
+		e.campaignAt = now.Add(e.computeRankDelay(oldLeader))
 	}
 	// Nobody campaigns in the first term of a term epoch, so it has no election to wait for.
 	if e.term != oldTerm && e.term%(1<<shard.TermEpochShift) != 0 {
@@ -161,13 +167,17 @@ func (e *election) findPredecessorNode() topology.NodeID {
 }
 
 func (e *election) computeRankDelay(oldLeader uint64) time.Duration {
-	if slices.ContainsFunc(e.state.Config.GetMembers(), func(member *shard.Member) bool {
-		id := member.ReplicaId
-		return (id < e.id || e.isLeaving(e.id)) && id != oldLeader && member.IsVoter() && !e.isLeaving(id) && e.canCampaign(member.Node())
-	}) {
+	if e.findPreferredVoter(oldLeader) != nil && !e.hasLocalRequest() {
 		return rankDelay
 	}
 	return 0
+}
+
+// cancelRankDelay lets the first campaign start now.
+func (e *election) cancelRankDelay() {
+	if e.lastCampaign == 0 && e.termSince == 0 {
+		e.campaignAt = min(e.campaignAt, e.env.Now)
+	}
 }
 
 // isLeaving reports whether the last logged configuration demotes replica. As the leader, it would cause a second election.
@@ -202,7 +212,13 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	case e.yieldsToFormerLeader(hasWaitingRequest):
 		e.permit = permitNone
 		return false
+	case hasWaitingRequest && e.permit == permitRequested:
+		// Other shards are queued too. Alone, an election takes several times the bytes that it does in a batch.
+		e.permit, e.campaignAt = permitGranted, e.env.Now.Add(urgentBatchInterval-time.Duration(e.env.Now)%urgentBatchInterval)
+		return e.pollDeadline(e.campaignAt)
 	case hasWaitingRequest:
+	case e.hasLongerLog && e.findFirstChoice() != nil:
+		// That voter has used a permit for this shard, and cannot win.
 	case !e.hasResponsiveVoter(func(node topology.NodeID) bool { return !e.deferIfCongested(node) }):
 		e.permit = permitReturned
 		return false
@@ -271,6 +287,7 @@ func (e *election) grantPermit() bool {
 func (e *election) recordCampaign(hasWaitingRequest bool) {
 	now := e.env.Now
 	e.firstPermitAt, e.lastCampaign, e.permit = cmp.Or(e.firstPermitAt, now), now, permitNone
+	e.sentPreference = e.computePreference()
 	e.campaignAt = now.Add(e.drawDuration(minCampaignInterval, maxCampaignInterval))
 	if !hasWaitingRequest {
 		// After a long time without success, attempts slow down to about one a second.
@@ -284,14 +301,15 @@ func (e *election) breakTie(request *Message) (isWinner bool) {
 		return false
 	}
 	isEqual := request.LogTerm == e.lastTerm && request.Index == e.lastIndex
-	if isEqual && e.role == raft.StatePreCandidate && request.Kind == Kind_KIND_PRE_VOTE && request.From > e.id {
+	if isEqual && e.role == raft.StatePreCandidate && request.Kind == Kind_KIND_PRE_VOTE && e.outranks(request) {
 		return true
 	}
 	if request.LogTerm > e.lastTerm || request.LogTerm == e.lastTerm && request.Index >= e.lastIndex {
 		e.deferUntil = e.env.Now.Add(campaignBackoff)
-	} else if e.hasLongerLog = true; e.lastCampaign == 0 && e.termSince == 0 {
-		// The voter for which this one may be waiting rankDelay lacks entries.
-		e.campaignAt = min(e.campaignAt, e.env.Now)
+	} else {
+		// The voter for which this one may be waiting lacks entries.
+		e.hasLongerLog = true
+		e.cancelRankDelay()
 	}
 	return false
 }

@@ -74,6 +74,8 @@ type NodeView struct {
 	Versions *version.Gate
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
+	// FindRoundTrip is topology.Topology.RoundTrip.
+	FindRoundTrip func(fromRegion, toRegion string) time.Duration
 	// IsLeaving, if set, reports that this node is shutting down or being removed.
 	IsLeaving       func() bool
 	SessionObserver SessionObserver

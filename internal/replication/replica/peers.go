@@ -149,7 +149,7 @@ func (r *Replica) NotifyPeerChange(nodes []topology.NodeID) bool {
 func (c *core) isRetryDue(node topology.NodeID, lastSent mono.Time, interval time.Duration) bool {
 	deadline := lastSent.Add(interval + c.env.Liveness.BaseRoundTrip(node))
 	if interval >= resendInterval {
-		deadline -= deadline % mono.Time(retryGranularity)
+		deadline = alignRetry(deadline)
 	}
 	if !c.env.Liveness.IsResponsive(node) || !c.pollDeadline(deadline) {
 		return false
@@ -157,12 +157,15 @@ func (c *core) isRetryDue(node topology.NodeID, lastSent mono.Time, interval tim
 	return c.env.Links.IsDelivered(node, lastSent) || c.pollDeadline(c.env.Now.Add(deliveryPollInterval))
 }
 
+func alignRetry(deadline mono.Time) mono.Time { return deadline - deadline%mono.Time(retryGranularity) }
+
 // deferIfCongested reports whether this shard is idle and the way to node is congested. If so, Process runs again later.
 func (c *core) deferIfCongested(node topology.NodeID) bool {
 	if c.IsActive() || !c.env.Liveness.IsCongested(node) {
 		return false
 	}
-	return !c.pollDeadline(c.env.Now.Add(c.drawDuration(deliveryPollInterval, 4*deliveryPollInterval)))
+	deadline := c.env.Now.Add(c.drawDuration(deliveryPollInterval, 4*deliveryPollInterval))
+	return !c.pollDeadline(alignRetry(deadline))
 }
 
 func (c *core) drawDuration(low, high time.Duration) time.Duration {

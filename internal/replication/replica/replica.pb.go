@@ -348,6 +348,8 @@ type Message struct {
 	HasReadConflict bool `protobuf:"varint,26,opt,name=has_read_conflict,json=hasReadConflict,proto3" json:"has_read_conflict,omitempty"`
 	// The term epoch of the sender's term, also in messages without a term.
 	TermEpoch uint32 `protobuf:"varint,31,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	// From version 7, the pre-vote with the higher value wins between equal logs.
+	Preference uint32 `protobuf:"varint,32,opt,name=preference,proto3" json:"preference,omitempty"`
 	// The responder's disk has no free space for its next committed entry, so it asks for a KIND_SNAPSHOT.
 	NeedsState   bool              `protobuf:"varint,40,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
 	Subscription *SubscriptionData `protobuf:"bytes,50,opt,name=subscription,proto3" json:"subscription,omitempty"`
@@ -576,6 +578,13 @@ func (x *Message) GetTermEpoch() uint32 {
 	return 0
 }
 
+func (x *Message) GetPreference() uint32 {
+	if x != nil {
+		return x.Preference
+	}
+	return 0
+}
+
 func (x *Message) GetNeedsState() bool {
 	if x != nil {
 		return x.NeedsState
@@ -748,9 +757,11 @@ type Batch struct {
 	SendTime uint64 `protobuf:"varint,3,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	EchoTime uint64 `protobuf:"varint,4,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
 	// Asks for a batch in return, even an empty one.
-	NeedsEcho     bool `protobuf:"varint,5,opt,name=needs_echo,json=needsEcho,proto3" json:"needs_echo,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsEcho bool `protobuf:"varint,5,opt,name=needs_echo,json=needsEcho,proto3" json:"needs_echo,omitempty"`
+	// From version 7, a zstd frame of a Batch with further messages and no other field.
+	CompressedMessages []byte `protobuf:"bytes,6,opt,name=compressed_messages,json=compressedMessages,proto3" json:"compressed_messages,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -816,6 +827,13 @@ func (x *Batch) GetNeedsEcho() bool {
 		return x.NeedsEcho
 	}
 	return false
+}
+
+func (x *Batch) GetCompressedMessages() []byte {
+	if x != nil {
+		return x.CompressedMessages
+	}
+	return nil
 }
 
 // Tombstone records that the replicas of a shard on a node, up to replica_id, are gone for good.
@@ -891,7 +909,7 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\rvisible_at_ns\x18\a \x01(\x10R\vvisibleAtNs\x12.\n" +
 	"\x13visibility_delay_us\x18\b \x01(\rR\x11visibilityDelayUs\x12.\n" +
 	"\x13latest_timestamp_ms\x18\t \x01(\x03R\x11latestTimestampMs\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xed\a\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\x8d\b\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -926,7 +944,10 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"work_bytes\x18\x19 \x01(\x04R\tworkBytes\x12*\n" +
 	"\x11has_read_conflict\x18\x1a \x01(\bR\x0fhasReadConflict\x12\x1d\n" +
 	"\n" +
-	"term_epoch\x18\x1f \x01(\rR\ttermEpoch\x12\x1f\n" +
+	"term_epoch\x18\x1f \x01(\rR\ttermEpoch\x12\x1e\n" +
+	"\n" +
+	"preference\x18  \x01(\rR\n" +
+	"preference\x12\x1f\n" +
 	"\vneeds_state\x18( \x01(\bR\n" +
 	"needsState\x12C\n" +
 	"\fsubscription\x182 \x01(\v2\x1f.sunkv.replica.SubscriptionDataR\fsubscription\x122\n" +
@@ -940,14 +961,15 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\v2\x17.sunkv.shard.FillOriginR\x04base\x12(\n" +
 	"\x05state\x18\x04 \x01(\v2\x12.sunkv.shard.StateR\x05state\x12\x18\n" +
 	"\aeffects\x18\x05 \x03(\fR\aeffects\x12\x1b\n" +
-	"\tpush_rate\x18\x06 \x01(\rR\bpushRate\"\xbf\x01\n" +
+	"\tpush_rate\x18\x06 \x01(\rR\bpushRate\"\xf0\x01\n" +
 	"\x05Batch\x122\n" +
 	"\bmessages\x18\x01 \x03(\v2\x16.sunkv.replica.MessageR\bmessages\x12)\n" +
 	"\x10durable_sequence\x18\x02 \x01(\x04R\x0fdurableSequence\x12\x1b\n" +
 	"\tsend_time\x18\x03 \x01(\x04R\bsendTime\x12\x1b\n" +
 	"\techo_time\x18\x04 \x01(\x04R\bechoTime\x12\x1d\n" +
 	"\n" +
-	"needs_echo\x18\x05 \x01(\bR\tneedsEcho\"W\n" +
+	"needs_echo\x18\x05 \x01(\bR\tneedsEcho\x12/\n" +
+	"\x13compressed_messages\x18\x06 \x01(\fR\x12compressedMessages\"W\n" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12+\n" +

@@ -89,6 +89,7 @@ func (m *Message) CloneVT() *Message {
 	r.WorkBytes = m.WorkBytes
 	r.HasReadConflict = m.HasReadConflict
 	r.TermEpoch = m.TermEpoch
+	r.Preference = m.Preference
 	r.NeedsState = m.NeedsState
 	r.Subscription = m.Subscription.CloneVT()
 	if rhs := m.Entries; rhs != nil {
@@ -212,6 +213,11 @@ func (m *Batch) CloneVT() *Batch {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Messages = tmpContainer
+	}
+	if rhs := m.CompressedMessages; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CompressedMessages = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -443,6 +449,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Preference != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Preference))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.TermEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
@@ -869,6 +882,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CompressedMessages) > 0 {
+		i -= len(m.CompressedMessages)
+		copy(dAtA[i:], m.CompressedMessages)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompressedMessages)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.NeedsEcho {
 		i--
 		if m.NeedsEcho {
@@ -1133,6 +1153,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.TermEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
 	}
+	if m.Preference != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Preference))
+	}
 	if m.NeedsState {
 		n += 3
 	}
@@ -1234,6 +1257,10 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.NeedsEcho {
 		n += 2
+	}
+	l = len(m.CompressedMessages)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2231,6 +2258,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Preference", wireType)
+			}
+			m.Preference = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Preference |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeedsState", wireType)
@@ -2783,6 +2829,40 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsEcho = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompressedMessages", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompressedMessages = append(m.CompressedMessages[:0], dAtA[iNdEx:postIndex]...)
+			if m.CompressedMessages == nil {
+				m.CompressedMessages = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -207,6 +207,9 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 			// Rule 23.
 			message.MemberIndex, message.MemberTerm = r.state.Config.GetMemberIndex(), r.state.Config.GetMemberTerm()
 		}
+		if message.Kind == Kind_KIND_PRE_VOTE {
+			message.Preference = uint32(r.election.sentPreference)
+		}
 	}
 	if message.Kind.IsVoteRequest() && r.lastIndex == initialIndex {
 		// A first leader elected by voters without a state would be the only replica that can ever lead.

@@ -50,7 +50,7 @@ func (r *Replica) processElection() {
 	if r.election.electableSince == 0 {
 		r.election.electableSince = r.env.Now
 	}
-	if r.election.isCampaignDue(r.requests.hasRecentRefusal()) {
+	if r.election.isCampaignDue(r.hasWaitingRequest()) {
 		r.campaign()
 	}
 	if r.election.permit == permitNone {
@@ -81,7 +81,7 @@ func (r *Replica) forgetLeader() {
 
 func (r *Replica) campaign() {
 	e := &r.election
-	e.recordCampaign(r.requests.hasRecentRefusal())
+	e.recordCampaign(r.hasWaitingRequest())
 	r.reportAppliedIndex()
 	switch {
 	case r.env.Host.MeasureApplyStall(r.shardID) >= liveness.SilenceTimeout:

@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/replica"
+	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
 
@@ -99,16 +101,33 @@ func (s *simulation) filterPacket(packet *virtualtime.Packet) bool {
 	case peer.KindBaseMultiraft:
 		copy(s.recentBatches[1:], s.recentBatches[:])
 		s.recentBatches[0], s.lastBatchTime = packet, s.world.Now()
+		s.countElectionCoverage(packet)
 		return s.filterBatch(packet)
 	}
 	return true
+}
+
+// countElectionCoverage samples the runs, because it decodes every batch.
+func (s *simulation) countElectionCoverage(packet *virtualtime.Packet) {
+	var batch replica.Batch
+	if s.options.Seed%4 != 0 || batch.UnmarshalVT(packet.Payload) != nil {
+		return
+	}
+	if len(batch.CompressedMessages) > 0 {
+		s.coverage["compressed_batch"]++
+	}
+	for _, message := range batch.Messages {
+		if message.Preference != 0 {
+			s.coverage[fmt.Sprint("preference_", message.Preference)]++
+		}
+	}
 }
 
 // filterBatch treats each message of a batch as if it had been sent alone.
 func (s *simulation) filterBatch(packet *virtualtime.Packet) bool {
 	var batch replica.Batch
 	isIntercepting := slices.ContainsFunc(s.faults, func(active *fault) bool { return active.interception != nil })
-	if (isIntercepting || s.plan.TriggerShare > 0) && batch.UnmarshalVT(packet.Payload) == nil {
+	if (isIntercepting || s.plan.TriggerShare > 0) && virtualcluster.DecodeBatch(packet.Payload, &batch) == nil {
 		messages := batch.Messages
 		passed := slices.DeleteFunc(slices.Clone(messages), func(message *replica.Message) bool {
 			s.triggerFault(packet, message.Kind)

@@ -137,6 +137,8 @@ func (s *simulation) configureBoot(config *services.Config) {
 	config.Machine, config.Logger = machine{simulation: s, isOldBinary: h.runsOldBinary()}, s.createLogger(h)
 	config.CatalogShardCount, config.MaxLogEntryCount, config.MaxLogBytes = 1, s.plan.MaxLogEntryCount, s.plan.MaxLogBytes
 	config.MaxWriteWindowBytes, config.TombstoneLifetime = s.plan.MaxWriteWindowBytes, s.plan.TombstoneLifetime
+	// The default of MinCompressedCount needs more shards than a run has.
+	config.MinCompressedCount = int(s.options.Seed / 3 % 3)
 	config.ScanBatchCount = int(s.options.Seed % 3) // Even a few replicas then take several batches.
 	config.MinBulkBytes = 128                       // Even these small shards are then copied both ways.
 	if !slices.Contains(s.plan.Faults, faultLowDisk) {

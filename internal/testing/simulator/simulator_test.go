@@ -38,6 +38,7 @@ var expectedCoverage = []string{
 	"address_reuse", "accepted_loss", "salvage", "expiry", "once_reply", "hot_key_read", "compared_byte", "rebuild",
 	"returning_holder_grant",
 	"cache_hit", "cache_miss", "cache_wait", "cache_resumption", "cache_fill", "cache_evicted_byte",
+	"compressed_batch", "preference_1", "preference_2", "preference_3",
 }
 
 func TestSeeds(t *testing.T) { runSeeds(t, false, *seedCount, expectedCoverage) }

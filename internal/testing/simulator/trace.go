@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
+	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
 )
@@ -73,7 +74,7 @@ func (s *simulation) formatRecentBatches() (lines []string) {
 // formatBatch describes the messages in packet of the shard with this name, or of all shards if shardName is empty.
 func (s *simulation) formatBatch(packet *virtualtime.Packet, shardName string) (lines []string) {
 	var batch replica.Batch
-	if batch.UnmarshalVT(packet.Payload) != nil {
+	if virtualcluster.DecodeBatch(packet.Payload, &batch) != nil {
 		return nil
 	}
 	for _, message := range batch.Messages {

@@ -46,6 +46,8 @@ type Options struct {
 	// Settings is the JSON patch of the cluster's settings.
 	Settings      string
 	EnablePlanner bool
+	// SupportedVersions is the first Node.SupportedVersions of each node.
+	SupportedVersions version.Range
 	// ExpectedFailure is a class of error that may stop a node without failing the test.
 	ExpectedFailure error
 	// Configure may change the configuration of each boot.
@@ -93,6 +95,7 @@ func New(t Reporter, world virtualtime.Config, options Options) *Cluster {
 // AddNode adds a machine with an empty disk, whose peer address is its name. Boot starts it.
 func (c *Cluster) AddNode(name, region string, joinAddresses ...string) *Node {
 	node := &Node{Engine: memstore.New(), Description: topology.Node{Name: name, Region: region, PeerAddress: name}, JoinAddresses: joinAddresses}
+	node.SupportedVersions = c.options.SupportedVersions
 	c.Nodes = append(c.Nodes, node)
 	return node
 }
