@@ -143,6 +143,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The command survey](command-survey.md) | Current |
 | [Consumer groups](consumer-groups.md) | Current |
 | [Keeping ONCE tokens through a drop](dropped-tokens.md) | Current |
+| [Elements that pops lose under faults](lost-pops.md) | Current |
 | [Pushing a small shard's busiest records](pushed-records.md) | Current |
 | [What limits the slow arrival reads of small shards](arrival-limits.md) | Current |
 

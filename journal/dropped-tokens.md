@@ -5,7 +5,7 @@
 A drop erased a shard's tokens, so [a resent block was applied again](bugs/commands/r40_once_token_ends_with_retention_or_drop.md) in the name's next shard. `ONCE` promises the stored reply, which can hold values that
 the drop must erase. The rule is therefore weaker: keep a hash of each token, and answer its repeat with an error. The name's first write must still take under 5 s, with 600,000 tokens on links of 10 Mbit/s.
 
-All figures are single runs in virtual time, with six regions and such links. They omit the processor time of scanning the tokens.
+The tables show single runs in virtual time, with six regions and such links. They omit the processor time of scanning the tokens.
 
 ## Failed: the hashes in the name's record
 
@@ -44,6 +44,7 @@ After 1,000 such drops in one catalog shard, the listing of shards, which backup
 | 600,000 | 14.8 s | 0.50 s | 143 ms | 0.94 s | 0.73 s |
 
 The last two columns are from a second drop under load. The oldest token was refused in each case. After the expiry, a write took 73 ms again.
+On real processes, with six nodes on two cores and links of 100 Mbit/s, one drop of 600,000 tokens took 16.8 s, and one of a few took 3.5 s. The slowest write of a running Go client took 1.5 s in both.
 
 **Cost.** For 10.5 minutes, a block with a token pays a read of the catalog, here 70 ms because its region had no lease there, and is refused while that catalog shard has no quorum.
 Among 600,000 hashes of 64 bits, a new token is refused with a probability of 3 in 10¹⁴, and with an error.

@@ -105,6 +105,7 @@ Independent checks (models) saw each once or twice on real processes. Those with
 | Beside nodes of `44e360f7`, a shard kept a wiped voter for 45 s, and a second wipe ended its quorum | Faults were nearly continuous. |
 | A shard was unavailable for 8 s after a kill that followed a wipe | It had probably lost two voters. |
 | A failover took 5.8 s beside a voter whose every sixth sync stalls for 0.9 s | One of six such cases. |
-| Records of clients lost 175 elements to pops with an unknown outcome, and subscribers missed messages | They were not matched to the documented cases one by one. |
+| Records of clients lost 175 elements to pops with an unknown outcome | [Explained](lost-pops.md) in new runs: the client's node was killed while the pop was in flight. |
+| Subscribers missed messages in the same runs | They were not matched to the documented cases one by one. |
 
 A lead from the code alone, that a recovery widens a name's regions once the ledger has evicted a restore, is [fixed](bugs/security/recovery_ignores_restriction_of_dropped_successor.md).
