@@ -91,6 +91,7 @@ func TestBackupThatARollbackResumesOmitsTheDiscardedHistory(t *testing.T) {
 	testwait.Until(t, "a checkpoint has the discarded writes", func() bool { return len(listFiles(t, destination, "*.checkpoint")) > 0 })
 	rollBack()
 	f.waitForCompletion(job.ID)
+	f.expectFailure("is unconfirmed", "restore", location)
 	resumedState := data.clone()
 	// The shard passes the index of the discarded state.
 	for range 30 {

@@ -25,3 +25,4 @@ The second covers a resumed job, and the first scheduled one, which can start be
 **Other features.** The mark is one field of the summary, which names no shard, so restrictions, permissions and budgets cannot matter. A rolling reboot keeps the memory ids current, as for a restore.
 
 **Test.** `TestCloneOfAllDisksDeletesNoBackupOfTheOriginal` and `TestBackupsAfterAPowerLossAreRestoredOnlyByIDUntilTheScheduleIsSetAgain` fail without the refusal.
+`TestBackupThatARollbackResumesOmitsTheDiscardedHistory` fails without the comparison of memory ids.
