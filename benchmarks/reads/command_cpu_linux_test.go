@@ -23,13 +23,7 @@ func startValkey(b *testing.B, core string) endpoint {
 	failOnError(b, command.Start())
 	b.Cleanup(func() { _ = command.Wait() }) // It reports the kill at the end of the context.
 	address := net.JoinHostPort(loopbackHost, strconv.Itoa(port))
-	failOnError(b, retryUntilTimeout(func() error {
-		probe, err := net.Dial("tcp", address)
-		if err == nil {
-			probe.Close()
-		}
-		return err
-	}))
+	failOnError(b, waitUntilListening(address))
 	return endpoint{address: address, pid: command.Process.Pid}
 }
 

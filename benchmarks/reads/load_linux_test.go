@@ -18,7 +18,11 @@ import (
 	"sunkv/internal/tools/respclient"
 )
 
-const retryTimeout = 30 * time.Second
+const (
+	retryTimeout = 30 * time.Second
+	// A read is slow if it fails or takes slowReadLatency.
+	slowReadLatency = 10 * time.Millisecond
+)
 
 // endpoint is the measured server.
 type endpoint struct {
@@ -41,6 +45,16 @@ func retryUntilTimeout(attempt func() error) error {
 			return err
 		}
 	}
+}
+
+func waitUntilListening(address string) error {
+	return retryUntilTimeout(func() error {
+		probe, err := net.Dial("tcp", address)
+		if err == nil {
+			probe.Close()
+		}
+		return err
+	})
 }
 
 // runClients opens connectionCount connections, and then calls body on each concurrently. ctx ends at the first error.
@@ -89,6 +103,19 @@ type load struct {
 	warmUp, duration               time.Duration
 	// observeWindow, unless it is nil, runs from the end of the warm-up, and must return after duration.
 	observeWindow func() error
+	// isPaused, unless it is nil, omits the arrivals for which it is true.
+	isPaused func(due time.Time) bool
+}
+
+// requestCounts describes the requests that were scheduled in some period.
+type requestCounts struct{ readCount, slowReadCount, writeCount, failedCount int }
+
+func (c *requestCounts) add(other requestCounts) {
+	*c = requestCounts{c.readCount + other.readCount, c.slowReadCount + other.slowReadCount, c.writeCount + other.writeCount, c.failedCount + other.failedCount}
+}
+
+func (c *requestCounts) computeSlowPercent() float64 {
+	return 100 * float64(c.slowReadCount) / float64(max(c.readCount, 1))
 }
 
 // result describes the requests after the warm-up. Latency counts from the scheduled time, and includes the send delay.
@@ -96,6 +123,9 @@ type result struct {
 	mutex                                    sync.Mutex
 	readMicros, writeMicros, sendDelayMicros *hdrhistogram.Histogram
 	completedCount                           int
+	// seconds holds the pipelines of each second from start.
+	start   time.Time
+	seconds []requestCounts
 	// refusals includes those of the warm-up.
 	refusals []error
 	cpuTime  time.Duration
@@ -117,7 +147,8 @@ func (e endpoint) runLoad(b *testing.B, l load) *result {
 		startOnce.Do(func() {
 			start = time.Now().Add(l.warmUp)
 			end = start.Add(l.duration)
-			go generateArrivals(ctx, l.rate, end, arrivals)
+			r.start, r.seconds = start, make([]requestCounts, l.duration/time.Second+1)
+			go l.generateArrivals(ctx, end, arrivals)
 			observers.Go(func() (err error) {
 				r.cpuTime, err = measureCPUTime(e.pid, start, end)
 				return err
@@ -151,6 +182,7 @@ func (e endpoint) runLoad(b *testing.B, l load) *result {
 			}
 			if isInWindow(due) {
 				r.recordLatency(kind, sendDelay, now.Sub(due))
+				r.countPipeline(kind, due, now.Sub(due), len(refusals) > 0)
 			}
 			r.mutex.Unlock()
 		}
@@ -172,11 +204,33 @@ func (r *result) recordLatency(kind commandKind, sendDelay, latency time.Duratio
 	_, _ = histogram.RecordValue(latency.Microseconds()), r.sendDelayMicros.RecordValue(sendDelay.Microseconds())
 }
 
-func generateArrivals(ctx context.Context, rate float64, end time.Time, arrivals chan<- time.Time) {
+func (r *result) countPipeline(kind commandKind, due time.Time, latency time.Duration, hasFailed bool) {
+	counts := &r.seconds[due.Sub(r.start)/time.Second]
+	if hasFailed {
+		counts.failedCount++
+	}
+	if kind.isWrite {
+		counts.writeCount++
+	} else if counts.readCount++; hasFailed || latency >= slowReadLatency {
+		counts.slowReadCount++
+	}
+}
+
+func (r *result) sumSeconds() (total requestCounts) {
+	for _, counts := range r.seconds {
+		total.add(counts)
+	}
+	return total
+}
+
+func (l load) generateArrivals(ctx context.Context, end time.Time, arrivals chan<- time.Time) {
 	defer close(arrivals)
-	for _, due := range loadgen.PaceRequestsPrecisely(ctx, time.Now(), loadgen.NewPoissonSchedule(rate, rand.New(rand.NewPCG(rand.Uint64(), 0)))) {
+	for _, due := range loadgen.PaceRequestsPrecisely(ctx, time.Now(), loadgen.NewPoissonSchedule(l.rate, rand.New(rand.NewPCG(rand.Uint64(), 0)))) {
 		if due.After(end) {
 			return
+		}
+		if l.isPaused != nil && l.isPaused(due) {
+			continue
 		}
 		select {
 		case arrivals <- due:

@@ -28,7 +28,7 @@ var (
 	serverCores    = flag.String("server-cores", "2,3,4", "comma-separated cores of the measured node; BenchmarkCommandCPU uses the first")
 	followerCores  = flag.String("follower-cores", "0,1", "cores of the other three nodes")
 	generatorCores = flag.String("generator-cores", "5,6,7", "cores of the load generator")
-	basePort       = flag.Int("port", 0, "first of 50 loopback ports; 0 chooses free ones")
+	basePort       = flag.Int("port", 0, "first of 100 loopback ports; 0 chooses free ones")
 	usesTLS        = flag.Bool("tls", false, "secure the cluster and its clients with TLS")
 	requestRate    = flag.Float64("rate", 16_500, "requests a second of the latency measurement; 0 is half of the peak")
 	latencyWindow  = flag.Duration("duration", 45*time.Second, "length of the latency measurement; 0 omits it")
