@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,13 +27,18 @@ const faultyName, faultyRegion = "tokyo-1", "tokyo"
 
 var canMount = flag.Bool("mount", false, "run the tests that mount a loop device, which needs root and mkfs.ext4")
 
-// startDiskFixture has four regions, so that a restarted node never needs the one that is out of service.
 func startDiskFixture(t *testing.T, directory string) *fixture {
 	t.Helper()
-	f := startFixture(t, devcluster.Options{Directory: directory, Regions: append([]string{faultyRegion, "oregon"}, processcluster.ThreeRegions[1:]...)}, chooseShardCount(16))
+	f := startIdleDiskFixture(t, directory)
 	f.startActivity()
 	f.waitForWrites(*requestRate / 4)
 	return f
+}
+
+// startIdleDiskFixture has four regions, so that a restarted node never needs the one that is out of service.
+func startIdleDiskFixture(t *testing.T, directory string) *fixture {
+	t.Helper()
+	return startFixture(t, devcluster.Options{Directory: directory, Regions: append([]string{faultyRegion, "oregon"}, processcluster.ThreeRegions[1:]...)}, chooseShardCount(16))
 }
 
 // expectExit waits until the faulty node has exited, and requires a message with each of phrases and no stack trace.
@@ -139,18 +145,44 @@ func runTool(t *testing.T, name string, arguments ...string) {
 	}
 }
 
-// startMountedFixture gives the faulty node a file system of its own, and returns its mount point.
-func startMountedFixture(t *testing.T, size string) (*fixture, string) {
+// mountFaultyDisk returns a cluster's directory in which the faulty node has a file system of its own, at mountPoint.
+func mountFaultyDisk(t *testing.T, size string) (directory, mountPoint string) {
 	t.Helper()
 	if !*canMount {
 		t.Skip("needs -mount")
 	}
-	directory := t.TempDir()
+	directory = t.TempDir()
 	image, mountPoint := filepath.Join(directory, "disk.img"), filepath.Join(directory, faultyName)
 	runTool(t, "mkfs.ext4", "-q", "-m", "0", image, size)
 	runTool(t, "mount", "--mkdir", "-o", "loop", image, mountPoint)
 	t.Cleanup(func() { runTool(t, "umount", mountPoint) })
+	return directory, mountPoint
+}
+
+func startMountedFixture(t *testing.T, size string) (*fixture, string) {
+	t.Helper()
+	directory, mountPoint := mountFaultyDisk(t, size)
 	return startDiskFixture(t, directory), mountPoint
+}
+
+// fillDisk returns the path of a new file that takes all free space of mountPoint.
+func (f *fixture) fillDisk(mountPoint string) string {
+	filler, err := os.Create(filepath.Join(mountPoint, "filler"))
+	f.require(err)
+	for block := make([]byte, 1024); err == nil; {
+		_, err = filler.Write(block)
+	}
+	filler.Close()
+	if !errors.Is(err, syscall.ENOSPC) {
+		f.Fatal(err)
+	}
+	f.logEvent("the disk is full")
+	return filler.Name()
+}
+
+// formatAbsentKeys returns 60 kB of keys, whose deletion grows the log of a shard that refuses all other writes.
+func formatAbsentKeys(shardName string) []string {
+	return slices.Repeat([]string{"{" + shardName + "}" + strings.Repeat("absent", 100)}, 100)
 }
 
 // createPinnedShard returns the name of a shard that the faulty node keeps leading. The shards of the workload can all be
@@ -170,8 +202,7 @@ func (f *fixture) createPinnedShard() string {
 func (f *fixture) exhaustPreallocatedLog(shardNames []string) {
 	client := processcluster.NewRedisClient(f.T, f.nodes[0])
 	for index, deadline := 0, time.Now().Add(progressTimeout); time.Now().Before(deadline); index++ {
-		key := "{" + shardNames[index%len(shardNames)] + "}" + strings.Repeat("absent", 100)
-		if client.Del(f.Context(), slices.Repeat([]string{key}, 100)...).Err() != nil {
+		if client.Del(f.Context(), formatAbsentKeys(shardNames[index%len(shardNames)])...).Err() != nil {
 			return
 		}
 	}
@@ -179,26 +210,97 @@ func (f *fixture) exhaustPreallocatedLog(shardNames []string) {
 
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
+	t.Run("leader", testFullDiskOfLeader)
+	t.Run("only followers", testFullDiskOfFollowers)
+}
+
+func testFullDiskOfLeader(t *testing.T) {
+	t.Parallel()
 	f, mountPoint := startMountedFixture(t, "256M")
 	shardNames := append([]string{f.createPinnedShard()}, f.shardNames...)
-	filler, err := os.Create(filepath.Join(mountPoint, "filler"))
-	f.require(err)
-	for block := make([]byte, 1024); err == nil; {
-		_, err = filler.Write(block)
-	}
-	filler.Close()
-	if !errors.Is(err, syscall.ENOSPC) {
-		t.Fatal(err)
-	}
-	f.logEvent("the disk is full")
+	fillerPath := f.fillDisk(mountPoint)
 	f.exhaustPreallocatedLog(shardNames)
 	f.expectExit("free space")
 	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(faultyRegion)), bounds.MaxOutage)
 	restart := f.injectFault("kill", faultyName, 0)
 	f.discardFaultyNodeExits()
-	f.require(os.Remove(filler.Name()))
+	f.require(os.Remove(fillerPath))
 	restart()
 	f.finishDiskTest()
+}
+
+// pinLeadersElsewhere returns the shards that have a voter on the faulty node, once that node leads none.
+func (f *fixture) pinLeadersElsewhere() (followedNames []string) {
+	const leaderRegion = "oregon"
+	f.require(f.runOnShards(64, func(shard int) error { return f.pinShard(f.nodes[1], shard, leaderRegion) }))
+	shards := make([]adminapi.Shard, len(f.shardNames))
+	f.require(f.runOnShards(64, func(index int) error {
+		shard := &shards[index]
+		err := f.callAdmin(f.nodes[1], "/v1/shard?name="+url.QueryEscape(f.shardNames[index]), shard)
+		if err == nil && (shard.LeaderRegion != leaderRegion || len(shard.VoterNodes) != 3) {
+			return fmt.Errorf("expected three voters and the leader in %s: %+v", leaderRegion, shard)
+		}
+		return err
+	}))
+	for _, shard := range shards {
+		if slices.Contains(shard.VoterNodes, faultyName) {
+			followedNames = append(followedNames, shard.Name)
+		}
+	}
+	if len(followedNames) == 0 {
+		f.Fatalf("no shard has a voter on %s", faultyName)
+	}
+	return followedNames
+}
+
+func testFullDiskOfFollowers(t *testing.T) {
+	t.Parallel()
+	const deletionCount = 400 // The deletions exceed two segments of the log.
+	directory, mountPoint := mountFaultyDisk(t, "256M")
+	f := startIdleDiskFixture(t, directory)
+	f.createShards()
+	followedNames := f.pinLeadersElsewhere()
+	client, key := processcluster.NewRedisClient(t, f.nodes[0]), "{"+followedNames[0]+"}deleted"
+	f.require(f.retryUntilSuccess(func() error { return client.Set(t.Context(), key, "value", 0).Err() }))
+	fillerPath := f.fillDisk(mountPoint)
+	// Until its next measurement the node takes entries, and exits if its log cannot grow.
+	f.require(f.retryUntilSuccess(func() error {
+		var stats adminapi.Stats
+		if err := f.callAdmin(f.nodes[0], "/v1/stats", &stats); err != nil || stats.Resources.DiskAvailableBytes > 64<<10 {
+			return fmt.Errorf("%s reports %d available bytes and %w", faultyName, stats.Resources.DiskAvailableBytes, err)
+		}
+		return nil
+	}))
+	f.startLoad()
+	if err := client.Set(t.Context(), key, "value", 0).Err(); err == nil || !strings.Contains(err.Error(), "disk of node "+faultyName) {
+		t.Errorf("SET returned %v, expected a refusal that names %s", err, faultyName)
+	}
+	leaderClient := processcluster.NewRedisClient(t, f.nodes[1])
+	f.require(f.runForIndexes(deletionCount, 16, func(index int) error {
+		return leaderClient.Del(t.Context(), formatAbsentKeys(followedNames[index%len(followedNames)])...).Err()
+	}))
+	f.waitForWrites(*requestRate / 4) // The shards without a voter on the faulty node accept them.
+	f.require(f.cluster.TakeErr())
+	f.require(client.Del(t.Context(), key).Err())
+	if count, err := client.Exists(t.Context(), key).Result(); count != 0 || err != nil {
+		t.Errorf("EXISTS of a deleted key on %s returned %d and %v, expected 0", faultyName, count, err)
+	}
+	f.logEvent("%d shards with a follower on the full disk have taken %d deletions", len(followedNames), deletionCount)
+	f.require(os.Remove(fillerPath))
+	f.waitForFullReplication(f.nodes)
+	// A handoff shows that a follower has caught up without a restart.
+	f.require(f.retryUntilSuccess(func() error {
+		return f.pinShard(f.nodes[1], slices.Index(f.shardNames, followedNames[0]), faultyRegion)
+	}))
+	f.require(f.retryUntilSuccess(func() error {
+		stats, err := f.sumStats(f.nodes[:1])
+		if err == nil && stats.LeaderCount == 0 {
+			return fmt.Errorf("%s leads no shard", faultyName)
+		}
+		return err
+	}))
+	f.finishDiskTest()
+	f.require(f.cluster.TakeErr())
 }
 
 func TestStalledDisk(t *testing.T) {
