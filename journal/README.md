@@ -112,6 +112,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Forecast copies: pauses and pace](copy-deadlines.md) | Current |
 | [Finding changes without a scan](change-index.md) | Current |
 | [Copies as tables, and options for 1.9 TB](ingestion.md) | Current |
+| [Compressing what is cold](cold-compression.md) | Current |
 | [Loading many shards into a small cache](bulk-load.md) | Current |
 | [Records and engines](storage-engines.md) | Partly superseded by [change-index](change-index.md), [purge](purge.md) and [write-ahead-log](write-ahead-log.md): the layout, deleting a copy, and syncs |
 | [Deleted data must leave the files](purge.md) | Current |

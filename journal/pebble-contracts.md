@@ -14,6 +14,7 @@ or a crash would lose an ingestion.
 | `EnableDeleteOnlyCompactionExcises` cuts out a deleted range, and only after older snapshots are closed. | `TestPebbleExcisesADeletedRangeOnlyAfterOlderSnapshots` |
 | `IngestSplit` splits the table around an ingested one. | every caller of `splitTable` |
 | `SpanPolicyFunc` ends the tables of a flush. | `TestFlushEndsItsTablesAtPartitions` |
+| A table's statistics name its compression profile if Pebble has one of that name. | `TestRecompressionNeedsALargeOrQuiescentStoreAndFreeSpace` |
 | No compaction starts without the `CompactionScheduler`. | `TestCompactionsAreHeldOnlyDuringABulkLoad` |
 
 `L0CompactionConcurrency` affects only speed, and has no test of its own.

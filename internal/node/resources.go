@@ -72,7 +72,7 @@ func (b *boot) measureDisk() (diskspace.Usage, error) {
 	compactionBytes := pebblestore.MeasureCompactionBytes(b.engine)
 	usage, err := diskspace.MeasureDirectory(b.config.DataDirectory)
 	usage.CompactionBytes = max(compactionBytes, pebblestore.MeasureCompactionBytes(b.engine))
-	usage.FlushBytes = pebblestore.EstimateFlushBytes(b.engine)
+	usage.FlushBytes, usage.CompressionRatio = pebblestore.EstimateFlushBytes(b.engine), pebblestore.ReadCompressionStats(b.engine).Ratio
 	return usage, err
 }
 

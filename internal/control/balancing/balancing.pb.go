@@ -25,16 +25,19 @@ const (
 
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The user data that the node's replicas can hold.
+	// The user data that the node's replicas can hold, if headroom_bytes holds as many bytes of it.
 	CapacityBytes int64 `protobuf:"varint,1,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// Sorted, and without the slots that have neither bytes nor load.
 	Slots []*SlotUsage `protobuf:"bytes,2,rep,name=slots,proto3" json:"slots,omitempty"`
 	// The user data in the node's voters whose shards have a voter in each region. That of the node's own region is the total.
 	VoterBytes []*RegionBytes `protobuf:"bytes,3,rep,name=voter_bytes,json=voterBytes,proto3" json:"voter_bytes,omitempty"`
 	// One element for each distinct list of allowed regions among the node's replicas, up to maxRestrictionCount.
-	Restrictions  []*Restriction `protobuf:"bytes,4,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restrictions []*Restriction `protobuf:"bytes,4,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
+	// From version 7 on: the part of capacity_bytes that is disk space without data, and the disk space per byte of the node's user data.
+	HeadroomBytes    int64   `protobuf:"varint,5,opt,name=headroom_bytes,json=headroomBytes,proto3" json:"headroom_bytes,omitempty"`
+	CompressionRatio float64 `protobuf:"fixed64,6,opt,name=compression_ratio,json=compressionRatio,proto3" json:"compression_ratio,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -93,6 +96,20 @@ func (x *Report) GetRestrictions() []*Restriction {
 		return x.Restrictions
 	}
 	return nil
+}
+
+func (x *Report) GetHeadroomBytes() int64 {
+	if x != nil {
+		return x.HeadroomBytes
+	}
+	return 0
+}
+
+func (x *Report) GetCompressionRatio() float64 {
+	if x != nil {
+		return x.CompressionRatio
+	}
+	return 0
 }
 
 type Restriction struct {
@@ -266,13 +283,15 @@ var File_internal_control_balancing_balancing_proto protoreflect.FileDescriptor
 
 const file_internal_control_balancing_balancing_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/balancing/balancing.proto\x12\x0fsunkv.balancing\"\xe2\x01\n" +
+	"*internal/control/balancing/balancing.proto\x12\x0fsunkv.balancing\"\xb6\x02\n" +
 	"\x06Report\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x120\n" +
 	"\x05slots\x18\x02 \x03(\v2\x1a.sunkv.balancing.SlotUsageR\x05slots\x12=\n" +
 	"\vvoter_bytes\x18\x03 \x03(\v2\x1c.sunkv.balancing.RegionBytesR\n" +
 	"voterBytes\x12@\n" +
-	"\frestrictions\x18\x04 \x03(\v2\x1c.sunkv.balancing.RestrictionR\frestrictions\"U\n" +
+	"\frestrictions\x18\x04 \x03(\v2\x1c.sunkv.balancing.RestrictionR\frestrictions\x12%\n" +
+	"\x0eheadroom_bytes\x18\x05 \x01(\x03R\rheadroomBytes\x12+\n" +
+	"\x11compression_ratio\x18\x06 \x01(\x01R\x10compressionRatio\"U\n" +
 	"\vRestriction\x12'\n" +
 	"\x0fallowed_regions\x18\x01 \x03(\tR\x0eallowedRegions\x12\x1d\n" +
 	"\n" +

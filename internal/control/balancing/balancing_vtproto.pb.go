@@ -5,11 +5,13 @@
 package balancing
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -25,6 +27,8 @@ func (m *Report) CloneVT() *Report {
 	}
 	r := new(Report)
 	r.CapacityBytes = m.CapacityBytes
+	r.HeadroomBytes = m.HeadroomBytes
+	r.CompressionRatio = m.CompressionRatio
 	if rhs := m.Slots; rhs != nil {
 		tmpContainer := make([]*SlotUsage, len(rhs))
 		for k, v := range rhs {
@@ -149,6 +153,17 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CompressionRatio != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CompressionRatio))))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.HeadroomBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeadroomBytes))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Restrictions) > 0 {
 		for iNdEx := len(m.Restrictions) - 1; iNdEx >= 0; iNdEx-- {
@@ -363,6 +378,12 @@ func (m *Report) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HeadroomBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeadroomBytes))
+	}
+	if m.CompressionRatio != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -573,6 +594,36 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadroomBytes", wireType)
+			}
+			m.HeadroomBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadroomBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompressionRatio", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CompressionRatio = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,6 +48,8 @@ type options struct {
 	seed       uint64
 	// delaysCompactions keeps the largest size of each node's data in use.
 	delaysCompactions bool
+	// compressionRatio, unless it is 0, is the disk space per byte of user data. A node without data cannot report it.
+	compressionRatio float64
 }
 
 // fixture is a cluster whose disks hold the user data of their replicas and copies, and foreignBytes.
@@ -86,7 +88,11 @@ func (f *fixture) configureBoot(config *services.Config) {
 			usedBytes = storedBytes
 		}
 		sizeBytes := cmp.Or(f.options.diskBytes, defaultDiskBytes)
-		usage := diskspace.Usage{SizeBytes: sizeBytes, AvailableBytes: sizeBytes - f.foreignBytes[n.Self.Name] - usedBytes}
+		diskBytes := int64(cmp.Or(f.options.compressionRatio, 1) * float64(usedBytes))
+		usage := diskspace.Usage{SizeBytes: sizeBytes, AvailableBytes: sizeBytes - f.foreignBytes[n.Self.Name] - diskBytes}
+		if usedBytes > 1<<20 {
+			usage.CompressionRatio = f.options.compressionRatio
+		}
 		if usage.AvailableBytes < usage.ComputeReserveBytes(0) {
 			f.lowDiskNames[n.Self.Name] = true
 		}

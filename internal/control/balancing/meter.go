@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -23,10 +22,6 @@ const (
 	maxWaitingReplyCount   = 16
 	// maxRestrictionCount bounds the size of a report. Nine regions have 466 possible restrictions.
 	maxRestrictionCount = 512
-	// usableHeadroomShare leaves space for the growth of the reserve with the data.
-	usableHeadroomShare = 0.94
-	// maxCapacityBytes is the capacity of a disk that is not measured.
-	maxCapacityBytes = 1 << 50
 )
 
 // meter measures this node's slots.
@@ -55,23 +50,6 @@ func (m *meter) OnShardChange(shard.ID) { m.hasShardChange = true }
 // CountRequests adds client commands of this region to the load of a shard's slot.
 func (s *Service) CountRequests(shardName string, readCount, writeCount uint32) {
 	s.meter.counts[topology.ComputeSlot(shardName)] += int64(readCount) + writeLoad*int64(writeCount)
-}
-
-// countDataBytes includes retained copies, which count as capacity, since they are evicted for replicas.
-func (m *meter) countDataBytes() int64 {
-	return int64(m.config.Host.ReplicaBytes() + m.config.CountCopyBytes())
-}
-
-// computeUnboundedCapacityBytes is negative if other programs use the disk reserve.
-func (m *meter) computeUnboundedCapacityBytes() int64 {
-	headroomBytes := usableHeadroomShare * float64(m.config.DiskSpace.ComputeHeadroom(diskspace.OptionalCopyFactor))
-	return int64(min(float64(m.countDataBytes())+headroomBytes, maxCapacityBytes))
-}
-
-// sampleCapacityBytes includes the space that compactions are expected to free.
-func (m *meter) sampleCapacityBytes() int64 {
-	capacityBytes := m.computeUnboundedCapacityBytes()
-	return max(capacityBytes+m.reclaim.recordSample(m.countDataBytes(), capacityBytes, m.config.Loop.Now()), 0)
 }
 
 func (m *meter) serveReport(_ peer.Message, reply func([]byte)) {
@@ -145,7 +123,10 @@ func (m *meter) encodeReport() []byte {
 			m.loads[slot] = int64(float64(count) / window.Seconds())
 		}
 	}
-	report := &Report{CapacityBytes: m.sampleCapacityBytes()}
+	report := m.sampleCapacity()
+	if !m.config.Versions.IsActive(7) {
+		report.HeadroomBytes, report.CompressionRatio = 0, 0
+	}
 	slots := slices.AppendSeq(slices.Collect(maps.Keys(m.slotBytes)), maps.Keys(m.loads))
 	slices.Sort(slots)
 	for _, slot := range slices.Compact(slots) {

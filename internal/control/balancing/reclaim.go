@@ -7,13 +7,13 @@ import (
 	"sunkv/internal/platform/mono"
 )
 
-// reclaimTimeout is how long deleted data counts as capacity. Compressed data frees less space than its size.
+// reclaimTimeout is how long deleted data counts as capacity. It can free less space than the compression ratio predicts.
 const reclaimTimeout = 10 * time.Minute
 
 // reclaimEstimator estimates the space that deleted data takes until a compaction. Without it, a node that has given up slots
 // would seem smaller, and give up more.
 type reclaimEstimator struct {
-	// dataBytes and capacityBytes are those of the last sample.
+	// dataBytes and capacityBytes are those of the last sample, in disk space.
 	dataBytes, capacityBytes int64
 	// pending is sorted by expiryTime.
 	pending []pendingReclaim

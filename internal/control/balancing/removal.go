@@ -119,10 +119,11 @@ func checkRestrictions(layout *clusterstate.Layout, closing []string, reports re
 func checkOtherRegions(layout *clusterstate.Layout, closing, leavingNames []string, reports reportSet) error {
 	var neededBytes, availableBytes int64
 	sharedBytes, freeBytes := make(map[string]int64), make(map[string]int64)
+	compressionRatio := reports.computeCompressionRatio()
 	for id, report := range reports {
 		member := layout.State.FindMember(id)
 		if clusterstate.IsActive(member) && !slices.Contains(leavingNames, member.Name) {
-			freeBytes[member.Region] += int64(maxFillShare * float64(report.CapacityBytes))
+			freeBytes[member.Region] += int64(maxFillShare * float64(report.computeCapacityBytes(compressionRatio)))
 		}
 		for _, usage := range report.Slots {
 			freeBytes[member.Region] -= usage.Bytes

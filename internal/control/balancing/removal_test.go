@@ -60,6 +60,24 @@ func TestRemovalNeedsSpaceAndFillsNoDisk(t *testing.T) {
 	l.requireUndisturbed()
 }
 
+func TestEmptyNodeReplacesOneWithMoreUserDataThanDiskSpace(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, options{nodeCounts: []int{1, 1, 1}, compressionRatio: 0.5})
+	f.limitCapacity("tokyo-1", 6<<20)
+	f.createShards("tokyo", f.chooseShardNames(16, nil), returnCount(32))
+	f.limitCapacity("tokyo-2", 3<<20)
+	added := f.addNode("tokyo")
+	f.pollUntil("the added node is ready", time.Minute, added.IsReady)
+	f.requireRefusedRemoval("do not fit on the remaining nodes", "tokyo-1")
+	f.limitCapacity("tokyo-2", 6<<20)
+	f.RunFor(3 * time.Second)
+	f.requireRemoval("tokyo-1")
+	if storedBytes := countStoredBytes(added); storedBytes < 8<<20 {
+		t.Errorf("tokyo-2 stores %d bytes, expected all 8 MiB", storedBytes)
+	}
+	f.requireNoLowDisk()
+}
+
 func TestCanceledRemovalRestoresSlots(t *testing.T) {
 	t.Parallel()
 	for _, names := range [][]string{{"tokyo-2"}, {"tokyo-1", "tokyo-2", "tokyo-3"}} {

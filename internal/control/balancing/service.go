@@ -18,6 +18,7 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
+	"sunkv/internal/version"
 )
 
 const (
@@ -42,6 +43,7 @@ type Config struct {
 	Membership Membership
 	Host       shard.Host
 	DiskSpace  *diskspace.Ledger
+	Versions   *version.Gate
 	// CountCopyBytes returns the user data in this node's retained and staged copies.
 	CountCopyBytes func() uint64
 	Logger         *slog.Logger
@@ -86,7 +88,7 @@ func (s *Service) isCoordinator(region *clusterstate.Region) bool {
 }
 
 func (s *Service) runRound() {
-	s.meter.sampleCapacityBytes() // The only node of a region gets no request for a report before its first move.
+	s.meter.sampleCapacity() // The only node of a region gets no request for a report before its first move.
 	layout, regionName := s.config.Membership.Layout(), s.config.Membership.Self().Region
 	region := layout.Regions[regionName]
 	if region == nil || len(region.Working) < 2 || layout.Settings.PauseBalancing || !s.isCoordinator(region) {
@@ -168,7 +170,7 @@ func (s *Service) buildModel(region *clusterstate.Region, reports reportSet, lea
 	if region == nil {
 		return newRegionModel(nil, slots)
 	}
-	nodes := make([]*nodeModel, len(region.ByPosition))
+	nodes, compressionRatio := make([]*nodeModel, len(region.ByPosition)), reports.computeCompressionRatio()
 	for _, member := range region.Working {
 		report := reports[member.NodeID()]
 		for _, usage := range report.GetSlots() {
@@ -181,7 +183,7 @@ func (s *Service) buildModel(region *clusterstate.Region, reports reportSet, lea
 		if slices.Contains(leavingNames, member.Name) {
 			nodes[member.Position] = &nodeModel{id: member.NodeID()}
 		} else if report != nil && clusterstate.IsActive(member) {
-			nodes[member.Position] = &nodeModel{id: member.NodeID(), capacityBytes: report.CapacityBytes}
+			nodes[member.Position] = &nodeModel{id: member.NodeID(), capacityBytes: report.computeCapacityBytes(compressionRatio)}
 		}
 	}
 	s.addUnrepairedBytes(slots, region, reports)
@@ -211,7 +213,8 @@ func (s *Service) addUnrepairedBytes(slots []slotModel, region *clusterstate.Reg
 
 // DescribeSlots returns this node's slots and their moves.
 func (s *Service) DescribeSlots() adminapi.SlotSummary {
-	layout, summary := s.config.Membership.Layout(), adminapi.SlotSummary{CapacityBytes: max(s.meter.computeUnboundedCapacityBytes(), 0)}
+	report := s.meter.measureCapacity()
+	layout, summary := s.config.Membership.Layout(), adminapi.SlotSummary{CapacityBytes: report.computeCapacityBytes(report.CompressionRatio)}
 	self := layout.State.FindMember(s.config.Membership.Self().ID)
 	if self == nil || self.IsUnlisted() {
 		return summary

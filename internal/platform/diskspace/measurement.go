@@ -1,6 +1,7 @@
 package diskspace
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -11,11 +12,13 @@ import (
 
 const (
 	// baseReserveBytes covers memtables, write-ahead logs and the writes in flight. The reserve adds the inverse of
-	// dataReserveDivisor of the node's data for compactions. It does not follow the disk's size, since others may use most of that.
+	// dataReserveDivisor of the disk space of the node's data for compactions. It does not follow the disk's size, since others may use most of that.
 	baseReserveBytes   = 2 << 30
 	dataReserveDivisor = 20
 	// maxReserveShare limits the reserve of a small disk.
 	maxReserveShare = 0.5
+	// minCompressionRatio keeps very repetitive data from promising space that other data would not find.
+	minCompressionRatio = 0.25
 	// bytesPerInode is the typical size of a store's files. The full reserve thus includes 128 inodes.
 	bytesPerInode = 16 << 20
 
@@ -31,11 +34,17 @@ type Usage struct {
 	FlushBytes int64
 	// CompactionBytes is the used space that running compactions and the deletion of their inputs are about to free.
 	CompactionBytes int64
+	// CompressionRatio is the disk space per byte of the store's user data, or 0 if it is not known.
+	CompressionRatio float64
 }
 
-// ComputeReserveBytes returns the reserve of a node that stores dataBytes on this file system.
+func (u Usage) clampCompressionRatio() float64 {
+	return min(max(cmp.Or(u.CompressionRatio, 1), minCompressionRatio), 1)
+}
+
+// ComputeReserveBytes returns the reserve of a node that stores dataBytes of user data on this file system.
 func (u Usage) ComputeReserveBytes(dataBytes uint64) int64 {
-	return min(baseReserveBytes+int64(dataBytes/dataReserveDivisor), int64(maxReserveShare*float64(u.SizeBytes)))
+	return min(baseReserveBytes+int64(u.clampCompressionRatio()*float64(dataBytes/dataReserveDivisor)), int64(maxReserveShare*float64(u.SizeBytes)))
 }
 
 // MeasureDirectory returns the Usage of the file system that holds directory. Like the percentage of df, its size
@@ -126,6 +135,14 @@ func (l *Ledger) IsLow() bool { return l.isLow }
 
 // Usage returns the last measurement, whose AvailableBytes includes the credit for compactions.
 func (l *Ledger) Usage() Usage { return l.usage }
+
+// CompressionRatio returns the disk space to expect per byte of much further user data. One shard or write can take more. l may be nil.
+func (l *Ledger) CompressionRatio() float64 {
+	if l == nil {
+		return 1
+	}
+	return l.usage.clampCompressionRatio()
+}
 
 // ReserveBytes returns the available space below which IsLow holds.
 func (l *Ledger) ReserveBytes() int64 { return l.reserveBytes }

@@ -19,6 +19,15 @@ func TestChargesExhaustTheQuorumHeadroom(t *testing.T) {
 	}
 }
 
+func TestReserveFollowsTheDiskSpaceOfTheData(t *testing.T) {
+	const dataBytes = 2000 << 30
+	for ratio, expectedGiB := range map[float64]int64{0: 102, 0.5: 52, 0.01: 27, 1.5: 102} {
+		if actualGiB := (Usage{SizeBytes: 4 << 40, CompressionRatio: ratio}).ComputeReserveBytes(dataBytes) >> 30; actualGiB != expectedGiB {
+			t.Errorf("the reserve is %d GiB at the compression ratio %v, expected %d GiB", actualGiB, ratio, expectedGiB)
+		}
+	}
+}
+
 func TestCompactionsMayUseTheReserve(t *testing.T) {
 	world, ledger, usage := virtualtime.NewWorld(virtualtime.Config{}), &Ledger{}, Usage{AvailableBytes: 576 << 20, SizeBytes: 1 << 30}
 	ledger.Start(Config{

@@ -23,7 +23,8 @@ func (s *Service) MeasureLoad() Load {
 	if s.budget == nil {
 		return Load{}
 	}
-	replicaBytes, headroomBytes := float64(s.host.ReplicaBytes())+1, max(s.config.DiskSpace.ComputeHeadroom(diskspace.OptionalCopyFactor), 0)
+	disk := s.config.DiskSpace
+	replicaBytes, headroomBytes := disk.CompressionRatio()*float64(s.host.ReplicaBytes())+1, max(disk.ComputeHeadroom(diskspace.OptionalCopyFactor), 0)
 	backlog := s.scheduler.backlog
 	return Load{
 		BytesPerSecond: s.budget.MeanRegionRate(), Backlog: convertSeconds(s.scheduler.busySeconds),

@@ -25,6 +25,8 @@ type bulkBatch struct {
 	// table writes the last of paths. It is nil between tables.
 	table *sstable.Writer
 	paths []string
+	// hasWriterPermit reports that table has denseProfile.
+	hasWriterPermit bool
 	// others holds the writes that are not records.
 	others    map[string]bulkWrite
 	sizeBytes int
@@ -70,7 +72,7 @@ func (b *bulkBatch) add(key []byte, write bulkWrite) {
 
 func (b *bulkBatch) appendToTable(key []byte, write bulkWrite) {
 	if b.err == nil && b.table == nil {
-		b.err = b.createTable()
+		b.err = b.createTable(key[0])
 	}
 	if b.err == nil && write.isDeletion {
 		b.err = b.table.Delete(key)
@@ -79,7 +81,8 @@ func (b *bulkBatch) appendToTable(key []byte, write bulkWrite) {
 	}
 }
 
-func (b *bulkBatch) createTable() error {
+// createTable starts a table for keys under prefix. Only those under storage.PrefixData last long enough for denseProfile.
+func (b *bulkBatch) createTable(prefix byte) error {
 	engine := b.engine
 	path := engine.options.FS.PathJoin(engine.directory, incomingDirectory, fmt.Sprintf("%d.sst", engine.incomingCount.Add(1)))
 	file, err := engine.options.FS.Create(path, vfs.WriteCategoryUnspecified)
@@ -87,6 +90,10 @@ func (b *bulkBatch) createTable() error {
 		return err
 	}
 	options := engine.options.MakeWriterOptions(lowestLevel, engine.db.TableFormat())
+	options.Compression = fastProfile
+	if b.hasWriterPermit = prefix == storage.PrefixData && engine.compression.acquireWriterPermit(); b.hasWriterPermit {
+		options.Compression = denseProfile
+	}
 	b.table, b.paths = sstable.NewWriter(&incomingTable{file: file}, options), append(b.paths, path)
 	return nil
 }
@@ -94,6 +101,10 @@ func (b *bulkBatch) createTable() error {
 func (b *bulkBatch) closeTable() {
 	if b.table != nil {
 		b.err, b.table = cmp.Or(b.err, b.table.Close()), nil
+	}
+	if b.hasWriterPermit {
+		b.hasWriterPermit = false
+		b.engine.compression.releaseWriterPermit()
 	}
 }
 

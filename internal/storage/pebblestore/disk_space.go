@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,6 +39,15 @@ func (o Options) computeLogLimit(directory string) int64 {
 		return maxLogLimitBytes
 	}
 	return int64(min(max(usage.TotalBytes/logDiskDivisor, minLogLimitBytes), maxLogLimitBytes))
+}
+
+// measureAvailableBytes returns the free space of the store's disk.
+func (e *pebbleEngine) measureAvailableBytes() uint64 {
+	usage, err := e.options.FS.GetDiskUsage(e.directory)
+	if err != nil { // A file system in memory has no size.
+		return math.MaxUint64
+	}
+	return usage.AvailBytes
 }
 
 // ReclaimSpace implements storage.Engine.
@@ -76,8 +86,7 @@ func (e *pebbleEngine) FreeRange(lower, upper []byte) error {
 
 // checkCompactionSpace fails if a compaction is about to fill the disk, after which a write to the log would stop the node.
 func (e *pebbleEngine) checkCompactionSpace(scheduler *compactionScheduler) error {
-	usage, err := e.options.FS.GetDiskUsage(e.directory)
-	if err == nil && usage.AvailBytes < uint64(reservedSegmentCount*e.trimmer.segmentBytes) {
+	if e.measureAvailableBytes() < uint64(reservedSegmentCount*e.trimmer.segmentBytes) {
 		scheduler.pauseCompactions(compactionPause)
 		return errCompactionSpace
 	}

@@ -46,10 +46,7 @@ func (r *reclaimer) freeSpace(ctx context.Context) error {
 		r.scheduleRound()
 	}
 	metrics := engine.db.Metrics()
-	limitBytes := uint64(metrics.Total().TablesSize) / storeGarbageDivisor
-	if usage, err := engine.options.FS.GetDiskUsage(engine.directory); err == nil { // A file system in memory has no size.
-		limitBytes = min(limitBytes, usage.AvailBytes/freeGarbageDivisor)
-	}
+	limitBytes := min(uint64(metrics.Total().TablesSize)/storeGarbageDivisor, engine.measureAvailableBytes()/freeGarbageDivisor)
 	limitBytes = max(limitBytes, minGarbageLimitBytes) / 2
 	if max(r.unflushedDeletedBytes.Load(), engine.trimmer.countFlushedBytes()) > limitBytes {
 		return FlushLog(engine) // A flush schedules a round.
@@ -76,8 +73,12 @@ func (r *reclaimer) freeSpace(ctx context.Context) error {
 func (e *pebbleEngine) hasPendingTableStats() (bool, error) {
 	levels, err := e.db.SSTables()
 	return slices.ContainsFunc(levels, func(tables []pebble.SSTableInfo) bool {
-		return slices.ContainsFunc(tables, func(table pebble.SSTableInfo) bool { return table.TableStats == pebble.SSTableInfo{}.TableStats })
+		return slices.ContainsFunc(tables, hasPendingStats)
 	}), err
+}
+
+func hasPendingStats(table pebble.SSTableInfo) bool {
+	return table.TableStats == pebble.SSTableInfo{}.TableStats
 }
 
 func (r *reclaimer) collectGarbage(ctx context.Context, excessBytes uint64) error {

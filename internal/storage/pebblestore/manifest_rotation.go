@@ -71,7 +71,7 @@ func (e *pebbleEngine) padManifest(ctx context.Context) error {
 		if index == 0 {
 			key = append(key, make([]byte, maxManifestBytes/2)...) // The manifest has it as the first and the last key.
 		}
-		if err := cmp.Or(ctx.Err(), tables.createTable()); err != nil {
+		if err := cmp.Or(ctx.Err(), tables.createTable(storage.PrefixPadding)); err != nil {
 			return err
 		}
 		err := tables.table.Delete(key)

@@ -12,6 +12,10 @@ import (
 // On a small disk, a quarter of the limit of the log does.
 const maxCompactionBytes = 256 << 20
 
+func (e *pebbleEngine) computeMaxCompactionBytes() uint64 {
+	return min(maxCompactionBytes, uint64(e.trimmer.limitBytes/4))
+}
+
 // keyRange is the range [lower, upper).
 type keyRange struct{ lower, upper []byte }
 
@@ -46,7 +50,7 @@ func (e *pebbleEngine) compactRange(ctx context.Context, keys keyRange) error {
 		}
 		part, sizeBytes := keys, uint64(0)
 		for _, table := range tables {
-			if sizeBytes += table.Size; sizeBytes > min(maxCompactionBytes, uint64(e.trimmer.limitBytes/4)) && bytes.Compare(table.Smallest.UserKey, keys.lower) > 0 {
+			if sizeBytes += table.Size; sizeBytes > e.computeMaxCompactionBytes() && bytes.Compare(table.Smallest.UserKey, keys.lower) > 0 {
 				part.upper = table.Smallest.UserKey
 				break
 			}

@@ -58,6 +58,8 @@ type Options struct {
 	CheckMigration func(storage.Reader) error
 	// ReclaimDelay is the time from a deletion to the compaction that removes its keys from the files. It defaults to 15 s.
 	ReclaimDelay time.Duration
+	// QuiescenceDelay is the time with few writes after which a store recompresses all its levels. It defaults to a minute.
+	QuiescenceDelay time.Duration
 	// LogSegmentBytes is the size of a segment of the write-ahead log. It defaults to an eighth of a memtable, or 8 MiB.
 	LogSegmentBytes int64
 	// LogLimitBytes, unless it is 0, replaces the limit of the write-ahead log that follows from the size of the disk.
@@ -110,7 +112,9 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 	}
 	result.Levels[lowestLevel].FilterPolicy = pebble.NoFilterPolicy // Pebble reads no filter there.
-	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// Larger blocks compress better and shrink the index, but each uncached read decodes a whole one.
+	result.Levels[lowestLevel].BlockSize = 16 << 10
+	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.UniformDBCompressionSettings(fastProfile) })
 	result.EnsureDefaults()
 	if logLimitBytes < maxLogLimitBytes {
 		// The compactions of a small disk must fit in a part of its reserve.

@@ -28,6 +28,8 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	}
 	scheduler := pebbleOptions.Experimental.CompactionScheduler.(*compactionScheduler)
 	engine.hold, engine.readPressure = &scheduler.hold, &scheduler.readPressure
+	engine.compression = newCompressionPolicy(options.CacheBytes)
+	pebbleOptions.Levels[lowestLevel].Compression = engine.compression.selectProfile
 	fs := newBufferingFS(pebbleOptions.FS)
 	pebbleOptions.FS, fs.checkCompactionSpace = fs, func() error { return engine.checkCompactionSpace(scheduler) }
 	pebbleOptions.EventListener.FlushBegin = func(info pebble.FlushInfo) {
@@ -40,6 +42,7 @@ func Open(directory string, options Options) (storage.Engine, error) {
 		engine.hold.scheduleRound()
 	}
 	pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { reclaimer.scheduleRound() }
+	pebbleOptions.EventListener.TableIngested = func(pebble.TableIngestInfo) { reclaimer.scheduleRound() }
 	pebbleOptions.EventListener.TableStatsLoaded = func(pebble.TableStatsInfo) { reclaimer.scheduleRound() }
 	pebbleOptions.EventListener.ManifestCreated = engine.manifests.observeCreation
 	fs.urgentFlushBytes, engine.fileSystem = pebbleOptions.MemTableSize/2, fs
@@ -58,8 +61,12 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	if err := engine.recoverWrites(wal.Options{FileSystem: fs.FS, Directory: directory, SegmentBytes: segmentBytes}, options.CheckMigration); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), engine.Close())
 	}
+	if _, err := engine.surveyTables(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), engine.Close())
+	}
 	engine.hold.start(func() int32 { return db.Metrics().Levels[0].Sublevels }, scheduler.granter.scheduleRound)
 	engine.trimmer.start(pebbleOptions.EventListener.BackgroundError)
+	reclaimer.recompression.quiescenceDelay = cmp.Or(options.QuiescenceDelay, defaultQuiescenceDelay)
 	reclaimer.start(engine, cmp.Or(options.ReclaimDelay, defaultReclaimDelay), pebbleOptions.EventListener.BackgroundError)
 	return engine, nil
 }
@@ -157,6 +164,7 @@ type pebbleEngine struct {
 	filters   shardFilters
 	// readPressure belongs to the compactionScheduler, like hold.
 	readPressure *readPressure
+	compression  *compressionPolicy
 	// fileSystem is options.FS.
 	fileSystem *bufferingFS
 

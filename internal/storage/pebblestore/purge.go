@@ -167,7 +167,7 @@ func (e *pebbleEngine) listStoredRanges(ctx context.Context, ranges []keyRange) 
 			if isStored[index] || !keys.overlaps(tableRange) {
 				continue
 			}
-			if isStored[index], err = e.searchTableFile(ctx, &table, keys); err != nil {
+			if isStored[index], err = e.searchTableFile(ctx, e.findTablePath(&table), keys); err != nil {
 				return nil, err
 			} else if isStored[index] {
 				stored = append(stored, keys)
@@ -188,7 +188,7 @@ func (e *pebbleEngine) listVirtualRanges(ctx context.Context, ranges []keyRange)
 		if !table.Virtual {
 			continue
 		}
-		if isFound, err := e.searchTableFile(ctx, &table, ranges...); err != nil {
+		if isFound, err := e.searchTableFile(ctx, e.findTablePath(&table), ranges...); err != nil {
 			return nil, err
 		} else if isFound {
 			virtual = append(virtual, findTableRange(&table))
@@ -201,9 +201,9 @@ func (e *pebbleEngine) findTablePath(table *pebble.SSTableInfo) string {
 	return e.options.FS.PathJoin(e.directory, table.BackingSSTNum.String()+".sst")
 }
 
-// searchTableFile reports whether the file of table has a key within ranges, or was replaced by files that may.
-func (e *pebbleEngine) searchTableFile(ctx context.Context, table *pebble.SSTableInfo, ranges ...keyRange) (bool, error) {
-	file, err := e.options.FS.Open(e.findTablePath(table))
+// searchTableFile reports whether the table file at path has a key within ranges, or was replaced by files that may.
+func (e *pebbleEngine) searchTableFile(ctx context.Context, path string, ranges ...keyRange) (bool, error) {
+	file, err := e.options.FS.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return true, nil
 	} else if err != nil {

@@ -14,7 +14,7 @@ const (
 )
 
 // reclaimer runs the compactions that Pebble would start only after further writes: those that purge a shard, free
-// disk space, or remove deleted keys from the path of scans. It has no timer while the store is idle.
+// disk space, remove deleted keys from the path of scans, or recompress tables. It has no timer while the store is idle.
 type reclaimer struct {
 	engine *pebbleEngine
 	backgroundTask
@@ -23,6 +23,7 @@ type reclaimer struct {
 	unflushedDeletedBytes atomic.Uint64
 	purges                purgeRequests
 	slowScans             slowScans
+	recompression         recompressionState
 }
 
 func newReclaimer() *reclaimer {
@@ -33,7 +34,7 @@ func newReclaimer() *reclaimer {
 func (r *reclaimer) start(engine *pebbleEngine, delay time.Duration, onError func(error)) {
 	r.engine = engine
 	r.runRounds(delay, func(ctx context.Context) {
-		if err := errors.Join(r.purgeShards(ctx), r.compactSlowScans(ctx), r.freeSpace(ctx), engine.advanceManifestRotation(ctx)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(r.purgeShards(ctx), r.compactSlowScans(ctx), r.freeSpace(ctx), engine.advanceManifestRotation(ctx), r.recompressTables(ctx)); err != nil && ctx.Err() == nil {
 			onError(err)
 			r.scheduleRound()
 		} else if engine.manifests.isStale() {
