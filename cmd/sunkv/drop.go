@@ -135,6 +135,9 @@ Acknowledged writes can be lost: the command first says which, and asks. Run it 
 				printRenewedReservation(writer, result.Name)
 				return
 			}
+			if result.BackupID != "" {
+				fmt.Fprintf(writer, "Loaded the backup %s.\n", result.BackupID)
+			}
 			fmt.Fprintf(writer, "Recovered shard %q with %s. Its new id is %s.\n", result.Name, humanize.Bytes(result.SizeBytes), result.ID)
 		})
 	})
@@ -168,7 +171,9 @@ func printRecoveryPlan(output io.Writer, plan adminapi.RecoveryPlan) {
 	}
 	fmt.Fprintf(output, "MAY BE LOST: every write that it lacks, even if it was acknowledged. Its last change: %s.\n", formatChangeTime(source))
 	if plan.BackupConflict != "" {
-		fmt.Fprintf(output, "BACKUPS: the recovery is refused unless the records are the same, because %s.\n", plan.BackupConflict)
+		fmt.Fprintf(output, "BACKUPS: unless their records are the same, the recovery is %s.\n", plan.BackupConflict)
+	} else if plan.BackupID != "" {
+		fmt.Fprintf(output, "BACKUPS: the backup %s is later. If its records differ, it is the source instead, unless you pass --ignore-backups.\n", plan.BackupID)
 	}
 	for _, held := range plan.Copies.Copies {
 		if held.Kind == adminapi.CopyKindQuarantined && held.ArchiveID != source.ArchiveID {

@@ -35,6 +35,8 @@ Afterwards, check ACL LIST, and repeat all recent revocations.
 
 type recoverySummary struct {
 	RecoveredCount int `json:"recovered_count"`
+	// FromBackupCount of those were loaded from a backup, which was later than their copies.
+	FromBackupCount int `json:"from_backup_count,omitempty"`
 	// FailedShards holds the reason for each shard that is not recovered.
 	FailedShards map[string]string `json:"failed_shards"`
 	// ReservedNames are those of the shards whose restore must be repeated.
@@ -105,7 +107,7 @@ It first shows the plan, and asks. Run it again if it is interrupted.`,
 }
 
 func addIgnoreBackupsFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("ignore-backups", false, "also recover a shard from a copy that lacks writes of a backup, or while a backup is unreadable")
+	return command.Flags().Bool("ignore-backups", false, "recover a shard from its newest copy, even if a backup is later or unreadable")
 }
 
 // waitForAudits returns a new plan once the catalog, which alone knows of a shard without a copy, has audited its records.
@@ -155,7 +157,9 @@ func recoverShards(command *cobra.Command, client *adminapi.Client, group *errgr
 			case result.IsReserved:
 				summary.ReservedNames = append(summary.ReservedNames, result.Name)
 			case !result.WasComplete:
-				summary.RecoveredCount++
+				if summary.RecoveredCount++; result.BackupID != "" {
+					summary.FromBackupCount++
+				}
 			}
 			return nil
 		})
@@ -172,6 +176,7 @@ func recoverIfLost(ctx context.Context, client *adminapi.Client, request adminap
 
 func (s *recoverySummary) add(other recoverySummary) {
 	s.RecoveredCount, s.ReservedNames = s.RecoveredCount+other.RecoveredCount, append(s.ReservedNames, other.ReservedNames...)
+	s.FromBackupCount += other.FromBackupCount
 	maps.Copy(s.FailedShards, other.FailedShards)
 }
 
@@ -181,6 +186,9 @@ func (s *recoverySummary) print(output io.Writer) {
 	}
 	for _, name := range s.ReservedNames {
 		printRenewedReservation(output, name)
+	}
+	if s.FromBackupCount > 0 {
+		fmt.Fprintf(output, "Loaded %s from a backup that was later than every copy.\n", english.Plural(s.FromBackupCount, "shard", ""))
 	}
 	fmt.Fprintf(output, "Recovered %s without a quorum. Follow sunkv status.\n", english.Plural(s.RecoveredCount, "shard", ""))
 }
@@ -208,6 +216,7 @@ func printClusterPlan(output io.Writer, plan adminapi.ClusterPlan) {
 	fmt.Fprint(output, `
 MAY BE LOST: every write, shard and drop that only absent data directories have, even if it was acknowledged. If you
 still have such a directory, start its node on it instead. A recovered shard's other copies and archives are deleted.
+A shard is recovered from a backup if that is later than every copy, unless you pass --ignore-backups.
 The nodes that do not answer must be stopped: behind a partition they would keep accepting writes.
 `)
 	fmt.Fprint(output, "\n"+usersNotice)

@@ -125,7 +125,9 @@ type RecoveryPlan struct {
 	Copies
 	// Source is the newest copy.
 	Source Copy `json:"source"`
-	// BackupConflict, unless it is empty, describes a backup that is later than Source, or unreadable.
+	// BackupID, unless it is empty, is a backup that is later than Source, and replaces it if their records differ.
+	BackupID string `json:"backup_id,omitempty"`
+	// BackupConflict, unless it is empty, describes a backup that may be later than Source, and that the recovery cannot use.
 	BackupConflict string `json:"backup_conflict,omitempty"`
 }
 
@@ -138,7 +140,7 @@ type Recover struct {
 	ArchiveID string `json:"archive_id,omitempty"`
 	// Regions replaces the allowed regions unless it is null.
 	Regions []string `json:"regions"`
-	// IgnoresBackups also recovers if a backup has writes that the source lacks, or is unreadable.
+	// IgnoresBackups recovers from the source even if a backup has writes that it lacks, or is unreadable.
 	IgnoresBackups bool `json:"ignore_backups,omitempty"`
 }
 
@@ -180,6 +182,8 @@ type Restored struct {
 	WasComplete bool `json:"was_complete"`
 	// IsReserved reports that a recovery found only an unfinished restore, and has reserved the name for its repetition.
 	IsReserved bool `json:"is_reserved,omitempty"`
+	// BackupID is the backup from which a recovery has loaded the shard, if any.
+	BackupID string `json:"backup_id,omitempty"`
 	// ArchiveName is, after a replacement, the shard that holds the replaced data.
 	ArchiveName string `json:"archive_name,omitempty"`
 }

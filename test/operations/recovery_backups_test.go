@@ -27,16 +27,22 @@ func TestRecoveryComparesItsSourcesWithTheBackups(t *testing.T) {
 	t.Parallel()
 	directory, destination := t.TempDir(), filepath.Join(t.TempDir(), "backups")
 	f, location := startFixture(t, devcluster.Options{Directory: directory, Regions: processcluster.ThreeRegions}), "file://"+destination
-	for _, name := range []string{"restored", "ignored", "unchanged"} {
+	regions := strings.Join(processcluster.ThreeRegions, ",")
+	regional := "--region-destination=" + processcluster.ThreeRegions[0] + "=file://" + t.TempDir()
+	for _, name := range []string{"single", "bulk", "restricted", "ignored", "unchanged"} {
 		f.runRedis("SET", "{"+name+"}key", "first")
 	}
-	f.expectOutput("is complete", "backup", location)
+	f.expectOutput("is complete", "backup", location, regional)
 	restartSurvivor := f.killRegion(f.Nodes()[0].Region)
 	f.client = processcluster.NewRedisClient(t, f.Nodes()[1])
-	f.runRedis("SET", "{restored}key", "second")
-	f.runRedis("SET", "{ignored}key", "second")
+	for _, name := range []string{"single", "bulk", "restricted", "ignored"} {
+		f.runRedis("SET", "{"+name+"}key", "second")
+	}
+	if _, err := processcluster.RunCommand(t, "shard", "restrict", "restricted", "--regions", regions, "--admin", f.Nodes()[1].AdminAddress); err != nil {
+		t.Fatal(err)
+	}
 	var later adminapi.BackupJob
-	output, err := processcluster.RunCommand(t, "backup", location, "--json", "--admin", f.Nodes()[1].AdminAddress)
+	output, err := processcluster.RunCommand(t, "backup", location, regional, "--json", "--admin", f.Nodes()[1].AdminAddress)
 	if err := errors.Join(err, json.Unmarshal([]byte(output), &later)); err != nil {
 		t.Fatal(err)
 	}
@@ -48,18 +54,18 @@ func TestRecoveryComparesItsSourcesWithTheBackups(t *testing.T) {
 	for _, restart := range restarts {
 		restart()
 	}
-	f.waitForFailure(`a backup that is unreadable may have a later state of shard "unchanged"`, "recover", "--yes", "--force")
+	f.waitForFailure(`"unchanged": refused: a backup that is unreadable`, "recover", "--yes", "--force")
 	if err := os.Rename(destination+".unmounted", destination); err != nil {
 		t.Fatal(err)
 	}
-	conflict := "the backup " + later.ID + " in " + location + " has a later state"
-	f.waitForFailure(conflict, "shard", "recover", "restored", "--yes")
-	f.expectOutput(conflict, "shard", "recover", "restored", "--dry-run")
-	f.expectFailure("2 shards are not recovered", "recover", "--yes", "--force")
-	f.expectOutput("Dropped", "shard", "drop", "restored", "--force", "--yes")
-	f.expectOutput("is complete", "restore", location, "--backup", later.ID, "--shard", "restored")
+	f.waitForFailure("The recovery does not use it, because it allows only the regions", "shard", "recover", "restricted", "--yes")
+	f.expectOutput("the backup "+later.ID+" is later", "shard", "recover", "single", "--dry-run")
+	f.expectOutput("Loaded the backup "+later.ID, "shard", "recover", "single", "--yes")
+	f.expectOutput("Loaded the backup "+later.ID, "shard", "recover", "restricted", "--yes", "--regions", regions)
 	f.expectOutput("Recovered shard", "shard", "recover", "ignored", "--yes", "--ignore-backups")
-	for name, expected := range map[string]string{"restored": "second", "ignored": "first", "unchanged": "first"} {
+	f.expectOutput("Loaded 1 shard from a backup", "recover", "--yes", "--force")
+	f.expectOutput(": equal", "shard", "check", "bulk")
+	for name, expected := range map[string]string{"single": "second", "bulk": "second", "restricted": "second", "ignored": "first", "unchanged": "first"} {
 		f.expectReply(expected, "GET", "{"+name+"}key")
 	}
 }

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/recovery"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -77,7 +79,7 @@ func (s *Service) NewSavedStateFinder(ctx context.Context) recovery.SavedStateFi
 			ids, findErr := s.listSavedIDs(request, ledger, ledgerVersion)
 			var state *recovery.SavedState
 			if findErr == nil {
-				state, findErr = s.findSavedState(request, ids, clusterID, name)
+				state, findErr = s.findSavedState(ctx, request, ids, clusterID, name)
 			}
 			if err = errors.Join(err, findErr); state != nil {
 				states = append(states, *state)
@@ -106,7 +108,7 @@ func (s *Service) listSavedIDs(request *adminapi.BackupRequest, ledger *Ledger, 
 }
 
 // findSavedState returns the shard name in the first backup of ids in which clusterID has saved it. It returns nil if one lists no such shard before.
-func (s *Service) findSavedState(request *adminapi.BackupRequest, ids []string, clusterID uint64, name string) (*recovery.SavedState, error) {
+func (s *Service) findSavedState(ctx context.Context, request *adminapi.BackupRequest, ids []string, clusterID uint64, name string) (*recovery.SavedState, error) {
 	for _, id := range ids {
 		summary, err := shareRead(s, savedReadKey{destination: request.Destination, objectKey: id}, func(ctx context.Context) (*backuprepository.Summary, error) {
 			backup, err := openSavedBackup(ctx, request, &backuprepository.Summary{Id: id})
@@ -119,18 +121,22 @@ func (s *Service) findSavedState(request *adminapi.BackupRequest, ids []string, 
 		if partition.Error != "" || summary.ClusterId != clusterID {
 			continue
 		}
-		statesByName, err := shareRead(s, savedReadKey{destination: request.Destination, objectKey: partition.ManifestKey}, func(ctx context.Context) (map[string]*recovery.SavedState, error) {
-			return readSavedStates(ctx, request, summary, partition.ManifestKey)
+		encodedByName, err := shareRead(s, savedReadKey{destination: request.Destination, objectKey: partition.ManifestKey}, func(ctx context.Context) (map[string][]byte, error) {
+			return readEncodedShards(ctx, request, summary, partition.ManifestKey)
 		})
-		if state, isListed := statesByName[name]; state != nil || !isListed {
-			return state, err
+		if encoded, isListed := encodedByName[name]; !isListed {
+			return nil, err
+		} else if encoded != nil {
+			saved := &backuprepository.Shard{}
+			err := saved.UnmarshalVT(encoded)
+			return s.describeSavedShard(ctx, request, summary, saved), err
 		}
 	}
 	return nil, nil
 }
 
-// readSavedStates returns the shards in the manifest of summary with manifestKey, by name. Those that have failed are nil.
-func readSavedStates(ctx context.Context, request *adminapi.BackupRequest, summary *backuprepository.Summary, manifestKey string) (map[string]*recovery.SavedState, error) {
+// readEncodedShards returns the shards in the manifest of summary with manifestKey, by name. Those that have failed are nil.
+func readEncodedShards(ctx context.Context, request *adminapi.BackupRequest, summary *backuprepository.Summary, manifestKey string) (map[string][]byte, error) {
 	manifest := &backuprepository.Manifest{}
 	repository, err := openRepository(request, "", summary.Fingerprint)
 	if err == nil {
@@ -139,15 +145,31 @@ func readSavedStates(ctx context.Context, request *adminapi.BackupRequest, summa
 	if err != nil {
 		return nil, err
 	}
-	statesByName := make(map[string]*recovery.SavedState, len(manifest.Shards))
+	encodedByName := make(map[string][]byte, len(manifest.Shards))
 	for _, saved := range manifest.Shards {
-		name, origin := saved.Name(), saved.GetHeader().GetOrigin()
-		if statesByName[name] = nil; saved.Error == "" {
-			statesByName[name] = &recovery.SavedState{
-				Destination: request.Destination, BackupID: summary.Id, Name: name, ShardID: shard.ID(origin.GetShardId()),
-				Index: saved.AppliedIndex, Term: origin.GetTerm(), TimestampMs: origin.GetTimestampMs(), RecordSum: saved.RecordSum,
-			}
+		if encodedByName[saved.Name()] = nil; saved.Error == "" {
+			encodedByName[saved.Name()] = peer.Marshal(saved)
 		}
 	}
-	return statesByName, nil
+	return encodedByName, nil
+}
+
+func (s *Service) describeSavedShard(ctx context.Context, request *adminapi.BackupRequest, summary *backuprepository.Summary, saved *backuprepository.Shard) *recovery.SavedState {
+	header := saved.GetHeader()
+	return &recovery.SavedState{
+		Destination: request.Destination, BackupID: summary.Id, Name: saved.Name(), ShardID: shard.ID(header.GetOrigin().GetShardId()),
+		Index: saved.AppliedIndex, Term: header.GetOrigin().GetTerm(), TimestampMs: header.GetOrigin().GetTimestampMs(),
+		RecordSum: saved.RecordSum, SizeBytes: header.GetSizeBytes(), AllowedRegions: header.GetAllowedRegions(),
+		// A cluster of version 6 marks no summary.
+		IsConfirmed: !summary.IsUnconfirmed && header.GetVersion() >= 7,
+		Read: func(read func(backupfile.Source) error) error {
+			repository, err := openRepository(request, saved.Region, summary.Fingerprint)
+			if err != nil {
+				return err
+			}
+			return s.recoveries.run(ctx, &adminapi.BackupRequest{MaxMBPerSecond: adminapi.DefaultBackupMBPerSecond}, func() error {
+				return s.recoveries.readShard(ctx, repository, saved, read)
+			})
+		},
+	}
 }

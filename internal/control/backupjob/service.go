@@ -63,6 +63,8 @@ type Service struct {
 	// The shard tasks of each kind share one throttle. Jobs that can run together share none: checks is that of a check,
 	// retentionChecks and relocations those of a backup's last phase, and verifications that of a restore.
 	uploads, checks, retentionChecks, relocations, verifications, loads *throttle
+	// recoveries is that of the shards that a recovery loads from a backup.
+	recoveries *throttle
 	// coordinatedLedger is nil unless this node coordinates.
 	coordinatedLedger atomic.Pointer[Ledger]
 	// savedReads holds the results of shareRead, by savedReadKey.
@@ -75,6 +77,7 @@ func New(config Config) *Service {
 		config: config, tasks: map[uint64]*runningTask{},
 		uploads: newThrottle(maxUploadCount), verifications: newThrottle(maxVerificationCount), loads: newThrottle(maxLoadCount),
 		checks: newThrottle(maxVerificationCount), retentionChecks: newThrottle(maxVerificationCount), relocations: newThrottle(maxRelocationCount),
+		recoveries: newThrottle(maxLoadCount),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.taskMethod = peer.NewMethod(config.Loop, config.Network, operation.KindBackupTask, s.serveTask)

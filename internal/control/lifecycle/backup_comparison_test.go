@@ -1,11 +1,14 @@
 package lifecycle_test
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"testing"
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/control/recovery"
 	"sunkv/internal/testing/virtualcluster"
@@ -23,7 +26,17 @@ func (f *fixture) loseQuorumAfterBackups() (earlier, later recovery.SavedState) 
 		f.requireSuccess(err)
 		defer snapshot.Close()
 		state := snapshot.State()
-		return recovery.SavedState{BackupID: value, Name: "s", ShardID: id, Index: state.Index, Term: state.Term, TimestampMs: state.TimestampMs, RecordSum: state.RecordSum}
+		file := f.writeBackup(f.newOperator("frankfurt").Backup("s"))
+		return recovery.SavedState{
+			BackupID: value, Name: "s", ShardID: id, Index: state.Index, Term: state.Term, TimestampMs: state.TimestampMs, RecordSum: state.RecordSum, IsConfirmed: true,
+			Read: func(read func(backupfile.Source) error) error {
+				source := backupfile.NewReader(bytes.NewReader(file))
+				if err := source.StartShard(); err != nil {
+					return err
+				}
+				return read(source)
+			},
+		}
 	}
 	earlier = writeAndSave("first")
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
@@ -36,36 +49,60 @@ func (f *fixture) loseQuorumAfterBackups() (earlier, later recovery.SavedState) 
 	return earlier, later
 }
 
-func TestRecoveryRefusesASourceThatABackupMayBeLaterThan(t *testing.T) {
-	for _, expected := range []string{"the backup second in", "unreadable"} {
-		f := newFixture(t, virtualcluster.Options{})
-		earlier, later := f.loseQuorumAfterBackups()
-		operator := f.newOperator("tokyo")
-		operator.SetSavedStateFinder(func(string) ([]recovery.SavedState, error) {
-			if expected == "unreadable" {
-				return []recovery.SavedState{earlier}, errors.New("no such bucket")
-			}
-			return []recovery.SavedState{earlier, later}, nil
-		})
-		plan, err := recoverShard(operator, "s")
+func TestRecoveryIsRefusedForALaterBackupThatItCannotUse(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	earlier, later := f.loseQuorumAfterBackups()
+	operator, errMissing := f.newOperator("tokyo"), errors.New("no such object")
+	for expected, change := range map[string]func(*recovery.SavedState) error{
+		"unconfirmed":               func(state *recovery.SavedState) error { state.IsConfirmed = false; return nil },
+		"another history":           func(state *recovery.SavedState) error { state.TimestampMs = earlier.TimestampMs - 1; return nil },
+		"allows only the regions":   func(state *recovery.SavedState) error { state.AllowedRegions = dataRegions; return nil },
+		"backup that is unreadable": func(*recovery.SavedState) error { return errMissing },
+		"it is unreadable": func(state *recovery.SavedState) error {
+			state.Read = func(func(backupfile.Source) error) error { return errMissing }
+			return nil
+		},
+	} {
+		changed := later
+		findErr := change(&changed)
+		operator.SetSavedStateFinder(func(string) ([]recovery.SavedState, error) { return []recovery.SavedState{earlier, changed}, findErr })
+		_, err := recoverShard(operator, "s")
 		f.requireError(err, operation.ErrConflict, expected)
-		f.requireError(err, operation.ErrConflict, plan.BackupConflict)
-		if plan.BackupConflict == "" {
-			t.Errorf("the plan is %+v, expected a BackupConflict", plan)
-		}
 		_, err = operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s", IsForced: true})
 		f.requireError(err, operation.ErrConflict, expected)
-		if expected == "unreadable" {
-			_, err = operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s", IsForced: true, IgnoresBackups: true})
-			f.requireSuccess(err)
-			f.expectReply("tokyo", formatBulk("first"), "GET", "{s}key")
-		} else {
-			// The refusals have fenced nothing.
-			f.Restart(f.Node("frankfurt"), f.Node("mumbai"))
-			f.expectReply("tokyo", formatBulk("second"), "GET", "{s}key")
-		}
 	}
+	// The refusals have fenced nothing.
+	f.Restart(f.Node("frankfurt"), f.Node("mumbai"))
+	f.expectReply("tokyo", formatBulk("second"), "GET", "{s}key")
 }
+
+func TestInterruptedRecoveryFromALaterBackupContinues(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	earlier, later := f.loseQuorumAfterBackups()
+	failing, readCount := later, 0
+	// The first read is the verification, and the second the load.
+	failing.Read = func(read func(backupfile.Source) error) error {
+		if readCount++; readCount != 2 {
+			return later.Read(read)
+		}
+		return later.Read(func(source backupfile.Source) error { return read(unreadableSource{source}) })
+	}
+	operator := f.newOperator("tokyo")
+	operator.SetSavedStateFinder(func(string) ([]recovery.SavedState, error) { return []recovery.SavedState{earlier, failing}, nil })
+	if plan, err := recoverShard(operator, "s"); !errors.Is(err, io.ErrUnexpectedEOF) || plan.BackupID != later.BackupID {
+		t.Fatalf("the recovery of the plan %+v = %v, expected the backup %s and the error of its load", plan, err, later.BackupID)
+	}
+	successorID := f.findShard("tokyo", "s")
+	result, err := operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s", IsForced: true})
+	if err != nil || result.BackupID != later.BackupID || result.ID != successorID.FormatHex() {
+		t.Fatalf("the repeated recovery = %+v, %v, expected the backup %s in the shard %s", result, err, later.BackupID, successorID.FormatHex())
+	}
+	f.expectReply("tokyo", formatBulk("second"), "GET", "{s}key")
+}
+
+type unreadableSource struct{ backupfile.Source }
+
+func (unreadableSource) ReadRecords() ([]byte, error) { return nil, io.ErrUnexpectedEOF }
 
 func TestRecoveryAcceptsASourceWithTheRecordsOfEachBackup(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})

@@ -33,7 +33,14 @@ func (r admittedRecovery) estimateLoadBytes(node topology.NodeID) int64 {
 	if !slices.ContainsFunc(r.voters, func(voter topology.Node) bool { return voter.ID == node }) {
 		return 0
 	}
-	return loadSpaceFactor * int64(r.plan.source.SizeBytes)
+	return loadSpaceFactor * r.findSizeBytes()
+}
+
+func (r admittedRecovery) findSizeBytes() int64 {
+	if r.plan.laterState != nil {
+		return int64(r.plan.laterState.SizeBytes)
+	}
+	return int64(r.plan.source.SizeBytes)
 }
 
 // shouldWaitForSpace reports whether candidate may not fit in the headroomBytes of node now, but can once the other
@@ -50,7 +57,7 @@ func (a *recoveryAdmission) shouldWaitForSpace(candidate admittedRecovery, node 
 	for _, other := range slices.Concat(a.running, a.finished) {
 		reclaimableBytes += max(other.estimateLoadBytes(node), int64(other.plan.inventory.FindReplicaInfo(node).GetSizeBytes()))
 	}
-	return reclaimableBytes > 0 && headroomBytes+reclaimableBytes >= int64(candidate.plan.source.SizeBytes)
+	return reclaimableBytes > 0 && headroomBytes+reclaimableBytes >= candidate.findSizeBytes()
 }
 
 // tryAdmitRecovery adds plan to the running recoveries, unless it should wait for disk space on one of voters.

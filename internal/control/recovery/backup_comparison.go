@@ -1,11 +1,14 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backup"
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/inventory"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/shard"
@@ -17,9 +20,14 @@ type SavedState struct {
 	Destination, BackupID, Name string
 	ShardID                     shard.ID
 	// Index and Term are those of its last Raft entry.
-	Index, Term uint64
-	TimestampMs int64
-	RecordSum   uint64
+	Index, Term          uint64
+	TimestampMs          int64
+	RecordSum, SizeBytes uint64
+	AllowedRegions       []string
+	// IsConfirmed is false if the backup may be that of a clone.
+	IsConfirmed bool
+	// Read calls its argument with the records, which are verified when the last has been read.
+	Read func(func(backupfile.Source) error) error
 }
 
 // SavedStateFinder returns the newest state of the shard name in each known destination, also together with an error.
@@ -54,40 +62,98 @@ func (o *Operator) listLaterStates(plan shardPlan) ([]SavedState, error) {
 		states = append(states, slices.DeleteFunc(baseStates, func(state SavedState) bool { return state.ShardID != plan.lostID })...)
 	}
 	states = slices.DeleteFunc(states, func(state SavedState) bool { return !state.isLaterThan(plan.source.ReplicaInfo) })
-	slices.SortStableFunc(states, func(a, b SavedState) int { return strings.Compare(b.BackupID, a.BackupID) })
+	slices.SortStableFunc(states, func(a, b SavedState) int {
+		return cmp.Or(cmp.Compare(b.TimestampMs, a.TimestampMs), cmp.Compare(b.Index, a.Index))
+	})
 	return states, err
 }
 
-// describeBackupConflict returns why the result of listLaterStates refuses the source of plan, or "".
-func describeBackupConflict(plan shardPlan, laterStates []SavedState, err error) string {
-	if len(laterStates) > 0 {
-		later := laterStates[0]
-		return fmt.Sprintf("the backup %s in %s has a later state of shard %q than node %s: index %d of id %s from %s, instead of index %d. "+
-			"To use it, stop the clients, run sunkv shard drop --force, and then sunkv restore with --backup %[1]s --shard %[3]q. To lose those writes, pass --ignore-backups",
-			later.BackupID, later.Destination, later.Name, plan.source.Node.Name, later.Index, later.ShardID.FormatHex(),
-			time.UnixMilli(later.TimestampMs).UTC().Format(time.RFC3339), plan.source.Index)
-	} else if err != nil {
-		return fmt.Sprintf("a backup that is unreadable may have a later state of shard %q than node %s: repair that, or pass --ignore-backups: %v", plan.first.Name, plan.source.Node.Name, err)
+// explainRefusal returns why s, which is later than source, may not replace it without an operator, or "".
+func (s SavedState) explainRefusal(source inventory.Answer) string {
+	switch {
+	case !s.IsConfirmed:
+		return "it is unconfirmed, or from before cluster version 7"
+	case source.MayBeDamaged():
+		return "the source is an archive, a quarantined replica or the operator's choice"
+	case s.ShardID != shard.ID(source.ShardId) || shard.ComputeTermEpoch(s.Term) < shard.ComputeTermEpoch(source.Term) || s.TimestampMs < source.TimestampMs:
+		return "it may be from another history, and lack writes of the source"
 	}
 	return ""
 }
 
-// requireNoLaterBackup returns ErrConflict if a backup may have writes that the verified source of plan lacks. A later
-// state with the same record sum has only entries without an effect on records.
-func (o *Operator) requireNoLaterBackup(plan shardPlan) error {
+func (s SavedState) newRefusal(source inventory.Answer, cause string) error {
+	return operation.NewError(operation.ErrConflict, "the backup %s in %s has a later state of shard %q than node %s: index %d of id %s from %s, instead of index %d. "+
+		"The recovery does not use it, because %s. To use it, stop the clients, run sunkv shard drop --force, and then sunkv restore with --backup %[1]s --shard %[3]q. "+
+		"To lose its writes, pass --ignore-backups", s.BackupID, s.Destination, s.Name, source.Node.Name, s.Index, s.ShardID.FormatHex(),
+		time.UnixMilli(s.TimestampMs).UTC().Format(time.RFC3339), source.Index, cause)
+}
+
+// selectLaterState returns the state that replaces source, or nil. laterStates and findErr are the results of listLaterStates.
+func selectLaterState(source inventory.Answer, laterStates []SavedState, findErr error) (*SavedState, error) {
+	if findErr != nil {
+		return nil, operation.NewError(operation.ErrConflict, "a backup that is unreadable may have a later state than node %s: repair that, or pass --ignore-backups: %v", source.Node.Name, findErr)
+	} else if len(laterStates) == 0 {
+		return nil, nil
+	} else if cause := laterStates[0].explainRefusal(source); cause != "" {
+		return nil, laterStates[0].newRefusal(source, cause)
+	}
+	return &laterStates[0], nil
+}
+
+// describeBackups sets the fields of described that are about backups. A plan scans no source, so it cannot compare record sums.
+func (o *Operator) describeBackups(plan shardPlan, described *adminapi.RecoveryPlan) {
+	laterStates, findErr := o.listLaterStates(plan)
+	if later, err := selectLaterState(plan.source, laterStates, findErr); err != nil {
+		described.BackupConflict = err.Error()
+	} else if later != nil {
+		described.BackupID = later.BackupID
+	}
+}
+
+// compareWithBackups sets plan.laterState to a verified backup with writes that the verified source lacks, or returns ErrConflict
+// if it cannot use one that may have such writes. allowedRegions are those of the successor.
+func (o *Operator) compareWithBackups(plan *shardPlan, allowedRegions []string, areRegionsRequested bool) error {
 	if plan.ignoresBackups {
 		return nil
 	}
-	laterStates, findErr := o.listLaterStates(plan)
+	laterStates, findErr := o.listLaterStates(*plan)
 	if len(laterStates) > 0 {
-		sum, err := o.backup.ComputeSum(plan.source, plan.sourceSums)
-		if err != nil {
+		// With the same sum, the later entries have had no effect on the records.
+		if sum, err := o.backup.ComputeSum(plan.source, plan.sourceSums); err != nil {
 			return err
+		} else if sum == laterStates[0].RecordSum {
+			laterStates = nil
 		}
-		laterStates = slices.DeleteFunc(laterStates, func(state SavedState) bool { return state.RecordSum == sum })
 	}
-	if conflict := describeBackupConflict(plan, laterStates, findErr); conflict != "" {
-		return operation.NewError(operation.ErrConflict, "%s", conflict)
+	later, err := selectLaterState(plan.source, laterStates, findErr)
+	if later == nil {
+		return err
 	}
+	isExcluded := func(region string) bool { return !slices.Contains(later.AllowedRegions, region) }
+	if !areRegionsRequested && len(later.AllowedRegions) > 0 && (len(allowedRegions) == 0 || slices.ContainsFunc(allowedRegions, isExcluded)) {
+		return later.newRefusal(plan.source, fmt.Sprintf("it allows only the regions %q, unless sunkv shard recover --regions chooses them", later.AllowedRegions))
+	}
+	if err := later.Read(func(source backupfile.Source) error {
+		return backup.VisitSource(source, func(_, _ []byte) error { return nil })
+	}); err != nil {
+		return later.newRefusal(plan.source, fmt.Sprintf("it is unreadable: %v", err))
+	}
+	plan.laterState = later
 	return nil
+}
+
+// readSource calls read with the records of plan.laterState if that is later than source, and otherwise with those of source.
+func (o *Operator) readSource(plan shardPlan, source inventory.Answer, read func(records backupfile.Source, backupID string) error) error {
+	if later := plan.laterState; later != nil && later.isLaterThan(source.ReplicaInfo) {
+		if cause := later.explainRefusal(source); cause != "" {
+			return later.newRefusal(source, cause)
+		}
+		return later.Read(func(records backupfile.Source) error { return read(records, later.BackupID) })
+	}
+	download, err := o.backup.OpenSalvage(source)
+	if err != nil {
+		return err
+	}
+	defer download.Close()
+	return read(download, "")
 }

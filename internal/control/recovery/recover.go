@@ -10,6 +10,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backup"
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/inventory"
 	"sunkv/internal/control/leadercommand"
@@ -41,6 +42,8 @@ type shardPlan struct {
 	isResumable bool
 	// ignoresBackups is the operator's consent to a source that a backup may be later than.
 	ignoresBackups bool
+	// laterState is set by compareWithBackups, and replaces source.
+	laterState *SavedState
 	// sourceSums is set by verifySource.
 	sourceSums backup.SourceSums
 }
@@ -111,8 +114,9 @@ func (o *Operator) PlanRecovery(name, archiveID string) (adminapi.RecoveryPlan, 
 	}
 	copies := plan.inventory.Describe(plan.first)
 	copies.ID = plan.lostID.FormatHex()
-	laterStates, err := o.listLaterStates(plan)
-	return adminapi.RecoveryPlan{Copies: copies, Source: plan.source.Describe(), BackupConflict: describeBackupConflict(plan, laterStates, err)}, nil
+	described := adminapi.RecoveryPlan{Copies: copies, Source: plan.source.Describe()}
+	o.describeBackups(plan, &described)
+	return described, nil
 }
 
 // Recover replaces a shard without a quorum by a new one with the records of its newest copy. request repeats the plan
@@ -144,7 +148,7 @@ func (o *Operator) runRecovery(plan shardPlan, requestedRegions []string) (admin
 		err = o.verifySource(&plan, backup.NewSourceSums())
 	}
 	if err == nil {
-		err = o.requireNoLaterBackup(plan)
+		err = o.compareWithBackups(&plan, creation.Settings.AllowedRegions, requestedRegions != nil)
 	}
 	if err != nil {
 		return adminapi.Restored{}, err
@@ -181,32 +185,36 @@ func (o *Operator) waitForVerifiedQuorum(plan shardPlan, voters []topology.Node)
 }
 
 // loadSuccessor continues the successor of an unfinished recovery, or fences the shard of plan and creates one.
-func (o *Operator) loadSuccessor(plan shardPlan, creation catalog.Creation) (adminapi.Restored, error) {
+func (o *Operator) loadSuccessor(plan shardPlan, creation catalog.Creation) (result adminapi.Restored, err error) {
+	hasBegun := false
+	load := func(records backupfile.Source, backupID string) (err error) {
+		hasBegun = true
+		result, err = o.backup.LoadShard(records, creation)
+		result.BackupID = backupID
+		return err
+	}
 	if settings := plan.first.Settings; plan.mayResume(creation) {
-		download, err := o.backup.OpenSalvage(plan.source)
-		if err != nil {
-			return adminapi.Restored{}, err
-		}
-		if proto.Equal(download.Header().Origin, settings.Origin) {
-			defer download.Close()
+		if err := o.readSource(plan, plan.source, func(records backupfile.Source, backupID string) error {
+			if !proto.Equal(records.Header().Origin, settings.Origin) {
+				return nil
+			}
 			creation.Settings.PredecessorId, creation.Settings.EarlierPredecessorIds = settings.PredecessorId, settings.EarlierPredecessorIds
-			return o.backup.LoadShard(download, creation)
+			return load(records, backupID)
+		}); hasBegun || err != nil {
+			return result, err
 		}
-		download.Close()
 	}
 	source, err := o.fenceAndSelectSource(plan)
 	if err != nil {
-		return adminapi.Restored{}, err
+		return result, err
 	}
-	if err := o.releaseIncomingName(plan.first); err != nil {
-		return adminapi.Restored{}, explainFailureAfterFence(plan, err)
+	if err = o.releaseIncomingName(plan.first); err == nil {
+		err = o.readSource(plan, source, load)
 	}
-	download, err := o.backup.OpenSalvage(source)
-	if err != nil {
-		return adminapi.Restored{}, explainFailureAfterFence(plan, err)
+	if err != nil && !hasBegun {
+		err = explainFailureAfterFence(plan, err)
 	}
-	defer download.Close()
-	return o.backup.LoadShard(download, creation)
+	return result, err
 }
 
 // planSuccessor describes the shard that replaces that of plan.first.
