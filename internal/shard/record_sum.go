@@ -17,7 +17,12 @@ func (s *State) RequiresHashes() bool { return s.RequiresHashesIn(0) }
 // missing ones in the sum epoch hashedEpoch. Only a shard that was created with data format 5 or later, and in which no
 // operator has kept damaged records, has a record sum without a sum epoch. s may be nil.
 func (s *State) RequiresHashesIn(hashedEpoch uint64) bool {
-	return s.GetHasRecordSum() && s.Config.GetSettings().GetSumEpoch() == hashedEpoch && len(s.Config.GetMembers()) > 0
+	return s.GetHasRecordSum() && s.Config.IsSumEpoch(hashedEpoch)
+}
+
+// IsSumEpoch is the part of State.RequiresHashesIn that depends only on the configuration.
+func (c *Config) IsSumEpoch(epoch uint64) bool {
+	return c.GetSettings().GetSumEpoch() == epoch && len(c.GetMembers()) > 0
 }
 
 // AssumeHashes makes RequiresHashes true for a result of LoadState that only serves to read records. s must not be stored or sent.

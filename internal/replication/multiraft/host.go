@@ -76,6 +76,8 @@ type group struct {
 	id shard.ID
 	// isAttached reports that the group has been offered to Host.names since it was last detached.
 	isAttached bool
+	// isSystem is topology.IsSystemShard for name.
+	isSystem bool
 	// name and machine are set once the replica is initialized. name is the base name, which no replacement changes.
 	name    string
 	machine kv.StateMachine

@@ -78,6 +78,7 @@ func (h *Host) addGroup(id shard.ID, added *replica.Replica) *group {
 func (h *Host) registerName(g *group) {
 	if g.machine == nil && g.IsInitialized() {
 		g.name = topology.FindBaseName(string(g.State().Config.Name))
+		g.isSystem = topology.IsSystemShard(g.name)
 		h.index.addGroup(g)
 		g.machine = h.config.SelectMachine(g.name)
 		g.conflictTester, _ = g.machine.(kv.ConflictTester)

@@ -29,6 +29,11 @@ type summary struct {
 	isLeader, hasLease, isHandingOff, isLeaderless, isOverdue, hasDeletions, isStopped bool
 }
 
+func (s summary) withUserBytes(userBytes uint64) summary {
+	s.userBytes = userBytes
+	return s
+}
+
 // totals is kept up to date as groups are processed. Visiting them all would occupy the loop for 1 µs each.
 type totals struct {
 	stats Stats
@@ -61,6 +66,14 @@ func (t *totals) update(g *group) {
 	}
 	g.counted = next
 	g.recentReads.SetShardBytes(next.userBytes)
+	if previous.withUserBytes(next.userBytes) == next {
+		// This is the usual effect of a write, and needs neither the name nor the members.
+		if !g.isSystem {
+			t.addBytes(previous, -1)
+			t.addBytes(next, 1)
+		}
+		return
+	}
 	if next.hasDeletions != previous.hasDeletions {
 		t.withDeletions.Set(g.id, next.hasDeletions)
 	}
@@ -69,7 +82,7 @@ func (t *totals) update(g *group) {
 	} else if previous.isStopped && !next.isStopped {
 		t.stats.StoppedCount--
 	}
-	if !topology.IsSystemShard(g.name) {
+	if !g.isSystem {
 		t.addCounts(previous, -1)
 		t.addCounts(next, 1)
 	}
@@ -89,6 +102,13 @@ func (t *totals) addElection(duration time.Duration) {
 	t.electionCounts[(duration.Truncate(electionBucketWidth)+electionBucketWidth).Milliseconds()]++
 }
 
+func (t *totals) addBytes(added summary, sign int) {
+	t.stats.ReplicaBytes += uint64(sign) * added.userBytes
+	if added.isLeader {
+		t.stats.LeaderBytes += uint64(sign) * added.userBytes
+	}
+}
+
 func (t *totals) addCounts(added summary, sign int) {
 	if added.config == nil {
 		return
@@ -100,11 +120,8 @@ func (t *totals) addCounts(added summary, sign int) {
 	}
 	stats := &t.stats
 	stats.ReplicaCount += sign
-	stats.ReplicaBytes += uint64(sign) * added.userBytes
-	if added.isLeader {
-		stats.LeaderCount += sign
-		stats.LeaderBytes += uint64(sign) * added.userBytes
-	}
+	t.addBytes(added, sign)
+	addIf(added.isLeader, &stats.LeaderCount)
 	addIf(added.hasLease && !added.isLeader, &stats.ReadLeaseCount)
 	addIf(added.config.IsJoint(), &stats.JointCount)
 	addIf(added.isHandingOff, &stats.HandoffCount)

@@ -62,12 +62,15 @@ type configSummary struct {
 	phase               shard.Phase
 	isJoint, hasReaders bool
 	isDetached          bool
+	// isHashedEpoch is shard.Config.IsSumEpoch for hashedEpoch.
+	isHashedEpoch bool
 }
 
 // summarizeConfig derives summary, the ReplicaState and the peers' membership from the applied configuration.
 func (c *core) summarizeConfig() {
 	config := c.state.Config
 	c.summary = configSummary{phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0, isDetached: config.IsDetached()}
+	c.summary.isHashedEpoch = config.IsSumEpoch(uint64(c.hashedEpoch))
 	if config.IsQuarantined(c.id) {
 		c.applyEvent(eventQuarantine)
 	} else {

@@ -144,7 +144,7 @@ func (r *Replica) buildView() View {
 	view := View{
 		TimestampMs: r.state.TimestampMs, lease: r.leases.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
 		visibleLimit: math.MaxUint64, generation: r.computeGeneration(), version: uint8(r.state.Version),
-		RequiresHashes: r.state.RequiresHashesIn(uint64(r.hashedEpoch)), TermEpoch: uint16(r.lastTermEpoch()),
+		RequiresHashes: r.state.HasRecordSum && r.summary.isHashedEpoch, TermEpoch: uint16(r.lastTermEpoch()),
 	}
 	if !r.ServesClients() || !r.CanRead() {
 		view.lease = lease.Lease{}

@@ -35,6 +35,7 @@ func (r *Replica) SetDamaged(isDamaged bool) (hasChanged bool) {
 // SetHashedEpoch sets the argument of shard.State.RequiresHashesIn.
 func (r *Replica) SetHashedEpoch(epoch uint64) (hasChanged bool) {
 	hasChanged, r.hashedEpoch = uint32(epoch) != r.hashedEpoch, uint32(epoch)
+	r.summary.isHashedEpoch = r.state.Config.IsSumEpoch(uint64(r.hashedEpoch))
 	return hasChanged
 }
 

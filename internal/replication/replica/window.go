@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"sunkv/internal/platform/flow"
@@ -83,14 +84,14 @@ func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 // findQuorumQueueLimit returns the highest queue limit that the links to some quorum all have. The node's window would react to
 // a flood only once a write has crossed its queue.
 func (l *leadership) findQuorumQueueLimit() int {
+	if !slices.ContainsFunc(l.peers, func(peer *peerState) bool { return peer.isMember && l.findQueueLimit(peer) != math.MaxInt }) {
+		return math.MaxInt // Each member would cost a cache miss.
+	}
 	findLimit := func(member *shard.Member) int {
 		if member.ReplicaId == l.id {
 			return math.MaxInt
 		}
-		if peer := l.findPeer(member.ReplicaId); peer == nil || peer.follower.resync.isPaused {
-			return 0
-		}
-		return l.env.Links.FindQueueLimit(member.Node())
+		return l.findQueueLimit(l.findPeer(member.ReplicaId))
 	}
 	highestBytes := flow.MinBacklogBytes
 	for _, candidate := range l.state.Config.Members {
@@ -100,6 +101,14 @@ func (l *leadership) findQuorumQueueLimit() int {
 		}
 	}
 	return highestBytes
+}
+
+// findQueueLimit returns 0 if peer is nil or gets no appends.
+func (l *leadership) findQueueLimit(peer *peerState) int {
+	if peer == nil || peer.follower.resync.isPaused {
+		return 0
+	}
+	return l.env.Links.FindQueueLimit(peer.Node)
 }
 
 // isExemptFromNodeWindow keeps shards creatable through an overload. A creation leaves its first write no time to wait.

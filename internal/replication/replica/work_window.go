@@ -56,6 +56,9 @@ func (c *core) listEntriesOfOtherLeaders() []*entry {
 	if c.leader != c.id {
 		return c.unapplied
 	}
+	if c.state.Term == c.term {
+		return nil // The search would cost a cache miss per step.
+	}
 	count, _ := slices.BinarySearchFunc(c.unapplied, c.term, func(logged *entry, term uint64) int { return cmp.Compare(logged.term, term) })
 	return c.unapplied[:count]
 }
