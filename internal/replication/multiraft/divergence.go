@@ -34,7 +34,9 @@ func (h *Host) stepGroup(g *group, from topology.NodeID, message *replica.Messag
 	case message.Kind == replica.Kind_KIND_SUSPECT:
 		h.answerSuspect(g, from, message)
 	case message.TermEpoch == 0 || !g.IsSuspect(message.TermEpoch):
-		g.Step(from, message)
+		if g.Step(from, message); g.CanDelayProcess(message, g.wakeAt) {
+			return
+		}
 	case message.Kind.IsFromLeader() && g.NeedsMatch(message.Term):
 		g.unmatchedTerm = message.Term
 		h.Links.SendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_SUSPECT, Index: g.CommitIndex(), LogTerm: g.CommitTerm()})
