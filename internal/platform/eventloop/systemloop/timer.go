@@ -1,7 +1,6 @@
 package systemloop
 
 import (
-	"container/heap"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
@@ -15,7 +14,6 @@ type timer struct {
 	loop     *Loop
 	timers   *timerHeap
 	callback func()
-	deadline mono.Time
 	index    int // in timers, or -1 while stopped
 }
 
@@ -30,17 +28,15 @@ func (l *Loop) NewPriorityTimer(callback func()) eventloop.Timer {
 }
 
 func (t *timer) Reset(delay time.Duration) {
-	t.deadline = t.loop.Now().Add(min(max(delay, 0), maxDelay))
 	if t.index < 0 {
-		heap.Push(t.timers, t)
-	} else {
-		heap.Fix(t.timers, t.index)
+		t.index, *t.timers = len(*t.timers), append(*t.timers, timerSlot{})
 	}
+	t.timers.placeSlot(t.index, timerSlot{deadline: t.loop.Now().Add(min(max(delay, 0), maxDelay)), timer: t})
 }
 
 func (t *timer) Stop() {
 	if t.index >= 0 {
-		heap.Remove(t.timers, t.index)
+		t.timers.removeTimer(t.index)
 	}
 }
 
@@ -49,30 +45,6 @@ func (l *Loop) runTimers(timers *timerHeap, now mono.Time) {
 		if len(*timers) == 0 || (*timers)[0].deadline > now || l.isStopped.Load() {
 			return
 		}
-		l.runCallback(heap.Pop(timers).(*timer).callback)
+		l.runCallback(timers.removeTimer(0).callback)
 	}
-}
-
-// timerHeap implements heap.Interface, ordered by deadline.
-type timerHeap []*timer
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *timerHeap) Push(element any) {
-	added := element.(*timer)
-	added.index = len(*h)
-	*h = append(*h, added)
-}
-
-func (h *timerHeap) Pop() any {
-	lastIndex := len(*h) - 1
-	removed := (*h)[lastIndex]
-	(*h)[lastIndex], *h, removed.index = nil, (*h)[:lastIndex], -1
-	return removed
 }
