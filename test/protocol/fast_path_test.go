@@ -120,3 +120,18 @@ func TestFastPathBoundsTheEntriesInFlight(t *testing.T) {
 	f.RunFor(100 * time.Millisecond)
 	f.require(len(appends.captured) <= maxExpectedCount, "needless work: %d appends were in flight, expected at most %d", len(appends.captured), maxExpectedCount)
 }
+
+func TestRedundantAcknowledgementWaitsForTheNextWakeUp(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.commitOnFastPath(f.a, f.a, f.b, f.c)
+	acks := f.drop(f.c, f.a, isAppendResponse)
+	f.commit(f.a)
+	f.waitForCapture(acks)
+	f.removeFilters(acks)
+	oldCount := f.a.TotalVisitCount()
+	f.deliver(acks)
+	f.RunFor(time.Millisecond)
+	f.require(f.a.TotalVisitCount() == oldCount, "needless work: the leader has processed its shard for an acknowledgement of a committed entry")
+	f.RunFor(time.Second)
+	f.require(f.readStatus(f.c).AppliedIndex == f.readStatus(f.a).AppliedIndex, "outage: the sender of that acknowledgement has not learned of the commit")
+}
