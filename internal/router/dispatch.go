@@ -47,6 +47,7 @@ func (r *Router) advance(state *shardState) {
 	if hasReplica {
 		r.mergeStatus(state, local)
 	}
+	awaitsSummary := hasReplica && r.consultWarmup(state, local)
 	leader := r.findLeaderPath(state, local)
 	if leader.target != 0 {
 		r.sendWrites(state, leader)
@@ -54,7 +55,7 @@ func (r *Router) advance(state *shardState) {
 	needsProbe := len(state.unsentReads) > 0 && r.sendReads(state, leader, r.findReaderPath(state, local, leader))
 	// An impaired leader is about to be replaced, and the other members report that long before an attempt times out.
 	expectsSuccessor := leader.target != r.self && state.usage.count > 0 && r.config.Liveness.IsImpaired(leader.target)
-	if needsProbe || expectsSuccessor || leader.target == 0 && len(state.writes) > 0 {
+	if (needsProbe || expectsSuccessor || leader.target == 0 && len(state.writes) > 0) && !awaitsSummary {
 		r.continueSearch(state)
 	}
 	if hasReplica && !local.HasLease && state.usage.count > 0 && (leader.target == 0 || leader.target == r.self) {

@@ -103,6 +103,7 @@ type Router struct {
 	loop      eventloop.Loop
 	self      topology.NodeID
 	catalog   Catalog
+	warmup    Warmup
 	probes    *peer.Method
 	server    *server
 	stats     Stats

@@ -22,6 +22,7 @@ import (
 	"sunkv/internal/node/readiness"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/placement/demand"
+	"sunkv/internal/placement/warmup"
 	"sunkv/internal/platform/boundedclock"
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
@@ -116,6 +117,7 @@ type Services struct {
 	Checksum   *checksum.Service
 	PubSub     *pubsub.Service
 	Balancing  *balancing.Service
+	Warmup     *warmup.Service
 	// RestartGate reports when the next node of a rolling restart may stop.
 	RestartGate      *readiness.Gate
 	StopReservations *stopreservation.Service
@@ -149,6 +151,7 @@ func New(config Config) (*Services, error) {
 		}
 	}
 	s.createRouter()
+	s.createWarmup()
 	s.createPlacement()
 	s.createBalancing()
 	if err := s.createLifecycle(); err != nil {
@@ -261,7 +264,7 @@ func (s *Services) createDemand() (err error) {
 	if config := s.config; !config.DisablePlanner {
 		s.Demand, err = demand.New(demand.Config{
 			Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Clock: s.ScenarioClock(),
-			ResolveLeader: s.resolveLeader, MeasureLoad: s.Staging.MeasureLoad,
+			ResolveLeader: s.resolveReportLeader, MeasureLoad: s.Staging.MeasureLoad,
 		})
 	}
 	return err

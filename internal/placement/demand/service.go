@@ -182,6 +182,17 @@ func (s *Service) EstimateReads(shardName string) float64 {
 	return 0
 }
 
+// EstimatePresentReads returns the reads per hour that this region is now expected to send to a shard.
+func (s *Service) EstimatePresentReads(shardName string) float64 {
+	r, now := s.records[shardName], s.config.Clock.Now()
+	if r == nil {
+		return 0
+	}
+	// Right after a start, the record has no prediction yet.
+	s.updateRecord(r, now)
+	return max(r.Prediction().At(now).ReadsPerHour, r.Live(now).ReadsPerHour)
+}
+
 // CountSessionRequests returns the requests of this region's current session with a shard, as far as this node tracks it.
 func (s *Service) CountSessionRequests(shardName string) int {
 	if r := s.records[shardName]; r != nil {

@@ -70,6 +70,7 @@ const (
 	KindBaseUpgrade
 	KindBaseBalancing
 	KindBasePrefill
+	KindBaseWarmup
 )
 
 // MaxPayloadBytes limits one message. A restore sends a record whole, and one of data format 3 can have 28 MiB.

@@ -117,5 +117,7 @@ type Environment struct {
 	// FastEntryCount counts the entries that replicas have appended on the fast path.
 	FastEntryCount uint64
 	HotKeys        HotKeyStats
+	// presumedLeaders holds the arguments of SetPresumedLeaders that are not empty.
+	presumedLeaders map[shard.ID][]topology.NodeID
 	buffers
 }

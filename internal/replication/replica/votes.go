@@ -42,6 +42,9 @@ func (r *Replica) processElection() {
 	if r.election.successorUntil != 0 {
 		r.scheduleWakeup(r.election.successorUntil)
 	}
+	if r.awaitsPresumedLeader() {
+		return
+	}
 	if !r.CanVote() || !r.isVoter() || !r.hasResponsiveQuorum() {
 		r.election.electableSince = 0
 		r.election.queryMembership()

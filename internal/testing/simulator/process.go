@@ -118,6 +118,7 @@ func (s *simulation) startProcess(h *host) {
 	h.process = &process{Node: h.machine.Node, simulation: s, host: h, services: h.machine.Services}
 	h.process.services.Host.Observe(h.process)
 	h.process.configureCaches()
+	h.process.countSummaryCoverage()
 	s.applyPartitions()
 	s.tracef("%s started as node %x at %s", h.name, h.process.Self.ID, h.process.Self.PeerAddress)
 }

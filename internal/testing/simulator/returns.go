@@ -30,3 +30,16 @@ func (s *simulation) requestReturningHolders(node *process, status shard.Status)
 	}
 	return fmt.Sprint("returning holders ", names), nil
 }
+
+// countSummaryCoverage samples the leaders that summaries have named to a process that has just started.
+func (p *process) countSummaryCoverage() {
+	p.NewTimer(func() {
+		for _, id := range p.services.Host.ListShards() {
+			if leader, _, isPending := p.services.Warmup.FindLeader(id); leader != 0 {
+				p.simulation.coverage["summary_leader"]++
+			} else if isPending {
+				p.simulation.coverage["summary_wait"]++
+			}
+		}
+	}).Reset(400 * time.Millisecond)
+}

@@ -36,7 +36,7 @@ var expectedCoverage = []string{
 	"success", "refusal", "unknown_outcome", "local_read", "learner_read", "change", "term", "voter_swap", "replica_removal", "bulk_byte",
 	"retried_attempt", "relayed_attempt", "old_disk_detection", "restart_during_persistent_fault", "rollback", "returned_volume",
 	"address_reuse", "accepted_loss", "salvage", "expiry", "once_reply", "hot_key_read", "compared_byte", "rebuild",
-	"returning_holder_grant",
+	"returning_holder_grant", "summary_leader", "summary_wait",
 	"cache_hit", "cache_miss", "cache_wait", "cache_resumption", "cache_fill", "cache_evicted_byte",
 	"compressed_batch", "preference_1", "preference_2", "preference_3",
 }
