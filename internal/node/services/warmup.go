@@ -11,7 +11,8 @@ func (s *Services) createWarmup() {
 		EstimateReads: func(string) float64 { return 0 }, OnAnswer: s.Router.OnShardChange, OnSettled: func() {},
 	}
 	if s.Demand != nil {
-		config.EstimateReads = s.Demand.EstimatePresentReads
+		s.Demand.DeferForecasts()
+		config.EstimateReads, config.OnSettled = s.Demand.EstimatePresentReads, s.Demand.ResumeForecasts
 	}
 	s.Warmup = warmup.New(config)
 	s.Router.SetWarmup(s.Warmup)

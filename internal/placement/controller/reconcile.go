@@ -93,6 +93,9 @@ func (s *Service) tryStep(current *reconcileState, next step) {
 		s.schedule.Add(led.id, minRepeatDelay)
 		return
 	}
+	if s.defersStep(current) {
+		return
+	}
 	costs := s.estimateStepCosts(current, next)
 	if !s.admitChange(current, next, costs) {
 		return

@@ -33,6 +33,7 @@ func (s *Service) updateReturningHolders(current *reconcileState) {
 		led.returningNodes = nodes
 		s.config.Host.SetReturningHolders(led.id, nodes)
 	}
+	s.setPendingHolders(led, slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return s.config.Host.Progress(led.id, node).HasGrant }))
 }
 
 // isFormerReader reports whether member was a reader when its node fell silent, and whether the plan may still list it again.

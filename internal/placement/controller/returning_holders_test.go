@@ -88,6 +88,9 @@ func TestReturningLearnerHasItsLeaseBeforeItIsAReaderAgain(t *testing.T) {
 	f.MustRun(f.Node("tokyo"), "SET", "{acme}seed", "new")
 	f.Restart(frankfurt)
 	f.WaitUntil("frankfurt has the leader's grant", 3*time.Second, func() bool { return f.Node("tokyo").Host.Progress(f.id, frankfurt.ID()).HasGrant })
+	if f.readConfig().IsReader(frankfurt.ID()) {
+		t.Error("the grant has waited for a step")
+	}
 	f.WaitUntil("frankfurt has a lease", time.Second, func() bool { return f.hasLocalRead("frankfurt") })
 	if f.RunUntil(3*time.Minute, func() bool { return !f.hasLease(frankfurt) }) || !f.readConfig().IsReader(frankfurt.ID()) {
 		t.Errorf("expected frankfurt to keep its lease as a reader: %+v", f.describe())

@@ -99,6 +99,8 @@ type ledShard struct {
 	invitedNodes []topology.NodeID
 	// returningNodes hold the returning holders, and formerReaders the members for which isFormerReader has last held.
 	returningNodes, formerReaders []topology.NodeID
+	// pendingNodes is the argument of setPendingHolders.
+	pendingNodes []topology.NodeID
 	// userReturn is nil until the voter of State.FailbackRegion has returned.
 	userReturn *userReturn
 	// hasFailedBack reports that this term began with a failback.
@@ -146,6 +148,8 @@ type Service struct {
 	ranking  holderRanking
 	blocked  map[shard.ID]blockedShard
 
+	leaseReturns map[topology.NodeID]*leaseReturn
+
 	stageRequests *peer.Outbox[*stage]
 	readyNotices  *peer.Outbox[stageOutcome]
 	// stageRequesters holds the leader that waits for each copy that is being staged to this node.
@@ -167,7 +171,7 @@ func New(config Config) *Service {
 		budgets:         make(map[topology.NodeID]*peerBudget),
 		blocked:         make(map[shard.ID]blockedShard),
 		stageRequesters: make(map[shard.ID]stageRequester), copyValues: make(map[shard.ID]copyValue),
-		deferredStages: make(map[shard.ID]deferredStage),
+		deferredStages: make(map[shard.ID]deferredStage), leaseReturns: make(map[topology.NodeID]*leaseReturn),
 	}
 	loop, network := config.Loop, config.Network
 	s.schedule = eventloop.NewKeyedTimer(loop, s.reconcile)
@@ -185,6 +189,7 @@ func New(config Config) *Service {
 	config.Stager.OnReady(func(id shard.ID) { s.announceOutcome(stageOutcome{id: id}) })
 	config.Stager.OnRefusal(func(id shard.ID) { s.announceOutcome(stageOutcome{id: id, isRefused: true}) })
 	config.Stager.SetUsefulness(s.computeUsefulness)
+	config.Demand.DefersSubscriptions = s.pollLeaseReturn
 	config.Host.Observe(s)
 	config.Caches.SetCachePolicy(s.admitCache)
 	s.view.timer = loop.NewTimer(s.pollCluster)
@@ -231,6 +236,7 @@ func (s *Service) forgetShard(led *ledShard, successor topology.NodeID) {
 		s.withdrawStage(request, "this node no longer leads the shard")
 	}
 	s.ranking.removeShard(&led.ranks)
+	s.setPendingHolders(led, nil)
 	s.schedule.Remove(led.id)
 	delete(s.shards, led.id)
 	s.ledIDs.Set(led.id, false)

@@ -74,6 +74,9 @@ func (s *Service) pollCluster() {
 	s.view.version = version
 	hasNewRoundTrips, hasNewPaths, hasNewLocations := s.pollRoundTrips(), s.pollBrokenPaths(), s.pollLocations()
 	hasNewDrains := s.expireDrainNotices()
+	if s.finishLeaseReturns() {
+		s.requestReview()
+	}
 	if hasNewHealth {
 		s.expediteStageRequests()
 	}

@@ -79,8 +79,17 @@ func computeAge(now, instant time.Time) uint32 {
 	return uint32(min(max(now.Sub(instant), 0), 365*24*time.Hour) / time.Second)
 }
 
+// DeferForecasts makes the Service search only for the leaders of shards with live demand, until ResumeForecasts.
+func (s *Service) DeferForecasts() { s.defersForecasts = true }
+
+// ResumeForecasts reports the forecasts that have waited.
+func (s *Service) ResumeForecasts() {
+	s.defersForecasts = false
+	s.resolveLeaders()
+}
+
 func (s *Service) resolveLeaders() {
-	for s.resolveCount < maxResolveCount && len(s.unresolvedLive)+len(s.unresolved) > 0 {
+	for s.resolveCount < maxResolveCount && (len(s.unresolvedLive) > 0 || len(s.unresolved) > 0 && !s.defersForecasts) {
 		phase, queue := resolveQueued, &s.unresolved
 		if len(s.unresolvedLive) > 0 {
 			phase, queue = resolveQueuedLive, &s.unresolvedLive

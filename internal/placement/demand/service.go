@@ -18,6 +18,7 @@ import (
 	"sunkv/internal/placement/forecast"
 	"sunkv/internal/placement/planner"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/memorybudget"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/staging"
@@ -95,6 +96,8 @@ type recordVersion struct {
 type Service struct {
 	// OnRequests, if set, receives this region's client commands for the shards whose demand this node tracks.
 	OnRequests func(shardName string, readCount, writeCount uint32)
+	// DefersSubscriptions, if set, reports that no subscription is sent to node now. RequestReports must then be called again.
+	DefersSubscriptions func(node topology.NodeID) bool
 
 	config Config
 	self   topology.Node
@@ -120,6 +123,7 @@ type Service struct {
 	leaders                    map[uint64]topology.NodeID
 	unresolved, unresolvedLive []*record
 	resolveCount               int
+	defersForecasts            bool
 	models                     *peer.Outbox[recordVersion]
 	importMethod, hintMethod   *peer.Method
 	// loads holds the last report of any node in each region.
@@ -150,9 +154,10 @@ func New(config Config) (*Service, error) {
 	relayNetwork := peer.NewRelayNetwork(network, config.Topology, kindRelay)
 	s.reports = peer.NewOutbox(peer.OutboxConfig[recordVersion]{
 		Loop: loop, Network: relayNetwork, Kind: kindReports, Encode: s.encodeReports, Serve: s.serveReports, OnReply: s.receiveReportReply,
+		FindWindowBytes: s.findWindowBytes,
 	})
 	s.subscriptionBatches = peer.NewOutbox(peer.OutboxConfig[*Subscription]{
-		Loop: loop, Network: network, Kind: kindSubscriptions,
+		Loop: loop, Network: network, Kind: kindSubscriptions, FindWindowBytes: s.findWindowBytes,
 		Encode: s.encodeSubscriptions, Serve: s.serveSubscriptions, OnReply: s.receiveSubscriptionReply,
 	})
 	s.models = peer.NewOutbox(peer.OutboxConfig[recordVersion]{
@@ -162,6 +167,11 @@ func New(config Config) (*Service, error) {
 	s.importMethod = peer.NewMethod(loop, relayNetwork, kindImport, s.serveImport)
 	s.hintMethod = peer.NewMethod(loop, relayNetwork, kindHints, s.serveHintQuery)
 	return s, s.loadModels()
+}
+
+// findWindowBytes keeps the forecasts that a node sends after its return from queueing the messages of its leases on a slow link.
+func (s *Service) findWindowBytes() int {
+	return int(flow.ReadLinkShare(s.config.Topology).ComputeBytes(flow.MaxQueueDelay))
 }
 
 // Reschedule reviews every record and subscription. Call it after the scenario's clock or the slot map has changed,

@@ -150,9 +150,9 @@ func (s *Service) requestNamedReports(names []string) {
 	}, func() {})
 }
 
-// encodeSubscriptions leaves out a failed owner. RequestReports asks it again when it returns.
+// encodeSubscriptions leaves out an owner that has failed, or still regains its leases. RequestReports asks it again later.
 func (s *Service) encodeSubscriptions(to topology.NodeID, subscriptions []*Subscription) ([]byte, []*Subscription) {
-	isLive := s.config.Topology.Health(to) == topology.Live
+	isLive := s.config.Topology.Health(to) == topology.Live && (s.DefersSubscriptions == nil || !s.DefersSubscriptions(to))
 	subscriptions = slices.DeleteFunc(subscriptions, func(subscription *Subscription) bool {
 		return !isLive || s.subscriptions[subscription.name] != subscription || !slices.Contains(subscription.unanswered, to)
 	})

@@ -48,7 +48,7 @@ func (m *meter) removeDemand(readsPerHour float64, hasLease bool, now mono.Time)
 	}
 }
 
-// publish updates the results of the exported methods, and reports whether IsRegainingLeases has just become false.
+// publish updates the results of the exported methods, and reports whether the warm-up has first become complete or stalled.
 func (m *meter) publish(now mono.Time) (hasSettled bool) {
 	var unleased float64
 	if m.unleasedCount > 0 {
@@ -70,6 +70,3 @@ func (m *meter) UnleasedShare() float64 { return math.Float64frombits(m.shareBit
 // IsComplete reports whether the node has been able to serve its expected reads locally. It never becomes false again, and
 // is safe for concurrent use.
 func (m *meter) IsComplete() bool { return m.isComplete.Load() }
-
-// IsRegainingLeases reports whether the warm-up is incomplete, and has never stalled.
-func (m *meter) IsRegainingLeases() bool { return !m.isSettled }

@@ -44,7 +44,7 @@ type Config struct {
 	EstimateReads func(shardName string) float64
 	// OnAnswer is called when the result of FindLeader has changed for a shard of RecordRequest.
 	OnAnswer func(shard.ID)
-	// OnSettled is called when IsRegainingLeases has become false.
+	// OnSettled is called once, when the warm-up is complete or no lease has arrived for StallTimeout.
 	OnSettled func()
 }
 

@@ -20,6 +20,8 @@ const (
 	maxPendingBytes = 16 << 10
 	maxBatchKeys    = 128
 	callTimeout     = 3 * time.Second
+	// initialKeyBytes is what a key and its part of the reply are taken to need before the first reply.
+	initialKeyBytes = 200
 )
 
 // OutboxConfig holds an Outbox's dependencies. All callbacks run on the event loop.
@@ -31,6 +33,8 @@ type OutboxConfig[Key comparable] struct {
 	Class Class
 	// RetryDelay is the pause of all batches to a peer after one has failed. It defaults to a second.
 	RetryDelay time.Duration
+	// FindWindowBytes, if set, returns a bound on the unanswered batches to one peer together with their expected replies, or 0 for none.
+	FindWindowBytes func() int
 	// Encode returns the batch for keys, and the keys that it contains. It leaves out those that are obsolete, and may
 	// reuse the memory of keys.
 	Encode func(to topology.NodeID, keys []Key) (payload []byte, sentKeys []Key)
@@ -50,6 +54,8 @@ type destination[Key comparable] struct {
 	isScheduled  bool
 	callCount    int
 	pendingBytes int
+	// pendingKeyCount is the number of unanswered keys, and keyBytes the mean size of one in the last batch and its reply.
+	pendingKeyCount, keyBytes int
 }
 
 // Outbox sends batches of one kind. Its methods must be called on the event loop.
@@ -75,7 +81,7 @@ func NewOutbox[Key comparable](config OutboxConfig[Key]) *Outbox[Key] {
 func (o *Outbox[Key]) Add(to topology.NodeID, key Key) {
 	target := o.destinations[to]
 	if target == nil {
-		target = &destination[Key]{node: to, isQueued: make(map[Key]bool)}
+		target = &destination[Key]{node: to, isQueued: make(map[Key]bool), keyBytes: initialKeyBytes}
 		target.timer = o.config.Loop.NewTimer(func() { o.flush(target) })
 		o.destinations[to] = target
 	}
@@ -97,13 +103,23 @@ func (d *destination[Key]) scheduleFlush(delay time.Duration) {
 	}
 }
 
+// countFreeKeys returns how many more keys fit into the window of FindWindowBytes.
+func (o *Outbox[Key]) countFreeKeys(target *destination[Key]) int {
+	if o.config.FindWindowBytes != nil {
+		if windowBytes := o.config.FindWindowBytes(); windowBytes > 0 {
+			return max(windowBytes/target.keyBytes, 1) - target.pendingKeyCount
+		}
+	}
+	return maxBatchKeys
+}
+
 // flush sends one batch. The reply to an earlier batch resumes a flush that the limits stopped.
 func (o *Outbox[Key]) flush(target *destination[Key]) {
 	target.isScheduled = false
-	if target.callCount >= maxCallCount || target.pendingBytes >= maxPendingBytes {
+	count := min(len(target.keys), maxBatchKeys, o.countFreeKeys(target))
+	if target.callCount >= maxCallCount || target.pendingBytes >= maxPendingBytes || count <= 0 {
 		return
 	}
-	count := min(len(target.keys), maxBatchKeys)
 	keys := target.keys[:count:count]
 	target.keys = target.keys[count:]
 	for _, key := range keys {
@@ -117,10 +133,10 @@ func (o *Outbox[Key]) flush(target *destination[Key]) {
 
 func (o *Outbox[Key]) send(target *destination[Key], payload []byte, keys []Key) {
 	target.callCount++
-	target.pendingBytes += len(payload)
+	target.pendingBytes, target.pendingKeyCount = target.pendingBytes+len(payload), target.pendingKeyCount+len(keys)
 	o.method.Call(target.node, cmp.Or(o.config.Class, ClassReplication), payload, callTimeout, func(reply []byte, err error) {
 		target.callCount--
-		target.pendingBytes -= len(payload)
+		target.pendingBytes, target.pendingKeyCount = target.pendingBytes-len(payload), target.pendingKeyCount-len(keys)
 		if err != nil {
 			for _, key := range keys {
 				target.enqueue(key)
@@ -129,6 +145,7 @@ func (o *Outbox[Key]) send(target *destination[Key], payload []byte, keys []Key)
 			target.scheduleFlush(cmp.Or(o.config.RetryDelay, time.Second))
 			return
 		}
+		target.keyBytes = (len(payload)+len(reply))/len(keys) + 1
 		if o.config.OnReply != nil {
 			o.config.OnReply(target.node, keys, reply)
 		}
