@@ -107,6 +107,11 @@ func (s *Service) describePlacement(current *reconcileState) adminapi.Shard {
 			description.Reason += fmt.Sprintf("; the voter in %s is being rebuilt on node %s", outgoing.Region, node.Name)
 		}
 	}
+	for _, node := range led.returningNodes {
+		if member := current.status.Config.FindNode(node); member != nil && s.config.Host.Progress(led.id, node).HasGrant {
+			description.Reason += fmt.Sprintf("; %s has returned from an outage, and holds a read lease", member.Region)
+		}
+	}
 	if pin := led.state.Pin; pin != nil {
 		description.Pin = &adminapi.Pin{Name: led.name, Leader: pin.LeaderRegion, Readers: pin.ReaderRegions}
 	}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"slices"
 
 	"sunkv/internal/placement/planner"
 	"sunkv/internal/shard"
@@ -32,15 +33,23 @@ func (s *Service) computePlan(current *reconcileState) {
 	if isDue {
 		failbackInput := *input
 		failbackInput.Leader, failbackInput.Readers = region, input.Readers.Without(region)
-		if awaitsUsers && s.pollUserReturn(current, region) {
+		if awaitsUsers && s.pollUserReturn(current.led) {
 			assumeUserReturn(&failbackInput, input.Leader, current.led.userReturn)
 		}
 		current.plan = s.planner.ComputePlan(&failbackInput)
 		current.isFailback = current.plan.Leader == region
 	}
+	isServed := awaitsUsers && slices.Contains(current.led.returningNodes, current.regions[region].voter.Node()) &&
+		s.config.Host.Progress(current.led.id, current.regions[region].voter.Node()).HasGrant
+	if current.led.userReturn != nil {
+		current.led.userReturn.isServed = isServed
+	}
 	if !current.isFailback {
 		s.holdReturnedLeader(current)
-		current.plan = s.planner.ComputePlan(input)
+		if current.plan = s.planner.ComputePlan(input); isServed && !input.Readers.Has(region) {
+			// The step that lists it would delay the failback.
+			current.plan.Readers = current.plan.Readers.Without(region)
+		}
 	}
 	if isDue && !current.isFailback && !awaitsUsers || !input.Voters.Has(region) || current.led.isSystem() {
 		state.FailbackRegion = ""

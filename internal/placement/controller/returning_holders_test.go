@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -51,6 +52,9 @@ func TestReturningVoterHoldsAnUnusedLeaseForALimitedTime(t *testing.T) {
 	if version := f.readConfig().GetSettings().GetVersion(); version != settingsVersion {
 		t.Errorf("the settings have version %d, expected %d without a step", version, settingsVersion)
 	}
+	if reason := f.describe().Reason; !strings.Contains(reason, "tokyo has returned from an outage") {
+		t.Errorf("the reason %q does not name the lease of tokyo", reason)
+	}
 	f.WaitUntil("the unused lease ends", 100*time.Second, func() bool { return !f.hasLease(tokyo) })
 	if f.RunUntil(time.Minute, func() bool { return f.hasLease(tokyo) }) {
 		t.Error("tokyo got another lease without users")
@@ -67,6 +71,9 @@ func TestLeadershipFollowsUsersWhoReturnAfterTheirRegion(t *testing.T) {
 		if f.RunUntil(time.Second, func() bool { return f.FindLeader(f.id) != interim }) {
 			t.Fatal("one read a second has moved the leader away from 100 requests a second")
 		}
+	}
+	if f.readConfig().IsReader(tokyo.ID()) {
+		t.Error("a step has listed tokyo as a reader, although it has a lease")
 	}
 	*users = tokyo
 	f.WaitUntil("tokyo leads", time.Second, func() bool { return f.FindLeader(f.id) == tokyo })

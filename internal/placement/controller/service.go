@@ -251,7 +251,7 @@ func (s *Service) updateSubscription(led *ledShard) {
 		led.subscription = nil
 	} else if led.subscription == nil {
 		led.subscription = s.config.Demand.Subscribe(led.name, func(isLocalReport bool) {
-			if !isLocalReport || !led.ignoresLocalDemand || s.hasStaleRank(led) {
+			if (!isLocalReport || !led.ignoresLocalDemand || s.hasStaleRank(led)) && !s.absorbsReport(led) {
 				s.schedule.Add(led.id, 0)
 			}
 		})

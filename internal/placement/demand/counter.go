@@ -74,6 +74,15 @@ func (s *Service) ObserveMiss(shardName string, commandCount uint32) {
 	s.scheduleForwardedCollection()
 }
 
+// CountSessionRequests returns the requests of this region's current session with a shard, up to this instant, as far as this node tracks it.
+func (s *Service) CountSessionRequests(shardName string) (requestCount int) {
+	if r := s.records[shardName]; r != nil {
+		requestCount = r.requestCount
+		s.updateCounts(shardName, func(counts *requestCounts) { requestCount += int(counts.reads + counts.writes) })
+	}
+	return requestCount
+}
+
 func (s *Service) updateCounts(shardName string, update func(*requestCounts)) {
 	hash := xxhash.Sum64String(shardName)
 	stripe := &s.counter.stripes[hash%stripeCount]

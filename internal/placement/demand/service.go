@@ -203,14 +203,6 @@ func (s *Service) EstimatePresentReads(shardName string) float64 {
 	return max(r.Prediction().At(now).ReadsPerHour, r.Live(now).ReadsPerHour)
 }
 
-// CountSessionRequests returns the requests of this region's current session with a shard, as far as this node tracks it.
-func (s *Service) CountSessionRequests(shardName string) int {
-	if r := s.records[shardName]; r != nil {
-		return r.requestCount
-	}
-	return 0
-}
-
 // Forget deletes this node's forecast model of a shard, with its hints. It keeps one that was created or imported
 // to from dropTimestampMs on, which belongs to a later shard of that name.
 func (s *Service) Forget(shardName string, dropTimestampMs int64) {

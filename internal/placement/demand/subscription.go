@@ -59,7 +59,7 @@ func estimateReads(prediction *forecast.Prediction, live planner.Live, now time.
 	return reads + live.ReadsPerHour*max(planner.SessionGap-now.Sub(live.LastRequest).Abs(), 0).Hours()
 }
 
-// Subscribe starts to collect the demand for a shard that this node leads. onChange must not call the Service.
+// Subscribe starts to collect the demand for a shard that this node leads. onChange must not change the Service.
 // isLocalReport is true if only the demand in this node's region has changed.
 func (s *Service) Subscribe(shardName string, onChange func(isLocalReport bool)) *Subscription {
 	subscription := &Subscription{name: shardName, onChange: onChange}
