@@ -36,9 +36,9 @@ func TestRegionReturnsAtPeakOnSlowerLinks(t *testing.T) {
 	t.Parallel()
 	result := returnRegionWithReaders(t, 0.6)
 	bounds.ExpectAtMost(t, "node leases that expired after the return", result.expiredCount, 0)
-	bounds.ExpectAtMost(t, "share of forwarded reads 25 s after the return", result.forwardedShare, 0.75)
+	bounds.ExpectAtMost(t, "share of forwarded reads 25 s after the return", result.forwardedShare, 0.1)
 	t.Run("reads resume in time", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "journal/bugs/overload/returning_region_sustains_lease_expiries.md", `refused a read`, func() error {
+		knownbug.ExpectIntermittentFailure(t, "journal/bugs/overload/returning_region_sustains_lease_expiries.md", `refused a read`, func() error {
 			if result.refusalDuration > bounds.MaxOutage {
 				return fmt.Errorf("%s refused a read %v after its restart, expected at most %v", returningRegion, result.refusalDuration, bounds.MaxOutage)
 			}

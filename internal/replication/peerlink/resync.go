@@ -120,6 +120,14 @@ func (s *Set) QueueResync(id shard.ID, node topology.NodeID, priority replica.Re
 	q.waiting[priority] = append(q.waiting[priority], id)
 }
 
+// limitGrowth lets a round grow only slowly beyond what a link of known capacity carries in targetResyncDelay. A round of
+// heartbeats takes fewer bytes than it counts, and the next one may have entries.
+func (s *Set) limitGrowth(q *resyncQueue, previousLimit int) {
+	if rate := s.ReadLinkRate(); rate.IsKnown() && len(q.waiting[replica.ResyncBlocksCommits]) == 0 {
+		q.window.SetLimit(min(q.window.Limit(), max(int(rate.ComputeBytes(targetResyncDelay)), previousLimit+previousLimit/16)))
+	}
+}
+
 // countTrafficBytes returns the bytes of replication and of forwarded reads that this node has sent to the region of node.
 func (s *Set) countTrafficBytes(node topology.NodeID) uint64 {
 	member, _ := s.config.Topology.Node(node)
@@ -159,7 +167,9 @@ func (s *Set) continueResync(l *link) {
 		q.closeRound(s.clock.Now)
 	}
 	for len(q.earlierRounds) > 0 && s.IsDelivered(l.node, q.earlierRounds[0].sentAt) {
+		previousLimit := q.window.Limit()
 		q.finishOldestRound(s.clock.Now, s.config.Liveness.RoundTrip(l.node))
+		s.limitGrowth(q, previousLimit)
 		s.keepTrafficShare(l)
 	}
 	if q.window.Used == 0 {

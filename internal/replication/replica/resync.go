@@ -132,9 +132,17 @@ func (r *Replica) Resync(node topology.NodeID, budgetBytes int) (byteCount int) 
 	return r.leadership.resyncFollower(peer, budgetBytes)
 }
 
+// computeMinResyncBytes returns minResyncBytes, or less if a link of known capacity would need over maxRaisedBudgetDelay for those.
+func (l *leadership) computeMinResyncBytes() int {
+	if rate := l.env.Links.ReadLinkRate(); rate.IsKnown() {
+		return min(int(rate.ComputeBytes(maxRaisedBudgetDelay)), minResyncBytes)
+	}
+	return minResyncBytes
+}
+
 func (l *leadership) resyncFollower(peer *peerState, budgetBytes int) (byteCount int) {
 	state := &peer.follower.resync
-	budgetBytes = max(budgetBytes, minResyncBytes)
+	budgetBytes = max(budgetBytes, l.computeMinResyncBytes())
 	if state.isQueued = false; l.canPipelineResync(peer) {
 		return heartbeatBytes + l.sendMissedEntries(peer, state.sentIndex, budgetBytes)
 	}
