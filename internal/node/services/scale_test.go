@@ -10,6 +10,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/rollback"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
@@ -29,12 +30,35 @@ type trafficCounter struct {
 	contacts      map[[2]topology.NodeID]bool
 	serviceCounts map[peer.Kind]int
 	byteCount     int
+	// pausedAt holds the start of each node's last pause.
+	pausedAt map[topology.NodeID]time.Duration
+}
+
+// isRequiredRelay reports whether packet relays the position of a node of whose witnesses over half have just been paused.
+// Rollback detection then needs each peer of that node to contact them.
+func (counter *trafficCounter) isRequiredRelay(packet *virtualtime.Packet) bool {
+	const kindRelayedPosition, pauseEffectDuration = peer.KindBaseRollback + 5, 1500 * time.Millisecond
+	var relayed rollback.Attestation
+	if packet.Kind != kindRelayedPosition || len(counter.pausedAt) == 0 || relayed.UnmarshalVT(packet.Payload) != nil {
+		return false
+	}
+	c, pausedCount := counter.c, 0
+	witnesses := c.Nodes[slices.Index(c.listIDs(c.Nodes...), topology.NodeID(relayed.Subject))].Membership.ListWitnesses()
+	for _, witness := range witnesses {
+		if pausedAt, wasPaused := counter.pausedAt[witness]; wasPaused && c.Now()-pausedAt < pauseEffectDuration {
+			pausedCount++
+		}
+	}
+	return 2*pausedCount > len(witnesses) && slices.Contains(witnesses, packet.To)
 }
 
 func startTrafficCounter(c *testCluster) *trafficCounter {
-	counter := &trafficCounter{c: c, messageCounts: map[topology.NodeID]int{}, contacts: map[[2]topology.NodeID]bool{}, serviceCounts: map[peer.Kind]int{}}
+	counter := &trafficCounter{
+		c: c, messageCounts: map[topology.NodeID]int{}, contacts: map[[2]topology.NodeID]bool{}, serviceCounts: map[peer.Kind]int{},
+		pausedAt: map[topology.NodeID]time.Duration{},
+	}
 	c.SetFilter(func(packet *virtualtime.Packet) bool {
-		if packet.From != packet.To {
+		if packet.From != packet.To && !counter.isRequiredRelay(packet) {
 			counter.messageCounts[packet.From]++
 			counter.messageCounts[packet.To]++
 			counter.contacts[[2]topology.NodeID{min(packet.From, packet.To), max(packet.From, packet.To)}] = true
@@ -128,6 +152,7 @@ func TestLoadPerNodeInRegionsOfUnequalSize(t *testing.T) {
 	for range 25 {
 		node := c.Nodes[c.Rand().IntN(len(c.Nodes))].Node
 		node.Pause()
+		counter.pausedAt[node.Self.ID] = c.Now()
 		c.After(time.Second, node.Resume)
 		c.RunFor(200 * time.Millisecond)
 	}
