@@ -30,3 +30,13 @@ func TestFaultyClock(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkFaultyClockWithoutFault(b *testing.B) {
+	clock := NewFaultyClock(NewSystemClock())
+	clock.SetFault(ClockFault{})
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			clock.Now()
+		}
+	})
+}
