@@ -578,6 +578,7 @@
 - [Bursts of `PUBLISH` from several nodes were refused on an idle link](overload/publish_bursts_refused_on_idle_link.md)
 - [Pushes to new caches ignored the load of their link](overload/pushes_use_budget_of_opposite_direction.md)
 - [The failure of one node congested the links for as long as it was down](overload/r61_failure_of_one_node_congests_links.md)
+- [Cached reads took seconds while most processors were idle](overload/read_permit_convoy.md)
 - [Each refused client connection leaked a descriptor](overload/refused_connections_leak_descriptors.md)
 - [Scripts that changed large values exceeded the memory limit](overload/script_writes_skip_memory_permit.md)
 - [One pipeline of slow reads blocked a node's large writes](overload/slow_reads_hold_input_permit.md)
