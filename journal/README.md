@@ -75,6 +75,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A restarting region must not block other regions](restart-scans.md) | Current |
 | [Rolling upgrades](rolling-upgrades.md) | Current |
 | [One supported predecessor](version-floor.md) | Current |
+| [Readiness waits for the leases](ready-means-fast.md) | Current |
 | [Reservations for stopping nodes](stop-reservations.md) | Current |
 | [Balancing with a stored slot map](balancing.md) | Current |
 | [How many nodes repair a failed one](repair-spread.md) | Current |

@@ -22,10 +22,8 @@ import (
 	"sunkv/internal/node/admin"
 	"sunkv/internal/node/services"
 	"sunkv/internal/node/status"
-	"sunkv/internal/placement/controller"
 	"sunkv/internal/platform/certs"
 	"sunkv/internal/platform/eventloop/systemloop"
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/sharedmemory"
 	"sunkv/internal/platform/transport"
 	"sunkv/internal/pubsub"
@@ -122,9 +120,7 @@ type boot struct {
 	limits      connectionLimits
 	// sequenceRecord is nil if shared memory is unavailable.
 	sequenceRecord *sharedmemory.Record
-	// rejoinTime is when peers can hand shards to this node again after a restart. It is 0 on a first boot.
-	rejoinTime mono.Time
-	isDraining atomic.Bool
+	isDraining     atomic.Bool
 	// drainStart is when the node received its signal, if isDraining is set.
 	drainStart time.Time
 }
@@ -212,9 +208,6 @@ func (b *boot) createServices() (err error) {
 	}
 	if b.sequenceRecord != nil {
 		b.services.Liveness.UseTimeStore(b.sequenceRecord)
-	}
-	if b.services.Membership.ClusterID() != 0 {
-		b.rejoinTime = b.loop.Now().Add(controller.RejoinDelay)
 	}
 	b.backupJobs = b.services.NewBackupJobs()
 	b.status = status.New(status.Config{
@@ -335,11 +328,7 @@ func (b *boot) findUnreadyCause() string {
 	if b.isDraining.Load() {
 		return "the node is shutting down"
 	}
-	cause := b.services.UnreadyCause()
-	if cause == "" && b.loop.Now() < b.rejoinTime { // A rolling restart must not stop the next node yet.
-		return "the node has just restarted, and cannot take over leases yet"
-	}
-	return cause
+	return cmp.Or(b.services.UnreadyCause(), b.services.StartWait.Cause())
 }
 
 // findServingBlocker returns "" while a load balancer should use this node. It must be called on the event loop.

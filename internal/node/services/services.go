@@ -118,6 +118,8 @@ type Services struct {
 	PubSub     *pubsub.Service
 	Balancing  *balancing.Service
 	Warmup     *warmup.Service
+	// StartWait delays the readiness that clients see. It is nil on a node that started without a cluster.
+	StartWait *readiness.StartWait
 	// RestartGate reports when the next node of a rolling restart may stop.
 	RestartGate      *readiness.Gate
 	StopReservations *stopreservation.Service
@@ -182,6 +184,7 @@ func New(config Config) (*Services, error) {
 	s.watchTimeSource()
 	s.readinessTimer = config.Loop.NewTimer(s.updateReadiness)
 	s.updateReadiness()
+	s.createStartWait()
 	s.RestartGate = readiness.NewGate(readiness.Config{
 		Loop: config.Loop, Network: config.Network, Topology: s.Topology, Host: s.Host, ReadVersion: s.Membership.Version, FindUnreadyCause: s.UnreadyCause,
 		Cluster: s.Membership, Catalog: s.Catalog, IsInstalling: s.Staging.IsInstalling,

@@ -104,8 +104,10 @@ type Heartbeat struct {
 	SyncLatencyMs uint32 `protobuf:"varint,15,opt,name=sync_latency_ms,json=syncLatencyMs,proto3" json:"sync_latency_ms,omitempty"`
 	// Reports that unhealthy_nodes was left out, so that the receiver keeps the last list.
 	OmitsUnhealthyNodes bool `protobuf:"varint,16,opt,name=omits_unhealthy_nodes,json=omitsUnhealthyNodes,proto3" json:"omits_unhealthy_nodes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From version 7, reports that the sender has yet to become ready in this boot.
+	IsStarting    bool `protobuf:"varint,17,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -246,6 +248,13 @@ func (x *Heartbeat) GetSyncLatencyMs() uint32 {
 func (x *Heartbeat) GetOmitsUnhealthyNodes() bool {
 	if x != nil {
 		return x.OmitsUnhealthyNodes
+	}
+	return false
+}
+
+func (x *Heartbeat) GetIsStarting() bool {
+	if x != nil {
+		return x.IsStarting
 	}
 	return false
 }
@@ -543,7 +552,7 @@ var File_internal_replication_liveness_liveness_proto protoreflect.FileDescripto
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\x94\x05\n" +
+	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xb5\x05\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05renew\x18\x02 \x01(\bR\x05renew\x12,\n" +
@@ -563,7 +572,9 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\r \x01(\x03R\x12diskAvailableBytes\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\x12&\n" +
 	"\x0fsync_latency_ms\x18\x0f \x01(\rR\rsyncLatencyMs\x122\n" +
-	"\x15omits_unhealthy_nodes\x18\x10 \x01(\bR\x13omitsUnhealthyNodes\"\xc2\x04\n" +
+	"\x15omits_unhealthy_nodes\x18\x10 \x01(\bR\x13omitsUnhealthyNodes\x12\x1f\n" +
+	"\vis_starting\x18\x11 \x01(\bR\n" +
+	"isStarting\"\xc2\x04\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +

@@ -40,6 +40,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.DiskReserveBytes = m.DiskReserveBytes
 	r.SyncLatencyMs = m.SyncLatencyMs
 	r.OmitsUnhealthyNodes = m.OmitsUnhealthyNodes
+	r.IsStarting = m.IsStarting
 	if rhs := m.UnhealthyNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -160,6 +161,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStarting {
+		i--
+		if m.IsStarting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.OmitsUnhealthyNodes {
 		i--
@@ -577,6 +590,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncLatencyMs))
 	}
 	if m.OmitsUnhealthyNodes {
+		n += 3
+	}
+	if m.IsStarting {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1055,6 +1071,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsUnhealthyNodes = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStarting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStarting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -92,6 +92,8 @@ type peerState struct {
 	clocks     peerClocks
 	// hasPreciseTime is from the last response, however late that was.
 	hasPreciseTime bool
+	// wasStarting reports that a heartbeat of the peer has had IsStarting.
+	wasStarting bool
 	pairing
 	slowness
 	stability
@@ -130,6 +132,7 @@ type Monitor struct {
 	observers []Observer
 	clock     clusterClock
 	isolation isolation
+	start     startState
 	lastEpoch uint64
 	isDiskLow bool
 	// detectorPendingSince is when the rollback detector submitted its unfinished write, or 0.
@@ -353,6 +356,7 @@ func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 		// congested link would keep each other as peers for as long as it is congested.
 		IsWatching:       state.watchCount > 0 || now < state.watchedUntil && (state.slowSince != 0 || !state.isResponsive),
 		Role:             role,
+		IsStarting:       m.start.isStarting,
 		NeedsClusterTime: !m.IsClusterTimeAgreed(),
 	}
 	m.reportSlowness(state, heartbeat, now)
@@ -373,6 +377,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	state.isDiskLow, state.disk = heartbeat.IsDiskLow, diskReport{availableBytes: heartbeat.DiskAvailableBytes, reserveBytes: heartbeat.DiskReserveBytes}
 	isChanged := state.isLagging && !heartbeat.OmitsUnhealthyNodes && !slices.Equal(state.unhealthyNodes, heartbeat.UnhealthyNodes)
 	state.recordHeartbeat(&heartbeat)
+	m.observeStart(state, &heartbeat)
 	state.recordSyncLatency(time.Duration(heartbeat.SyncLatencyMs)*time.Millisecond, now)
 	isChanged = m.updateImpairment(state) || isChanged
 	if heartbeat.IsWatching {
