@@ -91,6 +91,21 @@ In the first row, where three other clusters shared the disk, the write p99 was 
 Beside about 1,000 CPU-s per GB for single appends with all their compactions, that is 3% to 17% (calculated). Leaving these compactions fast and recompressing later would cost more, since
 writes to all shards replace every table within days.
 
+## Ingested tables
+
+The first design wrote every ingested table of a large store with zstd, which takes the least CPU time in total. These are bulk batches of 128 MB with `GOMAXPROCS=16`, in single runs:
+
+| Values, table | CPU-s per GB: MinLZ | zstd | Further live heap |
+| --- | --- | --- | --- |
+| 200 bytes of text, 32 MB | 6.9 | 21.5 | 5 MB |
+| 200 bytes of text, 1 MB | 9.1 | 29.5 | 10 MB |
+| 256 KiB of text, 32 MB | 3.5 | 11.2 | 121 MB |
+| 200 random bytes, 32 MB | 5.3 | 5.3 | 7 MB |
+| 256 KiB of random bytes, 32 MB | 1.7 | 2.4 | 108 MB |
+
+One core would then ingest 46 MB/s, and each substitute in a repair takes 145. Ingestions therefore stay fast, and the background task follows at about 12 MB/s. They use zstd only while
+its backlog exceeds an eighth of the free space, as when an empty node receives a whole disk of data. Up to 64 bulk batches are open at once, hence the limit on their encoders.
+
 ## Counting disk bytes
 
 | Place | Before | Now |
@@ -118,4 +133,4 @@ The coordinator applies the mean ratio of all reports. With each node's own, an 
 | The previous release | It reads the tables, and compacts them back to MinLZ, which needs the former disk space. It ignores the reports' new fields, which are sent only from version 7 on. |
 | Handoffs, elections, permissions, links | No record, index or message of theirs changes. |
 
-Not measured: a store above 1.5 GB, and copies or restores into a large store. The first table predicts 6 to 15 more CPU-s per GB at their target, which had 7 to 9.5.
+Not measured: a store above 1.5 GB, and copies or restores between real nodes with large stores.

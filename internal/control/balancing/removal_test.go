@@ -62,14 +62,14 @@ func TestRemovalNeedsSpaceAndFillsNoDisk(t *testing.T) {
 
 func TestEmptyNodeReplacesOneWithMoreUserDataThanDiskSpace(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, options{nodeCounts: []int{1, 1, 1}, compressionRatio: 0.5})
-	f.limitCapacity("tokyo-1", 6<<20)
+	f := startFixture(t, options{nodeCounts: []int{1, 1, 1}, compressionRatio: 0.25})
+	f.limitCapacity("tokyo-1", 3<<20)
 	f.createShards("tokyo", f.chooseShardNames(16, nil), returnCount(32))
-	f.limitCapacity("tokyo-2", 3<<20)
+	f.limitCapacity("tokyo-2", 3<<19)
 	added := f.addNode("tokyo")
 	f.pollUntil("the added node is ready", time.Minute, added.IsReady)
 	f.requireRefusedRemoval("do not fit on the remaining nodes", "tokyo-1")
-	f.limitCapacity("tokyo-2", 6<<20)
+	f.limitCapacity("tokyo-2", 3<<20)
 	f.RunFor(3 * time.Second)
 	f.requireRemoval("tokyo-1")
 	if storedBytes := countStoredBytes(added); storedBytes < 8<<20 {

@@ -25,8 +25,9 @@ const (
 	// A store is large from denseWeight times the size of its base level. A table with denseProfile counts denseWeight times, so that
 	// compression does not make the store small again.
 	denseWeight = 2
-	// It is also large from the inverse of largeStoreDivisor of the free disk space, so that a compaction to fastProfile cannot fill the disk.
-	largeStoreDivisor = 8
+	// It is also large from the inverse of freeSpaceDivisor of the free disk space, so that a compaction to fastProfile cannot fill the disk.
+	// Bulk batches may leave as much for a later recompression.
+	freeSpaceDivisor = 8
 	// Without cgo, a table's zstd writer has an encoder for each processor, which takes up to encoderBytes for large values.
 	encoderBytes = 8 << 20
 	// recordOverheadBytes is the part of a record's key and value that is not user data: shard prefix, sequence number, index and hash.
@@ -51,6 +52,8 @@ type compressionPolicy struct {
 	isLargeStore atomic.Bool
 	// isRecompressing is set while recompressTables rewrites a range.
 	isRecompressing atomic.Bool
+	// hasBacklog makes bulk batches use denseProfile, which triples the processor time of a copy or a repair.
+	hasBacklog atomic.Bool
 	// writerPermits holds a value for each open table of a bulk batch that has denseProfile.
 	writerPermits chan struct{}
 	stats         atomic.Pointer[CompressionStats]
@@ -74,7 +77,7 @@ func (p *compressionPolicy) selectProfile() *block.CompressionProfile {
 
 // acquireWriterPermit reports whether a bulk batch may write a table with denseProfile. If so, it must call releaseWriterPermit.
 func (p *compressionPolicy) acquireWriterPermit() bool {
-	if !p.isLargeStore.Load() {
+	if !p.hasBacklog.Load() {
 		return false
 	}
 	select {
@@ -111,11 +114,13 @@ func (e *pebbleEngine) surveyTables() ([][]pebble.SSTableInfo, error) {
 			}
 		}
 	}
-	e.compression.isLargeStore.Store(weightedBytes > min(denseWeight*uint64(e.options.LBaseMaxBytes), e.measureAvailableBytes()/largeStoreDivisor))
 	stats := &CompressionStats{Ratio: float64(diskBytes) / float64(userBytes)}
 	for _, run := range e.listFastRuns(levels[lowestLevel]) {
 		stats.PendingBytes += run.sizeBytes
 	}
+	spareBytes := e.measureAvailableBytes() / freeSpaceDivisor
+	e.compression.isLargeStore.Store(weightedBytes > min(denseWeight*uint64(e.options.LBaseMaxBytes), spareBytes))
+	e.compression.hasBacklog.Store(stats.PendingBytes > spareBytes)
 	e.compression.stats.Store(stats)
 	return levels, nil
 }

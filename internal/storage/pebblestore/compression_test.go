@@ -134,6 +134,26 @@ func TestCompressionKeepsAStoreLarge(t *testing.T) {
 	}
 }
 
+func TestLargeStoreWithAmpleSpaceIngestsFastTables(t *testing.T) {
+	t.Parallel()
+	engine := openTextStore(t, createFastStore(t), ampleDiskBytes, time.Hour)
+	defer engine.Close()
+	engine.options.LBaseMaxBytes = 1
+	_, err := engine.surveyTables()
+	check(t, err)
+	ingestText(t, engine, storage.PrefixData, 3)
+	if countDenseShards(t, engine, storage.PrefixData, 3, 3) != 0 {
+		t.Error("the ingested table is dense")
+	}
+	for range textShardCount + 1 {
+		engine.reclaimer.recompression.resumeTime = time.Time{}
+		check(t, runRecompressionRound(t, engine, false))
+	}
+	if countDenseShards(t, engine, storage.PrefixData, 3, 3) != 1 {
+		t.Error("the ingested table was not recompressed")
+	}
+}
+
 func TestCacheSizeLimitsTheDenseWritersOfBulkBatches(t *testing.T) {
 	t.Parallel()
 	engine := openTextStore(t, createFastStore(t), scarceDiskBytes, time.Hour)

@@ -10,7 +10,7 @@ import (
 )
 
 // Compactions give denseProfile only to the tables that they write to the lowest level of a large store. The reclaimer rewrites
-// the others: those of earlier releases, of small stores and of some bulk batches, and those that Pebble has moved down unchanged.
+// the others: those of earlier releases, of small stores and of most bulk batches, and those that Pebble has moved down unchanged.
 // Each table names its profile, so this needs no stored state.
 
 const (

@@ -165,7 +165,9 @@ func TestRecompressionIsRepeatedAfterAFailedOperation(t *testing.T) {
 	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData, errorfs.OpFileReadAt} {
 		var remainingCount atomic.Int32
 		engine := openTextStore(t, errorfs.Wrap(fileSystem.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == kind && path.Ext(operation.Path) == ".sst" && remainingCount.Add(-1) == 0 {
+			// Only reads of data blocks fail, because Pebble never repeats a failed load of statistics. A real I/O error stops the node.
+			isMetadataRead := kind == errorfs.OpFileReadAt && (operation.Offset < 10<<10 || operation.Offset > 80<<10)
+			if operation.Kind == kind && !isMetadataRead && path.Ext(operation.Path) == ".sst" && remainingCount.Add(-1) == 0 {
 				return errorfs.ErrInjected
 			}
 			return nil
