@@ -54,6 +54,7 @@
 | replication | [A split during a voter swap stops the shard](replication/split_during_voter_swap_stops_shard.md) | partly fixed |
 | rollback | [Two intact voters wait for a silent node](rollback/intact_voters_wait_for_silent_node.md) | open |
 | rollback | [A partition hid a follower's rollback](rollback/partitioned_follower_hides_rollback.md) | partly fixed |
+| rollback | [A node that has just become a voter gives up its id, and its shard loses the quorum](rollback/promoted_node_gives_up_its_id.md) | partly fixed |
 | rollback | [Rollbacks that equal a restart](rollback/rollback_equals_restart.md) | partly fixed |
 | rollback | [Unnamed nodes served writes whose loss was accepted](rollback/unnamed_nodes_serve_after_accepted_loss.md) | partly fixed |
 | rollback | [In four regions, a restart waits without one region and one counterpart](rollback/weighted_witnesses_block_restart.md) | open |

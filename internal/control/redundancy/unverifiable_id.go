@@ -37,7 +37,7 @@ func (c *Checker) AbandonUnverifiableID() {
 		return node.ID == config.Topology.Self().ID || config.Topology.Health(node.ID).IsSilent()
 	})
 	var shards []*shard.Config
-	checkedIDs, needsExclusion := make(map[uint64]bool), false
+	checkedConfigs, needsExclusion := make(map[uint64]*shard.Config), false
 	// waitingNodes holds the other unverifiable nodes, which have left the turn to this one.
 	waitingNodes := make(map[topology.NodeID]bool)
 	scanReplicas := func(visit func(*shard.Config) error) operation.Step {
@@ -76,7 +76,7 @@ func (c *Checker) AbandonUnverifiableID() {
 			}
 		},
 		scanReplicas(func(held *shard.Config) error {
-			shards, checkedIDs[held.Id] = append(shards, held), true
+			shards, checkedConfigs[held.Id] = append(shards, held), held
 			return nil
 		}),
 		func(done func(error)) {
@@ -85,7 +85,7 @@ func (c *Checker) AbandonUnverifiableID() {
 		},
 		// A shard that was created meanwhile can have a second voter on any node.
 		scanReplicas(func(held *shard.Config) error {
-			if checkedIDs[held.Id] {
+			if checkedConfigs[held.Id] != nil {
 				return nil
 			}
 			if needsExclusion = true; slices.ContainsFunc(held.Members, func(member *shard.Member) bool { return waitingNodes[member.Node()] }) {
@@ -95,6 +95,12 @@ func (c *Checker) AbandonUnverifiableID() {
 		}),
 		askOtherNodes(func(node topology.NodeID, reply *RedundancyCheckReply) bool {
 			return !reply.IsUnverifiable || waitingNodes[node]
+		}),
+		scanReplicas(func(held *shard.Config) error {
+			if c.hasOtherVoters(held, checkedConfigs[held.Id]) {
+				return errNotRedundant
+			}
+			return nil
 		}),
 	}, func(err error) {
 		// An accepted loss or a returning node can end the wait during the checks.
@@ -106,6 +112,18 @@ func (c *Checker) AbandonUnverifiableID() {
 			c.nextAbandonmentTime = config.Loop.Now().Add(time.Duration(config.Loop.Rand().Int64N(int64(2 * turnDelay))))
 		}
 	})
+}
+
+// hasOtherVoters reports whether this node votes in held, and the voters differ from those of checked, which may be nil.
+// The quorum that a leader has confirmed then no longer counts. A new shard starts with voters that answer.
+func (c *Checker) hasOtherVoters(held, checked *shard.Config) bool {
+	if !held.FindNode(c.config.Topology.Self().ID).IsVoter() {
+		return false
+	}
+	if checked == nil {
+		return held.Generation > 1
+	}
+	return !slices.Equal(held.ListVoterNodes(0), checked.ListVoterNodes(0))
 }
 
 // mayNeedOtherNode reports whether this node may give up its id only while no other one does, because of its replica with held.

@@ -1,6 +1,7 @@
 package services_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/operation"
+	"sunkv/internal/control/redundancy"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage/memstore"
@@ -169,4 +171,47 @@ func TestTwoUnverifiableNodesStopNoNewShard(t *testing.T) {
 	c.createInRegions(creator, "shared", "a", "e", "f")
 	isDropping = false
 	c.expectNewIDsInTurn(creator, "shared", nodes, ids)
+}
+
+// The node becomes a voter beside a failed one, after its leader has confirmed a quorum without it.
+func TestUnverifiableNodeThatBecomesAVoterKeepsItsID(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.initialize(6, 1)
+	leader, node := c.Nodes[0], c.Node("e0")
+	c.createInRegions(leader, "first", "a", "b", "e")
+	c.createInRegions(leader, "shared", "a", "d", "f")
+	c.replaceDiskAndKill(true, node)
+	formerID, id, isDropping := node.ID(), c.findConfig("shared").ShardID(), true
+	hasCheckedLearner := false
+	// Only the checks of the shard "shared" are answered, so the node repeats the others.
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		if packet.Kind != operation.KindRedundancyCheck || packet.From != formerID {
+			return true
+		}
+		isShared := bytes.Contains(packet.Payload, peer.Marshal(&redundancy.RedundancyCheck{ShardId: uint64(id)}))
+		hasCheckedLearner = hasCheckedLearner || isShared
+		return isShared || !isDropping
+	})
+	c.Boot(node)
+	c.RunFor(3 * time.Second)
+	c.Kill(c.Node("f0"))
+	c.RunFor(2 * recoveryTimeout)
+	c.Change(id, func(leader *virtualcluster.Node, config *shard.Config) error {
+		settings := config.Settings.CloneVT()
+		settings.AllowedRegions = nil
+		return leader.Host.UpdateSettings(id, settings)
+	})
+	c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error { return leader.Host.AddLearner(id, node.Self) })
+	// This learner waits for the voter of the node's lost disk.
+	c.Change(c.findConfig("first").ShardID(), func(leader *virtualcluster.Node, config *shard.Config) error {
+		return leader.Host.AddLearner(config.ShardID(), node.Self)
+	})
+	c.WaitUntil("the node has checked its learner", time.Minute, func() bool { return hasCheckedLearner })
+	c.RunFor(500 * time.Millisecond)
+	c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.SwapVoter(id, formerID, c.Node("d0").ID())
+	})
+	isDropping = false
+	c.RunFor(2 * recoveryTimeout)
+	c.executeWithin(recoveryTimeout, leader, "shared", "later")
 }

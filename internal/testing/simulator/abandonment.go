@@ -23,8 +23,7 @@ func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
 	case !errors.Is(cause, redundancy.ErrUnverifiableID):
 		return false
 	}
-	s.unverifiableIDs = append(s.unverifiableIDs, h.process.Self.ID)
-	if h.unwitnessedID == h.process.Self.ID || s.hasFormerID(h) && s.keepsQuorums(h.process) {
+	if h.unwitnessedID == h.process.Self.ID || s.hasFormerID(h) {
 		return s.damage.count > 0 || s.plan.RepairAfterSeconds == quickRepairSeconds
 	}
 	return slices.ContainsFunc(s.loadWitnessSets(h), func(set *rollback.WitnessSet) bool {
@@ -35,12 +34,25 @@ func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
 	})
 }
 
-// keepsQuorums reports whether each shard in which node knows a leader has a quorum without unverifiableIDs.
-func (s *simulation) keepsQuorums(node *process) bool {
-	return !slices.ContainsFunc(node.services.Host.ListShards(), func(id shard.ID) bool {
-		status, _ := node.services.Host.Status(id)
-		return status.Leader != 0 && !status.Config.HasQuorum(func(member *shard.Member) bool { return !slices.Contains(s.unverifiableIDs, member.Node()) })
-	})
+// checkQuorumsWithout requires of a node that gives up an unverifiable id, on any volume, that each shard in which it votes
+// has a quorum of other voters that are neither lost nor in unverifiableIDs.
+func (s *simulation) checkQuorumsWithout(node *process) {
+	s.unverifiableIDs = append(s.unverifiableIDs, node.Self.ID)
+	needsNode := func(config *shard.Config) bool {
+		return config.FindNode(node.Self.ID).IsVoter() && !config.HasQuorum(func(member *shard.Member) bool {
+			return !slices.Contains(s.unverifiableIDs, member.Node()) && !s.isLostMember(member)
+		})
+	}
+	newestConfigs := s.findNewestConfigs()
+	for _, status := range node.listStatuses() {
+		if status.Config.FindNode(node.Self.ID).IsVoter() {
+			s.coverage["abandoned_voter"]++
+		}
+		// The node may not know that it has left the voters, or that it has joined them.
+		if needsNode(status.Config) && needsNode(newestConfigs[status.Config.ShardID()]) {
+			s.failf("needed voter: %s gave up its id, without which shard %q has no quorum", node, status.Config.Name)
+		}
+	}
 }
 
 func (s *simulation) hasFormerID(h *host) bool {

@@ -15,7 +15,9 @@ var acceptCommandPattern = regexp.MustCompile("`sunkv node accept-loss (.*)`")
 // acceptWipedVolumes acts as the operator for the rest of the run: it accepts the loss of a wiped volume once a node
 // reports that it waits for it. That may lose writes only together with a rollback of another host.
 func (s *simulation) acceptWipedVolumes() {
-	s.world.After(time.Second, s.acceptWipedVolumes)
+	if s.world.After(time.Second, s.acceptWipedVolumes); s.world.Now() < s.operatorStartTime {
+		return
+	}
 	for _, h := range s.hosts {
 		if !h.process.IsRunning() || s.damage.hasRollback && len(s.damage.hosts) > 1 {
 			continue

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/control/membership"
+	"sunkv/internal/control/redundancy"
 	"sunkv/internal/control/upgrade"
 	"sunkv/internal/node/services"
 	"sunkv/internal/platform/diskspace"
@@ -182,6 +183,9 @@ func (s *simulation) handleNodeFailure(node *virtualtime.Node, err error) {
 		s.stopProcess(h)
 		s.world.After(0, func() { s.startIfAllowed(h) })
 		return
+	}
+	if errors.Is(err, redundancy.ErrUnverifiableID) {
+		s.checkQuorumsWithout(h.process)
 	}
 	isRemoved := errors.Is(err, membership.ErrRemoved)
 	if !slices.Contains(s.damage.hosts, h) && s.mayAbandonIntactVolume(h, err) {

@@ -28,18 +28,23 @@ func (s *simulation) waitsForQuorum(name string, healthy []*host) bool {
 	})
 }
 
-// listConfigsWithoutQuorum returns the newest configuration of each shard for which needsOrphanedVoter holds, in any order.
-func (s *simulation) listConfigsWithoutQuorum(healthy []*host) (configs []*shard.Config) {
-	if len(s.damage.orphanedHosts) == 0 {
-		return nil
-	}
+// findNewestConfigs returns the last configuration that any replica of each shard has applied.
+func (s *simulation) findNewestConfigs() map[shard.ID]*shard.Config {
 	newest := make(map[shard.ID]*shard.Config)
 	for point, config := range s.oracle.configs {
 		if config.Generation >= newest[point.id].GetGeneration() {
 			newest[point.id] = config
 		}
 	}
-	for _, config := range newest {
+	return newest
+}
+
+// listConfigsWithoutQuorum returns the newest configuration of each shard for which needsOrphanedVoter holds, in any order.
+func (s *simulation) listConfigsWithoutQuorum(healthy []*host) (configs []*shard.Config) {
+	if len(s.damage.orphanedHosts) == 0 {
+		return nil
+	}
+	for _, config := range s.findNewestConfigs() {
 		if s.needsOrphanedVoter(config, healthy) {
 			configs = append(configs, config)
 		}

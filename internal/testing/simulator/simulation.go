@@ -77,7 +77,9 @@ type simulation struct {
 	hasTriedToFinalize bool
 	// isActive keeps the random requests, changes and faults going.
 	isActive bool
-	// unverifiableIDs holds the node ids that intact volumes have given up with redundancy.ErrUnverifiableID.
+	// operatorStartTime is the time before which no loss is accepted.
+	operatorStartTime time.Duration
+	// unverifiableIDs holds the node ids that were given up with redundancy.ErrUnverifiableID.
 	unverifiableIDs []topology.NodeID
 	// isSalvaging hides applied writes from the oracle, because a salvage also applies entries that never committed.
 	isSalvaging bool

@@ -21,6 +21,6 @@ A shard that is created during the checks, with a voter on a waiting node, ends 
 
 **Test.** `TestReplacedNodeWithNewShardsTakesNewID` failed before the first fix. `TestTwoUnverifiableVotersDoNotBothTakeNewIDs` and `TestTwoUnverifiableNodesStopNoNewShard` fail without the second, and pass on 20 seeds.
 The former required that both nodes keep their ids. Both now require a quorum of their common shard after every event, and that both nodes become ready.
-The simulator now also accepts the new id of a node that has a former id and voters, if each of its running shards has a quorum without all ids that were given up so. Its checks of durability and availability are unchanged.
+The simulator now also accepts the new id of a node that has a former id and voters, if each of its shards [has a quorum without it](promoted_node_gives_up_its_id.md). Its checks of durability and availability are unchanged.
 
 **Cost.** The shards that the node leads fail over, and a node with voters takes its new id 2 s later.
