@@ -56,14 +56,21 @@ func (s *Service) mayRegainLease(current *reconcileState, member *shard.Member) 
 		return false
 	case input.Pin == nil && input.Policy == planner.Static && region != input.Home:
 		return false
+	case s.keepsFailing(current.led, node) && (input.Pin != nil || estimatePresentReads(input, region) == 0):
+		// Each further fault would stop the shard's writes. As in applyHoldDown, only the users of an unpinned shard justify that.
+		return false
 	}
 	return s.pollReturnWindow(current.led, node)
 }
 
+// keepsFailing reports whether node is flapping, or has had three outages in a row.
+func (s *Service) keepsFailing(led *ledShard, node topology.NodeID) bool {
+	return s.findOutage(node).earlierCount >= 2 || s.config.Host.Progress(led.id, node).IsFlapping
+}
+
 // pollReturnWindow reports whether node is silent, or has been within returnWindow. If that ends, led is planned again.
-// From its third outage in a row a node has no such window, because each further one would stop the writes of all its shards.
 func (s *Service) pollReturnWindow(led *ledShard, node topology.NodeID) bool {
 	latest := s.findOutage(node)
 	window := returnWindow + time.Duration(uint64(led.id)%uint64(returnWindowSpread))
-	return latest.startedAt != 0 && latest.earlierCount < 2 && (latest.endedAt == 0 || !s.pollDeadline(led, latest.endedAt.Add(window)))
+	return latest.startedAt != 0 && (latest.endedAt == 0 || !s.pollDeadline(led, latest.endedAt.Add(window)))
 }

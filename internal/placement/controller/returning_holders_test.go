@@ -104,6 +104,30 @@ func TestReturningLearnerHasItsLeaseBeforeItIsAReaderAgain(t *testing.T) {
 	}
 }
 
+func TestFlappingDoesNotEndTheLeaseOfAReturnedRegionWithUsers(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{Seed: 66})
+	tokyo, interim, _ := f.moveUsersFromTokyo()
+	f.Restart(tokyo)
+	f.WaitUntil("tokyo has a lease", 2*time.Second, func() bool { return f.hasLease(tokyo) })
+	f.startRequests("tokyo", "GET", "{acme}seed")
+	f.RunFor(6 * time.Second)
+	// Each pause is a silence, and shorter than the wait for an acknowledgement.
+	for offset := time.Duration(0); offset < 6*time.Second; offset += 2 * time.Second {
+		f.After(offset, tokyo.Pause)
+		f.After(offset+700*time.Millisecond, tokyo.Resume)
+	}
+	settingsVersion, wasFlapping := f.readConfig().GetSettings().GetVersion(), false
+	if f.RunUntil(6*time.Second, func() bool {
+		progress := interim.Host.Progress(f.id, tokyo.ID())
+		wasFlapping = wasFlapping || progress.IsFlapping
+		return !progress.HasGrant || f.readConfig().GetSettings().GetVersion() != settingsVersion
+	}) {
+		t.Error("tokyo has lost its grant, or has needed a step to keep it")
+	} else if !wasFlapping {
+		t.Error("tokyo never counted as flapping")
+	}
+}
+
 func TestExcludedRegionGetsNoLeaseAtItsReturn(t *testing.T) {
 	for name, exclude := range map[string]func(f *fixture, tokyo, interim *virtualcluster.Node){
 		"pin": func(f *fixture, _, interim *virtualcluster.Node) { f.pin(interim.Self.Region) },

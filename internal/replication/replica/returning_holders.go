@@ -14,9 +14,9 @@ func (r *Replica) SetReturningHolders(nodes []topology.NodeID) {
 	}
 }
 
-// isReturningHolder reports whether peer gets a read grant by rule 33. The next fault of a flapping node would stop the writes again.
+// isReturningHolder reports whether peer gets a read grant by rule 33.
 func (l *leadership) isReturningHolder(peer *peerState) bool {
-	return slices.Contains(l.returningNodes, peer.Node) && !slices.Contains(l.removedNodes, peer.Node) && !l.env.Liveness.IsFlapping(peer.Node, l.env.Now)
+	return slices.Contains(l.returningNodes, peer.Node) && !slices.Contains(l.removedNodes, peer.Node)
 }
 
 // isListable reports whether peer belongs on the reader list once it holds this leader's grant. That grant alone is a lease
