@@ -20,7 +20,11 @@ import (
 const popElementBytes = 2 << 20
 
 // bufferingCaller is a client that reads no reply, at a node that starts pops while those take less than limitBytes.
-type bufferingCaller struct{ resultBytes, limitBytes, unknownCount int }
+type bufferingCaller struct {
+	resultBytes, limitBytes, unknownCount int
+	// onResult, if set, gets the first key of each pop that has succeeded, after resultBytes includes it.
+	onResult func(key string)
+}
 
 func (*bufferingCaller) IsConnected() bool { return true }
 
@@ -42,6 +46,8 @@ func (c *bufferingCaller) submitPops(cluster *virtualcluster.Cluster, client *no
 		client.Executor.Submit(request, func(response kv.Response) {
 			if c.resultBytes += len(response.Result); errors.Is(response.Err, kv.ErrOutcomeUnknown) {
 				c.unknownCount++
+			} else if response.Err == nil && c.onResult != nil {
+				c.onResult(words[1])
 			}
 		})
 	}
@@ -233,23 +239,35 @@ func TestBurstsOfCostlyWritesDoNotStarvePops(t *testing.T) {
 
 func TestShardsOfALeaderShareTheBoundOnUnexpectedlyLargePops(t *testing.T) {
 	t.Parallel()
-	const shardCount, elementBytes, popWindowBytes = 16, 128 << 10, 4 << 20
-	c := virtualcluster.Start(t, virtualcluster.Options{
-		Regions: []string{"tokyo", "singapore", "mumbai"}, Configure: func(config *services.Config) { config.MaxWorkWindowBytes = 8 * popWindowBytes },
-	})
-	leader, caller := c.Node("tokyo"), &bufferingCaller{limitBytes: 1 << 20}
-	for index := range shardCount {
-		c.CreateShard(leader, fmt.Sprint(index))
-		c.MustRun(leader, "RPUSH", fmt.Sprintf("{%d}ring", index), strings.Repeat("x", elementBytes))
-		caller.submitPops(c, leader, 50, "LPOP", fmt.Sprintf("{%d}empty", index))
-	}
-	c.RunFor(2 * time.Second)
-	for index := range shardCount {
-		key := fmt.Sprintf("{%d}ring", index)
-		caller.submitPops(c, leader, 40, "RPOPLPUSH", key, key)
-	}
-	if c.RunFor(5 * time.Second); caller.unknownCount > 0 || caller.resultBytes > 3*popWindowBytes {
-		t.Errorf("%d pops have an unknown outcome, and the results have %d bytes, expected 0 and at most %d", caller.unknownCount, caller.resultBytes, 3*popWindowBytes)
+	const shardCount, elementBytes, popWindowBytes, bufferBytes = 16, 128 << 10, 4 << 20, 1 << 20
+	// A pop's work is twice its result. A shard that answers before the caller's buffer is full repeats its refused pops with a whole window.
+	const maxSharedBytes, maxRepeatedBytes = 2 * popWindowBytes, popWindowBytes / 2
+	for seed := range uint64(10) {
+		c := virtualcluster.Start(t, virtualcluster.Options{
+			Seed: seed + *seedOffset, Regions: []string{"tokyo", "singapore", "mumbai"},
+			Configure: func(config *services.Config) { config.MaxWorkWindowBytes = 8 * popWindowBytes },
+		})
+		leader, caller := c.Node("tokyo"), &bufferingCaller{limitBytes: bufferBytes}
+		for index := range shardCount {
+			c.CreateShard(leader, fmt.Sprint(index))
+			c.MustRun(leader, "RPUSH", fmt.Sprintf("{%d}ring", index), strings.Repeat("x", elementBytes))
+			caller.submitPops(c, leader, 50, "LPOP", fmt.Sprintf("{%d}empty", index))
+		}
+		c.RunFor(2 * time.Second)
+		earlyShards := make(map[string]bool)
+		caller.onResult = func(key string) {
+			if caller.resultBytes < bufferBytes {
+				earlyShards[key] = true
+			}
+		}
+		for index := range shardCount {
+			key := fmt.Sprintf("{%d}ring", index)
+			caller.submitPops(c, leader, 40, "RPOPLPUSH", key, key)
+		}
+		c.RunFor(5 * time.Second)
+		if maxBytes := maxSharedBytes + len(earlyShards)*maxRepeatedBytes; caller.unknownCount > 0 || caller.resultBytes > maxBytes {
+			t.Errorf("seed %d: %d pops have an unknown outcome, and the results have %d bytes, expected 0 and at most %d", seed, caller.unknownCount, caller.resultBytes, maxBytes)
+		}
 	}
 }
 

@@ -13,3 +13,6 @@ The buffers then took 179 MiB. All shards share 32 MiB of expected results, beyo
 A leader's active shards therefore share that limit, down to 4 MiB each, which gave 940 to 993 MiB (three runs). The cost is that a pop is repeated once more work than that precedes it.
 
 **Test.** `TestLeaderBoundsTheResultsOfUnexpectedlyLargePops`, `TestShardsOfALeaderShareTheBoundOnUnexpectedlyLargePops`.
+
+The second test first had one seed and a limit of 12 MiB, which 11 of 30 seeds exceed at `ddc51136`. Its shares add up to 7.6 MiB. Each shard that answers before the caller's buffer is full then repeats its refused pops with a whole window,
+which only the router's 32 MiB bound, and the order of the answers is random. The test now has ten seeds, and allows 8 MiB plus one window for each such shard that it observes.
