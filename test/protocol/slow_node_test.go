@@ -316,3 +316,22 @@ func TestLeaderWithDelayedRenewalIsReplacedInTime(t *testing.T) {
 		}
 	}
 }
+
+// No node measures a round trip during the pause, so the delay shows only one long round trip after it.
+func TestLeaderDelayedDuringAPauseIsReplacedInTime(t *testing.T) {
+	const phaseCount, pauseDuration = 8, 4 * time.Second
+	for index := range 2 * phaseCount {
+		seed, phase := uint64(index/phaseCount), time.Duration(index%phaseCount)*liveness.HeartbeatInterval/phaseCount
+		t.Run(fmt.Sprint("seed ", seed, " phase ", phase), func(t *testing.T) {
+			f := startFixture(t, virtualcluster.Options{Seed: seed, RoundTrip: longLinks.RoundTrip})
+			f.RunFor(3 * time.Second)
+			for _, n := range []*node{f.a, f.b} {
+				n.Pause()
+				f.After(pauseDuration+phase, n.Resume)
+			}
+			f.raiseDelay(900*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
+			f.RunFor(pauseDuration + phase)
+			f.expectRecovery(f.b)
+		})
+	}
+}

@@ -428,6 +428,9 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 	}
 	if !state.isResponsive {
 		state.isResponsive, state.responsiveSince, isChanged = true, now, true
+		if state.slowSince != 0 {
+			m.classifyRegions() // The heartbeat asks for a renewal, so it must report the peer as slow instead of silent.
+		}
 		m.sendHeartbeatIfNeeded(state)
 	} else if awaitedVerdict && !m.awaitsSlownessVerdict(state) {
 		m.sendHeartbeatIfNeeded(state) // The node lease may be about to end.
