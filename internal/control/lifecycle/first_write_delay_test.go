@@ -2,11 +2,13 @@ package lifecycle_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/node/services"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
@@ -85,4 +87,36 @@ func TestReconciliationEndsBesideNodeWithLongRoundTrips(t *testing.T) {
 	if elapsed := f.measureFirstWriteTime(f.Node("oregon"), 1); elapsed > maxDuration {
 		t.Errorf("the first write took %v, expected at most %v", elapsed, maxDuration)
 	}
+}
+
+func isReconcilingClusterShard(node *virtualcluster.Node) bool {
+	return slices.ContainsFunc(node.Lifecycle.Reconciliation.ListUnreconciledShards(), func(config *shard.Config) bool {
+		return string(config.Name) == topology.ClusterShardName
+	})
+}
+
+// startClusterShardReconciliation accepts a loss, and returns the cluster shard's next leader.
+func (f *fixture) startClusterShardReconciliation() *virtualcluster.Node {
+	f.rollBackCatalog(func() {})
+	f.acceptLoss("tokyo-1")
+	f.WaitUntil("the reconciliation has started", waitTimeout, func() bool { return slices.ContainsFunc(f.Nodes, isReconcilingClusterShard) })
+	return f.Nodes[slices.IndexFunc(f.Nodes, isReconcilingClusterShard)]
+}
+
+// localStepTimeout allows for a node's reads and syncs, but for no message to another region and no periodic timer.
+const localStepTimeout = 2 * time.Millisecond
+
+func TestLeaderStoresNoticesRightAfterReconciliation(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	leader := f.startClusterShardReconciliation()
+	f.WaitUntil("the reconciliation has ended", waitTimeout, func() bool { return !isReconcilingClusterShard(leader) })
+	f.WaitUntil("the leader has stored a notice", localStepTimeout, func() bool { return leader.Lifecycle.Notices().StoredPosition().Sequence > 0 })
+}
+
+func TestReconciliationSkipsSequencesAndVersionsConcurrently(t *testing.T) {
+	const gap = 1 << 20
+	f := newFixture(t, virtualcluster.Options{})
+	leader := f.startClusterShardReconciliation()
+	f.WaitUntil("the leader has skipped notice sequences", waitTimeout, func() bool { return leader.Lifecycle.Notices().KnownSequence() >= gap })
+	f.WaitUntil("the leader has skipped versions", localStepTimeout, func() bool { return leader.Membership.Version() >= gap })
 }

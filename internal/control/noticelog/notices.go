@@ -92,7 +92,7 @@ func (l *Log) gossipPosition() {
 		l.gossipCount++
 		l.SendPosition(peers[l.gossipCount%len(peers)])
 	}
-	l.fetchNotices()
+	l.FetchNotices()
 	l.refillNotices()
 	l.listener.OnGossipInterval()
 }
@@ -128,7 +128,7 @@ func (l *Log) receivePosition(message peer.Message) {
 func (l *Log) LearnSequence(sequence uint64) {
 	if sequence > l.knownSequence {
 		l.knownSequence = sequence
-		l.fetchNotices()
+		l.FetchNotices()
 	}
 }
 
@@ -142,8 +142,8 @@ func (l *Log) Append(notice *Notice, done func(error)) {
 	})
 }
 
-// fetchNotices reads the next page if this node is behind. gossipPosition repeats it after a failure.
-func (l *Log) fetchNotices() {
+// FetchNotices reads the next page if this node is behind. gossipPosition repeats it after a failure.
+func (l *Log) FetchNotices() {
 	if l.isFetching || !l.IsBehind() {
 		return
 	}
@@ -217,7 +217,7 @@ func (l *Log) storeNotices(position *Position, notices []*Notice) {
 		for _, node := range l.config.Liveness.Peers() {
 			l.SendPosition(node)
 		}
-		l.fetchNotices()
+		l.FetchNotices()
 		l.listener.OnPositionStored()
 	})
 }

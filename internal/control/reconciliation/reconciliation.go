@@ -78,12 +78,15 @@ func (r *reconciliation) runUntilComplete() {
 	r.runAttempt(func(err error) {
 		if r.isComplete = err == nil; !r.isComplete {
 			operation.RunAfter(r.service.config.Loop, operation.RetryDelay, r.runUntilComplete)
+		} else {
+			// The unreconciled cluster shard has refused this node's read of the restored notices, and other nodes learn of them from this one.
+			r.service.config.Notices.FetchNotices()
 		}
 	})
 }
 
 func (r *reconciliation) runAttempt(done func(error)) {
-	s, steps := r.service, []operation.Step{r.restoreNotices, r.service.config.Membership.SkipVersions}
+	s, steps := r.service, []operation.Step{r.restoreNotices}
 	if r.index != 0 {
 		steps = []operation.Step{r.requestChecks, r.requireChecks}
 	}
@@ -205,11 +208,11 @@ func (r *reconciliation) restoreNotices(done func(error)) {
 	})
 }
 
-// copyNotices commits the notices after lastSequence that nodes have reported in replies, in order, and then one after sequenceGap.
+// copyNotices commits the notices after lastSequence that nodes have reported in replies, in order, and then calls skipNumbers.
 func (r *reconciliation) copyNotices(nodes []topology.Node, replies []*CatalogReply, lastSequence uint64, done func(error)) {
 	s, sourceIndex := r.service, ChooseNoticeSource(replies, lastSequence+1)
 	if sourceIndex < 0 {
-		r.putNotices([]*noticelog.Notice{{ShardId: r.config.Id, Sequence: lastSequence + sequenceGap, TermEpoch: r.termEpoch}}, done)
+		r.skipNumbers(lastSequence, done)
 		return
 	}
 	query := &CatalogQuery{StateVersion: s.config.Membership.Version(), FirstSequence: lastSequence + 1}
@@ -226,6 +229,13 @@ func (r *reconciliation) copyNotices(nodes []topology.Node, replies []*CatalogRe
 			},
 		}, done)
 	})
+}
+
+// skipNumbers commits a notice at sequenceGap after lastSequence, and meanwhile skips versions of the cluster state.
+func (r *reconciliation) skipNumbers(lastSequence uint64, done func(error)) {
+	notice := &noticelog.Notice{ShardId: r.config.Id, Sequence: lastSequence + sequenceGap, TermEpoch: r.termEpoch}
+	steps := []operation.Step{func(done func(error)) { r.putNotices([]*noticelog.Notice{notice}, done) }, r.service.config.Membership.SkipVersions}
+	operation.RunConcurrently(len(steps), func(index int, done func(error)) { steps[index](done) }, done)
 }
 
 // VoidDiscardedDrops calls voidDiscardedDrop for each of notices.
