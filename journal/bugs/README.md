@@ -696,6 +696,7 @@
 - [A removed node exited with the only intact archive](recovery/node_remove_discards_archive.md)
 - [Parallel recoveries exhausted a disk](recovery/parallel_recovery_exhausts_disk.md)
 - [`/readyz` released the source of an unfinished recovery](recovery/readyz_releases_recovery_source.md)
+- [The reconciliation waited for a timer and for a needless commit](recovery/reconciliation_waits_for_gossip_timer.md)
 - [`recover` found nothing to do for a shard that had lost all its copies](recovery/recover_denies_missing_shards.md)
 - [`sunkv recover` discarded the orphan of an unnamed voter](recovery/recover_discards_orphan_of_unnamed_voter.md)
 - [The refusal of `shard recover --archive` gave wrong advice](recovery/recover_from_archive_gives_wrong_advice.md)
@@ -741,6 +742,7 @@
 - [A voter that merged a large catch-up blocked the election](replication/merging_voter_blocks_election.md)
 - [A voter with half a minute of unapplied scripts was ready, and won the election](replication/new_leader_replays_scripts_before_serving.md)
 - [Pattern matching blocked the event loop](replication/pattern_matching_blocks_event_loop.md)
+- [A leader that became delayed during a pause was replaced late](replication/pause_hides_delay_of_leader.md)
 - [A paused follower of a busy shard never caught up](replication/paused_follower_never_catches_up.md)
 - [A paused learner never learned of its removal](replication/paused_learner_misses_removal.md)
 - [A pausing leader gave up its lease although no other leader could be elected](replication/pausing_leader_loses_needed_lease.md)
@@ -923,6 +925,7 @@
 - [The test of a late wave waited for a number of copies that need not arise](testing/late_wave_test_counts_other_copies.md)
 - [Two tests of learners' logs revealed the rollback that they must hide](testing/learner_log_tests_reveal_rollback.md)
 - [Parallel simulations shared their shard locks](testing/parallel_simulations_share_shard_locks.md)
+- [The simulator's partial restore left the fault model](testing/partial_restore_leaves_fault_model.md)
 - [The test of the copy quota assumed an order of equal requests](testing/quota_test_assumes_order.md)
 - [A scenario clock without origins broke the overview](testing/scenario_clock_without_origins_breaks_overview.md)
 - [A test found a shard's name of four letters in an encrypted backup](testing/short_name_occurs_in_encryption_header.md)

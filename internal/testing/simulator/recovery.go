@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ const (
 	attestationDelay = 2500 * time.Millisecond
 	// maxRollbackWait is how long a run follows a shard that waits for the rollback detector. It exceeds the quick repair time.
 	maxRollbackWait = 12 * time.Second
+	// maxMeasuredRecoveryTime is how long a run follows a shard that has missed maxRecoveryTime, to report by how much.
+	maxMeasuredRecoveryTime = 20 * time.Second
 )
 
 // chooseOverlap decides what the persistent fault may coincide with. The rollback detector must wait for a silent node after some
@@ -59,12 +62,15 @@ func (s *simulation) chooseOverlap() {
 
 // recovery follows the first write to one shard.
 type recovery struct {
+	shardIndex   uint32
 	writer       *host
 	hasSucceeded bool
 	// isAbandoned is set when awaitWrites has given up, so that a later success is not timed.
 	isAbandoned bool
 	// startedAt is when the faults ended, or when the shard last waited for the rollback detector, a reconciliation or a quorum.
 	startedAt time.Duration
+	// longestWait is the longest time that has passed since any value of startedAt without a successful write.
+	longestWait time.Duration
 }
 
 // awaitWrites requires each shard to accept a write from one of healthy within maxRecoveryTime. It returns false if it
@@ -77,10 +83,11 @@ func (s *simulation) awaitWrites(healthy []*host) bool {
 	writers := slices.DeleteFunc(slices.Clone(healthy), func(h *host) bool { return !h.process.isMember() })
 	recoveries := make([]recovery, s.plan.ShardCount)
 	for index := range recoveries {
-		recoveries[index] = recovery{writer: pickRandom(s, writers), startedAt: faultsEndedAt}
-		s.writeUntilSuccess(&recoveries[index], uint32(index))
+		recoveries[index] = recovery{shardIndex: uint32(index), writer: pickRandom(s, writers), startedAt: faultsEndedAt}
+		s.writeUntilSuccess(&recoveries[index])
 	}
-	for ; s.err == nil; s.runFor(pollInterval) {
+	defer s.checkRecoveryTimes(recoveries)
+	for ; s.err == nil && s.recoveryTime <= maxMeasuredRecoveryTime; s.runFor(pollInterval) {
 		pendingCount, waitingCount, now := 0, 0, s.world.Now()
 		for index := range recoveries {
 			r, name := &recoveries[index], formatShardName(uint32(index))
@@ -91,7 +98,7 @@ func (s *simulation) awaitWrites(healthy []*host) bool {
 				r.startedAt = max(r.startedAt, now)
 				waitingCount++
 			}
-			s.checkRecoveryTime(r, name)
+			s.recordWait(r)
 		}
 		if pendingCount == 0 {
 			return true
@@ -108,25 +115,32 @@ func (s *simulation) awaitWrites(healthy []*host) bool {
 }
 
 // writeUntilSuccess sends a write at short intervals, without waiting for the earlier ones.
-func (s *simulation) writeUntilSuccess(r *recovery, shardIndex uint32) {
+func (s *simulation) writeUntilSuccess(r *recovery) {
 	const interval = 500 * time.Millisecond
 	if r.hasSucceeded {
 		return
 	}
 	if r.writer.process.isServing() {
-		s.issueWrite(r.writer.process, history.Key{Shard: shardIndex}, func(isSuccess bool) {
+		s.issueWrite(r.writer.process, history.Key{Shard: r.shardIndex}, func(isSuccess bool) {
 			if isSuccess && !r.hasSucceeded && !r.isAbandoned {
-				s.checkRecoveryTime(r, formatShardName(shardIndex))
+				s.recordWait(r)
 			}
 			r.hasSucceeded = r.hasSucceeded || isSuccess
 		})
 	}
-	s.world.After(interval, func() { s.writeUntilSuccess(r, shardIndex) })
+	s.world.After(interval, func() { s.writeUntilSuccess(r) })
 }
 
-func (s *simulation) checkRecoveryTime(r *recovery, shardName string) {
-	if s.recoveryTime = max(s.recoveryTime, s.world.Now()-r.startedAt); s.recoveryTime > maxRecoveryTime {
-		s.failf("slow recovery: shard %s accepted no write from %s for %v", shardName, r.writer, maxRecoveryTime)
+func (s *simulation) recordWait(r *recovery) {
+	r.longestWait = max(r.longestWait, s.world.Now()-r.startedAt)
+	s.recoveryTime = max(s.recoveryTime, r.longestWait)
+}
+
+func (s *simulation) checkRecoveryTimes(recoveries []recovery) {
+	slowest := slices.MaxFunc(recoveries, func(a, b recovery) int { return cmp.Compare(a.longestWait, b.longestWait) })
+	if slowest.longestWait > maxRecoveryTime {
+		s.failf("slow recovery: shard %s accepted no write from %s for %v, expected at most %v (later success: %t)",
+			formatShardName(slowest.shardIndex), slowest.writer, slowest.longestWait.Round(time.Millisecond), maxRecoveryTime, slowest.hasSucceeded)
 	}
 }
 

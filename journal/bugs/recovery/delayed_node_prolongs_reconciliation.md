@@ -53,3 +53,29 @@ It is also unsafe (reasoned): if `}cluster` has since lost that notice, nodes th
 
 Two more reproduce at `f79bbbda`. In 270110217723, one node is delayed, as above. In 270110202507, which was traced with the leader's attempts, a node gets an empty disk twice within 2 s. The accepted loss names its first id.
 The second id had just been admitted, so every attempt waits for it as a silent member. They succeed 7 s later, without a further command. That disk could have held a shard, so it cannot be skipped either.
+
+## The seeds of `d92e077c`
+
+Eight of 120,000 seeds [missed the bound](../../checks-of-d92e077c.md). All were traced with every message and each step of the reconciliation, and all recovered within 10 s.
+One was [a leader's late replacement](../replication/pause_hides_delay_of_leader.md), and one [waited for a timer](reconciliation_waits_for_gossip_timer.md). In the other six, a new shard waited for this entry's cause.
+Times count from the end of the faults. In the first five, the delayed node is the successor of the lost one.
+
+| Seed | Round trip | First write | Trace | With overlapping queries |
+| --- | --- | --- | --- | --- |
+| 270119008974 | 1.4 s | 5.99 s | The node's first read of the notices fails, and the second takes two round trips. The leader learns of its check 1.8 s later. | 5.52 s |
+| 270120070006 | 2.0 s | 7.12 s | The node has finished its check, but a new leader requests another at 2.5 s, which takes two round trips. | 7.11 s |
+| 270120053913 | 1.9 s | 8.24 s | The same at 1.3 s, with a third round trip for the node's records | 8.28 s |
+| 270120049512 | 1.9 s | 8.77 s | The node was isolated. Its first read times out after 3 s, and its next starts 0.7 s later. | 8.69 s |
+| 270120028584 | 2.0 s | 9.72 s | The node has the notice at 3.3 s and its check at 5.2 s. A query has just missed that, so the leader learns of it at 8.1 s. | 7.61 s |
+| 270120027862 | 0.2 s | 5.30 s | Beside a cut link, `}cluster` has a leader at 1.1 s and is reconciled at 2.9 s, the catalog shard at 4.1 s. The creation, the election and the write take 1.2 s. | 5.30 s |
+
+The first two also reproduce at `4e0d720c`, with 7.31 s and 7.12 s. The others take another course there, but batched elections and leases without a planned step change none of these steps.
+
+**Failed attempt.** For the last column, the leader started an attempt every 250 ms without waiting for the previous one. That brings no seed within the bound, and an early attempt could end with an outdated list of members, so it was not kept.
+
+**Not tried.** The leader could send the notices with its query, which saves one or two round trips. With overlapping queries, a delayed node would then cost one round trip, and one more if it has shards.
+The pages must come from a read of the reconciled `}cluster`, and not from the leader's own store, which can have lost or collected notices. By the traces, the second and third seeds would still take over 5 s.
+
+The simulator now follows a late shard for 20 s and reports its time, because a miss of 20 ms and [an endless wait](long_round_trip_blocks_reconciliation.md) used to give the same message.
+
+Two later seeds are also new shards that wait for the reconciliation beside a delayed node, by their errors and faults: 270122000974 at `d0a107b8`, and 920000564 with the fixes above, which took 6.3 s. That was the only failure of 5,000 fresh seeds from 920000000.
