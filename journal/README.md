@@ -187,6 +187,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The simulator](simulator.md) | Partly superseded by [simulator-damage](simulator-damage.md): the faults and checks of disks and clocks |
 | [Simulating damaged volumes and wrong clocks](simulator-damage.md) | Current |
 | [Process tests on a busy machine](process-tests.md) | Current |
+| [The schedule of CI](ci-schedule.md) | Current |
 | [Mutation tests of the lease rules](mutations.md) | Partly superseded by [learner-leases](learner-leases.md): rules 5, 7, 9, 10 and 11 |
 | [Failures that other stores have reported](hazards.md) | Current |
 | [The fault suite on real processes](fault-suite.md) | Partly superseded by [mass-failover](mass-failover.md): the verdict on a pause of all nodes |
