@@ -9,6 +9,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | Entry | Status |
 | --- | --- |
 | [One event loop per node, with reads and I/O outside it](event-loop.md) | Current |
+| [Shards in parallel: two prototypes, and the plan](parallel-shards.md) | Current |
 | [Replicas are never ticked](no-ticks.md) | Current |
 | [Retrying a write inside the cluster](write-sessions.md) | Current |
 | [Writes that find their leader just before the deadline](late-writes.md) | Current |

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the mutex profile of a prototype with several event loops, at 480,000 requests a second.
+**Found by** the mutex profile of a [prototype with several event loops](../../parallel-shards.md), at 480,000 requests a second.
 
 **Symptom.** After a short peak, the median read took 2 s, and the node used 5 of its 16 cores. 345 goroutines waited for a read permit.
 One of three runs of `ddc51136` with 960,000 reads a second had stalled too. That run has no profile, so the common cause is a guess.
