@@ -215,7 +215,7 @@ func (b *boot) createServices() (err error) {
 		BuildActivity: b.buildActivity, Host: b.services.Host, ReadRequestTotals: b.services.Demand.RequestTotals,
 		FindCutRegions: b.services.Membership.FindCutRegions,
 	})
-	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = router.ClientExecutor{Router: b.services.Router}, b.services.Topology, b.services.PubSub
+	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = b.services.Executor, b.services.Topology, b.services.PubSub
 	serverConfig.HasNoResponsivePeer = b.services.Membership.HasNoResponsivePeer
 	serverConfig.IsReady = func() bool { return b.findUnreadyCause() == "" }
 	loopServer := admin.NewServer(b.loop, config.Logger)

@@ -22,7 +22,9 @@ func (e ClientExecutor) Submit(request *kv.Request, done func(kv.Response)) {
 		}
 	}
 	e.unanswered.add(op)
-	e.submitOperation(op)
+	if !e.startAsyncRead(op) {
+		e.submitOperation(op)
+	}
 }
 
 // RefuseExpiredRequests fails the requests of Submit whose deadline has passed. It is for another goroutine to call while the

@@ -281,6 +281,8 @@ func (s *fakeServices) TryRead(request *kv.Request, _ []byte) ([]byte, bool) {
 	return nil, status.HasLease
 }
 
+func (*fakeServices) StartRead(shard.ID, *kv.Request, func(shard.ReadReport)) bool { return false }
+
 func (s *fakeServices) Read(id shard.ID, request *kv.Request, done func(shard.Outcome, []byte)) {
 	outcome, result := shard.OutcomeRedirect, []byte(nil)
 	if status, _ := s.Status(id); status.HasLease && len(request.Payload) > 0 {

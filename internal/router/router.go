@@ -6,6 +6,7 @@ import (
 	"container/list"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"sunkv/internal/kv"
@@ -95,6 +96,9 @@ type Stats struct {
 	OverloadCount uint64
 	// PendingCount is the number of requests that await their result now.
 	PendingCount int
+	// AsyncReadCount counts the submitted reads that were answered without the event loop, and AsyncFallbackCount those that
+	// needed it after all.
+	AsyncReadCount, AsyncFallbackCount uint64
 }
 
 // Router is a node's kv.Executor. Except for TryRead, PrefetchReads and Submit, its methods must be called on the event loop.
@@ -109,6 +113,8 @@ type Router struct {
 	stats     Stats
 	timeouts  timeoutSeries
 	isolation isolation
+
+	asyncReadCount, asyncFallbackCount atomic.Uint64
 
 	inbox      inbox
 	spareInbox []*operation
@@ -179,7 +185,7 @@ func (r *Router) SetCatalog(catalog Catalog) { r.catalog = catalog }
 // Stats returns the Router's counters.
 func (r *Router) Stats() Stats {
 	stats := r.stats
-	stats.PendingCount = r.usage.count
+	stats.PendingCount, stats.AsyncReadCount, stats.AsyncFallbackCount = r.usage.count, r.asyncReadCount.Load(), r.asyncFallbackCount.Load()
 	return stats
 }
 
@@ -238,8 +244,7 @@ func (r *Router) admitSubmitted() (hasMore bool) {
 
 // observeDemand counts op once its shard is known to exist. Each counted name takes kilobytes of memory.
 func (r *Router) observeDemand(state *shardState, op *operation) {
-	commandCount := op.request.CountNewCommands()
-	if r.config.Demand == nil || state.isSystem || commandCount == 0 {
+	if r.config.Demand == nil || state.isSystem || op.request.CountNewCommands() == 0 {
 		return
 	}
 	if op.isWrite && state.route != nil {
@@ -255,10 +260,7 @@ func (r *Router) observeDemand(state *shardState, op *operation) {
 		r.observeLoggedRequest(state, op, status.Leader)
 		return
 	}
-	r.config.Demand.ObserveRequest(state.name, commandCount, false, status.IsLeader || status.HasLease)
-	if status.HasLease && !status.IsLeader && op.request.BlockFor == 0 {
-		r.config.Demand.ObserveWait(state.name, commandCount)
-	}
+	r.observeSubmittedRead(op.request, status.IsLeader || status.HasLease, status.HasLease && !status.IsLeader)
 }
 
 // observeLoggedRequest counts a write, or a read that keeps its order by passing through the log of leader.

@@ -150,6 +150,10 @@ type Host interface {
 
 	// TryRead implements kv.Executor.TryRead, and is safe for concurrent use.
 	TryRead(request *kv.Request, buffer []byte) (result []byte, ok bool)
+	// StartRead is Read without the event loop, and is safe for concurrent use. It takes no barrier and no blocking read, and needs
+	// a valid lease of the replica of id. If id is 0, any replica or cache of request.Shard serves. If it returns true, done runs once,
+	// on any goroutine and well before the deadline, and must not block.
+	StartRead(id ID, request *kv.Request, done func(ReadReport)) (isStarted bool)
 	// Read serves a linearizable read under this replica's lease. It waits for overlapping writes, for a leader's
 	// first lease and for BlockFor; any other wait of over 500 ms ends with OutcomeRedirect.
 	Read(id ID, request *kv.Request, done func(outcome Outcome, result []byte))

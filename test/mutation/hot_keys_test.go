@@ -26,7 +26,7 @@ func init() {
 			{sender, "= Kind_KIND_APPEND,", "= Kind_KIND_HEARTBEAT,"}, {"replication/replica/step.go", "message.Commit > r.lastIndex", "false"},
 		}},
 		{"C4_sequence", "TestPipelinedWritesOfHoldersGetTheirOwnResults", "pipeline order", []patch{{"router/local_result.go", " && state.writes[index].sequence == sequence", ""}}},
-		{"V1_conflict_report", "TestVisibilityTimesLastWhileReadsOverlapWrites", needlessWork, []patch{{"replication/replica/read_state.go", "s.hasConflict.Store(true)", ""}}},
+		{"V1_conflict_report", "TestVisibilityTimesLastWhileReadsOverlapWrites", needlessWork, []patch{{"replication/replica/read_state.go", "s.swapConflict(true)", ""}}},
 		{"V2_clock_error", extremeErrorTest, staleRead, []patch{{timeRules, "v.visibleAt-interval.Earliest", "v.visibleAt-interval.Earliest/2-interval.Latest/2"}}},
 		{"V2_only_leader", extremeErrorTest, staleRead, []patch{{applier, "wait > 0 {", "wait > 0 && c.leader == c.id {"}}},
 		{"V2_later_term", successorTest, staleRead, []patch{{applier, "wait > 0 {", "wait > 0 && entry.term == c.term {"}}},

@@ -59,7 +59,7 @@ var mutations = []mutation{
 	{"12_wait_on_loop", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replication/replica/reads.go", " && q.state.Index >= read.waitIndex", ""}}},
 	{"12_wait_at_leader", "TestLeaderWaitsForEntryThatReaderHasApplied", staleRead, []patch{{rulesFile, "return commitIndex", "return 0"}}},
 	{"12_own_term", "TestNewLeaderWaitsForCommitInItsTerm", staleRead, []patch{{rulesFile, "commitIndex < firstIndex", "false"}}},
-	{"12_query_id", "TestCommitIndexOfEarlierQueryEndsNoWait", staleRead, []patch{{"replication/replica/read_index.go", "read.queryID == response.Sequence", "true"}}},
+	{"12_query_id", "TestCommitIndexOfEarlierQueryEndsNoWait", staleRead, []patch{{"replication/replica/read_index.go", "w.queryID == response.Sequence", "true"}}},
 	{"12_query_needs_lease", "TestLeaderWithoutLeaseAnswersNoQuery", staleRead, []patch{{"replication/replica/read_index.go", " && r.leases.hasLease()", ""}}},
 
 	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replication/replica/acks.go", "max(limit, l.commit, l.firstIndex-1)", "limit"}}},

@@ -68,6 +68,11 @@ func (h TermEpochHost) Read(id shard.ID, request *kv.Request, done func(shard.Ou
 	})
 }
 
+// StartRead implements shard.Host. It leaves system shards to Read.
+func (h TermEpochHost) StartRead(id shard.ID, request *kv.Request, done func(shard.ReadReport)) (isStarted bool) {
+	return !topology.IsSystemShard(request.Shard) && h.Host.StartRead(id, request, done)
+}
+
 // Propose implements shard.Host.
 func (h TermEpochHost) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome, []byte)) {
 	if termEpoch, isSystem := h.findTermEpoch(id); isSystem && termEpoch != 0 && !write.IsLoad {

@@ -287,7 +287,7 @@ func (s *Services) createRouter() {
 	s.Router = router.New(config)
 	s.Router.SetCatalog(s.Catalog)
 	s.Host.ObserveSession(replica.SessionObserver{Session: uint64(config.BootID), OnApply: s.Router.FinishAppliedWrite})
-	s.Executor, s.store.Executor = s.Router, s.Router
+	s.Executor, s.store.Executor = router.ClientExecutor{Router: s.Router}, s.Router
 }
 
 func (s *Services) describeWait(config *shard.Config) string {

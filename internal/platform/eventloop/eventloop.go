@@ -48,8 +48,8 @@ type Timer interface {
 	Stop()
 }
 
-// Loop runs callbacks one at a time. Only Post and the Clock methods may be called from other goroutines. Services are
-// constructed before the loop runs, and may call every method then.
+// Loop runs callbacks one at a time. Only Post, Submit for QueueRead and the Clock methods may be called from other goroutines.
+// Services are constructed before the loop runs, and may call every method then.
 type Loop interface {
 	mono.Clock
 	// Post runs callback on the loop. Callbacks posted by one goroutine run in order.

@@ -81,7 +81,7 @@ type Config struct {
 	QueueCallbacks func(callbacks []replica.Callback)
 }
 
-// Manager holds the caches of a node. It belongs to the event loop, except for TryRead.
+// Manager holds the caches of a node. It belongs to the event loop, except for TryRead and StartRead.
 type Manager struct {
 	config Config
 	env    *replica.Environment
@@ -104,9 +104,10 @@ type Manager struct {
 	fillObservers []func(*Cache, recordcache.Fill)
 	peerPass      peerPass
 	stats         CacheStats
-	hitCount      atomic.Uint64
 	isStopped     bool
 	fillJobCount  int
+
+	hitCount, missCount, waitCount atomic.Uint64
 }
 
 // peerPass tells the caches of the liveness events of several nodes at once.
@@ -151,7 +152,7 @@ func (m *Manager) MarkRetired(id shard.ID) {
 // CacheStats returns the counters of this node's caches.
 func (m *Manager) CacheStats() CacheStats {
 	stats := m.stats
-	stats.HitCount, stats.Contents = m.hitCount.Load(), m.pool.Statistics()
+	stats.HitCount, stats.MissCount, stats.WaitCount, stats.Contents = m.hitCount.Load(), m.missCount.Load(), m.waitCount.Load(), m.pool.Statistics()
 	if m.prefill != nil {
 		stats.Prefill = m.prefill.Statistics()
 	}
@@ -299,6 +300,9 @@ func (m *Manager) perform(c *Cache, output *replica.Output) {
 	}
 	if len(output.Reads) > 0 {
 		m.config.Reads.StartReads(c, &c.readJobs, output.Reads)
+	}
+	if len(output.ResumedReads) > 0 {
+		m.config.Reads.ResumeReads(c, &c.readJobs, output.ResumedReads)
 	}
 	m.config.QueueCallbacks(output.Callbacks)
 	if output.WakeAt != 0 && (c.wakeAt == 0 || output.WakeAt < c.wakeAt) {

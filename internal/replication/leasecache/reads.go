@@ -2,6 +2,7 @@ package leasecache
 
 import (
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/readjob"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
@@ -39,18 +40,67 @@ func (m *Manager) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 	if c == nil {
 		return buffer, false
 	}
-	view, now, pending, isAdmitted := c.ReadState().Admit(m.config.Loop, request.Keys, c.conflictTester)
-	if !isAdmitted {
-		return buffer, false
+	result, verdict := c.TryRead(request, request.Limiter, nil, buffer)
+	if verdict.HasResult() {
+		m.hitCount.Add(1)
+		request.DirectCause = kv.CauseCache
 	}
-	result, status, isHit := c.readRecords(pending, request.Limiter, m.env.ComputeShardTimeMs(now, view.TimestampMs), request.Payload, buffer)
-	if !isHit || !readjob.IsFinal(status, request) {
-		return buffer, false
+	return result, verdict.HasResult()
+}
+
+// StartRead is shard.Host.StartRead for a shard whose replica on this node, if there is one, has not taken the read.
+func (m *Manager) StartRead(request *kv.Request, done func(shard.ReadReport)) (isStarted bool) {
+	c := m.findOpenCache(request.Shard)
+	return c != nil && m.config.Reads.StartAsyncRead(c, &c.readJobs, shard.HolderCache, request, func(report shard.ReadReport) {
+		c.RecordRead(request)
+		if m.countRead(request, report.Outcome); !report.HasResult() {
+			report.Outcome = shard.OutcomeRedirect // It has missed, and would do so again.
+		}
+		done(report)
+	})
+}
+
+// countRead counts a read that TryRead has not served. It is safe for concurrent use.
+func (m *Manager) countRead(request *kv.Request, outcome shard.Outcome) {
+	readCount := uint64(max(request.MergedReadCount, 1))
+	if outcome != shard.OutcomeDone && outcome != shard.OutcomeEmpty {
+		m.missCount.Add(readCount)
+	} else if m.hitCount.Add(readCount); request.BlockFor == 0 {
+		m.waitCount.Add(readCount)
+	}
+}
+
+// TryRead implements readjob.Source.
+func (c *Cache) TryRead(request *kv.Request, limiter kv.LargeReadLimiter, ticket *replica.ReadTicket, buffer []byte) ([]byte, readjob.Verdict) {
+	view, now, pending, admission := c.Admit(request.Keys, ticket)
+	if admission != replica.Admitted {
+		return buffer, readjob.ClassifyRefusal(admission)
+	}
+	result, status, isHit := c.readRecords(pending, limiter, c.manager.env.ComputeShardTimeMs(now, view.TimestampMs), request.Payload, buffer)
+	if !isHit {
+		return buffer, readjob.VerdictFailed
+	}
+	verdict := readjob.ClassifyStatus(status, request)
+	if !verdict.HasResult() {
+		return buffer, verdict
 	}
 	c.RecordRead(request)
-	m.hitCount.Add(1)
-	request.DirectCause = kv.CauseCache
-	return result, true
+	return result, verdict
+}
+
+// Admit implements readjob.Source.
+func (c *Cache) Admit(keys kv.Keys, ticket *replica.ReadTicket) (replica.View, mono.Time, []kv.PendingWrite, replica.Admission) {
+	return c.ReadState().Admit(&c.manager.env.NodeView, c.manager.config.Loop, keys, c.conflictTester, ticket)
+}
+
+// RequestProcess implements readjob.Source.
+func (c *Cache) RequestProcess() {
+	m := c.manager
+	m.config.Loop.Post(func() {
+		if m.byID[c.id] == c {
+			m.markDirty(c)
+		}
+	})
 }
 
 // HasCacheLease implements shard.CacheHost.
@@ -65,14 +115,9 @@ func (m *Manager) HasCacheLease(name string) bool {
 
 // ReadCache implements shard.CacheHost.
 func (m *Manager) ReadCache(request *kv.Request, done func(shard.Outcome, []byte)) {
-	c, stats, readCount := m.findOpenCache(request.Shard), &m.stats, uint64(max(request.MergedReadCount, 1))
-	isPlain := request.BlockFor == 0
+	c := m.findOpenCache(request.Shard)
 	c.Read(request, c.conflictTester, func(outcome shard.Outcome, result []byte) {
-		if outcome != shard.OutcomeDone && outcome != shard.OutcomeEmpty {
-			stats.MissCount += readCount
-		} else if m.hitCount.Add(readCount); isPlain {
-			stats.WaitCount += readCount
-		}
+		m.countRead(request, outcome)
 		done(outcome, result)
 	})
 	m.markDirty(c)

@@ -43,6 +43,9 @@ func (h *Host) perform(g *group, output *replica.Output) {
 	if len(output.Reads) > 0 {
 		h.readRunner.StartReads(groupReads{h, g}, &g.readJobs, output.Reads)
 	}
+	if len(output.ResumedReads) > 0 {
+		h.readRunner.ResumeReads(groupReads{h, g}, &g.readJobs, output.ResumedReads)
+	}
 	for _, scan := range output.ChangeScans {
 		h.startChangeScan(g, scan)
 	}

@@ -15,6 +15,17 @@ type groupReads struct {
 	group *group
 }
 
+func (s groupReads) ReadState() *replica.ReadState { return s.group.ReadState() }
+
+func (s groupReads) RequestProcess() {
+	h, g := s.host, s.group
+	h.config.Loop.Post(func() {
+		if h.groups[g.id] == g {
+			h.markDirty(g)
+		}
+	})
+}
+
 func (s groupReads) FinishReads(reads []*replica.Read) {
 	h, g := s.host, s.group
 	for _, read := range reads {

@@ -20,7 +20,9 @@ type heldWorkLoop struct {
 func (l *heldWorkLoop) Submit(queue eventloop.Queue, work func() error, done func()) {
 	if jobs, isHeld := l.heldJobs[queue]; isHeld && work != nil {
 		l.heldJobs[queue] = append(jobs, func() error {
-			defer l.Post(done)
+			if done != nil {
+				defer l.Post(done)
+			}
 			return work()
 		})
 	} else {
@@ -57,6 +59,15 @@ func (e *observedEngine) Get(key, buffer []byte) ([]byte, bool, error) {
 }
 
 func TestSubmittedReadTakesASnapshotOnlyIfAWriteInterferes(t *testing.T) {
+	t.Run("loop", func(t *testing.T) {
+		checkSnapshotsOfRead(t, func(node *virtualcluster.Node) kv.Executor { return node.Router })
+	})
+	t.Run("async", func(t *testing.T) {
+		checkSnapshotsOfRead(t, func(node *virtualcluster.Node) kv.Executor { return node.Executor })
+	})
+}
+
+func checkSnapshotsOfRead(t *testing.T, selectExecutor func(*virtualcluster.Node) kv.Executor) {
 	for value, expectedSnapshotCount := range map[string]int{"old": 0, "new": 1} {
 		loop, engine := new(heldWorkLoop), &observedEngine{afterGet: func() {}}
 		c := virtualcluster.Start(t, virtualcluster.Options{Configure: func(config *services.Config) {
@@ -68,7 +79,7 @@ func TestSubmittedReadTakesASnapshotOnlyIfAWriteInterferes(t *testing.T) {
 		c.MustRun(tokyo, "MSET", "{s}a", "old", "{s}b", "old")
 		c.RunFor(time.Second)
 		loop.heldJobs = map[eventloop.Queue][]func() error{eventloop.QueueRead: nil, eventloop.QueueApply: nil}
-		tokyo.Executor.Submit(c.NewRequest(tokyo, "MGET", "{s}a", "{s}b"), func(response kv.Response) { result = string(response.Result) })
+		selectExecutor(tokyo).Submit(c.NewRequest(tokyo, "MGET", "{s}a", "{s}b"), func(response kv.Response) { result = string(response.Result) })
 		c.RunFor(time.Millisecond)
 		if value == "new" {
 			tokyo.Executor.Submit(c.NewRequest(tokyo, "MSET", "{s}a", value, "{s}b", value), func(kv.Response) {})

@@ -43,7 +43,7 @@ func TestResultsThatWaitForTheLoopAreBounded(t *testing.T) {
 		loop.isHolding = true
 		for shard := range shardCount {
 			request := c.NewRequest(tokyo, name, fmt.Sprintf("{%d}key", shard))
-			tokyo.Executor.Submit(request, func(response kv.Response) {
+			tokyo.Router.Submit(request, func(response kv.Response) {
 				if resultCount++; len(response.Result) < 1e6 {
 					t.Fatalf("%s returned %d bytes and %v", name, len(response.Result), response.Err)
 				}

@@ -2,8 +2,10 @@ package multiraft
 
 import (
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/readjob"
 	"sunkv/internal/replication/replica"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
 
@@ -41,16 +43,38 @@ func (h *Host) readSnapshot(g *group, view *replica.View, pending []kv.PendingWr
 	return h.readRecords(g, view, pending, snapshot, limiter, 0, h.env.ComputeShardTimeMs(h.config.Loop.Now(), view.TimestampMs), payload, buffer)
 }
 
-// TryRead implements shard.Host. Unless writes to its keys are pending, it reads without a snapshot, and checks
-// afterwards that nothing interfered.
+// TryRead implements shard.Host.
 func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
-	g := h.findName(request.Shard)
-	if g == nil {
-		return h.Caches.TryRead(request, buffer)
+	if g := h.findName(request.Shard); g != nil {
+		if result, verdict := (groupReads{h, g}).TryRead(request, request.Limiter, nil, buffer); verdict != readjob.VerdictNoLease {
+			return result, verdict.HasResult()
+		}
 	}
-	before, now, pending, ok := g.ReadState().Admit(h.config.Loop, request.Keys, g.conflictTester)
-	if !ok {
-		return h.Caches.TryRead(request, buffer)
+	return h.Caches.TryRead(request, buffer)
+}
+
+// StartRead implements shard.Host.
+func (h *Host) StartRead(id shard.ID, request *kv.Request, done func(shard.ReadReport)) (isStarted bool) {
+	if g := h.findName(request.Shard); g != nil && (id == 0 || id == g.id) {
+		holder := shard.HolderFollower
+		if g.ReadState().IsLeader() {
+			holder = shard.HolderLeader
+		}
+		isStarted = h.readRunner.StartAsyncRead(groupReads{h, g}, &g.readJobs, holder, request, done)
+	}
+	return isStarted || id == 0 && h.Caches.StartRead(request, done)
+}
+
+func (s groupReads) Admit(keys kv.Keys, ticket *replica.ReadTicket) (replica.View, mono.Time, []kv.PendingWrite, replica.Admission) {
+	return s.group.ReadState().Admit(&s.host.env.NodeView, s.host.config.Loop, keys, s.group.conflictTester, ticket)
+}
+
+// TryRead reads without a snapshot unless writes to its keys are pending, and checks afterwards that nothing interfered.
+func (s groupReads) TryRead(request *kv.Request, limiter kv.LargeReadLimiter, ticket *replica.ReadTicket, buffer []byte) ([]byte, readjob.Verdict) {
+	h, g := s.host, s.group
+	before, now, pending, admission := s.Admit(request.Keys, ticket)
+	if admission != replica.Admitted {
+		return buffer, readjob.ClassifyRefusal(admission)
 	}
 	var records storage.Reader = h.config.Engine
 	if len(pending) > 0 {
@@ -58,16 +82,20 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 		defer snapshot.Close()
 		records = snapshot
 	}
-	read := h.readRecords(g, &before, pending, records, request.Limiter, 0, h.env.ComputeShardTimeMs(now, before.TimestampMs), request.Payload, buffer)
+	read := h.readRecords(g, &before, pending, records, limiter, 0, h.env.ComputeShardTimeMs(now, before.TimestampMs), request.Payload, buffer)
 	after := g.ReadState().View()
 	if read.err == nil && len(pending) == 0 && !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
-		read = h.readSnapshot(g, &after, nil, request.Limiter, request.Payload, buffer)
+		read = h.readSnapshot(g, &after, nil, limiter, request.Payload, buffer)
 		after = g.ReadState().View()
 	}
-	if read.err != nil || !readjob.IsFinal(read.status, request) || !after.HasSameRecords(&before) {
+	if read.err != nil || !after.HasSameRecords(&before) {
 		// The slow path repeats the read, and reports a storage error.
-		return buffer, false
+		return buffer, readjob.VerdictFailed
+	}
+	verdict := readjob.ClassifyStatus(read.status, request)
+	if !verdict.HasResult() {
+		return buffer, verdict
 	}
 	g.recentReads.RecordRead(now, read.firstPrefix, read.lastPrefix)
-	return read.result, true
+	return read.result, verdict
 }

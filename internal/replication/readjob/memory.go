@@ -26,8 +26,10 @@ type Memory struct {
 
 // AdmitLargeRead implements kv.LargeReadLimiter. It waits only for other workers, never for the loop.
 func (m *Memory) AdmitLargeRead() bool {
-	m.largeReadPermits <- struct{}{}
-	m.hasPermit = true
+	if !m.hasPermit {
+		m.largeReadPermits <- struct{}{}
+		m.hasPermit = true
+	}
 	return m.hasCapacity()
 }
 

@@ -3,6 +3,7 @@ package readjob
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"sunkv/internal/kv"
@@ -22,8 +23,12 @@ const (
 
 // Queue holds the waiting reads of one Source. The zero value is empty.
 type Queue struct {
-	queued       []*replica.Read
-	runningCount int
+	mutex      sync.Mutex
+	queued     []*replica.Read
+	asyncReads []*replica.AsyncRead
+	// runningCount includes the submitted jobs that have not started. isAsyncJobQueued reports one for asyncReads.
+	runningCount     int32
+	isAsyncJobQueued bool
 }
 
 // Snapshot serves the remaining reads of a job, which were admitted before it started. Records is nil until one needs it.
@@ -43,24 +48,56 @@ type Source interface {
 	// RunRead runs on a worker, and FinishReads afterwards on the event loop.
 	RunRead(read *replica.Read, memory *Memory, snapshot *Snapshot) (isFinished bool, err error)
 	FinishReads(reads []*replica.Read)
+
+	// The remaining methods are safe for concurrent use.
+
+	ReadState() *replica.ReadState
+	// Admit calls that of ReadState.
+	Admit(keys kv.Keys, ticket *replica.ReadTicket) (replica.View, mono.Time, []kv.PendingWrite, replica.Admission)
+	// TryRead makes one attempt of request, and appends its result to buffer. limiter and ticket may be nil.
+	TryRead(request *kv.Request, limiter kv.LargeReadLimiter, ticket *replica.ReadTicket, buffer []byte) ([]byte, Verdict)
+	// RequestProcess makes the event loop process the source, unless that has been destroyed.
+	RequestProcess()
 }
 
 // Runner runs the jobs of all Sources of a node within one memory bound.
 type Runner struct {
-	loop   eventloop.Loop
-	memory *readMemory
+	loop     eventloop.Loop
+	memory   *readMemory
+	timeouts timeouts
 }
 
 // NewRunner returns a Runner that uses eventloop.QueueRead.
 func NewRunner(loop eventloop.Loop) *Runner {
-	return &Runner{loop: loop, memory: &readMemory{largeReadPermits: make(chan struct{}, maxLargeReadCount)}}
+	r := &Runner{loop: loop, memory: &readMemory{largeReadPermits: make(chan struct{}, maxLargeReadCount)}}
+	r.timeouts.timer = loop.NewTimer(r.checkTimeouts)
+	return r
 }
 
 // StartReads queues added, and starts a job unless source has maxShardReadJobCount.
 func (r *Runner) StartReads(source Source, jobs *Queue, added []*replica.Read) {
-	if jobs.queued = append(jobs.queued, added...); len(jobs.queued) == 0 || jobs.runningCount == maxShardReadJobCount {
-		return
+	jobs.mutex.Lock()
+	defer jobs.mutex.Unlock()
+	jobs.queued = append(jobs.queued, added...)
+	r.startJobs(source, jobs)
+}
+
+// startJobs submits the jobs that are due. The caller holds jobs.mutex.
+func (r *Runner) startJobs(source Source, jobs *Queue) {
+	if len(jobs.queued) > 0 && jobs.runningCount < maxShardReadJobCount {
+		r.submitReads(source, jobs)
 	}
+	if len(jobs.asyncReads) > 0 && jobs.runningCount < maxShardReadJobCount && !jobs.isAsyncJobQueued {
+		jobs.runningCount++
+		jobs.isAsyncJobQueued = true
+		r.loop.Submit(eventloop.QueueRead, func() error {
+			r.runAsyncJob(source, jobs)
+			return nil
+		}, nil)
+	}
+}
+
+func (r *Runner) submitReads(source Source, jobs *Queue) {
 	reads, finishedCount, memory := jobs.queued, 0, &Memory{readMemory: r.memory}
 	jobs.queued = nil
 	jobs.runningCount++
@@ -70,9 +107,11 @@ func (r *Runner) StartReads(source Source, jobs *Queue, added []*replica.Read) {
 	}, func() {
 		memory.releaseResults()
 		source.FinishReads(reads[:finishedCount])
+		jobs.mutex.Lock()
+		defer jobs.mutex.Unlock()
 		jobs.runningCount--
 		jobs.queued = slices.Concat(reads[finishedCount:], jobs.queued)
-		r.StartReads(source, jobs, nil)
+		r.startJobs(source, jobs)
 	})
 }
 
@@ -94,9 +133,4 @@ func (r *Runner) runReads(source Source, reads []*replica.Read, memory *Memory) 
 		finishedCount++
 	}
 	return finishedCount, nil
-}
-
-// IsFinal reports whether a result with status answers request.
-func IsFinal(status kv.ReadStatus, request *kv.Request) bool {
-	return status == kv.ReadDone || status == kv.ReadEmpty && request.BlockFor == 0
 }

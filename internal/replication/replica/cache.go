@@ -60,7 +60,7 @@ func NewCache(env *Environment, id shard.ID, region string, machine kv.StateMach
 	c := &Cache{region: region, machine: machine, pool: pool}
 	r := &c.base
 	r.core = core{env: env, shardID: id, state: &shard.State{}, ReplicaState: ReplicaState{participation: inService, contents: complete, trust: trusted}}
-	r.leases, r.readState.clock = leases{core: &r.core}, env.Liveness.BoundedClock()
+	r.leases = leases{core: &r.core}
 	return c
 }
 

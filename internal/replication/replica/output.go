@@ -34,6 +34,8 @@ type Output struct {
 	Apply *ApplyTask
 	// Reads must be run, and each then passed to FinishRead.
 	Reads []*Read
+	// ResumedReads must make their next attempt.
+	ResumedReads []*AsyncRead
 	// ChangeScans must be run.
 	ChangeScans []*ChangeScan
 	// Callbacks report the outcomes of requests, and must be called in order.
@@ -59,7 +61,7 @@ func (c *core) ensureOutput() *Output {
 
 // Recycle takes back an output that the host has performed. Of its lists, only Reads stays valid.
 func (e *Environment) Recycle(output *Output) {
-	*output = Output{Messages: recycleList(output.Messages), LogWrites: recycleList(output.LogWrites), Callbacks: recycleList(output.Callbacks)}
+	*output = Output{Messages: recycleList(output.Messages), LogWrites: recycleList(output.LogWrites), Callbacks: recycleList(output.Callbacks), ResumedReads: recycleList(output.ResumedReads)}
 	e.spareOutputs.put(output)
 }
 

@@ -5,6 +5,19 @@ import "sunkv/internal/replication/lease"
 // A follower cannot tell whether an entry in its log has committed, and a slow holder can delay that commit for seconds.
 // Asking the leader bounds the wait of a read by the round trip that forwarding it would take (rule 12).
 
+// indexWait is the state of a read that waits for the application of an entry.
+type indexWait struct {
+	waitIndex uint64
+	// queryID identifies the KIND_READ_INDEX that was sent after waitIndex was chosen, or is 0.
+	queryID uint64
+}
+
+func (w *indexWait) lowerIndex(response *Message) {
+	if w.queryID == response.Sequence {
+		w.waitIndex = min(w.waitIndex, response.Index)
+	}
+}
+
 // queryCommitIndex returns the id of a query for a read that waits for waitIndex, or 0 if none would shorten the wait.
 func (q *requests) queryCommitIndex(waitIndex uint64, input *readInput) (queryID uint64) {
 	leader := q.findPeer(q.leader)
@@ -34,8 +47,7 @@ func (q *requests) lowerWaitIndexes(response *Message) {
 		return
 	}
 	for _, read := range q.reads {
-		if read.queryID == response.Sequence {
-			read.waitIndex = min(read.waitIndex, response.Index)
-		}
+		read.lowerIndex(response)
 	}
+	q.waiters.lowerWaitIndexes(response)
 }

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/platform/boundedclock"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/version"
@@ -35,12 +34,28 @@ type View struct {
 type ReadState struct {
 	mutex sync.Mutex
 	view  View
-	clock *boundedclock.Clock
-	// hasConflict is set when a read ignores an entry by rule V3, and cleared when the leader is told.
-	hasConflict atomic.Bool
+	// newWaiters holds the arguments of AddWaiter since view was published.
+	newWaiters *AsyncRead
 	// damagedTaskCount counts the calls of invalidateRunningReads. It changes only under mutex.
 	damagedTaskCount atomic.Uint32
+	// applyingCount is 0 unless an ApplyTask runs, whose end causes a call of Process. It counts committed entries that are not applied.
+	applyingCount                uint8
+	isProcessRequested, isLeader bool
+	// hasConflict is set when a read ignores an entry by rule V3, and cleared when the leader is told.
+	hasConflict bool
 }
+
+// Admission is the result of ReadState.Admit.
+type Admission uint8
+
+const (
+	// NoLease means that the replica must not serve the read.
+	NoLease Admission = iota
+	// MustWait means that an unapplied entry can change the read's result.
+	MustWait
+	// Admitted means that the read is linearizable if it runs now and no pending write can change its result.
+	Admitted
+)
 
 // View returns the current view.
 func (s *ReadState) View() View {
@@ -57,34 +72,53 @@ func (s *ReadState) invalidateRunningReads() {
 	s.view.generation++
 }
 
-// Admit reports whether a read of keys is linearizable if it runs now and pending cannot change its result. tester may be nil.
+// Admit decides whether a read of keys may run now. tester may be nil. Unless ticket is nil, Admit uses and renews it.
 // clock is read after the view, because a view proves nothing for a time at which its lease had expired, however long
 // the caller was suspended.
-func (s *ReadState) Admit(clock mono.Clock, keys kv.Keys, tester kv.ConflictTester) (view View, now mono.Time, pending []kv.PendingWrite, isAdmitted bool) {
+func (s *ReadState) Admit(node *NodeView, clock mono.Clock, keys kv.Keys, tester kv.ConflictTester, ticket *ReadTicket) (view View, now mono.Time, pending []kv.PendingWrite, admission Admission) {
 	view = s.View()
 	now = clock.Now()
-	isAdmitted = view.lease.IsValid(now)
-	if waitIndex := s.findWaitIndex(&view, keys, now); isAdmitted && waitIndex != 0 {
-		pending, isAdmitted = view.listPendingWrites(keys, waitIndex, tester)
+	if ticket != nil && ticket.maxIndex != 0 {
+		view.visibleLimit = min(view.visibleLimit, ticket.maxIndex)
 	}
-	return view, now, pending, isAdmitted
+	waitIndex := s.findWaitIndex(node, &view, keys, now)
+	if !view.lease.IsValid(now) {
+		return view, now, nil, NoLease
+	}
+	if ticket != nil {
+		ticket.maxIndex = max(waitIndex, view.appliedIndex)
+	}
+	if waitIndex == 0 {
+		return view, now, nil, Admitted
+	}
+	if pending, isTestable := view.listPendingWrites(keys, waitIndex, tester); isTestable {
+		return view, now, pending, Admitted
+	}
+	return view, now, nil, MustWait
 }
 
 // findWaitIndex returns the index that a read of keys waits for if it has arrived by now, or 0.
-func (s *ReadState) findWaitIndex(view *View, keys kv.Keys, now mono.Time) uint64 {
+func (s *ReadState) findWaitIndex(node *NodeView, view *View, keys kv.Keys, now mono.Time) uint64 {
 	waitIndex := view.findWaitIndex(keys)
 	if waitIndex == 0 {
 		return 0
 	}
-	if limited := *view; limited.hidePendingEntries(s.clock, now, waitIndex) {
-		s.hasConflict.Store(true)
+	if limited := *view; limited.hidePendingEntries(node.Liveness.BoundedClock(), now, waitIndex) {
+		s.swapConflict(true)
 		return limited.findWaitIndex(keys)
 	}
 	return waitIndex
 }
 
 // takeConflict returns and clears hasConflict.
-func (s *ReadState) takeConflict() bool { return s.hasConflict.Load() && s.hasConflict.Swap(false) }
+func (s *ReadState) takeConflict() bool { return s.swapConflict(false) }
+
+func (s *ReadState) swapConflict(hasConflict bool) (hadConflict bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hadConflict, s.hasConflict = s.hasConflict, hasConflict
+	return hadConflict
+}
 
 // listPendingWrites returns the unapplied writes up to waitIndex that overlap keys, unless a read must wait for one.
 func (v *View) listPendingWrites(keys kv.Keys, waitIndex uint64, tester kv.ConflictTester) (pending []kv.PendingWrite, isTestable bool) {
@@ -156,9 +190,16 @@ func (r *Replica) buildView() View {
 }
 
 func (r *Replica) publishReadState() {
-	view := r.buildView()
-	r.readState.mutex.Lock()
+	view, s := r.buildView(), &r.readState
+	s.mutex.Lock()
 	view.generation = r.computeGeneration()
-	r.readState.view = view
-	r.readState.mutex.Unlock()
+	waiters := s.newWaiters
+	s.view, s.newWaiters, s.isProcessRequested, s.isLeader, s.applyingCount = view, nil, false, r.leadership != nil, 0
+	if r.io.isApplying {
+		s.applyingCount = uint8(min(r.commit-r.state.Index, math.MaxUint8))
+	}
+	s.mutex.Unlock()
+	if waiters != nil {
+		r.ensureRequests().waiters.addWaiters(waiters)
+	}
 }

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// readTimeout is how long a follower's read waits for a write before it is forwarded (rule 24).
-	readTimeout = 500 * time.Millisecond
+	// ReadTimeout is how long a follower's read waits for a write before it is forwarded (rule 24).
+	ReadTimeout = 500 * time.Millisecond
 	// leaderReadTimeout is how long a leader's read waits, since there is nowhere to forward it.
 	leaderReadTimeout = 1500 * time.Millisecond
 )
@@ -56,11 +56,9 @@ type Read struct {
 
 	done func(shard.Outcome, []byte)
 	// tester is nil once the read has had a conflict.
-	tester    kv.ConflictTester
-	phase     readPhase
-	waitIndex uint64
-	// queryID identifies the KIND_READ_INDEX that was sent after waitIndex was chosen, or is 0.
-	queryID    uint64
+	tester kv.ConflictTester
+	phase  readPhase
+	indexWait
 	since      mono.Time
 	blockUntil mono.Time
 	// isStale reports that the keys may have changed since the read was started.
@@ -100,6 +98,7 @@ func (q *requests) processReads(input *readInput) {
 		q.resumeAllReads()
 	}
 	q.resumeDueReads()
+	q.processWaiters(input)
 	for _, read := range q.reads {
 		q.advanceRead(read, input)
 	}
@@ -129,7 +128,7 @@ func (q *requests) advanceRead(read *Read, input *readInput) {
 	isTestable := false
 	if read.phase == awaitingLease {
 		if input.hasLease {
-			read.phase, read.waitIndex = awaitingIndex, input.state.findWaitIndex(&input.view, read.Request.Keys, q.env.Now)
+			read.phase, read.waitIndex = awaitingIndex, input.state.findWaitIndex(&q.env.NodeView, &input.view, read.Request.Keys, q.env.Now)
 			isBarrier := len(read.Request.Payload) == 0
 			if isBarrier {
 				// A barrier has no reply for a tester to compare. Its caller uses the applied index and the settings.
@@ -152,7 +151,7 @@ func (q *requests) advanceRead(read *Read, input *readInput) {
 		read.hasWaited = true
 		input.blockedCount++
 	}
-	timeout := readTimeout
+	timeout := ReadTimeout
 	if input.canQueueWrites {
 		timeout = leaderReadTimeout
 	}

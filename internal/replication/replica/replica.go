@@ -72,7 +72,6 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 		term: stored.HardState.Term, vote: stored.HardState.Vote, ReplicaState: loadedState,
 	}}
 	r.leases, r.election = leases{core: &r.core, needsEvaluation: true, joinDeadline: env.Now.Add(joinTimeout)}, election{core: &r.core, formerLeader: r.vote}
-	r.readState.clock = env.Liveness.BoundedClock()
 	if r.state == nil {
 		r.state = &shard.State{}
 	}
@@ -167,6 +166,9 @@ func (r *Replica) Process() *Output {
 	}
 	r.updateDiskReservation()
 	r.publishReadState()
+	if r.requests != nil && r.requests.waiters.newCount > 0 && !r.IsRemoved() {
+		r.startApply() // deferApply has not seen those reads.
+	}
 	r.processRequests()
 	if status := (reportedStatus{r.state.Config, r.findLeaderNode(), r.isChanging()}); status != r.reported {
 		r.reported = status

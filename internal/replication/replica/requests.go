@@ -65,6 +65,7 @@ type requests struct {
 	idle           *idleReads
 	plainReadCount int
 	deferred       deferredReads
+	waiters        waiterList
 	// renewableReads holds the reads that await their renewal, by WaitID. It is nil if there is none.
 	renewableReads map[uint64][]*Read
 	// retainedBytes is the size of the results of the retained reads.

@@ -112,7 +112,7 @@ func (r *Replica) proposeQueued() {
 }
 
 func (r *Replica) hasWaitingReads() bool {
-	return r.requests != nil && len(r.requests.reads)+r.requests.countIdleReads() > 0
+	return r.requests != nil && len(r.requests.reads)+r.requests.countIdleReads()+len(r.requests.waiters.items) > 0
 }
 
 func (r *Replica) abandonRequests(firstIndex uint64) {

@@ -331,6 +331,8 @@ func (s *simulation) countCoverage() {
 		h.process.countCacheCoverage()
 		s.coverage["retried_attempt"] += int(stats.RetryCount)
 		s.coverage["relayed_attempt"] += int(stats.RelayCount)
+		s.coverage["async_read"] += int(stats.AsyncReadCount)
+		s.coverage["async_fallback"] += int(stats.AsyncFallbackCount)
 		hotKeys := h.process.services.Host.HotKeyStats()
 		s.coverage["conditional_commit"] += int(hotKeys.ConditionalCommitCount)
 		s.coverage["timed_write"] += int(hotKeys.TimedWriteCount)

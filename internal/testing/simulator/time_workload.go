@@ -45,7 +45,7 @@ func (s *simulation) issueTimeRequest() {
 // submitRedis calls onReply unless the request fails or is refused.
 func (s *simulation) submitRedis(node *process, request *kv.Request, onReply func(reply string)) {
 	request.Deadline = node.Now().Add(clientDeadline)
-	node.services.Router.Submit(request, func(response kv.Response) {
+	node.services.Executor.Submit(request, func(response kv.Response) {
 		if response.Err == nil && !bytes.HasPrefix(response.Result, []byte("-UNAVAILABLE")) {
 			onReply(string(response.Result))
 		}

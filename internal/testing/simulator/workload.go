@@ -118,7 +118,7 @@ func (s *simulation) submit(node *process, call *clientCall, request *kv.Request
 		}
 	}
 	node.calls = append(node.calls, call)
-	node.services.Router.Submit(request, func(response kv.Response) {
+	node.services.Executor.Submit(request, func(response kv.Response) {
 		index := slices.Index(node.calls, call)
 		if index < 0 {
 			s.failf("%s finished %v twice", node, &call.operation)

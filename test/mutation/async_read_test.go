@@ -1,0 +1,25 @@
+package mutation
+
+func init() {
+	const (
+		state, waiters, runner = "replication/replica/read_state.go", "replication/replica/async_reads.go", "replication/readjob/async.go"
+		waitTest               = "TestAsyncReadWaitsForAcknowledgedEntry"
+	)
+	// docs/internals/routing.md describes the reads without the event loop.
+	mutations = append(mutations, []mutation{
+		{"12_ticket_index", waitTest, staleRead, []patch{{state, "max(waitIndex, view.appliedIndex)", "view.appliedIndex"}}},
+		{"12_ticket_needs_lease", "TestAsyncReadNeedsLease", staleRead, []patch{
+			{state, "if !view.lease.IsValid(now) {", "if ticket == nil && !view.lease.IsValid(now) {"},
+		}},
+		{"12_async_query_id", "TestCommitIndexOfEarlierQueryEndsNoAsyncWait", staleRead, []patch{
+			{waiters, "l.items[position].lowerIndex(response)", "l.items[position].waitIndex = response.Index"},
+		}},
+		{"12_ticket_use", "TestAsyncReadDoesNotWaitForLaterWrites", outage, []patch{{state, "ticket.maxIndex != 0", "false"}}},
+		{"12_async_query", "TestAsyncReadDoesNotWaitForSlowHolder", outage, []patch{{waiters, "read.Ticket.maxIndex > s.view.appliedIndex+uint64(s.applyingCount)", "false"}}},
+		{"12_async_lease_end", "TestAsyncReadEndsWithItsLease", outage, []patch{{waiters, "input.view.lease.IsValid(q.env.Now)", "true"}}},
+		{"async_deadline", "TestAsyncReadMeetsItsDeadlineWhileWorkersStall", outage, []patch{{runner, "isWaiting || read.deadline.Sub(now) < minAsyncTimeLeft", "isWaiting"}}},
+		{"async_redirect", "TestAsyncReadIsForwardedAfterReadTimeout", outage, []patch{
+			{"router/async_read.go", "op.wasSent, op.prefersLeader, op.failedTarget = true, true, r.self", ""},
+		}},
+	}...)
+}
