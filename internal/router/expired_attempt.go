@@ -8,6 +8,15 @@ import (
 	"sunkv/internal/shard"
 )
 
+func decodeSendTime(received *Attempt) mono.Time {
+	return mono.Time(received.SendTimeMs) * mono.Time(time.Millisecond)
+}
+
+// isExpired reports whether an attempt that has waited in queues for delay has passed its request's deadline.
+func isExpired(received *Attempt, delay time.Duration) bool {
+	return delay.Milliseconds() > int64(max(received.WriteTimeoutMs, received.Read.GetTimeoutMs()))
+}
+
 // refuseIfExpired refuses an attempt that has waited in queues beyond its request's deadline. It subtracts that wait from the
 // time limit of a write that this node will relay.
 func (s *server) refuseIfExpired(received *Attempt, message peer.Message) (isRefused bool) {
@@ -16,8 +25,8 @@ func (s *server) refuseIfExpired(received *Attempt, message peer.Message) (isRef
 	}
 	s.delays.Seed(message)
 	now, isAgeUnknown := s.router.loop.Now(), received.Write != nil && !s.verifyClock(received, message)
-	delayMs := s.delays.EstimateDelay(message, mono.Time(received.SendTimeMs)*mono.Time(time.Millisecond), now).Milliseconds()
-	if isAgeUnknown || delayMs > int64(max(received.WriteTimeoutMs, received.Read.GetTimeoutMs())) {
+	delay := s.delays.EstimateDelay(message, decodeSendTime(received), now)
+	if isAgeUnknown || isExpired(received, delay) {
 		s.requestClock(message)
 		reply := &Reply{Id: received.Id, Outcome: uint32(shard.OutcomeOverloaded), RelayTo: received.OriginNode}
 		s.router.config.Network.Send(message.From, message.Class, kindReply, peer.Marshal(reply))
@@ -25,7 +34,7 @@ func (s *server) refuseIfExpired(received *Attempt, message peer.Message) (isRef
 	}
 	if received.RelayTo != 0 {
 		if received.SendTimeMs = uint64(time.Duration(now).Milliseconds()); received.Write != nil {
-			received.WriteTimeoutMs -= uint32(delayMs)
+			received.WriteTimeoutMs -= uint32(delay.Milliseconds())
 			received.ClusterOffsetMs = s.router.computeClusterOffsetMs()
 		}
 	}

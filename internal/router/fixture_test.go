@@ -281,7 +281,14 @@ func (s *fakeServices) TryRead(request *kv.Request, _ []byte) ([]byte, bool) {
 	return nil, status.HasLease
 }
 
-func (*fakeServices) StartRead(shard.ID, *kv.Request, func(shard.ReadReport)) bool { return false }
+// StartRead takes only forwarded reads.
+func (s *fakeServices) StartRead(id shard.ID, request *kv.Request, done func(shard.ReadReport)) bool {
+	if status, _ := s.Status(id); !status.HasLease || len(request.Payload) == 0 || string(request.Payload) == "expired" {
+		return false
+	}
+	s.Read(id, request, func(outcome shard.Outcome, result []byte) { done(shard.ReadReport{Outcome: outcome, Result: result}) })
+	return true
+}
 
 func (s *fakeServices) Read(id shard.ID, request *kv.Request, done func(shard.Outcome, []byte)) {
 	outcome, result := shard.OutcomeRedirect, []byte(nil)

@@ -99,6 +99,8 @@ type Stats struct {
 	// AsyncReadCount counts the submitted reads that were answered without the event loop, and AsyncFallbackCount those that
 	// needed it after all.
 	AsyncReadCount, AsyncFallbackCount uint64
+	// AsyncReplyCount counts the reads of other nodes that were answered without the event loop.
+	AsyncReplyCount uint64
 }
 
 // Router is a node's kv.Executor. Except for TryRead, PrefetchReads and Submit, its methods must be called on the event loop.
@@ -171,6 +173,7 @@ func New(config Config) *Router {
 	r.server, r.blockCheckTimer = newServer(r), config.Loop.NewTimer(r.checkLongBlocks)
 	r.probes = peer.NewMethod(config.Loop, config.Network, kindProbe, r.server.receiveProbe)
 	config.Network.Handle(kindAttempt, r.server.receiveAttempt)
+	config.Network.HandleConcurrently(kindAttempt, r.server.tryServeRead)
 	config.Network.Handle(kindReply, r.receiveReply)
 	config.Network.Handle(kindStopNotice, r.receiveStopNotice)
 	config.Host.Observe(r)
@@ -186,6 +189,7 @@ func (r *Router) SetCatalog(catalog Catalog) { r.catalog = catalog }
 func (r *Router) Stats() Stats {
 	stats := r.stats
 	stats.PendingCount, stats.AsyncReadCount, stats.AsyncFallbackCount = r.usage.count, r.asyncReadCount.Load(), r.asyncFallbackCount.Load()
+	stats.AsyncReplyCount = r.server.asyncReplyCount.Load()
 	return stats
 }
 
@@ -312,6 +316,7 @@ func (r *Router) LearnFirstConfig(config *shard.Config) {
 
 // OnShardChange implements shard.Observer.
 func (r *Router) OnShardChange(id shard.ID) {
+	r.server.serving.forgetShard(id)
 	status, hasReplica := r.config.Host.Status(id)
 	if !hasReplica {
 		return

@@ -2,6 +2,7 @@ package router
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sunkv/internal/kv"
@@ -49,6 +50,9 @@ type server struct {
 	resultCredits map[topology.NodeID]int
 	// fillBudgets holds the budget of the large fills to each region.
 	fillBudgets map[string]*flow.Budget
+	serving     servingTable
+	// asyncReplyCount is Stats.AsyncReplyCount.
+	asyncReplyCount atomic.Uint64
 }
 
 func newServer(router *Router) *server {
@@ -59,6 +63,7 @@ func newServer(router *Router) *server {
 		resultBacklogs: make(map[topology.NodeID]*resultBacklog), largePopShards: make(map[topology.NodeID]map[shard.ID]bool),
 		resultCredits: make(map[topology.NodeID]int),
 	}
+	s.serving.timer = router.loop.NewTimer(s.serving.forgetAll)
 	router.config.Network.Handle(kindClockExchange, s.receiveClockExchange)
 	return s
 }
@@ -83,6 +88,19 @@ type replyAddress struct {
 	isRemote bool
 }
 
+// buildReplyAddress leaves write unset. It is safe for concurrent use.
+func (s *server) buildReplyAddress(received *Attempt, message *peer.Message) replyAddress {
+	return replyAddress{
+		to: message.From, class: message.Class, id: received.Id, relayTo: received.OriginNode,
+		shardID: shard.ID(received.ShardId), routeVersion: received.RouteVersion, isPop: received.IsPop, hasToken: received.HasToken,
+		deadline: s.router.loop.Now().Add(time.Duration(received.WriteTimeoutMs) * time.Millisecond),
+	}
+}
+
+func (a *replyAddress) buildReply(outcome shard.Outcome, result []byte) *Reply {
+	return &Reply{Id: a.id, Outcome: uint32(outcome), Result: result, RelayTo: a.relayTo, Fill: a.fill, FillOrigin: a.fillOrigin, IsRemote: a.isRemote}
+}
+
 func (s *server) receiveAttempt(message peer.Message) {
 	var received Attempt
 	if received.UnmarshalVT(message.Payload) != nil || (received.Write == nil) == (received.Read == nil && received.BlockedIdDeltas == nil) {
@@ -103,12 +121,8 @@ func (s *server) receiveAttempt(message peer.Message) {
 	if s.refuseIfExpired(&received, message) {
 		return
 	}
-	address := replyAddress{
-		to: message.From, class: message.Class, id: received.Id, relayTo: received.OriginNode,
-		shardID: shard.ID(received.ShardId), routeVersion: received.RouteVersion, isPop: received.IsPop, hasToken: received.HasToken,
-		deadline: s.router.loop.Now().Add(time.Duration(received.WriteTimeoutMs) * time.Millisecond),
-		write:    writeKey{boot, received.Write.GetSequence()},
-	}
+	address := s.buildReplyAddress(&received, &message)
+	address.write = writeKey{boot, received.Write.GetSequence()}
 	done := func(outcome shard.Outcome, result []byte) { s.sendReply(address, outcome, result) }
 	if read := received.Read; read.GetNeedsFill() && s.router.config.Caches != nil {
 		done = func(outcome shard.Outcome, result []byte) { s.replyWithFill(address, read, outcome, result) }
@@ -134,6 +148,9 @@ func (s *server) receiveAttempt(message peer.Message) {
 		// Earlier results were much larger than the sender expected.
 		done(shard.OutcomeOverloaded, nil)
 	default:
+		if isPlainRead(&received) {
+			s.allowAsyncReads(&message, address.shardID)
+		}
 		s.executeRead(shard.ID(received.ShardId), received.Read, &address.isRemote, s.trackLongBlock(attemptKey{boot, received.Id}, received.Read, done))
 	}
 }
@@ -159,10 +176,18 @@ func (s *server) buildRequest(name string, read *Read) *kv.Request {
 	}
 }
 
+// limitReadResult returns its last two arguments, or a refusal if the link to node, with queuedBytes, is too full for result.
+// Small results still pass, so that a hot shard does not starve the others. It is safe for concurrent use.
+func (s *server) limitReadResult(node topology.NodeID, queuedBytes int, outcome shard.Outcome, result []byte) (shard.Outcome, []byte) {
+	if len(result) > maxSmallResultBytes && s.router.isQueueFull(node, queuedBytes, false) {
+		return shard.OutcomeOverloaded, nil
+	}
+	return outcome, result
+}
+
 func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result []byte) {
-	// The size of a result is known only now. Small ones still pass, so that a hot shard does not starve the others.
-	if address.class == peer.ClassRead && len(result) > maxSmallResultBytes && s.router.isLinkFull(address.to, peer.ClassRead, false) {
-		outcome, result = shard.OutcomeOverloaded, nil
+	if address.class == peer.ClassRead {
+		outcome, result = s.limitReadResult(address.to, s.router.config.Network.QueuedBytes(address.to, peer.ClassRead), outcome, result)
 	}
 	if address.class == peer.ClassReplication && outcome == shard.OutcomeDone {
 		if class, isTimely := s.chooseResultClass(address, len(result)); class == peer.ClassReplication || s.admitLargeResult(address, len(result), isTimely) {
@@ -171,7 +196,7 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 			outcome, result = shard.OutcomeResultLost, nil
 		}
 	}
-	reply := &Reply{Id: address.id, Outcome: uint32(outcome), Result: result, RelayTo: address.relayTo, Fill: address.fill, FillOrigin: address.fillOrigin, IsRemote: address.isRemote}
+	reply := address.buildReply(outcome, result)
 	// A detached shard has lost the name that the sender asks for, so it answers like a dropped one.
 	if status, hasReplica := s.host.Status(address.shardID); hasReplica && !status.Config.IsDetached() {
 		reply.AppliedIndex = status.AppliedIndex

@@ -127,9 +127,13 @@ const minQueuedBytes = flow.MinBacklogBytes
 
 // isLinkFull reports whether so much of class is queued for a node of another region that more would only wait.
 func (r *Router) isLinkFull(node topology.NodeID, class peer.Class, isQuiet bool) bool {
+	return r.isQueueFull(node, r.config.Network.QueuedBytes(node, class), isQuiet)
+}
+
+// isQueueFull is isLinkFull for a class with queuedBytes. It is safe for concurrent use.
+func (r *Router) isQueueFull(node topology.NodeID, queuedBytes int, isQuiet bool) bool {
 	// Beyond maxQueuedBytes, encoding a backlog would occupy the loop for longer than a heartbeat interval.
 	const maxQueuedBytes = 12 << 20
-	queuedBytes := r.config.Network.QueuedBytes(node, class)
 	if isQuiet {
 		queuedBytes /= quietLinkFactor
 	}

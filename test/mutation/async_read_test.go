@@ -21,5 +21,9 @@ func init() {
 		{"async_redirect", "TestAsyncReadIsForwardedAfterReadTimeout", outage, []patch{
 			{"router/async_read.go", "op.wasSent, op.prefersLeader, op.failedTarget = true, true, r.self", ""},
 		}},
+		{"async_reply_route", "TestChangedRouteReachesSenderOfAsyncReads", needlessWork, []patch{{"router/router.go", "r.server.serving.forgetShard(id)", ""}}},
+		{"async_reply_expiry", "TestExpiredAttemptGetsNoAsyncReply", needlessWork, []patch{
+			{"router/async_server.go", "isExpired(&received, delay)", "isExpired(&received, 0*delay)"},
+		}},
 	}...)
 }

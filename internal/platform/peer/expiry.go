@@ -33,6 +33,12 @@ func (e *DelayEstimator) EstimateDelay(request Message, sendTime, now mono.Time)
 	return 0
 }
 
+// FindOffset returns the difference between the receipt time and the send time at which a request of this sender has no delay.
+func (e *DelayEstimator) FindOffset(request Message) (offset time.Duration, isKnown bool) {
+	least, isKnown := e.offsets[request.From]
+	return least.offset, isKnown && least.boot == request.FromBoot
+}
+
 // Reset forgets the earlier requests of sender.
 func (e *DelayEstimator) Reset(sender topology.NodeID) { delete(e.offsets, sender) }
 

@@ -88,12 +88,26 @@ type Message struct {
 	ClockOffset time.Duration
 }
 
-// Network sends messages between nodes of one cluster. All methods are called, and all callbacks run, on the event
-// loop. A message can be lost, delayed for any time, reordered or duplicated, but is never corrupted, and a duplicate
+// Channel is the queue of ClassRead to one node. It is safe for concurrent use.
+type Channel interface {
+	// Send is Network.Send. expectsMore reports that further messages will probably follow soon, and can share a write.
+	Send(kind Kind, payload []byte, expectsMore bool) bool
+	// QueuedBytes is Network.QueuedBytes.
+	QueuedBytes() int
+}
+
+// Network sends messages between nodes of one cluster. All methods are called, and all other callbacks than that of
+// HandleConcurrently run, on the event loop.
+// A message can be lost, delayed for any time, reordered or duplicated, but is never corrupted, and a duplicate
 // never reaches a later boot of the receiver. Between two connection failures, a class delivers in order.
 type Network interface {
 	// Handle registers the handler of kind. A handler must tolerate any payload.
 	Handle(kind Kind, handler func(Message))
+	// HandleConcurrently registers a handler that gets each message of kind and ClassRead first, on any goroutine, and must not block.
+	// It can overtake the earlier messages of other handlers. Unless it returns true, it must leave the message unchanged for that of Handle.
+	HandleConcurrently(kind Kind, handler func(Message) (isHandled bool))
+	// OpenReadChannel returns nil if to is unknown or this node.
+	OpenReadChannel(to topology.NodeID) Channel
 	// Send queues a copy of payload. Messages of one loop iteration are written together.
 	// A message to this node itself is delivered later, like any other. If Send returns false, the queue is full or
 	// the node is unknown, and the message will never be delivered.

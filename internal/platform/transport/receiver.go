@@ -163,7 +163,7 @@ func (r *receiver) readFrames(ctx context.Context) error {
 			return err
 		}
 		r.recordReceived(byteCount)
-		if frames = r.extractAcks(frames); len(frames) > 0 {
+		if frames = r.handleConcurrently(r.extractAcks(frames)); len(frames) > 0 {
 			if err := r.waitForLoop(ctx); err != nil {
 				return err
 			}
@@ -214,9 +214,13 @@ func (r *receiver) deliver(frames []frame) {
 }
 
 func (r *receiver) dispatchFrame(received frame) {
-	r.transport.dispatch(received.kind, peer.Message{
+	r.transport.dispatch(received.kind, r.buildMessage(received))
+}
+
+func (r *receiver) buildMessage(received frame) peer.Message {
+	return peer.Message{
 		From: r.dialer.Node.ID, FromBoot: r.dialer.BootID, Class: r.dialer.Class, Payload: received.payload, Buffer: received.buffer, ClockOffset: r.clockOffset,
-	})
+	}
 }
 
 func (r *receiver) recordReceived(byteCount int) {

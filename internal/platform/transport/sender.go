@@ -77,6 +77,14 @@ func (s *sender) enqueue(kind peer.Kind, payload []byte) {
 	s.pending = appendFrame(s.pending, kind, payload)
 }
 
+// tryEnqueue is enqueue unless the queue is full.
+func (s *sender) tryEnqueue(kind peer.Kind, payload []byte) (isQueued bool) {
+	if isQueued = s.countQueuedBytes() < maxQueuedBytes[s.class]; isQueued {
+		s.enqueue(kind, payload)
+	}
+	return isQueued
+}
+
 func (s *sender) countQueuedBytes() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -87,12 +95,29 @@ func (s *sender) countQueuedBytes() int {
 func (s *sender) flush() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
-	case len(s.pending) == 0:
-	case !s.isRunning:
+	if s.isRunning {
+		s.startWrite(false)
+	} else if len(s.pending) > 0 {
 		s.isRunning = true
 		s.transport.goroutines.Go(s.run)
-	case s.connection != nil && (s.class == peer.ClassLiveness || !s.isWriting && len(s.pending) <= maxDirectBytes):
+	}
+}
+
+// flushIfRunning is flush, unless that would start a goroutine.
+func (s *sender) flushIfRunning(prefersWriter bool) (isRunning bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isRunning {
+		s.startWrite(prefersWriter)
+	}
+	return s.isRunning
+}
+
+// startWrite writes pending, or wakes the writer. With prefersWriter, messages that are queued until that runs share its write.
+func (s *sender) startWrite(prefersWriter bool) {
+	switch {
+	case len(s.pending) == 0:
+	case s.connection != nil && (s.class == peer.ClassLiveness || !prefersWriter && !s.isWriting && len(s.pending) <= maxDirectBytes):
 		s.writeDirectly()
 	default:
 		select {

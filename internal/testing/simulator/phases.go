@@ -333,6 +333,7 @@ func (s *simulation) countCoverage() {
 		s.coverage["relayed_attempt"] += int(stats.RelayCount)
 		s.coverage["async_read"] += int(stats.AsyncReadCount)
 		s.coverage["async_fallback"] += int(stats.AsyncFallbackCount)
+		s.coverage["async_reply"] += int(stats.AsyncReplyCount)
 		hotKeys := h.process.services.Host.HotKeyStats()
 		s.coverage["conditional_commit"] += int(hotKeys.ConditionalCommitCount)
 		s.coverage["timed_write"] += int(hotKeys.TimedWriteCount)

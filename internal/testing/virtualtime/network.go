@@ -87,6 +87,34 @@ func (n *Node) Handle(kind peer.Kind, handler func(peer.Message)) {
 	n.handlers[kind] = handler
 }
 
+// HandleConcurrently implements peer.Network.
+func (n *Node) HandleConcurrently(kind peer.Kind, handler func(peer.Message) (isHandled bool)) {
+	if n.concurrentHandlers == nil {
+		n.concurrentHandlers = make(map[peer.Kind]func(peer.Message) bool)
+	}
+	n.concurrentHandlers[kind] = handler
+}
+
+// OpenReadChannel implements peer.Network.
+func (n *Node) OpenReadChannel(to topology.NodeID) peer.Channel {
+	if to == n.Self.ID || n.findConnection(to) == nil {
+		return nil
+	}
+	return readChannel{n, to}
+}
+
+// readChannel implements peer.Channel.
+type readChannel struct {
+	node *Node
+	to   topology.NodeID
+}
+
+func (c readChannel) Send(kind peer.Kind, payload []byte, _ bool) bool {
+	return c.node.Send(c.to, peer.ClassRead, kind, payload)
+}
+
+func (c readChannel) QueuedBytes() int { return c.node.QueuedBytes(c.to, peer.ClassRead) }
+
 // Send implements peer.Network.
 func (n *Node) Send(to topology.NodeID, class peer.Class, kind peer.Kind, payload []byte) bool {
 	world, connection := n.world, n.findConnection(to)
@@ -129,8 +157,12 @@ func (n *Node) receive(packet *Packet) {
 		return
 	}
 	n.ensureConnection(sender.Self).traffic.receivedBytes[packet.Class.GetMeteredClass()] += uint64(len(packet.Payload) + frameOverheadBytes)
+	message := peer.Message{From: packet.From, FromBoot: sender.Boot, Class: packet.Class, Payload: bytes.Clone(packet.Payload)}
+	if handler := n.concurrentHandlers[packet.Kind]; handler != nil && packet.Class == peer.ClassRead && handler(message) {
+		return
+	}
 	if handler := n.handlers[packet.Kind]; handler != nil {
-		handler(peer.Message{From: packet.From, FromBoot: sender.Boot, Class: packet.Class, Payload: bytes.Clone(packet.Payload)})
+		handler(message)
 	}
 }
 

@@ -38,6 +38,8 @@ type Node struct {
 	visits      visitCounter
 	workers     [eventloop.QueueCount]worker
 
+	concurrentHandlers map[peer.Kind]func(peer.Message) bool
+
 	handlers  map[peer.Kind]func(peer.Message)
 	peers     map[topology.NodeID]*connection
 	traffic   map[string]*regionTraffic
