@@ -9,7 +9,7 @@ import (
 // holder fails to serve it. It is safe for concurrent use.
 func (r *Router) startAsyncRead(op *operation) (isStarted bool) {
 	request := op.request
-	return !request.Write && len(request.Payload) <= kv.MaxPayloadBytes && r.config.Host.StartRead(0, request, func(report shard.ReadReport) {
+	return !request.Write && r.config.Host.StartRead(0, request, func(report shard.ReadReport) {
 		if report.HasResult() {
 			r.asyncReadCount.Add(1)
 			r.observeSubmittedRead(request, report.Holder != shard.HolderCache, report.Holder == shard.HolderFollower)

@@ -128,14 +128,23 @@ func (r *Router) sendRead(op *operation, holder path) bool {
 }
 
 func (r *Router) forwardRead(sent *attempt) bool {
-	request := sent.op.request
 	r.stats.ForwardedReadCount++
-	read := &Read{
-		KeyHashes: request.Keys.Hashes, AllKeys: request.Keys.All, Payload: request.Payload, WaitId: request.WaitID,
-		TimeoutMs: r.computeTimeoutMs(sent.op), BlockForMs: uint32(request.BlockFor.Milliseconds()),
-	}
+	read, isFirst := r.buildRead(sent.op), !sent.op.wasSent && sent.op.cacheStep == cacheUntried
 	r.prepareCacheFields(sent, read)
-	return r.forward(sent, peer.ClassRead, &Attempt{Read: read})
+	isSent := r.forward(sent, peer.ClassRead, &Attempt{Read: read})
+	if isSent && isFirst {
+		r.offerAsyncRoute(sent, read)
+	}
+	return isSent
+}
+
+// buildRead is safe for concurrent use.
+func (r *Router) buildRead(op *operation) *Read {
+	request := op.request
+	return &Read{
+		KeyHashes: request.Keys.Hashes, AllKeys: request.Keys.All, Payload: request.Payload, WaitId: request.WaitID,
+		TimeoutMs: r.computeTimeoutMs(op), BlockForMs: uint32(request.BlockFor.Milliseconds()),
+	}
 }
 
 func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool {
@@ -143,7 +152,7 @@ func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool
 	r.lastAttemptID++
 	message.Id, message.ShardId, message.RouteVersion = r.lastAttemptID, op.state.route.ShardId, op.state.route.computeVersion()
 	// A pause since the check of the caller counts as time in transit.
-	message.SendTimeMs = uint64(time.Duration(cmp.Or(op.checkedAt, r.loop.Now())).Milliseconds())
+	message.SendTimeMs = encodeSendTime(cmp.Or(op.checkedAt, r.loop.Now()))
 	if message.Write != nil {
 		message.ClusterOffsetMs = r.computeClusterOffsetMs()
 	}
@@ -162,10 +171,15 @@ func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool
 	if op.isWrite && r.isLargeWrite(op) {
 		sent.timeoutAt = sent.timeoutAt.Add(r.estimateWriteTransferTime(op, sent.path))
 	}
+	r.trackAttempt(sent)
+	return true
+}
+
+// trackAttempt awaits the reply to a remote attempt, or its timeout.
+func (r *Router) trackAttempt(sent *attempt) {
 	r.attempts[sent.id] = sent
 	r.recordAttempt(sent)
-	r.scheduleCheck(op.state, sent.timeoutAt)
-	return true
+	r.scheduleCheck(sent.op.state, sent.timeoutAt)
 }
 
 // computeSlowSyncDelay returns how much longer than attemptTimeout the syncs of a commit can take at leader. A repeated write
@@ -192,6 +206,9 @@ func (r *Router) receiveReply(message peer.Message) {
 	}
 	if message.Class == peer.ClassLargeWrite {
 		r.lastLargeResults[message.From] = resultArrival{attemptID: reply.Id, time: r.loop.Now()}
+	}
+	if reply.Id&asyncIDBit != 0 {
+		r.adoptAttempt(reply.Id)
 	}
 	sent := r.attempts[reply.Id]
 	if sent != nil && reply.Outcome == outcomeResultQueued {

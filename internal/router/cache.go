@@ -81,10 +81,11 @@ func (r *Router) prepareCacheFields(sent *attempt, read *Read) {
 		return
 	}
 	readCount := max(op.request.MergedReadCount, 1)
-	state.regionalProbe.remoteReadCount += readCount
 	if r.config.Demand != nil && op.request.BlockFor == 0 {
 		r.config.Demand.ObserveMiss(state.name, readCount)
 	}
+	readCount += r.forwarder.takeRemoteReadCount(state.name)
+	state.regionalProbe.remoteReadCount += readCount
 	read.NeedsFill = r.subscribeCache(state.name, state.route, readCount)
 	if sent.isFillOnly = read.NeedsFill && read.BlockForMs > 0 && op.cacheStep == cacheMissed; sent.isFillOnly {
 		read.BlockForMs, read.WaitId = 0, 0

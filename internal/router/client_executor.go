@@ -15,14 +15,14 @@ type ClientExecutor struct{ *Router }
 
 // Submit implements kv.Executor.
 func (e ClientExecutor) Submit(request *kv.Request, done func(kv.Response)) {
-	op := &operation{request: request, isFromClient: true}
+	op := &operation{request: request, deadline: request.Deadline, isFromClient: true}
 	op.done = func(response kv.Response) {
 		if e.unanswered.remove(op) {
 			done(response)
 		}
 	}
 	e.unanswered.add(op)
-	if !e.startAsyncRead(op) {
+	if len(request.Payload) > kv.MaxPayloadBytes || !e.startAsyncRead(op) && !e.tryForwardRead(op) {
 		e.submitOperation(op)
 	}
 }

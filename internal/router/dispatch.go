@@ -151,6 +151,7 @@ func (r *Router) retryRead(op *operation) {
 		return
 	}
 	state := op.state
+	r.forwarder.revokeRoute(state.name)
 	op.failedTarget, op.prefersLeader = op.current.target, op.current.target != state.route.leaderNode()
 	op.current = nil
 	if !op.prefersLeader {

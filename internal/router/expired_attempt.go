@@ -8,6 +8,8 @@ import (
 	"sunkv/internal/shard"
 )
 
+func encodeSendTime(sendTime mono.Time) uint64 { return uint64(time.Duration(sendTime).Milliseconds()) }
+
 func decodeSendTime(received *Attempt) mono.Time {
 	return mono.Time(received.SendTimeMs) * mono.Time(time.Millisecond)
 }
@@ -33,7 +35,7 @@ func (s *server) refuseIfExpired(received *Attempt, message peer.Message) (isRef
 		return true
 	}
 	if received.RelayTo != 0 {
-		if received.SendTimeMs = uint64(time.Duration(now).Milliseconds()); received.Write != nil {
+		if received.SendTimeMs = encodeSendTime(now); received.Write != nil {
 			received.WriteTimeoutMs -= uint32(delay.Milliseconds())
 			received.ClusterOffsetMs = s.router.computeClusterOffsetMs()
 		}

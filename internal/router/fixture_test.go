@@ -140,7 +140,11 @@ type call struct {
 func (f *fixture) submit(id topology.NodeID, request *kv.Request) *call {
 	submitted, startedAt := &call{}, f.world.Now()
 	request.Deadline = f.nodes[id].Now().Add(clientDeadline)
-	f.routers[id].Submit(request, func(response kv.Response) {
+	var executor kv.Executor = f.routers[id]
+	if !request.Write {
+		executor = ClientExecutor{f.routers[id]}
+	}
+	executor.Submit(request, func(response kv.Response) {
 		if submitted.isDone {
 			f.t.Errorf("request %q finished twice", request.Payload)
 		}

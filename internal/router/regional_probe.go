@@ -38,6 +38,9 @@ func (r *Router) pollRegionalProbe(state *shardState) (isPending bool) {
 		return probe.pendingCount > 0
 	}
 	probe.nextProbeAt = now.Add(regionalProbeInterval)
+	if r.findRegionalOwner(state.name) != r.self {
+		probe.remoteReadCount += r.forwarder.takeRemoteReadCount(state.name)
+	}
 	request := &Probe{Name: []byte(state.name), RemoteReadCount: probe.remoteReadCount}
 	if probe.remoteReadCount > 0 {
 		request.Route, probe.remoteReadCount = state.route, 0

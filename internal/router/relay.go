@@ -39,7 +39,7 @@ func (r *Router) relayOldestRead(direct *readWindow, isFull bool) bool {
 		return false
 	}
 	window := r.findWindow(relay)
-	if window.Used < window.Limit()/2 {
+	if window.countUsedBytes() < window.Limit()/2 {
 		// A queue beside spare capacity is no overload.
 		direct.quiet.waitingSince = now
 	}
@@ -71,8 +71,9 @@ func (r *Router) findRelay(read *attempt, maxRoundTrip time.Duration) (relay top
 
 // hasRelayCapacity reports whether w admits op as a relayed read.
 func (r *Router) hasRelayCapacity(w *readWindow, op *operation) bool {
-	isBounded := flow.ReadLinkRate(r.config.Topology).IsKnown() || w.Used+w.estimateBytes(op) <= unmeasuredRelayBytes && r.loop.Now() >= w.largeRepliesUntil
-	return isBounded && !w.IsFull() && w.countWaiting() == 0 && r.loop.Now() >= w.relayRetryAt
+	usedBytes := w.countUsedBytes()
+	isBounded := flow.ReadLinkRate(r.config.Topology).IsKnown() || usedBytes+w.estimateBytes(op) <= unmeasuredRelayBytes && r.loop.Now() >= w.largeRepliesUntil
+	return isBounded && usedBytes < w.Limit() && w.countWaiting() == 0 && r.loop.Now() >= w.relayRetryAt
 }
 
 // isRelayCongested reports whether the link from holder has no capacity for the reply to a relayed read.

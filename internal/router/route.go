@@ -85,6 +85,7 @@ func (r *Router) ensureShard(name string) *shardState {
 		} else {
 			r.recency.Remove(oldest.element)
 			delete(r.shards, oldest.name)
+			r.forwarder.deleteRoute(oldest.name)
 		}
 	}
 	state := &shardState{name: strings.Clone(name), isSystem: topology.IsSystemShard(name), pops: popWindow{nodeBytes: &r.popBytes}}
@@ -156,6 +157,7 @@ func (r *Router) mergeStatus(state *shardState, status shard.Status) {
 // forgetRoute ends all attempts at a shard that has lost its name. A write that it may have applied must not be
 // repeated in its successor.
 func (r *Router) forgetRoute(state *shardState) {
+	r.forwarder.revokeRoute(state.name)
 	state.rewindWrites(0)
 	for _, op := range slices.Concat(state.writes, state.reads) {
 		switch {
@@ -178,6 +180,7 @@ func (r *Router) forgetRoute(state *shardState) {
 // mergeRoute keeps the newer of each part of two routes. A route with another id counts only if its incarnation is
 // higher.
 func (r *Router) mergeRoute(state *shardState, received *Route) {
+	r.forwarder.revokeRoute(state.name)
 	if state.route != nil && received.Incarnation > state.route.Incarnation {
 		r.forgetRoute(state)
 	}
@@ -213,6 +216,7 @@ func (r *Router) mergeRoute(state *shardState, received *Route) {
 // markLeaderSuspect stops attempts at the known leader until it answers a probe. A probe follows this node's earlier writes
 // through the same queue, so a write is never sent again while it is still queued.
 func (r *Router) markLeaderSuspect(state *shardState) {
+	r.forwarder.revokeRoute(state.name)
 	if state.leaderSuspectedAt == 0 {
 		state.leaderSuspectedAt = r.loop.Now()
 	}

@@ -101,6 +101,9 @@ type Stats struct {
 	AsyncReadCount, AsyncFallbackCount uint64
 	// AsyncReplyCount counts the reads of other nodes that were answered without the event loop.
 	AsyncReplyCount uint64
+	// AsyncForwardCount counts the forwarded reads that were sent and answered without the event loop, and AdoptedCount those that
+	// were only sent so.
+	AsyncForwardCount, AdoptedCount uint64
 }
 
 // Router is a node's kv.Executor. Except for TryRead, PrefetchReads and Submit, its methods must be called on the event loop.
@@ -115,6 +118,7 @@ type Router struct {
 	stats     Stats
 	timeouts  timeoutSeries
 	isolation isolation
+	forwarder forwarder
 
 	asyncReadCount, asyncFallbackCount atomic.Uint64
 
@@ -171,10 +175,12 @@ func New(config Config) *Router {
 		bypassSearchTimes: make(map[topology.NodeID]mono.Time),
 	}
 	r.server, r.blockCheckTimer = newServer(r), config.Loop.NewTimer(r.checkLongBlocks)
+	r.forwarder.timer, r.forwarder.routes, r.forwarder.firstID = config.Loop.NewTimer(r.adoptOverdueAttempts), make(map[string]*asyncRoute), asyncIDBit|r.lastAttemptID>>1
 	r.probes = peer.NewMethod(config.Loop, config.Network, kindProbe, r.server.receiveProbe)
 	config.Network.Handle(kindAttempt, r.server.receiveAttempt)
 	config.Network.HandleConcurrently(kindAttempt, r.server.tryServeRead)
 	config.Network.Handle(kindReply, r.receiveReply)
+	config.Network.HandleConcurrently(kindReply, r.tryFinishRead)
 	config.Network.Handle(kindStopNotice, r.receiveStopNotice)
 	config.Host.Observe(r)
 	config.Liveness.Observe(r)
@@ -188,8 +194,10 @@ func (r *Router) SetCatalog(catalog Catalog) { r.catalog = catalog }
 // Stats returns the Router's counters.
 func (r *Router) Stats() Stats {
 	stats := r.stats
-	stats.PendingCount, stats.AsyncReadCount, stats.AsyncFallbackCount = r.usage.count, r.asyncReadCount.Load(), r.asyncFallbackCount.Load()
-	stats.AsyncReplyCount = r.server.asyncReplyCount.Load()
+	stats.PendingCount = r.usage.count + r.forwarder.countAttempts()
+	stats.ForwardedReadCount += r.forwarder.sentCount.Load()
+	stats.AsyncReadCount, stats.AsyncFallbackCount = r.asyncReadCount.Load(), r.asyncFallbackCount.Load()
+	stats.AsyncReplyCount, stats.AsyncForwardCount = r.server.asyncReplyCount.Load(), r.forwarder.answeredCount.Load()
 	return stats
 }
 
@@ -332,6 +340,9 @@ func (r *Router) OnPeerChange(node topology.NodeID) {
 	r.dropUnneededRelay(node)
 	r.updateIsolation()
 	r.interruptLongBlocks(node)
+	if r.forwarder.revokeAllRoutes(); r.config.Liveness.SilentFor(node) > 0 {
+		r.adoptAttemptsAt(node)
+	}
 	now := r.loop.Now()
 	for _, state := range r.activeShards {
 		r.scheduleCheck(state, now)

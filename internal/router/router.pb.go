@@ -278,7 +278,7 @@ func (x *Read) GetCacheShard() []byte {
 // Attempt asks a node to execute a read or a write on its own replica.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Increases with every attempt of the sender's boot, from a random origin.
+	// Unique in the sender's boot, and from a random origin. It increases with every attempt of a write.
 	Id      uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	ShardId uint64 `protobuf:"fixed64,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// The version of the sender's route. The reply carries a route if the receiver's differs.

@@ -33,6 +33,7 @@ func (r *Router) receiveStopNotice(message peer.Message) {
 		r.stopNoticeTimers[node] = r.loop.NewTimer(func() { delete(r.stopNoticeTimers, node) })
 	}
 	r.stopNoticeTimers[node].Reset(stopNoticeLifetime)
+	r.forwarder.revokeAllRoutes()
 }
 
 func (r *Router) isStopping(node topology.NodeID) bool { return r.stopNoticeTimers[node] != nil }

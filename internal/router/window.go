@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"sunkv/internal/kv"
@@ -45,7 +46,11 @@ var readLaw = flow.Law{MinLimit: minWindowBytes, MaxLimit: maxWindowBytes, Decre
 
 // readWindow bounds the bytes that forwarded reads and their expected results have in flight to one region.
 type readWindow struct {
+	// mutex guards Used, and the changes of the limit and of hasQueue. Other goroutines than the loop's access no other field.
+	mutex sync.Mutex
 	flow.Window
+	// hasQueue is set from when a read finds the window full until none waits.
+	hasQueue bool
 	// replyBytes is a moving average of the size of a reply. quietReplyBytes leaves out the shards with a backlog,
 	// and is the estimate for a shard that has had no reply yet.
 	replyBytes, quietReplyBytes int
@@ -68,6 +73,38 @@ type readQueue struct {
 }
 
 func (w *readWindow) countWaiting() int { return len(w.quiet.attempts) + len(w.busy.attempts) }
+
+func (w *readWindow) countUsedBytes() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.Used
+}
+
+// addUsedBytes is safe for concurrent use.
+func (w *readWindow) addUsedBytes(byteCount int) (hasQueue bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.Used += byteCount
+	return w.hasQueue
+}
+
+// tryEnter charges byteCount unless the read would have to wait. It is safe for concurrent use.
+func (w *readWindow) tryEnter(byteCount int) (hasEntered bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if hasEntered = !w.hasQueue && !w.IsFull(); hasEntered {
+		w.Used += byteCount
+	}
+	return hasEntered
+}
+
+// mayTakeWaiting reports whether a read waits and fits, and updates hasQueue.
+func (w *readWindow) mayTakeWaiting() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.hasQueue = w.countWaiting() > 0 && (w.hasQueue || w.IsFull())
+	return w.countWaiting() > 0 && !w.IsFull()
+}
 
 // takeWaiting removes the next attempt. One must be waiting.
 func (w *readWindow) takeWaiting() *attempt {
@@ -99,9 +136,17 @@ func (w *readWindow) observeReply(state *shardState, byteCount int, now mono.Tim
 	state.replyBytes += (byteCount - state.replyBytes) / 8
 }
 
-// estimateBytes returns the larger of a read's request and reply, because each direction has its own capacity.
+func (w *readWindow) estimateReplyBytes(state *shardState) int {
+	return cmp.Or(state.replyBytes, w.quietReplyBytes)
+}
+
 func (w *readWindow) estimateBytes(op *operation) int {
-	return max(op.byteCount+attemptOverheadBytes, cmp.Or(op.state.replyBytes, w.quietReplyBytes))
+	return estimateAttemptBytes(op, w.estimateReplyBytes(op.state))
+}
+
+// estimateAttemptBytes returns the larger of a read's request and reply, because each direction has its own capacity.
+func estimateAttemptBytes(op *operation, replyBytes int) int {
+	return max(op.byteCount+attemptOverheadBytes, replyBytes)
 }
 
 // computeMaxWindowBytes returns what the configured capacity of the link to region allows.
@@ -181,6 +226,8 @@ func (r *Router) observeRoundTrip(node topology.NodeID, roundTrip time.Duration)
 	}
 	r.adjustWriteQueueLimit(node, roundTrip)
 	member, _ := r.config.Topology.Node(node)
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
 	window.MinLimit, window.MaxLimit = r.computeMinWindowBytes(), r.computeMaxWindowBytes(member.Region)
 	switch limitBytes := window.Limit(); {
 	case roundTrip <= flow.EstimateLink(r.config.Topology, member.Region).RoundTrip+congestionDelay:
@@ -221,12 +268,12 @@ func (r *Router) enterWindow(window *readWindow, sent *attempt) {
 }
 
 func (r *Router) releaseWindow(window *readWindow, byteCount int) {
-	window.Used -= byteCount
+	window.addUsedBytes(-byteCount)
 	r.scheduleDrain(window)
 }
 
 func (r *Router) scheduleDrain(window *readWindow) {
-	if !window.isDraining && window.countWaiting() > 0 {
+	if !window.isDraining && (window.countWaiting() > 0 || window.hasQueue) {
 		window.isDraining = true
 		r.loop.Defer(func() { r.drainWindow(window) })
 	}
@@ -234,7 +281,7 @@ func (r *Router) scheduleDrain(window *readWindow) {
 
 func (r *Router) drainWindow(window *readWindow) {
 	window.isDraining = false
-	for window.countWaiting() > 0 && !window.IsFull() {
+	for window.mayTakeWaiting() {
 		sent := window.takeWaiting()
 		r.sendWaitingRead(sent, window, window.estimateBytes(sent.op))
 	}
@@ -255,13 +302,13 @@ func (r *Router) sendWaitingRead(sent *attempt, window *readWindow, byteCount in
 	case !op.wasSent && local.HasLease && local.Config.Id == op.state.route.GetShardId():
 		// The lease has arrived while the read was waiting.
 		r.sendRead(op, path{target: r.self, nextHop: r.self})
-	case window.countWaiting() > 0 && r.loop.Now().Add(r.estimateReplyTime(sent, window.Used+byteCount)) > op.deadline:
+	case window.countWaiting() > 0 && r.loop.Now().Add(r.estimateReplyTime(sent, window.countUsedBytes()+byteCount)) > op.deadline:
 		// Its deadline would free its part of the window while its reply still occupies the link.
 		r.stats.OverloadCount++
 		r.finish(op, kv.Response{Err: errLinkOverloaded})
 	case op.state.route != nil && r.config.Liveness.SilentFor(sent.nextHop) == 0 && r.forwardRead(sent):
 		sent.window, sent.windowBytes = window, byteCount
-		window.Used += sent.windowBytes
+		window.addUsedBytes(byteCount)
 	default:
 		op.wasSent, op.current = true, sent
 		r.retryRead(op)

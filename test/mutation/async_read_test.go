@@ -3,6 +3,7 @@ package mutation
 func init() {
 	const (
 		state, waiters, runner = "replication/replica/read_state.go", "replication/replica/async_reads.go", "replication/readjob/async.go"
+		forwarder, staleResult = "router/async_forwarder.go", "stale result"
 		waitTest               = "TestAsyncReadWaitsForAcknowledgedEntry"
 	)
 	// docs/internals/routing.md describes the reads without the event loop.
@@ -25,5 +26,12 @@ func init() {
 		{"async_reply_expiry", "TestExpiredAttemptGetsNoAsyncReply", needlessWork, []patch{
 			{"router/async_server.go", "isExpired(&received, delay)", "isExpired(&received, 0*delay)"},
 		}},
+		{"async_forward_outcome", "internal/router:TestRefusedAsyncAttemptIsRepeated", "expected a result", []patch{
+			{forwarder, "outcome != shard.OutcomeDone && outcome != shard.OutcomeEmpty || reply.Route != nil", "false"},
+		}},
+		{"async_forward_origin", "internal/router:TestReplyToEarlierBootEndsNoAsyncAttempt", staleResult, []patch{{"router/router.go", "asyncIDBit|r.lastAttemptID>>1", "asyncIDBit"}}},
+		{"async_forward_target", "internal/router:TestReplyOfAnotherNodeEndsNoAsyncAttempt", staleResult, []patch{{forwarder, "sent.route.target == message.From && ", ""}}},
+		{"async_forward_window", "internal/router:TestAsyncAttemptsKeepToTheWindow", "in flight", []patch{{"router/window.go", "!w.hasQueue && !w.IsFull()", "true"}}},
+		{"async_forward_queue", "internal/router:TestAsyncAttemptPassesNoWaitingRead", "has passed", []patch{{"router/window.go", "!w.hasQueue && !w.IsFull()", "!w.IsFull()"}}},
 	}...)
 }

@@ -334,6 +334,8 @@ func (s *simulation) countCoverage() {
 		s.coverage["async_read"] += int(stats.AsyncReadCount)
 		s.coverage["async_fallback"] += int(stats.AsyncFallbackCount)
 		s.coverage["async_reply"] += int(stats.AsyncReplyCount)
+		s.coverage["async_forward"] += int(stats.AsyncForwardCount)
+		s.coverage["adopted_attempt"] += int(stats.AdoptedCount)
 		hotKeys := h.process.services.Host.HotKeyStats()
 		s.coverage["conditional_commit"] += int(hotKeys.ConditionalCommitCount)
 		s.coverage["timed_write"] += int(hotKeys.TimedWriteCount)

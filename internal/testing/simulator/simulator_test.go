@@ -33,7 +33,7 @@ const reportedRecoveryTime = maxRecoveryTime * 9 / 10
 // expectedCoverage lists what any 200 seeds reach.
 var expectedCoverage = []string{
 	"conditional_commit", "timed_write", "fast_entry",
-	"async_read", "async_fallback", "async_reply",
+	"async_read", "async_fallback", "async_reply", "async_forward", "adopted_attempt",
 	"success", "refusal", "unknown_outcome", "local_read", "learner_read", "change", "term", "voter_swap", "replica_removal", "bulk_byte",
 	"retried_attempt", "relayed_attempt", "old_disk_detection", "restart_during_persistent_fault", "rollback", "returned_volume",
 	"address_reuse", "accepted_loss", "salvage", "expiry", "once_reply", "hot_key_read", "compared_byte", "rebuild",
