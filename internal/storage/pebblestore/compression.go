@@ -50,6 +50,9 @@ type CompressionStats struct {
 type compressionPolicy struct {
 	// isLargeStore is false while each compaction of level 0 may rewrite the lowest level, which denseProfile would slow.
 	isLargeStore atomic.Bool
+	// isLoading reports a bulk load, which rewrites the lowest level many times. It suspends denseProfile unless isSpaceScarce.
+	isLoading     func() bool
+	isSpaceScarce atomic.Bool
 	// isRecompressing is set while recompressTables rewrites a range.
 	isRecompressing atomic.Bool
 	// hasBacklog makes bulk batches use denseProfile, which triples the processor time of a copy or a repair.
@@ -60,8 +63,8 @@ type compressionPolicy struct {
 }
 
 // newCompressionPolicy limits the encoders of all bulk batches to cacheBytes.
-func newCompressionPolicy(cacheBytes int64) *compressionPolicy {
-	return &compressionPolicy{writerPermits: make(chan struct{}, cacheBytes/int64(encoderBytes*runtime.GOMAXPROCS(0)))}
+func newCompressionPolicy(cacheBytes int64, isLoading func() bool) *compressionPolicy {
+	return &compressionPolicy{isLoading: isLoading, writerPermits: make(chan struct{}, cacheBytes/int64(encoderBytes*runtime.GOMAXPROCS(0)))}
 }
 
 func hasDenseProfile(table pebble.SSTableInfo) bool {
@@ -69,7 +72,7 @@ func hasDenseProfile(table pebble.SSTableInfo) bool {
 }
 
 func (p *compressionPolicy) selectProfile() *block.CompressionProfile {
-	if p.isLargeStore.Load() || p.isRecompressing.Load() {
+	if p.isSpaceScarce.Load() || p.isLargeStore.Load() && !p.isLoading() || p.isRecompressing.Load() {
 		return denseProfile
 	}
 	return fastProfile
@@ -120,6 +123,7 @@ func (e *pebbleEngine) surveyTables() ([][]pebble.SSTableInfo, error) {
 	}
 	spareBytes := e.measureAvailableBytes() / freeSpaceDivisor
 	e.compression.isLargeStore.Store(weightedBytes > min(denseWeight*uint64(e.options.LBaseMaxBytes), spareBytes))
+	e.compression.isSpaceScarce.Store(weightedBytes > spareBytes)
 	e.compression.hasBacklog.Store(stats.PendingBytes > spareBytes)
 	e.compression.stats.Store(stats)
 	return levels, nil

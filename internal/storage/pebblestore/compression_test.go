@@ -154,6 +154,26 @@ func TestLargeStoreWithAmpleSpaceIngestsFastTables(t *testing.T) {
 	}
 }
 
+func TestBulkLoadSuspendsDenseTablesUnlessSpaceIsScarce(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		availableBytes     uint64
+		isLoading, isDense bool
+	}{{ampleDiskBytes, false, true}, {ampleDiskBytes, true, false}, {scarceDiskBytes, true, true}} {
+		engine := openTextStore(t, createFastStore(t), test.availableBytes, time.Hour)
+		engine.hold.stop()
+		engine.hold.isLoading.Store(test.isLoading)
+		engine.options.LBaseMaxBytes = 1
+		_, err := engine.surveyTables()
+		check(t, err)
+		check(t, engine.rewriteRanges(t.Context(), []keyRange{recordRange}))
+		if isDense := countDenseShards(t, engine, storage.PrefixData, 1, 1) == 1; isDense != test.isDense {
+			t.Errorf("the compacted table is dense: %v, expected %+v", isDense, test)
+		}
+		check(t, engine.Close())
+	}
+}
+
 func TestCacheSizeLimitsTheDenseWritersOfBulkBatches(t *testing.T) {
 	t.Parallel()
 	engine := openTextStore(t, createFastStore(t), scarceDiskBytes, time.Hour)

@@ -28,7 +28,7 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	}
 	scheduler := pebbleOptions.Experimental.CompactionScheduler.(*compactionScheduler)
 	engine.hold, engine.readPressure = &scheduler.hold, &scheduler.readPressure
-	engine.compression = newCompressionPolicy(options.CacheBytes)
+	engine.compression = newCompressionPolicy(options.CacheBytes, engine.hold.isLoading.Load)
 	pebbleOptions.Levels[lowestLevel].Compression = engine.compression.selectProfile
 	fs := newBufferingFS(pebbleOptions.FS)
 	pebbleOptions.FS, fs.checkCompactionSpace = fs, func() error { return engine.checkCompactionSpace(scheduler) }
