@@ -229,15 +229,19 @@ func testFullDiskOfLeader(t *testing.T) {
 	f.finishDiskTest()
 }
 
+func (f *fixture) fetchShard(index int) (shard adminapi.Shard, err error) {
+	err = f.callAdmin(f.nodes[1], "/v1/shard?name="+url.QueryEscape(f.shardNames[index]), &shard)
+	return shard, err
+}
+
 // pinLeadersElsewhere returns the shards that have a voter on the faulty node, once that node leads none.
 func (f *fixture) pinLeadersElsewhere() (followedNames []string) {
 	const leaderRegion = "oregon"
 	f.require(f.runOnShards(64, func(shard int) error { return f.pinShard(f.nodes[1], shard, leaderRegion) }))
 	shards := make([]adminapi.Shard, len(f.shardNames))
 	f.require(f.runOnShards(64, func(index int) error {
-		shard := &shards[index]
-		err := f.callAdmin(f.nodes[1], "/v1/shard?name="+url.QueryEscape(f.shardNames[index]), shard)
-		if err == nil && (shard.LeaderRegion != leaderRegion || len(shard.VoterNodes) != 3) {
+		shard, err := f.fetchShard(index)
+		if shards[index] = shard; err == nil && (shard.LeaderRegion != leaderRegion || len(shard.VoterNodes) != 3) {
 			return fmt.Errorf("expected three voters and the leader in %s: %+v", leaderRegion, shard)
 		}
 		return err
@@ -258,6 +262,11 @@ func testFullDiskOfFollowers(t *testing.T) {
 	const deletionCount = 400 // The deletions exceed two segments of the log.
 	directory, mountPoint := mountFaultyDisk(t, "256M")
 	f := startIdleDiskFixture(t, directory)
+	// Without latency, the voters' regions are arbitrary. These two shards are one without the faulty node, and one with it.
+	for shard, regions := range [][]string{f.regions[1:], f.regions[:3]} {
+		residency := adminapi.Residency{Name: f.shardNames[shard], Regions: regions, Home: f.regions[1]}
+		f.require(adminapi.NewClient(f.nodes[1].AdminAddress).Post(t.Context(), "/v1/shard/create", residency, nil))
+	}
 	f.createShards()
 	followedNames := f.pinLeadersElsewhere()
 	client, key := processcluster.NewRedisClient(t, f.nodes[0]), "{"+followedNames[0]+"}deleted"
@@ -279,7 +288,15 @@ func testFullDiskOfFollowers(t *testing.T) {
 	f.require(f.runForIndexes(deletionCount, 16, func(index int) error {
 		return leaderClient.Del(t.Context(), formatAbsentKeys(followedNames[index%len(followedNames)])...).Err()
 	}))
-	f.waitForWrites(*requestRate / 4) // The shards without a voter on the faulty node accept them.
+	f.require(f.cluster.TakeErr())
+	// Every shard without a voter on the faulty node accepts writes. A voter can have moved there since the pins.
+	f.require(f.runOnShards(64, func(index int) error {
+		if shard, err := f.fetchShard(index); err != nil || slices.Contains(shard.VoterNodes, faultyName) {
+			return err
+		}
+		return f.writeShard(index, 1)
+	}))
+	f.waitForWrites(*requestRate / 4)
 	f.require(f.cluster.TakeErr())
 	f.require(client.Del(t.Context(), key).Err())
 	if count, err := client.Exists(t.Context(), key).Result(); count != 0 || err != nil {
