@@ -87,7 +87,20 @@ These are alternating runs of three voters, with CPU-µs of the leader and of a 
 
 In the first row, where three other clusters shared the disk, the write p99 was 26 to 29 ms before and 53 to 304 ms after. In the second it was 24 to 35 and 21 to 26 ms.
 
-**A large store can miss the limit of 5%.** Each GB that a compaction rewrites in the lowest level costs 8.5 to 17 more CPU-s, and a new record is rewritten there 3 to 10 times.
+A cached Zipf `GET` in a store of 0.1 GB took 14.7 to 14.8 CPU-µs before, and 12.2 to 13.1 after, in three alternating runs. The second build also had other changes of the request path.
+
+**A large store misses the limit of 5%.** These are single runs with a cache of 256 MiB, with the leader's and a follower's CPU time. A load includes the compactions that follow it at once.
+
+| | Before | zstd during the load | zstd after the load (kept) |
+| --- | --- | --- | --- |
+| Loading 0.78 GB, CPU-s per GB | 92, 72 | 108, 90 | 97, 80 |
+| Loading 1.41 GB | 103, 80; 98, 82 | 124, 107 | 106, 120 |
+| Tables per user byte, after that | 1.00 | 0.73 | 0.78, still falling |
+| Then 5,000 `XADD`s a second for 50 s, CPU-µs | 150, 77 | 162, 87 | |
+
+The last load's figures include different parts of each node's recompression, so they do not show that the delay saves CPU time in total. It keeps zstd out of the load's compactions and lookups.
+
+Each GB that a compaction rewrites in the lowest level costs 8.5 to 17 more CPU-s, and a new record is rewritten there 3 to 10 times.
 Beside about 1,000 CPU-s per GB for single appends with all their compactions, that is 3% to 17% (calculated). Leaving these compactions fast and recompressing later would cost more, since
 writes to all shards replace every table within days.
 
