@@ -22,8 +22,9 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Failover in batches](batched-failover.md) | Current |
 | [Which voter succeeds a failed leader](failover-destination.md) | Current |
 | [Recovery of all shards at once](mass-recovery.md) | Current |
-| [A region's return](region-return.md) | Partly superseded by [relayed-reads](relayed-reads.md): the refusals |
+| [A region's return](region-return.md) | Partly superseded by [relayed-reads](relayed-reads.md) and [leases-first](leases-first.md): the refusals, and the order of the catch-up |
 | [Congestion after the return of a region with readers](return-congestion.md) | Current |
+| [Leases first, leadership later](leases-first.md) | Current |
 | [A budget for the messages of placement](message-budget.md) | Current |
 | [Liveness traffic that sustains congestion](liveness-congestion.md) | Current |
 | [Refused reads after a failure or a return](relayed-reads.md) | Current |
