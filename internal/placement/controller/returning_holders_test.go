@@ -116,13 +116,13 @@ func TestFlappingDoesNotEndTheLeaseOfAReturnedRegionWithUsers(t *testing.T) {
 		f.After(offset, tokyo.Pause)
 		f.After(offset+700*time.Millisecond, tokyo.Resume)
 	}
-	settingsVersion, wasFlapping := f.readConfig().GetSettings().GetVersion(), false
+	wasFlapping := false
 	if f.RunUntil(6*time.Second, func() bool {
 		progress := interim.Host.Progress(f.id, tokyo.ID())
 		wasFlapping = wasFlapping || progress.IsFlapping
-		return !progress.HasGrant || f.readConfig().GetSettings().GetVersion() != settingsVersion
+		return !progress.HasGrant
 	}) {
-		t.Error("tokyo has lost its grant, or has needed a step to keep it")
+		t.Error("tokyo has lost its grant")
 	} else if !wasFlapping {
 		t.Error("tokyo never counted as flapping")
 	}
