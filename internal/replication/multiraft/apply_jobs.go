@@ -26,7 +26,7 @@ func (h *Host) queueApply(g *group, task *replica.ApplyTask) {
 func (h *Host) finishApplyJobs(jobs []applyJob) {
 	h.readClock()
 	h.scheduleFlush()
-	handleInChunks(h.Partition, jobs, func(job applyJob) {
+	handleInChunks(h.Partition, jobs, func(job applyJob) *group { return job.Owner }, func(job applyJob) {
 		g := job.Owner
 		h.reportMachinePanic(g, job.Task.PanicErr())
 		g.FinishApply(job.Task)

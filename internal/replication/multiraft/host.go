@@ -214,6 +214,7 @@ func (h *Host) findName(name string) *group { return h.names.Load(name) }
 // FindShard implements shard.Host.
 func (h *Host) FindShard(name string) (shard.ID, bool) {
 	if g := h.findName(name); g != nil {
+		prefetchGroups(g)
 		return g.id, true
 	}
 	if g := h.findDetached(name); g != nil {

@@ -31,7 +31,7 @@ func (h *Host) queueLogWrite(g *group, write *replica.LogWrite) {
 func (h *Host) finishLogJobs(jobs []logJob) {
 	h.readClock()
 	h.scheduleFlush()
-	handleInChunks(h.Partition, jobs, h.finishLogJob)
+	handleInChunks(h.Partition, jobs, func(job logJob) *group { return job.Owner }, h.finishLogJob)
 }
 
 func (h *Host) finishLogJob(job logJob) {

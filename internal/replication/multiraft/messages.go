@@ -88,7 +88,7 @@ func (h *Host) dispatchChunk(from topology.NodeID, encoded [][]byte) error {
 		}
 		messages = append(messages, message)
 	}
-	handleInChunks(h.Partition, messages, func(message *replica.Message) { h.receiveMessage(from, message) })
+	handleInChunks(h.Partition, messages, h.findReceiver, func(message *replica.Message) { h.receiveMessage(from, message) })
 	return nil
 }
 
@@ -110,8 +110,12 @@ func (h *Host) mayCompleteQuorum(message *replica.Message) bool {
 	return g != nil && message.Index > g.CommitIndex()
 }
 
+func (h *Host) findReceiver(message *replica.Message) *group {
+	return h.groups[shard.ID(message.ShardId)]
+}
+
 func (h *Host) dispatchAcks(acks []logwriter.Ack) {
-	handleInChunks(h.Partition, acks, func(ack logwriter.Ack) { h.dispatchAndRecycle(ack.From, ack.Message) })
+	handleInChunks(h.Partition, acks, func(ack logwriter.Ack) *group { return h.findReceiver(ack.Message) }, func(ack logwriter.Ack) { h.dispatchAndRecycle(ack.From, ack.Message) })
 }
 
 func (h *Host) dispatchAndRecycle(from topology.NodeID, message *replica.Message) {

@@ -141,6 +141,7 @@ func (p *Partition) scheduleWakeUp(g *group, wakeAt mono.Time) {
 	if wakeAt != 0 && (g.wakeAt == 0 || wakeAt < g.wakeAt) {
 		if g.timer == nil {
 			g.timer = p.loop.NewTimer(func() {
+				prefetchGroups(g)
 				g.wakeAt = 0
 				p.markDirtyUnlessBusy(g)
 			})

@@ -1,6 +1,9 @@
 package replica
 
-import "sunkv/internal/platform/mono"
+import (
+	"sunkv/internal/platform/cpucache"
+	"sunkv/internal/platform/mono"
+)
 
 // The Raft library's state of a shard spans a dozen objects, which are rarely in the CPU's cache. The conditions in this file
 // spare a shard in a steady state the calls that could cause no output.
@@ -39,4 +42,11 @@ func (r *Replica) CanDelayProcess(response *Message, wakeAt mono.Time) bool {
 	isCommitProcessed := r.readState.view.visibleLimit == r.commit
 	return isCommitProcessed && !r.summary.hasReaders && len(l.subscriptions) == 0 && !r.isChanging() && !l.isSuspended &&
 		!r.hasQueuedWrites() && !r.hasWaitingReads() && r.log.SizeBytes() < truncationBytes
+}
+
+// PrefetchParts starts to load the objects that most events of a replica use.
+func (r *Replica) PrefetchParts() {
+	cpucache.Prefetch(r.leadership)
+	cpucache.Prefetch(r.state)
+	cpucache.Prefetch(r.requests)
 }

@@ -1,0 +1,6 @@
+package cpucache
+
+import "unsafe"
+
+//go:noescape
+func prefetchBytes(start unsafe.Pointer, byteCount uintptr)
