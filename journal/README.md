@@ -199,6 +199,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Network emulator and fault injection](network-emulator.md) | Current |
 | [The benchmark on hundreds of machines](many-machines.md) | Current |
 | [Package layers, one RESP client and one load generator](package-layout.md) | Current |
+| [Splitting `multiraft.Host`](multiraft-packages.md) | Current |
 
 ## Measurements
 
