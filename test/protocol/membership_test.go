@@ -167,7 +167,11 @@ func TestRestartedVoterIsNotElectedTwoConfigurationsBack(t *testing.T) {
 	f.commit(f.a)
 	f.dropRenewals(f.b, f.a)
 	acknowledgements := f.drop(f.b, f.c, isAppendResponse)
-	isElected := f.RunUntil(2*recoveryTimeout, func() bool { return f.readStatus(f.c).IsLeader })
+	isElected := false
+	for deadline := f.Now() + 2*recoveryTimeout; !isElected && f.Now() < deadline; {
+		f.readAtReplica(f.c) // Without a refused request, c would wait for a, which has reported that it leads (rule 34).
+		isElected = f.RunUntil(500*time.Millisecond, func() bool { return f.readStatus(f.c).IsLeader })
+	}
 	f.commitWithFirstEntry(f.c, acknowledgements)
 	f.require(!isElected, "the first configuration has elected a leader")
 }
