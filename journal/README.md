@@ -179,7 +179,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Memory budgets that follow one limit](memory-budgets.md) | Partly superseded by [node-targets](node-targets.md): heap growth |
 | [The writes that one node leads](led-writes.md) | Current |
 | [The event loop's time per write](loop-time-per-write.md) | Current |
-| [The CPU of a forwarded read, and the read histogram](forwarded-reads.md) | Current |
+| [The CPU of a forwarded read, and the read histogram](forwarded-reads.md) | Partly superseded by [reads-off-the-loop](reads-off-the-loop.md): the path of a forwarded read |
+| [Waiting and forwarded reads without the event loop](reads-off-the-loop.md) | Current |
 | [One node's targets: small copies, heap growth, and what limits the rest](node-targets.md) | Current |
 
 ## Tests and tools
