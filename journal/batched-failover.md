@@ -19,6 +19,23 @@ Every shard still runs its own Raft election. [Which voter wins](failover-destin
 
 Compression and the lower charge need version 7.
 
+## Where the time goes
+
+Six processes on five cores of a busy machine, with 3,050 leaders. The versions alternated on three fresh seeds. Leaders, processor time and link use were sampled once a second, so the first two rows are interpolated.
+
+| | `ddc51136` | `70b105ad` | Limit |
+| --- | --- | --- | --- |
+| Half of the shards are led, s | 4.0 | 2.7 | |
+| 90% are, s | 6.0 | 3.4, estimated | |
+| The last is, s | 6.4, 6.4, 6.5 | 3.6, 3.6, 3.4 | 2.0 to 2.8 |
+| The same with users who move within 3 s | 9.9, one run | 3.7, 3.8, 4.0 | |
+| Their slow reads | 1,687 | 577, 637, 685 | |
+| Waiting for the node lease, s | 1.5 | 1.5 | 1.5 |
+| Use of the link between the voters | 86% to 95% for 4 s | 80% to 86% for 1 s, and then 50% | |
+| The winner's core, against 18% without elections | 36% to 44% for 4 s | 29% to 37% for 2 s | |
+
+The data was in memory, so disks took no time. The last shards were last because they were the idlest, and waited for the link. What stands in the way of the limit is the shard id, 8 incompressible bytes in each of five messages, and the pre-vote's round trip.
+
 ## What each change gains
 
 In virtual time, which matches the processes within 0.5 s: 3,000 shards, 1.22 Mbit/s, 40 writes a second, seeds 101 to 103. *Moved* users send 780 reads a second to the nearest region from 1 s after the kill. About 750 of those must be slow.
@@ -67,5 +84,6 @@ Wrong guess: that the busiest shards first would be the main gain for moved user
 - **The previous release.** Before finalizing, no batch is compressed (`TestNoBatchIsCompressedBeforeVersion7`). A node decodes one whatever its version.
 - **Restarts.** The slow start of a restarted node's campaigns keeps the former charge.
 - **Faults.** Two thirds of the simulator's seeds compress from 1 or 2 control messages, and its interception sees the messages inside.
+  Of 14,000 fresh seeds, two recovered after 5.02 s (58100679 and 58109866 at `b186cd2e`). Both are known issues of a first write after the catalog's failover, beside a delayed or pausing node.
 - **Memory.** A frame may expand to the largest payload, and is refused beyond that.
 - **Permissions, drops, restrictions, backups and the disk reserve** cannot matter: the receiver handles the same messages in the same order.

@@ -27,12 +27,31 @@ An unready node is probed twice a second, and used only if no ready one is left.
 
 ## Results
 
-Six processes, 3,050 leaders in virginia, links of 1.22 Mbit/s, and 825 requests a second. Virginia is killed for 35 s, and its users move to oregon. They return within 2 s of its readiness. Both rows are one run.
+Virginia is killed for 35 s, its users move to oregon, and they return when `/readyz/serving` succeeds. The rows of `70b105ad` include the grants to returning holders, without which the wait could not end.
 
-| | Ready after, s | Slow reads in the 30 s from the restart | Worst second |
+**On slow links:** six processes on five cores of a busy machine, 3,050 leaders, 1.22 Mbit/s and 825 requests a second. The users return within 2 s. No request failed after the restart.
+
+| | Ready after, s | Slow reads of about 23,500 in the next 30 s | Worst second |
 | --- | --- | --- | --- |
-| `ddc51136` | 4.3 | 6,266 | 80% |
-| With the wait, and the grants to returning holders | 8.1 | 119 | 1.6% |
+| `ddc51136`, one run | 4.3 | 6,266 | 80% |
+| `70b105ad`, three fresh seeds | 8.5, 8.6, 7.9 | 150, 130, 128 | 3.4%, 1.8%, 3.3% |
+
+**At 80,000 requests a second:** 2,000 shards, links of 1 Gbit/s, a tenth of writes, and an otherwise idle machine of 32 cores. The versions alternated, and the users return at once, at the next whole second. No reply was wrong.
+
+| | Ready after, s | Failed requests after the return | Slow reads, % of each second from the return | Worst second at oregon during the catch-up |
+| --- | --- | --- | --- | --- |
+| `ddc51136` | 5.1, 4.4, 4.4 | 3% to 77% in every second of the remaining 17 s | 100 throughout | 54%, 30%, 18% |
+| `70b105ad` | 4.5 | 0 | 53, 40, 11, 8, 3, 4, and then at most 1.9 | 38% |
+| | 4.5 | 0 | 66, 17, 13, 5, 3, and then at most 1.3 | 34% |
+| | 4.3 | 0 | 58, 11, 4, and then at most 0.7 | 24% |
+
+**So readiness meets its target of 10 s, but the slow reads miss theirs of 1% in every second.** On such links the leases arrive within the 4 s that every restart takes, so the wait itself adds little. Neither cause below was traced:
+
+- After the return, virginia reads under leases while oregon still leads. A read then waits for any write to its key, and its pipeline waits with it. All 2,000 handoffs also start within seconds, on a node with cold caches.
+  If that is the cause, the leadership of shards with many writes must move with the users, or readiness must follow a warm-up of the caches.
+- In the second and third second after the restart, the users who are still in oregon are slow too. Oregon then sends 35 s of missed writes, and a grant to virginia makes its writes wait.
+
+`BenchmarkRegionReturn/on_readiness` in `benchmarks/reads` has this case, with more keys per shard. The figures above are from a separate program, and that benchmark has run only at 8,000 requests a second.
 
 ## Open
 
