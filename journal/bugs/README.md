@@ -39,6 +39,7 @@
 | overload | [A GET to an idle node takes more CPU time than in 3fe0432](overload/single_connection_get_costs_more.md) | open |
 | overload | [A backlog fills a link of unknown capacity, and delays a failover](overload/unpaced_backlog_delays_failover.md) | open |
 | placement | [Copies raise the latency of live writes](placement/copies_raise_write_latency.md) | partly fixed |
+| placement | [After a short planned restart, a reader reports readiness without its leases](placement/planned_restart_is_ready_without_read_leases.md) | open |
 | placement | [Two voters in one location can hold the only copies of a write](placement/r44_two_voters_share_a_location.md) | partly fixed |
 | placement | [Copies miss their targets in the first seconds after a link halves](placement/storm_misses_targets_after_link_halves.md) | partly fixed |
 | pubsub | [Successful scripts lose their messages beyond 32 MiB of held ones](pubsub/held_messages_overflow.md) | partly fixed |
