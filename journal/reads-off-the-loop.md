@@ -57,7 +57,21 @@ their loops were busy for 0.45 to 0.54 s of 8 in two runs before, and for 0.48 t
 
 **Direct reads.** `BenchmarkTryRead` took 585, 549 and 489 ns before and 566, 451 and 457 after on one processor, and 534, 506, 457 and 535, 503, 474 on two. It allocates nothing.
 
-A region's return at the customer's rate was not run again.
+**At the limit.** Three alternating runs before and after all steps, on an idle machine with 32 cores: forwarded reads of 1,000 shards without link delay, in steps of 3 s. The holder had 8 cores, and the sender shared 16 with the other nodes and the emulator.
+
+| Reads a second | | Before | After |
+| --- | --- | --- | --- |
+| 50,000 | Runs with under 1% slow reads | 1 of 3 | 3 of 3 |
+| 100,000 | Busiest loop | 0.95, 0.88, 1.0 | 0.30, 0.42, 0.45 |
+| | Median, ms | 35, 7.4, 1,650 | 2.2, 3.0, 3.2 |
+| | Slow reads, % | 84, 27, 100 | **5, 17, 20** |
+| | Cores of the busiest node | 3.0, 2.6, 3.0 | 2.7, **4.2, 4.6** |
+| 200,000 | Successes, thousands a second | 33, 51, 0.1 | **70, 14, 16** |
+
+**At 200,000 both versions collapse, with a saturated loop.** No reply was wrong. That was not traced, nor were the slow reads and the higher CPU time at 100,000. By the design, once 16,384 attempts are unanswered or a window has a queue,
+every read takes the loop, which then cannot recover. So refusing excess reads before the loop comes next, and then a profile of the node-wide mutexes of the forwarder and of `ClientExecutor`.
+
+A region's return at the customer's rate was not run again. Of 2,000 simulator seeds, none had a wrong answer. One, 88100704 at 03891252, took 7 s for a new shard's first write after an accepted loss, with a delayed node.
 
 ## Where features meet
 
