@@ -40,6 +40,8 @@ type streamReader struct {
 	key    string
 	// historyID is noHistoryID until a read has found the shard.
 	historyID string
+	// isHistoryFixed reports that historyID is from a cursor. The caller's state then predates even the shard's creation, which may be a restore.
+	isHistoryFixed bool
 }
 
 // TailStream yields every entry of the stream key that follows after, once and in order, and waits for new ones. after is
@@ -51,7 +53,7 @@ type streamReader struct {
 func (c *Client) TailStream(ctx context.Context, key, after string) iter.Seq2[StreamEntry, error] {
 	return func(yield func(StreamEntry, error) bool) {
 		lastID, historyID, isCursor := strings.Cut(after, spec.HistorySeparator)
-		reader := &streamReader{client: c, key: key, historyID: cmp.Or(historyID, noHistoryID)}
+		reader := &streamReader{client: c, key: key, historyID: cmp.Or(historyID, noHistoryID), isHistoryFixed: isCursor}
 		var err error
 		if lastID == "$" || !isCursor && (lastID == "0" || lastID == "0-0") {
 			lastID, err = reader.resolveStart(ctx, lastID)
@@ -156,7 +158,7 @@ func (r *streamReader) read(ctx context.Context, afterID string, count int, bloc
 	switch currentID := findErrorID(result.Err(), "HISTORY"); {
 	case currentID == "":
 		return result.Val(), read.tailCount, result.Err()
-	case r.historyID != noHistoryID:
+	case r.historyID != noHistoryID || r.isHistoryFixed:
 		return nil, 0, fmt.Errorf("%w: key %q has the history %s, expected %s", ErrHistoryChanged, r.key, currentID, r.historyID)
 	default:
 		r.historyID = currentID

@@ -9,7 +9,7 @@ The loops are then 30% busy: what remains is the node's CPU time and its garbage
 
 ## The prototypes
 
-`9f085a7a` (branch `prototype-partitions`) and `f955268c` (`prototype-fork-join`) differ only in their default design. They add 1,750 lines to `4e0d720c`. `ef4ce94b` is the last state on top of `ddc51136`.
+The commits `9f085a7a` (loops) and `f955268c` (fork-join) are in the history, but not in the tree. They differ only in their default design. They add 1,750 lines to `4e0d720c`. `ef4ce94b` is the last state on top of `ddc51136`.
 
 Both divide the same state. A *partition* has a `multiraft.Host`, a router, an apply worker and a port of the transport. Liveness, membership, rollback detection, staging, placement and control stay on the *node loop*.
 

@@ -11,6 +11,7 @@
 | backup | [With an unresponsive store, a job took one timeout per shard](backup/retry_timeout_grows_with_shard_count.md) | partly fixed |
 | backup | [A rollback of all disks resumed a canceled retention](backup/rollback_of_all_disks_resumes_retention.md) | partly fixed |
 | blocking-reads | [XREAD BLOCK from $ returns an entry from before the call](blocking-reads/r47_xread_returns_entry_from_before_call.md) | partly fixed |
+| blocking-reads | [A wait that begins in a missing shard ignores every later history](blocking-reads/wait_in_missing_shard_ignores_history.md) | open |
 | checksums | [A replica serves a lost or outdated record until something scans it](checksums/replica_serves_undetected_damage.md) | partly fixed |
 | checksums | [A cache resumes with damaged changes of version 5](checksums/unhashed_changes_reach_caches.md) | open |
 | checksums | [A wrong result that matches the record sum can reach all nodes](checksums/wrong_apply_is_copied.md) | open |
@@ -178,6 +179,7 @@
 - [A deferred read missed an entry of its second stream](blocking-reads/deferred_read_misses_entry_of_second_stream.md)
 - [Ended tails counted against the node's limit](blocking-reads/ended_tails_hold_wait_limit.md)
 - [Expired blocked reads filled their replica's limit](blocking-reads/expired_blocked_reads_fill_read_limit.md)
+- [A tail from the cursor of a dropped shard missed its restore](blocking-reads/go_tail_misses_restore_after_drop.md)
 - [Idle stream waits blocked their shard](blocking-reads/idle_stream_waits_block_shard.md)
 - [A lost reply delayed a tail by 30 s](blocking-reads/lost_reply_delays_tail.md)
 - [A short failover ended tens of thousands of waits](blocking-reads/many_tails_fail_in_failover.md)
@@ -713,6 +715,7 @@
 - [A repeated recovery denied that a copy exists](recovery/recovery_forgets_predecessor.md)
 - [A recovered shard lacked writes that a complete backup had](recovery/recovery_ignores_later_backup.md)
 - [A recovery in other regions left the archives of replacements in the former ones](recovery/recovery_leaves_archives_in_former_regions.md)
+- [A recovery lifted a restriction that a later backup had](recovery/recovery_lifts_restriction_of_later_backup.md)
 - [A recovery loaded a voter that returned during its fence without comparing it](recovery/recovery_loads_uncompared_late_source.md)
 - [A recovery plan misdated a retained copy](recovery/recovery_plan_misdates_retained_copy.md)
 - [Recovery preferred an uncommitted log to a committed copy](recovery/recovery_prefers_uncommitted_log.md)

@@ -49,7 +49,10 @@ func TestStreamReadersGetAnErrorAfterAReplacement(t *testing.T) {
 		}
 		return entry.Cursor
 	}
-	readNext := startTail(missingCursor)
+	if entry, err, _ := startTail(missingCursor)(); !errors.Is(err, client.ErrHistoryChanged) {
+		t.Errorf("the cursor of the missing shard yielded %v and the error %v, expected ErrHistoryChanged", entry, err)
+	}
+	readNext := startTail("0")
 	expectEntry(startTail(expectEntry(readNext, "saved")), "replaced")
 	cursor := expectEntry(readNext, "replaced")
 	tagged, single, merged := resptest.Dial(t, address), resptest.Dial(t, address), resptest.Dial(t, address)

@@ -54,9 +54,13 @@ func TestRecoveryIsRefusedForALaterBackupThatItCannotUse(t *testing.T) {
 	earlier, later := f.loseQuorumAfterBackups()
 	operator, errMissing := f.newOperator("tokyo"), errors.New("no such object")
 	for expected, change := range map[string]func(*recovery.SavedState) error{
-		"unconfirmed":               func(state *recovery.SavedState) error { state.IsConfirmed = false; return nil },
-		"another history":           func(state *recovery.SavedState) error { state.TimestampMs = earlier.TimestampMs - 1; return nil },
-		"allows only the regions":   func(state *recovery.SavedState) error { state.AllowedRegions = dataRegions; return nil },
+		"unconfirmed":             func(state *recovery.SavedState) error { state.IsConfirmed = false; return nil },
+		"another history":         func(state *recovery.SavedState) error { state.TimestampMs = earlier.TimestampMs - 1; return nil },
+		"allows only the regions": func(state *recovery.SavedState) error { state.AllowedRegions = dataRegions; return nil },
+		"only the regions": func(state *recovery.SavedState) error {
+			state.AllowedRegions, state.RecordSum = dataRegions, earlier.RecordSum // No write followed the restriction.
+			return nil
+		},
 		"backup that is unreadable": func(*recovery.SavedState) error { return errMissing },
 		"it is unreadable": func(state *recovery.SavedState) error {
 			state.Read = func(func(backupfile.Source) error) error { return errMissing }

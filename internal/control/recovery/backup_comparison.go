@@ -116,12 +116,22 @@ func (o *Operator) compareWithBackups(plan *shardPlan, allowedRegions []string, 
 	if plan.ignoresBackups {
 		return nil
 	}
+	checkRegions := func(later SavedState) error {
+		isExcluded := func(region string) bool { return !slices.Contains(later.AllowedRegions, region) }
+		if !areRegionsRequested && len(later.AllowedRegions) > 0 && (len(allowedRegions) == 0 || slices.ContainsFunc(allowedRegions, isExcluded)) {
+			return later.newRefusal(plan.source, fmt.Sprintf("it allows only the regions %q, unless sunkv shard recover --regions chooses them", later.AllowedRegions))
+		}
+		return nil
+	}
 	laterStates, findErr := o.listLaterStates(*plan)
 	if len(laterStates) > 0 {
-		// With the same sum, the later entries have had no effect on the records.
+		// With the same sum, the later entries have had no effect on the records, but one may be a restriction.
 		if sum, err := o.backup.ComputeSum(plan.source, plan.sourceSums); err != nil {
 			return err
 		} else if sum == laterStates[0].RecordSum {
+			if err := checkRegions(laterStates[0]); err != nil {
+				return err
+			}
 			laterStates = nil
 		}
 	}
@@ -129,9 +139,8 @@ func (o *Operator) compareWithBackups(plan *shardPlan, allowedRegions []string, 
 	if later == nil {
 		return err
 	}
-	isExcluded := func(region string) bool { return !slices.Contains(later.AllowedRegions, region) }
-	if !areRegionsRequested && len(later.AllowedRegions) > 0 && (len(allowedRegions) == 0 || slices.ContainsFunc(allowedRegions, isExcluded)) {
-		return later.newRefusal(plan.source, fmt.Sprintf("it allows only the regions %q, unless sunkv shard recover --regions chooses them", later.AllowedRegions))
+	if err := checkRegions(*later); err != nil {
+		return err
 	}
 	if err := later.Read(func(source backupfile.Source) error {
 		return backup.VisitSource(source, func(_, _ []byte) error { return nil })

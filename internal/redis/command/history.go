@@ -48,7 +48,7 @@ func (e *execution) checkHistories(options *spec.XReadOptions) error {
 }
 
 // addHistory returns cursor with the suffix for historyID, unless it has a suffix. A read that begins in a missing shard has
-// seen no history, and continues in the first one.
+// seen no history, and continues in every one.
 func addHistory(cursor []byte, historyID uint64) []byte {
 	if historyID == 0 || bytes.Contains(cursor, []byte(spec.HistorySeparator)) {
 		return cursor

@@ -48,7 +48,7 @@ func (s *simulation) checkQuorumsWithout(node *process) {
 		if status.Config.FindNode(node.Self.ID).IsVoter() {
 			s.coverage["abandoned_voter"]++
 		}
-		// The node may not know that it has left the voters, or that it has joined them.
+		// A node that does not know yet that it has left the voters, or joined them, is excused.
 		if needsNode(status.Config) && needsNode(newestConfigs[status.Config.ShardID()]) {
 			s.failf("needed voter: %s gave up its id, without which shard %q has no quorum", node, status.Config.Name)
 		}
