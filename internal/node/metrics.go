@@ -134,6 +134,7 @@ func (c nodeCollector) sampleProcess(s *samples) {
 	s.add(gauge, "node_info", "Identity of the node.", 1, "name", c.self.Name, "region", c.self.Region, "version", Version())
 	s.add(counter, "event_loop_busy_seconds_total", "Time that the event loop spent in callbacks.", c.loop.BusyTime().Seconds())
 	s.add(counter, "storage_compacted_bytes_total", "Bytes that compactions have written.", float64(pebblestore.CountCompactedBytes(c.engine)))
+	c.samplePartitions(s)
 	var expiryUnixSeconds int64
 	if c.credentials != nil {
 		expiryUnixSeconds = c.credentials.Current().Expiry.Unix()

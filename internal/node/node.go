@@ -165,7 +165,7 @@ func (b *boot) run(ctx context.Context) (err error) {
 	servers.Go(func() { b.backupJobs.Run(lifetime) })
 	servers.Go(func() { b.maintainClientAccess(lifetime) })
 
-	err = runWithWatchdog(lifetime, b.loop, router.ClientExecutor{Router: b.services.Router}.RefuseExpiredRequests)
+	err = runWithWatchdog(lifetime, b.loop, router.ClientSet{Set: b.services.Router}.RefuseExpiredRequests)
 	endLifetime()
 	// lifetime has ended, so this closes the remaining connections at once. A process cannot exit while a thread waits for the disk.
 	_ = b.redisServer.Shutdown(lifetime)
@@ -204,7 +204,9 @@ func (b *boot) createServices() (err error) {
 		serverConfig.TLS, serverConfig.CheckPassword = b.credentials.Server, b.credentials.AcceptsClientPassword
 	}
 	b.transport = transport.New(transportConfig)
+	partitions, hasOneRouter := b.createPartitions()
 	b.services, err = services.New(services.Config{
+		Partitions: partitions, HasOneRouter: hasOneRouter,
 		Loop: b.loop, Network: b.transport, Engine: b.engine, BootID: b.bootID, Self: b.self, Volatile: b.openVolatileStore(),
 		Versions: versions, JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, MeasureDisk: b.measureDisk, Logger: config.Logger,
 		TimeSource: config.TimeSource,
@@ -224,7 +226,7 @@ func (b *boot) createServices() (err error) {
 		BuildActivity: b.buildActivity, Host: b.services.Host, ReadRequestTotals: b.services.Demand.RequestTotals,
 		FindCutRegions: b.services.Membership.FindCutRegions,
 	})
-	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = router.ClientExecutor{Router: b.services.Router}, b.services.Topology, b.services.PubSub
+	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = router.ClientSet{Set: b.services.Router}, b.services.Topology, b.services.PubSub
 	serverConfig.HasNoResponsivePeer = b.services.Membership.HasNoResponsivePeer
 	loopServer := admin.NewServer(b.loop, config.Logger)
 	serverConfig.Users = userStore{b.services.Membership, loopServer}

@@ -140,7 +140,7 @@ func (r *Router) forwardRead(sent *attempt) bool {
 
 func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool {
 	op := sent.op
-	r.lastAttemptID++
+	r.lastAttemptID += attemptIDStep
 	message.Id, message.ShardId, message.RouteVersion = r.lastAttemptID, op.state.route.ShardId, op.state.route.computeVersion()
 	// A pause since the check of the caller counts as time in transit.
 	message.SendTimeMs = uint64(time.Duration(cmp.Or(op.checkedAt, r.loop.Now())).Milliseconds())

@@ -57,13 +57,14 @@ type DemandObserver interface {
 
 // Config holds a Router's dependencies.
 type Config struct {
-	Loop     eventloop.Loop
-	Network  peer.Network
-	Host     shard.Host
-	Topology topology.Topology
-	Liveness *liveness.Monitor
-	BootID   topology.BootID
-	Versions *version.Gate
+	PartitionIndex int
+	Loop           eventloop.Loop
+	Network        peer.Network
+	Host           shard.Host
+	Topology       topology.Topology
+	Liveness       *liveness.Monitor
+	BootID         topology.BootID
+	Versions       *version.Gate
 	// SelectMachine returns the state machine of a shard name.
 	SelectMachine func(shardName string) kv.StateMachine
 	// DescribeWait, if set, returns why the local replica with this configuration waits for another node, or "".
@@ -152,7 +153,7 @@ func New(config Config) *Router {
 	r := &Router{
 		config: config, loop: config.Loop, self: config.Topology.Self().ID,
 		// A random origin keeps a reply to an earlier boot from matching an attempt of this one.
-		lastAttemptID: config.Loop.Rand().Uint64() >> 1,
+		lastAttemptID: config.Loop.Rand().Uint64()>>1&^(attemptIDStep-1) | uint64(config.PartitionIndex),
 		attempts:      make(map[uint64]*attempt), shards: make(map[string]*shardState), windows: make(map[string]*readWindow),
 		writeBytes: make(map[topology.NodeID]writeBytes), writeQueueLimits: make(map[topology.NodeID]writeQueueLimit),
 		lastLargeResults: make(map[topology.NodeID]resultArrival),
@@ -357,8 +358,8 @@ func (r *Router) startHeartbeats(node topology.NodeID) {
 	const maxPeerCount = 24
 	monitor := r.config.Liveness
 	if node != r.self && node != 0 && (monitor.PeerCount() < maxPeerCount || monitor.SilentFor(node) > 0) {
-		monitor.Watch(node)
-		monitor.Unwatch(node)
+		monitor.WatchFromPartition(node, true)
+		monitor.WatchFromPartition(node, false)
 	}
 }
 

@@ -28,7 +28,7 @@ var ErrReserved = errors.New("the shard has not been restored yet")
 
 // NewConfig returns the first configuration of a shard. The first of voters campaigns first.
 func NewConfig(id ID, name string, voters []topology.Node) *Config {
-	config := &Config{Id: uint64(id), Name: []byte(name), Generation: 1, NextReplicaId: 1, Settings: &Settings{}}
+	config := &Config{Id: uint64(id)&^0xff00 | uint64(HashPartitionName(name))<<8, Name: []byte(name), Generation: 1, NextReplicaId: 1, Settings: &Settings{}}
 	for _, node := range voters {
 		config.Members = append(config.Members, &Member{ReplicaId: config.NextReplicaId, NodeId: uint64(node.ID), Region: node.Region})
 		config.NextReplicaId++

@@ -21,7 +21,7 @@ type Config struct {
 	Liveness *liveness.Monitor
 	Catalog  *catalog.Catalog
 	Host     shard.Host
-	Router   *router.Router
+	Router   *router.Set
 	// ListPinnedRegions returns the regions that a shard's pin requires.
 	ListPinnedRegions func(*shard.Config) []string
 	// CopyTokens executes Command_ACTION_COPY_TOKENS, and returns shard.ErrBusy until that is complete.

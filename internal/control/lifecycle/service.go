@@ -57,7 +57,7 @@ type Config struct {
 	Catalog           *catalog.Catalog
 	Host              Host
 	Membership        Membership
-	Router            *router.Router
+	Router            *router.Set
 	Staging           *staging.Service
 	Versions          *version.Gate
 	Machine           kv.StateMachine

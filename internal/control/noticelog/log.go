@@ -49,7 +49,7 @@ type Config struct {
 	Catalog    *catalog.Catalog
 	Host       Host
 	Membership Membership
-	Router     *router.Router
+	Router     *router.Set
 	Staging    *staging.Service
 	// ForgetDemand deletes this node's forecast of a shard, unless that is newer than the drop.
 	ForgetDemand func(shardName string, dropTimestampMs int64)

@@ -81,7 +81,7 @@ type Config struct {
 	Catalog    *catalog.Catalog
 	Host       Host
 	Membership Membership
-	Router     *router.Router
+	Router     *router.Set
 	Staging    *staging.Service
 	Notices    *noticelog.Log
 	Inventory  *inventory.Service

@@ -46,7 +46,7 @@ type Config struct {
 	Detector   Detector
 	Host       Host
 	Membership Membership
-	Router     *router.Router
+	Router     *router.Set
 	Staging    *staging.Service
 	Notices    *noticelog.Log
 }

@@ -58,7 +58,10 @@ func StartBoot(engine storage.Engine, boot topology.BootID, random *rand.Rand) (
 type Config struct {
 	Loop    eventloop.Loop
 	Network peer.Network
-	Engine  storage.Engine
+	// Partitions is empty if all replicas run on Loop. With HasOneRouter, the router stays there.
+	Partitions   []eventloop.Partition
+	HasOneRouter bool
+	Engine       storage.Engine
 	// Volatile is rollback.Config.Volatile.
 	Volatile rollback.VolatileStore
 	// BootID was passed to StartBoot, which returned Self.ID.
@@ -107,8 +110,8 @@ type Services struct {
 	Detector   *rollback.Detector
 	Gate       shard.Gate
 	Catalog    *catalog.Catalog
-	Host       *multiraft.Host
-	Router     *router.Router
+	Host       *multiraft.Set
+	Router     *router.Set
 	Staging    *staging.Service
 	Lifecycle  *lifecycle.Service
 	Checksum   *checksum.Service
@@ -127,6 +130,7 @@ type Services struct {
 	config         Config
 	store          *catalog.Store
 	backlog        *flow.BacklogMeter
+	ports          []*flow.BacklogMeter
 	unreadyCause   atomic.Pointer[string]
 	readinessTimer eventloop.Timer
 	hasStarted     bool
@@ -141,6 +145,9 @@ func New(config Config) (*Services, error) {
 	}
 	s := &Services{Snapshots: &storage.SnapshotTracker{Engine: config.Engine}, config: config, store: &catalog.Store{Loop: config.Loop}}
 	s.backlog = flow.NewBacklogMeter(config.Network, config.Loop)
+	for _, partition := range config.Partitions {
+		s.ports = append(s.ports, s.backlog.Share(config.Network.(peer.PartitionedNetwork).NewPort(partition)))
+	}
 	for _, create := range []func() error{s.createMembership, s.createUpgrade, s.createHost, s.createDemand} {
 		if err := create(); err != nil {
 			return nil, err
@@ -193,7 +200,8 @@ func New(config Config) (*Services, error) {
 func (s *Services) createMembership() (err error) {
 	config := s.config
 	s.Liveness = liveness.NewMonitor(liveness.Config{
-		Loop: config.Loop, Network: config.Network, Self: config.Self, BootID: config.BootID, Logger: config.Logger, DiskSpace: &s.DiskSpace,
+		HasPartitions: len(config.Partitions) > 0,
+		Loop:          config.Loop, Network: config.Network, Self: config.Self, BootID: config.BootID, Logger: config.Logger, DiskSpace: &s.DiskSpace,
 		Versions: config.Versions,
 		FindRegion: func(id topology.NodeID) string {
 			node, _ := s.Topology.Node(id)
@@ -226,7 +234,8 @@ func (s *Services) createMembership() (err error) {
 	}
 	s.Topology, s.Catalog = s.Membership, catalog.New(s.store, s.Membership)
 	s.Detector, err = rollback.New(rollback.Config{
-		Loop: config.Loop, Network: config.Network, Store: rollback.EngineStore{Engine: config.Engine}, Liveness: s.Liveness, Cluster: s.Membership, Logger: config.Logger,
+		HasPartitions: len(config.Partitions) > 0,
+		Loop:          config.Loop, Network: config.Network, Store: rollback.EngineStore{Engine: config.Engine}, Liveness: s.Liveness, Cluster: s.Membership, Logger: config.Logger,
 		Volatile: config.Volatile, Gate: &s.Gate,
 	})
 	return err
@@ -240,7 +249,7 @@ func (s *Services) createHost() (err error) {
 		DiskSpace: &s.DiskSpace,
 	})
 	if err == nil {
-		s.Host, err = multiraft.New(multiraft.Config{
+		s.Host, err = multiraft.NewSet(multiraft.Config{
 			Versions: config.Versions,
 			Loop:     config.Loop, Network: s.backlog, Engine: config.Engine, Liveness: s.Liveness, Topology: s.Topology, DiskSpace: &s.DiskSpace, Self: config.Self,
 			Copier: s.Staging, Detector: s.Detector, Gate: &s.Gate, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
@@ -251,7 +260,7 @@ func (s *Services) createHost() (err error) {
 			IsLeaving: func() bool {
 				return s.Placement != nil && s.Placement.IsShuttingDown(config.Self.ID) || s.Topology.Health(config.Self.ID) == topology.Draining
 			},
-		})
+		}, config.Partitions, s.ports)
 	}
 	return err
 }
@@ -276,9 +285,30 @@ func (s *Services) createRouter() {
 	if s.Demand != nil {
 		config.Demand = s.Demand
 	}
-	s.Router = router.New(config)
-	s.Router.SetCatalog(s.Catalog)
-	s.Host.ObserveSession(replica.SessionObserver{Session: uint64(config.BootID), OnApply: s.Router.FinishAppliedWrite})
+	s.Router = &router.Set{}
+	if len(s.config.Partitions) == 0 || s.config.HasOneRouter {
+		r := router.New(config)
+		r.SetCatalog(s.Catalog)
+		observer := replica.SessionObserver{Session: uint64(config.BootID), OnApply: r.FinishAppliedWrite}
+		if s.Router.Routers = append(s.Router.Routers, r); s.config.HasOneRouter {
+			s.Host.ObserveSession(observer)
+		} else {
+			s.Host.Hosts[0].ObserveSession(observer)
+		}
+	} else {
+		for index, partition := range s.config.Partitions {
+			host := s.Host.Hosts[index]
+			config.PartitionIndex, config.Loop, config.Network, config.Host, config.Caches = index, partition, s.ports[index], catalog.TermEpochHost{Host: host}, host
+			config.AddForwardedBytes, config.FindQueueLimit, config.MeasureQueueDelay = host.AddForwardedBytes, host.FindQueueLimit, host.MeasureQueueDelay
+			config.DescribeWait = func(config *shard.Config) string { partition.EnterNode(); return s.describeWait(config) }
+			r := router.New(config)
+			r.SetCatalog(router.PartitionCatalog{Catalog: s.Catalog, Partition: partition})
+			host.ObserveSession(replica.SessionObserver{Session: uint64(config.BootID), OnApply: r.FinishAppliedWrite})
+			s.Router.Routers = append(s.Router.Routers, r)
+		}
+		s.Router.NodeLoop = s.config.Loop
+		s.Router.SplitMessages(s.config.Network.(peer.PartitionedNetwork))
+	}
 	s.Executor, s.store.Executor = s.Router, s.Router
 }
 

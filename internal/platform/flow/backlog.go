@@ -3,6 +3,7 @@ package flow
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
@@ -36,6 +37,7 @@ type BacklogMeter struct {
 	peer.Network
 	loop  eventloop.Loop
 	peers map[topology.NodeID]*deliveryLog
+	mutex *sync.Mutex
 }
 
 type deliveryLog struct {
@@ -58,7 +60,7 @@ type deliverySample struct {
 
 // NewBacklogMeter returns a BacklogMeter of network. All senders of large messages in peer.ClassReplication must use it.
 func NewBacklogMeter(network peer.Network, loop eventloop.Loop) *BacklogMeter {
-	return &BacklogMeter{Network: network, loop: loop, peers: make(map[topology.NodeID]*deliveryLog)}
+	return &BacklogMeter{Network: network, loop: loop, mutex: new(sync.Mutex), peers: make(map[topology.NodeID]*deliveryLog)}
 }
 
 // Send implements peer.Network.
@@ -66,11 +68,15 @@ func (m *BacklogMeter) Send(to topology.NodeID, class peer.Class, kind peer.Kind
 	if class != peer.ClassReplication {
 		return m.Network.Send(to, class, kind, payload)
 	}
+	m.mutex.Lock()
 	log := m.updateLog(to)
+	m.mutex.Unlock()
 	isForwarded := kind/peer.KindsPerService == peer.KindBaseRouter/peer.KindsPerService
 	isFirstLarge := isForwarded && len(payload) >= minLargeBytes && m.QueuedBytes(to, class) < MinBacklogBytes
 	isSent := m.Network.Send(to, class, kind, payload)
 	if isSent {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
 		if log.sentBytes += int64(len(payload)); isFirstLarge {
 			log.largeBytes, log.largeEndBytes = int64(len(payload)), log.sentBytes
 		}
@@ -125,6 +131,8 @@ func (l *deliveryLog) detectQueue(deliveredBytes int64, roundTrip time.Duration,
 // FindQueueLimit returns the queued bytes behind which a message to node would wait for MaxBacklogDelay, or math.MaxInt if
 // the link has had no queue recently, so that a burst passes. roundTrip excludes queueing.
 func (m *BacklogMeter) FindQueueLimit(node topology.NodeID, roundTrip time.Duration) int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	log, now := m.peers[node], m.loop.Now()
 	if log == nil || roundTrip <= 0 {
 		return math.MaxInt
@@ -142,4 +150,9 @@ func (m *BacklogMeter) FindQueueLimit(node topology.NodeID, roundTrip time.Durat
 	}
 	minBytes := MinBacklogBytes + min(max(log.largeEndBytes-deliveredBytes, 0), log.largeBytes)
 	return int(max(deliveredBytes-log.findSample(now.Add(-roundTrip-MaxBacklogDelay)).deliveredBytes, minBytes))
+}
+
+// Share returns a BacklogMeter with the same logs, for a partition's port.
+func (m *BacklogMeter) Share(port peer.Network) *BacklogMeter {
+	return &BacklogMeter{Network: port, loop: m.loop, peers: m.peers, mutex: m.mutex}
 }

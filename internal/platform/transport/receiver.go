@@ -51,6 +51,8 @@ type receiver struct {
 	reverse atomic.Pointer[sender]
 	// nextPosition belongs to the loop.
 	nextPosition position
+	// portReads is postedReads for the partitions.
+	portReads chan struct{}
 
 	ackMutex      sync.Mutex
 	ackTimer      *time.Timer
@@ -67,7 +69,7 @@ func (t *Transport) serveInbound(accepted net.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { accepted.Close() })
 	plain := socket.New(accepted, nil)
-	r := &receiver{transport: t, connection: plain, close: cancel, post: t.config.Loop.Post, postedReads: make(chan struct{}, maxPostedReads)}
+	r := &receiver{transport: t, connection: plain, close: cancel, portReads: make(chan struct{}, maxPortReads), post: t.config.Loop.Post, postedReads: make(chan struct{}, maxPostedReads)}
 	if t.config.ServerTLS != nil {
 		r.connection = tls.Server(plain, t.config.ServerTLS)
 	}
@@ -163,13 +165,17 @@ func (r *receiver) readFrames(ctx context.Context) error {
 			return err
 		}
 		r.recordReceived(byteCount)
-		if frames = r.extractAcks(frames); len(frames) > 0 {
+		isSmall := byteCount < min(len(buffer), maxDirectBytes)
+		if frames, err = r.passToPorts(ctx, r.extractAcks(frames), isSmall); err != nil {
+			return err
+		}
+		if len(frames) > 0 {
 			if err := r.waitForLoop(ctx); err != nil {
 				return err
 			}
 			deliver := func() { r.deliver(frames) }
 			// A full buffer means that more bytes wait, which this goroutine can decode while the loop works.
-			if isSmall := byteCount < min(len(buffer), maxDirectBytes); !isSmall || loop == nil || !loop.TryRun(deliver) {
+			if !isSmall || loop == nil || !loop.TryRun(deliver) {
 				r.post(deliver)
 			}
 		}

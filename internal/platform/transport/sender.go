@@ -40,8 +40,9 @@ type sender struct {
 	counters  *byteCounters
 	laneIndex uint8
 	// isUnflushed belongs to the loop.
-	isUnflushed bool
-	wakeWriter  chan struct{}
+	isUnflushed       bool
+	isUnflushedInPort [maxPortCount]bool
+	wakeWriter        chan struct{}
 
 	mutex sync.Mutex
 	// pending holds the bytes that no write has taken, and unackedBytes counts those taken but not acknowledged.

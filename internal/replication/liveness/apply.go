@@ -31,7 +31,7 @@ func (m *Monitor) IsApplyStalled() bool {
 
 // MeasureApplyStall returns how long the apply worker has had a job and made no progress, while this node ran.
 func (m *Monitor) MeasureApplyStall(now mono.Time) time.Duration {
-	if m.observePause(now); m.isReadStalled {
+	if m.observeLongPause(now); m.isReadStalled {
 		return readStallDuration
 	}
 	if progressAt := m.applyProgressAt.Load(); progressAt != 0 {

@@ -47,10 +47,11 @@ type Observer interface {
 
 // Config holds a Monitor's dependencies.
 type Config struct {
-	Loop    eventloop.Loop
-	Network peer.Network
-	Self    topology.Node
-	BootID  topology.BootID
+	Loop          eventloop.Loop
+	Network       peer.Network
+	Self          topology.Node
+	BootID        topology.BootID
+	HasPartitions bool
 	// FindRegion returns the region of a node, or "" if it is unknown.
 	FindRegion func(topology.NodeID) string
 	// CountRegions returns the number of regions in the cluster, including unreachable ones.
@@ -462,5 +463,18 @@ func (m *Monitor) checkExpiries() {
 		if isChanged {
 			m.notify(state.id)
 		}
+	}
+}
+
+// WatchFromPartition is Watch or Unwatch for a caller that may run on a partition.
+func (m *Monitor) WatchFromPartition(node topology.NodeID, isWatched bool) {
+	change := m.Unwatch
+	if isWatched {
+		change = m.Watch
+	}
+	if m.config.HasPartitions {
+		m.config.Loop.Post(func() { change(node) })
+	} else {
+		change(node)
 	}
 }

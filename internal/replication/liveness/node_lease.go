@@ -23,9 +23,9 @@ type IssuedNodeLease struct {
 	until mono.Time
 	// postponedUntil replaces an earlier until after a pause of this node.
 	postponedUntil mono.Time
-	lastSequence   uint64
+	lastSequence   atomic.Uint64
 	// declineCount is the number of calls of Decline without a CancelDecline.
-	declineCount int
+	declineCount atomic.Int64
 	hasEnded     bool
 }
 
@@ -39,15 +39,14 @@ func (p *IssuedNodeLease) IsRenewed(now mono.Time) bool {
 
 // NextSequence returns a number for a new grant. It increases within the epoch.
 func (p *IssuedNodeLease) NextSequence() uint64 {
-	p.lastSequence++
-	return p.lastSequence
+	return p.lastSequence.Add(1)
 }
 
 // Decline stops renewing the node lease, so that it ends within NodeLeaseDuration (rule 18).
-func (p *IssuedNodeLease) Decline() { p.declineCount++ }
+func (p *IssuedNodeLease) Decline() { p.declineCount.Add(1) }
 
 // CancelDecline undoes one Decline. After the last, a node lease that has not ended is renewed again.
-func (p *IssuedNodeLease) CancelDecline() { p.declineCount-- }
+func (p *IssuedNodeLease) CancelDecline() { p.declineCount.Add(-1) }
 
 // HeldNodeLease is one epoch of a peer's node lease to this node.
 type HeldNodeLease struct {
@@ -111,7 +110,7 @@ func (m *Monitor) renewNodeLease(state *peerState, boot topology.BootID, now mon
 		state.issuedLeases, state.lastIssuedLease = append(state.issuedLeases, added), added
 	}
 	issuedLease := state.issuedLeases[index]
-	if issuedLease.declineCount > 0 {
+	if issuedLease.declineCount.Load() > 0 {
 		return 0, isChanged
 	}
 	if issuedLease.until != 0 && now >= issuedLease.until {
@@ -133,7 +132,7 @@ func (m *Monitor) expireNodeLeases(state *peerState, now mono.Time) bool {
 		} else if state.watchCount > 0 {
 			m.expiredNodeLeaseCount++
 			m.config.Logger.Warn("the leases of a peer expired", "peer_id", uint64(state.id), "peer_region", m.config.FindRegion(state.id),
-				"is_responsive", state.isResponsive, "missed_revocation", issuedLease.declineCount > 0, "round_trip", state.roundTrip)
+				"is_responsive", state.isResponsive, "missed_revocation", issuedLease.declineCount.Load() > 0, "round_trip", state.roundTrip)
 		}
 		return issuedLease.hasEnded
 	})

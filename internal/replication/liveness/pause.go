@@ -4,7 +4,7 @@ import "sunkv/internal/platform/mono"
 
 // FindPauseEnd returns when this node last resumed from a pause of at least SilenceTimeout, or 0.
 func (m *Monitor) FindPauseEnd(now mono.Time) mono.Time {
-	m.observePause(now)
+	m.observeLongPause(now)
 	return m.resumedAt
 }
 
@@ -38,5 +38,12 @@ func (m *Monitor) observePause(now mono.Time) {
 				issuedLease.postponedUntil = min(issuedLease.until.Add(pause), now.Add(NodeLeaseDuration))
 			}
 		}
+	}
+}
+
+// observeLongPause is observePause for a getter, which partitions call concurrently. It still races after a pause.
+func (m *Monitor) observeLongPause(now mono.Time) {
+	if now.Sub(m.observedAt) >= SilenceTimeout {
+		m.observePause(now)
 	}
 }

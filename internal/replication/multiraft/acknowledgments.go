@@ -22,7 +22,7 @@ type deferredAck struct {
 // receiveMessage dispatches and recycles message, now or after the next synced batch.
 func (h *Host) receiveMessage(from topology.NodeID, message *replica.Message) {
 	ack := deferredAck{from: from, message: message}
-	if !h.mayCompleteQuorum(message) || h.config.Detector.HasStoredSequence(from) {
+	if !h.mayCompleteQuorum(message) || h.links.hasStoredSequence {
 		h.dispatchDeferredAck(ack)
 	} else if w := &h.logWriter; len(w.deferredAcks) < maxDeferredAckCount {
 		w.deferredAcks = append(w.deferredAcks, ack)

@@ -129,8 +129,8 @@ func (h *Host) SubscribeCache(target shard.CacheTarget, readCount uint32) (needs
 	if c.SubscriptionID() != oldID && c.NeedsFills() {
 		// A first node lease takes two round trips, which overlap the subscription's.
 		for _, node := range target.Members {
-			h.config.Liveness.Watch(topology.NodeID(node))
-			h.config.Liveness.Unwatch(topology.NodeID(node))
+			h.config.Liveness.WatchFromPartition(topology.NodeID(node), true)
+			h.config.Liveness.WatchFromPartition(topology.NodeID(node), false)
 		}
 	}
 	h.markCacheDirty(c)

@@ -39,7 +39,7 @@ func (h *Host) stepGroup(g *group, from topology.NodeID, message *replica.Messag
 		g.unmatchedTerm = message.Term
 		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_SUSPECT, Index: g.CommitIndex(), LogTerm: g.CommitTerm()})
 	case message.Kind == replica.Kind_KIND_VERDICT && message.Reject:
-		h.config.Detector.Abandon(fmt.Errorf("the voter of shard %q has applied entries whose loss an operator has accepted", g.name))
+		h.useDetector().Abandon(fmt.Errorf("the voter of shard %q has applied entries whose loss an operator has accepted", g.name))
 	case message.Kind == replica.Kind_KIND_VERDICT && message.Index == g.CommitIndex():
 		g.RecordMatch(message.Term)
 	case message.Kind == replica.Kind_KIND_GRANT && message.IsReadGrant:

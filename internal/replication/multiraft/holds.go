@@ -24,7 +24,7 @@ type holdCheck struct {
 
 // startReleasedGroups puts the held groups into service to which no hold applies any more.
 func (h *Host) startReleasedGroups() {
-	if h.config.Gate.IsRechecking() {
+	if h.useGate().IsRechecking() {
 		h.holdCheck.mustRepeat = true
 	} else if h.continueHoldCheck() {
 		h.holdCheck.task.Schedule()
@@ -49,13 +49,13 @@ func (h *Host) continueHoldCheck() (hasMoreWork bool) {
 		}
 	}
 	if check.visitedCount < len(h.held) {
-		h.config.Gate.SetRechecking(true)
+		h.useGate().SetRechecking(true)
 		return true
 	}
 	h.held = slices.Delete(h.held, check.keptCount, len(h.held))
 	h.updateLearnerLogs(check.learners)
 	hasMoreWork, *check = check.mustRepeat, holdCheck{task: check.task}
-	h.config.Gate.SetRechecking(false)
+	h.useGate().SetRechecking(false)
 	return hasMoreWork
 }
 
@@ -81,7 +81,7 @@ func (h *Host) startGroupIfReleased(g *group) {
 
 func (h *Host) isStartHeld(g *group) bool {
 	config := g.State().Config
-	return h.config.Gate.IsHeld(shard.GateRequest{
+	return h.useGate().IsHeld(shard.GateRequest{
 		Action: shard.ActionStart, ID: g.id, Config: config, Voters: g.ListVoterNodes(), Learners: config.ListLearnerNodes(), IsLearner: g.IsOnlyLearner(),
 	})
 }
@@ -89,7 +89,7 @@ func (h *Host) isStartHeld(g *group) bool {
 // isCreationHeld takes the configuration and the voters that a message carries, if any, and its sender if that must be a voter.
 func (h *Host) isCreationHeld(id shard.ID, config *shard.Config, namedVoters []uint64, sender ...topology.NodeID) bool {
 	voters := append(config.ListVoterNodes(h.config.Self.ID), sender...)
-	return h.config.Gate.IsHeld(shard.GateRequest{Action: shard.ActionCreate, ID: id, Config: config, Voters: voters, NamedVoters: convertNodeIDs(namedVoters)})
+	return h.useGate().IsHeld(shard.GateRequest{Action: shard.ActionCreate, ID: id, Config: config, Voters: voters, NamedVoters: convertNodeIDs(namedVoters)})
 }
 
 func (h *Host) isVoteHeld(id shard.ID, candidate topology.NodeID, namedVoters []uint64) bool {
@@ -97,7 +97,7 @@ func (h *Host) isVoteHeld(id shard.ID, candidate topology.NodeID, namedVoters []
 	if g := h.groups[id]; g != nil {
 		request.Config = g.State().Config
 	}
-	return h.config.Gate.IsHeld(request)
+	return h.useGate().IsHeld(request)
 }
 
 func (h *Host) isVoteRequestHeld(from topology.NodeID, message *replica.Message) bool {
@@ -109,7 +109,7 @@ func (h *Host) isReceiptHeld(message *replica.Message, voters ...topology.NodeID
 	id := shard.ID(message.ShardId)
 	g := h.groups[id]
 	isLearner := g != nil && g.IsOnlyLearner() && !message.Kind.IsVoteRequest()
-	return h.config.Gate.IsHeld(shard.GateRequest{Action: shard.ActionReceive, ID: id, Voters: voters, IsLearner: isLearner})
+	return h.useGate().IsHeld(shard.GateRequest{Action: shard.ActionReceive, ID: id, Voters: voters, IsLearner: isLearner})
 }
 
 // isMessageHeld reports whether message must be dropped because of a voter that it names.

@@ -32,16 +32,21 @@ const (
 
 // Config holds a Host's dependencies.
 type Config struct {
-	Loop      eventloop.Loop
-	Network   *flow.BacklogMeter
-	Engine    storage.Engine
-	Liveness  *liveness.Monitor
-	Topology  topology.Topology
-	DiskSpace *diskspace.Ledger
-	Self      topology.Node
-	Copier    shard.Copier
-	Detector  shard.RollbackDetector
-	Gate      *shard.Gate
+	Loop eventloop.Loop
+	// Partition is Loop. NodeLoop is that of the node.
+	Partition    eventloop.Partition
+	NodeLoop     eventloop.Loop
+	index, count int
+	log          *sharedLog
+	Network      *flow.BacklogMeter
+	Engine       storage.Engine
+	Liveness     *liveness.Monitor
+	Topology     topology.Topology
+	DiskSpace    *diskspace.Ledger
+	Self         topology.Node
+	Copier       shard.Copier
+	Detector     shard.RollbackDetector
+	Gate         *shard.Gate
 	// IsFirstBoot reports that no earlier process has had the id of Self.
 	IsFirstBoot bool
 	// Versions is that of replica.Environment.
@@ -147,6 +152,8 @@ type Host struct {
 	readMemory  *readMemory
 	limiters    growthLimiters
 	caches      cacheSet
+	// nodeObservers run on the node loop.
+	nodeObservers []shard.Observer
 }
 
 var _ shard.Host = (*Host)(nil)
@@ -185,7 +192,6 @@ func New(config Config) (*Host, error) {
 	config.Network.Handle(kindBatch, h.receiveBatch)
 	h.startLearnerLogs()
 	config.Liveness.Observe(h)
-	config.Gate.OnRelease(h.startReleasedGroups)
 	config.Loop.Defer(h.startReleasedGroups)
 	return h, nil
 }

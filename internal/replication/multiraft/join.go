@@ -21,13 +21,16 @@ func (h *Host) prefetchState(leader topology.NodeID, message *replica.Message) {
 	if !ok || tombstone.ReplicaId >= message.To || h.isReceiptHeld(message, message.Config.ListVoterNodes(h.config.Self.ID)...) {
 		return
 	}
-	h.config.Copier.CatchUp(shard.CatchUpRequest{Config: message.Config.WithTermEpoch(message.TermEpoch), Leader: leader, MinIndex: message.Index}, func(*shard.State) {})
+	h.useCopier().CatchUp(shard.CatchUpRequest{Config: message.Config.WithTermEpoch(message.TermEpoch), Leader: leader, MinIndex: message.Index}, func(*shard.State) {})
 	h.config.Loop.NewTimer(func() {
 		if g := h.groups[id]; g == nil || !g.IsCatchingUp() {
-			h.config.Copier.CancelCatchUp(id)
+			h.useCopier().CancelCatchUp(id)
 		}
 	}).Reset(prefetchTimeout)
 }
 
 // MaySend implements replica.Host.
-func (h *Host) MaySend(node topology.NodeID) bool { return h.config.Detector.MaySend(node) }
+func (h *Host) MaySend(node topology.NodeID) bool {
+	defer h.config.Partition.UnlockNode(h.config.Partition.LockNode())
+	return h.config.Detector.MaySend(node)
+}

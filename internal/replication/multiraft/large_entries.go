@@ -57,7 +57,7 @@ func (h *Host) queueLargeEntry(l *link, message *replica.Message) bool {
 // sendLargeEntries omits the send time, since an echo stands for all earlier batches of peer.ClassReplication.
 func (h *Host) sendLargeEntries(l *link, durableSequence uint64) {
 	for _, batch := range l.large.batches {
-		if batch = peer.AppendMarshal(batch, &replica.Batch{DurableSequence: durableSequence}); h.config.Detector.MaySend(l.node) {
+		if batch = peer.AppendMarshal(batch, &replica.Batch{DurableSequence: durableSequence}); h.MaySend(l.node) {
 			h.config.Network.Send(l.node, peer.ClassLargeWrite, kindBatch, batch)
 		}
 		bufferpool.Release(batch)

@@ -51,14 +51,13 @@ func (h *Host) startLearnerLogs() {
 	h.learnerLogs = learnerLogs{
 		queryMethod: peer.NewMethod(loop, network, kindLogQuery, h.serveLogQuery),
 		fetchMethod: peer.NewMethod(loop, network, kindLogFetch, h.serveLogFetch),
-		timer:       loop.NewTimer(h.config.Gate.Release),
+		timer:       loop.NewTimer(func() { h.config.NodeLoop.Post(h.config.Gate.Release) }),
 		lastEntries: make(map[shard.ID]map[topology.NodeID]replica.EntryID),
 		queries:     make(map[topology.NodeID][]*group),
 		nextQuery:   make(map[topology.NodeID]mono.Time),
 		hasFetched:  make(map[shard.ID]bool),
 	}
 	network.Handle(kindLogHint, h.receiveLogHint)
-	h.config.Gate.Hold(shard.HoldLearnerLogs, func(request shard.GateRequest) bool { return !h.requestLearnerLogs(h.groups[request.ID]) })
 }
 
 // ListLearnerNodes is ListVoterNodes for the learners, whose logs the replica may wait for.
@@ -73,7 +72,7 @@ func (h *Host) ListLearnerNodes(id shard.ID) []topology.NodeID {
 func (h *Host) requestLearnerLogs(g *group) (isComplete bool) {
 	l, isComplete := &h.learnerLogs, true
 	for _, learner := range g.ListLearnerNodes() {
-		if _, hasAnswered := l.lastEntries[g.id][learner]; !hasAnswered && h.config.Detector.NeedsLearnerLog(g.ListVoterNodes(), learner) {
+		if _, hasAnswered := l.lastEntries[g.id][learner]; !hasAnswered && h.useDetector().NeedsLearnerLog(g.ListVoterNodes(), learner) {
 			l.queries[learner], isComplete = append(l.queries[learner], g), false
 		}
 	}
@@ -101,7 +100,7 @@ func (h *Host) updateLearnerLogs(isAwaited map[topology.NodeID]bool) {
 		l.timer.Reset(logRecheckInterval)
 	}
 	clear(l.queries)
-	h.config.Detector.SetUncomparedLearners(isAwaited)
+	h.useDetector().SetUncomparedLearners(isAwaited)
 }
 
 // pruneLastEntries keeps the answers that are ahead of the log of g, which is nil if it was destroyed.
@@ -112,7 +111,7 @@ func (h *Host) pruneLastEntries(id shard.ID, g *group) {
 	})
 	aheadCount := len(lastEntries)
 	maps.DeleteFunc(lastEntries, func(learner topology.NodeID, _ replica.EntryID) bool {
-		return !h.config.Detector.NeedsLearnerLog(g.ListVoterNodes(), learner)
+		return !h.useDetector().NeedsLearnerLog(g.ListVoterNodes(), learner)
 	})
 	if len(lastEntries) < aheadCount {
 		// An operator may have given up the learner.

@@ -16,6 +16,9 @@ import (
 func (h *Host) loadGroups() error {
 	shards, err := scanReplicaRecords(h.config.Engine)
 	for index, records := range shards {
+		if records.id.FindPartition(h.config.count) != h.config.index {
+			continue
+		}
 		if records.hasRecord(shard.SuffixRetired) {
 			h.caches.retired.add(records.id)
 		}
@@ -28,7 +31,7 @@ func (h *Host) loadGroups() error {
 
 func (h *Host) loadGroup(records *replicaRecords) error {
 	id := records.id
-	stored := replica.Stored{HardState: &raftlog.HardState{}, IsInstalling: h.config.Copier.IsInstalling(id)}
+	stored := replica.Stored{HardState: &raftlog.HardState{}, IsInstalling: h.useCopier().IsInstalling(id)}
 	start := &raftlog.Position{}
 	var err error
 	if stored.State, err = shard.LoadState(records, id); err != nil {
@@ -117,7 +120,7 @@ func (h *Host) findTombstone(id shard.ID) (tombstone *replica.Tombstone, ok bool
 func (h *Host) CreateShard(config *shard.Config) {
 	h.readClock()
 	id, member := config.ShardID(), config.FindNode(h.config.Self.ID)
-	if member == nil || config.Generation != 1 || h.groups[id] != nil || h.config.Copier.HasCopy(id) {
+	if member == nil || config.Generation != 1 || h.groups[id] != nil || h.useCopier().HasCopy(id) {
 		return
 	}
 	if tombstone, ok := h.findTombstone(id); !ok || tombstone.ReplicaId >= member.ReplicaId {
@@ -228,7 +231,7 @@ func (h *Host) answerAsRemoved(from topology.NodeID, message *replica.Message, t
 }
 
 func (h *Host) finishInstall(g *group) {
-	h.config.Copier.FinishInstall(g.id, func() {
+	h.useCopier().FinishInstall(g.id, func() {
 		g.FinishInstall()
 		h.reportDamagedState(g)
 		h.markDirty(g)
@@ -252,9 +255,9 @@ func (h *Host) destroyGroup(g *group) {
 	if g.IsInitialized() {
 		isQuarantined, isUncompared := g.State().Config.IsQuarantined(g.ID()), g.BuildTombstone().Config.IsUncompared(g.ID())
 		if isQuarantined || g.disposal == archiveRecords || isUncompared {
-			job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(archivedState, isUncompared && !isQuarantined))
+			job.extraWrites = append(job.extraWrites, h.useCopier().PrepareArchive(archivedState, isUncompared && !isQuarantined))
 		}
-		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(h.findRetainedState(g)))
+		job.extraWrites = append(job.extraWrites, h.useCopier().PrepareRetain(h.findRetainedState(g)))
 	}
 	h.logWriter.queued = append(h.logWriter.queued, job)
 }
@@ -271,7 +274,7 @@ func (h *Host) finishDestroy(g *group) {
 	}
 	if g.IsInitialized() {
 		h.names.CompareAndDelete(g.name, g)
-		h.config.Copier.FinishRetain(g.id)
+		h.useCopier().FinishRetain(g.id)
 		h.markChanged(g)
 	}
 }

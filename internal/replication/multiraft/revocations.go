@@ -35,7 +35,7 @@ func (h *Host) queueRevocation(l *link, message *replica.Message) bool {
 
 // sendRevocations omits the send time, as sendLargeEntries does.
 func (h *Host) sendRevocations(l *link, durableSequence uint64) {
-	if len(l.revocations) > 0 && h.config.Detector.MaySend(l.node) {
+	if len(l.revocations) > 0 && h.MaySend(l.node) {
 		h.config.Network.Send(l.node, peer.ClassLiveness, kindBatch, peer.AppendMarshal(l.revocations, &replica.Batch{DurableSequence: durableSequence}))
 	}
 	l.revocations = nil

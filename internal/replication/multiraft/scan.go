@@ -71,7 +71,7 @@ func (h *Host) ScanReplicas(visit func(*shard.Config) (shouldContinue bool), don
 		h.countVisit(g)
 		return h.groups[g.id] == g && !visit(g.State().Config)
 	}
-	eventloop.NewTask(h.config.Loop, func() (hasMoreWork bool) {
+	eventloop.NewTask(h.config.NodeLoop, func() (hasMoreWork bool) {
 		batch := h.index.takeBatch(scan, h.scanBatchCount())
 		if hasMoreWork = !slices.ContainsFunc(batch, endsScan) && len(batch) == h.scanBatchCount(); !hasMoreWork {
 			h.index.scans = slices.DeleteFunc(h.index.scans, func(other *groupScan) bool { return other == scan })

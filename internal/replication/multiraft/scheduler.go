@@ -156,6 +156,15 @@ func (h *Host) flush() {
 			observer.OnShardChange(g.id)
 		}
 	}
+	if len(changed) > 0 && len(h.nodeObservers) > 0 {
+		h.config.NodeLoop.Post(func() {
+			for _, g := range changed {
+				for _, observer := range h.nodeObservers {
+					observer.OnShardChange(g.id)
+				}
+			}
+		})
+	}
 }
 
 // emptyList returns the memory of list for reuse, unless a burst has made it large.
@@ -179,13 +188,13 @@ func (h *Host) perform(g *group, output *replica.Output) {
 		}
 	}
 	if output.CancelCatchUp {
-		h.config.Copier.CancelCatchUp(g.id)
+		h.useCopier().CancelCatchUp(g.id)
 	}
 	for _, write := range output.LogWrites {
 		h.queueLogWrite(g, write)
 	}
 	if output.CatchUp != nil {
-		h.config.Copier.CatchUp(*output.CatchUp, func(state *shard.State) {
+		h.useCopier().CatchUp(*output.CatchUp, func(state *shard.State) {
 			g.OfferState(state)
 			h.markDirty(g)
 		})

@@ -75,15 +75,17 @@ type logWriter struct {
 	measuredBytes int
 	// isIdle reports that nothing was queued when the last batch ended.
 	isIdle bool
+	// submittedCount is the number of unfinished requests to the sharedLog.
+	submittedCount int
 }
 
 func (h *Host) queueLogWrite(g *group, write *replica.LogWrite) {
 	job := logJob{group: g, write: write}
 	if write.ArchivedState != nil {
-		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(write.ArchivedState, false))
+		job.extraWrites = append(job.extraWrites, h.useCopier().PrepareArchive(write.ArchivedState, false))
 	}
 	if write.IsInstall {
-		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareInstall(g.id))
+		job.extraWrites = append(job.extraWrites, h.useCopier().PrepareInstall(g.id))
 	}
 	h.logWriter.queued = append(h.logWriter.queued, job)
 }
@@ -127,6 +129,10 @@ func (w *logWriter) recordBatch(sizeBytes int, duration time.Duration) {
 
 func (h *Host) startLogWrite() {
 	w := &h.logWriter
+	if h.config.log != nil {
+		h.submitToSharedLog()
+		return
+	}
 	if w.isBusy {
 		return
 	}

@@ -68,7 +68,7 @@ func (c *core) ensurePeer(peer lease.Peer) *peerState {
 		state.follower = &follower{}
 	}
 	c.peers = append(c.peers, state)
-	c.env.Liveness.Watch(peer.Node)
+	c.env.Liveness.WatchFromPartition(peer.Node, true)
 	return state
 }
 
@@ -87,7 +87,7 @@ func (c *core) removePeers(matches func(*peerState) bool) {
 		if !matches(peer) {
 			return false
 		}
-		c.env.Liveness.Unwatch(peer.Node)
+		c.env.Liveness.WatchFromPartition(peer.Node, false)
 		return true
 	})
 }

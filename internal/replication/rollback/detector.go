@@ -76,11 +76,12 @@ type Cluster interface {
 
 // Config holds a Detector's dependencies.
 type Config struct {
-	Loop     eventloop.Loop
-	Network  peer.Network
-	Store    Store
-	Liveness *liveness.Monitor
-	Cluster  Cluster
+	HasPartitions bool
+	Loop          eventloop.Loop
+	Network       peer.Network
+	Store         Store
+	Liveness      *liveness.Monitor
+	Cluster       Cluster
 	// Gate receives shard.HoldUnverifiedDisk.
 	Gate *shard.Gate
 	// Volatile belongs to this node id on this machine. If it is nil, every restart is a cold boot.

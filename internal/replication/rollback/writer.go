@@ -157,6 +157,15 @@ func (d *Detector) finishSync(sequence uint64) {
 	}
 	w.durable, w.lastEventTime, w.latencies = max(w.durable, sequence), now, [...]time.Duration{now.Sub(w.lastEventTime), w.latencies[0]}
 	d.config.Volatile.Store(d.currentBoot().BootId, w.durable)
+	if !d.config.HasPartitions {
+		d.callWaiters()
+	} else if len(w.waiters) > 0 && w.waiters[0].sequence <= w.durable {
+		d.config.Loop.Defer(d.callWaiters)
+	}
+}
+
+func (d *Detector) callWaiters() {
+	w := &d.writer
 	for len(w.waiters) > 0 && w.waiters[0].sequence <= w.durable {
 		callback := w.waiters[0].callback
 		w.waiters = w.waiters[1:]

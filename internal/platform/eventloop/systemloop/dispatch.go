@@ -11,6 +11,13 @@ func (l *Loop) Dispatch(callback func()) {
 
 // TryRun is Dispatch, except that it drops callback and returns false unless the loop is waiting.
 func (l *Loop) TryRun(callback func()) bool {
+	if l.isForked() {
+		return l.group.node.TryRun(func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.posted = append(l.posted, callback)
+		})
+	}
 	if !l.ownership.TryLock() {
 		return false
 	}
@@ -22,11 +29,14 @@ func (l *Loop) TryRun(callback func()) bool {
 	if !isWaiting || l.isStopped.Load() {
 		return false
 	}
+	l.enter()
+	defer l.leave()
 	start := l.Now()
 	l.pacer.StartSlice()
 	l.priority.checkedAt = start
 	callback()
 	l.runDeferred()
+	l.forkPartitions()
 	l.isOnWriteWorker = false
 	now := l.Now()
 	l.addBusyTime(now.Sub(start))

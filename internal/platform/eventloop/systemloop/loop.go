@@ -66,6 +66,11 @@ type Loop struct {
 	pausedTime      time.Duration
 	// isOnWriteWorker is set while a worker of writePool runs callbacks, and will soon look for its next job.
 	isOnWriteWorker bool
+
+	// group is nil on a node without partitions.
+	group                                     *group
+	isPartition, holdsNodeLock, keepsNodeLock bool
+	forks                                     chan struct{}
 }
 
 var _ eventloop.Loop = (*Loop)(nil)
@@ -89,6 +94,9 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { l.Fail(nil) })()
 	l.ownership.Lock()
 	defer l.ownership.Unlock()
+	l.startPartitions(ctx)
+	l.enter()
+	defer l.leave()
 	now := l.Now()
 	for !l.isStopped.Load() {
 		l.priority.checkedAt = now
@@ -99,12 +107,17 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.runTimers(&l.timers, now)
 		}
 		l.runDeferred()
+		l.forkPartitions()
 		finishedAt := l.Now()
 		l.addBusyTime(finishedAt.Sub(now))
 		wereTimersHeld := now < l.timersHeldUntil
 		expectedAt := now
 		if now = finishedAt; l.waitForEvent(now) {
 			expectedAt, now = l.alarmAt, l.Now()
+		} else if l.group != nil && !l.isPartition && !l.isForking() {
+			l.leave()
+			l.enter()
+			now = l.Now()
 		}
 		if !wereTimersHeld && now.Sub(expectedAt) > stallThreshold {
 			l.timersHeldUntil = now.Add(stallGrace)
@@ -150,6 +163,7 @@ func (l *Loop) runCallbacks(batch []func()) {
 func (l *Loop) runCallback(callback func()) {
 	l.Yield()
 	callback()
+	l.passSafePoint()
 	l.RunPriorityEvents()
 }
 
@@ -162,7 +176,7 @@ func (l *Loop) Yield() {
 		l.isOnWriteWorker = false
 		l.writePool.hasWork.Signal()
 	}
-	if l.pausedTime < maxPausedTime && l.Now() >= l.yieldsFrom {
+	if l.group == nil && l.pausedTime < maxPausedTime && l.Now() >= l.yieldsFrom {
 		l.pausedTime += l.pacer.Yield()
 	}
 }
@@ -181,6 +195,18 @@ func (l *Loop) addBusyTime(elapsed time.Duration) {
 
 // findDeadline returns when the first timer can run.
 func (l *Loop) findDeadline(now mono.Time) mono.Time {
+	deadline := l.findOwnDeadline(now)
+	if l.isForking() {
+		for _, partition := range l.group.partitions {
+			if deadline = min(deadline, partition.findOwnDeadline(now)); len(partition.deferred) > 0 {
+				return now
+			}
+		}
+	}
+	return deadline
+}
+
+func (l *Loop) findOwnDeadline(now mono.Time) mono.Time {
 	deadline := now.Add(time.Hour)
 	for _, timers := range [...]timerHeap{l.timers, l.priorityTimers} {
 		if len(timers) > 0 {
@@ -208,9 +234,11 @@ func (l *Loop) waitForEvent(now mono.Time) bool {
 		l.alarm.Reset(deadline.Sub(now))
 		l.alarmAt = deadline
 	}
+	l.leave()
 	l.ownership.Unlock()
 	<-l.wake
 	l.ownership.Lock()
+	l.enter()
 	l.pacer.StartSlice()
 	return true
 }
@@ -229,9 +257,12 @@ func (l *Loop) Post(callback func()) {
 	}
 	l.mutex.Lock()
 	l.posted = append(l.posted, callback)
-	mustWake := l.isWaiting
+	mustWake, isFirst := l.isWaiting, len(l.posted) == 1
 	l.isWaiting = false
 	l.mutex.Unlock()
+	if isFirst && l.isForked() {
+		l.group.node.Post(doNothing)
+	}
 	if mustWake {
 		l.signal()
 	}
@@ -247,6 +278,9 @@ func (l *Loop) Fail(err error) {
 	if !l.isStopped.Swap(true) {
 		l.err = err
 	}
+	if l.isForked() {
+		l.group.node.Fail(err)
+	}
 	l.signal()
 }
 
@@ -260,6 +294,14 @@ func (l *Loop) BusyTime() time.Duration { return time.Duration(l.busyNanos.Load(
 func (l *Loop) Close() {
 	l.Fail(nil)
 	l.alarm.Stop()
+	if !l.isPartition {
+		for _, partition := range l.Partitions() {
+			partition.Fail(nil)
+			partition.ownership.Lock()
+			partition.ownership.Unlock()
+			partition.Close()
+		}
+	}
 	for _, queue := range l.queues {
 		queue.pool.close()
 	}

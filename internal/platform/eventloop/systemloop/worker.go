@@ -112,7 +112,7 @@ func (l *Loop) runWorker(pool *workerPool, isBackground bool) {
 // a write passes from its sync to its result without waking another thread.
 func (l *Loop) tryFinishWrite(queue *workQueue, done func()) bool {
 	return l.TryRun(func() {
-		l.isOnWriteWorker = true
+		l.isOnWriteWorker = !l.isForked()
 		queue.finishJob()
 		done()
 	})
