@@ -8,12 +8,17 @@ import (
 )
 
 // createPartitions reads SUNKV_PARTITIONS, and SUNKV_DESIGN, which is loops, fork-join or fork-join-one-router.
+// Outside tokyo, which has the measured node, it reads SUNKV_OTHER_PARTITIONS.
 func (b *boot) createPartitions() (partitions []eventloop.Partition, hasOneRouter bool) {
 	count, _ := strconv.Atoi(os.Getenv("SUNKV_PARTITIONS"))
+	design := os.Getenv("SUNKV_DESIGN")
+	if b.self.Region != "tokyo" {
+		count, _ = strconv.Atoi(os.Getenv("SUNKV_OTHER_PARTITIONS"))
+		design = "loops"
+	}
 	if count == 0 {
 		return nil, false
 	}
-	design := os.Getenv("SUNKV_DESIGN")
 	hasOneRouter = design == "fork-join-one-router"
 	for _, partition := range b.loop.NewPartitions(count, hasOneRouter || design == "fork-join") {
 		partitions = append(partitions, partition)

@@ -165,14 +165,15 @@ func (c *Cluster) startNetwork() error {
 func (c *Cluster) newSupervisor(nodeIndex int) *supervisor {
 	options := &c.options
 	getAddress := func(portOffset int) string { return formatAddress(options.BasePort, nodeIndex, portOffset) }
-	region := options.Regions[nodeIndex/options.NodesPerRegion]
+	nodeRegions := options.listNodeRegions()
+	region := nodeRegions[nodeIndex]
 	node := Node{
-		Name: fmt.Sprintf("%s-%d", region, nodeIndex%options.NodesPerRegion+1), Region: region,
+		Name: fmt.Sprintf("%s-%d", region, nodeIndex-slices.Index(nodeRegions, region)+1), Region: region,
 		ClientAddress: getAddress(clientPortOffset), AdminAddress: getAddress(adminPortOffset),
 	}
 	joinAddresses := make([]string, len(options.Regions))
 	for index := range joinAddresses {
-		joinAddresses[index] = formatAddress(options.BasePort, index*options.NodesPerRegion, peerPortOffset)
+		joinAddresses[index] = formatAddress(options.BasePort, slices.Index(nodeRegions, options.Regions[index]), peerPortOffset)
 	}
 	proxyURL := "http://" + node.Name + "@" + getAddress(proxyPortOffset)
 	if options.DisableEmulator {

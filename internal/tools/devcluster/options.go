@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"sunkv/internal/node"
@@ -81,7 +83,19 @@ func (o *Options) validate() error {
 	return nil
 }
 
-func (o *Options) nodeCount() int { return len(o.Regions) * o.NodesPerRegion }
+func (o *Options) nodeCount() int { return len(o.listNodeRegions()) }
+
+// listNodeRegions applies SUNKV_REGION_SIZES, such as singapore=10,oregon=10.
+func (o *Options) listNodeRegions() (regions []string) {
+	for _, region := range o.Regions {
+		count := o.NodesPerRegion
+		if _, rest, isListed := strings.Cut(os.Getenv("SUNKV_REGION_SIZES"), region+"="); isListed {
+			_, _ = fmt.Sscanf(rest, "%d", &count)
+		}
+		regions = append(regions, slices.Repeat([]string{region}, count)...)
+	}
+	return regions
+}
 
 func (o *Options) getRoundTrip(from, to string) time.Duration {
 	if o.RTTMillis == nil {
