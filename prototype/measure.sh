@@ -12,5 +12,9 @@ for case in "$@"; do (
 	[[ $peer_count == 20 ]] && export SUNKV_REGION_SIZES=singapore=10,oregon=10 SUNKV_OTHER_PARTITIONS=0
 	[[ $peer_count == x4 ]] && export SUNKV_REGION_SIZES=tokyo=4 GOMAXPROCS=$((core_count / 4))
 	for variable in ${variables//\// }; do export "${variable?}"; done
-	timeout 120 bash prototype/peakload/run.sh -settle 2s -step "${STEP:-3}" -shards "${SHARDS:-3000}" -connections "${CONNECTIONS:-512}" -rates "$rates" 2>&1 | grep -v '^k/s' | cut -c-100 | head -14
+	flags=()
+	[[ -n $BREAKDOWN_AT ]] && flags=(-at "$BREAKDOWN_AT:prototype/breakdown.py >/tmp/breakdown.\$PORT") && export SUNKV_CONTENTION=1
+	timeout 120 bash prototype/peakload/run.sh "${flags[@]}" -settle 2s -step "${STEP:-3}" -shards "${SHARDS:-3000}" -connections "${CONNECTIONS:-512}" -rates "$rates" 2>&1 | grep -v '^k/s' | sed 's/UNAVAILABLE request was not applied://' | cut -c-100 | head -"${LINES_KEPT:-14}"
+	[[ -n $BREAKDOWN_AT ]] && cat "/tmp/breakdown.${PORT:-7000}"
 ); done
+true

@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"runtime"
 	"strconv"
 
 	"sunkv/internal/platform/eventloop"
@@ -15,6 +16,9 @@ func (b *boot) createPartitions() (partitions []eventloop.Partition, hasOneRoute
 	if b.self.Region != "tokyo" {
 		count, _ = strconv.Atoi(os.Getenv("SUNKV_OTHER_PARTITIONS"))
 		design = "loops"
+	}
+	if os.Getenv("SUNKV_CONTENTION") != "" {
+		runtime.SetMutexProfileFraction(20)
 	}
 	if count == 0 {
 		return nil, false

@@ -77,7 +77,7 @@ const (
 	groupMoved
 )
 
-type nodeSample struct{ CPUSeconds, LoopSeconds, ExpiredLeaseCount, MaxBusy, Busy, Stops, StopWait, Stopped, LockWait float64 }
+type nodeSample struct{ CPUSeconds, LoopSeconds, ExpiredLeaseCount, MaxBusy, Busy, Stops, StopWait, Stopped, LockWait, Collections float64 }
 
 type record struct {
 	StepSeconds int
@@ -93,6 +93,7 @@ func fetchNodeSample(address string) (sample nodeSample) {
 	defer response.Body.Close()
 	fields := map[string]*float64{"process_cpu_seconds_total": &sample.CPUSeconds,
 		"sunkv_event_loop_busy_seconds_total": &sample.LoopSeconds, "sunkv_expired_promises_total": &sample.ExpiredLeaseCount,
+		"go_gc_duration_seconds_count":           &sample.Collections,
 		"sunkv_partition_max_busy_seconds_total": &sample.MaxBusy, "sunkv_partition_busy_seconds_total": &sample.Busy, "sunkv_partition_stops_total": &sample.Stops,
 		"sunkv_partition_stop_wait_seconds_total": &sample.StopWait, "sunkv_partition_stopped_seconds_total": &sample.Stopped, "sunkv_node_lock_wait_seconds_total": &sample.LockWait}
 	for scanner := bufio.NewScanner(response.Body); scanner.Scan(); {
@@ -121,12 +122,16 @@ func describeUsage(r record, step int) string {
 			CPUSeconds: own.CPUSeconds + cores, LoopSeconds: max(own.LoopSeconds, loop), MaxBusy: maxBusy, Busy: (after.Busy - before.Busy) / seconds,
 			Stops: (after.Stops - before.Stops) / seconds, StopWait: (after.StopWait - before.StopWait) / seconds,
 			Stopped: (after.Stopped - before.Stopped) / seconds, LockWait: (after.LockWait - before.LockWait) / seconds,
+			Collections:       after.Collections - before.Collections,
 			ExpiredLeaseCount: own.ExpiredLeaseCount + after.ExpiredLeaseCount - before.ExpiredLeaseCount,
 		}
 	}
 	text := fmt.Sprintf("%.2f %.1f %.2f|%.2f", own.CPUSeconds, otherCores, otherLoop, own.LoopSeconds)
 	if own.Busy != 0 {
 		text += fmt.Sprintf(" %.2f %.2f|%.0f %.1f %.1f %.1f", own.MaxBusy, own.Busy, own.Stops, 100*own.StopWait, 100*own.Stopped, 100*own.LockWait)
+	}
+	if own.Collections > 0 {
+		text += fmt.Sprintf(" gc=%.0f", own.Collections)
 	}
 	if own.ExpiredLeaseCount > 0 {
 		text += fmt.Sprintf(" expired=%.0f", own.ExpiredLeaseCount)

@@ -1,16 +1,24 @@
 package backend
 
 import (
+	"cmp"
+	"os"
+	"strconv"
+
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/budget"
 )
 
 const (
-	// maxDirectReadCount limits the running calls of TryRead, each of which holds up to kv.LargeReadBytes and one record.
-	maxDirectReadCount = 64
 	// maxLargeReadCount limits those that hold more. Further large reads are submitted.
 	maxLargeReadCount = 4
 )
+
+// maxDirectReadCount limits the running calls of TryRead, each of which holds up to kv.LargeReadBytes and one record.
+var maxDirectReadCount = func() int32 {
+	count, _ := strconv.Atoi(os.Getenv("SUNKV_READ_PERMITS"))
+	return int32(cmp.Or(count, 64))
+}()
 
 // LargeReadPermit serves one call of TryRead at a time. The zero value is ready.
 type LargeReadPermit struct{ permit budget.Permit }

@@ -105,6 +105,10 @@ func (b *pebbleBatch) Commit(sync bool) error {
 	var end wal.Position
 	commitBatch := func() error {
 		return b.engine.cache.commit(b.batch, b.keepValues, func() (err error) {
+			if isCommitConcurrent {
+				end, err = b.engine.commitConcurrently(b)
+				return err
+			}
 			b.engine.commitMutex.Lock()
 			defer b.engine.commitMutex.Unlock()
 			end, err = b.engine.commitLocked(b)

@@ -23,20 +23,25 @@ func encodePosition(position wal.Position) []byte {
 
 // commitLocked appends b to the log without I/O, makes it visible, and returns the end of its record.
 func (e *pebbleEngine) commitLocked(b *pebbleBatch) (wal.Position, error) {
+	changes, end, err := e.appendLocked(b)
+	if err != nil {
+		return 0, err
+	}
+	// A reader finds a spilled entry in Pebble before it leaves the index.
+	return end, cmp.Or(applyWrites(b.batch, end), e.entries.applyChanges(changes))
+}
+
+func (e *pebbleEngine) appendLocked(b *pebbleBatch) (encodedChanges, wal.Position, error) {
 	for _, deletion := range b.entryDeletions {
 		limit := min(deletion.index+deletion.deletedCount, e.entries.shards[deletion.shardID].findSpilledLimit())
 		b.deleteSpilledEntries(deletion.shardID, deletion.index, limit)
 	}
 	if err := cmp.Or(b.err, e.filters.addBatch(b.batch)); err != nil {
-		return 0, err
+		return encodedChanges{}, 0, err
 	}
 	header := binary.AppendUvarint(append(make([]byte, 0, 1+binary.MaxVarintLen64), recordBatch), uint64(len(b.entryChanges)))
 	start, end, err := e.log.Append(header, b.entryChanges, b.batch.Repr())
-	if err != nil {
-		return 0, err
-	}
-	// A reader finds a spilled entry in Pebble before it leaves the index.
-	return end, cmp.Or(applyWrites(b.batch, end), e.entries.applyChanges(encodedChanges{start + wal.Position(len(header)), b.entryChanges}))
+	return encodedChanges{start + wal.Position(len(header)), b.entryChanges}, end, err
 }
 
 // applyWrites gives Pebble the writes of the log record that ends at end.

@@ -162,6 +162,7 @@ type pebbleEngine struct {
 
 	// commitMutex gives the log, Pebble and entries one order of batches. It is not held during a write to the log.
 	commitMutex sync.Mutex
+	running     runningCommits
 	log         *wal.Log
 	entries     entryIndex
 	trimmer     *logTrimmer

@@ -48,7 +48,7 @@ func (e *pebbleEngine) exciseEmptyRanges(ctx context.Context, ranges []keyRange)
 
 // exciseIfEmpty delays all commits, because a shard can return to this node at any time.
 func (e *pebbleEngine) exciseIfEmpty(keys keyRange) error {
-	e.commitMutex.Lock()
+	e.lockCommits()
 	defer e.commitMutex.Unlock()
 	isEmpty := true
 	err := e.pebbleReader.Scan(keys.lower, keys.upper, false, func(_, _ []byte) bool {

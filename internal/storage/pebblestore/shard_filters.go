@@ -143,7 +143,7 @@ func (s *shardFilters) replaceFilter(shardID uint64, filter *shardFilter) {
 	if filters[shardID] = filter; filter == nil {
 		delete(filters, shardID)
 	}
-	s.engine.commitMutex.Lock()
+	s.engine.lockCommits()
 	defer s.engine.commitMutex.Unlock()
 	s.byShard.Store(&filters)
 	if len(filters) == 0 {

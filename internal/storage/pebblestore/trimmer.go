@@ -239,7 +239,7 @@ func (e *pebbleEngine) spillSegment(segment uint32) error {
 func (e *pebbleEngine) spillEntries(entries []loggedEntry) error {
 	batch := e.newBatch(false)
 	defer batch.Discard()
-	e.commitMutex.Lock()
+	e.lockCommits()
 	for _, entry := range entries {
 		if e.entries.shards[entry.shardID].contains(entry.index, entry.valueStart) {
 			batch.Put(storage.AppendEntryKey(nil, entry.shardID, entry.index), entry.value)
