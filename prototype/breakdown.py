@@ -5,7 +5,7 @@ import collections, concurrent.futures, os, re, subprocess, tempfile, time, urll
 base_url = f"http://127.0.0.1:{int(os.environ['PORT']) + 1}/debug/pprof/"
 AREAS = [("gc", r"gcBgMark|gcAssist|bgsweep"), ("flush", r"pebble/v2\.\(\*DB\)\.(flush|compact)"), ("memtable", r"memTable\)\.apply"), ("apply", r"applyShortJobs|startLongTask|ReadAhead"),
          ("log", r"sharedLog\)\.start.func1$|startLogWrite.func"), ("pebbleread", r"pebbleReader"), ("read", r"Backend\)\.TryRead"), ("peersend", r"transport.*(flush|writePending)"),
-         ("loop", r"systemloop.*(runCallback|TryRun|\.Run$)"), ("peerrecv", r"transport\."), ("clientsys", r"socket\.(transferBytes|.*poller)"), ("server", r"redis/|workerpool"), ("sched", r"runtime\.(schedule|mcall)")]
+         ("nodeloop", r"runWithWatchdog"), ("loop", r"systemloop.*(runCallback|TryRun|\.Run$)"), ("peerrecv", r"transport\."), ("clientsys", r"socket\.(transferBytes|.*poller)"), ("server", r"redis/|workerpool"), ("sched", r"runtime\.(schedule|mcall)")]
 
 
 def fetch(path):
@@ -23,7 +23,7 @@ def find_caller(stack):
 def list_traces(data, path):
     open(path, "wb").write(data)
     for block in subprocess.run(["go", "tool", "pprof", "-traces", "-unit=ms", path], capture_output=True, text=True).stdout.split("-----------+")[1:]:
-        lines = [line.strip().removesuffix(" (inline)") for line in block.splitlines()[1:]]
+        lines = [line.strip().removesuffix(" (inline)") for line in block.splitlines()[1:] if not re.match(r"\s*\w+: ", line)]
         if lines:
             value, lines[0] = lines[0].split(None, 1)
             yield float(value.removesuffix("ms")), lines
@@ -47,7 +47,7 @@ for milliseconds, stack in list_traces(cpu.result(), f"{tempfile.gettempdir()}/c
     leaves[shorten(stack[0])] += milliseconds
 for milliseconds, stack in list_traces(mutex.result(), f"{tempfile.gettempdir()}/mutex.{os.environ['PORT']}"):
     waits[find_caller(stack)] += milliseconds
-print_top("cores", areas, 14, 1 / 2000)
+print_top("cores", areas, 15, 1 / 2000)
 print_top("leaves", leaves, 5, 1 / 2000)
 print_top("waiters", waits, 5, 1 / 2000)
 print("goroutines", " ".join(f"{name}={count}" for name, count in blocked.most_common(7) if not re.search("takeJob|readAcks|ackReader", name)))

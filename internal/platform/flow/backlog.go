@@ -38,6 +38,8 @@ type BacklogMeter struct {
 	loop  eventloop.Loop
 	peers map[topology.NodeID]*deliveryLog
 	mutex *sync.Mutex
+	// limits holds the recent results of FindQueueLimit, in a partition.
+	limits map[topology.NodeID]cachedLimit
 }
 
 type deliveryLog struct {
@@ -131,6 +133,23 @@ func (l *deliveryLog) detectQueue(deliveredBytes int64, roundTrip time.Duration,
 // FindQueueLimit returns the queued bytes behind which a message to node would wait for MaxBacklogDelay, or math.MaxInt if
 // the link has had no queue recently, so that a burst passes. roundTrip excludes queueing.
 func (m *BacklogMeter) FindQueueLimit(node topology.NodeID, roundTrip time.Duration) int {
+	if m.limits == nil {
+		return m.computeQueueLimit(node, roundTrip)
+	}
+	cached, now := m.limits[node], m.loop.Now()
+	if now >= cached.expiresAt {
+		cached = cachedLimit{m.computeQueueLimit(node, roundTrip), now.Add(5 * time.Millisecond)}
+		m.limits[node] = cached
+	}
+	return cached.limitBytes
+}
+
+type cachedLimit struct {
+	limitBytes int
+	expiresAt  mono.Time
+}
+
+func (m *BacklogMeter) computeQueueLimit(node topology.NodeID, roundTrip time.Duration) int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	log, now := m.peers[node], m.loop.Now()
@@ -154,5 +173,5 @@ func (m *BacklogMeter) FindQueueLimit(node topology.NodeID, roundTrip time.Durat
 
 // Share returns a BacklogMeter with the same logs, for a partition's port.
 func (m *BacklogMeter) Share(port peer.Network) *BacklogMeter {
-	return &BacklogMeter{Network: port, loop: m.loop, peers: m.peers, mutex: m.mutex}
+	return &BacklogMeter{Network: port, loop: m.loop, peers: m.peers, mutex: m.mutex, limits: map[topology.NodeID]cachedLimit{}}
 }

@@ -2,6 +2,7 @@ package mono
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,8 @@ type ClockFault struct {
 // FaultyClock is a Clock that can be stepped and run at another rate, for fault injection.
 type FaultyClock struct {
 	base Clock
+	// hasHadFault is set before the first SetFault reads base. Until then Now takes no lock, whose cache line all processors would write.
+	hasHadFault atomic.Bool
 
 	mutex sync.RWMutex
 	fault ClockFault
@@ -31,6 +34,7 @@ func NewFaultyClock(base Clock) *FaultyClock { return &FaultyClock{base: base} }
 func (c *FaultyClock) SetFault(fault ClockFault) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.hasHadFault.Store(true)
 	now := c.base.Now()
 	c.drift, c.changedAt, c.fault = c.computeDrift(now), now, fault
 }
@@ -44,6 +48,9 @@ func (c *FaultyClock) computeDrift(now Time) time.Duration {
 
 // Now implements Clock.
 func (c *FaultyClock) Now() Time {
+	if now := c.base.Now(); !c.hasHadFault.Load() {
+		return now
+	}
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	now := c.base.Now()

@@ -86,7 +86,7 @@ func (p *port) Send(to topology.NodeID, class peer.Class, kind peer.Kind, payloa
 func (p *port) flushSenders() {
 	for _, s := range p.unflushed {
 		s.isUnflushedInPort[p.index] = false
-		s.flush()
+		s.flushShared()
 	}
 	p.unflushed = p.unflushed[:0]
 }
@@ -139,4 +139,28 @@ func (r *receiver) passToPorts(ctx context.Context, frames []frame, isSmall bool
 		}
 	}
 	return frames, nil
+}
+
+// flushShared is flush without the mutex during a write. That write's caller also takes what others queue meanwhile.
+func (s *sender) flushShared() {
+	s.mutex.Lock()
+	if s.isWritingDirectly {
+		s.mutex.Unlock()
+		return
+	}
+	for round := 0; round < 2 && s.connection != nil && !s.isWriting && len(s.pending) > 0 && len(s.pending) <= maxDirectBytes; round++ {
+		batch, connection := s.pending, s.connection
+		s.pending, s.isWritingDirectly = s.spare[:0], true
+		s.recordTaken(len(batch))
+		s.mutex.Unlock()
+		writtenBytes, _ := connection.Write(batch)
+		s.counters.sent.Add(uint64(writtenBytes))
+		s.mutex.Lock()
+		s.spare, s.isWritingDirectly = batch, false
+	}
+	hasMore := len(s.pending) > 0
+	s.mutex.Unlock()
+	if hasMore {
+		s.flush()
+	}
 }

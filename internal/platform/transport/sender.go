@@ -52,6 +52,8 @@ type sender struct {
 	nextPosition position
 	// isRunning is set while the goroutine of run exists, and isWriting while writePending has a batch.
 	isRunning, isWriting bool
+	isWritingDirectly    bool
+	spare                []byte
 	// connection is set from the hello until the failure.
 	connection *dialedConnection
 	// deadline is when the connection counts as dead or, with no unacknowledged bytes, as idle.
@@ -89,7 +91,7 @@ func (s *sender) flush() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
-	case len(s.pending) == 0:
+	case len(s.pending) == 0, s.isWritingDirectly:
 	case !s.isRunning:
 		s.isRunning = true
 		s.transport.goroutines.Go(s.run)
@@ -223,7 +225,9 @@ func (s *sender) writePending(ctx context.Context, connection *dialedConnection)
 			s.mutex.Unlock()
 			return
 		}
-		batch, s.pending = s.pending, batch[:0]
+		if batch = batch[:0]; !s.isWritingDirectly {
+			batch, s.pending = s.pending, batch
+		}
 		if s.isWriting = len(batch) > 0; s.isWriting {
 			s.recordTaken(len(batch))
 		}

@@ -1,7 +1,6 @@
 package backend
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,97 +12,69 @@ const readPermitTimeout = 250 * time.Millisecond
 
 // readSemaphore has maxDirectReadCount permits. A burst of reads from the disk takes them all, and further reads wait:
 // submitting them would multiply their cost just when the node is busiest.
+//
+// A waiter takes its permit only once it runs, and a new read may take any free permit but the last. If a release passed its
+// permit to a waiter, goroutines that wait for a processor would hold all permits, and the queue would never end.
 type readSemaphore struct {
-	timers mono.Timers
-	// heldCount includes the waiters, so that no release misses one.
+	timers    mono.Timers
 	heldCount atomic.Int32
-	// released is unbuffered, and passes a permit to the first waiter.
-	released      chan struct{}
-	handoverCount atomic.Uint64
+	// hasWaiter reports that a waiter holds the element of queue. The others wait to send theirs, in order.
+	hasWaiter atomic.Bool
+	queue     chan struct{}
+	// released wakes that waiter.
+	released chan struct{}
 	// isStalled is set from a timeout until the next release, so that reads can be forwarded or fail without waiting.
 	isStalled atomic.Bool
-
-	mutex       sync.Mutex
-	waiterCount int
-	// detector is nil without waiters.
-	detector *stallDetector
 }
 
 func newReadSemaphore(timers mono.Timers) *readSemaphore {
-	return &readSemaphore{timers: timers, released: make(chan struct{})}
+	return &readSemaphore{timers: timers, queue: make(chan struct{}, 1), released: make(chan struct{}, 1)}
 }
 
 // acquire reports whether the caller holds a permit.
 func (s *readSemaphore) acquire() bool {
-	if s.heldCount.Add(1) <= maxDirectReadCount {
-		return true
+	return s.tryAcquire(maxDirectReadCount-1) || s.waitForPermit()
+}
+
+// tryAcquire takes a permit if fewer than limit are held.
+func (s *readSemaphore) tryAcquire(limit int32) bool {
+	for count := s.heldCount.Load(); count < limit; count = s.heldCount.Load() {
+		if s.heldCount.CompareAndSwap(count, count+1) {
+			return true
+		}
 	}
-	if !s.isStalled.Load() && s.waitForHandover() {
-		return true
-	}
-	for count := s.heldCount.Load(); count > maxDirectReadCount; count = s.heldCount.Load() {
-		if s.heldCount.CompareAndSwap(count, count-1) {
+	return false
+}
+
+// waitForPermit keeps the caller's position in the queue for as long as other reads end.
+func (s *readSemaphore) waitForPermit() bool {
+	s.queue <- struct{}{}
+	s.hasWaiter.Store(true)
+	defer func() {
+		s.hasWaiter.Store(false)
+		<-s.queue
+	}()
+	for !s.tryAcquire(maxDirectReadCount) {
+		if s.isStalled.Load() {
 			return false
 		}
-	}
-	<-s.released // A release has already counted on this waiter.
-	return true
-}
-
-// waitForHandover keeps the caller's position in the queue for as long as other reads end.
-func (s *readSemaphore) waitForHandover() bool {
-	s.mutex.Lock()
-	if s.waiterCount++; s.detector == nil {
-		s.detector = &stallDetector{stalled: make(chan struct{}), stopped: make(chan struct{})}
-		go s.detectStall(s.detector)
-	}
-	detector := s.detector
-	s.mutex.Unlock()
-	defer func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if s.waiterCount--; s.waiterCount == 0 && s.detector != nil {
-			close(s.detector.stopped)
-			s.detector = nil
-		}
-	}()
-	select {
-	case <-s.released:
-		return true
-	case <-detector.stalled:
-		return false
-	}
-}
-
-// stallDetector holds the channels of one call of detectStall.
-type stallDetector struct{ stalled, stopped chan struct{} }
-
-// detectStall ends all waits after a readPermitTimeout without a handover.
-func (s *readSemaphore) detectStall(detector *stallDetector) {
-	for isAdvancing := true; isAdvancing; {
-		handoverCount := s.handoverCount.Load()
 		select {
-		case <-detector.stopped:
-			return
+		case <-s.released:
 		case <-s.timers.After(readPermitTimeout):
-			isAdvancing = s.handoverCount.Load() != handoverCount
+			s.isStalled.Store(true)
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.detector == detector {
-		s.detector = nil
-		s.isStalled.Store(true)
-		close(detector.stalled)
-	}
+	return true
 }
 
 func (s *readSemaphore) release() {
 	if s.isStalled.Load() {
 		s.isStalled.Store(false)
 	}
-	if s.heldCount.Add(-1) >= maxDirectReadCount {
-		s.handoverCount.Add(1)
-		s.released <- struct{}{}
+	if s.heldCount.Add(-1); s.hasWaiter.Load() {
+		select {
+		case s.released <- struct{}{}:
+		default:
+		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/mono"
 )
@@ -12,6 +14,7 @@ import (
 const (
 	windowDuration = 30 * time.Second
 	maxKeyCount    = 512
+	stripeCount    = 16
 )
 
 type counterKey struct{ shard, cause string }
@@ -49,7 +52,8 @@ func (c *topCounter) addCount(now mono.Time, key counterKey, count uint64) {
 	}
 }
 
-func (c *topCounter) rankShards(now mono.Time) []adminapi.RankedShard {
+// appendCounts appends the sums of both windows to entries.
+func (c *topCounter) appendCounts(entries []adminapi.RankedShard, now mono.Time) []adminapi.RankedShard {
 	c.mutex.Lock()
 	c.advanceWindow(now)
 	counts := maps.Clone(c.current)
@@ -57,9 +61,23 @@ func (c *topCounter) rankShards(now mono.Time) []adminapi.RankedShard {
 		counts[key] += count
 	}
 	c.mutex.Unlock()
-	entries := make([]adminapi.RankedShard, 0, len(counts))
 	for key, count := range counts {
 		entries = append(entries, adminapi.RankedShard{Shard: key.shard, Cause: key.cause, Value: count})
+	}
+	return entries
+}
+
+// stripedCounter divides the shards among topCounters, because every write of a node would contend for the mutex of one.
+type stripedCounter [stripeCount]topCounter
+
+func (c *stripedCounter) addCount(now mono.Time, key counterKey, count uint64) {
+	c[xxhash.Sum64String(key.shard)%stripeCount].addCount(now, key, count)
+}
+
+func (c *stripedCounter) rankShards(now mono.Time) []adminapi.RankedShard {
+	var entries []adminapi.RankedShard
+	for index := range c {
+		entries = c[index].appendCounts(entries, now)
 	}
 	return adminapi.RankShards(entries)
 }

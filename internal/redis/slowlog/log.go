@@ -32,7 +32,7 @@ type Entry struct {
 
 // Log is safe for concurrent use. The zero value is ready.
 type Log struct {
-	slowReads, writes topCounter
+	slowReads, writes stripedCounter
 
 	mutex           sync.Mutex
 	entries         [MaxEntryCount]Entry
@@ -55,7 +55,9 @@ func (l *Log) RecordWrite(now mono.Time, request *kv.Request, latency time.Durat
 
 func (l *Log) addEntry(now mono.Time, request *kv.Request, cause string, latency time.Duration) {
 	words := command.DescribePayload(request.Payload)
-	l.mutex.Lock()
+	if !l.mutex.TryLock() {
+		return // The concurrent request's entry stands for this one.
+	}
 	defer l.mutex.Unlock()
 	l.entries[l.nextID%MaxEntryCount] = Entry{ID: l.nextID, EndTime: now, Latency: latency, Words: words, Shard: request.Shard, Cause: cause}
 	l.nextID++
