@@ -17,7 +17,9 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Reads of a changing key at a lease holder](tail-reads.md) | Current |
 | [Reads of hot keys](hot-keys.md) | Current |
 | [Heartbeats during long loop iterations](heartbeat-priority.md) | Current |
-| [Mass failover](mass-failover.md) | Partly superseded by [mass-recovery](mass-recovery.md): timeouts after a pause |
+| [Mass failover](mass-failover.md) | Partly superseded by [mass-recovery](mass-recovery.md): timeouts after a pause; and by [batched-failover](batched-failover.md): the pace |
+| [Failover in batches](batched-failover.md) | Current |
+| [Which voter succeeds a failed leader](failover-destination.md) | Current |
 | [Recovery of all shards at once](mass-recovery.md) | Current |
 | [A region's return](region-return.md) | Partly superseded by [relayed-reads](relayed-reads.md): the refusals |
 | [Congestion after the return of a region with readers](return-congestion.md) | Current |
@@ -72,6 +74,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Splitting the lifecycle package](lifecycle-packages.md) | Current |
 | [A restarting region must not block other regions](restart-scans.md) | Current |
 | [Rolling upgrades](rolling-upgrades.md) | Current |
+| [One supported predecessor](version-floor.md) | Current |
 | [Reservations for stopping nodes](stop-reservations.md) | Current |
 | [Balancing with a stored slot map](balancing.md) | Current |
 | [How many nodes repair a failed one](repair-spread.md) | Current |
@@ -139,6 +142,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Blocking pops](blocking-pops.md) | Current |
 | [The command survey](command-survey.md) | Current |
 | [Consumer groups](consumer-groups.md) | Current |
+| [Keeping ONCE tokens through a drop](dropped-tokens.md) | Current |
+| [Elements that pops lose under faults](lost-pops.md) | Current |
 | [Pushing a small shard's busiest records](pushed-records.md) | Current |
 | [What limits the slow arrival reads of small shards](arrival-limits.md) | Current |
 
@@ -169,6 +174,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Workers in place of a goroutine per connection, and reads without garbage](reader-pool.md) | Partly superseded by [node-targets](node-targets.md): small copies, and the figures |
 | [Memory budgets that follow one limit](memory-budgets.md) | Partly superseded by [node-targets](node-targets.md): heap growth |
 | [The writes that one node leads](led-writes.md) | Current |
+| [The event loop's time per write](loop-time-per-write.md) | Current |
 | [The CPU of a forwarded read, and the read histogram](forwarded-reads.md) | Current |
 | [One node's targets: small copies, heap growth, and what limits the rest](node-targets.md) | Current |
 
@@ -199,6 +205,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Choosing machines for `large` and `full`](cluster-runs.md) | Current |
 | [Where the time goes at full size](time-at-full-size.md) | Current |
 | [Where the time goes with a region's failure](time-with-a-failure.md) | Current |
+| [Where the time goes at the customer's request rate](time-at-the-target-rate.md) | Current |
 | [Real sizes: 300 MB shards on separate machines](real-sizes.md) | Partly superseded by [copy-deadlines](copy-deadlines.md): the pauses |
 | [Results of the first release](first-release-results.md) | Partly superseded by [docs/performance](../docs/performance.md): the figures that were measured again |
 | [Runs behind the second release's figures](second-release-runs.md) | Superseded by [final-runs](final-runs.md) |

@@ -92,11 +92,11 @@ Independent checks (models) listed suspicions that they had no time to reproduce
 
 ## Leads from the checks of `4dc9f346` and its fixes
 
-Independent checks (models) saw each once or twice on real processes. None is traced, and none has a test.
+Independent checks (models) saw each once or twice on real processes. Those without a link are not traced, and have no test.
 
 | Lead | Note |
 | --- | --- |
-| After three lost disks, a recovered shard lacked five writes that a complete backup had | Its source was probably a retained copy. `recover` does not compare its source with the backups. |
+| After three lost disks, a recovered shard lacked five writes that a complete backup had | [Reproduced and fixed](bugs/recovery/recovery_ignores_later_backup.md), with a voter that had missed the writes. |
 | After a forced drop, `restore --shard` finds no such shard in the next scheduled backup | The manual now names `--backup`. The error names no earlier backup. |
 | A replacement that a restriction refuses leaves its incoming shard, and `status` is healthy | |
 | `region remove` succeeds although shards are pinned there, which leaves `pin_blocked` | |
@@ -105,6 +105,7 @@ Independent checks (models) saw each once or twice on real processes. None is tr
 | Beside nodes of `44e360f7`, a shard kept a wiped voter for 45 s, and a second wipe ended its quorum | Faults were nearly continuous. |
 | A shard was unavailable for 8 s after a kill that followed a wipe | It had probably lost two voters. |
 | A failover took 5.8 s beside a voter whose every sixth sync stalls for 0.9 s | One of six such cases. |
-| Records of clients lost 175 elements to pops with an unknown outcome, and subscribers missed messages | They were not matched to the documented cases one by one. |
+| Records of clients lost 175 elements to pops with an unknown outcome | [Explained](lost-pops.md) in new runs: the client's node was killed while the pop was in flight. |
+| Subscribers missed messages in the same runs | They were not matched to the documented cases one by one. |
 
-From the code alone: once the ledger has evicted a restore, a recovery may again reserve that shard's name with the wider regions of its backup, because the plain saved entry is listed first.
+A lead from the code alone, that a recovery widens a name's regions once the ledger has evicted a restore, is [fixed](bugs/security/recovery_ignores_restriction_of_dropped_successor.md).

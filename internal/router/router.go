@@ -38,6 +38,8 @@ type Catalog interface {
 	Create(name string, deadline mono.Time, done func(*shard.Config, error))
 	// FindOtherName yields the name under which a replacement has recorded shard id, or "".
 	FindOtherName(name string, id uint64, deadline mono.Time, done func(string, error))
+	// FindDroppedTokens yields the indexes of the tokenKeys that a recently dropped shard of name has had.
+	FindDroppedTokens(name string, tokenKeys [][]byte, deadline mono.Time, done func(foundIndexes []uint64, err error))
 	// FindRecordShardID returns the system shard with the record of a name, or 0 while this node does not know it.
 	FindRecordShardID(name string) shard.ID
 	// FindSystemShard returns the first configuration of a system shard, or nil while this node does not know it.
@@ -77,7 +79,9 @@ type Config struct {
 	MeasureQueueDelay func(topology.NodeID) time.Duration
 	// Caches and Demand may be nil.
 	Caches shard.CacheHost
-	Demand DemandObserver
+	// RecordLocalRequest, unless it is nil, is told of each search for the leader of a shard with a replica on this node.
+	RecordLocalRequest func(shard.ID)
+	Demand             DemandObserver
 }
 
 // Stats counts what a Router has done since it started.
@@ -139,9 +143,7 @@ type Router struct {
 	// bypassSearchTimes holds when searchBypass may next run for a node.
 	bypassSearchTimes map[topology.NodeID]mono.Time
 	sample            nodeSample
-	// needsDelayReset holds until when the next attempt to each node has Attempt.ResetsDelay.
-	needsDelayReset  map[topology.NodeID]mono.Time
-	lastLargeResults map[topology.NodeID]resultArrival
+	lastLargeResults  map[topology.NodeID]resultArrival
 	// stopNoticeTimers holds the nodes that have called AnnounceStop.
 	stopNoticeTimers map[topology.NodeID]eventloop.Timer
 }
@@ -158,7 +160,7 @@ func New(config Config) *Router {
 		writeBytes: make(map[topology.NodeID]writeBytes), writeQueueLimits: make(map[topology.NodeID]writeQueueLimit),
 		lastLargeResults: make(map[topology.NodeID]resultArrival),
 		queuedLinks:      make(map[topology.NodeID]mono.Time), relays: make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
-		bypassSearchTimes: make(map[topology.NodeID]mono.Time), needsDelayReset: make(map[topology.NodeID]mono.Time),
+		bypassSearchTimes: make(map[topology.NodeID]mono.Time),
 	}
 	r.server, r.blockCheckTimer = newServer(r), config.Loop.NewTimer(r.checkLongBlocks)
 	r.probes = peer.NewMethod(config.Loop, config.Network, kindProbe, r.server.receiveProbe)

@@ -119,3 +119,8 @@ func (c PartitionCatalog) FindOtherName(name string, id uint64, deadline mono.Ti
 	c.Partition.EnterNode()
 	c.Catalog.FindOtherName(name, id, deadline, done)
 }
+
+func (c PartitionCatalog) FindDroppedTokens(name string, tokenKeys [][]byte, deadline mono.Time, done func([]uint64, error)) {
+	c.Partition.EnterNode()
+	c.Catalog.FindDroppedTokens(name, tokenKeys, deadline, done)
+}

@@ -6,7 +6,7 @@
 
 | Area | Entry | Status |
 | --- | --- | --- |
-| backup | [The schedule of a cloned cluster writes the newest backup of the original's destination](backup/clone_of_all_disks_writes_newest_backup.md) | open |
+| backup | [The schedule of a cloned cluster writes the newest backup of the original's destination](backup/clone_of_all_disks_writes_newest_backup.md) | partly fixed |
 | backup | [Retention deleted the backup of another cluster's restore](backup/r42_retention_deletes_backup_of_other_restore.md) | partly fixed |
 | backup | [With an unresponsive store, a job took one timeout per shard](backup/retry_timeout_grows_with_shard_count.md) | partly fixed |
 | backup | [A rollback of all disks resumed a canceled retention](backup/rollback_of_all_disks_resumes_retention.md) | partly fixed |
@@ -26,7 +26,7 @@
 | clocks | [Two silent nodes keep a restarted cluster without cluster time](clocks/two_silent_nodes_block_cluster_time.md) | partly fixed |
 | commands | [One old pending entry made XAUTOCLAIM scan all acknowledged ones](commands/old_pending_entry_stalls_shard.md) | partly fixed |
 | commands | [A pop with ONCE never got a reply that needed over 1.8 s of a link](commands/once_pop_loses_elements_on_slow_link.md) | partly fixed |
-| commands | [A ONCE block is applied again after 10 minutes, or after a drop](commands/r40_once_token_ends_with_retention_or_drop.md) | open |
+| commands | [A ONCE block is applied again after 10 minutes, or after a forced drop](commands/r40_once_token_ends_with_retention_or_drop.md) | partly fixed |
 | commands | [A failover loses a non-blocking pop of go-redis or Jedis](commands/resending_libraries_lose_unresolved_pops.md) | partly fixed |
 | disk-space | [A shard stops if its quorum needs a full follower that lacks large writes](disk-space/full_follower_cannot_catch_up.md) | partly fixed |
 | drops | [Records that are never collected, and two small delays](drops/drop_records_accumulate.md) | partly fixed |
@@ -116,6 +116,7 @@
 - [A shard above 460 GB made every backup to S3 incomplete](backup/r72_large_shard_exceeds_part_count.md)
 - [After a recovery, the same replacement ran a second time](backup/recovered_shard_is_replaced_twice.md)
 - [A recovery reserved the incoming name of an interrupted replacement](backup/recovery_blocks_interrupted_replacement.md)
+- [A refused restore claimed to have reserved a live shard's name](backup/refused_restore_claims_reservation.md)
 - [The outage of one region's destination left a backup without any shard](backup/region_store_outage_fails_all_shards.md)
 - [A renewal restored a replaced admin password](backup/renewal_restores_old_admin_password.md)
 - [An abandoned replacement job still took the live shard back in time](backup/replace_job_ignores_drop_of_incoming.md)
@@ -181,6 +182,7 @@
 - [A polling loop over several shards missed entries](blocking-reads/poll_across_shards_misses_entries.md)
 - [Scripts with undeclared keys time out beside idle tails](blocking-reads/scripts_stall_beside_idle_tails.md)
 - [A shared tail returned an entry that its client had seen deleted](blocking-reads/shared_tail_returns_deleted_entry.md)
+- [A stream reader skips entries after a restore](blocking-reads/stream_reader_skips_entries_after_restore.md)
 - [A tail failed at its second interruption](blocking-reads/tail_fails_at_second_interruption.md)
 - [TailStream never caught up on a slow link](blocking-reads/tail_stream_never_catches_up_on_slow_link.md)
 - [TailStream reported a false trim](blocking-reads/tail_stream_reports_false_trim.md)
@@ -705,6 +707,7 @@
 - [A recovery during a switch deleted the shard that had the name](recovery/recovery_during_switch_orphans_name.md)
 - [A recovery fenced a shard that had regained its quorum](recovery/recovery_fences_shard_with_regained_quorum.md)
 - [A repeated recovery denied that a copy exists](recovery/recovery_forgets_predecessor.md)
+- [A recovered shard lacked writes that a complete backup had](recovery/recovery_ignores_later_backup.md)
 - [A recovery in other regions left the archives of replacements in the former ones](recovery/recovery_leaves_archives_in_former_regions.md)
 - [A recovery loaded a voter that returned during its fence without comparing it](recovery/recovery_loads_uncompared_late_source.md)
 - [A recovery plan misdated a retained copy](recovery/recovery_plan_misdates_retained_copy.md)
@@ -862,6 +865,7 @@
 - [A paused or cut-off node brought back a deleted user](security/paused_node_revives_deleted_user.md)
 - [Dropped or restricted data stayed in some files](security/r53_purged_data_stays_in_files.md)
 - [The audit log can lack records, and its admin user is unverified](security/r57_audit_log_can_lack_records.md)
+- [A recovery gave a name the regions of its backup, although a later shard was restricted](security/recovery_ignores_restriction_of_dropped_successor.md)
 - [No backup could move layers out of a removed region](security/removed_region_keeps_restricted_layers.md)
 - [A renewal by root changed the owner of the files](security/renewal_changes_owner_of_certificate_files.md)
 - [A node on a replaced disk answered a valid login with WRONGPASS](security/replaced_node_refuses_valid_password.md)

@@ -21,7 +21,7 @@ import (
 var (
 	seed            = flag.Uint64("seed", 1, "seed of the faults and the workload; thread scheduling still varies")
 	loadDuration    = flag.Duration("duration", 10*time.Second, "duration of the load")
-	binaryPath      = flag.String("binary", "", "prebuilt sunkv binary (default: build it)")
+	binaryPath      = flag.String("binary", os.Getenv("SUNKV_TEST_BINARY"), "prebuilt sunkv binary (default: $SUNKV_TEST_BINARY, or build it)")
 	firstPort       = flag.Int("port", 0, "first port of the cluster; 0 chooses free ports")
 	nodesPerRegion  = flag.Int("nodes-per-region", 1, "nodes in each region")
 	devFlags        = flag.String("dev-flags", "", "more flags for sunkv dev, separated by spaces, such as --no-latency")
@@ -228,7 +228,7 @@ func (f *faultInjector) verifyRun() {
 	f.waitForRepair()
 	if err := f.readFinalState(f.random); err != nil {
 		f.t.Errorf("final reads: %.2000v", err)
-	} else if err := errors.Join(f.compareReplicas(), f.restoreBackups(choose(f.random, f.listLiveNodes()))); err != nil {
+	} else if err := errors.Join(f.compareReplicas(), f.restoreBackups(choose(f.random, f.listLiveNodes()), f.random)); err != nil {
 		f.t.Errorf("checksums and restore: %.2000v", err)
 	}
 	f.reportResults()

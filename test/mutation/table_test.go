@@ -41,7 +41,7 @@ var mutations = []mutation{
 	{"6_read_grants", "TestLeaderDoesNotCommitWithUnboundFollower", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.Class == VoteGrant { limit = min(limit, findAcked(grant.holder.Replica)) }"}}},
 	{"6_vote_grants", "TestVoteGrantBindsNewLeader", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.Class == ReadGrant { limit = min(limit, findAcked(grant.holder.Replica)) }"}}},
 	{"7_released", "TestDuplicateGrantIsRefusedAfterRelease", staleRead, []patch{{rulesFile, "!h.isReleased(grant) && ", ""}}},
-	{"8_refused_by_host", "TestGrantThatTheHostRefusedStaysRefused", staleRead, []patch{{"replication/multiraft/lifecycle.go", "h.revokeIfRefused(from, message)", ""}}},
+	{"8_refused_by_host", "TestGrantThatTheHostRefusedStaysRefused", staleRead, []patch{{"replication/multiraft/lifecycle.go", "h.Links.RevokeIfRefused(from, message)", ""}}},
 	{"9_revoked_holders", "TestLeaderDoesNotCommitWithoutItsFollowersHolder", staleRead, []patch{{rulesFile, "grant.message.Class == ReadGrant && grant.isBinding()", "grant.isActive(ReadGrant)"}}},
 	{"9_restart", "TestRestartedFollowerDoesNotCommitWithoutItsHolder", staleRead, []patch{acknowledgeAfterRestart}},
 	{"10_named_holders", "TestLeaderDoesNotCommitWithoutItsFollowersHolder", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(holder))", "_ = holder"}}},
@@ -64,7 +64,7 @@ var mutations = []mutation{
 
 	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replication/replica/acks.go", "max(limit, l.commit, l.firstIndex-1)", "limit"}}},
 	{"12_query", "TestReadDoesNotWaitForSlowHolder", outage, []patch{{"replication/replica/read_index.go", "waitIndex <= q.commit", "true"}}},
-	{"15_out_of_service", "TestRevokeToFencedReaderKeepsTheNodeLease", outage, []patch{{"replication/multiraft/refusal.go", "h.answerAsRemoved(from, message, &replica.Tombstone{})", ""}}},
+	{"15_out_of_service", "TestRevokeToFencedReaderKeepsTheNodeLease", outage, []patch{{"replication/peerlink/refusal.go", "s.AnswerAsRemoved(from, message, &replica.Tombstone{})", ""}}},
 	{"15_resend_release", "TestDemotedLeaderRepeatsLostRelease", outage, []patch{{"replication/replica/lease.go", "s.grantor.Resend(s)\n\ts.holder.Resend(s)", "s.grantor.Resend(s)"}}},
 	{"16_response", "TestWritesResumeWhenLeaderCannotReceive", outage, []patch{{"replication/liveness/monitor.go", "state.isResponsive && !m.IsLogStalled()", "!m.IsLogStalled()"}}},
 	{"16_apply", "TestReaderThatAppliesNothingGivesUpItsLease", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsApplyStalled()", ""}}},
@@ -78,6 +78,7 @@ var mutations = []mutation{
 	{"21_delay", "TestDeposedLeaderDoesNotCampaignAgainstItsSuccessor", needlessWork, []patch{{"replication/replica/election.go", "e.drawDuration(minElectionTimeout, maxElectionTimeout)", "minElectionTimeout * time.Duration(1-min(oldLeader, 1))"}}},
 	{"22_tie_break", "TestLeaderCrashCausesOneElection", needlessWork, []patch{
 		{"replication/replica/election.go", "e.isInTieBreak(e.env.Now)", "false"}, {"replication/replica/election.go", "return rankDelay", "return 0"},
+		{"replication/replica/preference.go", "preferred.Node(), true", "preferred.Node(), false"},
 	}},
 	{"23_commit_hint", "TestVoterLearnsOfCommittedSwapFromRefusal", outage, []patch{{"replication/replica/votes.go", "hintIndex > r.commit", "false"}}},
 	{"23_hint_in_request", "TestLeaderIsElectedWhereverMembersStopInSwap", outage, []patch{{"replication/replica/step.go", "message.Kind == Kind_KIND_PRE_VOTE || message.Reject", "message.Reject"}}},
@@ -94,7 +95,7 @@ var mutations = []mutation{
 	{"30_append_delay", "TestTailReadWaitsAtMostOneRoundTripToTheLeader", needlessWork, []patch{{"replication/replica/append_delay.go", "delay < minAppendDelay", "true"}}},
 
 	{"stored_commit_index", "TestRestartedVoterIsNotElectedTwoConfigurationsBack", lostWrite, []patch{{"replication/replica/ready.go", "|| hasMemberChange", "|| hasMemberChange && false"}}},
-	{"log_sync", "TestPowerCutOfAllVotersKeepsAcknowledgedWrite", lostWrite + "|" + outage, []patch{{"replication/multiraft/writers.go", "return batch.Commit(true)", "return batch.Commit(false)"}}},
+	{"log_sync", "TestPowerCutOfAllVotersKeepsAcknowledgedWrite", lostWrite + "|" + outage, []patch{{"replication/logwriter/writer.go", "return batch.Commit(true)", "return batch.Commit(false)"}}},
 	{"disk_guard", "internal/node/services:TestRollbackWhileThirdVoterIsPartitioned", `read "old"`, []patch{
 		{"replication/rollback/check.go", "c.hasSeenBeyond(request.Boots)", "false"},
 	}},
@@ -115,7 +116,7 @@ var mutations = []mutation{
 		{"replication/rollback/attestation.go", "!c.isVerified && sequence > c.revokedSequence", "!c.isVerified"},
 	}},
 	{"deferred_acknowledgment", "internal/node/services:TestRollbackOfOneWrite", `read "old"`, []patch{
-		{"replication/multiraft/acknowledgments.go", "h.config.Detector.HasStoredSequence(from)", "true"},
+		{"replication/multiraft/messages.go", "h.config.Detector.HasStoredSequence(from)", "true"},
 	}},
 	{"silent_voter", "internal/node/services:TestNoTimeoutEndsWaitForSilentVoter", `read "old"`, []patch{
 		{"replication/rollback/detector.go", "(isAccepted || ", "(isAccepted || isBlocking && d.config.Liveness.SilentFor(c.node) > 60e9 || "},
@@ -137,10 +138,14 @@ var mutations = []mutation{
 			d.config.Network.Discover(silent.PeerAddress, func(_ topology.Node, _ uint64, err error) { c.isVerified = c.isVerified || err == nil })`},
 	}},
 	{"closed_contact_sends_nothing", "internal/node/services:TestClosedContactSendsNoAcknowledgment", "through a closed contact", []patch{
-		{"replication/multiraft/links.go", "h.config.Detector.MaySend(l.node)", "true"},
+		{"replication/peerlink/links.go", "s.config.Detector.MaySend(l.node)", "true"},
 	}},
 	{"waiver_abandons", "internal/node/services:TestReplicasAgreeAfterAcceptedLoss", "replicas differ", []patch{
 		{"replication/rollback/waiver.go", "c.hasSeenBeyond(waiver.Boots)", "false"},
+	}},
+	{"33_unlisted_holder", "TestSuccessorDoesNotCommitWithoutAReturningHolderThatItDoesNotKnow", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(holder))", "_ = holder"}}},
+	{"33_excluded_region", "internal/placement/controller:TestExcludedRegionGetsNoLeaseAtItsReturn", "an excluded region holds a lease", []patch{
+		{"placement/controller/returning_holders.go", "!input.Eligible.Has(region), ", ""},
 	}},
 	{"session_sequence", "TestRepeatedAttemptsAcrossHandoffApplyOnce", "duplicated write", []patch{{"replication/replica/apply.go", "if write.Sequence <= lastSequence {", "if false {"}}},
 	{"attempt_duplicate", "internal/router:TestRefusedWriteIsNotAppliedByDuplicate", `applied \["a"\]`, []patch{{"router/server.go", "received.Id <= s.lastWriteAttempts[boot]", "false"}}},

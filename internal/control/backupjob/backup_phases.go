@@ -11,7 +11,6 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backuprepository"
 	"sunkv/internal/control/operation"
-	"sunkv/internal/version"
 )
 
 func (c *coordinator) runBackupPhase(ctx context.Context) error {
@@ -30,6 +29,9 @@ func (c *coordinator) runBackupPhase(ctx context.Context) error {
 		if err = newBackoff(c.request).retry(ctx, func() error { return c.prepareBackup(ctx, repository) }); err == nil {
 			err = c.writeMarkers(ctx)
 		}
+		if err == nil && c.config.Versions.IsActive(7) {
+			c.updateRegionURLs()
+		}
 		if err == nil {
 			c.startPartitionPhase(Job_PHASE_TRANSFER)
 		}
@@ -41,6 +43,7 @@ func (c *coordinator) runBackupPhase(ctx context.Context) error {
 			err = c.saveClusterData(ctx, repository)
 		}
 		if err == nil {
+			c.markIfUnconfirmed(ctx)
 			job.Summary.Partitions = job.listPartitions()
 			// The ledger must not count the summary of an earlier run, which may describe a discarded history.
 			err = newBackoff(c.request).retry(ctx, func() error { return c.checkCommit(ctx, repository) })
@@ -56,9 +59,7 @@ func (c *coordinator) runBackupPhase(ctx context.Context) error {
 			}
 			return repository.WriteSummary(ctx, job.Summary)
 		}); err == nil {
-			if job.Phase = Job_PHASE_CLEAN; c.config.Versions.IsActive(version.Initial + 1) {
-				job.CleanStartMs = c.readTimeMs()
-			}
+			job.Phase, job.CleanStartMs = Job_PHASE_CLEAN, c.readTimeMs()
 		}
 	default:
 		err = c.cleanDestination(ctx, repository)
@@ -133,11 +134,10 @@ func (c *coordinator) prepareBackup(ctx context.Context, repository *backuprepos
 			return err
 		}
 	}
-	c.job.BaseStartMs = base.GetStartMs()
+	c.job.BaseStartMs, summary.RegionUrls = base.GetStartMs(), base.GetRegionUrls()
 	summary.ClusterId, summary.StartMs, summary.Partitions = clusterID, c.job.StartMs, nil
-	// A full backup reads its base only for signs of a loss, but a node of version 5 would extend it.
-	mayReadBase := !c.request.IsFull || c.config.Versions.IsActive(version.Initial+1)
-	isIncremental := mayReadBase && len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint && base.Namespace == summary.Namespace
+	// A full backup reads its base only for signs of a loss.
+	isIncremental := len(base.GetPartitions()) == partitionCount && base.Fingerprint == summary.Fingerprint && base.Namespace == summary.Namespace
 	if isIncremental {
 		ledger, _, err := c.readLedger(ctx)
 		if err != nil {

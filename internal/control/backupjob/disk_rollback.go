@@ -11,12 +11,11 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/operation"
 	"sunkv/internal/topology"
-	"sunkv/internal/version"
 )
 
 // A rollback of all disks can bring back a job that has been finished or canceled, and looks like a reboot of all machines.
 // It can also bring back an earlier schedule. A job therefore changes shards or deletes backups only while a voter of the
-// cluster shard has had no cold boot.
+// cluster shard has had no cold boot. A clone of all disks looks the same, so the backups after such a boot are unconfirmed.
 
 const (
 	memoryQueryTimeout = 2 * time.Second
@@ -31,10 +30,12 @@ var errPossibleRollback = errors.New("a reboot of all voters of the catalog has 
 
 var errNoVoterResponds = errors.New("no voter of the catalog responds")
 
-// needsMemories reports whether the job of request has Job.Memories. A binary of version 5 neither updates them nor answers a query.
+// needsMemories reports whether the job of request has Job.Memories.
 func (s *Service) needsMemories(request *adminapi.BackupRequest) bool {
-	isDestructive := request.Kind == adminapi.BackupJobRestore || request.Kind == adminapi.BackupJobCancelRestore || request.KeepCount > 0
-	return isDestructive && (s.config.Versions.IsActive(version.Initial+1) || s.config.Membership.IsVersionSupported(version.Initial+1))
+	if request.Kind == adminapi.BackupJobBackup {
+		return request.KeepCount > 0 || s.config.Versions.IsActive(7)
+	}
+	return request.Kind != adminapi.BackupJobCheck
 }
 
 func (e *execution) answerMemoryQuery(ctx context.Context) error {
@@ -107,6 +108,14 @@ func (c *coordinator) requireContinuousMemory(ctx context.Context) error {
 	return newBackoff(c.request).retry(ctx, func() error { return c.checkContinuity(ctx, c.readMemories()) })
 }
 
+// markIfUnconfirmed sets Summary.IsUnconfirmed unless a voter has had no cold boot since the operator's command. A clone can
+// resume a backup, and can start one before its schedule has a warning.
+func (c *coordinator) markIfUnconfirmed(ctx context.Context) {
+	if c.config.Versions.IsActive(7) && (&backoff{}).retry(ctx, func() error { return c.checkContinuity(ctx, c.readMemories()) }) != nil {
+		c.job.Summary.IsUnconfirmed = true
+	}
+}
+
 func (c *coordinator) readMemories() []*NodeMemory {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -164,13 +173,12 @@ func (c *coordinator) updateJobMemories(ctx context.Context) {
 	}
 }
 
-// updateScheduleMemories is updateJobMemories for the schedule, whose retention it suspends once all its nodes have rebooted.
+// updateScheduleMemories is updateJobMemories for the schedule, which it gives a warning and no retention once all its nodes have rebooted.
 func (s *Service) updateScheduleMemories(ctx context.Context) {
 	schedule := s.coordinatedLedger.Load().GetSchedule()
 	if schedule == nil {
 		return
 	}
-	// The ids are cleared once a node runs version 5 again, because nothing updates them from then on.
 	var memories []*NodeMemory
 	var err error
 	if s.needsMemories(schedule.decodeRequest()) {
@@ -185,6 +193,7 @@ func (s *Service) updateScheduleMemories(ctx context.Context) {
 		switch stored := ledger.Schedule; {
 		case stored.GetToken() != schedule.Token || !slices.EqualFunc(stored.Memories, schedule.Memories, (*NodeMemory).isEqual):
 		case isDiscontinuous:
+			ledger.ScheduleWarning, stored.Memories = cmp.Or(ledger.ScheduleWarning, "the schedule is unconfirmed, because "+possibleRollbackCause), nil
 			ledger.suspendRetention(possibleRollbackCause)
 		default:
 			stored.Memories = memories

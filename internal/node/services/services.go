@@ -84,6 +84,8 @@ type Config struct {
 	ScanBatchCount                   int
 	MaxLogBytes, MaxWriteWindowBytes int
 	MaxWorkWindowBytes               uint64
+	// MinCompressedCount is that of multiraft.Config.
+	MinCompressedCount int
 	// TombstoneLifetime is staging.Config.TombstoneLifetime.
 	TombstoneLifetime time.Duration
 	// MinBulkBytes is that of staging.Config and of multiraft.Config.
@@ -164,7 +166,7 @@ func New(config Config) (*Services, error) {
 	s.PubSub = pubsub.New(pubsub.Config{
 		Loop: config.Loop, Network: config.Network, Topology: s.Topology, BootID: config.BootID,
 		ReadViewSequence: s.Membership.ViewSequence, FindCutRegions: s.Membership.FindCutRegions, MatchPattern: glob.Match,
-		FindSuspectTime: s.Membership.FindSuspectTime, FindIsolationEnd: s.Liveness.FindIsolationEnd, Versions: config.Versions,
+		FindSuspectTime: s.Membership.FindSuspectTime, FindIsolationEnd: s.Liveness.FindIsolationEnd,
 		IsInitialBoot: func() bool { return isUninitialized && s.Membership.IsInitialMember() },
 	})
 	s.Staging.Start(s.Host)
@@ -202,7 +204,6 @@ func (s *Services) createMembership() (err error) {
 	s.Liveness = liveness.NewMonitor(liveness.Config{
 		HasPartitions: len(config.Partitions) > 0,
 		Loop:          config.Loop, Network: config.Network, Self: config.Self, BootID: config.BootID, Logger: config.Logger, DiskSpace: &s.DiskSpace,
-		Versions: config.Versions,
 		FindRegion: func(id topology.NodeID) string {
 			node, _ := s.Topology.Node(id)
 			return node.Region
@@ -253,7 +254,7 @@ func (s *Services) createHost() (err error) {
 			Versions: config.Versions,
 			Loop:     config.Loop, Network: s.backlog, Engine: config.Engine, Liveness: s.Liveness, Topology: s.Topology, DiskSpace: &s.DiskSpace, Self: config.Self,
 			Copier: s.Staging, Detector: s.Detector, Gate: &s.Gate, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
-			ScanBatchCount: config.ScanBatchCount, LoadTombstoneHorizon: staging.LoadTombstoneHorizon,
+			ScanBatchCount: config.ScanBatchCount, MinCompressedCount: config.MinCompressedCount, LoadTombstoneHorizon: staging.LoadTombstoneHorizon,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 			MaxWorkWindowBytes: config.MaxWorkWindowBytes,
 			MinBulkBytes:       cmp.Or(config.MinBulkBytes, staging.DefaultMinBulkBytes),
@@ -280,7 +281,8 @@ func (s *Services) createRouter() {
 		Versions: s.config.Versions,
 		Loop:     s.config.Loop, Network: s.backlog, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
 		BootID: s.config.BootID, SelectMachine: s.selectMachine, DescribeWait: s.describeWait,
-		AddForwardedBytes: s.Host.AddForwardedBytes, FindQueueLimit: s.Host.FindQueueLimit, MeasureQueueDelay: s.Host.MeasureQueueDelay, Caches: s.Host,
+		RecordLocalRequest: s.Host.RecordLocalRequest,
+		AddForwardedBytes:  s.Host.AddForwardedBytes, FindQueueLimit: s.Host.FindQueueLimit, MeasureQueueDelay: s.Host.MeasureQueueDelay, Caches: s.Host,
 	}
 	if s.Demand != nil {
 		config.Demand = s.Demand
@@ -298,8 +300,9 @@ func (s *Services) createRouter() {
 	} else {
 		for index, partition := range s.config.Partitions {
 			host := s.Host.Hosts[index]
-			config.PartitionIndex, config.Loop, config.Network, config.Host, config.Caches = index, partition, s.ports[index], catalog.TermEpochHost{Host: host}, host
-			config.AddForwardedBytes, config.FindQueueLimit, config.MeasureQueueDelay = host.AddForwardedBytes, host.FindQueueLimit, host.MeasureQueueDelay
+			config.PartitionIndex, config.Loop, config.Network, config.Host, config.Caches = index, partition, s.ports[index], catalog.TermEpochHost{Host: host}, host.Caches
+			config.RecordLocalRequest = host.RecordLocalRequest
+			config.AddForwardedBytes, config.FindQueueLimit, config.MeasureQueueDelay = host.AddForwardedBytes, host.Links.FindQueueLimit, host.Links.MeasureQueueDelay
 			config.DescribeWait = func(config *shard.Config) string { partition.EnterNode(); return s.describeWait(config) }
 			r := router.New(config)
 			r.SetCatalog(router.PartitionCatalog{Catalog: s.Catalog, Partition: partition})
@@ -323,7 +326,7 @@ func (s *Services) describeWait(config *shard.Config) string {
 func (s *Services) createPlacement() {
 	if config := s.config; !config.DisablePlanner {
 		s.Placement = controller.New(controller.Config{
-			Loop: config.Loop, Network: config.Network, Topology: s.Topology, Clock: s.ScenarioClock(), Host: s.Host, Caches: s.Host, Stager: s.Staging,
+			Loop: config.Loop, Network: config.Network, Topology: s.Topology, Clock: s.ScenarioClock(), Host: s.Host, Caches: s.Host, Links: s.Host, Stager: s.Staging,
 			Demand: s.Demand, ListPeers: s.Liveness.Peers, ReadTopologyVersion: s.Membership.Version,
 			ResolveLeader: s.resolveLeader, ComputeDiskHeadroom: s.Liveness.ComputeDiskHeadroom, HasUnstablePeers: s.Liveness.HasUnstablePeers, Logger: config.Logger,
 		})

@@ -34,7 +34,9 @@ func NewFaultyClock(base Clock) *FaultyClock { return &FaultyClock{base: base} }
 func (c *FaultyClock) SetFault(fault ClockFault) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.hasHadFault.Store(true)
+	if fault != (ClockFault{}) {
+		c.hasHadFault.Store(true)
+	}
 	now := c.base.Now()
 	c.drift, c.changedAt, c.fault = c.computeDrift(now), now, fault
 }

@@ -87,7 +87,7 @@ func (t *Transaction) AddReply(reply []byte) error {
 	return t.appendCommand(opcodeLiteral, reply)
 }
 
-// AddScriptExistsReply is AddReply for SCRIPT EXISTS with digests. It needs version 6.
+// AddScriptExistsReply is AddReply for SCRIPT EXISTS with digests.
 func (t *Transaction) AddScriptExistsReply(reply []byte, digests [][]byte) error {
 	t.commandCount++
 	return t.appendCommand(opcodeLiteral, reply, hashDigests(digests))
@@ -126,14 +126,21 @@ func (t *Transaction) Finish(protocol resp.Protocol) kv.Request {
 }
 
 // HasToken reports whether payload is a block with a ONCE token.
-func HasToken(payload []byte) bool {
+func HasToken(payload []byte) bool { return findOnceCommand(payload) != nil }
+
+// findOnceCommand returns the encoded ONCE of a block, or nil.
+func findOnceCommand(payload []byte) []byte {
 	if len(payload) == 0 || payload[0]&payloadKindMask != payloadBlock {
-		return false
+		return nil
 	}
 	for input := (decoder{data: payload[1:]}); input.hasMore(); {
-		if encoded := input.readChunk(); len(encoded) > 0 && encoded[0] != opcodeCheckVersion {
-			return encoded[0] == opcodeOnce
+		switch encoded := input.readChunk(); {
+		case len(encoded) == 0 || encoded[0] == opcodeCheckVersion:
+		case encoded[0] == opcodeOnce:
+			return encoded
+		default:
+			return nil
 		}
 	}
-	return false
+	return nil
 }

@@ -65,6 +65,8 @@ type Config struct {
 	HasNoResponsivePeer func() bool
 	// IsIsolated, unless it is nil, reports that this node has reached no other region for some time. It is called concurrently, and may block.
 	IsIsolated func() bool
+	// IsReady, unless it is nil, is false while clients should prefer other nodes. It is called concurrently, and must not block.
+	IsReady func() bool
 	// HasSummingClient reports that an earlier boot has called StoreSummingClient, which may be nil. The Server calls that once it refuses a plain DBSIZE.
 	HasSummingClient   bool
 	StoreSummingClient func() error
@@ -120,7 +122,7 @@ func NewServer(config Config) *Server {
 	config.Timers = cmp.Or[mono.Timers](config.Timers, mono.SystemTimers{})
 	shared := backend.New(backend.Config{
 		Executor: config.Executor, Clock: config.Clock, Timers: config.Timers, Deadline: config.Deadline,
-		MaxBufferBytes: config.MaxBufferBytes, Registerer: config.Registerer,
+		MaxBufferBytes: config.MaxBufferBytes, Registerer: config.Registerer, Versions: config.Versions,
 	})
 	s := &Server{
 		config: config, backend: shared, pipelines: pipeline.NewEnvironment(shared), subscriptions: subscription.NewHub(shared, config.PubSub), tails: tail.NewSet(shared),

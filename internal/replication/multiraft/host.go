@@ -8,16 +8,21 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/flow"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/apply"
+	"sunkv/internal/replication/campaign"
 	"sunkv/internal/replication/lease"
+	"sunkv/internal/replication/leasecache"
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/logwriter"
+	"sunkv/internal/replication/peerlink"
 	"sunkv/internal/replication/prefill"
+	"sunkv/internal/replication/readjob"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -37,7 +42,7 @@ type Config struct {
 	Partition    eventloop.Partition
 	NodeLoop     eventloop.Loop
 	index, count int
-	log          *sharedLog
+	log          *logwriter.SharedLog[*group]
 	Network      *flow.BacklogMeter
 	Engine       storage.Engine
 	Liveness     *liveness.Monitor
@@ -49,7 +54,7 @@ type Config struct {
 	Gate         *shard.Gate
 	// IsFirstBoot reports that no earlier process has had the id of Self.
 	IsFirstBoot bool
-	// Versions is that of replica.Environment.
+	// Versions is that of replica.NodeView.
 	Versions *version.Gate
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
@@ -61,9 +66,11 @@ type Config struct {
 	MaxLogBytes      int
 	// ScanBatchCount is the number of replicas that one callback of a pass over all of them visits. 0 selects the default.
 	ScanBatchCount int
+	// MinCompressedCount is that of peerlink.Config.
+	MinCompressedCount int
 	// LoadTombstoneHorizon returns the index after which every deletion has its tombstone in snapshot, whose applied state is state.
 	LoadTombstoneHorizon func(snapshot storage.Reader, state *shard.State) (uint64, error)
-	// These limits are those of replica.Environment.
+	// These limits are those of replica.NodeView.
 	MaxWriteWindowBytes, MinBulkBytes int
 	MaxWorkWindowBytes                uint64
 }
@@ -82,23 +89,16 @@ type group struct {
 	timer          eventloop.Timer
 	// wakeAt is when timer fires, or 0.
 	wakeAt mono.Time
-	// position is the index in Host.groupOrder.
+	// position is the index in Partition.groupOrder.
 	position  int
 	visitMark eventloop.VisitMark
 	// counted is what Host.totals includes of the group.
 	counted  summary
 	barrier  *applyBarrier
-	readJobs readJobs
+	readJobs readjob.Queue
 	// recentReads tells a new cache which keys to fetch first.
 	recentReads prefill.RecentReads
-	// isCached reports that the group's last short apply task did not wait for the disk.
-	isCached bool
-	// readAheadCount is the number of the group's next entries whose records were read ahead.
-	readAheadCount int
-	// longProgressAt is when the group's long apply task was queued or last read a record, or 0 if it has none.
-	longProgressAt atomic.Int64
-	// isCostly reports that its last long task took costlyTaskTime.
-	isCostly bool
+	applyState  apply.ShardState
 
 	// These report which of the host's queues hold the group.
 	isDirty, isInBackground, isChanged, isInCampaignQueue bool
@@ -116,17 +116,18 @@ type group struct {
 
 // Host implements shard.Host.
 type Host struct {
+	// Partition holds all groups.
+	*Partition
+	Links  *peerlink.Set
+	Caches *leasecache.Manager
+
 	// readSnapshots holds the snapshots of deferred reads.
 	readSnapshots storage.SnapshotTracker
 
 	config Config
-	env    replica.Environment
 
-	groups map[shard.ID]*group
-	// groupOrder lets the host visit the groups in a reproducible order.
-	groupOrder []*group
-	index      groupIndex
-	fencedIDs  shard.IDSet
+	index     groupIndex
+	fencedIDs shard.IDSet
 	// names maps a shard's name to its initialized group. Other goroutines read it.
 	names nameTable
 	// held has the groups that wait at the Gate, and those that were fenced while they waited.
@@ -138,69 +139,70 @@ type Host struct {
 	// orphans holds shard.Inspection.OrphanOf for the groups that have one.
 	orphans map[shard.ID]topology.NodeID
 
-	scheduler   scheduler
-	campaigns   campaignQueue
-	notifier    notifier
+	campaigns   *campaign.Scheduler[*group]
 	holdCheck   holdCheck
 	orphanPass  orphanPass
-	links       links
 	learnerLogs learnerLogs
-	logWriter   logWriter
-	applier     applier
+	logWriter   *logwriter.Writer[*group]
+	applier     *apply.Scheduler[*group]
 	totals      totals
 	maintenance maintenanceQueue
-	readMemory  *readMemory
+	readRunner  *readjob.Runner
 	limiters    growthLimiters
-	caches      cacheSet
 	// nodeObservers run on the node loop.
 	nodeObservers []shard.Observer
+	detector      partitionDetector
 }
 
 var _ shard.Host = (*Host)(nil)
 
 // New loads the node's replicas and starts them.
 func New(config Config) (*Host, error) {
-	h := &Host{config: config, readMemory: newReadMemory(), groups: make(map[shard.ID]*group), orphans: make(map[shard.ID]topology.NodeID)}
+	h := &Host{config: config, readRunner: readjob.NewRunner(config.Loop), orphans: make(map[shard.ID]topology.NodeID)}
 	h.readSnapshots.Engine = config.Engine
-	now := config.Loop.Now()
-	h.env = replica.Environment{
-		Versions: config.Versions,
-		Host:     h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),
-		Now: now, StartedAt: now, DiskSpace: config.DiskSpace, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
-		WriteWindow:        flow.NewWriteWindow(func(id uint64) { h.ScheduleProcess(shard.ID(id)) }),
-		VotingStart:        lease.ComputeVotingStart(now, config.IsFirstBoot),
-		MaxLogEntryCount:   cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
-		MaxLogBytes:        cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
-		MinBulkBytes:       config.MinBulkBytes,
-		MaxWorkWindowBytes: config.MaxWorkWindowBytes,
-		SelectMachine:      config.SelectMachine,
-		IsLeaving:          config.IsLeaving,
-	}
-	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
+	limits := &replica.NodeLimits{DiskSpace: config.DiskSpace, WriteWindow: flow.NewWriteWindow(func(id uint64) { h.ScheduleProcess(shard.ID(id)) })}
+	h.Partition = newPartition(config.Loop, h, newNodeView(config, config.Loop.Now()), limits)
 	h.index = newGroupIndex()
 	h.holdCheck.task, h.orphanPass.task = eventloop.NewTask(config.Loop, h.continueHoldCheck), eventloop.NewTask(config.Loop, h.continueOrphanPass)
-	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
-	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
 	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
-	h.scheduler.flush, h.limiters = h.flush, newGrowthLimiters()
-	h.links.byNode = make(map[topology.NodeID]*link)
+	h.limiters = newGrowthLimiters()
+	h.startLinks()
+	h.startCampaigns()
+	h.startApplier()
+	h.startLogWriter()
 	h.totals.ledCountByVoter = make(map[topology.NodeID]int)
 	h.startCaches()
 	if err := h.loadGroups(); err != nil {
 		return nil, err
 	}
-	config.Network.Handle(kindBatch, h.receiveBatch)
 	h.startLearnerLogs()
 	config.Liveness.Observe(h)
 	config.Loop.Defer(h.startReleasedGroups)
 	return h, nil
 }
 
+func newNodeView(config Config, now mono.Time) replica.NodeView {
+	return replica.NodeView{
+		Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Versions: config.Versions,
+		StartedAt: now, VotingStart: lease.ComputeVotingStart(now, config.IsFirstBoot),
+		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount), MaxLogBytes: cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
+		MaxWriteWindowBytes: config.MaxWriteWindowBytes, MaxWorkWindowBytes: config.MaxWorkWindowBytes, MinBulkBytes: config.MinBulkBytes,
+		SelectMachine: config.SelectMachine, IsLeaving: config.IsLeaving, FindRoundTrip: config.Topology.RoundTrip,
+	}
+}
+
 // Fail implements replica.Host.
 func (h *Host) Fail(err error) { h.config.Loop.Fail(err) }
 
-// readClock sets the time of the current event.
-func (h *Host) readClock() { h.env.Now = h.config.Loop.Now() }
+// IsRecovering implements shard.Host.
+func (h *Host) IsRecovering() bool { return h.config.Liveness.IsRecovering() }
+
+// OnPeerChange implements liveness.Observer.
+func (h *Host) OnPeerChange(node topology.NodeID) {
+	h.Links.OnPeerChange(node)
+	h.Caches.OnPeerChange(node)
+	h.notifyGroups(node)
+}
 
 // findGroup returns the group of id if it is visible, or nil.
 func (h *Host) findGroup(id shard.ID) *group {

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"fmt"
-	"slices"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/replication/raftlog"
@@ -20,7 +19,7 @@ func (h *Host) loadGroups() error {
 			continue
 		}
 		if records.hasRecord(shard.SuffixRetired) {
-			h.caches.retired.add(records.id)
+			h.Caches.MarkRetired(records.id)
 		}
 		if err == nil && records.hasRecord(shard.SuffixHardState) {
 			err = h.loadGroup(&shards[index])
@@ -71,9 +70,8 @@ func (h *Host) loadGroup(records *replicaRecords) error {
 }
 
 func (h *Host) addGroup(id shard.ID, added *replica.Replica) *group {
-	g := &group{Replica: added, id: id, position: len(h.groupOrder)}
-	h.groups[id] = g
-	h.groupOrder = append(h.groupOrder, g)
+	g := &group{Replica: added, id: id}
+	h.insertGroup(g)
 	h.registerName(g)
 	h.totals.update(g)
 	return g
@@ -159,18 +157,18 @@ func (h *Host) startGroup(id shard.ID, created *replica.Replica, err error) *gro
 // dispatch hands a message to its replica. It creates one that a leader or a candidate expects, and answers for one
 // that was removed.
 func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
-	if h.dispatchCacheMessage(from, message) {
+	if h.Caches.DispatchMessage(from, message) {
 		return
 	}
 	if message.Kind.IsVoteRequest() {
-		h.countElection()
+		h.observeVoteRequest(from, message)
 	}
 	if message.Kind.IsVoteRequest() && message.Config != nil {
 		h.CreateShard(message.Config)
 	}
 	id := shard.ID(message.ShardId)
 	g := h.groups[id]
-	h.revokeIfRefused(from, message)
+	h.Links.RevokeIfRefused(from, message)
 	switch {
 	case message.To == 0, h.isMessageHeld(message):
 	case message.Kind == replica.Kind_KIND_CREATE:
@@ -178,20 +176,20 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	case message.Kind == replica.Kind_KIND_PREFETCH:
 		h.prefetchState(from, message)
 	case g != nil && (g.IsHeld() || g.IsFenced()), g != nil && h.isVoteRequestHeld(from, message):
-		h.refuseGrants(from, message)
+		h.Links.RefuseGrants(from, message)
 	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
 		h.stepGroup(g, from, message)
 	case g != nil && g.ID() >= message.To:
-		h.answerAsRemoved(from, message, g.BuildTombstone())
+		h.Links.AnswerAsRemoved(from, message, g.BuildTombstone())
 	case g != nil && g.isVisible() && g.State().Config.FindReplica(g.ID()).IsVoter():
 		// This voter has missed its replacement. The sender's configuration removes it, and decides whether it is archived.
 		h.QueryMembership(id, from, message.From)
-		h.refuseGrants(from, message)
+		h.Links.RefuseGrants(from, message)
 	case g != nil:
 		// A node holds one member of a shard, so a later member here proves that this one was removed.
 		g.Remove()
 		h.markDirty(g)
-		h.refuseGrants(from, message)
+		h.Links.RefuseGrants(from, message)
 	default:
 		h.dispatchToAbsent(from, message)
 	}
@@ -201,32 +199,24 @@ func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) 
 	id := shard.ID(message.ShardId)
 	tombstone, ok := h.findTombstone(id)
 	if !ok {
-		h.refuseGrants(from, message)
+		h.Links.RefuseGrants(from, message)
 		return
 	}
 	// A replica that granted and crashed before its first write has left no tombstone (rule 15).
 	if tombstone.ReplicaId >= message.To || message.Kind == replica.Kind_KIND_RELEASE {
-		h.answerAsRemoved(from, message, tombstone)
+		h.Links.AnswerAsRemoved(from, message, tombstone)
 		return
 	}
 	// A follower's read grant can overtake the leader's first message.
 	isExpected := message.Kind.IsFromLeader() || message.Kind.IsVoteRequest() || message.Kind == replica.Kind_KIND_GRANT && message.IsReadGrant
 	if !isExpected || h.config.Liveness.FindIssuedNodeLease(from) == nil ||
 		h.isCreationHeld(id, message.Config, message.VoterNodes, from) || h.isVoteRequestHeld(from, message) {
-		h.refuseGrants(from, message)
+		h.Links.RefuseGrants(from, message)
 		return
 	}
 	created, err := replica.NewUninitialized(&h.env, id, message.To)
 	if g := h.startGroup(id, created, err); g != nil {
 		h.stepGroup(g, from, message)
-	}
-}
-
-// answerAsRemoved replies at the end of the current flush, when a replica that was just removed has closed its ReadState.
-func (h *Host) answerAsRemoved(from topology.NodeID, message *replica.Message, tombstone *replica.Tombstone) {
-	if reply := tombstone.Answer(message); reply != nil {
-		h.queueMessage(from, reply)
-		h.scheduleFlush()
 	}
 }
 
@@ -246,32 +236,26 @@ func (h *Host) destroyGroup(g *group) {
 	if h.awaitsLogReplay(g) {
 		return
 	}
-	job, archivedState := logJob{group: g}, g.State()
+	job, archivedState := logJob{Owner: g, ShardID: g.id}, g.State()
 	if replay := g.replay; replay != nil && replay.state != nil {
 		// PrepareDestroy deletes the applied state that these writes include.
-		job.extraWrites, archivedState = append(job.extraWrites, func(batch storage.Batch) { replay.writes.CopyWrites(batch) }), replay.state
+		job.ExtraWrites, archivedState = append(job.ExtraWrites, func(batch storage.Batch) { replay.writes.CopyWrites(batch) }), replay.state
 	}
-	job.extraWrites = append(job.extraWrites, g.PrepareDestroy())
+	job.ExtraWrites = append(job.ExtraWrites, g.PrepareDestroy())
 	if g.IsInitialized() {
 		isQuarantined, isUncompared := g.State().Config.IsQuarantined(g.ID()), g.BuildTombstone().Config.IsUncompared(g.ID())
 		if isQuarantined || g.disposal == archiveRecords || isUncompared {
-			job.extraWrites = append(job.extraWrites, h.useCopier().PrepareArchive(archivedState, isUncompared && !isQuarantined))
+			job.ExtraWrites = append(job.ExtraWrites, h.useCopier().PrepareArchive(archivedState, isUncompared && !isQuarantined))
 		}
-		job.extraWrites = append(job.extraWrites, h.useCopier().PrepareRetain(h.findRetainedState(g)))
+		job.ExtraWrites = append(job.ExtraWrites, h.useCopier().PrepareRetain(h.findRetainedState(g)))
 	}
-	h.logWriter.queued = append(h.logWriter.queued, job)
+	h.logWriter.QueueJob(job)
 }
 
 func (h *Host) finishDestroy(g *group) {
-	last := h.groupOrder[len(h.groupOrder)-1]
-	h.groupOrder[g.position], last.position = last, g.position
-	h.groupOrder = slices.Delete(h.groupOrder, len(h.groupOrder)-1, len(h.groupOrder))
-	delete(h.groups, g.id)
+	h.deleteGroup(g)
 	delete(h.orphans, g.id)
 	h.index.tree.Delete(g)
-	if g.timer != nil {
-		g.timer.Stop()
-	}
 	if g.IsInitialized() {
 		h.names.CompareAndDelete(g.name, g)
 		h.useCopier().FinishRetain(g.id)

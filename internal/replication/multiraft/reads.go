@@ -2,7 +2,7 @@ package multiraft
 
 import (
 	"sunkv/internal/kv"
-	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/readjob"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/storage"
 )
@@ -18,15 +18,10 @@ type readResult struct {
 	err                     error
 }
 
-// isFinal reports whether the result answers request.
-func (r *readResult) isFinal(request *kv.Request) bool {
-	return r.status == kv.ReadDone || r.status == kv.ReadEmpty && request.BlockFor == 0
-}
-
 func (h *Host) readRecords(g *group, view *replica.View, pending []kv.PendingWrite, source storage.Reader, limiter kv.LargeReadLimiter, acceptedIndex uint64, timestampMs int64, payload, buffer []byte) readResult {
 	reader := storage.NewShardReader(source, uint64(g.id))
 	defer reader.Release()
-	reader.Limiter, reader.AcceptedIndex, reader.RequiresHashes = limiter, acceptedIndex, view.RequiresHashes
+	reader.Limiter, reader.AcceptedIndex, reader.RequiresHashes, reader.Epoch = limiter, acceptedIndex, view.RequiresHashes, uint32(view.TermEpoch)
 	var read readResult
 	_ = reader.RunMachine(func() { // reader.Err includes the result.
 		if len(pending) == 0 {
@@ -43,12 +38,7 @@ func (h *Host) readRecords(g *group, view *replica.View, pending []kv.PendingWri
 func (h *Host) readSnapshot(g *group, view *replica.View, pending []kv.PendingWrite, limiter kv.LargeReadLimiter, payload, buffer []byte) readResult {
 	snapshot := h.config.Engine.NewSnapshot()
 	defer snapshot.Close()
-	return h.readRecords(g, view, pending, snapshot, limiter, 0, h.computeTimestamp(h.config.Loop.Now(), view.TimestampMs), payload, buffer)
-}
-
-// computeTimestamp returns the time at now of a shard whose last entry has lastTimestampMs.
-func (h *Host) computeTimestamp(now mono.Time, lastTimestampMs int64) int64 {
-	return replica.ComputeTimestamp(h.config.Liveness.ClusterTimeMs(now), lastTimestampMs)
+	return h.readRecords(g, view, pending, snapshot, limiter, 0, h.env.ComputeShardTimeMs(h.config.Loop.Now(), view.TimestampMs), payload, buffer)
 }
 
 // TryRead implements shard.Host. Unless writes to its keys are pending, it reads without a snapshot, and checks
@@ -56,11 +46,11 @@ func (h *Host) computeTimestamp(now mono.Time, lastTimestampMs int64) int64 {
 func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 	g := h.findName(request.Shard)
 	if g == nil {
-		return h.tryCacheRead(request, buffer)
+		return h.Caches.TryRead(request, buffer)
 	}
 	before, now, pending, ok := g.ReadState().Admit(h.config.Loop, request.Keys, g.conflictTester)
 	if !ok {
-		return h.tryCacheRead(request, buffer)
+		return h.Caches.TryRead(request, buffer)
 	}
 	var records storage.Reader = h.config.Engine
 	if len(pending) > 0 {
@@ -68,13 +58,13 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 		defer snapshot.Close()
 		records = snapshot
 	}
-	read := h.readRecords(g, &before, pending, records, request.Limiter, 0, h.computeTimestamp(now, before.TimestampMs), request.Payload, buffer)
+	read := h.readRecords(g, &before, pending, records, request.Limiter, 0, h.env.ComputeShardTimeMs(now, before.TimestampMs), request.Payload, buffer)
 	after := g.ReadState().View()
 	if read.err == nil && len(pending) == 0 && !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
 		read = h.readSnapshot(g, &after, nil, request.Limiter, request.Payload, buffer)
 		after = g.ReadState().View()
 	}
-	if read.err != nil || !read.isFinal(request) || !after.HasSameRecords(&before) {
+	if read.err != nil || !readjob.IsFinal(read.status, request) || !after.HasSameRecords(&before) {
 		// The slow path repeats the read, and reports a storage error.
 		return buffer, false
 	}

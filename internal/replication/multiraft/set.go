@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"encoding/binary"
 	"reflect"
 	"slices"
 	"time"
@@ -13,6 +12,9 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/bandwidth"
+	"sunkv/internal/replication/leasecache"
+	"sunkv/internal/replication/logwriter"
+	"sunkv/internal/replication/peerlink"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -30,7 +32,7 @@ type Set struct {
 func NewSet(config Config, partitions []eventloop.Partition, ports []*flow.BacklogMeter) (*Set, error) {
 	s, network := &Set{loop: config.Loop, isPartitioned: len(partitions) > 0}, config.Network
 	if config.NodeLoop = config.Loop; s.isPartitioned {
-		config.log = &sharedLog{}
+		config.log = &logwriter.SharedLog[*group]{}
 	} else {
 		partitions, ports = []eventloop.Partition{eventloop.SolePartition{Loop: config.Loop}}, []*flow.BacklogMeter{network}
 	}
@@ -51,38 +53,11 @@ func NewSet(config Config, partitions []eventloop.Partition, ports []*flow.Backl
 		return !h.requestLearnerLogs(h.groups[request.ID])
 	})
 	if s.isPartitioned {
-		network.Network.(peer.PartitionedNetwork).Split(kindBatch, s.splitBatch)
+		var sets []*peerlink.Set
+		s.callAll(func(h *Host) { sets = append(sets, h.Links) })
+		peerlink.SplitBatches(network.Network.(peer.PartitionedNetwork), sets)
 	}
 	return s, nil
-}
-
-func (s *Set) splitBatch(message peer.Message, deliver func(int, func())) {
-	batch := new(replica.Batch)
-	messages, err := replica.SplitBatch(batch, message.Payload, nil)
-	if err != nil {
-		return
-	}
-	findPartition := func(encoded []byte) int {
-		if len(encoded) < 9 {
-			return 0
-		}
-		return shard.ID(binary.LittleEndian.Uint64(encoded[1:])).FindPartition(len(s.Hosts))
-	}
-	var counts [16]int
-	for _, encoded := range messages {
-		counts[findPartition(encoded)]++
-	}
-	for index, h := range s.Hosts {
-		own := messages
-		if counts[index] < len(messages) {
-			if own = nil; counts[index] > 0 {
-				own = slices.DeleteFunc(slices.Clone(messages), func(encoded []byte) bool { return findPartition(encoded) != index })
-			}
-		}
-		if len(own) > 0 || len(messages) == 0 {
-			deliver(index, func() { h.receiveMessages(message, batch, own) })
-		}
-	}
 }
 
 func (h *Host) useGate() *shard.Gate    { h.config.Partition.EnterNode(); return h.config.Gate }
@@ -144,19 +119,19 @@ func (s *Set) Read(id shard.ID, request *kv.Request, done func(shard.Outcome, []
 	s.find(id).Read(id, request, s.onNode(done))
 }
 func (s *Set) ReadCache(request *kv.Request, done func(shard.Outcome, []byte)) {
-	s.findName(request.Shard).ReadCache(request, s.onNode(done))
+	s.findName(request.Shard).Caches.ReadCache(request, s.onNode(done))
 }
 func (s *Set) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 	return s.findName(request.Shard).TryRead(request, buffer)
 }
 func (s *Set) FindShard(name string) (shard.ID, bool) { return s.findName(name).FindShard(name) }
-func (s *Set) HasCacheLease(name string) bool         { return s.findName(name).HasCacheLease(name) }
+func (s *Set) HasCacheLease(name string) bool         { return s.findName(name).Caches.HasCacheLease(name) }
 func (s *Set) ListNamedConfigs(name string) []*shard.Config {
 	return s.findName(name).ListNamedConfigs(name)
 }
 func (s *Set) CreateShard(config *shard.Config) { s.find(config.ShardID()).CreateShard(config) }
 func (s *Set) SubscribeCache(target shard.CacheTarget, readCount uint32) bool {
-	return s.find(target.ID).SubscribeCache(target, readCount)
+	return s.find(target.ID).Caches.SubscribeCache(target, readCount)
 }
 func (s *Set) ListShards() []shard.ID                   { return s.listAll((*Host).ListShards) }
 func (s *Set) ListShardsWithDeletions() []shard.ID      { return s.listAll((*Host).ListShardsWithDeletions) }
@@ -168,18 +143,18 @@ func (s *Set) OrphanReplicas() int                      { return sumAll(s, (*Hos
 func (s *Set) CloseSnapshots() int                      { return sumAll(s, (*Host).CloseSnapshots) }
 func (s *Set) ReplicaBytes() uint64                     { return sumAll(s, (*Host).ReplicaBytes) }
 func (s *Set) Stats() Stats                             { return sumFields(s, (*Host).Stats) }
-func (s *Set) CacheStats() CacheStats                   { return sumFields(s, (*Host).CacheStats) }
+func (s *Set) CacheStats() leasecache.CacheStats        { return s.Hosts[0].Caches.CacheStats() }
 func (s *Set) HotKeyStats() replica.HotKeyStats         { return sumFields(s, (*Host).HotKeyStats) }
-func (s *Set) StopCaches()                              { s.callAll((*Host).StopCaches) }
+func (s *Set) StopCaches()                              { s.callAll(func(h *Host) { h.Caches.StopCaches() }) }
 func (s *Set) IsRecovering() bool                       { return s.Hosts[0].IsRecovering() }
 func (s *Set) CountElections() map[int64]int            { return s.Hosts[0].CountElections() }
 func (s *Set) CountFailovers() (int, time.Duration)     { return s.Hosts[0].CountFailovers() }
 func (s *Set) MeasureLongestApply() time.Duration       { return s.Hosts[0].MeasureLongestApply() }
 func (s *Set) AddForwardedBytes(byteCount int)          { s.Hosts[0].AddForwardedBytes(byteCount) }
-func (s *Set) FindQueueLimit(node topology.NodeID) int  { return s.Hosts[0].FindQueueLimit(node) }
+func (s *Set) FindQueueLimit(node topology.NodeID) int  { return s.Hosts[0].Links.FindQueueLimit(node) }
 func (s *Set) HasRecentQueue(node topology.NodeID) bool { return s.Hosts[0].HasRecentQueue(node) }
 func (s *Set) MeasureQueueDelay(node topology.NodeID) time.Duration {
-	return s.Hosts[0].MeasureQueueDelay(node)
+	return s.Hosts[0].Links.MeasureQueueDelay(node)
 }
 func (s *Set) ConfirmLink(node topology.NodeID, sentAt mono.Time) bool {
 	return s.Hosts[0].ConfirmLink(node, sentAt)
@@ -187,7 +162,7 @@ func (s *Set) ConfirmLink(node topology.NodeID, sentAt mono.Time) bool {
 
 func (s *Set) StartPrefill(workingSet kv.WorkingSet, findLink func(string) *bandwidth.Link) {
 	if !s.isPartitioned {
-		s.Hosts[0].StartPrefill(workingSet, findLink)
+		s.Hosts[0].Caches.StartPrefill(workingSet, findLink)
 	}
 }
 
@@ -237,7 +212,7 @@ func (s *Set) OnMachinePanic(callback func(shard.ID, error)) {
 
 func (s *Set) SetCachePolicy(admit func(shard.CacheRequest) bool) {
 	s.callAll(func(h *Host) {
-		h.SetCachePolicy(func(request shard.CacheRequest) bool { h.config.Partition.EnterNode(); return admit(request) })
+		h.Caches.SetCachePolicy(func(request shard.CacheRequest) bool { h.config.Partition.EnterNode(); return admit(request) })
 	})
 }
 

@@ -48,15 +48,15 @@ func (s *Set) TransferLeader(id shard.ID, node topology.NodeID) error {
 }
 
 func (s *Set) ListCaches(id shard.ID) []shard.CacheInfo {
-	return s.find(id).ListCaches(id)
+	return s.find(id).Caches.ListCaches(id)
 }
 
 func (s *Set) CloseCache(id shard.ID, node topology.NodeID) {
-	s.find(id).CloseCache(id, node)
+	s.find(id).Caches.CloseCache(id, node)
 }
 
 func (s *Set) InviteCache(id shard.ID, node topology.NodeID) {
-	s.find(id).InviteCache(id, node)
+	s.find(id).Caches.InviteCache(id, node)
 }
 
 func (s *Set) HasCacheGrants(id shard.ID) bool {
@@ -128,9 +128,15 @@ func (s *Set) Purge(id shard.ID) {
 }
 
 func (s *Set) InstallFill(id shard.ID, origin *shard.FillOrigin, fill []byte) {
-	s.find(id).InstallFill(id, origin, fill)
+	s.find(id).Caches.InstallFill(id, origin, fill)
 }
 
 func (s *Set) RecordFill(id shard.ID, requester topology.NodeID, payload []byte, resultBytes int, done func(*shard.FillOrigin, []byte)) {
-	s.find(id).RecordFill(id, requester, payload, resultBytes, done)
+	s.find(id).Caches.RecordFill(id, requester, payload, resultBytes, done)
+}
+
+func (s *Set) RecordLocalRequest(id shard.ID) { s.find(id).RecordLocalRequest(id) }
+
+func (s *Set) SetReturningHolders(id shard.ID, nodes []topology.NodeID) {
+	s.find(id).SetReturningHolders(id, nodes)
 }

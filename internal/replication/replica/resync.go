@@ -23,24 +23,6 @@ const (
 	heartbeatBytes = 24
 )
 
-// ResyncPriority orders the followers that wait for their link after an interruption, lowest value first.
-type ResyncPriority uint8
-
-const (
-	// ResyncBlocksCommits is a voter that lacks entries, and without which its shard commits nothing.
-	ResyncBlocksCommits ResyncPriority = iota
-	// resyncAwaited is any other follower that a request, a read lease or a handoff waits for.
-	resyncAwaited
-	// ResyncRemoteReads lacks entries of a shard whose reads are forwarded, perhaps from the follower's region.
-	ResyncRemoteReads
-	// resyncContact needs only a heartbeat for now, without which it would campaign.
-	resyncContact
-	// ResyncBackground lacks entries that nobody waits for.
-	ResyncBackground
-	// ResyncPriorityCount is the number of priorities.
-	ResyncPriorityCount
-)
-
 // resync is a leader's record of a follower that has lost its grant or missed entries. When a node returns, that is
 // true of all its replicas at once, so they are queued.
 type resync struct {
@@ -58,6 +40,8 @@ type resync struct {
 	// isQueued reports that the host has the follower in its queue of priority.
 	isQueued bool
 	priority ResyncPriority
+	// readsPerHour is what the follower's node expects of its users, or 0.
+	readsPerHour uint32
 	// sentIndex is the last entry that Resync has sent and the follower has not acknowledged, or 0.
 	sentIndex uint64
 	// appends holds the unacknowledged appends since the last repeat, in order.
@@ -94,7 +78,7 @@ func (l *leadership) pauseIfSilent(peer *peerState) {
 func (l *leadership) isFloodingLink(peer *peerState) bool {
 	f := peer.follower
 	return !f.resync.isPaused && f.ack.Index != 0 && f.ack.Index < l.commit && f.awaitedIndex != 0 && l.env.Now >= l.computeAckDeadline(peer).Add(ackTimeout) &&
-		!l.env.Host.IsDelivered(peer.Node, f.awaitedSince) && l.hasQuorumWithout(peer)
+		!l.env.Links.IsDelivered(peer.Node, f.awaitedSince) && l.hasQuorumWithout(peer)
 }
 
 // canPipelineResync reports whether the next missed entries may follow unacknowledged ones. With one append per round trip,
@@ -121,7 +105,7 @@ func (l *leadership) raiseResyncBudget(peer *peerState, acknowledged resyncAppen
 	if peer.follower.ack.Index == acknowledged.lastIndex && l.isBlockingCommits(peer) {
 		delay := max(l.env.Now.Sub(acknowledged.sentAt)-l.env.Liveness.BaseRoundTrip(peer.Node), 1)
 		growth := min(float64(maxRaisedBudgetDelay)/float64(delay), maxBudgetGrowth)
-		l.env.Host.RaiseResyncBudget(peer.Node, min(int(growth*float64(acknowledged.byteCount)), maxInflightBytes))
+		l.env.Links.RaiseResyncBudget(peer.Node, min(int(growth*float64(acknowledged.byteCount)), maxInflightBytes))
 	}
 }
 
@@ -135,23 +119,8 @@ func (l *leadership) requestResync(peer *peerState) {
 	state := &peer.follower.resync
 	if priority := l.rankResync(peer); l.env.Liveness.IsResponsive(peer.Node) && (!state.isQueued || priority < state.priority) {
 		state.isQueued, state.priority = true, priority
-		l.env.Host.QueueResync(l.shardID, peer.Node, priority)
+		l.env.Links.QueueResync(l.shardID, peer.Node, priority)
 	}
-}
-
-func (l *leadership) rankResync(peer *peerState) ResyncPriority {
-	state := &peer.follower.resync
-	switch state.hasRemoteReads = state.isPaused && (state.hasRemoteReads || l.driver.hasWaitingReads()); {
-	case l.IsActive() && l.isBlockingCommits(peer):
-		return ResyncBlocksCommits
-	case l.isGrantee(peer), l.IsActive() && !l.hasQuorumWithout(peer):
-		return resyncAwaited
-	case state.hasRemoteReads:
-		return ResyncRemoteReads
-	case !state.isPaused || !state.hasAnswered:
-		return resyncContact
-	}
-	return ResyncBackground
 }
 
 // Resync sends the queued follower on node about budgetBytes of what it has missed. It returns an estimate of what it sent.
@@ -181,7 +150,7 @@ func (l *leadership) resyncFollower(peer *peerState, budgetBytes int) (byteCount
 	}
 	state.isPaused, state.sentIndex, state.appends = false, 0, nil
 	// Raft takes the dropped appends for sent. This makes it continue after the last acknowledged entry.
-	l.raw.ReportUnreachable(peer.Replica)
+	l.syncRaft().ReportUnreachable(peer.Replica)
 	l.stepRepair(&Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE, From: peer.Replica, To: l.id, Term: l.term})
 	return heartbeatBytes + missedBytes
 }

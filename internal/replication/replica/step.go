@@ -132,8 +132,10 @@ func (r *Replica) stepAppend(message *raftpb.Message) bool {
 
 // stepRaft steps message. The library's errors only say that a message is of no use.
 func (r *Replica) stepRaft(message *raftpb.Message) {
-	_ = r.raw.Step(message)
-	r.drainReady()
+	if !r.stepFastPath(message) {
+		_ = r.syncRaft().Step(message)
+		r.drainReady()
+	}
 }
 
 // stepLocal steps a message that this replica makes up in the name of another, in the current term.
@@ -204,6 +206,9 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 		if message.Kind == Kind_KIND_PRE_VOTE || message.Reject {
 			// Rule 23.
 			message.MemberIndex, message.MemberTerm = r.state.Config.GetMemberIndex(), r.state.Config.GetMemberTerm()
+		}
+		if message.Kind == Kind_KIND_PRE_VOTE {
+			message.Preference = uint32(r.election.sentPreference)
 		}
 	}
 	if message.Kind.IsVoteRequest() && r.lastIndex == initialIndex {

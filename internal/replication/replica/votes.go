@@ -50,7 +50,7 @@ func (r *Replica) processElection() {
 	if r.election.electableSince == 0 {
 		r.election.electableSince = r.env.Now
 	}
-	if r.election.isCampaignDue(r.requests.hasRecentRefusal()) {
+	if r.election.isCampaignDue(r.hasWaitingRequest()) {
 		r.campaign()
 	}
 	if r.election.permit == permitNone {
@@ -74,14 +74,14 @@ func (r *Replica) forgetLeader() {
 	if peer := r.findPeer(r.leader); peer != nil {
 		silence = min(r.env.Liveness.SilentFor(peer.Node), liveness.NodeLeaseDuration)
 	}
-	_ = r.raw.ForgetLeader()
+	_ = r.syncRaft().ForgetLeader()
 	r.drainReady()
 	r.election.electableSince = r.env.Now.Add(-silence)
 }
 
 func (r *Replica) campaign() {
 	e := &r.election
-	e.recordCampaign(r.requests.hasRecentRefusal())
+	e.recordCampaign(r.hasWaitingRequest())
 	r.reportAppliedIndex()
 	switch {
 	case r.env.Host.MeasureApplyStall(r.shardID) >= liveness.SilenceTimeout:
@@ -90,7 +90,7 @@ func (r *Replica) campaign() {
 		// A new shard has no leader to disturb, so its first election skips the pre-vote.
 		r.stepLocal(r.peers[0].Replica, &Message{Kind: Kind_KIND_TIMEOUT_NOW})
 	default:
-		_ = r.raw.Campaign()
+		_ = r.syncRaft().Campaign()
 		r.drainReady()
 	}
 	r.scheduleWakeup(e.campaignAt)

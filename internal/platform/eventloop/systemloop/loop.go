@@ -169,7 +169,7 @@ func (l *Loop) runCallback(callback func()) {
 
 // Yield implements eventloop.Loop.
 func (l *Loop) Yield() {
-	if !l.pacer.IsSliceOver() {
+	if l.group != nil && !l.isOnWriteWorker || !l.pacer.IsSliceOver() {
 		return
 	}
 	if l.isOnWriteWorker { // A long callback must not delay the jobs that it has submitted.
