@@ -67,7 +67,7 @@ func (m *Monitor) recordOutage(duration time.Duration, now mono.Time) {
 // IsRecovering reports whether this node may be isolated, or still has the backlog of an isolation or a pause.
 func (m *Monitor) IsRecovering() bool {
 	now := m.config.Loop.Now()
-	m.observePause(now)
+	m.observeLongPause(now)
 	return m.isolation.isActive || now < m.recoveryEnd || m.mayBeIsolated()
 }
 
