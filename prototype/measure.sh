@@ -9,7 +9,7 @@ for case in "$@"; do (
 	export SUNKV=$PWD/sunkv PEAKLOAD=$PWD/peakload SUNKV_DESIGN=$design SUNKV_PARTITIONS=$partition_count SUNKV_OTHER_PARTITIONS=2
 	export NODE_CORES=0-$((core_count - 1)) OTHER_CORES=16-24 LOAD_CORES=25-31
 	[[ $design == base ]] && SUNKV=$BASE
-	[[ $peer_count == 20 ]] && export SUNKV_REGION_SIZES=singapore=10,oregon=10 SUNKV_OTHER_PARTITIONS=0
+	[[ $peer_count == 20 ]] && export SUNKV_REGION_SIZES=singapore=10,oregon=10 SUNKV_OTHER_PARTITIONS=0 OTHER_CORES=16-27
 	[[ $peer_count == x4 ]] && export SUNKV_REGION_SIZES=tokyo=4 GOMAXPROCS=$((core_count / 4))
 	for variable in ${variables//\// }; do export "${variable?}"; done
 	flags=()

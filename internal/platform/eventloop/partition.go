@@ -9,6 +9,8 @@ type Partition interface {
 	// LockNode is EnterNode until UnlockNode, which takes its result.
 	LockNode() (wasHeld bool)
 	UnlockNode(wasHeld bool)
+	// CountStops increases whenever the node loop has run.
+	CountStops() int64
 	// Dispatch is Post, but may run callback on the calling goroutine, which must hold no lock.
 	Dispatch(callback func())
 	// PostPriority is Post for a callback that overtakes a long iteration.
@@ -26,3 +28,5 @@ func (SolePartition) UnlockNode(bool)                {}
 func (p SolePartition) Dispatch(callback func())     { p.Post(callback) }
 func (p SolePartition) PostPriority(callback func()) { p.Post(callback) }
 func (SolePartition) RunWithNodeLock(func())         { panic("a sole partition has no shared log") }
+
+func (SolePartition) CountStops() int64 { return 0 }

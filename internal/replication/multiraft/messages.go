@@ -14,7 +14,7 @@ import (
 // This file connects the replicas to peerlink.Set.
 
 func (h *Host) startLinks() {
-	h.detector = partitionDetector{detector: h.config.Detector, partition: h.config.Partition}
+	h.detector = partitionDetector{detector: h.config.Detector, partition: h.config.Partition, openAt: map[topology.NodeID]int64{}}
 	h.Links = peerlink.NewSet(peerlink.Config{
 		Loop: h.config.Loop, Network: h.config.Network, Liveness: h.config.Liveness, Topology: h.config.Topology, Detector: &h.detector,
 		Logger: h.config.Logger, Self: h.config.Self.ID, StartedAt: h.env.StartedAt, ScheduleFlush: h.scheduleFlush, Receive: h.receiveMessages,

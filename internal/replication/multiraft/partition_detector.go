@@ -12,10 +12,11 @@ type partitionDetector struct {
 	partition eventloop.Partition
 	// hasStoredSequence is HasStoredSequence for the sender of the current batch.
 	hasStoredSequence bool
+	// openAt holds the result of CountStops when MaySend was last true. Only the node loop closes a contact.
+	openAt map[topology.NodeID]int64
 }
 
 func (d *partitionDetector) DurableSequence() uint64 {
-	defer d.partition.UnlockNode(d.partition.LockNode())
 	return d.detector.DurableSequence()
 }
 
@@ -27,6 +28,14 @@ func (d *partitionDetector) ObserveSequence(from topology.NodeID, boot topology.
 }
 
 func (d *partitionDetector) MaySend(node topology.NodeID) bool {
+	stopCount := d.partition.CountStops()
+	if stopCount != 0 && d.openAt[node] == stopCount {
+		return true
+	}
 	defer d.partition.UnlockNode(d.partition.LockNode())
-	return d.detector.MaySend(node)
+	isOpen := d.detector.MaySend(node)
+	if isOpen && stopCount != 0 {
+		d.openAt[node] = stopCount
+	}
+	return isOpen
 }

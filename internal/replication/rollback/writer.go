@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"sync/atomic"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
@@ -33,6 +34,8 @@ type writer struct {
 	latencies [2]time.Duration
 	// waiters is sorted by sequence.
 	waiters []waiter
+	// published is durable, for partitions.
+	published atomic.Uint64
 }
 
 // findSlowLatency returns the latency of a slow disk, or 0. One long batch can be a pause of the process.
@@ -73,7 +76,12 @@ func (d *Detector) PrepareSync() (write func(shard.RecordWriter), onDurable func
 }
 
 // DurableSequence implements shard.RollbackDetector.
-func (d *Detector) DurableSequence() uint64 { return d.writer.durable }
+func (d *Detector) DurableSequence() uint64 {
+	if published := d.writer.published.Load(); published != 0 {
+		return published
+	}
+	return d.writer.durable
+}
 
 type change struct {
 	key, value []byte
@@ -157,6 +165,7 @@ func (d *Detector) finishSync(sequence uint64) {
 	}
 	w.durable, w.lastEventTime, w.latencies = max(w.durable, sequence), now, [...]time.Duration{now.Sub(w.lastEventTime), w.latencies[0]}
 	d.config.Volatile.Store(d.currentBoot().BootId, w.durable)
+	w.published.Store(w.durable)
 	if !d.config.HasPartitions {
 		d.callWaiters()
 	} else if len(w.waiters) > 0 && w.waiters[0].sequence <= w.durable {

@@ -188,3 +188,6 @@ func (l *Loop) RunWithNodeLock(callback func()) {
 
 // PostPriority implements eventloop.Partition.
 func (l *Loop) PostPriority(callback func()) { l.postPriority(callback) }
+
+// CountStops implements eventloop.Partition.
+func (l *Loop) CountStops() int64 { return l.group.stopCount.Load() }
