@@ -8,7 +8,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 )
 
-// createPartitions reads SUNKV_PARTITIONS, and SUNKV_DESIGN, which is loops, fork-join or fork-join-one-router.
+// createPartitions reads SUNKV_PARTITIONS, and SUNKV_DESIGN, which is fork-join (the default), loops or fork-join-one-router.
 // Outside tokyo, which has the measured node, it reads SUNKV_OTHER_PARTITIONS.
 func (b *boot) createPartitions() (partitions []eventloop.Partition, hasOneRouter bool) {
 	count, _ := strconv.Atoi(os.Getenv("SUNKV_PARTITIONS"))
@@ -24,7 +24,7 @@ func (b *boot) createPartitions() (partitions []eventloop.Partition, hasOneRoute
 		return nil, false
 	}
 	hasOneRouter = design == "fork-join-one-router"
-	for _, partition := range b.loop.NewPartitions(count, hasOneRouter || design == "fork-join") {
+	for _, partition := range b.loop.NewPartitions(count, design != "loops") {
 		partitions = append(partitions, partition)
 	}
 	return partitions, hasOneRouter
