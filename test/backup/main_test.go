@@ -4,6 +4,7 @@ package backup
 import (
 	"crypto/rand"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -12,7 +13,9 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -27,7 +30,15 @@ import (
 	"sunkv/internal/topology"
 )
 
-func TestMain(m *testing.M) { processcluster.Main(m) }
+// minParallelTestCount keeps the package within the default timeout on two processors. Its tests mostly wait.
+const minParallelTestCount = 3
+
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), minParallelTestCount))); err != nil {
+		panic(err)
+	}
+	processcluster.Main(m)
+}
 
 // fixture is a cluster that the test reaches through its first node.
 type fixture struct {
