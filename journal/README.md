@@ -224,6 +224,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [What the fixes after `44e360f7` cost together](fix-costs-44e360f7.md) | Current |
 | [The checks of `e26ef87d`](checks-of-e26ef87d.md) | Current |
 | [The checks of `d92e077c`](checks-of-d92e077c.md) | Current |
+| [Independent checks of the first changes of version 7](checks-of-version-7.md) | Current |
 | [Leads from the checks of `50749f6`](unreproduced-leads.md) | Current |
 | [What record sums, entry versions and the split packages cost together](format-5-costs.md) | Current |
 

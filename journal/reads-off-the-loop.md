@@ -91,3 +91,8 @@ A region's return at the customer's rate was not run again. Of 2,000 simulator s
 
 **For partitions.** `StartRead` finds its replica by name, and calls a loop only through `Source.RequestProcess`, which must post to the replica's partition. The timers and the two tables belong to the node.
 So only the remainder above must cross from the router's loop to a partition.
+
+## A later correction
+
+An independent check (a model) found by reading that a timeout can finish a read while a worker still runs it. The request's owner could then reuse it, and the worker would decode a changing payload.
+An asynchronous read now has its own copy, for two more allocations. The figures above precede that. `TestAsyncReadKeepsNoReferenceToItsRequest` fails without it.

@@ -18,7 +18,7 @@ func init() {
 		{"12_ticket_use", "TestAsyncReadDoesNotWaitForLaterWrites", outage, []patch{{state, "ticket.maxIndex != 0", "false"}}},
 		{"12_async_query", "TestAsyncReadDoesNotWaitForSlowHolder", outage, []patch{{waiters, "read.Ticket.maxIndex > s.view.appliedIndex+uint64(s.applyingCount)", "false"}}},
 		{"12_async_lease_end", "TestAsyncReadEndsWithItsLease", outage, []patch{{waiters, "input.view.lease.IsValid(q.env.Now)", "true"}}},
-		{"async_deadline", "TestAsyncReadMeetsItsDeadlineWhileWorkersStall", outage, []patch{{runner, "isWaiting || read.deadline.Sub(now) < minAsyncTimeLeft", "isWaiting"}}},
+		{"async_deadline", "TestAsyncReadMeetsItsDeadlineWhileWorkersStall", outage, []patch{{runner, "isWaiting || read.request.Deadline.Sub(now) < minAsyncTimeLeft", "isWaiting"}}},
 		{"async_redirect", "TestAsyncReadIsForwardedAfterReadTimeout", outage, []patch{
 			{"router/async_read.go", "op.wasSent, op.prefersLeader, op.failedTarget = true, true, r.self", ""},
 		}},

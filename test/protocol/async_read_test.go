@@ -52,6 +52,20 @@ func TestAsyncReadWaitsForLeadersApply(t *testing.T) {
 	f.require(isAcknowledged(f.await(f.readAsync(f.a))), "outage: the end of the apply has not resumed the read")
 }
 
+// The owner of a request reuses it after a timeout, which a worker may not have noticed.
+func TestAsyncReadKeepsNoReferenceToItsRequest(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.SetReaders(f.id, f.b)
+	f.commit(f.a)
+	operation, request := f.beginRead(f.b, 0, 1)
+	finish := f.finishAttempt(operation)
+	isStarted := f.b.Host.StartRead(0, request, func(report shard.ReadReport) { finish(report.Outcome, report.Result) })
+	clear(request.Payload)
+	clear(request.Keys.Hashes)
+	*request = kv.Request{}
+	f.require(isStarted && isAcknowledged(f.await(operation)), "expected a result from the original request: %v", operation)
+}
+
 func TestAsyncReadDoesNotWaitForLaterWrites(t *testing.T) {
 	f := startFixture(t, shortLinks)
 	f.SetReaders(f.id, f.b)

@@ -66,8 +66,8 @@ func ClassifyStatus(status kv.ReadStatus, request *kv.Request) Verdict {
 type timedRead struct {
 	replica.AsyncRead
 	holder shard.Holder
-	// deadline and byteCount are copies, because the owner of Request may reuse it once the read has finished.
-	deadline  mono.Time
+	// request is a deep copy. A timeout can finish the read while a worker runs it, and the owner may then reuse the original.
+	request   kv.Request
 	byteCount int
 	// checkAt and element belong to the mutex of timeouts.
 	checkAt mono.Time
@@ -91,14 +91,13 @@ func (r *Runner) StartAsyncRead(source Source, jobs *Queue, holder shard.Holder,
 	if request.BlockFor != 0 || request.WaitID != 0 || len(request.Payload) == 0 {
 		return false
 	}
-	read := &timedRead{
-		AsyncRead: replica.AsyncRead{Request: request}, holder: holder,
-		deadline: request.Deadline, byteCount: asyncOverheadBytes + len(request.Payload) + 8*len(request.Keys.Hashes),
-	}
+	read := &timedRead{holder: holder, byteCount: asyncOverheadBytes + len(request.Payload) + 8*len(request.Keys.Hashes)}
 	_, now, _, admission := source.Admit(request.Keys, &read.Ticket)
-	if admission == replica.NoLease || read.deadline.Sub(now) < minAsyncTimeLeft {
+	if admission == replica.NoLease || request.Deadline.Sub(now) < minAsyncTimeLeft {
 		return false
 	}
+	read.request, read.Request = *request, &read.request
+	read.request.Payload, read.request.Keys.Hashes = slices.Clone(request.Payload), slices.Clone(request.Keys.Hashes)
 	read.checkAt = now.Add(replica.ReadTimeout)
 	read.Finish = func(outcome shard.Outcome, result []byte) {
 		if r.removeTimedRead(read) {
@@ -211,7 +210,7 @@ func (r *Runner) checkTimeouts() {
 		switch isWaiting := read.IsWaiting.Load(); {
 		case isWaiting && read.holder != shard.HolderLeader:
 			read.Finish(shard.OutcomeRedirect, nil)
-		case isWaiting || read.deadline.Sub(now) < minAsyncTimeLeft:
+		case isWaiting || read.request.Deadline.Sub(now) < minAsyncTimeLeft:
 			read.Finish(shard.OutcomeUnknown, nil)
 		}
 	}
