@@ -19,6 +19,24 @@ Two models that had not written the code tested real processes, at commits from 
 - **Recovery.** Eleven shards were loaded from later backups, and five were rightly refused.
 - **Compression.** An upgrade, a recompression, a rollback to `ddc51136` and finalizing gave no mismatch in 72,000 reads.
 
+## Seeds and guards at `4911321f`
+
+20,000 fresh simulator seeds from 270123000000 gave no wrong answer. One, 270123009127, took 12.7 s for a new shard's first write, after long isolations and with the outgoing messages of the catalog's former leader blocked. It was not traced further.
+
+Three of the four guards ran with `sunkv bench chat`, alternately with `ddc51136`, on the seeds 7301 to 7303. They ran at the same time, on 10 to 12 cores each of an otherwise idle machine with 32 (AMD EPYC). No run had an error or a violation.
+The host withheld 804 s of processor time from the first run of `ddc51136`, and 8 to 93 s from the others, so that run's slow reads show no gain. `small-irregular` did not run.
+
+| | Slow reads, % | Remote reads, % | Write ratio | MB between regions |
+| --- | --- | --- | --- | --- |
+| `surprise`, `ddc51136` | 2.00, 1.69, 1.49 | 0.86, 0.87, 0.92 | 4.67, 4.82, 4.89 | 37.7, 38.1, 38.5 |
+| `4911321f` | 1.80, 1.74, 1.48 | 0.86, 0.91, 0.92 | 4.66, 4.83, 4.90 | 37.6, 38.0, 39.0 |
+| `machine-failure`, `ddc51136` | 3.57, 2.26, 2.37 | 1.85, 1.58, 2.06 | 1.69, 1.70, 1.57 | 664, 664, 663 |
+| `4911321f` | 2.76, 2.32, 2.37 | 1.96, 1.64, 2.07 | 1.62, 1.73, 1.60 | 665, 665, 663 |
+| `overlap`, `ddc51136` | 1.30, 0.53, 0.74 | 0 | 2.37, 2.24, 2.25 | 45.9, 48.0, 49.7 |
+| `4911321f` | 0.59, 0.54, 0.75 | 0 | 2.30, 2.27, 2.30 | 45.9, 47.9, 49.6 |
+
+No guard is worse by more than about 3% on any seed. The remote reads, which are a part of the slow ones, are 5% to 6% higher in two of nine pairs.
+
 ## Leads that were not traced
 
 - Go subscribers missed 1 to 159 messages during faults in four runs. One gap of 44 followed only a partition of 1.9 s. They were not matched to the permitted cases.

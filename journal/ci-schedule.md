@@ -47,3 +47,6 @@ In a fresh clone, on 32 cores (AMD EPYC), with nothing beside them. The build ca
 | **Total** | **1,166** |
 
 That run failed three checks, each of a change since `ddc51136` or exposed by one. A test that waited for its timeout took 250 s of it, and the mutants 173 s beyond the other stages.
+
+The second run, of `27ea522e`, had a record of most mutants. Its builds and linters took 102 s, the mutants 205 s, and `go test ./...` 436 s. It failed because of this schedule: the upgrade tests run in two processes, and both drew the same ports.
+One took the client port of a node that the other was restarting. I had assumed that all tests reserve their ports, but these only probed them. They now hold a block of 200.

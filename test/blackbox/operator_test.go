@@ -22,6 +22,21 @@ type operator struct {
 	nextPort  int
 }
 
+// reservePortBlock returns the first of 199 ports. It binds the port before them until t ends, so that a test in another
+// process does not take the port of a node that is down.
+func reservePortBlock(t *testing.T) int {
+	const basePort, blockSize, blockCount = 3000, 200, 15
+	for _, index := range rand.Perm(blockCount) {
+		port := basePort + index*blockSize
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+			t.Cleanup(func() { listener.Close() })
+			return port + 1
+		}
+	}
+	t.Fatalf("all %d blocks of ports from %d are in use", blockCount, basePort)
+	return 0
+}
+
 // allocateAddress avoids the ephemeral ports, which a client could take while a node is down.
 func (p *operator) allocateAddress() string {
 	for {
@@ -48,7 +63,7 @@ func startOperator(t *testing.T, binary string) *operator {
 	r := &run{cluster: &cluster{binary: filepath.Join(directory, "sunkv"), directory: directory}, t: t, start: time.Now()}
 	p := &operator{faultInjector: &faultInjector{run: r, random: r.newRandom()}, processes: map[*node]*exec.Cmd{}, stoppedAt: map[*node]time.Duration{}}
 	if p.nextPort = *firstPort; p.nextPort == 0 {
-		p.nextPort = 3000 + rand.IntN(3000)
+		p.nextPort = reservePortBlock(t)
 	}
 	r.logf("seed %d, time 0 is %s", *seed, r.start.UTC().Format(time.RFC3339Nano))
 	p.installBinary(binary)
